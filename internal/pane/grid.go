@@ -1,0 +1,52 @@
+package pane
+
+import "math"
+
+// Grid is the times at which a summary has panes: every multiple of any of its steps, in milliseconds.
+// It is a union because Grafana's 20s step is no multiple of its 15s step. A grid has at least one step.
+type Grid []int64
+
+// DefaultGrid serves steps of 15s, 20s and their multiples, with six panes a minute.
+func DefaultGrid() Grid { return Grid{15_000, 20_000} }
+
+// Floor returns the newest grid time at or before t.
+func (g Grid) Floor(t int64) int64 {
+	floor := int64(math.MinInt64)
+	for _, step := range g {
+		floor = max(floor, t-mod(t, step))
+	}
+	return floor
+}
+
+// Next returns the oldest grid time after t.
+func (g Grid) Next(t int64) int64 {
+	next := int64(math.MaxInt64)
+	for _, step := range g {
+		next = min(next, t-mod(t, step)+step)
+	}
+	return next
+}
+
+// Has reports whether t is a grid time.
+func (g Grid) Has(t int64) bool { return g.Floor(t) == t }
+
+// Times returns the grid times in s, oldest first.
+func (g Grid) Times(s Span) []int64 {
+	var times []int64
+	for t := g.Next(s.From - 1); t <= s.To; t = g.Next(t) {
+		times = append(times, t)
+	}
+	return times
+}
+
+// Snap returns the span that the panes in s stand for, which is empty if s holds no grid time.
+// A pane stands for the times after the grid time before it, up to its own. Snapped spans of
+// neighbouring panes touch, so a run of panes is one span of a set.
+func (g Grid) Snap(s Span) Span {
+	if s.Empty() {
+		return s
+	}
+	return Span{g.Floor(s.From-1) + 1, g.Floor(s.To)}
+}
+
+func mod(t, step int64) int64 { return (t%step + step) % step }

@@ -1,0 +1,132 @@
+package plan
+
+// Position is a place in one writer's sequence of markers: the timestamp of a marker in the raw store.
+// A writer's positions only rise, across restarts, lost disks and clock steps. Zero is before them all.
+type Position int64
+
+// CatalogWriter is the writer under which the controller marks each change of a roster.
+const CatalogWriter = "@catalog"
+
+// Catalog is the state of the cluster, less the plans and rosters that it names.
+type Catalog struct {
+	// Revision rises with every change of the catalog.
+	Revision int64 `json:"revision"`
+	// Position is that of the newest roster change. No write is acknowledged on the strength of a roster
+	// change before its marker is in the raw store. So a node that cannot reach the controller knows that
+	// its rosters are current if CatalogWriter has no later marker.
+	Position     Position     `json:"position"`
+	SourceLabels SourceLabels `json:"source_labels"`
+	// Generations are the recent ones, oldest first. At most one is active and at most one is staged.
+	Generations []Generation `json:"generations"`
+	Shards      []Shard      `json:"shards"`
+	// Nodes are the aggregators and engines, sorted by id.
+	Nodes []Node `json:"nodes"`
+}
+
+// Generation returns the number of the newest generation in the given state, or 0.
+func (c *Catalog) Generation(state State) uint64 {
+	var number uint64
+	for _, g := range c.Generations {
+		if g.State == state {
+			number = g.Number
+		}
+	}
+	return number
+}
+
+// Node returns the aggregator or engine with the given id.
+func (c *Catalog) Node(id string) (Node, bool) {
+	for _, n := range c.Nodes {
+		if n.ID == id {
+			return n, true
+		}
+	}
+	return Node{}, false
+}
+
+// State is a stage in the life of a generation.
+type State string
+
+// A generation is staged once admitted, and builds its panes beside the active one.
+const (
+	Staged  State = "staged"
+	Active  State = "active"
+	Retired State = "retired"
+	Aborted State = "aborted"
+)
+
+// Generation is the record of one installed plan. Numbers are never used twice.
+type Generation struct {
+	Number uint64 `json:"number"`
+	State  State  `json:"state"`
+	// Reason says what caused it: an install, a rollback, a change of engines or a summary that grew.
+	Reason    string `json:"reason"`
+	Installed int64  `json:"installed"`
+	Activated int64  `json:"activated,omitempty"`
+}
+
+// Node is an aggregator or an engine.
+type Node struct {
+	ID     string `json:"id"`
+	Tier   Tier   `json:"tier"`
+	Region string `json:"region,omitempty"`
+	// URL is where other nodes reach it.
+	URL string `json:"url"`
+	// Budget is its summary memory in bytes.
+	Budget   int64 `json:"budget"`
+	Draining bool  `json:"draining,omitempty"`
+	// Down is set while the controller hears nothing from it. It is a hint, and proves nothing.
+	Down bool `json:"down,omitempty"`
+}
+
+// Shard is a fixed set of sources that one aggregator merges at a time. A source never changes shard,
+// so panes of different shards are disjoint whichever aggregators and rosters they came from.
+type Shard struct {
+	ID     int    `json:"id"`
+	Region string `json:"region,omitempty"`
+	// Position is that of the newest change of the shard's roster.
+	Position Position `json:"position"`
+	// Aggregators are the ids to ask for this shard, best first. Any of them gives the same panes.
+	Aggregators []string `json:"aggregators"`
+}
+
+// Roster lists a shard's sources and the agents that write them.
+type Roster struct {
+	Shard    int      `json:"shard"`
+	Position Position `json:"position"`
+	// Members has every writer named in a claim, sorted by name.
+	Members []Member `json:"members"`
+	// Sources are sorted by source.
+	Sources []Enrolment `json:"sources"`
+}
+
+// Member is an agent as a writer of markers. One process at a time runs under a name.
+type Member struct {
+	// Name is the agent's id, with a suffix if another agent had that id at another address before.
+	Name  string `json:"name"`
+	Agent string `json:"agent"`
+	URL   string `json:"url"`
+}
+
+// Enrolment records who may acknowledge writes for a source.
+type Enrolment struct {
+	Source Source `json:"source"`
+	// Owner is the member whose own disk holds all of the source's samples. It is empty while several
+	// members write the source, and a stand-in then evaluates it from the raw store.
+	Owner string `json:"owner,omitempty"`
+	// Epoch rises whenever the source gets an owner that may lack samples that others wrote.
+	Epoch  uint64  `json:"epoch"`
+	Claims []Claim `json:"claims"`
+}
+
+// Claim is one member's right to write a source. A released claim stays listed for as long as
+// a reader may still need the member's markers.
+type Claim struct {
+	Member string `json:"member"`
+	// Since is the member's position when it claimed. All its writes of the source have later markers.
+	Since Position `json:"since"`
+	// Added is the roster position at which the claim was made.
+	Added Position `json:"added"`
+	// Released is when the member promised not to write the source without claiming again, or 0.
+	Released int64 `json:"released,omitempty"`
+}

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Code says what kind of failure an Error is, and so what a caller can do about it.
+type Code string
+
+// The codes that cross the wire.
+const (
+	// Unavailable is any failure that asking again, or elsewhere, may mend.
+	Unavailable Code = "unavailable"
+	// NotReady means that the node is still catching up.
+	NotReady Code = "not_ready"
+	// UnknownPlan means that the node does not have the generation.
+	UnknownPlan Code = "unknown_plan"
+	// OverBudget means that a plan does not fit, or that data outgrew its reservation.
+	OverBudget Code = "over_budget"
+	// TooLarge means that the request does not fit at once, though a shorter span of time would.
+	TooLarge Code = "too_large"
+	// Invalid means that the request itself is wrong.
+	Invalid Code = "invalid"
+	// Denied means that the caller may not make the request.
+	Denied Code = "denied"
+)
+
+// Error is a failure that keeps its code between nodes.
+type Error struct {
+	Code    Code   `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// Errorf returns an Error with a formatted message.
+func Errorf(code Code, format string, args ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
+}
+
+// ErrorOf returns err as an Error with the code of the Error it wraps, or Unavailable. It keeps nil as nil.
+func ErrorOf(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	code := Unavailable
+	if inner, ok := errors.AsType[*Error](err); ok {
+		code = inner.Code
+	}
+	return &Error{Code: code, Message: err.Error()}
+}
+
+// Is reports whether err is a failure with the given code.
+func Is(err error, code Code) bool { return err != nil && ErrorOf(err).Code == code }

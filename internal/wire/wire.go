@@ -1,0 +1,132 @@
+// Package wire carries typed calls between nodes.
+//
+// A call is POST /peer/v1/METHOD with a CBOR body. The reply is 200 with a CBOR body, or 500 with a CBOR
+// Error. The v1 is the version of this format and of every message; fields may be added within it.
+package wire
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+const (
+	prefix      = "/peer/v1/"
+	contentType = "application/cbor"
+	// maxRequest bounds a request's body. The largest requests carry a plan.
+	maxRequest = 64 << 20
+)
+
+// Empty is a message with nothing to say.
+type Empty struct{}
+
+// Peer is the node that a call is meant for. With TLS, the callee must prove that it has this id.
+type Peer struct {
+	ID  string
+	URL string
+}
+
+// Transport delivers an encoded call and returns the encoded reply. A simulation supplies its own.
+type Transport interface {
+	RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error)
+}
+
+// Handler serves an encoded call.
+type Handler func(ctx context.Context, request []byte) ([]byte, error)
+
+// Server is where a node registers the methods that it serves.
+type Server interface {
+	Serve(method string, handler Handler)
+}
+
+// Method is a call with its request and reply types.
+type Method[Request, Reply any] struct{ Name string }
+
+// Call invokes m on a peer.
+func (m Method[Request, Reply]) Call(ctx context.Context, t Transport, to Peer, request Request) (Reply, error) {
+	var reply Reply
+	body, err := cbor.Marshal(request)
+	if err == nil {
+		body, err = t.RoundTrip(ctx, to, m.Name, body)
+	}
+	if err == nil {
+		err = decoder.Unmarshal(body, &reply)
+	}
+	return reply, err
+}
+
+// Handle serves m with f.
+func (m Method[Request, Reply]) Handle(s Server, f func(context.Context, Request) (Reply, error)) {
+	s.Serve(m.Name, func(ctx context.Context, body []byte) ([]byte, error) {
+		var request Request
+		if err := decoder.Unmarshal(body, &request); err != nil {
+			return nil, Errorf(Invalid, "%s: %v", m.Name, err)
+		}
+		reply, err := f(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		return cbor.Marshal(reply)
+	})
+}
+
+// decoder lifts the default caps on lengths, which a large roster passes. The options are valid.
+var decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+
+// HTTPTransport is the Transport of a real node.
+type HTTPTransport struct{ Client *http.Client }
+
+// RoundTrip implements Transport.
+func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, to.URL+prefix+method, bytes.NewReader(request))
+	if err != nil {
+		return nil, err
+	}
+	req.Header.Set("Content-Type", contentType)
+	resp, err := t.Client.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	if resp.StatusCode == http.StatusOK {
+		return body, nil
+	}
+	var failure Error
+	if resp.Header.Get("Content-Type") != contentType || decoder.Unmarshal(body, &failure) != nil {
+		return nil, fmt.Errorf("%s at %s: %s", method, to.URL, resp.Status)
+	}
+	return nil, &failure
+}
+
+// HTTPServer is the Server of a real node.
+type HTTPServer struct{ Mux *http.ServeMux }
+
+// Serve implements Server.
+func (s HTTPServer) Serve(method string, handler Handler) {
+	s.Mux.HandleFunc("POST "+prefix+method, func(w http.ResponseWriter, r *http.Request) {
+		// A web page cannot send this content type to another origin.
+		if r.Header.Get("Content-Type") != contentType {
+			http.Error(w, "want "+contentType, http.StatusUnsupportedMediaType)
+			return
+		}
+		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
+		if err == nil {
+			body, err = handler(r.Context(), body)
+		}
+		w.Header().Set("Content-Type", contentType)
+		if err != nil {
+			w.WriteHeader(http.StatusInternalServerError)
+			body, _ = cbor.Marshal(ErrorOf(err)) // two strings always encode
+		}
+		_, _ = w.Write(body) // a caller that has gone away needs no reply
+	})
+}
