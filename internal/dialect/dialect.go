@@ -1,0 +1,90 @@
+// Package dialect is the PromQL that Terrace speaks: Prometheus 3's, with its experimental syntax
+// switched on, and one more function. Every tier parses and evaluates through it, so that a query has
+// one meaning.
+package dialect
+
+import (
+	"maps"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+const (
+	// Lookback is how far back an instant selector looks for a sample.
+	Lookback = 5 * time.Minute
+	// SubqueryStep is the step of a subquery that names none.
+	SubqueryStep = time.Minute
+	// PooledQuantile is the name of the added function: quantile_over_time_by(q, range, labels...).
+	PooledQuantile = "quantile_over_time_by"
+
+	// These two are the defaults of a Prometheus server.
+	defaultMaxSamples = 50_000_000
+	defaultTimeout    = 2 * time.Minute
+)
+
+var shared = newParser()
+
+func newParser() parser.Parser {
+	functions := maps.Clone(parser.Functions)
+	functions[PooledQuantile] = &parser.Function{
+		Name:       PooledQuantile,
+		ArgTypes:   []parser.ValueType{parser.ValueTypeScalar, parser.ValueTypeMatrix, parser.ValueTypeString},
+		Variadic:   -1,
+		ReturnType: parser.ValueTypeVector,
+	}
+	return parser.NewParser(parser.Options{
+		EnableExperimentalFunctions: true,
+		EnableBinopFillModifiers:    true,
+		EnableUnquotedUTF8Names:     true,
+		Functions:                   functions,
+	})
+}
+
+// Parser returns the dialect's parser, which is safe for concurrent use.
+func Parser() parser.Parser { return shared }
+
+// Parse parses an expression.
+func Parse(query string) (parser.Expr, error) {
+	expr, err := shared.ParseExpr(query)
+	if err != nil {
+		return nil, err
+	}
+	return expr, nil
+}
+
+// NewEngine returns a Prometheus engine that evaluates the dialect. It sets the parser and enables the
+// @ modifier and negative offsets. A zero lookback, subquery step, sample limit or timeout in opts
+// becomes that of a Prometheus server.
+func NewEngine(opts promql.EngineOpts) *promql.Engine {
+	opts.EnableAtModifier, opts.EnableNegativeOffset = true, true
+	if opts.LookbackDelta == 0 {
+		opts.LookbackDelta = Lookback
+	}
+	if opts.NoStepSubqueryIntervalFn == nil {
+		opts.NoStepSubqueryIntervalFn = func(int64) int64 { return SubqueryStep.Milliseconds() }
+	}
+	if opts.MaxSamples == 0 {
+		opts.MaxSamples = defaultMaxSamples
+	}
+	if opts.Timeout == 0 {
+		opts.Timeout = defaultTimeout
+	}
+	opts.Parser = loweringParser{shared, opts.MaxSamples}
+	return promql.NewEngine(opts)
+}
+
+// loweringParser hands the engine only trees that it can evaluate.
+type loweringParser struct {
+	parser.Parser
+	maxSamples int
+}
+
+func (p loweringParser) ParseExpr(query string) (parser.Expr, error) {
+	expr, err := Parse(query)
+	if err == nil {
+		Lower(expr, p.maxSamples)
+	}
+	return expr, err
+}
