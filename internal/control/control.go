@@ -2,8 +2,6 @@
 package control
 
 import (
-	"context"
-
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/wire"
@@ -20,27 +18,6 @@ var (
 	// Report registers an aggregator or engine, and is its heartbeat.
 	Report = wire.Method[NodeReport, wire.Empty]{Name: "controller/report"}
 )
-
-// Client reaches whichever controller replica answers. It is a wire.Transport that ignores the peer it is given.
-type Client struct {
-	Transport wire.Transport
-	URLs      []string
-}
-
-// Ask calls a method on the controller.
-func Ask[Request, Reply any](ctx context.Context, c *Client, m wire.Method[Request, Reply], request Request) (Reply, error) {
-	return m.Call(ctx, c, wire.Peer{}, request)
-}
-
-// RoundTrip implements wire.Transport.
-func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) (reply []byte, err error) {
-	for _, url := range c.URLs {
-		if reply, err = c.Transport.RoundTrip(ctx, wire.Peer{URL: url}, method, request); !wire.Is(err, wire.Unavailable) {
-			break
-		}
-	}
-	return reply, err
-}
 
 // CatalogRequest asks for the catalog.
 type CatalogRequest struct {
@@ -65,6 +42,8 @@ type RostersRequest struct{ Shards []int }
 type RostersReply struct{ Rosters []*plan.Roster }
 
 // EnrolRequest makes an agent a member, and claims and releases sources. Sending it again is harmless.
+// A member that neither enrols nor writes a marker for 50 hours may lose its claims, so an agent that has
+// been idle for a day enrols again before it acknowledges a write.
 type EnrolRequest struct {
 	Agent, Region, URL string
 	// Member is the name on the agent's disk, or empty if the disk has none.
@@ -72,6 +51,7 @@ type EnrolRequest struct {
 	// Budget is the agent's summary memory in bytes.
 	Budget int64
 	// Position is the member's newest. An agent learns its name first, then its position, and then claims.
+	// It also orders requests: a release that could be older than a claim of that source is ignored.
 	Position       plan.Position
 	Claim, Release []plan.Source
 }

@@ -16,6 +16,9 @@ type Catalog struct {
 	// its rosters are current if CatalogWriter has no later marker.
 	Position     Position     `json:"position"`
 	SourceLabels SourceLabels `json:"source_labels"`
+	// Forgotten is the newest time at which a source that is in no roster any more may have samples, or 0.
+	// A pane that reaches back to it may lack that source.
+	Forgotten int64 `json:"forgotten,omitempty"`
 	// Generations are the recent ones, oldest first. At most one is active and at most one is staged.
 	Generations []Generation `json:"generations"`
 	Shards      []Shard      `json:"shards"`

@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"io"
+	"mime"
+	"net/http"
+	"strconv"
+
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+const (
+	jsonType = "application/json"
+	// maxBody bounds a request. A thousand panels with their families of windows take about 3 MiB.
+	maxBody = 32 << 20
+)
+
+// failure is the body of every reply that is not 200.
+type failure struct {
+	Error *wire.Error `json:"error"`
+}
+
+// Register serves the routes on mux. Each POST needs the JSON content type, and is refused to a web page
+// of another origin.
+func Register(mux *http.ServeMux, c *control.Client) {
+	token := func(given *string) { *given = cmp.Or(*given, rand.Text()) }
+	post(mux, c, "plan/check", CheckMethod, func(*PlanRequest) {})
+	post(mux, c, "plan/install", InstallMethod, func(r *PlanRequest) { token(&r.Token) })
+	post(mux, c, "plan/rollback", RollbackMethod, func(r *RollbackRequest) { token(&r.Token) })
+	post(mux, c, "plan/abort", AbortMethod, func(r *AbortRequest) { token(&r.Token) })
+	post(mux, c, "nodes/drain", DrainMethod, func(*DrainRequest) {})
+	mux.HandleFunc("GET "+Prefix+"status", func(w http.ResponseWriter, r *http.Request) {
+		forward(w, r, c, StatusMethod, wire.Empty{})
+	})
+	mux.HandleFunc("GET "+Prefix+"plan", func(w http.ResponseWriter, r *http.Request) {
+		forward(w, r, c, PlansMethod, wire.Empty{})
+	})
+	mux.HandleFunc("GET "+Prefix+"fleet", func(w http.ResponseWriter, r *http.Request) {
+		query := r.URL.Query()
+		offset, err1 := strconv.Atoi(cmp.Or(query.Get("offset"), "0"))
+		limit, err2 := strconv.Atoi(cmp.Or(query.Get("limit"), "0"))
+		if err1 != nil || err2 != nil {
+			refuse(w, http.StatusBadRequest, wire.Errorf(wire.Invalid, "offset and limit must be whole numbers"))
+			return
+		}
+		forward(w, r, c, FleetMethod, FleetRequest{Region: query.Get("region"), Offset: offset, Limit: limit})
+	})
+}
+
+func post[Request, Reply any](mux *http.ServeMux, c *control.Client, route string, m wire.Method[Request, Reply], complete func(*Request)) {
+	origins := http.NewCrossOriginProtection()
+	mux.HandleFunc("POST "+Prefix+route, func(w http.ResponseWriter, r *http.Request) {
+		if err := origins.Check(r); err != nil {
+			refuse(w, http.StatusForbidden, wire.Errorf(wire.Denied, "%v", err))
+			return
+		}
+		if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != jsonType {
+			refuse(w, http.StatusUnsupportedMediaType, wire.Errorf(wire.Invalid, "send the header Content-Type: %s", jsonType))
+			return
+		}
+		var request Request
+		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody))
+		body.DisallowUnknownFields()
+		err := body.Decode(&request)
+		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
+			refuse(w, http.StatusRequestEntityTooLarge, wire.Errorf(wire.TooLarge, "the request is over %d MiB; send fewer queries", maxBody>>20))
+			return
+		}
+		if errors.Is(err, io.EOF) {
+			err = errors.New("it is empty; send a JSON object")
+		}
+		if err != nil {
+			refuse(w, http.StatusBadRequest, wire.Errorf(wire.Invalid, "cannot read the request: %v", err))
+			return
+		}
+		complete(&request)
+		forward(w, r, c, m, request)
+	})
+}
+
+func forward[Request, Reply any](w http.ResponseWriter, r *http.Request, c *control.Client, m wire.Method[Request, Reply], request Request) {
+	reply, err := control.Ask(r.Context(), c, m, request)
+	switch {
+	case err == nil:
+		respond(w, http.StatusOK, reply)
+	case wire.Is(err, wire.Invalid), wire.Is(err, wire.TooLarge):
+		refuse(w, http.StatusBadRequest, wire.ErrorOf(err))
+	case wire.Is(err, wire.Denied):
+		refuse(w, http.StatusForbidden, wire.ErrorOf(err))
+	default:
+		refuse(w, http.StatusServiceUnavailable, wire.ErrorOf(err))
+	}
+}
+
+func refuse(w http.ResponseWriter, status int, err *wire.Error) { respond(w, status, failure{err}) }
+
+func respond[Body any](w http.ResponseWriter, status int, body Body) {
+	w.Header().Set("Content-Type", jsonType)
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // a caller that has gone away needs no reply
+}

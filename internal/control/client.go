@@ -1,0 +1,111 @@
+package control
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// Ping is answered by a replica that can serve.
+var Ping = wire.Method[wire.Empty, wire.Empty]{Name: "controller/ping"}
+
+// Planning starts the name of each method that measures the fleet and plans, which takes seconds.
+const Planning = "controller/planning/"
+
+// patience is how long a call waits before it asks another replica as well, and before it gives up on one.
+type patience struct{ hedge, limit time.Duration }
+
+func patienceFor(method string) patience {
+	switch {
+	case strings.HasPrefix(method, Planning):
+		return patience{hedge: 45 * time.Second, limit: 90 * time.Second}
+	case method == Enrol.Name:
+		return patience{hedge: time.Second, limit: 20 * time.Second}
+	default:
+		return patience{hedge: 250 * time.Millisecond, limit: 5 * time.Second}
+	}
+}
+
+// Client reaches whichever controller replica answers. It is a wire.Transport that ignores the peer it is given.
+// It may send one call to several replicas, so every method of the controller is idempotent.
+type Client struct {
+	Transport wire.Transport
+	URLs      []string
+
+	// preferred indexes the replica that answered last.
+	preferred atomic.Int64
+}
+
+// Ask calls a method on the controller.
+func Ask[Request, Reply any](ctx context.Context, c *Client, m wire.Method[Request, Reply], request Request) (Reply, error) {
+	return m.Call(ctx, c, wire.Peer{}, request)
+}
+
+// RoundTrip implements wire.Transport. It asks each replica at most once: the next when one fails or is slow.
+func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) ([]byte, error) {
+	if len(c.URLs) == 0 {
+		return nil, wire.Errorf(wire.Unavailable, "no controller address is configured")
+	}
+	if strings.HasPrefix(method, Planning) {
+		// Slowness says nothing about such a call, so a quick one picks the replica.
+		if _, err := Ask(ctx, c, Ping, wire.Empty{}); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		replica int
+		reply   []byte
+		err     error
+	}
+	var (
+		wait    = patienceFor(method)
+		first   = int(c.preferred.Load())
+		answers = make(chan answer, len(c.URLs))
+		hedge   = time.NewTimer(wait.hedge)
+		asked   int
+		failure error
+	)
+	defer hedge.Stop()
+	askNext := func() {
+		if asked == len(c.URLs) {
+			return
+		}
+		replica := (first + asked) % len(c.URLs)
+		asked++
+		hedge.Reset(wait.hedge)
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, wait.limit)
+			defer cancel()
+			reply, err := c.Transport.RoundTrip(ctx, wire.Peer{URL: c.URLs[replica]}, method, request)
+			answers <- answer{replica, reply, err}
+		}()
+	}
+	askNext()
+	for failed := 0; failed < len(c.URLs); {
+		select {
+		case <-hedge.C:
+			askNext()
+		case a := <-answers:
+			if !wire.Is(a.err, wire.Unavailable) && !wire.Is(a.err, wire.NotReady) {
+				c.preferred.Store(int64(a.replica))
+				return a.reply, a.err
+			}
+			// A replica that says why it cannot serve is more use to the caller than one that is unreachable.
+			if !wire.Is(failure, wire.NotReady) {
+				failure = a.err
+			}
+			failed++
+			askNext()
+		case <-ctx.Done():
+			// A caller whose deadline is shorter than the hedge must not meet the same silent replica each time.
+			c.preferred.CompareAndSwap(int64(first), int64((first+1)%len(c.URLs)))
+			return nil, wire.Errorf(wire.Unavailable, "no controller replica answered: %v", ctx.Err())
+		}
+	}
+	return nil, wire.Errorf(wire.Unavailable, "no controller replica can serve: %v", failure)
+}
