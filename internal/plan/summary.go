@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
@@ -56,6 +58,8 @@ type Summary struct {
 	K int `json:"k,omitempty"`
 	// Scale is a sketch's resolution: neighbouring bucket edges differ by the factor 2^(2^-Scale).
 	Scale int `json:"scale,omitempty"`
+	// Target is the tightest relative error target of the queries that an approximate summary was planned for.
+	Target float64 `json:"target,omitempty"`
 
 	Grid pane.Grid `json:"grid"`
 	// History is how far back panes are kept. For kinds that merge across time it includes the longest window.
@@ -93,6 +97,14 @@ type Reservation struct {
 type Grouping struct {
 	Labels  []string `json:"labels,omitempty"`
 	Without bool     `json:"without,omitempty"`
+}
+
+// Keeps reports whether the groups of g carry a label.
+func (g Grouping) Keeps(label string) bool {
+	if g.Without && label == labels.MetricName {
+		return false
+	}
+	return slices.Contains(g.Labels, label) != g.Without
 }
 
 // Read is what a query takes from one summary: its groups filtered, merged into coarser ones and read out.
