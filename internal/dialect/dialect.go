@@ -19,6 +19,9 @@ const (
 	// PooledQuantile is the name of the added function: quantile_over_time_by(q, range, labels...).
 	PooledQuantile = "quantile_over_time_by"
 
+	// PrometheusVersion is the release whose parser and engine these are.
+	PrometheusVersion = "3.16.0"
+
 	// These two are the defaults of a Prometheus server.
 	defaultMaxSamples = 50_000_000
 	defaultTimeout    = 2 * time.Minute

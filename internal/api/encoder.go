@@ -1,0 +1,132 @@
+package api
+
+import (
+	"encoding/json"
+	"math"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// flushAt is how much of a response is gathered before it is sent. A large answer is never whole in
+// memory, and the client reads its start while its end is being written.
+const flushAt = 128 << 10
+
+// encoder writes one JSON response. Callers append to buf, and call spill between items.
+type encoder struct {
+	w      http.ResponseWriter
+	status int
+	buf    []byte
+	sent   bool // the header has gone
+	gone   bool // the client has
+
+	steps []stepText // scratch for matrices
+}
+
+var encoders = sync.Pool{New: func() any { return &encoder{buf: make([]byte, 0, 2*flushAt)} }}
+
+func newEncoder(w http.ResponseWriter, status int) *encoder {
+	e := encoders.Get().(*encoder)
+	*e = encoder{w: w, status: status, buf: e.buf[:0], steps: e.steps}
+	return e
+}
+
+// spill sends what has gathered if that is enough. It reports whether the client is still there.
+func (e *encoder) spill() bool {
+	if len(e.buf) >= flushAt {
+		e.flush()
+	}
+	return !e.gone
+}
+
+func (e *encoder) flush() {
+	if !e.sent {
+		e.sent = true
+		e.w.Header().Set("Content-Type", "application/json")
+		e.w.Header().Set("X-Content-Type-Options", "nosniff")
+		e.w.WriteHeader(e.status)
+	}
+	if !e.gone {
+		_, err := e.w.Write(e.buf)
+		e.gone = err != nil
+	}
+	e.buf = e.buf[:0]
+}
+
+func (e *encoder) close() {
+	if !e.sent {
+		e.w.Header().Set("Content-Length", strconv.Itoa(len(e.buf)))
+	}
+	e.flush()
+	e.w = nil
+	encoders.Put(e)
+}
+
+func (e *encoder) raw(text string) { e.buf = append(e.buf, text...) }
+
+// comma goes before item i of a list.
+func (e *encoder) comma(i int) {
+	if i > 0 {
+		e.buf = append(e.buf, ',')
+	}
+}
+
+func list[E any](e *encoder, items []E, write func(*encoder, E)) {
+	e.raw(`[`)
+	for i := 0; i < len(items) && e.spill(); i++ {
+		e.comma(i)
+		write(e, items[i])
+	}
+	e.raw(`]`)
+}
+
+func (e *encoder) string(s string) {
+	for i := range len(s) {
+		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			quoted, _ := json.Marshal(s) // a string always marshals
+			e.buf = append(e.buf, quoted...)
+			return
+		}
+	}
+	e.buf = append(append(append(e.buf, '"'), s...), '"')
+}
+
+func (e *encoder) strings(all []string) { list(e, all, (*encoder).string) }
+
+func (e *encoder) labels(set labels.Labels) {
+	e.raw(`{`)
+	i := 0
+	set.Range(func(l labels.Label) {
+		e.comma(i)
+		i++
+		e.string(l.Name)
+		e.raw(`:`)
+		e.string(l.Value)
+	})
+	e.raw(`}`)
+}
+
+// appendTime appends milliseconds as seconds, with three decimals or none.
+func appendTime(buf []byte, t int64) []byte {
+	if t < 0 {
+		buf, t = append(buf, '-'), -t
+	}
+	buf = strconv.AppendInt(buf, t/1000, 10)
+	if ms := t % 1000; ms != 0 {
+		buf = append(buf, '.', byte('0'+ms/100), byte('0'+ms/10%10), byte('0'+ms%10))
+	}
+	return buf
+}
+
+// appendFloat appends the shortest text that reads back as v, in the form that Prometheus chooses.
+func appendFloat(buf []byte, v float64) []byte {
+	if whole := int64(v); whole != 0 && float64(whole) == v && -1<<53 < whole && whole < 1<<53 {
+		return strconv.AppendInt(buf, whole, 10)
+	}
+	if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
+		return strconv.AppendFloat(buf, v, 'e', -1, 64)
+	}
+	return strconv.AppendFloat(buf, v, 'f', -1, 64)
+}

@@ -1,0 +1,96 @@
+package query
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// Source is where an answer's points come from.
+type Source string
+
+// The sources. A request may insist on FromSummary or FromRaw.
+const (
+	FromSummary Source = "summary"
+	FromRaw     Source = "raw"
+	FromBoth    Source = "mixed"
+)
+
+// DefaultMaxLag is how far behind an answer may be if the caller does not say.
+const DefaultMaxLag = time.Minute
+
+// Request is one instant or range query. Times and Step are milliseconds.
+type Request struct {
+	Query string
+	// Step is 0 for an instant query, whose Start and End are equal.
+	Start, End, Step int64
+	// MaxLag caps how far behind the answer may be. Zero is Prometheus's own timing, which only raw has.
+	MaxLag time.Duration
+	// Source is empty to allow any.
+	Source Source
+	// Lookback is zero for the default.
+	Lookback time.Duration
+}
+
+// Answer is a result and the promises that come with it. Times are Unix milliseconds.
+type Answer struct {
+	// Value is one of package promql's values, or *Columns. It is valid until Close.
+	Value       parser.Value
+	Annotations annotations.Annotations
+
+	Source Source
+	// Generation is the one whose panes were read. It is meaningless for FromRaw.
+	Generation uint64
+	// RelativeError bounds |returned - exact| / |exact| for every point.
+	RelativeError float64
+	// EvaluatedAt is the instant that was evaluated, or the last step.
+	EvaluatedAt int64
+	// AsOf is a moment before which every acknowledged write is reflected.
+	AsOf          int64
+	SourcesBehind int
+	// Reason says why any part came from raw.
+	Reason string
+
+	cleanups []func()
+}
+
+// Close gives the answer's memory to later queries.
+func (a *Answer) Close() {
+	for _, cleanup := range a.cleanups {
+		cleanup()
+	}
+	a.cleanups, a.Value = nil, nil
+}
+
+// Failure is a kind of error that callers treat differently from a failed evaluation.
+type Failure int
+
+// The failures.
+const (
+	// Invalid means that the query is not one that can be evaluated.
+	Invalid Failure = iota + 1
+	// Unavailable means that neither summaries nor raw can answer now. Asking again may help.
+	Unavailable
+	// TooCostly means that the query is past a limit. Asking again will not help.
+	TooCostly
+)
+
+type failure struct {
+	kind Failure
+	error
+}
+
+func (f failure) Unwrap() error { return f.error }
+
+func failf(kind Failure, format string, args ...any) error {
+	return failure{kind, fmt.Errorf(format, args...)}
+}
+
+// FailureOf returns the kind of err, or 0 if it is none of them.
+func FailureOf(err error) Failure {
+	f, _ := errors.AsType[failure](err)
+	return f.kind
+}

@@ -1,0 +1,68 @@
+package query
+
+import (
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/table"
+)
+
+// Columns is a vector or a matrix of floats that is still in the form it was computed in,
+// so that it can be written out without a copy.
+type Columns struct {
+	Table *table.Table
+	// Rows index the series of Table that are in the result, in order. Each has at least one point.
+	Rows []int32
+	// Instant makes it a vector. Table then has one time.
+	Instant bool
+}
+
+// Type implements parser.Value.
+func (c *Columns) Type() parser.ValueType {
+	if c.Instant {
+		return parser.ValueTypeVector
+	}
+	return parser.ValueTypeMatrix
+}
+
+func (c *Columns) String() string { return Plain(c).String() }
+
+// Plain returns an answer's value as one of package promql's.
+func Plain(v parser.Value) parser.Value {
+	c, ok := v.(*Columns)
+	if !ok {
+		return v
+	}
+	matrix := make(promql.Matrix, len(c.Rows))
+	for i, row := range c.Rows {
+		matrix[i] = seriesOf(c.Table, int(row))
+	}
+	if !c.Instant {
+		return matrix
+	}
+	vector := make(promql.Vector, len(matrix))
+	for i, s := range matrix {
+		vector[i] = promql.Sample{Metric: s.Metric, T: c.Table.Times[0]}
+		if len(s.Floats) > 0 {
+			vector[i].F = s.Floats[0].F
+		} else {
+			vector[i].H = s.Histograms[0].H
+		}
+	}
+	return vector
+}
+
+func seriesOf(t *table.Table, row int) promql.Series {
+	s := promql.Series{Metric: t.Series[row]}
+	for i, time := range t.Times {
+		if column := t.Values[i]; row < len(column) && !table.IsAbsent(column[row]) {
+			if s.Floats == nil {
+				s.Floats = make([]promql.FPoint, 0, len(t.Times)-i)
+			}
+			s.Floats = append(s.Floats, promql.FPoint{T: time, F: column[row]})
+		} else if t.Histograms != nil && row < len(t.Histograms[i]) && t.Histograms[i][row] != nil {
+			s.Histograms = append(s.Histograms, promql.HPoint{T: time, H: t.Histograms[i][row]})
+		}
+	}
+	return s
+}

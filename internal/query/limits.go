@@ -1,0 +1,71 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"sync/atomic"
+	"time"
+)
+
+// Limits cap what queries may cost. A zero field means its default. The tags make flags of them.
+type Limits struct {
+	Timeout        time.Duration `name:"query-timeout" help:"Longest that a query may wait and run (default 2m)."`
+	Points         int           `name:"query-max-points" help:"Points that one query may hold in memory (default 50 million)."`
+	RawConcurrency int           `name:"query-raw-concurrency" help:"Raw queries that run at once (default on an engine: half the cores, at least 2)."`
+	RawQueue       int           `name:"query-raw-queue" help:"Raw queries that may wait for their turn (default 1024)."`
+	RawSeries      int64         `name:"query-raw-max-series" help:"Series that one query may fetch from the raw store (default 2 million)."`
+	RawSamples     int64         `name:"query-raw-max-samples" help:"Samples that one query may fetch from the raw store (default 1 billion)."`
+}
+
+// lookupConcurrency is how many label and series look-ups run at once. They mostly wait for the raw store.
+const lookupConcurrency = 16
+
+func (l Limits) withDefaults(besideSummaries bool) Limits {
+	concurrency := max(20, runtime.GOMAXPROCS(0))
+	if besideSummaries {
+		// A raw query uses one core, so the other half stays free for planned ones.
+		concurrency = max(2, runtime.GOMAXPROCS(0)/2)
+	}
+	return Limits{
+		Timeout:        cmp.Or(l.Timeout, 2*time.Minute),
+		Points:         cmp.Or(l.Points, 50_000_000),
+		RawConcurrency: cmp.Or(l.RawConcurrency, concurrency),
+		RawQueue:       cmp.Or(l.RawQueue, 1024),
+		RawSeries:      cmp.Or(l.RawSeries, 2_000_000),
+		RawSamples:     cmp.Or(l.RawSamples, 1_000_000_000),
+	}
+}
+
+// gate lets a few callers in, queues some more in order of arrival, and refuses the rest at once.
+type gate struct {
+	slots   chan struct{}
+	queue   int64
+	waiting atomic.Int64
+}
+
+func newGate(concurrency, queue int) *gate {
+	return &gate{slots: make(chan struct{}, concurrency), queue: int64(queue)}
+}
+
+// enter takes a slot, which the caller must give back with leave.
+func (g *gate) enter(ctx context.Context) error {
+	select {
+	case g.slots <- struct{}{}:
+		return nil
+	default:
+	}
+	defer g.waiting.Add(-1)
+	if g.waiting.Add(1) > g.queue {
+		return failf(Unavailable, "%d requests are reading the raw store and %d more are waiting: try again shortly, "+
+			"or add the busiest queries to the plan", cap(g.slots), g.queue)
+	}
+	select {
+	case g.slots <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (g *gate) leave() { <-g.slots }

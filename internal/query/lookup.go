@@ -1,0 +1,85 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// Lookup asks about the series that match any of Selectors between two times, in Unix milliseconds.
+// Look-ups always read the raw store, uncached: a drop-down must show a series as soon as it is written.
+type Lookup struct {
+	Selectors  [][]*labels.Matcher
+	Start, End int64
+	// Limit lets the store stop after that many results. It may return more. Zero is no limit.
+	Limit int
+}
+
+// LabelNames returns the sorted label names of the series.
+func (e *Engine) LabelNames(ctx context.Context, l Lookup) ([]string, annotations.Annotations, error) {
+	return e.lookUpStrings(ctx, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+		return q.LabelNames(ctx, &storage.LabelHints{Limit: l.Limit}, matchers...)
+	})
+}
+
+// LabelValues returns the sorted values that the series have for a label.
+func (e *Engine) LabelValues(ctx context.Context, name string, l Lookup) ([]string, annotations.Annotations, error) {
+	return e.lookUpStrings(ctx, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+		return q.LabelValues(ctx, name, &storage.LabelHints{Limit: l.Limit}, matchers...)
+	})
+}
+
+func (e *Engine) lookUpStrings(ctx context.Context, l Lookup, ask func(context.Context, storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) (all []string, notes annotations.Annotations, err error) {
+	if len(l.Selectors) == 0 {
+		l.Selectors = [][]*labels.Matcher{nil}
+	}
+	err = e.lookUp(ctx, l, func(ctx context.Context, q storage.Querier) error {
+		for _, matchers := range l.Selectors {
+			found, more, err := ask(ctx, q, matchers)
+			if err != nil {
+				return err
+			}
+			notes.Merge(more)
+			for _, s := range found {
+				all = append(all, strings.Clone(s)) // a TSDB's strings die with its querier
+			}
+		}
+		return nil
+	})
+	slices.Sort(all)
+	return slices.Compact(all), notes, err
+}
+
+// Series returns the label sets of the series, sorted.
+func (e *Engine) Series(ctx context.Context, l Lookup) (all []labels.Labels, notes annotations.Annotations, err error) {
+	err = e.lookUp(ctx, l, func(ctx context.Context, q storage.Querier) error {
+		for _, matchers := range l.Selectors {
+			set := q.Select(ctx, false, &storage.SelectHints{Start: l.Start, End: l.End, Func: "series", Limit: l.Limit}, matchers...)
+			for n := 0; (l.Limit == 0 || n < l.Limit) && set.Next(); n++ {
+				all = append(all, set.At().Labels())
+			}
+			if err := set.Err(); err != nil {
+				return err
+			}
+			notes.Merge(set.Warnings())
+		}
+		return nil
+	})
+	slices.SortFunc(all, labels.Compare)
+	return slices.CompactFunc(all, labels.Equal), notes, err
+}
+
+// lookUp has a gate of its own, so that drop-downs do not queue behind heavy raw queries.
+func (e *Engine) lookUp(ctx context.Context, l Lookup, use func(context.Context, storage.Querier) error) error {
+	ctx, cancel := context.WithTimeout(ctx, e.limits.Timeout)
+	defer cancel()
+	reader := &rawReader{store: e.raw, gate: e.lookupGate, limits: &e.limits}
+	defer reader.close()
+	q := &rawQuerier{reader: reader, mint: l.Start, maxt: l.End}
+	defer func() { _ = q.Close() }() // what was read stands
+	return use(ctx, q)
+}

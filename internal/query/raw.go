@@ -1,0 +1,149 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// countEvery is how many series share one count of samples. Counting a few as they arrive refuses a query
+// before its data is all in memory, for 2% of the cost of reading it. It is prime, so that it does not
+// keep meeting the same bucket of a histogram.
+const countEvery = 61
+
+// rawReader is one request's use of the raw store. It waits for its turn only when the store is first
+// read, meters what is fetched, and marks the store's errors as Unavailable. One goroutine uses it.
+type rawReader struct {
+	store  storage.Queryable
+	gate   *gate
+	limits *Limits
+
+	entered         bool
+	series, samples int64
+}
+
+// close ends the request's turn.
+func (r *rawReader) close() {
+	if r.entered {
+		r.entered = false
+		r.gate.leave()
+	}
+}
+
+// Querier implements storage.Queryable.
+func (r *rawReader) Querier(mint, maxt int64) (storage.Querier, error) {
+	return &rawQuerier{reader: r, mint: mint, maxt: maxt}, nil
+}
+
+type rawQuerier struct {
+	reader     *rawReader
+	mint, maxt int64
+	opened     storage.Querier
+}
+
+func (q *rawQuerier) open(ctx context.Context) error {
+	if q.opened != nil {
+		return nil
+	}
+	if !q.reader.entered {
+		if err := q.reader.gate.enter(ctx); err != nil {
+			return err
+		}
+		q.reader.entered = true
+	}
+	opened, err := q.reader.store.Querier(q.mint, q.maxt)
+	if err == nil {
+		q.opened = opened
+	}
+	return storeError(ctx, err)
+}
+
+func storeError(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	}
+	// The cause is flattened, so that a time-out inside the store's client is not taken for the query's own.
+	return failure{Unavailable, errors.New("the raw store cannot be read; check that it is up, and try again: " + err.Error())}
+}
+
+func (q *rawQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if err := q.open(ctx); err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	return &meteredSet{
+		SeriesSet:  q.opened.Select(ctx, sorted, hints, matchers...),
+		ctx:        ctx,
+		reader:     q.reader,
+		labelsOnly: hints != nil && hints.Func == "series",
+	}
+}
+
+func (q *rawQuerier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	if err := q.open(ctx); err != nil {
+		return nil, nil, err
+	}
+	values, notes, err := q.opened.LabelValues(ctx, name, hints, matchers...)
+	return values, notes, storeError(ctx, err)
+}
+
+func (q *rawQuerier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	if err := q.open(ctx); err != nil {
+		return nil, nil, err
+	}
+	names, notes, err := q.opened.LabelNames(ctx, hints, matchers...)
+	return names, notes, storeError(ctx, err)
+}
+
+func (q *rawQuerier) Close() error {
+	if q.opened == nil {
+		return nil
+	}
+	return q.opened.Close()
+}
+
+type meteredSet struct {
+	storage.SeriesSet
+	ctx        context.Context
+	reader     *rawReader
+	labelsOnly bool
+
+	current storage.Series
+	refusal error
+}
+
+func (s *meteredSet) Next() bool {
+	if s.refusal != nil || !s.SeriesSet.Next() {
+		return false
+	}
+	s.current = s.SeriesSet.At()
+	r := s.reader
+	if r.series++; r.series%countEvery == 0 && !s.labelsOnly {
+		for it := s.current.Iterator(nil); it.Next() != chunkenc.ValNone; {
+			r.samples += countEvery
+		}
+	}
+	const remedy = "narrow its selectors or its time range, add it to the plan, or raise"
+	switch {
+	case r.series > r.limits.RawSeries:
+		s.refusal = failf(TooCostly, "the query needs more than %d series from the raw store: %s --query-raw-max-series", r.limits.RawSeries, remedy)
+	case r.samples > r.limits.RawSamples:
+		s.refusal = failf(TooCostly, "the query needs more than %d samples from the raw store: %s --query-raw-max-samples", r.limits.RawSamples, remedy)
+	}
+	return s.refusal == nil
+}
+
+func (s *meteredSet) At() storage.Series { return s.current }
+
+func (s *meteredSet) Err() error {
+	if s.refusal != nil {
+		return s.refusal
+	}
+	return storeError(s.ctx, s.SeriesSet.Err())
+}
