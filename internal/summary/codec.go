@@ -1,0 +1,158 @@
+package summary
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+)
+
+// The format is described in docs/formats/block.md.
+const (
+	blockVersion = 1
+	// maxShared caps the prefix that a key takes from the one before, and so how far input can expand.
+	maxShared = 512
+	// maxTime keeps arithmetic on decoded times from overflowing.
+	maxTime = 1 << 60
+)
+
+// kinds is indexed by a kind's number on the wire. Only append to it.
+var kinds = []plan.Kind{
+	plan.Sum, plan.Count, plan.Min, plan.Max, plan.TopK, plan.BottomK,
+	plan.Quantile, plan.Series, plan.Pooled, plan.Increase,
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (b *Block) MarshalBinary() ([]byte, error) {
+	size := 32 + len(b.keys.data)/2
+	for _, p := range b.panes {
+		size += 12 + 9*len(p.values) + len(p.cells)
+	}
+	return b.AppendBinary(make([]byte, 0, size))
+}
+
+// AppendBinary implements encoding.BinaryAppender.
+func (b *Block) AppendBinary(out []byte) ([]byte, error) {
+	kind := slices.Index(kinds, b.kind)
+	if kind < 0 {
+		return nil, invalid("cannot encode a block of kind %q", b.kind)
+	}
+	out = append(out, blockVersion, byte(kind), byte(b.scale))
+	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary), uint64(b.Len()), uint64(len(b.keys.data))} {
+		out = binary.AppendUvarint(out, n)
+	}
+	var last GroupKey
+	for i := range b.Len() {
+		key, shared := b.keys.at(i), 0
+		for shared < min(len(key), len(last), maxShared) && key[shared] == last[shared] {
+			shared++
+		}
+		out = binary.AppendUvarint(out, uint64(shared))
+		out = append(binary.AppendUvarint(out, uint64(len(key)-shared)), key[shared:]...)
+		last = key
+	}
+	out = binary.AppendUvarint(out, uint64(len(b.Times)))
+	var before int64
+	for i, p := range b.panes {
+		out, before = binary.AppendVarint(out, b.Times[i]-before), b.Times[i]
+		if p.undecided {
+			out = append(out, 1)
+			continue
+		}
+		out = binary.AppendUvarint(append(out, 0), uint64(len(p.values)))
+		for _, v := range p.values {
+			out = appendNumber(out, v)
+		}
+		out = append(binary.AppendUvarint(out, uint64(len(p.cells))), p.cells...)
+	}
+	return out, nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. It checks all that later code relies on.
+func (b *Block) UnmarshalBinary(data []byte) error {
+	r := reader{b: data}
+	if version := r.uvarint(); version != blockVersion {
+		return invalid("block has format version %d, and this build reads %d: run the same version on all nodes", version, blockVersion)
+	}
+	out := Block{kind: kinds[r.upTo(len(kinds)-1)], scale: r.upTo(MaxScale)}
+	out.Key = pane.Key{Generation: r.uvarint(), Summary: r.upTo(math.MaxInt32)}
+	out.keys = readKeys(&r)
+	out.Times = make([]int64, r.count())
+	out.panes = make([]Pane, len(out.Times))
+	var before int64
+	for i := 0; i < len(out.Times) && !r.bad; i++ {
+		t := before + r.varint()
+		if i > 0 && t <= before || t < -maxTime || t > maxTime {
+			r.fail()
+		}
+		out.Times[i], before = t, t
+		out.panes[i] = out.readPane(&r)
+	}
+	if !r.done() {
+		return invalid("block of %d bytes is malformed", len(data))
+	}
+	*b = out
+	return nil
+}
+
+func readKeys(r *reader) keyList {
+	ends := make([]uint32, r.count())
+	size := r.upTo(min(len(r.b)+len(ends)*maxShared, math.MaxInt32))
+	var data strings.Builder
+	data.Grow(size)
+	key := make([]byte, 0, 256)
+	for i := range ends {
+		key = key[:r.upTo(min(len(key), maxShared))]
+		if key = append(key, r.bytes()...); r.bad || !validKey(key) || data.Len()+len(key) >= size {
+			r.fail()
+			break
+		}
+		data.Write(key)
+		data.WriteByte(0)
+		ends[i] = uint32(data.Len())
+	}
+	if data.Len() != size {
+		r.fail()
+	}
+	return keyList{data.String(), ends}
+}
+
+func (b *Block) readPane(r *reader) Pane {
+	if r.upTo(1) == 1 {
+		return Pane{undecided: true}
+	}
+	values := make([]float64, r.count())
+	if len(values) > b.Len() || len(values) > 0 && !dense(b.kind) {
+		r.fail()
+	}
+	for i := range values {
+		values[i] = r.number()
+	}
+	cells := r.bytes()
+	for c := (reader{b: cells}); len(c.b) > 0; {
+		c.upTo(b.Len() - 1)
+		if payload := c.bytes(); c.bad || !b.validCell(payload) {
+			r.fail()
+			return Pane{}
+		}
+	}
+	return Pane{values: values, cells: append([]byte(nil), cells...)}
+}
+
+func (b *Block) validCell(payload []byte) bool {
+	switch b.kind {
+	case plan.Sum, plan.Series:
+		return validHistogram(payload)
+	case plan.TopK, plan.BottomK:
+		r := reader{b: payload}
+		r.number()
+		return r.done()
+	case plan.Quantile, plan.Pooled:
+		return validSketch(payload, b.scale)
+	default:
+		return false
+	}
+}
