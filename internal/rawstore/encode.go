@@ -1,0 +1,82 @@
+package rawstore
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// Encode returns series as the body of a Remote Write 1.0 request. Metadata is sent once for each family.
+// A series without samples adds only its metadata.
+func Encode(series []Series) []byte {
+	buf := scratch.Get().(*[]byte)
+	defer scratch.Put(buf)
+	b := (*buf)[:0]
+	var one []byte
+	var families map[string]bool
+	var described []byte
+	for _, s := range series {
+		if len(s.Samples) > 0 {
+			one = appendSeries(one[:0], s)
+			b = protowire.AppendBytes(protowire.AppendTag(b, 1, protowire.BytesType), one)
+		}
+		if s.Metadata.IsEmpty() || families[s.Family()] {
+			continue
+		}
+		if families == nil {
+			families = map[string]bool{}
+		}
+		families[s.Family()] = true
+		described = appendMessage(described, 3, &prompb.MetricMetadata{
+			Type: prompb.FromMetadataType(s.Metadata.Type), MetricFamilyName: s.Family(), Help: s.Metadata.Help, Unit: s.Metadata.Unit,
+		})
+	}
+	b = append(b, described...)
+	// Compress into the scratch's tail, so that the result is no larger than it needs to be.
+	plain := len(b)
+	b = slices.Grow(b, snappy.MaxEncodedLen(plain))
+	*buf = b
+	return slices.Clone(snappy.Encode(b[plain:cap(b)], b[:plain]))
+}
+
+// appendSeries writes a prompb.TimeSeries without building one, which would copy every label and sample.
+func appendSeries(b []byte, s Series) []byte {
+	s.Labels.Range(func(l labels.Label) {
+		b = protowire.AppendTag(b, 1, protowire.BytesType)
+		b = protowire.AppendVarint(b, uint64(2+protowire.SizeBytes(len(l.Name))+protowire.SizeBytes(len(l.Value))))
+		b = protowire.AppendString(protowire.AppendTag(b, 1, protowire.BytesType), l.Name)
+		b = protowire.AppendString(protowire.AppendTag(b, 2, protowire.BytesType), l.Value)
+	})
+	for _, sample := range s.Samples {
+		if sample.H != nil {
+			h := prompb.FromFloatHistogram(sample.T, sample.H)
+			b = appendMessage(b, 4, &h)
+			continue
+		}
+		b = protowire.AppendTag(b, 2, protowire.BytesType)
+		b = protowire.AppendVarint(b, uint64(10+protowire.SizeVarint(uint64(sample.T))))
+		b = protowire.AppendFixed64(protowire.AppendTag(b, 1, protowire.Fixed64Type), math.Float64bits(sample.F))
+		b = protowire.AppendVarint(protowire.AppendTag(b, 2, protowire.VarintType), uint64(sample.T))
+	}
+	return b
+}
+
+type message interface {
+	Size() int
+	MarshalToSizedBuffer([]byte) (int, error)
+}
+
+func appendMessage(b []byte, field protowire.Number, m message) []byte {
+	size := m.Size()
+	b = protowire.AppendVarint(protowire.AppendTag(b, field, protowire.BytesType), uint64(size))
+	b = slices.Grow(b, size)[:len(b)+size]
+	_, _ = m.MarshalToSizedBuffer(b[len(b)-size:]) // Generated code that has no way to fail.
+	return b
+}

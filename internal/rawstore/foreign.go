@@ -1,0 +1,228 @@
+package rawstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+)
+
+// foreign keeps Store's promises with only Remote Write and Remote Read, which promise less:
+//
+//   - A store may answer 2xx to an old sample that conflicts with one it holds, and later show either.
+//     So samples that are not the newest of their series are compared first, and conflicts are never sent.
+//   - After a 400 it may have kept all, part or none of the request. So the request is read back,
+//     and what is missing is sent again in ever smaller parts.
+type foreign struct {
+	store storage.Queryable
+	send  func(context.Context, []Series) error
+
+	mu sync.Mutex
+	// newest maps the hash of a series to a time after which, as far as this client knows, it has no samples.
+	newest map[uint64]int64
+}
+
+// maxRemembered bounds foreign.newest under churn. Forgetting costs one read for each origin.
+const maxRemembered = 100_000
+
+// mendable matches the 400s that are about a store's present load, not about the data.
+var mendable = regexp.MustCompile(`(?i)series limit|limit of \d+ exceeded|rate limit|max-series|too many (series|requests|inflight)|too far in the future|timestamp too new`)
+
+func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {
+	return &foreign{store: store, send: send, newest: map[uint64]int64{}}
+}
+
+// attempt is part of a write: series with samples, and where each is in the write.
+type attempt struct {
+	series []Series
+	origin []int
+}
+
+func (a *attempt) add(s Series, origin int) {
+	if len(s.Samples) > 0 {
+		a.series, a.origin = append(a.series, s), append(a.origin, origin)
+	}
+}
+
+func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
+	var all attempt
+	for i, s := range series {
+		all.add(s, i)
+	}
+	described := series[len(all.series):]
+	all, refusals, err := f.dropConflicts(ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	refused, err := f.settle(ctx, all)
+	if err != nil {
+		return nil, err
+	}
+	if len(described) > 0 {
+		// Metadata that a store refuses is no reason to hold back samples.
+		if _, err := f.try(ctx, described); err != nil {
+			return nil, err
+		}
+	}
+	if marker != nil {
+		refused, err := f.settle(ctx, attempt{[]Series{marker.Series()}, []int{0}})
+		if err != nil {
+			return nil, err
+		}
+		if len(refused) > 0 {
+			return nil, fmt.Errorf("the raw store refused marker %d of %q: %s; check this machine's clock", marker.Position, marker.Writer, refused[0].Cause)
+		}
+	}
+	return append(refusals, refused...), nil
+}
+
+// dropConflicts leaves in the samples that the store already shows, since they may be on too few replicas.
+func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Refusal, error) {
+	var doubtful attempt
+	f.mu.Lock()
+	if len(f.newest) > maxRemembered {
+		clear(f.newest)
+	}
+	for i, s := range all.series {
+		hash := s.Labels.Hash()
+		if newest, known := f.newest[hash]; known && s.Samples[0].T > newest {
+			f.newest[hash] = s.Samples[len(s.Samples)-1].T
+		} else {
+			doubtful.add(s, i)
+		}
+	}
+	f.mu.Unlock()
+	if len(doubtful.series) == 0 {
+		return all, nil, nil
+	}
+
+	span, learn := f.spanToRead(doubtful.series)
+	held, err := Compare(ctx, f.store, doubtful.series, span, learn)
+	if err != nil {
+		return attempt{}, nil, fmt.Errorf("checking a write against stored samples: %w", err)
+	}
+	var refusals []Refusal
+	f.mu.Lock()
+	for j, h := range held {
+		s := &all.series[doubtful.origin[j]]
+		if newest, known := f.newest[s.Labels.Hash()]; known || learn {
+			f.newest[s.Labels.Hash()] = max(newest, h.Newest, s.Samples[len(s.Samples)-1].T)
+		}
+		if len(h.Conflicts) > 0 {
+			refusals = append(refusals, Refusal{all.origin[doubtful.origin[j]], h.Conflicts, Conflict})
+			s.Samples = slices.DeleteFunc(slices.Clone(s.Samples), func(s Sample) bool {
+				_, conflicts := slices.BinarySearch(h.Conflicts, s.T)
+				return conflicts
+			})
+		}
+	}
+	f.mu.Unlock()
+	var rest attempt
+	for i, s := range all.series {
+		rest.add(s, all.origin[i])
+	}
+	return rest, refusals, nil
+}
+
+// spanToRead reaches to the end of time if a series is new to this client, so as to learn its newest sample.
+func (f *foreign) spanToRead(series []Series) (span pane.Span, learn bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	span = Hull(series)
+	for _, s := range series {
+		if _, known := f.newest[s.Labels.Hash()]; !known {
+			return pane.Span{From: span.From, To: EndOfTime}, true
+		}
+	}
+	return span, false
+}
+
+// try sends once. It returns the store's reason if that is a refusal for good.
+func (f *foreign) try(ctx context.Context, series []Series) (cause string, err error) {
+	err = f.send(ctx, series)
+	status, ok := errors.AsType[*statusError](err)
+	if !ok || mendable.MatchString(status.text) {
+		return "", err
+	}
+	switch status.status {
+	case http.StatusBadRequest, http.StatusConflict, http.StatusUnprocessableEntity:
+		return "the raw store says: " + status.text, nil
+	}
+	return "", err
+}
+
+// settle sends until the store holds each sample, or has refused it for a reason of its own.
+func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
+	if len(a.series) == 0 {
+		return nil, nil
+	}
+	cause, err := f.try(ctx, a.series)
+	if cause == "" {
+		return nil, err
+	}
+	held, err := Compare(ctx, f.store, a.series, Hull(a.series), false)
+	if err != nil {
+		return nil, fmt.Errorf("reading back a refused write (%s): %w", cause, err)
+	}
+	var refusals []Refusal
+	var missing attempt
+	for i, h := range held {
+		if len(h.Conflicts) > 0 {
+			refusals = append(refusals, Refusal{a.origin[i], h.Conflicts, Conflict})
+		}
+		missing.add(Series{Labels: a.series[i].Labels, Samples: h.Absent}, a.origin[i])
+	}
+	var more []Refusal
+	switch n := len(missing.series); {
+	case n == 0:
+	case n > 1:
+		more, err = f.settleEach(ctx, attempt{missing.series[:n/2], missing.origin[:n/2]}, attempt{missing.series[n/2:], missing.origin[n/2:]})
+	case len(a.series) == 1 && len(a.series[0].Samples) == 1:
+		more = []Refusal{{a.origin[0], []int64{a.series[0].Samples[0].T}, cause}}
+	default:
+		more, err = f.settleSeries(ctx, missing.series[0], missing.origin[0])
+	}
+	return append(refusals, more...), err
+}
+
+func (f *foreign) settleEach(ctx context.Context, attempts ...attempt) ([]Refusal, error) {
+	var all []Refusal
+	for _, a := range attempts {
+		refusals, err := f.settle(ctx, a)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, refusals...)
+	}
+	return all, nil
+}
+
+// settleSeries tries the two ends first. Stores refuse floats for their labels or their age, so if
+// both ends are refused then so is all between, and a long series costs two requests.
+func (f *foreign) settleSeries(ctx context.Context, s Series, origin int) ([]Refusal, error) {
+	part := func(from, to int) (a attempt) {
+		a.add(Series{Labels: s.Labels, Samples: s.Samples[from:to]}, origin)
+		return a
+	}
+	n := len(s.Samples)
+	ends, err := f.settleEach(ctx, part(0, 1), part(max(n-1, 1), n))
+	if err != nil || n <= 2 {
+		return ends, err
+	}
+	floats := !slices.ContainsFunc(s.Samples, func(s Sample) bool { return s.H != nil })
+	if floats && len(ends) == 2 && ends[0].Cause != Conflict && ends[1].Cause != Conflict {
+		for _, sample := range s.Samples[1 : n-1] {
+			ends[0].Times = append(ends[0].Times, sample.T)
+		}
+		return ends, nil
+	}
+	between, err := f.settleEach(ctx, part(1, n/2), part(n/2, n-1))
+	return append(ends, between...), err
+}

@@ -1,0 +1,154 @@
+package rawstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/protofield"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// maxSampledBytes bounds the answer of a store that cannot stream: about 14 million samples.
+const maxSampledBytes = 256 << 20
+
+type remoteQuerier struct {
+	remote   *Remote
+	from, to int64
+
+	mu      sync.Mutex
+	streams []io.Closer
+}
+
+// Select always returns sorted series.
+func (q *remoteQuerier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	from, to := q.from, q.to
+	if hints != nil {
+		from, to = max(from, hints.Start), min(to, hints.End)
+	}
+	from, to = max(from, 0), min(to, EndOfTime)
+	if to < from {
+		return storage.EmptySeriesSet()
+	}
+	if hints != nil && hints.Func == "series" {
+		return q.remote.listSeries(ctx, from, to, hints.Limit, matchers)
+	}
+	query := &prompb.Query{StartTimestampMs: from, EndTimestampMs: to}
+	for _, m := range matchers {
+		// The two enumerations have the same values.
+		query.Matchers = append(query.Matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})
+	}
+	request, err := (&prompb.ReadRequest{
+		Queries:               []*prompb.Query{query},
+		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},
+	}).Marshal()
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	resp, err := q.remote.post(ctx, q.remote.base.JoinPath("/api/v1/read"), snappy.Encode(nil, request), "X-Prometheus-Remote-Read-Version")
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	if strings.HasPrefix(resp.Header.Get("Content-Type"), "application/x-streamed-protobuf") {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.streams = append(q.streams, resp.Body)
+		return newStream(resp.Body, from, to)
+	}
+	defer resp.Body.Close()
+	series, err := readSampled(resp, from, to)
+	if err != nil {
+		return storage.ErrSeriesSet(fmt.Errorf("reading from the raw store: %w", err))
+	}
+	return sortedSet(series)
+}
+
+func (q *remoteQuerier) Close() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, stream := range q.streams {
+		_ = stream.Close()
+	}
+	q.streams = nil
+	return nil
+}
+
+// readSampled reads a prompb.ReadResponse. Samples stay encoded until their series is iterated.
+func readSampled(resp *http.Response, from, to int64) ([]storage.Series, error) {
+	compressed, err := io.ReadAll(io.LimitReader(resp.Body, maxSampledBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if size, _ := snappy.DecodedLen(compressed); max(size, len(compressed)) > maxSampledBytes {
+		return nil, wire.Errorf(wire.TooLarge, "the store does not stream, and its answer is over %d MiB: ask for fewer series or a shorter time", maxSampledBytes>>20)
+	}
+	body, err := snappy.Decode(nil, compressed)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSampled(body, from, to)
+}
+
+func decodeSampled(body []byte, from, to int64) ([]storage.Series, error) {
+	response := protofield.Read(body)
+	if !response.Next() || response.Number != 1 {
+		return nil, errors.New("the answer holds no result")
+	}
+	var series []storage.Series
+	builder := protofield.NewLabels()
+	result := protofield.Read(response.Bytes)
+	for result.Next() {
+		if result.Number != 1 {
+			continue
+		}
+		encoded := result.Bytes
+		fields := protofield.Read(encoded)
+		builder.Reset()
+		for fields.Next() {
+			if fields.Number == 1 {
+				fields.Check(protofield.AddLabel(&builder, fields.Bytes))
+			}
+		}
+		result.Check(fields.Err())
+		builder.Sort()
+		series = append(series, listSeries{builder.Labels(), func() ([]Sample, error) {
+			samples, err := decodeSamples(encoded)
+			return between(samples, from, to), err
+		}})
+	}
+	return series, result.Err()
+}
+
+func decodeSamples(series []byte) ([]Sample, error) {
+	samples := make([]Sample, 0, len(series)/18)
+	fields := protofield.Read(series)
+	for fields.Next() {
+		switch fields.Number {
+		case 2:
+			t, v, err := protofield.Sample(fields.Bytes)
+			fields.Check(err)
+			samples = append(samples, Sample{T: t, F: v})
+		case 4:
+			var h prompb.Histogram
+			fields.Check(h.Unmarshal(fields.Bytes))
+			samples = append(samples, Sample{T: h.Timestamp, H: h.ToFloatHistogram()})
+			fields.Check(samples[len(samples)-1].H.Validate())
+		}
+	}
+	if err := fields.Err(); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(samples, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
+	return samples, nil
+}

@@ -1,0 +1,163 @@
+package rawstore
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/config"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/plan"
+)
+
+// Config says where the raw store is.
+type Config struct {
+	URL        string `name:"raw-url" placeholder:"URL" help:"Base of the raw store's Prometheus API, which includes Remote Read."`
+	WriteURL   string `name:"raw-write-url" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex."`
+	Tenant     string `name:"raw-tenant" help:"Tenant to send as X-Scope-OrgID."`
+	HTTPConfig string `name:"raw-http-config" placeholder:"FILE" help:"Credentials, TLS and headers for the raw store, in the form of Prometheus's http_config."`
+}
+
+// Remote is a Store reached over HTTP. It makes no retries. A call ends when its context does.
+type Remote struct {
+	client *http.Client
+	base   *url.URL
+	tenant string
+	// foreign is nil for Terrace's own store.
+	foreign *foreign
+}
+
+// Dial checks cfg and returns a client. It makes no connection.
+func Dial(cfg Config) (*Remote, error) {
+	base, err := parseURL("--raw-url", cfg.URL)
+	if err != nil {
+		return nil, err
+	}
+	settings := &config.HTTPClientConfig{EnableHTTP2: true}
+	if cfg.HTTPConfig != "" {
+		if settings, _, err = config.LoadHTTPConfigFile(cfg.HTTPConfig); err != nil {
+			return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
+		}
+	}
+	// A redirect would turn a write into a GET, whose 200 would pass for an acknowledgement.
+	settings.FollowRedirects = false
+	dialer := &net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: net.KeepAliveConfig{
+		Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3,
+	}}
+	client, err := config.NewClientFromConfig(*settings, "raw", config.WithDialContextFunc(dialer.DialContext), config.WithIdleConnTimeout(time.Minute))
+	if err != nil {
+		return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
+	}
+	r := &Remote{client: client, base: base, tenant: cfg.Tenant}
+	if cfg.WriteURL != "" {
+		write, err := parseURL("--raw-write-url", cfg.WriteURL)
+		if err != nil {
+			return nil, err
+		}
+		r.foreign = newForeign(r.withMarkers(), func(ctx context.Context, series []Series) error {
+			resp, err := r.post(ctx, write, Encode(series), "X-Prometheus-Remote-Write-Version")
+			if err == nil {
+				discard(resp)
+			}
+			return err
+		})
+	}
+	return r, nil
+}
+
+// parseURL keeps the text out of its error, since it may hold a password.
+func parseURL(flag, text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%s must be an http or https URL, such as http://127.0.0.1:9091", flag)
+	}
+	return u, nil
+}
+
+// Syncs reports whether the store syncs before it acknowledges. If not, a writer should keep
+// its log for a while after each write, and ask Lost before dropping it.
+func (r *Remote) Syncs() bool { return r.foreign == nil }
+
+// Querier implements Store. Closing it ends the reads that are still streaming.
+func (r *Remote) Querier(from, to int64) (storage.Querier, error) {
+	return HideMarkers(r.withMarkers()).Querier(from, to)
+}
+
+func (r *Remote) withMarkers() storage.Queryable {
+	return storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+		return &remoteQuerier{remote: r, from: from, to: to}, nil
+	})
+}
+
+// Markers implements Store.
+func (r *Remote) Markers(ctx context.Context, writer string, after plan.Position) ([]Marker, error) {
+	return readMarkers(ctx, r.withMarkers(), writer, after)
+}
+
+// statusError is an answer other than 2xx.
+type statusError struct {
+	status int
+	place  string
+	text   string
+}
+
+func (e *statusError) Error() string {
+	remedy := ""
+	switch e.status {
+	case http.StatusUnauthorized, http.StatusForbidden:
+		remedy = "; check --raw-http-config and --raw-tenant"
+	case http.StatusNotFound, http.StatusMethodNotAllowed:
+		remedy = "; check --raw-url, and set --raw-write-url if the store is not Terrace's own"
+	}
+	return fmt.Sprintf("the raw store answered %d at %s: %s%s", e.status, e.place, e.text, remedy)
+}
+
+// post sends a compressed protobuf message.
+func (r *Remote) post(ctx context.Context, u *url.URL, body []byte, versionHeader string) (*http.Response, error) {
+	return r.do(ctx, http.MethodPost, u, body, http.Header{
+		"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}, versionHeader: {"0.1.0"},
+	})
+}
+
+// do returns a 2xx response, whose body the caller closes, or an error.
+func (r *Remote) do(ctx context.Context, method string, u *url.URL, body []byte, header http.Header) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, u.String(), bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	req.Header = header
+	req.Header.Set("User-Agent", "terrace")
+	// Every call can be repeated. This unsent header lets net/http do so when an idle connection turns out closed.
+	req.Header["Idempotency-Key"] = nil
+	if r.tenant != "" {
+		req.Header.Set("X-Scope-OrgID", r.tenant)
+	}
+	place := u.Host + "/" + strings.TrimPrefix(u.Path, "/")
+	resp, err := r.client.Do(req)
+	if err != nil {
+		if inner, ok := errors.AsType[*url.Error](err); ok {
+			err = inner.Err // The URL may hold a token.
+		}
+		return nil, fmt.Errorf("cannot reach the raw store at %s: %w", place, err)
+	}
+	if resp.StatusCode/100 != 2 {
+		defer resp.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048))
+		return nil, &statusError{resp.StatusCode, place, strings.TrimSpace(string(text))}
+	}
+	return resp, nil
+}
+
+// discard closes a response so that its connection can be used again.
+func discard(resp *http.Response) {
+	_, _ = io.CopyN(io.Discard, resp.Body, 4096)
+	_ = resp.Body.Close()
+}
