@@ -1,0 +1,195 @@
+// Package agent is the role that runs on each host. It takes writes, forwards them to the raw store,
+// keeps its own copy, and evaluates panes from that copy when its aggregator asks.
+//
+// Three goroutines do the work, and none is in the way of Changes:
+//
+//   - The writer recovers the disk, and then takes one batch at a time through the log, the raw store and
+//     the sample store. It alone issues and publishes positions.
+//   - The keeper refills the sample store from the raw store, checkpoints it and trims it.
+//   - The clerk announces the agent to the controller and releases idle claims.
+//
+// An Agent does no I/O of its own: it has a Disk, a rawstore.Store and a function that reaches the
+// controller. It holds no mutex across a call to any of them, so it runs under testing/synctest.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// Options are an agent's identity and surroundings.
+type Options struct {
+	ID, Region string
+	// URL is where aggregators reach the agent.
+	URL string
+	// Budget is the summary memory in bytes.
+	Budget int64
+	Disk   Disk
+	Raw    rawstore.Store
+	// Foreign says that Raw may acknowledge before it syncs, and may accept a conflicting value without keeping it.
+	Foreign bool
+	// Enrol calls control.Enrol.
+	Enrol func(context.Context, control.EnrolRequest) (control.EnrolReply, error)
+	Log   *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Agent is one life of an agent process. It implements pull.Contributor.
+type Agent struct {
+	opts    Options
+	metrics metrics
+	plans   *plans
+	// live and backfill admit evaluations, so that neither kind waits for the other.
+	live, backfill gate
+
+	// recovered is closed once the disk has been compared with the raw store.
+	// The fields that follow are set before that, and never change.
+	recovered    chan struct{}
+	member       string
+	sourceLabels plan.SourceLabels
+	log          *writeLog
+	local        *local
+	claims       *claims
+
+	// queue is unbuffered: a request that the writer has not taken can still be withdrawn.
+	queue chan *request
+	// waiting tells a stalled writer that a sender is there, and ahead that a reader knows of a later position.
+	waiting, ahead signal
+	chores         signal
+	stopped        chan struct{}
+
+	// These belong to the writer. batches is the number of the last batch.
+	batches    uint64
+	clockAhead bool
+
+	mu       sync.Mutex
+	sequence sequence
+	holdings holdings
+	// unaudited are the writes that a foreign raw store may yet lose, oldest first.
+	unaudited []acknowledged
+	// stalled is why the writer takes no batches, and diskFailure why the last one could not be logged.
+	stalled, diskFailure error
+	// unsynced is about how many samples were added since the last checkpoint.
+	unsynced int
+}
+
+var (
+	errStarting = wire.Errorf(wire.NotReady, "the agent is starting; retry shortly")
+	errStopped  = wire.Errorf(wire.Unavailable, "the agent is shutting down; retry shortly")
+)
+
+// New returns an agent that does nothing until Run is called.
+func New(opts Options) *Agent {
+	a := &Agent{
+		opts:      opts,
+		plans:     newPlans(opts.Budget),
+		live:      make(gate, liveEvaluations),
+		backfill:  newGate(),
+		recovered: make(chan struct{}),
+		queue:     make(chan *request),
+		waiting:   newSignal(),
+		ahead:     newSignal(),
+		chores:    newSignal(),
+		stopped:   make(chan struct{}),
+	}
+	a.metrics = newMetrics(a)
+	return a
+}
+
+// Run works until ctx ends, and then checkpoints. It outlasts any failure of the disk, the raw store or the
+// controller. Its only error is that the controller has given the agent a new identity, which takes a restart.
+func (a *Agent) Run(ctx context.Context) error {
+	err := a.persist(ctx, 0, a.identify)
+	if err == nil {
+		defer a.local.close()
+		err = a.recover(ctx)
+	}
+	if err != nil {
+		close(a.stopped)
+		return nil //nolint:nilerr // Start-up fails only when ctx ends, which is a clean stop.
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { a.runWriter(ctx); close(a.stopped); return nil })
+	group.Go(func() error { a.runKeeper(ctx); return nil })
+	group.Go(func() error { return a.runClerk(ctx) })
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	a.checkpoint()
+	return nil
+}
+
+// Ready returns nil if the agent can take writes, and otherwise why not.
+func (a *Agent) Ready() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.stalled == nil && !a.isRecovered() {
+		return errStarting
+	}
+	return errors.Join(a.stalled, a.diskFailure)
+}
+
+func (a *Agent) isRecovered() bool {
+	select {
+	case <-a.recovered:
+		return true
+	default:
+		return false
+	}
+}
+
+func now() int64 { return time.Now().UnixMilli() }
+
+// signal wakes one goroutine. Signals that it has not yet seen count as one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// gate admits as many holders as its capacity. Unlike a mutex it may be held across I/O:
+// a wait for it can be given up, and does not stop a simulation's clock.
+type gate chan struct{}
+
+func newGate() gate { return make(gate, 1) }
+
+func (g gate) lock()   { g <- struct{}{} }
+func (g gate) unlock() { <-g }
+
+func (g gate) enter(ctx context.Context) error {
+	select {
+	case g <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// sleep waits for d, or for wake if that is not nil.
+func sleep(ctx context.Context, d time.Duration, wake <-chan struct{}) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-wake:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,84 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+const (
+	auditInterval = 30 * time.Second
+	// syncDelay is how long a foreign raw store is given to get an acknowledged write to its disk.
+	syncDelay = 2 * time.Minute
+)
+
+// acknowledged is a batch that the raw store said it has, and the batch's last marker.
+type acknowledged struct {
+	batch    uint64
+	position plan.Position
+	at       time.Time
+}
+
+// expect keeps a batch in the log until a foreign raw store has been seen to hold it for syncDelay.
+func (a *Agent) expect(batch uint64, markers []rawstore.Marker) {
+	if a.opts.Foreign && len(markers) > 0 {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.unaudited = append(a.unaudited, acknowledged{batch, markers[len(markers)-1].Position, time.Now()})
+	}
+}
+
+// audit checks that the raw store still has the markers it acknowledged, and replays the log if not.
+// If the store cannot be asked, the log is kept for the next audit.
+func (a *Agent) audit(ctx context.Context) {
+	pending := a.unaudited // only the writer changes it
+	positions := make([]plan.Position, len(pending))
+	for i, ack := range pending {
+		positions[i] = ack.position
+	}
+	slices.Sort(positions)
+	asked := time.Now()
+	limited, cancel := context.WithTimeout(ctx, attemptTimeout)
+	lost, err := rawstore.Lost(limited, a.opts.Raw, a.member, positions)
+	cancel()
+	if err != nil || lost && a.replay(ctx, pending[0].batch) != nil {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if lost {
+		// The replay's marker now stands for all that it sent.
+		last := a.unaudited[len(a.unaudited)-1]
+		last.batch = pending[0].batch
+		a.unaudited = []acknowledged{last}
+		return
+	}
+	a.unaudited = slices.DeleteFunc(a.unaudited, func(ack acknowledged) bool { return asked.Sub(ack.at) >= syncDelay })
+}
+
+// replay sends the log again, from a batch on. Fresh markers follow, since readers may have read the store
+// while it lacked the samples. Only ctx makes it give up.
+func (a *Agent) replay(ctx context.Context, from uint64) error {
+	a.opts.Log.Warn("the raw store has lost writes that it acknowledged; sending them again")
+	a.metrics.replays.Inc()
+	spans := []pane.Span{nothing}
+	_, err := a.log.read(func(l logged) error {
+		if !l.decided || l.number < from {
+			return nil
+		}
+		kept := occupied(without(l.series, l.refusals))
+		spans = append(spans, changedBy(l.markers).Union(clusters(kept))...)
+		return a.persist(ctx, countSamples(kept), func(ctx context.Context) error {
+			_, err := a.opts.Raw.Write(ctx, kept, nil)
+			return err
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return a.mark(ctx, spans...)
+}

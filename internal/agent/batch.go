@@ -1,0 +1,244 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+const (
+	// clusterGap is the least distance between samples that get markers of their own.
+	clusterGap = int64(5 * time.Minute / time.Millisecond)
+	// maxMarkers bounds a batch's markers, each of which costs a round trip.
+	maxMarkers = 4
+)
+
+// request is one sender's write, waiting for its batch.
+type request struct {
+	series  []rawstore.Series
+	sources []plan.Source
+	newest  int64
+	// mark has spans to store markers for, whatever the samples are.
+	mark []pane.Span
+	done chan outcome
+
+	// places has the index in the batch of each series.
+	places   []int
+	refusals []rawstore.Refusal
+}
+
+type outcome struct {
+	refusals []rawstore.Refusal
+	err      error
+}
+
+// batch is the requests of one commit, merged so that each series appears once.
+type batch struct {
+	number   uint64
+	requests []*request
+	series   []rawstore.Series
+	index    seriesIndex
+	sources  []plan.Source
+	newest   int64
+	// spans are what the markers must cover, and markers all that were ever issued for the batch.
+	spans   []pane.Span
+	markers []rawstore.Marker
+	// latest are the markers issued last, which are the ones to send.
+	latest []rawstore.Marker
+	// unchecked are the sources whose conflicts the sample store could not have known.
+	unchecked []plan.Source
+	// conflicts were taken out before the batch was logged. They index the series as merged.
+	conflicts []rawstore.Refusal
+	// places has the index as merged of each series that is left, and refusals index those left.
+	places   []int
+	refusals []rawstore.Refusal
+}
+
+// seriesIndex finds series by the hash of their labels.
+type seriesIndex map[uint64][]int
+
+func (b *batch) find(l labels.Labels) (int, bool) {
+	for _, i := range b.index[l.Hash()] {
+		if labels.Equal(b.series[i].Labels, l) {
+			return i, true
+		}
+	}
+	return 0, false
+}
+
+// add merges a request into the batch. Of two values for one series and time, the first stays.
+func (b *batch) add(r *request) {
+	if b.index == nil {
+		b.index, b.series = make(seriesIndex, len(r.series)), make([]rawstore.Series, 0, len(r.series))
+	}
+	r.places = make([]int, len(r.series))
+	for i, series := range r.series {
+		place, ok := b.find(series.Labels)
+		if ok {
+			var lost []int64
+			if b.series[place].Samples, lost = mergeSamples(b.series[place].Samples, series.Samples); len(lost) > 0 {
+				r.refusals = append(r.refusals, rawstore.Refusal{Series: i, Times: lost, Cause: rawstore.Conflict})
+			}
+		} else {
+			hash := series.Labels.Hash()
+			place, b.series = len(b.series), append(b.series, series)
+			b.index[hash] = append(b.index[hash], place)
+		}
+		r.places[i] = place
+	}
+	b.requests, b.spans, b.newest = append(b.requests, r), append(b.spans, r.mark...), max(b.newest, r.newest)
+	b.sources = slices.Compact(slices.Sorted(slices.Values(append(b.sources, r.sources...))))
+}
+
+// drop takes out conflicting samples, and series that have no others. Nothing is added afterwards.
+func (b *batch) drop(conflicts []rawstore.Refusal) {
+	b.conflicts, b.index, b.series = conflicts, nil, without(b.series, conflicts)
+	b.places = make([]int, 0, len(b.series))
+	for i, series := range b.series {
+		if !isEmpty(series) {
+			b.places = append(b.places, i)
+		}
+	}
+	b.series = slices.DeleteFunc(b.series, isEmpty)
+}
+
+// mergeSamples returns the union of two runs, and the times at which second's differing value lost.
+func mergeSamples(first, second []rawstore.Sample) (merged []rawstore.Sample, lost []int64) {
+	merged = make([]rawstore.Sample, 0, len(first)+len(second))
+	for len(first) > 0 && len(second) > 0 {
+		switch {
+		case first[0].T < second[0].T:
+			merged, first = append(merged, first[0]), first[1:]
+		case first[0].T > second[0].T:
+			merged, second = append(merged, second[0]), second[1:]
+		default:
+			if !first[0].Same(second[0]) {
+				lost = append(lost, second[0].T)
+			}
+			second = second[1:]
+		}
+	}
+	return append(append(merged, first...), second...), lost
+}
+
+// reply ends each request with err, or else with the refusals of its own samples.
+func (b *batch) reply(err error) {
+	refused := map[int][]rawstore.Refusal{}
+	for _, refusal := range b.conflicts {
+		refused[refusal.Series] = append(refused[refusal.Series], refusal)
+	}
+	for _, refusal := range b.refusals {
+		place := b.places[refusal.Series]
+		refused[place] = append(refused[place], refusal)
+	}
+	for _, r := range b.requests {
+		if err != nil {
+			r.done <- outcome{err: err}
+			continue
+		}
+		for i, place := range r.places {
+			for _, refusal := range refused[place] {
+				times := slices.DeleteFunc(slices.Clone(refusal.Times), func(t int64) bool {
+					_, sent := rawstore.Find(r.series[i].Samples, t)
+					return !sent
+				})
+				if len(times) > 0 {
+					r.refusals = append(r.refusals, rawstore.Refusal{Series: i, Times: times, Cause: refusal.Cause})
+				}
+			}
+		}
+		r.done <- outcome{refusals: r.refusals}
+	}
+	b.requests = nil
+}
+
+// without returns the series less the refused samples. It changes neither argument, and keeps each series' index.
+func without(batch []rawstore.Series, refusals []rawstore.Refusal) []rawstore.Series {
+	if len(refusals) == 0 {
+		return batch
+	}
+	batch = slices.Clone(batch)
+	for _, refusal := range refusals {
+		times, run := slices.Sorted(slices.Values(refusal.Times)), &batch[refusal.Series].Samples
+		*run = slices.DeleteFunc(slices.Clone(*run), func(s rawstore.Sample) bool {
+			_, refused := slices.BinarySearch(times, s.T)
+			return refused
+		})
+	}
+	return batch
+}
+
+// occupied returns the series that have samples.
+func occupied(batch []rawstore.Series) []rawstore.Series {
+	if !slices.ContainsFunc(batch, isEmpty) {
+		return batch
+	}
+	return slices.DeleteFunc(slices.Clone(batch), isEmpty)
+}
+
+func isEmpty(s rawstore.Series) bool { return len(s.Samples) == 0 }
+
+// within returns the samples of each series that lie in a span. It keeps each series' index.
+func within(batch []rawstore.Series, span pane.Span) []rawstore.Series {
+	batch = slices.Clone(batch)
+	for i, series := range batch {
+		from, _ := rawstore.Find(series.Samples, span.From)
+		to, _ := rawstore.Find(series.Samples, span.To+1)
+		batch[i].Samples = series.Samples[from:to]
+	}
+	return batch
+}
+
+func countSamples(batch []rawstore.Series) (n int) {
+	for _, series := range batch {
+		n += len(series.Samples)
+	}
+	return n
+}
+
+// describe returns the sources of some series, sorted, and the time of their newest sample.
+func describe(sourceLabels plan.SourceLabels, batch []rawstore.Series) (sources []plan.Source, newest int64) {
+	for _, series := range batch {
+		if isEmpty(series) {
+			continue
+		}
+		if source, _ := sourceLabels.Of(series.Labels); len(sources) == 0 || source != sources[len(sources)-1] {
+			sources = append(sources, source)
+		}
+		newest = max(newest, series.Samples[len(series.Samples)-1].T)
+	}
+	slices.Sort(sources)
+	return slices.Compact(sources), newest
+}
+
+// clusters returns a few spans that cover the times of all samples.
+func clusters(batch []rawstore.Series) pane.Spans {
+	var runs []pane.Span
+	for _, series := range batch {
+		for _, s := range series.Samples {
+			if last := len(runs) - 1; last >= 0 && s.T >= runs[last].From-clusterGap && s.T <= runs[last].To+clusterGap {
+				runs[last] = pane.Span{From: min(runs[last].From, s.T), To: max(runs[last].To, s.T)}
+			} else {
+				runs = append(runs, pane.Span{From: s.T, To: s.T})
+			}
+		}
+	}
+	return coarsen(pane.Set(runs...))
+}
+
+// coarsen closes all but the widest gaps of a set, so that at most maxMarkers spans are left.
+func coarsen(set pane.Spans) pane.Spans {
+	if len(set) < 2 {
+		return set
+	}
+	hull := pane.Set(set.Hull())
+	gaps := slices.DeleteFunc(hull.Subtract(set), func(g pane.Span) bool { return g.To-g.From < clusterGap })
+	slices.SortStableFunc(gaps, func(a, b pane.Span) int { return cmp.Compare(b.To-b.From, a.To-a.From) })
+	return hull.Subtract(pane.Set(gaps[:min(len(gaps), maxMarkers-1)]...))
+}

@@ -1,0 +1,210 @@
+package agent
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/evaluate"
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+const (
+	// A request is live if no want spans more than livePanes.
+	livePanes       = int64(3 * time.Minute / time.Millisecond)
+	liveEvaluations = 2
+)
+
+var _ pull.Contributor = (*Agent)(nil)
+
+// Serve registers the agent's methods.
+func (a *Agent) Serve(s wire.Server) {
+	pull.AgentChanges.Handle(s, a.Changes)
+	pull.AgentPanes.Handle(s, a.Panes)
+	pull.AgentPrepare.Handle(s, a.Prepare)
+	pull.AgentMeasure.Handle(s, a.Measure)
+}
+
+// answersFor fails unless the agent is that member, and has issued every position up to the one given.
+func (a *Agent) answersFor(member string, position plan.Position) error {
+	if !a.isRecovered() {
+		return errStarting
+	}
+	if member != a.member {
+		return wire.Errorf(wire.Unavailable, "this agent is member %q, not %q", a.member, member)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if position > a.sequence.published {
+		// Usually the reader has seen the marker of the batch under way, and the writer finds nothing to do.
+		a.sequence.claimed = max(a.sequence.claimed, position)
+		a.ahead.send()
+	}
+	if position > a.sequence.issued {
+		return wire.Errorf(wire.NotReady, "the agent is catching up with position %d", position)
+	}
+	return nil
+}
+
+// Changes implements pull.Contributor. It waits for no write and no evaluation.
+func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.ChangesReply, error) {
+	if err := a.answersFor(request.Member, request.After); err != nil {
+		return pull.ChangesReply{}, err
+	}
+	reply, remembered := pull.ChangesReply{Memory: a.plans.used()}, true
+	var held, lacking []plan.Source
+	recent := pane.Span{From: now() - minSlice/2, To: rawstore.EndOfTime}
+	a.mu.Lock()
+	reply.Position = max(a.sequence.published, request.After)
+	if request.After != pull.Now {
+		reply.Changed, remembered = a.sequence.changed(request.After)
+	}
+	for _, source := range request.Sources {
+		if a.holdings.has(source, recent) {
+			held = append(held, source)
+		} else {
+			lacking = append(lacking, source)
+		}
+	}
+	a.mu.Unlock()
+
+	if !remembered {
+		// Every marker up to the published position was stored before this read began.
+		markers, err := a.opts.Raw.Markers(ctx, a.member, request.After)
+		if err != nil {
+			return pull.ChangesReply{}, err
+		}
+		reply.Changed = changedBy(markers)
+	}
+	err := a.local.use(func(store Samples) error {
+		reply.Behind = store.Behind(held)
+		return nil
+	})
+	if err != nil {
+		return pull.ChangesReply{}, err
+	}
+	if len(lacking) > 0 {
+		behind, err := evaluate.Behind(ctx, a.opts.Raw, a.sourceLabels, lacking, now())
+		if err != nil {
+			return pull.ChangesReply{}, err
+		}
+		reply.Behind = append(reply.Behind, behind...)
+	}
+	return reply, nil
+}
+
+// Panes implements pull.Contributor.
+func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pull.PanesReply, err error) {
+	if err := a.answersFor(request.Member, request.Floor); err != nil || len(request.Wants) == 0 {
+		return reply, err
+	}
+	g, err := a.plans.get(request.Wants[0].Key.Generation)
+	if err != nil {
+		return reply, err
+	}
+	lane := a.live
+	var needs []pane.Span
+	for _, want := range request.Wants {
+		if s := g.plan.Summary(want.Key); s != nil && !want.Span.Empty() {
+			first := s.Grid.Next(want.Span.From - 1)
+			needs = append(needs, pane.Span{From: first - s.Reach, To: want.Span.To})
+			if want.Span.To-first > livePanes {
+				lane = a.backfill
+			}
+		}
+	}
+	// Asked before the wait, to refuse at once, and after it, since the holdings may have changed.
+	if err := a.vouch(request, needs); err != nil {
+		return reply, err
+	}
+	if err := lane.enter(ctx); err != nil {
+		return reply, err
+	}
+	defer lane.unlock()
+	sources := make([]plan.Source, len(request.Sources))
+	for i, owned := range request.Sources {
+		sources[i] = owned.Source
+	}
+	err = a.local.use(func(store Samples) error {
+		if err := a.vouch(request, needs); err != nil {
+			return err
+		}
+		reply.Results = g.evaluator.Panes(ctx, store, sources, request.Wants)
+		// A trim may have taken samples from under the evaluation.
+		return a.vouch(request, needs)
+	})
+	if err != nil {
+		return pull.PanesReply{}, err
+	}
+	if lane == a.live {
+		a.plans.meter(g, request.Wants, reply.Results)
+	}
+	return reply, nil
+}
+
+// vouch fails unless the sample store reflects the request's floor and epochs at the needed times.
+// It starts a refill of what is lacking.
+func (a *Agent) vouch(request pull.PanesRequest, needs []pane.Span) (err error) {
+	needs = pane.Set(needs...)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, owned := range request.Sources {
+		if a.holdings.use(owned.Source, owned.Epoch); err == nil && !a.holdings.has(owned.Source, needs...) {
+			a.chores.send()
+			err = wire.Errorf(wire.NotReady, "the agent lacks samples of %s that these panes depend on", owned.Source)
+		}
+	}
+	if request.Floor > a.sequence.published {
+		return wire.Errorf(wire.NotReady, "the agent has yet to apply position %d", request.Floor)
+	}
+	return err
+}
+
+// Prepare implements pull.Contributor. A plan that looks further back than the agent holds starts a refill.
+func (a *Agent) Prepare(_ context.Context, request pull.PrepareRequest) (wire.Empty, error) {
+	if !a.isRecovered() && !request.DryRun {
+		return wire.Empty{}, errStarting
+	}
+	if err := a.plans.prepare(request); err != nil || request.DryRun {
+		return wire.Empty{}, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// After a restart the generations come one by one, and those still to come may need the longer history.
+	if retention := a.plans.retention(); retention > a.holdings.Retention || !slices.ContainsFunc(request.Keep, a.plans.lacks) {
+		a.holdings.Retention = retention
+	}
+	a.chores.send()
+	return wire.Empty{}, nil
+}
+
+// Measure implements pull.Contributor.
+func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply pull.MeasureReply, err error) {
+	if !a.isRecovered() {
+		return reply, errStarting
+	}
+	sources := request.Sources
+	if len(sources) == 0 {
+		sources = nil
+	}
+	a.mu.Lock()
+	recent := pane.Span{From: now() - minSlice/2, To: rawstore.EndOfTime}
+	partial := slices.ContainsFunc(sources, func(source plan.Source) bool { return !a.holdings.has(source, recent) })
+	a.mu.Unlock()
+	if partial { // too small a size would admit a plan that does not fit
+		return reply, wire.Errorf(wire.NotReady, "the agent is refilling its samples from the raw store")
+	}
+	if err := a.backfill.enter(ctx); err != nil {
+		return reply, err
+	}
+	defer a.backfill.unlock()
+	err = a.local.use(func(store Samples) (err error) {
+		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, now())
+		return err
+	})
+	return reply, err
+}

@@ -1,0 +1,220 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+const (
+	// An attempt gets attemptTimeout, and sampleTimeout more for each sample. Each retry gets longer.
+	attemptTimeout = 3 * time.Second
+	sampleTimeout  = 20 * time.Microsecond
+	maxStretch     = 16
+	// Retries are at least minPause apart, and at most maxPause while no sender is waiting.
+	minPause = 100 * time.Millisecond
+	maxPause = 5 * time.Second
+	// markerLife is how far from the clock a marker may be and still be sent again as it is.
+	markerLife = int64(5 * time.Minute / time.Millisecond)
+)
+
+// nothing is the span of a marker that only moves the position on.
+var nothing = pane.Span{From: 0, To: -1}
+
+func timeoutFor(samples int) time.Duration {
+	return attemptTimeout + time.Duration(samples)*sampleTimeout
+}
+
+// persist calls attempt until it succeeds. Meanwhile writes fail, so no backlog grows. Only ctx makes it give up.
+func (a *Agent) persist(ctx context.Context, samples int, attempt func(context.Context) error) error {
+	var complained time.Time
+	for stretch, pause := time.Duration(1), minPause; ; stretch, pause = min(2*stretch, maxStretch), min(2*pause, maxPause) {
+		limited, cancel := context.WithTimeout(ctx, stretch*timeoutFor(samples))
+		err := attempt(limited)
+		cancel()
+		if err == nil {
+			a.stall(nil)
+			return nil
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if time.Since(complained) >= time.Minute {
+			complained = time.Now()
+			a.opts.Log.Warn("writes are refused until this succeeds", "err", err)
+		}
+		a.stall(fmt.Errorf("the agent takes no writes for now; retry: %w", err))
+		if sleep(ctx, minPause, nil) != nil || sleep(ctx, pause-minPause, a.waiting) != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// stall records why the writer takes no batches, and fails the requests that are waiting. nil ends a stall.
+func (a *Agent) stall(err error) {
+	a.mu.Lock()
+	a.stalled = err
+	a.mu.Unlock()
+	for err != nil {
+		select {
+		case r := <-a.queue:
+			r.done <- outcome{err: err}
+		default:
+			return
+		}
+	}
+}
+
+// logMarkers issues markers for a batch, and syncs them to the log in r.
+func (a *Agent) logMarkers(b *batch, r record) error {
+	// A marker vouches for the state file twice over: a disk that knows it is not old, and its position
+	// tells the next process that the member was alive. So doubts about claims reach the disk first.
+	a.claims.touch(nil, 0)
+	if err := a.claims.save(); err != nil {
+		return err
+	}
+	spans := coarsen(pane.Set(b.spans...).Union(a.claims.found(b.sources)))
+	if len(spans) == 0 && len(b.spans) > 0 {
+		spans = pane.Spans{nothing}
+	}
+	a.mu.Lock()
+	r.Batch, r.Markers = b.number, a.sequence.issue(a.member, spans, a.clock(b))
+	a.mu.Unlock()
+	if err := a.log.append(r); err != nil {
+		return err
+	}
+	b.markers, b.latest = append(b.markers, r.Markers...), r.Markers
+	return nil
+}
+
+// forward is the first attempt at a batch. The first marker travels with the samples.
+func (a *Agent) forward(ctx context.Context, b *batch) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeoutFor(countSamples(b.series)))
+	defer cancel()
+	var first *rawstore.Marker
+	rest := b.latest
+	if len(rest) > 0 {
+		first, rest = &rest[0], rest[1:]
+	}
+	if b.refusals, err = a.opts.Raw.Write(ctx, b.series, first); err != nil {
+		return err
+	}
+	if err := a.readBack(ctx, b); err != nil {
+		return err
+	}
+	return a.finish(ctx, b, rest)
+}
+
+// finish stores markers in order. It fails if the batch's claims have lapsed meanwhile, as they do in a long
+// pause: readers may have stopped following the member, so those markers may have told nobody.
+func (a *Agent) finish(ctx context.Context, b *batch, markers []rawstore.Marker) error {
+	for i := range markers {
+		if _, err := a.opts.Raw.Write(ctx, nil, &markers[i]); err != nil {
+			return err
+		}
+	}
+	if len(a.claims.touch(b.sources, b.newest)) > 0 {
+		b.latest = nil
+		return errUnclaimed
+	}
+	if len(b.latest) > 0 {
+		a.claims.marked(time.Now(), b.newest)
+	}
+	return nil
+}
+
+// settle forwards a batch that is in doubt until the raw store decides on it, or ctx ends.
+//
+// It stores the samples, and then fresh markers. The first markers would not do: a reader may have seen
+// them already, and this attempt may store a sample that the first was refused, such as one from the future.
+func (a *Agent) settle(ctx context.Context, b *batch) error {
+	a.stall(errors.New("the agent is waiting for the raw store to decide on an earlier write; retry"))
+	stored, refused := false, 0
+	b.latest = nil
+	return a.persist(ctx, countSamples(b.series), func(ctx context.Context) (err error) {
+		if len(a.claims.touch(b.sources, b.newest)) > 0 {
+			// Another member may have written these sources meanwhile.
+			stored, b.latest, b.unchecked = false, nil, b.sources
+			if err := a.claim(ctx, b.sources, b.newest); err != nil {
+				return err
+			}
+		}
+		if !stored {
+			if b.refusals, err = a.opts.Raw.Write(ctx, b.series, nil); err == nil {
+				err = a.readBack(ctx, b)
+			}
+			if stored = err == nil; !stored {
+				return fmt.Errorf("writing to the raw store: %w", err)
+			}
+		}
+		if len(b.latest) == 0 || max(int64(b.latest[0].Position)-a.clock(b), a.clock(b)-int64(b.latest[0].Position)) > markerLife {
+			if err := a.withdraw(ctx, b); err != nil {
+				return fmt.Errorf("reading markers from the raw store: %w", err)
+			}
+			if err := a.logMarkers(b, record{}); err != nil {
+				return fmt.Errorf("logging a marker: %w", err)
+			}
+		}
+		if err = a.finish(ctx, b, b.latest); err != nil && ctx.Err() == nil && len(b.latest) > 0 {
+			// A store that takes samples and keeps refusing markers disagrees about the time.
+			if refused++; refused%2 == 0 {
+				a.clockAhead = !a.clockAhead && len(b.series) > len(b.refusals)
+			}
+		}
+		return err
+	})
+}
+
+// clock returns the time to issue a batch's positions at. A raw store refuses markers from its future,
+// so an agent whose clock seems to be ahead goes by the samples, which the store took.
+func (a *Agent) clock(b *batch) int64 {
+	if a.clockAhead {
+		return min(now(), b.newest)
+	}
+	return now()
+}
+
+// withdraw takes back positions that were issued while the clock was far ahead, if the raw store never took
+// them. A store that refuses markers from the future would otherwise block writes until that time came.
+func (a *Agent) withdraw(ctx context.Context, b *batch) error {
+	a.mu.Lock()
+	s := a.sequence
+	a.mu.Unlock()
+	if s.issued <= max(s.published, plan.Position(a.clock(b)+markerLife)) {
+		return nil
+	}
+	stored, err := a.opts.Raw.Markers(ctx, a.member, s.published)
+	if err != nil {
+		return err
+	}
+	newest := s.published
+	if len(stored) > 0 {
+		newest = stored[len(stored)-1].Position
+	}
+	b.markers = slices.DeleteFunc(b.markers, func(m rawstore.Marker) bool { return m.Position > newest })
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.sequence.issued = newest
+	return nil
+}
+
+// mark stores markers for spans, in a batch of their own. Only ctx makes it give up.
+func (a *Agent) mark(ctx context.Context, spans ...pane.Span) error {
+	b := &batch{spans: spans}
+	if err := a.persist(ctx, 0, func(context.Context) error { return a.open(b) }); err != nil {
+		return err
+	}
+	if a.forward(ctx, b) != nil {
+		if err := a.settle(ctx, b); err != nil {
+			return err
+		}
+	}
+	a.apply(b)
+	return nil
+}
