@@ -13,6 +13,8 @@ import (
 type accumulator interface {
 	// resize makes room for n groups.
 	resize(n int)
+	// reset empties the accumulator, and keeps its memory. A resize must follow.
+	reset()
 	// add and addHistogram take the value of one input series.
 	add(group int, v float64) bool
 	addHistogram(group int, h *histogram.FloatHistogram) bool
@@ -36,6 +38,8 @@ func newAccumulator(s *plan.Summary, tier plan.Tier, m *meter) accumulator {
 		return &extremes{meter: m, largest: s.Kind == plan.Max}
 	case plan.Quantile, plan.Pooled:
 		return &sketches{meter: m, scale: s.Scale, plain: !folds(s, tier)}
+	case plan.Increase:
+		return &increases{meter: m}
 	default:
 		return &series{meter: m}
 	}

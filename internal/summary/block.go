@@ -35,7 +35,7 @@ func NewBlock(s *plan.Summary, times []int64, keys []GroupKey, panes []Pane) *Bl
 }
 
 // Len returns the number of keys that the block's panes index. A key may be absent from every pane.
-func (b *Block) Len() int { return len(b.keys.ends) }
+func (b *Block) Len() int { return b.keys.n }
 
 // GroupKey returns key i. It shares memory with all the others, so clone one to keep it.
 func (b *Block) GroupKey(i int) GroupKey { return b.keys.at(i) }
@@ -45,12 +45,18 @@ func (b *Block) Pane(i int) Pane { return b.panes[i] }
 
 // Bytes returns the memory that b holds. A slice counts its own panes and all the keys.
 func (b *Block) Bytes() int64 {
-	n := int64(unsafe.Sizeof(*b)) + int64(len(b.keys.data)+4*len(b.keys.ends)+8*len(b.Times))
+	n := int64(unsafe.Sizeof(*b)) + int64(b.keys.bytes()+8*len(b.Times))
 	for _, p := range b.panes {
 		n += p.Bytes()
 	}
 	return n
 }
+
+// KeySet identifies a list of keys. All blocks in a process with the same keys share one copy of them.
+type KeySet struct{ keys keyList }
+
+// Shared returns b's keys and how much of Bytes they are, so that a cache can count each list once.
+func (b *Block) Shared() (KeySet, int64) { return KeySet{b.keys}, int64(b.keys.bytes()) }
 
 // Slice returns a view of the panes in span.
 func (b *Block) Slice(span pane.Span) *Block {

@@ -20,6 +20,8 @@ type Builder struct {
 	// group makes the key that picks a series' part, and key the one that it is kept under.
 	group, key grouper
 	buf        []byte
+	// scanner is nil but for Increase.
+	scanner *riseScanner
 }
 
 // Ref stands for a series in the Builder that returned it.
@@ -27,11 +29,18 @@ type Ref int32
 
 // NewBuilder returns a builder for the panes at times, which are grid times in order.
 func NewBuilder(s *plan.Summary, times []int64, part int) *Builder {
-	return &Builder{
+	b := &Builder{
 		fold: newFold(s, times, plan.Agent), part: part,
 		group: grouper{Grouping: s.Grouping, whole: s.Kind == plan.Series, nameless: s.Kind == plan.Increase},
 		key:   grouper{whole: true},
 	}
+	if s.Kind == plan.Increase {
+		var ok bool
+		if b.scanner, ok = newRiseScanner(s.Grid, s.Reach); !ok {
+			b.fail(invalid("increase of %s has a reach of %d ms, and needs %d", s.Input, s.Reach, IncreaseReach(s.Grid)))
+		}
+	}
+	return b
 }
 
 // Series returns the reference for a series, or false if the caller should skip it: its group belongs to
@@ -76,7 +85,20 @@ func (b *Builder) AddHistogram(ref Ref, i int, h *histogram.FloatHistogram) {
 // AddSamples takes all of one series' float samples for Increase, in order and without staleness markers,
 // from times[0]-Reach on. Call it once for each series.
 func (b *Builder) AddSamples(ref Ref, ts []int64, vs []float64) {
-	clear(b.panes)
+	if b.scanner == nil {
+		clear(b.panes)
+		return
+	}
+	b.scanner.start(ts, vs)
+	for i, t := range b.times {
+		if a, ok := b.panes[i].(*increases); ok {
+			if c := b.scanner.pane(t); c != (rises{}) {
+				a.resize(len(b.keys))
+				a.groups[ref].add(&c)
+				b.checkBytes()
+			}
+		}
+	}
 }
 
 func (b *Builder) added(i int, decided bool) {

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -27,7 +26,7 @@ var kinds = []plan.Kind{
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (b *Block) MarshalBinary() ([]byte, error) {
-	size := 32 + len(b.keys.data)/2
+	size := 32 + b.keys.bytes()/2
 	for _, p := range b.panes {
 		size += 12 + 9*len(p.values) + len(p.cells)
 	}
@@ -41,7 +40,7 @@ func (b *Block) AppendBinary(out []byte) ([]byte, error) {
 		return nil, invalid("cannot encode a block of kind %q", b.kind)
 	}
 	out = append(out, blockVersion, byte(kind), byte(b.scale))
-	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary), uint64(b.Len()), uint64(len(b.keys.data))} {
+	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary), uint64(b.Len())} {
 		out = binary.AppendUvarint(out, n)
 	}
 	var last GroupKey
@@ -99,25 +98,19 @@ func (b *Block) UnmarshalBinary(data []byte) error {
 }
 
 func readKeys(r *reader) keyList {
-	ends := make([]uint32, r.count())
-	size := r.upTo(min(len(r.b)+len(ends)*maxShared, math.MaxInt32))
-	var data strings.Builder
-	data.Grow(size)
-	key := make([]byte, 0, 256)
-	for i := range ends {
-		key = key[:r.upTo(min(len(key), maxShared))]
-		if key = append(key, r.bytes()...); r.bad || !validKey(key) || data.Len()+len(key) >= size {
+	b := newKeyListBuilder()
+	last := 0 // where the key before starts
+	for range r.count() {
+		start := len(b.data)
+		b.data = append(b.data, b.data[last:][:r.upTo(min(start-last, maxShared))]...)
+		if b.data = append(b.data, r.bytes()...); r.bad || len(b.data) > math.MaxInt32 || !validKey(b.data[start:]) {
 			r.fail()
-			break
+			return keyList{}
 		}
-		data.Write(key)
-		data.WriteByte(0)
-		ends[i] = uint32(data.Len())
+		b.endKey()
+		last = start
 	}
-	if data.Len() != size {
-		r.fail()
-	}
-	return keyList{data.String(), ends}
+	return b.finish()
 }
 
 func (b *Block) readPane(r *reader) Pane {
@@ -152,6 +145,8 @@ func (b *Block) validCell(payload []byte) bool {
 		return r.done()
 	case plan.Quantile, plan.Pooled:
 		return validSketch(payload, b.scale)
+	case plan.Increase:
+		return validRises(payload)
 	default:
 		return false
 	}

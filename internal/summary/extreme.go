@@ -18,6 +18,8 @@ type extremes struct {
 
 func (a *extremes) resize(n int) { a.values = extend(a.meter, a.values, n, table.Absent()) }
 
+func (a *extremes) reset() { a.values = a.values[:0] }
+
 func (a *extremes) add(group int, v float64) bool {
 	// Absent is a NaN too.
 	if held := a.values[group]; math.IsNaN(held) || a.largest && v > held || !a.largest && v < held {

@@ -3,7 +3,8 @@ package summary
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
+	"sync"
+	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
@@ -82,32 +83,60 @@ func (g *grouper) appendKey(key []byte, series labels.Labels) []byte {
 // KeepsSeries reports whether the keys of a kind are whole series, which a read does not regroup.
 func KeepsSeries(kind plan.Kind) bool { return kind == plan.Series || ranked(kind) }
 
-// keyList is keys end to end, each followed by a zero. No name is empty, so data alone tells two lists apart.
+// keyList is a list of keys in one interned string, so that all blocks with the same keys share it.
+// The string has the keys end to end, and then the end of each as four bytes. The zero value is empty.
 type keyList struct {
-	data string
-	ends []uint32
+	handle unique.Handle[string]
+	n      int
+}
+
+// keyListBuilder makes a keyList.
+type keyListBuilder struct{ data, ends []byte }
+
+var keyListBuilders = sync.Pool{New: func() any { return new(keyListBuilder) }}
+
+func newKeyListBuilder() *keyListBuilder {
+	b, _ := keyListBuilders.Get().(*keyListBuilder)
+	b.data, b.ends = b.data[:0], b.ends[:0]
+	return b
+}
+
+// endKey ends the key that was appended to data.
+func (b *keyListBuilder) endKey() {
+	b.ends = binary.LittleEndian.AppendUint32(b.ends, uint32(len(b.data)))
+}
+
+// finish uses up b.
+func (b *keyListBuilder) finish() keyList {
+	defer keyListBuilders.Put(b)
+	if len(b.ends) == 0 {
+		return keyList{}
+	}
+	b.data = append(b.data, b.ends...)
+	return keyList{unique.Make(string(b.data)), len(b.ends) / 4}
 }
 
 func newKeyList(keys []GroupKey) keyList {
-	size := len(keys)
+	b := newKeyListBuilder()
 	for _, key := range keys {
-		size += len(key)
+		b.data = append(b.data, key...)
+		b.endKey()
 	}
-	var data strings.Builder
-	data.Grow(size)
-	ends := make([]uint32, len(keys))
-	for i, key := range keys {
-		data.WriteString(string(key))
-		data.WriteByte(0)
-		ends[i] = uint32(data.Len())
+	return b.finish()
+}
+
+func (l keyList) bytes() int {
+	if l.n == 0 {
+		return 0
 	}
-	return keyList{data.String(), ends}
+	return len(l.handle.Value())
 }
 
 func (l keyList) at(i int) GroupKey {
-	var start uint32
-	if i > 0 {
-		start = l.ends[i-1]
+	data := l.handle.Value()
+	end := func(i int) uint32 { return binary.LittleEndian.Uint32([]byte(data[len(data)-4*(l.n-i):][:4])) }
+	if i == 0 {
+		return GroupKey(data[:end(0)])
 	}
-	return GroupKey(l.data[start : l.ends[i]-1])
+	return GroupKey(data[end(i-1):end(i)])
 }

@@ -10,10 +10,17 @@ type Mapping struct {
 	To []int32
 	// Identity promises that every key is kept as the group of the same index.
 	Identity bool
+	// Merges says that two keys may fall in one group. Only a read needs to be told.
+	Merges bool
+	// Keys counts the keys, kept or not. Only a read needs to be told.
+	Keys int
 }
 
 // group returns the group of key i, or -1 if it is left out.
 func (m *Mapping) group(i int) int {
+	if m.Identity {
+		return i
+	}
 	if m.From == nil {
 		return int(m.To[i])
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // memoBytes caps the key lists whose mappings a Merger remembers.
-const memoBytes = 64 << 10
+const memoBytes = 256 << 10
 
 // Merger adds up the blocks of disjoint contributors. It is not safe for concurrent use.
 //
@@ -17,13 +17,13 @@ const memoBytes = 64 << 10
 type Merger struct {
 	*fold
 	// memo has the mappings of key lists seen before. Hosts that run the same services send the same list.
-	memo     map[string][]int32
+	memo     map[keyList][]int32
 	memoSize int
 }
 
 // NewMerger returns a merger of the panes at times, which are grid times in order, on a node of the tier.
 func NewMerger(s *plan.Summary, times []int64, tier plan.Tier) *Merger {
-	return &Merger{fold: newFold(s, times, tier), memo: map[string][]int32{}}
+	return &Merger{fold: newFold(s, times, tier), memo: map[keyList][]int32{}}
 }
 
 // Add adds the panes of b at the times that it shares with the merger. It refuses a block of another summary.
@@ -52,10 +52,10 @@ func (m *Merger) Add(b *Block) error {
 }
 
 func (m *Merger) mapping(keys keyList) []int32 {
-	if to, ok := m.memo[keys.data]; ok {
+	if to, ok := m.memo[keys]; ok {
 		return to
 	}
-	to := make([]int32, len(keys.ends))
+	to := make([]int32, keys.n)
 	for i := range to {
 		key := keys.at(i)
 		group, ok := m.index[key]
@@ -64,8 +64,8 @@ func (m *Merger) mapping(keys keyList) []int32 {
 		}
 		to[i] = group
 	}
-	if size := keyOverhead + len(keys.data) + 4*len(to); m.memoSize+size <= memoBytes {
-		m.memo[keys.data], m.memoSize = to, m.memoSize+size
+	if size := keyOverhead + keys.bytes() + 4*len(to); m.memoSize+size <= memoBytes {
+		m.memo[keys], m.memoSize = to, m.memoSize+size
 	}
 	return to
 }

@@ -18,6 +18,8 @@ type series struct {
 
 func (a *series) resize(n int) { a.values = extend(a.meter, a.values, n, table.Absent()) }
 
+func (a *series) reset() { a.values, a.histograms = a.values[:0], a.histograms[:0] }
+
 func (a *series) free(i int) bool {
 	return table.IsAbsent(a.values[i]) && (i >= len(a.histograms) || a.histograms[i] == nil)
 }

@@ -29,7 +29,7 @@ func (b *Block) Size() Size {
 		}
 		distinct.Insert(key)
 	}
-	size := Size{AgentGroups: int64(b.Len()), KeyBytes: int64(len(b.keys.data) / b.Len()), Distinct: encodeDistinct(distinct)}
+	size := Size{AgentGroups: int64(b.Len()), KeyBytes: int64(b.keys.bytes()/b.Len() - 3), Distinct: encodeDistinct(distinct)}
 	if b.ranking != nil {
 		size.AgentGroups = int64(distinct.Estimate())
 	}

@@ -51,11 +51,6 @@ func bucketOf(v float64, scale int) int32 {
 	return int32(exponent+exponentBias)<<scale + int32(math.Ceil(math.Log2(fraction)*float64(int(1)<<scale)))
 }
 
-// estimate is a value, and the interval that the exact one lies in.
-type estimate struct{ value, low, high float64 }
-
-func exactly(v float64) estimate { return estimate{v, v, v} }
-
 // estimateOf returns what is known of a value in a bucket. The harmonic mean of the edges is equally far,
 // in relative terms, from both.
 func estimateOf(bucket int32, scale int) estimate {
@@ -123,21 +118,21 @@ func (s *sketch) addBins(m *meter, encoded []byte, sign int64) {
 }
 
 // quantile follows Prometheus's: it blends the two values around rank q*(n-1). The blend rises with both,
-// so blending the edges of their buckets bounds it. It reports false if the sketch is empty.
-func (s sketch) quantile(q float64, scale int) (estimate, bool) {
+// so blending the edges of their buckets bounds it.
+func (s sketch) quantile(q float64, scale int) (estimate, presence) {
 	var n int64
 	for _, b := range s {
 		n += b.count
 	}
 	switch {
 	case n <= 0:
-		return estimate{}, false
+		return estimate{}, absent
 	case math.IsNaN(q):
-		return exactly(math.NaN()), true
+		return exactly(math.NaN()), present
 	case q < 0:
-		return exactly(math.Inf(-1)), true
+		return exactly(math.Inf(-1)), present
 	case q > 1:
-		return exactly(math.Inf(1)), true
+		return exactly(math.Inf(1)), present
 	}
 	rank := q * float64(n-1)
 	weight := rank - math.Floor(rank)
@@ -154,14 +149,14 @@ func (s sketch) quantile(q float64, scale int) (estimate, bool) {
 	lower := bucketAt(int64(rank))
 	a := estimateOf(lower, scale)
 	if weight == 0 {
-		return a, true
+		return a, present
 	}
 	b := a
 	if upper != lower {
 		b = estimateOf(upper, scale)
 	}
 	blend := func(a, b float64) float64 { return a*(1-weight) + b*weight }
-	return estimate{blend(a.value, b.value), blend(a.low, b.low), blend(a.high, b.high)}, true
+	return estimate{blend(a.value, b.value), blend(a.low, b.low), blend(a.high, b.high)}, present
 }
 
 // sketches accumulates Quantile and Pooled. Histograms are ignored, as in Prometheus.
@@ -178,6 +173,16 @@ func (a *sketches) resize(n int) {
 	if a.groups = extend(a.meter, a.groups, n, nil); a.plain {
 		a.values = extend(a.meter, a.values, n, nil)
 	}
+}
+
+// reset keeps the buckets, which the next pane is likely to use again.
+func (a *sketches) reset() {
+	for _, bins := range a.groups {
+		for i := range bins {
+			bins[i].count = 0
+		}
+	}
+	clear(a.values)
 }
 
 func (a *sketches) add(group int, v float64) bool {

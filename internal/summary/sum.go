@@ -37,6 +37,8 @@ func (t *total) add(v float64) {
 
 func (a *sums) resize(n int) { a.totals = extend(a.meter, a.totals, n, total{sum: table.Absent()}) }
 
+func (a *sums) reset() { a.totals, a.histograms = a.totals[:0], a.histograms[:0] }
+
 func (a *sums) add(group int, v float64) bool {
 	if a.counting {
 		v = 1

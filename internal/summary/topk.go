@@ -28,6 +28,8 @@ type candidate struct {
 
 func (*ranking) resize(int) {}
 
+func (a *ranking) reset() { a.candidates = a.candidates[:0] }
+
 func (a *ranking) add(i int, v float64) bool {
 	a.candidates = extend(a.meter, a.candidates, len(a.candidates)+1, candidate{series: int32(i), value: v})
 	return true

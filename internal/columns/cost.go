@@ -1,0 +1,38 @@
+package columns
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/summary"
+)
+
+const (
+	// paneOverhead is a pane's header and its place in a tile.
+	paneOverhead = 96
+	tileOverhead = 256
+)
+
+// HistoryBytes returns what Bytes reaches once the store holds s.History of s, if the groups stay the same.
+// It allows for two dictionaries, as a change of groups needs, but adds no other room to grow.
+func HistoryBytes(s *plan.Summary, sh summary.Shape) int64 {
+	// A pane or two may arrive before the oldest is trimmed.
+	step := slices.Min(s.Grid)
+	panes, tiles := summary.Panes(s.Grid, s.History)+2, s.History/tileWidth(s)+2
+	bytes := float64(panes) * (paneOverhead + summary.ContentBytes(s, plan.Engine, sh, step))
+	if s.Kind.AcrossTime() {
+		for _, width := range rollUpWidths {
+			if summary.Panes(s.Grid, width-1) > 1 {
+				bytes += float64(s.History/width+1) * (paneOverhead + summary.ContentBytes(s, plan.Engine, sh, width))
+			}
+		}
+	}
+	keys, dictionaries := sh.Keys(s), int64(2)
+	if s.Kind == plan.TopK || s.Kind == plan.BottomK {
+		// Every pane may bring new series, and every tile a dictionary of its own.
+		keys, dictionaries = min(max(sh.Series, keys), keys*summary.Panes(s.Grid, tileWidth(s))*8/7), tiles
+	}
+	dictionary := dictionaryOverhead + keys*(entryOverhead+2*cmp.Or(sh.KeyBytes, summary.DefaultKeyBytes))
+	return int64(bytes) + dictionaries*dictionary + tiles*(tileOverhead+keys/4)
+}

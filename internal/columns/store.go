@@ -1,0 +1,135 @@
+// Package columns is an engine's store of panes: in memory for reads, and on disk for restarts.
+//
+// A summary's panes are grouped by time into tiles. Each tile indexes a dictionary of keys, which it shares
+// with its neighbours for as long as most of those keys are in use. Writers replace tiles and publish a new
+// snapshot, so a read takes no lock that a write or the disk can hold, and sees each Put whole or not at all.
+package columns
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/table"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// Store holds the panes of any number of summaries. It is safe for concurrent use.
+type Store struct {
+	dir   string
+	log   *slog.Logger
+	views *viewCache
+
+	// disk is held to write or remove files, other than by a shelf that is loading. It comes before any other lock.
+	disk sync.Mutex
+
+	mu      sync.RWMutex
+	shelves map[pane.Key]*shelf
+}
+
+// Open returns the store in dir, which it creates if need be. A summary's files are read when it is first
+// loaded or put.
+func Open(dir string, log *slog.Logger) (*Store, error) {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return nil, fmt.Errorf("open the pane store: %w", err)
+	}
+	return &Store{dir: dir, log: log, views: newViewCache(), shelves: map[pane.Key]*shelf{}}, nil
+}
+
+func (st *Store) shelf(key pane.Key) *shelf {
+	st.mu.RLock()
+	defer st.mu.RUnlock()
+	return st.shelves[key]
+}
+
+// loaded returns the shelf of s, with what the disk had. Loading comes before any change, so a file never
+// overrides a newer pane, and no file is left on disk that the shelf does not know of.
+func (st *Store) loaded(s *plan.Summary) *shelf {
+	sh := st.shelf(s.Key)
+	if sh == nil {
+		st.mu.Lock()
+		if sh = st.shelves[s.Key]; sh == nil {
+			sh = newShelf(s)
+			st.shelves[s.Key] = sh
+		}
+		st.mu.Unlock()
+	}
+	sh.load.Do(func() { st.loadFiles(sh) })
+	return sh
+}
+
+// Load reads what the disk has of s, if that was not done before, and returns the snapped spans held.
+// A bad or missing file holds nothing.
+func (st *Store) Load(s *plan.Summary) pane.Spans { return st.loaded(s).snapshot.Load().held }
+
+// Put replaces panes of s, all or none. parts[p] has the blocks of part p, and each part has every one of the
+// panes once. It fails with wire.OverBudget if s would outgrow Reserved[Engine].
+func (st *Store) Put(s *plan.Summary, parts [][]*summary.Block) error {
+	if len(parts) != max(s.Parts, 1) {
+		return wire.Errorf(wire.Invalid, "summary %v has %d parts, and was given %d", s.Key, max(s.Parts, 1), len(parts))
+	}
+	return st.loaded(s).put(parts, true)
+}
+
+// Read returns the table of r at times, which are grid times in order. It fails with wire.NotReady if a pane
+// that it needs is not held. While the keys of those panes stay the same, so does the slice Table.Series,
+// except for TopK and BottomK.
+func (st *Store) Read(r plan.Read, times []int64) (*table.Table, error) {
+	snap := &snapshot{}
+	if sh := st.shelf(r.Summary.Key); sh != nil {
+		snap = sh.snapshot.Load()
+	}
+	src, err := newSource(snap, r, times)
+	if err != nil {
+		return nil, err
+	}
+	src.view = st.views.get(r, src.dictionaries)
+	return summary.Read(r, src.view.series, times, src)
+}
+
+// Trim forgets the panes of s before a time.
+func (st *Store) Trim(s *plan.Summary, before int64) { st.loaded(s).trim(before) }
+
+// Drop forgets the generations that keep rejects, in memory and on disk.
+func (st *Store) Drop(keep func(generation uint64) bool) {
+	st.disk.Lock()
+	defer st.disk.Unlock()
+	for _, sh := range st.all() {
+		if key := sh.summary.Key; !keep(key.Generation) {
+			st.mu.Lock()
+			delete(st.shelves, key)
+			st.mu.Unlock()
+			st.views.drop(key)
+		}
+	}
+	st.removeGenerations(keep)
+}
+
+func (st *Store) all() []*shelf {
+	st.mu.RLock()
+	defer st.mu.RUnlock()
+	return slices.Collect(maps.Values(st.shelves))
+}
+
+// Bytes returns the memory that a summary's panes and keys hold, which is what Reserved[Engine] caps.
+func (st *Store) Bytes(key pane.Key) int64 {
+	if sh := st.shelf(key); sh != nil {
+		return sh.snapshot.Load().bytes
+	}
+	return 0
+}
+
+// CacheBytes returns the memory that is held to speed up reads of all summaries.
+func (st *Store) CacheBytes() int64 { return st.views.size() }
+
+// LimitCache caps CacheBytes. The default is DefaultCacheBytes.
+func (st *Store) LimitCache(bytes int64) { st.views.setLimit(bytes) }
+
+// Close flushes the store.
+func (st *Store) Close() error { return st.Flush() }
