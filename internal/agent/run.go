@@ -2,9 +2,13 @@ package agent
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/alecthomas/units"
+	"github.com/prometheus/prometheus/config"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/agent/scraper"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/node"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -13,7 +17,8 @@ import (
 
 // Config is an agent's flags.
 type Config struct {
-	Memory units.Base2Bytes `default:"48MiB" help:"Summary memory. A plan that reserves more on this agent is refused."`
+	Memory       units.Base2Bytes `default:"48MiB" help:"Summary memory. A plan that reserves more on this agent is refused."`
+	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes."`
 }
 
 // Run is the agent role. It returns when ctx ends.
@@ -28,6 +33,13 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw raws
 		},
 		Log: n.Log, Metrics: n.Metrics,
 	})
+	var scrapes *config.Config
+	if cfg.ScrapeConfig != "" {
+		var err error
+		if scrapes, err = scraper.Load(cfg.ScrapeConfig, n.Log); err != nil {
+			return fmt.Errorf("--scrape-config: %w", err)
+		}
+	}
 	receiver := remotewrite.Handler(a.Write, remotewrite.Limits{})
 	if err := n.Metrics.Register(receiver); err != nil {
 		return err
@@ -35,5 +47,13 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw raws
 	n.Public.Handle("/api/v1/write", receiver)
 	a.Serve(n.Peers)
 	n.SetReady(a.Ready)
-	return a.Run(ctx)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.Run(ctx) })
+	if scrapes != nil {
+		group.Go(func() error {
+			return scraper.Run(ctx, scrapes, remotewrite.Handler(a.writeScraped, remotewrite.Limits{}), n.Log, n.Metrics)
+		})
+	}
+	return group.Wait()
 }

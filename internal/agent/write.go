@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/remotewrite"
 )
@@ -49,17 +50,34 @@ func (a *Agent) Write(ctx context.Context, series []rawstore.Series) (refusals [
 	if err := a.awaitRecovery(ctx); err != nil {
 		return nil, err
 	}
-	r := &request{series: slices.Clone(series)}
-	for i, s := range r.series {
-		if !slices.ContainsFunc(a.sourceLabels, func(name string) bool { return s.Labels.Get(name) != "" }) {
-			r.series[i].Labels = labels.NewBuilder(s.Labels).Set(a.sourceLabels[0], a.opts.ID).Labels()
-		}
-	}
+	r := &request{series: a.adopt(series, a.sourceLabels)}
 	r.sources, r.newest = describe(a.sourceLabels, r.series)
 	if err := a.claim(ctx, r.sources, r.newest); err != nil {
 		return nil, err
 	}
 	return a.submit(ctx, r)
+}
+
+// writeScraped is Write for the agent's own scrapes. Every host may have a target called localhost:9100,
+// so only the first source label names another source here.
+func (a *Agent) writeScraped(ctx context.Context, series []rawstore.Series) ([]rawstore.Refusal, error) {
+	if err := a.awaitRecovery(ctx); err != nil {
+		return nil, err
+	}
+	return a.Write(ctx, a.adopt(series, a.sourceLabels[:1]))
+}
+
+// adopt returns the series, with the agent as the source of those that have none of the given labels.
+func (a *Agent) adopt(series []rawstore.Series, names plan.SourceLabels) []rawstore.Series {
+	series = slices.Clone(series)
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	for i, s := range series {
+		if !isEmpty(s) && !slices.ContainsFunc(names, func(name string) bool { return s.Labels.Get(name) != "" }) {
+			builder.Reset(s.Labels)
+			series[i].Labels = builder.Set(names[0], a.opts.ID).Labels()
+		}
+	}
+	return series
 }
 
 // awaitRecovery gives start-up a moment to finish. Before it has, the position to claim at is unknown.

@@ -1,0 +1,113 @@
+package memdisk
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/evaluate"
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+// seriesMap is keyed by labels. Its runs of samples are never changed in place.
+type seriesMap map[string]rawstore.Series
+
+// store implements agent.Samples.
+type store struct {
+	disk         mount
+	sourceLabels plan.SourceLabels
+}
+
+// whole runs f unless the store is corrupt.
+func (s store) whole(f func()) func() error {
+	return func() error {
+		err := s.disk.intact()
+		if err == nil {
+			f()
+		}
+		return err
+	}
+}
+
+// Querier reads a copy, so it sees all of an Add or none.
+func (s store) Querier(mint, maxt int64) (storage.Querier, error) {
+	var all []rawstore.Series
+	if err := s.disk.read(s.whole(func() { all = slices.Collect(maps.Values(s.disk.held)) })); err != nil {
+		return nil, err
+	}
+	for i, series := range all {
+		from, _ := rawstore.Find(series.Samples, mint)
+		to, _ := rawstore.Find(series.Samples[from:], min(maxt, rawstore.EndOfTime)+1)
+		all[i].Samples = series.Samples[from : from+to]
+	}
+	view := rawstore.NewMemory()
+	if _, err := view.Write(context.Background(), all, nil); err != nil {
+		return nil, err
+	}
+	return view.Querier(mint, maxt)
+}
+
+func (s store) Check(batch []rawstore.Series) (refusals []rawstore.Refusal, err error) {
+	err = s.disk.read(s.whole(func() {
+		for i, series := range batch {
+			var times []int64
+			held := s.disk.held[series.Labels.String()].Samples
+			for _, sample := range series.Samples {
+				if at, found := rawstore.Find(held, sample.T); found && !held[at].Same(sample) {
+					times = append(times, sample.T)
+				}
+			}
+			if len(times) > 0 {
+				refusals = append(refusals, rawstore.Refusal{Series: i, Times: times, Cause: rawstore.Conflict})
+			}
+		}
+	}))
+	return refusals, err
+}
+
+func (s store) Add(batch []rawstore.Series) error {
+	return s.disk.change("add samples", s.whole(func() {
+		for _, series := range batch {
+			key := series.Labels.String()
+			run := slices.Clone(s.disk.held[key].Samples)
+			for _, sample := range series.Samples {
+				if at, found := rawstore.Find(run, sample.T); found {
+					run[at] = sample
+				} else {
+					run = slices.Insert(run, at, sample)
+				}
+			}
+			s.disk.held[key] = rawstore.Series{Labels: series.Labels, Samples: run}
+		}
+	}))
+}
+
+func (s store) Behind(sources []plan.Source) []pane.Span {
+	spans, _ := evaluate.Behind(context.Background(), s, s.sourceLabels, sources, time.Now().UnixMilli()) // a dead disk has none
+	return spans
+}
+
+func (s store) Sync(note []byte) error {
+	return s.disk.change("sync samples", s.whole(func() { s.disk.synced, s.disk.note = maps.Clone(s.disk.held), note }))
+}
+
+func (s store) Note() (note []byte) {
+	_ = s.disk.read(s.whole(func() { note = s.disk.note })) // a dead disk has none
+	return note
+}
+
+func (s store) Trim(before int64) error {
+	return s.disk.change("trim samples", s.whole(func() {
+		for key, series := range s.disk.held {
+			from, _ := rawstore.Find(series.Samples, before)
+			s.disk.held[key] = rawstore.Series{Labels: series.Labels, Samples: series.Samples[from:]}
+		}
+	}))
+}
+
+func (store) Close() error { return nil }
