@@ -55,7 +55,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, t Transport, to Peer, 
 		body, err = t.RoundTrip(ctx, to, m.Name, body)
 	}
 	if err == nil {
-		err = decoder.Unmarshal(body, &reply)
+		err = Decoder.Unmarshal(body, &reply)
 	}
 	return reply, err
 }
@@ -64,7 +64,7 @@ func (m Method[Request, Reply]) Call(ctx context.Context, t Transport, to Peer, 
 func (m Method[Request, Reply]) Handle(s Server, f func(context.Context, Request) (Reply, error)) {
 	s.Serve(m.Name, func(ctx context.Context, body []byte) ([]byte, error) {
 		var request Request
-		if err := decoder.Unmarshal(body, &request); err != nil {
+		if err := Decoder.Unmarshal(body, &request); err != nil {
 			return nil, Errorf(Invalid, "%s: %v", m.Name, err)
 		}
 		reply, err := f(ctx, request)
@@ -75,8 +75,8 @@ func (m Method[Request, Reply]) Handle(s Server, f func(context.Context, Request
 	})
 }
 
-// decoder lifts the default caps on lengths, which a large roster passes. The options are valid.
-var decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+// Decoder reads CBOR. It lifts the default caps on lengths, which a large roster passes. The options are valid.
+var Decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 
 // HTTPTransport is the Transport of a real node.
 type HTTPTransport struct{ Client *http.Client }
@@ -101,7 +101,7 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 		return body, nil
 	}
 	var failure Error
-	if resp.Header.Get("Content-Type") != contentType || decoder.Unmarshal(body, &failure) != nil {
+	if resp.Header.Get("Content-Type") != contentType || Decoder.Unmarshal(body, &failure) != nil {
 		return nil, fmt.Errorf("%s at %s: %s", method, to.URL, resp.Status)
 	}
 	return nil, &failure

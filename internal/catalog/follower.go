@@ -1,0 +1,224 @@
+// Package catalog is an aggregator's or engine's copy of the catalog, and of the plans and rosters it names.
+// The copy is kept on disk, so a node can restart while the controller is down.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/statefile"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+const (
+	callTimeout = 3 * time.Second
+	pollEvery   = time.Second
+	// Polls are quicker while a generation is staged, since users are waiting for it.
+	stagedPollEvery = 250 * time.Millisecond
+)
+
+// State is one consistent copy. It is immutable, and has the plans of its active and staged generations.
+type State struct {
+	Catalog *plan.Catalog
+	Plans   map[uint64]*plan.Plan
+	Rosters map[int]*plan.Roster
+}
+
+// Follower keeps a State up to date.
+type Follower struct {
+	controller *control.Client
+	raw        rawstore.Store
+	keeper     statefile.Keeper[State]
+	log        *slog.Logger
+	nudge      chan struct{}
+
+	mu      sync.Mutex
+	state   State
+	unsaved bool
+}
+
+// NewFollower starts from what keeper holds, however old.
+func NewFollower(controller *control.Client, raw rawstore.Store, keeper statefile.Keeper[State], log *slog.Logger) *Follower {
+	state, err := keeper.Load()
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			log.Warn("ignoring the saved catalog", "err", err)
+		}
+		state = State{Catalog: &plan.Catalog{}}
+	}
+	return &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: make(chan struct{}, 1)}
+}
+
+// State returns the newest copy.
+func (f *Follower) State() State {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.state
+}
+
+// Catalog returns the newest catalog.
+func (f *Follower) Catalog() *plan.Catalog { return f.State().Catalog }
+
+// Refresh brings in every change committed before the call. It returns the controller's clock.
+func (f *Follower) Refresh(ctx context.Context) (clock int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	old := f.State()
+	reply, err := control.Ask(ctx, f.controller, control.Catalog, control.CatalogRequest{Have: old.Catalog.Revision})
+	if err != nil || reply.Catalog == nil {
+		return reply.Clock, err
+	}
+	plans := map[uint64]*plan.Plan{}
+	for _, g := range reply.Catalog.Generations {
+		if g.State != plan.Active && g.State != plan.Staged {
+			continue
+		}
+		if plans[g.Number] = old.Plans[g.Number]; plans[g.Number] == nil {
+			if plans[g.Number], err = control.Ask(ctx, f.controller, control.Plan, control.PlanRequest{Generation: g.Number}); err != nil {
+				return 0, err
+			}
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.state.Catalog == old.Catalog || f.state.Catalog.Revision < reply.Catalog.Revision {
+		f.state.Catalog, f.state.Plans, f.unsaved = reply.Catalog, plans, true
+	}
+	return reply.Clock, nil
+}
+
+// Vouch returns a copy whose shards and roster positions cover every write acknowledged before the call.
+// It needs either the controller or the raw store. The clock is the controller's, or 0.
+func (f *Follower) Vouch(ctx context.Context) (state State, clock int64, err error) {
+	clock, err = f.Refresh(ctx)
+	if state = f.State(); err == nil {
+		return state, clock, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	later, rawErr := f.raw.Markers(ctx, plan.CatalogWriter, state.Catalog.Position)
+	switch {
+	case rawErr != nil:
+		return state, 0, fmt.Errorf("neither the controller (%w) nor the raw store (%w) answers; restore either", err, rawErr)
+	case len(later) > 0:
+		return state, 0, fmt.Errorf("hosts have enrolled that this node does not know, and the controller does not answer (%w); restore it", err)
+	}
+	return state, 0, nil
+}
+
+// Plan returns the plan of an active or staged generation.
+func (f *Follower) Plan(ctx context.Context, generation uint64) (*plan.Plan, error) {
+	if p := f.State().Plans[generation]; p != nil {
+		return p, nil
+	}
+	if _, err := f.Refresh(ctx); err != nil {
+		return nil, fmt.Errorf("fetching generation %d: %w", generation, err)
+	}
+	if p := f.State().Plans[generation]; p != nil {
+		return p, nil
+	}
+	return nil, wire.Errorf(wire.UnknownPlan, "generation %d is neither active nor staged", generation)
+}
+
+// Roster returns a shard's roster at the given position or later.
+func (f *Follower) Roster(ctx context.Context, shard int, least plan.Position) (*plan.Roster, error) {
+	if r := f.State().Rosters[shard]; r != nil && r.Position >= least {
+		return r, nil
+	}
+	if err := f.FetchRosters(ctx, []int{shard}); err != nil {
+		return nil, fmt.Errorf("fetching the roster of shard %d: %w", shard, err)
+	}
+	if r := f.State().Rosters[shard]; r != nil && r.Position >= least {
+		return r, nil
+	}
+	return nil, wire.Errorf(wire.Unavailable, "the controller has no roster of shard %d at position %d", shard, least)
+}
+
+// FetchRosters brings in the current rosters of some shards.
+func (f *Follower) FetchRosters(ctx context.Context, shards []int) error {
+	if len(shards) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	reply, err := control.Ask(ctx, f.controller, control.Rosters, control.RostersRequest{Shards: shards})
+	if err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	rosters := map[int]*plan.Roster{}
+	maps.Copy(rosters, f.state.Rosters)
+	for _, r := range slices.DeleteFunc(reply.Rosters, func(r *plan.Roster) bool { return r == nil }) {
+		if old := rosters[r.Shard]; old == nil || old.Position < r.Position {
+			rosters[r.Shard], f.unsaved = r, true
+		}
+	}
+	f.state.Rosters = rosters
+	return nil
+}
+
+// Nudge makes Run report without waiting for its next turn.
+func (f *Follower) Nudge() {
+	select {
+	case f.nudge <- struct{}{}:
+	default:
+	}
+}
+
+// Run reports to the controller and polls it until ctx ends. It calls polled after each poll.
+func (f *Follower) Run(ctx context.Context, report func() control.NodeReport, polled func(State)) {
+	reachable := true
+	for {
+		err := f.poll(ctx, report())
+		if (err == nil) != reachable && ctx.Err() == nil {
+			reachable = err == nil
+			f.log.Info("controller", "reachable", reachable, "err", err)
+		}
+		polled(f.State())
+		f.save()
+		pause := pollEvery
+		if c := f.Catalog(); c.Generation(plan.Staged) != 0 || c.Revision == 0 {
+			pause = stagedPollEvery
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.nudge:
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (f *Follower) poll(ctx context.Context, report control.NodeReport) error {
+	reportCtx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := control.Ask(reportCtx, f.controller, control.Report, report); err != nil {
+		return err
+	}
+	_, err := f.Refresh(ctx)
+	return err
+}
+
+func (f *Follower) save() {
+	f.mu.Lock()
+	state, unsaved := f.state, f.unsaved
+	f.unsaved = false
+	f.mu.Unlock()
+	if !unsaved {
+		return
+	}
+	if err := f.keeper.Save(state); err != nil {
+		f.log.Warn("cannot save the catalog; a restart will need the controller", "err", err)
+	}
+}

@@ -1,0 +1,150 @@
+package pull
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// Recent is how long each child's own panes are kept, so that a late child is asked again alone.
+// An older pane is rebuilt from all children.
+const Recent = 3 * time.Minute
+
+// How many children are asked at once. History comes in large blocks, and yields to live panes.
+const (
+	liveFanOut    = 256
+	historyFanOut = 8
+)
+
+// Live reports whether wants are short enough to be for recent panes, rather than for history.
+func Live(wants []Want) bool {
+	return !slices.ContainsFunc(wants, func(w Want) bool { return w.Span.To-w.Span.From > 2*Recent.Milliseconds() })
+}
+
+// Failed returns the same failure for each of wants.
+func Failed(wants []Want, err error) []Result {
+	return slices.Repeat([]Result{{Err: wire.ErrorOf(err)}}, len(wants))
+}
+
+// Results unpacks the outcome of a call for panes.
+func Results(wants []Want, reply PanesReply, err error) []Result {
+	if err == nil && len(reply.Results) != len(wants) {
+		err = wire.Errorf(wire.Invalid, "got %d results for %d wants", len(reply.Results), len(wants))
+	}
+	if err != nil {
+		return Failed(wants, err)
+	}
+	return reply.Results
+}
+
+// Bytes returns the size of the blocks.
+func (r Result) Bytes() int64 {
+	var n int64
+	for _, b := range r.Blocks {
+		n += b.Bytes()
+	}
+	return n
+}
+
+// Gather merges each wanted pane over all children, whose sources must be disjoint.
+// This is where completeness is decided: a want fails unless every child gave each of its panes exactly once.
+func Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, newMerger func(*plan.Summary, []int64) *summary.Merger) []Result {
+	merges := make([]merge, len(wants))
+	for i, want := range wants {
+		s := p.Summary(want.Key)
+		merges[i].times = s.Grid.Times(want.Span)
+		merges[i].merger = newMerger(s, merges[i].times)
+	}
+	var group errgroup.Group
+	group.SetLimit(historyFanOut)
+	if Live(wants) {
+		group.SetLimit(liveFanOut)
+	}
+	for _, child := range children {
+		group.Go(func() error {
+			var open []*merge
+			var asked []Want
+			for i := range merges {
+				if !merges[i].failed() {
+					open, asked = append(open, &merges[i]), append(asked, wants[i])
+				}
+			}
+			if len(asked) > 0 {
+				for i, result := range child(ctx, p, asked) {
+					open[i].add(result)
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // failures are recorded for each want
+	results := make([]Result, len(wants))
+	for i := range merges {
+		results[i] = merges[i].result()
+	}
+	return results
+}
+
+type merge struct {
+	times []int64
+
+	mu     sync.Mutex
+	merger *summary.Merger
+	err    *wire.Error
+}
+
+func (m *merge) failed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.err != nil
+}
+
+func (m *merge) add(child Result) {
+	if child.Err == nil && !covers(child.Blocks, m.times) {
+		child.Err = wire.Errorf(wire.Invalid, "a contributor did not send each pane exactly once")
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.err == nil {
+		m.err = child.Err
+	}
+	for _, b := range child.Blocks {
+		if m.err == nil {
+			m.err = wire.ErrorOf(m.merger.Add(b))
+		}
+	}
+}
+
+func (m *merge) result() Result {
+	if m.err != nil {
+		return Result{Err: m.err}
+	}
+	block, err := m.merger.Block()
+	if err != nil {
+		return Result{Err: wire.ErrorOf(err)}
+	}
+	return Result{Blocks: []*summary.Block{block}}
+}
+
+// covers reports whether blocks, in order, hold exactly the panes at times.
+func covers(blocks []*summary.Block, times []int64) bool {
+	for _, b := range blocks {
+		if b == nil || len(b.Times) > len(times) || !slices.Equal(b.Times, times[:len(b.Times)]) {
+			return false
+		}
+		times = times[len(b.Times):]
+	}
+	return len(times) == 0
+}
+
+// MergeAt returns Gather's newMerger for a tier.
+func MergeAt(tier plan.Tier) func(*plan.Summary, []int64) *summary.Merger {
+	return func(s *plan.Summary, times []int64) *summary.Merger { return summary.NewMerger(s, times, tier) }
+}

@@ -1,0 +1,104 @@
+package pull
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// maxTries bounds the aggregators that one call is offered to.
+const maxTries = 6
+
+// Router sends each call to the best aggregator that answers it. Any aggregator gives the same panes,
+// so failing over needs neither the controller nor the consent of the old one.
+type Router struct {
+	transport wire.Transport
+	catalog   func() *plan.Catalog
+
+	mu sync.Mutex
+	// current is the aggregator that last reported each shard's changes, and so has its panes cached.
+	current map[int]string
+}
+
+// NewRouter routes by the newest catalog.
+func NewRouter(t wire.Transport, catalog func() *plan.Catalog) *Router {
+	return &Router{transport: wire.NewWatcher(t), catalog: catalog, current: map[int]string{}}
+}
+
+// Changes asks what was written to a shard.
+func (r *Router) Changes(ctx context.Context, request ShardChangesRequest) (ShardChangesReply, error) {
+	reply, id, err := try(ctx, r, r.listed(request.Shard), ShardChanges, request)
+	if err != nil {
+		return reply, fmt.Errorf("no aggregator can complete shard %d: %w", request.Shard, err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.current[request.Shard] = id
+	return reply, nil
+}
+
+// Panes returns a Fetch of a shard's panes that reflect at least the cursor that floor then returns.
+func (r *Router) Panes(shard int, floor func() Cursor) Fetch {
+	return func(ctx context.Context, _ *plan.Plan, wants []Want) []Result {
+		r.mu.Lock()
+		first := []string{r.current[shard]}
+		r.mu.Unlock()
+		reply, _, err := try(ctx, r, append(first, r.listed(shard)...), ShardPanes, ShardPanesRequest{Shard: shard, Floor: floor(), Wants: wants})
+		return Results(wants, reply, err)
+	}
+}
+
+// Part has one part of a summary gathered and folded. Parts are dealt round the aggregators.
+func (r *Router) Part(ctx context.Context, request PartPanesRequest) Result {
+	var ids []string
+	for _, n := range r.catalog().Nodes {
+		if n.Tier == plan.Aggregator && !n.Draining && !n.Down {
+			ids = append(ids, n.ID)
+		}
+	}
+	if len(ids) > 0 {
+		first := (request.Want.Key.Summary + request.Want.Part) % len(ids)
+		ids = slices.Concat(ids[first:], ids[:first])
+	}
+	reply, _, err := try(ctx, r, ids, PartPanes, request)
+	return Results([]Want{request.Want}, reply, err)[0]
+}
+
+func (r *Router) listed(shard int) []string {
+	for _, s := range r.catalog().Shards {
+		if s.ID == shard {
+			return s.Aggregators
+		}
+	}
+	return nil
+}
+
+// try calls the preferred aggregators in turn, and then any others. It returns the id of the one that answered.
+func try[Request, Reply any](ctx context.Context, r *Router, preferred []string, m wire.Method[Request, Reply], request Request) (reply Reply, id string, err error) {
+	catalog := r.catalog()
+	ids := slices.Clone(preferred)
+	for _, n := range catalog.Nodes {
+		if n.Tier == plan.Aggregator && !n.Down {
+			ids = append(ids, n.ID)
+		}
+	}
+	err = wire.Errorf(wire.Unavailable, "no aggregator has registered; start one")
+	var tried []string
+	for _, id := range ids {
+		n, known := catalog.Node(id)
+		if !known || slices.Contains(tried, id) {
+			continue
+		}
+		if reply, err = m.Call(ctx, r.transport, wire.Peer{ID: n.ID, URL: n.URL}, request); err == nil {
+			return reply, id, nil
+		}
+		if tried = append(tried, id); len(tried) == maxTries || ctx.Err() != nil {
+			break
+		}
+	}
+	return reply, "", err
+}

@@ -1,0 +1,95 @@
+package wire
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// Ping is served by every node, and does nothing.
+var Ping = Method[Empty, Empty]{Name: "ping"}
+
+// ServePing registers Ping.
+func ServePing(s Server) {
+	Ping.Handle(s, func(context.Context, Empty) (Empty, error) { return Empty{}, nil })
+}
+
+const (
+	// pingEvery is how long a call runs before, and between, checks that its peer still answers.
+	pingEvery   = time.Second
+	pingTimeout = 2 * time.Second
+)
+
+// Watcher is a Transport that tells a slow call from a silent peer. A call may take as long as its peer
+// keeps answering pings. A peer that does not is down: calls to it fail at once, until a ping gets through.
+// This only decides whom to ask. No answer depends on it being right.
+type Watcher struct {
+	transport Transport
+
+	mu sync.Mutex
+	// down maps each silent peer to whether a ping is on its way.
+	down map[Peer]bool
+}
+
+// NewWatcher watches the calls that go through t.
+func NewWatcher(t Transport) *Watcher { return &Watcher{transport: t, down: map[Peer]bool{}} }
+
+// RoundTrip implements Transport.
+func (w *Watcher) RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error) {
+	if w.isDown(ctx, to) {
+		return nil, silent(to)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watch := time.AfterFunc(pingEvery, func() {
+		for w.ping(ctx, to) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(pingEvery):
+			}
+		}
+		if ctx.Err() == nil {
+			w.mu.Lock()
+			if _, known := w.down[to]; !known {
+				w.down[to] = false
+			}
+			w.mu.Unlock()
+			cancel(silent(to))
+		}
+	})
+	defer watch.Stop()
+	reply, err := w.transport.RoundTrip(ctx, to, method, request)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return reply, err
+}
+
+func silent(p Peer) error { return Errorf(Unavailable, "%s at %s does not answer", p.ID, p.URL) }
+
+func (w *Watcher) ping(ctx context.Context, to Peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, err := Ping.Call(ctx, w.transport, to, Empty{})
+	return err == nil
+}
+
+// isDown reports whether a peer is down, and if so has it pinged in the background.
+func (w *Watcher) isDown(ctx context.Context, to Peer) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	pinging, down := w.down[to]
+	if down && !pinging {
+		w.down[to] = true
+		go func() {
+			up := w.ping(context.WithoutCancel(ctx), to)
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			if w.down[to] = false; up {
+				delete(w.down, to)
+			}
+		}()
+	}
+	return down
+}
