@@ -222,3 +222,11 @@ func (f *Follower) save() {
 		f.log.Warn("cannot save the catalog; a restart will need the controller", "err", err)
 	}
 }
+
+// Ready fails until the node has a catalog.
+func (f *Follower) Ready() error {
+	if f.Catalog().Revision == 0 {
+		return errors.New("no controller has answered yet; check --controllers")
+	}
+	return nil
+}

@@ -29,16 +29,16 @@ func NewRouter(t wire.Transport, catalog func() *plan.Catalog) *Router {
 	return &Router{transport: wire.NewWatcher(t), catalog: catalog, current: map[int]string{}}
 }
 
-// Changes asks what was written to a shard.
-func (r *Router) Changes(ctx context.Context, request ShardChangesRequest) (ShardChangesReply, error) {
+// Changes asks what was written to a shard. It also returns the id of the aggregator that answered.
+func (r *Router) Changes(ctx context.Context, request ShardChangesRequest) (ShardChangesReply, string, error) {
 	reply, id, err := try(ctx, r, r.listed(request.Shard), ShardChanges, request)
 	if err != nil {
-		return reply, fmt.Errorf("no aggregator can complete shard %d: %w", request.Shard, err)
+		return reply, "", fmt.Errorf("no aggregator can complete shard %d: %w", request.Shard, err)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.current[request.Shard] = id
-	return reply, nil
+	return reply, id, nil
 }
 
 // Panes returns a Fetch of a shard's panes that reflect at least the cursor that floor then returns.

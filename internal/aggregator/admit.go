@@ -1,0 +1,85 @@
+package aggregator
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// contributors returns those of the shards' current rosters. They are the caller's own.
+func (a *Aggregator) contributors(ctx context.Context, shards []int) ([]*contributor, error) {
+	if err := a.follower.FetchRosters(ctx, shards); err != nil {
+		return nil, err
+	}
+	var all []*contributor
+	for _, id := range shards {
+		roster, err := a.follower.Roster(ctx, id, 0)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, newView(roster, view{}, a.recent).contributors...)
+	}
+	return all, nil
+}
+
+// prepare lets each agent that answers veto a plan. One that does not is asked when it returns,
+// and stood in for if it has no room.
+func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareRequest) (wire.Empty, error) {
+	contributors, err := a.contributors(ctx, request.Shards)
+	if err != nil {
+		return wire.Empty{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return wire.Empty{}, each(ctx, len(contributors), func(ctx context.Context, i int) error {
+		if owner := contributors[i].owner; owner != nil {
+			if _, err := pull.AgentPrepare.Call(ctx, a.agents, peerOf(owner.Member), request.PrepareRequest); wire.Is(err, wire.OverBudget) {
+				return wire.Errorf(wire.OverBudget, "agent %s: %v", owner.Name, err)
+			}
+		}
+		return nil
+	})
+}
+
+// measure merges the sizes of the contributors that can be measured in time. One that is left out can
+// only make a reservation too small, which run-time caps then catch.
+func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+	contributors, err := a.contributors(ctx, request.Shards)
+	if err != nil {
+		return pull.MeasureReply{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	total := make([]summary.Size, len(request.Summaries))
+	return pull.MeasureReply{Sizes: total}, each(ctx, len(contributors), func(ctx context.Context, i int) error {
+		sizes, err := a.measureOne(ctx, contributors[i], request.Summaries)
+		if err != nil || len(sizes) != len(total) {
+			a.log.Debug("left out of a measurement", "source", contributors[i].sources[0].Source, "err", err)
+			return nil
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for j, size := range sizes {
+			total[j] = total[j].Merge(size)
+		}
+		return nil
+	})
+}
+
+const measureTimeout = 15 * time.Second
+
+func (a *Aggregator) measureOne(ctx context.Context, c *contributor, summaries []*plan.Summary) ([]summary.Size, error) {
+	if c.owner != nil {
+		reply, err := pull.AgentMeasure.Call(ctx, a.agents, peerOf(c.owner.Member), pull.MeasureRequest{Summaries: summaries, Sources: c.sourceNames()})
+		if err == nil {
+			return reply.Sizes, nil
+		}
+	}
+	return a.standIns.measure(ctx, a.follower.Catalog().SourceLabels, c.sourceNames(), summaries, a.clock())
+}

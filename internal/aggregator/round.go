@@ -1,0 +1,142 @@
+package aggregator
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/pull"
+)
+
+const (
+	// muster is how long a round waits before it begins, so that one serves all the engines that ask together.
+	muster = 20 * time.Millisecond
+	// patience is how long a member gets to say what changed, even if it answers pings.
+	patience = 4 * time.Second
+)
+
+// question is what a round asks about one member.
+type question struct {
+	member  plan.Member
+	after   plan.Position
+	sources []plan.Source
+}
+
+type answer struct {
+	pull.ChangesReply
+	// late means that the answer came from the member's markers in the raw store, and has no progress.
+	late bool
+}
+
+// round asks every member what changed, and then moves the view in one step. The caller holds the turn.
+func (s *shard) round(ctx context.Context, least plan.Position) error {
+	time.Sleep(muster)
+	roster, err := s.follower.Roster(ctx, s.id, least)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.begun++
+	s.mu.Unlock()
+
+	next := s.view
+	if roster != next.roster {
+		next = newView(roster, s.view, s.recent)
+	}
+	answers, err := s.askAll(ctx, s.questions(next))
+	if err != nil {
+		return err
+	}
+	byWriter := make(map[*writer]answer, len(answers))
+	for i, w := range next.writers {
+		byWriter[w] = answers[i]
+	}
+	news := make([]news, len(next.contributors))
+	err = each(ctx, len(news), func(ctx context.Context, i int) (err error) {
+		news[i], err = s.newsOf(ctx, next.contributors[i], byWriter)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.view, s.ended, s.endedAt = next, s.begun, time.Now()
+	var changed []pane.Span
+	for i, w := range next.writers {
+		w.Member, w.late, w.memory = roster.Members[i], answers[i].late, answers[i].Memory
+		w.record(answers[i].Position, answers[i].Changed)
+		changed = append(changed, answers[i].Changed...)
+	}
+	for i, c := range next.contributors {
+		c.quiet, c.behind, c.progressKnown = len(news[i].changed) == 0, news[i].behind, true
+		c.cache.Invalidate(news[i].changed)
+	}
+	s.cache.Invalidate(pane.Set(changed...))
+	return nil
+}
+
+// questions returns one question for each writer of next.
+func (s *shard) questions(next view) []question {
+	var after map[string]plan.Position
+	if s.view.roster != nil {
+		after = rewind(next.roster, s.view.cursor())
+	}
+	owned := map[*writer][]plan.Source{}
+	for _, c := range next.contributors {
+		owned[c.owner] = c.sourceNames()
+	}
+	questions := make([]question, len(next.writers))
+	for i, w := range next.writers {
+		questions[i] = question{member: next.roster.Members[i], after: pull.Now, sources: owned[w]}
+		if position, ok := after[w.Name]; ok {
+			questions[i].after = position
+		}
+	}
+	return questions
+}
+
+// askAll answers each question from its member, or else from the member's markers.
+func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, error) {
+	answers := make([]answer, len(questions))
+	return answers, each(ctx, len(questions), func(ctx context.Context, i int) error {
+		q := questions[i]
+		patient, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		reply, err := pull.AgentChanges.Call(patient, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources})
+		answers[i] = answer{ChangesReply: reply, late: err != nil}
+		if err == nil {
+			return nil
+		}
+		var rawErr error
+		if answers[i].ChangesReply, rawErr = s.standIns.changes(ctx, q.member.Name, q.after); rawErr != nil {
+			return fmt.Errorf("agent %s does not answer (%w), nor does the raw store (%w); restore either", q.member.Name, err, rawErr)
+		}
+		return nil
+	})
+}
+
+// news is what a round learned of one contributor.
+type news struct {
+	changed pane.Spans
+	behind  []pane.Span
+}
+
+func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]answer) (n news, err error) {
+	for _, w := range c.writers {
+		n.changed = n.changed.Union(answers[w].Changed)
+	}
+	switch {
+	case c.owner != nil && !answers[c.owner].late:
+		n.behind = answers[c.owner].Behind
+	case c.progressKnown && len(n.changed) == 0:
+		n.behind = slices.Clone(c.behind)
+	default:
+		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.clock())
+	}
+	return n, err
+}

@@ -1,0 +1,279 @@
+package engine
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// age says which panes a lane pulls.
+type age int
+
+const (
+	live    age = iota // the last few minutes
+	history            // everything older, newest first
+)
+
+const (
+	// tile is the most history pulled at once. Engines cut at the same times, so aggregators' caches serve all copies.
+	tile = time.Hour
+	// batchBytes is about the most that one pull brings from one shard.
+	batchBytes = 32 << 20
+	// partsAtOnce bounds the parts of one summary being pulled together.
+	partsAtOnce = 4
+	pullTimeout = 3 * time.Minute
+	// overBudgetPause spares agents from evaluating, over and over, a summary that cannot fit.
+	overBudgetPause = 10 * time.Second
+)
+
+// lane pulls one age of some summaries that cost about the same, a batch at a time.
+// Lanes do not wait for each other, so neither backfill nor a day-long window delays a live pane.
+type lane struct {
+	*collector
+	plan    *plan.Plan
+	ledgers []*ledger
+	age     age
+	// rest holds, for each ledger whose last pull failed, when to try again.
+	rest map[*ledger]time.Time
+}
+
+// class sorts summaries into lanes by how much a stand-in must read for one pane.
+func class(s *plan.Summary) int {
+	switch reach := time.Duration(s.Reach) * time.Millisecond; {
+	case s.Parts > 1 || s.Tier == plan.Aggregator:
+		return 3
+	case reach > 2*time.Hour:
+		return 2
+	case reach > 15*time.Minute:
+		return 1
+	default:
+		return 0
+	}
+}
+
+func (c *collector) startLanes(ctx context.Context, g *generation) {
+	classes := map[int][]*ledger{}
+	for _, l := range g.ledgers {
+		if l != nil {
+			classes[class(l.summary)] = append(classes[class(l.summary)], l)
+		}
+	}
+	for _, ledgers := range classes {
+		for _, age := range []age{live, history} {
+			l := &lane{collector: c, plan: g.plan, ledgers: ledgers, age: age, rest: map[*ledger]time.Time{}}
+			c.lanes.Go(func() { l.run(ctx) })
+		}
+	}
+}
+
+func (l *lane) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		var batch []*flight
+		waiting, cancel := ctx, func() {}
+		if len(l.rest) > 0 {
+			waiting, cancel = context.WithTimeout(ctx, retryAfter)
+		}
+		err := l.await(waiting, func() bool { batch = l.pick(); return len(batch) > 0 })
+		cancel()
+		if err == nil {
+			l.pull(ctx, batch)
+		}
+	}
+}
+
+// pick begins the flights of the next batch: what the lane's summaries lack in the newest tile that lacks
+// anything. Panes that are being served stale come before missing ones. The caller holds the lock.
+func (l *lane) pick() []*flight {
+	// While a round is under way, changes are still arriving and as_of cannot move yet.
+	if l.vouched == 0 || l.age == live && l.vouched < l.rounds && l.problem == nil {
+		return nil
+	}
+	maps.DeleteFunc(l.rest, func(_ *ledger, until time.Time) bool { return !time.Now().Before(until) })
+	needs := make([]pane.Spans, len(l.ledgers))
+	var all, stale pane.Spans
+	for i, ledger := range l.ledgers {
+		if _, resting := l.rest[ledger]; !resting {
+			needs[i] = ledger.needed(l.share(ledger))
+			all, stale = all.Union(needs[i]), stale.Union(needs[i].Intersect(spansOf(ledger.stale)))
+		}
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	window := all.Hull()
+	if l.age == history {
+		if len(stale) > 0 {
+			window = stale.Hull()
+		}
+		window.From = pane.Grid{tile.Milliseconds()}.Floor(window.To-1) + 1
+	}
+
+	var batch []*flight
+	room := int64(batchBytes)
+	for i, ledger := range l.ledgers {
+		for _, span := range slices.Backward(needs[i].Intersect(pane.Set(ledger.summary.Grid.Snap(window)))) {
+			if room <= 0 && l.age == history {
+				return batch
+			}
+			span, bytes := ledger.fit(span)
+			room -= bytes
+			batch = append(batch, ledger.begin(span))
+		}
+	}
+	return batch
+}
+
+// share returns the part of a summary's history that is this lane's.
+func (l *lane) share(ledger *ledger) pane.Span {
+	span := ledger.history(l.through)
+	divide := ledger.summary.Grid.Floor(l.through - pull.Recent.Milliseconds())
+	if l.age == live {
+		span.From = max(span.From, divide+1)
+	} else {
+		span.To = min(span.To, divide)
+	}
+	return span
+}
+
+// fit cuts a span down to its newest panes that fit in a batch, and returns their size.
+// Until the size of a pane is known, that is as many as the reservation allows.
+func (l *ledger) fit(span pane.Span) (pane.Span, int64) {
+	perPane := l.paneBytes
+	if perPane == 0 {
+		perPane = max(1, int64(l.summary.Reserved[plan.Engine].Groups)*8)
+	}
+	times := l.summary.Grid.Times(span)
+	// Earlier panes may be larger than those seen so far, which each tier's caps still bound.
+	if most := int(max(1, batchBytes/perPane)); most < len(times) {
+		span.From, times = times[len(times)-most-1]+1, times[len(times)-most:]
+	}
+	return span, perPane * int64(len(times))
+}
+
+// pull brings a batch in, and ends its flights.
+func (l *lane) pull(ctx context.Context, batch []*flight) {
+	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
+	defer cancel()
+	parts := make([][]pull.Result, len(batch))
+	if class(batch[0].ledger.summary) == 3 {
+		for i, f := range batch {
+			parts[i] = l.pullParts(ctx, f)
+		}
+	} else {
+		wants := make([]pull.Want, len(batch))
+		for i, f := range batch {
+			wants[i] = pull.Want{Key: f.ledger.summary.Key, Span: f.span}
+		}
+		for i, result := range l.gather(ctx, wants) {
+			parts[i] = []pull.Result{result}
+		}
+	}
+
+	errs, sizes := make([]*wire.Error, len(batch)), make([]int64, len(batch))
+	for i, f := range batch {
+		sizes[i], errs[i] = l.put(f, parts[i])
+	}
+	nudge := false
+	l.update(func() {
+		for i, f := range batch {
+			if errs[i] != nil {
+				f.abandon()
+				nudge = l.fail(f.ledger, errs[i]) || nudge
+				continue
+			}
+			f.land()
+			f.ledger.problem[l.age] = nil
+			f.ledger.paneBytes = max(1, sizes[i]/int64(len(f.ledger.summary.Grid.Times(f.span))))
+			nudge = nudge || l.age == history && len(f.ledger.needed(l.share(f.ledger))) == 0
+		}
+	})
+	// The controller acts on a summary that is newly complete, or too large.
+	if nudge && l.follower.Catalog().Generation(plan.Staged) == l.plan.Generation {
+		l.follower.Nudge()
+	}
+}
+
+func (l *lane) put(f *flight, parts []pull.Result) (bytes int64, _ *wire.Error) {
+	blocks := make([][]*summary.Block, len(parts))
+	for i, part := range parts {
+		if part.Err != nil {
+			return 0, part.Err
+		}
+		blocks[i], bytes = part.Blocks, bytes+part.Bytes()
+	}
+	return bytes, wire.ErrorOf(l.store.Put(f.ledger.summary, blocks))
+}
+
+// fail records a failed pull, and reports whether it is news. The caller holds the lock.
+func (l *lane) fail(ledger *ledger, err *wire.Error) bool {
+	news := ledger.problem[l.age] == nil || ledger.problem[l.age].Code != err.Code
+	if news {
+		l.log.Info("cannot pull panes", "generation", l.plan.Generation, "summary", ledger.summary.Key.Summary, "err", err)
+	}
+	ledger.problem[l.age] = err
+	l.rest[ledger] = time.Now().Add(retryAfter)
+	if err.Code == wire.OverBudget {
+		l.rest[ledger] = time.Now().Add(overBudgetPause)
+	}
+	return news
+}
+
+// gather merges wants over all shards.
+func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
+	l.mu.RLock()
+	var children []pull.Fetch
+	for _, id := range slices.Sorted(maps.Keys(l.shards)) {
+		s := l.shards[id]
+		fetch := l.router.Panes(id, func() pull.Cursor {
+			l.mu.RLock()
+			defer l.mu.RUnlock()
+			return s.cursor
+		})
+		if l.age == history {
+			children = append(children, fetch)
+			continue
+		}
+		children = append(children, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+			return s.cache.Get(ctx, p, wants, fetch)
+		})
+	}
+	l.mu.RUnlock()
+	return pull.Gather(ctx, l.plan, wants, children, pull.MergeAt(plan.Engine))
+}
+
+// pullParts brings in each part of one flight.
+func (l *lane) pullParts(ctx context.Context, f *flight) []pull.Result {
+	s := f.ledger.summary
+	floors := map[int]pull.Cursor{}
+	l.mu.RLock()
+	for id, shard := range l.shards {
+		floors[id] = shard.cursor
+	}
+	l.mu.RUnlock()
+
+	results := make([]pull.Result, s.Parts)
+	turns := make(chan struct{}, partsAtOnce)
+	var pulled sync.WaitGroup
+	for part := range results {
+		turns <- struct{}{}
+		pulled.Go(func() {
+			defer func() { <-turns }()
+			want := pull.Want{Key: s.Key, Part: part, Span: f.span}
+			if s.Tier == plan.Aggregator {
+				results[part] = l.router.Part(ctx, pull.PartPanesRequest{Floors: floors, Want: want})
+			} else {
+				results[part] = l.gather(ctx, []pull.Want{want})[0]
+			}
+		})
+	}
+	pulled.Wait()
+	return results
+}
