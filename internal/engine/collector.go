@@ -270,7 +270,7 @@ func (c *collector) adopt(ctx context.Context, state catalog.State) {
 		g := &generation{plan: state.Plans[number], ledgers: make([]*ledger, len(state.Plans[number].Summaries))}
 		for i, s := range g.plan.Summaries {
 			if slices.Contains(s.Engines, c.id) {
-				g.ledgers[i] = &ledger{summary: s, fresh: c.store.Load(s).Intersect(c.restored[s.Key])}
+				g.ledgers[i] = &ledger{summary: s, forgotten: state.Catalog.Forgotten, fresh: c.store.Load(s).Intersect(c.restored[s.Key])}
 			}
 		}
 		var lanes context.Context
@@ -280,6 +280,9 @@ func (c *collector) adopt(ctx context.Context, state catalog.State) {
 	}
 	c.update(func() {
 		c.restored = nil
+		for l := range c.ledgers {
+			l.forgotten = state.Catalog.Forgotten
+		}
 		for number, g := range c.generations {
 			if state.Plans[number] == nil && g.retired.IsZero() {
 				g.retired = time.Now()

@@ -12,6 +12,8 @@ import (
 // All its spans are snapped, and fresh and stale are disjoint.
 type ledger struct {
 	summary *plan.Summary
+	// forgotten is the catalog's: a pane that reaches back to it could lack a source.
+	forgotten int64
 	// fresh panes reflect the engine's cursors, and so everything acknowledged before its as_of.
 	fresh pane.Spans
 	// stale panes were touched by a later change. Each run keeps the as_of at which it was last fresh.
@@ -33,7 +35,11 @@ type flight struct {
 
 // history returns the panes that the summary should have when through is the newest time sealed.
 func (l *ledger) history(through int64) pane.Span {
-	return l.summary.Grid.Snap(pane.Span{From: through - l.summary.History, To: through})
+	from := through - l.summary.History
+	if l.forgotten != 0 {
+		from = max(from, l.forgotten+l.summary.Reach+1)
+	}
+	return l.summary.Grid.Snap(pane.Span{From: from, To: through})
 }
 
 // touch marks the panes that depend on changed samples as no fresher than asOf.

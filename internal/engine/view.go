@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/query"
+	"github.com/pellucid-freight/terrace/internal/table"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// hedgeAfter is how long one holder has to answer before the next is asked as well.
+const hedgeAfter = 10 * time.Millisecond
+
+var errNoCopy = errors.New("no engine that holds the summary answers; start one, or drain it to move its summaries")
+
+// Open implements query.Summaries. It prefers this engine's copy, unless another is ready and this one is not.
+func (e *Engine) Open(ctx context.Context, s *plan.Summary) (query.View, error) {
+	held, err := e.holding(s.Key)
+	if err == nil && held.Ready {
+		return localView{e.store, held.Coverage}, nil
+	}
+	remote := e.openRemote(ctx, s, err == nil)
+	switch {
+	case remote != nil && (remote.held.Ready || err != nil):
+		return remote, nil
+	case err == nil:
+		return localView{e.store, held.Coverage}, nil
+	default:
+		return nil, errNoCopy
+	}
+}
+
+// openRemote returns the first ready copy on another engine, or else any, or nil.
+// With a copy of its own to fall back on, the engine waits only briefly.
+func (e *Engine) openRemote(ctx context.Context, s *plan.Summary, haveOwn bool) (best *remoteView) {
+	holders := e.otherHolders(s)
+	patience := time.Second
+	if haveOwn {
+		patience = 3 * hedgeAfter
+	}
+	// The calls outlive the wait, which is how a silent peer comes to be known as down.
+	calls, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
+	giveUp := time.After(patience)
+	views := make(chan *remoteView, len(holders))
+	asked, answered := 0, 0
+	defer func() {
+		if answered == asked {
+			cancel()
+		}
+	}()
+	for answered < len(holders) {
+		if asked < len(holders) {
+			go func(peer wire.Peer) {
+				held, err := holdingMethod.Call(calls, e.peers, peer, s.Key)
+				if err != nil {
+					views <- nil
+					return
+				}
+				views <- &remoteView{e, peer, held}
+			}(holders[asked])
+			asked++
+		}
+		select {
+		case view := <-views:
+			if answered++; view != nil {
+				if best = view; view.held.Ready {
+					return best
+				}
+			}
+		case <-time.After(hedgeAfter):
+		case <-giveUp:
+			return best
+		}
+	}
+	return best
+}
+
+// otherHolders lists the other engines with a copy: own region first, and those that seem down last.
+func (e *Engine) otherHolders(s *plan.Summary) []wire.Peer {
+	catalog := e.follower.Catalog()
+	var ranked [3][]wire.Peer
+	// Engines start from different holders, which spreads their reads.
+	first, _ := slices.BinarySearch(s.Engines, e.id)
+	for _, id := range slices.Concat(s.Engines[first:], s.Engines[:first]) {
+		n, known := catalog.Node(id)
+		rank := 0
+		switch {
+		case !known || id == e.id:
+			continue
+		case n.Down:
+			rank = 2
+		case n.Region != e.self.Region:
+			rank = 1
+		}
+		ranked[rank] = append(ranked[rank], wire.Peer{ID: id, URL: n.URL})
+	}
+	return slices.Concat(ranked[:]...)
+}
+
+type localView struct {
+	store    Store
+	coverage pane.Coverage
+}
+
+func (v localView) Coverage() pane.Coverage { return v.coverage }
+
+func (v localView) Read(_ context.Context, read plan.Read, times []int64) (*table.Table, error) {
+	return v.store.Read(read, times)
+}
+
+type remoteView struct {
+	engine *Engine
+	peer   wire.Peer
+	held   holding
+}
+
+func (v *remoteView) Coverage() pane.Coverage { return v.held.Coverage }
+
+// Read asks the engine whose coverage was taken, and if that has just failed, the others.
+func (v *remoteView) Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error) {
+	request := newReadRequest(read, times, v.held.Coverage)
+	reply, err := readMethod.Call(ctx, v.engine.peers, v.peer, request)
+	for _, peer := range v.engine.otherHolders(read.Summary) {
+		if err != nil && peer != v.peer {
+			reply, err = readMethod.Call(ctx, v.engine.peers, peer, request)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply.table(times), nil
+}

@@ -1,0 +1,154 @@
+package launch
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/google/renameio/v2"
+)
+
+// Local describes a whole cluster on loopback. A zero count means that of the last run, or else the default.
+type Local struct {
+	Dir                          string
+	Agents, Aggregators, Engines int
+	// QueryPort, if set, is the first engine's port, and WritePort the first agent's. The others follow on.
+	QueryPort, WritePort int
+	// RawURL names a raw store to use in place of the embedded one.
+	RawURL string
+	// Flags has further flags for each role.
+	Flags map[string][]string
+}
+
+const (
+	controllers = 3
+	// Free ports are drawn from below the range that the kernel gives to outgoing connections,
+	// so that a node finds its own still free when it restarts.
+	lowPort, highPort = 10_000, 32_000
+	layoutVersion     = 1
+)
+
+// layout is cluster.json: what a resumed cluster must keep.
+type layout struct {
+	Version     int            `json:"version"`
+	Agents      int            `json:"agents"`
+	Aggregators int            `json:"aggregators"`
+	Engines     int            `json:"engines"`
+	Ports       map[string]int `json:"ports"`
+}
+
+// Processes lays the cluster out in its directory. It also returns the raw store's address.
+func (l Local) Processes() (processes []*Process, rawURL string, err error) {
+	path := filepath.Join(l.Dir, "cluster.json")
+	saved, err := readLayout(path)
+	if err != nil {
+		return nil, "", err
+	}
+	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
+	ports := ports{byName: saved.Ports}
+	defer ports.release()
+
+	add := func(role, id string, port int, flags ...string) *Process {
+		address := ports.reserve(id, port)
+		p := &Process{Role: role, ID: id, URL: "http://" + address, Log: filepath.Join(l.Dir, "logs", id+".log")}
+		p.Args = slices.Concat([]string{role, "--id", id, "--data", filepath.Join(l.Dir, id), "--listen", address}, flags, l.Flags[role])
+		processes = append(processes, p)
+		return p
+	}
+	if rawURL = l.RawURL; rawURL == "" {
+		rawURL = add("raw", "raw", 0).URL
+	}
+	var replicas, controllerURLs []string
+	for i := range controllers {
+		id := fmt.Sprintf("controller-%d", i)
+		replicas = append(replicas, id+"=http://"+ports.reserve(id+"/replica", 0))
+	}
+	for _, replica := range replicas {
+		id, url, _ := strings.Cut(replica, "=")
+		p := add("controller", id, 0, "--raw-url", rawURL, "--replica-url", url, "--cluster", strings.Join(replicas, ","))
+		controllerURLs = append(controllerURLs, p.URL)
+	}
+	for _, tier := range []struct {
+		role             string
+		count, firstPort int
+	}{{"aggregator", saved.Aggregators, 0}, {"engine", saved.Engines, l.QueryPort}, {"agent", saved.Agents, l.WritePort}} {
+		for i := range tier.count {
+			port := 0
+			if tier.firstPort != 0 {
+				port = tier.firstPort + i
+			}
+			add(tier.role, fmt.Sprintf("%s-%d", tier.role, i), port, "--raw-url", rawURL, "--controllers", strings.Join(controllerURLs, ","))
+		}
+	}
+	if ports.err != nil {
+		return nil, "", ports.err
+	}
+
+	data, err := json.MarshalIndent(saved, "", "  ")
+	if err != nil {
+		return nil, "", err
+	}
+	return processes, rawURL, errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), renameio.WriteFile(path, data, 0o644))
+}
+
+func readLayout(path string) (layout, error) {
+	saved := layout{Version: layoutVersion, Agents: 3, Aggregators: 2, Engines: 2, Ports: map[string]int{}}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return saved, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	if err == nil && saved.Version != layoutVersion {
+		err = fmt.Errorf("version %d is not known to this program", saved.Version)
+	}
+	if err != nil {
+		return saved, fmt.Errorf("%s: %w", path, err)
+	}
+	return saved, nil
+}
+
+// ports holds each port that it hands out, until all are chosen.
+type ports struct {
+	byName map[string]int
+	held   []net.Listener
+	err    error
+}
+
+// reserve returns the address of a named listener: the given port, or else its last, or else any free one.
+func (p *ports) reserve(name string, port int) string {
+	// Replicas know each other by address, so theirs cannot change.
+	fixed := port != 0 || p.byName[name] != 0 && strings.HasSuffix(name, "/replica")
+	port = cmp.Or(port, p.byName[name])
+	var err error
+	for range 1000 {
+		if port != 0 {
+			var listener net.Listener
+			if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
+				p.byName[name], p.held = port, append(p.held, listener)
+				return listener.Addr().String()
+			}
+			if fixed {
+				break
+			}
+		}
+		port = lowPort + rand.IntN(highPort-lowPort)
+	}
+	p.err = cmp.Or(p.err, fmt.Errorf("no port for %s: %w", name, err))
+	return ""
+}
+
+func (p *ports) release() {
+	for _, listener := range p.held {
+		_ = listener.Close() // nothing was accepted on it
+	}
+}
