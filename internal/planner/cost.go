@@ -1,0 +1,224 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/columns"
+	"github.com/pellucid-freight/terrace/internal/fragment"
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/summary"
+)
+
+// The tiers as indexes, from the bottom up.
+const (
+	agents = iota
+	aggregators
+	engines
+)
+
+var tiers = [...]plan.Tier{plan.Agent, plan.Aggregator, plan.Engine}
+
+type perTier [len(tiers)]float64
+
+// Costs are in cores. These say how much of each other resource is worth one.
+const (
+	memoryPerCore  = 8 << 30   // bytes
+	diskPerCore    = 200 << 30 // bytes
+	networkPerCore = 50e6      // bytes a second
+)
+
+// Seconds of CPU. They rank alternatives, and no budget depends on them.
+const (
+	paneCPU   = 20e-6  // one pane of one summary, on each node that handles it
+	seriesCPU = 1e-6   // one input series in one pane
+	sampleCPU = 5e-9   // one sample of its window
+	mergeCPU  = 2e-9   // one byte received
+	scanCPU   = 0.2e-9 // one byte read for a request
+	pointCPU  = 50e-9  // one value handed on to the Prometheus engine
+)
+
+const (
+	// growth is the room to grow that a summary must have to be admitted. It gets more if there is more.
+	growth = 1.25
+	// standIns is how many stand-ins an aggregator is taken to run at once.
+	standIns = 4
+	// partSkew is how much larger than the mean a part may be.
+	partSkew = 1.2
+	// typicalPoints is the steps of a dashboard's range request, and windowPieces the panes of its first window.
+	typicalPoints = 1000
+	windowPieces  = 100
+	// tolerableWait is the seconds of a request's time that are worth one more ordinary summary.
+	tolerableWait = 0.02
+)
+
+// placement is where a summary's sketches are folded, and into how many parts its groups are hashed.
+type placement struct {
+	tier  plan.Tier
+	parts int
+}
+
+// load is what one summary takes of one node of each tier.
+type load struct {
+	// memory is in bytes, cores in cores, and network in bytes a second received from the tier below.
+	memory, cores, network perTier
+	// groups is the most that the node sees in a pane.
+	groups perTier
+	cost   float64
+}
+
+// model prices summaries on one topology.
+type model struct {
+	*Topology
+	// copies is the least number of engines that hold a summary.
+	copies float64
+	// shardAgents is the agents of a shard, and shardsEach the shards of an aggregator whose neighbour failed.
+	shardAgents, shardsEach float64
+	// unit is the cost of an ordinary summary, and engineCost that of one engine's memory.
+	unit, engineCost float64
+}
+
+func newModel(t *Topology) *model {
+	m := &model{
+		Topology:    t,
+		copies:      float64(min(len(t.Engines), 2)),
+		shardAgents: math.Ceil(float64(t.Agents.Count) / float64(t.Shards)),
+		shardsEach:  min(2*math.Ceil(float64(t.Shards)/float64(t.Aggregators.Count)), float64(t.Shards)),
+		engineCost:  float64(DefaultEngineMemory) / memoryPerCore,
+	}
+	for _, e := range t.Engines {
+		m.engineCost = max(m.engineCost, float64(e.Budget)/memoryPerCore)
+	}
+	ordinary := &candidate{Fragment: fragment.Fragment{
+		Kind: plan.Sum, Input: &fragment.Input{Reach: 5 * minute}, Grouping: plan.Grouping{Labels: []string{"service"}},
+	}}
+	ordinary.size = t.size(t.assume(&ordinary.Fragment, false), cardinality{}, cardinality{})
+	m.unit = m.load(ordinary, spec{grid: pane.DefaultGrid(), history: defaultHistory}, placement{plan.Agent, 1}, growth).cost
+	return m
+}
+
+func sketch(kind plan.Kind) bool { return kind == plan.Quantile || kind == plan.Pooled }
+
+// placements lists where c may run, from the bottom up. A sketch that outgrows an agent moves up a tier.
+// Other kinds are no larger than the values that an agent would send instead, so they only gain parts.
+func (m *model) placements(c *candidate) []placement {
+	all := []placement{{plan.Agent, 1}}
+	for _, tier := range tiers {
+		for _, parts := range []int{4, 16, 64} {
+			// A part of a handful of groups saves nothing, and their hashes would not spread evenly.
+			if sketch(c.Kind) != (tier == plan.Agent) && float64(parts*64) <= c.size.groups {
+				all = append(all, placement{tier, parts})
+			}
+		}
+		if sketch(c.Kind) && tier != plan.Agent && c.size.groups < 4*64 {
+			all = append(all, placement{tier, 1})
+		}
+	}
+	return all
+}
+
+// panesPerSecond counts the times of a grid by inclusion and exclusion.
+func panesPerSecond(grid pane.Grid) float64 {
+	if len(grid) == 0 {
+		return 0
+	}
+	both := make([]int64, 0, len(grid))
+	for _, step := range grid[1:] {
+		if factor := step / gcd(step, grid[0]); factor < day/grid[0] {
+			both = append(both, factor*grid[0])
+		}
+	}
+	return float64(second)/float64(grid[0]) + panesPerSecond(grid[1:]) - panesPerSecond(simplest(both))
+}
+
+// shape returns what a node sees of c: the given groups and series, from that many children.
+func (c cardinality) shape(groups, series, children float64) summary.Shape {
+	return summary.Shape{
+		Groups: whole(groups), Series: whole(series), Samples: whole(series * c.rate * 60), Children: whole(children),
+		KeyBytes: whole(c.keyBytes), HistogramBytes: whole(c.histogramBytes),
+	}
+}
+
+// load returns what c takes when it has grown by a factor.
+func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
+	size, rate, out := c.size.grown(factor), panesPerSecond(s.grid), c.summary(s, at)
+	shardSeries := min(size.series, m.shardAgents*size.agentSeries)
+	shardGroups := min(size.groups, m.shardAgents*size.agentGroups)
+	piece := 1.0
+	if at.parts > 1 {
+		piece = partSkew / float64(at.parts)
+	}
+	// A node builds one part at a time, and sends them all.
+	build := func(tier plan.Tier, groups, series, children float64) (building, sent float64) {
+		return float64(summary.PaneBytes(out, tier, size.shape(piece*groups, piece*series, children))),
+			float64(summary.BlockBytes(out, tier, size.shape(groups, series, children)))
+	}
+	agent, agentSent := build(plan.Agent, size.agentGroups, size.agentSeries, 0)
+	shard, shardSent := build(plan.Aggregator, shardGroups, shardSeries, m.shardAgents)
+	fleet, fleetSent := build(plan.Engine, size.groups, size.series, float64(m.Shards))
+
+	l := load{groups: perTier{size.agentGroups, size.groups, size.groups}}
+	out.Reserved = map[plan.Tier]plan.Reservation{plan.Engine: {Groups: int(whole(size.groups))}}
+	l.memory[agents] = agent
+	l.memory[aggregators] = m.shardsEach*shard + standIns*agent
+	l.memory[engines] = fleet + float64(columns.HistoryBytes(out, size.shape(size.groups, size.series, float64(m.Shards))))
+
+	shards := float64(m.Shards) / float64(m.Aggregators.Count)
+	l.network[aggregators] = rate * agentSent * m.shardAgents * shards
+	l.network[engines] = rate * shardSent * float64(m.Shards)
+	if at.tier == plan.Aggregator {
+		// The aggregators that are left when one has failed fold all parts between them.
+		l.memory[aggregators] += fleet * math.Ceil(float64(at.parts)/float64(max(m.Aggregators.Count-1, 1)))
+		l.network[aggregators] += l.network[engines] / float64(m.Aggregators.Count)
+		l.network[engines] = rate * fleetSent
+	}
+
+	parts, window := float64(at.parts), float64(max(c.Input.Reach, slices.Min(s.grid)))/float64(second)
+	l.cores[agents] = rate * (parts*(paneCPU+size.agentSeries*seriesCPU) + size.agentSeries*window*size.rate*sampleCPU)
+	l.cores[aggregators] = rate*parts*paneCPU*m.shardAgents*shards + l.network[aggregators]*mergeCPU
+	l.cores[engines] = rate*parts*paneCPU*float64(m.Shards) + l.network[engines]*mergeCPU
+
+	for tier, nodes := range (perTier{float64(m.Agents.Count), float64(m.Aggregators.Count), m.copies}) {
+		l.cost += nodes * (l.cores[tier] + l.memory[tier]/memoryPerCore + l.network[tier]/networkPerCore)
+	}
+	l.cost += m.copies * l.memory[engines] / diskPerCore
+	// Placement is bottom-up: a higher tier is never chosen for being cheaper, only for having room.
+	if lower := slices.Index(tiers[:], at.tier); lower > 0 {
+		l.cost += float64(lower) * m.load(c, s, placement{plan.Agent, 1}, factor).cost
+	}
+	return l
+}
+
+// scanned returns the bytes that one request reads for a use.
+func (m *model) scanned(u *use) float64 {
+	c := u.candidate
+	// Roll-ups let a window be read in a few dozen pieces, however long it is.
+	panes := u.points + min(float64(u.need.Window)/float64(second)*panesPerSecond(u.spec.grid), windowPieces)
+	shape := c.size.shape(c.size.groups, c.size.series, 0)
+	return panes * summary.ContentBytes(c.summary(u.spec, placement{plan.Agent, 1}), plan.Engine, shape, slices.Min(u.spec.grid))
+}
+
+// optionCost prices the wait of an option's requests, and its drawback. The drawbacks that send requests
+// to raw cost more than any summary that fits, so they are chosen only to make a plan fit.
+func (m *model) optionCost(o *option) float64 {
+	var wait, doubt float64
+	for i := range o.uses {
+		u := &o.uses[i]
+		wait += m.scanned(u) * scanCPU
+		if u.candidate.Kind == plan.Series {
+			wait += u.candidate.size.groups * u.points * pointCPU
+		}
+		// A finer summary of unknown size may be far larger than assumed. Reading it is priced like keeping
+		// it, so that it replaces a query's own only to make a plan fit.
+		if u.regroups && u.candidate.unknown() {
+			doubt += m.load(u.candidate, u.spec, placement{plan.Agent, 1}, growth).cost
+		}
+	}
+	raw := 1000*m.unit + 10*m.engineCost
+	drawbacks := [...]float64{
+		none: 0, rescaled: m.unit / 10, mayBeRaw: 4 * m.unit, oftenRaw: 30*m.unit + m.engineCost/20,
+		narrowRaw: raw / 16, windowRaw: raw / 4, filterRaw: raw, allRaw: raw,
+	}
+	return m.unit*wait/tolerableWait + doubt + drawbacks[o.drawback]
+}

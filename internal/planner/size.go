@@ -1,0 +1,186 @@
+package planner
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/fragment"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/summary"
+)
+
+// Measured holds the sizes that agents measured. The zero value holds none.
+type Measured struct {
+	sizes map[string]cardinality
+}
+
+// Candidates returns every summary that a plan for the queries might keep, for agents to measure.
+// It returns none for queries that Plan would refuse to read.
+func Candidates(queries []plan.Query, sources plan.SourceLabels) []*plan.Summary {
+	if validate(queries) != nil {
+		return nil
+	}
+	p := newProblem(queries, Topology{SourceLabels: sources}.complete(), Measured{})
+	summaries := make([]*plan.Summary, len(p.candidates))
+	for i, c := range p.candidates {
+		summaries[i] = c.summary(c.first, placement{plan.Agent, 1})
+		summaries[i].Key.Summary = i
+	}
+	return summaries
+}
+
+// NewMeasured pairs the result of Candidates with the size of each, over the whole cluster.
+func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
+	m := Measured{sizes: map[string]cardinality{}}
+	for i, s := range candidates[:min(len(candidates), len(sizes))] {
+		size := sizes[i]
+		c := cardinality{
+			groups: float64(size.Groups()), agentGroups: float64(size.AgentGroups),
+			series: float64(size.Series), agentSeries: float64(size.AgentSeries),
+			keyBytes: float64(size.KeyBytes), histogramBytes: float64(size.HistogramBytes),
+		}
+		if size.Series > 0 {
+			c.rate = float64(size.Samples) / float64(size.Series) / 60
+		}
+		m.sizes[identity(s.Kind, s.Grouping, s.Input)] = c
+	}
+	return m
+}
+
+// identity names a summary apart from its grid, history, resolution and placement.
+func identity(kind plan.Kind, g plan.Grouping, input string) string {
+	return strings.Join(append([]string{fragment.Describe(kind, plan.Grouping{Without: g.Without}, 0, input)}, g.Labels...), "\xff")
+}
+
+// cardinality is the size of a summary's input and of one of its panes. Fields named for an agent are
+// those of the worst agent, and the others those of the fleet.
+type cardinality struct {
+	groups, agentGroups float64
+	series, agentSeries float64
+	// rate is the samples a second of one series.
+	rate float64
+	// keyBytes is the length of a group's labels, and histogramBytes that of its value if it is a native histogram.
+	keyBytes, histogramBytes float64
+}
+
+func (c cardinality) atLeast(o cardinality) cardinality {
+	return cardinality{
+		max(c.groups, o.groups), max(c.agentGroups, o.agentGroups), max(c.series, o.series), max(c.agentSeries, o.agentSeries),
+		max(c.rate, o.rate), max(c.keyBytes, o.keyBytes), max(c.histogramBytes, o.histogramBytes),
+	}
+}
+
+// grown returns c with more series and groups.
+func (c cardinality) grown(factor float64) cardinality {
+	c.groups, c.agentGroups, c.series, c.agentSeries = c.groups*factor, c.agentGroups*factor, c.series*factor, c.agentSeries*factor
+	return c
+}
+
+// What is assumed of a summary that is neither declared nor measured. docs/planning.md states these.
+const (
+	bucketsAssumed     = 12       // values of le
+	firstLabelOnAgent  = 4        // values that one agent has of a group's first label
+	mostDoublings      = 3        // each further label doubles the groups, this many times at most
+	seriesAssumed      = 20       // input series on an agent, before buckets
+	rateAssumed        = 1.0 / 15 // samples a second
+	labelBytes         = 24       // one label of a key
+	seriesLabels       = 8        // labels of a whole series
+	histogramAssumed   = 400      // bytes of a native histogram
+	assumedOnceSeen    = 1000     // the most groups assumed of a summary that has been measured with data
+	skew               = 4        // how many times the mean the worst agent has
+	detailGroupsAtMost = 1000     // groups on one agent, for a summary whose size is down to the number of sources
+)
+
+// narrow returns the labels of which one value picks out one host or pod.
+func (t *Topology) narrow() []string { return append(slices.Clone(t.SourceLabels), "pod") }
+
+// perSource reports whether f keeps groups of its own for each source.
+func (t *Topology) perSource(f *fragment.Fragment) bool {
+	if f.Kind == plan.Series {
+		return true
+	}
+	if f.Without {
+		return !slices.ContainsFunc(t.SourceLabels, func(l string) bool { return !f.Keeps(l) })
+	}
+	return slices.ContainsFunc(t.narrow(), f.Keeps)
+}
+
+// assume guesses the size of f from the names of its labels. Labels go together more often than not,
+// so further ones double the groups and do not multiply them by all their values.
+func (t *Topology) assume(f *fragment.Fragment, native bool) cardinality {
+	c := cardinality{groups: 1, agentGroups: 1, rate: rateAssumed, keyBytes: labelBytes * float64(len(f.Labels))}
+	names, unknown, buckets := f.Labels, 0, 1.0
+	if f.Without || f.Kind == plan.Series {
+		names, unknown = nil, 2
+	}
+	if f.Without || f.Kind == plan.Series || f.K > 0 {
+		c.keyBytes = labelBytes * seriesLabels
+	}
+	classic := strings.Contains(f.Input.Shape, "_bucket")
+	if classic || slices.Contains(names, labels.BucketLabel) {
+		buckets = bucketsAssumed
+	}
+	if n, known := t.Labels[labels.BucketLabel]; known && buckets > 1 {
+		buckets = float64(n)
+	}
+	sourcesEach := math.Ceil(float64(t.Sources) / float64(t.Agents.Count))
+	narrow, perSource, named := t.narrow(), t.perSource(f), false
+	for _, name := range names {
+		n, known := t.Labels[name]
+		switch {
+		case name == labels.BucketLabel:
+		case known:
+			c.groups *= float64(n)
+			c.agentGroups *= min(float64(n), firstLabelOnAgent)
+			named, perSource = true, perSource && !slices.Contains(narrow, name)
+		case !slices.Contains(narrow, name):
+			unknown++
+		}
+	}
+	switch {
+	case perSource:
+		c.groups *= float64(t.Sources)
+		c.agentGroups *= sourcesEach
+	case unknown > 0 && !named:
+		c.groups *= min(max(math.Sqrt(float64(t.Sources))/2, 10), 100)
+		c.agentGroups *= firstLabelOnAgent
+		unknown--
+	}
+	more := math.Exp2(float64(min(unknown, mostDoublings)))
+	if f.Kind == plan.Series || f.Keeps(labels.BucketLabel) {
+		more *= buckets
+	}
+	c.groups, c.agentGroups = c.groups*more, c.agentGroups*more
+	c.agentSeries = seriesAssumed * buckets * sourcesEach
+	if native && f.Kind == plan.Sum && buckets == 1 {
+		c.histogramBytes = histogramAssumed
+	}
+	return c
+}
+
+// size returns the larger of what was measured and what was declared or, failing that, assumed.
+func (t *Topology) size(assumed, declared, measured cardinality) cardinality {
+	c, agents := assumed, float64(t.Agents.Count)
+	if declared.groups > 0 {
+		c.groups = declared.groups
+		c.agentGroups = min(c.groups, max(c.agentGroups, math.Ceil(skew*c.groups/agents)))
+	} else if measured.series > 0 {
+		c.groups = min(c.groups, assumedOnceSeen)
+	}
+	if declared.agentGroups > 0 {
+		c.agentGroups = declared.agentGroups
+	}
+	if measured.series > 0 {
+		c.keyBytes, c.histogramBytes = 0, 0
+	} else {
+		c.series = c.agentSeries * agents
+	}
+	c = c.atLeast(measured)
+	c.groups = max(c.groups, c.agentGroups)
+	c.agentSeries = max(c.agentSeries, c.agentGroups)
+	c.series = max(c.series, c.groups, c.agentSeries)
+	return c
+}
