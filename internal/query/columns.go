@@ -55,13 +55,13 @@ func Plain(v parser.Value) parser.Value {
 func seriesOf(t *table.Table, row int) promql.Series {
 	s := promql.Series{Metric: t.Series[row]}
 	for i, time := range t.Times {
-		if column := t.Values[i]; row < len(column) && !table.IsAbsent(column[row]) {
+		if v := floatAt(t, i, row); !table.IsAbsent(v) {
 			if s.Floats == nil {
 				s.Floats = make([]promql.FPoint, 0, len(t.Times)-i)
 			}
-			s.Floats = append(s.Floats, promql.FPoint{T: time, F: column[row]})
-		} else if t.Histograms != nil && row < len(t.Histograms[i]) && t.Histograms[i][row] != nil {
-			s.Histograms = append(s.Histograms, promql.HPoint{T: time, H: t.Histograms[i][row]})
+			s.Floats = append(s.Floats, promql.FPoint{T: time, F: v})
+		} else if h := histogramAt(t, i, row); h != nil {
+			s.Histograms = append(s.Histograms, promql.HPoint{T: time, H: h})
 		}
 	}
 	return s

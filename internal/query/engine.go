@@ -3,15 +3,19 @@ package query
 
 import (
 	"context"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/dialect"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/query/memo"
 	"github.com/pellucid-freight/terrace/internal/table"
 )
@@ -32,28 +36,46 @@ type View interface {
 	Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error)
 }
 
+// layoutBytes bounds what the kernels remember about labels.
+const layoutBytes = 128 << 20
+
 // Engine answers queries. It is safe for concurrent use.
 type Engine struct {
 	summaries           Summaries
 	raw                 storage.Queryable
 	limits              Limits
-	prometheus          *promql.Engine
+	engine              *promql.Engine
 	rawGate, lookupGate *gate
+	generation          atomic.Pointer[generation]
+	layouts             *kernel.Layouts
 	fallbacks           fallbacks
+	durations           *prometheus.HistogramVec
 }
 
-// New returns an engine. With nil summaries it answers only from raw.
-func New(summaries Summaries, raw storage.Queryable, limits Limits, _ prometheus.Registerer) *Engine {
+// New returns an engine. With nil summaries it answers only from raw. The registerer may be nil too.
+func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer prometheus.Registerer) *Engine {
 	limits = limits.withDefaults(summaries != nil)
-	return &Engine{
+	metrics := promauto.With(registerer)
+	e := &Engine{
 		summaries:  summaries,
 		raw:        raw,
 		limits:     limits,
-		prometheus: dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
+		engine:     dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
 		rawGate:    newGate(limits.RawConcurrency, limits.RawQueue),
 		lookupGate: newGate(lookupConcurrency, limits.RawQueue),
+		layouts:    kernel.NewLayouts(layoutBytes),
 		fallbacks:  fallbacks{byQuery: memo.New[string, Fallback](fallbackBytes)},
+		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "terrace_query_duration_seconds",
+			Help:    "Time to compute an answer, by its source: summary, mixed, raw, or failed.",
+			Buckets: []float64{.001, .003, .01, .03, .1, .3, 1, 3, 10, 30},
+		}, []string{"source"}),
 	}
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_query_raw_running", Help: "Queries that are reading the raw store."},
+		func() float64 { return float64(len(e.rawGate.slots)) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_query_raw_waiting", Help: "Queries that are waiting to read the raw store."},
+		func() float64 { return float64(e.rawGate.waiting.Load()) })
+	return e
 }
 
 // Now is the time that a request without one means.
@@ -66,29 +88,41 @@ func (e *Engine) Now() time.Time {
 
 // Query answers a request. The caller closes the answer.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
-	if req.Source == FromSummary {
-		return nil, failf(Unavailable, "no summary serves the query")
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, e.limits.Timeout)
+	defer cancel()
+	r := &request{
+		Engine:  e,
+		Request: req,
+		asked:   steps{req.Start, req.End, req.Step},
+		arrival: e.Now().UnixMilli(),
+		reader:  rawReader{store: e.raw, gate: e.rawGate, limits: &e.limits},
+		answer:  &Answer{},
 	}
-	a := &Answer{Source: FromRaw, AsOf: e.Now().UnixMilli(), EvaluatedAt: req.End}
-	raw := &rawReader{store: e.raw, gate: e.rawGate, limits: &e.limits}
-	defer raw.close()
-	opts := promql.NewPrometheusQueryOpts(false, req.Lookback, nil)
-	var q promql.Query
-	var err error
-	if req.Step == 0 {
-		q, err = e.prometheus.NewInstantQuery(ctx, raw, opts, req.Query, time.UnixMilli(req.End))
-	} else {
-		a.EvaluatedAt -= (req.End - req.Start) % req.Step
-		q, err = e.prometheus.NewRangeQuery(ctx, raw, opts, req.Query, time.UnixMilli(req.Start), time.UnixMilli(req.End), time.Duration(req.Step)*time.Millisecond)
+	defer r.reader.close()
+	r.restart()
+	err := r.run(ctx)
+	r.record(time.Since(began), err)
+	if err == nil {
+		return r.answer, nil
 	}
+	r.answer.Close()
+	if reason := r.answer.Reason; r.bound != nil && reason != "" && r.reader.used && FailureOf(err) != 0 {
+		err = fmt.Errorf("%w. Raw was needed because %s", err, reason)
+	}
+	return nil, err
+}
+
+func (r *request) record(took time.Duration, err error) {
+	source, failed := string(r.answer.Source), int64(0)
 	if err != nil {
-		return nil, failure{Invalid, err}
+		source, failed = "failed", 1
 	}
-	result := q.Exec(ctx)
-	if result.Err != nil {
-		q.Close()
-		return nil, result.Err
+	r.durations.WithLabelValues(source).Observe(took.Seconds())
+	if r.bound != nil && r.reader.used {
+		r.fallbacks.add(Fallback{
+			Query: r.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
+			Unplanned: r.bound.Raw, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
+		})
 	}
-	a.Value, a.Annotations, a.cleanups = result.Value, result.Warnings, []func(){q.Close}
-	return a, nil
 }

@@ -22,7 +22,8 @@ type rawReader struct {
 	gate   *gate
 	limits *Limits
 
-	entered         bool
+	// used is set once the store is wanted, and entered while the request has its turn.
+	used, entered   bool
 	series, samples int64
 }
 
@@ -49,7 +50,7 @@ func (q *rawQuerier) open(ctx context.Context) error {
 	if q.opened != nil {
 		return nil
 	}
-	if !q.reader.entered {
+	if q.reader.used = true; !q.reader.entered {
 		if err := q.reader.gate.enter(ctx); err != nil {
 			return err
 		}

@@ -1,0 +1,97 @@
+package query
+
+import (
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/fragment"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/query/memo"
+)
+
+// bindingBytes bounds the cache of bound queries, which then holds some thousands.
+const bindingBytes = 32 << 20
+
+// generation is what is kept about the active plan. It goes when another becomes active.
+type generation struct {
+	plan     *plan.Plan
+	index    *fragment.Index
+	bindings *memo.Cache[bindingKey, *bound]
+}
+
+// is reports whether p, which may be nil, is g's plan.
+func (g *generation) is(p *plan.Plan) bool {
+	return g.plan == p
+}
+
+// generationOf returns the state for p. Two requests may both make it, and either's will do.
+func (e *Engine) generationOf(p *plan.Plan) *generation {
+	g := e.generation.Load()
+	if g == nil || !g.is(p) {
+		g = &generation{p, fragment.NewIndex(p), memo.New[bindingKey, *bound](bindingBytes)}
+		e.generation.Store(g)
+	}
+	return g
+}
+
+// bindingKey holds what the choice of summaries depends on, and is the same each time a dashboard refreshes.
+// A binding is right for any times, since coverage is checked afterwards: the key only keeps it well chosen.
+type bindingKey struct {
+	query       string
+	step, phase int64
+	// minutesBack is how long ago the range starts, rounded up.
+	minutesBack int64
+}
+
+// bound is a parsed query and its binding. Requests share it, so nothing changes its trees.
+type bound struct {
+	// whole is the query as raw evaluates it, over any part of the request's range.
+	whole parser.Expr
+	fragment.Binding
+}
+
+const minute = 60_000
+
+func (g *generation) bind(text string, s steps, now int64) (*bound, error) {
+	key := bindingKey{query: text, step: s.step, minutesBack: (max(now, s.end) - s.start + minute - 1) / minute}
+	if s.count() > 1 {
+		key.phase = s.start % s.step
+	} else if s.step > 0 {
+		key.phase = s.start
+	}
+	if b, ok := g.bindings.Get(key); ok {
+		return b, nil
+	}
+	expr, err := parseFor(text, s)
+	if err != nil {
+		return nil, err
+	}
+	// An instant query needs no pinning: it is never split, and its start and end move with it.
+	pinned := s.step > 0 && contains(expr, usesRange)
+	if pinned {
+		if expr, err = pin(expr, s); err != nil {
+			return nil, err
+		}
+	}
+	b := &bound{expr, g.index.Bind(expr, fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute})}
+	if len(b.Leaves) > 0 && contains(b.Expr, func(node parser.Node) bool {
+		_, subquery := node.(*parser.SubqueryExpr)
+		return subquery && contains(node, isLeaf)
+	}) {
+		b.Binding = fragment.Binding{Expr: expr, Raw: true, Reason: "a subquery evaluates an aggregation at times of its own"}
+	}
+	if !pinned {
+		g.bindings.Put(key, b, 4096+32*len(text))
+	}
+	return b, nil
+}
+
+func parseFor(text string, s steps) (parser.Expr, error) {
+	expr, err := Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	if kind := expr.Type(); s.step > 0 && kind != parser.ValueTypeVector && kind != parser.ValueTypeScalar {
+		return nil, failf(Invalid, "invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(kind))
+	}
+	return expr, nil
+}

@@ -1,0 +1,133 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+)
+
+// maxRawRuns caps how many times one query goes to raw. Each time selects every series again,
+// so past a few it is cheaper to take the steps in between from raw as well.
+const maxRawRuns = 4
+
+func (r *request) ranged(ctx context.Context) error {
+	s := r.asked
+	fromRaw := make([]bool, s.count())
+	for i := range r.leaves {
+		r.leaves[i].markMissing(s, fromRaw)
+	}
+	held := len(fromRaw)
+	for held > 0 && fromRaw[held-1] {
+		held--
+	}
+	if held > 0 && held < len(fromRaw) && r.arrival-s.at(held) <= r.MaxLag.Milliseconds() {
+		fromRaw = fromRaw[:held]
+	}
+	r.answer.EvaluatedAt = s.at(len(fromRaw) - 1)
+
+	var reason string
+	if first := slices.Index(fromRaw, true); first >= 0 {
+		for i := 0; reason == ""; i++ {
+			reason = r.leaves[i].whyNot(s.at(first), r.arrival)
+		}
+		if r.Source == FromSummary {
+			return unserved{reason}
+		}
+		closeGaps(fromRaw)
+	}
+
+	served := runsOf(fromRaw, false)
+	pieces := make([]*piece, len(served))
+	for n, run := range served {
+		var err error
+		if pieces[n], err = r.evaluate(ctx, s.slice(run.from, run.to)); err != nil {
+			return err
+		}
+		copy(fromRaw[run.from:], pieces[n].run.Undecided)
+		reason = cmp.Or(reason, pieces[n].run.Why)
+	}
+	if reason == "" {
+		var err error
+		r.answer.Value, err = r.take(pieces[0], nil)
+		return err
+	}
+	if closeGaps(fromRaw); r.Source == FromSummary || !slices.Contains(fromRaw, false) {
+		return unserved{reason}
+	}
+
+	r.usedRaw(reason)
+	var parts []parser.Value
+	for n, run := range served {
+		part, err := r.take(pieces[n], fromRaw[run.from:run.to])
+		if err != nil {
+			return err
+		}
+		parts = append(parts, Plain(part))
+	}
+	for _, run := range runsOf(fromRaw, true) {
+		part, err := r.prometheus(ctx, clone(r.bound.whole), &r.reader, s.slice(run.from, run.to))
+		if err != nil {
+			return err
+		}
+		parts = append(parts, part)
+	}
+	r.answer.Value = stitch(parts)
+	return nil
+}
+
+// run is the steps from up to, and not including, to.
+type run struct{ from, to int }
+
+func runsOf(marks []bool, want bool) []run {
+	var runs []run
+	for i, mark := range marks {
+		switch {
+		case mark != want:
+		case i > 0 && marks[i-1] == want:
+			runs[len(runs)-1].to++
+		default:
+			runs = append(runs, run{i, i + 1})
+		}
+	}
+	return runs
+}
+
+// closeGaps marks the shortest gaps between runs of marked steps, until at most maxRawRuns are left.
+func closeGaps(marks []bool) {
+	gaps := slices.DeleteFunc(runsOf(marks, false), func(gap run) bool { return gap.from == 0 || gap.to == len(marks) })
+	slices.SortStableFunc(gaps, func(a, b run) int { return cmp.Compare(a.to-a.from, b.to-b.from) })
+	for _, gap := range gaps[:max(0, len(gaps)-(maxRawRuns-1))] {
+		for i := gap.from; i < gap.to; i++ {
+			marks[i] = true
+		}
+	}
+}
+
+// stitch joins matrices that have no step in common. It copies their points.
+func stitch(parts []parser.Value) promql.Matrix {
+	var out promql.Matrix
+	var key []byte
+	places := map[string]int{}
+	for _, part := range parts {
+		for _, s := range part.(promql.Matrix) {
+			key = s.Metric.Bytes(key)
+			place, ok := places[string(key)]
+			if !ok {
+				place, places[string(key)] = len(out), len(out)
+				out = append(out, promql.Series{Metric: s.Metric})
+			}
+			out[place].Floats = append(out[place].Floats, s.Floats...)
+			out[place].Histograms = append(out[place].Histograms, s.Histograms...)
+		}
+	}
+	for _, s := range out {
+		slices.SortFunc(s.Floats, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
+		slices.SortFunc(s.Histograms, func(a, b promql.HPoint) int { return cmp.Compare(a.T, b.T) })
+	}
+	sort.Sort(out)
+	return out
+}
