@@ -18,15 +18,10 @@ type generation struct {
 	bindings *memo.Cache[bindingKey, *bound]
 }
 
-// is reports whether p, which may be nil, is g's plan.
-func (g *generation) is(p *plan.Plan) bool {
-	return g.plan == p
-}
-
-// generationOf returns the state for p. Two requests may both make it, and either's will do.
+// generationOf returns the state for p, which may be nil. Two requests may both make it, and either's will do.
 func (e *Engine) generationOf(p *plan.Plan) *generation {
 	g := e.generation.Load()
-	if g == nil || !g.is(p) {
+	if g == nil || g.plan != p {
 		g = &generation{p, fragment.NewIndex(p), memo.New[bindingKey, *bound](bindingBytes)}
 		e.generation.Store(g)
 	}

@@ -121,7 +121,7 @@ func (r *request) record(took time.Duration, err error) {
 	r.durations.WithLabelValues(source).Observe(took.Seconds())
 	if r.bound != nil && r.reader.used {
 		r.fallbacks.add(Fallback{
-			Query: r.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
+			Query: r.Request.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
 			Unplanned: r.bound.Raw, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
 		})
 	}

@@ -40,7 +40,7 @@ func (u unserved) Error() string { return u.reason }
 func (r *request) run(ctx context.Context) error {
 	err := r.trySummaries(ctx)
 	why, ok := errors.AsType[unserved](err)
-	if ok && r.active != nil && !r.active.is(r.summaries.Active()) {
+	if ok && r.active != nil && r.summaries.Active() != r.active.plan {
 		// The generation was retired under the query. The answer starts afresh, so it still reads only one.
 		r.restart()
 		err = r.trySummaries(ctx)
@@ -55,7 +55,7 @@ func (r *request) run(ctx context.Context) error {
 	var expr parser.Expr
 	if r.bound != nil {
 		expr = clone(r.bound.whole)
-	} else if expr, err = parseFor(r.Query, r.asked); err != nil {
+	} else if expr, err = parseFor(r.Request.Query, r.asked); err != nil {
 		return err
 	}
 	readsSeries := contains(expr, func(node parser.Node) bool { _, ok := node.(*parser.VectorSelector); return ok })
@@ -100,7 +100,7 @@ func (r *request) trySummaries(ctx context.Context) error {
 	active := r.summaries.Active()
 	r.active = r.generationOf(active)
 	var err error
-	if r.bound, err = r.active.bind(r.Query, r.asked, r.arrival); err != nil {
+	if r.bound, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {
 		return err
 	}
 	if active == nil {

@@ -102,7 +102,10 @@ func (it *tableIterator) Next() chunkenc.ValueType {
 	return it.kind()
 }
 
-func (it *tableIterator) Seek(t int64) chunkenc.ValueType {
+// millis keeps go vet from taking Seek for that of io.Seeker.
+type millis = int64
+
+func (it *tableIterator) Seek(t millis) chunkenc.ValueType {
 	it.i = max(it.i, 0)
 	for it.i < len(it.table.Times) && it.table.Times[it.i] < t {
 		it.i++
