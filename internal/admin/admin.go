@@ -5,9 +5,11 @@ package admin
 
 import (
 	"encoding/json"
+	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/planner"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -55,6 +57,16 @@ type Planned struct {
 	Text   string          `json:"text"`
 	// Notes name the nodes that could not be measured or asked.
 	Notes []string `json:"notes,omitempty"`
+}
+
+// PlannedOf returns the outcome that a planner's report describes.
+func PlannedOf(report *planner.Report) (Planned, error) {
+	var text strings.Builder
+	encoded, err := json.Marshal(report)
+	if err == nil {
+		err = report.WriteText(&text)
+	}
+	return Planned{Fits: report.Fits, Reason: report.Reason, Report: encoded, Text: text.String()}, err
 }
 
 // Plans has the generations in use. Either may be absent.

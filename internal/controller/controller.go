@@ -1,0 +1,207 @@
+// Package controller keeps the catalog: generations, rosters, and the nodes that serve them.
+//
+// Any replica takes any call. It answers reads from its own copy of the store, and passes the rest to the
+// leader, which batches changes, hears the nodes' reports and runs the background duties. Every change is a
+// compare-and-swap of the whole store, so two replicas that both believe they lead do no harm.
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/controller/store"
+	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// Options are the settings that do not depend on the store.
+type Options struct {
+	SourceLabels   []string `name:"source-labels" placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed when the cluster first starts. The default is host,instance."`
+	AbandonCatalog int64    `name:"abandon-catalog" placeholder:"POSITION" help:"Carry on from a catalog that has lost its changes up to this position. A controller that needs this says so, and gives the position."`
+}
+
+// controller is one replica.
+type controller struct {
+	node    *node.Node
+	log     *slog.Logger
+	raw     rawstore.Store
+	store   store.Store
+	options Options
+	metrics metrics
+
+	replica  replicaState
+	leader   leader
+	edits    chan *edit
+	marks    marks
+	reports  reports
+	peers    atomic.Pointer[peers]
+	planning chan struct{} // held while a plan is made
+	// reported wakes the duty that activates generations.
+	reported chan struct{}
+	// replanFailure says why the last automatic plan was not staged.
+	replanFailure atomic.Pointer[string]
+}
+
+// Serve runs one replica over a store until the context ends. With a store.Memory it uses no disk or socket.
+func Serve(ctx context.Context, n *node.Node, raw rawstore.Store, s store.Store, options Options) error {
+	return newController(n, raw, options).serve(ctx, s)
+}
+
+func newController(n *node.Node, raw rawstore.Store, options Options) *controller {
+	c := &controller{
+		node: n, log: n.Log, raw: raw, options: options,
+		replica:  replicaState{changed: make(chan struct{})},
+		edits:    make(chan *edit),
+		marks:    marks{writing: make(chan struct{}, 1)},
+		planning: make(chan struct{}, 1),
+		reported: make(chan struct{}, 1),
+	}
+	c.leader = leader{controller: c, handlers: map[string]wire.Handler{}}
+	c.peers.Store(&peers{})
+	return c
+}
+
+func (c *controller) serve(ctx context.Context, s store.Store) error {
+	if err := checkSourceLabels(c.options.SourceLabels); err != nil {
+		return err
+	}
+	c.store = s
+	c.registerMetrics()
+	c.handle()
+	c.node.SetReady(c.ready)
+
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.follow(running) })
+	group.Go(func() error { return c.vouch(running) })
+	var duties sync.WaitGroup
+	for _, duty := range []func(context.Context){c.commitEdits, c.watchPeers, c.watchNodes, c.keepMarked, c.replanWhenNeeded, c.expire} {
+		duties.Go(func() { duty(running) })
+	}
+	err := group.Wait()
+	duties.Wait()
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (c *controller) handle() {
+	local := c.node.Peers
+	clockMethod.Handle(local, c.clock)
+	control.Ping.Handle(local, func(ctx context.Context, _ wire.Empty) (wire.Empty, error) { return wire.Empty{}, c.sync(ctx) })
+	control.Catalog.Handle(local, c.catalog)
+	control.Plan.Handle(local, c.plan)
+	control.Rosters.Handle(local, c.rosters)
+	control.Enrol.Handle(local, c.enrol)
+	admin.PlansMethod.Handle(local, c.plans)
+
+	admitMethod.Handle(c.leader, c.admit)
+	control.Report.Handle(c.leader, c.report)
+	admin.CheckMethod.Handle(c.leader, c.check)
+	admin.InstallMethod.Handle(c.leader, c.install)
+	admin.RollbackMethod.Handle(c.leader, c.rollback)
+	admin.AbortMethod.Handle(c.leader, c.abort)
+	admin.DrainMethod.Handle(c.leader, c.drain)
+	admin.StatusMethod.Handle(c.leader, c.status)
+	admin.FleetMethod.Handle(c.leader, c.fleet)
+}
+
+func (c *controller) ready() error {
+	if err := c.replica.trouble(); err != nil {
+		return err
+	}
+	if c.store.Leader() == "" {
+		return errNoLeader
+	}
+	return nil
+}
+
+func (c *controller) catalog(ctx context.Context, r control.CatalogRequest) (control.CatalogReply, error) {
+	var reply control.CatalogReply
+	err := c.read(ctx, func(s *rules.State) error {
+		if s.Catalog().Revision != r.Have {
+			reply.Catalog = s.Catalog()
+		}
+		return nil
+	})
+	reply.Clock = c.now()
+	return reply, err
+}
+
+func (c *controller) plan(ctx context.Context, r control.PlanRequest) (p *plan.Plan, err error) {
+	err = c.read(ctx, func(s *rules.State) error {
+		g := s.Installed(r.Generation)
+		if g == nil {
+			return wire.Errorf(wire.UnknownPlan, "generation %d is not in the catalog", r.Generation)
+		}
+		p = g.Plan
+		return nil
+	})
+	return p, err
+}
+
+func (c *controller) rosters(ctx context.Context, r control.RostersRequest) (reply control.RostersReply, err error) {
+	err = c.read(ctx, func(s *rules.State) error {
+		built := map[int]*plan.Roster{}
+		for _, shard := range r.Shards {
+			if shard < 0 || shard >= len(s.Catalog().Shards) {
+				return wire.Errorf(wire.Invalid, "shard %d is not in the catalog", shard)
+			}
+			if built[shard] == nil {
+				built[shard] = s.Roster(shard)
+			}
+			reply.Rosters = append(reply.Rosters, built[shard])
+		}
+		return nil
+	})
+	return reply, err
+}
+
+func checkSourceLabels(labels []string) error {
+	for i, name := range labels {
+		if name == "" || name == "__name__" || slices.Contains([]rune(name), '=') || slices.Contains(labels[:i], name) {
+			return fmt.Errorf("--source-labels: %q cannot name a source; list distinct label names, such as host,instance", name)
+		}
+	}
+	return nil
+}
+
+// pause waits, and reports false if the context ended first.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// hold takes a lock that is a channel, unless the context ends first.
+func hold(ctx context.Context, lock chan struct{}) (release func(), err error) {
+	select {
+	case lock <- struct{}{}:
+		return func() { <-lock }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// warn logs the failure of a duty that will run again.
+func (c *controller) warn(ctx context.Context, what string, err error) {
+	if err != nil && ctx.Err() == nil && !errors.Is(err, errNotLeader) {
+		c.log.Warn(what, "err", err)
+	}
+}

@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+)
+
+// disk is what a replica knows of its data directory.
+type disk int
+
+const (
+	unread disk = iota
+	empty
+	usable
+)
+
+var errDiskInUse = errors.New("another process uses this controller's data directory")
+
+// inspect reads the whole disk before etcd does, because etcd meets damage with a panic in a goroutine
+// of its own. A damaged disk is set aside.
+func (r *Replica) inspect() (disk, error) {
+	if !wal.Exist(datadir.ToWALDir(r.Dir)) {
+		return empty, r.setAside("damaged") // what is there, if anything, cannot be started from
+	}
+	err := verify(r.Dir)
+	if err == nil {
+		return usable, nil
+	}
+	if errors.Is(err, bolterrors.ErrTimeout) {
+		return unread, errDiskInUse
+	}
+	if !isDamage(err) {
+		return unread, err
+	}
+	r.Log.Warn("The disk is damaged", "err", err)
+	return empty, r.setAside("damaged")
+}
+
+// isDamage tells a failure of the files from one of the machine, such as a full disk or a missing permission.
+func isDamage(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return !ok || errno == syscall.ENOENT || errno == syscall.EIO
+}
+
+func verify(dir string) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer catch(&err)
+	db, err := bbolt.Open(datadir.ToBackendFileName(dir), 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	if err := db.View(func(tx *bbolt.Tx) error {
+		return tx.ForEach(func(_ []byte, b *bbolt.Bucket) error {
+			return b.ForEach(func(_, value []byte) error {
+				crc32.ChecksumIEEE(value) // touches every page
+				return nil
+			})
+		})
+	}); err != nil {
+		return err
+	}
+	// This checks the CRC of every record. It allows for a last one that a loss of power has torn.
+	_, err = wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
+	return err
+}
+
+// catch turns a panic into an error.
+func catch(err *error) {
+	if cause := recover(); cause != nil {
+		if inner, ok := cause.(error); ok {
+			*err = fmt.Errorf("cannot read etcd's files: %w", inner)
+		} else {
+			*err = fmt.Errorf("cannot read etcd's files: %v", cause)
+		}
+	}
+}
+
+// setAside empties the data directory. The last one that was given up for each reason is kept.
+func (r *Replica) setAside(reason string) error {
+	if _, err := os.Stat(r.Dir); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	aside := r.Dir + "." + reason
+	if err := os.RemoveAll(aside); err != nil {
+		return err
+	}
+	return os.Rename(r.Dir, aside)
+}

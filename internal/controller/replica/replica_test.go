@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/controller/store"
+)
+
+// cluster is real replicas on loopback. It remembers each write that was acknowledged.
+type cluster struct {
+	t        *testing.T
+	dir      string
+	urls     map[string]string
+	replicas map[string]*Replica
+	stops    map[string]func()
+	acked    []string
+}
+
+func newCluster(t *testing.T, ids ...string) *cluster {
+	t.Parallel()
+	c := &cluster{t: t, dir: t.TempDir(), urls: map[string]string{}, replicas: map[string]*Replica{}, stops: map[string]func(){}}
+	for _, id := range ids {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer l.Close()
+		c.urls[id] = "http://" + l.Addr().String()
+	}
+	t.Cleanup(func() { c.stop(slices.Collect(maps.Keys(c.stops))...) })
+	return c
+}
+
+func (c *cluster) disk(id string) string { return filepath.Join(c.dir, id, "etcd") }
+
+func (c *cluster) start(ids ...string) {
+	for _, id := range ids {
+		log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("id", id)
+		r, err := New(Config{ID: id, Dir: c.disk(id), Cluster: c.urls, Log: log, Vouched: func() bool { return true }})
+		require.NoError(c.t, err)
+		ctx, cancel := context.WithCancel(context.Background())
+		var run sync.WaitGroup
+		run.Go(func() { assert.NoError(c.t, r.Run(ctx)) })
+		c.replicas[id], c.stops[id] = r, func() { cancel(); run.Wait() }
+	}
+}
+
+func (c *cluster) stop(ids ...string) {
+	for _, id := range ids {
+		c.stops[id]()
+		delete(c.stops, id)
+	}
+}
+
+func (c *cluster) write(via string) {
+	c.t.Helper()
+	key, began := fmt.Sprintf("key-%d", len(c.acked)), time.Now()
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		base, err := c.replicas[via].Revision(ctx)
+		require.NoError(t, err)
+		_, err = c.replicas[via].Commit(ctx, base, []store.Write{{Key: key, Value: []byte("v")}})
+		require.NoError(t, err)
+	}, time.Minute, 20*time.Millisecond)
+	c.t.Logf("wrote through %s in %s", via, time.Since(began))
+	c.acked = append(c.acked, key)
+}
+
+// holdsAll checks that each replica takes a write, and that the first thing it serves has every acknowledged one.
+func (c *cluster) holdsAll(ids ...string) {
+	c.t.Helper()
+	for _, id := range ids {
+		c.write(id)
+		ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+		var keys []string
+		_ = c.replicas[id].Follow(ctx, func(u store.Update) error {
+			for _, w := range u.Writes {
+				keys = append(keys, w.Key)
+			}
+			return context.Canceled
+		})
+		cancel()
+		require.ElementsMatch(c.t, c.acked, keys, id)
+	}
+}
+
+func (c *cluster) copyDisk(from, to string) {
+	require.NoError(c.t, os.RemoveAll(to))
+	require.NoError(c.t, os.CopyFS(to, os.DirFS(from)))
+}
+
+// corrupt overwrites the start of each file whose name ends in one of the suffixes.
+func (c *cluster) corrupt(id string, suffixes ...string) {
+	files, err := filepath.Glob(filepath.Join(c.disk(id), "member", "*", "*"))
+	require.NoError(c.t, err)
+	for _, name := range files {
+		if slices.ContainsFunc(suffixes, func(suffix string) bool { return strings.HasSuffix(name, suffix) }) {
+			f, err := os.OpenFile(name, os.O_WRONLY, 0)
+			require.NoError(c.t, err)
+			_, err = f.WriteAt([]byte(strings.Repeat("junk", 10000)), 100)
+			require.NoError(c.t, err)
+			require.NoError(c.t, f.Close())
+		}
+	}
+}
+
+func TestOneReplicaKeepsItsRecordsAndRefusesAStaleCommit(t *testing.T) {
+	c := newCluster(t, "a")
+	c.start("a")
+	c.write("a")
+	c.stop("a")
+	c.start("a")
+	c.holdsAll("a")
+	_, err := c.replicas["a"].Commit(t.Context(), 1, []store.Write{{Key: "late", Value: []byte("v")}})
+	require.ErrorIs(t, err, store.ErrConflict)
+	require.Equal(t, "a", c.replicas["a"].Leader())
+}
+
+func TestAReplicaRejoinsWhateverItsDisk(t *testing.T) {
+	for name, damage := range map[string]func(c *cluster, backup string){
+		"current":     func(*cluster, string) {},
+		"empty":       func(c *cluster, _ string) { require.NoError(c.t, os.RemoveAll(c.disk("c"))) },
+		"old":         func(c *cluster, backup string) { c.copyDisk(backup, c.disk("c")) },
+		"corrupt log": func(c *cluster, _ string) { c.corrupt("c", ".wal") },
+		"corrupt db":  func(c *cluster, _ string) { c.corrupt("c", "db") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "a", "b", "c")
+			c.start("a", "b", "c")
+			c.holdsAll("a", "b", "c")
+			backup := filepath.Join(c.dir, "backup")
+			c.copyDisk(c.disk("c"), backup)
+			c.holdsAll("c")
+			c.stop("c")
+			damage(c, backup)
+			c.start("c")
+			c.holdsAll("c")
+			// It counts towards the majority.
+			c.stop("a")
+			c.holdsAll("b", "c")
+		})
+	}
+}
+
+func TestAllRestartAtOnceWithOneDiskCorrupt(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+	c.stop("a", "b", "c")
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+	c.stop("a", "b", "c")
+	c.corrupt("a", "db", ".wal")
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+}
+
+func TestEmptyReplicasWaitForTheOneWithADisk(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+	c.stop("a", "b", "c")
+	require.NoError(t, os.RemoveAll(c.disk("a")))
+	require.NoError(t, os.RemoveAll(c.disk("b")))
+	c.start("a", "b")
+	require.Never(t, func() bool { return c.replicas["a"].running() != nil || c.replicas["b"].running() != nil },
+		time.Second, poll, "a second cluster was started")
+	c.start("c")
+	c.holdsAll("a", "b", "c")
+}
+
+func TestTheSurvivorCarriesOnWhenBothOthersLoseTheirDisks(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+	c.stop("a", "b")
+	require.NoError(t, os.RemoveAll(c.disk("a")))
+	require.NoError(t, os.RemoveAll(c.disk("b")))
+	c.start("a", "b")
+	c.holdsAll("a", "b", "c")
+}
+
+func TestDecide(t *testing.T) {
+	var (
+		silent   = standing{}
+		blank    = standing{Empty: true, Unused: true}
+		founding = standing{Running: true, Unused: true}
+		alone    = standing{Running: true}
+		deluded  = standing{Running: true, Led: true}
+		doubtful = standing{Running: true, Led: true, Working: true}
+		serving  = standing{Running: true, Led: true, Working: true, Vouched: true}
+	)
+	for _, test := range []struct {
+		name   string
+		disk   disk
+		others []standing
+		waited time.Duration
+		want   move
+	}{
+		{"first start", empty, []standing{blank, founding}, 0, found},
+		{"first start of one", empty, nil, 0, found},
+		{"a silent replica may have the catalog", empty, []standing{blank, silent}, time.Hour, wait},
+		{"a used replica has the catalog", empty, []standing{blank, alone}, time.Hour, wait},
+		{"an empty disk has nothing to lose", empty, []standing{silent, doubtful}, 0, renew},
+		{"the others work", usable, []standing{serving, serving}, 0, renew},
+		{"a disk is not given up for a catalog in doubt", usable, []standing{doubtful, doubtful}, patience, resume},
+		{"the others are electing", usable, []standing{alone, alone}, 0, wait},
+		{"the others cannot reach each other", usable, []standing{alone, alone}, patience, resume},
+		{"a leader has yet to step down", usable, []standing{deluded, silent}, 0, wait},
+		{"needed for a majority", usable, []standing{alone, silent}, 0, resume},
+		{"one other disk is lost", usable, []standing{blank, silent}, 0, resume},
+		{"both other disks are lost", usable, []standing{blank, blank}, 0, salvage},
+		{"restart of one", usable, nil, 0, resume},
+	} {
+		assert.Equal(t, test.want, decide(test.disk, test.others, test.waited), test.name)
+	}
+}
