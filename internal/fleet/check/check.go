@@ -1,0 +1,231 @@
+// Package check judges Terrace's answers against the Prometheus engine on the samples that a simulated fleet sent.
+//
+// An answer must reflect each write acknowledged before its as_of, and may reflect one sent before it ended.
+// The Prometheus engine evaluates each query's leaves on one host at a time, for each run of scrapes that an answer
+// may have seen. The rest of the query is evaluated on intervals, which are single values wherever no write is in
+// doubt. The plain engine on the whole fleet validates that shortcut on a sample of each check.
+package check
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/dialect"
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
+)
+
+// Options say how much is checked, and against what. Timing and metadata are checked on every answer regardless.
+type Options struct {
+	Target   float64       `default:"0.01" help:"Relative error target of the queries."`
+	Share    float64       `default:"1"    help:"Share of evaluation times whose answers have their data checked. Fleet totals always do."`
+	Newest   int           `help:"Check only this many of the newest steps of a range. 0 checks all."`
+	Validate int           `default:"30"   help:"Answers on which the plain Prometheus engine validates the checker."`
+	Skew     time.Duration `help:"Largest difference between the clocks of senders, query drivers and engines."`
+	Plain    bool          `help:"The answers are from another system: exact, current, and without a terrace object."`
+}
+
+// DefaultOptions checks everything, as the flags do by default.
+func DefaultOptions() Options { return Options{Target: 0.01, Share: 1, Validate: 30} }
+
+// Result is the judgement of one answer.
+type Result struct {
+	*load.Answer
+	Verdict Verdict
+	Detail  string
+	// Envelope is empty unless the response was JSON.
+	Envelope *Envelope
+	Lag      time.Duration
+	// Checked says that the data was compared. If the checker has no rule for the query, Detail says so.
+	Checked bool
+	Points  Points
+
+	log   *load.Log
+	claim claim
+}
+
+func (r *Result) fail(f *fault) {
+	if f != nil {
+		r.Verdict, r.Detail = f.verdict, f.detail
+	}
+}
+
+// same is answers with one body and one claim, apart from when they were sent and ended.
+type same struct {
+	program *program
+	times   []int64
+	results []*Result
+}
+
+// Check judges every answer in the logs. The record must hold every write that the system has ever taken,
+// up to the end of the last answer. An error means that the check itself failed.
+func Check(ctx context.Context, record *fleet.Record, logs []*load.Log, o Options) (*Report, error) {
+	if !(o.Target >= 0 && o.Target < 1) {
+		return nil, fmt.Errorf("the error target is %v, and must be from 0 to below 1", o.Target)
+	}
+	started := time.Now()
+	results, err := readClaims(ctx, logs, o)
+	if err != nil {
+		return nil, err
+	}
+	c := compiler{programs: map[string]*program{}, leaves: map[string]*leaf{}}
+	work := c.collect(results, o)
+	engine := dialect.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour})
+	if err := evaluateHosts(ctx, engine, record, slices.Collect(maps.Values(c.leaves))); err != nil {
+		return nil, err
+	}
+	for _, p := range c.programs {
+		p.bind()
+	}
+	if err := each(ctx, runtime.GOMAXPROCS(0), work, func(s *same) error { return s.judge(o) }); err != nil {
+		return nil, err
+	}
+	validated, err := validate(ctx, engine, record, work, o.Validate)
+	if err != nil {
+		return nil, err
+	}
+	report := Summarize(results)
+	report.Validated, report.Seconds = validated, time.Since(started).Seconds()
+	return report, nil
+}
+
+func each[T any](ctx context.Context, workers int, items []T, do func(T) error) error {
+	g, running := errgroup.WithContext(ctx)
+	g.SetLimit(workers)
+	for _, item := range items {
+		if running.Err() == nil {
+			g.Go(func() error { return do(item) })
+		}
+	}
+	return cmp.Or(g.Wait(), ctx.Err())
+}
+
+// readClaims judges all but the data, and parses each distinct body once.
+func readClaims(ctx context.Context, logs []*load.Log, o Options) ([]*Result, error) {
+	var (
+		results []*Result
+		sharing [][]*Result
+	)
+	for _, log := range logs {
+		answers, byBody := log.Answers(), map[load.Extent][]*Result{}
+		for i := range answers {
+			r := &Result{Answer: &answers[i], Verdict: Right, log: log}
+			results, byBody[r.Body] = append(results, r), append(byBody[r.Body], r)
+		}
+		sharing = slices.AppendSeq(sharing, maps.Values(byBody))
+	}
+	slices.SortStableFunc(results, func(a, b *Result) int { return cmp.Compare(a.Intended, b.Intended) })
+	return results, each(ctx, runtime.GOMAXPROCS(0), sharing, func(results []*Result) error {
+		body, err := results[0].log.Body(results[0].Body)
+		if err != nil {
+			return err
+		}
+		envelope := new(Envelope)
+		malformed := json.Unmarshal(body, envelope)
+		for _, r := range results {
+			var f *fault
+			switch r.Envelope = envelope; {
+			case r.Status == 0:
+				f = &fault{Failed, r.Failure}
+			case r.Status != http.StatusOK:
+				f = &fault{Refused, fmt.Sprintf("HTTP %d: %.300s", r.Status, body)}
+			case malformed != nil:
+				f = wrong("not a response: %v", malformed)
+			default:
+				r.claim, f = readClaim(r.Answer, envelope, o)
+				r.Lag = r.claim.lag
+			}
+			r.fail(f)
+		}
+		return nil
+	})
+}
+
+// collect picks the answers whose data is checked, and tells the leaves what they need.
+func (c *compiler) collect(results []*Result, o Options) []*same {
+	type key struct {
+		log               *load.Log
+		body              load.Extent
+		expr              string
+		start, last, step int64
+	}
+	var work []*same
+	byKey := map[key]*same{}
+	for _, r := range results {
+		// Sampling by time lets the chosen answers share their leaves.
+		if r.Verdict != Right || !r.Total && o.Share < 1 && rand.New(rand.NewPCG(uint64(r.claim.last), 0)).Float64() >= o.Share {
+			continue
+		}
+		k := key{r.log, r.Body, r.Expr, r.claim.start, r.claim.last, r.claim.step}
+		if byKey[k] == nil {
+			byKey[k] = &same{program: c.program(r.Expr), times: r.claim.times(o.Newest)}
+			work = append(work, byKey[k])
+		}
+		byKey[k].results = append(byKey[k].results, r)
+	}
+	for _, s := range work {
+		if s.program.err != nil {
+			continue
+		}
+		widest := s.results[0].claim.view
+		for _, r := range s.results {
+			widest = view{min(widest.must, r.claim.view.must), max(widest.may, r.claim.view.may)}
+		}
+		for _, l := range s.program.leaves {
+			for _, t := range s.times {
+				l.need(t, s.results[0].Step, widest)
+			}
+		}
+	}
+	return work
+}
+
+func (s *same) judge(o Options) error {
+	first := s.results[0]
+	body, err := first.log.Body(first.Body)
+	if err != nil {
+		return err
+	}
+	parse := sync.OnceValues(func() (*Response, error) {
+		response := new(Response)
+		return response, json.Unmarshal(body, response)
+	})
+	slices.SortFunc(s.results, func(a, b *Result) int { return cmp.Compare(a.Ended, b.Ended) })
+	var passed *Result
+	for _, r := range s.results {
+		if s.program.err != nil {
+			r.Detail = s.program.err.Error()
+			continue
+		}
+		r.Checked = true
+		// What was right for one view is right for any wider one.
+		if v := r.claim.view; passed != nil && v.must <= passed.claim.view.must && v.may >= passed.claim.view.may {
+			r.Points = passed.Points
+			continue
+		}
+		response, err := parse()
+		if err != nil {
+			r.fail(wrong("not a vector or matrix: %v", err))
+			continue
+		}
+		var f *fault
+		if r.Points, f = s.program.judge(response, r.claim, s.times, o.Target); f == nil {
+			passed = r
+		}
+		r.fail(f)
+	}
+	return nil
+}

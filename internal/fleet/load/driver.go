@@ -1,0 +1,128 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// queryTimeout is Grafana's.
+	queryTimeout = 30 * time.Second
+	// maxInFlight keeps a stalled server from exhausting the driver. A request past it is logged as failed.
+	maxInFlight = 10_000
+)
+
+// Client sends queries as form-encoded POSTs, and asks for uncompressed answers.
+type Client struct{ http http.Client }
+
+// NewClient returns a client that keeps its connections.
+func NewClient() *Client {
+	return &Client{http.Client{Transport: &http.Transport{
+		MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: time.Minute, DisableCompression: true, ReadBufferSize: 64 << 10,
+	}}}
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Ask sends a request to the first engine, and reads the response into body. Like a load balancer, it tries
+// the next engine if the connection fails, and the time lost counts.
+func (c *Client) Ask(ctx context.Context, engines []string, r Request, body *bytes.Buffer) Answer {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	path, form := r.form()
+	encoded := form.Encode()
+	a := Answer{Request: r, Sent: time.Now().UnixMicro()}
+	a.Intended = a.Sent
+	for i, engine := range engines {
+		body.Reset()
+		status, err := c.post(ctx, engine+path, encoded, body)
+		a.Engine, a.Rerouted, a.Ended = engine, engines[:i], time.Now().UnixMicro()
+		if err == nil {
+			a.Status, a.Failure = status, ""
+			break
+		}
+		body.Reset()
+		if a.Failure = err.Error(); ctx.Err() != nil {
+			break
+		}
+	}
+	return a
+}
+
+func (c *Client) post(ctx context.Context, url, form string, body *bytes.Buffer) (int, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(form))
+	if err != nil {
+		return 0, err
+	}
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	response, err := c.http.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	_, err = body.ReadFrom(response.Body)
+	return response.StatusCode, err
+}
+
+// Config describes a run of queries.
+type Config struct {
+	// Engines are base URLs, which take requests in turn.
+	Engines []string
+	// PerSecond is the mean rate of Poisson arrivals.
+	PerSecond float64
+	Duration  time.Duration
+	Seed      uint64
+	// Draw makes each request, as Mix.Draw does.
+	Draw func(random *rand.Rand, now time.Time) Request
+}
+
+// Drive sends queries for the duration, or until ctx ends, and returns once all are in the log.
+// The schedule never waits for an answer, so a slow server cannot lower the load or hide its delay.
+func Drive(ctx context.Context, c Config, log *Log) error {
+	if len(c.Engines) == 0 || !(c.PerSecond > 0 && c.PerSecond <= 1e6) {
+		return errors.New("a query load needs an engine, and a rate above 0 and up to 1000000 a second")
+	}
+	client := NewClient()
+	defer client.Close()
+	var (
+		random  = rand.New(rand.NewPCG(c.Seed, 0))
+		buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+		ring    = append(append([]string(nil), c.Engines...), c.Engines...)
+		start   = time.Now()
+	)
+	g, running := errgroup.WithContext(ctx)
+	g.SetLimit(maxInFlight)
+	for n, due := 0, start; due.Sub(start) < c.Duration && running.Err() == nil; n++ {
+		intended, r := due.UnixMicro(), c.Draw(random, due)
+		engines := ring[n%len(c.Engines):][:len(c.Engines)]
+		select {
+		case <-time.After(time.Until(due)):
+		case <-running.Done():
+			return g.Wait()
+		}
+		if !g.TryGo(func() error {
+			body := buffers.Get().(*bytes.Buffer)
+			defer buffers.Put(body)
+			// A request under way when the run is stopped still gets its answer.
+			a := client.Ask(context.WithoutCancel(ctx), engines, r, body)
+			a.Intended = intended
+			return log.Add(a, body.Bytes())
+		}) {
+			a := Answer{Request: r, Intended: intended, Sent: intended, Ended: intended, Failure: "not sent: too many requests are unanswered"}
+			if err := log.Add(a, nil); err != nil {
+				return errors.Join(err, g.Wait())
+			}
+		}
+		due = due.Add(time.Duration(min(random.ExpFloat64()/c.PerSecond, c.Duration.Seconds()) * float64(time.Second)))
+	}
+	return g.Wait()
+}
