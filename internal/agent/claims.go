@@ -34,6 +34,8 @@ const (
 
 type claim struct {
 	Status status
+	// Epoch is the source's epoch when it was last claimed, or 0 if the member did not own it.
+	Epoch uint64
 	// Probed is set once earlier samples of the source have been looked for in the raw store, or need not be.
 	Probed bool
 	// Found is where such samples may lie, until a marker has covered them.
@@ -124,6 +126,15 @@ func (c *claims) update(sources []plan.Source, change func(*claim)) {
 // where returns the sources whose claims pass a test, sorted. The caller holds mu.
 func (c *claims) where(test func(plan.Source, claim) bool) []plan.Source {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Claims)), func(s plan.Source) bool { return !test(s, c.Claims[s]) })
+}
+
+// takeUp notes claims that only the controller knew of, so that they are released if they stay idle.
+// The caller holds mu.
+func (c *claims) takeUp(held []plan.Source) {
+	c.update(slices.DeleteFunc(slices.Clone(held), func(source plan.Source) bool {
+		cl, known := c.Claims[source]
+		return known && cl.Status != released
+	}), func(cl *claim) { cl.Status = unconfirmed })
 }
 
 // doubt makes every source need the controller again. The caller holds mu.

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -57,14 +57,13 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 	}
 	reply, remembered := pull.ChangesReply{Memory: a.plans.used()}, true
 	var held, lacking []plan.Source
-	recent := pane.Span{From: now() - minSlice/2, To: rawstore.EndOfTime}
 	a.mu.Lock()
 	reply.Position = max(a.sequence.published, request.After)
 	if request.After != pull.Now {
 		reply.Changed, remembered = a.sequence.changed(request.After)
 	}
 	for _, source := range request.Sources {
-		if a.holdings.has(source, recent) {
+		if a.holdings.current(source) {
 			held = append(held, source)
 		} else {
 			lacking = append(lacking, source)
@@ -188,12 +187,12 @@ func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply
 		return reply, errStarting
 	}
 	sources := request.Sources
-	if len(sources) == 0 {
-		sources = nil
-	}
 	a.mu.Lock()
-	recent := pane.Span{From: now() - minSlice/2, To: rawstore.EndOfTime}
-	partial := slices.ContainsFunc(sources, func(source plan.Source) bool { return !a.holdings.has(source, recent) })
+	measured := sources
+	if len(sources) == 0 {
+		sources, measured = nil, slices.Collect(maps.Keys(a.holdings.Sources))
+	}
+	partial := slices.ContainsFunc(measured, func(source plan.Source) bool { return !a.holdings.current(source) })
 	a.mu.Unlock()
 	if partial { // too small a size would admit a plan that does not fit
 		return reply, wire.Errorf(wire.NotReady, "the agent is refilling its samples from the raw store")

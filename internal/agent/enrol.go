@@ -120,7 +120,14 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	}
 	c.mu.Lock()
 	if c.doubts == doubts {
-		c.update(sources, func(cl *claim) { cl.Status, cl.Probed, cl.Released, cl.written = confirmed, true, 0, time.Now() })
+		for i, e := range reply.Claimed {
+			if e.Owner != a.member {
+				e.Epoch = 0
+			}
+			c.update(sources[i:i+1], func(cl *claim) {
+				*cl = claim{Status: confirmed, Epoch: e.Epoch, Probed: true, Found: cl.Found, written: time.Now()}
+			})
+		}
 	}
 	c.mu.Unlock()
 	return c.save()
@@ -170,11 +177,13 @@ func (a *Agent) sendReleases(ctx context.Context) error {
 		if err := c.save(); err != nil {
 			return err
 		}
-		if _, err := a.enrol(ctx, control.EnrolRequest{Release: some}); err != nil {
+		reply, err := a.enrol(ctx, control.EnrolRequest{Release: some})
+		if err != nil {
 			return err
 		}
 		c.mu.Lock()
 		c.update(some, func(cl *claim) { cl.Status, cl.Released = released, now() })
+		c.takeUp(reply.Held) // the controller ignores a release that a claim at the same position may have overtaken
 		c.mu.Unlock()
 	}
 	return nil
@@ -203,11 +212,7 @@ func (a *Agent) enrol(ctx context.Context, request control.EnrolRequest) (contro
 		_, listed := slices.BinarySearch(held, source)
 		return cl.Status == confirmed && !listed
 	}), func(cl *claim) { cl.Status = unconfirmed })
-	// Claims that the disk lacks are taken up, so that they are released if they stay idle.
-	c.update(slices.DeleteFunc(held, func(source plan.Source) bool {
-		cl, known := c.Claims[source]
-		return known && cl.Status != released
-	}), func(cl *claim) { cl.Status = unconfirmed })
+	c.takeUp(held)
 	return reply, nil
 }
 

@@ -26,7 +26,7 @@ type holding struct {
 	Have pane.Spans
 	// Copied covers the samples that came from the raw store and not from a write. No marker need cover those.
 	Copied pane.Spans
-	// Used is when the source was last claimed or asked for.
+	// Used is when the source was last claimed, written or asked for.
 	Used int64
 
 	// round changes whenever Have loses anything, which voids the refills that are under way.
@@ -59,13 +59,23 @@ func (h *holdings) reset(source plan.Source, epoch uint64) {
 
 // use makes sure that a source is held, or will be, at the given epoch or a later one.
 func (h *holdings) use(source plan.Source, epoch uint64) {
-	held, ok := h.Sources[source]
-	if !ok || held.Epoch < epoch {
+	if held, ok := h.Sources[source]; !ok || held.Epoch < epoch {
 		h.reset(source, epoch)
-		return
 	}
-	held.Used = now()
-	h.Sources[source] = held
+	h.touch(source)
+}
+
+// touch keeps a source's holding, if it has one, from being trimmed as unused.
+func (h *holdings) touch(source plan.Source) {
+	if held, ok := h.Sources[source]; ok {
+		held.Used = now()
+		h.Sources[source] = held
+	}
+}
+
+// current reports whether the sample store has a source's newest samples.
+func (h *holdings) current(source plan.Source) bool {
+	return h.has(source, pane.Span{From: now() - minSlice/2, To: rawstore.EndOfTime})
 }
 
 // has reports whether the sample store has all of a source's samples in spans.

@@ -57,11 +57,17 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 		return fmt.Errorf("opening the sample store: %w", err)
 	}
 	a.local = &local{users: semaphore.NewWeighted(allUsers), store: store, mend: a.chores}
-	if n, err := unseal[note](store.Note()); err == nil && n.Member == a.member {
-		a.mu.Lock()
-		defer a.mu.Unlock()
+	n, err := unseal[note](store.Note())
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err == nil && n.Member == a.member {
 		a.batches, a.holdings = n.Batch, n.Holdings
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
+	}
+	for source, cl := range s.Claims { // some may be newer than the note
+		if cl.Status == confirmed && cl.Epoch > 0 {
+			a.holdings.use(source, cl.Epoch)
+		}
 	}
 	return nil
 }

@@ -196,7 +196,7 @@ func (a *Agent) check(b *batch) pane.Spans {
 	spans := clusters(b.series)
 	a.mu.Lock()
 	for _, source := range b.sources {
-		if !a.holdings.has(source, spans...) {
+		if a.holdings.touch(source); !a.holdings.has(source, spans...) {
 			b.unchecked = append(b.unchecked, source)
 		}
 	}
