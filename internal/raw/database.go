@@ -1,0 +1,169 @@
+package raw
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/util/compression"
+
+	"github.com/pellucid-freight/terrace/internal/remotewrite"
+)
+
+const (
+	// oldest is how far back the store takes samples: what agents accept, and time for them to deliver it.
+	oldest = remotewrite.DefaultPast + 6*time.Hour
+
+	// lateChunk is how many out-of-order samples of a series are held uncompressed, at 40 bytes each.
+	lateChunk = 120
+	// Out-of-order samples move to blocks once there are lateHigh, or lateLow and a pause.
+	// That bounds their index in memory, and the log that a restart reads.
+	lateHigh, lateLow = 100_000_000, 1_000_000
+
+	compactTick, compactEvery = 5 * time.Second, time.Minute
+)
+
+// database is one opening of the TSDB.
+type database struct {
+	*tsdb.DB
+	log     *slog.Logger
+	logs    *logs
+	metrics *prometheus.Registry
+	users   sync.WaitGroup
+	stripes [1024]stripe
+	// doubtful is the newest out-of-order sample that the logs held. A crash may have taken
+	// the samples that made it so, and then the TSDB would take its time for a free one.
+	doubtful int64
+	// late counts the samples added out of order since the last move to blocks.
+	late atomic.Int64
+}
+
+func openDatabase(ctx context.Context, dir string, retention time.Duration, log *slog.Logger, syncSeconds prometheus.Observer) (*database, error) {
+	if err := repair(dir, log); err != nil {
+		return nil, fmt.Errorf("repairing the logs: %w", err)
+	}
+	options := tsdb.DefaultOptions()
+	options.RetentionDuration = retention.Milliseconds()
+	options.MaxBlockDuration = min(retention/10, 31*24*time.Hour).Milliseconds()
+	options.MaxBlockChunkSegmentSize = 64 << 20 // Each is allocated in full before it is written.
+	options.OutOfOrderTimeWindow = oldest.Milliseconds()
+	options.OutOfOrderCapMax = lateChunk
+	options.WALCompression = compression.Snappy
+	options.NoLockfile = true
+
+	db := &database{log: log, metrics: prometheus.NewRegistry()}
+	db.logs = newLogs(syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))
+	var damaged atomic.Bool
+	watched := slog.New(watcher{log.With("part", "tsdb").Handler(), func(r slog.Record) {
+		// Some failures to write or sync a log reach no caller, and are only logged.
+		if r.Level >= slog.LevelError && !strings.HasPrefix(r.Message, "Failed to calculate size") {
+			db.logs.fail(errors.New(r.Message))
+		}
+		if strings.HasPrefix(r.Message, "Encountered WAL read error") {
+			damaged.Store(true)
+		}
+	}})
+	var err error
+	if db.DB, err = tsdb.Open(dir, watched, db.metrics, options, nil); err != nil {
+		return nil, err
+	}
+	db.DisableCompactions()
+	if damaged.Load() {
+		// The TSDB cut its log at the damage, and then skipped the out-of-order log.
+		log.Error("The raw store's log is damaged before its end, and the samples after the damage are lost", "dir", dir)
+		if err := db.close(); err != nil {
+			return nil, err
+		}
+		return openDatabase(ctx, dir, retention, log, syncSeconds)
+	}
+	db.doubtful = db.Head().MaxOOOTime()
+	// The out-of-order log may name series whose records the crash took. Their numbers are about
+	// to be used again, so it must be emptied before the first write.
+	err = db.CompactOOOHead(ctx)
+	if err == nil {
+		// What was read back may never have been synced, and a repeat of it is acknowledged without a write.
+		err = errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)), db.logs.sync())
+	}
+	if err != nil {
+		return nil, errors.Join(err, db.close())
+	}
+	return db, nil
+}
+
+func (db *database) close() error {
+	db.users.Wait()
+	db.logs.close()
+	return db.Close()
+}
+
+// compactLoop stands in for the TSDB's own, which moves out-of-order samples to blocks only every two hours.
+func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
+	tick := time.NewTicker(compactTick)
+	defer tick.Stop()
+	var before int64
+	var due, notBefore time.Time
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		late := db.late.Load()
+		flush := late >= lateHigh || late >= lateLow && late-before < lateLow/10
+		before = late
+		if now := time.Now(); now.Before(notBefore) || !flush && now.Before(due) || db.logs.failure() != nil || !hasRoom() {
+			continue
+		}
+		var err error
+		if flush {
+			if err = db.CompactOOOHead(ctx); err == nil {
+				before = db.late.Add(-late)
+			}
+		}
+		if err == nil {
+			err = db.Compact(ctx)
+		}
+		due = time.Now().Add(compactEvery)
+		if err != nil && ctx.Err() == nil {
+			db.log.Error("Compaction failed, and will be tried again", "err", err)
+			notBefore = due
+		}
+		for i := range db.stripes {
+			db.stripes[i].forgetIdle()
+		}
+	}
+}
+
+// watcher shows warnings and errors to a function, and demotes the TSDB's running commentary.
+type watcher struct {
+	slog.Handler
+	see func(slog.Record)
+}
+
+func (w watcher) Enabled(ctx context.Context, level slog.Level) bool {
+	return level >= slog.LevelWarn || w.Handler.Enabled(ctx, slog.LevelDebug)
+}
+
+func (w watcher) Handle(ctx context.Context, r slog.Record) error {
+	w.see(r)
+	if !w.Handler.Enabled(ctx, r.Level) {
+		return nil
+	}
+	return w.Handler.Handle(ctx, r)
+}
+
+func (w watcher) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return watcher{w.Handler.WithAttrs(attrs), w.see}
+}
+
+func (w watcher) WithGroup(name string) slog.Handler {
+	return watcher{w.Handler.WithGroup(name), w.see}
+}

@@ -1,0 +1,53 @@
+package raw
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+// running is the raw role on a loopback port, and a client of it.
+type running struct {
+	*rawstore.Remote
+	url  string
+	stop func()
+}
+
+func start(t testing.TB, dir string) running {
+	t.Helper()
+	n := &node.Node{Dir: dir, Public: http.NewServeMux(), Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Metrics: prometheus.NewRegistry()}
+	server := httptest.NewServer(n.Public)
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 1)
+	go func() { done <- Run(ctx, n, Config{}) }()
+	r := running{url: server.URL, stop: sync.OnceFunc(func() {
+		server.Close()
+		cancel()
+		require.NoError(t, <-done)
+	})}
+	t.Cleanup(r.stop)
+	r.Remote = dial(t, server.URL)
+	return r
+}
+
+// dial waits until the store takes writes.
+func dial(t testing.TB, url string) *rawstore.Remote {
+	t.Helper()
+	remote, err := rawstore.Dial(rawstore.Config{URL: url})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		_, err := remote.Write(t.Context(), nil, nil)
+		return err == nil
+	}, 2*time.Minute, 5*time.Millisecond)
+	return remote
+}
