@@ -90,7 +90,7 @@ func (st *Store) Read(r plan.Read, times []int64) (*table.Table, error) {
 		return nil, err
 	}
 	src.view = st.views.get(r, src.dictionaries)
-	return summary.Read(r, src.view.series, times, src)
+	return summary.Read(r, slices.Clip(src.view.series), times, src)
 }
 
 // Trim forgets the panes of s before a time.

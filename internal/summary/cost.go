@@ -28,9 +28,9 @@ const (
 	// spreadOctaves is how widely the values of one group are taken to spread: a factor of 65,536.
 	spreadOctaves = 16
 	// risesBytes is the payload of an Increase cell whose common terms are all fractional.
-	risesBytes = 2 + 4*9
+	risesBytes = 2 + 2*9 + 2*ceilingBytes
 	// brokenRisesBytes is that of a cell with every term, as a roll-up of a changing fleet has.
-	brokenRisesBytes = 3 + 9*terms
+	brokenRisesBytes = 3 + 2*9 + ceilingBytes*(terms-2)
 	// growth is the most spare capacity that extend leaves.
 	growth = 1.25
 )
@@ -54,7 +54,7 @@ func (sh Shape) Keys(s *plan.Summary) int64 {
 func (sh Shape) values(s *plan.Summary, width int64) float64 {
 	n := float64(max(sh.Series, sh.Groups))
 	if s.Kind == plan.Pooled {
-		n = max(n, float64(sh.Samples)*float64(width)/60_000)
+		n = max(n, max(n, float64(sh.Samples))*float64(width)/60_000)
 	}
 	return n
 }

@@ -80,6 +80,7 @@ func (c *rises) add(o *rises) {
 }
 
 // A payload is a uvarint with the marks and a bit for each term that is not zero, then those terms.
+// From largest on they only ever raise the upper bound, so they are ceilings.
 func (c *rises) append(b []byte) []byte {
 	header := uint64(c.marks)
 	for i, v := range c.term {
@@ -88,12 +89,28 @@ func (c *rises) append(b []byte) []byte {
 		}
 	}
 	b = binary.AppendUvarint(b, header)
-	for _, v := range c.term {
-		if v != 0 {
+	for i, v := range c.term {
+		switch {
+		case v == 0:
+		case i < largest:
 			b = appendNumber(b, v)
+		default:
+			b = appendCeiling(b, v)
 		}
 	}
 	return b
+}
+
+// A ceiling is the top three bytes of a positive float64, rounded up: at most 0.025% too large.
+const ceilingBytes, ceilingShift = 3, 40
+
+func appendCeiling(b []byte, v float64) []byte {
+	top := (math.Float64bits(v) + 1<<ceilingShift - 1) >> ceilingShift
+	return append(b, byte(top), byte(top>>8), byte(top>>16))
+}
+
+func readCeiling(b []byte) float64 {
+	return math.Float64frombits((uint64(b[2])<<16 | uint64(b[1])<<8 | uint64(b[0])) << ceilingShift)
 }
 
 // addPayload adds a checked cell. If the time before the cell's pane is part of c too, the pairs that
@@ -106,6 +123,16 @@ func (c *rises) addPayload(payload []byte, follows bool) {
 	}
 	c.marks |= marks
 	for set := header >> markBits; set != 0; set &= set - 1 {
+		i := bits.TrailingZeros64(set)
+		if i >= largest {
+			v := readCeiling(payload[at:])
+			if at += ceilingBytes; i != largest {
+				c.term[i] += v
+			} else if v > c.term[i] {
+				c.term[i] = v
+			}
+			continue
+		}
 		var tag uint64
 		tag, at = uvarintAt(payload, at)
 		v := float64(int64(tag - wholeBase))
@@ -113,21 +140,23 @@ func (c *rises) addPayload(payload []byte, follows bool) {
 			v = math.Float64frombits(binary.LittleEndian.Uint64(payload[at:]))
 			at += 8
 		}
-		switch i := bits.TrailingZeros64(set); {
-		case i == largest:
-			c.term[i] = max(c.term[i], v)
-		case i == entering && follows:
-			c.term[inside] += v
-		default:
-			c.term[i] += v
+		if follows {
+			i = inside
 		}
+		c.term[i] += v
 	}
 }
 
 func validRises(payload []byte) bool {
 	r := reader{b: payload}
-	for range bits.OnesCount(uint(r.upTo(1<<(markBits+terms)-1) >> markBits)) {
-		if !(r.number() >= 0) {
+	for set := uint(r.upTo(1<<(markBits+terms)-1)) >> markBits; set != 0; set &= set - 1 {
+		v := math.NaN()
+		if bits.TrailingZeros(set) < largest {
+			v = r.number()
+		} else if len(r.b) >= ceilingBytes {
+			v, r.b = readCeiling(r.b), r.b[ceilingBytes:]
+		}
+		if v < 0 || math.IsNaN(v) {
 			return false
 		}
 	}
