@@ -162,7 +162,9 @@ func TestLateSamplesMustBeRepairedByAsOf(t *testing.T) {
 	time.Sleep(3 * time.Millisecond)
 	require.NoError(t, p.writer.Load(t.Context(), end))
 	after := ask(t, p.db, r)
-	verdict := func(x *exchange) Verdict { return checkAll(t, p.writer.Record(), DefaultOptions(), x).Results[0].Verdict }
+	verdict := func(x *exchange) Verdict {
+		return checkAll(t, p.writer.Record(), DefaultOptions(), x).Results[0].Verdict
+	}
 	require.Equal(t, Right, verdict(before))
 	require.Equal(t, Right, verdict(after))
 

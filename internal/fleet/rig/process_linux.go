@@ -1,0 +1,22 @@
+package rig
+
+import (
+	"syscall"
+
+	"github.com/prometheus/procfs"
+)
+
+// dieWithParent stops the cluster even if this process is killed. Its own process group keeps a terminal's
+// interrupt from stopping it before this process has finished with it.
+func dieWithParent() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
+}
+
+func childOf(pid, parent int) bool {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return false
+	}
+	stat, err := process.Stat()
+	return err == nil && stat.PPID == parent
+}

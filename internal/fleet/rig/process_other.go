@@ -1,0 +1,10 @@
+//go:build !linux
+
+package rig
+
+import "syscall"
+
+func dieWithParent() *syscall.SysProcAttr { return nil }
+
+// childOf trusts the endpoints file where there is no /proc.
+func childOf(pid, _ int) bool { return pid > 0 }
