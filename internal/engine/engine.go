@@ -38,6 +38,7 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw *raw
 	if err != nil {
 		return err
 	}
+	store.LimitCache(int64(cfg.Memory) / 16)
 	e := New(n, Env{
 		Follower:   catalog.NewFollower(controller, raw, statefile.File[catalog.State](filepath.Join(n.Dir, "catalog")), n.Log),
 		Raw:        raw,

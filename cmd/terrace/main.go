@@ -1,0 +1,55 @@
+// Terrace answers PromQL dashboards from summaries that agents, aggregators and engines compute together.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+type cli struct {
+	Up     upCommand     `cmd:"" help:"Run a whole cluster on loopback, one process a node."`
+	Plan   planCommands  `cmd:"" help:"Check, install and undo plans."`
+	Wait   waitCommand   `cmd:"" help:"Wait until the newest generation serves, and reflects every write acknowledged so far."`
+	Status statusCommand `cmd:"" help:"Show generations, readiness, lag, late agents and memory."`
+	Node   nodeCommands  `cmd:"" help:"Drain or remove an aggregator or an engine."`
+
+	Agent      agentCommand      `cmd:"" group:"Roles" help:"Take Remote Write on one host, and summarise it."`
+	Aggregator aggregatorCommand `cmd:"" group:"Roles" help:"Merge the panes of a region's agents."`
+	Engine     engineCommand     `cmd:"" group:"Roles" help:"Hold summaries and answer queries."`
+	Controller controllerCommand `cmd:"" group:"Roles" help:"Keep the catalog and plan generations."`
+	Raw        rawCommand        `cmd:"" group:"Roles" help:"Run the embedded raw store."`
+
+	Version kong.VersionFlag `help:"Print the version."`
+}
+
+// errReported ends the program with status 1 when the reason has been printed.
+var errReported = errors.New("reported")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	command := kong.Parse(new(cli), kong.Name("terrace"), kong.Vars{"version": version()},
+		kong.Description("Fast PromQL dashboards from summaries, with a stated bound."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig), kong.BindTo(ctx, (*context.Context)(nil)))
+	err := command.Run()
+	stop()
+	if err != nil {
+		if !errors.Is(err, errReported) {
+			fmt.Fprintln(os.Stderr, "terrace:", err)
+		}
+		os.Exit(1)
+	}
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok {
+		return "terrace " + info.Main.Version
+	}
+	return "terrace"
+}

@@ -1,0 +1,136 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/importer"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/planner"
+	"github.com/pellucid-freight/terrace/internal/suggest"
+)
+
+type planCommands struct {
+	Check    checkCommand    `cmd:"" help:"Plan without installing, and explain the placement."`
+	Install  installCommand  `cmd:"" help:"Install the queries as a new generation, in place of the present ones."`
+	Abort    abortCommand    `cmd:"" help:"Give up the generation that is being rolled out."`
+	Rollback rollbackCommand `cmd:"" help:"Install an earlier generation's queries as a new generation."`
+	Suggest  suggestCommand  `cmd:"" help:"Print a query file of the queries that fell to raw and that summaries could serve."`
+}
+
+func readQueries(paths []string) ([]plan.Query, error) {
+	read, err := importer.Read(paths...)
+	for _, note := range read.Notes {
+		progress("note: %s", note)
+	}
+	return read.Queries, err
+}
+
+type checkCommand struct {
+	URL      string   `xor:"fleet" help:"Plan for the running cluster that this engine belongs to."`
+	Topology string   `xor:"fleet" placeholder:"FILE" help:"Plan for the fleet that this file describes. With neither flag: 40,000 agents, 160 aggregators and 12 engines."`
+	JSON     bool     `help:"Print JSON."`
+	Paths    []string `arg:"" name:"path" help:"Query files, Grafana dashboards, rule files or folders of them."`
+}
+
+func (c checkCommand) Run(ctx context.Context) error {
+	queries, err := readQueries(c.Paths)
+	if err != nil {
+		return err
+	}
+	planned, err := c.plan(ctx, queries)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = printJSON(planned.Report)
+	} else {
+		_, err = fmt.Print(planned.Text)
+	}
+	return cmp.Or(err, verdict(planned))
+}
+
+func (c checkCommand) plan(ctx context.Context, queries []plan.Query) (planned admin.Planned, err error) {
+	if c.URL != "" {
+		return engineFlags{URL: c.URL}.client().Check(ctx, admin.PlanRequest{Queries: queries})
+	}
+	topology := planner.DefaultTopology()
+	if c.Topology != "" {
+		if topology, err = planner.ReadTopology(c.Topology); err != nil {
+			return planned, err
+		}
+	}
+	return admin.PlannedOf(planner.Plan(queries, topology, planner.Measured{}, nil))
+}
+
+// verdict prints the notes on a plan, and fails if it does not fit.
+func verdict(planned admin.Planned) error {
+	for _, note := range planned.Notes {
+		progress("note: %s", note)
+	}
+	if !planned.Fits {
+		return fmt.Errorf("the plan does not fit: %s", planned.Reason)
+	}
+	return nil
+}
+
+func admitted(planned admin.Planned, err error) error {
+	if err = cmp.Or(err, verdict(planned)); err == nil {
+		fmt.Printf("Generation %d is admitted. It serves once its history is built; terrace wait returns then.\n", planned.Generation)
+	}
+	return err
+}
+
+type installCommand struct {
+	engineFlags
+	Paths []string `arg:"" name:"path" help:"Query files, Grafana dashboards, rule files or folders of them."`
+}
+
+func (c installCommand) Run(ctx context.Context) error {
+	queries, err := readQueries(c.Paths)
+	if err != nil {
+		return err
+	}
+	progress("Measuring the fleet and planning %d queries.", len(queries))
+	return admitted(c.client().Install(ctx, admin.PlanRequest{Queries: queries}))
+}
+
+type rollbackCommand struct {
+	engineFlags
+	Generation uint64 `arg:"" optional:"" help:"Generation to go back to (default: the last with other queries)."`
+}
+
+func (c rollbackCommand) Run(ctx context.Context) error {
+	return admitted(c.client().Rollback(ctx, admin.RollbackRequest{Generation: c.Generation}))
+}
+
+type abortCommand struct{ engineFlags }
+
+func (c abortCommand) Run(ctx context.Context) error {
+	aborted, err := c.client().Abort(ctx, admin.AbortRequest{})
+	if err == nil {
+		fmt.Printf("Generation %d is aborted.\n", aborted.Generation)
+	}
+	return err
+}
+
+type suggestCommand struct{ engineFlags }
+
+func (c suggestCommand) Run(ctx context.Context) error {
+	fallbacks, err := c.client().Fallbacks(ctx)
+	if err != nil {
+		return err
+	}
+	return suggest.Write(os.Stdout, fallbacks)
+}
+
+func printJSON[T any](value T) error {
+	out := json.NewEncoder(os.Stdout)
+	out.SetIndent("", "  ")
+	out.SetEscapeHTML(false)
+	return out.Encode(value)
+}

@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/alecthomas/kong"
+	"github.com/alecthomas/units"
+
+	"github.com/pellucid-freight/terrace/internal/agent"
+	"github.com/pellucid-freight/terrace/internal/aggregator"
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/controller"
+	"github.com/pellucid-freight/terrace/internal/engine"
+	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/raw"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+// nodeFlags are those of every role.
+type nodeFlags struct {
+	File kong.ConfigFlag `name:"config" placeholder:"FILE" help:"YAML file whose keys are these flags' names."`
+	Node node.Config     `embed:""`
+}
+
+// tierFlags are those of the three tiers.
+type tierFlags struct {
+	nodeFlags
+	Controllers []string        `required:"" placeholder:"URL" help:"Addresses of the controller's replicas."`
+	Raw         rawstore.Config `embed:""`
+}
+
+func (f tierFlags) run(ctx context.Context, role string, port int, run func(context.Context, *node.Node, *control.Client, *rawstore.Remote) error) error {
+	return node.Run(ctx, role, port, f.Node, func(ctx context.Context, n *node.Node) error {
+		store, err := rawstore.Dial(f.Raw)
+		if err != nil {
+			return err
+		}
+		return run(ctx, n, &control.Client{Transport: n.Transport, URLs: f.Controllers}, store)
+	})
+}
+
+// limitMemory has the collector keep garbage from taking a process far past what it is meant to hold.
+func limitMemory(limit units.Base2Bytes) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(int64(limit))
+	}
+}
+
+type agentCommand struct {
+	tierFlags
+	Config agent.Config `embed:""`
+}
+
+func (c agentCommand) Run(ctx context.Context) error {
+	// An agent is a guest on its host, and each further processor costs memory and wake-ups.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
+	}
+	return c.run(ctx, "agent", 9201, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+		return agent.Run(ctx, n, controller, raw, c.Config)
+	})
+}
+
+type aggregatorCommand struct {
+	tierFlags
+	Config aggregator.Config `embed:""`
+}
+
+func (c aggregatorCommand) Run(ctx context.Context) error {
+	limitMemory(c.Config.Memory + 32*units.MiB)
+	return c.run(ctx, "aggregator", 9202, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+		return aggregator.Run(ctx, n, controller, raw, c.Config)
+	})
+}
+
+type engineCommand struct {
+	tierFlags
+	Config engine.Config `embed:""`
+}
+
+func (c engineCommand) Run(ctx context.Context) error {
+	limitMemory(c.Config.Memory + 256*units.MiB)
+	return c.run(ctx, "engine", 9090, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+		return engine.Run(ctx, n, controller, raw, c.Config)
+	})
+}
+
+type controllerCommand struct {
+	nodeFlags
+	Raw    rawstore.Config   `embed:""`
+	Config controller.Config `embed:""`
+}
+
+func (c controllerCommand) Run(ctx context.Context) error {
+	return node.Run(ctx, "controller", 9203, c.Node, func(ctx context.Context, n *node.Node) error {
+		store, err := rawstore.Dial(c.Raw)
+		if err != nil {
+			return err
+		}
+		return controller.Run(ctx, n, store, c.Config)
+	})
+}
+
+type rawCommand struct {
+	nodeFlags
+	Config raw.Config `embed:""`
+}
+
+func (c rawCommand) Run(ctx context.Context) error {
+	return node.Run(ctx, "raw", 9091, c.Node, func(ctx context.Context, n *node.Node) error { return raw.Run(ctx, n, c.Config) })
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// engineFlags say how to reach a running cluster.
+type engineFlags struct {
+	URL string `required:"" env:"TERRACE_URL" help:"Address of any engine."`
+}
+
+func (f engineFlags) client() admin.Client { return admin.Client{URL: f.URL} }
+
+type waitCommand struct {
+	engineFlags
+	Timeout time.Duration `default:"10m" help:"How long to wait."`
+}
+
+// progressEvery is how often a long wait says what it is waiting for.
+const progressEvery = 5 * time.Second
+
+func (c waitCommand) Run(ctx context.Context) error {
+	deadline := time.Now().Add(c.Timeout)
+	ctx, cancel := context.WithDeadline(ctx, deadline.Add(5*time.Second))
+	defer cancel()
+	go c.showProgress(ctx)
+	for {
+		waited, err := c.client().Wait(ctx, max(0, time.Until(deadline)))
+		switch {
+		case err == nil && waited.Generation == 0:
+			fmt.Println("No plan is installed, so every answer comes from raw.")
+			return nil
+		case err == nil:
+			fmt.Printf("Generation %d serves, and is up to date.\n", waited.Generation)
+			return nil
+		case wire.Is(err, wire.Invalid), wire.Is(err, wire.Denied):
+			return err
+		case time.Until(deadline) < time.Second || ctx.Err() != nil:
+			return fmt.Errorf("not ready after %v: %w", c.Timeout, err)
+		}
+		time.Sleep(250 * time.Millisecond) // the engine is restarting
+	}
+}
+
+func (c waitCommand) showProgress(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(progressEvery):
+		}
+		if _, err := c.client().Wait(ctx, time.Second); err != nil && ctx.Err() == nil {
+			progress("Waiting: %v", err)
+		}
+	}
+}
+
+type statusCommand struct {
+	engineFlags
+	JSON bool `help:"Print JSON."`
+}
+
+func (c statusCommand) Run(ctx context.Context) error {
+	status, err := c.client().Status(ctx)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		return printJSON(status)
+	}
+	return status.WriteText(os.Stdout)
+}
+
+type nodeCommands struct {
+	Drain   nodeCommand `cmd:"" help:"Move a node's work to the others."`
+	Undrain nodeCommand `cmd:"" help:"Give a drained node work again."`
+	Remove  nodeCommand `cmd:"" help:"Forget a node that has stopped for good."`
+}
+
+type nodeCommand struct {
+	engineFlags
+	ID string `arg:"" help:"Id of an aggregator or an engine."`
+}
+
+func (c nodeCommand) Run(ctx context.Context, command *kong.Context) error {
+	return c.client().Drain(ctx, admin.DrainRequest{Node: c.ID, Action: admin.Action(command.Selected().Name)})
+}
