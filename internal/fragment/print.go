@@ -106,7 +106,7 @@ func (p *printer) operand(expr parser.Expr) {
 		splits = true
 	}
 	if v, ok := constant(expr); ok {
-		splits = math.Signbit(v) || math.IsInf(v, 0)
+		splits = math.Signbit(v) && !math.IsNaN(v) || math.IsInf(v, 0)
 	}
 	if splits {
 		p.arguments(expr)

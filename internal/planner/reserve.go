@@ -19,6 +19,8 @@ const (
 	// Spare room lets a summary grow to the larger of these, and no further, so that a runaway one is noticed.
 	mostGrowth = 64
 	mostGroups = 100_000
+	// leastSpare is the spare room, in bytes, that even a summary that cannot grow asks for.
+	leastSpare = 64 << 10
 )
 
 // room is the bytes that a new generation may reserve.
@@ -156,9 +158,7 @@ func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 		for _, e := range k.engines {
 			summaries[i].Engines = append(summaries[i].Engines, s.topology.Engines[e].ID)
 		}
-		if most[i] = k.load; fits {
-			most[i] = s.model.load(k.utmost(), k.spec, k.placements[k.placed], growth)
-		}
+		most[i] = s.model.load(k.utmost(), k.spec, k.placements[k.placed], growth)
 	}
 	for t, tier := range tiers {
 		room, on := []float64{s.room.bytes[t]}, func(*kept) []int { return []int{0} }
@@ -179,7 +179,10 @@ func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(most[a].memory[t], most[b].memory[t]) })
 		for _, i := range order {
 			k, base := all[i], all[i].load.memory[t]
-			extra := max(most[i].memory[t]-base, 0)
+			extra := max(most[i].memory[t]-base, leastSpare)
+			if !fits {
+				extra = 0
+			}
 			for _, n := range on(k) {
 				extra = min(extra, nodes[n].share(base))
 			}
@@ -187,7 +190,7 @@ func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 				nodes[n] = spare{nodes[n].left - extra, nodes[n].used - base, nodes[n].summaries - 1}
 			}
 			// Bytes are what is scarce. The groups that they hold follow, since memory is nearly linear in groups.
-			part := extra / max(most[i].memory[t]-base, 1)
+			part := min(extra/max(most[i].memory[t]-base, 1), 1)
 			groups := k.load.groups[t] + part*(most[i].groups[t]-k.load.groups[t])
 			summaries[i].Reserved[tier] = plan.Reservation{Groups: int(whole(groups)), Bytes: int64(min(base+extra, math.MaxInt64/2))}
 		}
