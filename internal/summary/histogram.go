@@ -33,7 +33,8 @@ func (t *histogramTotal) add(h *histogram.FloatHistogram, m *meter) bool {
 	var err error
 	t.compensation, _, _, err = t.sum.KahanAdd(h, t.compensation)
 	m.bytes += t.bytes() - before
-	return err == nil
+	// Panes carry no compensation, so a sum of observations that all but cancels may have lost what is left.
+	return err == nil && !(math.Abs(t.sum.Sum) < 1e-9*math.Abs(h.Sum))
 }
 
 func (t *histogramTotal) bytes() int64 { return 2 * int64(t.sum.Size()) }
