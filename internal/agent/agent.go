@@ -118,7 +118,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	}
 	if err != nil {
 		close(a.stopped)
-		return nil //nolint:nilerr // Start-up fails only when ctx ends, which is a clean stop.
+		return nil // Start-up fails only when ctx ends, which is a clean stop.
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { a.runWriter(ctx); close(a.stopped); return nil })

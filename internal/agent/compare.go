@@ -15,9 +15,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
-// resendAge is how old samples must be before it pays to ask whether they are a resend.
-// Newer panes are few, and are evaluated again anyway.
-const resendAge = int64(time.Minute / time.Millisecond)
+// oldAge parts live samples from those that are late or sent again, and so worth a closer look.
+const oldAge = int64(time.Minute / time.Millisecond)
 
 // errEnough ends a scan early without failing it.
 var errEnough = errors.New("enough")
@@ -28,7 +27,7 @@ func scan(ctx context.Context, store storage.Queryable, selectors [][]*labels.Ma
 	if err != nil {
 		return err
 	}
-	defer q.Close() //nolint:errcheck // A finished read has nothing to lose.
+	defer q.Close()
 	for _, matchers := range selectors {
 		set := q.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, matchers...)
 		for set.Next() {
@@ -56,16 +55,22 @@ func sampleAt(it chunkenc.Iterator, kind chunkenc.ValueType) (s rawstore.Sample)
 }
 
 // readBack finds the conflicts that the sample store could not have known. A foreign raw store need not
-// report them: Cortex answers 200 and keeps the first value.
+// report them: Cortex answers 200 to an old sample and keeps the first value.
+//
+// Old samples are read back even if the holdings are whole, because an owner is not told when a second
+// member starts to write its source.
 func (a *Agent) readBack(ctx context.Context, b *batch) error {
-	if !a.opts.Foreign || len(b.unchecked) == 0 {
+	if !a.opts.Foreign {
 		return nil
 	}
 	var doubtful []rawstore.Series
 	var places []int
 	for i, series := range without(b.series, b.refusals) {
+		if isEmpty(series) {
+			continue
+		}
 		source, _ := a.sourceLabels.Of(series.Labels)
-		if _, unchecked := slices.BinarySearch(b.unchecked, source); unchecked && !isEmpty(series) {
+		if _, unchecked := slices.BinarySearch(b.unchecked, source); unchecked || series.Samples[0].T <= now()-oldAge {
 			doubtful, places = append(doubtful, series), append(places, i)
 		}
 	}
@@ -84,7 +89,7 @@ func (a *Agent) readBack(ctx context.Context, b *batch) error {
 // isResend reports whether all the batch's samples of a span were marked before, and so need no marker now.
 // That the sample store has them is not enough: a refill also copies batches that never got their marker.
 func (a *Agent) isResend(ctx context.Context, b *batch, span pane.Span) bool {
-	if span.From > now()-resendAge {
+	if span.From > now()-oldAge {
 		return false
 	}
 	a.mu.Lock()

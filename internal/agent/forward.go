@@ -34,8 +34,8 @@ func timeoutFor(samples int) time.Duration {
 // persist calls attempt until it succeeds. Meanwhile writes fail, so no backlog grows. Only ctx makes it give up.
 func (a *Agent) persist(ctx context.Context, samples int, attempt func(context.Context) error) error {
 	var complained time.Time
-	for stretch, pause := time.Duration(1), minPause; ; stretch, pause = min(2*stretch, maxStretch), min(2*pause, maxPause) {
-		limited, cancel := context.WithTimeout(ctx, stretch*timeoutFor(samples))
+	for stretch, pause := 1, minPause; ; stretch, pause = min(2*stretch, maxStretch), min(2*pause, maxPause) {
+		limited, cancel := context.WithTimeout(ctx, time.Duration(stretch)*timeoutFor(samples))
 		err := attempt(limited)
 		cancel()
 		if err == nil {

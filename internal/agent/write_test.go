@@ -205,6 +205,18 @@ func TestForeignStoreThatHidesAConflict(t *testing.T) {
 	})
 }
 
+func TestForeignStoreThatHidesASecondWritersValue(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		a, b := w.host("a"), w.host("b")
+		a.write(point("x", "one", now(), 1))
+		b.write(point("x", "one", ago(time.Hour), 1))
+		refusals, err := a.try(point("x", "one", ago(time.Hour), 2))
+		require.NoError(t, err)
+		require.Len(t, refusals, 1)
+	})
+}
+
 func TestForeignStoreThatLosesAcknowledgedWrites(t *testing.T) {
 	for _, agentToo := range []bool{false, true} {
 		simulate(t, 1, func(t *testing.T, w *world) {
