@@ -141,7 +141,7 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{name: "no generation", request: instant(total), want: Wrong, detail: "generation", change: func(x *exchange) { x.Terrace.Generation = nil }},
 		{name: "forbidden source", request: instant(total), want: Wrong, detail: "source", change: func(x *exchange) { x.Source = "raw" }},
-		{name: "refusal", request: instant(total), want: Refused, change: func(x *exchange) { x.Answer.Status = http.StatusServiceUnavailable }},
+		{name: "refusal", request: instant(total), want: Refused, change: func(x *exchange) { x.Status = http.StatusServiceUnavailable }},
 		{name: "no rule", request: instant("stddev(node_load1)"), want: Right, detail: "no rule", change: func(*exchange) {}},
 	} {
 		t.Run(c.name, func(t *testing.T) {

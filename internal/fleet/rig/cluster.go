@@ -197,10 +197,12 @@ func (c *Cluster) Signal(id string, signal syscall.Signal) (int, error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if signal == syscall.SIGSTOP {
+	switch signal {
+	case syscall.SIGSTOP:
 		c.paused[id] = true
-	} else if signal == syscall.SIGCONT || signal == syscall.SIGKILL {
+	case syscall.SIGCONT, syscall.SIGKILL:
 		delete(c.paused, id)
+	default:
 	}
 	return pid, syscall.Kill(pid, signal)
 }
