@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -24,11 +25,13 @@ type Client struct {
 
 // Check plans for the live cluster, and changes nothing.
 func (c Client) Check(ctx context.Context, r PlanRequest) (Planned, error) {
+	r.Queries = append([]plan.Query{}, r.Queries...) // nil would be sent as no list
 	return send[Planned](ctx, c, "plan/check", r)
 }
 
 // Install stages a new generation if the plan fits.
 func (c Client) Install(ctx context.Context, r PlanRequest) (Planned, error) {
+	r.Queries = append([]plan.Query{}, r.Queries...)
 	return send[Planned](ctx, c, "plan/install", r)
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -16,8 +17,9 @@ import (
 
 const (
 	jsonType = "application/json"
-	// maxBody bounds a request. A thousand panels with their families of windows take about 3 MiB.
-	maxBody = 32 << 20
+	// maxBody bounds a request. The planner sets its own limits on the queries.
+	maxBody  = 32 << 20
+	maxToken = 128
 )
 
 // failure is the body of every reply that is not 200.
@@ -28,12 +30,24 @@ type failure struct {
 // Register serves the routes on mux. Each POST needs the JSON content type, and is refused to a web page
 // of another origin.
 func Register(mux *http.ServeMux, c *control.Client) {
-	token := func(given *string) { *given = cmp.Or(*given, rand.Text()) }
-	post(mux, c, "plan/check", CheckMethod, func(*PlanRequest) {})
-	post(mux, c, "plan/install", InstallMethod, func(r *PlanRequest) { token(&r.Token) })
-	post(mux, c, "plan/rollback", RollbackMethod, func(r *RollbackRequest) { token(&r.Token) })
-	post(mux, c, "plan/abort", AbortMethod, func(r *AbortRequest) { token(&r.Token) })
-	post(mux, c, "nodes/drain", DrainMethod, func(*DrainRequest) {})
+	token := func(given *string) error {
+		*given = cmp.Or(*given, rand.Text())
+		if len(*given) > maxToken {
+			return fmt.Errorf("its token is over %d bytes", maxToken)
+		}
+		return nil
+	}
+	queries := func(r *PlanRequest) error {
+		if r.Queries == nil {
+			return errors.New("it has no list of queries; an empty one serves everything from raw")
+		}
+		return token(&r.Token)
+	}
+	post(mux, c, "plan/check", CheckMethod, queries)
+	post(mux, c, "plan/install", InstallMethod, queries)
+	post(mux, c, "plan/rollback", RollbackMethod, func(r *RollbackRequest) error { return token(&r.Token) })
+	post(mux, c, "plan/abort", AbortMethod, func(r *AbortRequest) error { return token(&r.Token) })
+	post(mux, c, "nodes/drain", DrainMethod, func(*DrainRequest) error { return nil })
 	mux.HandleFunc("GET "+Prefix+"status", func(w http.ResponseWriter, r *http.Request) {
 		forward(w, r, c, StatusMethod, wire.Empty{})
 	})
@@ -52,7 +66,7 @@ func Register(mux *http.ServeMux, c *control.Client) {
 	})
 }
 
-func post[Request, Reply any](mux *http.ServeMux, c *control.Client, route string, m wire.Method[Request, Reply], complete func(*Request)) {
+func post[Request, Reply any](mux *http.ServeMux, c *control.Client, route string, m wire.Method[Request, Reply], complete func(*Request) error) {
 	origins := http.NewCrossOriginProtection()
 	mux.HandleFunc("POST "+Prefix+route, func(w http.ResponseWriter, r *http.Request) {
 		if err := origins.Check(r); err != nil {
@@ -73,12 +87,13 @@ func post[Request, Reply any](mux *http.ServeMux, c *control.Client, route strin
 		}
 		if errors.Is(err, io.EOF) {
 			err = errors.New("it is empty; send a JSON object")
+		} else if err == nil {
+			err = complete(&request)
 		}
 		if err != nil {
 			refuse(w, http.StatusBadRequest, wire.Errorf(wire.Invalid, "cannot read the request: %v", err))
 			return
 		}
-		complete(&request)
 		forward(w, r, c, m, request)
 	})
 }

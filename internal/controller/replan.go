@@ -112,7 +112,7 @@ func (c *controller) replan(ctx context.Context, from *rules.Installed, reason s
 	if g.basis.Newest() != from.Plan.Generation {
 		return rules.ErrOvertaken
 	}
-	intent, blamed := grown(from, outgrown)
+	intent, blamed := grown(from, outgrown, g.basis.Staged != 0)
 	if slices.ContainsFunc(g.topology.Engines, func(n plan.Node) bool { return !slices.Contains(from.Engines, n.ID) }) {
 		// There may be room now for what was sent to raw.
 		hopeful := rules.Intent{Queries: intent.Queries, Grown: map[int]rules.Growth{}}
@@ -153,17 +153,20 @@ func (c *controller) replan(ctx context.Context, from *rules.Installed, reason s
 
 // grown returns a generation's intent with the growth of some summaries noted, and counts
 // for each query how many of them it reads.
-func grown(from *rules.Installed, outgrown []*plan.Summary) (intent rules.Intent, blamed map[int]int) {
+func grown(from *rules.Installed, outgrown []*plan.Summary, staged bool) (intent rules.Intent, blamed map[int]int) {
 	intent, blamed = rules.Intent{Queries: from.Queries, Grown: map[int]rules.Growth{}}, map[int]int{}
 	maps.Copy(intent.Grown, from.Grown)
 	for _, s := range outgrown {
 		for _, i := range from.Readers[s.Key.Summary] {
-			// The first time, measuring again is enough. But a measurement sees only the present, and the pane that
-			// did not fit may be an old one. From the second time the reservation doubles, so the plans come to an end.
+			// Measuring again is usually enough. But a measurement sees only the present, and the pane that did not
+			// fit may be an old one. If the successor fails too, its reservation grows by half, so the plans come to an end.
 			growth := intent.Grown[i]
-			if before, again := from.Grown[i]; again {
-				growth.Groups = max(growth.Groups, 2*max(before.Groups, s.Reserved[plan.Engine].Groups, 1))
-				growth.GroupsPerAgent = max(growth.GroupsPerAgent, 2*max(before.GroupsPerAgent, s.Reserved[plan.Agent].Groups))
+			if before, again := from.Grown[i]; again && staged {
+				fleet, agent := s.Reserved[plan.Engine].Groups, s.Reserved[plan.Agent].Groups
+				growth.Groups = max(growth.Groups, max(before.Groups, fleet, 2)*3/2)
+				if agent < fleet { // otherwise an agent has room for every group there is
+					growth.GroupsPerAgent = max(growth.GroupsPerAgent, max(before.GroupsPerAgent, agent)*3/2)
+				}
 			}
 			intent.Grown[i] = growth
 			blamed[i]++

@@ -14,8 +14,8 @@ import (
 // Config is the settings of a controller replica.
 type Config struct {
 	ReplicaURL string            `name:"replica-url" placeholder:"URL" help:"Where this replica listens for the other replicas. The default is its entry in --cluster."`
-	Cluster map[string]string `name:"cluster" required:"" mapsep:"," placeholder:"ID=URL,..." help:"The id and replica URL of every replica, this one included. Use three, or one."`
-	Options `embed:""`
+	Cluster    map[string]string `name:"cluster" required:"" mapsep:"," placeholder:"ID=URL,..." help:"The id and replica URL of every replica, this one included. Use three, or one."`
+	Options    `embed:""`
 	// TLS secures the traffic between replicas, whose URLs must then be https.
 	TLS replica.TLS `kong:"-"`
 }

@@ -27,6 +27,8 @@ type server struct {
 	*etcdserver.EtcdServer
 	client  *clientv3.Client
 	handler http.Handler
+	// founder is set if this run began a cluster.
+	founder bool
 	// damaged takes the failure of a record's checksum.
 	damaged chan error
 }
@@ -44,7 +46,7 @@ func (r *Replica) start(m move, members map[string]string) (*server, error) {
 			return nil, err
 		}
 	}
-	s := &server{damaged: make(chan error, 1)}
+	s := &server{founder: m == found, damaged: make(chan error, 1)}
 	log := zap.New(logCore{r.Log}, zap.WithFatalHook(zapcore.WriteThenPanic))
 	err := s.open(config.ServerConfig{
 		Name: r.ID, DataDir: r.Dir, PeerURLs: cluster[r.ID], PeerTLSInfo: r.tls, Logger: log,
@@ -86,8 +88,9 @@ func (s *server) stop() {
 	s.HardStop()
 }
 
-// unused reports whether the cluster has had no election that this member knows of. Its first term is 1.
-func (s *server) unused() bool { return s.Term() <= 1 && s.Leader() == 0 }
+// unused reports whether the cluster has had no election that this member knows of. Its first term is 1,
+// but a member that starts from a disk reports term 0 until it has applied something.
+func (s *server) unused() bool { return s.founder && s.Term() <= 1 && s.Leader() == 0 }
 
 // working reports whether a read through a majority succeeds now.
 func (s *server) working(ctx context.Context) bool {

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -111,6 +113,8 @@ func (r *Replica) Run(ctx context.Context) error {
 	mux := http.NewServeMux()
 	standingMethod.Handle(wire.HTTPServer{Mux: mux}, r.standing)
 	replaceMethod.Handle(wire.HTTPServer{Mux: mux}, r.replace)
+	// A joining member asks this, and etcd would answer only through a majority that may need that member.
+	mux.HandleFunc(etcdserver.DowngradeEnabledPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "false") })
 	mux.HandleFunc("/", func(w http.ResponseWriter, req *http.Request) {
 		if s := r.running(); s != nil {
 			s.handler.ServeHTTP(w, req)

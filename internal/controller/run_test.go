@@ -1,0 +1,225 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// etcdCluster is three replicas with real sockets and disks.
+type etcdCluster struct {
+	testing.TB
+	raw    rawstore.Store
+	client *control.Client
+	config Config
+	dirs   []string
+	stops  []func()
+}
+
+func newEtcdCluster(tb testing.TB) *etcdCluster {
+	transport := wire.HTTPTransport{Client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000}}}
+	c := &etcdCluster{TB: tb, raw: rawstore.NewMemory(), client: &control.Client{Transport: transport}, config: Config{Cluster: map[string]string{}}}
+	var reserved []net.Listener
+	reserve := func() string {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(tb, err)
+		reserved = append(reserved, l)
+		return "http://" + l.Addr().String()
+	}
+	for _, id := range replicas {
+		c.config.Cluster[id], c.client.URLs = reserve(), append(c.client.URLs, reserve())
+		c.dirs, c.stops = append(c.dirs, tb.TempDir()), append(c.stops, nil)
+	}
+	for _, l := range reserved {
+		require.NoError(tb, l.Close())
+	}
+	for i := range replicas {
+		c.start(i)
+	}
+	tb.Cleanup(func() {
+		for _, stop := range c.stops {
+			stop()
+		}
+	})
+	for i := range replicas {
+		c.await(i)
+	}
+	return c
+}
+
+func (c *etcdCluster) start(i int) {
+	mux := http.NewServeMux()
+	listener, err := net.Listen("tcp", c.client.URLs[i][len("http://"):])
+	require.NoError(c, err)
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}}
+	server.Start()
+	n := &node.Node{
+		ID: replicas[i], URL: server.URL, Dir: c.dirs[i], Peers: wire.HTTPServer{Mux: mux}, Transport: c.client.Transport,
+		Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})), Metrics: prometheus.NewRegistry(),
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { assert.NoError(c, Run(ctx, n, c.raw, c.config)) })
+	c.stops[i] = func() {
+		_ = server.Config.Close()
+		cancel()
+		running.Wait()
+	}
+}
+
+// await returns the first catalog that a replica serves.
+func (c *etcdCluster) await(i int) (catalog *plan.Catalog) {
+	require.EventuallyWithT(c, func(t *assert.CollectT) {
+		reply, err := control.Catalog.Call(c.Context(), c.client.Transport, wire.Peer{URL: c.client.URLs[i]}, control.CatalogRequest{})
+		require.NoError(t, err)
+		catalog = reply.Catalog
+	}, time.Minute, 10*time.Millisecond)
+	return catalog
+}
+
+func TestEnrolmentsSurviveEachReplicaLosingItsDisk(t *testing.T) {
+	c := newEtcdCluster(t)
+	var (
+		mu      sync.Mutex
+		acked   []plan.Source
+		newest  plan.Position
+		writers sync.WaitGroup
+	)
+	writing, stop := context.WithCancel(t.Context())
+	defer stop()
+	for w := range 8 {
+		writers.Go(func() {
+			for i := 0; pause(writing, 5*time.Millisecond); i++ {
+				source := plan.Source(fmt.Sprint("host=", w, "-", i))
+				if reply, err := control.Ask(writing, c.client, control.Enrol, claiming(string(source), source)); err == nil {
+					mu.Lock()
+					acked, newest = append(acked, source), max(newest, reply.Claimed[0].Claims[0].Added)
+					mu.Unlock()
+				}
+			}
+		})
+	}
+	progress := func() (int, plan.Position) {
+		mu.Lock()
+		defer mu.Unlock()
+		return len(acked), newest
+	}
+	for i := range replicas {
+		before, _ := progress()
+		require.Eventually(t, func() bool { n, _ := progress(); return n > before+100 }, time.Minute, 10*time.Millisecond)
+		c.stops[i]()
+		require.NoError(t, os.RemoveAll(c.dirs[i]))
+		_, position := progress()
+		c.start(i)
+		require.GreaterOrEqual(t, c.await(i).Position, position)
+	}
+	stop()
+	writers.Wait()
+
+	var (
+		request control.RostersRequest
+		listed  = map[plan.Source]int{}
+	)
+	for _, shard := range c.await(0).Shards {
+		request.Shards = append(request.Shards, shard.ID)
+	}
+	reply, err := control.Ask(t.Context(), c.client, control.Rosters, request)
+	require.NoError(t, err)
+	for _, roster := range reply.Rosters {
+		for _, e := range roster.Sources {
+			listed[e.Source]++
+		}
+	}
+	for _, source := range acked {
+		require.Equal(t, 1, listed[source], source)
+	}
+}
+
+func TestSourceLabelsCannotChange(t *testing.T) {
+	c := newEtcdCluster(t)
+	c.stops[2]()
+	c.config.SourceLabels = []string{"pod"}
+	n := &node.Node{ID: replicas[2], Dir: c.dirs[2], Peers: wire.HTTPServer{Mux: http.NewServeMux()}, Transport: c.client.Transport, Log: slog.New(slog.DiscardHandler)}
+	require.ErrorContains(t, Run(t.Context(), n, c.raw, c.config), "was created with [host instance]")
+}
+
+// BenchmarkFleetEnrols has 40,000 agents each say hello and claim a source, 500 at a time,
+// while 160 aggregators poll and report. Then it restarts a replica.
+func BenchmarkFleetEnrols(b *testing.B) {
+	for b.Loop() {
+		began := time.Now()
+		c := newEtcdCluster(b)
+		b.ReportMetric(time.Since(began).Seconds(), "start-s")
+		ctx, stop := context.WithCancel(b.Context())
+		var (
+			mu    sync.Mutex
+			polls []time.Duration
+			nodes sync.WaitGroup
+		)
+		for i := range 160 {
+			nodes.Go(func() {
+				report := control.NodeReport{Node: plan.Node{ID: fmt.Sprint("g", i), URL: "u", Tier: plan.Aggregator, Region: fmt.Sprint(i % 4)}}
+				for wait := time.Duration(i) * time.Second / 160; pause(ctx, wait); wait = time.Second {
+					_, _ = control.Ask(ctx, c.client, control.Report, report)
+					asked := time.Now()
+					_, _ = control.Ask(ctx, c.client, control.Catalog, control.CatalogRequest{})
+					mu.Lock()
+					polls = append(polls, time.Since(asked))
+					mu.Unlock()
+				}
+			})
+		}
+		began = time.Now()
+		var agents errgroup.Group
+		agents.SetLimit(500)
+		for i := range 40_000 {
+			agents.Go(func() error {
+				r := claiming(fmt.Sprint("agent-", i))
+				r.Region = fmt.Sprint(i % 4)
+				if _, err := control.Ask(ctx, c.client, control.Enrol, r); err != nil {
+					return err
+				}
+				r.Claim = []plan.Source{plan.Source(fmt.Sprint("host=", i))}
+				_, err := control.Ask(ctx, c.client, control.Enrol, r)
+				return err
+			})
+		}
+		require.NoError(b, agents.Wait())
+		b.ReportMetric(time.Since(began).Seconds(), "enrol-s")
+		stop()
+		nodes.Wait()
+		slices.Sort(polls)
+		b.ReportMetric(polls[len(polls)*99/100].Seconds()*1000, "catalog-p99-ms")
+		markers, err := c.raw.Markers(b.Context(), plan.CatalogWriter, 0)
+		require.NoError(b, err)
+		b.ReportMetric(float64(len(markers)), "markers")
+		catalog, err := c.client.RoundTrip(b.Context(), wire.Peer{}, control.Catalog.Name, []byte{0xa0})
+		require.NoError(b, err)
+		b.ReportMetric(float64(len(catalog)), "catalog-bytes")
+
+		c.stops[2]()
+		began = time.Now()
+		c.start(2)
+		c.await(2)
+		b.ReportMetric(time.Since(began).Seconds(), "rejoin-s")
+	}
+}
