@@ -127,6 +127,15 @@ func BenchmarkWindows(b *testing.B) {
 	}
 }
 
+func BenchmarkQuantile(b *testing.B) {
+	s, st := newSummary(plan.Quantile, by("g")), open(b, b.TempDir())
+	fill(b, st, s, 500, 24)
+	r := whole(s)
+	r.Quantile = 0.99
+	benchmarkRead(b, st, "instant", r, minutes(1440, 1440))
+	benchmarkRead(b, st, "day", r, minutes(1, 1440))
+}
+
 func BenchmarkWideIncrease(b *testing.B) {
 	s, st := newSummary(plan.Increase, by("g")), open(b, b.TempDir())
 	s.Grid = pane.Grid{5 * minute}

@@ -60,7 +60,7 @@ func TestIncreaseBoundsPrometheus(t *testing.T) {
 	for seed := range uint64(250) {
 		rng := rand.New(rand.NewPCG(seed, 3))
 		s, st := randomSummary(rng, plan.Increase), open(t, t.TempDir())
-		s.Grid = pick(rng, pane.Grid{minute}, pane.Grid{minute}, pane.Grid{5 * minute}, pane.Grid{40_000, minute}, pane.Grid{7 * minute})
+		s.Grid = pick(rng, pane.Grid{minute}, pane.Grid{30_000}, pane.Grid{5 * minute}, pane.Grid{40_000, minute}, pane.Grid{7 * minute})
 		s.Reach = pick(rng, summary.IncreaseReach(s.Grid), 2*(s.Grid[0]+66_000))
 		// Few series to a group leave an error in one nowhere to hide.
 		data := make([]promql.Series, 1+rng.IntN(5))

@@ -95,7 +95,10 @@ func (b *viewBuilder) extend(v *view, m *summary.Mapping, r plan.Read, e *entrie
 			m.Identity = false
 			continue
 		}
-		group, known := int32(0), false
+		var (
+			group int32
+			known bool
+		)
 		if regroup {
 			buf = key.Regroup(buf[:0], r.Grouping)
 			if group, known = b.index[summary.GroupKey(buf)]; !known {

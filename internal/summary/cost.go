@@ -142,11 +142,21 @@ func ContentBytes(s *plan.Summary, tier plan.Tier, sh Shape, width int64) float6
 	return n + min(n/6+16, 8<<10)
 }
 
-// Panes returns how many panes a grid has in a span of the given length, at most.
-func Panes(grid pane.Grid, length int64) int64 {
-	const day = 24 * 3_600_000
-	if length <= day {
-		return int64(len(grid.Times(pane.Span{From: 0, To: length})))
+// Panes returns how many grid times lie in [0, length].
+func Panes(grid pane.Grid, length int64) int64 { return 1 + multiples(grid, 1, length) }
+
+// multiples counts, by inclusion and exclusion, the multiples of base in (0, length] that any step divides.
+func multiples(steps pane.Grid, base, length int64) int64 {
+	var n int64
+	for i, step := range steps {
+		gcd := base
+		for rest := step; rest != 0; {
+			gcd, rest = rest, gcd%rest
+		}
+		if base/gcd <= length/step {
+			lcm := base / gcd * step
+			n += length/lcm - multiples(steps[i+1:], lcm, length)
+		}
 	}
-	return int64(math.Ceil(float64(Panes(grid, day)) * float64(length) / day))
+	return n
 }

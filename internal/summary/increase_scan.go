@@ -11,8 +11,8 @@ import (
 // Longer makes peaks steadier and bridges longer gaps, and makes each pane read more samples.
 const peakMemory = 20 * 60_000
 
-// IncreaseReach returns the Reach for an Increase summary. Its grid should have no step under a minute,
-// since a pair that skips a pane is left out of the lower bound.
+// IncreaseReach returns the Reach for an Increase summary. The bound holds on any grid, but is tight only if
+// panes are at least as wide as the scrape interval: a pair that skips a pane is left out of the lower bound.
 func IncreaseReach(grid pane.Grid) int64 {
 	width := slices.Min(grid)
 	return width + max(peakMemory, width+longestPair) + longestPair

@@ -231,24 +231,3 @@ func (rd *reading) setColumn(i int, estimateOf func(series int) (estimate, prese
 	}
 	rd.out.Values[i], rd.out.Low[i], rd.out.High[i] = values, low, high
 }
-
-func (rd *reading) newSketches() *sketches {
-	a := &sketches{meter: &meter{}, scale: rd.Summary.Scale}
-	a.resize(len(rd.out.Series))
-	return a
-}
-
-func (rd *reading) setQuantiles(i int, a *sketches) {
-	rd.setColumn(i, func(series int) (estimate, presence) { return a.groups[series].quantile(rd.Quantile, a.scale) })
-}
-
-func (rd *reading) quantiles(from, to int) {
-	a := rd.newSketches()
-	for i := from; i < to; i++ {
-		if !rd.undecided[i] {
-			a.reset()
-			a.merge(rd.source.Pane(rd.out.Times[i]))
-			rd.setQuantiles(i, a)
-		}
-	}
-}

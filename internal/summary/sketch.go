@@ -96,6 +96,9 @@ func (s *sketch) add(m *meter, from int, bucket int32, count int64) int {
 	return at + 1
 }
 
+// nearBuckets is the distance up to which walking to a bucket beats a binary search.
+const nearBuckets = 64
+
 // addBins adds encoded bins, or subtracts them if sign is -1.
 func (s *sketch) addBins(m *meter, encoded []byte, sign int64) {
 	bins, at, bucket := *s, 0, int32(0)
@@ -104,9 +107,13 @@ func (s *sketch) addBins(m *meter, encoded []byte, sign int64) {
 		delta, i = uvarintAt(encoded, i)
 		count, i = uvarintAt(encoded, i)
 		bucket += int32(unzigzag(delta))
-		// Where the sketch has no gaps, the bucket's number gives its position.
-		if at > 0 {
-			if guess := at - 1 + int(delta>>1); guess < len(bins) && bins[guess].bucket == bucket {
+		// Where the sketch has no gaps, the bucket's number gives its position. Each gap puts it one earlier.
+		if at > 0 && delta < 2*nearBuckets {
+			guess := min(at-1+int(delta>>1), len(bins)-1)
+			for bins[guess].bucket > bucket {
+				guess--
+			}
+			if bins[guess].bucket == bucket {
 				bins[guess].count += sign * int64(count)
 				at = guess + 1
 				continue
@@ -204,16 +211,20 @@ func (a *sketches) merge(p Pane, m Mapping) bool {
 // mergeSigned with sign -1 takes back a pane that was folded in before. Counts are whole, so that is exact.
 func (a *sketches) mergeSigned(p Pane, m Mapping, sign int64) {
 	for group, payload := range m.cells(p.cells) {
-		r := reader{b: payload}
-		for range r.count() {
-			if v := r.number(); a.plain {
-				a.add(group, v)
-			} else {
-				a.groups[group].add(a.meter, 0, bucketOf(v, a.scale), sign)
-			}
-		}
-		a.groups[group].addBins(a.meter, r.b, sign)
+		a.addPayload(group, payload, sign)
 	}
+}
+
+func (a *sketches) addPayload(group int, payload []byte, sign int64) {
+	r := reader{b: payload}
+	for range r.count() {
+		if v := r.number(); a.plain {
+			a.add(group, v)
+		} else {
+			a.groups[group].add(a.meter, 0, bucketOf(v, a.scale), sign)
+		}
+	}
+	a.groups[group].addBins(a.meter, r.b, sign)
 }
 
 func (a *sketches) pane() Pane {

@@ -313,3 +313,11 @@ func TestIncreasePaneDependsOnlyOnItsReach(t *testing.T) {
 	_, err := NewBuilder(s, times, 0).Block()
 	require.True(t, wire.Is(err, wire.Invalid), err)
 }
+
+func TestPanesCountsGridTimes(t *testing.T) {
+	for _, grid := range []pane.Grid{{minute}, {15_000, 20_000}, {20_000, 30_000, 7000, minute}} {
+		for _, length := range []int64{0, 14_999, minute, 1441 * minute} {
+			require.Len(t, grid.Times(pane.Span{To: length}), int(Panes(grid, length)))
+		}
+	}
+}

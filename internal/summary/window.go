@@ -21,31 +21,6 @@ func RollUp(s *plan.Summary, panes []Pane, n int) Pane {
 	return Pane{cells: append([]byte(nil), a.pane().cells...)}
 }
 
-// pooled slides one sketch a series along the steps: it adds the panes that enter the window, and
-// subtracts those that leave.
-func (rd *reading) pooled(from, to int) {
-	a := rd.newSketches()
-	add := func(p Pane, m Mapping) { a.mergeSigned(p, m, 1) }
-	subtract := func(p Pane, m Mapping) { a.mergeSigned(p, m, -1) }
-	held := -1 // the step whose window a holds
-	for i := from; i < to; i++ {
-		t := rd.out.Times[i]
-		if rd.undecided[i] = rd.undecided[i] || !rd.Summary.Grid.Has(t-rd.Window); rd.undecided[i] {
-			continue
-		}
-		if held >= 0 && 2*(t-rd.out.Times[held]) < rd.Window {
-			last := rd.out.Times[held]
-			rd.source.Merge(last, t, add)
-			rd.source.Merge(last-rd.Window, t-rd.Window, subtract)
-		} else {
-			a.reset()
-			rd.source.Merge(t-rd.Window, t, add)
-		}
-		held = i
-		rd.setQuantiles(i, a)
-	}
-}
-
 // suffixBytes caps the partial sums that one goroutine holds for a run of steps.
 const suffixBytes = 4 << 20
 
