@@ -56,6 +56,9 @@ func benchmarkRead(b *testing.B, st *Store, name string, r plan.Read, times []in
 		_, err := st.Read(r, times)
 		require.NoError(b, err)
 		for b.Loop() {
+			for _, e := range st.cache.entries.Values() {
+				e.result = nil // time the read, and not the last one's table
+			}
 			_, _ = st.Read(r, times)
 		}
 	})
@@ -147,4 +150,9 @@ func BenchmarkWideIncrease(b *testing.B) {
 		r.Window = hours * hour
 		benchmarkRead(b, st, fmt.Sprint(hours, "h window"), r, minutes(1470, 1470))
 	}
+	b.Run("24h window again", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = st.Read(r, minutes(1470, 1470))
+		}
+	})
 }

@@ -34,10 +34,11 @@ type entries struct {
 	series []labels.Labels
 }
 
-var dictionaryIDs atomic.Uint64
+// ids names dictionaries and tiles, so that the cache can refer to them without keeping them alive.
+var ids atomic.Uint64
 
 func newDictionary() *dictionary {
-	d := &dictionary{id: dictionaryIDs.Add(1), index: map[summary.GroupKey]int32{}, bytes: dictionaryOverhead}
+	d := &dictionary{id: ids.Add(1), index: map[summary.GroupKey]int32{}, bytes: dictionaryOverhead}
 	d.publish()
 	return d
 }

@@ -168,3 +168,19 @@ func medianHalfWidth(tb *table.Table) float64 {
 	slices.Sort(widths)
 	return widths[len(widths)/2]
 }
+
+// An instant read of many series splits its window among goroutines, and a range read does not.
+func TestWideWindowAgreesWithRange(t *testing.T) {
+	t.Parallel()
+	s, st := newSummary(plan.Increase, by("g")), open(t, t.TempDir())
+	fill(t, st, s, 1<<14, 1)
+	r := whole(s)
+	r.Window = 58 * minute
+	instant, err := st.Read(r, minutes(59, 59))
+	require.NoError(t, err)
+	ranged, err := st.Read(r, minutes(59, 60))
+	require.NoError(t, err)
+	require.Len(t, valuesAt(instant, 0), 1<<14)
+	require.InEpsilonSlice(t, ranged.Low[0], instant.Low[0], 1e-12)
+	require.InEpsilonSlice(t, ranged.High[0], instant.High[0], 1e-12)
+}

@@ -64,7 +64,7 @@ func (s *snapshot) edit(end int64) *tile {
 		s.tiles[at] = s.tiles[at].clone()
 		return s.tiles[at]
 	}
-	t := &tile{end: end}
+	t := &tile{end: end, version: ids.Add(1)}
 	switch {
 	case at > 0 && s.tiles[at-1].lends():
 		t.dictionary = s.tiles[at-1].dictionary

@@ -70,6 +70,14 @@ func covers(spans pane.Spans, span pane.Span) bool {
 	return ok && s.From <= span.From
 }
 
+func (s *source) versions() []uint64 {
+	versions := make([]uint64, len(s.tiles))
+	for i, t := range s.tiles {
+		versions[i] = t.version
+	}
+	return versions
+}
+
 func (s *source) Pane(t int64) (summary.Pane, summary.Mapping) {
 	i, _ := s.search(t)
 	at, _ := s.tiles[i].panes.search(t)

@@ -24,7 +24,7 @@ import (
 type Store struct {
 	dir   string
 	log   *slog.Logger
-	views *viewCache
+	cache *cache
 
 	// disk is held to write or remove files, other than by a shelf that is loading. It comes before any other lock.
 	disk sync.Mutex
@@ -39,7 +39,7 @@ func Open(dir string, log *slog.Logger) (*Store, error) {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return nil, fmt.Errorf("open the pane store: %w", err)
 	}
-	return &Store{dir: dir, log: log, views: newViewCache(), shelves: map[pane.Key]*shelf{}}, nil
+	return &Store{dir: dir, log: log, cache: newCache(), shelves: map[pane.Key]*shelf{}}, nil
 }
 
 func (st *Store) shelf(key pane.Key) *shelf {
@@ -89,8 +89,7 @@ func (st *Store) Read(r plan.Read, times []int64) (*table.Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	src.view = st.views.get(r, src.dictionaries)
-	return summary.Read(r, slices.Clip(src.view.series), times, src)
+	return st.cache.read(r, times, src)
 }
 
 // Trim forgets the panes of s before a time.
@@ -105,7 +104,7 @@ func (st *Store) Drop(keep func(generation uint64) bool) {
 			st.mu.Lock()
 			delete(st.shelves, key)
 			st.mu.Unlock()
-			st.views.drop(key)
+			st.cache.drop(key)
 		}
 	}
 	st.removeGenerations(keep)
@@ -126,10 +125,10 @@ func (st *Store) Bytes(key pane.Key) int64 {
 }
 
 // CacheBytes returns the memory that is held to speed up reads of all summaries.
-func (st *Store) CacheBytes() int64 { return st.views.size() }
+func (st *Store) CacheBytes() int64 { return st.cache.size() }
 
 // LimitCache caps CacheBytes. The default is DefaultCacheBytes.
-func (st *Store) LimitCache(bytes int64) { st.views.setLimit(bytes) }
+func (st *Store) LimitCache(bytes int64) { st.cache.setLimit(bytes) }
 
 // Close flushes the store.
 func (st *Store) Close() error { return st.Flush() }

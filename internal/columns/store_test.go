@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/table"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -117,6 +118,22 @@ func TestRepeatedReadsShareSeriesAndColumns(t *testing.T) {
 	tb, err := st.Read(regrouped, minutes(190, 190))
 	require.NoError(t, err)
 	require.InDelta(t, 4, valuesAt(tb, 0)[`{le="0"}`], 0, "a cached view learns of new keys")
+}
+
+func TestCostlyReadsAreSharedUntilAPaneChanges(t *testing.T) {
+	s, st := newSummary(plan.Pooled, by("g")), open(t, t.TempDir())
+	require.NoError(t, put(st, s, blockOf(t, s, minutes(1, 130), 0, 2, constant(0))))
+	read := func(at int64) *table.Table {
+		tb, err := st.Read(plan.Read{Summary: s, Quantile: 1, Window: 2 * hour}, minutes(at, at))
+		require.NoError(t, err)
+		return tb
+	}
+	first := read(121)
+	require.Same(t, first, read(121))
+	require.NoError(t, put(st, s, blockOf(t, s, minutes(2, 2), 0, 1, constant(8))))
+	require.Greater(t, read(121).Values[0][0], 7.0)
+	require.Zero(t, read(122).Values[0][0])
+	require.Zero(t, first.Values[0][0])
 }
 
 func TestCacheKeepsToItsLimit(t *testing.T) {

@@ -76,7 +76,9 @@ func (l timeline) bytes() int64 {
 
 // tile holds the panes in (end-width, end]. It is immutable once published.
 type tile struct {
-	end        int64
+	end int64
+	// version is that of no other tile, nor of an earlier state of this one.
+	version    uint64
 	dictionary *dictionary
 	panes      timeline
 	// rollUps[i] has one for each multiple of rollUpWidths[i] up to which that width has several panes,
@@ -89,6 +91,7 @@ type tile struct {
 
 func (t *tile) clone() *tile {
 	c := *t
+	c.version = ids.Add(1)
 	c.panes, c.used = slices.Clone(t.panes), slices.Clone(t.used)
 	for i := range c.rollUps {
 		c.rollUps[i] = slices.Clone(c.rollUps[i])

@@ -90,9 +90,8 @@ func (rd *reading) checkBytes(bytes int) error {
 		len(rd.out.Series), len(rd.out.Times), bytes>>20, maxReadBytes>>20)
 }
 
-// inBatches splits the steps among goroutines, given about how many values they must touch in all.
-func (rd *reading) inBatches(work int, read func(from, to int)) {
-	steps := len(rd.out.Times)
+// inBatches splits steps among goroutines, given about how many values they must touch in all.
+func inBatches(steps, work int, read func(from, to int)) {
 	batches := min(steps, work/batchWork, maxReaders, runtime.GOMAXPROCS(0))
 	if batches <= 1 {
 		read(0, steps)
@@ -127,7 +126,7 @@ func (rd *reading) exact() error {
 	if err := rd.checkBytes(bytes); err != nil {
 		return err
 	}
-	rd.inBatches(work, rd.columns)
+	inBatches(len(rd.out.Times), work, rd.columns)
 	return nil
 }
 
@@ -208,7 +207,7 @@ func (rd *reading) bounded(read func(from, to int)) error {
 		p, _ := rd.source.Pane(t)
 		work += len(p.cells)
 	}
-	rd.inBatches(work, read)
+	inBatches(len(rd.out.Times), work, read)
 	return nil
 }
 

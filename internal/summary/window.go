@@ -50,7 +50,7 @@ func (rd *reading) increases(from, to int) {
 			} else {
 				copy(suffix(i).groups, suffix(i+1).groups)
 			}
-			rd.source.Merge(head(i), through, suffix(i).mergeLater)
+			rd.mergeLater(suffix(i), head(i), through)
 		}
 		forward.reset()
 		for i := first; i < end; i++ {
@@ -64,6 +64,40 @@ func (rd *reading) increases(from, to int) {
 		}
 		first = end
 	}
+}
+
+// wideSeries is the number of series from which a single window is worth several goroutines.
+const wideSeries = 1 << 14
+
+// mergeLater adds the panes in (after, through] to sum. A read of one step has cores to spare for that.
+func (rd *reading) mergeLater(sum *increases, after, through int64) {
+	n := len(sum.groups)
+	if len(rd.out.Times) > 1 || n < wideSeries {
+		rd.source.Merge(after, through, sum.mergeLater)
+		return
+	}
+	var merges []func(*increases)
+	rd.source.Merge(after, through, func(p Pane, m Mapping) {
+		merges = append(merges, func(a *increases) { a.mergeLater(p, m) })
+	})
+	// The shares do not depend on the cores at hand, so that every engine rounds alike.
+	shares := make([]increases, max(1, min(len(merges)/4, 4)))
+	shares[0] = *sum
+	inBatches(len(shares), n*len(merges), func(from, to int) {
+		for i := from; i < to; i++ {
+			shares[i].sized(n)
+			for j := i; j < len(merges); j += len(shares) {
+				merges[j](&shares[i])
+			}
+		}
+	})
+	inBatches(n, n*len(shares), func(from, to int) {
+		for _, share := range shares[1:] {
+			for i := from; i < to; i++ {
+				sum.groups[i].add(&share.groups[i])
+			}
+		}
+	})
 }
 
 // setIncreases fills step i from the panes after head, which come in two sums. It uses up the first,
