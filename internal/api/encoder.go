@@ -2,7 +2,6 @@ package api
 
 import (
 	"encoding/json"
-	"math"
 	"net/http"
 	"strconv"
 	"sync"
@@ -22,14 +21,16 @@ type encoder struct {
 	sent   bool // the header has gone
 	gone   bool // the client has
 
-	steps []stepText // scratch for matrices
+	// These are scratch for matrices.
+	steps []stepText
+	row   []float64
 }
 
 var encoders = sync.Pool{New: func() any { return &encoder{buf: make([]byte, 0, 2*flushAt)} }}
 
 func newEncoder(w http.ResponseWriter, status int) *encoder {
 	e := encoders.Get().(*encoder)
-	*e = encoder{w: w, status: status, buf: e.buf[:0], steps: e.steps}
+	*e = encoder{w: w, status: status, buf: e.buf[:0], steps: e.steps, row: e.row}
 	return e
 }
 
@@ -106,27 +107,4 @@ func (e *encoder) labels(set labels.Labels) {
 		e.string(l.Value)
 	})
 	e.raw(`}`)
-}
-
-// appendTime appends milliseconds as seconds, with three decimals or none.
-func appendTime(buf []byte, t int64) []byte {
-	if t < 0 {
-		buf, t = append(buf, '-'), -t
-	}
-	buf = strconv.AppendInt(buf, t/1000, 10)
-	if ms := t % 1000; ms != 0 {
-		buf = append(buf, '.', byte('0'+ms/100), byte('0'+ms/10%10), byte('0'+ms%10))
-	}
-	return buf
-}
-
-// appendFloat appends the shortest text that reads back as v, in the form that Prometheus chooses.
-func appendFloat(buf []byte, v float64) []byte {
-	if whole := int64(v); whole != 0 && float64(whole) == v && -1<<53 < whole && whole < 1<<53 {
-		return strconv.AppendInt(buf, whole, 10)
-	}
-	if size := math.Abs(v); size != 0 && (size < 1e-6 || size >= 1e21) {
-		return strconv.AppendFloat(buf, v, 'e', -1, 64)
-	}
-	return strconv.AppendFloat(buf, v, 'f', -1, 64)
 }

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"math"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -118,8 +118,8 @@ func boundaryRule(b histogram.Bucket[float64]) string {
 
 // stepText is what comes before a value at one step: `[1799145600,"`. It is the same for every series.
 type stepText struct {
-	text [31]byte
-	size uint8
+	text [24]byte
+	size int
 }
 
 func (e *encoder) columns(c *query.Columns) {
@@ -127,7 +127,7 @@ func (e *encoder) columns(c *query.Columns) {
 	for i, t := range c.Table.Times {
 		e.steps = append(e.steps, stepText{})
 		step := &e.steps[i]
-		step.size = uint8(len(append(appendTime(append(step.text[:0], '['), t), `,"`...)))
+		step.size = len(append(appendTime(append(step.text[:0], '['), t), `,"`...))
 	}
 	opening, closing := `,"values":[`, `]}`
 	if c.Instant {
@@ -137,28 +137,30 @@ func (e *encoder) columns(c *query.Columns) {
 		e.raw(`{"metric":`)
 		e.labels(c.Table.Series[row])
 		e.raw(opening)
-		e.buf = appendPoints(e.buf, e.steps, c.Table.Values, int(row))
+		// A row's values lie far apart. Fetching them in a loop of their own lets the cache misses overlap.
+		e.row = e.row[:0]
+		for _, column := range c.Table.Values {
+			v := table.Absent()
+			if int(row) < len(column) {
+				v = column[row]
+			}
+			e.row = append(e.row, v)
+		}
+		e.buf = appendPoints(e.buf, e.steps, e.row)
 		e.raw(closing)
 	})
 }
 
 // appendPoints appends the points of one series, which has at least one.
-func appendPoints(buf []byte, steps []stepText, columns [][]float64, row int) []byte {
-	// Formatting is most of the cost, so a repeated value copies its text from the point before.
-	last, from, to := math.Float64bits(table.Absent()), 0, 0
-	for i, column := range columns {
-		if row >= len(column) || table.IsAbsent(column[row]) {
-			continue
+func appendPoints(buf []byte, steps []stepText, values []float64) []byte {
+	for i, v := range values {
+		if !table.IsAbsent(v) {
+			// A copy of fixed size needs no call.
+			step := &steps[i]
+			buf = slices.Grow(buf, len(step.text))
+			*(*[len(step.text)]byte)(buf[len(buf):cap(buf)]) = step.text
+			buf = append(appendFloat(buf[:len(buf)+step.size], v), '"', ']', ',')
 		}
-		buf = append(buf, steps[i].text[:steps[i].size]...)
-		if bits := math.Float64bits(column[row]); bits == last {
-			buf = append(buf, buf[from:to]...)
-		} else {
-			last, from = bits, len(buf)
-			buf = appendFloat(buf, column[row])
-			to = len(buf)
-		}
-		buf = append(buf, '"', ']', ',')
 	}
 	return buf[:len(buf)-1]
 }

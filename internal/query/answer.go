@@ -72,10 +72,8 @@ type Failure int
 const (
 	// Invalid means that the query is not one that can be evaluated.
 	Invalid Failure = iota + 1
-	// Unavailable means that neither summaries nor raw can answer now. Asking again may help.
+	// Unavailable means that neither summaries nor raw can answer: raw is forbidden, down, busy or too costly.
 	Unavailable
-	// TooCostly means that the query is past a limit. Asking again will not help.
-	TooCostly
 )
 
 type failure struct {

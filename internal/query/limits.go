@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,14 @@ type Limits struct {
 	RawQueue       int           `name:"query-raw-queue" help:"Raw queries that may wait for their turn (default 1024)."`
 	RawSeries      int64         `name:"query-raw-max-series" help:"Series that one query may fetch from the raw store (default 2 million)."`
 	RawSamples     int64         `name:"query-raw-max-samples" help:"Samples that one query may fetch from the raw store (default 1 billion)."`
+}
+
+// Validate refuses limits that make no sense.
+func (l Limits) Validate() error {
+	if min(int64(l.Timeout), int64(l.Points), int64(l.RawConcurrency), int64(l.RawQueue), l.RawSeries, l.RawSamples) < 0 {
+		return errors.New("a --query-* limit is negative: give a positive number, or leave it out for the default")
+	}
+	return nil
 }
 
 // lookupConcurrency is how many label and series look-ups run at once. They mostly wait for the raw store.

@@ -244,7 +244,7 @@ func TestCostlyQueriesAreRefused(t *testing.T) {
 	request := Request{Query: `sum(rate(m[2m]))`, Start: 100_000, End: 100_000}
 	for flag, limits := range map[string]Limits{"max-series": {RawSeries: 199}, "max-samples": {RawSamples: 15_000}} {
 		_, err := New(nil, store, limits, nil).Query(t.Context(), request)
-		require.Equal(t, TooCostly, FailureOf(err))
+		require.Equal(t, Unavailable, FailureOf(err))
 		require.ErrorContains(t, err, flag)
 	}
 	e := New(nil, store, Limits{RawSeries: 200, RawSamples: 25_000}, nil)

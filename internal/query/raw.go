@@ -133,9 +133,9 @@ func (s *meteredSet) Next() bool {
 	const remedy = "narrow its selectors or its time range, add it to the plan, or raise"
 	switch {
 	case r.series > r.limits.RawSeries:
-		s.refusal = failf(TooCostly, "the query needs more than %d series from the raw store: %s --query-raw-max-series", r.limits.RawSeries, remedy)
+		s.refusal = failf(Unavailable, "the query needs more than %d series from the raw store: %s --query-raw-max-series", r.limits.RawSeries, remedy)
 	case r.samples > r.limits.RawSamples:
-		s.refusal = failf(TooCostly, "the query needs more than %d samples from the raw store: %s --query-raw-max-samples", r.limits.RawSamples, remedy)
+		s.refusal = failf(Unavailable, "the query needs more than %d samples from the raw store: %s --query-raw-max-samples", r.limits.RawSamples, remedy)
 	}
 	return s.refusal == nil
 }

@@ -54,8 +54,16 @@ func (r *Run) HistogramQuantile(q float64, in *table.Table, where posrange.Posit
 	return out, nil
 }
 
-// clearRise is far above the 1e-12 of their sum by which Prometheus takes two counts to be the same.
-const clearRise = 1 + 1e-10
+// clearRise is a number of floats. Two counts that far apart differ by 1e-10 or more of their size, well
+// above the 1e-12 of their sum within which Prometheus takes them to be the same.
+const clearRise = 1 << 20
+
+func asInt(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
 
 // quantile handles the usual case: every bucket is there, and the counts need no mending.
 func (h *classic) quantile(q float64, column []float64) (float64, bool) {
@@ -65,19 +73,18 @@ func (h *classic) quantile(q float64, column []float64) (float64, bool) {
 	last := len(h.rows) - 1
 	total := at(column, h.rows[last])
 	rank := q * total
-	b, before := 0, 0.0
+	// Empty buckets come at random, so this loop does not branch on the counts. It compares their bits,
+	// which rise as positive floats do. Negative ones and NaN, and so absent buckets, are above them all.
+	var b, odd int
+	var before uint64
 	for _, row := range h.rows {
-		count := at(column, row)
-		// NaN, and so an absent bucket, fails this too. So do negative counts, and ones too small for the ratio.
-		if count != before && !(count > before*clearRise && count > 1e-300) {
-			return 0, false
-		}
-		if before = count; count < rank {
-			b++
-		}
+		count := math.Float64bits(at(column, row))
+		odd |= asInt(count < before) | asInt(count-before-1 < clearRise)
+		b += asInt(count < math.Float64bits(rank))
+		before = count
 	}
 	switch {
-	case total > 1e300:
+	case odd != 0 || before > math.Float64bits(1e300) || math.Signbit(rank):
 		return 0, false
 	case total == 0:
 		return math.NaN(), true

@@ -87,7 +87,11 @@ func (r *Run) TopK(e *parser.AggregateExpr, k float64, in *table.Table, maySwap 
 		for _, end := range groups.right {
 			members := groups.left[from:end]
 			from = end
-			best = o.best(best[:0], members, int(k))
+			bar := math.NaN()
+			if len(groups.right) == 1 && len(best) == int(k) {
+				bar = o.worst(best) // the winners of the step before, who mostly win again
+			}
+			best = o.best(best[:0], members, int(k), bar)
 			chosen = append(chosen, best...)
 			if in.Low != nil && len(best) == int(k) {
 				rivals = o.rivals(rivals, in, i, members, best)
@@ -142,10 +146,20 @@ func (r *Run) groups(e *parser.AggregateExpr, series []labels.Labels) *layout {
 	return l
 }
 
+// worst returns the lowest signed value of the rows, or NaN if any is NaN or absent.
+func (o *order) worst(rows []int32) float64 {
+	worst := math.Inf(+1)
+	for _, row := range rows {
+		worst = min(worst, o.sign*at(o.column, row))
+	}
+	return worst
+}
+
 // best returns the k best of members that are present, in order. It gathers up to 2k and then drops the
-// worse half, after which most members fail one comparison with the k-th.
-func (o *order) best(kept, members []int32, k int) []int32 {
-	bar, last := math.NaN(), int32(-1)
+// worse half, after which most members fail one comparison with the k-th. The bar is NaN, or a signed
+// value that k members are known to reach.
+func (o *order) best(kept, members []int32, k int, bar float64) []int32 {
+	last := int32(-1)
 	for _, row := range members {
 		v := at(o.column, row)
 		if o.sign*v < bar || table.IsAbsent(v) || last >= 0 && o.compare(row, last) > 0 {
