@@ -1,191 +1,286 @@
 // Package samples keeps an agent's own recent samples on disk.
+//
+// New samples collect in a small head, which is flushed into immutable segments of one hour each.
+// A segment has a chunk and a digest for each series, so a window of a day reads digests and decodes only
+// the chunks at its edges. There is no log: after a crash the store is as it was at the last Sync.
+// docs/formats/samples.md describes the files.
 package samples
 
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io/fs"
 	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 
-	"github.com/google/renameio/v2"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
-// ErrCorrupt means that the store is damaged. The remedy is to delete its folder and refill it.
-var ErrCorrupt = errors.New("the sample store is damaged")
+var (
+	// ErrCorrupt means that the store is damaged. The remedy is to delete its folder and refill it.
+	ErrCorrupt = errors.New("the sample store is damaged")
 
-// Store is a storage.Queryable over one agent's samples. It is safe for concurrent use.
+	errClosed = errors.New("the sample store is closed")
+	allTime   = pane.Span{From: math.MinInt64, To: math.MaxInt64}
+)
+
+// Store is a storage.Queryable over one agent's samples. It is safe for concurrent use, and reads never
+// wait for the disk writes of others. Locks are taken in the order of the fields.
 type Store struct {
-	db           *tsdb.DB
-	dir          string
-	sourceLabels plan.SourceLabels
+	dir    string
+	tails  *tails
+	damage atomic.Pointer[error]
 
-	mu    sync.Mutex
-	tails map[plan.Source]map[uint64]Tail
+	// syncing is held throughout a Sync.
+	syncing sync.Mutex
+	// pinned are the segments that the manifest on disk may name.
+	pinned []*segment
+
+	// writing is held by whoever adds to the head or changes the fields below, who may read them without mu.
+	writing    sync.Mutex
+	lastNumber uint64
+
+	mu sync.Mutex
+	// segments are in the order of a Snapshot's, with a ref each. The slice is replaced, never changed.
+	segments []*segment
+	head     *head
+	closed   bool
+	note     []byte // changed under syncing, not writing
 }
 
-// Open opens or creates the store in dir.
+// Open opens or creates the store in dir. The caller makes sure that no other process has it open.
 func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store, error) {
-	opts := tsdb.DefaultOptions()
-	opts.OutOfOrderTimeWindow = math.MaxInt64 / 4
-	opts.StripeSize = 64
-	opts.NoLockfile = true
-	db, err := tsdb.Open(dir, log, nil, opts, nil)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
 	}
-	return &Store{db: db, dir: dir, sourceLabels: sourceLabels, tails: map[plan.Source]map[uint64]Tail{}}, nil
-}
-
-// Querier implements storage.Queryable.
-func (s *Store) Querier(mint, maxt int64) (storage.Querier, error) { return s.db.Querier(mint, maxt) }
-
-// Check returns the samples that conflict with a held value at the same time.
-func (s *Store) Check(batch []rawstore.Series) ([]rawstore.Refusal, error) {
-	var refusals []rawstore.Refusal
-	for i, series := range batch {
-		source, _ := s.sourceLabels.Of(series.Labels)
-		s.mu.Lock()
-		tail := s.tails[source][series.Labels.Hash()]
-		s.mu.Unlock()
-		if len(series.Samples) == 0 || tail.gap != 0 && series.Samples[0].T > tail.newest {
-			continue
-		}
-		times, err := s.conflicts(series)
-		if err != nil {
-			return nil, err
-		}
-		if len(times) > 0 {
-			refusals = append(refusals, rawstore.Refusal{Series: i, Times: times, Cause: "a different value is already stored at this timestamp"})
-		}
-	}
-	return refusals, nil
-}
-
-func (s *Store) conflicts(series rawstore.Series) (times []int64, err error) {
-	q, err := s.db.Querier(series.Samples[0].T, series.Samples[len(series.Samples)-1].T)
+	m, err := readManifest(dir)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, q.Close()) }()
-	var matchers []*labels.Matcher
-	series.Labels.Range(func(l labels.Label) {
-		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
-	})
-	set := q.Select(context.Background(), false, nil, matchers...)
-	for set.Next() {
-		if !labels.Equal(set.At().Labels(), series.Labels) {
-			continue
-		}
-		it := set.At().Iterator(nil)
-		for _, sample := range series.Samples {
-			kind := it.Seek(sample.T)
-			if kind == chunkenc.ValNone || it.AtT() != sample.T {
-				continue
-			}
-			same := false
-			if kind == chunkenc.ValFloat {
-				_, f := it.At()
-				same = sample.H == nil && math.Float64bits(f) == math.Float64bits(sample.F)
-			} else {
-				_, h := it.AtFloatHistogram(nil)
-				same = h.Equals(sample.H)
-			}
-			if !same {
-				times = append(times, sample.T)
-			}
-		}
+	s := &Store{dir: dir, head: newHead(), note: m.Note}
+	s.tails = &tails{sourceLabels: sourceLabels, byHash: map[uint64]sourceTail{}, floor: math.MinInt64}
+	if err := s.load(m); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
-	return times, set.Err()
+	if log != nil {
+		log.Debug("opened the sample store", "dir", dir, "segments", len(s.segments), "active_series", s.tails.len())
+	}
+	return s, nil
 }
 
-// Add stores samples of any age. The TSDB cannot replace a held value, and keeps the first.
-func (s *Store) Add(batch []rawstore.Series) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	app := s.db.Appender(context.Background())
-	for _, series := range batch {
-		source, _ := s.sourceLabels.Of(series.Labels)
-		if s.tails[source] == nil {
-			s.tails[source] = map[uint64]Tail{}
+func (s *Store) load(m manifest) error {
+	for _, info := range m.Segments {
+		segment, err := s.openSegment(info)
+		if err != nil {
+			return err
 		}
-		hash := series.Labels.Hash()
-		tail := s.tails[source][hash]
-		var ref storage.SeriesRef
-		for _, sample := range series.Samples {
-			var err error
-			if sample.H != nil {
-				ref, err = app.AppendHistogram(ref, series.Labels, sample.T, nil, sample.H.Copy())
-			} else {
-				ref, err = app.Append(ref, series.Labels, sample.T, sample.F)
-			}
-			if err != nil && !errors.Is(err, storage.ErrDuplicateSampleForTimestamp) {
-				return errors.Join(err, app.Rollback())
-			}
-			tail.Observe(sample)
-		}
-		s.tails[source][hash] = tail
+		segment.pinned, segment.synced = true, true
+		s.segments = append(s.segments, segment)
+		s.lastNumber, s.tails.floor = max(s.lastNumber, info.Number), max(s.tails.floor, info.Span.To)
 	}
-	return app.Commit()
-}
-
-// Behind returns, for each of the sources that has not ended, the times at which it is behind.
-func (s *Store) Behind(sources []plan.Source) []pane.Span {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var spans []pane.Span
-	for _, source := range sources {
-		progress := NewProgress()
-		for _, tail := range s.tails[source] {
-			progress.Add(tail)
-		}
-		if span, ok := progress.Behind(); ok {
-			spans = append(spans, span)
-		}
-	}
-	return spans
-}
-
-// Sync makes all that was added durable, and then the note.
-func (s *Store) Sync(note []byte) error {
-	logs, err := filepath.Glob(filepath.Join(s.dir, "w[ab]l", "0*"))
+	s.pinned = slices.Clone(s.segments)
+	entries, err := os.ReadDir(s.dir)
 	if err != nil {
 		return err
 	}
-	for _, name := range logs {
-		f, err := os.Open(filepath.Clean(name))
-		if err == nil {
-			err = errors.Join(f.Sync(), f.Close())
+	for _, entry := range entries {
+		name := entry.Name()
+		ours := strings.HasSuffix(name, segmentSuffix) || strings.HasPrefix(name, "."+manifestName)
+		if ours && !slices.ContainsFunc(m.Segments, func(i segmentInfo) bool { return i.name() == name }) {
+			if err := os.Remove(filepath.Join(s.dir, name)); err != nil {
+				return err
+			}
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	}
+	if len(s.segments) == 0 {
+		return nil
+	}
+	return s.loadTails(pane.Span{From: s.tails.floor - recentTime, To: s.tails.floor})
+}
+
+func (s *Store) loadTails(span pane.Span) error {
+	view := Snapshot{span: span, segments: s.segments, head: s.head}
+	var run Run
+	var all []rawstore.Sample
+	defer s.tails.forget()
+	return view.Scan(context.Background(), "", span, func(series *Series) error {
+		if err := series.Read(&run, nil); err != nil {
+			return err
+		}
+		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && !IsStale(all[len(all)-1]) {
+			s.tails.observe(series.Labels(), all)
+		}
+		return nil
+	})
+}
+
+// Err returns an ErrCorrupt once any read has met damage. From then on every call but Close fails with it.
+func (s *Store) Err() error {
+	if err := s.damage.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// usable needs mu or writing.
+func (s *Store) usable() error {
+	if s.closed {
+		return errClosed
+	}
+	return s.Err()
+}
+
+// Querier implements storage.Queryable. The querier is a *Snapshot.
+func (s *Store) Querier(mint, maxt int64) (storage.Querier, error) {
+	snapshot, err := s.snapshot(pane.Span{From: mint, To: maxt})
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
+func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.usable(); err != nil {
+		return nil, err
+	}
+	batches, _ := s.head.state()
+	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches}, nil
+}
+
+// Add stores samples of any age, and replaces a held value at the same time. A Querier sees all of a batch
+// or none, and after an error none is stored. The store keeps no reference to the batch.
+func (s *Store) Add(batch []rawstore.Series) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.usable(); err != nil {
+		return err
+	}
+	if s.headIsFull() {
+		if err := s.flush(); err != nil {
 			return err
 		}
 	}
-	return renameio.WriteFile(filepath.Join(s.dir, "note"), note, 0o600)
+	// Tails go first, so that Check never takes a held sample for a new one.
+	for _, series := range batch {
+		s.tails.observe(series.Labels, series.Samples)
+	}
+	s.head.add(batch)
+	return nil
 }
 
-// Note returns the note of the last Sync, or nil.
+// Sync makes all that was added before the call durable, together with a note.
+func (s *Store) Sync(note []byte) error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	segments, err := s.flushed()
+	if err != nil {
+		return err
+	}
+	defer release(segments)
+	m := manifest{Version: formatVersion, Note: slices.Clone(note)}
+	for _, segment := range segments {
+		m.Segments = append(m.Segments, segment.segmentInfo)
+		if !segment.synced {
+			if err := segment.file.Sync(); err != nil {
+				return err
+			}
+			segment.synced = true
+		}
+	}
+	if err := writeManifest(s.dir, m); err != nil {
+		return err // either manifest may be the one on disk, so all stay pinned
+	}
+	for _, segment := range s.pinned {
+		if !slices.Contains(segments, segment) {
+			segment.remove()
+		}
+	}
+	s.pinned = slices.Clone(segments)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.note = m.Note
+	return nil
+}
+
+// flushed flushes the head and returns the segments, pinned and with a ref each.
+func (s *Store) flushed() ([]*segment, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.usable(); err != nil {
+		return nil, err
+	}
+	if err := s.flush(); err != nil {
+		return nil, err
+	}
+	for _, segment := range s.segments {
+		if !segment.pinned {
+			segment.pinned, s.pinned = true, append(s.pinned, segment)
+		}
+	}
+	return retain(s.segments), nil
+}
+
+// Note returns the note of the last Sync, or nil if there was none.
 func (s *Store) Note() []byte {
-	note, _ := os.ReadFile(filepath.Join(s.dir, "note"))
-	return note
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.note)
 }
 
-// Trim lets go of samples older than before.
+// Trim lets go of the partitions that end before a time, so up to an hour more is kept.
+// Their files are deleted by the next Sync.
 func (s *Store) Trim(before int64) error {
-	return s.db.Delete(context.Background(), math.MinInt64, before-1, labels.MustNewMatcher(labels.MatchRegexp, labels.MetricName, ".+"))
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.usable(); err != nil {
+		return err
+	}
+	// Whole partitions go, or an older segment would show a value that a newer one replaced.
+	n := 0
+	for n < len(s.segments) && partitionSpan(s.segments[n].partition()).To < before {
+		n++
+	}
+	trimmed := s.segments[:n]
+	s.mu.Lock()
+	s.segments = slices.Clone(s.segments[n:])
+	s.mu.Unlock()
+	discard(trimmed)
+	return nil
 }
 
-// Close closes the store.
-func (s *Store) Close() error { return s.db.Close() }
+// Bytes returns an estimate of the store's memory, and the size of the segments that it reads.
+func (s *Store) Bytes() (memory, disk int64) {
+	memory = s.tails.len() * tailBytes
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, segment := range s.segments {
+		memory += int64(segment.Index.Size + 56*len(segment.pages))
+		disk += segment.size()
+	}
+	_, head := s.head.state()
+	return memory + head, disk
+}
+
+// Close closes the store without a Sync. Open queriers stay usable.
+func (s *Store) Close() error {
+	s.syncing.Lock()
+	defer s.syncing.Unlock()
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	discard(s.segments)
+	s.segments, s.closed = nil, true
+	return nil
+}

@@ -1,0 +1,244 @@
+package samples
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+// Snapshot is the store at one moment. It is the storage.Querier that a Store returns, and Scan is the
+// faster way to read it. It is safe for concurrent use until it is closed.
+type Snapshot struct {
+	span pane.Span
+	// segments are in order of partition, and then oldest first. At the same time the newer sample wins,
+	// and the head is newest of all.
+	segments []*segment
+	head     *head
+	batches  uint32
+}
+
+// Close lets go of the snapshot's files.
+func (s *Snapshot) Close() error {
+	release(s.segments)
+	s.segments = nil
+	return nil
+}
+
+// Scan visits each series of a metric, or of all metrics if name is empty, that may have samples in span.
+// The order is that of the keys. The Series is valid only during its visit.
+func (s *Snapshot) Scan(ctx context.Context, name string, span pane.Span, visit func(*Series) error) error {
+	var prefix []byte
+	if name != "" {
+		prefix = appendString(nil, name)
+	}
+	within := func(key []byte) bool { return bytes.HasPrefix(key, prefix) }
+	return s.merge(prefix, within, s.head.withPrefix(prefix), span, func(series *Series) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return visit(series)
+	})
+}
+
+// lookup visits the series with the given key, if it may have samples in span.
+func (s *Snapshot) lookup(key []byte, span pane.Span, visit func(*Series) error) error {
+	return s.merge(key, func(k []byte) bool { return bytes.Equal(k, key) }, s.head.find(key), span, visit)
+}
+
+// merger holds the buffers of one merge.
+type merger struct {
+	cursors []cursor
+	// open are the cursors that have keys left, and least those of them at the least key.
+	open, least []*cursor
+	series      Series
+}
+
+var mergers = sync.Pool{New: func() any { return new(merger) }}
+
+// merge visits the series of the segments and of recent together, from key on for as long as within holds.
+func (s *Snapshot) merge(key []byte, within func(key []byte) bool, recent []*headSeries, span pane.Span, visit func(*Series) error) error {
+	m := mergers.Get().(*merger)
+	defer mergers.Put(m)
+	span = span.Intersect(s.span)
+	m.cursors = append(m.cursors, make([]cursor, max(len(s.segments)-len(m.cursors), 0))...)
+	m.open = m.open[:0]
+	for _, segment := range s.segments {
+		if !segment.Span.Intersect(span).Empty() {
+			c := &m.cursors[len(m.open)]
+			if err := c.seek(segment, key); err != nil {
+				return err
+			}
+			m.open = append(m.open, c)
+		}
+	}
+	series := &m.series
+	series.span = span
+	for m.findLeast(); ; m.findLeast() {
+		if len(m.least) > 0 && !within(m.least[0].key) {
+			m.open, m.least = m.open[:0], m.least[:0]
+		}
+		series.recent = series.recent[:0]
+		switch {
+		case len(recent) > 0 && (len(m.least) == 0 || recent[0].key <= string(m.least[0].key)):
+			if len(m.least) > 0 && recent[0].key != string(m.least[0].key) {
+				m.least = m.least[:0]
+			}
+			series.key = append(series.key[:0], recent[0].key...)
+			series.recent, recent = s.head.samples(series.recent, recent[0], s.batches, span), recent[1:]
+		case len(m.least) > 0:
+			series.key = append(series.key[:0], m.least[0].key...)
+		default:
+			return nil
+		}
+		if err := m.visit(visit); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *merger) findLeast() {
+	m.least = m.least[:0]
+	for _, c := range m.open {
+		if !c.valid {
+			continue
+		}
+		if len(m.least) > 0 {
+			order := bytes.Compare(c.key, m.least[0].key)
+			if order > 0 {
+				continue
+			} else if order < 0 {
+				m.least = m.least[:0]
+			}
+		}
+		m.least = append(m.least, c)
+	}
+}
+
+// visit visits the series at the least cursors, and moves them on.
+func (m *merger) visit(visit func(*Series) error) error {
+	series := &m.series
+	pieces, n := slices.Grow(series.pieces[:0], len(m.least))[:len(m.least)], 0
+	for _, c := range m.least {
+		if c.describe(&pieces[n]); !pieces[n].Span.Intersect(series.span).Empty() {
+			n++
+		}
+	}
+	if series.pieces = pieces[:n]; n > 0 || len(series.recent) > 0 {
+		if err := visit(series); err != nil {
+			return err
+		}
+	}
+	for _, c := range m.least {
+		if err := c.next(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Series is one series during a scan.
+type Series struct {
+	key     []byte
+	span    pane.Span
+	pieces  []piece
+	recent  []rawstore.Sample
+	builder labels.ScratchBuilder
+}
+
+// Key identifies the series. It is cheaper than Labels, and valid only during the visit.
+func (s *Series) Key() []byte { return s.key }
+
+// Labels returns the labels of the series, which the caller may keep.
+func (s *Series) Labels() labels.Labels { return labelsOf(s.key, &s.builder) }
+
+// Need is how much of a chunk a reader needs.
+type Need uint8
+
+// The needs, from least to most.
+const (
+	NeedNothing Need = iota
+	NeedOutline
+	NeedSamples
+)
+
+// Read replaces r with the samples of the series in the span of the scan. It may hold floats from outside
+// that span too, with holes. Read gives at least what need asks for each chunk; nil asks for all samples.
+func (s *Series) Read(r *Run, need func(*Digest) Need) error {
+	r.Reset()
+	for i := range s.pieces {
+		r.Wild = r.Wild || s.pieces[i].wild
+	}
+	r.Wild = r.Wild || slices.ContainsFunc(s.recent, isWild)
+	recent := s.recent
+	for pieces := s.pieces; len(pieces) > 0; {
+		partition, n, ordered := partitionSpan(pieces[0].partition), 1, true
+		for ; n < len(pieces) && pieces[n].partition == partition.From; n++ {
+			ordered = ordered && pieces[n-1].Span.To < pieces[n].Span.From
+		}
+		for ; len(recent) > 0 && recent[0].T < partition.From; recent = recent[1:] {
+			r.Append(recent[0])
+		}
+		if ordered && (len(recent) == 0 || recent[0].T > pieces[n-1].Span.To) {
+			for i := range n {
+				if err := pieces[i].read(r, s.span, need); err != nil {
+					return err
+				}
+			}
+		} else {
+			late := after(recent, partition.To, compareTime)
+			if err := overlay(r, pieces[:n], recent[:late], s.span); err != nil {
+				return err
+			}
+			recent = recent[late:]
+		}
+		pieces = pieces[n:]
+	}
+	for _, sample := range recent {
+		r.Append(sample)
+	}
+	return nil
+}
+
+// read appends to r what is needed of the chunk.
+func (p *piece) read(r *Run, span pane.Span, need func(*Digest) Need) error {
+	n := NeedSamples
+	if need != nil {
+		n = need(&p.Digest)
+	}
+	switch {
+	case n == NeedNothing:
+		return nil
+	case n == NeedOutline && !r.Wild && !p.hasOthers && p.Count >= 2:
+		r.Outlines = append(r.Outlines, Outline{len(r.T), p.Digest})
+		r.T, r.V = append(r.T, p.Span.From, p.Span.To), append(r.V, p.First, p.Last)
+		return nil
+	}
+	chunk, err := p.bytes()
+	if err == nil && !decodeChunk(r, chunk, span) {
+		return p.segment.corrupt("malformed chunk")
+	}
+	return err
+}
+
+// overlay appends to r the samples of one partition whose chunks and recent samples interleave in time.
+func overlay(r *Run, pieces []piece, recent []rawstore.Sample, span pane.Span) error {
+	var all []rawstore.Sample
+	var layer Run
+	for i := range pieces {
+		layer.Reset()
+		if err := pieces[i].read(&layer, span, nil); err != nil {
+			return err
+		}
+		all = slices.AppendSeq(slices.Grow(all, len(layer.T)+len(recent)), layer.All())
+	}
+	for _, sample := range newest(append(all, recent...)) {
+		r.Append(sample)
+	}
+	return nil
+}

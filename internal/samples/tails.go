@@ -1,0 +1,133 @@
+package samples
+
+import (
+	"math"
+	"sync"
+	"unique"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+const (
+	// recentTime is how far behind the store's newest sample a source may still matter to Behind.
+	// That sample may be ten minutes ahead of the clock.
+	recentTime = 2*Silence + Silence + 2*Patience
+	tailBytes  = 48
+)
+
+// tails is all that the store remembers of a series between flushes, and only while the series is active.
+type tails struct {
+	sourceLabels plan.SourceLabels
+
+	mu sync.Mutex
+	// byHash is keyed by the hash of the labels. Series that collide share the newer tail, which is harmless.
+	byHash map[uint64]sourceTail
+	// floor is no older than any held sample that is newer than its series' tail, or whose series has none.
+	floor int64
+}
+
+type sourceTail struct {
+	Tail
+	source unique.Handle[plan.Source]
+}
+
+func (t *tails) observe(series labels.Labels, samples []rawstore.Sample) {
+	if len(samples) == 0 {
+		return
+	}
+	hash := series.Hash()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tail, ok := t.byHash[hash]
+	if !ok {
+		source, _ := t.sourceLabels.Of(series)
+		tail.source = unique.Make(source)
+	}
+	for _, sample := range samples {
+		tail.Observe(sample)
+	}
+	t.byHash[hash] = tail
+}
+
+// notNewer returns the indexes of the series whose samples may not all be newer than those held.
+func (t *tails) notNewer(batch []rawstore.Series) (indexes []int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i, series := range batch {
+		newest := t.floor
+		if tail, ok := t.byHash[series.Labels.Hash()]; ok {
+			newest = max(newest, tail.newest)
+		}
+		if len(series.Samples) > 0 && series.Samples[0].T <= newest {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes
+}
+
+// progress returns that of each source. The caller holds mu.
+func (t *tails) progress() map[unique.Handle[plan.Source]]*Progress {
+	all := map[unique.Handle[plan.Source]]*Progress{}
+	var source unique.Handle[plan.Source]
+	var p *Progress
+	for _, tail := range t.byHash {
+		if tail.source != source {
+			if source, p = tail.source, all[tail.source]; p == nil {
+				p = new(NewProgress())
+				all[source] = p
+			}
+		}
+		p.Add(tail.Tail)
+	}
+	return all
+}
+
+// forget drops the series that have ended or fallen silent.
+func (t *tails) forget() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	progress, newest, before := t.progress(), int64(math.MinInt64), len(t.byHash)
+	for _, p := range progress {
+		newest = max(newest, p.newest)
+	}
+	for hash, tail := range t.byHash {
+		if tail.stale || tail.newest < max(newest-recentTime, progress[tail.source].newest-2*Patience) {
+			t.floor = max(t.floor, tail.newest)
+			delete(t.byHash, hash)
+		}
+	}
+	if len(t.byHash) < before/2 { // a map never shrinks by itself
+		kept := make(map[uint64]sourceTail, len(t.byHash))
+		for hash, tail := range t.byHash {
+			kept[hash] = tail
+		}
+		t.byHash = kept
+	}
+}
+
+func (t *tails) len() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return int64(len(t.byHash))
+}
+
+// Behind returns, for each of the sources that sent lately and has not ended, the times at which it is
+// behind unless it sends more. It does not read the disk.
+func (s *Store) Behind(sources []plan.Source) []pane.Span {
+	s.tails.mu.Lock()
+	progress := s.tails.progress()
+	s.tails.mu.Unlock()
+	var spans []pane.Span
+	for _, source := range sources {
+		if p := progress[unique.Make(source)]; p != nil {
+			if span, ok := p.Behind(); ok {
+				spans = append(spans, span)
+			}
+		}
+	}
+	return spans
+}
