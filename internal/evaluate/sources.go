@@ -13,7 +13,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/samples"
 )
 
@@ -48,44 +47,109 @@ func oneOf(name string, values []string) *labels.Matcher {
 	return labels.MustNewMatcher(labels.MatchRegexp, name, strings.Join(values, "|"))
 }
 
-// Behind returns, for each of the sources that sent lately and has not ended, the times at which it is behind.
-func Behind(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64) (_ []pane.Span, err error) {
-	// Answers trail now by up to a minute, and samples are accepted up to ten minutes ahead.
-	hints := &storage.SelectHints{Start: now - samples.Silence - 2*samples.Patience, End: now + 2*samples.Silence}
-	querier, err := q.Querier(hints.Start, hints.End)
+// sourceSet is the sources of a call.
+type sourceSet struct {
+	labels plan.SourceLabels
+	list   []plan.Source
+	has    map[labels.Label]bool
+	// all stands for every source in place of list.
+	all bool
+}
+
+func newSourceSet(sourceLabels plan.SourceLabels, sources []plan.Source) *sourceSet {
+	s := &sourceSet{labels: sourceLabels, list: sources, has: make(map[labels.Label]bool, len(sources))}
+	for _, source := range sources {
+		name, value := source.Label()
+		s.has[labels.Label{Name: name, Value: value}] = true
+	}
+	return s
+}
+
+func (s *sourceSet) isEmpty() bool { return !s.all && len(s.list) == 0 }
+
+// find returns the label that names the source of a series, and whether that source is in s.
+func (s *sourceSet) find(series labels.Labels) (name string, ok bool) {
+	for _, name := range s.labels {
+		if value := series.Get(name); value != "" {
+			return name, s.all || s.has[labels.Label{Name: name, Value: value}]
+		}
+	}
+	return "", false
+}
+
+func (s *sourceSet) selectors() [][]*labels.Matcher {
+	if s.all {
+		return [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, labels.MetricName, "")}}
+	}
+	return Select(s.labels, s.list)
+}
+
+// selectEach visits the series of some sources that satisfy the matchers, as a querier streams them.
+func selectEach(ctx context.Context, querier storage.Querier, sources *sourceSet, span pane.Span, matchers []*labels.Matcher, visit func(storage.Series) error) error {
+	for _, selector := range sources.selectors() {
+		set := querier.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...)
+		for set.Next() {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := visit(set.At()); err != nil {
+				return err
+			}
+		}
+		// A store warns when a part of it did not answer. Panes from the rest would look complete.
+		if err := errors.Join(append(set.Warnings().AsErrors(), set.Err())...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachSeries visits every series of some sources that has samples in a short span.
+func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, span pane.Span, visit func(labels.Labels, *samples.Run)) (err error) {
+	querier, err := q.Querier(span.From, span.To)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { err = errors.Join(err, querier.Close()) }()
+	var run samples.Run
+	take := func(ls labels.Labels, err error) error {
+		if _, ok := sources.find(ls); ok && err == nil {
+			if within := run.Within(span); !within.Span().Empty() {
+				visit(ls, &within)
+			}
+		}
+		return err
+	}
+	if snapshot, ok := querier.(*samples.Snapshot); ok {
+		return snapshot.Scan(ctx, "", span, func(s *samples.Series) error { return take(s.Labels(), s.Read(&run, nil)) })
+	}
+	var it chunkenc.Iterator
+	return selectEach(ctx, querier, sources, span, nil, func(s storage.Series) error {
+		it = s.Iterator(it)
+		_, err := run.Drain(it, span, maxRunBytes)
+		return take(s.Labels(), err)
+	})
+}
+
+// Behind returns, for each of the sources that sent lately and has not ended, the times at which it is
+// behind unless it sends more.
+func Behind(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64) ([]pane.Span, error) {
 	progress := map[plan.Source]*samples.Progress{}
 	for _, source := range sources {
 		progress[source] = new(samples.NewProgress())
 	}
-	var it chunkenc.Iterator
-	for _, selector := range Select(sourceLabels, sources) {
-		set := querier.Select(ctx, false, hints, selector...)
-		for set.Next() {
-			var tail samples.Tail
-			it = set.At().Iterator(it)
-			for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-				var s rawstore.Sample
-				if kind == chunkenc.ValFloat {
-					s.T, s.F = it.At()
-				} else {
-					s.T, s.H = it.AtFloatHistogram(nil)
-				}
-				tail.Observe(s)
-			}
-			if err := errors.Join(it.Err(), ctx.Err()); err != nil {
-				return nil, err
-			}
-			if source, _ := sourceLabels.Of(set.At().Labels()); progress[source] != nil {
-				progress[source].Add(tail)
-			}
+	// Answers trail now by up to a minute, and samples are accepted up to ten minutes ahead.
+	recent := pane.Span{From: now - samples.Silence - 2*samples.Patience, To: now + 2*samples.Silence}
+	err := eachSeries(ctx, q, newSourceSet(sourceLabels, sources), recent, func(ls labels.Labels, run *samples.Run) {
+		var tail samples.Tail
+		for s := range run.All() {
+			tail.Observe(s)
 		}
-		if err := set.Err(); err != nil {
-			return nil, err
-		}
+		source, _ := sourceLabels.Of(ls)
+		progress[source].Add(tail)
+	})
+	if err != nil {
+		return nil, err
 	}
 	var spans []pane.Span
 	for _, source := range sources {

@@ -1,0 +1,175 @@
+package evaluate_test
+
+import (
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/pellucid-freight/terrace/internal/evaluate"
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/planner"
+	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/samples"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// simulatedHost gives the scrapes of one host of the fleet simulator.
+type simulatedHost struct {
+	*fleet.Host
+	row []float64
+}
+
+func (h *simulatedHost) scrape(n int64) (batch []rawstore.Series) {
+	if h.Missed(n) {
+		return nil
+	}
+	h.Fill(n, h.row)
+	for _, s := range h.Series(n, n) {
+		sample := rawstore.Sample{T: h.Time(n), F: h.row[s.Column]}
+		if n > s.Last {
+			sample.F = math.Float64frombits(value.StaleNaN)
+		} else if s.Native {
+			sample.F, sample.H = 0, fleet.Histogram(h.row[s.Column:])
+		}
+		batch = append(batch, rawstore.Series{Labels: s.Labels, Samples: []rawstore.Sample{sample}})
+	}
+	return batch
+}
+
+// dashboardPlan plans the simulator's 50 panels.
+func dashboardPlan(tb testing.TB) *plan.Plan {
+	var file struct {
+		Queries []struct {
+			Name, Expr string
+			Filters    []string
+		}
+	}
+	require.NoError(tb, yaml.Unmarshal(fleet.Queries(), &file))
+	var queries []plan.Query
+	for _, q := range file.Queries {
+		queries = append(queries, plan.Query{Name: q.Name, Expr: q.Expr, Filters: q.Filters})
+	}
+	report := planner.Plan(queries, planner.DefaultTopology(), planner.NewMeasured(nil, nil), nil)
+	require.True(tb, report.Fits, report.Reason)
+	report.Plan.SetGeneration(1)
+	return report.Plan
+}
+
+func liveHeap() float64 {
+	runtime.GC()
+	runtime.GC() // the second empties pools
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return float64(stats.HeapAlloc) / (1 << 20)
+}
+
+// BenchmarkAgent measures a host of 1,500 series with two days of samples, under the plan of 50 panels.
+func BenchmarkAgent(b *testing.B) {
+	const now = 1_800_000_000_000 + 27*minute
+	p := dashboardPlan(b)
+	host := &simulatedHost{Host: fleet.DefaultModel().Host(7)}
+	host.row = make([]float64, host.Width)
+	sources := []plan.Source{plan.Source("host=" + fleet.HostName(7))}
+	dir, before := b.TempDir(), liveHeap()
+	store, err := samples.Open(dir, p.SourceLabels, slog.New(slog.DiscardHandler))
+	require.NoError(b, err)
+	defer store.Close()
+
+	next := host.Scrape(now - 48*hour)
+	write := func(b *testing.B) int {
+		b.StopTimer()
+		batch := host.scrape(next)
+		b.StartTimer()
+		refusals, err := store.Check(batch)
+		require.NoError(b, err)
+		require.Empty(b, refusals)
+		require.NoError(b, store.Add(batch))
+		if next++; host.Time(next)%(5*minute) < host.Interval {
+			require.NoError(b, store.Sync(nil))
+		}
+		return len(batch)
+	}
+	var written int
+	for b.ResetTimer(); host.Time(next) <= now; {
+		written += write(b)
+	}
+	b.Logf("%d summaries; %d samples at %d ms, %.0f ns each to check, add and sync; heap %.1f MiB; disk %.1f MB",
+		len(p.Summaries), written, host.Interval, float64(b.Elapsed())/float64(written), liveHeap()-before, diskBytes(b, dir)/1e6)
+
+	e, err := evaluate.Prepare(p)
+	require.NoError(b, err)
+	// ask halves what is too large, as an aggregator does.
+	var ask func(b *testing.B, wants []pull.Want)
+	ask = func(b *testing.B, wants []pull.Want) {
+		for i, result := range e.Panes(b.Context(), store, sources, wants) {
+			if older, newer := wants[i], wants[i]; result.Err != nil {
+				require.Equal(b, wire.TooLarge, result.Err.Code, result.Err.Message)
+				older.Span.To = (older.Span.From + older.Span.To) / 2
+				newer.Span.From = older.Span.To + 1
+				ask(b, []pull.Want{older})
+				ask(b, []pull.Want{newer})
+			}
+		}
+	}
+	all := func(from, to int64) (wants []pull.Want) {
+		for _, s := range p.Summaries {
+			for part := range s.Parts {
+				wants = append(wants, pull.Want{Key: s.Key, Part: part, Span: pane.Span{From: from, To: to}})
+			}
+		}
+		return wants
+	}
+	b.Run("live", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			ask(b, all(now, now))
+		}
+	})
+	for _, hours := range []int64{1, 24} {
+		b.Run(fmt.Sprintf("backfill-%dh", hours), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				for to := int64(now); to > now-hours*hour; to -= 30 * minute {
+					ask(b, all(to-30*minute+1, to))
+				}
+			}
+		})
+	}
+	b.Run("late-sample", func(b *testing.B) {
+		batch := host.scrape(host.Scrape(now - 20*hour))[:1]
+		for b.Loop() {
+			batch[0].Samples[0].T++
+			_, err := store.Check(batch)
+			require.NoError(b, err)
+			require.NoError(b, store.Add(batch))
+		}
+	})
+	b.Run("resent-scrape", func(b *testing.B) {
+		batch := host.scrape(host.Scrape(now - 20*hour))
+		for b.Loop() {
+			_, err := store.Check(batch)
+			require.NoError(b, err)
+		}
+	})
+}
+
+func diskBytes(tb testing.TB, dir string) (bytes float64) {
+	require.NoError(tb, filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && !info.IsDir() {
+			bytes += float64(info.Size())
+		}
+		return nil // a file may go while it is counted
+	}))
+	return bytes
+}

@@ -1,0 +1,191 @@
+package evaluate
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/samples"
+)
+
+// state says what a series is at one time.
+type state uint8
+
+const (
+	isAbsent state = iota
+	isFloat
+	isHistogram
+	// isUndecided means that PromQL fails or warns there.
+	isUndecided
+)
+
+// column is the values of one series at each of some times. It is absent outside the indexes from up to to.
+type column struct {
+	from, to   int
+	states     []state
+	floats     []float64
+	histograms []*histogram.FloatHistogram
+}
+
+// narrow drops the absent values at both ends, and reports whether any value is left.
+func (c *column) narrow() bool {
+	for c.from < c.to && c.states[c.from] == isAbsent {
+		c.from++
+	}
+	for c.from < c.to && c.states[c.to-1] == isAbsent {
+		c.to--
+	}
+	return c.from < c.to
+}
+
+func (c *column) set(i int, f float64, h *histogram.FloatHistogram) {
+	if c.states[i], c.floats[i] = isFloat, f; h != nil {
+		c.states[i], c.histograms[i] = isHistogram, h
+	}
+}
+
+// machine runs the first stage of pipelines, one series at a time, in buffers that it reuses.
+type machine struct {
+	column
+	window window
+	// floats and histograms are the series as Prometheus's functions take it.
+	points promql.Series
+	matrix [1]promql.Series
+	helper promql.EvalNodeHelper
+}
+
+// evaluate fills the column with the selector or the call of p, before its steps.
+func (m *machine) evaluate(p *pipeline, run *samples.Run, times []int64) {
+	m.from, m.to = 0, 0
+	span := run.Span()
+	if span.Empty() {
+		return
+	}
+	// Only the times that can see the series cost anything, however many short series there are.
+	m.from, m.to = search(times, span.From+p.offset), search(times, span.To+p.offset+p.window)
+	if m.from == m.to {
+		return
+	}
+	m.states, m.floats = resize(m.states, len(times)), resize(m.floats, len(times))
+	if run.Wild {
+		m.histograms = resize(m.histograms, len(times))
+	}
+	clear(m.states[m.from:m.to])
+	switch {
+	case p.call == nil:
+		m.instant(p, run, times)
+	case p.kernel != nil && !run.Wild:
+		m.slide(p, run, times)
+	default:
+		m.delegate(p, run, times)
+	}
+}
+
+// search returns the index of the first time at or after t.
+func search(times []int64, t int64) int {
+	i, _ := slices.BinarySearch(times, t)
+	return i
+}
+
+// instant takes the newest sample within the lookback, unless that is a staleness marker.
+func (m *machine) instant(p *pipeline, run *samples.Run, times []int64) {
+	floats, others := search(run.T, times[m.from]-p.offset), 0 // how many of each are not after the step
+	for i := m.from; i < m.to; i++ {
+		end := times[i] - p.offset
+		for floats < len(run.T) && run.T[floats] <= end {
+			floats++
+		}
+		for others < len(run.Others) && run.Others[others].T <= end {
+			others++
+		}
+		if others > 0 && (floats == 0 || run.Others[others-1].T > run.T[floats-1]) {
+			if s := run.Others[others-1]; s.T > end-p.window && !samples.IsStale(s) {
+				m.set(i, 0, s.H)
+			}
+		} else if floats > 0 && run.T[floats-1] > end-p.window {
+			m.set(i, run.V[floats-1], nil)
+		}
+	}
+}
+
+// slide moves two cursors over the floats, and runs the kernel between them.
+func (m *machine) slide(p *pipeline, run *samples.Run, times []int64) {
+	w, t := &m.window, run.T
+	span := p.reads(times[m.from], times[m.to-1])
+	w.reset(p, run, search(t, span.From), search(t, span.To+1))
+	lo, hi := w.lo, search(t, times[m.from]-p.offset)
+	for i := m.from; i < m.to; i++ {
+		end := times[i] - p.offset
+		start := end - p.window
+		for hi < len(t) && t[hi] <= end {
+			hi++
+		}
+		for lo < hi && t[lo] <= start {
+			lo++
+		}
+		if lo < hi {
+			w.start, w.end, w.lo, w.hi = start, end, lo, hi
+			if v, present := p.kernel.at(w); present {
+				m.states[i], m.floats[i] = isFloat, v
+			}
+		}
+	}
+}
+
+// delegate calls Prometheus's function on each window, as its engine would.
+func (m *machine) delegate(p *pipeline, run *samples.Run, times []int64) {
+	within := run.Within(p.reads(times[m.from], times[m.to-1]))
+	floats, histograms := resize(m.points.Floats, len(within.T)), m.points.Histograms[:0]
+	for i, t := range within.T {
+		floats[i] = promql.FPoint{T: t, F: within.V[i]}
+	}
+	for _, s := range within.Others {
+		if !samples.IsStale(s) {
+			histograms = append(histograms, promql.HPoint{T: s.T, H: s.H})
+		}
+	}
+	m.points.Floats, m.points.Histograms = floats, histograms
+	var f, h int // how many of each are in the window
+	for i := m.from; i < m.to; i++ {
+		end := times[i] - p.offset
+		for f < len(floats) && floats[f].T <= end {
+			f++
+		}
+		for f > 0 && floats[0].T <= end-p.window {
+			floats, f = floats[1:], f-1
+		}
+		for h < len(histograms) && histograms[h].T <= end {
+			h++
+		}
+		for h > 0 && histograms[0].T <= end-p.window {
+			histograms, h = histograms[1:], h-1
+		}
+		if f+h > 0 {
+			m.matrix[0], m.helper.Ts = promql.Series{Floats: floats[:f], Histograms: histograms[:h]}, times[i]
+			m.call(p, i)
+		}
+	}
+}
+
+func (m *machine) call(p *pipeline, i int) {
+	// These functions report an error by panicking, and Prometheus's engine recovers likewise.
+	defer func() {
+		if recover() != nil {
+			m.states[i] = isUndecided
+		}
+	}()
+	out, notes := promql.FunctionCalls[p.call.Func.Name](p.args, m.matrix[:], p.call.Args, &m.helper)
+	switch m.helper.Out = out[:0]; {
+	case warns(notes):
+		m.states[i] = isUndecided
+	case len(out) > 0:
+		m.set(i, out[0].F, out[0].H)
+	}
+}
+
+func warns(notes annotations.Annotations) bool {
+	warnings, _ := notes.CountWarningsAndInfo()
+	return warnings > 0
+}

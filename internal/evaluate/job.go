@@ -1,0 +1,176 @@
+package evaluate
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/samples"
+	"github.com/pellucid-freight/terrace/internal/summary"
+)
+
+// heldSeriesBytes is what a held series costs besides its samples, here and then in the Prometheus engine.
+const heldSeriesBytes = 640
+
+// job is the evaluation of one want.
+type job struct {
+	summary *plan.Summary
+	input   *input
+	times   []int64
+	account *account
+
+	// Exactly one of builder, block and err is set.
+	builder *summary.Builder
+	block   *summary.Block
+	err     error
+
+	// held has the series of each leaf, if the input has a rest.
+	held      [][]storage.Series
+	heldBytes int64
+	// bytes is what the job has been charged.
+	bytes int64
+}
+
+func (j *job) charge(bytes int64) {
+	j.account.used += bytes - j.bytes
+	j.bytes = bytes
+}
+
+func (j *job) meter() { j.charge(j.builder.Bytes() + j.heldBytes) }
+
+func (j *job) fail(err error) {
+	if j.err == nil {
+		j.builder, j.block, j.held, j.err = nil, nil, nil, err
+		j.charge(0)
+	}
+}
+
+// undecide leaves to the raw store the panes that depend on a leaf's values at some times.
+func (j *job) undecide(leaf int, span pane.Span) {
+	if j.err != nil {
+		return
+	}
+	for _, q := range j.input.leaves[leaf].within {
+		span.From += q.OriginalOffset.Milliseconds()
+		span.To += q.OriginalOffset.Milliseconds() + q.Range.Milliseconds() - 1
+	}
+	for i := search(j.times, span.From); i < len(j.times) && j.times[i] <= span.To; i++ {
+		j.builder.Undecided(i)
+	}
+}
+
+// isLocal reports whether every join and aggregation of the input keeps the series to its own source.
+func (j *job) isLocal(s *series) bool {
+	for _, names := range j.summary.Local {
+		if !slices.Contains(names, s.sourceLabel) {
+			return false
+		}
+	}
+	return true
+}
+
+// takeColumn takes the values of one series of a leaf, which has the labels ls there.
+func (j *job) takeColumn(leaf int, s *series, ls labels.Labels, times []int64, c *column) {
+	if j.err != nil {
+		return
+	}
+	local := j.isLocal(s)
+	for i := c.from; i < c.to; i++ {
+		if state := c.states[i]; state == isUndecided || !local && state != isAbsent {
+			j.undecide(leaf, pane.Span{From: times[i], To: times[i]})
+		}
+	}
+	if j.input.rest != "" {
+		j.hold(leaf, ls, runOf(times, c))
+	} else if ref, ok := j.builder.Series(ls); ok {
+		for i := c.from; i < c.to; i++ {
+			if c.states[i] == isFloat {
+				j.builder.Add(ref, i, c.floats[i])
+			} else if c.states[i] == isHistogram {
+				j.builder.AddHistogram(ref, i, c.histograms[i])
+			}
+		}
+	}
+	j.meter()
+}
+
+// runOf returns samples from which an instant selector reads the column back, at its times.
+func runOf(times []int64, c *column) *samples.Run {
+	run := &samples.Run{T: make([]int64, 0, c.to-c.from), V: make([]float64, 0, c.to-c.from)}
+	present := false
+	for i := c.from; i < min(c.to+1, len(times)); i++ {
+		switch {
+		case i < c.to && c.states[i] == isFloat:
+			run.Append(rawstore.Sample{T: times[i], F: c.floats[i]})
+			present = true
+		case i < c.to && c.states[i] == isHistogram:
+			run.Append(rawstore.Sample{T: times[i], H: c.histograms[i]})
+			present = true
+		case present:
+			run.Append(rawstore.Sample{T: times[i], F: math.Float64frombits(value.StaleNaN)})
+			present = false
+		}
+	}
+	return run
+}
+
+func (j *job) hold(leaf int, ls labels.Labels, run *samples.Run) {
+	j.held[leaf] = append(j.held[leaf], &storage.SeriesEntry{Lset: ls, SampleIteratorFn: run.Iterator})
+	j.heldBytes += heldSeriesBytes + int64(ls.ByteSize()) + run.Bytes()
+}
+
+// takeSamples takes one series of a leaf that has no pipeline. The run is not empty, and is not the job's to keep.
+func (j *job) takeSamples(leaf int, s *series, run *samples.Run) {
+	switch {
+	case j.err != nil:
+		return
+	case j.input.rest != "":
+		if l, span := j.input.leaves[leaf], run.Span(); !j.isLocal(s) {
+			j.undecide(leaf, pane.Span{From: span.From + l.offset, To: span.To + l.offset + l.window - 1})
+		}
+		j.hold(leaf, s.labels, &samples.Run{T: slices.Clone(run.T), V: slices.Clone(run.V), Others: slices.Clone(run.Others)})
+	case j.summary.Kind == plan.Pooled:
+		j.pool(s, run)
+	default:
+		j.increase(s, run)
+	}
+	j.meter()
+}
+
+// pool adds each float to the first pane at or after it. As in quantile_over_time, histograms do not count.
+func (j *job) pool(s *series, run *samples.Run) {
+	if len(run.T) == 0 {
+		return
+	}
+	ref, ok := j.builder.Series(s.labels)
+	if !ok {
+		return
+	}
+	i := search(j.times, run.T[0])
+	for k, t := range run.T {
+		for j.times[i] < t {
+			i++
+		}
+		j.builder.Add(ref, i, run.V[k])
+	}
+}
+
+// increase hands on the floats. The increase of a native histogram is left to the raw store.
+func (j *job) increase(s *series, run *samples.Run) {
+	for _, other := range run.Others {
+		if other.T > j.summary.Grid.Floor(j.times[0]-1) && !samples.IsStale(other) {
+			j.builder.Undecided(search(j.times, other.T))
+		}
+	}
+	if len(run.T) > 0 {
+		if ref, ok := j.builder.Series(s.labels); ok {
+			j.builder.AddSamples(ref, run.T, run.V)
+		}
+	}
+}

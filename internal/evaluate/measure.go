@@ -1,0 +1,126 @@
+package evaluate
+
+import (
+	"context"
+	"math"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/dialect"
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/samples"
+	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+const (
+	// measuredTime is how far back panes are measured for kinds whose pane sees only a few seconds.
+	measuredTime = 2 * 60_000
+	// measuredParts is how many parts a summary that is too large to hold is measured in.
+	measuredParts = 32
+	// defaultRate is the samples a minute of a series that has only one so far.
+	defaultRate = 4
+)
+
+// Measure returns how large each summary is now over the given sources, or over all if sources is nil.
+// Its memory is that of one call of Panes, however large they are.
+func Measure(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, summaries []*plan.Summary, now int64) ([]summary.Size, error) {
+	p := &plan.Plan{SourceLabels: sourceLabels}
+	var wants []pull.Want
+	for i, s := range summaries {
+		cheap := *s
+		cheap.Parts, cheap.Reserved, cheap.Tier = 1, nil, plan.Engine // so no sketch is made
+		if len(cheap.Grid) == 0 {
+			cheap.Grid = pane.DefaultGrid()
+		}
+		p.Summaries, wants = append(p.Summaries, &cheap), append(wants, pull.Want{Key: pane.Key{Summary: i}})
+	}
+	p.SetGeneration(0)
+	e, err := Prepare(p)
+	if err != nil {
+		return nil, err
+	}
+	for i, s := range p.Summaries {
+		last := s.Grid.Floor(now)
+		if wants[i].Span = (pane.Span{From: last, To: last}); s.Kind.AcrossTime() {
+			wants[i].Span.From -= measuredTime
+		}
+	}
+	set := newSourceSet(sourceLabels, sources)
+	set.all = sources == nil
+	inputs, err := e.countInputs(ctx, q, set, now)
+	if err != nil {
+		return nil, err
+	}
+	sizes := make([]summary.Size, len(wants))
+	for i, result := range e.panes(ctx, q, set, wants) {
+		size, err := sizeOf(result)
+		for _, parts := range [...]int{1, measuredParts} {
+			if isTooLarge(err) {
+				size, err = e.measureParts(ctx, q, set, wants[i], parts)
+			}
+		}
+		if isTooLarge(err) || result.Err == nil && size.AgentGroups == 0 && result.Blocks[0].Pane(0).Undecided() {
+			size, err = summary.Size{AgentGroups: inputs[i].series}, nil // no summary has more
+		}
+		if err != nil {
+			return nil, err
+		}
+		size.Series, size.AgentSeries, size.Samples = inputs[i].series, inputs[i].series, int64(math.Ceil(inputs[i].rate))
+		sizes[i] = size
+	}
+	return sizes, nil
+}
+
+func isTooLarge(err error) bool { return wire.Is(err, wire.TooLarge) || wire.Is(err, wire.OverBudget) }
+
+func sizeOf(result pull.Result) (summary.Size, error) {
+	if result.Err != nil {
+		return summary.Size{}, result.Err
+	}
+	return result.Blocks[0].Size(), nil
+}
+
+// measureParts measures one summary of a plan that Measure owns, in so many parts, one after the other.
+func (e *Evaluator) measureParts(ctx context.Context, q storage.Queryable, sources *sourceSet, want pull.Want, parts int) (total summary.Size, _ error) {
+	e.plan.Summary(want.Key).Parts = parts
+	for want.Part = 0; want.Part < parts; want.Part++ {
+		size, err := sizeOf(e.panes(ctx, q, sources, []pull.Want{want})[0])
+		if err != nil {
+			return total, err
+		}
+		groups := total.AgentGroups + size.AgentGroups
+		total = total.Merge(size)
+		total.AgentGroups = groups
+	}
+	return total, nil
+}
+
+// traffic is what a summary's selectors take in: the series seen lately, and their samples a minute.
+type traffic struct {
+	series int64
+	rate   float64
+}
+
+func (e *Evaluator) countInputs(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64) ([]traffic, error) {
+	inputs := make([]traffic, len(e.inputs))
+	span := pane.Span{From: now - dialect.Lookback.Milliseconds(), To: now}
+	err := eachSeries(ctx, q, sources, span, func(ls labels.Labels, run *samples.Run) {
+		name, rate := ls.Get(labels.MetricName), float64(defaultRate)
+		if n, seen := len(run.T)+len(run.Others), run.Span(); n > 1 {
+			rate = 60_000 * float64(n-1) / float64(seen.To-seen.From)
+		}
+		for i, in := range e.inputs {
+			for _, l := range in.leaves {
+				if (l.name == "" || l.name == name) && samples.Matches(l.rest, ls) {
+					inputs[i].series++
+					inputs[i].rate += rate
+				}
+			}
+		}
+	})
+	return inputs, err
+}
