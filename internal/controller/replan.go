@@ -159,13 +159,14 @@ func grown(from *rules.Installed, outgrown []*plan.Summary, staged bool) (intent
 	for _, s := range outgrown {
 		for _, i := range from.Readers[s.Key.Summary] {
 			// Measuring again is usually enough. But a measurement sees only the present, and the pane that did not
-			// fit may be an old one. If the successor fails too, its reservation grows by half, so the plans come to an end.
+			// fit may be an old one. If the successor fails too, it is declared to have more groups than it had room
+			// for. The planner adds room to that, so the plans come to an end.
 			growth := intent.Grown[i]
 			if before, again := from.Grown[i]; again && staged {
 				fleet, agent := s.Reserved[plan.Engine].Groups, s.Reserved[plan.Agent].Groups
-				growth.Groups = max(growth.Groups, max(before.Groups, fleet, 2)*3/2)
+				growth.Groups = max(growth.Groups, fleet+1, before.Groups*5/4)
 				if agent < fleet { // otherwise an agent has room for every group there is
-					growth.GroupsPerAgent = max(growth.GroupsPerAgent, max(before.GroupsPerAgent, agent)*3/2)
+					growth.GroupsPerAgent = max(growth.GroupsPerAgent, agent+1)
 				}
 			}
 			intent.Grown[i] = growth
