@@ -42,6 +42,8 @@ type Options struct {
 	// Enrol calls control.Enrol.
 	Enrol func(context.Context, control.EnrolRequest) (control.EnrolReply, error)
 	Log   *slog.Logger
+	// Clock is the wall clock. nil means time.Now.
+	Clock func() time.Time
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -49,6 +51,7 @@ type Options struct {
 // Agent is one life of an agent process. It implements pull.Contributor.
 type Agent struct {
 	opts    Options
+	wall    wall
 	metrics metrics
 	plans   *plans
 	// live and backfill admit evaluations, so that neither kind waits for the other.
@@ -71,7 +74,8 @@ type Agent struct {
 	stopped        chan struct{}
 
 	// These belong to the writer. batches is the number of the last batch.
-	batches    uint64
+	batches uint64
+	// clockAhead means that positions go by the samples' times. See clock.
 	clockAhead bool
 
 	mu       sync.Mutex
@@ -92,7 +96,12 @@ var (
 
 // New returns an agent that does nothing until Run is called.
 func New(opts Options) *Agent {
+	if opts.Clock == nil {
+		opts.Clock = time.Now
+	}
 	a := &Agent{
+		wall:      opts.Clock,
+		holdings:  holdings{wall: opts.Clock},
 		opts:      opts,
 		plans:     newPlans(opts.Budget),
 		live:      make(gate, liveEvaluations),
@@ -150,7 +159,10 @@ func (a *Agent) isRecovered() bool {
 	}
 }
 
-func now() int64 { return time.Now().UnixMilli() }
+// wall is the wall clock, which may be wrong and may step. Timers and intervals do not use it.
+type wall func() time.Time
+
+func (w wall) now() int64 { return w().UnixMilli() }
 
 // signal wakes one goroutine. Signals that it has not yet seen count as one.
 type signal chan struct{}

@@ -59,6 +59,7 @@ type state struct {
 // claims is the member's rights to write, and their file. It is safe for concurrent use.
 type claims struct {
 	disk Disk
+	wall wall
 	// enrolling is held across each call to the controller and the changes that follow from its reply.
 	enrolling gate
 	saving    gate
@@ -71,15 +72,16 @@ type claims struct {
 	dirty bool
 	// doubts counts the times that all claims fell into doubt. A reply from before one confirms nothing.
 	doubts uint64
-	// alive is when a marker was last stored, and newest the latest sample time seen up to then.
-	alive  time.Time
-	newest int64
+	// alive and aliveWall are when a marker was last stored, and newest the latest sample time seen up to then.
+	alive     time.Time
+	aliveWall int64
+	newest    int64
 	// wanted are the sources that writes are waiting to have claimed.
 	wanted map[plan.Source]struct{}
 }
 
-func newClaims(disk Disk, s state) *claims {
-	c := &claims{disk: disk, enrolling: newGate(), saving: newGate(), renamed: newSignal(), state: s, alive: time.Now()}
+func newClaims(disk Disk, wall wall, s state) *claims {
+	c := &claims{disk: disk, wall: wall, enrolling: newGate(), saving: newGate(), renamed: newSignal(), state: s, alive: time.Now()}
 	c.Claims = make(map[plan.Source]claim, len(s.Claims))
 	for source, cl := range s.Claims {
 		cl.written = time.Now()
@@ -159,11 +161,11 @@ func (c *claims) forget(marker plan.Position) {
 func (c *claims) touch(sources []plan.Source, newest int64) (lacking []plan.Source) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := time.Now()
-	wall := t.Round(0).Sub(c.alive.Round(0)).Abs()
-	if t.Sub(c.alive) > lapseAfter || wall > lapseAfter || newest > max(c.newest, c.alive.UnixMilli())+lapseAfter.Milliseconds() {
+	t, wall := time.Now(), c.wall.now()
+	silence := max(t.Sub(c.alive).Milliseconds(), wall-c.aliveWall, c.aliveWall-wall, newest-max(c.newest, c.aliveWall))
+	if silence > lapseAfter.Milliseconds() {
 		c.doubt()
-		c.alive, c.newest = t, newest
+		c.alive, c.aliveWall, c.newest = t, wall, newest
 	}
 	for _, source := range sources {
 		cl, known := c.Claims[source]
@@ -179,10 +181,10 @@ func (c *claims) touch(sources []plan.Source, newest int64) (lacking []plan.Sour
 }
 
 // marked records that a marker was stored at a time, for samples up to newest.
-func (c *claims) marked(at time.Time, newest int64) {
+func (c *claims) marked(wall, newest int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.alive, c.newest = at, max(c.newest, newest)
+	c.alive, c.aliveWall, c.newest = time.Now(), wall, max(c.newest, newest)
 }
 
 // found returns the earlier samples of sources that no marker has covered yet.

@@ -102,6 +102,7 @@ func TestLongSilenceConfirmsClaims(t *testing.T) {
 	silences := map[string]func(*host) int64{
 		"running": func(*host) int64 { pass(61 * time.Minute); return now() },
 		"stopped": func(h *host) int64 { h.stop(); pass(61 * time.Minute); h.boot(); return now() },
+		"stepped": func(h *host) int64 { h.skew.Store(int64(-61 * time.Minute)); return ago(61 * time.Minute) },
 		"frozen":  func(*host) int64 { return ago(-61 * time.Minute) }, // only the sender's clock has moved
 	}
 	for name, silence := range silences {

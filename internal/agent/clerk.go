@@ -61,7 +61,9 @@ func (a *Agent) releaseIdle(ctx context.Context) error {
 		return cl.Status == releasing || cl.Status != released && cl.idle()
 	}
 	c.mu.Lock()
-	maps.DeleteFunc(c.Claims, func(_ plan.Source, cl claim) bool { return cl.Status == released && cl.Released < now()-accepted })
+	maps.DeleteFunc(c.Claims, func(_ plan.Source, cl claim) bool {
+		return cl.Status == released && cl.Released < a.wall.now()-accepted
+	})
 	idle := c.where(due)
 	c.mu.Unlock()
 	if len(idle) == 0 {

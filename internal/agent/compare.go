@@ -70,7 +70,7 @@ func (a *Agent) readBack(ctx context.Context, b *batch) error {
 			continue
 		}
 		source, _ := a.sourceLabels.Of(series.Labels)
-		if _, unchecked := slices.BinarySearch(b.unchecked, source); unchecked || series.Samples[0].T <= now()-oldAge {
+		if _, unchecked := slices.BinarySearch(b.unchecked, source); unchecked || series.Samples[0].T <= a.wall.now()-oldAge {
 			doubtful, places = append(doubtful, series), append(places, i)
 		}
 	}
@@ -89,7 +89,7 @@ func (a *Agent) readBack(ctx context.Context, b *batch) error {
 // isResend reports whether all the batch's samples of a span were marked before, and so need no marker now.
 // That the sample store has them is not enough: a refill also copies batches that never got their marker.
 func (a *Agent) isResend(ctx context.Context, b *batch, span pane.Span) bool {
-	if span.From > now()-oldAge {
+	if span.From > a.wall.now()-oldAge {
 		return false
 	}
 	a.mu.Lock()

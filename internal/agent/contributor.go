@@ -87,7 +87,7 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 		return pull.ChangesReply{}, err
 	}
 	if len(lacking) > 0 {
-		behind, err := evaluate.Behind(ctx, a.opts.Raw, a.sourceLabels, lacking, now())
+		behind, err := evaluate.Behind(ctx, a.opts.Raw, a.sourceLabels, lacking, a.wall.now())
 		if err != nil {
 			return pull.ChangesReply{}, err
 		}
@@ -202,7 +202,7 @@ func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply
 	}
 	defer a.backfill.unlock()
 	err = a.local.use(func(store Samples) (err error) {
-		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, now())
+		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, a.wall.now())
 		return err
 	})
 	return reply, err

@@ -96,7 +96,7 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	a.mu.Lock()
 	for _, e := range reply.Claimed {
 		cl := c.Claims[e.Source]
-		longGone := cl.Released != 0 && now()-cl.Released > staleRelease.Milliseconds()
+		longGone := cl.Released != 0 && a.wall.now()-cl.Released > staleRelease.Milliseconds()
 		switch held, ok := a.holdings.Sources[e.Source]; {
 		case e.Owner != a.member:
 			delete(a.holdings.Sources, e.Source) // others write it too, so no copy stays complete
@@ -153,7 +153,7 @@ func (a *Agent) probe(ctx context.Context, fresh []gap) error {
 	if found {
 		// A plan that this agent has yet to see may keep more history than was probed.
 		const year = int64(365 * 24 * time.Hour / time.Millisecond)
-		all := pane.Set(pane.Span{From: min(wanted.From, now()-year), To: now() + maxAhead})
+		all := pane.Set(pane.Span{From: min(wanted.From, a.wall.now()-year), To: a.wall.now() + maxAhead})
 		a.claims.mu.Lock()
 		defer a.claims.mu.Unlock()
 		a.claims.update(sources, func(cl *claim) { cl.Found = all })
@@ -182,7 +182,7 @@ func (a *Agent) sendReleases(ctx context.Context) error {
 			return err
 		}
 		c.mu.Lock()
-		c.update(some, func(cl *claim) { cl.Status, cl.Released = released, now() })
+		c.update(some, func(cl *claim) { cl.Status, cl.Released = released, a.wall.now() })
 		c.takeUp(reply.Held) // the controller ignores a release that a claim at the same position may have overtaken
 		c.mu.Unlock()
 	}

@@ -124,7 +124,7 @@ func (a *Agent) finish(ctx context.Context, b *batch, markers []rawstore.Marker)
 		return errUnclaimed
 	}
 	if len(b.latest) > 0 {
-		a.claims.marked(time.Now(), b.newest)
+		a.claims.marked(a.wall.now(), b.newest)
 	}
 	return nil
 }
@@ -135,7 +135,7 @@ func (a *Agent) finish(ctx context.Context, b *batch, markers []rawstore.Marker)
 // them already, and this attempt may store a sample that the first was refused, such as one from the future.
 func (a *Agent) settle(ctx context.Context, b *batch) error {
 	a.stall(errors.New("the agent is waiting for the raw store to decide on an earlier write; retry"))
-	stored, refused := false, 0
+	stored := false
 	b.latest = nil
 	return a.persist(ctx, countSamples(b.series), func(ctx context.Context) (err error) {
 		if len(a.claims.touch(b.sources, b.newest)) > 0 {
@@ -153,7 +153,18 @@ func (a *Agent) settle(ctx context.Context, b *batch) error {
 				return fmt.Errorf("writing to the raw store: %w", err)
 			}
 		}
-		if len(b.latest) == 0 || max(int64(b.latest[0].Position)-a.clock(b), a.clock(b)-int64(b.latest[0].Position)) > markerLife {
+		return a.markAgain(ctx, b)
+	})
+}
+
+// markAgain stores markers for a batch whose samples the raw store has just taken.
+// A store that then refuses a marker twice disagrees about the time, so the third try goes by the other clock.
+func (a *Agent) markAgain(ctx context.Context, b *batch) (err error) {
+	for try := range 3 {
+		if try == 2 {
+			a.clockAhead = !a.clockAhead
+		}
+		if clock := plan.Position(a.clock(b)); len(b.latest) == 0 || int64(max(b.latest[0].Position-clock, clock-b.latest[0].Position)) > markerLife {
 			if err := a.withdraw(ctx, b); err != nil {
 				return fmt.Errorf("reading markers from the raw store: %w", err)
 			}
@@ -161,23 +172,22 @@ func (a *Agent) settle(ctx context.Context, b *batch) error {
 				return fmt.Errorf("logging a marker: %w", err)
 			}
 		}
-		if err = a.finish(ctx, b, b.latest); err != nil && ctx.Err() == nil && len(b.latest) > 0 {
-			// A store that takes samples and keeps refusing markers disagrees about the time.
-			if refused++; refused%2 == 0 {
-				a.clockAhead = !a.clockAhead && len(b.series) > len(b.refusals)
-			}
+		err = a.finish(ctx, b, b.latest)
+		// A marker that timed out may still arrive, so its position must not be withdrawn.
+		if err == nil || ctx.Err() != nil || errors.Is(err, errUnclaimed) {
+			break
 		}
-		return err
-	})
+	}
+	return err
 }
 
 // clock returns the time to issue a batch's positions at. A raw store refuses markers from its future,
 // so an agent whose clock seems to be ahead goes by the samples, which the store took.
 func (a *Agent) clock(b *batch) int64 {
 	if a.clockAhead {
-		return min(now(), b.newest)
+		return min(a.wall.now(), b.newest)
 	}
-	return now()
+	return a.wall.now()
 }
 
 // withdraw takes back positions that were issued while the clock was far ahead, if the raw store never took

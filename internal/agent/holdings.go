@@ -40,12 +40,13 @@ type holdings struct {
 	// Retention is how much history the plans call for. It is kept on disk, because plans are not.
 	Retention int64
 
+	wall   wall
 	rounds uint64
 }
 
 // wanted returns the times that every holding should have.
 func (h *holdings) wanted() pane.Span {
-	return pane.Span{From: now() - max(accepted, h.Retention) - retentionMargin, To: rawstore.EndOfTime}
+	return pane.Span{From: h.wall.now() - max(accepted, h.Retention) - retentionMargin, To: rawstore.EndOfTime}
 }
 
 // reset starts a source afresh at an epoch.
@@ -54,7 +55,7 @@ func (h *holdings) reset(source plan.Source, epoch uint64) {
 		h.Sources = map[plan.Source]holding{}
 	}
 	h.rounds++
-	h.Sources[source] = holding{Epoch: epoch, Used: now(), round: h.rounds}
+	h.Sources[source] = holding{Epoch: epoch, Used: h.wall.now(), round: h.rounds}
 }
 
 // use makes sure that a source is held, or will be, at the given epoch or a later one.
@@ -68,14 +69,14 @@ func (h *holdings) use(source plan.Source, epoch uint64) {
 // touch keeps a source's holding, if it has one, from being trimmed as unused.
 func (h *holdings) touch(source plan.Source) {
 	if held, ok := h.Sources[source]; ok {
-		held.Used = now()
+		held.Used = h.wall.now()
 		h.Sources[source] = held
 	}
 }
 
 // current reports whether the sample store has a source's newest samples.
 func (h *holdings) current(source plan.Source) bool {
-	return h.has(source, pane.Span{From: now() - minSlice/2, To: rawstore.EndOfTime})
+	return h.has(source, pane.Span{From: h.wall.now() - minSlice/2, To: rawstore.EndOfTime})
 }
 
 // has reports whether the sample store has all of a source's samples in spans.

@@ -47,7 +47,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	a.member, a.sourceLabels, a.claims = s.Member, s.SourceLabels, newClaims(disk, s)
+	a.member, a.sourceLabels, a.claims = s.Member, s.SourceLabels, newClaims(disk, a.wall, s)
 
 	store, err := disk.OpenSamples(a.sourceLabels)
 	if errors.Is(err, samples.ErrCorrupt) {
@@ -61,7 +61,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err == nil && n.Member == a.member {
-		a.batches, a.holdings = n.Batch, n.Holdings
+		a.batches, a.holdings.Sources, a.holdings.Retention = n.Batch, n.Holdings.Sources, n.Holdings.Retention
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
 	}
 	for source, cl := range s.Claims { // some may be newer than the note
@@ -158,7 +158,7 @@ func (a *Agent) recover(ctx context.Context) error {
 	}
 	last := a.sequence.published
 	a.mu.Unlock()
-	a.claims.marked(time.UnixMilli(int64(last)), 0)
+	a.claims.marked(int64(last), 0)
 	var unmarked pane.Spans
 	if len(unknown) > 0 || damaged {
 		unmarked = a.fallBehind(unknown, last)
@@ -188,9 +188,9 @@ func byPosition(a, b rawstore.Marker) int { return cmp.Compare(a.Position, b.Pos
 // fallBehind gives up what the disk cannot vouch for, given markers that it did not know and the last one of all.
 // It returns the times at which a lost life may have stored a batch without a marker.
 func (a *Agent) fallBehind(unknown []rawstore.Marker, last plan.Position) pane.Spans {
-	unmarked := pane.Set(pane.Span{From: now() - halfStored, To: now()})
+	unmarked := pane.Set(pane.Span{From: a.wall.now() - halfStored, To: a.wall.now()})
 	if last > 0 {
-		unmarked = unmarked.Union(pane.Set(pane.Span{From: int64(last) - halfStored, To: min(now(), int64(last)+halfStored)}))
+		unmarked = unmarked.Union(pane.Set(pane.Span{From: int64(last) - halfStored, To: min(a.wall.now(), int64(last)+halfStored)}))
 	}
 	if len(unknown) > 0 {
 		a.opts.Log.Warn("the disk is behind the raw store, and will be refilled", "markers", len(unknown))
@@ -227,7 +227,7 @@ func (a *Agent) catchUp(ctx context.Context) {
 	a.mu.Lock()
 	a.sequence.publish(unknown)
 	// The raw store may have lost or expired the marker that the reader saw. The next one must still pass it.
-	if int64(s.claimed) < now()+markerLife {
+	if int64(s.claimed) < a.wall.now()+markerLife {
 		a.sequence.issued = max(a.sequence.issued, s.claimed)
 	}
 	a.sequence.claimed = 0

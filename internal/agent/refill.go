@@ -37,8 +37,8 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	slice := slices.MaxFunc(gaps, func(a, b gap) int { return cmp.Compare(a.span.To, b.span.To) }).span
-	end := min(slice.To, now())
-	slice.From = max(slice.From, end-min(max(now()-end, minSlice), maxSlice))
+	end := min(slice.To, a.wall.now())
+	slice.From = max(slice.From, end-min(max(a.wall.now()-end, minSlice), maxSlice))
 	gaps = slices.DeleteFunc(gaps, func(g gap) bool { return g.span.Intersect(slice).Empty() })
 	// Those that set the slice go first, so that each pass makes progress on the newest gap.
 	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(b.span.To, a.span.To) })

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,8 +42,8 @@ type world struct {
 	fault func(h *host, step string) error
 	// down fails the steps that start with a key: "raw" or "controller".
 	down map[string]bool
-	// skew is the raw store's clock less the agents'.
-	skew time.Duration
+	// skew is how far the agents' wall clocks are ahead.
+	skew atomic.Int64
 	// markers are in order of arrival. arrived has how many there were when each sample was first stored.
 	markers []rawstore.Marker
 	arrived map[sampleID]int
@@ -158,7 +159,8 @@ func (h *host) boot() {
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
 		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Log: slog.New(slog.DiscardHandler),
-		Disk: h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
+		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
+		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
 	})
 	h.life = l
 	go func() {
@@ -263,7 +265,7 @@ func (l *life) Write(ctx context.Context, batch []rawstore.Series, marker *rawst
 }
 
 func (w *world) storeMarker(ctx context.Context, marker rawstore.Marker) error {
-	if int64(marker.Position) > time.Now().Add(w.skew+10*time.Minute).UnixMilli() {
+	if int64(marker.Position) > time.Now().Add(10*time.Minute).UnixMilli() {
 		return errors.New("too far in the future")
 	}
 	if slices.Contains(w.markers, marker) {

@@ -243,16 +243,21 @@ func TestForeignStoreThatLosesAcknowledgedWrites(t *testing.T) {
 	}
 }
 
-func TestClockAheadOfTheRawStore(t *testing.T) {
+// The store refuses markers from its future, and checks that positions rise.
+func TestClockSteps(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
-		w.skew = -24 * time.Hour
 		h := w.host("a")
-		h.refuse(point("x", "one", ago(24*time.Hour), 1))
-		pass(5 * time.Second)
-		for range 3 {
-			h.write(point("x", "one", ago(24*time.Hour), 1))
+		for i, skew := range []time.Duration{24 * time.Hour, 0, 5 * time.Minute, -5 * time.Minute, 30 * time.Minute, -24 * time.Hour, time.Hour, 0} {
+			w.skew.Store(int64(skew))
+			if i%3 == 0 {
+				h.reboot(memdisk.New())
+			}
 			pass(scrape)
+			_, _ = h.try(w.counter("one", ago(scrape)+1, now()))
+			h.write(w.counter("one", ago(scrape)+1, now()))
+			h.steady("one", time.Minute)
 		}
+		h.requireIncrease("one", now(), 300)
 		h.requireLevel("one")
 	})
 }
