@@ -45,6 +45,9 @@ type Samples interface {
 	Sync(note []byte) error
 	Note() []byte
 	Trim(before int64) error
+	// Err returns samples.ErrCorrupt once any read has met damage.
+	Err() error
+	Bytes() (memory, disk int64)
 	Close() error
 }
 

@@ -36,17 +36,12 @@ func (l *local) use(f func(Samples) error) error {
 	if l.damaged.Load() {
 		return errWiping
 	}
-	err := l.watch(f(watchedSamples{l.store, l}))
-	if l.damaged.Load() {
-		return errWiping
-	}
-	return err
-}
-
-func (l *local) watch(err error) error {
-	if errors.Is(err, samples.ErrCorrupt) {
+	err := f(l.store)
+	// An evaluation turns errors into text, so the store itself is asked.
+	if errors.Is(err, samples.ErrCorrupt) || errors.Is(l.store.Err(), samples.ErrCorrupt) {
 		l.damaged.Store(true)
 		l.mend.send()
+		return errWiping
 	}
 	return err
 }

@@ -27,6 +27,17 @@ func newMetrics(a *Agent) metrics {
 		defer a.mu.Unlock()
 		return int64(len(a.holdings.missing()))
 	})
+	storeBytes := func() (memory, disk int64) {
+		if a.isRecovered() {
+			_ = a.local.use(func(store Samples) error { // a store that is being replaced has none
+				memory, disk = store.Bytes()
+				return nil
+			})
+		}
+		return memory, disk
+	}
+	gauge("sample_store_memory_bytes", "Memory held by the agent's own samples.", func() int64 { memory, _ := storeBytes(); return memory })
+	gauge("sample_store_disk_bytes", "Disk taken by the agent's own samples.", func() int64 { _, disk := storeBytes(); return disk })
 	return metrics{
 		stored:       counter("samples_stored_total", "Written samples that the raw store took."),
 		refused:      counter("samples_refused_total", "Samples refused for good, for a conflict or by the raw store."),

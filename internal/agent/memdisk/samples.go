@@ -110,4 +110,8 @@ func (s store) Trim(before int64) error {
 	}))
 }
 
+func (s store) Err() error { return s.disk.read(s.disk.intact) }
+
+func (store) Bytes() (memory, disk int64) { return 0, 0 }
+
 func (store) Close() error { return nil }
