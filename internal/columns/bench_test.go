@@ -84,6 +84,7 @@ func BenchmarkSum(b *testing.B) {
 			require.NoError(b, put(st, s, pane))
 		}
 	})
+	require.NoError(b, st.Flush())
 	b.Run("put and flush", func(b *testing.B) {
 		for b.Loop() {
 			require.NoError(b, put(st, s, pane))
