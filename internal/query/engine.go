@@ -42,7 +42,7 @@ const layoutBytes = 128 << 20
 // Engine answers queries. It is safe for concurrent use.
 type Engine struct {
 	summaries           Summaries
-	raw                 storage.Queryable
+	raw                 watcher
 	limits              Limits
 	engine              *promql.Engine
 	rawGate, lookupGate *gate
@@ -58,7 +58,7 @@ func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer p
 	metrics := promauto.With(registerer)
 	e := &Engine{
 		summaries:  summaries,
-		raw:        raw,
+		raw:        watcher{store: raw},
 		limits:     limits,
 		engine:     dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
 		rawGate:    newGate(limits.RawConcurrency, limits.RawQueue),
@@ -89,19 +89,18 @@ func (e *Engine) Now() time.Time {
 // Query answers a request. The caller closes the answer.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, e.limits.Timeout)
-	defer cancel()
+	ctx, reader := e.begin(ctx, e.rawGate)
+	defer reader.close()
 	r := &request{
 		Engine:  e,
 		Request: req,
 		asked:   steps{req.Start, req.End, req.Step},
 		arrival: e.Now().UnixMilli(),
-		reader:  rawReader{store: e.raw, gate: e.rawGate, limits: &e.limits},
+		reader:  reader,
 		answer:  &Answer{},
 	}
-	defer r.reader.close()
 	r.restart()
-	err := r.run(ctx)
+	err := blame(ctx, r.run(ctx))
 	r.record(time.Since(began), err)
 	if err == nil {
 		return r.answer, nil

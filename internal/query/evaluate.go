@@ -163,7 +163,7 @@ func (ev *evaluation) ordered(expr parser.Expr) bool {
 
 // prometheus evaluates expr in the Prometheus engine, with tables in place of the given operands.
 func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands map[parser.Expr]*table.Table) (*table.Table, error) {
-	over := &tables{raw: &ev.request.reader, byMatcher: map[*labels.Matcher][]storage.Series{}}
+	over := &tables{raw: ev.request.reader, byMatcher: map[*labels.Matcher][]storage.Series{}}
 	node := withOperands(expr, func(operand parser.Expr) parser.Expr {
 		if t := operands[operand]; t != nil {
 			return over.operand(operand, t, ev.run.Rows(t, !ev.ordered(operand)))

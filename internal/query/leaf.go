@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fragment"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/summary"
 )
 
 // leaf is a fragment.Leaf and the copy of its summary that one request reads.
@@ -50,11 +51,7 @@ func describe(s *plan.Summary) string {
 
 // needs returns the panes that the leaf's value at t is made from.
 func (l *leaf) needs(t int64) pane.Span {
-	t -= l.Offset
-	if l.Summary.Kind.AcrossTime() {
-		return pane.Span{From: t - l.Window + 1, To: t}
-	}
-	return pane.Span{From: t, To: t}
+	return summary.Needs(l.Read, t-l.Offset)
 }
 
 // onGrid reports whether panes end where the leaf's value at t needs them to.
@@ -74,6 +71,9 @@ func (l *leaf) markMissing(s steps, missing []bool) {
 	aligned := slices.ContainsFunc(l.Summary.Grid, func(step int64) bool {
 		return s.step%step == 0 && (s.start-l.Offset)%step == 0 && l.Window%step == 0
 	})
+	if aligned && covers(l.fresh, pane.Span{From: l.needs(s.start).From, To: l.needs(s.last()).To}) {
+		return
+	}
 	for i := range missing {
 		if t := s.at(i); !aligned && !l.onGrid(t) || !covers(l.fresh, l.needs(t)) {
 			missing[i] = true

@@ -75,11 +75,9 @@ func (e *Engine) Series(ctx context.Context, l Lookup) (all []labels.Labels, not
 
 // lookUp has a gate of its own, so that drop-downs do not queue behind heavy raw queries.
 func (e *Engine) lookUp(ctx context.Context, l Lookup, use func(context.Context, storage.Querier) error) error {
-	ctx, cancel := context.WithTimeout(ctx, e.limits.Timeout)
-	defer cancel()
-	reader := &rawReader{store: e.raw, gate: e.lookupGate, limits: &e.limits}
+	ctx, reader := e.begin(ctx, e.lookupGate)
 	defer reader.close()
 	q := &rawQuerier{reader: reader, mint: l.Start, maxt: l.End}
 	defer func() { _ = q.Close() }() // what was read stands
-	return use(ctx, q)
+	return blame(ctx, use(ctx, q))
 }

@@ -259,10 +259,16 @@ func TestCostlyQueriesAreRefused(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// stuckStore is a raw store whose reads of samples never finish.
-type stuckStore struct{ storage.Querier }
+// stuckStore is a raw store whose reads of samples never finish. Unless frozen, it answers trivial ones.
+type stuckStore struct {
+	storage.Querier
+	frozen bool
+}
 
-func (s stuckStore) Select(ctx context.Context, _ bool, _ *storage.SelectHints, _ ...*labels.Matcher) storage.SeriesSet {
+func (s stuckStore) Select(ctx context.Context, _ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if !s.frozen && matchers[0] == probeMatcher {
+		return storage.EmptySeriesSet()
+	}
 	<-ctx.Done()
 	return storage.ErrSeriesSet(ctx.Err())
 }
@@ -271,7 +277,7 @@ func TestBusyRawHoldsUpNothingElse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{t: t, store: &storage.MockQueryable{MockQuerier: storage.NoopQuerier()}, plan: newPlan(1),
 			coverage: pane.Coverage{Runs: []pane.Run{{Spans: pane.Set(seconds(600, 3600)), AsOf: now}}}}
-		e := New(w, &storage.MockQueryable{MockQuerier: stuckStore{storage.NoopQuerier()}}, Limits{RawConcurrency: 2, RawQueue: 1}, nil)
+		e := New(w, &storage.MockQueryable{MockQuerier: stuckStore{Querier: storage.NoopQuerier()}}, Limits{RawConcurrency: 2, RawQueue: 1}, nil)
 		ask := func(text string) error {
 			_, err := e.Query(t.Context(), Request{Query: text, Start: now, End: now, MaxLag: time.Minute})
 			return err
@@ -292,5 +298,24 @@ func TestBusyRawHoldsUpNothingElse(t *testing.T) {
 		}
 		require.Equal(t, 2*time.Minute, time.Since(began))
 		require.Empty(t, e.rawGate.slots)
+	})
+}
+
+func TestFrozenRawStoreIsNoticed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := New(nil, &storage.MockQueryable{MockQuerier: stuckStore{storage.NoopQuerier(), true}}, Limits{RawConcurrency: 1}, nil)
+		began, failures := time.Now(), make(chan error)
+		for range 5 {
+			go func() {
+				_, err := e.Query(t.Context(), Request{Query: "up"})
+				failures <- err
+			}()
+		}
+		_, _, err := e.Series(t.Context(), Lookup{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", "a")}}})
+		require.ErrorIs(t, err, errSilent)
+		for range 5 {
+			require.ErrorIs(t, <-failures, errSilent)
+		}
+		require.Equal(t, probeEvery+probeTimeout, time.Since(began), "the queued ones give up with the first")
 	})
 }

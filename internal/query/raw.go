@@ -21,18 +21,38 @@ type rawReader struct {
 	store  storage.Queryable
 	gate   *gate
 	limits *Limits
+	// watch starts watching for a silent store, and end ends the request's context.
+	watch, end func()
 
 	// used is set once the store is wanted, and entered while the request has its turn.
 	used, entered   bool
 	series, samples int64
 }
 
-// close ends the request's turn.
+// begin returns the context of a request and its reader, which the caller must close.
+func (e *Engine) begin(ctx context.Context, g *gate) (context.Context, *rawReader) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	ctx, end := context.WithTimeout(ctx, e.limits.Timeout)
+	return ctx, &rawReader{
+		store: e.raw.store, gate: g, limits: &e.limits,
+		watch: func() { go e.raw.watch(ctx, giveUp) },
+		end:   func() { end(); giveUp(nil) },
+	}
+}
+
+// close ends the request and its turn.
 func (r *rawReader) close() {
-	if r.entered {
-		r.entered = false
+	if r.end(); r.entered {
 		r.gate.leave()
 	}
+}
+
+// blame returns errSilent in place of the cancellation that it caused.
+func blame(ctx context.Context, err error) error {
+	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+		return errSilent
+	}
+	return err
 }
 
 // Querier implements storage.Queryable.
@@ -50,7 +70,11 @@ func (q *rawQuerier) open(ctx context.Context) error {
 	if q.opened != nil {
 		return nil
 	}
-	if q.reader.used = true; !q.reader.entered {
+	if !q.reader.used {
+		q.reader.used = true
+		q.reader.watch()
+	}
+	if !q.reader.entered {
 		if err := q.reader.gate.enter(ctx); err != nil {
 			return err
 		}

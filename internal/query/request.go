@@ -23,7 +23,7 @@ type request struct {
 	Request
 	asked   steps
 	arrival int64
-	reader  rawReader
+	reader  *rawReader
 	answer  *Answer
 
 	// These are set once the query is bound to the active plan.
@@ -65,7 +65,7 @@ func (r *request) run(ctx context.Context) error {
 		}
 		r.answer.Source, r.answer.Generation, r.answer.Reason = FromSummary, r.active.plan.Generation, ""
 	}
-	if r.answer.Value, err = r.prometheus(ctx, expr, &r.reader, r.asked); err != nil {
+	if r.answer.Value, err = r.prometheus(ctx, expr, r.reader, r.asked); err != nil {
 		return err
 	}
 	if readsSeries {
@@ -187,7 +187,7 @@ func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 			return nil, cmp.Or[error](ctx.Err(), unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
 		}
 		p.leaves[n] = new(*t)
-		p.leaves[n].Times = run.Times
+		p.leaves[n].Times, p.leaves[n].Series = run.Times, run.Intern(t.Series)
 		for i := 0; i < len(times) && len(t.Undecided) > 0; i++ {
 			if t.Undecided.Has(times[i]) {
 				run.Undecide(i, cmp.Or(run.Why, describe(l.Summary)+" met data that it cannot vouch for at "+formatTime(s.at(i))))

@@ -66,6 +66,27 @@ func (r *Run) layout(work string, left, right []labels.Labels, build func() *lay
 	return l, nil
 }
 
+// Intern returns a slice equal to series that layouts may already be known for. A table that came from
+// another engine has new Series each time, and comparing them costs a tenth of laying them out.
+func (r *Run) Intern(series []labels.Labels) []labels.Labels {
+	byIdentity := layoutKey{work: "intern", left: identityOf(series)}
+	if _, ok := r.layouts.cache.Get(byIdentity); ok {
+		return series
+	}
+	var hash uint64
+	for _, s := range series {
+		hash = 31*hash + s.Hash()
+	}
+	byContent := layoutKey{work: "intern " + strconv.FormatUint(hash, 16)}
+	if l, ok := r.layouts.cache.Get(byContent); ok && slices.EqualFunc(l.series, series, labels.Equal) {
+		return l.series
+	}
+	for _, key := range []layoutKey{byIdentity, byContent} {
+		r.layouts.cache.Put(key, &layout{series: series}, 512+bytesPerSeries/2*len(series))
+	}
+	return series
+}
+
 // describe makes a layout's name from its parameters. Different parameters give different names.
 func describe(work string, names []string, flags ...bool) string {
 	var b strings.Builder

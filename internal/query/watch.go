@@ -1,0 +1,55 @@
+package query
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"golang.org/x/sync/singleflight"
+)
+
+// A frozen raw store and a heavy query look alike: nothing arrives. So a request that has been waiting
+// asks the store something trivial now and then, and gives up if even that goes unanswered.
+const (
+	probeEvery   = 2 * time.Second
+	probeTimeout = 7 * time.Second
+)
+
+var errSilent = failf(Unavailable, "the raw store has not answered for %s; check that it is up, and try again", probeTimeout)
+
+// watcher shares one probe among all the requests that wait on a store.
+type watcher struct {
+	store  storage.Queryable
+	probes singleflight.Group
+}
+
+// watch calls giveUp with errSilent if the store falls silent before ctx ends.
+func (w *watcher) watch(ctx context.Context, giveUp context.CancelCauseFunc) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(probeEvery):
+		}
+		if _, err, _ := w.probes.Do("", func() (any, error) { return nil, w.probe(context.WithoutCancel(ctx)) }); err != nil {
+			giveUp(errSilent)
+			return
+		}
+	}
+}
+
+// probe fails only for silence. A store that returns errors returns them to the requests too.
+func (w *watcher) probe(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	now := time.Now().UnixMilli()
+	if q, err := w.store.Querier(now, now); err == nil {
+		q.Select(ctx, false, &storage.SelectHints{Start: now, End: now}, probeMatcher).Next()
+		_ = q.Close() // nothing was read
+	}
+	return ctx.Err()
+}
+
+var probeMatcher = labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "terrace_no_such_metric")
