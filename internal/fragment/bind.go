@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 
 	"github.com/pellucid-freight/terrace/internal/dialect"
 	"github.com/pellucid-freight/terrace/internal/pane"
@@ -65,9 +66,10 @@ func LeafIndex(matchers []*labels.Matcher) (int, bool) {
 }
 
 // leafSelector has no matcher but the name, so that absent() finds no labels in it.
-func leafSelector(i int) parser.Expr {
+// It has the position of what it replaces, so that errors point at the user's text.
+func leafSelector(i int, at posrange.PositionRange) parser.Expr {
 	name := leafPrefix + strconv.Itoa(i)
-	return &parser.VectorSelector{Name: name, LabelMatchers: []*labels.Matcher{{Name: labels.MetricName, Value: name}}}
+	return &parser.VectorSelector{Name: name, LabelMatchers: []*labels.Matcher{{Name: labels.MetricName, Value: name}}, PosRange: at}
 }
 
 // Index finds the summaries of one plan. It is safe for concurrent use.
@@ -210,7 +212,7 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 	found, reason := ways(expr, b.index.sources)
 	if found != nil {
 		for w := range found {
-			bound, miss := b.take(w)
+			bound, miss := b.take(w, expr.PositionRange())
 			if miss == nil {
 				return bound, nil
 			}
@@ -243,7 +245,7 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 }
 
 // take binds all of a way's fragments, or none.
-func (b *binder) take(w Way) (parser.Expr, *missing) {
+func (b *binder) take(w Way, at posrange.PositionRange) (parser.Expr, *missing) {
 	first := len(b.leaves)
 	selectors := make([]parser.Expr, len(w.Fragments))
 	for i := range w.Fragments {
@@ -252,7 +254,7 @@ func (b *binder) take(w Way) (parser.Expr, *missing) {
 			b.leaves = b.leaves[:first]
 			return nil, miss
 		}
-		selectors[i] = leafSelector(len(b.leaves))
+		selectors[i] = leafSelector(len(b.leaves), at)
 		b.leaves = append(b.leaves, leaf)
 	}
 	if w.above == nil {

@@ -73,7 +73,7 @@ func text(b Binding) string {
 		if leaf.Offset > 0 {
 			parts = append(parts, fmt.Sprint("back ", time.Duration(leaf.Offset)*time.Millisecond))
 		}
-		out = strings.Replace(out, leafSelector(i).String(), "<"+strings.Join(parts, " | ")+">", 1)
+		out = strings.Replace(out, fmt.Sprint(leafPrefix, i), "<"+strings.Join(parts, " | ")+">", 1)
 	}
 	return out
 }
@@ -167,6 +167,7 @@ func TestUnplannedQueries(t *testing.T) {
 		{"rewritten label", `sum by (a) (label_replace(x, "a", "$1", "b", "(.*)"))`, `sum by (a) (label_replace(x{a="1"}, "a", "$1", "b", "(.*)"))`, `raw`},
 		{"one side of a join", `sum by (a) (x / y)`, `sum by (a) (x{a="1"} / y)`, `<sum by (a) (x / y) | a="1">`},
 		{"one side of or", `sum by (a) (x or y)`, `sum by (a) (x{a="1"} or y)`, `raw`},
+		{"or across the label", `sum by (a) (x or ignoring (a) y)`, `sum by (a) (x{a="1"} or ignoring (a) y{a="1"})`, `raw`},
 		{"right of unless", `sum by (a) (x unless y)`, `sum by (a) (x unless y{a="1"})`, `raw`},
 		{"any long window", `last:sum by (a) (increase(x[1h]))`, `sum(rate(x{a="1"}[7h]))`, `(<increase by (a) (x) | a="1" | regroup() | over 7h0m0s> / 25200)`},
 		{"short window", `last:sum(increase(x[1h]))`, `sum(increase(x[10m]))`, `raw`},

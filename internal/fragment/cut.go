@@ -219,7 +219,7 @@ func aggregateWays(e *parser.AggregateExpr, sources plan.SourceLabels) (iter.Seq
 		count := f
 		count.Kind = plan.Count
 		return shifted(Way{[]Fragment{f, count}, func(leaves []parser.Expr) parser.Expr {
-			return &parser.ParenExpr{Expr: &parser.BinaryExpr{
+			return &parser.ParenExpr{PosRange: e.PosRange, Expr: &parser.BinaryExpr{
 				Op: parser.DIV, LHS: leaves[0], RHS: leaves[1], VectorMatching: &parser.VectorMatching{Card: parser.CardOneToOne},
 			}}
 		}}), nil
@@ -247,11 +247,12 @@ func sumWays(f Fragment) iter.Seq[Way] {
 		}
 		isRate, sibling := call.Func.Name == "rate", f
 		convert := func(leaves []parser.Expr) parser.Expr {
-			e := &parser.BinaryExpr{Op: parser.MUL, LHS: leaves[0], RHS: &parser.NumberLiteral{Val: matrix.Range.Seconds()}}
+			at := leaves[0].PositionRange()
+			e := &parser.BinaryExpr{Op: parser.MUL, LHS: leaves[0], RHS: &parser.NumberLiteral{Val: matrix.Range.Seconds(), PosRange: at}}
 			if isRate {
 				e.Op = parser.DIV
 			}
-			return &parser.ParenExpr{Expr: e}
+			return &parser.ParenExpr{Expr: e, PosRange: at}
 		}
 		if isRate {
 			sibling.Input = f.Input.renamed("increase")

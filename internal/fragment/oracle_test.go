@@ -40,7 +40,7 @@ func TestBindingsAgreeWithPrometheus(t *testing.T) {
 			decided = decided && ok
 			for _, s := range samples {
 				// The tag lets the leaf's selector find the series, and is hidden from the query.
-				tagged := labels.NewBuilder(s.Metric).Set(leafTag, leafSelector(i).String()).Labels()
+				tagged := labels.NewBuilder(s.Metric).Set(leafTag, fmt.Sprint(leafPrefix, i)).Labels()
 				withLeaves = append(withLeaves, promql.Series{Metric: tagged, Floats: []promql.FPoint{{T: at, F: s.F}}})
 			}
 		}

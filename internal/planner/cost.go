@@ -50,14 +50,19 @@ const (
 	typicalPoints = 1000
 	windowPieces  = 100
 	// tolerableWait is the seconds of a request's time that are worth one more ordinary summary.
-	tolerableWait = 0.02
+	tolerableWait = 0.002
 )
 
 // placement is where a summary's sketches are folded, and into how many parts its groups are hashed.
 type placement struct {
 	tier  plan.Tier
 	parts int
+	// lean reserves for an input that few sources have. It gives a summary of unknown size a chance
+	// where there is no room for it on the whole fleet.
+	lean bool
 }
+
+var onAgents = placement{tier: plan.Agent, parts: 1}
 
 // load is what one summary takes of one node of each tier.
 type load struct {
@@ -94,7 +99,7 @@ func newModel(t *Topology) *model {
 		Kind: plan.Sum, Input: &fragment.Input{Reach: 5 * minute}, Grouping: plan.Grouping{Labels: []string{"service"}},
 	}}
 	ordinary.size = t.size(t.assume(&ordinary.Fragment, false), cardinality{}, cardinality{})
-	m.unit = m.load(ordinary, spec{grid: pane.DefaultGrid(), history: defaultHistory}, placement{plan.Agent, 1}, growth).cost
+	m.unit = m.load(ordinary, spec{grid: pane.DefaultGrid(), history: defaultHistory}, onAgents, growth).cost
 	return m
 }
 
@@ -103,33 +108,26 @@ func sketch(kind plan.Kind) bool { return kind == plan.Quantile || kind == plan.
 // placements lists where c may run, from the bottom up. A sketch that outgrows an agent moves up a tier.
 // Other kinds are no larger than the values that an agent would send instead, so they only gain parts.
 func (m *model) placements(c *candidate) []placement {
-	all := []placement{{plan.Agent, 1}}
+	all := []placement{onAgents}
 	for _, tier := range tiers {
 		for _, parts := range []int{4, 16, 64} {
 			// A part of a handful of groups saves nothing, and their hashes would not spread evenly.
 			if sketch(c.Kind) != (tier == plan.Agent) && float64(parts*64) <= c.size.groups {
-				all = append(all, placement{tier, parts})
+				all = append(all, placement{tier: tier, parts: parts})
 			}
 		}
 		if sketch(c.Kind) && tier != plan.Agent && c.size.groups < 4*64 {
-			all = append(all, placement{tier, 1})
+			all = append(all, placement{tier: tier, parts: 1})
 		}
+	}
+	if c.lean != c.size {
+		all = append(all, placement{tier: plan.Agent, parts: 1, lean: true})
 	}
 	return all
 }
 
-// panesPerSecond counts the times of a grid by inclusion and exclusion.
 func panesPerSecond(grid pane.Grid) float64 {
-	if len(grid) == 0 {
-		return 0
-	}
-	both := make([]int64, 0, len(grid))
-	for _, step := range grid[1:] {
-		if factor := step / gcd(step, grid[0]); factor < day/grid[0] {
-			both = append(both, factor*grid[0])
-		}
-	}
-	return float64(second)/float64(grid[0]) + panesPerSecond(grid[1:]) - panesPerSecond(simplest(both))
+	return float64(summary.Panes(grid, day)-1) / float64(day/second)
 }
 
 // shape returns what a node sees of c: the given groups and series, from that many children.
@@ -143,6 +141,9 @@ func (c cardinality) shape(groups, series, children float64) summary.Shape {
 // load returns what c takes when it has grown by a factor.
 func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	size, rate, out := c.size.grown(factor), panesPerSecond(s.grid), c.summary(s, at)
+	if at.lean {
+		size = c.lean.grown(factor)
+	}
 	shardSeries := min(size.series, m.shardAgents*size.agentSeries)
 	shardGroups := min(size.groups, m.shardAgents*size.agentGroups)
 	piece := 1.0
@@ -185,10 +186,16 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	l.cost += m.copies * l.memory[engines] / diskPerCore
 	// Placement is bottom-up: a higher tier is never chosen for being cheaper, only for having room.
 	if lower := slices.Index(tiers[:], at.tier); lower > 0 {
-		l.cost += float64(lower) * m.load(c, s, placement{plan.Agent, 1}, factor).cost
+		l.cost += float64(lower) * m.load(c, s, onAgents, factor).cost
+	}
+	if at.lean {
+		l.cost += m.rawCost() / 8
 	}
 	return l
 }
+
+// rawCost is the price of leaving a query to raw, which is more than that of any summary that fits.
+func (m *model) rawCost() float64 { return 1000*m.unit + 10*m.engineCost }
 
 // scanned returns the bytes that one request reads for a use.
 func (m *model) scanned(u *use) float64 {
@@ -196,11 +203,10 @@ func (m *model) scanned(u *use) float64 {
 	// Roll-ups let a window be read in a few dozen pieces, however long it is.
 	panes := u.points + min(float64(u.need.Window)/float64(second)*panesPerSecond(u.spec.grid), windowPieces)
 	shape := c.size.shape(c.size.groups, c.size.series, 0)
-	return panes * summary.ContentBytes(c.summary(u.spec, placement{plan.Agent, 1}), plan.Engine, shape, slices.Min(u.spec.grid))
+	return panes * summary.ContentBytes(c.summary(u.spec, onAgents), plan.Engine, shape, slices.Min(u.spec.grid))
 }
 
-// optionCost prices the wait of an option's requests, and its drawback. The drawbacks that send requests
-// to raw cost more than any summary that fits, so they are chosen only to make a plan fit.
+// optionCost prices the wait of an option's requests, and its drawback.
 func (m *model) optionCost(o *option) float64 {
 	var wait, doubt float64
 	for i := range o.uses {
@@ -212,13 +218,15 @@ func (m *model) optionCost(o *option) float64 {
 		// A finer summary of unknown size may be far larger than assumed. Reading it is priced like keeping
 		// it, so that it replaces a query's own only to make a plan fit.
 		if u.regroups && u.candidate.unknown() {
-			doubt += m.load(u.candidate, u.spec, placement{plan.Agent, 1}, growth).cost
+			doubt += m.load(u.candidate, u.spec, onAgents, growth).cost
 		}
 	}
-	raw := 1000*m.unit + 10*m.engineCost
+	raw := m.rawCost()
 	drawbacks := [...]float64{
 		none: 0, rescaled: m.unit / 10, mayBeRaw: 4 * m.unit, oftenRaw: 30*m.unit + m.engineCost/20,
 		narrowRaw: raw / 16, windowRaw: raw / 4, filterRaw: raw, allRaw: raw,
 	}
-	return m.unit*wait/tolerableWait + doubt + drawbacks[o.drawback]
+	// However long the wait for a summary, that for the raw series behind it is longer.
+	wait *= m.unit / tolerableWait
+	return wait/(1+wait/(raw/4)) + doubt + drawbacks[o.drawback]
 }

@@ -25,8 +25,10 @@ const (
 	maxReach = 32 * day
 	// finestPooledStep bounds how far an odd window may refine a grid.
 	finestPooledStep = 5 * second
-	// increaseStep is the grid of an Increase summary, the finest for which its bound holds.
-	increaseStep = minute
+	// increaseStep is the grid of an Increase summary, which leaves an instant query within the default lag.
+	// Series with fewer samples than slowRate a second need panes of a minute.
+	increaseStep = 30 * second
+	slowRate     = 1.0 / 40
 	// boundShare is the part of a query's error target that its sketches may use up.
 	boundShare = 0.6
 )
@@ -218,7 +220,7 @@ func deep(in *fragment.Input) bool { return in.Aggregates || in.Selectors() > 1 
 // anyWindow asks for Increase panes that serve every window up to the query's history, ending at any recent time.
 func (p *problem) anyWindow(r *request, f fragment.Fragment) {
 	recent := *r
-	recent.grid, recent.history = pane.Grid{increaseStep}, hour
+	recent.grid, recent.history = pane.Grid{minute}, hour
 	f.Window = cmp.Or(r.query.History, defaultHistory)
 	wide := without(r.query.Filters, p.topology.narrow())
 	var options []option
@@ -245,6 +247,12 @@ func (p *problem) options(r *request, s fragment.Site, keep []string) []option {
 	keep = slices.DeleteFunc(slices.Clone(keep), func(l string) bool { return !direct.Input.Lifts(l) })
 	var options []option
 	for _, w := range s.Ways {
+		// Of rate and increase it is rate that is shared, since hot panels read it and would have to be rescaled.
+		// An offset beyond the history would keep panes that nobody reads.
+		if f := &w.Fragments[0]; f.Kind == plan.Sum && strings.HasPrefix(f.Input.Shape, "increase(") && strings.HasPrefix(direct.Input.Shape, "rate(") ||
+			f.Offset > r.history && !f.Kind.AcrossTime() {
+			continue
+		}
 		o := option{drawback: p.drawbackOf(&w.Fragments[0], direct)}
 		for _, f := range w.Fragments {
 			if u, ok := p.use(r, f.Keeping(keep), finest); ok {
@@ -311,10 +319,14 @@ func (p *problem) use(r *request, f fragment.Fragment, finest bool) (use, bool) 
 		}
 		s.grid = simplest(steps)
 	case plan.Increase:
-		if slices.ContainsFunc(s.grid, func(step int64) bool { return step%increaseStep != 0 }) {
+		width := increaseStep
+		if m := p.measured.sizes[identity(f.Kind, f.Grouping, f.Input.String())]; m.rate > 0 && m.rate < slowRate {
+			width = minute
+		}
+		if slices.ContainsFunc(s.grid, func(step int64) bool { return step%width != 0 }) {
 			return use{}, false
 		}
-		s.grid, s.scale = pane.Grid{increaseStep}, 0
+		s.grid, s.scale = pane.Grid{width}, 0
 	default:
 	}
 	c := p.candidate(f, s, r.native)

@@ -64,7 +64,10 @@ type candidate struct {
 	first     spec
 	perSource bool
 
-	assumed, declared, measured, size cardinality
+	// size follows from the first three. lean is the size if few sources have the input, or else equals size.
+	assumed, declared, measured, size, lean cardinality
+	// firm is set if assumed rests on what a user has said, of its labels or of a narrower summary.
+	firm bool
 
 	placements []placement
 	placed     int
@@ -72,8 +75,16 @@ type candidate struct {
 	wanted []wanted
 	spec   spec
 	load   load
+	// loads has those worked out so far. The search comes back to the same few again and again.
+	loads []knownLoad
 	// demands are those with an option that uses the candidate.
 	demands []*demand
+}
+
+type knownLoad struct {
+	spec   spec
+	placed int
+	load   load
 }
 
 type wanted struct {
@@ -125,6 +136,9 @@ func newProblem(queries []plan.Query, t Topology, m Measured) *problem {
 	p.share()
 	for _, c := range p.candidates {
 		c.size = t.size(c.assumed, c.declared, c.measured)
+		if c.lean = c.size; c.unknown() && !c.firm {
+			c.lean = t.onFewSources(c.size, c.perSource)
+		}
 	}
 	for _, d := range p.demands {
 		for _, o := range d.options {
@@ -148,6 +162,7 @@ func (p *problem) candidate(f fragment.Fragment, s spec, native bool) *candidate
 			f.K = fragment.MaxK // It keeps as many as its uses turn out to need.
 		}
 		c = &candidate{Fragment: f, input: input, first: s, perSource: p.topology.perSource(&f), measured: p.measured.sizes[id]}
+		c.firm = !f.Without && slices.ContainsFunc(f.Labels, func(l string) bool { return p.topology.Labels[l] > 0 })
 		p.identities[id], p.candidates = c, append(p.candidates, c)
 	}
 	c.first.k = max(c.first.k, s.k)
@@ -209,6 +224,7 @@ func (p *problem) share() {
 					// It has at least as many groups, so sharing is no way round a declared size.
 					wide.assumed = wide.assumed.atLeast(narrow.assumed)
 					if narrow.declared != (cardinality{}) {
+						wide.firm = true
 						wide.assumed = wide.assumed.atLeast(p.topology.size(narrow.assumed, narrow.declared, cardinality{}))
 					}
 				}

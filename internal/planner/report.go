@@ -129,9 +129,15 @@ func (c *candidate) basis() string {
 }
 
 func newReport(s *search, all []*kept, running *plan.Plan, fits bool) *Report {
-	if !fits {
-		for _, k := range all {
+	for _, k := range all {
+		if !fits {
 			k.engines = nil
+		}
+		if k.placements[k.placed].lean {
+			for _, q := range k.queries {
+				s.notes[q].add(fmt.Sprintf("it is sized for a metric that %d sources have, and is raw if many more do: %s", fewSources, s.unaffordable(k.candidate)))
+			}
+			k.size = k.lean
 		}
 	}
 	p := &plan.Plan{SourceLabels: s.topology.SourceLabels, Queries: s.queries, Summaries: s.summaries(all, fits)}
@@ -208,7 +214,7 @@ func (s *search) serve(index *fragment.Index, query int, row *QueryReport) (read
 }
 
 func (s *search) unaffordable(c *candidate) string {
-	l := s.model.load(c, c.first, placement{plan.Agent, 1}, growth)
+	l := s.model.load(c, c.first, onAgents, growth)
 	return fmt.Sprintf("the budgets have no room for %s, whose %s groups (%s) need %s on an agent and %s on an engine",
 		c.describe(), count(c.size.groups), c.basis(), size(l.memory[agents]), size(l.memory[engines]))
 }
@@ -247,7 +253,7 @@ func (s *search) operators(k *kept, out *plan.Summary) []Operator {
 	case sketch(k.Kind) && at.tier == plan.Agent:
 		does[agents], does[aggregators], why[aggregators] = "fold the values into sketches", "merge the sketches", "sketches merge with no more error"
 	case sketch(k.Kind):
-		folded := s.model.load(k.candidate, k.spec, placement{plan.Agent, 1}, growth).memory[agents]
+		folded := s.model.load(k.candidate, k.spec, onAgents, growth).memory[agents]
 		does[agents], why[agents] = "send the plain values", "its sketches would need "+size(folded)+" here"
 		does[aggregators], why[aggregators] = "fold each part into sketches", "moved up from the agents, and spread by group"
 		if at.tier == plan.Engine {

@@ -14,7 +14,7 @@ import (
 var generationShare = perTier{2.0 / 5, 1.0 / 4, 7.0 / 16}
 
 const (
-	// everywhereShare is the part of an engine's room that summaries may take before they stop being copied to all engines.
+	// everywhereShare is the part of an engine's spare room that may go to further copies, which save requests a hop.
 	everywhereShare = 1.0 / 8
 	// Spare room lets a summary grow to the larger of these, and no further, so that a runaway one is noticed.
 	mostGrowth = 64
@@ -129,10 +129,12 @@ func (s *search) pack(all []*kept) bool {
 			}
 		}
 	}
+	for e := range free {
+		free[e] *= everywhereShare
+	}
 	for _, k := range slices.Backward(largest) {
 		for e := range free {
-			left := free[e] - k.load.memory[engines]
-			if left >= (1-everywhereShare)*s.room.engines[e] && !s.topology.Engines[e].Down && !slices.Contains(k.engines, e) {
+			if left := free[e] - k.load.memory[engines]; left >= 0 && !s.topology.Engines[e].Down && !slices.Contains(k.engines, e) {
 				free[e], k.engines = left, append(k.engines, e)
 			}
 		}
@@ -201,15 +203,13 @@ func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 // utmost returns c at the largest size that spare room is given for.
 func (c *candidate) utmost() *candidate {
 	out := *c
-	out.size = c.size.grown(max(mostGrowth, mostGroups/c.size.groups))
+	size := c.size.grown(max(mostGrowth, mostGroups/c.size.groups))
 	if len(c.Labels) == 0 && !c.Without && c.Kind != plan.Series {
 		// One group stays one, but its value may turn out to be a native histogram.
-		out.size.groups, out.size.agentGroups = 1, 1
-		out.size.histogramBytes = mostGrowth * max(c.size.histogramBytes, 64)
-		return &out
+		size.groups, size.histogramBytes = 1, mostGrowth*max(size.histogramBytes, 64)
 	}
 	// One agent may come to have all the groups.
-	out.size.agentGroups = out.size.groups
-	out.size.agentSeries = max(out.size.agentSeries, out.size.groups)
+	size.agentGroups, size.agentSeries = size.groups, max(size.agentSeries, size.groups)
+	out.size, out.lean = size, size
 	return &out
 }

@@ -10,7 +10,7 @@ const (
 	maxSweeps = 12
 	// The price of a whole budget's worth of overflow starts at the plan's own cost, and rises by this factor a round.
 	pressureStep = 4
-	maxRounds    = 40
+	maxRounds    = 12
 	// epsilon keeps rounding from passing for progress, or for overflow.
 	epsilon = 1e-9
 )
@@ -113,7 +113,11 @@ func (s *search) reload(c *candidate) {
 		for _, w := range c.wanted[1:] {
 			c.spec = c.spec.union(*w.spec)
 		}
-		c.load = s.model.load(c, c.spec, c.placements[c.placed], growth)
+		i := slices.IndexFunc(c.loads, func(k knownLoad) bool { return k.placed == c.placed && k.spec.equal(&c.spec) })
+		if i < 0 {
+			i, c.loads = len(c.loads), append(c.loads, knownLoad{c.spec, c.placed, s.model.load(c, c.spec, c.placements[c.placed], growth)})
+		}
+		c.load = c.loads[i].load
 	}
 	add(1)
 }

@@ -26,7 +26,7 @@ func Candidates(queries []plan.Query, sources plan.SourceLabels) []*plan.Summary
 	p := newProblem(queries, Topology{SourceLabels: sources}.complete(), Measured{})
 	summaries := make([]*plan.Summary, len(p.candidates))
 	for i, c := range p.candidates {
-		summaries[i] = c.summary(c.first, placement{plan.Agent, 1})
+		summaries[i] = c.summary(c.first, onAgents)
 		summaries[i].Key.Summary = i
 	}
 	return summaries
@@ -93,6 +93,20 @@ const (
 	skew               = 4        // how many times the mean the worst agent has
 	detailGroupsAtMost = 1000     // groups on one agent, for a summary whose size is down to the number of sources
 )
+
+// fewSources is how many sources a lean reservation allows for: those of a large service, not of the fleet.
+const fewSources = 250
+
+// onFewSources scales an assumed size down to what assume gives for that many sources.
+func (t *Topology) onFewSources(c cardinality, perSource bool) cardinality {
+	share := min(fewSources/float64(t.Sources), 1)
+	if c.series *= share; !perSource {
+		share = math.Sqrt(share)
+	}
+	c.groups = max(math.Ceil(c.groups*share), c.agentGroups)
+	c.series = max(c.series, c.groups, c.agentSeries)
+	return c
+}
 
 // narrow returns the labels of which one value picks out one host or pod.
 func (t *Topology) narrow() []string { return append(slices.Clone(t.SourceLabels), "pod") }
