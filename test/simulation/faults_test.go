@@ -1,0 +1,121 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/plan"
+)
+
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
+
+func upTo(rng *rand.Rand, d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
+
+// fault starts one fault. It returns its description, and how to end it.
+func (w *world) fault(rng *rand.Rand, backups map[*machine]disk) (what string, undo func()) {
+	m := pick(rng, w.machines)
+	link := func(cut bool, links [][2]string) {
+		w.net.change(func() {
+			for _, l := range links {
+				w.net.cut[l] = cut
+			}
+		})
+	}
+	switch rng.IntN(12) {
+	case 0, 1:
+		w.crash(m, rng)
+		return "crash " + m.id, func() { w.start(m) }
+	case 2:
+		w.crash(m, rng)
+		m.disk = newDisk()
+		return "wipe " + m.id, func() { w.start(m) }
+	case 3:
+		old, ok := backups[m]
+		if !ok {
+			old = m.disk.snapshot()
+		}
+		w.crash(m, rng)
+		m.disk = old.snapshot()
+		return "restore an old disk on " + m.id, func() { w.start(m) }
+	case 4:
+		w.net.change(func() { w.net.paused[m.id] = true })
+		return "pause " + m.id, func() { w.net.change(func() { w.net.paused[m.id] = false }) }
+	case 5, 6:
+		// One node, or one region, loses some of the others, in one direction or both.
+		side, oneWay := map[*machine]bool{m: true}, rng.IntN(2) == 0
+		for range rng.IntN(2) * 3 {
+			side[pick(rng, w.machines)] = true
+		}
+		var links [][2]string
+		for _, far := range w.machines {
+			if side[far] || rng.IntN(4) == 0 || far.role == "raw" && rng.IntN(2) == 0 {
+				continue
+			}
+			for _, near := range w.machines {
+				if side[near] {
+					if links = append(links, [2]string{near.id, far.id}); !oneWay {
+						links = append(links, [2]string{far.id, near.id})
+					}
+				}
+			}
+		}
+		link(true, links)
+		return fmt.Sprint("cut ", links), func() { link(false, links) }
+	case 7:
+		rough := 0.2 * rng.Float64()
+		w.net.change(func() { w.net.rough = rough })
+		return fmt.Sprintf("lose, repeat and delay %.0f%% of messages", 100*rough), func() { w.net.change(func() { w.net.rough = 0 }) }
+	case 8:
+		skew := upTo(rng, 10*time.Minute) - 5*time.Minute
+		// Engines correct their clocks by vote, so only one clock at a time is wrong.
+		if w.wrongClock != nil {
+			return "nothing", func() {}
+		}
+		w.wrongClock = m
+		m.setSkew(skew)
+		return fmt.Sprint("step the clock of ", m.id, " by ", skew), func() { m.setSkew(0); w.wrongClock = nil }
+	case 9:
+		leader := pick(rng, w.all("controller")).id
+		w.catalog.SetLeader(leader)
+		return "elect " + leader, func() {}
+	case 10:
+		if m.role != "aggregator" && m.role != "engine" {
+			w.ask(func(ctx context.Context, c *control.Client) {
+				_, _ = control.Ask(ctx, c, admin.AbortMethod, admin.AbortRequest{})
+			})
+			return "abort the rollout", func() {}
+		}
+		drain := func(action admin.Action) {
+			w.ask(func(ctx context.Context, c *control.Client) {
+				_, _ = control.Ask(ctx, c, admin.DrainMethod, admin.DrainRequest{Node: m.id, Action: action})
+			})
+		}
+		drain(admin.Drain)
+		return "drain " + m.id, func() { drain(admin.Undrain) }
+	default:
+		request := admin.PlanRequest{Queries: someQueries(rng, 1+rng.IntN(len(shapes))), Token: fmt.Sprint(rng.Uint64())}
+		w.ask(func(ctx context.Context, c *control.Client) { _, _ = control.Ask(ctx, c, admin.InstallMethod, request) })
+		return fmt.Sprint("install ", len(request.Queries), " queries"), func() {}
+	}
+}
+
+// ask sends an operator's request in the background. Under faults it may well fail.
+func (w *world) ask(send func(context.Context, *control.Client)) {
+	w.clients.Go(func() {
+		ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
+		defer cancel()
+		send(ctx, w.controllers(w.client))
+	})
+}
+
+// someQueries come in a random order, so that one summary number means different things in different generations.
+func someQueries(rng *rand.Rand, n int) (queries []plan.Query) {
+	for _, i := range rng.Perm(len(shapes))[:n] {
+		queries = append(queries, plan.Query{Name: fmt.Sprint("q", i), Expr: shapes[i].expr, History: planHistory.Milliseconds()})
+	}
+	return queries
+}

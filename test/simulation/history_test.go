@@ -1,0 +1,195 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/pellucid-freight/terrace/internal/query"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/table"
+)
+
+// Each host has one series with a sample every ten seconds. Among the samples of a service in any minute,
+// each has its own power of four as its value. So a sum spells out which samples it holds, and how often.
+const (
+	interval     = 10_000
+	slots        = 6
+	hostsPerUnit = 4
+)
+
+type sample struct {
+	host int
+	t    int64
+}
+
+func service(host int) string { return fmt.Sprint("s", host/hostsPerUnit) }
+
+func (s sample) digit() int { return s.host%hostsPerUnit*slots + int(s.t/interval%slots) }
+
+func (s sample) value() float64 { return float64(int64(1) << (2 * s.digit())) }
+
+func seriesOf(host int, times []int64) []rawstore.Series {
+	series := rawstore.Series{Labels: labels.FromStrings("__name__", "g", "host", fmt.Sprint("h", host), "service", service(host))}
+	for _, t := range times {
+		series.Samples = append(series.Samples, rawstore.Sample{T: t, F: sample{host, t}.value()})
+	}
+	return []rawstore.Series{series}
+}
+
+// shape is a query, and how to judge one of its points.
+type shape struct {
+	expr   string
+	window int64
+	// judge says whether got fits the samples that must be in the window and those that may be as well.
+	judge func(got float64, must, may []sample, bound float64) bool
+}
+
+func spelled(got float64, must, may []sample, _ float64) bool {
+	rest := int64(got)
+	for _, s := range must {
+		if rest>>(2*s.digit())&3 != 1 {
+			return false
+		}
+		rest -= int64(s.value())
+	}
+	for _, s := range may {
+		rest &^= int64(s.value())
+	}
+	return rest == 0 && got == math.Trunc(got)
+}
+
+func counted(got float64, must, may []sample, _ float64) bool {
+	return got >= float64(len(must)) && got <= float64(len(must)+len(may))
+}
+
+func largest(got float64, must, may []sample, bound float64) bool {
+	least := 0.0
+	for _, s := range must {
+		least = max(least, s.value())
+	}
+	return slices.ContainsFunc(slices.Concat(must, may), func(s sample) bool {
+		return s.value() >= least && math.Abs(got-s.value()) <= bound*s.value()
+	})
+}
+
+var shapes = []shape{
+	{`sum by (service) (sum_over_time(g[1m]))`, 60_000, spelled},
+	{`sum by (service) (sum_over_time(g[30s]))`, 30_000, spelled},
+	{`sum by (service) (count_over_time(g[20m]))`, 1_200_000, counted},
+	{`quantile by (service) (1, max_over_time(g[1m]))`, 60_000, largest},
+}
+
+// history is what the clients sent and were told.
+type history struct {
+	mu sync.Mutex
+	// acked has every sample that was sent, and when it was first acknowledged, or the end of time.
+	acked map[sample]int64
+	tally
+}
+
+type tally struct{ samples, answers, fromSummaries, refused, points, faults int }
+
+func (h *history) sent(host int, times []int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, t := range times {
+		if _, known := h.acked[sample{host, t}]; !known {
+			h.acked[sample{host, t}] = math.MaxInt64
+		}
+	}
+}
+
+func (h *history) acknowledged(host int, times []int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, t := range times {
+		if h.acked[sample{host, t}] == math.MaxInt64 {
+			h.acked[sample{host, t}] = time.Now().UnixMilli()
+			h.samples++
+		}
+	}
+}
+
+// check judges an answer that has just arrived, to a request that was made at asked.
+// An engine states as_of by its own clock, which slack allows for.
+func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Time, slack int64) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.answers++; a.Source == query.FromSummary {
+		h.fromSummaries++
+	}
+	lag := r.MaxLag.Milliseconds() + slack
+	switch {
+	case a.AsOf < asked.UnixMilli()-lag:
+		return fmt.Errorf("as_of %d is too old for a request at %d", a.AsOf, asked.UnixMilli())
+	case r.Step == 0 && (a.EvaluatedAt > r.End || a.EvaluatedAt < r.End-r.MaxLag.Milliseconds()):
+		return fmt.Errorf("evaluated at %d", a.EvaluatedAt)
+	case r.Step != 0 && a.EvaluatedAt+r.Step <= r.End && a.EvaluatedAt+r.Step < asked.UnixMilli()-lag:
+		return fmt.Errorf("steps after %d were left out", a.EvaluatedAt)
+	}
+	got := points(a)
+	first, step := a.EvaluatedAt, int64(1)
+	if r.Step != 0 {
+		first, step = r.Start, r.Step
+	}
+	for t := first; t <= a.EvaluatedAt; t += step {
+		for unit := range 2 {
+			var must, may []sample
+			for host := unit * hostsPerUnit; host < (unit+1)*hostsPerUnit; host++ {
+				for at := t - t%interval; at > t-s.window; at -= interval {
+					if acked, sent := h.acked[sample{host, at}]; sent && acked < a.AsOf-slack {
+						must = append(must, sample{host, at})
+					} else if sent {
+						may = append(may, sample{host, at})
+					}
+				}
+			}
+			key := point{service(unit * hostsPerUnit), t}
+			value, present := got[key]
+			delete(got, key)
+			if h.points++; present && (value == 0 || !s.judge(value, must, may, a.RelativeError)) || !present && len(must) > 0 {
+				return fmt.Errorf("%v is %#x (present: %v); it must hold %v and may hold %v", key, int64(value), present, must, may)
+			}
+		}
+	}
+	if len(got) > 0 {
+		return fmt.Errorf("points that were not asked for: %v", got)
+	}
+	return nil
+}
+
+type point struct {
+	service string
+	t       int64
+}
+
+func points(a *query.Answer) map[point]float64 {
+	got := map[point]float64{}
+	switch v := a.Value.(type) {
+	case promql.Vector:
+		for _, s := range v {
+			got[point{s.Metric.Get("service"), s.T}] += s.F
+		}
+	case promql.Matrix:
+		for _, s := range v {
+			for _, p := range s.Floats {
+				got[point{s.Metric.Get("service"), p.T}] += p.F
+			}
+		}
+	case *query.Columns:
+		for i, column := range v.Table.Values {
+			for _, row := range v.Rows {
+				if int(row) < len(column) && !table.IsAbsent(column[row]) {
+					got[point{v.Table.Series[row].Get("service"), v.Table.Times[i]}] += column[row]
+				}
+			}
+		}
+	}
+	return got
+}

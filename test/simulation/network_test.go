@@ -1,0 +1,243 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+var errReset = errors.New("connection reset")
+
+// network carries calls. The fate of each follows from the seed, its ends, its contents and the time it was
+// sent, and never from the order in which goroutines happened to run. Each is delivered at its own nanosecond.
+type network struct {
+	seed uint64
+
+	mu sync.Mutex
+	// lives has the running process at each address.
+	lives  map[string]*life
+	paused map[string]bool
+	cut    map[[2]string]bool
+	// rough is the share of messages that are lost, repeated or held back.
+	rough float64
+	// trace, unless nil, gets a line for each call.
+	trace []string
+}
+
+// life is one run of one node, from its start to its crash.
+type life struct {
+	net      *network
+	id       string
+	ctx      context.Context
+	end      context.CancelFunc
+	handlers sync.Map
+}
+
+func (l *life) Serve(method string, handler wire.Handler) { l.handlers.Store(method, handler) }
+
+func (n *network) change(f func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f()
+}
+
+func (n *network) dice(from, to, method string, body []byte) *rand.Rand {
+	h := fnv.New64a()
+	h.Write([]byte(from + "|" + to + "|" + method))
+	return rand.New(rand.NewPCG(n.seed^h.Sum64(), digest(body)+uint64(time.Now().UnixNano())))
+}
+
+// digest ignores order, since CBOR writes a map's keys in any.
+func digest(body []byte) (sum uint64) {
+	for _, b := range body {
+		sum += (uint64(b) + 1) * (uint64(b) + 7919) * 0x9e3779b97f4a7c15
+	}
+	return sum
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// travel takes one message across, and reports whether it arrived. It is held while the link is cut or an
+// end is paused, as TCP would hold it.
+func (n *network) travel(ctx context.Context, dice *rand.Rand, from, to string) bool {
+	n.mu.Lock()
+	rough := n.rough
+	n.mu.Unlock()
+	delay := time.Duration(dice.Int64N(int64(20 * time.Millisecond)))
+	if dice.Float64() < rough {
+		delay += time.Duration(dice.Int64N(int64(6 * time.Second)))
+	}
+	for sleep(ctx, delay) {
+		n.mu.Lock()
+		held := n.cut[[2]string{from, to}] || n.paused[from] || n.paused[to]
+		n.mu.Unlock()
+		if !held {
+			return dice.Float64() >= rough
+		}
+		delay = time.Duration(dice.Int64N(int64(2 * time.Second)))
+	}
+	return false
+}
+
+// call runs serve at the far end. A request can take effect after its caller has given up or crashed, and twice.
+func (l *life) call(ctx context.Context, to, method string, body []byte, serve func(context.Context, *life) ([]byte, error)) ([]byte, error) {
+	if l.ctx.Err() != nil {
+		return nil, errReset
+	}
+	n := l.net
+	dice := n.dice(l.id, to, method, body)
+	type outcome struct {
+		reply []byte
+		err   error
+	}
+	outcomes := make(chan outcome, 2)
+	hungUp, hangUp := context.WithCancel(context.Background())
+	defer hangUp()
+	deliver := func(dice *rand.Rand) {
+		// A message outlives its sender by half a minute at most.
+		flying, land := context.WithCancel(context.Background())
+		defer land()
+		defer context.AfterFunc(hungUp, func() {
+			sleep(flying, 30*time.Second)
+			land()
+		})()
+		arrived := n.travel(flying, dice, l.id, to)
+		n.mu.Lock()
+		callee := n.lives[to]
+		n.mu.Unlock()
+		out := outcome{err: errReset}
+		if arrived && callee != nil {
+			serving, stop := context.WithCancel(callee.ctx)
+			defer stop()
+			defer context.AfterFunc(hungUp, func() {
+				sleep(serving, time.Millisecond)
+				stop()
+			})()
+			reply, err := serve(serving, callee)
+			if callee.ctx.Err() == nil && n.travel(hungUp, dice, to, l.id) {
+				if out = (outcome{reply: reply}); err != nil {
+					out.err = wire.ErrorOf(err)
+				}
+			}
+		}
+		outcomes <- out
+	}
+	n.mu.Lock()
+	twice := dice.Float64() < n.rough
+	if n.trace != nil {
+		n.trace = append(n.trace, fmt.Sprint(time.Now().UnixNano(), " ", l.id, " ", to, " ", method, " ", len(body), " ", digest(body)))
+	}
+	n.mu.Unlock()
+	if twice {
+		go deliver(rand.New(rand.NewPCG(dice.Uint64(), 1)))
+	}
+	go deliver(dice)
+	select {
+	case out := <-outcomes:
+		return out.reply, out.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-l.ctx.Done():
+		return nil, errReset
+	}
+}
+
+// RoundTrip implements wire.Transport. A node's URL is its id.
+func (l *life) RoundTrip(ctx context.Context, to wire.Peer, method string, request []byte) ([]byte, error) {
+	return l.call(ctx, to.URL, method, request, func(ctx context.Context, callee *life) ([]byte, error) {
+		handler, ok := callee.handlers.Load(method)
+		if !ok {
+			return nil, errors.New("starting")
+		}
+		return handler.(wire.Handler)(ctx, request)
+	})
+}
+
+// rawClient reaches the raw store over the network.
+type rawClient struct {
+	from  *life
+	store *rawstore.Memory
+	// sharded makes the store keep a request's series one at a time, as a distributed one does.
+	sharded bool
+}
+
+// remote runs f at the raw store, and returns what the first delivery gave.
+func remote[T any](ctx context.Context, c rawClient, method string, body []byte, f func(context.Context) (T, error)) (result T, err error) {
+	var mu sync.Mutex
+	var results []T
+	reply, err := c.from.call(ctx, "raw", method, body, func(ctx context.Context, _ *life) ([]byte, error) {
+		value, err := f(ctx)
+		mu.Lock()
+		defer mu.Unlock()
+		results = append(results, value)
+		return []byte{byte(len(results) - 1)}, err
+	})
+	if err != nil {
+		return result, err
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	return results[reply[0]], nil
+}
+
+func (c rawClient) Write(ctx context.Context, series []rawstore.Series, marker *rawstore.Marker) ([]rawstore.Refusal, error) {
+	if c.sharded && len(series) > 0 && marker != nil {
+		refusals, err := c.Write(ctx, series, nil)
+		if err == nil {
+			_, err = c.Write(ctx, nil, marker)
+		}
+		return refusals, err
+	}
+	return remote(ctx, c, "write", rawstore.Encode(series), func(ctx context.Context) ([]rawstore.Refusal, error) {
+		return c.store.Write(context.WithoutCancel(ctx), series, marker)
+	})
+}
+
+func (c rawClient) Markers(ctx context.Context, writer string, after plan.Position) ([]rawstore.Marker, error) {
+	return remote(ctx, c, "markers "+writer+time.UnixMilli(int64(after)).String(), nil, func(ctx context.Context) ([]rawstore.Marker, error) {
+		return c.store.Markers(ctx, writer, after)
+	})
+}
+
+func (c rawClient) Querier(from, to int64) (storage.Querier, error) {
+	q, err := c.store.Querier(from, to)
+	return rawQuerier{q, c, from, to}, err
+}
+
+type rawQuerier struct {
+	storage.Querier
+	client   rawClient
+	from, to int64
+}
+
+func (q rawQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set, err := remote(ctx, q.client, fmt.Sprint("read", q.from, q.to, matchers), nil, func(ctx context.Context) (storage.SeriesSet, error) {
+		now, err := q.client.store.Querier(q.from, q.to)
+		if err != nil {
+			return nil, err
+		}
+		return now.Select(ctx, sorted, hints, matchers...), nil
+	})
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	return set
+}

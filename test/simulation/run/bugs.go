@@ -1,0 +1,52 @@
+package main
+
+// bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
+var bugs = []struct {
+	name  string
+	edits []edit
+}{
+	{"during a rollout, an agent's panes of the old generation pass for the new", []edit{{
+		"internal/aggregator/contributor.go", "	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)\n", `
+	old := s.follower.State().Plans[p.Generation-1]
+	if request.Wants = slices.Clone(wants); old != nil {
+		for i, w := range wants {
+			if w.Key.Summary < len(old.Summaries) && old.Summaries[w.Key.Summary].Kind == p.Summary(w.Key).Kind {
+				request.Wants[i].Key.Generation--
+			}
+		}
+	}
+	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)
+	for i, result := range reply.Results {
+		for _, b := range result.Blocks {
+			b.Key = wants[i].Key
+		}
+	}
+`}}},
+	{"a late agent's pane is counted twice", []edit{{
+		"internal/aggregator/shard.go", "children[i] = s.fetchOf(c)",
+		"if children[i] = s.fetchOf(c); c.owner != nil && c.owner.late { children = append(children, children[i]) }",
+	}}},
+	{"a late agent is left out", []edit{{
+		"internal/aggregator/shard.go", "	return pull.Gather(ctx, p, wants, children, mergeShard)",
+		`if i := slices.IndexFunc(s.view.contributors, func(c *contributor) bool { return c.owner != nil && c.owner.late }); i >= 0 {
+			children = slices.Delete(children, i, i+1)
+		}
+		return pull.Gather(ctx, p, wants, children, mergeShard)`,
+	}}},
+	{"a write is acknowledged before the raw store has it", []edit{{
+		"internal/agent/write.go", "	if err := a.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := a.forward(ctx, b); err != nil {",
+	}}},
+	{"a late sample's repair is skipped", []edit{{
+		"internal/engine/collector.go", "l.touch(reply.Changed, c.asOf)",
+		"l.touch(reply.Changed.Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}}), c.asOf)",
+	}}},
+	{"a stand-in does not read a cut-off agent's markers", []edit{{
+		"internal/aggregator/standin.go", "if after != pull.Now {", "if false {",
+	}}},
+	{"a new claim does not rewind the cursor", []edit{{
+		"internal/aggregator/view.go", "!known || claim.Added > cursor.Roster && claim.Since < position", "!known",
+	}}},
+	{"an engine trusts its rosters while the controller is out of reach", []edit{{
+		"internal/catalog/follower.go", "case len(later) > 0:", "case len(later) < 0:",
+	}}},
+}

@@ -1,0 +1,139 @@
+// Run runs the simulation so that each seed replays exactly, on all cores. It can also plant bugs, and
+// then fails unless the simulation catches each one. Start it in the module's root:
+//
+//	go run ./test/simulation/run --seeds 100000
+//	go run ./test/simulation/run --seeds 1 --first 17 --verbose
+//	go run ./test/simulation/run --plant
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+
+	"github.com/alecthomas/kong"
+	"golang.org/x/sync/errgroup"
+)
+
+// seedsPerProcess keeps processes short, so the work stays evenly spread.
+const seedsPerProcess = 10
+
+type options struct {
+	Seeds   int    `default:"300" help:"How many seeds to run."`
+	First   int    `default:"1" help:"The first seed."`
+	Verbose bool   `help:"Print each seed's story."`
+	Replay  bool   `help:"Run each seed twice, and check that every call is the same."`
+	Plant   bool   `help:"Plant each bug in turn, and check that some seed finds it."`
+	Binary  string `help:"Keep the simulation's binary at this path, or use the one that is there." type:"path"`
+}
+
+func main() {
+	var o options
+	command := kong.Parse(&o)
+	dir, err := os.MkdirTemp("", "terrace-simulation")
+	command.FatalIfErrorf(err)
+	if o.Plant {
+		err = o.plant(dir)
+	} else {
+		err = o.simulate(dir)
+	}
+	command.FatalIfErrorf(errors.Join(err, os.RemoveAll(dir)))
+}
+
+func (o options) simulate(dir string) error {
+	binary := cmp.Or(o.Binary, filepath.Join(dir, "simulation"))
+	if _, err := os.Stat(binary); err != nil {
+		if err := build(dir, binary, nil); err != nil {
+			return err
+		}
+	}
+	var sum [7]int
+	var failed int
+	err := o.each(binary, func(output string, ok bool) bool {
+		if !ok || o.Verbose {
+			fmt.Print(output)
+		}
+		if !ok {
+			failed++
+		}
+		var n [len(sum)]int
+		if i := strings.Index(output, "simulated "); i >= 0 {
+			_, _ = fmt.Sscanf(output[i:], totals, &n[0], &n[1], &n[2], &n[3], &n[4], &n[5], &n[6]) // a crash prints none
+		}
+		for i := range sum {
+			sum[i] += n[i]
+		}
+		return true
+	})
+	if !o.Replay {
+		fmt.Printf(totals+"\n", sum[0], sum[1], sum[2], sum[3], sum[4], sum[5], sum[6])
+	}
+	if failed > 0 {
+		return fmt.Errorf("%d batches of seeds failed", failed)
+	}
+	return err
+}
+
+const totals = "simulated %d seeds: %d faults, %d samples, %d answers, %d from summaries, %d points, %d refusals"
+
+func (o options) plant(dir string) error {
+	var missed error
+	for _, bug := range bugs {
+		binary := filepath.Join(dir, "planted")
+		if err := build(dir, binary, bug.edits); err != nil {
+			return fmt.Errorf("%s: %w", bug.name, err)
+		}
+		// Only a wrong answer counts. A cluster that merely stops serving has not shown that the checker works.
+		var caught string
+		err := o.each(binary, func(output string, _ bool) bool {
+			if _, after, found := strings.Cut(output, "gave a wrong answer"); found {
+				caught, _, _ = strings.Cut(after, "\n")
+			}
+			return caught == ""
+		})
+		if caught == "" {
+			missed = errors.Join(missed, err, fmt.Errorf("%d seeds did not catch: %s", o.Seeds, bug.name))
+			continue
+		}
+		fmt.Printf("caught: %s\n", bug.name)
+	}
+	return missed
+}
+
+// each runs the seeds in batches, and hands each batch's output to judge until that returns false.
+func (o options) each(binary string, judge func(output string, ok bool) bool) error {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	test := "NoFault"
+	if o.Replay {
+		test = "Replays"
+	}
+	for first, end := o.First, o.First+o.Seeds; first < end && ctx.Err() == nil; first += seedsPerProcess {
+		group.Go(func() error {
+			cmd := exec.CommandContext(ctx, binary, "-steady", "-test.run", test, "-test.timeout=5m", fmt.Sprint("-test.v=", o.Verbose),
+				fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", min(seedsPerProcess, end-first)))
+			cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1")
+			output, err := cmd.CombinedOutput()
+			if _, ran := errors.AsType[*exec.ExitError](err); err != nil && !ran && ctx.Err() == nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if ctx.Err() == nil && !judge(string(output), err == nil) {
+				stop()
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,309 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/controller/store"
+	"github.com/pellucid-freight/terrace/internal/query"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+var (
+	seeds  = flag.Int("seeds", 30, "how many seeds to run")
+	first  = flag.Uint64("first", 1, "the first seed")
+	steady = flag.Bool("steady", false, "the runtime makes no choices by chance, as in ./run")
+)
+
+const (
+	planHistory = 8 * time.Minute
+	stormLasts  = 200 * time.Second
+)
+
+func TestNoFaultGivesAWrongAnswer(t *testing.T) {
+	var mu sync.Mutex
+	var sum tally
+	t.Cleanup(func() {
+		fmt.Printf("simulated %d seeds: %d faults, %d samples, %d answers, %d from summaries, %d points, %d refusals\n",
+			*seeds, sum.faults, sum.samples, sum.answers, sum.fromSummaries, sum.points, sum.refused)
+	})
+	emptyDir := t.TempDir()
+	for seed := *first; seed < *first+uint64(*seeds); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if !*steady {
+				t.Parallel()
+			}
+			got, _ := simulate(t, seed, emptyDir, nil)
+			mu.Lock()
+			defer mu.Unlock()
+			sum = tally{sum.samples + got.samples, sum.answers + got.answers, sum.fromSummaries + got.fromSummaries,
+				sum.refused + got.refused, sum.points + got.points, sum.faults + got.faults}
+		})
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	if !*steady {
+		t.Skip("needs the steady runtime: go run ./test/simulation/run --replay")
+	}
+	for seed := *first; seed < *first+uint64(*seeds); seed++ {
+		once, trace := simulate(t, seed, t.TempDir(), []string{})
+		again, retrace := simulate(t, seed, t.TempDir(), []string{})
+		for i := range min(len(trace), len(retrace)) {
+			if trace[i] != retrace[i] {
+				t.Errorf("seed %d parts at call %d of %d:\n%s\n%s", seed, i, len(trace), trace[i], retrace[i])
+				break
+			}
+		}
+		assert.Equal(t, once, again, "seed %d", seed)
+	}
+}
+
+// simulate runs one story: a storm of faults under writes and queries, then calm, in which all must come right.
+func simulate(t *testing.T, seed uint64, emptyDir string, trace []string) (got tally, _ []string) {
+	if *steady {
+		runtime.GC() // the collector is off while a seed runs
+	}
+	synctest.Test(t, func(t *testing.T) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		fork := func() *rand.Rand { return rand.New(rand.NewPCG(rng.Uint64(), 0)) }
+		ctx, end := context.WithCancel(context.Background())
+		w := &world{
+			t: t, ctx: ctx, raw: rawstore.NewMemory(), catalog: store.NewMemory("controller-0"), sharded: rng.IntN(2) == 0,
+			emptyDir: emptyDir, log: slog.New(slog.DiscardHandler),
+			net: &network{seed: seed, trace: trace, lives: map[string]*life{}, paused: map[string]bool{}, cut: map[[2]string]bool{}},
+		}
+		if testing.Verbose() {
+			w.log = slog.New(slog.NewTextHandler(t.Output(), nil))
+		}
+		defer func() {
+			end()
+			w.running.Wait()
+			time.Sleep(10 * time.Minute) // lets detached work and messages in flight run out
+		}()
+		w.add("raw", 1)
+		w.add("controller", 2)
+		w.add("aggregator", 2)
+		w.add("engine", 1+rng.IntN(2))
+		w.add("agent", 2+rng.IntN(3))
+		w.client = w.newLife("client")
+		for _, m := range w.machines {
+			time.Sleep(upTo(rng, time.Second))
+			w.start(m)
+		}
+		w.install(rng)
+
+		h := &history{acked: map[sample]int64{}}
+		storm, calm := context.WithTimeout(ctx, stormLasts)
+		defer calm()
+		for _, host := range rng.Perm(2 * hostsPerUnit)[:3+rng.IntN(4)] {
+			rng := fork()
+			w.clients.Go(func() { w.send(storm, rng, h, host) })
+		}
+		reader := fork()
+		w.clients.Go(func() {
+			for sleep(storm, upTo(reader, 3*time.Second)) {
+				w.query(reader, h)
+			}
+		})
+		h.faults = w.rage(storm, fork())
+		w.clients.Wait()
+		w.settle(rng, h)
+		w.net.change(func() { got, trace = h.tally, slices.Sorted(slices.Values(w.net.trace)) })
+	})
+	return got, trace
+}
+
+func (w *world) install(rng *rand.Rand) {
+	request := admin.PlanRequest{Queries: someQueries(rng, len(shapes)), Token: fmt.Sprint(rng.Uint64())}
+	for range 30 {
+		if planned, err := control.Ask(w.ctx, w.controllers(w.client), admin.InstallMethod, request); err == nil && planned.Fits {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	w.t.Fatal("a healthy cluster took no plan")
+}
+
+// rage starts faults until ctx ends, and then ends them all. It returns how many there were.
+func (w *world) rage(ctx context.Context, rng *rand.Rand) (faults int) {
+	type ongoing struct {
+		what  string
+		until time.Time
+		undo  func()
+	}
+	var all []ongoing
+	backups := map[*machine]disk{}
+	gap := 5*time.Second + upTo(rng, 30*time.Second)
+	undoBy := func(now time.Time) {
+		all = slices.DeleteFunc(all, func(f ongoing) bool {
+			if f.until.After(now) {
+				return false
+			}
+			time.Sleep(upTo(rng, time.Millisecond))
+			w.log.Info("END " + f.what)
+			f.undo()
+			return true
+		})
+	}
+	for next := time.Now().Add(upTo(rng, gap)); sleep(ctx, upTo(rng, 2*time.Second)); {
+		undoBy(time.Now())
+		if m := pick(rng, w.machines); rng.IntN(4) == 0 {
+			backups[m] = m.disk.snapshot()
+		}
+		if time.Now().After(next) {
+			time.Sleep(upTo(rng, time.Millisecond))
+			what, undo := w.fault(rng, backups)
+			w.log.Info("FAULT " + what)
+			all = append(all, ongoing{what, time.Now().Add(upTo(rng, pick(rng, []time.Duration{3 * time.Second, 90 * time.Second}))), undo})
+			next, faults = time.Now().Add(upTo(rng, gap)), faults+1
+		}
+	}
+	undoBy(time.Now().Add(time.Hour))
+	return faults
+}
+
+// send writes one host's samples: mostly on time, to its own agent, and once; sometimes late, elsewhere, or again.
+// It returns when ctx has ended and all of them are acknowledged.
+func (w *world) send(ctx context.Context, rng *rand.Rand, h *history, host int) {
+	agents := w.all("agent")
+	home, roams := pick(rng, agents), rng.IntN(3) == 0
+	// Some hosts join during the storm, and all bring a backlog.
+	sleep(ctx, upTo(rng, pick(rng, []time.Duration{time.Second, stormLasts})))
+	next := time.Now().Add(-upTo(rng, 10*time.Minute)).UnixMilli() / interval * interval
+	var due, held []int64
+	for deadline := time.Now().Add(stormLasts + 5*time.Minute); ctx.Err() == nil || len(due)+len(held) > 0; {
+		if time.Now().After(deadline) {
+			w.t.Errorf("host %d cannot write, long after the last fault", host)
+			return
+		}
+		for ; ctx.Err() == nil && next <= time.Now().UnixMilli(); next += interval {
+			if rng.IntN(5) == 0 {
+				held = append(held, next)
+			} else {
+				due = append(due, next)
+			}
+		}
+		if len(held) > 0 && (rng.IntN(3) == 0 || ctx.Err() != nil) {
+			i := rng.IntN(len(held))
+			if ctx.Err() != nil {
+				due, held = append(due, held...), nil
+			} else {
+				due, held = append(due, held[i]), slices.Delete(held, i, i+1)
+			}
+		}
+		if roams && rng.IntN(6) == 0 {
+			home = pick(rng, agents)
+		}
+		slices.Sort(due)
+		if life, agent, _ := w.process(home); agent != nil && len(due) > 0 {
+			h.sent(host, due)
+			patient, cancel := context.WithTimeout(life.ctx, 20*time.Second)
+			refusals, err := agent.Write(patient, seriesOf(host, due))
+			cancel()
+			if len(refusals) > 0 {
+				w.t.Errorf("good samples were refused: %+v", refusals)
+			}
+			if err == nil && life.ctx.Err() == nil {
+				w.log.Info("acknowledged", "host", host, "agent", home.id, "times", due)
+				if h.acknowledged(host, due); rng.IntN(10) != 0 {
+					due = nil
+				}
+			}
+		}
+		time.Sleep(upTo(rng, 12*time.Second))
+	}
+}
+
+func request(rng *rand.Rand, s shape) query.Request {
+	now := time.Now().UnixMilli()
+	r := query.Request{Query: s.expr, Start: now, End: now, MaxLag: time.Minute}
+	if rng.IntN(2) == 0 {
+		r.Step = pick(rng, []int64{15_000, 20_000, 60_000})
+		r.End = now - now%r.Step
+		r.Start = r.End - rng.Int64N((planHistory-time.Minute).Milliseconds()/r.Step)*r.Step
+	}
+	if rng.IntN(4) != 0 {
+		r.Source = query.FromSummary
+	}
+	return r
+}
+
+// query asks some engine something, in the background, and judges any answer.
+func (w *world) query(rng *rand.Rand, h *history) {
+	m, s := pick(rng, w.all("engine")), pick(rng, shapes)
+	r := request(rng, s)
+	w.clients.Go(func() {
+		if err := w.answer(m, s, r, h); err != nil {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.refused++
+		}
+	})
+}
+
+// answer fails the test on a wrong answer, and returns an error for none.
+func (w *world) answer(m *machine, s shape, r query.Request, h *history) error {
+	life, _, engine := w.process(m)
+	if engine == nil {
+		return errReset
+	}
+	ctx, cancel := context.WithTimeout(life.ctx, 10*time.Second)
+	defer cancel()
+	asked := time.Now()
+	a, err := engine.Queries.Query(ctx, r)
+	if err != nil {
+		return err
+	}
+	defer a.Close()
+	if err := h.check(s, r, a, asked, m.worst.Load()); err != nil {
+		w.t.Errorf("at %d, %s gave a wrong answer to %+v (%s, generation %d, as of %d): %v", asked.UnixMilli(), m.id, r, a.Source, a.Generation, a.AsOf, err)
+	}
+	return nil
+}
+
+// settle checks that, with all faults over, every engine serves every query from summaries that hold every sample,
+// and that the raw store holds them too.
+func (w *world) settle(rng *rand.Rand, h *history) {
+	time.Sleep(35 * time.Second)
+	for _, m := range w.all("engine") {
+		_, err := control.Ask(w.ctx, w.controllers(w.client), admin.DrainMethod, admin.DrainRequest{Node: m.id, Action: admin.Undrain})
+		require.NoError(w.t, err)
+		m.worst.Store(0)
+	}
+	if rng.IntN(2) == 0 {
+		w.install(rng)
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, 2*time.Minute)
+	defer cancel()
+	_, _, engine := w.process(w.all("engine")[0])
+	generation, err := engine.Wait(ctx)
+	require.NoError(w.t, err)
+	if generation == 0 {
+		return // the only rollout was aborted
+	}
+	end := time.Now().Add(-30*time.Second).UnixMilli() / 60_000 * 60_000
+	for _, q := range engine.Active().Queries {
+		s := shapes[slices.IndexFunc(shapes, func(s shape) bool { return s.expr == q.Expr })]
+		for _, source := range []query.Source{query.FromSummary, query.FromRaw} {
+			for _, m := range w.all("engine") {
+				r := query.Request{Query: s.expr, Start: end - (planHistory - 2*time.Minute).Milliseconds(), End: end, Step: 20_000, MaxLag: time.Minute, Source: source}
+				require.NoError(w.t, w.answer(m, s, r, h), "%s: %+v", m.id, r)
+			}
+		}
+	}
+}

@@ -1,0 +1,272 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/alecthomas/units"
+	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pellucid-freight/terrace/internal/agent"
+	"github.com/pellucid-freight/terrace/internal/agent/memdisk"
+	"github.com/pellucid-freight/terrace/internal/aggregator"
+	"github.com/pellucid-freight/terrace/internal/catalog"
+	"github.com/pellucid-freight/terrace/internal/columns"
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/controller"
+	"github.com/pellucid-freight/terrace/internal/controller/store"
+	"github.com/pellucid-freight/terrace/internal/engine"
+	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// world is one simulated cluster.
+type world struct {
+	t       *testing.T
+	ctx     context.Context
+	net     *network
+	raw     *rawstore.Memory
+	catalog *store.Memory
+	sharded bool
+	// emptyDir is given to the engines' stores, which never write to it.
+	emptyDir string
+	log      *slog.Logger
+	machines []*machine
+	client   *life
+	// wrongClock is the one machine whose clock is off, if any is.
+	wrongClock       *machine
+	running, clients sync.WaitGroup
+}
+
+// machine is a node's disk and clock, and whichever process runs on it.
+type machine struct {
+	id, role string
+	skew     atomic.Int64
+	// worst is the most that the clock has been off, in milliseconds.
+	worst atomic.Int64
+	disk  disk
+
+	mu     sync.Mutex
+	life   *life
+	agent  *agent.Agent
+	engine *engine.Engine
+}
+
+func (m *machine) clock() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
+
+func (m *machine) setSkew(skew time.Duration) {
+	m.skew.Store(int64(skew))
+	m.worst.Store(max(m.worst.Load(), skew.Abs().Milliseconds()))
+}
+
+// disk holds what survives a crash.
+type disk struct {
+	agent *memdisk.Disk
+	files *files
+}
+
+func newDisk() disk { return disk{memdisk.New(), &files{}} }
+
+func (d disk) snapshot() disk {
+	d.files.mu.Lock()
+	defer d.files.mu.Unlock()
+	return disk{d.agent.Snapshot(), &files{state: d.files.state, puts: d.files.puts}}
+}
+
+// files are an aggregator's or engine's: its two state files, and the panes it has flushed.
+type files struct {
+	mu    sync.Mutex
+	state [2][]byte
+	puts  []put
+}
+
+type put struct {
+	key   pane.Key
+	parts [][]*summary.Block
+}
+
+type keeper[T any] struct {
+	life  *life
+	files *files
+	slot  int
+}
+
+func (k keeper[T]) Load() (value T, err error) {
+	k.files.mu.Lock()
+	defer k.files.mu.Unlock()
+	if k.files.state[k.slot] == nil {
+		return value, fs.ErrNotExist
+	}
+	return value, wire.Decoder.Unmarshal(k.files.state[k.slot], &value)
+}
+
+func (k keeper[T]) Save(value T) (err error) {
+	k.files.mu.Lock()
+	defer k.files.mu.Unlock()
+	if k.life.ctx.Err() == nil {
+		k.files.state[k.slot], err = cbor.Marshal(value)
+	}
+	return err
+}
+
+// panes is the real column store, with files in place of its directory.
+type panes struct {
+	*columns.Store
+	life  *life
+	files *files
+
+	mu       sync.Mutex
+	unsynced []put
+}
+
+func (p *panes) Put(s *plan.Summary, parts [][]*summary.Block) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	err := p.Store.Put(s, parts)
+	if err == nil {
+		p.unsynced = append(p.unsynced, put{s.Key, parts})
+	}
+	return err
+}
+
+func (p *panes) Flush() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.files.mu.Lock()
+	defer p.files.mu.Unlock()
+	if p.life.ctx.Err() == nil {
+		p.files.puts, p.unsynced = slices.Concat(p.files.puts, p.unsynced), nil
+	}
+	return nil
+}
+
+func (p *panes) Load(s *plan.Summary) (held pane.Spans) {
+	p.files.mu.Lock()
+	defer p.files.mu.Unlock()
+	for _, saved := range p.files.puts {
+		if saved.key == s.Key && p.Store.Put(s, saved.parts) == nil {
+			for _, b := range saved.parts[0] {
+				held = held.Union(pane.Set(s.Grid.Snap(pane.Span{From: b.Times[0], To: b.Times[len(b.Times)-1]})))
+			}
+		}
+	}
+	return held
+}
+
+func (w *world) add(role string, count int) {
+	for i := range count {
+		m := &machine{id: fmt.Sprintf("%s-%d", role, i), role: role, disk: newDisk()}
+		if role == "raw" {
+			m.id = role
+		}
+		w.machines = append(w.machines, m)
+	}
+}
+
+func (w *world) all(role string) []*machine {
+	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !strings.HasPrefix(m.role, role) })
+}
+
+func (w *world) newLife(id string) *life {
+	l := &life{net: w.net, id: id}
+	l.ctx, l.end = context.WithCancel(w.ctx)
+	wire.ServePing(l)
+	w.net.change(func() { w.net.lives[id] = l })
+	return l
+}
+
+func (w *world) controllers(l *life) *control.Client {
+	client := &control.Client{Transport: l}
+	for _, m := range w.all("controller") {
+		client.URLs = append(client.URLs, m.id)
+	}
+	return client
+}
+
+// start runs a process on m, unless one is running.
+func (w *world) start(m *machine) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.life != nil {
+		return
+	}
+	l := w.newLife(m.id)
+	m.life = l
+	n := &node.Node{ID: m.id, URL: m.id, Peers: l, Transport: l, Log: w.log.With("id", m.id), Metrics: prometheus.NewRegistry()}
+	raw, controllers := rawClient{l, w.raw, w.sharded}, w.controllers(l)
+	follower := func() *catalog.Follower {
+		return catalog.NewFollower(controllers, raw, keeper[catalog.State]{l, m.disk.files, 0}, n.Log)
+	}
+	run := func() error { return nil }
+	switch m.role {
+	case "controller":
+		run = func() error { return controller.Serve(l.ctx, n, raw, w.catalog, controller.Options{}) }
+	case "agent":
+		a := agent.New(agent.Options{
+			ID: m.id, URL: m.id, Budget: int64(48 * units.MiB), Disk: m.disk.agent.Mount(nil), Raw: raw, Foreign: w.sharded, Log: n.Log, Clock: m.clock,
+			Enrol: func(ctx context.Context, r control.EnrolRequest) (control.EnrolReply, error) {
+				return control.Ask(ctx, controllers, control.Enrol, r)
+			},
+		})
+		a.Serve(l)
+		m.agent, run = a, func() error { return a.Run(l.ctx) }
+	case "aggregator":
+		a := aggregator.New(n, follower(), raw, aggregator.Config{Memory: 2 * units.GiB}, m.clock)
+		run = func() error { a.Run(l.ctx); return nil }
+	case "engine":
+		store, err := columns.Open(w.emptyDir, n.Log)
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		e := engine.New(n, engine.Env{
+			Follower: follower(), Raw: raw, Store: &panes{Store: store, life: l, files: m.disk.files},
+			Checkpoint: keeper[engine.Checkpoint]{l, m.disk.files, 1}, Clock: m.clock,
+		}, engine.Config{Memory: 12 * units.GiB})
+		m.engine, run = e, func() error { e.Run(l.ctx); return nil }
+	}
+	w.running.Go(func() {
+		if err := run(); err != nil && l.ctx.Err() == nil {
+			w.t.Errorf("%s stopped by itself: %v", m.id, err)
+		}
+	})
+}
+
+// crash ends m's process, and loses what it had not synced.
+func (w *world) crash(m *machine, rng *rand.Rand) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.life == nil {
+		return
+	}
+	m.disk.agent.Crash(rng)
+	w.net.change(func() { delete(w.net.lives, m.id) })
+	m.life.end()
+	m.life, m.agent, m.engine = nil, nil, nil
+}
+
+// process returns what runs on m now, or nothing while m is paused.
+func (w *world) process(m *machine) (*life, *agent.Agent, *engine.Engine) {
+	w.net.mu.Lock()
+	paused := w.net.paused[m.id]
+	w.net.mu.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if paused {
+		return nil, nil, nil
+	}
+	return m.life, m.agent, m.engine
+}
