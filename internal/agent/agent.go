@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -60,6 +59,7 @@ type Agent struct {
 	// recovered is closed once the disk has been compared with the raw store.
 	// The fields that follow are set before that, and never change.
 	recovered    chan struct{}
+	abort        context.CancelCauseFunc
 	member       string
 	sourceLabels plan.SourceLabels
 	log          *writeLog
@@ -120,23 +120,27 @@ func New(opts Options) *Agent {
 // Run works until ctx ends, and then checkpoints. It outlasts any failure of the disk, the raw store or the
 // controller. Its only error is that the controller has given the agent a new identity, which takes a restart.
 func (a *Agent) Run(ctx context.Context) error {
-	err := a.persist(ctx, 0, a.identify)
-	if err == nil {
+	ctx, a.abort = context.WithCancelCause(ctx)
+	defer a.abort(nil)
+	// Each step fails only when ctx ends.
+	identified := a.persist(ctx, 0, a.identify) == nil
+	if identified {
 		defer a.local.close()
-		err = a.recover(ctx)
 	}
-	if err != nil {
-		close(a.stopped)
-		return nil // Start-up fails only when ctx ends, which is a clean stop.
+	var background sync.WaitGroup
+	if identified && a.recover(ctx) == nil {
+		background.Go(func() { a.runKeeper(ctx) })
+		background.Go(func() { a.runClerk(ctx) })
+		a.runWriter(ctx)
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { a.runWriter(ctx); close(a.stopped); return nil })
-	group.Go(func() error { a.runKeeper(ctx); return nil })
-	group.Go(func() error { return a.runClerk(ctx) })
-	if err := group.Wait(); err != nil {
-		return err
+	close(a.stopped)
+	background.Wait()
+	if errors.Is(context.Cause(ctx), errRenamed) {
+		return errors.Join(errRenamed, a.opts.Disk.Remove(stateFile))
 	}
-	a.checkpoint()
+	if a.isRecovered() {
+		a.checkpoint()
+	}
 	return nil
 }
 

@@ -63,8 +63,6 @@ type claims struct {
 	// enrolling is held across each call to the controller and the changes that follow from its reply.
 	enrolling gate
 	saving    gate
-	// renamed is signalled when the controller contradicts the identity on the disk.
-	renamed signal
 
 	mu sync.Mutex
 	state
@@ -81,7 +79,7 @@ type claims struct {
 }
 
 func newClaims(disk Disk, wall wall, s state) *claims {
-	c := &claims{disk: disk, wall: wall, enrolling: newGate(), saving: newGate(), renamed: newSignal(), state: s, alive: time.Now()}
+	c := &claims{disk: disk, wall: wall, enrolling: newGate(), saving: newGate(), state: s, alive: time.Now()}
 	c.Claims = make(map[plan.Source]claim, len(s.Claims))
 	for source, cl := range s.Claims {
 		cl.written = time.Now()

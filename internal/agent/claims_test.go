@@ -145,3 +145,17 @@ func TestNewSourceWithEarlierSamples(t *testing.T) {
 		require.Greater(t, h.changes(pull.Now).Position, w.markers[n].Position)
 	})
 }
+
+func TestRenamedAgentStopsAndEnrolsAfresh(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.write(point("x", "one", now(), 1))
+		w.locked(func() { w.suffix = "~2" })
+		h.refuse(point("x", "two", now(), 1))
+		<-h.done
+		require.ErrorContains(t, h.exit, "another name")
+		h.boot()
+		_, err := h.agent.Changes(t.Context(), pull.ChangesRequest{Member: "a~2", After: pull.Now})
+		require.NoError(t, err)
+	})
+}

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -15,17 +14,13 @@ import (
 const clerkInterval = time.Minute
 
 // runClerk tells the controller where the agent is and what its budget is, and then releases idle claims.
-func (a *Agent) runClerk(ctx context.Context) error {
+func (a *Agent) runClerk(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for greeted, pause := false, time.Second; ; pause = min(2*pause, clerkInterval) {
 		select {
 		case <-ctx.Done():
-			return nil
-		case <-a.claims.renamed:
-			// The gate stays shut, so that nothing brings the file back.
-			a.claims.saving.lock()
-			return errors.Join(errRenamed, a.opts.Disk.Remove(stateFile))
+			return
 		case <-timer.C:
 		}
 		var err error

@@ -204,7 +204,7 @@ func (a *Agent) enrol(ctx context.Context, request control.EnrolRequest) (contro
 	defer c.mu.Unlock()
 	if reply.Member != a.member || !slices.Equal(reply.SourceLabels, a.sourceLabels) {
 		c.doubt()
-		c.renamed.send()
+		a.abort(errRenamed)
 		return reply, errRenamed
 	}
 	held := slices.Sorted(slices.Values(reply.Held))

@@ -48,7 +48,9 @@ type world struct {
 	markers []rawstore.Marker
 	arrived map[sampleID]int
 	sources map[plan.Source]*plan.Enrolment
-	fences  map[string]plan.Position
+	// suffix renames every member.
+	suffix string
+	fences map[string]plan.Position
 }
 
 func simulate(t *testing.T, seed uint64, story func(*testing.T, *world)) {
@@ -143,6 +145,7 @@ type life struct {
 	kill   context.CancelFunc
 	cancel context.CancelFunc
 	done   chan struct{}
+	exit   error
 }
 
 func (w *world) host(id string) *host {
@@ -165,7 +168,7 @@ func (h *host) boot() {
 	h.life = l
 	go func() {
 		defer close(l.done)
-		assert.NoError(h.t, l.agent.Run(ctx))
+		l.exit = l.agent.Run(ctx)
 	}()
 	synctest.Wait()
 }
@@ -174,6 +177,7 @@ func (h *host) boot() {
 func (h *host) crash() {
 	h.kill()
 	<-h.done
+	assert.NoError(h.t, h.exit)
 	h.locked(func() { h.disk.Crash(h.rng) })
 }
 
@@ -213,6 +217,7 @@ func (l *life) enrol(_ context.Context, r control.EnrolRequest) (control.EnrolRe
 	}
 	w := l.host.world
 	w.locked(func() {
+		reply.Member += w.suffix
 		for _, source := range r.Release {
 			if holds(w.sources[source], r.Agent) && r.Position > w.fences[r.Agent+string(source)] {
 				w.setClaim(source, r.Agent, 0, now())
