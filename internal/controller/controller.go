@@ -70,7 +70,7 @@ func newController(n *node.Node, raw rawstore.Store, options Options) *controlle
 		reported: make(chan struct{}, 1),
 	}
 	c.leader = leader{controller: c, handlers: map[string]wire.Handler{}}
-	c.peers.Store(&peers{})
+	c.peers.Store(&peers{at: time.Now()})
 	return c
 }
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -168,6 +169,25 @@ func TestTheClusterAgesOnlyAsTimePassesUnderOneLeader(t *testing.T) {
 		c.store.SetLeader("c1")
 		time.Sleep(30 * time.Minute)
 		require.EqualValues(t, (40 * time.Minute).Milliseconds(), c.state().Age(), "each leader's first period is not counted")
+	})
+}
+
+func TestPositionsFollowTheMedianClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		behind := func(id string, by time.Duration) {
+			clockMethod.Handle(endpoint{c.net, id}, func(context.Context, wire.Empty) (clockReply, error) {
+				return clockReply{time.Now().Add(-by).UnixMilli(), true}, nil
+			})
+			time.Sleep(3 * time.Second)
+		}
+		behind("c1", 24*time.Hour)
+		behind("c2", 24*time.Hour) // which is to say that the leader is a day ahead
+		ask(c, control.Enrol, claiming("a", "host=a"))
+		require.InDelta(t, time.Now().Add(-24*time.Hour).UnixMilli(), int64(c.catalog().Position), 1000)
+		behind("c2", 0)
+		ask(c, control.Enrol, claiming("b", "host=b"))
+		require.InDelta(t, time.Now().UnixMilli(), int64(c.catalog().Position), 1000)
 	})
 }
 

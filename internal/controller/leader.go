@@ -2,9 +2,6 @@ package controller
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
@@ -87,67 +84,4 @@ func (c *controller) lead(ctx context.Context, f func(*rules.State)) error {
 		f(s)
 		return nil
 	})
-}
-
-var clockMethod = wire.Method[wire.Empty, int64]{Name: "controller/clock"}
-
-func (c *controller) clock(context.Context, wire.Empty) (int64, error) {
-	return time.Now().UnixMilli(), c.replica.trouble()
-}
-
-// peers is what a replica last heard from the others.
-type peers struct {
-	// skew corrects this replica's clock to the median of them all.
-	skew int64
-	// silent are the ids of those that did not answer, or cannot serve.
-	silent []string
-}
-
-// now is the cluster's time. Positions follow it and never fall, and the raw store refuses a marker
-// from the future, so one replica's fast clock could otherwise stop enrolment until time caught up with it.
-func (c *controller) now() int64 { return time.Now().UnixMilli() + c.peers.Load().skew }
-
-func (c *controller) watchPeers(ctx context.Context) {
-	for pause(ctx, 2*time.Second) {
-		c.askPeers(ctx)
-	}
-}
-
-func (c *controller) askPeers(ctx context.Context) {
-	const timeout, tolerance = 500 * time.Millisecond, 2000
-	var urls map[string]string
-	if c.replica.peek(func(s *rules.State) { urls = s.Replicas() }) != nil {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	var (
-		mu    sync.Mutex
-		calls sync.WaitGroup
-		heard peers
-		skews = []int64{0}
-	)
-	for _, id := range slices.Sorted(maps.Keys(urls)) {
-		if id == c.node.ID {
-			continue
-		}
-		calls.Go(func() {
-			clock, err := clockMethod.Call(ctx, c.node.Transport, wire.Peer{ID: id, URL: urls[id]}, wire.Empty{})
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				heard.silent = append(heard.silent, id)
-			} else {
-				skews = append(skews, clock-time.Now().UnixMilli())
-			}
-		})
-	}
-	calls.Wait()
-	slices.Sort(heard.silent)
-	slices.Sort(skews)
-	// Of two clocks the slower is taken: a position that is too low is only raised by one.
-	if skew := skews[(len(skews)-1)/2]; max(skew, -skew) > tolerance {
-		heard.skew = skew
-	}
-	c.peers.Store(&heard)
 }
