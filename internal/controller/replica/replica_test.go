@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,6 +17,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.uber.org/zap"
 
 	"github.com/pellucid-freight/terrace/internal/controller/store"
 )
@@ -28,6 +31,7 @@ type cluster struct {
 	replicas map[string]*Replica
 	stops    map[string]func()
 	acked    []string
+	tls      TLS
 }
 
 func newCluster(t *testing.T, ids ...string) *cluster {
@@ -48,7 +52,7 @@ func (c *cluster) disk(id string) string { return filepath.Join(c.dir, id, "etcd
 func (c *cluster) start(ids ...string) {
 	for _, id := range ids {
 		log := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("id", id)
-		r, err := New(Config{ID: id, Dir: c.disk(id), Cluster: c.urls, Log: log, Vouched: func() bool { return true }})
+		r, err := New(Config{ID: id, Dir: c.disk(id), Cluster: c.urls, TLS: c.tls, Log: log, Vouched: func() bool { return true }})
 		require.NoError(c.t, err)
 		ctx, cancel := context.WithCancel(context.Background())
 		var run sync.WaitGroup
@@ -66,7 +70,7 @@ func (c *cluster) stop(ids ...string) {
 
 func (c *cluster) write(via string) {
 	c.t.Helper()
-	key, began := fmt.Sprintf("key-%d", len(c.acked)), time.Now()
+	key := fmt.Sprintf("key-%d", len(c.acked))
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
@@ -75,7 +79,6 @@ func (c *cluster) write(via string) {
 		_, err = c.replicas[via].Commit(ctx, base, []store.Write{{Key: key, Value: []byte("v")}})
 		require.NoError(t, err)
 	}, time.Minute, 20*time.Millisecond)
-	c.t.Logf("wrote through %s in %s", via, time.Since(began))
 	c.acked = append(c.acked, key)
 }
 
@@ -166,6 +169,76 @@ func TestAllRestartAtOnceWithOneDiskCorrupt(t *testing.T) {
 	c.corrupt("a", "db", ".wal")
 	c.start("a", "b", "c")
 	c.holdsAll("a", "b", "c")
+}
+
+func TestAReplicaJoinsFromASnapshotAndRestartsFromIt(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.start("a", "b", "c")
+	c.holdsAll("c")
+	c.stop("c")
+	c.holdsAll("a", "b")
+	var fillers sync.WaitGroup
+	for range 50 {
+		fillers.Go(func() {
+			for range 50 { // a commit that conflicts is in the log too
+				_, err := c.replicas["a"].Commit(t.Context(), 1, nil)
+				assert.Error(t, err)
+			}
+		})
+	}
+	fillers.Wait()
+	c.start("c")
+	c.holdsAll("c")
+	c.stop("a", "b", "c")
+	c.start("b", "c")
+	c.holdsAll("b", "c")
+	require.NoDirExists(t, c.disk("c")+".damaged")
+}
+
+func TestADamagedRecordMakesAReplicaJoinAgain(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+	before := c.replicas["c"].running().MemberID()
+	require.ErrorIs(t, c.replicas["c"].Follow(t.Context(), func(store.Update) error { return store.ErrDamaged }), store.ErrDamaged)
+	c.holdsAll("c")
+	require.NotEqual(t, before, c.replicas["c"].running().MemberID())
+}
+
+func TestReplicasTalkOverMutualTLS(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	files, err := transport.SelfCert(zap.NewNop(), t.TempDir(), []string{"127.0.0.1:0"}, 1, x509.ExtKeyUsageClientAuth)
+	require.NoError(t, err)
+	c.tls = TLS{CertFile: files.CertFile, KeyFile: files.KeyFile, CAFile: files.CertFile}
+	for id, url := range c.urls {
+		c.urls[id] = strings.Replace(url, "http", "https", 1)
+	}
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+	c.stop("c")
+	c.start("c")
+	c.holdsAll("c")
+}
+
+func TestAReplicaIsReplacedAtAnotherAddress(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "spare")
+	spare := c.urls["spare"]
+	delete(c.urls, "spare")
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+	c.stop("c")
+	require.NoError(t, os.RemoveAll(c.disk("c")))
+	c.urls = maps.Clone(c.urls)
+	c.urls["c"] = spare
+	for _, id := range []string{"a", "b"} {
+		c.stop(id)
+		c.start(id)
+		c.holdsAll(id)
+	}
+	c.start("c")
+	c.holdsAll("c")
+	c.stop("a")
+	c.holdsAll("b", "c")
 }
 
 func TestEmptyReplicasWaitForTheOneWithADisk(t *testing.T) {
