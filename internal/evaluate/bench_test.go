@@ -1,13 +1,16 @@
 package evaluate_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"math"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
@@ -28,6 +31,9 @@ import (
 type simulatedHost struct {
 	*fleet.Host
 	row []float64
+	// series are those of the scrapes before until.
+	series []fleet.Series
+	until  int64
 }
 
 func (h *simulatedHost) scrape(n int64) (batch []rawstore.Series) {
@@ -35,7 +41,13 @@ func (h *simulatedHost) scrape(n int64) (batch []rawstore.Series) {
 		return nil
 	}
 	h.Fill(n, h.row)
-	for _, s := range h.Series(n, n) {
+	if n >= h.until || n < h.until-100 {
+		h.series, h.until = h.Series(n, n+99), n+100
+	}
+	for _, s := range h.series {
+		if n < s.First || n > s.Last+1 {
+			continue
+		}
 		sample := rawstore.Sample{T: h.Time(n), F: h.row[s.Column]}
 		if n > s.Last {
 			sample.F = math.Float64frombits(value.StaleNaN)
@@ -86,26 +98,22 @@ func BenchmarkAgent(b *testing.B) {
 	require.NoError(b, err)
 	defer store.Close()
 
-	next := host.Scrape(now - 48*hour)
-	write := func(b *testing.B) int {
-		b.StopTimer()
-		batch := host.scrape(next)
-		b.StartTimer()
+	var written int
+	var spent time.Duration
+	for n := host.Scrape(now - 48*hour); host.Time(n) <= now; n++ {
+		batch := host.scrape(n)
+		began := time.Now()
 		refusals, err := store.Check(batch)
-		require.NoError(b, err)
+		require.NoError(b, errors.Join(err, store.Add(batch)))
 		require.Empty(b, refusals)
-		require.NoError(b, store.Add(batch))
-		if next++; host.Time(next)%(5*minute) < host.Interval {
+		if host.Time(n)%(5*minute) < host.Interval {
 			require.NoError(b, store.Sync(nil))
 		}
-		return len(batch)
+		written, spent = written+len(batch), spent+time.Since(began)
 	}
-	var written int
-	for b.ResetTimer(); host.Time(next) <= now; {
-		written += write(b)
-	}
+	host.series, host.until = nil, 0
 	b.Logf("%d summaries; %d samples at %d ms, %.0f ns each to check, add and sync; heap %.1f MiB; disk %.1f MB",
-		len(p.Summaries), written, host.Interval, float64(b.Elapsed())/float64(written), liveHeap()-before, diskBytes(b, dir)/1e6)
+		len(p.Summaries), written, host.Interval, float64(spent)/float64(written), liveHeap()-before, diskBytes(b, dir)/1e6)
 
 	e, err := evaluate.Prepare(p)
 	require.NoError(b, err)
@@ -134,6 +142,12 @@ func BenchmarkAgent(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
 			ask(b, all(now, now))
+		}
+	})
+	b.Run("live-to-1h", func(b *testing.B) {
+		wants := slices.DeleteFunc(all(now, now), func(w pull.Want) bool { return p.Summary(w.Key).Reach > hour })
+		for b.Loop() {
+			ask(b, wants)
 		}
 	})
 	for _, hours := range []int64{1, 24} {

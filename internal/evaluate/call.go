@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
@@ -33,12 +31,6 @@ type call struct {
 	planned int64
 	// watchAll and sawTyped are the call's view of Evaluator.typed, and its own evidence.
 	watchAll, sawTyped bool
-}
-
-// isTyped reports whether a series has labels that PromQL drops with the name. Two series of one metric
-// can then end up with the same labels.
-func isTyped(ls labels.Labels) bool {
-	return ls.Has(model.MetricTypeLabel) || ls.Has(model.MetricUnitLabel)
 }
 
 func (c *call) run(ctx context.Context, q storage.Queryable, wants []pull.Want) {
@@ -87,7 +79,7 @@ func (c *call) start(j *job, want pull.Want) error {
 	j.builder, j.held = summary.NewBuilder(s, j.times, want.Part), make([][]storage.Series, len(j.input.leaves))
 	j.meter()
 	for i := range j.input.leaves {
-		c.addTask(feed{j, i})
+		c.addTask(&feed{job: j, leaf: i})
 	}
 	return nil
 }
@@ -106,7 +98,7 @@ func (in *input) expectedBytes(grid pane.Grid, span pane.Span) int64 {
 	return bytes
 }
 
-func (c *call) addTask(f feed) {
+func (c *call) addTask(f *feed) {
 	s, l, times := f.job.summary, &f.job.input.leaves[f.leaf], f.job.times
 	span := pane.Span{From: times[0], To: times[len(times)-1]}
 	if len(l.within) > 0 {
@@ -116,9 +108,9 @@ func (c *call) addTask(f feed) {
 		}
 	}
 	first, last := times[0], times[len(times)-1]
-	t := &task{selector: l.selector, pipeline: l.pipeline, times: times, span: l.reads(first, last), core: l.reads(last, first), feeds: []feed{f}}
+	t := &task{selector: l.selector, pipeline: l.pipeline, times: times, span: l.reads(first, last), core: l.reads(last, first), feeds: []*feed{f}}
 	switch p := l.pipeline; {
-	case s.Kind == plan.Pooled:
+	case s.Kind == plan.Pooled: // with no window, these two have no core
 		t.span.From = s.Grid.Floor(first-1) + 1
 	case s.Kind == plan.Increase:
 		t.span.From = first - s.Reach
@@ -151,8 +143,9 @@ func (c *call) read(ctx context.Context, q storage.Queryable) (err error) {
 	defer func() { err = errors.Join(err, querier.Close()) }()
 	snapshot, local := querier.(*samples.Snapshot)
 	r := &scanner{call: c}
-	for _, r.scan = range planScans(c.tasks, local) {
+	for _, scan := range planScans(c.tasks, local) {
 		var err error
+		r.begin(scan)
 		switch {
 		case !slices.ContainsFunc(r.scan.tasks, (*task).wanted):
 		case local:

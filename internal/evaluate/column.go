@@ -57,12 +57,8 @@ type machine struct {
 }
 
 // evaluate fills the column with the selector or the call of p, before its steps.
-func (m *machine) evaluate(p *pipeline, run *samples.Run, times []int64) {
-	m.from, m.to = 0, 0
-	span := run.Span()
-	if span.Empty() {
-		return
-	}
+func (m *machine) evaluate(p *pipeline, s *series, times []int64) {
+	run, span := &s.run, s.span
 	// Only the times that can see the series cost anything, however many short series there are.
 	m.from, m.to = search(times, span.From+p.offset), search(times, span.To+p.offset+p.window)
 	if m.from == m.to {
@@ -85,6 +81,12 @@ func (m *machine) evaluate(p *pipeline, run *samples.Run, times []int64) {
 
 // search returns the index of the first time at or after t.
 func search(times []int64, t int64) int {
+	switch n := len(times); { // the usual answers, for a live pane
+	case n == 0 || t <= times[0]:
+		return 0
+	case t > times[n-1]:
+		return n
+	}
 	i, _ := slices.BinarySearch(times, t)
 	return i
 }
@@ -115,7 +117,10 @@ func (m *machine) slide(p *pipeline, run *samples.Run, times []int64) {
 	w, t := &m.window, run.T
 	span := p.reads(times[m.from], times[m.to-1])
 	w.reset(p, run, search(t, span.From), search(t, span.To+1))
-	lo, hi := w.lo, search(t, times[m.from]-p.offset)
+	lo, hi := w.lo, w.hi
+	if m.to-m.from > 1 {
+		hi = search(t, times[m.from]-p.offset)
+	}
 	for i := m.from; i < m.to; i++ {
 		end := times[i] - p.offset
 		start := end - p.window

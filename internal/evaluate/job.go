@@ -75,20 +75,20 @@ func (j *job) isLocal(s *series) bool {
 	return true
 }
 
-// takeColumn takes the values of one series of a leaf, which has the labels ls there.
-func (j *job) takeColumn(leaf int, s *series, ls labels.Labels, times []int64, c *column) {
+// takeColumn takes the values of one series of a leaf.
+func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *column) {
 	if j.err != nil {
 		return
 	}
 	local := j.isLocal(s)
 	for i := c.from; i < c.to; i++ {
 		if state := c.states[i]; state == isUndecided || !local && state != isAbsent {
-			j.undecide(leaf, pane.Span{From: times[i], To: times[i]})
+			j.undecide(f.leaf, pane.Span{From: times[i], To: times[i]})
 		}
 	}
 	if j.input.rest != "" {
-		j.hold(leaf, ls, runOf(times, c))
-	} else if ref, ok := j.builder.Series(ls); ok {
+		j.hold(f.leaf, s.labels(nameless), runOf(times, c))
+	} else if ref, ok := f.ref(s, nameless); ok {
 		for i := c.from; i < c.to; i++ {
 			if c.states[i] == isFloat {
 				j.builder.Add(ref, i, c.floats[i])
@@ -126,29 +126,29 @@ func (j *job) hold(leaf int, ls labels.Labels, run *samples.Run) {
 }
 
 // takeSamples takes one series of a leaf that has no pipeline. The run is not empty, and is not the job's to keep.
-func (j *job) takeSamples(leaf int, s *series, run *samples.Run) {
+func (j *job) takeSamples(f *feed, s *series, run *samples.Run) {
 	switch {
 	case j.err != nil:
 		return
 	case j.input.rest != "":
-		if l, span := j.input.leaves[leaf], run.Span(); !j.isLocal(s) {
-			j.undecide(leaf, pane.Span{From: span.From + l.offset, To: span.To + l.offset + l.window - 1})
+		if l, span := j.input.leaves[f.leaf], run.Span(); !j.isLocal(s) {
+			j.undecide(f.leaf, pane.Span{From: span.From + l.offset, To: span.To + l.offset + l.window - 1})
 		}
-		j.hold(leaf, s.labels, &samples.Run{T: slices.Clone(run.T), V: slices.Clone(run.V), Others: slices.Clone(run.Others)})
+		j.hold(f.leaf, s.labels(false), &samples.Run{T: slices.Clone(run.T), V: slices.Clone(run.V), Others: slices.Clone(run.Others)})
 	case j.summary.Kind == plan.Pooled:
-		j.pool(s, run)
+		j.pool(f, s, run)
 	default:
-		j.increase(s, run)
+		j.increase(f, s, run)
 	}
 	j.meter()
 }
 
 // pool adds each float to the first pane at or after it. As in quantile_over_time, histograms do not count.
-func (j *job) pool(s *series, run *samples.Run) {
+func (j *job) pool(f *feed, s *series, run *samples.Run) {
 	if len(run.T) == 0 {
 		return
 	}
-	ref, ok := j.builder.Series(s.labels)
+	ref, ok := f.ref(s, false)
 	if !ok {
 		return
 	}
@@ -162,14 +162,14 @@ func (j *job) pool(s *series, run *samples.Run) {
 }
 
 // increase hands on the floats. The increase of a native histogram is left to the raw store.
-func (j *job) increase(s *series, run *samples.Run) {
+func (j *job) increase(f *feed, s *series, run *samples.Run) {
 	for _, other := range run.Others {
 		if other.T > j.summary.Grid.Floor(j.times[0]-1) && !samples.IsStale(other) {
 			j.builder.Undecided(search(j.times, other.T))
 		}
 	}
 	if len(run.T) > 0 {
-		if ref, ok := j.builder.Series(s.labels); ok {
+		if ref, ok := f.ref(s, false); ok {
 			j.builder.AddSamples(ref, run.T, run.V)
 		}
 	}

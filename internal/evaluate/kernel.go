@@ -2,7 +2,6 @@ package evaluate
 
 import (
 	"math"
-	"time"
 
 	"github.com/prometheus/prometheus/util/kahansum"
 
@@ -18,32 +17,36 @@ type kernel struct {
 	prepare func(w *window)
 	// at is called for each window that is not empty.
 	at func(w *window) (v float64, present bool)
-	// outlined reports whether an outline will do for a chunk that lies inside every window. Nil means never.
-	outlined func(d *samples.Digest, strict bool) bool
+	// need is what the kernel needs of the samples that lie inside every window.
+	need samples.Need
 }
 
 var kernels = map[string]*kernel{
-	"rate":     {markFalls, func(w *window) (float64, bool) { return w.extrapolate(true, w.seconds) }, rises},
-	"increase": {markFalls, func(w *window) (float64, bool) { return w.extrapolate(true, 1) }, rises},
-	"delta":    {nil, func(w *window) (float64, bool) { return w.extrapolate(false, 1) }, always},
-	"irate":    {nil, (*window).irate, nil},
-	"idelta":   {nil, (*window).idelta, nil},
-	"resets":   {markFalls, (*window).countMarks, rises},
-	"changes":  {markChanges, (*window).countMarks, func(d *samples.Digest, _ bool) bool { return d.Min == d.Max }},
+	"rate":     {markFalls, func(w *window) (float64, bool) { return w.extrapolate(true, w.seconds) }, samples.NeedFalls},
+	"increase": {markFalls, func(w *window) (float64, bool) { return w.extrapolate(true, 1) }, samples.NeedFalls},
+	"delta":    {nil, func(w *window) (float64, bool) { return w.extrapolate(false, 1) }, samples.NeedEnds},
+	"irate":    {nil, (*window).irate, samples.NeedSamples},
+	"idelta":   {nil, (*window).idelta, samples.NeedSamples},
+	"resets":   {markFalls, (*window).countMarks, samples.NeedFalls},
+	"changes":  {markChanges, (*window).countMarks, samples.NeedSamples},
 
-	"count_over_time":   {nil, func(w *window) (float64, bool) { return float64(w.count()), true }, always},
-	"present_over_time": {nil, func(*window) (float64, bool) { return 1, true }, always},
-	"first_over_time":   {nil, func(w *window) (float64, bool) { return w.run.V[w.lo], true }, always},
-	"last_over_time":    {nil, func(w *window) (float64, bool) { return w.run.V[w.hi-1], true }, always},
-	"min_over_time":     {nil, func(w *window) (float64, bool) { return w.fold(least).v, true }, always},
-	"max_over_time":     {nil, func(w *window) (float64, bool) { return w.fold(most).v, true }, always},
-	"sum_over_time":     {checkOrder, (*window).sum, lenient},
-	"avg_over_time":     {checkOrder, (*window).mean, lenient},
+	"count_over_time":   {nil, func(w *window) (float64, bool) { return float64(w.count()), true }, samples.NeedEnds},
+	"present_over_time": {nil, func(*window) (float64, bool) { return 1, true }, samples.NeedEnds},
+	"first_over_time":   {nil, func(w *window) (float64, bool) { return w.run.V[w.lo], true }, samples.NeedEnds},
+	"last_over_time":    {nil, func(w *window) (float64, bool) { return w.run.V[w.hi-1], true }, samples.NeedEnds},
+	"min_over_time":     {nil, func(w *window) (float64, bool) { return w.fold(least).v, true }, samples.NeedTotals},
+	"max_over_time":     {nil, func(w *window) (float64, bool) { return w.fold(most).v, true }, samples.NeedTotals},
+	"sum_over_time":     {checkOrder, (*window).sum, samples.NeedTotals},
+	"avg_over_time":     {checkOrder, (*window).mean, samples.NeedTotals},
 }
 
-func always(*samples.Digest, bool) bool           { return true }
-func rises(d *samples.Digest, _ bool) bool        { return !d.Falls }
-func lenient(_ *samples.Digest, strict bool) bool { return !strict }
+// coreNeed returns what p needs of the samples that lie inside every window.
+func (p *pipeline) coreNeed() samples.Need {
+	if p == nil || p.kernel == nil || p.strict && (p.kernel == kernels["sum_over_time"] || p.kernel == kernels["avg_over_time"]) {
+		return samples.NeedSamples
+	}
+	return p.kernel.need
+}
 
 // window is the state of a kernel over one series.
 type window struct {
@@ -72,10 +75,8 @@ type window struct {
 
 // reset readies w for the steps of p whose windows hold the floats from lo up to hi.
 func (w *window) reset(p *pipeline, run *samples.Run, lo, hi int) {
-	*w = window{
-		run: run, lo: lo, hi: hi, seconds: (time.Duration(p.window) * time.Millisecond).Seconds(), inOrder: p.strict,
-		marks: w.marks[:0], suffixes: w.suffixes,
-	}
+	w.run, w.lo, w.hi, w.seconds, w.inOrder = run, lo, hi, p.seconds, p.strict
+	w.marks, w.markLo, w.markHi, w.middle, w.omitted = w.marks[:0], 0, 0, 0, 0
 	w.outlines = run.Outlines
 	for len(w.outlines) > 0 && w.outlines[0].At < lo {
 		w.outlines = w.outlines[1:]
@@ -223,7 +224,7 @@ func (f folding) empty() partial {
 	return partial{v: [...]float64{adding: 0, least: math.Inf(1), most: math.Inf(-1)}[f]}
 }
 
-func (f folding) of(d *samples.Digest) partial {
+func (f folding) of(d *samples.Totals) partial {
 	return [...]partial{adding: {d.Sum, d.Carry}, least: {v: d.Min}, most: {v: d.Max}}[f]
 }
 
@@ -249,7 +250,7 @@ func (w *window) fold(f folding) partial {
 		for i := w.hi - 1; i >= w.lo; i-- {
 			next := partial{v: w.run.V[i]}
 			if last := len(outlines) - 1; last >= 0 && outlines[last].At == i-1 {
-				next, outlines, i = f.of(&outlines[last].Digest), outlines[:last], i-1
+				next, outlines, i = f.of(&outlines[last].Totals), outlines[:last], i-1
 			}
 			suffix = f.join(next, suffix)
 			w.suffixes[i-w.base] = suffix

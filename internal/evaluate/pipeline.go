@@ -44,6 +44,8 @@ type pipeline struct {
 	// call is nil for an instant selector. Its other arguments are in args.
 	call *parser.Call
 	args []promql.Vector
+	// seconds is the window, rounded as Prometheus rounds it.
+	seconds float64
 	// kernel is the faster form of the call, if it has one.
 	kernel    *kernel
 	steps     []step
@@ -96,7 +98,7 @@ func windowPipeline(call *parser.Call) *pipeline {
 		if m, ok := dialect.Unparen(arg).(*parser.MatrixSelector); ok {
 			v := m.VectorSelector.(*parser.VectorSelector)
 			v.Offset = v.OriginalOffset // the engine sets it so, and the functions read it
-			call.Args[i], p.selector = m, newSelector(v, m.Range.Milliseconds())
+			call.Args[i], p.selector, p.seconds = m, newSelector(v, m.Range.Milliseconds()), m.Range.Seconds()
 		} else if c, ok := constant(arg); ok {
 			p.args = append(p.args, promql.Vector{{F: c}})
 		} else {

@@ -51,30 +51,35 @@ func oneOf(name string, values []string) *labels.Matcher {
 type sourceSet struct {
 	labels plan.SourceLabels
 	list   []plan.Source
-	has    map[labels.Label]bool
+	// values has, for each of labels, those that name a source of the list.
+	values []map[string]bool
 	// all stands for every source in place of list.
 	all bool
 }
 
 func newSourceSet(sourceLabels plan.SourceLabels, sources []plan.Source) *sourceSet {
-	s := &sourceSet{labels: sourceLabels, list: sources, has: make(map[labels.Label]bool, len(sources))}
+	s := &sourceSet{labels: sourceLabels, list: sources, values: make([]map[string]bool, len(sourceLabels))}
+	for i := range s.values {
+		s.values[i] = map[string]bool{}
+	}
 	for _, source := range sources {
 		name, value := source.Label()
-		s.has[labels.Label{Name: name, Value: value}] = true
+		if i := slices.Index(sourceLabels, name); i >= 0 {
+			s.values[i][value] = true
+		}
 	}
 	return s
 }
 
 func (s *sourceSet) isEmpty() bool { return !s.all && len(s.list) == 0 }
 
-// find returns the label that names the source of a series, and whether that source is in s.
-func (s *sourceSet) find(series labels.Labels) (name string, ok bool) {
-	for _, name := range s.labels {
-		if value := series.Get(name); value != "" {
-			return name, s.all || s.has[labels.Label{Name: name, Value: value}]
-		}
-	}
-	return "", false
+// has reports whether s has the source that a value of labels[i] names.
+func (s *sourceSet) has(i int, value []byte) bool { return s.all || s.values[i][string(value)] }
+
+func (s *sourceSet) hasSeries(series labels.Labels) bool {
+	source, ok := s.labels.Of(series)
+	name, value := source.Label()
+	return ok && s.has(slices.Index(s.labels, name), []byte(value))
 }
 
 func (s *sourceSet) selectors() [][]*labels.Matcher {
@@ -113,7 +118,7 @@ func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, sp
 	defer func() { err = errors.Join(err, querier.Close()) }()
 	var run samples.Run
 	take := func(ls labels.Labels, err error) error {
-		if _, ok := sources.find(ls); ok && err == nil {
+		if err == nil && sources.hasSeries(ls) {
 			if within := run.Within(span); !within.Span().Empty() {
 				visit(ls, &within)
 			}
@@ -121,7 +126,8 @@ func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, sp
 		return err
 	}
 	if snapshot, ok := querier.(*samples.Snapshot); ok {
-		return snapshot.Scan(ctx, "", span, func(s *samples.Series) error { return take(s.Labels(), s.Read(&run, nil)) })
+		var builder labels.ScratchBuilder
+		return snapshot.Scan(ctx, "", span, func(s *samples.Series) error { return take(s.Key().Labels(&builder), s.Read(&run, nil)) })
 	}
 	var it chunkenc.Iterator
 	return selectEach(ctx, querier, sources, span, nil, func(s storage.Series) error {

@@ -4,31 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/schema"
-
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/samples"
 )
-
-// series is the one that a scan is at.
-type series struct {
-	labels labels.Labels
-	// sourceLabel is the label that names its source.
-	sourceLabel string
-	run         samples.Run
-
-	dropped    labels.Labels
-	hasDropped bool
-}
-
-// nameless returns the labels that are left when PromQL drops the metric name.
-func (s *series) nameless() labels.Labels {
-	if !s.hasDropped {
-		s.dropped, s.hasDropped = s.labels.DropReserved(schema.IsMetadataLabel), true
-	}
-	return s.dropped
-}
 
 // task is one leaf at some times. Jobs that need the same share one.
 type task struct {
@@ -38,7 +16,9 @@ type task struct {
 	times    []int64
 	// span is the samples that the task needs, and core those of them that are in every window.
 	span, core pane.Span
-	feeds      []feed
+	feeds      []*feed
+	// slots are where a series has the label of each matcher of the selector.
+	slots []int
 
 	// watch is set if two series may have the same labels once their names are dropped, which is an
 	// error in PromQL. outputs then lists where each series is present.
@@ -55,6 +35,10 @@ type output struct {
 type feed struct {
 	job  *job
 	leaf int
+	// groups is nil if the job's builder has to see each series. Otherwise refs has the builder's
+	// answer for each group.
+	groups *groups
+	refs   []knownRef
 }
 
 // wanted reports whether any job still waits for the task.
@@ -73,15 +57,22 @@ func (t *task) fail(err error) {
 	}
 }
 
-func (t *task) need(d *samples.Digest) samples.Need {
-	switch p := t.pipeline; {
-	case d.Span.To < t.span.From || d.Span.From > t.span.To:
-		return samples.NeedNothing
-	case d.Span.From >= t.core.From && d.Span.To <= t.core.To && p != nil && p.kernel != nil && p.kernel.outlined != nil && p.kernel.outlined(d, p.strict):
-		return samples.NeedOutline
-	default:
-		return samples.NeedSamples
+// addNeeds adds what the task needs of a series. Every edge of a window lies outside the core.
+func (t *task) addNeeds(needs samples.Needs) samples.Needs {
+	if t.core.Empty() {
+		return needs.Add(t.span, samples.NeedSamples)
 	}
+	needs = needs.Add(pane.Span{From: t.span.From, To: t.core.From - 1}, samples.NeedSamples)
+	return needs.Add(t.core, t.pipeline.coreNeed()).Add(pane.Span{From: t.core.To + 1, To: t.span.To}, samples.NeedSamples)
+}
+
+func (t *task) matches(s *series) bool {
+	for i, m := range t.rest {
+		if !m.Matches(string(s.values[t.slots[i]])) {
+			return false
+		}
+	}
+	return true
 }
 
 // take evaluates one series and feeds it on.
@@ -90,27 +81,23 @@ func (t *task) take(s *series, m *machine) {
 	if p == nil {
 		if run := s.run.Within(t.span); !run.Span().Empty() {
 			for _, f := range t.feeds {
-				f.job.takeSamples(f.leaf, s, &run)
+				f.job.takeSamples(f, s, &run)
 			}
 		}
 		return
 	}
-	if m.evaluate(p, &s.run, t.times); !m.narrow() {
+	if m.evaluate(p, s, t.times); !m.narrow() {
 		return
 	}
-	ls := s.labels
-	if p.dropsName {
-		ls = s.nameless()
-	}
 	if t.watch {
-		t.outputs = append(t.outputs, output{ls.Hash(), int32(m.from), int32(m.to)})
+		t.outputs = append(t.outputs, output{s.labels(true).Hash(), int32(m.from), int32(m.to)})
 	}
 	for _, step := range p.steps {
 		step.apply(&m.column)
 	}
 	if m.narrow() {
 		for _, f := range t.feeds {
-			f.job.takeColumn(f.leaf, s, ls, t.times, &m.column)
+			f.job.takeColumn(f, s, p.dropsName, t.times, &m.column)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (s *Store) Check(batch []rawstore.Series) ([]rawstore.Refusal, error) {
 	var held Run
 	for _, i := range suspects {
 		sent := batch[i].Samples
-		key = appendKey(key[:0], batch[i].Labels)
+		key = KeyOf(key, batch[i].Labels)
 		err := snapshot.lookup(key, pane.Span{From: sent[0].T, To: sent[len(sent)-1].T}, func(series *Series) error {
 			if err := series.Read(&held, nil); err != nil {
 				return err

@@ -11,8 +11,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
-// partitionLength is the time that a chunk, and a segment, can cover. A long window reads one digest for
-// each partition inside it and decodes the chunks at its edges, so the length trades one against the other.
+// partitionLength is the time that a chunk, and a segment, can cover. A long window reads one digest for each
+// partition inside it and the chunks at its edges, so the length trades one against the other.
 const partitionLength = 3_600_000
 
 // partitionOf returns the first time of the partition that holds t.
@@ -22,39 +22,47 @@ func partitionSpan(partition int64) pane.Span {
 	return pane.Span{From: partition, To: partition + partitionLength - 1}
 }
 
-// Digest describes a chunk: the samples of one series in one segment.
-type Digest struct {
-	// Span runs from the first sample to the last, of any type.
-	Span pane.Span
-	// The other fields describe the floats, less staleness markers.
-	Count                 int
-	First, Last, Min, Max float64
+// Totals describe some neighbouring floats.
+type Totals struct {
+	Min, Max float64
 	// Sum and Carry are a compensated sum.
 	Sum, Carry float64
-	// Falls is set if any float is less than the one before it.
-	Falls bool
+}
 
-	wild, hasOthers bool
+// digest describes a chunk: the samples of one series in one segment.
+type digest struct {
+	// span runs from the first sample to the last, of any type.
+	span pane.Span
+	wild bool
+	// The other fields describe the floats, less staleness markers.
+	floats      pane.Span
+	count       int
+	first, last float64
+	totals      Totals
+	// falls is set if any float is less than the one before it.
+	falls bool
 }
 
 // digestOf describes a run that is not empty.
-func digestOf(r *Run) Digest {
-	d := Digest{Span: r.Span(), Count: len(r.T), wild: r.Wild, hasOthers: len(r.Others) > 0}
-	if n := len(r.T); n > 0 {
-		d.First, d.Last, d.Min, d.Max = r.V[0], r.V[n-1], r.V[0], r.V[0]
+func digestOf(r *Run) digest {
+	d := digest{span: r.Span(), floats: r.Span(), count: len(r.T), wild: r.Wild}
+	if d.count == 0 {
+		return d
 	}
-	previous := d.First
+	d.floats, d.first, d.last = pane.Span{From: r.T[0], To: r.T[d.count-1]}, r.V[0], r.V[d.count-1]
+	t, previous := Totals{Min: d.first, Max: d.first}, d.first
 	for _, v := range r.V {
 		// Not min and max: as in PromQL, the first of two zeros stays, whatever their signs.
-		if v < d.Min {
-			d.Min = v
+		if v < t.Min {
+			t.Min = v
 		}
-		if v > d.Max {
-			d.Max = v
+		if v > t.Max {
+			t.Max = v
 		}
-		d.Falls, previous = d.Falls || v < previous, v
-		d.Sum, d.Carry = kahansum.Inc(v, d.Sum, d.Carry)
+		d.falls, previous = d.falls || v < previous, v
+		t.Sum, t.Carry = kahansum.Inc(v, t.Sum, t.Carry)
 	}
+	d.totals = t
 	return d
 }
 
@@ -81,19 +89,34 @@ func (e *chunkEncoder) encode(r *Run) []byte {
 	return e.chunk
 }
 
-// decodeChunk appends to r a chunk's floats, and those of its other samples that lie in span.
-// It reports false if the chunk is malformed. It does not set r.Wild.
-func decodeChunk(r *Run, chunk []byte, span pane.Span) bool {
+// decodeChunk appends to r what needs asks of a chunk, and reports false if the chunk is malformed.
+// It outlines nothing if r is wild, and does not set r.Wild.
+func decodeChunk(r *Run, chunk []byte, needs Needs, falls bool) bool {
 	d := decoder{b: chunk}
 	if n := d.count(partitionLength); n > 0 {
-		r.T = decodeInts(&d, r.T, n)
-		r.V = d.floats(r.V, n)
+		times, values := d.ints(n), d.floats(n)
+		if d.bad {
+			return false
+		}
+		for lo, hi, rest := 0, 0, needs; lo < n; lo = hi {
+			rest = rest.from(times.at(lo))
+			hi = times.after(rest[0].To, lo+1, n)
+			switch need := rest[0].Need; {
+			case need == 0:
+			case hi-lo > 2 && !r.Wild && need&NeedTotals == 0 && need.outlines(falls):
+				r.Outlines = append(r.Outlines, Outline{At: len(r.T), Count: hi - lo})
+				r.T, r.V = append(r.T, times.at(lo), times.at(hi-1)), values.appendTo(values.appendTo(r.V, lo, lo+1), hi-1, hi)
+			default:
+				r.T, r.V = times.appendTo(r.T, lo, hi), values.appendTo(r.V, lo, hi)
+			}
+		}
 	}
 	for range d.count(len(d.b)) {
 		s := rawstore.Sample{T: d.int()}
 		size := d.count(len(d.b))
 		body := d
-		if d.bytes(size); !span.Has(s.T) {
+		d.bytes(size)
+		if needs = needs.from(s.T); needs[0].Need == 0 {
 			continue
 		}
 		if size == 0 {

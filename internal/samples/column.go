@@ -7,8 +7,8 @@ import (
 	"slices"
 )
 
-// A column of integers is its first value, then the differences between neighbours at one bit width.
-// One width makes decoding a loop without branches, several times faster than Gorilla's XOR coding.
+// A column of integers is a straight line, and each value's distance from it at one bit width.
+// So any value can be read without those before it, which Gorilla's XOR coding does not allow.
 
 const (
 	// maxWidth is the widest value that one 8-byte load holds at any bit offset.
@@ -21,22 +21,20 @@ const (
 
 var scales = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
 
-// appendInts appends a column of at least one integer. No two may differ by 2^55 or more.
+// appendInts appends a column of at least one integer. No two may differ by more than 2^54.
 func appendInts(dst []byte, ints []int64) []byte {
-	var least, most int64
-	for i := 1; i < len(ints); i++ {
-		d := ints[i] - ints[i-1]
-		if i == 1 {
-			least, most = d, d
-		}
-		least, most = min(least, d), max(most, d)
+	slope := (ints[len(ints)-1] - ints[0]) / int64(max(len(ints)-1, 1))
+	base, top := ints[0], ints[0]
+	for i, v := range ints {
+		v -= int64(i) * slope
+		base, top = min(base, v), max(top, v)
 	}
-	width := bits.Len64(uint64(most - least))
-	dst = append(binary.AppendVarint(binary.AppendVarint(dst, ints[0]), least), byte(width))
+	width := bits.Len64(uint64(top - base))
+	dst = append(binary.AppendVarint(binary.AppendVarint(dst, base), slope), byte(width))
 	var pending uint64
 	held := 0
-	for i := 1; i < len(ints); i++ {
-		pending |= uint64(ints[i]-ints[i-1]-least) << held
+	for i, v := range ints {
+		pending |= uint64(v-int64(i)*slope-base) << held
 		for held += width; held >= 8; held -= 8 {
 			dst = append(dst, byte(pending))
 			pending >>= 8
@@ -128,50 +126,86 @@ func (d *decoder) int() int64 {
 	return v
 }
 
-// decodeInts appends a column of n integers to dst, converted to its type.
-func decodeInts[T int64 | float64](d *decoder, dst []T, n int) []T {
-	v, least, width := d.int(), d.int(), uint(d.byte())
-	size := ((n-1)*int(width) + 7) / 8
-	if d.bad || width > maxWidth || size+padding > len(d.b) {
-		d.fail()
-		return dst
-	}
-	packed := d.b
-	d.b = d.b[size:]
-	dst = slices.Grow(dst, n)
-	out := dst[len(dst) : len(dst)+n]
-	if width == 0 {
-		for i := range out {
-			out[i] = T(v)
-			v += least
-		}
-		return dst[:len(dst)+n]
-	}
-	mask, at := uint64(1)<<width-1, uint(0)
-	for i := range out {
-		out[i] = T(v)
-		v += least + int64(binary.LittleEndian.Uint64(packed[at>>3:at>>3+8])>>(at&7)&mask)
-		at += width
-	}
-	return dst[:len(dst)+n]
+// intColumn is an encoded column of integers.
+type intColumn struct {
+	base, slope int64
+	width       uint
+	packed      []byte
 }
 
-// floats appends a column of n floats to dst.
-func (d *decoder) floats(dst []float64, n int) []float64 {
-	decimals, from := int(d.byte()), len(dst)
-	switch {
-	case decimals == rawFloats:
-		for b := d.bytes(8 * n); len(b) >= 8; b = b[8:] {
-			dst = append(dst, math.Float64frombits(binary.LittleEndian.Uint64(b)))
-		}
-	case decimals >= len(scales):
+// ints reads a column of n integers, which padding must follow.
+func (d *decoder) ints(n int) intColumn {
+	c := intColumn{base: d.int(), slope: d.int(), width: uint(d.byte())}
+	size := (n*int(c.width) + 7) / 8
+	if c.width > maxWidth || size+padding > len(d.b) {
 		d.fail()
+		return c
+	}
+	c.packed, d.b = d.b, d.b[size:]
+	return c
+}
+
+func (c *intColumn) at(i int) int64 {
+	bit := uint(i) * c.width
+	return c.base + int64(i)*c.slope + int64(binary.LittleEndian.Uint64(c.packed[bit>>3:])>>(bit&7)&(1<<(c.width&63)-1))
+}
+
+// after returns the index of the first value above v, of those from lo up to hi, which rise.
+func (c *intColumn) after(v int64, lo, hi int) int {
+	if lo == hi || c.at(hi-1) <= v {
+		return hi
+	}
+	for lo < hi {
+		if middle := int(uint(lo+hi) >> 1); c.at(middle) <= v {
+			lo = middle + 1
+		} else {
+			hi = middle
+		}
+	}
+	return lo
+}
+
+func (c *intColumn) appendTo(dst []int64, lo, hi int) []int64 {
+	dst = slices.Grow(dst, hi-lo)
+	for i := lo; i < hi; i++ {
+		dst = append(dst, c.at(i))
+	}
+	return dst
+}
+
+// floatColumn is an encoded column of floats: raw, or else ints divided by scale.
+type floatColumn struct {
+	ints  intColumn
+	scale float64
+	raw   []byte
+}
+
+func (d *decoder) floats(n int) floatColumn {
+	decimals := int(d.byte())
+	if decimals == rawFloats {
+		return floatColumn{raw: d.bytes(8 * n)}
+	}
+	if decimals >= len(scales) {
+		d.fail()
+		return floatColumn{}
+	}
+	return floatColumn{ints: d.ints(n), scale: scales[decimals]}
+}
+
+func (c *floatColumn) appendTo(dst []float64, lo, hi int) []float64 {
+	dst = slices.Grow(dst, hi-lo)
+	switch {
+	case c.raw != nil:
+		for i := lo; i < hi; i++ {
+			dst = append(dst, math.Float64frombits(binary.LittleEndian.Uint64(c.raw[8*i:])))
+		}
+	case c.scale == 1:
+		for i := lo; i < hi; i++ {
+			dst = append(dst, float64(c.ints.at(i)))
+		}
 	default:
-		dst = decodeInts(d, dst, n)
-		if out, scale := dst[from:], scales[decimals]; decimals > 0 {
-			for i := range out {
-				out[i] /= scale
-			}
+		for i := lo; i < hi; i++ {
+			dst = append(dst, float64(c.ints.at(i))/c.scale)
 		}
 	}
 	return dst

@@ -9,23 +9,25 @@ import (
 
 // An entry is a key, less the prefix it shares with the one before, and then fields of a fixed size.
 const (
-	entrySize = 5*4 + 1 + 6*8
+	entrySize = 7*4 + 1 + 6*8
 
-	flagFalls  = 1 << 0
-	flagWild   = 1 << 1
-	flagOthers = 1 << 2
+	flagFalls = 1 << 0
+	flagWild  = 1 << 1
 
 	// readAhead is how much a cursor reads for a chunk, since the next series' chunk follows it.
 	readAhead = 32 << 10
 )
 
-func appendEntry(dst []byte, chunk extent, d *Digest) []byte {
-	partition := partitionOf(d.Span.From)
-	for _, n := range [...]uint32{uint32(chunk.Size), chunk.Sum, uint32(d.Span.From - partition), uint32(d.Span.To - partition), uint32(d.Count)} {
-		dst = binary.LittleEndian.AppendUint32(dst, n)
+func appendEntry(dst []byte, chunk extent, d *digest) []byte {
+	partition := partitionOf(d.span.From)
+	for _, n := range [...]int64{
+		int64(chunk.Size), int64(chunk.Sum), int64(d.count),
+		d.span.From - partition, d.span.To - partition, d.floats.From - partition, d.floats.To - partition,
+	} {
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(n))
 	}
-	dst = append(dst, flag(d.Falls, flagFalls)|flag(d.wild, flagWild)|flag(d.hasOthers, flagOthers))
-	for _, f := range [...]float64{d.First, d.Last, d.Min, d.Max, d.Sum, d.Carry} {
+	dst = append(dst, flag(d.falls, flagFalls)|flag(d.wild, flagWild))
+	for _, f := range [...]float64{d.first, d.last, d.totals.Min, d.totals.Max, d.totals.Sum, d.totals.Carry} {
 		dst = appendFloat(dst, f)
 	}
 	return dst
@@ -93,22 +95,22 @@ func (c *cursor) next() (err error) {
 func (c *cursor) uint32(i int) uint32 { return binary.LittleEndian.Uint32(c.entry[4*i:]) }
 
 func (c *cursor) float(i int) float64 {
-	return math.Float64frombits(binary.LittleEndian.Uint64(c.entry[21+8*i:]))
+	return math.Float64frombits(binary.LittleEndian.Uint64(c.entry[29+8*i:]))
 }
 
 // describe fills in p for the chunk at the cursor.
 func (c *cursor) describe(p *piece) {
 	p.segment, p.partition, p.cursor = c.segment, c.partition, c
 	p.chunk = extent{Offset: c.offset, Size: int(c.uint32(0)), Sum: c.uint32(1)}
-	p.Span.From, p.Span.To, p.Count = c.partition+int64(c.uint32(2)), c.partition+int64(c.uint32(3)), int(c.uint32(4))
-	flags := c.entry[20]
-	p.Falls, p.wild, p.hasOthers = flags&flagFalls != 0, flags&flagWild != 0, flags&flagOthers != 0
-	p.First, p.Last, p.Min, p.Max, p.Sum, p.Carry = c.float(0), c.float(1), c.float(2), c.float(3), c.float(4), c.float(5)
+	p.count, p.falls, p.wild = int(c.uint32(2)), c.entry[28]&flagFalls != 0, c.entry[28]&flagWild != 0
+	p.span.From, p.span.To = c.partition+int64(c.uint32(3)), c.partition+int64(c.uint32(4))
+	p.floats.From, p.floats.To = c.partition+int64(c.uint32(5)), c.partition+int64(c.uint32(6))
+	p.first, p.last, p.totals = c.float(0), c.float(1), Totals{c.float(2), c.float(3), c.float(4), c.float(5)}
 }
 
 // piece is one chunk of a series.
 type piece struct {
-	Digest
+	digest
 	segment   *segment
 	partition int64
 	chunk     extent

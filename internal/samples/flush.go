@@ -75,7 +75,7 @@ func (s *Store) rewrite(partition int64, inputs []*segment, out *bufio.Writer) (
 		if len(series.pieces) == 1 && len(series.recent) == 0 {
 			chunk, err := series.pieces[0].bytes()
 			if err == nil {
-				w.add(series.key, &series.pieces[0].Digest, chunk)
+				w.add(series.key, &series.pieces[0].digest, chunk)
 			}
 			return err
 		}

@@ -59,7 +59,7 @@ func (h *head) add(batch []rawstore.Series) {
 		if len(series.Samples) == 0 {
 			continue
 		}
-		h.key = appendKey(h.key[:0], series.Labels)
+		h.key = KeyOf(h.key, series.Labels)
 		s := h.byKey[string(h.key)]
 		if s == nil {
 			s = &headSeries{key: string(h.key)}

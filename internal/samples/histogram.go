@@ -41,7 +41,9 @@ func (d *decoder) histogram() *histogram.FloatHistogram {
 	}
 	for _, floats := range [...]*[]float64{&h.PositiveBuckets, &h.NegativeBuckets, &h.CustomValues} {
 		if n := d.count(maxBuckets); n > 0 {
-			*floats = d.floats(nil, n)
+			if column := d.floats(n); !d.bad {
+				*floats = column.appendTo(nil, 0, n)
+			}
 		}
 	}
 	return h

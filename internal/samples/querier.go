@@ -34,8 +34,9 @@ func Matches(matchers []*labels.Matcher, series labels.Labels) bool {
 }
 
 func (s *Snapshot) matching(ctx context.Context, span pane.Span, matchers []*labels.Matcher, visit func(labels.Labels, *Series)) error {
+	var builder labels.ScratchBuilder
 	return s.Scan(ctx, MetricName(matchers), span, func(series *Series) error {
-		if ls := series.Labels(); Matches(matchers, ls) {
+		if ls := series.key.Labels(&builder); Matches(matchers, ls) {
 			visit(ls, series)
 		}
 		return nil

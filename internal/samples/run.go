@@ -20,18 +20,20 @@ type Run struct {
 	V []float64
 	// Others are the staleness markers and native histograms.
 	Others []rawstore.Sample
-	// Outlines are the chunks of which T and V hold only the first and the last sample.
+	// Outlines are the stretches of which T and V hold only the first and the last float.
 	Outlines []Outline
 	// Wild may be set only if there are no outlines, and is set if there is a native histogram or
 	// a float that is NaN, infinite or large enough for a sum to overflow.
 	Wild bool
 }
 
-// Outline stands for a chunk that was not decoded.
+// Outline stands for neighbouring floats that were not decoded.
 type Outline struct {
-	// At is the index in T and V of the chunk's first sample. Its last one follows.
-	At int
-	Digest
+	// At is the index in T and V of the first. The last follows it.
+	At    int
+	Count int
+	// Totals is set only if it was needed.
+	Totals
 }
 
 // Reset empties r and keeps its memory.

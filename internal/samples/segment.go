@@ -192,7 +192,7 @@ func (w *segmentWriter) write(b []byte) extent {
 	return e
 }
 
-func (w *segmentWriter) add(key []byte, d *Digest, chunk []byte) {
+func (w *segmentWriter) add(key []byte, d *digest, chunk []byte) {
 	shared := 0
 	if len(w.entries) == 0 {
 		w.firstKey = append(w.firstKey[:0], key...)
@@ -205,7 +205,7 @@ func (w *segmentWriter) add(key []byte, d *Digest, chunk []byte) {
 	w.entries = binary.AppendUvarint(binary.AppendUvarint(w.entries, uint64(shared)), uint64(len(key)-shared))
 	w.entries = appendEntry(append(w.entries, key[shared:]...), w.write(chunk), d)
 	span := &w.segment.Span
-	span.From, span.To = min(span.From, d.Span.From), max(span.To, d.Span.To)
+	span.From, span.To = min(span.From, d.span.From), max(span.To, d.span.To)
 	if len(w.entries) >= pageSize {
 		w.closePage()
 	}

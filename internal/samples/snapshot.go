@@ -6,10 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/pellucid-freight/terrace/internal/pane"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
 // Snapshot is the store at one moment. It is the storage.Querier that a Store returns, and Scan is the
@@ -125,7 +122,7 @@ func (m *merger) visit(visit func(*Series) error) error {
 	series := &m.series
 	pieces, n := slices.Grow(series.pieces[:0], len(m.least))[:len(m.least)], 0
 	for _, c := range m.least {
-		if c.describe(&pieces[n]); !pieces[n].Span.Intersect(series.span).Empty() {
+		if c.describe(&pieces[n]); !pieces[n].span.Intersect(series.span).Empty() {
 			n++
 		}
 	}
@@ -138,107 +135,6 @@ func (m *merger) visit(visit func(*Series) error) error {
 		if err := c.next(); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// Series is one series during a scan.
-type Series struct {
-	key     []byte
-	span    pane.Span
-	pieces  []piece
-	recent  []rawstore.Sample
-	builder labels.ScratchBuilder
-}
-
-// Key identifies the series. It is cheaper than Labels, and valid only during the visit.
-func (s *Series) Key() []byte { return s.key }
-
-// Labels returns the labels of the series, which the caller may keep.
-func (s *Series) Labels() labels.Labels { return labelsOf(s.key, &s.builder) }
-
-// Need is how much of a chunk a reader needs.
-type Need uint8
-
-// The needs, from least to most.
-const (
-	NeedNothing Need = iota
-	NeedOutline
-	NeedSamples
-)
-
-// Read replaces r with the samples of the series in the span of the scan. It may hold floats from outside
-// that span too, with holes. Read gives at least what need asks for each chunk; nil asks for all samples.
-func (s *Series) Read(r *Run, need func(*Digest) Need) error {
-	r.Reset()
-	for i := range s.pieces {
-		r.Wild = r.Wild || s.pieces[i].wild
-	}
-	r.Wild = r.Wild || slices.ContainsFunc(s.recent, isWild)
-	recent := s.recent
-	for pieces := s.pieces; len(pieces) > 0; {
-		partition, n, ordered := partitionSpan(pieces[0].partition), 1, true
-		for ; n < len(pieces) && pieces[n].partition == partition.From; n++ {
-			ordered = ordered && pieces[n-1].Span.To < pieces[n].Span.From
-		}
-		for ; len(recent) > 0 && recent[0].T < partition.From; recent = recent[1:] {
-			r.Append(recent[0])
-		}
-		if ordered && (len(recent) == 0 || recent[0].T > pieces[n-1].Span.To) {
-			for i := range n {
-				if err := pieces[i].read(r, s.span, need); err != nil {
-					return err
-				}
-			}
-		} else {
-			late := after(recent, partition.To, compareTime)
-			if err := overlay(r, pieces[:n], recent[:late], s.span); err != nil {
-				return err
-			}
-			recent = recent[late:]
-		}
-		pieces = pieces[n:]
-	}
-	for _, sample := range recent {
-		r.Append(sample)
-	}
-	return nil
-}
-
-// read appends to r what is needed of the chunk.
-func (p *piece) read(r *Run, span pane.Span, need func(*Digest) Need) error {
-	n := NeedSamples
-	if need != nil {
-		n = need(&p.Digest)
-	}
-	switch {
-	case n == NeedNothing:
-		return nil
-	case n == NeedOutline && !r.Wild && !p.hasOthers && p.Count >= 2:
-		r.Outlines = append(r.Outlines, Outline{len(r.T), p.Digest})
-		r.T, r.V = append(r.T, p.Span.From, p.Span.To), append(r.V, p.First, p.Last)
-		return nil
-	}
-	chunk, err := p.bytes()
-	if err == nil && !decodeChunk(r, chunk, span) {
-		return p.segment.corrupt("malformed chunk")
-	}
-	return err
-}
-
-// overlay appends to r the samples of one partition whose chunks and recent samples interleave in time.
-func overlay(r *Run, pieces []piece, recent []rawstore.Sample, span pane.Span) error {
-	var all []rawstore.Sample
-	var layer Run
-	for i := range pieces {
-		layer.Reset()
-		if err := pieces[i].read(&layer, span, nil); err != nil {
-			return err
-		}
-		all = slices.AppendSeq(slices.Grow(all, len(layer.T)+len(recent)), layer.All())
-	}
-	for _, sample := range newest(append(all, recent...)) {
-		r.Append(sample)
 	}
 	return nil
 }

@@ -2,7 +2,7 @@
 //
 // New samples collect in a small head, which is flushed into immutable segments of one hour each.
 // A segment has a chunk and a digest for each series, so a window of a day reads digests and decodes only
-// the chunks at its edges. There is no log: after a crash the store is as it was at the last Sync.
+// the samples at its edges. There is no log: after a crash the store is as it was at the last Sync.
 // docs/formats/samples.md describes the files.
 package samples
 
@@ -18,6 +18,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
@@ -110,6 +111,7 @@ func (s *Store) load(m manifest) error {
 func (s *Store) loadTails(span pane.Span) error {
 	view := Snapshot{span: span, segments: s.segments, head: s.head}
 	var run Run
+	var builder labels.ScratchBuilder
 	var all []rawstore.Sample
 	defer s.tails.forget()
 	return view.Scan(context.Background(), "", span, func(series *Series) error {
@@ -117,7 +119,7 @@ func (s *Store) loadTails(span pane.Span) error {
 			return err
 		}
 		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && !IsStale(all[len(all)-1]) {
-			s.tails.observe(series.Labels(), all)
+			s.tails.observe(series.key.Labels(&builder), all)
 		}
 		return nil
 	})

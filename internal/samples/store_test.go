@@ -368,7 +368,7 @@ func FuzzDecodeChunk(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		var run Run
-		if decodeChunk(&run, chunk, allTime) {
+		if decodeChunk(&run, chunk, Needs{{2, NeedEnds}, {4, 0}, {40, NeedFalls}, {math.MaxInt64, NeedSamples}}, true) {
 			require.Len(t, run.V, len(run.T))
 		}
 	})
@@ -380,7 +380,8 @@ func FuzzFloatColumn(f *testing.F) {
 	f.Fuzz(func(t *testing.T, a, b, c float64) {
 		want := []float64{a, b, c, b}
 		column, _ := appendFloats(nil, want, nil)
-		got := (&decoder{b: append(column, make([]byte, padding)...)}).floats(nil, len(want))
+		decoded := (&decoder{b: append(column, make([]byte, padding)...)}).floats(len(want))
+		got := decoded.appendTo(nil, 0, len(want))
 		require.Len(t, got, len(want))
 		for i := range want {
 			require.Equal(t, math.Float64bits(want[i]), math.Float64bits(got[i]))
