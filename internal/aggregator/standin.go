@@ -118,6 +118,7 @@ func (s *standIns) evaluator(p *plan.Plan) (e *evaluate.Evaluator, err error) {
 	defer s.mu.Unlock()
 	if e = s.evaluators[p.Generation]; e == nil {
 		if e, err = evaluate.Prepare(p); err == nil {
+			e.SetCalls(lightAtOnce+heavyAtOnce, heavyAtOnce)
 			s.evaluators[p.Generation] = e
 		}
 	}
