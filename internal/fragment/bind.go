@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/promql/parser/posrange"
@@ -54,7 +55,7 @@ const leafPrefix = "__terrace_leaf_"
 
 // LeafIndex returns the index of the leaf that a selector of Binding.Expr stands for.
 func LeafIndex(matchers []*labels.Matcher) (int, bool) {
-	if len(matchers) != 1 || matchers[0].Name != labels.MetricName || matchers[0].Type != labels.MatchEqual {
+	if len(matchers) != 1 || matchers[0].Name != model.MetricNameLabel || matchers[0].Type != labels.MatchEqual {
 		return 0, false
 	}
 	number, ok := strings.CutPrefix(matchers[0].Value, leafPrefix)
@@ -69,7 +70,7 @@ func LeafIndex(matchers []*labels.Matcher) (int, bool) {
 // It has the position of what it replaces, so that errors point at the user's text.
 func leafSelector(i int, at posrange.PositionRange) parser.Expr {
 	name := leafPrefix + strconv.Itoa(i)
-	return &parser.VectorSelector{Name: name, LabelMatchers: []*labels.Matcher{{Name: labels.MetricName, Value: name}}, PosRange: at}
+	return &parser.VectorSelector{Name: name, LabelMatchers: []*labels.Matcher{{Name: model.MetricNameLabel, Value: name}}, PosRange: at}
 }
 
 // Index finds the summaries of one plan. It is safe for concurrent use.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -189,7 +190,7 @@ func aggregateWays(e *parser.AggregateExpr, sources plan.SourceLabels) (iter.Seq
 		return &out
 	}
 	switch {
-	case e.Op == parser.SUM, e.Op == parser.AVG && !f.Keeps(labels.MetricName): // A division would drop the name.
+	case e.Op == parser.SUM, e.Op == parser.AVG && !f.Keeps(model.MetricNameLabel): // A division would drop the name.
 		f.Kind = plan.Sum
 	case e.Op == parser.COUNT:
 		f.Kind = plan.Count
@@ -266,7 +267,7 @@ func sumWays(f Fragment) iter.Seq[Way] {
 		}
 		// Bounds on single buckets say next to nothing about a quantile.
 		if matrix.Range.Milliseconds() < MinIncreaseWindow || slices.Contains(f.Labels, labels.BucketLabel) && !f.Without ||
-			f.Keeps(labels.MetricName) || !f.Input.oneName() {
+			f.Keeps(model.MetricNameLabel) || !f.Input.oneName() {
 			return
 		}
 		w := Way{Fragments: []Fragment{acrossTime(plan.Increase, f.Input, matrix, f.Grouping)}}
@@ -279,7 +280,7 @@ func sumWays(f Fragment) iter.Seq[Way] {
 
 // oneName reports whether the first selector names one metric, so that dropping the name makes no two series equal.
 func (in *Input) oneName() bool {
-	return slices.ContainsFunc(in.selectors[0], func(f filter) bool { return f.name == labels.MetricName && f.op == labels.MatchEqual })
+	return slices.ContainsFunc(in.selectors[0], func(f filter) bool { return f.name == model.MetricNameLabel && f.op == labels.MatchEqual })
 }
 
 func pooledWays(e *parser.Call, sources plan.SourceLabels) (iter.Seq[Way], error) {
@@ -289,7 +290,7 @@ func pooledWays(e *parser.Call, sources plan.SourceLabels) (iter.Seq[Way], error
 	for i := 2; i < len(e.Args); i++ {
 		by = append(by, stringArg(e, i))
 	}
-	if !ok || !(q >= 0 && q <= 1) || !isSelector || slices.Contains(by, labels.MetricName) || slices.Contains(by, "") {
+	if !ok || !(q >= 0 && q <= 1) || !isSelector || slices.Contains(by, model.MetricNameLabel) || slices.Contains(by, "") {
 		return nil, fmt.Errorf("%s is summarised only with a constant rank from 0 to 1, a range selector and plain labels", e.Func.Name)
 	}
 	in, err := analyse(matrix, sources)

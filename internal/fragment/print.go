@@ -156,7 +156,7 @@ func (p *printer) selector(e *parser.VectorSelector, window time.Duration) {
 	filters := p.in.selectors[p.next]
 	p.next++
 	// The name goes in front of the braces only if nothing else constrains it, as the parser demands.
-	isName := func(f filter) bool { return f.name == labels.MetricName }
+	isName := func(f filter) bool { return f.name == model.MetricNameLabel }
 	bare := slices.IndexFunc(filters, isName)
 	if bare >= 0 {
 		f := filters[bare]

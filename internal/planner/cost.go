@@ -70,7 +70,9 @@ type load struct {
 	memory, cores, network perTier
 	// groups is the most that the node sees in a pane.
 	groups perTier
-	cost   float64
+	// history is the bytes of panes that an engine keeps, in memory and on disk.
+	history float64
+	cost    float64
 }
 
 // model prices summaries on one topology.
@@ -163,7 +165,8 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	out.Reserved = map[plan.Tier]plan.Reservation{plan.Engine: {Groups: int(whole(size.groups))}}
 	l.memory[agents] = agent
 	l.memory[aggregators] = m.shardsEach*shard + standIns*agent
-	l.memory[engines] = fleet + float64(columns.HistoryBytes(out, size.shape(size.groups, size.series, float64(m.Shards))))
+	l.history = float64(columns.HistoryBytes(out, size.shape(size.groups, size.series, float64(m.Shards))))
+	l.memory[engines] = fleet + l.history
 
 	shards := float64(m.Shards) / float64(m.Aggregators.Count)
 	l.network[aggregators] = rate * agentSent * m.shardAgents * shards
@@ -183,7 +186,7 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	for tier, nodes := range (perTier{float64(m.Agents.Count), float64(m.Aggregators.Count), m.copies}) {
 		l.cost += nodes * (l.cores[tier] + l.memory[tier]/memoryPerCore + l.network[tier]/networkPerCore)
 	}
-	l.cost += m.copies * l.memory[engines] / diskPerCore
+	l.cost += m.copies * l.history / diskPerCore
 	// Placement is bottom-up: a higher tier is never chosen for being cheaper, only for having room.
 	if lower := slices.Index(tiers[:], at.tier); lower > 0 {
 		l.cost += float64(lower) * m.load(c, s, onAgents, factor).cost
@@ -224,7 +227,7 @@ func (m *model) optionCost(o *option) float64 {
 	raw := m.rawCost()
 	drawbacks := [...]float64{
 		none: 0, rescaled: m.unit / 10, mayBeRaw: 4 * m.unit, oftenRaw: 30*m.unit + m.engineCost/20,
-		narrowRaw: raw / 16, windowRaw: raw / 4, filterRaw: raw, allRaw: raw,
+		narrowRaw: raw / 16, windowRaw: raw / 4, filterRaw: raw, defeated: 0.9 * raw, allRaw: raw,
 	}
 	// However long the wait for a summary, that for the raw series behind it is longer.
 	wait *= m.unit / tolerableWait

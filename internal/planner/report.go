@@ -271,7 +271,7 @@ func (s *search) operators(k *kept, out *plan.Summary) []Operator {
 			Bytes: whole(now.memory[t]), Reserved: out.Reserved[tier].Bytes, Cores: now.cores[t], Network: whole(now.network[t]),
 		}
 	}
-	operators[engines].Disk = operators[engines].Bytes
+	operators[engines].Disk = whole(now.history)
 	return operators
 }
 

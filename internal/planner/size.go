@@ -15,6 +15,8 @@ import (
 // Measured holds the sizes that agents measured. The zero value holds none.
 type Measured struct {
 	sizes map[string]cardinality
+	// blank has the summaries with a join on named labels that gave no group, although their input has series.
+	blank map[string]bool
 }
 
 // Candidates returns every summary that a plan for the queries might keep, for agents to measure.
@@ -34,7 +36,7 @@ func Candidates(queries []plan.Query, sources plan.SourceLabels) []*plan.Summary
 
 // NewMeasured pairs the result of Candidates with the size of each, over the whole cluster.
 func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
-	m := Measured{sizes: map[string]cardinality{}}
+	m := Measured{sizes: map[string]cardinality{}, blank: map[string]bool{}}
 	for i, s := range candidates[:min(len(candidates), len(sizes))] {
 		size := sizes[i]
 		c := cardinality{
@@ -45,7 +47,8 @@ func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
 		if size.Series > 0 {
 			c.rate = float64(size.Samples) / float64(size.Series) / 60
 		}
-		m.sizes[identity(s.Kind, s.Grouping, s.Input)] = c
+		id := identity(s.Kind, s.Grouping, s.Input)
+		m.sizes[id], m.blank[id] = c, s.Local != nil && size.Series > 0 && summary.Size{Distinct: size.Distinct}.Groups() == 0
 	}
 	return m
 }

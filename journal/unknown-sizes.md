@@ -1,0 +1,43 @@
+# Planning for sizes that nobody knows
+
+## Problem
+
+An empty cluster measures zero, and an offline check measures nothing. The size that is assumed decides whether a plan
+is admitted, and becomes a cap. Too low, and a summary is outgrown at the first write. Too high, and ordinary dashboards are refused.
+
+## Admit on a small guess, then hand out the rest
+
+A fixed generous factor cannot suit both 5 queries and 900: a group costs 69 KB a day on an engine, and one engine
+has 5.25 GiB for a generation. So admission uses a modest guess plus a quarter, and all room that is left becomes
+room to grow. One query on a laptop can grow to 100,000 groups on an agent, and 933 imported queries still fit there.
+
+Handing out everything would block the next install, so a generation's share of each budget is fixed at under half.
+The cost is that one plan can never use more, even when nothing else runs.
+
+The first version divided the spare room without asking who could use it, and gave 646 MiB to a `sum(x)` that can only
+ever have one group. Summaries now take their share smallest appetite first, and leave the rest.
+
+## Is every metric on every host?
+
+Measured on 548 aggregating expressions from 21 public dashboards and rule files, for 40,000 hosts with default budgets:
+
+| Assumption | All files in one plan | Each file alone | 200 synthetic panels |
+|---|---|---|---|
+| On all sources, else raw or refused (31f0f70, with later pricing) | 411 | 424 | refused: 66 GiB of 63 |
+| On all sources if there is room, else on 250 (36799e0) | 528 | 541 | fit |
+
+The guess that failed was that the first row is the honest one. It gives etcd 40,000 members, and sends the query to raw
+for good. If a lean reservation is outgrown, the query also ends in raw, and the next plan has a measurement. So lean
+never serves less, and the report says where it was used. Assuming 250 sources everywhere was rejected, because
+`sum by (host)` would then be reported at 250 groups with room for 40,000 standing idle.
+
+## What may go to raw, and what is refused
+
+Sending whatever does not fit to raw would make every plan fit, and hide the cascade that admission exists to catch.
+Refusing everything would reject a folder of dashboards for one per-host panel. The line is whether a summary reduces
+anything: one that keeps every series, or a few groups for each source, may go to raw with a reason. Anything declared,
+and any other aggregation, must fit.
+
+## Open
+
+Sizes are measured at one moment. Groups that churned earlier in the history are covered only by spare room.
