@@ -161,8 +161,9 @@ func BenchmarkAgent(b *testing.B) {
 		})
 	}
 	b.Run("late-sample", func(b *testing.B) {
-		batch := host.scrape(host.Scrape(now - 20*hour))[:1]
-		for b.Loop() {
+		scrape := host.scrape(host.Scrape(now - 20*hour))
+		for i := 0; b.Loop(); i++ {
+			batch := scrape[i%len(scrape):][:1]
 			batch[0].Samples[0].T++
 			_, err := store.Check(batch)
 			require.NoError(b, err)

@@ -90,10 +90,12 @@ func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *co
 		j.hold(f.leaf, s.labels(nameless), runOf(times, c))
 	} else if ref, ok := f.ref(s, nameless); ok {
 		for i := c.from; i < c.to; i++ {
-			if c.states[i] == isFloat {
+			switch c.states[i] {
+			case isFloat:
 				j.builder.Add(ref, i, c.floats[i])
-			} else if c.states[i] == isHistogram {
+			case isHistogram:
 				j.builder.AddHistogram(ref, i, c.histograms[i])
+			case isAbsent, isUndecided:
 			}
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
@@ -109,7 +110,7 @@ func (e *Evaluator) countInputs(ctx context.Context, q storage.Queryable, source
 	inputs := make([]traffic, len(e.inputs))
 	span := pane.Span{From: now - dialect.Lookback.Milliseconds(), To: now}
 	err := eachSeries(ctx, q, sources, span, func(ls labels.Labels, run *samples.Run) {
-		name, rate := ls.Get(labels.MetricName), float64(defaultRate)
+		name, rate := ls.Get(model.MetricNameLabel), float64(defaultRate)
 		if n, seen := len(run.T)+len(run.Others), run.Span(); n > 1 {
 			rate = 60_000 * float64(n-1) / float64(seen.To-seen.From)
 		}

@@ -1,6 +1,7 @@
 package evaluate_test
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -59,6 +60,15 @@ func randomSeries(r *rand.Rand, ls labels.Labels, kind int) rawstore.Series {
 			sample.F, sample.H = 0, &histogram.FloatHistogram{
 				Count: 3 * level, Sum: level / 2, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{level, 2 * level},
 			}
+			switch phase := t / (7 * minute) % 9; {
+			case kind == 5:
+			case phase == 0:
+				sample.H.CounterResetHint = histogram.GaugeType
+			case phase == 1:
+				sample.H.Schema, sample.H.CustomValues = histogram.CustomBucketsSchema, []float64{1, 2}
+			case phase == 2:
+				sample.H.Schema = 1
+			}
 		}
 		s.Samples = append(s.Samples, sample)
 	}
@@ -84,7 +94,7 @@ func scatter(t *testing.T, r *rand.Rand, store *samples.Store, all []rawstore.Se
 	}
 }
 
-func oracleInputs() (exact, close []string) {
+func oracleInputs() (exact, rounded []string) {
 	exact = []string{
 		`x`, `x offset 7m`, `x{kind=~"[015]"}`, `{__name__=~"x|y"}`, `-x`, `+x`, `x > 100`, `100 < bool x`, `2 ^ 3 * x`, `x / 0`, `1 / x`, `x % 7`, `x != x`,
 		`(x > 10) * 8 < 4000`, `x atan2 2`, `x - 1 == bool 0`, `rate(x[5m]) > 0.6`, `rate({__name__=~"x|y"}[1m])`, `-{__name__=~"x|y"} > 0`,
@@ -94,7 +104,7 @@ func oracleInputs() (exact, close []string) {
 		`timestamp(x)`, `timestamp(x offset 1m)`, `timestamp(x + 1)`, `time() - timestamp((x))`, `abs(x)`, `clamp_min(x, 5)`,
 		`rate(x[5m]) / rate(y[3h])`, `x and y > 50`, `x unless y`, `x or y`, `x * on (host) group_left () y{kind="0"}`, `x + on (host) y`,
 		`max by (host) (rate(x{kind=~"[0-4]"}[1m]))`, `count without (kind) (x)`, `label_replace(x, "k", "$1", "kind", "(.*)")`,
-		`histogram_quantile(0.5, rate(x{kind="5"}[5m]))`, `histogram_count(increase(x[10m]))`, `x{kind="5"} * 2`, `rate(x{kind="5"}[2h]) / 2`,
+		`histogram_quantile(0.5, rate(x{kind="5"}[5m]))`, `histogram_count(increase(x[10m]))`, `x{kind="5"} * 2`, `rate(x{kind=~"[01]"}[1h]) + sum_over_time(x{kind=~"[01]"}[2h] offset 17m) > delta(x[150m])`, `rate(x{kind="5"}[2h]) / 2`,
 		`max_over_time(rate(x{kind=~"[0-4]"}[2m])[30m:5m] offset 3m)`, `last_over_time(x[10m:])`, `count_over_time(timestamp(x)[7m:100s])`,
 		`min_over_time(max_over_time(x[5m:1m])[20m:7m])`, `count_over_time(x[10s:1h])`,
 	}
@@ -109,13 +119,13 @@ func oracleInputs() (exact, close []string) {
 }
 
 func TestInputsEqualThePrometheusEngine(t *testing.T) {
-	exact, close := oracleInputs()
+	exact, rounded := oracleInputs()
 	var summaries []*plan.Summary
-	for _, input := range slices.Concat(exact, close) {
+	for _, input := range slices.Concat(exact, rounded) {
 		summaries = append(summaries, &plan.Summary{Kind: plan.Series, Input: input})
 	}
 	e := prepare(t, summaries...)
-	for seed := range uint64(oracleSeeds) {
+	for seed := range *oracleSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(seed, 1))
@@ -213,4 +223,4 @@ func compare(t *testing.T, what string, want answers, tab *table.Table, rounding
 	}
 }
 
-const oracleSeeds = 4
+var oracleSeeds = flag.Uint64("seeds", 4, "how many random data sets to compare with Prometheus")

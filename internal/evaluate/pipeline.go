@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -25,7 +26,7 @@ type selector struct {
 func newSelector(v *parser.VectorSelector, window int64) selector {
 	name := samples.MetricName(v.LabelMatchers)
 	rest := slices.DeleteFunc(slices.Clone(v.LabelMatchers), func(m *labels.Matcher) bool {
-		return name != "" && m.Name == labels.MetricName && m.Type == labels.MatchEqual && m.Value == name
+		return name != "" && m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual && m.Value == name
 	})
 	return selector{name: name, rest: rest, window: window, offset: v.OriginalOffset.Milliseconds()}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -103,7 +102,7 @@ func setHints(run *samples.Run) {
 func (r *scanner) readAny(ctx context.Context, querier storage.Querier) error {
 	matchers := r.scan.shared
 	if r.scan.byName[""] == nil {
-		matchers = append(slices.Clip(matchers), oneOf(labels.MetricName, slices.Collect(maps.Keys(r.scan.byName))))
+		matchers = append(slices.Clip(matchers), oneOf(model.MetricNameLabel, slices.Collect(maps.Keys(r.scan.byName))))
 	}
 	var it chunkenc.Iterator
 	var key samples.Key

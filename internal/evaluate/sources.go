@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -35,14 +36,14 @@ func Select(sourceLabels plan.SourceLabels, sources []plan.Source) [][]*labels.M
 	return selectors
 }
 
-// oneOf matches a label against a list of values, which are valid UTF-8. It reorders the list.
+// oneOf matches a label against a list of values. It changes the list.
 func oneOf(name string, values []string) *labels.Matcher {
 	slices.Sort(values)
 	if values = slices.Compact(values); len(values) == 1 {
 		return labels.MustNewMatcher(labels.MatchEqual, name, values[0])
 	}
 	for i, value := range values {
-		values[i] = regexp.QuoteMeta(value)
+		values[i] = regexp.QuoteMeta(strings.ToValidUTF8(value, "\uFFFD")) // writes of other text are refused
 	}
 	return labels.MustNewMatcher(labels.MatchRegexp, name, strings.Join(values, "|"))
 }
@@ -84,7 +85,7 @@ func (s *sourceSet) hasSeries(series labels.Labels) bool {
 
 func (s *sourceSet) selectors() [][]*labels.Matcher {
 	if s.all {
-		return [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, labels.MetricName, "")}}
+		return [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")}}
 	}
 	return Select(s.labels, s.list)
 }

@@ -77,6 +77,7 @@ func (e *chunkEncoder) encode(r *Run) []byte {
 	b := binary.AppendUvarint(e.chunk[:0], uint64(len(r.T)))
 	if len(r.T) > 0 {
 		b, e.ints = appendFloats(appendInts(b, r.T), r.V, e.ints)
+		b = appendFalls(b, r.V)
 	}
 	b = binary.AppendUvarint(b, uint64(len(r.Others)))
 	for _, s := range r.Others {
@@ -89,27 +90,58 @@ func (e *chunkEncoder) encode(r *Run) []byte {
 	return e.chunk
 }
 
+// maxFalls is the most falls that a chunk lists: enough for a counter's resets, and not for a gauge.
+const maxFalls = 8
+
+// appendFalls appends the indexes of the floats that are less than the one before, or that there are too many.
+func appendFalls(dst []byte, floats []float64) []byte {
+	count := len(dst)
+	dst = append(dst, 0)
+	for i := 1; i < len(floats); i++ {
+		if floats[i] < floats[i-1] {
+			if dst[count]++; dst[count] > maxFalls {
+				return dst[:count+1]
+			}
+			dst = binary.AppendUvarint(dst, uint64(i))
+		}
+	}
+	return dst
+}
+
+// decodeFloats appends to r what needs asks of a chunk's n floats. A listed fall ends an outline.
+func decodeFloats(r *Run, d *decoder, n int, needs Needs) {
+	times, values, count := d.ints(n), d.floats(n), d.count(maxFalls+1)
+	falls := make([]int, 0, maxFalls)
+	for count <= maxFalls && len(falls) < count {
+		falls = append(falls, d.count(n))
+	}
+	for lo := 0; lo < n && !d.bad; {
+		needs = needs.from(times.at(lo))
+		need, hi := needs[0].Need, times.after(needs[0].To, lo+1, n)
+		for len(falls) > 0 && falls[0] <= lo {
+			falls = falls[1:]
+		}
+		if len(falls) > 0 {
+			hi = min(hi, falls[0])
+		}
+		switch {
+		case need == 0:
+		case hi-lo > 2 && !r.Wild && need&NeedTotals == 0 && need.outlines(count > maxFalls):
+			r.Outlines = append(r.Outlines, Outline{At: len(r.T), Count: hi - lo})
+			r.T, r.V = append(r.T, times.at(lo), times.at(hi-1)), values.appendTo(values.appendTo(r.V, lo, lo+1), hi-1, hi)
+		default:
+			r.T, r.V = times.appendTo(r.T, lo, hi), values.appendTo(r.V, lo, hi)
+		}
+		lo = hi
+	}
+}
+
 // decodeChunk appends to r what needs asks of a chunk, and reports false if the chunk is malformed.
 // It outlines nothing if r is wild, and does not set r.Wild.
-func decodeChunk(r *Run, chunk []byte, needs Needs, falls bool) bool {
+func decodeChunk(r *Run, chunk []byte, needs Needs) bool {
 	d := decoder{b: chunk}
 	if n := d.count(partitionLength); n > 0 {
-		times, values := d.ints(n), d.floats(n)
-		if d.bad {
-			return false
-		}
-		for lo, hi, rest := 0, 0, needs; lo < n; lo = hi {
-			rest = rest.from(times.at(lo))
-			hi = times.after(rest[0].To, lo+1, n)
-			switch need := rest[0].Need; {
-			case need == 0:
-			case hi-lo > 2 && !r.Wild && need&NeedTotals == 0 && need.outlines(falls):
-				r.Outlines = append(r.Outlines, Outline{At: len(r.T), Count: hi - lo})
-				r.T, r.V = append(r.T, times.at(lo), times.at(hi-1)), values.appendTo(values.appendTo(r.V, lo, lo+1), hi-1, hi)
-			default:
-				r.T, r.V = times.appendTo(r.T, lo, hi), values.appendTo(r.V, lo, hi)
-			}
-		}
+		decodeFloats(r, &d, n, needs)
 	}
 	for range d.count(len(d.b)) {
 		s := rawstore.Sample{T: d.int()}

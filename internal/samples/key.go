@@ -3,6 +3,7 @@ package samples
 import (
 	"encoding/binary"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 )
 
@@ -16,9 +17,9 @@ func appendString(dst []byte, s string) []byte {
 
 // KeyOf returns the key of a series, in the memory of buf.
 func KeyOf(buf Key, series labels.Labels) Key {
-	key := appendString(buf[:0], series.Get(labels.MetricName))
+	key := appendString(buf[:0], series.Get(model.MetricNameLabel))
 	series.Range(func(l labels.Label) {
-		if l.Name != labels.MetricName {
+		if l.Name != model.MetricNameLabel {
 			key = appendString(appendString(key, l.Name), l.Value)
 		}
 	})
@@ -45,7 +46,7 @@ func (k Key) Name() []byte {
 func (k Key) Values(names []string, values [][]byte) {
 	clear(values)
 	value, k := k.next()
-	for name := []byte(labels.MetricName); ; {
+	for name := []byte(model.MetricNameLabel); ; {
 		for i, wanted := range names {
 			if len(name) == len(wanted) && string(name) == wanted {
 				values[i] = value
@@ -71,7 +72,7 @@ func (k Key) Labels(b *labels.ScratchBuilder) labels.Labels {
 	}
 	b.Reset()
 	if name := next(); name != "" {
-		b.Add(labels.MetricName, name)
+		b.Add(model.MetricNameLabel, name)
 	}
 	for len(rest) > 0 {
 		b.Add(next(), next())

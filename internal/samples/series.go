@@ -93,7 +93,7 @@ func (p *piece) read(r *Run, needs Needs) error {
 		}
 	}
 	chunk, err := p.bytes()
-	if err == nil && !decodeChunk(r, chunk, needs, p.falls) {
+	if err == nil && !decodeChunk(r, chunk, needs) {
 		return p.segment.corrupt("malformed chunk")
 	}
 	return err
