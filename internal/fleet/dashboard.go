@@ -33,9 +33,11 @@ func (p Panel) Query(window time.Duration, value string) string {
 	if value != "" {
 		filter = fmt.Sprintf("%s=~%q", p.Filter, value)
 	}
-	expr := strings.NewReplacer("$window", fmt.Sprintf("%.0fs", window.Seconds()), "$filter", filter).Replace(p.Expr)
-	return strings.NewReplacer("{}", "", ",}", "}").Replace(expr)
+	expr := strings.ReplaceAll(p.Expr, "$window", fmt.Sprintf("%.0fs", window.Seconds()))
+	return tidyFilter.Replace(strings.ReplaceAll(expr, "$filter", filter))
 }
+
+var tidyFilter = strings.NewReplacer("{}", "", ",}", "}")
 
 // Queries returns the query file that plans every request of Dashboard.
 func Queries() []byte {

@@ -20,7 +20,9 @@ func Demo(ctx context.Context, writeURLs []string, seed uint64, history time.Dur
 	if err != nil {
 		return err
 	}
-	if err := w.Load(ctx, now); err != nil {
+	if err := w.Load(ctx, now); ctx.Err() != nil {
+		return nil //nolint:nilerr // Being stopped is no failure, at any stage.
+	} else if err != nil {
 		return err
 	}
 	ready()

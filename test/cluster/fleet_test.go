@@ -5,10 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/check"
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 )
 
@@ -33,4 +36,43 @@ func TestSimulatedFleetGetsRightAnswersThroughFaults(t *testing.T) {
 	require.Equal(t, report.Queries.Latency.Count, report.Queries.Checked)
 	require.Positive(t, report.Queries.FromSummaries)
 	require.Positive(t, report.Audit.Samples)
+}
+
+func TestSendersDriverAndCheckerWorkApart(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Queries: []string{File(t, "fleet.yaml", string(fleet.Queries()))}, Agents: 2})
+	peer, dir := Start(t, rig.Config{}), t.TempDir()
+	run := func(args ...string) error {
+		_, err := rig.Command(c.Context(), Binary(t, "terrace-fleet"), args...)
+		return err
+	}
+	a, b, answers := filepath.Join(dir, "a"), filepath.Join(dir, "b"), filepath.Join(dir, "answers")
+	write := []string{"write", "--endpoints", c.Config.EndpointsFile(), "--series=100", "--history=10m", "--duration=0s"}
+	require.NoError(t, run(append(write, "--hosts-to=3", "--record", a, "--peer", peer.Agents[0].Write)...))
+	require.NoError(t, run(append(write, "--hosts-from=3", "--hosts-to=4", "--record", b)...))
+	c.Wait()
+	require.NoError(t, run("query", "--url", c.Query[0], "--duration=1s", "--longest=5m", "--log", answers))
+
+	require.NoError(t, run("check", "--record", a, "--record", b, "--log", answers, "--raw-query", c.RawQuery, "--audit=1"))
+	require.NoError(t, run("check", "--record", a+".peer0", "--raw-query", peer.RawQuery, "--audit=1"))
+	require.ErrorContains(t, run("check", "--record", a, "--log", answers), "not every query got a right answer", "one host too many")
+	require.ErrorContains(t, run("check", "--record", b, "--raw-query", peer.RawQuery), "does not hold", "the peer never had this host")
+}
+
+func TestDemoAnswersItsExampleAndResumes(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Agents: 2, Args: []string{"--demo"}})
+	for resumed := range 2 {
+		// The endpoints file comes before the history, which loads oldest first.
+		for ctx := c.Context(); len(c.Ask(load.Instant("up", time.Now())).Data.Result) == 0; time.Sleep(100 * time.Millisecond) {
+			require.NoError(t, ctx.Err())
+		}
+		c.Wait()
+		r := load.Instant(fleet.ExampleQuery, time.Now().Add(-30*time.Minute))
+		r.Source = "summary"
+		require.NotEmpty(t, c.Ask(r).Data.Result)
+		if require.NoError(t, c.Stop()); resumed == 0 {
+			c.Resume()
+		}
+	}
 }

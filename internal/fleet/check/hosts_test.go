@@ -13,10 +13,15 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
 )
 
-// BenchmarkExactAnswers computes every point of three minutes of answers, at 3,000 a minute,
-// over 250 hosts with an hour of history. It leaves out parsing the answers.
+// BenchmarkExactAnswers computes the points of three minutes of answers, at 3,000 a minute,
+// with an hour of history. It leaves out parsing the answers.
 func BenchmarkExactAnswers(b *testing.B) {
-	const hosts, answers, duration = 250, 9000, 3 * time.Minute
+	b.Run("all_of_250_hosts", func(b *testing.B) { benchmarkExactAnswers(b, 250, DefaultOptions()) })
+	b.Run("totals_of_40000_hosts", func(b *testing.B) { benchmarkExactAnswers(b, 40_000, Options{Newest: 5}) })
+}
+
+func benchmarkExactAnswers(b *testing.B, hosts int, o Options) {
+	const answers, duration = 9000, 3 * time.Minute
 	record := &fleet.Record{Model: fleet.DefaultModel()}
 	for host := range hosts {
 		clock := record.Model.Clock(host)
@@ -29,8 +34,8 @@ func BenchmarkExactAnswers(b *testing.B) {
 	}
 	mix, random := load.Mix{Panels: fleet.Dashboard(), Services: 500, Longest: time.Hour}, rand.New(rand.NewPCG(1, 0))
 	var results []*Result
-	for i := range time.Duration(answers) {
-		now := end.Add(i * duration / answers)
+	for i := range answers {
+		now := end.Add(time.Duration(i) * duration / answers)
 		r := mix.Draw(random, now)
 		// The newest pane is complete two seconds after its time.
 		pane := now.Add(-2 * time.Second).Truncate(15 * time.Second)
@@ -43,7 +48,7 @@ func BenchmarkExactAnswers(b *testing.B) {
 
 	for b.Loop() {
 		c := compiler{programs: map[string]*program{}, leaves: map[string]*leaf{}}
-		work := c.collect(results, DefaultOptions())
+		work := c.collect(results, o)
 		require.NoError(b, evaluateHosts(b.Context(), engine, record, slices.Collect(maps.Values(c.leaves))))
 		for _, p := range c.programs {
 			p.bind()

@@ -104,10 +104,13 @@ func Drive(ctx context.Context, c Config, log *Log) error {
 	for n, due := 0, start; due.Sub(start) < c.Duration && running.Err() == nil; n++ {
 		intended, r := due.UnixMicro(), c.Draw(random, due)
 		engines := ring[n%len(c.Engines):][:len(c.Engines)]
-		select {
-		case <-time.After(time.Until(due)):
-		case <-running.Done():
-			return g.Wait()
+		// Requests that are already due go out together, without a trip through the scheduler for each.
+		if wait := time.Until(due); wait > 0 {
+			select {
+			case <-time.After(wait):
+			case <-running.Done():
+				return g.Wait()
+			}
 		}
 		if !g.TryGo(func() error {
 			body := buffers.Get().(*bytes.Buffer)

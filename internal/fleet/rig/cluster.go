@@ -61,11 +61,11 @@ func (e *Endpoints) WriteURLs() (urls []string) {
 	return urls
 }
 
-// Command runs a terrace command, and returns its standard output. An error holds all that it printed.
+// Command runs a command of a binary, and returns its standard output. An error holds all that it printed.
 func Command(ctx context.Context, binary string, args ...string) ([]byte, error) {
 	out, err := exec.CommandContext(ctx, binary, args...).Output()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		err = fmt.Errorf("terrace %s: %w: %s%s", args[0], err, out, exit.Stderr)
+		err = fmt.Errorf("%s %s: %w: %s%s", filepath.Base(binary), args[0], err, out, exit.Stderr)
 	}
 	return out, err
 }
