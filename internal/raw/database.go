@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -58,6 +59,8 @@ func openDatabase(ctx context.Context, dir string, retention time.Duration, log 
 	options.OutOfOrderCapMax = lateChunk
 	options.WALCompression = compression.Snappy
 	options.NoLockfile = true
+	// The TSDB's own timer would write chunks to a full disk, and panic. compactLoop does its work.
+	options.BlockReloadInterval = math.MaxInt64
 
 	db := &database{log: log, metrics: prometheus.NewRegistry()}
 	db.logs = newLogs(syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))
@@ -122,6 +125,7 @@ func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
 		if now := time.Now(); now.Before(notBefore) || !flush && now.Before(due) || db.logs.failure() != nil || !hasRoom() {
 			continue
 		}
+		db.ForceHeadMMap()
 		var err error
 		if flush {
 			if err = db.CompactOOOHead(ctx); err == nil {

@@ -111,6 +111,9 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 		started()
 		s.tend(ctx, db)
 		s.set(nil)
+		if ctx.Err() != nil && s.hasRoom(4) != nil {
+			break // Closing writes chunks that the next start would only delete.
+		}
 		if err := db.close(); err != nil {
 			s.log.Error("Closing the raw store's database", "err", err)
 		}

@@ -1,0 +1,67 @@
+package raw
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+const benchHosts, benchSeries, scrapeInterval = 8, 1500, 15_000
+
+// load has each host send its series from a time on, some scrapes in each request, with a marker.
+func load(b *testing.B, store rawstore.Store, from int64, requests, scrapes int) {
+	var hosts sync.WaitGroup
+	for h := range benchHosts {
+		hosts.Go(func() {
+			random, host := rand.New(rand.NewPCG(uint64(h), 0)), fmt.Sprint("host-", h)
+			series := make([]rawstore.Series, benchSeries)
+			for i := range series {
+				series[i].Samples = make([]rawstore.Sample, scrapes)
+				series[i].Labels = labels.FromStrings(labels.MetricName, fmt.Sprint("http_request_duration_seconds_bucket_", i%50),
+					"host", host, "le", fmt.Sprint(i/50%10), "route", fmt.Sprint("/api/route/", i/500), "service", "checkout")
+			}
+			position := time.Now().UnixMilli()
+			for r := range requests {
+				for _, s := range series {
+					value := s.Samples[scrapes-1].F
+					for j := range s.Samples {
+						value += float64(random.IntN(100))
+						s.Samples[j] = rawstore.Sample{T: from + int64(r*scrapes+j)*scrapeInterval, F: value}
+					}
+				}
+				position = max(position+1, time.Now().UnixMilli())
+				refusals, err := store.Write(b.Context(), series, &rawstore.Marker{Writer: host, Position: plan.Position(position), Changed: rawstore.Hull(series)})
+				if !assert.NoError(b, err) || !assert.Empty(b, refusals) {
+					return
+				}
+			}
+		})
+	}
+	hosts.Wait()
+}
+
+// BenchmarkWrite includes the client's time. "history" is all out of order, because markers keep the head at the present.
+func BenchmarkWrite(b *testing.B) {
+	for _, c := range []struct {
+		name              string
+		requests, scrapes int
+	}{{"live", 200, 1}, {"history", 100, 60}} {
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				s := start(b, b.TempDir())
+				begin := time.Now()
+				load(b, s, begin.UnixMilli()-int64(c.requests*c.scrapes)*scrapeInterval, c.requests, c.scrapes)
+				b.ReportMetric(float64(benchHosts*benchSeries*c.requests*c.scrapes)/time.Since(begin).Seconds(), "samples/s")
+				s.stop()
+			}
+		})
+	}
+}
