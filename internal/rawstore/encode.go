@@ -5,7 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/klauspost/compress/snappy"
+	"github.com/klauspost/compress/s2"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -41,9 +42,9 @@ func Encode(series []Series) []byte {
 	b = append(b, described...)
 	// Compress into the scratch's tail, so that the result is no larger than it needs to be.
 	plain := len(b)
-	b = slices.Grow(b, snappy.MaxEncodedLen(plain))
+	b = slices.Grow(b, s2.MaxEncodedLen(plain))
 	*buf = b
-	return slices.Clone(snappy.Encode(b[plain:cap(b)], b[:plain]))
+	return slices.Clone(s2.EncodeSnappy(b[plain:cap(b)], b[:plain]))
 }
 
 // appendSeries writes a prompb.TimeSeries without building one, which would copy every label and sample.
@@ -57,6 +58,9 @@ func appendSeries(b []byte, s Series) []byte {
 	for _, sample := range s.Samples {
 		if sample.H != nil {
 			h := prompb.FromFloatHistogram(sample.T, sample.H)
+			if whole := asWhole(sample.H); whole != nil {
+				h = prompb.FromIntHistogram(sample.T, whole)
+			}
 			b = appendMessage(b, 4, &h)
 			continue
 		}
@@ -66,6 +70,34 @@ func appendSeries(b []byte, s Series) []byte {
 		b = protowire.AppendVarint(protowire.AppendTag(b, 2, protowire.VarintType), uint64(sample.T))
 	}
 	return b
+}
+
+// asWhole returns the integer form of h, or nil if it has none. That is the form that nearly
+// every histogram arrived in, and stores keep it in far less space.
+func asWhole(h *histogram.FloatHistogram) *histogram.Histogram {
+	exact := true
+	whole := func(v float64) int64 {
+		exact = exact && !math.Signbit(v) && v < 1<<53 && v == math.Trunc(v)
+		return int64(v)
+	}
+	deltas := func(counts []float64) []int64 {
+		deltas, before := make([]int64, len(counts)), int64(0)
+		for i, count := range counts {
+			deltas[i] = whole(count) - before
+			before += deltas[i]
+		}
+		return deltas
+	}
+	result := &histogram.Histogram{
+		CounterResetHint: h.CounterResetHint, Schema: h.Schema, ZeroThreshold: h.ZeroThreshold, CustomValues: h.CustomValues,
+		Count: uint64(whole(h.Count)), ZeroCount: uint64(whole(h.ZeroCount)), Sum: h.Sum,
+		PositiveSpans: h.PositiveSpans, PositiveBuckets: deltas(h.PositiveBuckets),
+		NegativeSpans: h.NegativeSpans, NegativeBuckets: deltas(h.NegativeBuckets),
+	}
+	if !exact || result.Validate() != nil {
+		return nil
+	}
+	return result
 }
 
 type message interface {

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
@@ -27,16 +28,22 @@ type foreign struct {
 	mu sync.Mutex
 	// newest maps the hash of a series to a time after which, as far as this client knows, it has no samples.
 	newest map[uint64]int64
+	// stale maps the hash of a histogram series to a staleness marker of the same type.
+	stale map[uint64]*histogram.FloatHistogram
 }
 
 // maxRemembered bounds foreign.newest under churn. Forgetting costs one read for each origin.
 const maxRemembered = 100_000
 
 // mendable matches the 400s that are about a store's present load, not about the data.
-var mendable = regexp.MustCompile(`(?i)series limit|limit of \d+ exceeded|rate limit|max-series|too many (series|requests|inflight)|too far in the future|timestamp too new`)
+// It is applied without the quoted parts, which are users' labels.
+var (
+	mendable = regexp.MustCompile(`(?i)series limit|rate limit|max-series|too many (series|requests|inflight)|too far in the future|timestamp too new`)
+	quoted   = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+)
 
 func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {
-	return &foreign{store: store, send: send, newest: map[uint64]int64{}}
+	return &foreign{store: store, send: send, newest: map[uint64]int64{}, stale: map[uint64]*histogram.FloatHistogram{}}
 }
 
 // attempt is part of a write: series with samples, and where each is in the write.
@@ -53,11 +60,18 @@ func (a *attempt) add(s Series, origin int) {
 
 func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
 	var all attempt
+	var described []Series
+	var refusals []Refusal
 	for i, s := range series {
-		all.add(s, i)
+		if len(s.Samples) == 0 {
+			described = append(described, s)
+		}
+		s, unsafe := f.adaptHistograms(s)
+		if all.add(s, i); len(unsafe) > 0 {
+			refusals = append(refusals, Refusal{i, unsafe, uncounted})
+		}
 	}
-	described := series[len(all.series):]
-	all, refusals, err := f.dropConflicts(ctx, all)
+	all, conflicts, err := f.dropConflicts(ctx, all)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +94,7 @@ func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([
 			return nil, fmt.Errorf("the raw store refused marker %d of %q: %s; check this machine's clock", marker.Position, marker.Writer, refused[0].Cause)
 		}
 	}
-	return append(refusals, refused...), nil
+	return slices.Concat(refusals, conflicts, refused), nil
 }
 
 // dropConflicts leaves in the samples that the store already shows, since they may be on too few replicas.
@@ -89,6 +103,7 @@ func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Re
 	f.mu.Lock()
 	if len(f.newest) > maxRemembered {
 		clear(f.newest)
+		clear(f.stale)
 	}
 	for i, s := range all.series {
 		hash := s.Labels.Hash()
@@ -146,9 +161,13 @@ func (f *foreign) spanToRead(series []Series) (span pane.Span, learn bool) {
 
 // try sends once. It returns the store's reason if that is a refusal for good.
 func (f *foreign) try(ctx context.Context, series []Series) (cause string, err error) {
-	err = f.send(ctx, series)
+	for len(series) > 0 && err == nil {
+		var now []Series
+		now, series = cutAtTypeChange(series)
+		err = f.send(ctx, now)
+	}
 	status, ok := errors.AsType[*statusError](err)
-	if !ok || mendable.MatchString(status.text) {
+	if !ok || mendable.MatchString(quoted.ReplaceAllString(status.text, "")) {
 		return "", err
 	}
 	switch status.status {

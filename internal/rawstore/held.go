@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -44,7 +45,7 @@ func Origin(series labels.Labels) string {
 			return value
 		}
 	}
-	return series.Get(labels.MetricName)
+	return series.Get(model.MetricNameLabel)
 }
 
 // Compare reads a span of the given series from a store. They must be distinct, and have samples within the span.
@@ -129,20 +130,20 @@ func covering(series []Series, chosen []int) []*labels.Matcher {
 	})
 	names := map[string]bool{}
 	for _, i := range chosen {
-		names[series[i].Labels.Get(labels.MetricName)] = true
+		names[series[i].Labels.Get(model.MetricNameLabel)] = true
 	}
 	if len(names) > 1 {
-		quoted := slices.Sorted(maps.Keys(names))
-		for i, name := range quoted {
-			quoted[i] = regexp.QuoteMeta(name)
+		patterns := slices.Sorted(maps.Keys(names))
+		for i, name := range patterns {
+			patterns[i] = regexp.QuoteMeta(name)
 		}
 		// Too many names for one expression only make the selector wider.
-		if m, err := labels.NewMatcher(labels.MatchRegexp, labels.MetricName, strings.Join(quoted, "|")); err == nil {
+		if m, err := labels.NewMatcher(labels.MatchRegexp, model.MetricNameLabel, strings.Join(patterns, "|")); err == nil {
 			matchers = append(matchers, m)
 		}
 	}
 	if len(matchers) == 0 {
-		matchers = append(matchers, labels.MustNewMatcher(labels.MatchNotEqual, labels.MetricName, ""))
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
 	}
 	return matchers
 }

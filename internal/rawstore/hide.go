@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -25,7 +26,7 @@ func WithoutMarkers(matchers []*labels.Matcher) []*labels.Matcher {
 	for _, m := range matchers {
 		switch {
 		case m.Name == writerLabel:
-		case m.Name == labels.MetricName && !m.Matches(MarkerName), m.Name != labels.MetricName && !m.Matches(""):
+		case m.Name == model.MetricNameLabel && !m.Matches(MarkerName), m.Name != model.MetricNameLabel && !m.Matches(""):
 			return matchers
 		}
 	}
@@ -33,7 +34,7 @@ func WithoutMarkers(matchers []*labels.Matcher) []*labels.Matcher {
 	hidden := append(slices.Clone(matchers), equal(writerLabel, ""))
 	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
 		hidden = slices.DeleteFunc(hidden, func(m *labels.Matcher) bool { return m.Name == "" })
-		hidden = append(hidden, labels.MustNewMatcher(labels.MatchNotEqual, labels.MetricName, ""))
+		hidden = append(hidden, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
 	}
 	return hidden
 }
@@ -54,7 +55,7 @@ func (h hider) LabelValues(ctx context.Context, name string, hints *storage.Labe
 	switch name {
 	case writerLabel:
 		return nil, nil, nil
-	case labels.MetricName:
+	case model.MetricNameLabel:
 		return hideString(MarkerName, hints, func(hints *storage.LabelHints) ([]string, annotations.Annotations, error) {
 			return h.Querier.LabelValues(ctx, name, hints, matchers...)
 		})

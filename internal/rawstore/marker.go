@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -33,7 +34,7 @@ const (
 // Series returns the one sample that stores m.
 func (m Marker) Series() Series {
 	return Series{
-		Labels:  labels.FromStrings(labels.MetricName, MarkerName, writerLabel, m.Writer),
+		Labels:  labels.FromStrings(model.MetricNameLabel, MarkerName, writerLabel, m.Writer),
 		Samples: []Sample{{T: int64(m.Position), F: packSpan(m.Changed)}},
 	}
 }
@@ -70,7 +71,7 @@ func readMarkers(ctx context.Context, store storage.Queryable, writer string, af
 	}
 	defer q.Close()
 	var markers []Marker
-	set := q.Select(ctx, false, nil, equal(labels.MetricName, MarkerName), equal(writerLabel, writer))
+	set := q.Select(ctx, false, nil, equal(model.MetricNameLabel, MarkerName), equal(writerLabel, writer))
 	for set.Next() {
 		if markers != nil {
 			return nil, fmt.Errorf("the raw store has several marker series for %q: stop it from adding labels to what is written", writer)

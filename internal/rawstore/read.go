@@ -150,5 +150,6 @@ func decodeSamples(series []byte) ([]Sample, error) {
 		return nil, err
 	}
 	slices.SortStableFunc(samples, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
-	return samples, nil
+	// Cortex can repeat a late sample of a series that has both floats and histograms.
+	return slices.CompactFunc(samples, func(a, b Sample) bool { return a.T == b.T }), nil
 }

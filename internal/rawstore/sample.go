@@ -38,7 +38,7 @@ func (s Sample) Same(o Sample) bool {
 
 // Family returns the name that the series' metadata belongs to.
 func (s Series) Family() string {
-	name := s.Labels.Get(labels.MetricName)
+	name := s.Labels.Get(model.MetricNameLabel)
 	switch s.Metadata.Type {
 	case model.MetricTypeHistogram, model.MetricTypeGaugeHistogram, model.MetricTypeSummary:
 		if len(s.Samples) == 0 || s.Samples[0].H != nil {

@@ -279,7 +279,7 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 	d.builder.Reset()
 	named := false
 	for i, l := range d.pairs {
-		isName := l.Name == labels.MetricName
+		isName := l.Name == model.MetricNameLabel
 		switch {
 		case l.Name == "":
 			cause = "it has a label with an empty name"
@@ -389,7 +389,7 @@ func (d *decoder) decodeFamily(message []byte) error {
 		case 1:
 			s.Metadata.Type = metricType(fields.Value)
 		case 2:
-			d.pairs = append(d.pairs[:0], labels.Label{Name: labels.MetricName, Value: fields.Text()})
+			d.pairs = append(d.pairs[:0], labels.Label{Name: model.MetricNameLabel, Value: fields.Text()})
 		case 4:
 			s.Metadata.Help = ownText(fields.Text())
 		case 5:

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
@@ -48,7 +49,7 @@ func Read(t testing.TB, store storage.Queryable, host string) map[string][]rawst
 	found := map[string][]rawstore.Sample{}
 	set := q.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchEqual, "host", host))
 	for set.Next() {
-		name, it := set.At().Labels().Get(labels.MetricName), set.At().Iterator(nil)
+		name, it := set.At().Labels().Get(model.MetricNameLabel), set.At().Iterator(nil)
 		require.NotContains(t, found, name, "a series came twice")
 		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 			var s rawstore.Sample
@@ -70,18 +71,18 @@ func RequireSame(t testing.TB, want, got map[string][]rawstore.Sample) {
 	t.Helper()
 	require.Len(t, got, len(want))
 	for name, samples := range want {
-		require.Len(t, got[name], len(samples), name)
-		for i, s := range samples {
+		for i, s := range samples[:min(len(samples), len(got[name]))] {
 			if g := got[name][i]; s.T != g.T || !s.Same(g) {
 				t.Fatalf("%s[%d]: want %v, got %v", name, i, s, g)
 			}
 		}
+		require.Equal(t, len(samples), len(got[name]), "number of samples in %s", name)
 	}
 }
 
 // Series returns a series of a host.
 func Series(name, host string, samples ...rawstore.Sample) rawstore.Series {
-	return rawstore.Series{Labels: labels.FromStrings(labels.MetricName, name, "host", host), Samples: samples}
+	return rawstore.Series{Labels: labels.FromStrings(model.MetricNameLabel, name, "host", host), Samples: samples}
 }
 
 // Refused returns the refused times of each series, in rising order.
@@ -129,12 +130,18 @@ func kinds(t *testing.T, f fixture) {
 				rawstore.Sample{T: at + 2, F: math.NaN()}, rawstore.Sample{T: at + 3, F: math.Inf(-1)}),
 			Series("histograms", f.host, rawstore.Sample{T: at, H: Histogram(0)}, rawstore.Sample{T: at + 1, H: Histogram(1)},
 				rawstore.Sample{T: at + 2, F: Stale}, rawstore.Sample{T: at + 3, H: Histogram(5)}),
+			Series("empty", f.host, rawstore.Sample{T: at, H: &histogram.FloatHistogram{}}),
+			Series("fractional", f.host, rawstore.Sample{T: at, H: Histogram(0).Mul(0.3)}, rawstore.Sample{T: at + 1, F: Stale}),
+			Series("custom", f.host, rawstore.Sample{T: at, H: &histogram.FloatHistogram{
+				Schema: histogram.CustomBucketsSchema, Count: 3, Sum: 4, CustomValues: []float64{1},
+				PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{1, 2},
+			}}),
 		}
 		for range 2 {
 			require.Empty(t, f.write(t, series...), "age %d", age)
 		}
 		for _, s := range series {
-			name := s.Labels.Get(labels.MetricName)
+			name := s.Labels.Get(model.MetricNameLabel)
 			place, _ := rawstore.Find(want[name], at)
 			want[name] = slices.Insert(want[name], place, s.Samples...)
 		}
@@ -194,7 +201,7 @@ func markers(t *testing.T, f fixture) {
 }
 
 func lookUps(t *testing.T, f fixture) {
-	series := rawstore.Series{Labels: labels.FromStrings(labels.MetricName, "looked_up", "host", f.host, "route", `/a"\`), Samples: []rawstore.Sample{{T: f.now}}}
+	series := rawstore.Series{Labels: labels.FromStrings(model.MetricNameLabel, "looked_up", "host", f.host, "route", `/a"\`), Samples: []rawstore.Sample{{T: f.now}}}
 	_, err := f.Write(t.Context(), []rawstore.Series{series}, &rawstore.Marker{Writer: f.host, Position: plan.Position(f.now)})
 	require.NoError(t, err)
 	q, err := f.Querier(f.now-second, f.now+second)
@@ -203,7 +210,7 @@ func lookUps(t *testing.T, f fixture) {
 
 	names, _, err := q.LabelNames(t.Context(), nil)
 	require.NoError(t, err)
-	metrics, _, err := q.LabelValues(t.Context(), labels.MetricName, nil)
+	metrics, _, err := q.LabelValues(t.Context(), model.MetricNameLabel, nil)
 	require.NoError(t, err)
 	require.Subset(t, slices.Concat(names, metrics), []string{"route", "looked_up"})
 	require.NotContains(t, fmt.Sprint(names, metrics), rawstore.ReservedPrefix)
@@ -215,7 +222,7 @@ func lookUps(t *testing.T, f fixture) {
 
 	for _, hints := range []*storage.SelectHints{nil, {Start: f.now, End: f.now, Func: "series"}} {
 		var all []string
-		set := q.Select(t.Context(), true, hints, labels.MustNewMatcher(labels.MatchRegexp, labels.MetricName, ".+"))
+		set := q.Select(t.Context(), true, hints, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".+"))
 		for set.Next() {
 			all = append(all, set.At().Labels().String())
 		}

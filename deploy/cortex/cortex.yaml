@@ -1,0 +1,112 @@
+# Cortex v1.21 as Terrace's raw store: one of three replicas on one machine. Start each with
+#
+#   cortex -config.file=cortex.yaml -config.expand-env
+#
+# and these variables. On separate machines, change the addresses and use an object store.
+#
+#   NAME                               differs for each replica
+#   HTTP_PORT, GRPC_PORT, GOSSIP_PORT  differ for each replica
+#   PEERS                              all three gossip addresses, separated by commas
+#   DATA                               the same directory for all three
+
+# No query frontend: its cache would hide late samples.
+target: distributor,ingester,querier,store-gateway,compactor
+auth_enabled: false
+name_validation_scheme: utf8
+
+server:
+  http_listen_address: 127.0.0.1
+  http_listen_port: ${HTTP_PORT}
+  grpc_listen_address: 127.0.0.1
+  grpc_listen_port: ${GRPC_PORT}
+  grpc_server_max_recv_msg_size: 104857600
+  grpc_server_max_send_msg_size: 104857600
+  grpc_server_max_concurrent_streams: 1000
+  http_server_write_timeout: 5m
+  log_level: warn
+
+memberlist:
+  node_name: ${NAME}
+  bind_addr: [127.0.0.1]
+  bind_port: ${GOSSIP_PORT}
+  advertise_addr: 127.0.0.1
+  advertise_port: ${GOSSIP_PORT}
+  join_members: [${PEERS}]
+  abort_if_cluster_join_fails: false
+  pull_push_interval: 5s
+  rejoin_interval: 10s
+
+distributor:
+  shard_by_all_labels: true
+  remote_timeout: 20s
+  # With a fixed set of replicas for each series, every read quorum meets every write quorum.
+  extend_writes: false
+
+ingester:
+  lifecycler:
+    id: ${NAME}
+    address: 127.0.0.1
+    min_ready_duration: 0s
+    final_sleep: 0s
+    unregister_on_shutdown: false
+    tokens_file_path: ${DATA}/${NAME}/ingester.tokens
+    ring:
+      replication_factor: 3
+      kvstore: {store: memberlist}
+
+querier:
+  active_query_tracker_dir: ${DATA}/${NAME}/queries
+  max_concurrent: 100
+  # Late samples are only in ingesters, however old their timestamps, so every read must ask them.
+  query_ingesters_within: 0s
+
+blocks_storage:
+  backend: filesystem
+  filesystem: {dir: "${DATA}/blocks"}
+  bucket_store: {sync_dir: "${DATA}/${NAME}/sync"}
+  tsdb:
+    dir: ${DATA}/${NAME}/tsdb
+    # Longer than the out-of-order window. Otherwise an ingester drops a block of late samples as soon
+    # as it is uploaded, and reads miss them until the block is discovered.
+    retention_period: 60h
+    out_of_order_cap_max: 120
+
+store_gateway:
+  sharding_enabled: true
+  sharding_ring:
+    instance_id: ${NAME}
+    instance_addr: 127.0.0.1
+    replication_factor: 3
+    wait_stability_min_duration: 0s
+    kvstore: {store: memberlist}
+
+compactor:
+  data_dir: ${DATA}/${NAME}/compactor
+  sharding_enabled: true
+  sharding_ring:
+    instance_id: ${NAME}
+    instance_addr: 127.0.0.1
+    wait_stability_min_duration: 0s
+    kvstore: {store: memberlist}
+
+limits:
+  # Agents accept samples 50 hours old, and may take a while to deliver them.
+  out_of_order_time_window: 56h
+  creation_grace_period: 10m
+  compactor_blocks_retention_period: 15d
+  # Without this Cortex acknowledges native histograms and drops them.
+  enable_native_histograms: true
+  # Reducing a histogram's resolution would leave the store with other samples than the agent has.
+  max_native_histogram_buckets: 0
+  # Room for 5 million samples a second, and for loading history faster than that.
+  ingestion_rate: 50000000
+  ingestion_burst_size: 100000000
+  max_series_per_user: 0
+  max_series_per_metric: 0
+  max_metadata_per_user: 100000
+  max_metadata_length: 65536
+  # What agents accept, and the host label that they may add.
+  max_label_names_per_series: 257
+  max_label_name_length: 65536
+  max_label_value_length: 65536
+  max_fetched_chunks_per_query: 0

@@ -1,0 +1,51 @@
+package rawstore_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/rawstore/cortextest"
+	"github.com/pellucid-freight/terrace/internal/rawstore/storetest"
+)
+
+func TestCortex(t *testing.T) {
+	cluster := cortextest.Start(t)
+	store, err := rawstore.Dial(cluster.Config)
+	require.NoError(t, err)
+	require.False(t, store.Syncs())
+	t.Run("healthy", func(t *testing.T) { storetest.Run(t, store) })
+
+	now := time.Now().UnixMilli()
+	ancient := now - (100 * time.Hour).Milliseconds()
+	want := map[string][]rawstore.Sample{}
+	write := func(name string) {
+		t.Helper()
+		want[name] = []rawstore.Sample{{T: now - (26 * time.Hour).Milliseconds(), F: 1}, {T: now, F: 2}}
+		series := storetest.Series(name, "kept", append([]rawstore.Sample{{T: ancient}}, want[name]...)...)
+		refusals, err := store.Write(t.Context(), []rawstore.Series{series}, nil)
+		require.NoError(t, err)
+		require.Equal(t, map[int][]int64{0: {ancient}}, storetest.Refused(refusals))
+	}
+	write("before")
+	cluster.Kill(0)
+	write("without_0")
+	t.Run("one replica killed", func(t *testing.T) { storetest.Run(t, store) })
+
+	// The replica that missed a write is now half of every quorum.
+	cluster.Restart(0)
+	cluster.Kill(1)
+	require.Eventually(t, func() bool {
+		_, err := store.Markers(t.Context(), "nobody", 0)
+		return err == nil
+	}, 2*time.Minute, 100*time.Millisecond, "the others did not connect to the restarted replica")
+	storetest.RequireSame(t, want, storetest.Read(t, store, "kept"))
+
+	cluster.Kill(2)
+	_, err = store.Write(t.Context(), []rawstore.Series{storetest.Series("before", "kept", rawstore.Sample{T: now + 1})}, nil)
+	require.Error(t, err, "one replica is no quorum")
+	_, err = store.Markers(t.Context(), "nobody", 0)
+	require.Error(t, err, "one replica is no quorum")
+}

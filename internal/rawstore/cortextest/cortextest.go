@@ -1,0 +1,181 @@
+// Package cortextest builds Cortex and runs three replicas of it on loopback, as deploy/cortex configures them.
+package cortextest
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+)
+
+// Replicas is how many are started. Any one of them can be lost.
+const Replicas = 3
+
+// Cluster is running replicas. They end with the test.
+type Cluster struct {
+	// Config reaches the replicas through a proxy that passes over killed ones, as a load balancer would.
+	Config rawstore.Config
+
+	t           testing.TB
+	binary, dir string
+	peers       string
+	mu          sync.Mutex
+	replicas    [Replicas]replica
+}
+
+type replica struct {
+	http, grpc, gossip int
+	// process is nil while the replica is down.
+	process *exec.Cmd
+	ready   bool
+}
+
+// Start skips the test unless TERRACE_TEST_CORTEX=1, because the first build takes minutes.
+func Start(t testing.TB) *Cluster {
+	t.Helper()
+	if os.Getenv("TERRACE_TEST_CORTEX") != "1" {
+		t.Skip("set TERRACE_TEST_CORTEX=1 to build and test against Cortex")
+	}
+	c := &Cluster{t: t, dir: t.TempDir()}
+	c.binary = filepath.Join(c.dir, "cortex")
+	build := exec.CommandContext(t.Context(), "go", "build", "-tags", "slicelabels", "-o", c.binary, "github.com/cortexproject/cortex/cmd/cortex")
+	build.Dir = repository("test", "cortex")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+
+	ports := freePorts(t, 3*Replicas)
+	var peers []string
+	for i := range c.replicas {
+		c.replicas[i] = replica{http: ports[3*i], grpc: ports[3*i+1], gossip: ports[3*i+2]}
+		peers = append(peers, fmt.Sprintf("127.0.0.1:%d", c.replicas[i].gossip))
+	}
+	c.peers = strings.Join(peers, ",")
+	t.Cleanup(c.stop)
+	c.Restart(0, 1, 2)
+
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", c.firstReady()
+	}})
+	t.Cleanup(proxy.Close)
+	c.Config = rawstore.Config{URL: proxy.URL + "/prometheus", WriteURL: proxy.URL + "/api/v1/push"}
+	return c
+}
+
+func repository(path ...string) string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..", "..", filepath.Join(path...))
+}
+
+func freePorts(t testing.TB, n int) (ports []int) {
+	for range n {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
+	}
+	return ports
+}
+
+func (c *Cluster) firstReady() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	port := c.replicas[0].http
+	for _, r := range c.replicas {
+		if r.ready {
+			port = r.http
+			break
+		}
+	}
+	return fmt.Sprintf("127.0.0.1:%d", port)
+}
+
+// Kill ends replicas with SIGKILL. Their disks stay.
+func (c *Cluster) Kill(replicas ...int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, i := range replicas {
+		if r := &c.replicas[i]; r.process != nil {
+			_ = r.process.Process.Signal(syscall.SIGKILL)
+			_ = r.process.Wait()
+			r.process, r.ready = nil, false
+		}
+	}
+}
+
+// Restart starts replicas that are down, and waits until each sees all three in the ring. All must then be up.
+func (c *Cluster) Restart(replicas ...int) {
+	c.t.Helper()
+	for _, i := range replicas {
+		c.start(i)
+	}
+	for i := range c.replicas {
+		base := fmt.Sprintf("http://127.0.0.1:%d", c.replicas[i].http)
+		require.Eventually(c.t, func() bool {
+			return strings.TrimSpace(c.get(base+"/ready")) == "ready" && strings.Count(c.get(base+"/ingester/ring"), `"ACTIVE"`) == Replicas
+		}, 90*time.Second, 100*time.Millisecond, "replica %d did not become ready", i)
+		c.mu.Lock()
+		c.replicas[i].ready = true
+		c.mu.Unlock()
+	}
+}
+
+func (c *Cluster) start(i int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r, name := &c.replicas[i], fmt.Sprint("replica-", i)
+	require.NoError(c.t, os.MkdirAll(filepath.Join(c.dir, name), 0o755))
+	log, err := os.OpenFile(c.logPath(i), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	require.NoError(c.t, err)
+	defer log.Close()
+	process := exec.CommandContext(c.t.Context(), c.binary, "-config.file", repository("deploy", "cortex", "cortex.yaml"), "-config.expand-env")
+	process.Dir, process.Stdout, process.Stderr = c.dir, log, log
+	process.Env = append(os.Environ(), "NAME="+name, "DATA="+c.dir, "PEERS="+c.peers,
+		fmt.Sprint("HTTP_PORT=", r.http), fmt.Sprint("GRPC_PORT=", r.grpc), fmt.Sprint("GOSSIP_PORT=", r.gossip))
+	process.SysProcAttr = dieWithParent()
+	require.NoError(c.t, process.Start())
+	r.process = process
+}
+
+func (c *Cluster) logPath(i int) string {
+	return filepath.Join(c.dir, fmt.Sprintf("replica-%d.log", i))
+}
+
+// get returns "" on any failure.
+func (c *Cluster) get(url string) string {
+	req, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, url, nil)
+	if err != nil {
+		return ""
+	}
+	req.Header.Set("Accept", "application/json")
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return ""
+	}
+	defer resp.Body.Close()
+	body, _ := io.ReadAll(resp.Body)
+	return string(body)
+}
+
+func (c *Cluster) stop() {
+	c.Kill(0, 1, 2)
+	for i := range c.replicas {
+		if log, err := os.ReadFile(c.logPath(i)); err == nil && c.t.Failed() {
+			c.t.Logf("replica %d:\n%s", i, log[max(len(log)-2000, 0):])
+		}
+	}
+}

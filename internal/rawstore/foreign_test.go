@@ -1,0 +1,127 @@
+package rawstore
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/stretchr/testify/require"
+)
+
+// picky is a store that answers 400 to negative values, samples before time 100, and series named "bad".
+type picky struct {
+	*Memory
+	// rollsBack makes one bad sample undo its whole request, as in Prometheus under Remote Write 1.0.
+	rollsBack bool
+	failure   *statusError
+	requests  int
+}
+
+func (p *picky) send(ctx context.Context, series []Series) error {
+	if p.requests++; p.failure != nil {
+		return p.failure
+	}
+	var kept []Series
+	var refusal error
+	for _, s := range series {
+		good := slices.DeleteFunc(slices.Clone(s.Samples), func(o Sample) bool {
+			return o.F < 0 || o.T < 100 || s.Labels.Get(model.MetricNameLabel) == "bad"
+		})
+		if len(good) < len(s.Samples) {
+			refusal = &statusError{status: http.StatusBadRequest, text: `no: series={reason="rate limit"}`}
+		}
+		kept = append(kept, Series{Labels: s.Labels, Samples: good})
+	}
+	if refusal == nil || !p.rollsBack {
+		// A conflict gets no complaint, as in Cortex.
+		_, _ = p.Write(ctx, kept, nil)
+	}
+	return refusal
+}
+
+func (p *picky) client() *Remote {
+	return &Remote{foreign: newForeign(storage.QueryableFunc(p.querier), p.send)}
+}
+
+func named(name string, samples ...Sample) Series {
+	return Series{Labels: labels.FromStrings(model.MetricNameLabel, name, "host", "h"), Samples: samples}
+}
+
+func refusedTimes(refusals []Refusal) map[int][]int64 {
+	times := map[int][]int64{}
+	for _, r := range refusals {
+		times[r.Series] = slices.Sorted(slices.Values(append(times[r.Series], r.Times...)))
+	}
+	return times
+}
+
+func TestRefusalsAreExact(t *testing.T) {
+	for _, rollsBack := range []bool{false, true} {
+		store := &picky{Memory: NewMemory(), rollsBack: rollsBack}
+		_, err := store.Write(t.Context(), []Series{named("held", Sample{T: 200, F: 1}, Sample{T: 900, F: 1})}, nil)
+		require.NoError(t, err)
+		client := store.client()
+		series := []Series{
+			named("good", Sample{T: 100}, Sample{T: 200}),
+			named("bad", Sample{T: 100}, Sample{T: 200}, Sample{T: 300}),
+			named("aged", Sample{T: 98}, Sample{T: 99}, Sample{T: 100}, Sample{T: 101}, Sample{T: 102, F: -1}, Sample{T: 103}),
+			named("held", Sample{T: 200, F: 2}, Sample{T: 300}),
+		}
+		refusals, err := client.Write(t.Context(), series, &Marker{Writer: "w", Position: 500})
+		require.NoError(t, err)
+		refused := refusedTimes(refusals)
+		require.Equal(t, map[int][]int64{1: {100, 200, 300}, 2: {98, 99, 102}, 3: {200}}, refused)
+		held, err := Compare(t.Context(), store, series, Hull(series), false)
+		require.NoError(t, err)
+		for i, h := range held {
+			require.Len(t, refused[i], len(h.Absent)+len(h.Conflicts), "all else is stored")
+		}
+
+		// This is newer than all that the client sent, but not than all that the store holds.
+		refusals, err = client.Write(t.Context(), []Series{named("held", Sample{T: 900, F: 2})}, nil)
+		require.NoError(t, err)
+		require.Equal(t, []Refusal{{0, []int64{900}, Conflict}}, refusals)
+
+		_, err = client.Write(t.Context(), nil, &Marker{Writer: "w", Position: 5})
+		require.ErrorContains(t, err, "refused marker")
+	}
+}
+
+func TestLongRefusedSeriesCostsFewRequests(t *testing.T) {
+	store, series := &picky{Memory: NewMemory()}, named("bad")
+	for i := range int64(1000) {
+		series.Samples = append(series.Samples, Sample{T: 100 + i})
+	}
+	refusals, err := store.client().Write(t.Context(), []Series{series}, nil)
+	require.NoError(t, err)
+	require.Len(t, refusedTimes(refusals)[0], 1000)
+	require.Equal(t, 3, store.requests)
+}
+
+func TestWhatTimeCouldMendIsAnError(t *testing.T) {
+	for _, failure := range []*statusError{
+		{status: 400, text: "per-user series limit of 5 exceeded"}, {status: 400, text: "timestamp too new: 1"},
+		{status: 302}, {status: 401}, {status: 403}, {status: 404}, {status: 413}, {status: 429}, {status: 500}, {status: 503},
+	} {
+		store := &picky{Memory: NewMemory(), failure: failure}
+		_, err := store.client().Write(t.Context(), []Series{named("a", Sample{T: 100})}, &Marker{Writer: "w", Position: 500})
+		require.ErrorIs(t, err, failure)
+		require.Equal(t, 1, store.requests, "no marker follows")
+	}
+}
+
+func TestHistogramsAreAdapted(t *testing.T) {
+	f, stale := newForeign(nil, nil), Sample{T: 3, F: staleWhole.Sum}
+	s, unsafe := f.adaptHistograms(named("a", Sample{T: 1, H: &histogram.FloatHistogram{ZeroCount: 1}}, Sample{T: 2, H: &histogram.FloatHistogram{}}))
+	require.Equal(t, []int64{1}, unsafe)
+	require.Len(t, s.Samples, 1)
+	s, _ = f.adaptHistograms(named("a", stale))
+	require.Same(t, staleWhole, s.Samples[0].H)
+	s, _ = f.adaptHistograms(named("b", stale))
+	require.Nil(t, s.Samples[0].H)
+}
