@@ -76,13 +76,15 @@ func (r *reader) readPath(path string, named bool) error {
 	} else if err != nil {
 		return err
 	}
+	identity := path
 	if target, err := filepath.EvalSymlinks(path); err == nil {
-		if target, _ = filepath.Abs(target); r.seen[target] {
-			return nil
-		}
-		r.seen[target] = true
+		identity, _ = filepath.Abs(target)
+	}
+	if r.seen[identity] {
+		return nil
 	}
 	if info.IsDir() {
+		r.seen[identity] = true
 		return r.readFolder(path)
 	}
 	likely := info.Mode().IsRegular() && slices.Contains([]string{".yaml", ".yml", ".json", ".rules"}, strings.ToLower(filepath.Ext(path)))
@@ -97,6 +99,7 @@ func (r *reader) readPath(path string, named bool) error {
 	} else if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	r.seen[identity] = true
 	r.files++
 	return nil
 }
