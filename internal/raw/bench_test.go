@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 
@@ -25,7 +26,7 @@ func load(b *testing.B, store rawstore.Store, from int64, requests, scrapes int)
 			series := make([]rawstore.Series, benchSeries)
 			for i := range series {
 				series[i].Samples = make([]rawstore.Sample, scrapes)
-				series[i].Labels = labels.FromStrings(labels.MetricName, fmt.Sprint("http_request_duration_seconds_bucket_", i%50),
+				series[i].Labels = labels.FromStrings(model.MetricNameLabel, fmt.Sprint("http_request_duration_seconds_bucket_", i%50),
 					"host", host, "le", fmt.Sprint(i/50%10), "route", fmt.Sprint("/api/route/", i/500), "service", "checkout")
 			}
 			position := time.Now().UnixMilli()

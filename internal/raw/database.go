@@ -79,6 +79,7 @@ func openDatabase(ctx context.Context, dir string, retention time.Duration, log 
 		return nil, err
 	}
 	db.DisableCompactions()
+	stopMeasuringLateness(db.Head())
 	if damaged.Load() {
 		// The TSDB cut its log at the damage, and then skipped the out-of-order log.
 		log.Error("The raw store's log is damaged before its end, and the samples after the damage are lost", "dir", dir)

@@ -81,8 +81,8 @@ func (o opened) writeRandom(t *testing.T, random *rand.Rand, model *rawstore.Mem
 func TestFirstValueWinsAcrossCompactions(t *testing.T) {
 	s, model, random := open(t, t.TempDir()), rawstore.NewMemory(), rand.New(rand.NewPCG(1, 1))
 	// Starting in the past makes the head itself move on.
-	for _, age := range []time.Duration{7, 4, 4, 0, 0} {
-		s.writeRandom(t, random, model, time.Now().Add(-age*time.Hour).Truncate(time.Hour).UnixMilli(), 40)
+	for _, age := range []time.Duration{7 * time.Hour, 4 * time.Hour, 4 * time.Hour, 0, 0} {
+		s.writeRandom(t, random, model, time.Now().Add(-age).Truncate(time.Hour).UnixMilli(), 40)
 		require.NoError(t, s.db.CompactOOOHead(t.Context()))
 		require.NoError(t, s.db.Compact(t.Context()))
 		storetest.RequireSame(t, storetest.Read(t, model, "h"), storetest.Read(t, s, "h"))
@@ -208,7 +208,7 @@ func TestPrometheusClientCanRead(t *testing.T) {
 			AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind},
 		})
 		require.NoError(t, err)
-		query, err := remote.ToQuery(now, now, []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, labels.MetricName, ".+")}, nil)
+		query, err := remote.ToQuery(now, now, []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".+")}, nil)
 		require.NoError(t, err)
 		set, err := client.Read(t.Context(), query, true)
 		require.NoError(t, err)
@@ -239,4 +239,8 @@ func TestLongSeries(t *testing.T) {
 		require.NoError(t, unread.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchEqual, "host", "h")).Err())
 	}
 	storetest.RequireSame(t, map[string][]rawstore.Sample{"a": samples}, storetest.Read(t, s, "h"))
+}
+
+func TestLatenessHistogramIsFound(t *testing.T) {
+	require.True(t, stopMeasuringLateness(open(t, t.TempDir()).db.Head()))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
@@ -112,7 +113,7 @@ func decodeRead(body io.Reader) (selections []selection, streamed bool, err erro
 				return nil, false, err
 			}
 			s.matchers = append(s.matchers, matcher)
-			forMarkers = forMarkers || m.Type == prompb.LabelMatcher_EQ && m.Name == labels.MetricName && m.Value == rawstore.MarkerName
+			forMarkers = forMarkers || m.Type == prompb.LabelMatcher_EQ && m.Name == model.MetricNameLabel && m.Value == rawstore.MarkerName
 		}
 		if !forMarkers {
 			s.matchers = rawstore.WithoutMarkers(s.matchers)

@@ -1,0 +1,29 @@
+package raw
+
+import (
+	"reflect"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/tsdb"
+)
+
+type ignored struct{ prometheus.Histogram }
+
+func (ignored) Observe(float64) {}
+
+// stopMeasuringLateness turns off the histogram in which the head records how late each out-of-order sample is.
+// All writers contend for it, and it took a third of the CPU time of loading history. The TSDB has no option
+// for this. If a later version lacks the field, the result is false and only speed is lost.
+func stopMeasuringLateness(head *tsdb.Head) bool {
+	metrics := reflect.Indirect(reflect.ValueOf(head).Elem().FieldByName("metrics"))
+	if metrics.Kind() != reflect.Struct {
+		return false
+	}
+	field := metrics.FieldByName("oooHistogram")
+	if !field.CanAddr() || field.Type() != reflect.TypeFor[prometheus.Histogram]() {
+		return false
+	}
+	histogram := (*prometheus.Histogram)(field.Addr().UnsafePointer())
+	*histogram = ignored{*histogram}
+	return true
+}
