@@ -1,0 +1,59 @@
+// Package peers builds the other monitoring programs that Terrace is tested and compared with.
+// Their versions are pinned by the module in the folder "pinned", which keeps them out of Terrace's own.
+package peers
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"runtime"
+	"strings"
+)
+
+// Program is the import path of a peer's main package.
+type Program string
+
+// The programs.
+const (
+	Prometheus      Program = "github.com/prometheus/prometheus/cmd/prometheus"
+	Promtool        Program = "github.com/prometheus/prometheus/cmd/promtool"
+	VictoriaMetrics Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/victoria-metrics"
+	VMAgent         Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/vmagent"
+	VMAlert         Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/vmalert"
+)
+
+// Binary returns the path of a program. The first call builds it, which takes minutes, and keeps it in the
+// user's cache folder. The working directory must be inside the repository. Concurrent calls are safe.
+func Binary(p Program) (string, error) {
+	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
+	if err != nil {
+		return "", fmt.Errorf("finding the repository: %w; run this inside it, with Go installed", err)
+	}
+	module := filepath.Join(strings.TrimSpace(string(root)), "test", "peers", "pinned")
+	pins, err := os.ReadFile(filepath.Join(module, "go.mod"))
+	if err != nil {
+		return "", err
+	}
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	dir := filepath.Join(cache, "terrace-peers", fmt.Sprintf("%s-%.6x", runtime.Version(), sha256.Sum256(pins)))
+	binary := filepath.Join(dir, path.Base(string(p)))
+	if _, err := os.Stat(binary); err == nil {
+		return binary, nil
+	}
+
+	// The rename hides a half-written binary from other callers.
+	building := fmt.Sprintf("%s.%s", binary, rand.Text())
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", building, string(p))
+	build.Dir = module
+	if out, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building %s: %w\n%s", p, err, out)
+	}
+	return binary, os.Rename(building, binary)
+}
