@@ -124,7 +124,7 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	c := &Cluster{Config: config, exited: make(chan struct{}), paused: map[string]bool{}}
 	c.up = exec.CommandContext(context.WithoutCancel(ctx), config.Binary, append(args, config.Args...)...)
-	c.up.Stdout, c.up.Stderr, c.up.SysProcAttr = log, log, dieWithParent()
+	c.up.Stdout, c.up.Stderr, c.up.SysProcAttr = log, log, DieWithParent()
 	if err := c.up.Start(); err != nil {
 		return nil, err
 	}

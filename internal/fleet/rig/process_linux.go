@@ -6,9 +6,9 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// dieWithParent stops the cluster even if this process is killed. Its own process group keeps a terminal's
+// DieWithParent stops a child even if this process is killed. Its own process group keeps a terminal's
 // interrupt from stopping it before this process has finished with it.
-func dieWithParent() *syscall.SysProcAttr {
+func DieWithParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGTERM}
 }
 

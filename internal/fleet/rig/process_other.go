@@ -4,7 +4,8 @@ package rig
 
 import "syscall"
 
-func dieWithParent() *syscall.SysProcAttr { return nil }
+// DieWithParent does nothing outside Linux.
+func DieWithParent() *syscall.SysProcAttr { return nil }
 
 // childOf trusts the endpoints file where there is no /proc.
 func childOf(pid, _ int) bool { return pid > 0 }
