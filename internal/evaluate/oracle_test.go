@@ -97,7 +97,7 @@ func scatter(t *testing.T, r *rand.Rand, store *samples.Store, all []rawstore.Se
 func oracleInputs() (exact, rounded []string) {
 	exact = []string{
 		`x`, `x offset 7m`, `x{kind=~"[015]"}`, `{__name__=~"x|y"}`, `-x`, `+x`, `x > 100`, `100 < bool x`, `2 ^ 3 * x`, `x / 0`, `1 / x`, `x % 7`, `x != x`,
-		`(x > 10) * 8 < 4000`, `x atan2 2`, `x - 1 == bool 0`, `rate(x[5m]) > 0.6`, `rate({__name__=~"x|y"}[1m])`, `-{__name__=~"x|y"} > 0`,
+		`(x > 10) * 8 < 4000`, `x atan2 2`, `x - 1 == bool 0`, `rate(x[5m]) > 0.6`, `rate({__name__=~"x|y"}[1m])`, `-{__name__=~"x|y"} > 0`, `({__name__=~"x|y"} > 3000) + 1`,
 		`avg_over_time(x[3h]) > 0.1`, `avg_over_time(x[20m]) - 0.1`, `sum_over_time(x[3h]) % 2`, `sum_over_time(x[1m])`, `avg_over_time(x[5m])`,
 		`quantile_over_time(0.9, x[10m])`, `quantile_over_time(2, x[1m])`, `stddev_over_time(x[2h])`, `deriv(x[10m])`, `predict_linear(x[30m], 4 * 3600)`,
 		`predict_linear(x[10m] offset 1m, time() % 100)`, `double_exponential_smoothing(x[5m], 2, 0.5)`, `ts_of_last_over_time(x[5m])`,

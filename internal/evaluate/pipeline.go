@@ -51,6 +51,8 @@ type pipeline struct {
 	kernel    *kernel
 	steps     []step
 	dropsName bool
+	// named is the number of steps that take series which still have their names.
+	named int
 	// strict is set if a result that differs from Prometheus's in its last bit could change an answer by more.
 	strict bool
 }
@@ -83,8 +85,11 @@ func asPipeline(expr parser.Expr) *pipeline {
 
 func then(expr parser.Expr, s step) *pipeline {
 	p := asPipeline(expr)
-	if p != nil {
-		p.steps, p.dropsName = append(p.steps, s), p.dropsName || !s.filters()
+	if p == nil {
+		return nil
+	}
+	if p.steps = append(p.steps, s); !p.dropsName {
+		p.named, p.dropsName = len(p.steps), !s.filters()
 	}
 	return p
 }

@@ -89,10 +89,13 @@ func (t *task) take(s *series, m *machine) {
 	if m.evaluate(p, s, t.times); !m.narrow() {
 		return
 	}
-	if t.watch {
-		t.outputs = append(t.outputs, output{s.labels(true).Hash(), int32(m.from), int32(m.to)})
+	for _, step := range p.steps[:p.named] {
+		step.apply(&m.column)
 	}
-	for _, step := range p.steps {
+	if t.watch {
+		t.record(s.labels(true).Hash(), &m.column)
+	}
+	for _, step := range p.steps[p.named:] {
 		step.apply(&m.column)
 	}
 	if m.narrow() {
@@ -102,7 +105,20 @@ func (t *task) take(s *series, m *machine) {
 	}
 }
 
-// finish leaves undecided the times at which two series may have had the same labels.
+// record lists each stretch in which a series is present.
+func (t *task) record(hash uint64, c *column) {
+	for i := c.from; i < c.to; i++ {
+		if c.states[i] == isAbsent {
+			continue
+		}
+		if i == c.from || c.states[i-1] == isAbsent {
+			t.outputs = append(t.outputs, output{hash: hash, from: int32(i)})
+		}
+		t.outputs[len(t.outputs)-1].to = int32(i + 1)
+	}
+}
+
+// finish leaves undecided the times at which two series had the same labels.
 func (t *task) finish() {
 	slices.SortFunc(t.outputs, func(a, b output) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.from, b.from)) })
 	var before output
