@@ -45,7 +45,7 @@ unless they are all small integers.
 ## Wrong guesses
 
 - **"Decoding will dominate."** In the first profile, making labels, matching and grouping took a third of a pane, as much as
-  reading and decoding and more than the kernels. A day of pod churn holds eight times the active series, but in the same groups.
+  reading and decoding and more than the kernels. A day of pod churn holds eleven times the active series, but in the same groups.
   Now a series is matched and grouped on a few values cut from its key, and only a group's first series gets labels.
 - **"Two series can only collide if a selector names several metrics."** PromQL also drops `__type__` and `__unit__`.
   Watching every leaf for collisions needs labels for every series, so a call starts without, and runs again if it meets one.
@@ -55,7 +55,7 @@ unless they are all small integers.
 ## Where the time is now
 
 A live pane takes 7.5 ms without the windows of 6 and 24 hours. The profile of the other 20 ms is flat: reading and
-merging 26 files' entries, reading keys, and decoding edges, for about 12,000 series. The way to avoid it is in the plan:
+merging 26 files' entries, reading keys, and decoding edges, for up to 16,735 series. The way to avoid it is in the plan:
 a coarser grid for long windows, or `increase` panes that merge across time.
 
 ## Memory

@@ -46,7 +46,7 @@ store would still need its own chunks, digests and head, and that is most of the
 ## What changed on the way
 
 **Wrong guess: a window's cost is its samples.** The design assumed 1,500 series. With pods that churn, the day's window
-held about 12,000, and the work for each series weighed more than decoding. See `evaluating-panes.md`.
+held 16,735, and the work for each series weighed more than decoding. See `evaluating-panes.md`.
 
 **Columns.** The first segments (commit 7606731) packed the differences between neighbours. That took 39 MB, but each
 edge of a window decoded a whole hour and then searched it for resets: 11 ms of a 50 ms pane. Packing the distance from
