@@ -25,11 +25,6 @@ const (
 
 	// lateChunk is how many out-of-order samples of a series are held uncompressed, at 40 bytes each.
 	lateChunk = 120
-	// Out-of-order samples move to blocks once there are lateHigh, or lateLow and a pause.
-	// That bounds their index in memory, and the log that a restart reads.
-	lateHigh, lateLow = 100_000_000, 1_000_000
-
-	compactTick, compactEvery = 5 * time.Second, time.Minute
 )
 
 // database is one opening of the TSDB.
@@ -45,6 +40,9 @@ type database struct {
 	doubtful int64
 	// late counts the samples added out of order since the last move to blocks.
 	late atomic.Int64
+	// lateWrites is shared by writers of out-of-order samples. moveLate holds it until admitLate is called.
+	lateWrites sync.RWMutex
+	admitLate  atomic.Pointer[func()]
 }
 
 func openDatabase(ctx context.Context, dir string, retention time.Duration, log *slog.Logger, syncSeconds prometheus.Observer) (*database, error) {
@@ -61,6 +59,8 @@ func openDatabase(ctx context.Context, dir string, retention time.Duration, log 
 	options.NoLockfile = true
 	// The TSDB's own timer would write chunks to a full disk, and panic. compactLoop does its work.
 	options.BlockReloadInterval = math.MaxInt64
+	// Compact must leave the head alone, or it would move late samples too, without moveLate's care.
+	options.CompactionDelay = math.MaxInt64
 
 	db := &database{log: log, metrics: prometheus.NewRegistry()}
 	db.logs = newLogs(syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))
@@ -72,6 +72,9 @@ func openDatabase(ctx context.Context, dir string, retention time.Duration, log 
 		}
 		if strings.HasPrefix(r.Message, "Encountered WAL read error") {
 			damaged.Store(true)
+		}
+		if admit := db.admitLate.Load(); admit != nil && r.Message == walkEnded {
+			(*admit)()
 		}
 	}})
 	var err error
@@ -91,7 +94,7 @@ func openDatabase(ctx context.Context, dir string, retention time.Duration, log 
 	db.doubtful = db.Head().MaxOOOTime()
 	// The out-of-order log may name series whose records the crash took. Their numbers are about
 	// to be used again, so it must be emptied before the first write.
-	err = db.CompactOOOHead(ctx)
+	err = db.moveLate(ctx)
 	if err == nil {
 		// What was read back may never have been synced, and a repeat of it is acknowledged without a write.
 		err = errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)), db.logs.sync())
@@ -108,58 +111,19 @@ func (db *database) close() error {
 	return db.Close()
 }
 
-// compactLoop stands in for the TSDB's own, which moves out-of-order samples to blocks only every two hours.
-func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
-	tick := time.NewTicker(compactTick)
-	defer tick.Stop()
-	var before int64
-	var due, notBefore time.Time
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick.C:
-		}
-		late := db.late.Load()
-		flush := late >= lateHigh || late >= lateLow && late-before < lateLow/10
-		before = late
-		if now := time.Now(); now.Before(notBefore) || !flush && now.Before(due) || db.logs.failure() != nil || !hasRoom() {
-			continue
-		}
-		db.ForceHeadMMap()
-		var err error
-		if flush {
-			if err = db.CompactOOOHead(ctx); err == nil {
-				before = db.late.Add(-late)
-			}
-		}
-		if err == nil {
-			err = db.Compact(ctx)
-		}
-		due = time.Now().Add(compactEvery)
-		if err != nil && ctx.Err() == nil {
-			db.log.Error("Compaction failed, and will be tried again", "err", err)
-			notBefore = due
-		}
-		for i := range db.stripes {
-			db.stripes[i].forgetIdle()
-		}
-	}
-}
-
-// watcher shows warnings and errors to a function, and demotes the TSDB's running commentary.
+// watcher shows the TSDB's log to a function, and demotes its running commentary.
 type watcher struct {
 	slog.Handler
 	see func(slog.Record)
 }
 
 func (w watcher) Enabled(ctx context.Context, level slog.Level) bool {
-	return level >= slog.LevelWarn || w.Handler.Enabled(ctx, slog.LevelDebug)
+	return level >= slog.LevelInfo || w.Handler.Enabled(ctx, slog.LevelDebug)
 }
 
 func (w watcher) Handle(ctx context.Context, r slog.Record) error {
 	w.see(r)
-	if !w.Handler.Enabled(ctx, r.Level) {
+	if !w.Handler.Enabled(ctx, r.Level) || r.Level < slog.LevelWarn && !w.Handler.Enabled(ctx, slog.LevelDebug) {
 		return nil
 	}
 	return w.Handler.Handle(ctx, r)

@@ -232,6 +232,8 @@ func (w *write) dropHeld(ctx context.Context, late []pending) error {
 }
 
 func (w *write) addLate(ctx context.Context, late []pending) error {
+	w.db.lateWrites.RLock()
+	defer w.db.lateWrites.RUnlock()
 	app := w.db.AppenderV2(ctx)
 	for _, p := range late {
 		var ref storage.SeriesRef

@@ -1,0 +1,32 @@
+# Making the simulation replay
+
+## The problem
+
+The protocol is ordinary Go: goroutines, timers, `select`. A simulation of it is only worth much if a failing seed
+fails again.
+
+## Options
+
+1. **Write the protocol as state machines** that a driver steps. Exact, but every role would be written twice over, as
+   a machine and as its driver, and the driver would go untested. Not built.
+2. **`testing/synctest` and a network whose dice are a hash** of the seed, the two ends, the message and the simulated
+   time, so that no fate depends on which goroutine ran first. Built. The guess was that unique nanosecond delivery times
+   would leave nothing to chance. It was wrong: 8 of 10 seeds parted from their second run, after 64 to 4,067 calls.
+   The causes were inside one node: a `select` with two ready cases, and two goroutines woken at one instant.
+3. **The same, on a runtime with its chance removed.** `go test -overlay` replaces five lines of Go's runtime for this
+   build: the order of `select`, timer ties, map seeds, and two kinds of preemption. With one processor and the collector
+   off during a seed, 30 of 30 seeds repeated every call to the nanosecond. Chosen. Ties in `select` follow a hash of the
+   simulated time, so they still vary between seeds.
+
+The cost of 3 is that a new Go release can move those lines. The build then fails and names the edit.
+
+## What a sum can tell
+
+Within a minute, each sample of a service has its own power of four as its value. One `sum_over_time` then spells out
+which samples the answer holds and whether any is doubled, so the checker needs no second PromQL engine and no intervals.
+
+## Does it find anything?
+
+The first 400 seeds passed, which proves little. Eight bugs are therefore planted through the same overlay, each of
+which shows only under some fault, and each must produce a wrong answer, not just a stall. All eight are caught within
+300 seeds.
