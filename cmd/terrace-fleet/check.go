@@ -6,11 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"maps"
 	"os"
-	"slices"
-
-	"github.com/dustin/go-humanize"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/check"
@@ -64,11 +60,7 @@ func (f checkFlags) finish(ctx context.Context, r *report, record *fleet.Record,
 	if w := r.Writes; w != nil {
 		fmt.Printf("Writes:   %d samples from %d hosts in %d requests, %d of them retries. %s\n", w.Samples, r.Hosts, w.Requests, w.Retries, w.LastRetry)
 	}
-	for _, role := range slices.Sorted(maps.Keys(r.Usage)) {
-		u := r.Usage[role]
-		fmt.Printf("%4d x %-11s %.3f cores in all, %.3f at most; private memory %s on average, %s at most\n",
-			u.Nodes, role, u.Cores, u.MostCores, humanize.IBytes(u.MeanPrivate), humanize.IBytes(u.MostPrivate))
-	}
+	printUsage(r.Usage)
 	if f.JSON == "" {
 		return err
 	}

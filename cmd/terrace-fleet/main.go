@@ -26,6 +26,7 @@ func main() {
 		Write   writeCommand   `cmd:"" help:"Send the samples of some hosts, and record what was acknowledged."`
 		Query   queryCommand   `cmd:"" help:"Send dashboard queries, and log the answers."`
 		Check   checkCommand   `cmd:"" help:"Judge logged answers by the write records."`
+		Usage   usageCommand   `cmd:"" help:"Measure the cores and memory of the nodes on this machine."`
 		Queries queriesCommand `cmd:"" help:"Print the query file of the simulated dashboard."`
 	}
 	log.SetFlags(log.Ltime)

@@ -2,11 +2,12 @@
 #
 #   cortex -config.file=cortex.yaml -config.expand-env
 #
-# and these variables. On separate machines, change the addresses and use an object store.
+# and these variables. On separate machines, run as many as the load needs, and use an object store.
 #
 #   NAME                               differs for each replica
 #   HTTP_PORT, GRPC_PORT, GOSSIP_PORT  differ for each replica
 #   PEERS                              all three gossip addresses, separated by commas
+#   ADDRESS                            this machine's IP address; loopback by default
 #   DATA                               the same directory for all three
 
 # No query frontend: its cache would hide late samples.
@@ -15,9 +16,9 @@ auth_enabled: false
 name_validation_scheme: utf8
 
 server:
-  http_listen_address: 127.0.0.1
+  http_listen_address: ${ADDRESS:127.0.0.1}
   http_listen_port: ${HTTP_PORT}
-  grpc_listen_address: 127.0.0.1
+  grpc_listen_address: ${ADDRESS:127.0.0.1}
   grpc_listen_port: ${GRPC_PORT}
   grpc_server_max_recv_msg_size: 104857600
   grpc_server_max_send_msg_size: 104857600
@@ -27,9 +28,9 @@ server:
 
 memberlist:
   node_name: ${NAME}
-  bind_addr: [127.0.0.1]
+  bind_addr: ["${ADDRESS:127.0.0.1}"]
   bind_port: ${GOSSIP_PORT}
-  advertise_addr: 127.0.0.1
+  advertise_addr: ${ADDRESS:127.0.0.1}
   advertise_port: ${GOSSIP_PORT}
   join_members: [${PEERS}]
   abort_if_cluster_join_fails: false
@@ -45,7 +46,7 @@ distributor:
 ingester:
   lifecycler:
     id: ${NAME}
-    address: 127.0.0.1
+    address: ${ADDRESS:127.0.0.1}
     min_ready_duration: 0s
     final_sleep: 0s
     unregister_on_shutdown: false
@@ -75,7 +76,7 @@ store_gateway:
   sharding_enabled: true
   sharding_ring:
     instance_id: ${NAME}
-    instance_addr: 127.0.0.1
+    instance_addr: ${ADDRESS:127.0.0.1}
     replication_factor: 3
     wait_stability_min_duration: 0s
     kvstore: {store: memberlist}
@@ -85,7 +86,7 @@ compactor:
   sharding_enabled: true
   sharding_ring:
     instance_id: ${NAME}
-    instance_addr: 127.0.0.1
+    instance_addr: ${ADDRESS:127.0.0.1}
     wait_stability_min_duration: 0s
     kvstore: {store: memberlist}
 
