@@ -149,7 +149,7 @@ func (b *batch) reply(err error) {
 					return !sent
 				})
 				if len(times) > 0 {
-					r.refusals = append(r.refusals, rawstore.Refusal{Series: i, Times: times, Cause: refusal.Cause})
+					r.refusals = append(r.refusals, rawstore.Refusal{Series: i, Times: times, Cause: refusal.Cause, ForNow: refusal.ForNow})
 				}
 			}
 		}

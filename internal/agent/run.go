@@ -40,7 +40,11 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw raws
 			return fmt.Errorf("--scrape-config: %w", err)
 		}
 	}
-	receiver := remotewrite.Handler(a.Write, remotewrite.Limits{})
+	var limits remotewrite.Limits
+	if remote, ok := raw.(*rawstore.Remote); ok {
+		limits.SecondClock = remote.Now
+	}
+	receiver := remotewrite.Handler(a.Write, limits)
 	if err := n.Metrics.Register(receiver); err != nil {
 		return err
 	}

@@ -64,7 +64,12 @@ func (a *Agent) writeScraped(ctx context.Context, series []rawstore.Series) ([]r
 	if err := a.awaitRecovery(ctx); err != nil {
 		return nil, err
 	}
-	return a.Write(ctx, a.adopt(series, a.sourceLabels[:1]))
+	refusals, err := a.Write(ctx, a.adopt(series, a.sourceLabels[:1]))
+	// Scrapes wait in one queue, so waiting for the store to take one series would cost all the others.
+	for i := range refusals {
+		refusals[i].ForNow = false
+	}
+	return refusals, err
 }
 
 // adopt returns the series, with the agent as the source of those that have none of the given labels.

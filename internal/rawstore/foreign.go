@@ -35,11 +35,13 @@ type foreign struct {
 // maxRemembered bounds foreign.newest under churn. Forgetting costs one read for each origin.
 const maxRemembered = 100_000
 
-// mendable matches the 400s that are about a store's present load, not about the data.
-// It is applied without the quoted parts, which are users' labels.
+// Some 400s are about a store's present state, not about the data. With overloaded the whole request fails,
+// and a retry soon mends that. With selective the store keeps some series and may turn others away for hours.
+// Both are applied without the quoted parts, which are users' labels.
 var (
-	mendable = regexp.MustCompile(`(?i)series limit|rate limit|max-series|too many (series|requests|inflight)|too far in the future|timestamp too new`)
-	quoted   = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+	overloaded = regexp.MustCompile(`(?i)rate limit|too many (requests|inflight)`)
+	selective  = regexp.MustCompile(`(?i)series limit|max.series|too many series|too far in the future|timestamp too new`)
+	quoted     = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 )
 
 func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {
@@ -58,6 +60,11 @@ func (a *attempt) add(s Series, origin int) {
 	}
 }
 
+func (a *attempt) halves() []attempt {
+	n := len(a.series) / 2
+	return []attempt{{a.series[:n], a.origin[:n]}, {a.series[n:], a.origin[n:]}}
+}
+
 func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
 	var all attempt
 	var described []Series
@@ -68,7 +75,7 @@ func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([
 		}
 		s, unsafe := f.adaptHistograms(s)
 		if all.add(s, i); len(unsafe) > 0 {
-			refusals = append(refusals, Refusal{i, unsafe, uncounted})
+			refusals = append(refusals, Refusal{Series: i, Times: unsafe, Cause: uncounted})
 		}
 	}
 	all, conflicts, err := f.dropConflicts(ctx, all)
@@ -91,7 +98,7 @@ func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([
 			return nil, err
 		}
 		if len(refused) > 0 {
-			return nil, fmt.Errorf("the raw store refused marker %d of %q: %s; check this machine's clock", marker.Position, marker.Writer, refused[0].Cause)
+			return nil, fmt.Errorf("the raw store refused marker %d of %q: %s; check this machine's clock and the store's limits", marker.Position, marker.Writer, refused[0].Cause)
 		}
 	}
 	return slices.Concat(refusals, conflicts, refused), nil
@@ -131,11 +138,8 @@ func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Re
 			f.newest[s.Labels.Hash()] = max(newest, h.Newest, s.Samples[len(s.Samples)-1].T)
 		}
 		if len(h.Conflicts) > 0 {
-			refusals = append(refusals, Refusal{all.origin[doubtful.origin[j]], h.Conflicts, Conflict})
-			s.Samples = slices.DeleteFunc(slices.Clone(s.Samples), func(s Sample) bool {
-				_, conflicts := slices.BinarySearch(h.Conflicts, s.T)
-				return conflicts
-			})
+			refusals = append(refusals, Refusal{Series: all.origin[doubtful.origin[j]], Times: h.Conflicts, Cause: Conflict})
+			s.Samples = without(s.Samples, h.Conflicts)
 		}
 	}
 	f.mu.Unlock()
@@ -159,7 +163,7 @@ func (f *foreign) spanToRead(series []Series) (span pane.Span, learn bool) {
 	return span, false
 }
 
-// try sends once. It returns the store's reason if that is a refusal for good.
+// try sends once. It returns the store's reason if that is a refusal.
 func (f *foreign) try(ctx context.Context, series []Series) (cause string, err error) {
 	for len(series) > 0 && err == nil {
 		var now []Series
@@ -167,7 +171,7 @@ func (f *foreign) try(ctx context.Context, series []Series) (cause string, err e
 		err = f.send(ctx, now)
 	}
 	status, ok := errors.AsType[*statusError](err)
-	if !ok || mendable.MatchString(quoted.ReplaceAllString(status.text, "")) {
+	if !ok || says(status.text, overloaded) {
 		return "", err
 	}
 	switch status.status {
@@ -175,6 +179,10 @@ func (f *foreign) try(ctx context.Context, series []Series) (cause string, err e
 		return "the raw store says: " + status.text, nil
 	}
 	return "", err
+}
+
+func says(text string, reason *regexp.Regexp) bool {
+	return reason.MatchString(quoted.ReplaceAllString(text, ""))
 }
 
 // settle sends until the store holds each sample, or has refused it for a reason of its own.
@@ -190,11 +198,14 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reading back a refused write (%s): %w", cause, err)
 	}
+	if says(cause, selective) {
+		return f.settleSelective(ctx, a, held, cause)
+	}
 	var refusals []Refusal
 	var missing attempt
 	for i, h := range held {
 		if len(h.Conflicts) > 0 {
-			refusals = append(refusals, Refusal{a.origin[i], h.Conflicts, Conflict})
+			refusals = append(refusals, Refusal{Series: a.origin[i], Times: h.Conflicts, Cause: Conflict})
 		}
 		missing.add(Series{Labels: a.series[i].Labels, Samples: h.Absent}, a.origin[i])
 	}
@@ -202,13 +213,50 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 	switch n := len(missing.series); {
 	case n == 0:
 	case n > 1:
-		more, err = f.settleEach(ctx, attempt{missing.series[:n/2], missing.origin[:n/2]}, attempt{missing.series[n/2:], missing.origin[n/2:]})
+		more, err = f.settleEach(ctx, missing.halves()...)
 	case len(a.series) == 1 && len(a.series[0].Samples) == 1:
-		more = []Refusal{{a.origin[0], []int64{a.series[0].Samples[0].T}, cause}}
+		more = []Refusal{{Series: a.origin[0], Times: []int64{a.series[0].Samples[0].T}, Cause: cause}}
 	default:
 		more, err = f.settleSeries(ctx, missing.series[0], missing.origin[0])
 	}
 	return append(refusals, more...), err
+}
+
+// settleSelective refuses for now what the store does not show, without a request for each such series.
+// What it does show is sent again: replicas reach their limits apart, so only a 2xx proves that enough of them have it.
+func (f *foreign) settleSelective(ctx context.Context, a attempt, held []Held, cause string) ([]Refusal, error) {
+	var refusals []Refusal
+	var shown attempt
+	for i, h := range held {
+		s, absent := a.series[i], Times(h.Absent)
+		if len(absent) > 0 {
+			refusals = append(refusals, Refusal{Series: a.origin[i], Times: absent, Cause: cause, ForNow: true})
+		}
+		if len(h.Conflicts) > 0 {
+			refusals = append(refusals, Refusal{Series: a.origin[i], Times: h.Conflicts, Cause: Conflict})
+		}
+		s.Samples = without(without(s.Samples, absent), h.Conflicts)
+		shown.add(s, a.origin[i])
+	}
+	var more []Refusal
+	var err error
+	switch {
+	case len(refusals) > 0:
+		more, err = f.settle(ctx, shown)
+	case len(shown.series) > 1:
+		more, err = f.settleEach(ctx, shown.halves()...)
+	default:
+		more = []Refusal{{Series: a.origin[0], Times: Times(a.series[0].Samples), Cause: cause, ForNow: true}}
+	}
+	return append(refusals, more...), err
+}
+
+// without returns a copy of samples that lacks the given times, which rise.
+func without(samples []Sample, times []int64) []Sample {
+	return slices.DeleteFunc(slices.Clone(samples), func(s Sample) bool {
+		_, found := slices.BinarySearch(times, s.T)
+		return found
+	})
 }
 
 func (f *foreign) settleEach(ctx context.Context, attempts ...attempt) ([]Refusal, error) {
@@ -236,7 +284,7 @@ func (f *foreign) settleSeries(ctx context.Context, s Series, origin int) ([]Ref
 		return ends, err
 	}
 	floats := !slices.ContainsFunc(s.Samples, func(s Sample) bool { return s.H != nil })
-	if floats && len(ends) == 2 && ends[0].Cause != Conflict && ends[1].Cause != Conflict {
+	if floats && len(ends) == 2 && !slices.ContainsFunc(ends, func(r Refusal) bool { return r.Cause == Conflict || r.ForNow }) {
 		for _, sample := range s.Samples[1 : n-1] {
 			ends[0].Times = append(ends[0].Times, sample.T)
 		}

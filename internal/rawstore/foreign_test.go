@@ -2,8 +2,10 @@ package rawstore
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/common/model"
@@ -85,7 +87,7 @@ func TestRefusalsAreExact(t *testing.T) {
 		// This is newer than all that the client sent, but not than all that the store holds.
 		refusals, err = client.Write(t.Context(), []Series{named("held", Sample{T: 900, F: 2})}, nil)
 		require.NoError(t, err)
-		require.Equal(t, []Refusal{{0, []int64{900}, Conflict}}, refusals)
+		require.Equal(t, []Refusal{{Times: []int64{900}, Cause: Conflict}}, refusals)
 
 		_, err = client.Write(t.Context(), nil, &Marker{Writer: "w", Position: 5})
 		require.ErrorContains(t, err, "refused marker")
@@ -105,7 +107,7 @@ func TestLongRefusedSeriesCostsFewRequests(t *testing.T) {
 
 func TestWhatTimeCouldMendIsAnError(t *testing.T) {
 	for _, failure := range []*statusError{
-		{status: 400, text: "per-user series limit of 5 exceeded"}, {status: 400, text: "timestamp too new: 1"},
+		{status: 400, text: "ingestion rate limit exceeded"},
 		{status: 302}, {status: 401}, {status: 403}, {status: 404}, {status: 413}, {status: 429}, {status: 500}, {status: 503},
 	} {
 		store := &picky{Memory: NewMemory(), failure: failure}
@@ -113,6 +115,43 @@ func TestWhatTimeCouldMendIsAnError(t *testing.T) {
 		require.ErrorIs(t, err, failure)
 		require.Equal(t, 1, store.requests, "no marker follows")
 	}
+}
+
+func TestASeriesLimitTurnsAwayOnlyTheNewSeries(t *testing.T) {
+	store, requests, full := NewMemory(), 0, true
+	// The series "minority" reaches one replica: reads show it, and writes of it fail.
+	client := &Remote{foreign: newForeign(storage.QueryableFunc(store.querier), func(ctx context.Context, series []Series) (err error) {
+		requests++
+		for _, s := range series {
+			name := s.Labels.Get(model.MetricNameLabel)
+			isNew := full && strings.HasPrefix(name, "new")
+			if isNew || full && name == "minority" {
+				err = &statusError{status: http.StatusBadRequest, text: "per-user series limit of 5 exceeded"}
+			}
+			if !isNew {
+				_, _ = store.Write(ctx, []Series{s}, nil)
+			}
+		}
+		return err
+	})}
+	series, want := []Series{named("old", Sample{T: 100}), named("minority", Sample{T: 100})}, map[int][]int64{1: {100}}
+	for i := range 500 {
+		want[len(series)] = []int64{100, 200}
+		series = append(series, named(fmt.Sprint("new", i), Sample{T: 100}, Sample{T: 200}))
+	}
+	refusals, err := client.Write(t.Context(), series, &Marker{Writer: "w", Position: 500})
+	require.NoError(t, err)
+	require.Equal(t, want, refusedTimes(refusals))
+	require.False(t, slices.ContainsFunc(refusals, func(r Refusal) bool { return !r.ForNow }))
+	require.Equal(t, 5, requests, "all, those shown, each of those, and the marker")
+	markers, err := store.Markers(t.Context(), "w", 0)
+	require.NoError(t, err)
+	require.Len(t, markers, 1)
+
+	full = false
+	refusals, err = client.Write(t.Context(), series, nil)
+	require.NoError(t, err)
+	require.Empty(t, refusals)
 }
 
 func TestHistogramsAreAdapted(t *testing.T) {

@@ -102,6 +102,22 @@ func (r *Remote) Markers(ctx context.Context, writer string, after plan.Position
 	return readMarkers(ctx, r.withMarkers(), writer, after)
 }
 
+// Now reads the store's clock, to the second, from the Date of a small answer.
+func (r *Remote) Now(ctx context.Context) (time.Time, error) {
+	u := r.base.JoinPath("/api/v1/metadata")
+	u.RawQuery = strings.TrimPrefix(u.RawQuery+"&metric="+MarkerName, "&")
+	resp, err := r.do(ctx, http.MethodGet, u, nil, http.Header{"Cache-Control": {"no-store"}})
+	if err != nil {
+		return time.Time{}, err
+	}
+	defer discard(resp)
+	now, err := http.ParseTime(resp.Header.Get("Date"))
+	if err != nil {
+		return now, fmt.Errorf("the raw store's answer has no valid Date header; let it through any proxy: %w", err)
+	}
+	return now, nil
+}
+
 // statusError is an answer other than 2xx.
 type statusError struct {
 	status int

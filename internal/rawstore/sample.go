@@ -118,3 +118,12 @@ func (it *listIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64,
 
 // millis keeps go vet from taking an iterator's Seek for a faulty io.Seeker.
 type millis = int64
+
+// Times returns the time of each sample.
+func Times(samples []Sample) []int64 {
+	times := make([]int64, len(samples))
+	for i, s := range samples {
+		times[i] = s.T
+	}
+	return times
+}

@@ -23,7 +23,7 @@ type Store interface {
 	storage.Queryable
 	// Write stores series, then the marker, durably. An error means that any part may or may not be stored;
 	// writing the same again is harmless. Without one, all is stored but the samples that the store
-	// refused for good. Either of series and marker may be absent.
+	// refused. Either of series and marker may be absent.
 	Write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error)
 	// Markers returns a writer's markers after a position, oldest first.
 	Markers(ctx context.Context, writer string, after plan.Position) ([]Marker, error)
@@ -43,12 +43,14 @@ type Sample struct {
 	H *histogram.FloatHistogram
 }
 
-// Refusal names samples that the store does not hold as they were sent, and never will.
+// Refusal names samples that the store does not hold as they were sent, and never will by that write.
 type Refusal struct {
 	// Series indexes the series that were written.
 	Series int
 	Times  []int64
 	Cause  string
+	// ForNow is set if the store may take the samples in a later write, as it does once it has room for more series.
+	ForNow bool `json:",omitempty"`
 }
 
 // Marker records one write. Its span is stored to the second, rounded outwards, and may be empty.

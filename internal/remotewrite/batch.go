@@ -2,11 +2,11 @@ package remotewrite
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -83,14 +83,6 @@ func describe(pairs []labels.Label) string {
 	return string(append(text, '}'))
 }
 
-func timesOf(samples []rawstore.Sample) []int64 {
-	times := make([]int64, len(samples))
-	for i, s := range samples {
-		times[i] = s.T
-	}
-	return times
-}
-
 // merge makes the series distinct and their samples rise. Of two values at one time, the first sent wins.
 func (b *batch) merge() {
 	places := make(map[uint64]int, len(b.series))
@@ -150,17 +142,20 @@ func (b *batch) sortSamples(i int) {
 }
 
 // keepRecent refuses the samples that are too old or too new. It needs merged series.
-func (b *batch) keepRecent(now time.Time, limits Limits) {
-	oldest, newest := now.Add(-limits.Past).UnixMilli(), now.Add(limits.Future).UnixMilli()
+func (b *batch) keepRecent(ctx context.Context, limits Limits) error {
+	accepted, err := limits.accepted(ctx, rawstore.Hull(b.series))
+	if err != nil {
+		return err
+	}
 	kept := 0
 	for i, s := range b.series {
-		from, _ := rawstore.Find(s.Samples, oldest)
-		to, _ := rawstore.Find(s.Samples, newest+1)
+		from, _ := rawstore.Find(s.Samples, accepted.From)
+		to, _ := rawstore.Find(s.Samples, accepted.To+1)
 		if from > 0 {
-			b.refuseTimes(i, timesOf(s.Samples[:from]), fmt.Sprintf("too old: the limit is %v in the past, and timestamps are in milliseconds", limits.Past))
+			b.refuseTimes(i, rawstore.Times(s.Samples[:from]), fmt.Sprintf("too old: the limit is %v in the past, and timestamps are in milliseconds", limits.Past))
 		}
 		if to < len(s.Samples) {
-			b.refuseTimes(i, timesOf(s.Samples[to:]), fmt.Sprintf("too far in the future: the limit is %v ahead; check the sender's clock", limits.Future))
+			b.refuseTimes(i, rawstore.Times(s.Samples[to:]), fmt.Sprintf("too far in the future: the limit is %v ahead; check the sender's clock", limits.Future))
 		}
 		if from < to || len(s.Samples) == 0 {
 			s.Samples = s.Samples[from:to]
@@ -169,6 +164,7 @@ func (b *batch) keepRecent(now time.Time, limits Limits) {
 		}
 	}
 	b.series, b.origin = b.series[:kept], b.origin[:kept]
+	return nil
 }
 
 // tally counts samples as the sender does: one that it sent twice is two.

@@ -221,7 +221,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	}
 	switch {
 	case cause != "":
-		d.refuse(problem{origin: index, series: describe(d.pairs), times: timesOf(s.Samples), cause: cause})
+		d.refuse(problem{origin: index, series: describe(d.pairs), times: rawstore.Times(s.Samples), cause: cause})
 	case len(s.Samples) > 0 || !s.Metadata.IsEmpty():
 		d.series, d.origin = append(d.series, s), append(d.origin, index)
 	}

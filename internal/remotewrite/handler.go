@@ -52,7 +52,7 @@ type Receiver struct {
 //
 // The series are distinct, and their samples rise in time. One without samples carries only metadata.
 // write may keep them and replace their labels, but must not change their samples or their order.
-// Its errors become 503, or 429 if they are wire.OverBudget.
+// Its errors become 503, or 429 if they are wire.OverBudget. Its refusals become 400, or 429 if any is only for now.
 func Handler(write func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error), limits Limits) *Receiver {
 	limits = limits.withDefaults()
 	return &Receiver{
@@ -81,14 +81,19 @@ func (r *Receiver) Collect(ch chan<- prometheus.Metric) {
 func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	var written tally
 	err := r.receive(w, req, func(b *batch) (err error) {
-		b.keepRecent(time.Now(), r.limits)
+		if err := b.keepRecent(req.Context(), r.limits); err != nil {
+			return err
+		}
 		var refusals []rawstore.Refusal
 		if len(b.series) > 0 {
 			if refusals, err = r.write(req.Context(), b.series); err != nil {
 				return err
 			}
 		}
-		if written = r.settle(b, refusals); len(b.problems) > 0 {
+		written = r.settle(b, refusals)
+		if slices.ContainsFunc(refusals, func(r rawstore.Refusal) bool { return r.ForNow }) {
+			return &failure{http.StatusTooManyRequests, b.report()}
+		} else if len(b.problems) > 0 {
 			return &failure{http.StatusBadRequest, b.report()}
 		}
 		return nil

@@ -294,7 +294,7 @@ func FuzzHandler(f *testing.F) {
 		handler := Handler(func(_ context.Context, series []rawstore.Series) ([]rawstore.Refusal, error) {
 			for _, s := range series {
 				require.True(t, s.Labels.IsValid(model.UTF8Validation) && s.Labels.Has(model.MetricNameLabel))
-				require.IsIncreasing(t, timesOf(s.Samples))
+				require.IsIncreasing(t, rawstore.Times(s.Samples))
 			}
 			_, err := Decode(Encode(series))
 			require.NoError(t, err)

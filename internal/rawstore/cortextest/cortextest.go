@@ -34,6 +34,7 @@ type Cluster struct {
 	t           testing.TB
 	binary, dir string
 	peers       string
+	flags       []string
 	mu          sync.Mutex
 	replicas    [Replicas]replica
 }
@@ -46,12 +47,13 @@ type replica struct {
 }
 
 // Start skips the test unless TERRACE_TEST_CORTEX=1, because the first build takes minutes.
-func Start(t testing.TB) *Cluster {
+// The flags are passed to each replica.
+func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
 	if os.Getenv("TERRACE_TEST_CORTEX") != "1" {
 		t.Skip("set TERRACE_TEST_CORTEX=1 to build and test against Cortex")
 	}
-	c := &Cluster{t: t, dir: t.TempDir()}
+	c := &Cluster{t: t, dir: t.TempDir(), flags: flags}
 	c.binary = filepath.Join(c.dir, "cortex")
 	build := exec.CommandContext(t.Context(), "go", "build", "-tags", "slicelabels", "-o", c.binary, "github.com/cortexproject/cortex/cmd/cortex")
 	build.Dir = repository("test", "cortex")
@@ -143,6 +145,7 @@ func (c *Cluster) start(i int) {
 	require.NoError(c.t, err)
 	defer log.Close()
 	process := exec.CommandContext(c.t.Context(), c.binary, "-config.file", repository("deploy", "cortex", "cortex.yaml"), "-config.expand-env")
+	process.Args = append(process.Args, c.flags...)
 	process.Dir, process.Stdout, process.Stderr = c.dir, log, log
 	process.Env = append(os.Environ(), "NAME="+name, "DATA="+c.dir, "PEERS="+c.peers,
 		fmt.Sprint("HTTP_PORT=", r.http), fmt.Sprint("GRPC_PORT=", r.grpc), fmt.Sprint("GOSSIP_PORT=", r.gossip))
