@@ -44,10 +44,7 @@ func (p *plans) prepare(request pull.PrepareRequest) error {
 	if err != nil {
 		return wire.Errorf(wire.Invalid, "generation %d: %v", number, err)
 	}
-	added := &generation{plan: request.Plan, evaluator: evaluator, used: map[pane.Key]int64{}}
-	for _, s := range request.Plan.Summaries {
-		added.reserved += s.Reserved[plan.Agent].Bytes
-	}
+	added := &generation{plan: request.Plan, evaluator: evaluator, reserved: request.Plan.Reserved(plan.Agent, ""), used: map[pane.Key]int64{}}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 type shelf struct {
 	summary  *plan.Summary
 	width    int64
+	lender   *lender
 	load     sync.Once
 	snapshot atomic.Pointer[snapshot]
 
@@ -36,8 +37,8 @@ type snapshot struct {
 	bytes           int64
 }
 
-func newShelf(s *plan.Summary) *shelf {
-	sh := &shelf{summary: s, width: tileWidth(s), dirty: map[int64]bool{}}
+func newShelf(s *plan.Summary, l *lender) *shelf {
+	sh := &shelf{summary: s, lender: l, width: tileWidth(s), dirty: map[int64]bool{}}
 	sh.snapshot.Store(&snapshot{})
 	return sh
 }
@@ -123,14 +124,14 @@ func (sh *shelf) put(parts [][]*summary.Block, dirty bool) error {
 		edited          []*tile
 		held, undecided []pane.Span
 	)
-	for from := 0; from < len(pieces[0]) && err == nil; {
+	for from := 0; from < len(pieces[0]); {
 		t := next.edit(ceil(pieces[0][from].time, sh.width))
 		edited = append(edited, t)
 		to := from
 		for to < len(pieces[0]) && pieces[0][to].time <= t.end {
 			to++
 		}
-		err = sh.fill(t, pieces, from, to)
+		sh.fill(t, pieces, from, to)
 		for _, p := range pieces[0][from:to] {
 			span := sh.summary.Grid.Snap(pane.Span{From: p.time, To: p.time})
 			held = append(held, span)
@@ -141,10 +142,7 @@ func (sh *shelf) put(parts [][]*summary.Block, dirty bool) error {
 		from = to
 	}
 	next.measure()
-	if limit := sh.summary.Reserved[plan.Engine].Bytes; err == nil && limit > 0 && next.bytes > limit {
-		err = summary.OverBytes(sh.summary, plan.Engine)
-	}
-	if err != nil {
+	if err := sh.lender.settle(sh.summary, old.bytes, next.bytes); err != nil {
 		for _, t := range edited {
 			t.dictionary.rollBack()
 		}
@@ -163,7 +161,7 @@ func (sh *shelf) put(parts [][]*summary.Block, dirty bool) error {
 }
 
 // fill sets the panes pieces[*][from:to] in t.
-func (sh *shelf) fill(t *tile, pieces [][]piece, from, to int) error {
+func (sh *shelf) fill(t *tile, pieces [][]piece, from, to int) {
 	numberings := map[summary.KeySet]numbering{}
 	parts, numbers := make([]summary.Pane, len(pieces)), make([][]int32, len(pieces))
 	var times []int64
@@ -177,18 +175,13 @@ func (sh *shelf) fill(t *tile, pieces [][]piece, from, to int) error {
 			t.dictionary.number(piece.block, piece.pane, numberings[keys])
 			parts[p], numbers[p] = piece.pane, numberings[keys]
 		}
-		joined := summary.Join(parts, numbers)
-		if err := joined.CheckGroups(sh.summary, plan.Engine); err != nil {
-			return err
-		}
-		t.set(pieces[0][i].time, joined)
+		t.set(pieces[0][i].time, summary.Join(parts, numbers))
 		times = append(times, pieces[0][i].time)
 	}
 	if sh.summary.Kind.AcrossTime() {
 		t.rollUp(sh.summary, times)
 	}
 	t.measure()
-	return nil
 }
 
 func (sh *shelf) trim(before int64) {
@@ -213,5 +206,6 @@ func (sh *shelf) trim(before int64) {
 		next.tiles = append(next.tiles, t)
 	}
 	next.measure()
+	sh.lender.record(sh.summary, old.bytes, next.bytes)
 	sh.snapshot.Store(next)
 }

@@ -31,6 +31,8 @@ type Store struct {
 
 	mu      sync.RWMutex
 	shelves map[pane.Key]*shelf
+	// lenders has one for each generation with a shelf.
+	lenders map[uint64]*lender
 }
 
 // Open returns the store in dir, which it creates if need be. A summary's files are read when it is first
@@ -39,7 +41,7 @@ func Open(dir string, log *slog.Logger) (*Store, error) {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return nil, fmt.Errorf("open the pane store: %w", err)
 	}
-	return &Store{dir: dir, log: log, cache: newCache(), shelves: map[pane.Key]*shelf{}}, nil
+	return &Store{dir: dir, log: log, cache: newCache(), shelves: map[pane.Key]*shelf{}, lenders: map[uint64]*lender{}}, nil
 }
 
 func (st *Store) shelf(key pane.Key) *shelf {
@@ -55,7 +57,10 @@ func (st *Store) loaded(s *plan.Summary) *shelf {
 	if sh == nil {
 		st.mu.Lock()
 		if sh = st.shelves[s.Key]; sh == nil {
-			sh = newShelf(s)
+			if st.lenders[s.Key.Generation] == nil {
+				st.lenders[s.Key.Generation] = &lender{}
+			}
+			sh = newShelf(s, st.lenders[s.Key.Generation])
 			st.shelves[s.Key] = sh
 		}
 		st.mu.Unlock()
@@ -103,6 +108,7 @@ func (st *Store) Drop(keep func(generation uint64) bool) {
 		if key := sh.summary.Key; !keep(key.Generation) {
 			st.mu.Lock()
 			delete(st.shelves, key)
+			delete(st.lenders, key.Generation)
 			st.mu.Unlock()
 			st.cache.drop(key)
 		}

@@ -77,7 +77,7 @@ func TestReplacingAPaneRepairsRollUps(t *testing.T) {
 }
 
 func TestOverBudgetChangesNothing(t *testing.T) {
-	for name, reserved := range map[string]plan.Reservation{"groups": {Groups: 100}, "bytes": {Bytes: 50_000}} {
+	for name, reserved := range map[string]plan.Reservation{"shared": {Bytes: 100, Shared: 75_000}, "own": {Bytes: 50_000}} {
 		t.Run(name, func(t *testing.T) {
 			s, st := newSummary(plan.Sum, by("g")), open(t, t.TempDir())
 			s.Reserved = map[plan.Tier]plan.Reservation{plan.Engine: reserved}
@@ -98,6 +98,34 @@ func TestOverBudgetChangesNothing(t *testing.T) {
 			require.Equal(t, map[string]float64{`{g="group-000500"}`: 4}, valuesAt(tb, 1))
 		})
 	}
+}
+
+func TestTheLargestBorrowerIsRefusedFirst(t *testing.T) {
+	const own, shared = 20_000, 3 << 20
+	st := open(t, t.TempDir())
+	var all [3]*plan.Summary
+	for i := range all {
+		all[i] = newSummary(plan.Sum, by("g"))
+		all[i].Key.Summary, all[i].Reserved = i, map[plan.Tier]plan.Reservation{plan.Engine: {Bytes: own, Shared: shared}}
+	}
+	grow := func(s *plan.Summary, minute int64, groups int) error {
+		return put(st, s, blockOf(t, s, minutes(minute, minute), 0, groups, constant(1)))
+	}
+	refused := int64(0)
+	for minute := int64(1); minute <= 200; minute++ {
+		if err := grow(all[0], minute, 3000); err != nil {
+			require.True(t, wire.Is(err, wire.OverBudget), err)
+			refused = minute
+		}
+		require.NoError(t, grow(all[1], minute, 100))
+		require.NoError(t, grow(all[2], minute, 10))
+		require.LessOrEqual(t, st.Bytes(all[0].Key)+st.Bytes(all[1].Key)+st.Bytes(all[2].Key), int64(3*own+shared))
+	}
+	require.EqualValues(t, 200, refused)
+	require.Greater(t, st.Bytes(all[1].Key), int64(5*own))
+
+	st.Trim(all[0], minutes(50, 50)[0])
+	require.NoError(t, grow(all[0], 201, 3000), "what is trimmed is lent again")
 }
 
 func TestRepeatedReadsShareSeriesAndColumns(t *testing.T) {

@@ -224,7 +224,7 @@ func effective(intent rules.Intent) []plan.Query {
 	queries := slices.Clone(intent.Queries)
 	for i, growth := range intent.Grown {
 		q := &queries[i]
-		q.Groups, q.GroupsPerAgent = max(q.Groups, growth.Groups), max(q.GroupsPerAgent, growth.GroupsPerAgent)
+		q.Groups, q.PeakGroups = max(q.Groups, growth.Groups), max(q.PeakGroups, growth.PeakGroups)
 		q.Skipped = cmp.Or(q.Skipped, growth.Raw)
 	}
 	return queries

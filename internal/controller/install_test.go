@@ -45,8 +45,8 @@ func (c *cluster) readyOnly(engines ...string) {
 func (c *cluster) outgrow(groups int) {
 	c.script(func() {
 		c.judge = func(_ string, s *plan.Summary) control.SummaryReport {
-			if s.Input == "a" && s.Reserved[plan.Engine].Groups < groups {
-				return control.SummaryReport{Problem: wire.Errorf(wire.OverBudget, "too many groups")}
+			if r := s.Reserved[plan.Engine]; s.Input == "a" && groupsIn(r.Cap(0), r) < groups {
+				return control.SummaryReport{Bytes: r.Cap(0), Problem: wire.Errorf(wire.OverBudget, "too many groups")}
 			}
 			return control.SummaryReport{Ready: true}
 		}
@@ -57,7 +57,7 @@ func (c *cluster) outgrow(groups int) {
 func (c *cluster) pastReservation() int {
 	summaries := c.plan(plan.Active).Summaries
 	a := summaries[slices.IndexFunc(summaries, func(s *plan.Summary) bool { return s.Input == "a" })]
-	return a.Reserved[plan.Engine].Groups * 11 / 10
+	return groupsIn(a.Reserved[plan.Engine].Cap(0), a.Reserved[plan.Engine]) * 11 / 10
 }
 
 func problemCodes(s admin.Status) (codes []string) {
@@ -216,6 +216,23 @@ func TestGrowthThatCannotBeMeasuredIsStillMet(t *testing.T) {
 		require.Equal(c, []plan.State{plan.Retired, plan.Aborted, plan.Active}, c.states())
 		require.Len(c, c.plan(plan.Active).Summaries, 2)
 		require.Zero(c, c.status().Staged)
+		require.Empty(c, c.status().Problems)
+	})
+}
+
+func TestAnOldSpikeIsMetWithPartsAndNotWithHistory(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.script(func() {
+			c.judge = func(_ string, s *plan.Summary) control.SummaryReport {
+				if s.Input == "a" && s.Parts == 1 {
+					return control.SummaryReport{Problem: wire.Errorf(wire.OverBudget, "one pane is too large for an agent")}
+				}
+				return control.SummaryReport{Ready: true}
+			}
+		})
+		time.Sleep(2 * time.Minute)
+		require.Equal(c, []plan.State{plan.Retired, plan.Aborted, plan.Active}, c.states())
+		require.Less(c, c.plan(plan.Active).Summaries[0].Reserved[plan.Engine].Groups, 100)
 		require.Empty(c, c.status().Problems)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -63,13 +64,19 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 	}
 }
 
+// overrun is a summary that is over its reservation, and the most that an engine holds of it.
+type overrun struct {
+	*plan.Summary
+	held int64
+}
+
 // unsuited says why a plan must be made again, if it must, and lists the summaries that are over their reservations.
 // The engines that are up have been the same for the time that is given.
-func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports, settled time.Duration) (reason string, outgrown []*plan.Summary) {
+func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports, settled time.Duration) (reason string, outgrown []overrun) {
 	unheld := false
 	for i, state := range rules.Assess(g.Plan, catalog, reports).Summaries {
 		if unheld = unheld || state.Holders == 0; state.Outgrown() {
-			outgrown = append(outgrown, g.Plan.Summaries[i])
+			outgrown = append(outgrown, overrun{g.Plan.Summaries[i], state.Bytes})
 		}
 	}
 	if len(outgrown) > 0 {
@@ -99,7 +106,7 @@ func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports, 
 
 // replan stages a generation's queries again. If summaries have outgrown it and the whole no longer fits,
 // queries go to raw, the likeliest first, until the rest does.
-func (c *controller) replan(ctx context.Context, from *rules.Installed, reason string, outgrown []*plan.Summary) error {
+func (c *controller) replan(ctx context.Context, from *rules.Installed, reason string, outgrown []overrun) error {
 	release, err := hold(ctx, c.planning)
 	if err != nil {
 		return err
@@ -153,20 +160,20 @@ func (c *controller) replan(ctx context.Context, from *rules.Installed, reason s
 
 // grown returns a generation's intent with the growth of some summaries noted, and counts
 // for each query how many of them it reads.
-func grown(from *rules.Installed, outgrown []*plan.Summary, staged bool) (intent rules.Intent, blamed map[int]int) {
+func grown(from *rules.Installed, outgrown []overrun, staged bool) (intent rules.Intent, blamed map[int]int) {
 	intent, blamed = rules.Intent{Queries: from.Queries, Grown: map[int]rules.Growth{}}, map[int]int{}
 	maps.Copy(intent.Grown, from.Grown)
 	for _, s := range outgrown {
 		for _, i := range from.Readers[s.Key.Summary] {
-			// Measuring again is usually enough. But a measurement sees only the present, and the pane that did not
-			// fit may be an old one. If the successor fails too, it is declared to have more groups than it had room
-			// for. The planner adds room to that, so the plans come to an end.
+			// Measuring again is usually enough. But a measurement sees only the present, and what did not fit may be
+			// old. If the successor fails too, the next plan is told of more than it had room for, so the plans come to an end.
 			growth := intent.Grown[i]
-			if before, again := from.Grown[i]; again && staged {
-				fleet, agent := s.Reserved[plan.Engine].Groups, s.Reserved[plan.Agent].Groups
-				growth.Groups = max(growth.Groups, fleet+1, before.Groups*5/4)
-				if agent < fleet { // otherwise an agent has room for every group there is
-					growth.GroupsPerAgent = max(growth.GroupsPerAgent, agent+1)
+			if _, again := from.Grown[i]; again && staged {
+				if engine := s.Reserved[plan.Engine]; s.held > engine.Bytes {
+					growth.Groups = max(growth.Groups*5/4, groupsIn(s.held, engine))
+				} else {
+					agent := s.Reserved[plan.Agent]
+					growth.PeakGroups = 2 * max(growth.PeakGroups, groupsIn(agent.Cap(0), agent))
 				}
 			}
 			intent.Grown[i] = growth
@@ -174,4 +181,9 @@ func grown(from *rules.Installed, outgrown []*plan.Summary, staged bool) (intent
 		}
 	}
 	return intent, blamed
+}
+
+// groupsIn returns how many groups so many bytes hold, going by a reservation.
+func groupsIn(bytes int64, r plan.Reservation) int {
+	return int(math.Ceil(float64(r.Groups) * float64(bytes) / float64(max(r.Bytes, 1))))
 }

@@ -95,16 +95,16 @@ func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sou
 
 // classify reports whether wants make a live call, and what the plan reserves for one pane of each.
 func (e *Evaluator) classify(wants []pull.Want) (live bool, reserved int64) {
-	counted := map[*plan.Summary]bool{}
+	counted, shared := map[*plan.Summary]bool{}, int64(0)
 	for i, want := range wants {
 		if s := e.plan.Summary(want.Key); s != nil && !want.Span.Empty() {
 			if !pull.Live(wants[i:i+1]) && countTimes(s.Grid, want.Span) > livePanes {
 				return false, 0
 			}
-			if !counted[s] {
-				counted[s], reserved = true, reserved+s.Reserved[plan.Agent].Bytes
+			if r := s.Reserved[plan.Agent]; !counted[s] {
+				counted[s], reserved, shared = true, reserved+r.Bytes, r.Shared
 			}
 		}
 	}
-	return true, reserved
+	return true, reserved + shared
 }

@@ -260,7 +260,7 @@ func TestWantsShareReadsAndFailApart(t *testing.T) {
 func TestWhatDoesNotFitIsRefused(t *testing.T) {
 	byPod := plan.Grouping{Labels: []string{"pod"}}
 	wide, narrow := &plan.Summary{Kind: plan.Sum, Input: "x", Grouping: byPod}, &plan.Summary{Kind: plan.Sum, Input: "x"}
-	capped := &plan.Summary{Kind: plan.Sum, Input: "x", Grouping: byPod, Reserved: map[plan.Tier]plan.Reservation{plan.Agent: {Groups: 100}}}
+	capped := &plan.Summary{Kind: plan.Sum, Input: "x", Grouping: byPod, Reserved: map[plan.Tier]plan.Reservation{plan.Agent: {Bytes: 20_000}}}
 	e, store := prepare(t, wide, narrow, capped), openStore(t, pods(1000, 3*hour)...)
 
 	results := e.Panes(t.Context(), store, hostA, []pull.Want{want(wide, 0, 3*hour), want(narrow, 0, 3*hour), want(capped, hour, hour), want(narrow, -1e12, 0)})

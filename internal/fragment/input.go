@@ -43,6 +43,16 @@ func (in *Input) String() string { return in.print(true) }
 // Selectors returns how many selectors the input has.
 func (in *Input) Selectors() int { return len(in.selectors) }
 
+// Metric returns the first metric name that the input selects by, or "".
+func (in *Input) Metric() string {
+	for _, f := range slices.Concat(in.selectors...) {
+		if f.name == labels.MetricName {
+			return f.value
+		}
+	}
+	return ""
+}
+
 // Pins reports whether every selector requires one non-empty value of one of the given labels.
 func (in *Input) Pins(names []string) bool {
 	for _, filters := range in.selectors {

@@ -2,7 +2,11 @@
 // Values are immutable once published. Times and durations are milliseconds.
 package plan
 
-import "github.com/pellucid-freight/terrace/internal/pane"
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+)
 
 // Plan is one generation: the summaries that every tier computes, and the queries they are for.
 type Plan struct {
@@ -20,6 +24,20 @@ func (p *Plan) Summary(key pane.Key) *Summary {
 		return nil
 	}
 	return p.Summaries[key.Summary]
+}
+
+// Reserved returns the most that p holds on one agent or aggregator, or on the given engine. A nil p holds nothing.
+func (p *Plan) Reserved(tier Tier, engine string) int64 {
+	if p == nil {
+		return 0
+	}
+	var own, shared int64
+	for _, s := range p.Summaries {
+		if r := s.Reserved[tier]; tier != Engine || slices.Contains(s.Engines, engine) {
+			own, shared = own+r.Bytes, max(shared, r.Shared)
+		}
+	}
+	return own + shared
 }
 
 // SetGeneration numbers a plan that is not yet published.
@@ -54,6 +72,8 @@ type Query struct {
 	// Groups and GroupsPerAgent declare the expected cardinality, in the fleet and on the worst agent.
 	Groups         int `json:"groups,omitempty"`
 	GroupsPerAgent int `json:"groups_per_agent,omitempty"`
+	// PeakGroups is how many groups a few of its panes have had. It sizes the work on one pane, and not the history.
+	PeakGroups int `json:"peak_groups,omitempty"`
 	// Skipped says why the expression could not be read. Such a query is reported, and served from raw.
 	Skipped string `json:"skipped,omitempty"`
 }

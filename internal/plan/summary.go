@@ -86,12 +86,19 @@ func (s *Summary) Touched(changed pane.Spans) pane.Spans {
 	return pane.Set(spans...)
 }
 
-// Reservation caps one summary on one node. A zero field sets no cap.
+// Reservation is the memory that one summary may hold on one node. The zero value sets no cap.
 type Reservation struct {
-	// Groups caps the groups of one pane, over all parts.
-	Groups int   `json:"groups"`
-	Bytes  int64 `json:"bytes"`
+	// Groups is how many groups of one pane, over all parts, Bytes was worked out for. It caps nothing.
+	Groups int `json:"groups"`
+	// Bytes is set aside for this summary alone.
+	Bytes int64 `json:"bytes"`
+	// Shared is the node's room for this generation that no summary has set aside. All of them borrow from it.
+	Shared int64 `json:"shared,omitempty"`
 }
+
+// Cap returns the most that the summary may hold while the others have borrowed so much. It must leave half
+// as much shared room as it takes, so the largest borrower is always the first to be refused.
+func (r Reservation) Cap(lent int64) int64 { return r.Bytes + max(r.Shared-lent, 0)/3*2 }
 
 // Grouping is PromQL's by or without clause. Labels are sorted.
 type Grouping struct {

@@ -40,7 +40,7 @@ const (
 )
 
 const (
-	// growth is the room to grow that a summary must have to be admitted. It gets more if there is more.
+	// growth is the room to grow that a summary must have to be admitted. Beyond that, it borrows.
 	growth = 1.25
 	// standIns is how many stand-ins an aggregator is taken to run at once.
 	standIns = 4
@@ -114,7 +114,7 @@ func (m *model) placements(c *candidate) []placement {
 	for _, tier := range tiers {
 		for _, parts := range []int{4, 16, 64} {
 			// A part of a handful of groups saves nothing, and their hashes would not spread evenly.
-			if sketch(c.Kind) != (tier == plan.Agent) && float64(parts*64) <= c.size.groups {
+			if sketch(c.Kind) != (tier == plan.Agent) && float64(parts*64) <= max(c.size.groups, c.peak) {
 				all = append(all, placement{tier: tier, parts: parts})
 			}
 		}
@@ -136,7 +136,7 @@ func panesPerSecond(grid pane.Grid) float64 {
 func (c cardinality) shape(groups, series, children float64) summary.Shape {
 	return summary.Shape{
 		Groups: whole(groups), Series: whole(series), Samples: whole(series * c.rate * 60), Children: whole(children),
-		KeyBytes: whole(c.keyBytes), HistogramBytes: whole(c.histogramBytes),
+		KeyBytes: whole(c.keyBytes), HistogramBytes: whole(c.histogramBytes), Octaves: octavesAssumed,
 	}
 }
 
@@ -146,6 +146,8 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	if at.lean {
 		size = c.lean.grown(factor)
 	}
+	steady := size
+	size = size.atLeast(cardinality{groups: c.peak, agentGroups: c.peak, series: c.peak, agentSeries: c.peak})
 	shardSeries := min(size.series, m.shardAgents*size.agentSeries)
 	shardGroups := min(size.groups, m.shardAgents*size.agentGroups)
 	piece := 1.0
@@ -161,11 +163,11 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	shard, shardSent := build(plan.Aggregator, shardGroups, shardSeries, m.shardAgents)
 	fleet, fleetSent := build(plan.Engine, size.groups, size.series, float64(m.Shards))
 
-	l := load{groups: perTier{size.agentGroups, size.groups, size.groups}}
-	out.Reserved = map[plan.Tier]plan.Reservation{plan.Engine: {Groups: int(whole(size.groups))}}
+	l := load{groups: perTier{size.agentGroups, size.groups, steady.groups}}
+	out.Reserved = map[plan.Tier]plan.Reservation{plan.Engine: {Groups: int(whole(steady.groups))}}
 	l.memory[agents] = agent
 	l.memory[aggregators] = m.shardsEach*shard + standIns*agent
-	l.history = float64(columns.HistoryBytes(out, size.shape(size.groups, size.series, float64(m.Shards))))
+	l.history = float64(columns.HistoryBytes(out, steady.shape(steady.groups, steady.series, float64(m.Shards))))
 	l.memory[engines] = fleet + l.history
 
 	shards := float64(m.Shards) / float64(m.Aggregators.Count)

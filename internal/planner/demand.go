@@ -335,6 +335,7 @@ func (p *problem) use(r *request, f fragment.Fragment, finest bool) (use, bool) 
 	}
 	c := p.candidate(f, s, r.native)
 	if finest {
+		c.peak = max(c.peak, float64(r.query.PeakGroups))
 		c.declared = c.declared.atLeast(cardinality{groups: float64(r.query.Groups), agentGroups: float64(r.query.GroupsPerAgent)})
 	}
 	return use{candidate: c, need: f, spec: s, points: float64(min(r.history/slices.Min(r.grid)+1, typicalPoints))}, true

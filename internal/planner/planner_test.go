@@ -60,8 +60,8 @@ func requireSound(t testing.TB, r *Report, topology Topology, running *plan.Plan
 	topology = topology.complete()
 	within := func(tier int, budget int64, engine string) {
 		share := int64(generationShare[tier] * float64(budget))
-		require.LessOrEqual(t, held(r.Plan, tiers[tier], engine), share, "%s", tiers[tier])
-		require.LessOrEqual(t, held(r.Plan, tiers[tier], engine)+held(running, tiers[tier], engine), 2*share+1, "%s", tiers[tier])
+		require.LessOrEqual(t, r.Plan.Reserved(tiers[tier], engine), share, "%s", tiers[tier])
+		require.LessOrEqual(t, r.Plan.Reserved(tiers[tier], engine)+running.Reserved(tiers[tier], engine), 2*share+1, "%s", tiers[tier])
 	}
 	within(agents, topology.Agents.Memory, "")
 	within(aggregators, topology.Aggregators.Memory, "")
@@ -319,7 +319,7 @@ func TestOrdinaryPlansFitAndCanBeReplaced(t *testing.T) {
 func TestTheRunningGenerationCounts(t *testing.T) {
 	queries, smaller := exprs(`sum by (a) (x)`), laptop()
 	running := Plan(queries, laptop(), Measured{}, nil).Plan
-	smaller.Agents.Memory = held(running, plan.Agent, "")
+	smaller.Agents.Memory = running.Reserved(plan.Agent, "")
 	requireSound(t, Plan(queries, smaller, Measured{}, nil), smaller, nil)
 	r := Plan(queries, smaller, Measured{}, running)
 	require.False(t, r.Fits)

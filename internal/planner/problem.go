@@ -66,6 +66,8 @@ type candidate struct {
 
 	// size follows from the first three. lean is the size if few sources have the input, or else equals size.
 	assumed, declared, measured, size, lean cardinality
+	// peak is the groups that a few of its panes have had, if that is more than its size.
+	peak float64
 	// firm is set if assumed rests on what a user has said, of its labels or of a narrower summary.
 	firm bool
 
@@ -136,8 +138,11 @@ func newProblem(queries []plan.Query, t Topology, m Measured) *problem {
 	p.share()
 	for _, c := range p.candidates {
 		c.size = t.size(c.assumed, c.declared, c.measured)
-		if c.lean = c.size; c.unknown() && !c.firm {
+		if c.lean = c.size; c.unknown() && (!c.firm || sketch(c.Kind)) {
 			c.lean = t.onFewSources(c.size, c.perSource)
+		}
+		if c.firm { // Its groups are known, though not how many series fill them.
+			c.lean.groups, c.lean.series = c.size.groups, max(c.lean.series, c.size.groups)
 		}
 	}
 	for _, d := range p.demands {
@@ -223,6 +228,7 @@ func (p *problem) share() {
 					wider[narrow] = append(wider[narrow], wide)
 					// It has at least as many groups, so sharing is no way round a declared size.
 					wide.assumed = wide.assumed.atLeast(narrow.assumed)
+					wide.peak = max(wide.peak, narrow.peak)
 					if narrow.declared != (cardinality{}) {
 						wide.firm = true
 						wide.assumed = wide.assumed.atLeast(p.topology.size(narrow.assumed, narrow.declared, cardinality{}))

@@ -165,7 +165,7 @@ func largerBudgets(s *search, running *plan.Plan) (string, bool) {
 			}
 			bytes := need[tier]
 			for _, e := range t.Engines {
-				bytes = max(bytes, (need[tier]+float64(held(running, tiers[tier], e.ID)))/2)
+				bytes = max(bytes, (need[tier]+float64(running.Reserved(tiers[tier], e.ID)))/2)
 			}
 			budgets[tier] = max(roundUp(1.001*bytes/generationShare[tier]), roundUp(1.1*float64(budgets[tier])))
 		}

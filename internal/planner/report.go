@@ -62,9 +62,10 @@ type Operator struct {
 	Tier    plan.Tier `json:"tier"`
 	Does    string    `json:"does"`
 	Why     string    `json:"why"`
-	// Bytes is the memory predicted at today's size, and Reserved the cap.
+	// Bytes is the memory predicted at today's size, Reserved what is set aside, and Cap the most with shared room.
 	Bytes    int64   `json:"bytes"`
 	Reserved int64   `json:"reserved_bytes"`
+	Cap      int64   `json:"cap_bytes"`
 	Cores    float64 `json:"cores"`
 	// Network is the bytes a second that it receives.
 	Network int64 `json:"network_bytes_per_second"`
@@ -91,7 +92,7 @@ type TierReport struct {
 	// Running is what the running generation reserves, and Free what the new one may.
 	Running int64 `json:"running_bytes"`
 	Free    int64 `json:"free_bytes"`
-	// Predicted is at today's sizes. Reserved includes room to grow.
+	// Predicted is at today's sizes. Reserved includes room to grow, and the summaries share the rest of Free.
 	Predicted int64   `json:"predicted_bytes"`
 	Reserved  int64   `json:"reserved_bytes"`
 	Cores     float64 `json:"cores"`
@@ -268,7 +269,8 @@ func (s *search) operators(k *kept, out *plan.Summary) []Operator {
 	for t, tier := range tiers {
 		operators[t] = Operator{
 			Summary: out.Key.Summary, Tier: tier, Does: does[t], Why: why[t],
-			Bytes: whole(now.memory[t]), Reserved: out.Reserved[tier].Bytes, Cores: now.cores[t], Network: whole(now.network[t]),
+			Bytes: whole(now.memory[t]), Reserved: out.Reserved[tier].Bytes, Cap: out.Reserved[tier].Cap(0),
+			Cores: now.cores[t], Network: whole(now.network[t]),
 		}
 	}
 	operators[engines].Disk = whole(now.history)
@@ -278,7 +280,7 @@ func (s *search) operators(k *kept, out *plan.Summary) []Operator {
 func (s *search) tierReports(all []*kept, operators [][]Operator, running *plan.Plan) []TierReport {
 	t, r := &s.topology, roomOf(&s.topology, running)
 	node := func(tier, count int, budget int64, id string, free float64) TierReport {
-		return TierReport{Tier: tiers[tier], Nodes: count, Budget: budget, Running: held(running, tiers[tier], id), Free: whole(free)}
+		return TierReport{Tier: tiers[tier], Nodes: count, Budget: budget, Running: running.Reserved(tiers[tier], id), Free: whole(free)}
 	}
 	nodes := []TierReport{
 		node(agents, t.Agents.Count, t.Agents.Memory, "", r.bytes[agents]),

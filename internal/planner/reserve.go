@@ -9,18 +9,15 @@ import (
 )
 
 // generationShare is the part of a node's budget that one generation may reserve. Twice that leaves an agent
-// room to evaluate and to backfill, an aggregator its cache of half its budget, and an engine its cache of an eighth.
-// Since no generation takes more, any generation can be replaced.
-var generationShare = perTier{2.0 / 5, 1.0 / 4, 7.0 / 16}
+// room to evaluate and to backfill, an aggregator its cache of half its budget, and an engine a quarter for its
+// caches and the panes that it is merging. Since no generation takes more, any generation can be replaced.
+var generationShare = perTier{2.0 / 5, 1.0 / 4, 3.0 / 8}
 
 const (
-	// everywhereShare is the part of an engine's spare room that may go to further copies, which save requests a hop.
-	everywhereShare = 1.0 / 8
-	// Spare room lets a summary grow to the larger of these, and no further, so that a runaway one is noticed.
-	mostGrowth = 64
-	mostGroups = 100_000
-	// leastSpare is the spare room, in bytes, that even a summary that cannot grow asks for.
-	leastSpare = 64 << 10
+	// Each copy of a summary pulls every shard's panes, and only saves some requests a hop. So there are more than
+	// two only while engines times shards is at most fewPulls, and in everywhereShare of an engine's spare room.
+	fewPulls        = 32
+	everywhereShare = 1.0 / 32
 )
 
 // room is the bytes that a new generation may reserve.
@@ -32,24 +29,10 @@ type room struct {
 	engine  float64
 }
 
-// held returns what a running plan reserves on one agent or aggregator, or on the given engine.
-func held(running *plan.Plan, tier plan.Tier, engine string) int64 {
-	if running == nil {
-		return 0
-	}
-	var bytes int64
-	for _, s := range running.Summaries {
-		if tier != plan.Engine || slices.Contains(s.Engines, engine) {
-			bytes += s.Reserved[tier].Bytes
-		}
-	}
-	return bytes
-}
-
 func roomOf(t *Topology, running *plan.Plan) room {
 	free := func(tier int, budget int64, engine string) float64 {
 		share := generationShare[tier] * float64(budget)
-		return math.Floor(max(0, min(share, 2*share-float64(held(running, tiers[tier], engine)))))
+		return math.Floor(max(0, min(share, 2*share-float64(running.Reserved(tiers[tier], engine)))))
 	}
 	r := room{bytes: perTier{free(agents, t.Agents.Memory, ""), free(aggregators, t.Aggregators.Memory, "")}}
 	for _, e := range t.Engines {
@@ -90,49 +73,32 @@ func (s *search) kept() []*kept {
 	return all
 }
 
-// pack gives each summary its engines, and reports whether all found room. Large summaries go first. Each goes
-// where its queries' others are, unless that would crowd those engines, and small ones then go everywhere.
+// pack gives each summary its engines, and reports whether all found room. Summaries that belong together
+// share their engines if they fit there, and the largest such cluster goes first.
 func (s *search) pack(all []*kept) bool {
 	free := slices.Clone(s.room.engines)
-	crowded := (1 + s.memory[engines]/max(s.room.bytes[engines], 1)) / 2
-	largest := slices.SortedStableFunc(slices.Values(all), func(a, b *kept) int {
-		return cmp.Compare(b.load.memory[engines], a.load.memory[engines])
-	})
-	homes := map[int][]int{}
-	order := make([]int, len(free))
-	for _, k := range largest {
-		bytes, home := k.load.memory[engines], homes[k.queries[0]]
-		rank := func(e int) int {
-			switch {
-			case free[e] < bytes:
-				return 3
-			case s.topology.Engines[e].Down:
-				return 2
-			case slices.Contains(home, e) && free[e]-bytes >= (1-crowded)*s.room.engines[e]:
-				return 0
+	// Whatever an engine does not set aside is its summaries' room to grow, so none is to be far fuller than the rest.
+	limit := s.room.engine * min(1, max(1.5*s.memory[engines]/max(s.room.bytes[engines], 1), 1.0/8))
+	for _, cluster := range clusters(all, limit) {
+		bytes := engineBytes(cluster)
+		chosen := s.emptiest(free, bytes)
+		for _, k := range cluster {
+			if k.engines = slices.Clone(chosen); chosen == nil {
+				if k.engines = s.emptiest(free, k.load.memory[engines]); k.engines == nil {
+					return false
+				}
 			}
-			return 1
-		}
-		for e := range order {
-			order[e] = e
-		}
-		slices.SortStableFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(rank(a), rank(b)), cmp.Compare(free[b], free[a])) })
-		k.engines = slices.Clone(order[:int(s.model.copies)])
-		for _, e := range k.engines {
-			if free[e] -= bytes; free[e] < 0 {
-				return false
-			}
-		}
-		for _, q := range k.queries {
-			if homes[q] == nil {
-				homes[q] = k.engines
+			for _, e := range k.engines {
+				free[e] -= k.load.memory[engines]
 			}
 		}
 	}
 	for e := range free {
-		free[e] *= everywhereShare
+		if free[e] *= everywhereShare; len(free)*s.topology.Shards > fewPulls {
+			free[e] = 0
+		}
 	}
-	for _, k := range slices.Backward(largest) {
+	for _, k := range slices.SortedStableFunc(slices.Values(all), smaller) {
 		for e := range free {
 			if left := free[e] - k.load.memory[engines]; left >= 0 && !s.topology.Engines[e].Down && !slices.Contains(k.engines, e) {
 				free[e], k.engines = left, append(k.engines, e)
@@ -143,73 +109,112 @@ func (s *search) pack(all []*kept) bool {
 	return true
 }
 
-// spare is the room left on one node, and the summaries that have yet to take their share of it.
-type spare struct{ left, used, summaries float64 }
+func smaller(a, b *kept) int { return cmp.Compare(a.load.memory[engines], b.load.memory[engines]) }
 
-// share divides half the room evenly, because a size that was assumed says little, and half by size.
-func (s *spare) share(bytes float64) float64 {
-	return max(s.left, 0) * min((1/s.summaries+bytes/s.used)/2, 1)
+func engineBytes(cluster []*kept) (bytes float64) {
+	for _, k := range cluster {
+		bytes += k.load.memory[engines]
+	}
+	return bytes
 }
 
-// summaries returns the packed candidates with their reservations. If the plan fits, those share out the room that is left.
-func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
-	summaries, most := make([]*plan.Summary, len(all)), make([]load, len(all))
-	for i, k := range all {
-		summaries[i] = k.summary(k.spec, k.placements[k.placed])
-		summaries[i].Reserved = map[plan.Tier]plan.Reservation{}
-		for _, e := range k.engines {
-			summaries[i].Engines = append(summaries[i].Engines, s.topology.Engines[e].ID)
-		}
-		most[i] = s.model.load(k.utmost(), k.spec, k.placements[k.placed], growth)
+// clusters joins the summaries of one query, so that one engine can answer it, and then those of one metric,
+// so that agents evaluate them in one scan. None is joined past limit bytes. The largest comes first.
+func clusters(all []*kept, limit float64) [][]*kept {
+	type cluster struct {
+		members []*kept
+		bytes   float64
 	}
-	for t, tier := range tiers {
-		room, on := []float64{s.room.bytes[t]}, func(*kept) []int { return []int{0} }
-		if t == engines {
-			room, on = s.room.engines, func(k *kept) []int { return k.engines }
+	of := map[*kept]*cluster{}
+	for _, k := range all {
+		of[k] = &cluster{[]*kept{k}, k.load.memory[engines]}
+	}
+	join := func(first, k *kept, limit float64) {
+		a, b := of[first], of[k]
+		if a == b || a.bytes+b.bytes > limit {
+			return
 		}
-		nodes, order := make([]spare, len(room)), make([]int, len(all))
-		for n := range nodes {
-			nodes[n].left = room[n]
+		a.members, a.bytes = append(a.members, b.members...), a.bytes+b.bytes
+		for _, member := range b.members {
+			of[member] = a
 		}
-		for i, k := range all {
-			order[i] = i
-			for _, n := range on(k) {
-				nodes[n] = spare{nodes[n].left - k.load.memory[t], nodes[n].used + k.load.memory[t], nodes[n].summaries + 1}
+	}
+	ofQuery, ofMetric := map[int]*kept{}, map[string]*kept{}
+	for _, k := range all {
+		for _, q := range k.queries {
+			ofQuery[q] = cmp.Or(ofQuery[q], k)
+			join(ofQuery[q], k, 2*limit)
+		}
+	}
+	for _, k := range all {
+		metric := k.Input.Metric()
+		ofMetric[metric] = cmp.Or(ofMetric[metric], k)
+		join(ofMetric[metric], k, limit)
+	}
+	var out [][]*kept
+	for _, k := range all {
+		if members := of[k].members; members[0] == k {
+			out = append(out, slices.SortedStableFunc(slices.Values(members), func(a, b *kept) int { return smaller(b, a) }))
+		}
+	}
+	slices.SortStableFunc(out, func(a, b []*kept) int { return cmp.Compare(engineBytes(b), engineBytes(a)) })
+	return out
+}
+
+// emptiest returns the engines for the copies of so many bytes, or nil if too few have room. Engines that
+// are up come first, and then those of a region that has no copy yet.
+func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
+	nodes := s.topology.Engines
+	rank := func(e int) int {
+		switch {
+		case nodes[e].Down:
+			return 2
+		case len(chosen) > 0 && nodes[e].Region == nodes[chosen[0]].Region:
+			return 1
+		}
+		return 0
+	}
+	for range int(s.model.copies) {
+		best := -1
+		for e := range free {
+			if free[e] >= bytes && !slices.Contains(chosen, e) && (best < 0 || cmp.Or(cmp.Compare(rank(e), rank(best)), cmp.Compare(free[best], free[e])) < 0) {
+				best = e
 			}
 		}
-		// Those that can use least go first, and leave the rest of their share to the others.
-		slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(most[a].memory[t], most[b].memory[t]) })
-		for _, i := range order {
-			k, base := all[i], all[i].load.memory[t]
-			extra := max(most[i].memory[t]-base, leastSpare)
-			if !fits {
-				extra = 0
-			}
-			for _, n := range on(k) {
-				extra = min(extra, nodes[n].share(base))
-			}
-			for _, n := range on(k) {
-				nodes[n] = spare{nodes[n].left - extra, nodes[n].used - base, nodes[n].summaries - 1}
-			}
-			// Bytes are what is scarce. The groups that they hold follow, since memory is nearly linear in groups.
-			part := min(extra/max(most[i].memory[t]-base, 1), 1)
-			groups := k.load.groups[t] + part*(most[i].groups[t]-k.load.groups[t])
-			summaries[i].Reserved[tier] = plan.Reservation{Groups: int(whole(groups)), Bytes: int64(min(base+extra, math.MaxInt64/2))}
+		if best < 0 {
+			return nil
 		}
+		chosen = append(chosen, best)
+	}
+	return chosen
+}
+
+// summaries returns the packed candidates with their reservations. Each has the bytes that it was admitted
+// with, and if the plan fits, they share what is left of each node's room.
+func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
+	summaries := make([]*plan.Summary, len(all))
+	left, onEngine := s.room.bytes, slices.Clone(s.room.engines)
+	for _, k := range all {
+		left[agents] -= math.Floor(k.load.memory[agents])
+		left[aggregators] -= math.Floor(k.load.memory[aggregators])
+		for _, e := range k.engines {
+			onEngine[e] -= math.Floor(k.load.memory[engines])
+		}
+	}
+	for i, k := range all {
+		out := k.summary(k.spec, k.placements[k.placed])
+		out.Reserved, left[engines] = map[plan.Tier]plan.Reservation{}, s.room.bytes[engines]
+		for _, e := range k.engines {
+			out.Engines, left[engines] = append(out.Engines, s.topology.Engines[e].ID), min(left[engines], onEngine[e])
+		}
+		for t, tier := range tiers {
+			r := plan.Reservation{Groups: int(whole(k.load.groups[t])), Bytes: whole(math.Floor(k.load.memory[t]))}
+			if fits {
+				r.Shared = whole(max(left[t], 0))
+			}
+			out.Reserved[tier] = r
+		}
+		summaries[i] = out
 	}
 	return summaries
-}
-
-// utmost returns c at the largest size that spare room is given for.
-func (c *candidate) utmost() *candidate {
-	out := *c
-	size := c.size.grown(max(mostGrowth, mostGroups/c.size.groups))
-	if len(c.Labels) == 0 && !c.Without && c.Kind != plan.Series {
-		// One group stays one, but its value may turn out to be a native histogram.
-		size.groups, size.histogramBytes = 1, mostGrowth*max(size.histogramBytes, 64)
-	}
-	// One agent may come to have all the groups.
-	size.agentGroups, size.agentSeries = size.groups, max(size.agentSeries, size.groups)
-	out.size, out.lean = size, size
-	return &out
 }

@@ -92,6 +92,7 @@ const (
 	labelBytes         = 24       // one label of a key
 	seriesLabels       = 8        // labels of a whole series
 	histogramAssumed   = 400      // bytes of a native histogram
+	octavesAssumed     = 8        // the values of a group span a factor of 256
 	assumedOnceSeen    = 1000     // the most groups assumed of a summary that has been measured with data
 	skew               = 4        // how many times the mean the worst agent has
 	detailGroupsAtMost = 1000     // groups on one agent, for a summary whose size is down to the number of sources

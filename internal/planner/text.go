@@ -33,7 +33,7 @@ func (r *Report) WriteText(w io.Writer) error {
 			rows = append(rows, append(row, fmt.Sprintf("%.2g", t.Cores)))
 		}
 		writeTable(&out, "", rows)
-		out.WriteString("Figures are for the fullest node. FREE is what one generation may reserve of its budget.\n\n")
+		out.WriteString("Figures are for the fullest node. FREE is one generation's part of the budget. Its summaries share what they have not RESERVED.\n\n")
 	}
 	if d := r.Difference; d != nil {
 		fmt.Fprintf(&out, "Against generation %d: %d summaries added, %d removed, %d changed, %d the same.\n",
@@ -74,7 +74,7 @@ func (r *Report) writeQuery(out *bytes.Buffer, q *QueryReport) {
 	var rows [][]string
 	for _, o := range q.Operators {
 		rows = append(rows, []string{
-			string(o.Tier), o.Does, size(float64(o.Bytes)) + " of " + size(float64(o.Reserved)),
+			string(o.Tier), o.Does, size(float64(o.Bytes)) + " of " + size(float64(o.Cap)),
 			fmt.Sprintf("%.1g cores", o.Cores), size(float64(o.Network)) + "/s in", o.Why,
 		})
 		if o.Tier != plan.Engine {

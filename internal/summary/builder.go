@@ -12,7 +12,7 @@ import (
 
 // Builder makes one part of one contributor's panes from its series. It is not safe for concurrent use.
 //
-// It may hold Reserved[Agent].Bytes for each of its times. Past that it frees what it has, ignores
+// It may hold the cap of Reserved[Agent] for each of its times. Past that it frees what it has, ignores
 // further input, and Block fails with wire.OverBudget.
 type Builder struct {
 	*fold

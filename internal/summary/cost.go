@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"unsafe"
@@ -19,6 +20,8 @@ type Shape struct {
 	Children int64
 	// KeyBytes and HistogramBytes are as in Size. Zero means DefaultKeyBytes, and floats.
 	KeyBytes, HistogramBytes int64
+	// Octaves is how widely the values of one group spread, in factors of two. Zero means spreadOctaves.
+	Octaves float64
 }
 
 // DefaultKeyBytes is the length assumed for a key that was not measured.
@@ -59,10 +62,15 @@ func (sh Shape) values(s *plan.Summary, width int64) float64 {
 	return n
 }
 
+// buckets returns how many buckets the values of one group spread over.
+func (sh Shape) buckets(s *plan.Summary) float64 {
+	return max(math.Ldexp(cmp.Or(sh.Octaves, spreadOctaves), s.Scale), 1)
+}
+
 // bins returns the buckets that n values are expected to occupy, if they spread evenly over groups and
 // octaves. Any other spread within those octaves occupies fewer.
 func (sh Shape) bins(s *plan.Summary, n float64) float64 {
-	buckets := float64(max(sh.Groups, 1)) * float64(int(spreadOctaves)<<s.Scale)
+	buckets := float64(max(sh.Groups, 1)) * sh.buckets(s)
 	return -buckets * math.Expm1(-n/buckets)
 }
 
@@ -86,14 +94,14 @@ func (sh Shape) contentBytes(s *plan.Summary, tier plan.Tier, width int64) float
 		// A group's first bucket takes three bytes, and a later one two if it is far from the last.
 		bins := sh.bins(s, n)
 		count := float64(uvarintLen(int(4 * n / max(bins, 1))))
-		return keys*(frame+3) + bins*(1+count) + min(bins-min(keys, bins), keys*float64(int(spreadOctaves)<<s.Scale)/128)
+		return keys*(frame+3) + bins*(1+count) + min(bins-min(keys, bins), keys*sh.buckets(s)/128)
 	default:
 		return keys * float64(max(8, sh.HistogramBytes))
 	}
 }
 
 // PaneBytes returns what a Builder (on plan.Agent) or a Merger (on the other tiers) holds for one pane,
-// which is the figure that Reserved[tier].Bytes caps.
+// which is the figure that Reserved[tier] caps.
 func PaneBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 	keys, key := float64(sh.Groups), keyOverhead+sh.keyBytes()
 	var arrays, rest float64

@@ -42,7 +42,7 @@ func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
 		summary: s, tier: tier, times: slices.Clone(times), limit: math.MaxInt64,
 		index: map[GroupKey]int32{}, panes: make([]accumulator, len(times)),
 	}
-	if n, reserved := int64(max(len(times), 1)), s.Reserved[tier].Bytes; reserved > 0 && reserved < math.MaxInt64/n {
+	if n, reserved := int64(max(len(times), 1)), s.Reserved[tier].Cap(0); reserved > 0 && reserved < math.MaxInt64/n {
 		f.limit = reserved * n
 	}
 	if ranked(s.Kind) {
@@ -71,7 +71,7 @@ func (f *fold) fail(err error) {
 // checkBytes fails the fold if it has outgrown its cap. It reports whether the fold can go on.
 func (f *fold) checkBytes() bool {
 	if f.bytes > f.limit {
-		f.fail(OverBytes(f.summary, f.tier))
+		f.fail(OverBytes(f.summary, f.tier, f.summary.Reserved[f.tier].Cap(0)))
 	}
 	return f.err == nil
 }
@@ -107,9 +107,6 @@ func (f *fold) block() (*Block, error) {
 			continue
 		}
 		panes[i] = a.pane()
-		if err := panes[i].CheckGroups(f.summary, f.tier); err != nil {
-			return nil, err
-		}
 		for key := range panes[i].Present() {
 			used[key] = true
 		}

@@ -12,7 +12,7 @@ const memoBytes = 256 << 10
 
 // Merger adds up the blocks of disjoint contributors. It is not safe for concurrent use.
 //
-// It may hold Reserved[tier].Bytes for each of its times. Past that it frees what it has, and fails with
+// It may hold the cap of Reserved[tier] for each of its times. Past that it frees what it has, and fails with
 // wire.OverBudget.
 type Merger struct {
 	*fold

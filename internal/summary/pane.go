@@ -6,6 +6,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/table"
 	"github.com/pellucid-freight/terrace/internal/wire"
@@ -82,34 +84,11 @@ func Join(parts []Pane, to [][]int32) Pane {
 	return out
 }
 
-// CheckGroups returns wire.OverBudget if p has more groups than a node of the tier reserved for s.
-func (p Pane) CheckGroups(s *plan.Summary, tier plan.Tier) error {
-	reserved := s.Reserved[tier].Groups
-	limit := reserved
-	if ranked(s.Kind) {
-		limit *= max(s.K, 1)
-	}
-	if limit == 0 || len(p.values)+len(p.cells) <= limit {
-		return nil
-	}
-	n := 0
-	for range p.Present() {
-		n++
-	}
-	if n <= limit {
-		return nil
-	}
-	return wire.Errorf(wire.OverBudget, "%s of %s has outgrown the %d groups reserved on each %s: %s",
-		s.Kind, s.Input, reserved, tier, remedy)
+// OverBytes returns the error for a summary that needs more than the bytes that a node of the tier has for it.
+func OverBytes(s *plan.Summary, tier plan.Tier, bytes int64) error {
+	return wire.Errorf(wire.OverBudget, "%s of %s has outgrown the %s that an %s has room for: narrow the query, or raise the %[4]s's --memory",
+		s.Kind, s.Input, humanize.IBytes(uint64(bytes)), tier)
 }
-
-// OverBytes returns the error for a summary that needs more bytes than a node of the tier reserved.
-func OverBytes(s *plan.Summary, tier plan.Tier) error {
-	return wire.Errorf(wire.OverBudget, "%s of %s has outgrown the %d bytes reserved on each %s: %s",
-		s.Kind, s.Input, s.Reserved[tier].Bytes, tier, remedy)
-}
-
-const remedy = "install the plan again to measure it anew, or declare its groups in the query file"
 
 func invalid(format string, args ...any) error { return wire.Errorf(wire.Invalid, format, args...) }
 

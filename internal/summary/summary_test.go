@@ -212,16 +212,14 @@ func TestStaleNaNIsNotTakenForAbsence(t *testing.T) {
 
 func TestOverBudgetFailsAndFreesMemory(t *testing.T) {
 	for _, kind := range kinds {
-		for _, reserved := range []plan.Reservation{{Groups: 100}, {Bytes: 20_000}} {
+		for _, reserved := range []plan.Reservation{{Bytes: 1000, Shared: 30_000}, {Bytes: 20_000}} {
 			s := newSummary(kind)
 			s.Reserved = map[plan.Tier]plan.Reservation{plan.Agent: reserved, plan.Aggregator: reserved}
 			b, m := NewBuilder(s, oneTime, 0), NewMerger(s, oneTime, plan.Aggregator)
 			for host := range 50 {
 				feedHost(b, host, 20*host, 20)
 				_ = m.Add(hostBlock(t, s, oneTime, host, 20*host, 20)) // Block repeats the error
-				if reserved.Bytes > 0 {
-					require.LessOrEqual(t, max(b.bytes, m.bytes), reserved.Bytes)
-				}
+				require.LessOrEqual(t, max(b.bytes, m.bytes), reserved.Cap(0))
 			}
 			for _, f := range []*fold{b.fold, m.fold} {
 				_, err := f.block()

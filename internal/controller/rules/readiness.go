@@ -38,6 +38,8 @@ type SummaryState struct {
 	Holders, ReadyHolders int
 	// Progress is that of the slowest.
 	Progress float64
+	// Bytes is the most that any holds.
+	Bytes int64
 	// Problem is one that a holder reports. wire.OverBudget comes before any other.
 	Problem *wire.Error
 }
@@ -86,7 +88,7 @@ func Assess(p *plan.Plan, catalog *plan.Catalog, reports Reports) Assessment {
 			if state.Holders++; state.Holders == 1 || report.Progress < state.Progress {
 				state.Progress = report.Progress
 			}
-			if report.Problem != nil && !state.Outgrown() {
+			if state.Bytes = max(state.Bytes, report.Bytes); report.Problem != nil && !state.Outgrown() {
 				state.Problem = report.Problem
 			}
 		}

@@ -95,7 +95,7 @@ type Intent struct {
 
 // Growth overrides what a query declares.
 type Growth struct {
-	Groups, GroupsPerAgent int
+	Groups, PeakGroups int
 	// Raw says why the query is served from raw, if it fits nowhere.
 	Raw string
 }
