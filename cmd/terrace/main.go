@@ -14,11 +14,14 @@ import (
 )
 
 type cli struct {
-	Up     upCommand     `cmd:"" help:"Run a whole cluster on loopback, one process a node."`
-	Plan   planCommands  `cmd:"" help:"Check, install and undo plans."`
-	Wait   waitCommand   `cmd:"" help:"Wait until the newest generation serves, and reflects every write acknowledged so far."`
-	Status statusCommand `cmd:"" help:"Show generations, readiness, lag, late agents and memory."`
-	Node   nodeCommands  `cmd:"" help:"Drain or remove an aggregator or an engine."`
+	Up        upCommand        `cmd:"" help:"Run a whole cluster on loopback, one process a node."`
+	Start     startCommand     `cmd:"" help:"Run one machine's nodes of a fleet description."`
+	Endpoints endpointsCommand `cmd:"" help:"Print the addresses of a fleet description's nodes."`
+	Certs     certsCommand     `cmd:"" help:"Make the certificates of a cluster, and add to them."`
+	Plan      planCommands     `cmd:"" help:"Check, install and undo plans."`
+	Wait      waitCommand      `cmd:"" help:"Wait until the newest generation serves, and reflects every write acknowledged so far."`
+	Status    statusCommand    `cmd:"" help:"Show generations, readiness, lag, late agents and memory."`
+	Node      nodeCommands     `cmd:"" help:"Drain or remove an aggregator or an engine."`
 
 	Agent      agentCommand      `cmd:"" group:"Roles" help:"Take Remote Write on one host, and summarise it."`
 	Aggregator aggregatorCommand `cmd:"" group:"Roles" help:"Merge the panes of a region's agents."`
@@ -34,10 +37,14 @@ var errReported = errors.New("reported")
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	command := kong.Parse(new(cli), kong.Name("terrace"), kong.Vars{"version": version()},
-		kong.Description("Fast PromQL dashboards from summaries, with a stated bound."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig), kong.BindTo(ctx, (*context.Context)(nil)))
-	err := command.Run()
+	parser, err := newParser(new(cli))
+	if err != nil {
+		panic(err) // the flags' tags are wrong
+	}
+	command, err := parser.Parse(os.Args[1:])
+	parser.FatalIfErrorf(err)
+	command.BindTo(ctx, (*context.Context)(nil))
+	err = command.Run()
 	stop()
 	if err != nil {
 		if !errors.Is(err, errReported) {
@@ -45,6 +52,12 @@ func main() {
 		}
 		os.Exit(1)
 	}
+}
+
+func newParser(into *cli) (*kong.Kong, error) {
+	return kong.New(into, kong.Name("terrace"), kong.Vars{"version": version()},
+		kong.Description("Fast PromQL dashboards from summaries, with a stated bound."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig))
 }
 
 func version() string {

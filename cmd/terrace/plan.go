@@ -31,10 +31,11 @@ func readQueries(paths []string) ([]plan.Query, error) {
 }
 
 type checkCommand struct {
-	URL      string   `xor:"fleet" help:"Plan for the running cluster that this engine belongs to."`
-	Topology string   `xor:"fleet" placeholder:"FILE" help:"Plan for the fleet that this file describes. With neither flag: 40,000 agents, 160 aggregators and 12 engines."`
-	JSON     bool     `help:"Print JSON."`
-	Paths    []string `arg:"" name:"path" help:"Query files, Grafana dashboards, rule files or folders of them."`
+	URL      string `xor:"fleet" help:"Plan for the running cluster that this engine belongs to."`
+	Topology string `xor:"fleet" placeholder:"FILE" help:"Plan for the fleet that this topology file or fleet description describes. With neither flag: 40,000 agents, 160 aggregators and 12 engines."`
+	accessFlags
+	JSON  bool     `help:"Print JSON."`
+	Paths []string `arg:"" name:"path" help:"Query files, Grafana dashboards, rule files or folders of them."`
 }
 
 func (c checkCommand) Run(ctx context.Context) error {
@@ -56,11 +57,15 @@ func (c checkCommand) Run(ctx context.Context) error {
 
 func (c checkCommand) plan(ctx context.Context, queries []plan.Query) (planned admin.Planned, err error) {
 	if c.URL != "" {
-		return engineFlags{URL: c.URL}.client().Check(ctx, admin.PlanRequest{Queries: queries})
+		client, err := engineFlags{c.URL, c.accessFlags}.client()
+		if err != nil {
+			return planned, err
+		}
+		return client.Check(ctx, admin.PlanRequest{Queries: queries})
 	}
 	topology := planner.DefaultTopology()
 	if c.Topology != "" {
-		if topology, err = planner.ReadTopology(c.Topology); err != nil {
+		if topology, err = readTopology(c.Topology); err != nil {
 			return planned, err
 		}
 	}
@@ -95,8 +100,12 @@ func (c installCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	client, err := c.adminClient(ctx)
+	if err != nil {
+		return err
+	}
 	progress("Measuring the fleet and planning %d queries.", len(queries))
-	return admitted(c.client().Install(ctx, admin.PlanRequest{Queries: queries}))
+	return admitted(client.Install(ctx, admin.PlanRequest{Queries: queries}))
 }
 
 type rollbackCommand struct {
@@ -105,13 +114,21 @@ type rollbackCommand struct {
 }
 
 func (c rollbackCommand) Run(ctx context.Context) error {
-	return admitted(c.client().Rollback(ctx, admin.RollbackRequest{Generation: c.Generation}))
+	client, err := c.adminClient(ctx)
+	if err != nil {
+		return err
+	}
+	return admitted(client.Rollback(ctx, admin.RollbackRequest{Generation: c.Generation}))
 }
 
 type abortCommand struct{ engineFlags }
 
 func (c abortCommand) Run(ctx context.Context) error {
-	aborted, err := c.client().Abort(ctx, admin.AbortRequest{})
+	client, err := c.adminClient(ctx)
+	if err != nil {
+		return err
+	}
+	aborted, err := client.Abort(ctx, admin.AbortRequest{})
 	if err == nil {
 		fmt.Printf("Generation %d is aborted.\n", aborted.Generation)
 	}
@@ -121,7 +138,11 @@ func (c abortCommand) Run(ctx context.Context) error {
 type suggestCommand struct{ engineFlags }
 
 func (c suggestCommand) Run(ctx context.Context) error {
-	fallbacks, err := c.client().Fallbacks(ctx)
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	fallbacks, err := client.Fallbacks(ctx)
 	if err != nil {
 		return err
 	}

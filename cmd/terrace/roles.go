@@ -11,12 +11,15 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/agent"
 	"github.com/pellucid-freight/terrace/internal/aggregator"
+	"github.com/pellucid-freight/terrace/internal/certs"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller"
+	"github.com/pellucid-freight/terrace/internal/controller/replica"
 	"github.com/pellucid-freight/terrace/internal/engine"
 	"github.com/pellucid-freight/terrace/internal/node"
 	"github.com/pellucid-freight/terrace/internal/raw"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // nodeFlags are those of every role.
@@ -28,18 +31,25 @@ type nodeFlags struct {
 // tierFlags are those of the three tiers.
 type tierFlags struct {
 	nodeFlags
-	Controllers []string        `required:"" placeholder:"URL" help:"Addresses of the controller's replicas."`
+	Controllers []string        `required:"" placeholder:"URL" help:"Addresses of the controller's replicas: with --certs, those of their peer ports."`
 	Raw         rawstore.Config `embed:""`
 }
 
-func (f tierFlags) run(ctx context.Context, role string, port int, run func(context.Context, *node.Node, *control.Client, *rawstore.Remote) error) error {
-	return node.Run(ctx, role, port, f.Node, func(ctx context.Context, n *node.Node) error {
-		store, err := rawstore.Dial(f.Raw)
+func (f tierFlags) run(ctx context.Context, role wire.Role, run func(context.Context, *node.Node, *control.Client, *rawstore.Remote) error) error {
+	return node.Run(ctx, role, f.Node, func(ctx context.Context, n *node.Node) error {
+		store, err := dialRaw(n, f.Raw)
 		if err != nil {
 			return err
 		}
 		return run(ctx, n, &control.Client{Transport: n.Transport, URLs: f.Controllers}, store)
 	})
+}
+
+func dialRaw(n *node.Node, cfg rawstore.Config) (*rawstore.Remote, error) {
+	if n.Credential != nil {
+		cfg.TLS = n.Credential.Client(wire.Identity{Role: wire.Raw}, "raw")
+	}
+	return rawstore.Dial(cfg)
 }
 
 // limitMemory has the collector keep garbage from taking a process far past what it is meant to hold.
@@ -59,7 +69,7 @@ func (c agentCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
 	}
-	return c.run(ctx, "agent", 9201, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+	return c.run(ctx, wire.Agent, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
 		return agent.Run(ctx, n, controller, raw, c.Config)
 	})
 }
@@ -71,7 +81,7 @@ type aggregatorCommand struct {
 
 func (c aggregatorCommand) Run(ctx context.Context) error {
 	limitMemory(c.Config.Memory + 32*units.MiB)
-	return c.run(ctx, "aggregator", 9202, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+	return c.run(ctx, wire.Aggregator, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
 		return aggregator.Run(ctx, n, controller, raw, c.Config)
 	})
 }
@@ -83,7 +93,7 @@ type engineCommand struct {
 
 func (c engineCommand) Run(ctx context.Context) error {
 	limitMemory(c.Config.Memory + 256*units.MiB)
-	return c.run(ctx, "engine", 9090, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+	return c.run(ctx, wire.Engine, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
 		return engine.Run(ctx, n, controller, raw, c.Config)
 	})
 }
@@ -95,10 +105,13 @@ type controllerCommand struct {
 }
 
 func (c controllerCommand) Run(ctx context.Context) error {
-	return node.Run(ctx, "controller", 9203, c.Node, func(ctx context.Context, n *node.Node) error {
-		store, err := rawstore.Dial(c.Raw)
+	return node.Run(ctx, wire.Controller, c.Node, func(ctx context.Context, n *node.Node) error {
+		store, err := dialRaw(n, c.Raw)
 		if err != nil {
 			return err
+		}
+		if own := n.Credential; own != nil {
+			c.Config.TLS = replica.TLS{CertFile: own.File, KeyFile: own.File, CAFile: own.CAFile, Name: certs.HostName(wire.Controller)}
 		}
 		return controller.Run(ctx, n, store, c.Config)
 	})
@@ -110,5 +123,5 @@ type rawCommand struct {
 }
 
 func (c rawCommand) Run(ctx context.Context) error {
-	return node.Run(ctx, "raw", 9091, c.Node, func(ctx context.Context, n *node.Node) error { return raw.Run(ctx, n, c.Config) })
+	return node.Run(ctx, wire.Raw, c.Node, func(ctx context.Context, n *node.Node) error { return raw.Run(ctx, n, c.Config) })
 }

@@ -12,13 +12,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
-// engineFlags say how to reach a running cluster.
-type engineFlags struct {
-	URL string `required:"" env:"TERRACE_URL" help:"Address of any engine."`
-}
-
-func (f engineFlags) client() admin.Client { return admin.Client{URL: f.URL} }
-
 type waitCommand struct {
 	engineFlags
 	Timeout time.Duration `default:"10m" help:"How long to wait."`
@@ -28,12 +21,16 @@ type waitCommand struct {
 const progressEvery = 5 * time.Second
 
 func (c waitCommand) Run(ctx context.Context) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
 	deadline := time.Now().Add(c.Timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(5*time.Second))
 	defer cancel()
-	go c.showProgress(ctx)
+	go showProgress(ctx, client)
 	for {
-		waited, err := c.client().Wait(ctx, max(0, time.Until(deadline)))
+		waited, err := client.Wait(ctx, max(0, time.Until(deadline)))
 		switch {
 		case err == nil && waited.Generation == 0:
 			fmt.Println("No plan is installed, so every answer comes from raw.")
@@ -50,14 +47,14 @@ func (c waitCommand) Run(ctx context.Context) error {
 	}
 }
 
-func (c waitCommand) showProgress(ctx context.Context) {
+func showProgress(ctx context.Context, client admin.Client) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(progressEvery):
 		}
-		if _, err := c.client().Wait(ctx, time.Second); err != nil && ctx.Err() == nil {
+		if _, err := client.Wait(ctx, time.Second); err != nil && ctx.Err() == nil {
 			progress("Waiting: %v", err)
 		}
 	}
@@ -69,7 +66,11 @@ type statusCommand struct {
 }
 
 func (c statusCommand) Run(ctx context.Context) error {
-	status, err := c.client().Status(ctx)
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	status, err := client.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -91,5 +92,9 @@ type nodeCommand struct {
 }
 
 func (c nodeCommand) Run(ctx context.Context, command *kong.Context) error {
-	return c.client().Drain(ctx, admin.DrainRequest{Node: c.ID, Action: admin.Action(command.Selected().Name)})
+	client, err := c.adminClient(ctx)
+	if err != nil {
+		return err
+	}
+	return client.Drain(ctx, admin.DrainRequest{Node: c.ID, Action: admin.Action(command.Selected().Name)})
 }

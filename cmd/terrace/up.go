@@ -1,25 +1,24 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/alecthomas/units"
-	"github.com/prometheus/prometheus/tsdb/fileutil"
+	"github.com/prometheus/exporter-toolkit/web"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/certs"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/importer"
 	"github.com/pellucid-freight/terrace/internal/launch"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 const (
@@ -28,13 +27,12 @@ const (
 )
 
 type upCommand struct {
-	Data          string   `required:"" type:"path" placeholder:"DIR" help:"Directory for all the nodes' data and logs. An existing one is resumed."`
-	Queries       []string `sep:"none" placeholder:"PATH" help:"Query file, Grafana dashboard, rule file or folder of them. May be repeated."`
-	Agents        int      `placeholder:"N" help:"Number of agents (default: as last time, or 3)."`
-	Aggregators   int      `placeholder:"N" help:"Number of aggregators (default: as last time, or 2)."`
-	Engines       int      `placeholder:"N" help:"Number of engines (default: as last time, or 2)."`
-	EndpointsFile string   `type:"path" placeholder:"FILE" help:"Where to write the addresses and process ids (default: DIR/endpoints.json)."`
-	Demo          bool     `help:"Feed the cluster a simulated fleet, with an hour of history."`
+	supervisorFlags
+	Queries     []string `sep:"none" placeholder:"PATH" help:"Query file, Grafana dashboard, rule file or folder of them. May be repeated."`
+	Agents      int      `placeholder:"N" help:"Number of agents (default: as last time, or 3)."`
+	Aggregators int      `placeholder:"N" help:"Number of aggregators (default: as last time, or 2)."`
+	Engines     int      `placeholder:"N" help:"Number of engines (default: as last time, or 2)."`
+	Demo        bool     `help:"Feed the cluster a simulated fleet, with an hour of history."`
 
 	QueryPort        int             `placeholder:"PORT" help:"Port of the first engine; the others follow on (default: any free one)."`
 	WritePort        int             `placeholder:"PORT" help:"Port of the first agent; the others follow on (default: any free one)."`
@@ -42,11 +40,21 @@ type upCommand struct {
 	AggregatorMemory string          `placeholder:"2GiB" help:"Summary memory of each aggregator."`
 	EngineMemory     string          `placeholder:"12GiB" help:"Summary memory of each engine."`
 	Raw              rawstore.Config `embed:""`
+
+	TLS        bool   `name:"tls" help:"Use mutual TLS between nodes, with certificates made in DIR/certs. Plan changes then take --certs DIR/certs/admin."`
+	WebConfig  string `type:"path" placeholder:"FILE" help:"TLS and authentication for the write and query endpoints, in the form of Prometheus's web configuration. Implies --tls."`
+	HTTPConfig string `name:"http-config" type:"path" placeholder:"FILE" help:"How this command gets past --web-config, in the form of Prometheus's http_config."`
 }
 
 func (c upCommand) Validate() error {
 	if min(c.Agents, c.Aggregators, c.Engines) < 0 {
 		return errors.New("the numbers of agents, aggregators and engines cannot be negative")
+	}
+	if c.WebConfig != "" && c.Demo {
+		return errors.New("the demo's senders have no credentials; leave out --demo or --web-config")
+	}
+	if err := web.Validate(c.WebConfig); err != nil {
+		return fmt.Errorf("--web-config %s: %w", c.WebConfig, err)
 	}
 	for _, size := range []string{c.AgentMemory, c.AggregatorMemory, c.EngineMemory} {
 		if _, err := units.ParseBase2Bytes(size); size != "" && err != nil {
@@ -61,39 +69,47 @@ func (c upCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(c.Data, 0o750); err != nil {
-		return err
+	var endpoints launch.Endpoints
+	lay := func() ([]*launch.Process, error) {
+		local := c.local()
+		processes, rawURL, err := local.Processes()
+		endpoints = launch.EndpointsOf(processes, rawURL)
+		if err == nil && local.Certs != "" {
+			err = c.certify(processes)
+		}
+		return processes, err
 	}
-	lock, _, err := fileutil.Flock(filepath.Join(c.Data, "cluster.lock"))
-	if err != nil {
-		return fmt.Errorf("cannot lock %s; is another terrace up using it? %w", c.Data, err)
-	}
-	defer func() { _ = lock.Release() }() // the lock also ends with the process
-	endpointsFile := cmp.Or(c.EndpointsFile, filepath.Join(c.Data, "endpoints.json"))
-	// The file's presence says that the cluster is up, so one from an earlier run must not linger.
-	if err := os.Remove(endpointsFile); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
+	return c.supervise(ctx, lay, func(cluster *launch.Cluster) error {
+		if err := c.open(ctx, cluster, endpoints.Query[0], queries); err != nil {
+			return err
+		}
+		if err := cluster.Announce(c.endpointsFile(), endpoints.RawQuery); err != nil {
+			return err
+		}
+		return c.serve(ctx, endpoints, c.endpointsFile())
+	})
+}
 
-	processes, rawURL, err := c.local().Processes()
+// certs returns a folder of certificates, or nothing for a cluster without TLS.
+func (c upCommand) certs(folder string) string {
+	if !c.TLS && c.WebConfig == "" {
+		return ""
+	}
+	return filepath.Join(c.Data, "certs", folder)
+}
+
+func (c upCommand) certify(processes []*launch.Process) error {
+	const life = 2 * 365 * 24 * time.Hour
+	authority, _, err := certs.OpenAuthority(c.certs(""))
 	if err != nil {
 		return err
 	}
-	progress("Starting %d nodes. Their logs are in %s.", len(processes), filepath.Join(c.Data, "logs"))
-	cluster, err := launch.Start(processes, os.Stderr)
-	if err != nil {
-		return err
+	var nodes []wire.Identity
+	for _, p := range processes {
+		nodes = append(nodes, wire.Identity{Role: p.Role, ID: p.ID})
 	}
-	defer cluster.Stop()
-	if err = c.open(ctx, cluster, queries); err == nil {
-		err = cluster.Announce(endpointsFile, rawURL)
-	}
-	if err == nil {
-		err = c.serve(ctx, cluster.Endpoints(), endpointsFile)
-	}
-	if ctx.Err() != nil {
-		progress("Stopping.")
-		return nil
+	if _, err = authority.Issue(c.certs("nodes"), nodes, life, time.Now().Add(life/2)); err == nil {
+		_, err = authority.Issue(c.certs(certs.Admin.ID), []wire.Identity{certs.Admin}, life, time.Now().Add(life/2))
 	}
 	return err
 }
@@ -112,35 +128,25 @@ func (c upCommand) queries() (queries []plan.Query, err error) {
 }
 
 func (c upCommand) local() launch.Local {
-	given := func(pairs ...string) (flags []string) {
-		for pair := range slices.Chunk(pairs, 2) {
-			if pair[1] != "" {
-				flags = append(flags, pair...)
-			}
-		}
-		return flags
-	}
-	raw := given("--raw-write-url", c.Raw.WriteURL, "--raw-tenant", c.Raw.Tenant, "--raw-http-config", c.Raw.HTTPConfig)
 	return launch.Local{
 		Dir: c.Data, Agents: c.Agents, Aggregators: c.Aggregators, Engines: c.Engines,
-		QueryPort: c.QueryPort, WritePort: c.WritePort, RawURL: c.Raw.URL,
-		Flags: map[string][]string{
-			"controller": raw,
-			"agent":      append(given("--memory", c.AgentMemory), raw...),
-			"aggregator": append(given("--memory", c.AggregatorMemory), raw...),
-			"engine":     append(given("--memory", c.EngineMemory), raw...),
-		},
+		QueryPort: c.QueryPort, WritePort: c.WritePort, Raw: c.Raw, Certs: c.certs("nodes"), WebConfig: c.WebConfig,
+		Memory: map[wire.Role]string{wire.Agent: c.AgentMemory, wire.Aggregator: c.AggregatorMemory, wire.Engine: c.EngineMemory},
 	}
 }
 
 // open waits for the nodes, and installs the queries.
-func (c upCommand) open(ctx context.Context, cluster *launch.Cluster, queries []plan.Query) error {
+func (c upCommand) open(ctx context.Context, cluster *launch.Cluster, engine string, queries []plan.Query) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := cluster.AwaitReady(ctx, http.DefaultClient); err != nil || len(queries) == 0 {
+	if err := awaitReady(ctx, cluster); err != nil || len(queries) == 0 {
 		return err
 	}
-	planned, err := admin.Client{URL: cluster.Endpoints().Query[0]}.Install(ctx, admin.PlanRequest{Queries: queries, IfChanged: true})
+	client, err := engineFlags{engine, accessFlags{c.certs(certs.Admin.ID), c.HTTPConfig}}.adminClient(ctx)
+	if err != nil {
+		return err
+	}
+	planned, err := client.Install(ctx, admin.PlanRequest{Queries: queries, IfChanged: true})
 	if err != nil {
 		return err
 	}

@@ -68,9 +68,17 @@ func Register(mux *http.ServeMux, c *control.Client) {
 
 func post[Request, Reply any](mux *http.ServeMux, c *control.Client, route string, m wire.Method[Request, Reply], complete func(*Request) error) {
 	origins := http.NewCrossOriginProtection()
+	callers := []wire.Role{wire.Admin}
+	if m.Name == CheckMethod.Name { // which changes nothing
+		callers = append(callers, wire.Stranger.Role)
+	}
 	mux.HandleFunc("POST "+Prefix+route, func(w http.ResponseWriter, r *http.Request) {
 		if err := origins.Check(r); err != nil {
 			refuse(w, http.StatusForbidden, wire.Errorf(wire.Denied, "%v", err))
+			return
+		}
+		if err := wire.Permit(r, callers...); err != nil {
+			refuse(w, http.StatusForbidden, wire.ErrorOf(err))
 			return
 		}
 		if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != jsonType {

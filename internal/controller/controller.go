@@ -109,7 +109,7 @@ func (c *controller) handle() {
 	admin.PlansMethod.Handle(local, c.plans)
 
 	admitMethod.Handle(c.leader, c.admit)
-	control.Report.Handle(c.leader, c.report)
+	control.Report.Handle(ownReports{c.leader}, c.report)
 	admin.CheckMethod.Handle(c.leader, c.check)
 	admin.InstallMethod.Handle(c.leader, c.install)
 	admin.RollbackMethod.Handle(c.leader, c.rollback)

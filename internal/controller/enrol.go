@@ -24,6 +24,9 @@ type admission struct {
 }
 
 func (c *controller) enrol(ctx context.Context, r control.EnrolRequest) (control.EnrolReply, error) {
+	if err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: r.Agent}); err != nil {
+		return control.EnrolReply{}, err
+	}
 	a, err := admitMethod.Call(ctx, c.leader, wire.Peer{}, r)
 	if err != nil {
 		return control.EnrolReply{}, err

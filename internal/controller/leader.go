@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -24,10 +25,14 @@ type leader struct {
 }
 
 func (l leader) Serve(method string, handler wire.Handler) {
-	l.handlers[method] = handler
+	l.serveForwarded(method, handler)
 	l.node.Peers.Serve(method, func(ctx context.Context, request []byte) ([]byte, error) {
 		return l.RoundTrip(ctx, wire.Peer{}, method, request)
 	})
+}
+
+func (l leader) serveForwarded(method string, handler wire.Handler) {
+	l.handlers[method] = handler
 	l.node.Peers.Serve(method+forwarded, func(ctx context.Context, request []byte) ([]byte, error) {
 		if !l.leads() {
 			return nil, errNotLeader
@@ -83,5 +88,19 @@ func (c *controller) lead(ctx context.Context, f func(*rules.State)) error {
 		}
 		f(s)
 		return nil
+	})
+}
+
+// ownReports is a wire.Server that lets a node report only as itself. The replica that is asked checks,
+// because the leader sees that replica as the caller.
+type ownReports struct{ leader }
+
+func (o ownReports) Serve(method string, handler wire.Handler) {
+	o.serveForwarded(method, handler)
+	control.Report.Handle(o.node.Peers, func(ctx context.Context, r control.NodeReport) (wire.Empty, error) {
+		if err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Role(r.Node.Tier), ID: r.Node.ID}); err != nil {
+			return wire.Empty{}, err
+		}
+		return control.Report.Call(ctx, o.leader, wire.Peer{}, r)
 	})
 }

@@ -1,4 +1,5 @@
-// Package launch starts the nodes of a cluster as processes, and keeps them running.
+// Package launch starts nodes as processes and keeps them running: a whole cluster on loopback,
+// or one machine's part of a fleet.
 package launch
 
 import (
@@ -6,27 +7,36 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
-	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // stopOrder lets each role finish with those that it depends on still up.
-var stopOrder = [][]string{{"agent", "engine", "aggregator"}, {"controller", "raw"}}
+var stopOrder = [][]wire.Role{{wire.Agent, wire.Engine, wire.Aggregator}, {wire.Controller, wire.Raw}}
+
+const (
+	// startAtOnce is how many agents may start together, so that a small cluster does not wait.
+	startAtOnce = 16
+	// rewritePause keeps a storm of restarts from rewriting the endpoints file for each.
+	rewritePause = 50 * time.Millisecond
+)
 
 // Cluster is some running processes.
 type Cluster struct {
+	program   string
 	processes []*Process
 	out       io.Writer
 	stages    []*stage
-
-	mu sync.Mutex
-	// endpointsFile is empty until the cluster is announced.
-	endpointsFile string
-	rawQuery      string
+	starts    *rate.Limiter
+	// stale has a value when a process has started since the endpoints file was written.
+	stale    chan struct{}
+	rewriter sync.WaitGroup
 }
 
 type stage struct {
@@ -34,24 +44,22 @@ type stage struct {
 	running sync.WaitGroup
 }
 
-// Start runs each process with this program, and reports restarts to out. The caller must Stop the cluster.
-func Start(processes []*Process, out io.Writer) (*Cluster, error) {
-	program, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	c := &Cluster{processes: processes, out: out}
+// Start runs each process with a program, and reports restarts to out. Agents start and restart
+// one each stagger. The caller must Stop the cluster, once.
+func Start(program string, processes []*Process, stagger time.Duration, out io.Writer) *Cluster {
+	c := &Cluster{program: program, processes: processes, out: out, starts: rate.NewLimiter(rate.Every(stagger), startAtOnce), stale: make(chan struct{}, 1)}
 	for _, roles := range stopOrder {
 		ctx, stop := context.WithCancel(context.Background())
 		s := &stage{stop: stop}
 		c.stages = append(c.stages, s)
 		for _, p := range processes {
 			if slices.Contains(roles, p.Role) {
-				s.running.Go(func() { p.keepRunning(ctx, program, c.restarted, c.report) })
+				p.ready = make(chan struct{})
+				s.running.Go(func() { c.keepRunning(ctx, p) })
 			}
 		}
 	}
-	return c, nil
+	return c
 }
 
 // Stop ends every process, and returns when they are gone.
@@ -60,80 +68,56 @@ func (c *Cluster) Stop() {
 		s.stop()
 		s.running.Wait()
 	}
+	close(c.stale)
+	c.rewriter.Wait()
 }
 
-// AwaitReady returns once every process is ready.
-func (c *Cluster) AwaitReady(ctx context.Context, client *http.Client) error {
+// AwaitReady returns once every process has been ready. If ctx ends first, it says how many have not, and why one has not.
+func (c *Cluster) AwaitReady(ctx context.Context) error {
+	var late []error
 	for _, p := range c.processes {
-		if err := p.awaitReady(ctx, client); err != nil {
-			return err
+		if err := p.awaitReady(ctx); err != nil {
+			late = append(late, err)
 		}
+	}
+	if len(late) > 0 {
+		return fmt.Errorf("%d of %d nodes are ready: %w", len(c.processes)-len(late), len(c.processes), late[0])
 	}
 	return nil
 }
 
 func (c *Cluster) report(line string) { _, _ = fmt.Fprintln(c.out, line) }
 
-// Endpoints is the contents of the endpoints file.
-type Endpoints struct {
-	Query     []string        `json:"query"`
-	RawQuery  string          `json:"raw_query"`
-	Agents    []AgentEndpoint `json:"agents"`
-	Processes []ProcessInfo   `json:"processes"`
-}
-
-// AgentEndpoint is where an agent takes Remote Write.
-type AgentEndpoint struct {
-	ID    string `json:"id"`
-	Write string `json:"write"`
-}
-
-// ProcessInfo describes one running node.
-type ProcessInfo struct {
-	Role string `json:"role"`
-	ID   string `json:"id"`
-	PID  int    `json:"pid"`
-	URL  string `json:"url"`
-}
-
-// Endpoints returns the cluster's addresses and processes as they are now.
-func (c *Cluster) Endpoints() Endpoints {
-	e := Endpoints{RawQuery: c.rawQuery, Query: []string{}, Agents: []AgentEndpoint{}}
-	for _, p := range c.processes {
-		e.Processes = append(e.Processes, ProcessInfo{Role: p.Role, ID: p.ID, PID: int(p.pid.Load()), URL: p.URL})
-		switch p.Role {
-		case "engine":
-			e.Query = append(e.Query, p.URL)
-		case "agent":
-			e.Agents = append(e.Agents, AgentEndpoint{ID: p.ID, Write: p.URL + "/api/v1/write"})
-		}
+func (c *Cluster) changed() {
+	select {
+	case c.stale <- struct{}{}:
+	default:
 	}
-	return e
 }
 
-// Announce writes the endpoints file, and again after each restart.
+// Announce writes the endpoints file, and again after each restart. It is called once.
 func (c *Cluster) Announce(path, rawQuery string) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.endpointsFile, c.rawQuery = path, rawQuery
-	return c.writeEndpoints()
-}
-
-func (c *Cluster) restarted() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if err := c.writeEndpoints(); err != nil {
-		c.report("cannot rewrite the endpoints file: " + err.Error())
+	write := func() error {
+		data, err := json.MarshalIndent(EndpointsOf(c.processes, rawQuery), "", "  ")
+		if err != nil {
+			return err
+		}
+		return renameio.WriteFile(path, append(data, '\n'), 0o644)
 	}
-}
-
-func (c *Cluster) writeEndpoints() error {
-	if c.endpointsFile == "" {
-		return nil
+	select {
+	case <-c.stale:
+	default:
 	}
-	data, err := json.MarshalIndent(c.Endpoints(), "", "  ")
-	if err != nil {
+	if err := write(); err != nil {
 		return err
 	}
-	return renameio.WriteFile(c.endpointsFile, append(data, '\n'), 0o644)
+	c.rewriter.Go(func() {
+		for range c.stale {
+			if err := write(); err != nil {
+				c.report("cannot rewrite the endpoints file: " + err.Error())
+			}
+			time.Sleep(rewritePause)
+		}
+	})
+	return nil
 }

@@ -10,10 +10,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // Local describes a whole cluster on loopback. A zero count means that of the last run, or else the default.
@@ -22,10 +24,12 @@ type Local struct {
 	Agents, Aggregators, Engines int
 	// QueryPort, if set, is the first engine's port, and WritePort the first agent's. The others follow on.
 	QueryPort, WritePort int
-	// RawURL names a raw store to use in place of the embedded one.
-	RawURL string
-	// Flags has further flags for each role.
-	Flags map[string][]string
+	// Raw names a raw store to use in place of the embedded one, if it has a URL.
+	Raw rawstore.Config
+	// Memory has the budget of each role that does not take its default.
+	Memory map[wire.Role]string
+	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for engines and agents.
+	Certs, WebConfig string
 }
 
 const (
@@ -43,6 +47,8 @@ type layout struct {
 	Aggregators int            `json:"aggregators"`
 	Engines     int            `json:"engines"`
 	Ports       map[string]int `json:"ports"`
+	// TLS cannot change, because the controller's replicas know each other by URL.
+	TLS bool `json:"tls,omitempty"`
 }
 
 // Processes lays the cluster out in its directory. It also returns the raw store's address.
@@ -52,40 +58,62 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
+	if len(saved.Ports) > 0 && saved.TLS != (l.Certs != "") {
+		return nil, "", fmt.Errorf("%s was first started with --tls=%t; give that, or use another --data", l.Dir, saved.TLS)
+	}
+	saved.TLS = l.Certs != ""
 	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
 	ports := ports{byName: saved.Ports}
 	defer ports.release()
 
-	add := func(role, id string, port int, flags ...string) *Process {
-		address := ports.reserve(id, port)
-		p := &Process{Role: role, ID: id, URL: "http://" + address, Log: filepath.Join(l.Dir, "logs", id+".log")}
-		p.Args = slices.Concat([]string{role, "--id", id, "--data", filepath.Join(l.Dir, id), "--listen", address}, flags, l.Flags[role])
-		processes = append(processes, p)
-		return p
+	scheme, known := "http://", schemes{}
+	if l.Certs != "" {
+		scheme = "https://"
 	}
-	if rawURL = l.RawURL; rawURL == "" {
-		rawURL = add("raw", "raw", 0).URL
+	add := func(role wire.Role, id string, port int) (p *Process, peerURL string) {
+		address, webConfig := ports.reserve(id, port), ""
+		if role == wire.Engine || role == wire.Agent {
+			webConfig = l.WebConfig
+		}
+		p = &Process{Role: role, ID: id, URL: known.of(webConfig) + address}
+		p.lay(l.Dir, address)
+		p.flag("memory", l.Memory[role])
+		p.flag("web-config", webConfig)
+		if l.Certs != "" {
+			address = ports.reserve(id+"/peer", 0)
+			p.flag("certs", l.Certs)
+			p.flag("peer-listen", address)
+		}
+		p.useRaw(l.Raw.URL, l.Raw.WriteURL, l.Raw.Tenant, l.Raw.HTTPConfig)
+		processes = append(processes, p)
+		return p, scheme + address
+	}
+	if rawURL = l.Raw.URL; rawURL == "" {
+		raw, peerURL := add(wire.Raw, "raw", 0)
+		rawURL, l.Raw.URL = raw.URL, peerURL
 	}
 	var replicas, controllerURLs []string
 	for i := range controllers {
 		id := fmt.Sprintf("controller-%d", i)
-		replicas = append(replicas, id+"=http://"+ports.reserve(id+"/replica", 0))
+		replicas = append(replicas, id+"="+scheme+ports.reserve(id+"/replica", 0))
 	}
 	for _, replica := range replicas {
-		id, url, _ := strings.Cut(replica, "=")
-		p := add("controller", id, 0, "--raw-url", rawURL, "--replica-url", url, "--cluster", strings.Join(replicas, ","))
-		controllerURLs = append(controllerURLs, p.URL)
+		id, _, _ := strings.Cut(replica, "=")
+		p, peerURL := add(wire.Controller, id, 0)
+		p.flag("cluster", strings.Join(replicas, ","))
+		controllerURLs = append(controllerURLs, peerURL)
 	}
 	for _, tier := range []struct {
-		role             string
+		role             wire.Role
 		count, firstPort int
-	}{{"aggregator", saved.Aggregators, 0}, {"engine", saved.Engines, l.QueryPort}, {"agent", saved.Agents, l.WritePort}} {
+	}{{wire.Aggregator, saved.Aggregators, 0}, {wire.Engine, saved.Engines, l.QueryPort}, {wire.Agent, saved.Agents, l.WritePort}} {
 		for i := range tier.count {
 			port := 0
 			if tier.firstPort != 0 {
 				port = tier.firstPort + i
 			}
-			add(tier.role, fmt.Sprintf("%s-%d", tier.role, i), port, "--raw-url", rawURL, "--controllers", strings.Join(controllerURLs, ","))
+			p, _ := add(tier.role, fmt.Sprintf("%s-%d", tier.role, i), port)
+			p.flag("controllers", strings.Join(controllerURLs, ","))
 		}
 	}
 	if ports.err != nil {

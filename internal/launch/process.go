@@ -1,16 +1,22 @@
 package launch
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
-	"net/http"
+	"math/rand/v2"
 	"os"
 	"os/exec"
-	"strings"
+	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 const (
@@ -21,45 +27,77 @@ const (
 
 // Process is one node, kept running.
 type Process struct {
-	Role, ID string
+	Role                wire.Role
+	ID, Machine, Region string
 	// URL is its public address.
 	URL string
-	// Args follow the program's name.
-	Args []string
+	// Args follow the program's name, and Env is added to its environment.
+	Args, Env []string
 	// Log is the file that takes its output.
 	Log string
 
 	pid atomic.Int64
+	// said is the node's last word on its readiness.
+	said atomic.Pointer[string]
+	// ready is closed when it has first been ready.
+	ready     chan struct{}
+	readyOnce sync.Once
 }
 
-// keepRunning runs p, and again whenever it dies, until ctx ends. It calls started after each start.
-func (p *Process) keepRunning(ctx context.Context, program string, started func(), report func(string)) {
+// lay gives a process its place in a cluster's directory.
+func (p *Process) lay(dir, listen string) {
+	p.Log, p.Args = filepath.Join(dir, "logs", p.ID+".log"), []string{string(p.Role)}
+	p.flag("id", p.ID)
+	p.flag("data", filepath.Join(dir, p.ID))
+	p.flag("listen", listen)
+}
+
+// flag adds a flag, unless it has no value.
+func (p *Process) flag(name, value string) {
+	if value != "" {
+		p.Args = append(p.Args, "--"+name+"="+value)
+	}
+}
+
+// useRaw points a node at the raw store. What may be secret goes in the environment, which other users cannot read.
+func (p *Process) useRaw(url, writeURL, tenant, httpConfig string) {
+	if p.Role != wire.Raw {
+		p.Env = append(p.Env, "TERRACE_RAW_URL="+url, "TERRACE_RAW_WRITE_URL="+writeURL, "TERRACE_RAW_TENANT="+tenant)
+		p.flag("raw-http-config", httpConfig)
+	}
+}
+
+// keepRunning runs p, and again whenever it dies, until ctx ends.
+func (c *Cluster) keepRunning(ctx context.Context, p *Process) {
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
+		if p.Role == wire.Agent && c.starts.Wait(ctx) != nil {
+			return
+		}
 		began := time.Now()
-		err := p.runOnce(ctx, program, started)
+		err := c.runOnce(ctx, p)
 		if ctx.Err() != nil {
 			return
 		}
 		if time.Since(began) > longestPause {
 			pause = shortestPause
 		}
-		report(fmt.Sprintf("%s ended (%v), and is being restarted; its log is %s", p.ID, err, p.Log))
+		c.report(fmt.Sprintf("%s ended (%v), and is being restarted; its log is %s", p.ID, err, p.Log))
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(pause):
+		case <-time.After(pause + rand.N(pause/4)):
 		}
 	}
 }
 
-func (p *Process) runOnce(ctx context.Context, program string, started func()) error {
+func (c *Cluster) runOnce(ctx context.Context, p *Process) error {
 	log, err := os.OpenFile(p.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o640)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.CommandContext(ctx, program, append(p.Args, "--supervised")...)
-	cmd.Stdout, cmd.Stderr = log, log
+	cmd := exec.CommandContext(ctx, c.program, slices.Concat(p.Args, []string{"--supervised"})...)
+	cmd.Env, cmd.Stderr = append(os.Environ(), p.Env...), log
 	// In a group of its own, a node does not get the terminal's interrupt, so nodes stop in order.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	cmd.WaitDelay = stopTimeout
@@ -70,45 +108,43 @@ func (p *Process) runOnce(ctx context.Context, program string, started func()) e
 	if _, err := cmd.StdinPipe(); err != nil {
 		return err
 	}
+	output, err := cmd.StdoutPipe()
+	if err != nil {
+		return err
+	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	p.pid.Store(int64(cmd.Process.Pid))
-	started()
+	c.changed()
+	// The pipe ends with the process. Waiting on it takes no thread, as Wait would for each node.
+	p.listen(output)
 	return cmd.Wait()
 }
 
-// awaitReady returns once p says that it is ready.
-func (p *Process) awaitReady(ctx context.Context, client *http.Client) error {
-	for {
-		err := p.ready(ctx, client)
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%s did not become ready (%w); its log is %s", p.ID, err, p.Log)
-		case <-time.After(50 * time.Millisecond):
+func (p *Process) listen(output io.Reader) {
+	for lines := bufio.NewScanner(output); lines.Scan(); {
+		p.said.Store(new(lines.Text()))
+		if lines.Text() == node.ReadyLine {
+			p.readyOnce.Do(func() { close(p.ready) })
 		}
 	}
 }
 
-func (p *Process) ready(ctx context.Context, client *http.Client) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
-	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, p.URL+"/-/ready", nil)
-	if err != nil {
-		return err
+// awaitReady returns once p has been ready.
+func (p *Process) awaitReady(ctx context.Context) error {
+	select {
+	case <-p.ready:
+	case <-ctx.Done():
 	}
-	req.Close = true
-	resp, err := client.Do(req)
-	if err != nil {
-		return err
+	select {
+	case <-p.ready:
+		return nil
+	default:
 	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		why, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
-		return fmt.Errorf("%s", strings.TrimSpace(string(why)))
+	why := "not started"
+	if said := p.said.Load(); said != nil {
+		why = *said
 	}
-	return nil
+	return fmt.Errorf("%s is not ready (%s); its log is %s", p.ID, why, p.Log)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pellucid-freight/terrace/internal/certs"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -20,13 +21,15 @@ type Node struct {
 	Dir string
 	// URL is where other nodes reach Peers.
 	URL string
-	// Public serves users: writes, queries, /metrics and health.
+	// Public serves users: writes, queries, /metrics and health. A route that is not for everyone uses wire.Permit.
 	Public *http.ServeMux
 	// Peers serves other nodes, and Transport calls them.
 	Peers     wire.Server
 	Transport wire.Transport
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	// Credential is nil in a cluster without certificates.
+	Credential *certs.Credential
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
 
 	ready atomic.Pointer[func() error]
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/query"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 const defaultRetention = 15 * 24 * time.Hour
@@ -39,8 +40,8 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		return s.write(ctx, series, nil)
 	}, remotewrite.Limits{})
 	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s})
-	n.Public.Handle("/api/v1/write", receiver)
-	n.Public.Handle(rawstore.ForwardPath, receiver.Forwarded(s.write))
+	n.Public.Handle("/api/v1/write", wire.Only(receiver, wire.Admin))
+	n.Public.Handle(rawstore.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.write)), wire.Agent, wire.Controller))
 	n.Public.Handle("POST /api/v1/read", newReadHandler(s, n.Log))
 	api.Register(n.Public, query.New(nil, rawstore.HideMarkers(s), cfg.Query, n.Metrics), s.families.get)
 	return s.run(ctx, func() { n.SetReady(s.ready) })

@@ -3,6 +3,7 @@ package rawstore
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -20,10 +21,12 @@ import (
 
 // Config says where the raw store is.
 type Config struct {
-	URL        string `name:"raw-url" placeholder:"URL" help:"Base of the raw store's Prometheus API, which includes Remote Read."`
-	WriteURL   string `name:"raw-write-url" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex."`
-	Tenant     string `name:"raw-tenant" help:"Tenant to send as X-Scope-OrgID."`
+	URL        string `name:"raw-url" env:"TERRACE_RAW_URL" placeholder:"URL" help:"Base of the raw store's Prometheus API, which includes Remote Read."`
+	WriteURL   string `name:"raw-write-url" env:"TERRACE_RAW_WRITE_URL" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex."`
+	Tenant     string `name:"raw-tenant" env:"TERRACE_RAW_TENANT" help:"Tenant to send as X-Scope-OrgID."`
 	HTTPConfig string `name:"raw-http-config" placeholder:"FILE" help:"Credentials, TLS and headers for the raw store, in the form of Prometheus's http_config."`
+	// TLS is how a node with a certificate reaches Terrace's own store.
+	TLS *tls.Config `kong:"-"`
 }
 
 // Remote is a Store reached over HTTP. It makes no retries. A call ends when its context does.
@@ -52,7 +55,16 @@ func Dial(cfg Config) (*Remote, error) {
 	dialer := &net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: net.KeepAliveConfig{
 		Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3,
 	}}
-	client, err := config.NewClientFromConfig(*settings, "raw", config.WithDialContextFunc(dialer.DialContext), config.WithIdleConnTimeout(time.Minute))
+	options := []config.HTTPClientOption{config.WithDialContextFunc(dialer.DialContext), config.WithIdleConnTimeout(time.Minute)}
+	if cfg.TLS != nil && cfg.WriteURL == "" {
+		if base.Scheme != "https" {
+			return nil, errors.New("with --certs, --raw-url must be the https address of the raw node's peer port; for another store, set --raw-write-url")
+		}
+		options = append(options, config.WithNewTLSConfigFunc(func(context.Context, *config.TLSConfig, ...config.TLSConfigOption) (*tls.Config, error) {
+			return cfg.TLS.Clone(), nil
+		}))
+	}
+	client, err := config.NewClientFromConfig(*settings, "raw", options...)
 	if err != nil {
 		return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
 	}

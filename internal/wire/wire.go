@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 )
@@ -83,6 +84,7 @@ type HTTPTransport struct{ Client *http.Client }
 
 // RoundTrip implements Transport.
 func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error) {
+	ctx = WithCallee(ctx, Identity{Role: serverOf(method), ID: to.ID})
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, to.URL+prefix+method, bytes.NewReader(request))
 	if err != nil {
 		return nil, err
@@ -107,18 +109,26 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 	return nil, &failure
 }
 
+// IsCall reports whether a request is for some method.
+func IsCall(r *http.Request) bool { return strings.HasPrefix(r.URL.Path, prefix) }
+
 // HTTPServer is the Server of a real node.
 type HTTPServer struct{ Mux *http.ServeMux }
 
 // Serve implements Server.
 func (s HTTPServer) Serve(method string, handler Handler) {
+	callers := callersOf(method)
 	s.Mux.HandleFunc("POST "+prefix+method, func(w http.ResponseWriter, r *http.Request) {
 		// A web page cannot send this content type to another origin.
 		if r.Header.Get("Content-Type") != contentType {
 			http.Error(w, "want "+contentType, http.StatusUnsupportedMediaType)
 			return
 		}
-		body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
+		var body []byte
+		err := Permit(r, callers...)
+		if err == nil {
+			body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
+		}
 		if err == nil {
 			body, err = handler(r.Context(), body)
 		}

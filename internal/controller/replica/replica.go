@@ -43,7 +43,11 @@ type Config struct {
 }
 
 // TLS names PEM files. Each replica presents its certificate both as a server and as a client.
-type TLS struct{ CertFile, KeyFile, CAFile string }
+type TLS struct {
+	CertFile, KeyFile, CAFile string
+	// Name, if set, is a host name that only the replicas' certificates have. It stands in for their addresses.
+	Name string
+}
 
 // Replica is one member. Its Store methods fail, or wait, while it is joining.
 type Replica struct {
@@ -71,6 +75,9 @@ func New(cfg Config) (*Replica, error) {
 	if cfg.TLS != (TLS{}) {
 		scheme = "https"
 		r.tls = transport.TLSInfo{CertFile: cfg.TLS.CertFile, KeyFile: cfg.TLS.KeyFile, TrustedCAFile: cfg.TLS.CAFile, ClientCertAuth: true}
+		if name := cfg.TLS.Name; name != "" {
+			r.tls.ServerName, r.tls.AllowedHostnames, r.tls.SkipClientSANVerify = name, []string{name}, true
+		}
 	}
 	parse := func(raw string) (*url.URL, error) {
 		urls, err := types.NewURLs([]string{raw})
@@ -93,8 +100,8 @@ func New(cfg Config) (*Replica, error) {
 	if r.listen, err = parse(cmp.Or(cfg.ListenURL, cfg.Cluster[cfg.ID])); err != nil {
 		return nil, err
 	}
-	if ip := net.ParseIP(r.listen.Hostname()); scheme == "http" && r.listen.Hostname() != "localhost" && !ip.IsLoopback() {
-		cfg.Log.Warn("Replicas talk without TLS beyond loopback", "url", r.listen.String())
+	if scheme == "http" && !wire.IsLoopback(r.listen.Hostname()) {
+		return nil, fmt.Errorf("the replica URL %s is beyond loopback, which needs mutual TLS; make certificates with terrace certs, and give --certs", r.listen)
 	}
 	roundTripper, err := transport.NewTransport(r.tls, askTimeout)
 	if err != nil {
@@ -122,7 +129,10 @@ func (r *Replica) Run(ctx context.Context) error {
 			http.Error(w, errStopped.Error(), http.StatusServiceUnavailable)
 		}
 	})
-	peers := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute, ErrorLog: slog.NewLogLogger(r.Log.Handler(), slog.LevelDebug)}
+	peers := &http.Server{Handler: wire.Only(mux), ReadHeaderTimeout: time.Minute, ErrorLog: slog.NewLogLogger(r.Log.Handler(), slog.LevelDebug)}
+	if r.tls.Empty() { // or else the listener lets only replicas in
+		peers.BaseContext = func(net.Listener) context.Context { return wire.WithCaller(context.Background(), wire.Local) }
+	}
 	go func() { _ = peers.Serve(listener) }() // ends when it is closed
 	defer peers.Close()
 	defer r.transport.Client.CloseIdleConnections()

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/certs"
+	"github.com/pellucid-freight/terrace/internal/launch"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+type certsCommand struct {
+	Dir     string         `required:"" type:"path" placeholder:"DIR" help:"Folder of the cluster's authority, which is made if there is none. Keep it private."`
+	Fleet   string         `type:"path" placeholder:"FILE" help:"Make DIR/MACHINE for each machine of this fleet description."`
+	Machine []string       `placeholder:"NAME" help:"Only for these machines of the fleet."`
+	Valid   model.Duration `default:"2y" help:"How long a new certificate lasts."`
+	Renew   bool           `help:"Replace certificates that exist. Without it, only those with under a third of --valid left are."`
+	Nodes   []string       `arg:"" optional:"" name:"role:id" help:"Make DIR/ID for a node that is started by hand, such as agent:web-17."`
+}
+
+func (c certsCommand) Run() error {
+	folders, err := c.folders()
+	if err != nil {
+		return err
+	}
+	life := time.Duration(c.Valid)
+	if life <= 0 {
+		return fmt.Errorf("--valid is %v; give a time such as 90d", c.Valid)
+	}
+	authority, founded, err := certs.OpenAuthority(c.Dir)
+	if err != nil {
+		return err
+	}
+	if founded {
+		progress("Made a new authority in %s. Whoever can read it can act as any node.", c.Dir)
+	}
+	keepUntil := time.Now().Add(life / 3)
+	if c.Renew {
+		keepUntil = time.Now().AddDate(1000, 0, 0)
+	}
+	var (
+		issuing errgroup.Group
+		made    atomic.Int64
+	)
+	issuing.SetLimit(runtime.GOMAXPROCS(0))
+	for name, holders := range folders {
+		issuing.Go(func() error {
+			n, err := authority.Issue(filepath.Join(c.Dir, name), holders, life, keepUntil)
+			made.Add(int64(n))
+			return err
+		})
+	}
+	if err := issuing.Wait(); err != nil {
+		return err
+	}
+	fmt.Printf("Made %d certificates. Copy to each machine only its own folder of %s, and give it as --certs.\nPlan changes take --certs %s.\n",
+		made.Load(), c.Dir, filepath.Join(c.Dir, certs.Admin.ID))
+	return nil
+}
+
+// folders returns who needs a certificate in each folder.
+func (c certsCommand) folders() (map[string][]wire.Identity, error) {
+	folders := map[string][]wire.Identity{certs.Admin.ID: {certs.Admin}}
+	for _, text := range c.Nodes {
+		role, id, _ := strings.Cut(text, ":")
+		if !slices.Contains(wire.NodeRoles, wire.Role(role)) || id == certs.Admin.ID {
+			return nil, fmt.Errorf("%q is not ROLE:ID; the roles are %v, and no node may be called admin", text, wire.NodeRoles)
+		}
+		if err := certs.CheckName(id); err != nil {
+			return nil, err
+		}
+		folders[id] = append(folders[id], wire.Identity{Role: wire.Role(role), ID: id})
+	}
+	if c.Fleet == "" {
+		if len(c.Machine) > 0 {
+			return nil, fmt.Errorf("--machine %s needs --fleet", c.Machine[0])
+		}
+		return folders, nil
+	}
+	fleet, err := launch.ReadFleet(c.Fleet)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range c.Machine {
+		if _, err := fleet.Machine(name); err != nil {
+			return nil, err
+		}
+	}
+	for _, machine := range fleet.Machines {
+		if len(c.Machine) == 0 || slices.Contains(c.Machine, machine.Name) {
+			for _, member := range machine.Members {
+				folders[machine.Name] = append(folders[machine.Name], member.Identity)
+			}
+		}
+	}
+	return folders, nil
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/prometheus/common/config"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/certs"
+	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// accessFlags are what a secured engine asks of a command.
+type accessFlags struct {
+	Certs      string `type:"path" env:"TERRACE_CERTS" placeholder:"DIR" help:"The admin folder from terrace certs. Changes to a cluster with certificates need it."`
+	HTTPConfig string `name:"http-config" type:"path" env:"TERRACE_HTTP_CONFIG" placeholder:"FILE" help:"Credentials and TLS for an engine with --web-config, in the form of Prometheus's http_config."`
+}
+
+// engineFlags say how to reach a running cluster.
+type engineFlags struct {
+	URL string `required:"" env:"TERRACE_URL" help:"Address of any engine."`
+	accessFlags
+}
+
+// client reaches the engine's public port.
+func (f engineFlags) client() (admin.Client, error) {
+	client := admin.Client{URL: f.URL, HTTP: http.DefaultClient}
+	if f.HTTPConfig == "" {
+		return client, nil
+	}
+	settings, _, err := config.LoadHTTPConfigFile(f.HTTPConfig)
+	if err == nil {
+		client.HTTP, err = config.NewClientFromConfig(*settings, "terrace")
+	}
+	if err != nil {
+		return client, fmt.Errorf("--http-config %s: %w", f.HTTPConfig, err)
+	}
+	return client, nil
+}
+
+// adminClient reaches the engine as the admin. With a certificate that is on its peer port, so no secret
+// crosses the public one. The address may come over plain HTTP, since whoever is there must prove to be an engine.
+func (f engineFlags) adminClient(ctx context.Context) (admin.Client, error) {
+	public, err := f.client()
+	if err != nil || f.Certs == "" {
+		return public, err
+	}
+	credential, err := certs.Load(f.Certs, certs.Admin)
+	if err != nil {
+		return public, err
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(f.URL, "/")+node.PeerPath, nil)
+	if err != nil {
+		return public, err
+	}
+	resp, err := public.HTTP.Do(req)
+	if err != nil {
+		return public, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return public, fmt.Errorf("%s answered %s; if the cluster has no certificates leave out --certs, and if the engine wants a password give --http-config", req.URL.Redacted(), resp.Status)
+	}
+	address, err := io.ReadAll(io.LimitReader(resp.Body, 1024))
+	client := node.PeerClient(credential)
+	client.Transport = toEngine{client.Transport}
+	return admin.Client{URL: string(address), HTTP: client}, err
+}
+
+type toEngine struct{ next http.RoundTripper }
+
+func (t toEngine) RoundTrip(r *http.Request) (*http.Response, error) {
+	return t.next.RoundTrip(r.WithContext(wire.WithCallee(r.Context(), wire.Identity{Role: wire.Engine})))
+}

@@ -1,0 +1,184 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"github.com/pellucid-freight/terrace/internal/certs"
+	"github.com/pellucid-freight/terrace/internal/launch"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/planner"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// supervisorFlags are those of the commands that run nodes.
+type supervisorFlags struct {
+	Data          string        `required:"" type:"path" placeholder:"DIR" help:"Directory for all the nodes' data and logs. An existing one is resumed."`
+	EndpointsFile string        `type:"path" placeholder:"FILE" help:"Where to write the addresses and process ids (default: DIR/endpoints.json)."`
+	Stagger       time.Duration `default:"25ms" help:"Time between the starts of two agents."`
+}
+
+func (f supervisorFlags) endpointsFile() string {
+	return cmp.Or(f.EndpointsFile, filepath.Join(f.Data, "endpoints.json"))
+}
+
+// supervise runs the processes that lay returns for as long as use takes. An interrupt is no error.
+func (f supervisorFlags) supervise(ctx context.Context, lay func() ([]*launch.Process, error), use func(*launch.Cluster) error) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(f.Data, 0o750); err != nil {
+		return err
+	}
+	lock, _, err := fileutil.Flock(filepath.Join(f.Data, "cluster.lock"))
+	if err != nil {
+		return fmt.Errorf("cannot lock %s; is another terrace using it? %w", f.Data, err)
+	}
+	defer func() { _ = lock.Release() }() // the lock also ends with the process
+	// The file's presence says that the nodes are up, so one from an earlier run must not linger.
+	if err := os.Remove(f.endpointsFile()); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	processes, err := lay()
+	if err == nil {
+		err = checkArguments(processes)
+	}
+	if err != nil {
+		return err
+	}
+	progress("Starting %d nodes. Their logs are in %s.", len(processes), filepath.Join(f.Data, "logs"))
+	cluster := launch.Start(program, processes, f.Stagger, os.Stderr)
+	defer cluster.Stop()
+	if err = use(cluster); ctx.Err() != nil {
+		progress("Stopping.")
+		return nil
+	}
+	return err
+}
+
+// checkArguments finds a wrong flag before it makes nodes fail for ever. Nodes of one role differ only in numbers.
+func checkArguments(processes []*launch.Process) error {
+	checked := map[wire.Role]bool{}
+	for _, p := range processes {
+		if checked[p.Role] {
+			continue
+		}
+		checked[p.Role] = true
+		parser, err := newParser(new(cli))
+		if err == nil {
+			_, err = parser.Parse(p.Args)
+		}
+		if err != nil {
+			return fmt.Errorf("the settings of %s: %w", p.ID, err)
+		}
+	}
+	return nil
+}
+
+// awaitReady waits for the nodes, and now and then says which one it is waiting for.
+func awaitReady(ctx context.Context, cluster *launch.Cluster) error {
+	for {
+		awhile, cancel := context.WithTimeout(ctx, progressEvery)
+		err := cluster.AwaitReady(awhile)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			return err
+		}
+		progress("Waiting: %v", err)
+	}
+}
+
+type startCommand struct {
+	Fleet   string `required:"" type:"path" placeholder:"FILE" help:"The fleet description."`
+	Machine string `env:"TERRACE_MACHINE" placeholder:"NAME" help:"This machine's name in it (default: the host's name)."`
+	Certs   string `type:"path" placeholder:"DIR" help:"This machine's folder from terrace certs. Needed unless the whole fleet is on loopback."`
+	supervisorFlags
+}
+
+func (c startCommand) Run(ctx context.Context) error {
+	fleet, err := launch.ReadFleet(c.Fleet)
+	if err != nil {
+		return err
+	}
+	host, _ := os.Hostname() // without one, the next error asks for --machine
+	machine, err := fleet.Machine(cmp.Or(c.Machine, host))
+	if err != nil {
+		return err
+	}
+	if c.Certs != "" {
+		for _, member := range machine.Members {
+			if _, err := certs.Load(c.Certs, member.Identity); err != nil {
+				return err
+			}
+		}
+	}
+	lay := func() ([]*launch.Process, error) { return fleet.Processes(machine, c.Data, c.Certs) }
+	return c.supervise(ctx, lay, func(cluster *launch.Cluster) error {
+		// The other machines may start at any time, so there is no deadline.
+		if err := awaitReady(ctx, cluster); err != nil {
+			return err
+		}
+		if err := cluster.Announce(c.endpointsFile(), fleet.RawQuery(machine)); err != nil {
+			return err
+		}
+		fmt.Printf("The nodes of %s are up. Their addresses are in %s.\n", machine.Name, c.endpointsFile())
+		<-ctx.Done()
+		return nil
+	})
+}
+
+type endpointsCommand struct {
+	Fleet   string `required:"" type:"path" placeholder:"FILE" help:"The fleet description."`
+	Machine string `placeholder:"NAME" help:"Print only this machine's nodes."`
+}
+
+func (c endpointsCommand) Run() error {
+	fleet, err := launch.ReadFleet(c.Fleet)
+	if err != nil {
+		return err
+	}
+	members, viewpoint := fleet.Members, fleet.Machines[0]
+	if c.Machine != "" {
+		if viewpoint, err = fleet.Machine(c.Machine); err != nil {
+			return err
+		}
+		members = viewpoint.Members
+	}
+	return printJSON(launch.EndpointsOf(launch.Describe(members), fleet.RawQuery(viewpoint)))
+}
+
+// readTopology reads a topology file or a fleet description.
+func readTopology(path string) (planner.Topology, error) {
+	if !launch.IsFleet(path) {
+		return planner.ReadTopology(path)
+	}
+	fleet, err := launch.ReadFleet(path)
+	if err != nil {
+		return planner.Topology{}, err
+	}
+	catalog := &plan.Catalog{SourceLabels: fleet.SourceLabels}
+	agents, agentBudget := 0, int64(0)
+	for _, m := range fleet.Members {
+		switch m.Role {
+		case wire.Agent:
+			budget := cmp.Or(m.Memory(), planner.DefaultAgentMemory)
+			agents, agentBudget = agents+1, min(budget, cmp.Or(agentBudget, budget))
+		case wire.Aggregator:
+			catalog.Nodes = append(catalog.Nodes, plan.Node{ID: m.ID, Tier: plan.Aggregator, Budget: cmp.Or(m.Memory(), planner.DefaultAggregatorMemory)})
+		case wire.Engine:
+			catalog.Nodes = append(catalog.Nodes, plan.Node{ID: m.ID, Tier: plan.Engine, Budget: m.Memory()})
+		default:
+		}
+	}
+	topology := planner.TopologyOf(catalog, agents, agentBudget)
+	topology.Labels = fleet.Labels
+	return topology, nil
+}

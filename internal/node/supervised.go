@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+)
+
+// A supervisor holds a node's standard input open for as long as it lives, and reads its standard output.
+// There the node writes a line for each reason that it is not ready, and then ReadyLine.
+
+// ReadyLine is the last line that a supervised node writes to its standard output.
+const ReadyLine = "ready"
+
+func stopWithSupervisor(stop func()) {
+	_, _ = io.Copy(io.Discard, os.Stdin) // any end of the input means the same
+	stop()
+}
+
+func (n *Node) tellSupervisor(ctx context.Context) {
+	for began, said := time.Now(), ""; ; {
+		line := ReadyLine
+		if err := n.readiness(); err != nil {
+			line = strings.ReplaceAll(err.Error(), "\n", "; ")
+		}
+		if line != said {
+			said = line
+			fmt.Println(line)
+		}
+		if line == ReadyLine {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(20*time.Millisecond+time.Since(began)/20, time.Second)):
+		}
+	}
+}

@@ -1,0 +1,64 @@
+// Package textfile reads the files that people write by hand.
+package textfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// ErrTooLarge is wrapped by the error for a file past its limit.
+var ErrTooLarge = errors.New("the file is too large")
+
+// Read returns UTF-8 text, or UTF-16 that has a byte order mark, without the mark.
+// With an error, it returns the text so far.
+func Read(file io.Reader, limit int) (string, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(encoding.UTF8Validator)), int64(limit)+1))
+	switch {
+	case errors.Is(err, encoding.ErrInvalidUTF8):
+		err = fmt.Errorf("line %d is not UTF-8: save the file as UTF-8", 1+strings.Count(string(text), "\n"))
+	case len(text) > limit:
+		err = fmt.Errorf("%w: the limit is %d MiB", ErrTooLarge, limit>>20)
+	}
+	return string(text), err
+}
+
+// MaxSettingsBytes bounds a config, fleet or topology file.
+const MaxSettingsBytes = 8 << 20
+
+var unknownKey = regexp.MustCompile(`field (.*) not found in type .*`)
+
+// DecodeYAML reads one YAML document into a value, which an empty file leaves as it is. An unknown key is an error.
+func DecodeYAML[T any](file io.Reader, into *T) error {
+	text, err := Read(file, MaxSettingsBytes)
+	if err != nil {
+		return err
+	}
+	decoder := yaml.NewDecoder(strings.NewReader(text))
+	decoder.KnownFields(true)
+	err = decoder.Decode(into)
+	if wrong, ok := errors.AsType[*yaml.TypeError](err); ok {
+		return errors.New(unknownKey.ReplaceAllString(strings.Join(wrong.Errors, "\n"), `unknown key "$1"`))
+	}
+	// A file may end in a line of dashes, which begins an empty document.
+	for err == nil {
+		var next yaml.Node
+		if err = decoder.Decode(&next); err == nil && next.Content[0].Tag != "!!null" {
+			return fmt.Errorf("line %d begins a second YAML document; put all keys in one", next.Line)
+		}
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return nil
+	case strings.Contains(text, "\n\t"):
+		return fmt.Errorf("%w (indent with spaces, not tabs)", err)
+	}
+	return err
+}
