@@ -17,19 +17,18 @@ import (
 
 const benchHosts, benchSeries, scrapeInterval = 8, 1500, 15_000
 
-// load has each host send its series from a time on, some scrapes in each request, with a marker.
-func load(b *testing.B, store rawstore.Store, from int64, requests, scrapes int) {
+// generate has each host, at once, produce its series from a time on, some scrapes at a time.
+func generate(from int64, requests, scrapes int, use func(host int, series []rawstore.Series)) {
 	var hosts sync.WaitGroup
 	for h := range benchHosts {
 		hosts.Go(func() {
-			random, host := rand.New(rand.NewPCG(uint64(h), 0)), fmt.Sprint("host-", h)
+			random := rand.New(rand.NewPCG(uint64(h), 0))
 			series := make([]rawstore.Series, benchSeries)
 			for i := range series {
 				series[i].Samples = make([]rawstore.Sample, scrapes)
-				series[i].Labels = labels.FromStrings(model.MetricNameLabel, fmt.Sprint("http_request_duration_seconds_bucket_", i%50),
-					"host", host, "le", fmt.Sprint(i/50%10), "route", fmt.Sprint("/api/route/", i/500), "service", "checkout")
+				series[i].Labels = labels.FromStrings(model.MetricNameLabel, fmt.Sprint("latency_", i%5, "_bucket"),
+					"host", fmt.Sprint("host-", h), "le", fmt.Sprint(i/5%10), "route", fmt.Sprint("/api/route/", i/50), "service", "checkout")
 			}
-			position := time.Now().UnixMilli()
 			for r := range requests {
 				for _, s := range series {
 					value := s.Samples[scrapes-1].F
@@ -38,15 +37,23 @@ func load(b *testing.B, store rawstore.Store, from int64, requests, scrapes int)
 						s.Samples[j] = rawstore.Sample{T: from + int64(r*scrapes+j)*scrapeInterval, F: value}
 					}
 				}
-				position = max(position+1, time.Now().UnixMilli())
-				refusals, err := store.Write(b.Context(), series, &rawstore.Marker{Writer: host, Position: plan.Position(position), Changed: rawstore.Hull(series)})
-				if !assert.NoError(b, err) || !assert.Empty(b, refusals) {
-					return
-				}
+				use(h, series)
 			}
 		})
 	}
 	hosts.Wait()
+}
+
+// load writes as agents do, with markers.
+func load(b *testing.B, store rawstore.Store, from int64, requests, scrapes int) {
+	var positions [benchHosts]int64
+	generate(from, requests, scrapes, func(h int, series []rawstore.Series) {
+		positions[h] = max(positions[h]+1, time.Now().UnixMilli())
+		marker := rawstore.Marker{Writer: fmt.Sprint(h), Position: plan.Position(positions[h]), Changed: rawstore.Hull(series)}
+		refusals, err := store.Write(b.Context(), series, &marker)
+		assert.NoError(b, err)
+		assert.Empty(b, refusals)
+	})
 }
 
 // BenchmarkWrite includes the client's time. "history" is all out of order, because markers keep the head at the present.

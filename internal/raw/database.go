@@ -45,14 +45,19 @@ type database struct {
 	admitLate  atomic.Pointer[func()]
 }
 
-func openDatabase(ctx context.Context, dir string, retention time.Duration, log *slog.Logger, syncSeconds prometheus.Observer) (*database, error) {
+func (s *store) openDatabase(ctx context.Context) (*database, error) {
+	dir, retention, log := filepath.Join(s.dir, "tsdb"), s.retention, s.log
+	_, total, err := s.space()
+	if err != nil {
+		return nil, err
+	}
 	if err := repair(dir, log); err != nil {
 		return nil, fmt.Errorf("repairing the logs: %w", err)
 	}
 	options := tsdb.DefaultOptions()
 	options.RetentionDuration = retention.Milliseconds()
 	options.MaxBlockDuration = min(retention/10, 31*24*time.Hour).Milliseconds()
-	options.MaxBlockChunkSegmentSize = 64 << 20 // Each is allocated in full before it is written.
+	options.MaxBlockChunkSegmentSize = int64(max(reserve(total)/4, 64<<10)) // Each is allocated in full before it is written.
 	options.OutOfOrderTimeWindow = oldest.Milliseconds()
 	options.OutOfOrderCapMax = lateChunk
 	options.WALCompression = compression.Snappy
@@ -63,7 +68,7 @@ func openDatabase(ctx context.Context, dir string, retention time.Duration, log 
 	options.CompactionDelay = math.MaxInt64
 
 	db := &database{log: log, metrics: prometheus.NewRegistry()}
-	db.logs = newLogs(syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))
+	db.logs = newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))
 	var damaged atomic.Bool
 	watched := slog.New(watcher{log.With("part", "tsdb").Handler(), func(r slog.Record) {
 		// Some failures to write or sync a log reach no caller, and are only logged.
@@ -77,7 +82,6 @@ func openDatabase(ctx context.Context, dir string, retention time.Duration, log 
 			(*admit)()
 		}
 	}})
-	var err error
 	if db.DB, err = tsdb.Open(dir, watched, db.metrics, options, nil); err != nil {
 		return nil, err
 	}
@@ -89,7 +93,7 @@ func openDatabase(ctx context.Context, dir string, retention time.Duration, log 
 		if err := db.close(); err != nil {
 			return nil, err
 		}
-		return openDatabase(ctx, dir, retention, log, syncSeconds)
+		return s.openDatabase(ctx)
 	}
 	db.doubtful = db.Head().MaxOOOTime()
 	// The out-of-order log may name series whose records the crash took. Their numbers are about

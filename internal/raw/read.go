@@ -52,6 +52,8 @@ func newReadHandler(s *store, log *slog.Logger) *readHandler {
 type selection struct {
 	from, to int64
 	matchers []*labels.Matcher
+	// onlyLabels is set by the hint that Prometheus uses for its series API.
+	onlyLabels bool
 }
 
 func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -102,7 +104,7 @@ func decodeRead(body io.Reader) (selections []selection, streamed bool, err erro
 		return nil, false, err
 	}
 	for _, q := range request.Queries {
-		s := selection{from: q.StartTimestampMs, to: q.EndTimestampMs}
+		s := selection{from: q.StartTimestampMs, to: q.EndTimestampMs, onlyLabels: q.Hints.GetFunc() == "series"}
 		forMarkers := false
 		for _, m := range q.Matchers {
 			if m.Type < prompb.LabelMatcher_EQ || m.Type > prompb.LabelMatcher_NRE {
@@ -173,13 +175,23 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 	}
 	defer q.Close()
 	// Clients trim chunks to the range. Doing so here would encode the first and last of each series again.
-	set := q.Select(ctx, true, &storage.SelectHints{Start: selection.from, End: selection.to, DisableTrimming: true}, selection.matchers...)
+	hints := &storage.SelectHints{Start: selection.from, End: selection.to, DisableTrimming: true}
+	if selection.onlyLabels {
+		hints.Func = "series"
+	}
+	set := q.Select(ctx, true, hints, selection.matchers...)
 	series := &prompb.ChunkedSeries{}
 	frame := &prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: index}
 	var it chunks.Iterator
 	for set.Next() {
 		at := set.At()
 		series.Labels = prompb.FromLabels(at.Labels(), series.Labels)
+		if selection.onlyLabels {
+			if err := s.addFrame(ctx, frame); err != nil {
+				return err
+			}
+			continue
+		}
 		it = at.Iterator(it)
 		for more := it.Next(); more; {
 			series.Chunks = series.Chunks[:0]

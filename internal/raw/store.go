@@ -90,7 +90,7 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 		var db *database
 		err := s.hasRoom(4)
 		if err == nil {
-			db, err = openDatabase(ctx, filepath.Join(s.dir, "tsdb"), s.retention, s.log, s.syncSeconds)
+			db, err = s.openDatabase(ctx)
 		}
 		if errors.Is(err, syscall.ENOSPC) {
 			s.log.Error("The raw store cannot start until its disk has room", "err", err)
@@ -149,10 +149,12 @@ func (s *store) tend(ctx context.Context, db *database) {
 	}
 }
 
+func reserve(total uint64) uint64 { return min(total/20, maxReserve) }
+
 // hasRoom fails with ENOSPC unless the given fraction of the reserve is free.
 func (s *store) hasRoom(divisor uint64) error {
 	free, total, err := s.space()
-	if need := min(total/20, maxReserve) / divisor; err == nil && free < need {
+	if need := reserve(total) / divisor; err == nil && free < need {
 		return fmt.Errorf("the raw store's disk is full (%s free, %s needed); free some space or lower --retention: %w",
 			humanize.IBytes(free), humanize.IBytes(need), syscall.ENOSPC)
 	}

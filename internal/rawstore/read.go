@@ -41,10 +41,14 @@ func (q *remoteQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 	if to < from {
 		return storage.EmptySeriesSet()
 	}
-	if hints != nil && hints.Func == "series" {
-		return q.remote.listSeries(ctx, from, to, hints.Limit, matchers)
-	}
 	query := &prompb.Query{StartTimestampMs: from, EndTimestampMs: to}
+	if hints != nil && hints.Func == "series" {
+		// Other stores answer this hint with all the samples, or with nothing.
+		if q.remote.foreign != nil {
+			return q.remote.listSeries(ctx, from, to, hints.Limit, matchers)
+		}
+		query.Hints = &prompb.ReadHints{StartMs: from, EndMs: to, Func: hints.Func}
+	}
 	for _, m := range matchers {
 		// The two enumerations have the same values.
 		query.Matchers = append(query.Matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})
