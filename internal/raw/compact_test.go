@@ -2,87 +2,67 @@ package raw
 
 import (
 	"fmt"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/rawstore/storetest"
 )
 
-func openTestDatabase(t *testing.T) *database {
-	db, err := openDatabase(t.Context(), t.TempDir(), 360*time.Hour, slog.New(slog.DiscardHandler), prometheus.NewHistogram(prometheus.HistogramOpts{}))
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, db.close()) })
-	return db
-}
-
-// add writes n samples of a series, step apart.
-func add(t *testing.T, db *database, name string, from, step int64, n int) {
-	series := rawstore.Series{Labels: labels.FromStrings("__name__", "x", "host", name)}
-	for i := range int64(n) {
-		series.Samples = append(series.Samples, rawstore.Sample{T: from + i*step, F: 1})
+// New series keep filling late chunks while others move to blocks. Many idle series make the TSDB's walk long.
+func TestLateWritesDuringCompaction(t *testing.T) {
+	s, now := open(t, t.TempDir()), time.Now().UnixMilli()
+	late := make([]rawstore.Sample, 2*lateChunk+1)
+	for i := range late {
+		late[i].T = now - 9e7 + int64(i)
 	}
-	w := write{db: db, series: []rawstore.Series{series}, horizon: rawstore.EndOfTime}
-	assert.NoError(t, w.apply(t.Context()))
-	assert.Empty(t, w.refusals)
-}
-
-func countSamples(t *testing.T, db *database) (n int64) {
-	q, err := db.Querier(0, rawstore.EndOfTime)
-	require.NoError(t, err)
-	defer q.Close()
-	set := q.Select(t.Context(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "__name__", "x"))
-	for set.Next() {
-		for it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone; {
-			n++
-		}
+	write := func(series ...rawstore.Series) {
+		refusals, err := s.write(t.Context(), series, nil)
+		assert.NoError(t, err)
+		assert.Empty(t, refusals)
 	}
-	require.NoError(t, set.Err())
-	return n
-}
-
-func TestSeriesThatBeginWhileLateSamplesMoveToBlocksAreKept(t *testing.T) {
-	db, now := openTestDatabase(t), time.Now().UnixMilli()
-	past := now - 10*time.Hour.Milliseconds()
-	add(t, db, "newest", now, 1, 1)
-	var written atomic.Int64
-	written.Add(1)
-	for i := range 20_000 { // so that the walk over the series takes a while
-		add(t, db, fmt.Sprint("old", i), past, 1, 1)
-		written.Add(1)
-	}
-
-	var moved atomic.Bool
+	write(storetest.Series("present", "idle", rawstore.Sample{T: now}))
+	var stop atomic.Bool
+	var written [4]int
 	var writers sync.WaitGroup
-	for w := range 4 {
+	for w := range written {
 		writers.Go(func() {
-			for i := 0; !moved.Load() && i < 2000; i++ {
-				add(t, db, fmt.Sprint("new", w, "-", i), past, 1, lateChunk+1)
-				written.Add(lateChunk + 1)
+			for ; !stop.Load() && written[w] < 3000; written[w]++ {
+				write(storetest.Series(fmt.Sprint("m", written[w]), fmt.Sprint("h", w), late...))
 			}
 		})
 	}
-	require.NoError(t, db.moveLate(t.Context()))
-	moved.Store(true)
+	idle := make([]rawstore.Series, 5000)
+	for round := range 3 {
+		for i := range idle {
+			idle[i] = storetest.Series(fmt.Sprint("z", i), "idle", late[round])
+		}
+		write(idle...)
+		assert.NoError(t, s.db.moveLate(t.Context()))
+	}
+	stop.Store(true)
 	writers.Wait()
-	require.Equal(t, written.Load(), countSamples(t, db))
+	for w, count := range written {
+		held := storetest.Read(t, s, fmt.Sprint("h", w))
+		require.Equal(t, count, len(held))
+		for name, samples := range held {
+			require.Equal(t, len(late), len(samples), name)
+		}
+	}
 }
 
-func TestOldHoursLeaveTheHead(t *testing.T) {
-	db := openTestDatabase(t)
-	from := time.Now().Add(-8 * time.Hour).UnixMilli()
-	add(t, db, "a", from, time.Minute.Milliseconds(), 8*60)
-	add(t, db, "b", from, time.Minute.Milliseconds(), 10)
-	require.NoError(t, db.compact(t.Context(), false))
-	require.LessOrEqual(t, db.Head().MaxTime()-db.Head().MinTime(), 3*time.Hour.Milliseconds())
-	require.Zero(t, db.late.Load())
-	require.EqualValues(t, 8*60+10, countSamples(t, db))
+// Only compact may start a move of late samples, however far the head has gone meanwhile.
+func TestMergingBlocksLeavesTheHeadAlone(t *testing.T) {
+	s, now := open(t, t.TempDir()), time.Now().UnixMilli()
+	_, err := s.write(t.Context(), []rawstore.Series{storetest.Series("a", "h", rawstore.Sample{T: now - 9e7}, rawstore.Sample{T: now})}, nil)
+	require.NoError(t, err)
+	require.NoError(t, s.db.Compact(t.Context()))
+	require.Empty(t, s.db.Blocks())
+	require.NoError(t, s.db.compact(t.Context(), false))
+	require.NotEmpty(t, s.db.Blocks())
 }

@@ -69,7 +69,7 @@ func TestPowerLoss(t *testing.T) {
 				s.writeRandom(t, random, model, now, 30)
 				switch random.IntN(3) {
 				case 0:
-					require.NoError(t, s.db.Compact(t.Context()))
+					require.NoError(t, s.db.compact(t.Context(), false))
 				case 1: // A move to blocks that has only begun.
 					_, err := tsdb.NewOOOCompactionHead(t.Context(), s.db.Head())
 					require.NoError(t, err)

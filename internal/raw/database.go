@@ -64,6 +64,8 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	options.NoLockfile = true
 	// The TSDB's own timer would write chunks to a full disk, and panic. compactLoop does its work.
 	options.BlockReloadInterval = math.MaxInt64
+	// Compact then only merges blocks. Otherwise, if the head has moved on, it moves late samples without moveLate's care.
+	options.CompactionDelay = math.MaxInt64
 	// Compact must leave the head alone, or it would move late samples too, without moveLate's care.
 	options.CompactionDelay = math.MaxInt64
 

@@ -83,8 +83,7 @@ func TestFirstValueWinsAcrossCompactions(t *testing.T) {
 	// Starting in the past makes the head itself move on.
 	for _, age := range []time.Duration{7 * time.Hour, 4 * time.Hour, 4 * time.Hour, 0, 0} {
 		s.writeRandom(t, random, model, time.Now().Add(-age).Truncate(time.Hour).UnixMilli(), 40)
-		require.NoError(t, s.db.CompactOOOHead(t.Context()))
-		require.NoError(t, s.db.Compact(t.Context()))
+		require.NoError(t, s.db.compact(t.Context(), true))
 		storetest.RequireSame(t, storetest.Read(t, model, "h"), storetest.Read(t, s, "h"))
 	}
 }
