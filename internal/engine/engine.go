@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/api"
 	"github.com/pellucid-freight/terrace/internal/catalog"
 	"github.com/pellucid-freight/terrace/internal/columns"
+	"github.com/pellucid-freight/terrace/internal/console"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/node"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -49,6 +50,7 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw *raw
 	api.Register(n.Public, e.Queries, raw.Metadata)
 	admin.Register(n.Public, controller)
 	admin.RegisterEngine(n.Public, e)
+	console.Register(n.Public)
 	n.SetReady(e.follower.Ready)
 	e.Run(ctx)
 	return store.Close()

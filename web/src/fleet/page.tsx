@@ -1,0 +1,70 @@
+import { useMemo } from "preact/hooks";
+import { getFleet, type Fleet, type Status } from "../api/admin";
+import { count } from "../format";
+import { useLoad, type Loaded } from "../load";
+import { href, type Params } from "../route";
+import { Empty, Fact, Live, Notice, Toned } from "../ui/parts";
+import { LateAgents, Nodes, Shards } from "./lists";
+import { Regions } from "./regions";
+import { Lag, Late, regionName } from "./tally";
+
+const Totals = ({ status: s }: { status: Status }) => (
+  <section class="card" aria-label="Totals">
+    <dl class="facts">
+      {s.tiers.map(({ tier, nodes, down }) => (
+        <Fact name={`${tier}s`}>
+          {count(nodes)} {tier !== "agent" && down > 0 && <Toned tone="bad">({count(down)} down)</Toned>}
+        </Fact>
+      ))}
+      <Fact name="Sources">{count(s.fleet.sources)}</Fact>
+      <Fact name="Late agents" hint="Agents that a stand-in answers for">
+        <Late n={s.fleet.late} />
+      </Fact>
+      <Fact name="Shared sources" hint="Sources with several writers, which a stand-in evaluates too">
+        {count(s.fleet.shared)}
+      </Fact>
+      <Fact name="Worst shard lag" hint="The longest time since a shard's last complete round">
+        <Lag ms={s.fleet.lag} />
+      </Fact>
+      <Fact name="Worst engine lag" hint="How far as_of is behind">
+        <Lag ms={s.lag} />
+      </Fact>
+    </dl>
+  </section>
+);
+
+const within = <T extends { region?: string }>(all: T[], region?: string) =>
+  all.filter((item) => !region || regionName(item.region) === region);
+
+function Overview({ fleet, status, region }: { fleet: Fleet; status?: Status; region?: string }) {
+  const shards = useMemo(() => within(fleet.shards, region), [fleet, region]);
+  return (
+    <>
+      {status && <Totals status={status} />}
+      {fleet.total === 0 ? (
+        <Empty title="No agent has written yet">
+          Point a Remote Write sender at an agent's <code>/api/v1/write</code>, and it appears here.
+        </Empty>
+      ) : (
+        <>
+          <Regions fleet={fleet} chosen={region} />
+          {region && (
+            <Notice tone="info" title={`Below: only ${region}.`}>
+              <a href={href("fleet")}>Show all regions</a>
+            </Notice>
+          )}
+          <LateAgents shards={shards} />
+          <Shards shards={shards} />
+        </>
+      )}
+      {status && <Nodes nodes={within(status.nodes, region)} />}
+    </>
+  );
+}
+
+export function FleetPage({ params, status }: { params: Params; status: Loaded<Status> }) {
+  const fleet = useLoad(getFleet, [], 5000);
+  // The page is as old as the older of its two sources.
+  const both = status.error && !fleet.error ? { ...fleet, error: status.error, at: status.at } : fleet;
+  return <Live of={both}>{(f) => <Overview fleet={f} status={status.data} region={params.region} />}</Live>;
+}

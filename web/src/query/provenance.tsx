@@ -1,0 +1,60 @@
+import type { Answer } from "../api/query";
+import { clock, count, duration, percentUp, timestamp, value } from "../format";
+import { lagTone, sourceTone } from "../health";
+import { Badge, Fact, Notice, Toned } from "../ui/parts";
+import { isExact } from "./bound";
+import { formatDuration } from "./range";
+
+const truncated = "results truncated due to limit";
+
+/** Where an answer came from, and what it promises. */
+export function Provenance({ answer }: { answer: Answer }) {
+  const { source, generation, error, evaluated_at, as_of, sources_behind, reason } = answer.terrace;
+  const lag = Math.max(0, answer.asked - as_of * 1000);
+  const absolute = error.absolute > 0 ? ` + ${value(error.absolute)}` : "";
+  // Terrace's own infos repeat the facts, for clients that cannot show those.
+  const infos = answer.infos?.filter((text) => !text.startsWith("Terrace: "));
+  return (
+    <section class="card" aria-label="Where the answer came from">
+      <dl class="facts">
+        <Fact name="Source">
+          <Badge tone={sourceTone[source]}>{source}</Badge>
+        </Fact>
+        <Fact name="Generation" hint="The one generation whose panes were read">
+          {generation ?? "–"}
+        </Fact>
+        <Fact name="Error bound" hint="The worst case, for every point">
+          {isExact(error) ? "exact" : `±${percentUp(error.relative)}${absolute}`}
+        </Fact>
+        <Fact name="Lag" hint={`Reflects every write acknowledged before ${clock(as_of * 1000)} UTC`}>
+          <Toned tone={lagTone(lag)}>{source === "raw" ? "none" : duration(lag)}</Toned>
+        </Fact>
+        <Fact name="Sources behind" hint="Live sources that have not yet sent their newest samples">
+          <Toned tone={sources_behind > 0 ? "warn" : "plain"}>{count(sources_behind)}</Toned>
+        </Fact>
+        <Fact name={answer.steps ? "Last step" : "Evaluated at"}>{timestamp(evaluated_at * 1000)}</Fact>
+        {answer.steps && <Fact name="Step">{formatDuration(answer.steps.step)}</Fact>}
+        <Fact name="Took" hint="Measured in the browser, with the transfer">
+          {duration(answer.took)}
+        </Fact>
+      </dl>
+      {reason && (
+        <Notice tone="info" title={source === "raw" ? "Why raw:" : "Why partly raw:"}>
+          {reason}
+        </Notice>
+      )}
+      {answer.warnings?.map((text) => (
+        <Notice tone="warn" title="Warning:">
+          {text === truncated
+            ? `This is only the first ${count(answer.limit)} series, which need not be the highest. Add a filter, or use topk.`
+            : text}
+        </Notice>
+      ))}
+      {infos?.map((text) => (
+        <Notice tone="info" title="Note:">
+          {text}
+        </Notice>
+      ))}
+    </section>
+  );
+}

@@ -1,0 +1,24 @@
+import { useMemo, useState } from "preact/hooks";
+
+/** Returns the rows whose text has every word typed, and the box to type them in. */
+export function useFilter<Row>(rows: readonly Row[], text: (row: Row) => string, label: string) {
+  const [typed, setTyped] = useState("");
+  const matches = useMemo(() => {
+    const words = typed.toLowerCase().split(/\s+/).filter(Boolean);
+    if (words.length === 0) return rows;
+    return rows.filter((row) => {
+      const lower = text(row).toLowerCase();
+      return words.every((word) => lower.includes(word));
+    });
+  }, [rows, typed]);
+  const box = (
+    <input
+      type="search"
+      aria-label={label}
+      placeholder={label}
+      value={typed}
+      onInput={(event) => setTyped(event.currentTarget.value)}
+    />
+  );
+  return [matches, box] as const;
+}
