@@ -81,6 +81,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawstore.Store, cfg Confi
 	}
 	pull.ShardChanges.Handle(n.Peers, a.changes)
 	pull.ShardPanes.Handle(n.Peers, a.panes)
+	pull.ShardWarm.Handle(n.Peers, a.warm)
 	pull.PartPanes.Handle(n.Peers, a.part)
 	pull.ShardPrepare.Handle(n.Peers, a.prepare)
 	pull.ShardMeasure.Handle(n.Peers, a.measure)
@@ -153,6 +154,14 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	return pull.PanesReply{Results: s.cache.Get(ctx, p, request.Wants, s.gather)}, nil
 }
 
+func (a *Aggregator) warm(ctx context.Context, request pull.ShardPanesRequest) (bytes int64, _ error) {
+	reply, err := a.panes(ctx, request)
+	for _, result := range reply.Results {
+		bytes += result.Bytes()
+	}
+	return bytes, err
+}
+
 func (a *Aggregator) part(ctx context.Context, request pull.PartPanesRequest) (pull.PanesReply, error) {
 	wants := []pull.Want{request.Want}
 	p, err := a.planOf(ctx, wants)
@@ -163,7 +172,7 @@ func (a *Aggregator) part(ctx context.Context, request pull.PartPanesRequest) (p
 	for _, id := range slices.Sorted(maps.Keys(request.Floors)) {
 		shards = append(shards, a.router.Panes(id, func() pull.Cursor { return request.Floors[id] }))
 	}
-	return pull.PanesReply{Results: pull.Gather(ctx, p, wants, shards, pull.MergeAt(plan.Aggregator))}, nil
+	return pull.PanesReply{Results: pull.Gather(ctx, p, wants, shards, pull.FanOut(wants), pull.MergeAt(plan.Aggregator))}, nil
 }
 
 // planOf returns the one plan that wants belong to.

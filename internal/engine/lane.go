@@ -27,6 +27,8 @@ const (
 	tile = time.Hour
 	// batchBytes is about the most that one pull brings from one shard.
 	batchBytes = 32 << 20
+	// inFlightBytes is about the most history that one lane has on its way from all shards.
+	inFlightBytes = 256 << 20
 	// partsAtOnce bounds the parts of one summary being pulled together.
 	partsAtOnce = 4
 	pullTimeout = 3 * time.Minute
@@ -246,19 +248,44 @@ func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
 		})
 	}
 	l.mu.RUnlock()
-	return pull.Gather(ctx, l.plan, wants, children, pull.MergeAt(plan.Engine))
+	fanOut := pull.FanOut(wants)
+	if l.age == history && len(children) > pull.HistoryFanOut {
+		fanOut = int(min(max(inFlightBytes/max(1, l.warm(ctx, wants)), pull.HistoryFanOut), pull.LiveFanOut))
+	}
+	return pull.Gather(ctx, l.plan, wants, children, fanOut, pull.MergeAt(plan.Engine))
+}
+
+// warm has all shards evaluate wants at once, and returns the size of the largest result.
+// The engine has room for only a few shards' history at a time, and the rest would meanwhile sit idle.
+func (l *lane) warm(ctx context.Context, wants []pull.Want) (largest int64) {
+	var mu sync.Mutex
+	var asked sync.WaitGroup
+	for id, floor := range l.cursors() {
+		asked.Go(func() {
+			// A shard that fails here fails again when it is asked for the panes.
+			bytes, _ := l.router.Warm(ctx, pull.ShardPanesRequest{Shard: id, Floor: floor, Wants: wants})
+			mu.Lock()
+			defer mu.Unlock()
+			largest = max(largest, bytes)
+		})
+	}
+	asked.Wait()
+	return largest
+}
+
+func (c *collector) cursors() map[int]pull.Cursor {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	cursors := make(map[int]pull.Cursor, len(c.shards))
+	for id, s := range c.shards {
+		cursors[id] = s.cursor
+	}
+	return cursors
 }
 
 // pullParts brings in each part of one flight.
 func (l *lane) pullParts(ctx context.Context, f *flight) []pull.Result {
-	s := f.ledger.summary
-	floors := map[int]pull.Cursor{}
-	l.mu.RLock()
-	for id, shard := range l.shards {
-		floors[id] = shard.cursor
-	}
-	l.mu.RUnlock()
-
+	s, floors := f.ledger.summary, l.cursors()
 	results := make([]pull.Result, s.Parts)
 	turns := make(chan struct{}, partsAtOnce)
 	var pulled sync.WaitGroup

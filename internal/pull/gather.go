@@ -2,6 +2,7 @@ package pull
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -19,9 +20,21 @@ const Recent = 3 * time.Minute
 
 // How many children are asked at once. History comes in large blocks, and yields to live panes.
 const (
-	liveFanOut    = 256
-	historyFanOut = 8
+	LiveFanOut    = 512
+	HistoryFanOut = 8
 )
+
+// FanOut returns how many children to ask at once for wants of unknown size.
+func FanOut(wants []Want) int {
+	if Live(wants) {
+		return LiveFanOut
+	}
+	return HistoryFanOut
+}
+
+// merging admits merges to half of the process's cores. Hundreds of replies arrive together, and on an
+// engine a query would otherwise queue behind them all.
+var merging = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 // Live reports whether wants are short enough to be for recent panes, rather than for history.
 func Live(wants []Want) bool {
@@ -55,7 +68,7 @@ func (r Result) Bytes() int64 {
 
 // Gather merges each wanted pane over all children, whose sources must be disjoint.
 // This is where completeness is decided: a want fails unless every child gave each of its panes exactly once.
-func Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, newMerger func(*plan.Summary, []int64) *summary.Merger) []Result {
+func Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, fanOut int, newMerger func(*plan.Summary, []int64) *summary.Merger) []Result {
 	merges := make([]merge, len(wants))
 	for i, want := range wants {
 		s := p.Summary(want.Key)
@@ -63,10 +76,7 @@ func Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, n
 		merges[i].merger = newMerger(s, merges[i].times)
 	}
 	var group errgroup.Group
-	group.SetLimit(historyFanOut)
-	if Live(wants) {
-		group.SetLimit(liveFanOut)
-	}
+	group.SetLimit(fanOut)
 	for _, child := range children {
 		group.Go(func() error {
 			var open []*merge
@@ -115,6 +125,8 @@ func (m *merge) add(child Result) {
 	if m.err == nil {
 		m.err = child.Err
 	}
+	merging <- struct{}{}
+	defer func() { <-merging }()
 	for _, b := range child.Blocks {
 		if m.err == nil {
 			m.err = wire.ErrorOf(m.merger.Add(b))

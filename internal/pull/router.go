@@ -44,12 +44,22 @@ func (r *Router) Changes(ctx context.Context, request ShardChangesRequest) (Shar
 // Panes returns a Fetch of a shard's panes that reflect at least the cursor that floor then returns.
 func (r *Router) Panes(shard int, floor func() Cursor) Fetch {
 	return func(ctx context.Context, _ *plan.Plan, wants []Want) []Result {
-		r.mu.Lock()
-		first := []string{r.current[shard]}
-		r.mu.Unlock()
-		reply, _, err := try(ctx, r, append(first, r.listed(shard)...), ShardPanes, ShardPanesRequest{Shard: shard, Floor: floor(), Wants: wants})
+		reply, _, err := try(ctx, r, r.warmest(shard), ShardPanes, ShardPanesRequest{Shard: shard, Floor: floor(), Wants: wants})
 		return Results(wants, reply, err)
 	}
+}
+
+// Warm has a shard's panes made ready, and returns their size.
+func (r *Router) Warm(ctx context.Context, request ShardPanesRequest) (int64, error) {
+	bytes, _, err := try(ctx, r, r.warmest(request.Shard), ShardWarm, request)
+	return bytes, err
+}
+
+// warmest lists a shard's aggregators, beginning with the one that is serving it.
+func (r *Router) warmest(shard int) []string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return append([]string{r.current[shard]}, r.listed(shard)...)
 }
 
 // Part has one part of a summary gathered and folded. Parts are dealt round the aggregators.

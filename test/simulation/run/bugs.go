@@ -27,11 +27,11 @@ var bugs = []struct {
 		"if children[i] = s.fetchOf(c); c.owner != nil && c.owner.late { children = append(children, children[i]) }",
 	}}},
 	{"a late agent is left out", []edit{{
-		"internal/aggregator/shard.go", "	return pull.Gather(ctx, p, wants, children, mergeShard)",
+		"internal/aggregator/shard.go", "	return pull.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)",
 		`if i := slices.IndexFunc(s.view.contributors, func(c *contributor) bool { return c.owner != nil && c.owner.late }); i >= 0 {
 			children = slices.Delete(children, i, i+1)
 		}
-		return pull.Gather(ctx, p, wants, children, mergeShard)`,
+		return pull.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)`,
 	}}},
 	{"a write is acknowledged before the raw store has it", []edit{{
 		"internal/agent/write.go", "	if err := a.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := a.forward(ctx, b); err != nil {",
