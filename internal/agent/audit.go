@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	auditInterval = 30 * time.Second
+	// An audit is a read that a distributed store fans out to all its nodes, and 40,000 agents make one each.
+	auditInterval = time.Minute
 	// syncDelay is how long a foreign raw store is given to get an acknowledged write to its disk.
 	syncDelay = 2 * time.Minute
 )

@@ -151,7 +151,8 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	if err := s.reach(ctx, request.Floor); err != nil {
 		return pull.PanesReply{}, err
 	}
-	return pull.PanesReply{Results: s.cache.Get(ctx, p, request.Wants, s.gather)}, nil
+	results := s.cache.Get(ctx, p, append(request.Wants, s.companions(p, request.Wants)...), s.gather)
+	return pull.PanesReply{Results: results[:len(request.Wants)]}, nil
 }
 
 func (a *Aggregator) warm(ctx context.Context, request pull.ShardPanesRequest) (bytes int64, _ error) {

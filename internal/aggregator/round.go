@@ -65,7 +65,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.view, s.ended, s.endedAt = next, s.begun, time.Now()
+	s.view, s.ended, s.endedAt, s.joined = next, s.begun, time.Now(), nil
 	var changed []pane.Span
 	for i, w := range next.writers {
 		w.Member, w.late, w.memory = roster.Members[i], answers[i].late, answers[i].Memory

@@ -22,7 +22,6 @@ import (
 // Stand-ins queue apart by how much they read, so that a lost region's short windows come back first.
 const (
 	lightAtOnce, heavyAtOnce = 8, 4
-	lightRead                = 2 * time.Hour
 	markersAtOnce            = 32
 	markersTimeout           = 10 * time.Second
 )
@@ -89,7 +88,7 @@ func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources
 func (s *standIns) panes(sources []plan.Source) pull.Fetch {
 	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
 		queue := s.light
-		if !pull.Live(wants) || slices.ContainsFunc(wants, func(w pull.Want) bool { return p.Summary(w.Key).Reach > lightRead.Milliseconds() }) {
+		if !pull.Live(wants) || slices.ContainsFunc(wants, func(w pull.Want) bool { return pull.ClassOf(p.Summary(w.Key)) > pull.Hours }) {
 			queue = s.heavy
 		}
 		results, err := inTurn(ctx, queue, func() ([]pull.Result, error) {

@@ -47,25 +47,11 @@ type lane struct {
 	rest map[*ledger]time.Time
 }
 
-// class sorts summaries into lanes by how much a stand-in must read for one pane.
-func class(s *plan.Summary) int {
-	switch reach := time.Duration(s.Reach) * time.Millisecond; {
-	case s.Parts > 1 || s.Tier == plan.Aggregator:
-		return 3
-	case reach > 2*time.Hour:
-		return 2
-	case reach > 15*time.Minute:
-		return 1
-	default:
-		return 0
-	}
-}
-
 func (c *collector) startLanes(ctx context.Context, g *generation) {
-	classes := map[int][]*ledger{}
+	classes := map[pull.Class][]*ledger{}
 	for _, l := range g.ledgers {
 		if l != nil {
-			classes[class(l.summary)] = append(classes[class(l.summary)], l)
+			classes[pull.ClassOf(l.summary)] = append(classes[pull.ClassOf(l.summary)], l)
 		}
 	}
 	for _, ledgers := range classes {
@@ -165,7 +151,7 @@ func (l *lane) pull(ctx context.Context, batch []*flight) {
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	parts := make([][]pull.Result, len(batch))
-	if class(batch[0].ledger.summary) == 3 {
+	if pull.ClassOf(batch[0].ledger.summary) == pull.Parted {
 		for i, f := range batch {
 			parts[i] = l.pullParts(ctx, f)
 		}
