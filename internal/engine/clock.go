@@ -9,33 +9,49 @@ import (
 // clockSlack is the disagreement with another node's clock that goes uncorrected.
 const clockSlack = time.Second
 
-// clock is the engine's wall clock, corrected when most other nodes disagree with it.
-// Freshness never depends on it, but as_of is stated in it, and clients hold that against their own.
+// clock is the time in which the engine states as_of, which clients hold against their own.
+// It starts at the wall clock and then runs on the monotonic one, so a step of the wall clock does not move it.
+// Only a vote does, in which the wall clock is one voice beside those of other nodes.
 type clock struct {
-	wall   func() time.Time
-	offset atomic.Int64 // milliseconds
+	wall func() time.Time
+	// origin has a monotonic reading, and atOrigin is this clock's time then, in Unix nanoseconds.
+	origin   time.Time
+	atOrigin atomic.Int64
+}
+
+func newClock(wall func() time.Time) *clock {
+	c := &clock{wall: wall, origin: time.Now()}
+	c.atOrigin.Store(wall().UnixNano())
+	return c
 }
 
 func (c *clock) now() time.Time {
-	return c.wall().Add(time.Duration(c.offset.Load()) * time.Millisecond)
+	return time.Unix(0, c.atOrigin.Load()).Add(time.Since(c.origin))
 }
 
 // opinion returns the least correction that agrees with a peer's clock, read between sent and now.
-func (c *clock) opinion(sent time.Time, peer int64) int64 {
-	least, most := peer-c.wall().UnixMilli(), peer-sent.UnixMilli()
-	if least <= clockSlack.Milliseconds() && most >= -clockSlack.Milliseconds() {
+func (c *clock) opinion(sent time.Time, peer int64) time.Duration {
+	least, most := time.UnixMilli(peer).Sub(c.now()), time.UnixMilli(peer).Sub(sent)
+	if least <= clockSlack && most >= -clockSlack {
 		return 0
 	}
 	return min(max(least, 0), most)
 }
 
-// vote takes the median of the peers' opinions and its own. One peer alone cannot outvote it.
-func (c *clock) vote(opinions []int64) {
-	if len(opinions) < 2 {
-		return
+// vote moves the clock to the median of the peers' opinions and the wall clock's, and returns by how much.
+// A tie leaves it where it is. One goroutine votes.
+func (c *clock) vote(opinions []time.Duration) time.Duration {
+	if len(opinions) == 0 {
+		return 0
 	}
-	all := append(opinions, 0)
+	own := c.wall().Sub(c.now())
+	all := append(opinions, own)
 	slices.Sort(all)
 	low, high := all[(len(all)-1)/2], all[len(all)/2]
-	c.offset.Store(min(max(low, 0), high))
+	shift := min(max(low, 0), high)
+	if (own - shift).Abs() <= clockSlack {
+		shift = own // Of the clocks that agree, only this one is read without a round trip.
+	}
+	c.atOrigin.Add(int64(shift))
+	return shift
 }

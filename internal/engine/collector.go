@@ -173,7 +173,7 @@ func (c *collector) round(ctx context.Context) error {
 	var number int
 	var sealEarly int64
 	c.update(func() { c.rounds++; number, sealEarly = c.rounds, c.sealEarly })
-	began := c.clock.wall()
+	began := c.clock.now()
 	through := max(c.clock.now().Add(-sealDelay).UnixMilli(), sealEarly)
 
 	bounded, cancel := context.WithTimeout(ctx, roundTimeout)
@@ -185,7 +185,7 @@ func (c *collector) round(ctx context.Context) error {
 	if err := c.follower.Ready(); err != nil {
 		return err
 	}
-	var opinions []int64
+	var opinions []time.Duration
 	if controllerClock != 0 {
 		opinions = append(opinions, c.clock.opinion(began, controllerClock))
 	}
@@ -194,10 +194,10 @@ func (c *collector) round(ctx context.Context) error {
 	var behind []pane.Span
 	var asked sync.WaitGroup
 	errs := make([]error, len(state.Catalog.Shards))
-	clocks := map[string]int64{}
+	clocks := map[string]time.Duration{}
 	for i, s := range state.Catalog.Shards {
 		asked.Go(func() {
-			sent := c.clock.wall()
+			sent := c.clock.now()
 			reply, aggregator, err := c.router.Changes(bounded, pull.ShardChangesRequest{Shard: s.ID, Roster: s.Position, After: c.after(s.ID), Through: through})
 			if errs[i] = err; err != nil {
 				return
@@ -210,18 +210,17 @@ func (c *collector) round(ctx context.Context) error {
 		})
 	}
 	asked.Wait()
+	shift := c.clock.vote(slices.AppendSeq(opinions, maps.Values(clocks)))
+	if shift.Abs() > clockSlack {
+		c.roundSoon()
+		return fmt.Errorf("this engine's clock was %v off the cluster's; correcting for it", -shift.Round(time.Millisecond))
+	}
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
 		return errs[i]
 	}
 
-	offset := c.clock.offset.Load()
-	c.clock.vote(slices.AppendSeq(opinions, maps.Values(clocks)))
-	if shift := c.clock.offset.Load() - offset; max(shift, -shift) > clockSlack.Milliseconds() {
-		c.roundSoon()
-		return fmt.Errorf("this engine's clock is %v off the cluster's; correcting for it", -time.Duration(c.clock.offset.Load())*time.Millisecond)
-	}
 	c.update(func() {
-		c.asOf, c.vouched, c.through, c.behind = began.UnixMilli()+offset, number, through, behind
+		c.asOf, c.vouched, c.through, c.behind = began.Add(shift).UnixMilli(), number, through, behind
 		if !c.begun {
 			// What was written before the first cursors is unknown, and may be as new as this.
 			c.begun, c.written = true, max(c.written, c.asOf)

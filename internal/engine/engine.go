@@ -89,7 +89,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			router:      pull.NewRouter(n.Transport, env.Follower.Catalog),
 			store:       env.Store,
 			pool:        pull.NewPool(int64(cfg.Memory)/8, pull.Recent),
-			clock:       &clock{wall: env.Clock},
+			clock:       newClock(env.Clock),
 			log:         n.Log,
 			hurry:       make(chan struct{}, 1),
 			moved:       make(chan struct{}),

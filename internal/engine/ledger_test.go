@@ -2,7 +2,6 @@ package engine
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,26 +31,4 @@ func TestLedgerKeepsTheAsOfOfEachInterval(t *testing.T) {
 		{Spans: pane.Spans{{From: 1, To: 40}, {From: 61, To: 100}}, AsOf: 800},
 		{Spans: pane.Spans{{From: 41, To: 60}}, AsOf: 700},
 	}, l.runs(800, 100))
-}
-
-func TestClockFollowsTheMajority(t *testing.T) {
-	wall := time.UnixMilli(1_000_000)
-	for name, c := range map[string]struct {
-		peers []int64
-		want  int64
-	}{
-		"all agree":           {[]int64{1_000_200, 999_900}, 1_000_000},
-		"one peer is wrong":   {[]int64{1_300_000, 1_000_000}, 1_000_000},
-		"one peer alone":      {[]int64{700_000}, 1_000_000},
-		"this engine is fast": {[]int64{700_000, 700_000}, 700_000},
-		"this engine is slow": {[]int64{1_300_000, 1_300_000, 1_300_000}, 1_300_000},
-	} {
-		clock := &clock{wall: func() time.Time { return wall }}
-		var opinions []int64
-		for _, peer := range c.peers {
-			opinions = append(opinions, clock.opinion(wall, peer))
-		}
-		clock.vote(opinions)
-		require.Equal(t, c.want, clock.now().UnixMilli(), name)
-	}
 }

@@ -1,0 +1,45 @@
+package engine
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestClockFollowsTheMajority(t *testing.T) {
+	const off = 5 * time.Minute
+	// Each clock is given by its error.
+	for name, c := range map[string]struct {
+		atStart, stepped time.Duration
+		peers            []time.Duration
+		want             time.Duration
+	}{
+		"all agree":                       {peers: []time.Duration{300 * time.Millisecond, -300 * time.Millisecond}},
+		"one peer is ahead":               {peers: []time.Duration{off, 0}},
+		"the only peer is ahead":          {peers: []time.Duration{off}},
+		"it starts ahead":                 {atStart: off, stepped: off, peers: []time.Duration{0, 0}},
+		"it starts behind":                {atStart: -off, stepped: -off, peers: []time.Duration{0, 0}},
+		"one peer cannot outvote it":      {atStart: off, stepped: off, peers: []time.Duration{0}, want: off},
+		"it starts ahead, and is mended":  {atStart: off, peers: []time.Duration{0}},
+		"it is stepped ahead":             {stepped: off, peers: []time.Duration{0, 0}},
+		"it is stepped back, with a peer": {stepped: -off, peers: []time.Duration{0}},
+		"it is stepped ahead, alone":      {stepped: off},
+		"all are stepped":                 {stepped: off, peers: []time.Duration{off, off}, want: off},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			skew := c.atStart
+			clock := newClock(func() time.Time { return time.Now().Add(skew) })
+			time.Sleep(time.Minute)
+			skew = c.stepped
+			require.Equal(t, c.atStart, time.Until(clock.now()), "%s: a step must not show before the vote", name)
+			var opinions []time.Duration
+			for _, peer := range c.peers {
+				opinions = append(opinions, clock.opinion(clock.now(), time.Now().Add(peer).UnixMilli()))
+			}
+			clock.vote(opinions)
+			require.Equal(t, c.want, time.Until(clock.now()), name)
+		})
+	}
+}
