@@ -136,6 +136,9 @@ func (c *Cluster) up(config rig.Config) {
 	require.NoError(c.t, err)
 }
 
+// For returns the cluster as a subtest uses it: its methods fail that test.
+func (c *Cluster) For(t testing.TB) *Cluster { return &Cluster{c.Cluster, t, c.client} }
+
 // Context returns a context for one step of the test.
 func (c *Cluster) Context() context.Context {
 	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)

@@ -78,6 +78,10 @@ type Report struct {
 	// Sources and Generations count right answers.
 	Sources     map[string]int `json:"sources"`
 	Generations map[uint64]int `json:"generations"`
+	// FirstServed is when each generation first gave a right answer, and LastMiss is when the last query was due
+	// that got no right answer from summaries. Both count from the first query, as the times of faults do.
+	FirstServed map[uint64]Millis `json:"first_served_ms"`
+	LastMiss    Millis            `json:"last_miss_ms"`
 	// Rerouted counts, by engine, the requests whose connection failed and that went on to another.
 	Rerouted      map[string]int `json:"rerouted"`
 	Warnings      int            `json:"answers_with_warnings"`
@@ -103,7 +107,7 @@ type Report struct {
 func Summarize(results []*Result) *Report {
 	r := &Report{
 		Verdicts: map[Verdict]int{}, Sources: map[string]int{}, Generations: map[uint64]int{},
-		Rerouted: map[string]int{}, Panels: map[string]PanelReport{}, Results: results,
+		FirstServed: map[uint64]Millis{}, Rerouted: map[string]int{}, Panels: map[string]PanelReport{}, Results: results,
 	}
 	var all, lags, dispatches []Millis
 	latencies, summaries, examples := map[string][]Millis{}, map[string]int{}, map[Verdict]int{}
@@ -133,8 +137,13 @@ func Summarize(results []*Result) *Report {
 				summaries[a.Panel]++
 			}
 			if t.Generation != nil {
-				r.Generations[*t.Generation]++
+				if r.Generations[*t.Generation]++; r.Generations[*t.Generation] == 1 {
+					r.FirstServed[*t.Generation] = Millis(a.Ended-results[0].Intended) / 1000
+				}
 			}
+		}
+		if t == nil || a.Verdict != Right || t.Source != "summary" {
+			r.LastMiss = Millis(a.Intended-results[0].Intended) / 1000
 		}
 		if a.Detail != "" && examples[a.Verdict] < maxProblems {
 			examples[a.Verdict]++
@@ -176,6 +185,7 @@ func (r *Report) String() string {
 	fmt.Fprintf(&text, "Sources:  %.2f%% from summaries, %d mixed, %d raw; generations %v; up to %d sources behind\n",
 		100*float64(r.FromSummaries)/float64(max(1, r.Latency.Count)), r.Sources["mixed"], r.Sources["raw"],
 		slices.Sorted(maps.Keys(r.Generations)), r.SourcesBehind)
+	fmt.Fprintf(&text, "Timeline: generations first served at %v; the last query not served from summaries was at %v\n", r.FirstServed, r.LastMiss)
 	for _, engine := range slices.Sorted(maps.Keys(r.Rerouted)) {
 		fmt.Fprintf(&text, "Rerouted: %d from %s\n", r.Rerouted[engine], engine)
 	}

@@ -226,8 +226,11 @@ func (c *Cluster) pausedIDs() (ids []string) {
 }
 
 // Kill sends SIGKILL to a node, and returns once terrace up has started it again.
-func (c *Cluster) Kill(ctx context.Context, id string) error {
-	pid, err := c.Signal(id, syscall.SIGKILL)
+func (c *Cluster) Kill(ctx context.Context, id string) error { return c.End(ctx, id, syscall.SIGKILL) }
+
+// End sends a signal that ends a node, and returns once terrace up has started it again.
+func (c *Cluster) End(ctx context.Context, id string, signal syscall.Signal) error {
+	pid, err := c.Signal(id, signal)
 	if err == nil {
 		_, err = c.await(ctx, func(e *Endpoints) bool {
 			return slices.ContainsFunc(e.Processes, func(p Process) bool { return p.ID == id && p.PID != pid && p.PID > 0 })
