@@ -12,7 +12,9 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/crypto/bcrypt"
 
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/cluster"
 )
@@ -42,7 +44,7 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	chromium(t)
 	file := cluster.File(t, "queries.yaml", fmt.Sprintf("queries:\n- {name: %q, expr: %q}\n- {name: p99, expr: %q}\n- {name: one_host, expr: %q}\n",
 		hostile, rates, pooled, `requests_total{host="a"}`))
-	c := cluster.Start(t, rig.Config{Queries: []string{file}, Agents: 2})
+	c := cluster.Start(t, rig.Config{Agents: 2})
 	end := time.Now().Truncate(time.Minute)
 	start := end.Add(-30 * time.Minute)
 	for agent, service := range []string{"checkout", hostile} {
@@ -50,8 +52,15 @@ func TestConsoleOfARealCluster(t *testing.T) {
 		c.Write(agent, cluster.Steady(start, end, "__name__", "requests_total", "host", host, "service", service),
 			cluster.Series(start, end, func(d time.Duration) float64 { return 1 + d.Hours()/10 }, "__name__", "latency_seconds", "host", host, "service", service))
 	}
-	c.Wait()
 	b, past := open(t, engineOf(t, c)), "&range=15m&end="+url.QueryEscape(end.UTC().Add(-time.Minute).Format(time.DateTime))
+
+	t.Log("Before a plan is installed, the pages say so.")
+	b.expect(".empty", "No plan is installed")
+	b.press("4")
+	b.expect(fact("agents"), "2")
+	_, err := c.Terrace("plan", "install", file)
+	require.NoError(t, err)
+	c.Wait()
 
 	t.Log("A planned query is a starting point, and its answer says where it came from.")
 	b.visit("#/query?" + past)
@@ -73,6 +82,8 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	b.visit(queryLink(pooled, past))
 	b.expect(fact("Error bound"), "±0.")
 	b.expect(section("Graph"), "shaded band")
+	b.activate(".series")
+	b.expect(section("Graph"), "Drawing 1 of 2")
 	b.screenshot("band")
 	b.visit(queryLink("sum("+pooled+") + rate(1)", past))
 	b.expect("[role=alert]", "expected type range vector")
@@ -87,6 +98,10 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	b.screenshot("raw")
 	b.visit(queryLink(`max(requests_total)`, "&source=summary"+past))
 	b.expect("[role=alert]", "No answer.")
+	b.visit(queryLink(`-1/0`, "&view=table"))
+	b.expect(section("Table")+"td", "scalar", "-Inf")
+	b.visit(queryLink(`requests_total[1m]`, "&view=table"+past))
+	b.expect(section("Table"), "8 values", hostile)
 	b.visit(queryLink(`nothing`, past))
 	b.expect(".empty", "No series")
 
@@ -117,7 +132,7 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	t.Log("The rollout follows an install without a reload.")
 	b.press("3")
 	b.expect("[data-tier=engine]", "1 of 1 engine ready")
-	_, err := c.Terrace("plan", "install", cluster.QueryFile(t, rates))
+	_, err = c.Terrace("plan", "install", cluster.QueryFile(t, rates))
 	require.NoError(t, err)
 	c.Wait()
 	b.expect(section("Recent generations"), "retired")
@@ -147,6 +162,19 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	b.expect(section("Graph"), "2 series")
 }
 
+func TestConsoleOfAnEngineThatWantsAPassword(t *testing.T) {
+	t.Parallel()
+	chromium(t)
+	hash, err := bcrypt.GenerateFromPassword([]byte("secret"), bcrypt.MinCost)
+	require.NoError(t, err)
+	config := cluster.File(t, "web.yaml", fmt.Sprintf("basic_auth_users: {oncall: %q}\n", hash))
+	c := cluster.Start(t, rig.Config{Args: []string{"--web-config", config}})
+	b := open(t, engineOf(t, c))
+	b.expect(".top", "No active plan")
+	b.visit(queryLink("vector(42)", "&view=table"))
+	b.expect(section("Table")+"td", "42")
+}
+
 // TestPictureOfTheDemo takes the picture in the docs.
 func TestPictureOfTheDemo(t *testing.T) {
 	if os.Getenv("TERRACE_SCREENSHOTS") == "" {
@@ -154,9 +182,12 @@ func TestPictureOfTheDemo(t *testing.T) {
 	}
 	t.Parallel()
 	chromium(t)
-	const expr = `quantile_over_time_by(0.99, request_latency_seconds[5m], "region")`
-	file := cluster.File(t, "queries.yaml", fmt.Sprintf("queries:\n- {name: p99, expr: %q, error: 0.05}\n", expr))
-	c := cluster.Start(t, rig.Config{Queries: []string{file}, Args: []string{"--demo"}})
+	const expr = `quantile_over_time_by(0.99, request_latency_seconds[15m], "region")`
+	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, expr)}, Args: []string{"--demo"}})
+	// The demo writes its history after the cluster is up.
+	for len(c.Ask(load.Instant("up", time.Now())).Data.Result) < 8 {
+		time.Sleep(time.Second)
+	}
 	c.Wait()
 	b := open(t, engineOf(t, c))
 	b.do(chromedp.EmulateViewport(1320, 700))

@@ -12,7 +12,7 @@ function Budget({ planned, live }: { planned: TierReport; live?: TierStatus }) {
       <h3>{live ? plural(live.nodes, planned.tier) : `${planned.tier}s`}</h3>
       <Bar share={used / budget} behind={planned.reserved_bytes / budget} tone={memoryTone(used, budget)} />
       <dl class="facts">
-        <Fact name="In use" hint="Now, by all generations. The solid bar.">
+        <Fact name="In use" hint="Now, by all generations and the work in hand. The solid bar.">
           {live ? bytes(used) : "unknown"}
         </Fact>
         <Fact name="Predicted" hint="By this generation, at the sizes it was planned with">

@@ -10,8 +10,8 @@ const Step = ({ operator: o }: { operator: Operator }) => (
     <strong>{o.does}</strong>
     <span class="muted">{o.why}</span>
     <span>
-      {bytes(o.bytes)}
-      {o.reserved_bytes > 0 && ` of ${bytes(o.reserved_bytes)} reserved`}
+      {bytes(o.bytes)} predicted
+      {o.reserved_bytes > 0 && ` · ${bytes(o.reserved_bytes)} reserved`}
       {o.network_bytes_per_second > 0 && ` · ${bytes(o.network_bytes_per_second)}/s in`}
     </span>
   </li>

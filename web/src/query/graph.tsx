@@ -53,8 +53,7 @@ export function Graph({ series, steps, bound, onZoom }: Props) {
     numberColumn("Max", (line) => line.max, value),
     numberColumn("Last", (line) => line.last, value),
   ];
-  if (!isExact(bound))
-    columns.push({ name: "Exact last is within", kind: "number", cell: (l) => interval(l.last, bound) });
+  if (!isExact(bound)) columns.push({ name: "Bounds on last", kind: "number", cell: (l) => interval(l.last, bound) });
   const pointedValue = cursor?.line?.values[cursor.step] ?? undefined;
 
   const tools = (

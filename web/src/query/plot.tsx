@@ -99,6 +99,8 @@ export function Plot(props: Props) {
       width: element.clientWidth,
       height,
       ms: 1,
+      // Snapping to pixels would move a line off the middle of a thin band.
+      pxAlign: false,
       tzDate: (t) => uPlot.tzDate(new Date(t), "Etc/UTC"),
       series,
       bands,

@@ -47,7 +47,7 @@ export function Values({ data, bound }: { data: Data; bound: Bound }) {
   if (data.resultType === "matrix") columns.push(textColumn("Time", (row) => timestamp(row.time * 1000)));
   columns.push({ name: "Value", kind: "number", key: (row) => row.number, cell: (row) => row.text });
   if (!isExact(bound)) {
-    columns.push({ name: "Exact value is within", kind: "number", cell: (row) => interval(row.number, bound) });
+    columns.push({ name: "Bounds", kind: "number", cell: (row) => interval(row.number, bound) });
   }
   const tools = (
     <>

@@ -17,7 +17,12 @@ export const numberColumn = <Row,>(
   show: (n: number) => ComponentChildren,
 ): Column<Row> => ({ name, key, cell: (row) => show(key(row)), kind: "number" });
 
-export const textColumn = <Row,>(name: string, key: (row: Row) => string): Column<Row> => ({ name, key, cell: key });
+/** Long text is cut short in its cell, and whole in the tooltip. */
+export const textColumn = <Row,>(name: string, key: (row: Row) => string): Column<Row> => ({
+  name,
+  key,
+  cell: (row) => <span title={key(row)}>{key(row)}</span>,
+});
 
 const natural = new Intl.Collator("en", { numeric: true }).compare;
 
