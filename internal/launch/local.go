@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -33,11 +32,8 @@ type Local struct {
 }
 
 const (
-	controllers = 3
-	// Free ports are drawn from below the range that the kernel gives to outgoing connections,
-	// so that a node finds its own still free when it restarts.
-	lowPort, highPort = 10_000, 32_000
-	layoutVersion     = 1
+	controllers   = 3
+	layoutVersion = 1
 )
 
 // layout is cluster.json: what a resumed cluster must keep.
@@ -169,7 +165,7 @@ func (p *ports) reserve(name string, port int) string {
 				break
 			}
 		}
-		port = lowPort + rand.IntN(highPort-lowPort)
+		port = outgoingPorts().drawOutside()
 	}
 	p.err = cmp.Or(p.err, fmt.Errorf("no port for %s: %w", name, err))
 	return ""
