@@ -1,12 +1,13 @@
 package api
 
 import (
-	"encoding/json"
 	"net/http"
 	"strconv"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/query/render"
 )
 
 // flushAt is how much of a response is gathered before it is sent. A large answer is never whole in
@@ -20,17 +21,17 @@ type encoder struct {
 	buf    []byte
 	sent   bool // the header has gone
 	gone   bool // the client has
+	// trailer ends the response.
+	trailer []byte
 
-	// These are scratch for matrices.
-	steps []stepText
-	row   []float64
+	points render.Points
 }
 
 var encoders = sync.Pool{New: func() any { return &encoder{buf: make([]byte, 0, 2*flushAt)} }}
 
 func newEncoder(w http.ResponseWriter, status int) *encoder {
 	e := encoders.Get().(*encoder)
-	*e = encoder{w: w, status: status, buf: e.buf[:0], steps: e.steps, row: e.row}
+	*e = encoder{w: w, status: status, buf: e.buf[:0], trailer: e.trailer[:0], points: e.points}
 	return e
 }
 
@@ -56,12 +57,19 @@ func (e *encoder) flush() {
 	e.buf = e.buf[:0]
 }
 
+// expect says that size more bytes come before the trailer. A known length spares both ends the framing of chunks.
+func (e *encoder) expect(size int) {
+	e.w.Header().Set("Content-Length", strconv.Itoa(len(e.buf)+size+len(e.trailer)))
+}
+
 func (e *encoder) close() {
+	e.buf = append(e.buf, e.trailer...)
 	if !e.sent {
 		e.w.Header().Set("Content-Length", strconv.Itoa(len(e.buf)))
 	}
 	e.flush()
 	e.w = nil
+	e.points.Reset(nil, nil)
 	encoders.Put(e)
 }
 
@@ -83,28 +91,8 @@ func list[E any](e *encoder, items []E, write func(*encoder, E)) {
 	e.raw(`]`)
 }
 
-func (e *encoder) string(s string) {
-	for i := range len(s) {
-		if c := s[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
-			quoted, _ := json.Marshal(s) // a string always marshals
-			e.buf = append(e.buf, quoted...)
-			return
-		}
-	}
-	e.buf = append(append(append(e.buf, '"'), s...), '"')
-}
+func (e *encoder) string(s string) { e.buf = render.AppendString(e.buf, s) }
 
 func (e *encoder) strings(all []string) { list(e, all, (*encoder).string) }
 
-func (e *encoder) labels(set labels.Labels) {
-	e.raw(`{`)
-	i := 0
-	set.Range(func(l labels.Label) {
-		e.comma(i)
-		i++
-		e.string(l.Name)
-		e.raw(`:`)
-		e.string(l.Value)
-	})
-	e.raw(`}`)
-}
+func (e *encoder) labels(set labels.Labels) { e.buf = render.AppendLabels(e.buf, set) }

@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/query"
+	"github.com/pellucid-freight/terrace/internal/query/render"
 )
 
 const (
-	maxSteps = 11_000
 	// maxEvalTime is the furthest time from 1970, in milliseconds, that the Prometheus engine can hold.
 	maxEvalTime = math.MaxInt64 / int64(time.Millisecond)
 )
@@ -42,7 +42,7 @@ func (s *server) ranged(w http.ResponseWriter, r *http.Request) error {
 		p.fail("step", errors.New("zero or negative query resolution step widths are not accepted. Try a positive integer"))
 	case req.Step == 0:
 		p.fail("step", errors.New("query resolution step widths under 1ms are not accepted"))
-	case (req.End-req.Start)/req.Step > maxSteps:
+	case (req.End-req.Start)/req.Step > query.MaxSteps:
 		return badData{errors.New("exceeded maximum resolution of 11,000 points per timeseries. Try decreasing the query resolution (?step=XX)")}
 	}
 	return s.answer(w, p, req)
@@ -97,6 +97,10 @@ func truncate(value parser.Value, limit int) (_ parser.Value, cut bool) {
 		return first(v, limit)
 	case promql.Matrix:
 		return first(v, limit)
+	case *render.Text:
+		if cut = limit > 0 && v.Len() > limit; cut {
+			v.Truncate(limit)
+		}
 	case *query.Columns:
 		v.Rows, cut = first(v.Rows, limit)
 	}
@@ -114,9 +118,15 @@ func first[S ~[]E, E any](all S, limit int) (_ S, cut bool) {
 func respond(w http.ResponseWriter, a *query.Answer, text string, data func(*encoder)) {
 	out := newEncoder(w, http.StatusOK)
 	defer out.close()
+	// The trailer is written first, so that data can tell the whole length.
+	out.promises(a, text)
+	out.trailer, out.buf = append(out.trailer, out.buf...), out.buf[:0]
 	out.raw(`{"status":"success","data":`)
 	data(out)
+}
 
+// promises writes all that follows a response's data.
+func (e *encoder) promises(a *query.Answer, text string) {
 	var warnings, infos []string
 	if len(a.Annotations) > 0 {
 		warnings, infos = a.Annotations.AsStrings(text, 10, 10)
@@ -130,31 +140,31 @@ func respond(w http.ResponseWriter, a *query.Answer, text string, data func(*enc
 			". They have not yet sent their newest samples, so the latest values may change.")
 	}
 	if len(warnings) > 0 {
-		out.raw(`,"warnings":`)
-		out.strings(warnings)
+		e.raw(`,"warnings":`)
+		e.strings(warnings)
 	}
 	if len(infos) > 0 {
-		out.raw(`,"infos":`)
-		out.strings(infos)
+		e.raw(`,"infos":`)
+		e.strings(infos)
 	}
 
-	out.raw(`,"terrace":{"source":`)
-	out.string(string(a.Source))
+	e.raw(`,"terrace":{"source":`)
+	e.string(string(a.Source))
 	if a.Source != query.FromRaw {
-		out.raw(`,"generation":`)
-		out.buf = strconv.AppendUint(out.buf, a.Generation, 10)
+		e.raw(`,"generation":`)
+		e.buf = strconv.AppendUint(e.buf, a.Generation, 10)
 	}
-	out.raw(`,"error":{"relative":`)
-	out.buf = appendFloat(out.buf, a.RelativeError)
-	out.raw(`,"absolute":0},"evaluated_at":`)
-	out.buf = appendTime(out.buf, a.EvaluatedAt)
-	out.raw(`,"as_of":`)
-	out.buf = appendTime(out.buf, a.AsOf)
-	out.raw(`,"sources_behind":`)
-	out.buf = strconv.AppendInt(out.buf, int64(a.SourcesBehind), 10)
+	e.raw(`,"error":{"relative":`)
+	e.buf = render.AppendFloat(e.buf, a.RelativeError)
+	e.raw(`,"absolute":0},"evaluated_at":`)
+	e.buf = render.AppendTime(e.buf, a.EvaluatedAt)
+	e.raw(`,"as_of":`)
+	e.buf = render.AppendTime(e.buf, a.AsOf)
+	e.raw(`,"sources_behind":`)
+	e.buf = strconv.AppendInt(e.buf, int64(a.SourcesBehind), 10)
 	if a.Reason != "" {
-		out.raw(`,"reason":`)
-		out.string(a.Reason)
+		e.raw(`,"reason":`)
+		e.string(a.Reason)
 	}
-	out.raw(`}}`)
+	e.raw(`}}`)
 }

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -9,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/query"
-	"github.com/pellucid-freight/terrace/internal/table"
+	"github.com/pellucid-freight/terrace/internal/query/render"
 )
 
 func (e *encoder) result(value parser.Value) {
@@ -17,6 +16,8 @@ func (e *encoder) result(value parser.Value) {
 	e.string(string(value.Type()))
 	e.raw(`,"result":`)
 	switch v := value.(type) {
+	case *render.Text:
+		e.text(v)
 	case *query.Columns:
 		e.columns(v)
 	case promql.Matrix:
@@ -33,7 +34,7 @@ func (e *encoder) result(value parser.Value) {
 
 func (e *encoder) single(t int64, text string) {
 	e.raw(`[`)
-	e.buf = appendFloat(e.buf, float64(t)/1000)
+	e.buf = render.AppendFloat(e.buf, float64(t)/1000)
 	e.raw(`,`)
 	e.string(text)
 	e.raw(`]`)
@@ -67,17 +68,17 @@ func (e *encoder) series(s promql.Series) {
 }
 
 func (e *encoder) floatPoint(p promql.FPoint) {
-	e.buf = appendTime(append(e.buf, '['), p.T)
+	e.buf = render.AppendTime(append(e.buf, '['), p.T)
 	e.quoted(`,`, p.F)
 	e.raw(`]`)
 }
 
 func (e *encoder) quoted(before string, v float64) {
-	e.buf = append(appendFloat(append(append(e.buf, before...), '"'), v), '"')
+	e.buf = append(render.AppendFloat(append(append(e.buf, before...), '"'), v), '"')
 }
 
 func (e *encoder) histogramPoint(p promql.HPoint) {
-	e.buf = appendTime(append(e.buf, '['), p.T)
+	e.buf = render.AppendTime(append(e.buf, '['), p.T)
 	e.quoted(`,{"count":`, p.H.Count)
 	e.quoted(`,"sum":`, p.H.Sum)
 	written := 0
@@ -116,51 +117,24 @@ func boundaryRule(b histogram.Bucket[float64]) string {
 	return `[2`
 }
 
-// stepText is what comes before a value at one step: `[1799145600,"`. It is the same for every series.
-type stepText struct {
-	text [24]byte
-	size int
-}
-
 func (e *encoder) columns(c *query.Columns) {
-	e.steps = e.steps[:0]
-	for i, t := range c.Table.Times {
-		e.steps = append(e.steps, stepText{})
-		step := &e.steps[i]
-		step.size = len(append(appendTime(append(step.text[:0], '['), t), `,"`...))
-	}
-	opening, closing := `,"values":[`, `]}`
-	if c.Instant {
-		opening, closing = `,"value":`, `}`
-	}
+	e.points.Reset(c.Table.Times, c.Table.Values)
+	opening, middle, closing := render.Frame(c.Instant)
 	list(e, c.Rows, func(e *encoder, row int32) {
-		e.raw(`{"metric":`)
-		e.labels(c.Table.Series[row])
 		e.raw(opening)
-		// A row's values lie far apart. Fetching them in a loop of their own lets the cache misses overlap.
-		e.row = e.row[:0]
-		for _, column := range c.Table.Values {
-			v := table.Absent()
-			if int(row) < len(column) {
-				v = column[row]
-			}
-			e.row = append(e.row, v)
-		}
-		e.buf = appendPoints(e.buf, e.steps, e.row)
+		e.labels(c.Table.Series[row])
+		e.raw(middle)
+		e.buf = e.points.Append(e.buf, row)
 		e.raw(closing)
 	})
 }
 
-// appendPoints appends the points of one series, which has at least one.
-func appendPoints(buf []byte, steps []stepText, values []float64) []byte {
-	for i, v := range values {
-		if !table.IsAbsent(v) {
-			// A copy of fixed size needs no call.
-			step := &steps[i]
-			buf = slices.Grow(buf, len(step.text))
-			*(*[len(step.text)]byte)(buf[len(buf):cap(buf)]) = step.text
-			buf = append(appendFloat(buf[:len(buf)+step.size], v), '"', ']', ',')
-		}
+func (e *encoder) text(t *render.Text) {
+	e.expect(t.Size() + len(`}`))
+	e.raw(`[`)
+	for i := 0; i < t.Len() && e.spill(); i++ {
+		e.comma(i)
+		e.buf = t.AppendSeries(e.buf, i)
 	}
-	return buf[:len(buf)-1]
+	e.raw(`]`)
 }

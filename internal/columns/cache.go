@@ -40,10 +40,10 @@ type cacheEntry struct {
 	result  *result
 }
 
-// result is a table that holds for as long as the tiles that it was read from are not replaced.
+// result is a table that holds for as long as the panes that it was read from are not replaced.
 type result struct {
 	times    []int64
-	versions []uint64
+	revision uint64
 
 	once  sync.Once
 	table *table.Table
@@ -84,7 +84,7 @@ func (c *cache) charge(key cacheKey, e *cacheEntry, bytes int64) {
 }
 
 // read reads r from src. The kinds with bounds are costly to read out, so all who ask the same of the
-// same tiles share one table.
+// same panes share one table.
 func (c *cache) read(r plan.Read, times []int64, src *source) (*table.Table, error) {
 	key := cacheKey{summary: r.Summary.Key, view: viewKey(r, src.dictionaries)}
 	e := c.entry(key)
@@ -100,7 +100,7 @@ func (c *cache) read(r plan.Read, times []int64, src *source) (*table.Table, err
 	key.steps, key.span = len(times), times[len(times)-1]-times[0]
 	key.window, key.quantile = r.Window, math.Float64bits(r.Quantile)
 	e = c.entry(key)
-	res := c.resultOf(e, times, src.versions())
+	res := c.resultOf(e, times, src.revision(src.hull))
 	res.once.Do(func() {
 		res.table, res.err = summary.Read(r, series, res.times, src)
 		c.charge(key, e, src.view.seriesBytes+int64(len(times))*(96+3*8*int64(len(series))))
@@ -108,11 +108,11 @@ func (c *cache) read(r plan.Read, times []int64, src *source) (*table.Table, err
 	return res.table, res.err
 }
 
-func (c *cache) resultOf(e *cacheEntry, times []int64, versions []uint64) *result {
+func (c *cache) resultOf(e *cacheEntry, times []int64, revision uint64) *result {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.result == nil || !slices.Equal(e.result.versions, versions) || !slices.Equal(e.result.times, times) {
-		e.result = &result{times: slices.Clone(times), versions: versions}
+	if e.result == nil || e.result.revision != revision || !slices.Equal(e.result.times, times) {
+		e.result = &result{times: slices.Clone(times), revision: revision}
 	}
 	return e.result
 }

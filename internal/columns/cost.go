@@ -10,7 +10,7 @@ import (
 
 const (
 	// paneOverhead is a pane's header and its place in a tile.
-	paneOverhead = 96
+	paneOverhead = 108
 	tileOverhead = 256
 )
 

@@ -48,6 +48,14 @@ func (s *snapshot) search(t int64) (int, bool) {
 	return slices.BinarySearchFunc(s.tiles, t, func(tl *tile, t int64) int { return cmp.Compare(tl.end, t) })
 }
 
+// revision rises whenever a pane in span is put. Puts take their versions in the order that they are published.
+func (s *snapshot) revision(span pane.Span) (revision uint64) {
+	for i, _ := s.search(span.From); i < len(s.tiles) && s.tiles[i].panes[0].time <= span.To; i++ {
+		revision = max(revision, s.tiles[i].revision(span))
+	}
+	return revision
+}
+
 func (s *snapshot) measure() {
 	seen := map[*dictionary]bool{}
 	for _, t := range s.tiles {

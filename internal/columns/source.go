@@ -18,6 +18,8 @@ type source struct {
 	dictionaries []*dictionary
 	dictionaryOf []int
 	view         *view
+	// hull spans the panes that the read needs.
+	hull pane.Span
 }
 
 func newSource(snap *snapshot, r plan.Read, times []int64) (*source, error) {
@@ -44,7 +46,7 @@ func newSource(snap *snapshot, r plan.Read, times []int64) (*source, error) {
 	}
 	first, _ := snap.search(s.Grid.Next(hull.From - 1))
 	last, _ := snap.search(hull.To)
-	src.tiles = snap.tiles[first : last+1]
+	src.hull, src.tiles = hull, snap.tiles[first:last+1]
 	src.dictionaryOf = make([]int, len(src.tiles))
 	for i, t := range slices.Backward(src.tiles) {
 		at := slices.Index(src.dictionaries, t.dictionary)
@@ -68,14 +70,6 @@ func firstReaching(spans pane.Spans, t int64) (pane.Span, bool) {
 func covers(spans pane.Spans, span pane.Span) bool {
 	s, ok := firstReaching(spans, span.To)
 	return ok && s.From <= span.From
-}
-
-func (s *source) versions() []uint64 {
-	versions := make([]uint64, len(s.tiles))
-	for i, t := range s.tiles {
-		versions[i] = t.version
-	}
-	return versions
 }
 
 func (s *source) Pane(t int64) (summary.Pane, summary.Mapping) {

@@ -97,6 +97,15 @@ func (st *Store) Read(r plan.Read, times []int64) (*table.Table, error) {
 	return st.cache.read(r, times, src)
 }
 
+// Revision returns a number that rises whenever a pane in span is put, and that no other summary ever has.
+// It is 0 if the span has no panes.
+func (st *Store) Revision(key pane.Key, span pane.Span) uint64 {
+	if sh := st.shelf(key); sh != nil {
+		return sh.snapshot.Load().revision(span)
+	}
+	return 0
+}
+
 // Trim forgets the panes of s before a time.
 func (st *Store) Trim(s *plan.Summary, before int64) { st.loaded(s).trim(before) }
 

@@ -36,6 +36,8 @@ func ceil(t, width int64) int64 { return pane.Grid{width}.Next(t - 1) }
 type timed struct {
 	time int64
 	pane *summary.Pane
+	// version is that of the tile in which a pane was set.
+	version uint64
 }
 
 // timeline is in order of time.
@@ -53,15 +55,15 @@ func (l timeline) within(after, through int64) timeline {
 }
 
 // set replaces the entry at t, or removes it if p is nil.
-func (l timeline) set(t int64, p *summary.Pane) timeline {
+func (l timeline) set(t int64, p *summary.Pane, version uint64) timeline {
 	at, found := l.search(t)
 	switch {
 	case found && p == nil:
 		return slices.Delete(l, at, at+1)
 	case found:
-		l[at].pane = p
+		l[at] = timed{t, p, version}
 	case p != nil:
-		return slices.Insert(l, at, timed{t, p})
+		return slices.Insert(l, at, timed{t, p, version})
 	}
 	return l
 }
@@ -100,11 +102,22 @@ func (t *tile) clone() *tile {
 }
 
 func (t *tile) set(time int64, p summary.Pane) {
-	t.panes = t.panes.set(time, &p)
+	t.panes = t.panes.set(time, &p, t.version)
 	t.used = append(t.used, make([]uint64, len(t.dictionary.keys)/64+1-len(t.used))...)
 	for key := range p.Present() {
 		t.used[key/64] |= 1 << (key % 64)
 	}
+}
+
+// revision returns 0 if no pane is in span, and otherwise a version that rises whenever one of them is set.
+func (t *tile) revision(span pane.Span) (revision uint64) {
+	if span.From <= t.panes[0].time && t.end <= span.To {
+		return t.version
+	}
+	for _, e := range t.panes.within(span.From-1, span.To) {
+		revision = max(revision, e.version)
+	}
+	return revision
 }
 
 // lends reports whether a neighbouring tile should share the dictionary. One with many keys that are no
@@ -125,7 +138,7 @@ func (t *tile) rollUp(s *plan.Summary, changed []int64) {
 			if i > 0 && ceil(changed[i-1], width) == end {
 				continue
 			}
-			t.rollUps[level] = t.rollUps[level].set(end, nil)
+			t.rollUps[level] = t.rollUps[level].set(end, nil, 0)
 			held := t.panes.within(end-width, end)
 			if len(held) < 2 || len(held) < len(s.Grid.Times(pane.Span{From: end - width + 1, To: end})) ||
 				slices.ContainsFunc(held, func(e timed) bool { return e.pane.Undecided() }) {
@@ -134,7 +147,7 @@ func (t *tile) rollUp(s *plan.Summary, changed []int64) {
 			var panes []summary.Pane
 			t.cover(level-1, end-width, end, func(p summary.Pane) { panes = append(panes, p) })
 			merged := summary.RollUp(s, panes, len(t.dictionary.keys))
-			t.rollUps[level] = t.rollUps[level].set(end, &merged)
+			t.rollUps[level] = t.rollUps[level].set(end, &merged, 0)
 		}
 	}
 }

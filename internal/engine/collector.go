@@ -34,6 +34,8 @@ const (
 type Store interface {
 	Put(s *plan.Summary, parts [][]*summary.Block) error
 	Read(r plan.Read, times []int64) (*table.Table, error)
+	Revision(pane.Key, pane.Span) uint64
+	CacheBytes() int64
 	Load(s *plan.Summary) pane.Spans
 	Flush() error
 	Trim(s *plan.Summary, before int64)

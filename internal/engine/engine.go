@@ -39,7 +39,7 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw *raw
 	if err != nil {
 		return err
 	}
-	store.LimitCache(int64(cfg.Memory) / 16)
+	store.LimitCache(int64(cfg.Memory) / 64)
 	e := New(n, Env{
 		Follower:   catalog.NewFollower(controller, raw, statefile.File[catalog.State](filepath.Join(n.Dir, "catalog")), n.Log),
 		Raw:        raw,
@@ -88,7 +88,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			follower:    env.Follower,
 			router:      pull.NewRouter(n.Transport, env.Follower.Catalog),
 			store:       env.Store,
-			pool:        pull.NewPool(int64(cfg.Memory)/8, pull.Recent),
+			pool:        pull.NewPool(int64(cfg.Memory)/16, pull.Recent),
 			clock:       newClock(env.Clock),
 			log:         n.Log,
 			hurry:       make(chan struct{}, 1),
@@ -97,6 +97,8 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			shards:      map[int]*shard{},
 		},
 	}
+	// With the store's cache, that is a sixteenth of the budget.
+	cfg.Limits.CacheBytes = int(cfg.Memory) / 64 * 3
 	e.Queries = query.New(e, env.Raw, cfg.Limits, n.Metrics)
 	e.restore(env.Checkpoint)
 	e.servePeers(n.Peers)
@@ -129,7 +131,7 @@ func (e *Engine) Active() *plan.Plan {
 func (e *Engine) Now() time.Time { return e.clock.now() }
 
 func (e *Engine) report() control.NodeReport {
-	report := control.NodeReport{Node: e.self, Memory: e.pool.Used()}
+	report := control.NodeReport{Node: e.self, Memory: e.pool.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	if e.vouched > 0 {

@@ -26,6 +26,7 @@ var (
 func (e *Engine) servePeers(s wire.Server) {
 	holdingMethod.Handle(s, func(_ context.Context, key pane.Key) (holding, error) { return e.holding(key) })
 	readMethod.Handle(s, e.read)
+	s.Serve(answerMethod, e.answer)
 	waitMethod.Handle(s, func(ctx context.Context, _ wire.Empty) (uint64, error) { return e.waitHere(ctx) })
 	fallbacksMethod.Handle(s, func(context.Context, wire.Empty) ([]query.Fallback, error) { return e.Queries.Fallbacks(), nil })
 }

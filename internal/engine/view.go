@@ -37,47 +37,19 @@ func (e *Engine) Open(ctx context.Context, s *plan.Summary) (query.View, error) 
 
 // openRemote returns the first ready copy on another engine, or else any, or nil.
 // With a copy of its own to fall back on, the engine waits only briefly.
-func (e *Engine) openRemote(ctx context.Context, s *plan.Summary, haveOwn bool) (best *remoteView) {
-	holders := e.otherHolders(s)
-	patience := time.Second
+func (e *Engine) openRemote(ctx context.Context, s *plan.Summary, haveOwn bool) *remoteView {
+	h := hedge{after: hedgeAfter, patience: time.Second}
 	if haveOwn {
-		patience = 3 * hedgeAfter
+		h.patience = 3 * hedgeAfter
 	}
-	// The calls outlive the wait, which is how a silent peer comes to be known as down.
-	calls, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Second)
-	giveUp := time.After(patience)
-	views := make(chan *remoteView, len(holders))
-	asked, answered := 0, 0
-	defer func() {
-		if answered == asked {
-			cancel()
+	view, _ := ask(ctx, h, e.otherHolders(s), func(ctx context.Context, peer wire.Peer) (*remoteView, error) {
+		held, err := holdingMethod.Call(ctx, e.peers, peer, s.Key)
+		if err != nil {
+			return nil, err
 		}
-	}()
-	for answered < len(holders) {
-		if asked < len(holders) {
-			go func(peer wire.Peer) {
-				held, err := holdingMethod.Call(calls, e.peers, peer, s.Key)
-				if err != nil {
-					views <- nil
-					return
-				}
-				views <- &remoteView{e, peer, held}
-			}(holders[asked])
-			asked++
-		}
-		select {
-		case view := <-views:
-			if answered++; view != nil {
-				if best = view; view.held.Ready {
-					return best
-				}
-			}
-		case <-time.After(hedgeAfter):
-		case <-giveUp:
-			return best
-		}
-	}
-	return best
+		return &remoteView{e, peer, held}, nil
+	}, func(v *remoteView) bool { return v.held.Ready })
+	return view
 }
 
 // otherHolders lists the other engines with a copy: own region first, and those that seem down last.
@@ -113,6 +85,8 @@ func (v localView) Read(_ context.Context, read plan.Read, times []int64) (*tabl
 	return v.store.Read(read, times)
 }
 
+func (v localView) Revision(key pane.Key, span pane.Span) uint64 { return v.store.Revision(key, span) }
+
 type remoteView struct {
 	engine *Engine
 	peer   wire.Peer
@@ -121,15 +95,13 @@ type remoteView struct {
 
 func (v *remoteView) Coverage() pane.Coverage { return v.held.Coverage }
 
-// Read asks the engine whose coverage was taken, and if that has just failed, the others.
+// Read asks the engine whose coverage was taken, and if that is slow or has just failed, the others.
 func (v *remoteView) Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error) {
 	request := newReadRequest(read, times, v.held.Coverage)
-	reply, err := readMethod.Call(ctx, v.engine.peers, v.peer, request)
-	for _, peer := range v.engine.otherHolders(read.Summary) {
-		if err != nil && peer != v.peer {
-			reply, err = readMethod.Call(ctx, v.engine.peers, peer, request)
-		}
-	}
+	others := slices.DeleteFunc(v.engine.otherHolders(read.Summary), func(p wire.Peer) bool { return p == v.peer })
+	reply, err := ask(ctx, hedge{after: hedgeWorkAfter}, slices.Insert(others, 0, v.peer), func(ctx context.Context, peer wire.Peer) (readReply, error) {
+		return readMethod.Call(ctx, v.engine.peers, peer, request)
+	}, nil)
 	if err != nil {
 		return nil, err
 	}

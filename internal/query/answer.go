@@ -35,9 +35,20 @@ type Request struct {
 	Lookback time.Duration
 }
 
+// MaxSteps is the most steps that a range may have after its first, as in Prometheus.
+const MaxSteps = 11_000
+
+// Validate refuses times that no caller of the API could have asked for.
+func (r Request) Validate() error {
+	if length := r.End - r.Start; r.End < r.Start || length < 0 || r.Step < 0 || r.Step == 0 && length > 0 || r.Step > 0 && length/r.Step > MaxSteps {
+		return failf(Invalid, "no query goes from %d to %d in steps of %d", r.Start, r.End, r.Step)
+	}
+	return nil
+}
+
 // Answer is a result and the promises that come with it. Times are Unix milliseconds.
 type Answer struct {
-	// Value is one of package promql's values, or *Columns. It is valid until Close.
+	// Value is one of package promql's values, *Columns or *render.Text. It is valid until Close.
 	Value       parser.Value
 	Annotations annotations.Annotations
 

@@ -70,7 +70,7 @@ func BenchmarkAboveLeaves(b *testing.B) {
 				q.Close()
 			}
 		})
-		for name, bytes := range map[string]int{"kernels": layoutBytes, "kernels-uncached": 0} {
+		for name, bytes := range map[string]int{"kernels": 128 << 20, "kernels-uncached": 0} {
 			b.Run(c.name+"/"+name, func(b *testing.B) {
 				e := New(nil, nil, Limits{}, nil)
 				e.layouts = kernel.NewLayouts(bytes)

@@ -1,6 +1,9 @@
 package query
 
 import (
+	"crypto/sha256"
+	"sync/atomic"
+
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/fragment"
@@ -8,21 +11,19 @@ import (
 	"github.com/pellucid-freight/terrace/internal/query/memo"
 )
 
-// bindingBytes bounds the cache of bound queries, which then holds some thousands.
-const bindingBytes = 32 << 20
-
 // generation is what is kept about the active plan. It goes when another becomes active.
 type generation struct {
 	plan     *plan.Plan
 	index    *fragment.Index
 	bindings *memo.Cache[bindingKey, *bound]
+	parts    *memo.Cache[partKey, part]
 }
 
 // generationOf returns the state for p, which may be nil. Two requests may both make it, and either's will do.
 func (e *Engine) generationOf(p *plan.Plan) *generation {
 	g := e.generation.Load()
 	if g == nil || g.plan != p {
-		g = &generation{p, fragment.NewIndex(p), memo.New[bindingKey, *bound](bindingBytes)}
+		g = &generation{p, fragment.NewIndex(p), memo.New[bindingKey, *bound](e.limits.bindingBytes()), memo.New[partKey, part](e.limits.partBytes())}
 		e.generation.Store(g)
 	}
 	return g
@@ -42,6 +43,11 @@ type bound struct {
 	// whole is the query as raw evaluates it, over any part of the request's range.
 	whole parser.Expr
 	fragment.Binding
+	// digest stands for the query's text. If pinned, the trees are right for one range only.
+	digest [sha256.Size]byte
+	pinned bool
+	// plainUntil is when a request may next try for a *render.Text.
+	plainUntil atomic.Int64
 }
 
 const minute = 60_000
@@ -67,7 +73,8 @@ func (g *generation) bind(text string, s steps, now int64) (*bound, error) {
 			return nil, err
 		}
 	}
-	b := &bound{expr, g.index.Bind(expr, fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute})}
+	b := &bound{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
+	b.Binding = g.index.Bind(expr, fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute})
 	if len(b.Leaves) > 0 && contains(b.Expr, func(node parser.Node) bool {
 		_, subquery := node.(*parser.SubqueryExpr)
 		return subquery && contains(node, isLeaf)

@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/query/render"
 	"github.com/pellucid-freight/terrace/internal/table"
 )
 
@@ -29,24 +30,27 @@ func (c *Columns) String() string { return Plain(c).String() }
 
 // Plain returns an answer's value as one of package promql's.
 func Plain(v parser.Value) parser.Value {
-	c, ok := v.(*Columns)
-	if !ok {
+	var matrix promql.Matrix
+	switch c := v.(type) {
+	case *render.Text:
+		matrix = c.Matrix()
+	case *Columns:
+		matrix = make(promql.Matrix, len(c.Rows))
+		for i, row := range c.Rows {
+			matrix[i] = seriesOf(c.Table, int(row))
+		}
+	default:
 		return v
 	}
-	matrix := make(promql.Matrix, len(c.Rows))
-	for i, row := range c.Rows {
-		matrix[i] = seriesOf(c.Table, int(row))
-	}
-	if !c.Instant {
+	if v.Type() == parser.ValueTypeMatrix {
 		return matrix
 	}
 	vector := make(promql.Vector, len(matrix))
 	for i, s := range matrix {
-		vector[i] = promql.Sample{Metric: s.Metric, T: c.Table.Times[0]}
-		if len(s.Floats) > 0 {
-			vector[i].F = s.Floats[0].F
+		if vector[i].Metric = s.Metric; len(s.Floats) > 0 {
+			vector[i].T, vector[i].F = s.Floats[0].T, s.Floats[0].F
 		} else {
-			vector[i].H = s.Histograms[0].H
+			vector[i].T, vector[i].H = s.Histograms[0].T, s.Histograms[0].H
 		}
 	}
 	return vector

@@ -36,20 +36,19 @@ type View interface {
 	Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error)
 }
 
-// layoutBytes bounds what the kernels remember about labels.
-const layoutBytes = 128 << 20
-
 // Engine answers queries. It is safe for concurrent use.
 type Engine struct {
-	summaries           Summaries
-	raw                 watcher
-	limits              Limits
-	engine              *promql.Engine
-	rawGate, lookupGate *gate
-	generation          atomic.Pointer[generation]
-	layouts             *kernel.Layouts
-	fallbacks           fallbacks
-	durations           *prometheus.HistogramVec
+	summaries                     Summaries
+	raw                           watcher
+	limits                        Limits
+	engine                        *promql.Engine
+	rawGate, lookupGate           *gate
+	plannedGate                   *gate
+	generation                    atomic.Pointer[generation]
+	layouts                       *kernel.Layouts
+	fallbacks                     fallbacks
+	durations                     *prometheus.HistogramVec
+	recalled, rendered, forwarded prometheus.Counter
 }
 
 // New returns an engine. With nil summaries it answers only from raw. The registerer may be nil too.
@@ -57,20 +56,26 @@ func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer p
 	limits = limits.withDefaults(summaries != nil)
 	metrics := promauto.With(registerer)
 	e := &Engine{
-		summaries:  summaries,
-		raw:        watcher{store: raw},
-		limits:     limits,
-		engine:     dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
-		rawGate:    newGate(limits.RawConcurrency, limits.RawQueue),
-		lookupGate: newGate(lookupConcurrency, limits.RawQueue),
-		layouts:    kernel.NewLayouts(layoutBytes),
-		fallbacks:  fallbacks{byQuery: memo.New[string, Fallback](fallbackBytes)},
+		summaries:   summaries,
+		raw:         watcher{store: raw},
+		limits:      limits,
+		engine:      dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
+		rawGate:     newGate(limits.RawConcurrency, limits.RawQueue),
+		lookupGate:  newGate(lookupConcurrency, limits.RawQueue),
+		plannedGate: newPlannedGate(),
+		layouts:     kernel.NewLayouts(limits.layoutBytes()),
+		fallbacks:   fallbacks{byQuery: memo.New[string, Fallback](fallbackBytes)},
 		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "terrace_query_duration_seconds",
 			Help:    "Time to compute an answer, by its source: summary, mixed, raw, or failed.",
 			Buckets: []float64{.001, .003, .01, .03, .1, .3, 1, 3, 10, 30},
 		}, []string{"source"}),
 	}
+	parts := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "terrace_query_parts_total", Help: "Parts of results, by whether they were recalled from the cache or rendered.",
+	}, []string{"how"})
+	e.recalled, e.rendered = parts.WithLabelValues("recalled"), parts.WithLabelValues("rendered")
+	e.forwarded = metrics.NewCounter(prometheus.CounterOpts{Name: "terrace_query_forwarded_total", Help: "Queries that another engine answered."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_query_raw_running", Help: "Queries that are reading the raw store."},
 		func() float64 { return float64(len(e.rawGate.slots)) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_query_raw_waiting", Help: "Queries that are waiting to read the raw store."},
@@ -91,15 +96,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	began := time.Now()
 	ctx, reader := e.begin(ctx, e.rawGate)
 	defer reader.close()
-	r := &request{
-		Engine:  e,
-		Request: req,
-		asked:   steps{req.Start, req.End, req.Step},
-		arrival: e.Now().UnixMilli(),
-		reader:  reader,
-		answer:  &Answer{},
-	}
-	r.restart()
+	r := e.newRequest(req, reader)
 	err := blame(ctx, r.run(ctx))
 	r.record(time.Since(began), err)
 	if err == nil {
@@ -110,6 +107,21 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 		err = fmt.Errorf("%w. Raw was needed because %s", err, reason)
 	}
 	return nil, err
+}
+
+func (e *Engine) newRequest(req Request, reader *rawReader) *request {
+	r := &request{Engine: e, Request: req, asked: steps{req.Start, req.End, req.Step}, arrival: e.Now().UnixMilli(), reader: reader, answer: &Answer{}}
+	r.restart()
+	return r
+}
+
+// CacheBytes returns the memory that is held to speed up later queries. Limits.CacheBytes caps it.
+func (e *Engine) CacheBytes() int64 {
+	bytes := e.layouts.Bytes()
+	if g := e.generation.Load(); g != nil {
+		bytes += g.bindings.Bytes() + g.parts.Bytes()
+	}
+	return int64(bytes)
 }
 
 func (r *request) record(took time.Duration, err error) {

@@ -17,6 +17,8 @@ type Limits struct {
 	RawQueue       int           `name:"query-raw-queue" help:"Raw queries that may wait for their turn (default 1024)."`
 	RawSeries      int64         `name:"query-raw-max-series" help:"Series that one query may fetch from the raw store (default 2 million)."`
 	RawSamples     int64         `name:"query-raw-max-samples" help:"Samples that one query may fetch from the raw store (default 1 billion)."`
+	// CacheBytes is the share of the node's memory budget that may be kept to speed up later queries.
+	CacheBytes int `kong:"-"`
 }
 
 // Validate refuses limits that make no sense.
@@ -43,18 +45,36 @@ func (l Limits) withDefaults(besideSummaries bool) Limits {
 		RawQueue:       cmp.Or(l.RawQueue, 1024),
 		RawSeries:      cmp.Or(l.RawSeries, 2_000_000),
 		RawSamples:     cmp.Or(l.RawSamples, 1_000_000_000),
+		CacheBytes:     cmp.Or(l.CacheBytes, 512<<20),
 	}
 }
 
+// These divide CacheBytes among bound queries, what kernels remember about labels, and rendered results.
+func (l Limits) bindingBytes() int { return l.CacheBytes / 16 }
+func (l Limits) layoutBytes() int  { return l.CacheBytes / 16 * 3 }
+func (l Limits) partBytes() int    { return l.CacheBytes / 16 * 12 }
+
 // gate lets a few callers in, queues some more in order of arrival, and refuses the rest at once.
 type gate struct {
-	slots   chan struct{}
-	queue   int64
-	waiting atomic.Int64
+	// doing and remedy complete a refusal.
+	doing, remedy string
+	slots         chan struct{}
+	queue         int64
+	waiting       atomic.Int64
 }
 
 func newGate(concurrency, queue int) *gate {
-	return &gate{slots: make(chan struct{}, concurrency), queue: int64(queue)}
+	return &gate{doing: "reading the raw store", remedy: "add the busiest queries to the plan", slots: make(chan struct{}, concurrency), queue: int64(queue)}
+}
+
+// plannedQueue is how many evaluations from summaries may wait: some seconds' worth.
+const plannedQueue = 4096
+
+// newPlannedGate bounds the tables that are in memory at once. Answers that are already rendered pass it by.
+func newPlannedGate() *gate {
+	g := newGate(max(8, 2*runtime.GOMAXPROCS(0)), plannedQueue)
+	g.doing, g.remedy = "being evaluated from summaries", "add engines"
+	return g
 }
 
 // enter takes a slot, which the caller must give back with leave.
@@ -66,8 +86,7 @@ func (g *gate) enter(ctx context.Context) error {
 	}
 	defer g.waiting.Add(-1)
 	if g.waiting.Add(1) > g.queue {
-		return failf(Unavailable, "%d requests are reading the raw store and %d more are waiting: try again shortly, "+
-			"or add the busiest queries to the plan", cap(g.slots), g.queue)
+		return failf(Unavailable, "%d requests are %s and %d more are waiting: try again shortly, or %s", cap(g.slots), g.doing, g.queue, g.remedy)
 	}
 	select {
 	case g.slots <- struct{}{}:

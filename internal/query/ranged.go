@@ -38,6 +38,8 @@ func (r *request) ranged(ctx context.Context) error {
 			return unserved{reason}
 		}
 		closeGaps(fromRaw)
+	} else if done, err := r.recall(ctx, s.slice(0, len(fromRaw))); done || err != nil || r.fromPeer {
+		return err
 	}
 
 	served := runsOf(fromRaw, false)

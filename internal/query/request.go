@@ -25,6 +25,8 @@ type request struct {
 	arrival int64
 	reader  *rawReader
 	answer  *Answer
+	// fromPeer is set if another engine forwarded the request.
+	fromPeer bool
 
 	// These are set once the query is bound to the active plan.
 	active *generation
@@ -109,6 +111,9 @@ func (r *request) trySummaries(ctx context.Context) error {
 	if len(r.bound.Leaves) == 0 || r.bound.Raw && r.Source == FromSummary {
 		return unserved{r.bound.Reason}
 	}
+	if r.forward(ctx, r.bound.Leaves) {
+		return nil
+	}
 	if err := r.open(ctx, r.bound.Leaves, r.arrival-r.MaxLag.Milliseconds()); err != nil {
 		return cmp.Or[error](ctx.Err(), unserved{err.Error()})
 	}
@@ -152,6 +157,10 @@ func (r *request) instant(ctx context.Context) error {
 			t, agreed = newest, 1
 		}
 	}
+	r.answer.EvaluatedAt = t
+	if done, err := r.recall(ctx, steps{t, t, 0}); done || err != nil || r.fromPeer {
+		return err
+	}
 	p, err := r.evaluate(ctx, steps{t, t, 0})
 	if err != nil {
 		return err
@@ -159,7 +168,6 @@ func (r *request) instant(ctx context.Context) error {
 	if p.run.Undecided != nil {
 		return unserved{p.run.Why}
 	}
-	r.answer.EvaluatedAt = t
 	r.answer.Value, err = r.take(p, nil)
 	return err
 }
@@ -174,6 +182,13 @@ type piece struct {
 
 // evaluate reads the leaves at steps that they all hold, and evaluates what is above them.
 func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
+	// A query that may wait for raw takes no place from those that never do.
+	if !r.bound.Raw {
+		if err := r.plannedGate.enter(ctx); err != nil {
+			return nil, err
+		}
+		defer r.plannedGate.leave()
+	}
 	run := kernel.NewRun(r.layouts, s.times(0), r.limits.Points)
 	r.answer.cleanups = append(r.answer.cleanups, run.Release)
 	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves))}}
@@ -233,12 +248,8 @@ func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
 			worst = max(worst, p.errors[i])
 		}
 	}
-	a.RelativeError = max(a.RelativeError, min(roundUp(worst), r.bound.Target))
 	a.Annotations.Merge(p.run.Annotations)
-	for i := range r.leaves {
-		asOf, _ := r.leaves[i].asOf(p.steps.start, p.steps.end)
-		a.AsOf = min(a.AsOf, asOf)
-	}
+	r.weaken(p.steps, worst)
 
 	c := &Columns{Table: t, Rows: p.run.Rows(t, !p.ordered(r.bound.Expr)), Instant: r.Step == 0}
 	switch {
@@ -250,6 +261,16 @@ func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
 		return Plain(c), nil
 	}
 	return c, nil
+}
+
+// weaken makes the answer's promises cover steps from summaries, whose largest relative error is worst.
+func (r *request) weaken(s steps, worst float64) {
+	a := r.answer
+	a.RelativeError = max(a.RelativeError, min(roundUp(worst), r.bound.Target))
+	for i := range r.leaves {
+		asOf, _ := r.leaves[i].asOf(s.start, s.end)
+		a.AsOf = min(a.AsOf, asOf)
+	}
 }
 
 // roundUp returns a slightly larger error with six decimals, which is easier to read, and leaves room

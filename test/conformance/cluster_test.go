@@ -231,6 +231,8 @@ func (v view) Coverage() pane.Coverage {
 	return pane.Coverage{Runs: []pane.Run{{Spans: v.held[v.summary.Key], AsOf: v.now}}}
 }
 
+func (v view) Revision(key pane.Key, span pane.Span) uint64 { return v.store.Revision(key, span) }
+
 func (v view) Read(_ context.Context, read plan.Read, times []int64) (*table.Table, error) {
 	t, err := v.store.Read(read, times)
 	if err != nil {

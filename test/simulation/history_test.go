@@ -12,7 +12,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/query"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/table"
 )
 
 // Each host has one series with a sample every ten seconds. Among the samples of a service in any minute,
@@ -171,7 +170,7 @@ type point struct {
 
 func points(a *query.Answer) map[point]float64 {
 	got := map[point]float64{}
-	switch v := a.Value.(type) {
+	switch v := query.Plain(a.Value).(type) {
 	case promql.Vector:
 		for _, s := range v {
 			got[point{s.Metric.Get("service"), s.T}] += s.F
@@ -180,14 +179,6 @@ func points(a *query.Answer) map[point]float64 {
 		for _, s := range v {
 			for _, p := range s.Floats {
 				got[point{s.Metric.Get("service"), p.T}] += p.F
-			}
-		}
-	case *query.Columns:
-		for i, column := range v.Table.Values {
-			for _, row := range v.Rows {
-				if int(row) < len(column) && !table.IsAbsent(column[row]) {
-					got[point{v.Table.Series[row].Get("service"), v.Table.Times[i]}] += column[row]
-				}
 			}
 		}
 	}

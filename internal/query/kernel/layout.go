@@ -23,6 +23,9 @@ type Layouts struct {
 // NewLayouts returns a cache of about so many bytes. It is safe for concurrent use.
 func NewLayouts(bytes int) *Layouts { return &Layouts{memo.New[layoutKey, *layout](bytes)} }
 
+// Bytes returns about how much the cache holds.
+func (l *Layouts) Bytes() int { return l.cache.Bytes() }
+
 // layout is how a result's series come from its operands'. Each kernel says what the indexes mean.
 type layout struct {
 	series      []labels.Labels

@@ -62,3 +62,10 @@ func (c *Cache[K, V]) Values() []V {
 	}
 	return values
 }
+
+// Bytes returns what the entries hold.
+func (c *Cache[K, V]) Bytes() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.used
+}

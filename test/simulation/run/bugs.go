@@ -26,6 +26,9 @@ var bugs = []struct {
 		"internal/aggregator/shard.go", "children[i] = s.fetchOf(c)",
 		"if children[i] = s.fetchOf(c); c.owner != nil && c.owner.late { children = append(children, children[i]) }",
 	}}},
+	{"a rendered result outlives a repair of its panes", []edit{{
+		"internal/query/recall.go", " && slices.Equal(held.revisions, want.revisions) {", " {",
+	}}},
 	{"a late agent is left out", []edit{{
 		"internal/aggregator/shard.go", "	return pull.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)",
 		`if i := slices.IndexFunc(s.view.contributors, func(c *contributor) bool { return c.owner != nil && c.owner.late }); i >= 0 {

@@ -1,4 +1,4 @@
-package api
+package render
 
 import (
 	"encoding/binary"
@@ -8,8 +8,8 @@ import (
 	"strconv"
 )
 
-// appendTime appends milliseconds as seconds, with three decimals or none.
-func appendTime(buf []byte, t int64) []byte {
+// AppendTime appends milliseconds as seconds, with three decimals or none.
+func AppendTime(buf []byte, t int64) []byte {
 	if t < 0 {
 		buf, t = append(buf, '-'), -t
 	}
@@ -20,8 +20,8 @@ func appendTime(buf []byte, t int64) []byte {
 	return buf
 }
 
-// appendFloat appends the shortest text that reads back as v, in the form that Prometheus chooses.
-func appendFloat(buf []byte, v float64) []byte {
+// AppendFloat appends the shortest text that reads back as v, in the form that Prometheus chooses.
+func AppendFloat(buf []byte, v float64) []byte {
 	size := math.Abs(v)
 	if size >= 1e-6 && size < 1<<52 {
 		if whole := int64(v); float64(whole) == v {

@@ -1,4 +1,4 @@
-package api
+package render
 
 import (
 	"math"
@@ -13,7 +13,7 @@ func checkFloat(t *testing.T, v float64) {
 		format = 'e'
 	}
 	var got, want [64]byte
-	if got, want := appendFloat(got[:0], v), strconv.AppendFloat(want[:0], v, format, -1, 64); string(got) != string(want) {
+	if got, want := AppendFloat(got[:0], v), strconv.AppendFloat(want[:0], v, format, -1, 64); string(got) != string(want) {
 		t.Fatalf("%x is written %s, want %s", v, string(got), string(want))
 	}
 }
@@ -49,7 +49,7 @@ func BenchmarkFloat(b *testing.B) {
 	}
 	for name, write := range map[string]func([]byte, float64) []byte{
 		"strconv": func(buf []byte, v float64) []byte { return strconv.AppendFloat(buf, v, 'f', -1, 64) },
-		"ours":    appendFloat,
+		"ours":    AppendFloat,
 	} {
 		b.Run(name, func(b *testing.B) {
 			buf := make([]byte, 0, 64)
