@@ -82,6 +82,9 @@ func (m Model) Host(number int) *Host {
 			lives:    newCycle(r.sub("life"), h.Clock, 30*time.Minute, 6*time.Hour),
 			restarts: newCycle(r.sub("restart"), h.Clock, 20*time.Minute, 12*time.Hour),
 		}
+		if m.Even {
+			p.service = (number*pods + slot) % m.Services
+		}
 		p.rate = (0.5 + r.sub("rate").unit()) * (2 + 400/float64(p.service+1))
 		typical := 0.01 * math.Pow(20, dice(m.Seed).sub("latency").at(int64(p.service)).unit())
 		p.median = typical * (0.8 + 0.4*r.sub("median").unit())

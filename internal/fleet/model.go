@@ -18,6 +18,7 @@ type Model struct {
 	Series   int     `default:"1500" help:"Active series on each host, roughly."      json:"series"`
 	Services int     `default:"500"  help:"Services, whose sizes follow Zipf's law."  json:"services"`
 	Late     float64 `default:"0.01" help:"Share of hosts that send 30 to 120s late." json:"late"`
+	Even     bool    `help:"Deal the services to pods in turn, so that a small fleet has them all." json:"even,omitempty"`
 }
 
 // DefaultModel returns the fleet that the flags default to.

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +36,16 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Ask sends a request to the first engine, and reads the response into body. Like a load balancer, it tries
 // the next engine if the connection fails, and the time lost counts.
 func (c *Client) Ask(ctx context.Context, engines []string, r Request, body *bytes.Buffer) Answer {
+	return c.ask(ctx, engines, r, body)
+}
+
+// sink takes a response.
+type sink interface {
+	io.ReaderFrom
+	Reset()
+}
+
+func (c *Client) ask(ctx context.Context, engines []string, r Request, body sink) Answer {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	path, form := r.form()
@@ -58,7 +68,7 @@ func (c *Client) Ask(ctx context.Context, engines []string, r Request, body *byt
 	return a
 }
 
-func (c *Client) post(ctx context.Context, url, form string, body *bytes.Buffer) (int, error) {
+func (c *Client) post(ctx context.Context, url, form string, body sink) (int, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(form))
 	if err != nil {
 		return 0, err
@@ -94,10 +104,9 @@ func Drive(ctx context.Context, c Config, log *Log) error {
 	client := NewClient()
 	defer client.Close()
 	var (
-		random  = rand.New(rand.NewPCG(c.Seed, 0))
-		buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-		ring    = append(append([]string(nil), c.Engines...), c.Engines...)
-		start   = time.Now()
+		random = rand.New(rand.NewPCG(c.Seed, 0))
+		ring   = append(append([]string(nil), c.Engines...), c.Engines...)
+		start  = time.Now()
 	)
 	g, running := errgroup.WithContext(ctx)
 	g.SetLimit(maxInFlight)
@@ -113,10 +122,10 @@ func Drive(ctx context.Context, c Config, log *Log) error {
 			}
 		}
 		if !g.TryGo(func() error {
-			body := buffers.Get().(*bytes.Buffer)
-			defer buffers.Put(body)
+			body := &buffer{Buffer: small.get()}
+			defer body.release()
 			// A request under way when the run is stopped still gets its answer.
-			a := client.Ask(context.WithoutCancel(ctx), engines, r, body)
+			a := client.ask(context.WithoutCancel(ctx), engines, r, body)
 			a.Intended = intended
 			return log.Add(a, body.Bytes())
 		}) {

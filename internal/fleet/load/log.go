@@ -60,6 +60,9 @@ func CreateLog(dir string) (*Log, error) {
 	return &Log{dir: dir, bodies: bodies, known: map[bodyKey]Extent{}}, err
 }
 
+// Timings returns a log that keeps no bodies, and only their lengths. It cannot be saved or checked.
+func Timings() *Log { return &Log{} }
+
 // OpenLog opens a saved log for reading.
 func OpenLog(dir string) (*Log, error) {
 	file, err := os.Open(filepath.Join(dir, "answers"))
@@ -86,6 +89,13 @@ func OpenLog(dir string) (*Log, error) {
 
 // Add records an answer with its body, which it does not keep a reference to.
 func (l *Log) Add(a Answer, body []byte) error {
+	if l.bodies == nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		a.Body.Length = int64(len(body))
+		l.answers = append(l.answers, a)
+		return nil
+	}
 	key := bodyKey{xxhash.Sum64(body), len(body)}
 	l.mu.Lock()
 	extent, known := l.known[key]

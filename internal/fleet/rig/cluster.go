@@ -170,6 +170,9 @@ func (c *Cluster) Stop() error {
 	return errors.Join(err, c.exit)
 }
 
+// PID returns that of terrace up itself.
+func (c *Cluster) PID() int { return c.up.Process.Pid }
+
 // IDs returns the ids of the nodes of a role.
 func (c *Cluster) IDs(role string) (ids []string) {
 	for _, p := range c.Processes {

@@ -1,0 +1,238 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/pellucid-freight/terrace/internal/fleet/check"
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
+)
+
+// bench is one run of one row.
+type bench struct {
+	options
+	row, dir string
+	cores    cores
+
+	// background ends with the row, and its failure ends the row.
+	background *errgroup.Group
+	mu         sync.Mutex
+	systems    []*system
+	phases     []*phase
+}
+
+type draw = func(*rand.Rand, time.Time) load.Request
+
+// phase is one timed load.
+type phase struct {
+	name string
+	// rate is 0 to send each query when the last is answered.
+	rate     float64
+	duration time.Duration
+	draw     draw
+	// during runs beside the load, until its context ends. If it returns first, the load ends too.
+	during func(context.Context) error
+
+	system     *system
+	log        *load.Log
+	began, end time.Time
+	cores      float64
+}
+
+func (b *bench) do(ctx context.Context, run func(*bench, context.Context) error) error {
+	log.Printf("row %s", b.row)
+	if err := os.Mkdir(b.dir, 0o755); err != nil {
+		return err
+	}
+	running, finished := context.WithCancel(ctx)
+	b.background, running = errgroup.WithContext(running)
+	err := run(b, running)
+	finished()
+	err = errors.Join(err, b.background.Wait(), b.moveDriver(b.cores.all))
+	for _, s := range b.systems {
+		err = errors.Join(err, s.stop())
+	}
+	if err = errors.Join(err, b.report(ctx)); err != nil {
+		return err
+	}
+	return os.RemoveAll(b.dir)
+}
+
+func (b *bench) print(name, format string, args ...any) {
+	fmt.Printf("%s/%s %s\n", b.row, name, fmt.Sprintf(format, args...))
+}
+
+func (b *bench) moveDriver(set unix.CPUSet) error {
+	runtime.GOMAXPROCS(set.Count())
+	return pin(set, os.Getpid())
+}
+
+// focus gives a system's serving processes the serving cores, and moves all else away.
+func (b *bench) focus(on *system) error {
+	err := b.moveDriver(b.cores.driver)
+	for _, s := range b.systems {
+		err = errors.Join(err, pin(b.cores.rest, s.pids()...))
+	}
+	return errors.Join(err, pin(b.cores.serving, on.serving...))
+}
+
+// drive sends a load to a system. Loads with the same seed ask the same questions.
+func (b *bench) drive(ctx context.Context, s *system, p *phase, seed uint64) error {
+	if err := b.focus(s); err != nil {
+		return err
+	}
+	ctx, finished := context.WithCancel(ctx)
+	defer finished()
+	var beside errgroup.Group
+	if p.during != nil {
+		beside.Go(func() error { defer finished(); return p.during(ctx) })
+	}
+	before, _ := usage(s.serving...)
+	p.system, p.began = s, time.Now()
+	drive := load.Drive
+	if p.rate == 0 {
+		drive = inTurn
+	}
+	err := drive(ctx, load.Config{
+		Engines: []string{s.query}, PerSecond: p.rate, Duration: p.duration, Seed: seed,
+		Draw: func(random *rand.Rand, now time.Time) load.Request { return s.rewrite(p.draw(random, now)) },
+	}, p.log)
+	after, _ := usage(s.serving...)
+	p.end = time.Now()
+	p.cores = (after - before) / p.end.Sub(p.began).Seconds()
+	finished()
+	return errors.Join(err, beside.Wait())
+}
+
+// inTurn asks one query after another: at least 3, and at most 41.
+func inTurn(ctx context.Context, c load.Config, answers *load.Log) (err error) {
+	client, random := load.NewClient(), rand.New(rand.NewPCG(c.Seed, 0))
+	defer client.Close()
+	var body bytes.Buffer
+	for n, began := 0, time.Now(); err == nil && (n < 3 || n < 41 && time.Since(began) < c.Duration); n++ {
+		a := client.Ask(ctx, c.Engines, c.Draw(random, time.Now()), &body)
+		err = answers.Add(a, body.Bytes())
+	}
+	return err
+}
+
+// warm sends a load that is not timed, and is not the one that will be.
+func (b *bench) warm(ctx context.Context, s *system, rate float64, d draw) error {
+	return b.drive(ctx, s, &phase{rate: rate, duration: b.Phase / 4, draw: d, log: load.Timings()}, 0)
+}
+
+// time sends a timed load. The answers of a system with a writer's record are kept, to be checked.
+func (b *bench) time(ctx context.Context, s *system, round int, p phase) (err error) {
+	if p.log = load.Timings(); s.checked {
+		if p.log, err = load.CreateLog(filepath.Join(b.dir, "answers-"+strconv.Itoa(len(b.phases)))); err != nil {
+			return err
+		}
+	}
+	if err := b.drive(ctx, s, &p, uint64(round)<<32+uint64(len(p.name))<<16+uint64(p.rate)+1); err != nil {
+		return err
+	}
+	b.phases = append(b.phases, &p)
+	log.Printf("%s/%s, unchecked: %s", s.name, p.name, p.figures(p.log.Answers(), nil))
+	return ctx.Err()
+}
+
+// figures sums up a phase. An answer that failed, or that the checker rejected, never arrived.
+func (p *phase) figures(answers []load.Answer, rejected map[*load.Answer]bool) string {
+	latencies, bad := make([]float64, len(answers)), 0
+	for i := range answers {
+		a := &answers[i]
+		if latencies[i] = float64(a.Ended-a.Intended) / 1000; a.Status != http.StatusOK || rejected[a] {
+			latencies[i] = math.Inf(1)
+			bad++
+		}
+	}
+	return fmt.Sprintf("p50=%.1f p99=%.1f max=%.0f cores=%.2f n=%d bad=%d",
+		percentile(latencies, 50), percentile(latencies, 99), percentile(latencies, 100), p.cores, len(answers), bad)
+}
+
+// percentile sorts values, and takes the nearest rank.
+func percentile(values []float64, percent int) float64 {
+	if slices.Sort(values); len(values) == 0 {
+		return math.NaN()
+	}
+	return values[(len(values)*percent+99)/100-1]
+}
+
+// report checks Terrace's answers and prints every phase. It fails unless all of those were right.
+func (b *bench) report(ctx context.Context) (failure error) {
+	rejected, notes := map[*load.Answer]bool{}, map[*phase]string{}
+	for _, s := range b.systems {
+		phases := slices.DeleteFunc(slices.Clone(b.phases), func(p *phase) bool { return p.system != s })
+		if !s.checked || len(phases) == 0 {
+			continue
+		}
+		var logs []*load.Log
+		for _, p := range phases {
+			logs = append(logs, p.log)
+			defer p.log.Close()
+		}
+		log.Printf("checking the answers of %s", s.name)
+		all, err := s.check(ctx, logs)
+		if err != nil {
+			return err
+		}
+		for _, r := range all.Results {
+			rejected[r.Answer] = r.Verdict != check.Right
+		}
+		for _, p := range phases {
+			part := check.Summarize(slices.DeleteFunc(slices.Clone(all.Results), func(r *check.Result) bool {
+				return r.Intended < p.began.UnixMicro() || r.Intended > p.end.UnixMicro()
+			}))
+			notes[p] = fmt.Sprintf(" lag=%.0fs", part.Lag.P99/1000)
+			if other := part.Verdicts[check.Right] - part.FromSummaries; other > 0 {
+				notes[p] += fmt.Sprintf(" raw=%d", other)
+			}
+			if err := os.WriteFile(filepath.Join(b.dir, fmt.Sprintf("%s-%s.txt", s.name, p.name)), []byte(part.String()), 0o644); err != nil {
+				return err
+			}
+		}
+		if !all.AllRight() {
+			log.Print(all)
+			failure = fmt.Errorf("not every answer of %s was right", s.name)
+		}
+	}
+	for _, p := range b.phases {
+		b.print(p.system.name+"/"+p.name, "%s%s", p.figures(p.log.Answers(), rejected), notes[p])
+	}
+	return failure
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func (b *bench) warmAndTime(ctx context.Context, s *system, round int, p phase) error {
+	if round == 0 {
+		if err := b.warm(ctx, s, p.rate, p.draw); err != nil {
+			return err
+		}
+	}
+	return b.time(ctx, s, round, p)
+}

@@ -1,0 +1,80 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"os"
+	"runtime"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// cores divides the machine. The process under test has a quarter to itself, and so has the query driver.
+// Agents, aggregators, rule evaluation and the systems that are not being timed share the rest.
+type cores struct{ all, serving, driver, rest unix.CPUSet }
+
+func splitCores() (c cores, err error) {
+	if err := unix.SchedGetaffinity(0, &c.all); err != nil {
+		return c, err
+	}
+	n := c.all.Count()
+	if n < 4 {
+		return c, errors.New("the comparison needs at least 4 cores, and is sized for 32")
+	}
+	for cpu, seen := 0, 0; seen < n; cpu++ {
+		if c.all.IsSet(cpu) {
+			[...]*unix.CPUSet{&c.serving, &c.driver, &c.rest}[min(2, seen/(n/4))].Set(cpu)
+			seen++
+		}
+	}
+	return c, nil
+}
+
+// pin moves every thread of some processes. One that has ended is passed over.
+func pin(set unix.CPUSet, pids ...int) error {
+	// The second pass catches threads that began during the first.
+	for range 2 {
+		for _, pid := range pids {
+			threads, err := procfs.AllThreads(pid)
+			if err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+			for _, thread := range threads {
+				if err := unix.SchedSetaffinity(thread.PID, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// startOn calls start, whose child processes inherit the set. Servers size their workers as they start.
+func startOn(set unix.CPUSet, start func() error) error {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var was unix.CPUSet
+	if err := errors.Join(unix.SchedGetaffinity(0, &was), unix.SchedSetaffinity(0, &set)); err != nil {
+		return err
+	}
+	return errors.Join(start(), unix.SchedSetaffinity(0, &was))
+}
+
+// usage returns the CPU seconds that some processes have used, and the largest private memory among them.
+func usage(pids ...int) (seconds float64, private uint64) {
+	for _, pid := range pids {
+		p, err := procfs.NewProc(pid)
+		if err != nil {
+			continue
+		}
+		if stat, err := p.Stat(); err == nil {
+			seconds += stat.CPUTime()
+		}
+		if status, err := p.NewStatus(); err == nil {
+			private = max(private, status.RssAnon)
+		}
+	}
+	return seconds, private
+}

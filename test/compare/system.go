@@ -1,0 +1,211 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/fleet/check"
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
+	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/peers"
+)
+
+// system is something that is running, and that takes writes or queries.
+type system struct {
+	name, query string
+	writes      []string
+	// serving are the processes that answer queries. pids lists those and all others.
+	serving []int
+	pids    func() []int
+	rewrite func(load.Request) load.Request
+	stop    func() error
+
+	// checked says that check judges its answers.
+	checked bool
+	check   func(context.Context, []*load.Log) (*check.Report, error)
+	cluster *rig.Cluster
+	writer  *fleet.Writer
+}
+
+func (b *bench) add(s *system) (*system, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.systems = append(b.systems, s)
+	// Loading is not timed, so it may use the whole machine.
+	return s, pin(b.cores.all, s.pids()...)
+}
+
+func asIs(r load.Request) load.Request { return r }
+
+// terrace starts a cluster with one engine, and with queries as its plan unless that is nil.
+func (b *bench) terrace(ctx context.Context, name string, agents, aggregators int, queries []byte) (*system, error) {
+	config := rig.Config{Binary: b.Terrace, Dir: filepath.Join(b.dir, name), Agents: agents, Aggregators: aggregators, Engines: 1}
+	if queries != nil {
+		config.Queries = []string{config.Dir + ".yaml"}
+		if err := os.WriteFile(config.Queries[0], queries, 0o644); err != nil {
+			return nil, err
+		}
+	}
+	s := &system{name: name, rewrite: asIs, checked: true}
+	if err := startOn(b.cores.serving, func() (err error) { s.cluster, err = rig.Up(ctx, config); return err }); err != nil {
+		return nil, err
+	}
+	s.query, s.writes, s.serving, s.stop = s.cluster.Query[0], s.cluster.WriteURLs(), s.role("engine"), s.cluster.Stop
+	s.pids = func() []int { return append(s.role(""), s.cluster.PID()) }
+	s.check = func(ctx context.Context, logs []*load.Log) (*check.Report, error) {
+		return check.Check(ctx, s.writer.Record(), logs, check.DefaultOptions())
+	}
+	return b.add(s)
+}
+
+// role returns the pids that a cluster's nodes of one role, or of any, have now.
+func (s *system) role(role string) (pids []int) {
+	e, err := rig.ReadEndpoints(s.cluster.Config.EndpointsFile())
+	if err != nil {
+		e = s.cluster.Endpoints
+	}
+	for _, p := range e.Processes {
+		if p.PID > 0 && (role == "" || p.Role == role) {
+			pids = append(pids, p.PID)
+		}
+	}
+	return pids
+}
+
+func (s *system) wait(ctx context.Context) error {
+	began := time.Now()
+	_, err := rig.Command(ctx, s.cluster.Config.Binary, "wait", "--url", s.query, "--timeout", "30m")
+	log.Printf("%s is ready after %.0fs", s.name, time.Since(began).Seconds())
+	return err
+}
+
+// peer starts a server, with the address to listen on as the value of a flag.
+func (b *bench) peer(ctx context.Context, name string, program peers.Program, listen string, args ...string) (*system, error) {
+	binary, err := peers.Binary(program)
+	if err != nil {
+		return nil, err
+	}
+	free, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	dir, address := filepath.Join(b.dir, name), free.Addr().String()
+	if err := errors.Join(free.Close(), os.Mkdir(dir, 0o755)); err != nil {
+		return nil, err
+	}
+	output, err := os.Create(dir + ".log")
+	if err != nil {
+		return nil, err
+	}
+	defer output.Close()
+	cmd := exec.CommandContext(context.WithoutCancel(ctx), binary, append(args, listen+"="+address)...)
+	cmd.Dir, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = dir, output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if program == peers.VMAgent {
+		// An agent allows itself two processors, and more would cost vmagent memory and wake-ups too.
+		cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+	}
+	if err := startOn(b.cores.serving, cmd.Start); err != nil {
+		return nil, err
+	}
+	s := &system{name: name, query: "http://" + address, serving: []int{cmd.Process.Pid}, rewrite: asIs}
+	s.writes, s.pids = []string{s.query + "/api/v1/write"}, func() []int { return s.serving }
+	s.stop = func() error {
+		err := cmd.Process.Kill()
+		_ = cmd.Wait() // it reports the kill
+		return err
+	}
+	if _, err := b.add(s); err != nil {
+		return nil, err
+	}
+	for began := time.Now(); ; {
+		if _, err := get(ctx, s.query+"/-/ready"); err == nil {
+			return s, nil
+		} else if time.Since(began) > time.Minute || !sleep(ctx, 100*time.Millisecond) {
+			return nil, fmt.Errorf("%s did not start: %w", name, err)
+		}
+	}
+}
+
+func (b *bench) prometheus(ctx context.Context) (*system, error) {
+	// Senders repeat batches, which Prometheus takes only with this window.
+	config := filepath.Join(b.dir, "prometheus.yaml")
+	if err := os.WriteFile(config, []byte("storage: {tsdb: {out_of_order_time_window: 1h}}\n"), 0o644); err != nil {
+		return nil, err
+	}
+	return b.peer(ctx, "prometheus", peers.Prometheus, "--web.listen-address",
+		"--config.file="+config, "--web.enable-remote-write-receiver", "--query.max-samples=1000000000")
+}
+
+func (b *bench) victoria(ctx context.Context, name string) (*system, error) {
+	// The limits are lifted so that it refuses nothing, and the offset so that it hides no fresh sample.
+	s, err := b.peer(ctx, name, peers.VictoriaMetrics, "-httpListenAddr",
+		"-search.latencyOffset=1ms", "-search.maxUniqueTimeseries=10000000", "-search.maxQueueDuration=30s", "-maxInsertRequestSize=256MB")
+	if err == nil {
+		s.rewrite = func(r load.Request) load.Request { r.Expr = metricsQL(r.Expr); return r }
+	}
+	return s, err
+}
+
+// feed loads a fleet's history into a system, and then writes live until the row ends.
+func (b *bench) feed(ctx context.Context, s *system, model fleet.Model, hosts int, start time.Time) (err error) {
+	// Version 1 is what every peer takes.
+	s.writer, err = fleet.NewWriter(fleet.WriterConfig{Model: model, To: hosts, URLs: s.writes, Protocol: fleet.V1, Start: start})
+	began := time.Now()
+	for i := 0; i < 2 && err == nil; i++ {
+		err = s.writer.Load(ctx, time.Now())
+	}
+	if err == nil {
+		log.Printf("%s took %d samples in %.0fs", s.name, s.writer.Stats().Samples, time.Since(began).Seconds())
+		b.background.Go(func() error { return s.writer.Live(ctx) })
+	}
+	return err
+}
+
+// together runs steps at once. They keep the row's context, since what they start outlives them.
+func together(steps ...func() error) error {
+	errs := make(chan error)
+	for _, step := range steps {
+		go func() { errs <- step() }()
+	}
+	var err error
+	for range steps {
+		err = errors.Join(err, <-errs)
+	}
+	return err
+}
+
+var client = &http.Client{Transport: &http.Transport{DisableCompression: true}}
+
+func get(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	return send(request)
+}
+
+func send(request *http.Request) ([]byte, error) {
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode/100 != 2 {
+		err = fmt.Errorf("%s: %s: %.300s", request.URL, response.Status, body)
+	}
+	return body, err
+}
