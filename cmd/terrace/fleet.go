@@ -23,6 +23,7 @@ type supervisorFlags struct {
 	Data          string        `required:"" type:"path" placeholder:"DIR" help:"Directory for all the nodes' data and logs. An existing one is resumed."`
 	EndpointsFile string        `type:"path" placeholder:"FILE" help:"Where to write the addresses and process ids (default: DIR/endpoints.json)."`
 	Stagger       time.Duration `default:"25ms" help:"Time between the starts of two agents."`
+	SharedLog     bool          `help:"Send the nodes' logs to standard error, in place of a file each in DIR/logs."`
 }
 
 func (f supervisorFlags) endpointsFile() string {
@@ -54,7 +55,14 @@ func (f supervisorFlags) supervise(ctx context.Context, lay func() ([]*launch.Pr
 	if err != nil {
 		return err
 	}
-	progress("Starting %d nodes. Their logs are in %s.", len(processes), filepath.Join(f.Data, "logs"))
+	if f.SharedLog {
+		for _, p := range processes {
+			p.Log = ""
+		}
+		progress("Starting %d nodes.", len(processes))
+	} else {
+		progress("Starting %d nodes. Their logs are in %s.", len(processes), filepath.Join(f.Data, "logs"))
+	}
 	cluster := launch.Start(program, processes, f.Stagger, os.Stderr)
 	defer cluster.Stop()
 	if err = use(cluster); ctx.Err() != nil {

@@ -60,7 +60,13 @@ func newParser(into *cli) (*kong.Kong, error) {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig))
 }
 
+// release is set by the linker in a release build.
+var release string
+
 func version() string {
+	if release != "" {
+		return "terrace " + release
+	}
 	if info, ok := debug.ReadBuildInfo(); ok {
 		return "terrace " + info.Main.Version
 	}

@@ -8,9 +8,8 @@ import (
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+
+	"github.com/pellucid-freight/terrace/internal/textfile"
 )
 
 // syntaxError is a file that is not text, or not valid JSON or YAML.
@@ -18,14 +17,11 @@ type syntaxError struct{ error }
 
 // readText returns the text so far along with an error.
 func readText(file io.Reader) (string, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(encoding.UTF8Validator)), maxFileBytes+1))
-	switch {
-	case errors.Is(err, encoding.ErrInvalidUTF8):
-		err = fmt.Errorf("line %d is not UTF-8: save the file as UTF-8", 1+strings.Count(string(text), "\n"))
-	case len(text) > maxFileBytes:
+	text, err := textfile.Read(file, maxFileBytes)
+	if errors.Is(err, textfile.ErrTooLarge) {
 		err = syntaxError{fmt.Errorf("the file is larger than %d MiB: split it", maxFileBytes>>20)}
 	}
-	return string(text), err
+	return text, err
 }
 
 // parseDocuments parses JSON, or the documents of a YAML file.

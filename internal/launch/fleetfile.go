@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/dustin/go-humanize"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/pellucid-freight/terrace/internal/certs"
@@ -72,7 +71,7 @@ type rawStoreKeys struct {
 }
 
 type roleKeys struct {
-	Memory      byteSize          `yaml:"memory"`
+	Memory      textfile.ByteSize `yaml:"memory"`
 	Port        int               `yaml:"port"`
 	PeerPort    int               `yaml:"peer_port"`
 	ReplicaPort int               `yaml:"replica_port"`
@@ -80,17 +79,6 @@ type roleKeys struct {
 	WebConfig   string            `yaml:"web_config"`
 	Flags       map[string]string `yaml:"flags"`
 	Env         map[string]string `yaml:"env"`
-}
-
-type byteSize int64
-
-func (b *byteSize) UnmarshalYAML(value *yaml.Node) error {
-	n, err := humanize.ParseBytes(value.Value)
-	if err != nil || n == 0 || n > 1<<50 {
-		return fmt.Errorf("line %d: %.40q is no size from 1B to 1PiB; write one like 48MiB", value.Line, value.Value)
-	}
-	*b = byteSize(n)
-	return nil
 }
 
 // over returns s, with what it leaves out taken from the fleet's settings or the defaults.

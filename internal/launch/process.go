@@ -33,7 +33,7 @@ type Process struct {
 	URL string
 	// Args follow the program's name, and Env is added to its environment.
 	Args, Env []string
-	// Log is the file that takes its output.
+	// Log is the file that takes its log. If it is empty, this process's standard error does.
 	Log string
 
 	pid atomic.Int64
@@ -81,7 +81,7 @@ func (c *Cluster) keepRunning(ctx context.Context, p *Process) {
 		if time.Since(began) > longestPause {
 			pause = shortestPause
 		}
-		c.report(fmt.Sprintf("%s ended (%v), and is being restarted; its log is %s", p.ID, err, p.Log))
+		c.report(fmt.Sprintf("%s ended (%v), and is being restarted%s", p.ID, err, p.seeLog()))
 		select {
 		case <-ctx.Done():
 			return
@@ -91,11 +91,14 @@ func (c *Cluster) keepRunning(ctx context.Context, p *Process) {
 }
 
 func (c *Cluster) runOnce(ctx context.Context, p *Process) error {
-	log, err := os.OpenFile(p.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o640)
-	if err != nil {
-		return err
+	log := os.Stderr
+	if p.Log != "" {
+		var err error
+		if log, err = os.OpenFile(p.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o640); err != nil {
+			return err
+		}
+		defer log.Close()
 	}
-	defer log.Close()
 	cmd := exec.CommandContext(ctx, c.program, slices.Concat(p.Args, []string{"--supervised"})...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), p.Env...), log
 	// In a group of its own, a node does not get the terminal's interrupt, so nodes stop in order.
@@ -129,6 +132,7 @@ func (p *Process) listen(output io.Reader) {
 			p.readyOnce.Do(func() { close(p.ready) })
 		}
 	}
+	_, _ = io.Copy(io.Discard, output) // after a line too long to scan, the node must not block
 }
 
 // awaitReady returns once p has been ready.
@@ -146,5 +150,12 @@ func (p *Process) awaitReady(ctx context.Context) error {
 	if said := p.said.Load(); said != nil {
 		why = *said
 	}
-	return fmt.Errorf("%s is not ready (%s); its log is %s", p.ID, why, p.Log)
+	return fmt.Errorf("%s is not ready (%s)%s", p.ID, why, p.seeLog())
+}
+
+func (p *Process) seeLog() string {
+	if p.Log == "" {
+		return ""
+	}
+	return "; its log is " + p.Log
 }

@@ -80,10 +80,10 @@ func (l *listeners) onLoopback() bool {
 // serve names the caller of every request. It calls stop if a listener fails.
 func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(error)) {
 	handler := n.whenStarted(n.Public)
-	server := func(level slog.Level, handle http.HandlerFunc) *http.Server {
+	server := func(handle http.HandlerFunc) *http.Server {
 		s := &http.Server{
-			Handler: handle, ReadHeaderTimeout: 30 * time.Second, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
-			ErrorLog: slog.NewLogLogger(n.Log.Handler(), level),
+			Handler: handle, ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
+			ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
 		}
 		l.servers = append(l.servers, s)
 		return s
@@ -91,7 +91,7 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 	anyone := wire.Local
 	if l.peer != nil {
 		anyone = wire.Stranger
-		peers := server(slog.LevelWarn, func(w http.ResponseWriter, r *http.Request) {
+		peers := server(func(w http.ResponseWriter, r *http.Request) {
 			caller := certs.PeerOf(r.TLS)
 			// A node's certificate must not be a way around an engine's or agent's --web-config.
 			if caller.Role != wire.Admin && role != wire.Raw && !wire.IsCall(r) {
@@ -102,7 +102,7 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 		})
 		go func() { stop(peers.Serve(tls.NewListener(l.peer, n.Credential.Server()))) }()
 	}
-	public := server(slog.LevelWarn, func(w http.ResponseWriter, r *http.Request) {
+	public := server(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/api/v1/write" && r.Header.Get("Origin") != "" {
 			http.Error(w, "a web page may not write samples", http.StatusForbidden)
 			return

@@ -4,16 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
 	"strconv"
 
-	"github.com/dustin/go-humanize"
-	"go.yaml.in/yaml/v3"
-
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/textfile"
 )
 
 // The default summary memory of one node.
@@ -27,7 +24,6 @@ const (
 const (
 	maxNodes       = 10_000_000
 	maxEngines     = 1000
-	maxMemory      = 1 << 50
 	maxCardinality = 1_000_000_000
 )
 
@@ -123,19 +119,8 @@ type topologyFile struct {
 }
 
 type tierKeys struct {
-	Count  int      `yaml:"count"`
-	Memory byteSize `yaml:"memory"`
-}
-
-type byteSize int64
-
-func (b *byteSize) UnmarshalYAML(node *yaml.Node) error {
-	n, err := humanize.ParseBytes(node.Value)
-	if err != nil || n == 0 || n > maxMemory {
-		return fmt.Errorf("line %d: %q is no size from 1B to 1PiB; write one like 48MiB", node.Line, node.Value)
-	}
-	*b = byteSize(n)
-	return nil
+	Count  int               `yaml:"count"`
+	Memory textfile.ByteSize `yaml:"memory"`
 }
 
 // ReadTopology reads a topology file. What it leaves out is as in DefaultTopology.
@@ -158,13 +143,8 @@ func parseTopology(text []byte) (Topology, error) {
 		Aggregators: tierKeys{t.Aggregators.Count, DefaultAggregatorMemory},
 		Engines:     tierKeys{len(t.Engines), DefaultEngineMemory},
 	}
-	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&f); err != nil && !errors.Is(err, io.EOF) {
+	if err := textfile.DecodeYAML(bytes.NewReader(text), &f); err != nil {
 		return t, fmt.Errorf("%w\nthe keys are agents, aggregators and engines, each with count and memory, and shards, sources, source_labels and labels", err)
-	}
-	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
-		return t, errors.New("there is more than one YAML document; put all keys in one")
 	}
 	var problems []error
 	within := func(key string, n, least, most int) {

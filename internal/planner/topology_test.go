@@ -32,14 +32,14 @@ func TestReadTopology(t *testing.T) {
 
 func TestBadTopology(t *testing.T) {
 	for text, want := range map[string]string{
-		"agents:\n  count: 1\n  memroy: 1MiB": "line 3: field memroy not found",
+		"agents:\n  count: 1\n  memroy: 1MiB": `line 3: unknown key "memroy"`,
 		"engines: {memory: lots}":             `line 1: "lots" is no size`,
 		"engines: {memory: -1GiB}":            "is no size",
 		"agents: {count: 0}":                  "agents.count is 0",
 		"engines: {count: 1000000000}":        "engines.count is 1000000000",
 		"labels: {service: 0}":                "labels.service is 0",
 		"shards: 1\nshards: 2":                "line 2",
-		"shards: 1\n---\nshards: 2":           "more than one",
+		"shards: 1\n---\nshards: 2":           "line 2 begins a second",
 		"source_labels: ['']":                 "empty name",
 		"[1]":                                 "line 1",
 	} {

@@ -179,7 +179,7 @@ func (r *Remote) do(ctx context.Context, method string, u *url.URL, body []byte,
 	if resp.StatusCode/100 != 2 {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048))
-		return nil, &statusError{resp.StatusCode, place, strings.TrimSpace(string(text))}
+		return nil, &statusError{resp.StatusCode, place, r.redact(strings.TrimSpace(string(text)), u, resp.Request.Header)}
 	}
 	return resp, nil
 }

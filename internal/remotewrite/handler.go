@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -41,8 +42,10 @@ func recycle(buf *bytes.Buffer) {
 
 // Receiver is the http.Handler of a Remote Write endpoint, and the prometheus.Collector of its metrics.
 type Receiver struct {
-	write    func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error)
-	limits   Limits
+	write  func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error)
+	limits Limits
+	// bodies counts the bytes, as sent, of the requests in progress.
+	bodies   atomic.Int64
 	inFlight *semaphore.Weighted
 	requests *prometheus.CounterVec
 	samples  *prometheus.CounterVec
@@ -178,6 +181,9 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 	}
 	body := buffers.Get().(*bytes.Buffer)
 	defer recycle(body)
+	held := &heldBody{ReadCloser: req.Body, total: &r.bodies, limit: int64(max(r.limits.InFlightBytes, r.limits.BodyBytes))}
+	defer held.release()
+	req.Body = held
 	size, err := r.readBody(w, req, body)
 	if err != nil {
 		return err
@@ -187,7 +193,7 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 		ctx, cancel := context.WithTimeout(req.Context(), maxWait)
 		defer cancel()
 		if r.inFlight.Acquire(ctx, weight) != nil {
-			return failf(http.StatusTooManyRequests, "too many writes are in progress: try again")
+			return errBusy
 		}
 	}
 	defer r.inFlight.Release(weight)
@@ -208,6 +214,9 @@ func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *byte
 	if _, err := body.ReadFrom(http.MaxBytesReader(w, req.Body, int64(r.limits.BodyBytes))); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {
 			return 0, tooLarge("bytes", r.limits.BodyBytes)
+		}
+		if errors.Is(err, errBusy) {
+			return 0, errBusy
 		}
 		return 0, failf(http.StatusServiceUnavailable, "the body did not arrive whole: %v", err)
 	}

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/dustin/go-humanize"
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
@@ -61,4 +62,18 @@ func DecodeYAML[T any](file io.Reader, into *T) error {
 		return fmt.Errorf("%w (indent with spaces, not tabs)", err)
 	}
 	return err
+}
+
+// ByteSize is a size in bytes that is written like 48MiB.
+type ByteSize int64
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (b *ByteSize) UnmarshalYAML(value *yaml.Node) error {
+	n, err := humanize.ParseBytes(value.Value)
+	// The library drops commas, and so would read 1,5GiB as 15GiB.
+	if err != nil || n == 0 || n > 1<<50 || strings.Contains(value.Value, ",") {
+		return fmt.Errorf("line %d: %.40q is no size from 1B to 1PiB; write one like 48MiB or 1.5GiB", value.Line, value.Value)
+	}
+	*b = ByteSize(n)
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
@@ -21,6 +22,10 @@ const (
 	contentType = "application/cbor"
 	// maxRequest bounds a request's body. The largest requests carry a plan.
 	maxRequest = 64 << 20
+	// maxAgentReply bounds what an agent, the least trusted of nodes, can make its caller hold. maxReply bounds the rest.
+	maxAgentReply, maxReply = 256 << 20, 2<<30 - 1
+	// maxShortReply bounds a ping's reply, and an error.
+	maxShortReply = 64 << 10
 )
 
 // Empty is a message with nothing to say.
@@ -95,18 +100,36 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 		return nil, err
 	}
 	defer resp.Body.Close()
-	body, err := io.ReadAll(resp.Body)
-	if err != nil {
-		return nil, err
-	}
 	if resp.StatusCode == http.StatusOK {
-		return body, nil
+		return readBody(resp.Body, resp.ContentLength, replyLimit(method), "the reply to "+method)
 	}
 	var failure Error
-	if resp.Header.Get("Content-Type") != contentType || Decoder.Unmarshal(body, &failure) != nil {
+	body, err := readBody(resp.Body, resp.ContentLength, maxShortReply, "the error")
+	if err != nil || resp.Header.Get("Content-Type") != contentType || Decoder.Unmarshal(body, &failure) != nil {
 		return nil, fmt.Errorf("%s at %s: %s", method, to.URL, resp.Status)
 	}
 	return nil, &failure
+}
+
+func replyLimit(method string) int64 {
+	switch {
+	case method == Ping.Name:
+		return maxShortReply
+	case serverOf(method) == Agent:
+		return maxAgentReply
+	}
+	return maxReply
+}
+
+// readBody reads a body of some declared length, which is negative if there is none.
+func readBody(body io.Reader, declared, limit int64, what string) ([]byte, error) {
+	if declared <= limit {
+		data, err := io.ReadAll(io.LimitReader(body, limit+1))
+		if int64(len(data)) <= limit {
+			return data, err
+		}
+	}
+	return nil, Errorf(TooLarge, "%s is over %d bytes; ask for less at once", what, limit)
 }
 
 // IsCall reports whether a request is for some method.
@@ -127,16 +150,21 @@ func (s HTTPServer) Serve(method string, handler Handler) {
 		var body []byte
 		err := Permit(r, callers...)
 		if err == nil {
-			body, err = io.ReadAll(http.MaxBytesReader(w, r.Body, maxRequest))
+			body, err = readBody(r.Body, r.ContentLength, maxRequest, "the request")
 		}
 		if err == nil {
 			body, err = handler(r.Context(), body)
 		}
-		w.Header().Set("Content-Type", contentType)
+		status := http.StatusOK
 		if err != nil {
-			w.WriteHeader(http.StatusInternalServerError)
-			body, _ = cbor.Marshal(ErrorOf(err)) // two strings always encode
+			failure := ErrorOf(err)
+			failure.Message = strings.ToValidUTF8(failure.Message[:min(len(failure.Message), maxShortReply/2)], "?")
+			status = http.StatusInternalServerError
+			body, _ = cbor.Marshal(failure) // two strings always encode
 		}
+		w.Header().Set("Content-Type", contentType)
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		w.WriteHeader(status)
 		_, _ = w.Write(body) // a caller that has gone away needs no reply
 	})
 }
