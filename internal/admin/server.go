@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
 	"encoding/json"
@@ -11,6 +12,8 @@ import (
 	"net/http"
 	"strconv"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -20,6 +23,8 @@ const (
 	// maxBody bounds a request. The planner sets its own limits on the queries.
 	maxBody  = 32 << 20
 	maxToken = 128
+	// A route works on only largeAtOnce requests that are over smallBody.
+	smallBody, largeAtOnce = 1 << 20, 2
 )
 
 // failure is the body of every reply that is not 200.
@@ -68,6 +73,7 @@ func Register(mux *http.ServeMux, c *control.Client) {
 
 func post[Request, Reply any](mux *http.ServeMux, c *control.Client, route string, m wire.Method[Request, Reply], complete func(*Request) error) {
 	origins := http.NewCrossOriginProtection()
+	large := semaphore.NewWeighted(largeAtOnce)
 	callers := []wire.Role{wire.Admin}
 	if m.Name == CheckMethod.Name { // which changes nothing
 		callers = append(callers, wire.Stranger.Role)
@@ -85,13 +91,27 @@ func post[Request, Reply any](mux *http.ServeMux, c *control.Client, route strin
 			refuse(w, http.StatusUnsupportedMediaType, wire.Errorf(wire.Invalid, "send the header Content-Type: %s", jsonType))
 			return
 		}
-		var request Request
-		body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBody))
-		body.DisallowUnknownFields()
-		err := body.Decode(&request)
+		if r.ContentLength < 0 || r.ContentLength > smallBody {
+			if !large.TryAcquire(1) {
+				refuse(w, http.StatusTooManyRequests, wire.Errorf(wire.Unavailable, "other large plans are being worked on; try again"))
+				return
+			}
+			defer large.Release(1)
+		}
+		text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxBody))
 		if _, tooLarge := errors.AsType[*http.MaxBytesError](err); tooLarge {
 			refuse(w, http.StatusRequestEntityTooLarge, wire.Errorf(wire.TooLarge, "the request is over %d MiB; send fewer queries", maxBody>>20))
 			return
+		}
+		if err := checkCounts(text); err != nil {
+			refuse(w, http.StatusRequestEntityTooLarge, wire.Errorf(wire.TooLarge, "%v", err))
+			return
+		}
+		var request Request
+		if err == nil {
+			body := json.NewDecoder(bytes.NewReader(text))
+			body.DisallowUnknownFields()
+			err = body.Decode(&request)
 		}
 		if errors.Is(err, io.EOF) {
 			err = errors.New("it is empty; send a JSON object")

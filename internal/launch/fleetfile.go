@@ -11,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -37,12 +39,12 @@ type fleetFile struct {
 }
 
 type machineKeys struct {
-	Name     string       `yaml:"name"`
-	Address  string       `yaml:"address"`
-	Bind     string       `yaml:"bind"`
-	Region   string       `yaml:"region"`
-	Run      perRole[int] `yaml:"run"`
-	Settings settings     `yaml:",inline"`
+	Name     string         `yaml:"name"`
+	Address  string         `yaml:"address"`
+	Bind     string         `yaml:"bind"`
+	Region   string         `yaml:"region"`
+	Run      perRole[count] `yaml:"run"`
+	Settings settings       `yaml:",inline"`
 }
 
 // settings may be given for the fleet and for some machines. The machines' win, key by key.
@@ -61,6 +63,18 @@ type perRole[T any] struct {
 
 func (p *perRole[T]) of(role wire.Role) *T {
 	return []*T{&p.Raw, &p.Controller, &p.Aggregator, &p.Engine, &p.Agent}[slices.Index(wire.NodeRoles, role)]
+}
+
+// count is a whole number. The YAML library would cut 1.5 down to 1.
+type count int
+
+func (c *count) UnmarshalYAML(value *yaml.Node) error {
+	n, err := strconv.Atoi(value.Value)
+	if err != nil {
+		return fmt.Errorf("line %d: %.40q is no whole number", value.Line, value.Value)
+	}
+	*c = count(n)
+	return nil
 }
 
 type rawStoreKeys struct {
@@ -180,7 +194,7 @@ func (f *Fleet) add(keys *machineKeys) error {
 		if err := certs.CheckName(name); err != nil {
 			return err
 		}
-		if _, err := netip.ParseAddr(addresses[i]); err != nil && certs.CheckName(addresses[i]) != nil {
+		if _, err := netip.ParseAddr(addresses[i]); err != nil && (certs.CheckName(addresses[i]) != nil || strings.Trim(addresses[i], "0123456789.") == "") {
 			return fmt.Errorf("the address %.80q is neither an IP address nor a host name; give it without a scheme or a port", addresses[i])
 		}
 		if name == certs.Admin.ID || f.byName[name] != nil {
@@ -188,7 +202,7 @@ func (f *Fleet) add(keys *machineKeys) error {
 		}
 		m := &Machine{Name: name, address: addresses[i], keys: keys, store: store}
 		for _, role := range wire.NodeRoles {
-			count := *keys.Run.of(role)
+			count := int(*keys.Run.of(role))
 			if count < 0 || count > maxNodes-len(f.Members) {
 				return fmt.Errorf("run.%s is %d; a fleet has from 0 to %d nodes", role, count, maxNodes)
 			}

@@ -1,0 +1,70 @@
+package launch
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// script is a node that says some lines, and runs until it is told to stop. It then appends its id to a file.
+func script(dir string, role wire.Role, says string) *Process {
+	const text = `trap 'echo $ID >>"$DIR/stopped"; exit' TERM; printf "$SAYS"; read line`
+	return &Process{Role: role, ID: string(role), Log: filepath.Join(dir, "log"), Args: []string{"-c", text}, Env: []string{"DIR=" + dir, "ID=" + string(role), "SAYS=" + says}}
+}
+
+func TestNodesAreRestartedAndStoppedInOrder(t *testing.T) {
+	dir := t.TempDir()
+	agent := script(dir, wire.Agent, `starting\nready\n`)
+	cluster := Start("sh", []*Process{script(dir, wire.Raw, `ready\n`), agent}, time.Millisecond, io.Discard)
+	require.NoError(t, cluster.AwaitReady(t.Context()))
+	path := filepath.Join(dir, "endpoints.json")
+	require.NoError(t, cluster.Announce(path, "http://raw"))
+	announced := func() int {
+		var e Endpoints
+		data, _ := os.ReadFile(path)
+		require.NoError(t, json.Unmarshal(data, &e))
+		return e.Processes[1].PID
+	}
+
+	first := announced()
+	require.Positive(t, first)
+	agent.said.Store(new(""))
+	require.NoError(t, syscall.Kill(first, syscall.SIGKILL))
+	require.Eventually(t, func() bool { return announced() != first && *agent.said.Load() == "ready" }, time.Minute, 10*time.Millisecond)
+
+	require.NoError(t, syscall.Kill(announced(), syscall.SIGSTOP))
+	cluster.Stop()
+	stopped, err := os.ReadFile(filepath.Join(dir, "stopped"))
+	require.NoError(t, err)
+	require.Equal(t, "agent\nraw\n", string(stopped))
+}
+
+func TestAWaitSaysWhyANodeIsNotReady(t *testing.T) {
+	cluster := Start("sh", []*Process{script(t.TempDir(), wire.Engine, `no controller answers\n`)}, 0, io.Discard)
+	defer cluster.Stop()
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.Eventually(t, func() bool { return cluster.processes[0].said.Load() != nil }, time.Minute, time.Millisecond)
+	require.ErrorContains(t, cluster.AwaitReady(ended), "0 of 1 nodes are ready: engine is not ready (no controller answers)")
+}
+
+func TestALocalClusterResumesWithItsCounts(t *testing.T) {
+	dir := t.TempDir()
+	first, _, err := Local{Dir: dir, Agents: 5}.Processes()
+	require.NoError(t, err)
+	again, _, err := Local{Dir: dir}.Processes()
+	require.NoError(t, err)
+	require.Len(t, again, 1+3+2+2+5)
+	require.Equal(t, first[1].Args[len(first[1].Args)-1], again[1].Args[len(again[1].Args)-1], "the replicas keep their addresses")
+	_, _, err = Local{Dir: dir, Certs: dir}.Processes()
+	require.ErrorContains(t, err, "first started with --tls=false")
+}
