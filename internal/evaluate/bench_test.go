@@ -160,6 +160,14 @@ func BenchmarkAgent(b *testing.B) {
 			}
 		})
 	}
+	b.Run("backfill-empty-day", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			for to := int64(now - 50*hour); to > now-74*hour; to -= hour {
+				ask(b, all(to-hour+1, to))
+			}
+		}
+	})
 	b.Run("late-sample", func(b *testing.B) {
 		scrape := host.scrape(host.Scrape(now - 20*hour))
 		for i := 0; b.Loop(); i++ {

@@ -28,7 +28,14 @@ type call struct {
 	jobs    []*job
 	tasks   []*task
 	// planned is the memory that the jobs are expected to take.
-	planned int64
+	planned   int64
+	lastTimes struct {
+		grid  pane.Grid
+		span  pane.Span
+		times []int64
+	}
+	// noPanes are empty panes, which the blocks of all jobs that met no series share.
+	noPanes []summary.Pane
 	// watchAll and sawTyped are the call's view of Evaluator.typed, and its own evidence.
 	watchAll, sawTyped bool
 }
@@ -50,7 +57,7 @@ func (c *call) run(ctx context.Context, q storage.Queryable, wants []pull.Want) 
 	}
 }
 
-// start gives a job its builder and its tasks, unless it has no panes or clearly cannot fit.
+// start gives a job its times and its tasks, unless it has no panes or clearly cannot fit.
 func (c *call) start(j *job, want pull.Want) error {
 	s := j.summary
 	if s == nil {
@@ -73,15 +80,22 @@ func (c *call) start(j *job, want pull.Want) error {
 	} else {
 		return c.tooLarge(j)
 	}
-	if j.times = s.Grid.Times(want.Span); len(j.times) == 0 {
+	if j.times = c.timesOf(s.Grid, want.Span); len(j.times) == 0 {
 		return nil
 	}
-	j.builder, j.held = summary.NewBuilder(s, j.times, want.Part), make([][]storage.Series, len(j.input.leaves))
-	j.meter()
+	j.part, j.held = want.Part, make([][]storage.Series, len(j.input.leaves))
 	for i := range j.input.leaves {
 		c.addTask(&feed{job: j, leaf: i})
 	}
 	return nil
+}
+
+// timesOf is Grid.Times. Most wants of a call have the same, and share them.
+func (c *call) timesOf(grid pane.Grid, span pane.Span) []int64 {
+	if last := &c.lastTimes; last.span != span || !slices.Equal(last.grid, grid) {
+		last.grid, last.span, last.times = grid, span, grid.Times(span)
+	}
+	return c.lastTimes.times
 }
 
 // expectedBytes guesses what the panes in a span will take. It errs on the low side for a short span,
@@ -163,16 +177,22 @@ func (c *call) read(ctx context.Context, q storage.Queryable) (err error) {
 }
 
 func (c *call) finish(ctx context.Context, j *job) {
-	if j.builder != nil && j.input.rest != "" {
+	if j.err == nil && len(j.times) > 0 && j.input.rest != "" {
 		c.evaluateRest(ctx, j)
 	}
 	if err := ctx.Err(); err != nil {
 		j.fail(err)
 	}
-	if j.builder == nil {
+	if j.err != nil || len(j.times) == 0 {
 		return
 	}
 	j.learn()
+	if j.builder == nil {
+		c.noPanes = resize(c.noPanes, len(j.times))
+		j.block = summary.NewBlock(j.summary, j.times, nil, c.noPanes)
+		return
+	}
+	j.subtotals.flush(j.builder, len(j.times))
 	block, err := j.builder.Block()
 	if err != nil {
 		j.fail(err)

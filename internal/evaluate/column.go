@@ -27,6 +27,9 @@ type column struct {
 	states     []state
 	floats     []float64
 	histograms []*histogram.FloatHistogram
+	// tame promises only absent values and floats that no sum of can overflow. Constant promises besides
+	// that the series has one value at all the times.
+	tame, constant bool
 }
 
 // narrow drops the absent values at both ends, and reports whether any value is left.
@@ -69,6 +72,7 @@ func (m *machine) evaluate(p *pipeline, s *series, times []int64) {
 		m.histograms = resize(m.histograms, len(times))
 	}
 	clear(m.states[m.from:m.to])
+	m.tame, m.constant = !run.Wild && len(p.steps) == 0 && (p.call == nil || p.kernel != nil), false
 	switch {
 	case p.call == nil:
 		m.instant(p, run, times)
@@ -118,6 +122,9 @@ func (m *machine) slide(p *pipeline, run *samples.Run, times []int64) {
 	span := p.reads(times[m.from], times[m.to-1])
 	w.reset(p, run, search(t, span.From), search(t, span.To+1))
 	lo, hi := w.lo, w.hi
+	if m.to-m.from == len(times) && len(times) > 2 && m.hold(p, times) {
+		return
+	}
 	if m.to-m.from > 1 {
 		hi = search(t, times[m.from]-p.offset)
 	}
@@ -137,6 +144,27 @@ func (m *machine) slide(p *pipeline, run *samples.Run, times []int64) {
 			}
 		}
 	}
+}
+
+// hold fills the column with one value and reports true, if the kernel must give that at all the times:
+// every window has the same floats, and they are too far from its edges for the distance to count.
+func (m *machine) hold(p *pipeline, times []int64) bool {
+	w, core := &m.window, p.reads(times[len(times)-1], times[0])
+	if w.lo == w.hi || !core.Has(w.run.T[w.lo]) || !core.Has(w.run.T[w.hi-1]) {
+		return false
+	}
+	// No window has a nearer edge than the core does.
+	w.start, w.end, w.nearEdge = core.From-1, core.To, false
+	v, present := p.kernel.at(w)
+	if w.nearEdge || !present {
+		return !w.nearEdge
+	}
+	m.states[0], m.floats[0], m.constant = isFloat, v, true
+	for n := 1; n < len(times); n *= 2 {
+		copy(m.states[n:], m.states[:n])
+		copy(m.floats[n:], m.floats[:n])
+	}
+	return true
 }
 
 // delegate calls Prometheus's function on each window, as its engine would.

@@ -25,7 +25,8 @@ type job struct {
 	times   []int64
 	account *account
 
-	// Exactly one of builder, block and err is set.
+	// At most one of builder, block and err is set. A job gets a builder only once it has something to add.
+	part    int
 	builder *summary.Builder
 	block   *summary.Block
 	err     error
@@ -33,6 +34,7 @@ type job struct {
 	// held has the series of each leaf, if the input has a rest.
 	held      [][]storage.Series
 	heldBytes int64
+	subtotals subtotals
 	// bytes is what the job has been charged.
 	bytes int64
 }
@@ -42,11 +44,25 @@ func (j *job) charge(bytes int64) {
 	j.bytes = bytes
 }
 
-func (j *job) meter() { j.charge(j.builder.Bytes() + j.heldBytes) }
+func (j *job) meter() {
+	bytes := j.heldBytes + j.subtotals.bytes
+	if j.builder != nil {
+		bytes += j.builder.Bytes()
+	}
+	j.charge(bytes)
+}
+
+// build returns the builder of a job that has not failed.
+func (j *job) build() *summary.Builder {
+	if j.builder == nil {
+		j.builder = summary.NewBuilder(j.summary, j.times, j.part)
+	}
+	return j.builder
+}
 
 func (j *job) fail(err error) {
 	if j.err == nil {
-		j.builder, j.block, j.held, j.err = nil, nil, nil, err
+		j.builder, j.block, j.held, j.subtotals, j.err = nil, nil, nil, subtotals{}, err
 		j.charge(0)
 	}
 }
@@ -61,7 +77,7 @@ func (j *job) undecide(leaf int, span pane.Span) {
 		span.To += q.OriginalOffset.Milliseconds() + q.Range.Milliseconds() - 1
 	}
 	for i := search(j.times, span.From); i < len(j.times) && j.times[i] <= span.To; i++ {
-		j.builder.Undecided(i)
+		j.build().Undecided(i)
 	}
 }
 
@@ -81,14 +97,16 @@ func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *co
 		return
 	}
 	local := j.isLocal(s)
-	for i := c.from; i < c.to; i++ {
+	for i := c.from; i < c.to && !(local && c.tame); i++ {
 		if state := c.states[i]; state == isUndecided || !local && state != isAbsent {
 			j.undecide(f.leaf, pane.Span{From: times[i], To: times[i]})
 		}
 	}
 	if j.input.rest != "" {
 		j.hold(f.leaf, s.labels(nameless), runOf(times, c))
-	} else if ref, ok := f.ref(s, nameless); ok {
+	} else if ref, ok := f.ref(s, nameless); ok && c.tame && j.summary.Kind == plan.Sum && len(times) >= subtotalTimes {
+		j.subtotals.add(ref, c, len(times))
+	} else if ok {
 		for i := c.from; i < c.to; i++ {
 			switch c.states[i] {
 			case isFloat:
@@ -167,7 +185,7 @@ func (j *job) pool(f *feed, s *series, run *samples.Run) {
 func (j *job) increase(f *feed, s *series, run *samples.Run) {
 	for _, other := range run.Others {
 		if other.T > j.summary.Grid.Floor(j.times[0]-1) && !samples.IsStale(other) {
-			j.builder.Undecided(search(j.times, other.T))
+			j.build().Undecided(search(j.times, other.T))
 		}
 	}
 	if len(run.T) > 0 {

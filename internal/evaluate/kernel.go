@@ -60,6 +60,8 @@ type window struct {
 	omitted  int
 	// inOrder is set if a sum has to be made from left to right.
 	inOrder bool
+	// nearEdge is set by a kernel whose result depended on start or end.
+	nearEdge bool
 
 	// marks are the indexes of the floats that stand out from the one before. Those from markLo up to
 	// markHi are in the window, with the one before.
@@ -141,6 +143,7 @@ func (w *window) extrapolate(counter bool, per float64) (float64, bool) {
 	interval := sampled / float64(intervals)
 	// An edge further off than this means that the series starts or ends inside the window.
 	threshold := interval * 1.1
+	w.nearEdge = before < threshold || after < threshold
 	if before >= threshold {
 		before = interval / 2
 	}

@@ -73,14 +73,14 @@ func (c *call) query(ctx context.Context, j *job, step int64, indexes []int) {
 	case tooMany:
 		j.fail(overBudget(j.summary))
 	default:
-		j.builder.Undecided(indexes[0])
+		j.build().Undecided(indexes[0])
 	}
 }
 
 // takeMatrix takes the values at the times with the given indexes. Others belong to another step's query.
 func (j *job) takeMatrix(matrix promql.Matrix, indexes []int) {
 	for _, s := range matrix {
-		ref, ok := j.builder.Series(s.Metric)
+		ref, ok := j.build().Series(s.Metric)
 		if !ok {
 			continue
 		}

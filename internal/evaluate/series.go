@@ -108,7 +108,7 @@ func (f *feed) ref(s *series, nameless bool) (ref summary.Ref, inPart bool) {
 		n = f.groups.of(s)
 	}
 	if n < 0 {
-		return f.job.builder.Series(s.labels(nameless))
+		return f.job.build().Series(s.labels(nameless))
 	}
 	if n >= len(f.refs) {
 		f.refs = append(f.refs, make([]knownRef, n+1-len(f.refs))...)
@@ -116,7 +116,7 @@ func (f *feed) ref(s *series, nameless bool) (ref summary.Ref, inPart bool) {
 	r := &f.refs[n]
 	if !r.known {
 		r.known = true
-		r.ref, r.inPart = f.job.builder.Series(s.labels(nameless))
+		r.ref, r.inPart = f.job.build().Series(s.labels(nameless))
 	}
 	return r.ref, r.inPart
 }
