@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 
 	"github.com/alecthomas/kong"
@@ -65,10 +64,7 @@ type agentCommand struct {
 }
 
 func (c agentCommand) Run(ctx context.Context) error {
-	// An agent is a guest on its host, and each further processor costs memory and wake-ups.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(2, runtime.GOMAXPROCS(0)))
-	}
+	agent.TuneRuntime()
 	return c.run(ctx, wire.Agent, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
 		return agent.Run(ctx, n, controller, raw, c.Config)
 	})

@@ -60,16 +60,21 @@ type batch struct {
 	refusals []rawstore.Refusal
 }
 
-// seriesIndex finds series by the hash of their labels.
-type seriesIndex map[uint64][]int
+// seriesIndex finds series by the hash of their labels. One whose hash is taken has the next that is free.
+type seriesIndex map[uint64]int
 
-func (b *batch) find(l labels.Labels) (int, bool) {
-	for _, i := range b.index[l.Hash()] {
-		if labels.Equal(b.series[i].Labels, l) {
+// place returns the index of a series in the batch. It appends a new one, and then reports false.
+func (b *batch) place(series rawstore.Series) (int, bool) {
+	for hash := series.Labels.Hash(); ; hash++ {
+		i, taken := b.index[hash]
+		if !taken {
+			b.index[hash], b.series = len(b.series), append(b.series, series)
+			return len(b.series) - 1, false
+		}
+		if labels.Equal(b.series[i].Labels, series.Labels) {
 			return i, true
 		}
 	}
-	return 0, false
 }
 
 // add merges a request into the batch. Of two values for one series and time, the first stays.
@@ -79,16 +84,12 @@ func (b *batch) add(r *request) {
 	}
 	r.places = make([]int, len(r.series))
 	for i, series := range r.series {
-		place, ok := b.find(series.Labels)
+		place, ok := b.place(series)
 		if ok {
 			var lost []int64
 			if b.series[place].Samples, lost = mergeSamples(b.series[place].Samples, series.Samples); len(lost) > 0 {
 				r.refusals = append(r.refusals, rawstore.Refusal{Series: i, Times: lost, Cause: rawstore.Conflict})
 			}
-		} else {
-			hash := series.Labels.Hash()
-			place, b.series = len(b.series), append(b.series, series)
-			b.index[hash] = append(b.index[hash], place)
 		}
 		r.places[i] = place
 	}
@@ -208,13 +209,20 @@ func describe(sourceLabels plan.SourceLabels, batch []rawstore.Series) (sources 
 		if isEmpty(series) {
 			continue
 		}
-		if source, _ := sourceLabels.Of(series.Labels); len(sources) == 0 || source != sources[len(sources)-1] {
+		if len(sources) == 0 || !isNamed(series.Labels, sourceLabels[0], sources[len(sources)-1]) {
+			source, _ := sourceLabels.Of(series.Labels)
 			sources = append(sources, source)
 		}
 		newest = max(newest, series.Samples[len(series.Samples)-1].T)
 	}
 	slices.Sort(sources)
 	return slices.Compact(sources), newest
+}
+
+// isNamed reports whether a label of the series names the source. Unlike SourceLabels.Of, it makes no garbage.
+func isNamed(series labels.Labels, label string, source plan.Source) bool {
+	name, value := source.Label()
+	return name == label && series.Get(name) == value
 }
 
 // clusters returns a few spans that cover the times of all samples.

@@ -37,7 +37,8 @@ func (a *Agent) Write(ctx context.Context, series []rawstore.Series) (refusals [
 		}
 	}()
 	// Metadata is no part of any pane, so it needs no claim, log or marker.
-	if described := slices.DeleteFunc(slices.Clone(series), func(s rawstore.Series) bool { return !isEmpty(s) }); len(described) > 0 {
+	if slices.ContainsFunc(series, isEmpty) {
+		described := slices.DeleteFunc(slices.Clone(series), func(s rawstore.Series) bool { return !isEmpty(s) })
 		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
 		if _, err := a.opts.Raw.Write(limited, described, nil); err != nil {
@@ -74,10 +75,16 @@ func (a *Agent) writeScraped(ctx context.Context, series []rawstore.Series) ([]r
 
 // adopt returns the series, with the agent as the source of those that have none of the given labels.
 func (a *Agent) adopt(series []rawstore.Series, names plan.SourceLabels) []rawstore.Series {
+	orphan := func(s rawstore.Series) bool {
+		return !isEmpty(s) && !slices.ContainsFunc(names, func(name string) bool { return s.Labels.Get(name) != "" })
+	}
+	if !slices.ContainsFunc(series, orphan) {
+		return series
+	}
 	series = slices.Clone(series)
 	builder := labels.NewBuilder(labels.EmptyLabels())
 	for i, s := range series {
-		if !isEmpty(s) && !slices.ContainsFunc(names, func(name string) bool { return s.Labels.Get(name) != "" }) {
+		if orphan(s) {
 			builder.Reset(s.Labels)
 			series[i].Labels = builder.Set(names[0], a.opts.ID).Labels()
 		}

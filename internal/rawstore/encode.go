@@ -19,7 +19,12 @@ var scratch = sync.Pool{New: func() any { return new([]byte) }}
 func Encode(series []Series) []byte {
 	buf := scratch.Get().(*[]byte)
 	defer scratch.Put(buf)
-	b := (*buf)[:0]
+	// Growing step by step would make five times as much garbage whenever the pool has been emptied.
+	size := 0
+	for _, s := range series {
+		size += 64 + int(s.Labels.ByteSize()) + 18*len(s.Samples)
+	}
+	b := slices.Grow((*buf)[:0], size+s2.MaxEncodedLen(size))
 	var one []byte
 	var families map[string]bool
 	var described []byte
@@ -50,6 +55,11 @@ func Encode(series []Series) []byte {
 // appendSeries writes a prompb.TimeSeries without building one, which would copy every label and sample.
 func appendSeries(b []byte, s Series) []byte {
 	s.Labels.Range(func(l labels.Label) {
+		if n := 4 + len(l.Name) + len(l.Value); n < 0x80 { // the same as below, when each length takes one byte
+			b = append(append(b, 1<<3|2, byte(n), 1<<3|2, byte(len(l.Name))), l.Name...)
+			b = append(append(b, 2<<3|2, byte(len(l.Value))), l.Value...)
+			return
+		}
 		b = protowire.AppendTag(b, 1, protowire.BytesType)
 		b = protowire.AppendVarint(b, uint64(2+protowire.SizeBytes(len(l.Name))+protowire.SizeBytes(len(l.Value))))
 		b = protowire.AppendString(protowire.AppendTag(b, 1, protowire.BytesType), l.Name)
