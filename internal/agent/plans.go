@@ -62,6 +62,9 @@ func (p *plans) prepare(request pull.PrepareRequest) error {
 	}
 	if !request.DryRun {
 		p.generations = next
+		for _, g := range next { // memos live in what is not reserved
+			g.evaluator.SetMemoBytes((p.budget - reservedBy(next)) / int64(len(next)))
+		}
 	}
 	return nil
 }
@@ -115,7 +118,7 @@ func (p *plans) meter(g *generation, wants []pull.Want, results []pull.Result) {
 	maps.Copy(g.used, sizes)
 }
 
-// used returns the summary memory that one round of live panes takes, and that running evaluations hold.
+// used returns the summary memory that one round of live panes takes, and that memos and running evaluations hold.
 func (p *plans) used() (bytes int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

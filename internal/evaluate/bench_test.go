@@ -138,6 +138,7 @@ func BenchmarkAgent(b *testing.B) {
 		}
 		return wants
 	}
+	e.SetMemoBytes(0)
 	b.Run("live", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
@@ -168,6 +169,37 @@ func BenchmarkAgent(b *testing.B) {
 			}
 		}
 	})
+	// The host keeps writing, and each grid time is asked for in three calls, as an engine's lanes do.
+	at, next := int64(now), host.Scrape(now)+1
+	for _, memoBytes := range []int64{0, evaluate.MemoBytes} {
+		b.Run(fmt.Sprintf("half-hour-live/memo-%d", memoBytes), func(b *testing.B) {
+			e.SetMemoBytes(memoBytes)
+			var panes int
+			var evaluating time.Duration
+			for b.Loop() {
+				for end := at + 30*minute; at < end; panes++ {
+					for at = pane.DefaultGrid().Next(at); host.Time(next) <= at+5000; next++ {
+						require.NoError(b, store.Add(host.scrape(next)))
+					}
+					if at%(5*minute) == 0 {
+						require.NoError(b, store.Sync(nil))
+					}
+					lanes := map[pull.Class][]pull.Want{}
+					for _, w := range all(at, at) {
+						class := pull.ClassOf(p.Summary(w.Key))
+						lanes[class] = append(lanes[class], w)
+					}
+					began := time.Now()
+					for _, wants := range lanes {
+						ask(b, wants)
+					}
+					evaluating += time.Since(began)
+				}
+			}
+			b.ReportMetric(evaluating.Seconds()*1e3/float64(panes), "ms/pane")
+			b.ReportMetric(float64(e.Bytes())/1024, "KiB-kept")
+		})
+	}
 	b.Run("late-sample", func(b *testing.B) {
 		scrape := host.scrape(host.Scrape(now - 20*hour))
 		for i := 0; b.Loop(); i++ {

@@ -38,6 +38,8 @@ type call struct {
 	noPanes []summary.Pane
 	// watchAll and sawTyped are the call's view of Evaluator.typed, and its own evidence.
 	watchAll, sawTyped bool
+	// misled is set if a memo did not hold, which voids the results. A forgetful call uses none.
+	misled, forgetful bool
 }
 
 func (c *call) run(ctx context.Context, q storage.Queryable, wants []pull.Want) {
@@ -155,6 +157,17 @@ func (c *call) read(ctx context.Context, q storage.Queryable) (err error) {
 		return fmt.Errorf("reading samples: %w", err)
 	}
 	defer func() { err = errors.Join(err, querier.Close()) }()
+	if snapshot, local := querier.(*samples.Snapshot); local && !c.forgetful {
+		view := snapshot.Unbounded() // a memo looks further than the wants
+		c.recall(ctx, view)
+		c.scan(ctx, view)
+	} else {
+		c.scan(ctx, querier)
+	}
+	return nil
+}
+
+func (c *call) scan(ctx context.Context, querier storage.Querier) {
 	snapshot, local := querier.(*samples.Snapshot)
 	r := &scanner{call: c}
 	for _, scan := range planScans(c.tasks, local) {
@@ -171,9 +184,9 @@ func (c *call) read(ctx context.Context, q storage.Queryable) (err error) {
 			if t.finish(); err != nil {
 				t.fail(fmt.Errorf("reading samples: %w", err))
 			}
+			c.finishRecall(t)
 		}
 	}
-	return nil
 }
 
 func (c *call) finish(ctx context.Context, j *job) {

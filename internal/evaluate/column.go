@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/samples"
 )
 
@@ -59,9 +60,8 @@ type machine struct {
 	helper promql.EvalNodeHelper
 }
 
-// evaluate fills the column with the selector or the call of p, before its steps.
-func (m *machine) evaluate(p *pipeline, s *series, times []int64) {
-	run, span := &s.run, s.span
+// evaluate fills the column with the selector or the call of p, before its steps. Span is that of the run.
+func (m *machine) evaluate(p *pipeline, run *samples.Run, span pane.Span, times []int64) {
 	// Only the times that can see the series cost anything, however many short series there are.
 	m.from, m.to = search(times, span.From+p.offset), search(times, span.To+p.offset+p.window)
 	if m.from == m.to {

@@ -25,13 +25,14 @@ import (
 // maxTime keeps arithmetic on times from overflowing. It is in the year 2248.
 const maxTime = 1 << 43
 
-// Evaluator evaluates the summaries of one plan. It keeps no samples or panes between calls,
-// and is safe for concurrent use.
+// Evaluator evaluates the summaries of one plan. Between calls it keeps only memos, which make
+// long windows cheap on a samples.Store. It is safe for concurrent use.
 type Evaluator struct {
 	plan   *plan.Plan
 	inputs []*input
 	engine *promql.Engine
 	budget budget
+	memos  memos
 	// typed is set once a series with a type or unit label was seen. Only then need every task watch for
 	// series whose labels become the same.
 	typed atomic.Bool
@@ -42,6 +43,8 @@ func Prepare(p *plan.Plan) (*Evaluator, error) {
 	// The caller's context is the only timeout: any other would pass for an error of PromQL.
 	e := &Evaluator{plan: p, engine: dialect.NewEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour})}
 	e.SetCalls(defaultLiveCalls, defaultLongCalls)
+	e.memos.slots = map[string]*slot{}
+	e.SetMemoBytes(MemoBytes)
 	for _, s := range p.Summaries {
 		in, err := compile(s)
 		if err != nil {
@@ -59,8 +62,8 @@ func (e *Evaluator) SetCalls(live, long int) {
 	e.budget.growth = semaphore.NewWeighted(int64(long))
 }
 
-// Bytes returns the memory that running evaluations hold.
-func (e *Evaluator) Bytes() int64 { return e.budget.used.Load() }
+// Bytes returns the memory that memos and running evaluations hold.
+func (e *Evaluator) Bytes() int64 { return e.budget.used.Load() + e.memos.used.Load() }
 
 // Panes evaluates the wants over exactly the given sources. One want's failure leaves the others.
 // A want fails with wire.TooLarge if it might fit alone or in halves, and with wire.OverBudget if not.
@@ -80,10 +83,12 @@ func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sou
 		return results
 	}
 	c := &call{Evaluator: e, sources: sources, account: account, watchAll: e.typed.Load()}
-	if c.run(ctx, q, wants); c.sawTyped && !c.watchAll {
-		e.typed.Store(true)
-		c, account.used = &call{Evaluator: e, sources: sources, account: account, watchAll: true}, 0
-		c.run(ctx, q, wants)
+	// A call runs again at most twice, since neither cause can come up a second time.
+	for c.run(ctx, q, wants); c.misled || c.sawTyped && !c.watchAll; c.run(ctx, q, wants) {
+		if c.sawTyped {
+			e.typed.Store(true)
+		}
+		c, account.used = &call{Evaluator: e, sources: sources, account: account, watchAll: c.watchAll || c.sawTyped, forgetful: true}, 0
 	}
 	for i, j := range c.jobs {
 		if results[i].Err = wire.ErrorOf(j.err); j.block != nil {

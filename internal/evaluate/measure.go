@@ -44,6 +44,7 @@ func Measure(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 	if err != nil {
 		return nil, err
 	}
+	e.SetMemoBytes(0)
 	for i, s := range p.Summaries {
 		last := s.Grid.Floor(now)
 		if wants[i].Span = (pane.Span{From: last, To: last}); s.Kind.AcrossTime() {

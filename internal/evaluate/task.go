@@ -19,6 +19,9 @@ type task struct {
 	feeds      []*feed
 	// slots are where a series has the label of each matcher of the selector.
 	slots []int
+	// A task may use a memo, or make one.
+	recall    *recall
+	recording *recording
 
 	// watch is set if two series may have the same labels once their names are dropped, which is an
 	// error in PromQL. outputs then lists where each series is present.
@@ -86,7 +89,16 @@ func (t *task) take(s *series, m *machine) {
 		}
 		return
 	}
-	if m.evaluate(p, s, t.times); !m.narrow() {
+	run, span := &s.run, s.span
+	if t.recall != nil {
+		if run = t.recall.join(s); run == nil {
+			return
+		}
+		span = run.Span()
+	} else if t.recording != nil && !t.recording.take(s, t) {
+		return
+	}
+	if m.evaluate(p, run, span, t.times); !m.narrow() {
 		return
 	}
 	for _, step := range p.steps[:p.named] {

@@ -2,6 +2,7 @@ package samples
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -52,9 +53,11 @@ func newHead() *head {
 	return &head{byKey: map[string]*headSeries{}, partitions: map[int64]int64{}}
 }
 
-func (h *head) add(batch []rawstore.Series) {
+// add returns the times from the batch's oldest sample to its newest.
+func (h *head) add(batch []rawstore.Series) (span pane.Span) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	span = pane.Span{From: math.MaxInt64, To: math.MinInt64}
 	for _, series := range batch {
 		if len(series.Samples) == 0 {
 			continue
@@ -79,9 +82,11 @@ func (h *head) add(batch []rawstore.Series) {
 			}
 			s.points = append(s.points, p)
 			h.partitions[partitionOf(p.t)]++
+			span = hull(span, pane.Span{From: p.t, To: p.t})
 		}
 	}
 	h.batches++
+	return span
 }
 
 // state returns the number of batches added, and the memory they take.

@@ -197,9 +197,7 @@ func (w *segmentWriter) add(key []byte, d *digest, chunk []byte) {
 	if len(w.entries) == 0 {
 		w.firstKey = append(w.firstKey[:0], key...)
 	} else {
-		for shared < len(key) && shared < len(w.key) && key[shared] == w.key[shared] {
-			shared++
-		}
+		shared = sharedPrefix(w.key, key)
 	}
 	w.key = append(w.key[:0], key...)
 	w.entries = binary.AppendUvarint(binary.AppendUvarint(w.entries, uint64(shared)), uint64(len(key)-shared))

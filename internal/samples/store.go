@@ -54,6 +54,8 @@ type Store struct {
 	// segments are in the order of a Snapshot's, with a ref each. The slice is replaced, never changed.
 	segments []*segment
 	head     *head
+	// editions is touched under the same hold of mu as each change of samples.
+	editions *editions
 	closed   bool
 	note     []byte // changed under syncing, not writing
 }
@@ -67,7 +69,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: dir, head: newHead(), note: m.Note}
+	s := &Store{dir: dir, head: newHead(), editions: new(editions), note: m.Note}
 	s.tails = &tails{sourceLabels: sourceLabels, byHash: map[uint64]sourceTail{}, floor: math.MinInt64}
 	if err := s.load(m); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -157,7 +159,7 @@ func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
 		return nil, err
 	}
 	batches, _ := s.head.state()
-	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches}, nil
+	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.current()}, nil
 }
 
 // Add stores samples of any age, and replaces a held value at the same time. A Querier sees all of a batch
@@ -177,7 +179,9 @@ func (s *Store) Add(batch []rawstore.Series) error {
 	for _, series := range batch {
 		s.tails.observe(series.Labels, series.Samples)
 	}
-	s.head.add(batch)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.editions.touch(s.head.add(batch))
 	return nil
 }
 
@@ -255,7 +259,9 @@ func (s *Store) Trim(before int64) error {
 	}
 	trimmed := s.segments[:n]
 	s.mu.Lock()
-	s.segments = slices.Clone(s.segments[n:])
+	if s.segments = slices.Clone(s.segments[n:]); n > 0 {
+		s.editions.touch(pane.Span{From: math.MinInt64, To: partitionSpan(trimmed[n-1].partition()).To})
+	}
 	s.mu.Unlock()
 	discard(trimmed)
 	return nil

@@ -108,6 +108,11 @@ func (b *Builder) added(i int, decided bool) {
 	b.checkBytes()
 }
 
+// Merge adds the panes that another builder made of other series, at the times that the two share.
+func (b *Builder) Merge(block *Block) error {
+	return (&Merger{fold: b.fold, memoSize: memoBytes}).Add(block)
+}
+
 // Undecided leaves the answer at times[i] to the raw store.
 func (b *Builder) Undecided(i int) { b.panes[i] = nil }
 

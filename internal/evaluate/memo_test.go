@@ -1,0 +1,190 @@
+package evaluate_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/samples"
+)
+
+// part returns the samples of each series that lie in a span.
+func part(all []rawstore.Series, from, to int64) []rawstore.Series {
+	all = slices.Clone(all)
+	for i := range all {
+		lo, _ := rawstore.Find(all[i].Samples, from)
+		hi, _ := rawstore.Find(all[i].Samples, to+1)
+		all[i].Samples = all[i].Samples[lo:hi]
+	}
+	return slices.DeleteFunc(all, func(s rawstore.Series) bool { return len(s.Samples) == 0 })
+}
+
+// churn returns series that start, end, and pause for longer than a memo looks back.
+func churn(r *rand.Rand) (all []rawstore.Series) {
+	for pod := range 21 {
+		kind := pod % 7
+		s := randomSeries(r, labels.FromStrings("__name__", "x", "host", "a", "kind", fmt.Sprint(kind), "pod", fmt.Sprint(pod)), kind)
+		gap := pane.Span{From: start + r.Int64N(5*hour)}
+		gap.To = gap.From + []int64{0, 10 * minute, hour, 6 * hour}[r.IntN(4)]
+		s.Samples = slices.DeleteFunc(s.Samples, func(s rawstore.Sample) bool { return gap.Has(s.T) })
+		all = append(all, s)
+	}
+	return all
+}
+
+func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
+	type query struct {
+		summary plan.Summary
+		promQL  string
+		rounded bool
+	}
+	var queries []query
+	for _, f := range []string{"rate", "increase", "delta", "resets", "count_over_time", "present_over_time",
+		"first_over_time", "last_over_time", "min_over_time", "max_over_time", "sum_over_time", "avg_over_time"} {
+		for _, window := range []string{"[3h]", "[70m] offset 90s"} {
+			input := f + `(x{kind!="6"}` + window + ")"
+			queries = append(queries, query{plan.Summary{Kind: plan.Series, Input: input}, input, f == "sum_over_time" || f == "avg_over_time"})
+		}
+	}
+	const counters = `rate(x{kind=~"[01]"}[2h])`
+	byKind := plan.Grouping{Labels: []string{"kind"}}
+	queries = append(queries,
+		query{plan.Summary{Kind: plan.Series, Input: `rate(x[2h]) * 2 > 0.1`}, `rate(x[2h]) * 2 > 0.1`, false},
+		query{plan.Summary{Kind: plan.Sum, Input: counters, Grouping: byKind}, "sum by (kind) (" + counters + ")", true},
+		query{plan.Summary{Kind: plan.Sum, Input: counters}, "sum(" + counters + ")", true},
+		query{plan.Summary{Kind: plan.Count, Input: counters}, "count(" + counters + ")", false},
+		query{plan.Summary{Kind: plan.Max, Input: counters, Grouping: byKind}, "max by (kind) (" + counters + ")", false},
+		query{plan.Summary{Kind: plan.TopK, K: 2, Input: counters}, "topk(2, " + counters + ")", false},
+	)
+	for seed := range *oracleSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var summaries []*plan.Summary
+			for _, q := range queries {
+				summaries = append(summaries, &q.summary)
+			}
+			r, e := rand.New(rand.NewPCG(seed, 2)), prepare(t, summaries...)
+			all, now := churn(r), int64(start+3*hour+30*minute)
+			store := openStore(t, part(all, 0, now)...)
+			var remembered int
+			for range 50 {
+				next := now + r.Int64N(100_000)
+				require.NoError(t, store.Add(part(all, now+1, next)))
+				now = next
+				odd := rawstore.Series{Labels: all[r.IntN(len(all))].Labels, Samples: []rawstore.Sample{{T: now - r.Int64N(4*minute), F: 3}}}
+				switch r.IntN(40) {
+				case 0:
+					odd.Samples[0].T -= r.Int64N(3 * hour)
+					fallthrough
+				case 1, 2, 3:
+					require.NoError(t, store.Add([]rawstore.Series{odd}))
+				case 4:
+					odd.Samples[0].F = math.Inf(1)
+					require.NoError(t, store.Add([]rawstore.Series{odd}))
+				case 5:
+					require.NoError(t, store.Trim(now-2*hour))
+				case 6, 7, 8, 9:
+					require.NoError(t, store.Sync(nil))
+				}
+				span := pane.Span{From: now - 20_000 - r.Int64N(2)*r.Int64N(2)*r.Int64N(200_000), To: now}
+				var wants []pull.Want
+				for _, s := range summaries {
+					wants = append(wants, pull.Want{Key: s.Key, Span: span})
+				}
+				for i, result := range e.Panes(t.Context(), store, hostA, wants) {
+					want := askPrometheus(t, store, queries[i].promQL, summaries[i].Grid.Times(span))
+					compare(t, queries[i].promQL, want, read(t, summaries[i], result), queries[i].rounded)
+				}
+				if e.Bytes() > 30<<10 {
+					remembered++
+				}
+			}
+			require.Greater(t, remembered, 10)
+		})
+	}
+}
+
+func TestAMemoGivesWayToEveryChange(t *testing.T) {
+	const now = 4 * hour
+	one := func(pod string, at int64, v float64) func(*samples.Store) error {
+		return func(store *samples.Store) error {
+			return store.Add([]rawstore.Series{{Labels: labels.FromStrings("__name__", "x", "host", "a", "pod", pod), Samples: []rawstore.Sample{{T: start + at, F: v}}}})
+		}
+	}
+	for name, change := range map[string]func(*samples.Store) error{
+		"late sample":      one("active", 2*hour+1, 1),
+		"replaced value":   one("ended", 2*hour, 1e6),
+		"late series":      one("new", 2*hour, 1),
+		"ended comes back": one("ended", now, 1),
+		"infinity":         one("active", now-1, math.Inf(1)),
+		"new series":       one("new", now, 1),
+		"trim":             func(store *samples.Store) error { return store.Trim(start + 2*hour) },
+		"too many to tell": func(store *samples.Store) error {
+			err := one("active", 2*hour+1, 1)(store)
+			for i := int64(0); i < 1000 && err == nil; i++ {
+				q, _ := store.Querier(0, 0)
+				if err = q.Close(); err == nil {
+					err = one("active", now+1+i, 1)(store)
+				}
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := openStore(t, steady(0, now, "x", "host", "a", "pod", "active"), steady(0, 2*hour, "x", "host", "a", "pod", "ended"))
+			require.NoError(t, store.Sync(nil))
+			summaries := []*plan.Summary{{Kind: plan.Series, Input: "increase(x[3h])"}, {Kind: plan.Series, Input: "count_over_time(x[3h])"}}
+			e := prepare(t, summaries...)
+			for call := range 8 {
+				if call == 5 {
+					require.NoError(t, change(store))
+				}
+				for i, result := range e.Panes(t.Context(), store, hostA, []pull.Want{want(summaries[0], now, now), want(summaries[1], now, now)}) {
+					s := summaries[i]
+					compare(t, s.Input, askPrometheus(t, store, s.Input, []int64{start + now}), read(t, s, result), false)
+				}
+			}
+		})
+	}
+}
+
+func TestAMemoIsOfOneStoreAndItsSources(t *testing.T) {
+	s := &plan.Summary{Kind: plan.Sum, Input: "count_over_time(x[3h])"}
+	e := prepare(t, s)
+	first := openStore(t, steady(0, minute, "x", "host", "a"), steady(0, 2*minute, "x", "host", "b"))
+	count := func(store *samples.Store, sources ...plan.Source) (n float64) {
+		for range 6 {
+			n = read(t, s, e.Panes(t.Context(), store, sources, []pull.Want{want(s, hour, hour)})[0]).Values[0][0]
+		}
+		return n
+	}
+	require.Equal(t, []float64{5, 9, 14, 13}, []float64{
+		count(first, "host=a"), count(first, "host=b"), count(first, "host=a", "host=b"), count(openStore(t, steady(0, 3*minute, "x", "host", "a")), "host=a"),
+	})
+}
+
+func TestMemosKeepToTheirCap(t *testing.T) {
+	s := &plan.Summary{Kind: plan.Count, Input: "rate(x[2h])"}
+	e, store := prepare(t, s), openStore(t, pods(200, 3*hour)...)
+	kept := func(from int64) int64 {
+		for at := from; at < from+3*minute; at += minute {
+			require.InDelta(t, 200, read(t, s, e.Panes(t.Context(), store, hostA, []pull.Want{want(s, at, at)})[0]).Values[0][0], 0)
+		}
+		return e.Bytes()
+	}
+	whole := kept(2 * hour)
+	require.Greater(t, whole, int64(200*30))
+	require.Less(t, kept(2*hour+30*minute), whole*5/4, "the next memo takes the place of the first")
+	e.SetMemoBytes(whole / 2)
+	require.Zero(t, e.Bytes())
+	require.Less(t, kept(2*hour), whole/2)
+}
