@@ -146,12 +146,32 @@ func (b *bench) time(ctx context.Context, s *system, round int, p phase) (err er
 			return err
 		}
 	}
+	if b.Profiles != "" && s.cluster != nil {
+		b.background.Go(func() error { return b.profile(context.WithoutCancel(ctx), s, p.name, min(p.duration, b.Phase)) })
+	}
 	if err := b.drive(ctx, s, &p, uint64(round)<<32+uint64(len(p.name))<<16+uint64(p.rate)+1); err != nil {
 		return err
 	}
 	b.phases = append(b.phases, &p)
 	log.Printf("%s/%s, unchecked: %s", s.name, p.name, p.figures(p.log.Answers(), nil))
 	return ctx.Err()
+}
+
+func (b *bench) profile(ctx context.Context, s *system, name string, d time.Duration) error {
+	// It ends early, since a process takes one profile at a time.
+	profile, err := get(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%d", s.query, max(1, int(d.Seconds())-2)))
+	if err != nil {
+		log.Printf("no profile of %s: %v", name, err)
+		return nil
+	}
+	return b.keep(s, name+".prof", profile)
+}
+
+func (b *bench) keep(s *system, name string, data []byte) error {
+	if b.Profiles == "" {
+		return nil
+	}
+	return os.WriteFile(filepath.Join(b.Profiles, b.row+"-"+s.name+"-"+name), data, 0o644)
 }
 
 // figures sums up a phase. An answer that failed, or that the checker rejected, never arrived.
@@ -205,7 +225,7 @@ func (b *bench) report(ctx context.Context) (failure error) {
 			if other := part.Verdicts[check.Right] - part.FromSummaries; other > 0 {
 				notes[p] += fmt.Sprintf(" raw=%d", other)
 			}
-			if err := os.WriteFile(filepath.Join(b.dir, fmt.Sprintf("%s-%s.txt", s.name, p.name)), []byte(part.String()), 0o644); err != nil {
+			if err := b.keep(s, p.name+".txt", []byte(part.String())); err != nil {
 				return err
 			}
 		}

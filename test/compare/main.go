@@ -31,6 +31,7 @@ type options struct {
 	NoPeers  bool          `help:"Measure only Terrace."`
 	NoFaults bool          `help:"Leave the faults, heavy raw queries and rollout out of the day row."`
 	Terrace  string        `type:"existingfile" help:"The terrace binary. The default is to build it."`
+	Profiles string        `type:"existingdir" help:"Folder for a CPU profile of the engine, and its latency by panel, in each timed load."`
 	Dir      string        `help:"Where to make the temporary folder. It is kept after a failure."`
 }
 

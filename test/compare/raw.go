@@ -166,7 +166,7 @@ func (b *bench) lookUp(ctx context.Context, systems []*system, path string) erro
 	}
 	name, _, _ := strings.Cut(path, "?")
 	if !reflect.DeepEqual(answers[0], answers[1]) {
-		return fmt.Errorf("Terrace and Prometheus disagree on %s", path)
+		return fmt.Errorf("the answers to %s differ", path)
 	}
 	b.print(name, "terrace=%.2f prometheus=%.2f", medians[0], medians[1])
 	return nil

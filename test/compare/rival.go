@@ -40,7 +40,7 @@ var (
 	native = regexp.MustCompile(`sum(?: by \((\w+)\) )?\(rate\(rpc_duration_seconds\b`)
 	window = regexp.MustCompile(`\[(\d+s)\]`)
 	filter = regexp.MustCompile(`(service|region)=~"[^"]*"`)
-	total  = regexp.MustCompile(`\b(sum|max|avg)\(`)
+	total  = regexp.MustCompile(`\b(sum|max|avg) ?\(`)
 )
 
 // metricsQL rewrites what VictoriaMetrics lacks: pooled quantiles, and native histograms, which it stores as buckets.
