@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
@@ -95,7 +96,7 @@ func recorded(r load.Request) load.Request {
 }
 
 // rival loads a fleet into one VictoriaMetrics, and returns another that has the rules' results since from.
-func (b *bench) rival(ctx context.Context, model fleet.Model, start, from time.Time) (*system, error) {
+func (b *bench) rival(ctx context.Context, hosts fleet.Model, start, from time.Time) (*system, error) {
 	source, err := b.victoria(ctx, "victoria")
 	if err != nil {
 		return nil, err
@@ -112,7 +113,7 @@ func (b *bench) rival(ctx context.Context, model fleet.Model, start, from time.T
 	for _, step := range []func() error{
 		func() error { return os.WriteFile(live, rules(true), 0o644) },
 		func() error { return os.WriteFile(past, rules(false), 0o644) },
-		func() error { return b.feed(ctx, source, model, b.Hosts, start) },
+		func() error { return b.feed(ctx, source, hosts, b.Hosts, start) },
 		visit(source.query + "/internal/force_flush"),
 		func() error {
 			_, err := b.peer(ctx, "vmalert", peers.VMAlert, "-httpListenAddr", append([]string{"-rule=" + live}, urls...)...)
@@ -186,7 +187,7 @@ func (b *bench) rivalError(ctx context.Context, rival, terrace *system, mix load
 			}
 			answers[i] = map[point]float64{}
 			for _, series := range response.Data.Result {
-				delete(series.Metric, labels.MetricName)
+				delete(series.Metric, model.MetricNameLabel)
 				if delete(series.Metric, panel.Filter); series.Value != nil {
 					series.Values = append(series.Values, *series.Value)
 				}
