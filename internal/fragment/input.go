@@ -186,6 +186,10 @@ func (a *analysis) subquery(e *parser.SubqueryExpr) (int64, error) {
 	case e.OriginalOffsetExpr != nil || e.RangeExpr != nil || e.StepExpr != nil:
 		return 0, errModifier
 	}
+	// A node evaluates a stretch of history in one go.
+	if err := dialect.CheckSubqueries(e, 24*3600*1000); err != nil {
+		return 0, err
+	}
 	a.timeBound = true // Its steps are aligned to the epoch, whatever the offsets inside.
 	reach, err := a.walk(e.Expr)
 	return reach + e.Range.Milliseconds() + e.OriginalOffset.Milliseconds(), err

@@ -154,6 +154,9 @@ func (r *request) prometheus(ctx context.Context, expr parser.Expr, over storage
 	if err != nil {
 		return nil, err
 	}
+	if err := dialect.CheckSubqueries(expr, s.end-s.start); err != nil {
+		return nil, failure{Invalid, err}
+	}
 	// The engine takes only text. Giving it the tree in place of a stand-in's saves printing and parsing,
 	// and keeps annotations pointing into what the user wrote.
 	const standIn = "0"

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -42,10 +41,9 @@ func recycle(buf *bytes.Buffer) {
 
 // Receiver is the http.Handler of a Remote Write endpoint, and the prometheus.Collector of its metrics.
 type Receiver struct {
-	write  func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error)
-	limits Limits
-	// bodies counts the bytes, as sent, of the requests in progress.
-	bodies   atomic.Int64
+	write    func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error)
+	limits   Limits
+	bodies   bodies
 	inFlight *semaphore.Weighted
 	requests *prometheus.CounterVec
 	samples  *prometheus.CounterVec
@@ -181,10 +179,9 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 	}
 	body := buffers.Get().(*bytes.Buffer)
 	defer recycle(body)
-	held := &heldBody{ReadCloser: req.Body, total: &r.bodies, limit: int64(max(r.limits.InFlightBytes, r.limits.BodyBytes))}
+	held := &heldBody{all: &r.bodies, limit: int64(max(r.limits.InFlightBytes, r.limits.BodyBytes))}
 	defer held.release()
-	req.Body = held
-	size, err := r.readBody(w, req, body)
+	size, err := r.readBody(w, req, body, held)
 	if err != nil {
 		return err
 	}
@@ -206,12 +203,16 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 }
 
 // readBody returns the size that the body decompresses to.
-func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *bytes.Buffer) (int, error) {
+func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *bytes.Buffer, held *heldBody) (int, error) {
 	if req.ContentLength > int64(r.limits.BodyBytes) {
 		return 0, tooLarge("bytes", r.limits.BodyBytes)
 	}
-	body.Grow(int(min(req.ContentLength, maxPooled/2)) + bytes.MinRead)
-	if _, err := body.ReadFrom(http.MaxBytesReader(w, req.Body, int64(r.limits.BodyBytes))); err != nil {
+	body.Grow(int(min(req.ContentLength, smallBody)) + bytes.MinRead)
+	most := req.ContentLength
+	if most < 0 {
+		most = int64(r.limits.BodyBytes)
+	}
+	if err := held.readAll(body, http.MaxBytesReader(w, req.Body, int64(r.limits.BodyBytes)), most); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {
 			return 0, tooLarge("bytes", r.limits.BodyBytes)
 		}

@@ -98,10 +98,13 @@ type Cluster struct {
 	client *load.Client
 }
 
-// Start starts a cluster. It fills in the binary and the folder, and 1 for each count that is 0.
+// Start starts a cluster. It fills in the folder, the binary if there is none, and 1 for each count that is 0.
 func Start(t testing.TB, config rig.Config) *Cluster {
 	t.Helper()
-	config.Binary, config.Dir = Binary(t, "terrace"), t.TempDir()
+	if config.Binary == "" {
+		config.Binary = Binary(t, "terrace")
+	}
+	config.Dir = t.TempDir()
 	config.Agents, config.Aggregators, config.Engines = max(1, config.Agents), max(1, config.Aggregators), max(1, config.Engines)
 	c := &Cluster{t: t, client: load.NewClient()}
 	t.Cleanup(func() {

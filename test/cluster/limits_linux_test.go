@@ -1,0 +1,182 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+)
+
+// memoryCap is what each node may allocate. A node that tries for more dies.
+const memoryCap = 1 << 30
+
+// zeros is a body with no end.
+type zeros struct{}
+
+func (zeros) Read(p []byte) (int, error) { clear(p); return len(p), nil }
+
+type attempt struct {
+	name, url, kind string
+	body            func() io.Reader
+	// status and says describe the refusal.
+	status int
+	says   string
+}
+
+func (a attempt) send(t *testing.T) (int, string, error) {
+	r, err := http.NewRequestWithContext(t.Context(), http.MethodPost, a.url, a.body())
+	if err != nil {
+		return 0, "", err
+	}
+	r.Header.Set("Content-Type", a.kind)
+	if a.kind == protobuf {
+		r.Header.Set("Content-Encoding", "snappy")
+	}
+	response, err := http.DefaultClient.Do(r)
+	if err != nil {
+		return 0, "", err
+	}
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 1<<16)) // A node may hang up on a body that it refused.
+	return response.StatusCode, string(text), nil
+}
+
+const protobuf, form, jsonType = "application/x-protobuf", "application/x-www-form-urlencoded", "application/json"
+
+func fixed[Text string | []byte](text Text) func() io.Reader {
+	data := []byte(text)
+	return func() io.Reader { return bytes.NewReader(data) }
+}
+
+// undeclared hides a body's length.
+func undeclared(size int64) func() io.Reader {
+	return func() io.Reader { return io.LimitReader(zeros{}, size) }
+}
+
+func field(number protowire.Number, value []byte) []byte {
+	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
+}
+
+func writeAttempts(t *testing.T, url string) []attempt {
+	series := func(labels ...string) func() io.Reader {
+		now := time.Now()
+		data, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{Steady(now, now, append([]string{"__name__", "m", "host", "a"}, labels...)...)}}).Marshal()
+		require.NoError(t, err)
+		return fixed(snappy.Encode(nil, data))
+	}
+	var many []string
+	for i := range 255 {
+		many = append(many, fmt.Sprintf("l%03d", i), "v")
+	}
+	const tooLarge = http.StatusRequestEntityTooLarge
+	return []attempt{
+		{"body", url, protobuf, fixed(make([]byte, 32<<20+1)), tooLarge, "33554432 bytes"},
+		{"body of no declared length", url, protobuf, undeclared(32<<20 + 1), tooLarge, "33554432 bytes"},
+		{"decompressed size", url, protobuf, fixed(binary.AppendUvarint(nil, 2<<30-1)), tooLarge, "once decompressed"},
+		{"series", url, protobuf, fixed(snappy.Encode(nil, bytes.Repeat(field(1, nil), 30_000_000))), tooLarge, "500000 series"},
+		{"samples", url, protobuf, fixed(snappy.Encode(nil, field(1, bytes.Repeat(field(2, nil), 30_000_000)))), tooLarge, "5000000 samples"},
+		{"labels", url, protobuf, series(many...), http.StatusBadRequest, "256 labels"},
+		{"label bytes", url, protobuf, series("l", strings.Repeat("v", 64<<10)), http.StatusBadRequest, "65536 bytes"},
+	}
+}
+
+func engineAttempts(base string) []attempt {
+	query := func(expr string, more ...string) func() io.Reader {
+		return fixed("query=" + url.QueryEscape(expr) + strings.Join(more, ""))
+	}
+	instant, check := base+"/api/v1/query", base+admin.Prefix+"plan/check"
+	queries := func(one string, n int) func() io.Reader {
+		return fixed(`{"queries":[` + strings.Repeat(one+",", n-1) + one + `]}`)
+	}
+	return []attempt{
+		{"query body", instant, form, fixed(strings.Repeat("a", 4<<20+1)), http.StatusBadRequest, ""},
+		{"query text", instant, form, query(strings.Repeat("a", 1<<20+1)), http.StatusBadRequest, "1048576 bytes"},
+		{"query tokens", instant, form, query(strings.Repeat("(", 500_000)), http.StatusBadRequest, "10000 tokens"},
+		{"steps", instant + "_range", form, query("1", "&start=0&end=1000000000&step=1"), http.StatusBadRequest, "11,000"},
+		{"subquery steps", instant, form, query("count_over_time(vector(1)[100y:1ms])"), http.StatusBadRequest, "limit is 1000000"},
+		{"computed subquery steps", instant, form, query("count_over_time(vector(1)[50y*2:1ms])"), http.StatusBadRequest, "limit is 1000000"},
+		{"headers", instant + "?query=" + strings.Repeat("a", 1<<20+8192), form, fixed(""), http.StatusRequestHeaderFieldsTooLarge, ""},
+		{"plan body", check, jsonType, undeclared(32<<20 + 1), http.StatusRequestEntityTooLarge, "32 MiB"},
+		{"plan of empty queries", check, jsonType, queries("{}", 10_000_000), http.StatusRequestEntityTooLarge, "queries"},
+		{"plan queries", check, jsonType, queries(`{"name":"a","expr":"sum(m)"}`, 10_001), http.StatusOK, `"fits":false`},
+		{"call", base + "/peer/v1/ping", "application/cbor", undeclared(64<<20 + 1), http.StatusInternalServerError, "too_large"},
+	}
+}
+
+func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}})
+	for _, p := range c.Processes {
+		require.NoError(t, unix.Prlimit(p.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCap, Max: memoryCap}, nil))
+	}
+	attempts := append(writeAttempts(t, c.Agents[0].Write), writeAttempts(t, c.RawQuery+"/api/v1/write")...)
+	attempts = append(attempts, engineAttempts(c.Query[0])...)
+	attempts = append(attempts, attempt{"remote read", c.RawQuery + "/api/v1/read", protobuf, fixed(binary.AppendUvarint(nil, 2<<30-1)), http.StatusBadRequest, ""})
+	for _, a := range attempts {
+		began := time.Now()
+		status, text, err := a.send(t)
+		t.Logf("%s: %d after %v: %.150s", a.name, status, time.Since(began).Round(time.Millisecond), text)
+		if assert.NoError(t, err, a.name) {
+			assert.Equal(t, a.status, status, a.name)
+			assert.Contains(t, text, a.says, a.name)
+		}
+	}
+
+	// Together these bodies are twice the cap, and none is complete until all have been tried.
+	var senders, sent sync.WaitGroup
+	body := make([]byte, 31<<20)
+	for range 64 {
+		sent.Add(1)
+		done := sync.OnceFunc(sent.Done)
+		senders.Go(func() {
+			defer done()
+			last := readerFunc(func([]byte) (int, error) { done(); sent.Wait(); return 0, io.EOF })
+			// The client may meet the closed connection before it reads a 429.
+			status, _, _ := attempt{url: c.Agents[0].Write, kind: protobuf, body: func() io.Reader { return io.MultiReader(bytes.NewReader(body), last) }}.send(t)
+			assert.Contains(t, []int{0, http.StatusTooManyRequests, http.StatusBadRequest}, status)
+		})
+	}
+	senders.Wait()
+
+	now, err := rig.ReadEndpoints(c.Config.EndpointsFile())
+	require.NoError(t, err)
+	require.Equal(t, c.Processes, now.Processes, "a node died")
+	require.NotRegexp(t, "ended", readFile(t, c.Config.LogFile()), "a node died")
+	for _, p := range c.Processes {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID))
+		require.NoError(t, err, "%s died", p.ID)
+		t.Logf("%s %s", p.ID, regexp.MustCompile(`VmHWM.*`).Find(status))
+	}
+	at := time.Now().Add(-5 * time.Minute).Truncate(time.Minute)
+	c.Write(0, Steady(at, at, "__name__", "jobs", "host", "a"))
+	c.Wait()
+	require.InDelta(t, 1000, c.Value("sum(jobs)", at, "summary"), 0)
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func readFile(t *testing.T, path string) string {
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(text)
+}

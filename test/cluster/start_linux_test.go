@@ -1,0 +1,50 @@
+package cluster
+
+import (
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+)
+
+func TestAFleetStartsFromItsDescriptionAndTakesANewMachine(t *testing.T) {
+	t.Parallel()
+	binary, dir := Binary(t, "terrace"), t.TempDir()
+	terrace := func(args ...string) error {
+		_, err := rig.Command(t.Context(), binary, args...)
+		return err
+	}
+	start := func(fleet, machine string) *Cluster {
+		require.NoError(t, terrace("certs", "--dir", dir+"/certs", "--fleet", fleet))
+		command := exec.Command(binary, "start", "--fleet", fleet, "--machine", machine, "--data", filepath.Join(dir, machine), "--certs", dir+"/certs/"+machine)
+		command.Stderr = t.Output()
+		require.NoError(t, command.Start())
+		t.Cleanup(func() {
+			require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+			require.NoError(t, command.Wait())
+		})
+		return Attach(t, binary, filepath.Join(dir, machine, "endpoints.json"))
+	}
+	text := fmt.Sprintf("machines:\n- {name: core, address: %s, run: {raw: 1, controller: 3, aggregator: 1, engine: 1}}\n", LoopbackAddress())
+	core := start(File(t, "fleet.yaml", text), "core")
+	_, err := core.Terrace("plan", "install", "--certs", dir+"/certs/admin", QueryFile(t, "sum(jobs)"))
+	require.NoError(t, err)
+
+	text += fmt.Sprintf("- {name: web, address: %s, region: eu, run: {agent: 2}}\n", LoopbackAddress())
+	web := start(File(t, "fleet.yaml", text), "web")
+	at := time.Now().Add(-5 * time.Minute).Truncate(time.Minute)
+	for agent, host := range []string{"a", "b"} {
+		web.Write(agent, Steady(at, at, "__name__", "jobs", "host", host))
+	}
+	core.Wait()
+	require.InDelta(t, 2000, core.Value("sum(jobs)", at, "summary"), 0)
+
+	wrong := File(t, "fleet.yaml", text+"roles: {agent: {flags: {log-levle: warn}}}")
+	require.ErrorContains(t, terrace("start", "--fleet", wrong, "--machine", "web", "--data", t.TempDir()), "unknown flag --log-levle")
+}
