@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"errors"
+	"net"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -46,8 +48,13 @@ func (w *watcher) probe(ctx context.Context) error {
 	defer cancel()
 	now := time.Now().UnixMilli()
 	if q, err := w.store.Querier(now, now); err == nil {
-		q.Select(ctx, false, &storage.SelectHints{Start: now, End: now}, probeMatcher).Next()
-		_ = q.Close() // nothing was read
+		defer q.Close()
+		set := q.Select(ctx, false, &storage.SelectHints{Start: now, End: now}, probeMatcher)
+		set.Next()
+		// Across a broken link the probe's own connection times out first, while the requests wait on older ones.
+		if silence, ok := errors.AsType[net.Error](set.Err()); ok && silence.Timeout() {
+			return silence
+		}
 	}
 	return ctx.Err()
 }
