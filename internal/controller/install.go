@@ -207,7 +207,7 @@ func (c *controller) stage(ctx context.Context, g *groundwork, d *draft, token, 
 	var position plan.Position
 	if err := c.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
 		err := ch.Stage(g.basis, d.record, reason)
-		position = ch.Catalog().Position
+		position = ch.Position()
 		return err
 	}); err != nil {
 		return err
@@ -215,7 +215,7 @@ func (c *controller) stage(ctx context.Context, g *groundwork, d *draft, token, 
 	d.Generation = d.record.Plan.Generation
 	c.metrics.plans.WithLabelValues("staged").Inc()
 	c.log.Info("Staged", "generation", d.Generation, "reason", reason, "summaries", len(d.record.Plan.Summaries))
-	c.warn(ctx, "Cannot mark the catalog yet", c.mark(ctx, position))
+	c.warn(ctx, "Cannot mark the catalog yet", c.markGeneration(ctx, position))
 	return nil
 }
 

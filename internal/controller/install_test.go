@@ -300,3 +300,17 @@ func TestASilentAggregatorLosesItsShardsUntilItReturns(t *testing.T) {
 		require.Equal(c, []string{"late-1", "late-3"}, c.status().LateAgents)
 	})
 }
+
+func TestAnInstallLeavesRostersVouchedFor(t *testing.T) {
+	serving(t, func(c *cluster) {
+		rosters := c.catalog().Position
+		ask(c, admin.InstallMethod, summing("c"))
+		time.Sleep(2 * time.Second)
+		later, err := c.raw.Markers(c.Context(), plan.CatalogWriter, rosters)
+		require.NoError(c, err)
+		require.Empty(c, later, "a node that missed the install would take its rosters for old")
+		later, err = c.raw.Markers(c.Context(), plan.GenerationWriter, rosters)
+		require.NoError(c, err)
+		require.Equal(c, c.state().Position(), later[len(later)-1].Position)
+	})
+}

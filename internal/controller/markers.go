@@ -24,6 +24,8 @@ const (
 type marks struct {
 	writing chan struct{} // held while one is written
 	newest  atomic.Int64
+	// generation is the position of the newest marker of a generation.
+	generation atomic.Int64
 }
 
 // mark returns once the raw store has a catalog marker at or after a committed position.
@@ -51,18 +53,36 @@ func (c *controller) mark(ctx context.Context, position plan.Position) error {
 	return nil
 }
 
+// markGeneration returns once the raw store has a marker of the generation that was staged at a position.
+func (c *controller) markGeneration(ctx context.Context, position plan.Position) error {
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	release, err := hold(ctx, c.marks.writing)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if int64(position) > c.marks.generation.Load() {
+		if _, err := c.raw.Write(ctx, nil, &rawstore.Marker{Writer: plan.GenerationWriter, Position: position, Changed: pane.Span{From: 1}}); err != nil {
+			return err
+		}
+		c.marks.generation.Store(int64(position))
+	}
+	return nil
+}
+
 // keepMarked marks the changes that no caller waits for.
 func (c *controller) keepMarked(ctx context.Context) {
 	for pause(ctx, time.Second) {
-		var position plan.Position
-		if c.lead(ctx, func(s *rules.State) { position = s.Catalog().Position }) != nil {
+		var position, newest plan.Position
+		if c.lead(ctx, func(s *rules.State) { position, newest = s.Catalog().Position, s.Position() }) != nil {
 			continue
 		}
 		var err error
-		if position != 0 && c.now()-int64(position) > remarkAfter.Milliseconds() {
+		if newest != 0 && c.now()-int64(cmp.Or(position, newest)) > remarkAfter.Milliseconds() {
 			err = c.do(ctx, (*rules.Change).Advance)
-		} else {
-			err = c.mark(ctx, position)
+		} else if err = c.mark(ctx, position); err == nil && newest > position {
+			err = c.markGeneration(ctx, newest)
 		}
 		if err != nil {
 			c.warn(ctx, "Cannot mark the catalog", err)
@@ -129,14 +149,18 @@ func (c *controller) vouch(ctx context.Context) error {
 func (c *controller) compare(ctx context.Context) error {
 	var position plan.Position
 	current := func() error {
-		return cmp.Or(c.catchUp(ctx), c.replica.peek(func(s *rules.State) { position = s.Catalog().Position }))
+		return cmp.Or(c.catchUp(ctx), c.replica.peek(func(s *rules.State) { position = s.Position() }))
 	}
 	if err := current(); err != nil {
 		return err
 	}
-	marked, err := c.newestMarker(ctx, plan.CatalogWriter, position)
-	if err != nil {
-		return wire.Errorf(wire.Unavailable, "the controller cannot check its catalog against the raw store: %v", err)
+	var marked plan.Position
+	for _, writer := range []string{plan.CatalogWriter, plan.GenerationWriter} {
+		newest, err := c.newestMarker(ctx, writer, position)
+		if err != nil {
+			return wire.Errorf(wire.Unavailable, "the controller cannot check its catalog against the raw store: %v", err)
+		}
+		marked = max(marked, newest)
 	}
 	// A change is committed before it is marked, so a catalog that is read after the markers has them all.
 	if err := current(); err != nil || marked <= position {

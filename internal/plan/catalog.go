@@ -7,6 +7,10 @@ type Position int64
 // CatalogWriter is the writer under which the controller marks each change of a roster.
 const CatalogWriter = "@catalog"
 
+// GenerationWriter is the writer under which it marks each new generation. Only the controller reads those markers:
+// a node that has missed a generation still knows its rosters.
+const GenerationWriter = "@generations"
+
 // Catalog is the state of the cluster, less the plans and rosters that it names.
 type Catalog struct {
 	// Revision rises with every change of the catalog.

@@ -17,7 +17,7 @@ func ownMarkers(next http.Handler) http.Handler {
 			// A member's name is its agent's id, or that and ~N. No id in a certificate has a ~.
 			id, _, _ := strings.Cut(marker.Writer, "~")
 			writer := wire.Identity{Role: wire.Agent, ID: id}
-			if marker.Writer == plan.CatalogWriter {
+			if marker.Writer == plan.CatalogWriter || marker.Writer == plan.GenerationWriter {
 				caller, _ := wire.Caller(r.Context())
 				writer = wire.Identity{Role: wire.Controller, ID: caller.ID}
 			}

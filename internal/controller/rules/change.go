@@ -41,7 +41,7 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 	c := &Change{
 		State:          s,
 		now:            now,
-		position:       max(before.Catalog.Position+1, plan.Position(now)),
+		position:       max(s.Position()+1, plan.Position(now)),
 		oldMembers:     map[string]*member{},
 		oldSources:     map[plan.Source]*source{},
 		oldGenerations: map[uint64]*Installed{},
@@ -118,6 +118,9 @@ func (c *Change) touch(shard int) {
 	c.head.Catalog.Shards[shard].Position = c.position
 	c.Advance()
 }
+
+// Position returns that of the newest change that is marked, under either writer.
+func (s *State) Position() plan.Position { return max(s.head.Catalog.Position, s.head.Staged) }
 
 // Advance gives the catalog a new position. Once that is marked, any copy from before is known to be old.
 func (c *Change) Advance() { c.head.Catalog.Position = c.position }

@@ -45,7 +45,7 @@ func (c *Change) Stage(basis Basis, g *Installed, reason string) error {
 		catalog.Generations = slices.Delete(catalog.Generations, i, i+1)
 	}
 	// Panes are keyed by the number, so a catalog that has lost this record must be found out.
-	c.Advance()
+	c.head.Staged = c.position
 	return nil
 }
 
@@ -113,7 +113,7 @@ func (s *State) InstalledBy(token string) *Installed {
 // Abandon carries on from a catalog that lacks the changes up to a marked position.
 // What those changes enrolled is forgotten, and the generation numbers they may have used are skipped.
 func (c *Change) Abandon(marked plan.Position) {
-	if c.head.Catalog.Position >= marked {
+	if c.Position() >= marked {
 		return
 	}
 	c.position = max(c.position, marked+1)

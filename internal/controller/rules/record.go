@@ -34,6 +34,8 @@ type head struct {
 	Homes []int
 	// LastGeneration is the highest number ever used.
 	LastGeneration uint64
+	// Staged is the position at which that number was taken.
+	Staged plan.Position
 	// AbortToken is that of the request that aborted generation Aborted.
 	AbortToken string
 	Aborted    uint64
