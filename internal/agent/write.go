@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -52,6 +53,9 @@ func (a *Agent) Write(ctx context.Context, series []rawstore.Series) (refusals [
 		return nil, err
 	}
 	r := &request{series: a.adopt(series, a.sourceLabels)}
+	if a.opts.Foreign {
+		dropSignOfZero(r.series)
+	}
 	r.sources, r.newest = describe(a.sourceLabels, r.series)
 	if err := a.claim(ctx, r.sources, r.newest); err != nil {
 		return nil, err
@@ -90,6 +94,22 @@ func (a *Agent) adopt(series []rawstore.Series, names plan.SourceLabels) []rawst
 		}
 	}
 	return series
+}
+
+// dropSignOfZero turns -0 into 0, as Cortex does on the way to its ingesters. Otherwise the agent's copy would
+// differ from the store's, and the read-back would refuse the sample. It replaces samples, and does not edit them.
+func dropSignOfZero(series []rawstore.Series) {
+	negative := func(s rawstore.Sample) bool { return s.F == 0 && math.Signbit(s.F) }
+	for i, s := range series {
+		if slices.ContainsFunc(s.Samples, negative) {
+			series[i].Samples = slices.Clone(s.Samples)
+			for j, sample := range s.Samples {
+				if negative(sample) {
+					series[i].Samples[j].F = 0
+				}
+			}
+		}
+	}
 }
 
 // awaitRecovery gives start-up a moment to finish. Before it has, the position to claim at is unknown.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -201,6 +202,18 @@ func TestForeignStoreThatHidesAConflict(t *testing.T) {
 		refusals, err := h.try(point("x", "one", at, 2))
 		require.NoError(t, err)
 		require.Len(t, refusals, 1)
+		h.requireLevel("one")
+	})
+}
+
+func TestForeignStoreThatDropsTheSignOfZero(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h, at := w.host("a"), ago(time.Hour)
+		h.write(point("x", "one", at, 0))
+		refusals, err := h.try(point("x", "one", at, math.Copysign(0, -1)))
+		require.NoError(t, err)
+		require.Empty(t, refusals)
 		h.requireLevel("one")
 	})
 }
