@@ -60,7 +60,6 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	saved.TLS = l.Certs != ""
 	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
 	ports := ports{byName: saved.Ports}
-	defer ports.release()
 
 	scheme, known := "http://", schemes{}
 	if l.Certs != "" {
@@ -141,10 +140,13 @@ func readLayout(path string) (layout, error) {
 	return saved, nil
 }
 
-// ports holds each port that it hands out, until all are chosen.
+// portLocks are UDP sockets on the numbers of the nodes' ports, kept for as long as this program runs. They keep
+// another terrace up from choosing a port whose node has yet to start, or is restarting.
+var portLocks []net.PacketConn
+
+// ports hands out addresses.
 type ports struct {
 	byName map[string]int
-	held   []net.Listener
 	err    error
 }
 
@@ -156,10 +158,10 @@ func (p *ports) reserve(name string, port int) string {
 	var err error
 	for range 1000 {
 		if port != 0 {
-			var listener net.Listener
-			if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port)); err == nil {
-				p.byName[name], p.held = port, append(p.held, listener)
-				return listener.Addr().String()
+			address := fmt.Sprintf("127.0.0.1:%d", port)
+			if err = p.take(address); err == nil {
+				p.byName[name] = port
+				return address
 			}
 			if fixed {
 				break
@@ -171,8 +173,16 @@ func (p *ports) reserve(name string, port int) string {
 	return ""
 }
 
-func (p *ports) release() {
-	for _, listener := range p.held {
-		_ = listener.Close() // nothing was accepted on it
+// take checks that an address is free, and locks it.
+func (p *ports) take(address string) error {
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
 	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	portLocks = append(portLocks, lock)
+	return listener.Close()
 }

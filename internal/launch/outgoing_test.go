@@ -15,3 +15,11 @@ func TestPortsAvoidThoseOfOutgoingConnections(t *testing.T) {
 	}
 	require.GreaterOrEqual(t, portRange{1024, highestPort}.drawOutside(), lowestPort)
 }
+
+func TestTwoClustersNeverShareAPort(t *testing.T) {
+	first, second := ports{byName: map[string]int{}}, ports{byName: map[string]int{}}
+	address := first.reserve("a", 0)
+	second.byName["a"] = first.byName["a"]
+	require.NotEqual(t, address, second.reserve("a", 0), "the first one's node does not listen yet")
+	require.NoError(t, second.err)
+}
