@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 
@@ -60,6 +61,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	saved.TLS = l.Certs != ""
 	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
 	ports := ports{byName: saved.Ports}
+	defer ports.release()
 
 	scheme, known := "http://", schemes{}
 	if l.Certs != "" {
@@ -142,11 +144,15 @@ func readLayout(path string) (layout, error) {
 
 // portLocks are UDP sockets on the numbers of the nodes' ports, kept for as long as this program runs. They keep
 // another terrace up from choosing a port whose node has yet to start, or is restarting.
-var portLocks []net.PacketConn
+var portLocks = struct {
+	sync.Mutex
+	byAddress map[string]net.PacketConn
+}{byAddress: map[string]net.PacketConn{}}
 
-// ports hands out addresses.
+// ports holds each port that it hands out, until all are chosen.
 type ports struct {
 	byName map[string]int
+	held   []net.Listener
 	err    error
 }
 
@@ -175,14 +181,25 @@ func (p *ports) reserve(name string, port int) string {
 
 // take checks that an address is free, and locks it.
 func (p *ports) take(address string) error {
-	lock, err := net.ListenPacket("udp", address)
-	if err != nil {
-		return err
+	portLocks.Lock()
+	defer portLocks.Unlock()
+	if portLocks.byAddress[address] == nil {
+		lock, err := net.ListenPacket("udp", address)
+		if err != nil {
+			return err
+		}
+		portLocks.byAddress[address] = lock
 	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return errors.Join(err, lock.Close())
+		return err
 	}
-	portLocks = append(portLocks, lock)
-	return listener.Close()
+	p.held = append(p.held, listener)
+	return nil
+}
+
+func (p *ports) release() {
+	for _, listener := range p.held {
+		_ = listener.Close() // nothing was accepted on it
+	}
 }

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,9 +18,14 @@ func TestPortsAvoidThoseOfOutgoingConnections(t *testing.T) {
 }
 
 func TestTwoClustersNeverShareAPort(t *testing.T) {
-	first, second := ports{byName: map[string]int{}}, ports{byName: map[string]int{}}
-	address := first.reserve("a", 0)
-	second.byName["a"] = first.byName["a"]
-	require.NotEqual(t, address, second.reserve("a", 0), "the first one's node does not listen yet")
-	require.NoError(t, second.err)
+	others, err := net.ListenPacket("udp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer others.Close()
+	p := ports{byName: map[string]int{"a": others.LocalAddr().(*net.UDPAddr).Port}}
+	address := p.reserve("a", 0)
+	p.release()
+	require.NoError(t, p.err)
+	require.NotEqual(t, others.LocalAddr().String(), address, "the other cluster has locked it")
+	_, err = net.ListenPacket("udp", address)
+	require.Error(t, err, "the lock outlasts the choosing")
 }
