@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/pellucid-freight/terrace/internal/link"
 	"github.com/pellucid-freight/terrace/internal/query"
 )
 
@@ -37,15 +38,15 @@ func Register(mux *http.ServeMux, engine *query.Engine, metadata MetadataFunc) {
 		"format_query":        s.formatQuery,
 		"status/buildinfo":    s.buildInfo,
 		// Terrace keeps no exemplars, runs no rules and scrapes nothing, so these lists are empty.
-		"query_exemplars":  s.constant(`[]`),
+		"query_exemplars":  s.exemplars,
 		"rules":            s.constant(`{"groups":[]}`),
 		"alerts":           s.constant(`{"alerts":[]}`),
 		"alertmanagers":    s.constant(`{"activeAlertmanagers":[],"droppedAlertmanagers":[]}`),
 		"targets":          s.constant(`{"activeTargets":[],"droppedTargets":[]}`),
 		"targets/metadata": s.constant(`[]`),
 	} {
-		mux.Handle("GET /api/v1/"+path, handle)
-		mux.Handle("POST /api/v1/"+path, handle)
+		mux.Handle("GET /api/v1/"+path, compressedIfFar(handle, link.RoundTrip))
+		mux.Handle("POST /api/v1/"+path, compressedIfFar(handle, link.RoundTrip))
 	}
 }
 

@@ -32,6 +32,7 @@ func lookup(r *http.Request) (l query.Lookup, limit int, err error) {
 		l.Limit = limit + 1
 	}
 	l.Start, l.End = p.timeOr("start", minTime), p.timeOr("end", maxTime)
+	l.MaxLag, l.Source = p.freshness()
 	l.Selectors, err = dialect.Parser().ParseMetricSelectors(r.Form["match[]"])
 	p.fail("match[]", err)
 	for _, matchers := range l.Selectors {
@@ -76,9 +77,8 @@ func (s *server) labelValues(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	a := s.rawAnswer()
-	var values []string
-	if values, a.Annotations, err = s.engine.LabelValues(r.Context(), name, l); err != nil {
+	values, a, err := s.engine.LabelValues(r.Context(), name, l)
+	if err != nil {
 		return err
 	}
 	respondList(w, a, values, limit, (*encoder).string)
@@ -164,6 +164,19 @@ func (s *server) buildInfo(w http.ResponseWriter, _ *http.Request) error {
 			"branch", "", "buildUser", "", "buildDate", date, "goVersion", runtime.Version()))
 	})
 	return nil
+}
+
+// exemplars finds none, but refuses what Prometheus refuses.
+func (s *server) exemplars(w http.ResponseWriter, r *http.Request) error {
+	p := &params{request: r}
+	if p.timeOr("start", minTime) > p.timeOr("end", maxTime) {
+		p.fail("end", errors.New("end timestamp must not be before start timestamp"))
+	}
+	_, err := query.Parse(p.get("query"))
+	if p.fail("query", err); p.err != nil {
+		return p.err
+	}
+	return s.constant(`[]`)(w, r)
 }
 
 func (s *server) constant(data string) handler {

@@ -55,16 +55,22 @@ func (p *params) evaluable(name string, t int64) int64 {
 	return t
 }
 
+// freshness reads Terrace's own two parameters.
+func (p *params) freshness() (maxLag time.Duration, source query.Source) {
+	if maxLag = p.durationOr("max_lag", query.DefaultMaxLag); maxLag < 0 {
+		p.fail("max_lag", errors.New("max_lag must not be negative"))
+	}
+	if source = query.Source(p.get("source")); source != "" && source != query.FromSummary && source != query.FromRaw {
+		p.fail("source", fmt.Errorf("%q is neither summary nor raw; leave it out to allow both", source))
+	}
+	return maxLag, source
+}
+
 // answer reads the parameters that both kinds of query have, and runs the query.
 func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) error {
 	req.Query = p.get("query")
 	req.Lookback = p.durationOr("lookback_delta", 0)
-	if req.MaxLag = p.durationOr("max_lag", query.DefaultMaxLag); req.MaxLag < 0 {
-		p.fail("max_lag", errors.New("max_lag must not be negative"))
-	}
-	if req.Source = query.Source(p.get("source")); req.Source != "" && req.Source != query.FromSummary && req.Source != query.FromRaw {
-		p.fail("source", fmt.Errorf("%q is neither summary nor raw; leave it out to allow both", req.Source))
-	}
+	req.MaxLag, req.Source = p.freshness()
 	limit, timeout := p.limit(), p.durationOr("timeout", 0)
 	if p.err != nil {
 		return p.err

@@ -19,6 +19,8 @@ type dashboard struct {
 	plugins map[string]string
 	// adHoc are the labels of the dashboard's saved ad hoc filters.
 	adHoc []string
+	// queried are the variables whose options come from a data source.
+	queried []value
 }
 
 func (r *reader) readDashboard(root value) {
@@ -39,6 +41,9 @@ func (r *reader) readDashboard(root value) {
 	d.readPanels(root)
 	for _, element := range root.get("elements").values() {
 		d.readElement(element)
+	}
+	for _, spec := range d.queried {
+		d.readDropDown(spec)
 	}
 }
 
@@ -64,6 +69,8 @@ func (d *dashboard) readVariable(kind string, spec value) {
 			d.adHoc = append(d.adHoc, filter.get("key").text())
 		}
 		return
+	case "query":
+		d.queried = append(d.queried, spec)
 	case "constant":
 		// An exported constant takes its value on import, so the file's is only a suggestion.
 		v.fixed, v.options = !reference.MatchString(query), append([]string{query}, v.options...)

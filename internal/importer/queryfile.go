@@ -96,7 +96,12 @@ func (r *reader) readQuery(item value, shared variables) (plan.Query, error) {
 		return q, item.get("windows").errorf("query %q: windows needs $__rate_interval, $__interval or $__range in the expr", q.Name)
 	}
 	t.history = q.History
-	dropped, err := expand(&q, vars, t)
+	var dropped error
+	if labelValues.MatchString(q.Expr) {
+		dropped, err = expandDropDown(&q, vars)
+	} else {
+		dropped, err = expand(&q, vars, t)
+	}
 	if err == nil {
 		err = dropped
 	}

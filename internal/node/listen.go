@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/exporter-toolkit/web"
 
 	"github.com/pellucid-freight/terrace/internal/certs"
+	"github.com/pellucid-freight/terrace/internal/link"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -83,7 +84,7 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 	server := func(handle http.HandlerFunc) *http.Server {
 		s := &http.Server{
 			Handler: handle, ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
-			ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn),
+			ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn), ConnContext: link.WithConn,
 		}
 		l.servers = append(l.servers, s)
 		return s

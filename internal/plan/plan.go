@@ -74,6 +74,8 @@ type Query struct {
 	GroupsPerAgent int `json:"groups_per_agent,omitempty"`
 	// PeakGroups is how many groups a few of its panes have had. It sizes the work on one pane, and not the history.
 	PeakGroups int `json:"peak_groups,omitempty"`
+	// DropDown marks a look-up of a label's values, whose forms say which values are present. A plan may do without it.
+	DropDown bool `json:"drop_down,omitempty"`
 	// Skipped says why the expression could not be read. Such a query is reported, and served from raw.
 	Skipped string `json:"skipped,omitempty"`
 }

@@ -56,14 +56,15 @@ type option struct {
 type drawback int
 
 const (
-	none      drawback = iota
-	rescaled           // another window function's summary, times a constant
-	mayBeRaw           // a bound or a join that some data defeats, which sends the request to raw
-	oftenRaw           // a join that data with the first source label defeats
-	narrowRaw          // requests for single hosts or pods go to raw, which suits them
-	windowRaw          // windows that are not planned go to raw
-	filterRaw          // all filtered requests go to raw
-	defeated           // a join that gave nothing when measured, most likely because it crosses sources
+	none        drawback = iota
+	rescaled             // another window function's summary, times a constant
+	mayBeRaw             // a bound or a join that some data defeats, which sends the request to raw
+	oftenRaw             // a join that data with the first source label defeats
+	dropDownRaw          // a drop-down's look-ups go to raw
+	narrowRaw            // requests for single hosts or pods go to raw, which suits them
+	windowRaw            // windows that are not planned go to raw
+	filterRaw            // all filtered requests go to raw
+	defeated             // a join that gave nothing when measured, most likely because it crosses sources
 	allRaw
 )
 
@@ -140,6 +141,7 @@ func (p *problem) read(index int) string {
 		}
 		p.forms[index] = append(p.forms[index], expr)
 	}
+	first := len(p.demands)
 	for i, form := range fragment.Forms(*q) {
 		r := request{index: index, query: q, target: fragment.Target(*q), native: strings.Contains(form.Expr, "histogram_")}
 		r.grid, r.history = gridOf(form), cmp.Or(form.History, q.History, defaultHistory)
@@ -152,6 +154,9 @@ func (p *problem) read(index int) string {
 		for _, s := range sites {
 			p.demand(&r, s)
 		}
+	}
+	if q.DropDown {
+		allowRaw(p.demands[first:])
 	}
 	return ""
 }

@@ -53,6 +53,8 @@ type QueryReport struct {
 	// Scanned is the bytes that its largest usual request reads.
 	Scanned   int64      `json:"scanned_bytes,omitempty"`
 	Operators []Operator `json:"operators,omitempty"`
+
+	dropDown bool
 }
 
 // Operator is one step of a summary, and what it takes of one node of its tier.
@@ -110,7 +112,7 @@ type Difference struct {
 func unplanned(queries []plan.Query) []QueryReport {
 	rows := make([]QueryReport, len(queries))
 	for i, q := range queries {
-		rows[i] = QueryReport{Name: q.Name, Expr: q.Expr, Origin: q.Origin, Served: FromRaw, Reason: "the plan was refused"}
+		rows[i] = QueryReport{Name: q.Name, Expr: q.Expr, Origin: q.Origin, Served: FromRaw, Reason: "the plan was refused", dropDown: q.DropDown}
 	}
 	return rows
 }
@@ -225,6 +227,8 @@ func (s *search) remark(o *option) string {
 	switch o.drawback {
 	case narrowRaw, filterRaw:
 		return fmt.Sprintf("requests that filter on %s are raw: %s", strings.Join(o.forgone, " or "), s.unaffordable(o.instead))
+	case dropDownRaw:
+		return "some or all of its look-ups are raw: " + s.unaffordable(o.instead)
 	case windowRaw:
 		return "windows that are not planned are raw: " + s.unaffordable(o.instead)
 	default:

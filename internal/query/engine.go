@@ -49,6 +49,7 @@ type Engine struct {
 	fallbacks                     fallbacks
 	durations                     *prometheus.HistogramVec
 	recalled, rendered, forwarded prometheus.Counter
+	plannedFromRaw                prometheus.Counter
 }
 
 // New returns an engine. With nil summaries it answers only from raw. The registerer may be nil too.
@@ -70,6 +71,12 @@ func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer p
 			Help:    "Time to compute an answer, by its source: summary, mixed, raw, or failed.",
 			Buckets: []float64{.001, .003, .01, .03, .1, .3, 1, 3, 10, 30},
 		}, []string{"source"}),
+		plannedFromRaw: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "terrace_query_planned_from_raw_total", Help: "Queries that the plan has summaries for, and that needed the raw store all the same.",
+		}),
+	}
+	for _, source := range []Source{FromSummary, FromBoth, FromRaw, "failed"} {
+		e.durations.WithLabelValues(string(source))
 	}
 	parts := metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "terrace_query_parts_total", Help: "Parts of results, by whether they were recalled from the cache or rendered.",
@@ -131,6 +138,9 @@ func (r *request) record(took time.Duration, err error) {
 	}
 	r.durations.WithLabelValues(source).Observe(took.Seconds())
 	if r.bound != nil && r.reader.used {
+		if !r.bound.Raw {
+			r.plannedFromRaw.Inc()
+		}
 		r.fallbacks.add(Fallback{
 			Query: r.Request.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
 			Unplanned: r.bound.Raw, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -11,12 +12,14 @@ import (
 )
 
 // Lookup asks about the series that match any of Selectors between two times, in Unix milliseconds.
-// Look-ups always read the raw store, uncached: a drop-down must show a series as soon as it is written.
 type Lookup struct {
 	Selectors  [][]*labels.Matcher
 	Start, End int64
 	// Limit lets the store stop after that many results. It may return more. Zero is no limit.
 	Limit int
+	// MaxLag and Source are those of Request. Only LabelValues can use summaries.
+	MaxLag time.Duration
+	Source Source
 }
 
 // LabelNames returns the sorted label names of the series.
@@ -26,11 +29,22 @@ func (e *Engine) LabelNames(ctx context.Context, l Lookup) ([]string, annotation
 	})
 }
 
-// LabelValues returns the sorted values that the series have for a label.
-func (e *Engine) LabelValues(ctx context.Context, name string, l Lookup) ([]string, annotations.Annotations, error) {
-	return e.lookUpStrings(ctx, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+// LabelValues returns the sorted values that the series have for a label, and an answer without a value that describes them.
+func (e *Engine) LabelValues(ctx context.Context, name string, l Lookup) ([]string, *Answer, error) {
+	r := &request{Engine: e, Request: Request{MaxLag: l.MaxLag, Source: l.Source}, arrival: e.Now().UnixMilli(), answer: &Answer{}}
+	limited, cancel := context.WithTimeout(ctx, e.limits.Timeout)
+	defer cancel()
+	values, err := r.presentValues(limited, name, l)
+	if err == nil {
+		return values, r.answer, nil
+	} else if l.Source == FromSummary {
+		return nil, nil, r.forbidden(err.Error())
+	}
+	a := &Answer{Source: FromRaw, EvaluatedAt: r.arrival, AsOf: r.arrival, Reason: err.Error()}
+	values, a.Annotations, err = e.lookUpStrings(ctx, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
 		return q.LabelValues(ctx, name, &storage.LabelHints{Limit: l.Limit}, matchers...)
 	})
+	return values, a, err
 }
 
 func (e *Engine) lookUpStrings(ctx context.Context, l Lookup, ask func(context.Context, storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) (all []string, notes annotations.Annotations, err error) {
