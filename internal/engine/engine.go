@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/console"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/query"
@@ -162,6 +163,11 @@ func (e *Engine) register(metrics prometheus.Registerer) {
 		node.Gauge("terrace_summary_memory_bytes", "Summary memory in use.", func() float64 { return float64(e.report().Memory) }),
 		node.Gauge("terrace_summary_memory_budget_bytes", "Summary memory budget.", func() float64 { return float64(e.self.Budget) }),
 		node.Gauge("terrace_engine_lag_seconds", "How far as_of is behind.", func() float64 { return float64(e.report().Lag) / 1e3 }),
+		node.Gauge("terrace_engine_sources_behind", "Live sources that have not sent their data up to the last round.", func() float64 {
+			e.mu.RLock()
+			defer e.mu.RUnlock()
+			return float64(pane.Coverage{Behind: e.behind}.SourcesBehind(e.through))
+		}),
 		node.Gauge("terrace_engine_active_generation", "The generation that answers queries.", func() float64 {
 			return float64(e.follower.Catalog().Generation(plan.Active))
 		}),

@@ -68,6 +68,14 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 	}
 	wire.ServePing(n.Peers)
 	n.serveHealth(metrics)
+	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "terrace_ready", Help: "Whether /-/ready answers 200.", ConstLabels: prometheus.Labels{"role": string(role)},
+	}, func() float64 {
+		if n.readiness() != nil {
+			return 0
+		}
+		return 1
+	}))
 	n.serveProfiles(ports.onLoopback())
 	if credential != nil {
 		mux.HandleFunc("GET "+PeerPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, n.URL) })

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -150,6 +151,15 @@ func (s *store) tend(ctx context.Context, db *database) {
 }
 
 func reserve(total uint64) uint64 { return min(total/20, maxReserve) }
+
+// room returns the bytes that can be written before the reserve is reached, or NaN if the disk does not say.
+func (s *store) room() float64 {
+	free, total, err := s.space()
+	if err != nil {
+		return math.NaN()
+	}
+	return float64(free) - float64(reserve(total))
+}
 
 // hasRoom fails with ENOSPC unless the given fraction of the reserve is free.
 func (s *store) hasRoom(divisor uint64) error {

@@ -56,7 +56,7 @@ type Receiver struct {
 // Its errors become 503, or 429 if they are wire.OverBudget. Its refusals become 400, or 429 if any is only for now.
 func Handler(write func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error), limits Limits) *Receiver {
 	limits = limits.withDefaults()
-	return &Receiver{
+	r := &Receiver{
 		write: write, limits: limits, inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)),
 		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "terrace_write_requests_total", Help: "Remote Write requests, by status code.",
@@ -65,6 +65,12 @@ func Handler(write func(context.Context, []rawstore.Series) ([]rawstore.Refusal,
 			Name: "terrace_write_samples_total", Help: "Samples written and refused, and exemplars dropped.",
 		}, []string{"outcome"}),
 	}
+	// A counter that appears with its first event hides that event from rate.
+	for _, status := range []int{http.StatusNoContent, http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+		r.requests.WithLabelValues(strconv.Itoa(status))
+	}
+	r.settle(&batch{}, nil)
+	return r
 }
 
 // Describe implements prometheus.Collector.
