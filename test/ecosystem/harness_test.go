@@ -1,6 +1,7 @@
 package ecosystem
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
 	"net"
@@ -12,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
@@ -118,4 +121,19 @@ func data[T any](t *testing.T, base, path string, params url.Values) T {
 	require.NoError(t, json.Unmarshal([]byte(body), &reply), body)
 	require.Equal(t, "success", reply.Status, body)
 	return reply.Data
+}
+
+// post sends series by Remote Write 1.0, once.
+func post(t *testing.T, url string, series []prompb.TimeSeries) (status int, text string) {
+	t.Helper()
+	message, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
+	require.NoError(t, err)
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, bytes.NewReader(snappy.Encode(nil, message)))
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, string(body)
 }

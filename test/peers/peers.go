@@ -24,6 +24,8 @@ const (
 	VictoriaMetrics Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/victoria-metrics"
 	VMAgent         Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/vmagent"
 	VMAlert         Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/vmalert"
+	// Collector is an OpenTelemetry collector. The folder "collector" is its module.
+	Collector Program = "github.com/pellucid-freight/terrace/test/peers/collector"
 )
 
 // Binary returns the path of a program. The first call builds it, which takes minutes, and keeps it in the
@@ -34,9 +36,17 @@ func Binary(p Program) (string, error) {
 		return "", fmt.Errorf("finding the repository: %w; run this inside it, with Go installed", err)
 	}
 	module := filepath.Join(strings.TrimSpace(string(root)), "test", "peers", "pinned")
-	pins, err := os.ReadFile(filepath.Join(module, "go.mod"))
-	if err != nil {
-		return "", err
+	inputs := []string{"go.mod"}
+	if p == Collector {
+		module, inputs = filepath.Join(module, "..", "collector"), append(inputs, "main.go")
+	}
+	var pins []byte
+	for _, name := range inputs {
+		text, err := os.ReadFile(filepath.Join(module, name))
+		if err != nil {
+			return "", err
+		}
+		pins = append(pins, text...)
 	}
 	cache, err := os.UserCacheDir()
 	if err != nil {

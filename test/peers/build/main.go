@@ -9,7 +9,7 @@ import (
 )
 
 func main() {
-	for _, p := range []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert} {
+	for _, p := range []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector} {
 		binary, err := peers.Binary(p)
 		if err != nil {
 			log.Fatal(err)

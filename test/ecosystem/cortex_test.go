@@ -1,0 +1,48 @@
+package ecosystem
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/rawstore/cortextest"
+	"github.com/pellucid-freight/terrace/test/cluster"
+)
+
+func TestCortexAtItsSeriesLimit(t *testing.T) {
+	t.Parallel()
+	const limit, count = 10, `sum(count_over_time(c[5m]))`
+	cortex := cortextest.Start(t, fmt.Sprint("-ingester.max-series-per-metric=", limit))
+	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, count)}, Args: []string{"--raw-url", cortex.Config.URL, "--raw-write-url", cortex.Config.WriteURL}})
+	at := time.Now().Add(-time.Minute).Truncate(time.Minute)
+	scrape := func(series int, at time.Time) (all []prompb.TimeSeries) {
+		for i := range series {
+			all = append(all, cluster.Steady(at, at, "__name__", "c", "host", "a", "n", fmt.Sprint(i)))
+		}
+		return all
+	}
+	c.Write(0, scrape(limit, at.Add(-30*time.Second))...)
+
+	status, text := post(t, c.Agents[0].Write, scrape(1500, at.Add(-15*time.Second)))
+	require.Equal(t, http.StatusTooManyRequests, status, text)
+	require.Contains(t, text, "series limit")
+	status, text = post(t, c.Agents[0].Write, scrape(limit, at))
+	require.Equal(t, http.StatusNoContent, status, text)
+
+	c.Wait()
+	require.InDelta(t, 3*limit, c.Value(count, at, "raw"), 0)
+	require.InDelta(t, 3*limit, c.Value(count, at, "summary"), 0)
+
+	store, err := rawstore.Dial(cortex.Config)
+	require.NoError(t, err)
+	before := time.Now().Truncate(time.Second)
+	clock, err := store.Now(t.Context())
+	require.NoError(t, err)
+	require.WithinRange(t, clock, before, time.Now())
+}
