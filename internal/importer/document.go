@@ -59,26 +59,12 @@ func parseYAML(text string) ([]value, error) {
 			err = document.Decode(new(any))
 		}
 		if err != nil {
-			return nil, fmt.Errorf("invalid YAML: %s%s", strings.TrimPrefix(err.Error(), "yaml: "), likelyCause(text))
+			return nil, fmt.Errorf("invalid YAML: %s%s", strings.TrimPrefix(err.Error(), "yaml: "), textfile.LikelyCause(text))
 		}
 		for _, root := range document.Content {
 			documents = append(documents, value{root})
 		}
 	}
-}
-
-// likelyCause says what the parser's own messages do not.
-func likelyCause(text string) string {
-	for _, c := range [][2]string{
-		{"\n```", "remove the Markdown fence"}, {"\n//", "// does not start a comment in YAML or JSON"},
-		{"\u00a0", "the file has a no-break space: use ordinary spaces"}, {"\n\t", "indent with spaces, not tabs"},
-		{"{{", "render templates first"}, {"expr: {", `put quotes around an expr that starts with "{"`},
-	} {
-		if strings.Contains("\n"+text, c[0]) {
-			return " (" + c[1] + ")"
-		}
-	}
-	return ""
 }
 
 // jsonParser turns valid JSON into YAML's tree, which has line numbers.

@@ -80,6 +80,7 @@ func TestBadFleets(t *testing.T) {
 		{"controller: 1", "controller: 2", "6 controllers"},
 		{"engine: 4", "engine: 0", "no machine runs an engine"},
 		{"url: http://me", "url: htp://me", "http or https"},
+		{"machines:", "```\nmachines:", "Markdown fence"},
 		{"roles:", "version: 2\nroles:", "version 2"},
 	} {
 		_, err := parseFleet(strings.NewReader(strings.Replace(wholeFleet, c[0], c[1], 1)), "/")

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -39,12 +38,12 @@ type fleetFile struct {
 }
 
 type machineKeys struct {
-	Name     string         `yaml:"name"`
-	Address  string         `yaml:"address"`
-	Bind     string         `yaml:"bind"`
-	Region   string         `yaml:"region"`
-	Run      perRole[count] `yaml:"run"`
-	Settings settings       `yaml:",inline"`
+	Name     string                  `yaml:"name"`
+	Address  string                  `yaml:"address"`
+	Bind     string                  `yaml:"bind"`
+	Region   string                  `yaml:"region"`
+	Run      perRole[textfile.Count] `yaml:"run"`
+	Settings settings                `yaml:",inline"`
 }
 
 // settings may be given for the fleet and for some machines. The machines' win, key by key.
@@ -63,18 +62,6 @@ type perRole[T any] struct {
 
 func (p *perRole[T]) of(role wire.Role) *T {
 	return []*T{&p.Raw, &p.Controller, &p.Aggregator, &p.Engine, &p.Agent}[slices.Index(wire.NodeRoles, role)]
-}
-
-// count is a whole number. The YAML library would cut 1.5 down to 1.
-type count int
-
-func (c *count) UnmarshalYAML(value *yaml.Node) error {
-	n, err := strconv.Atoi(value.Value)
-	if err != nil {
-		return fmt.Errorf("line %d: %.40q is no whole number", value.Line, value.Value)
-	}
-	*c = count(n)
-	return nil
 }
 
 type rawStoreKeys struct {
@@ -180,6 +167,9 @@ func (f *Fleet) add(keys *machineKeys) error {
 	if err != nil {
 		return fmt.Errorf("address: %w", err)
 	}
+	if err := certs.CheckName(names[0]); err != nil {
+		return err
+	}
 	if len(addresses) != len(names) {
 		return fmt.Errorf("it has %d names and %d addresses; give one address for each name", len(names), len(addresses))
 	}
@@ -247,6 +237,9 @@ func readRawStore(keys rawStoreKeys) (store *rawStore, err error) {
 }
 
 func (f *Fleet) check() error {
+	if len(f.Machines) == 0 {
+		return errors.New("it lists no machines")
+	}
 	if n := len(f.WithRole(wire.Controller)); n%2 == 0 || n > 7 {
 		return fmt.Errorf("the machines run %d controllers; run 3, or 1, 5 or 7", n)
 	}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -67,4 +68,22 @@ func TestALocalClusterResumesWithItsCounts(t *testing.T) {
 	require.Equal(t, first[1].Args[len(first[1].Args)-1], again[1].Args[len(again[1].Args)-1], "the replicas keep their addresses")
 	_, _, err = Local{Dir: dir, Certs: dir}.Processes()
 	require.ErrorContains(t, err, "first started with --tls=false")
+}
+
+func BenchmarkSupervising1000(b *testing.B) {
+	for b.Loop() {
+		dir, processes := b.TempDir(), make([]*Process, 1000)
+		for i := range processes {
+			processes[i] = script(dir, wire.Agent, `ready\n`)
+		}
+		cluster := Start("sh", processes, time.Millisecond, io.Discard)
+		require.NoError(b, cluster.AwaitReady(b.Context()))
+		runtime.GC()
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		threads, _ := runtime.ThreadCreateProfile(nil)
+		b.ReportMetric(float64(memory.HeapInuse+memory.StackInuse)/(1<<20), "MiB")
+		b.ReportMetric(float64(threads), "threads")
+		cluster.Stop()
+	}
 }

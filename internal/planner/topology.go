@@ -109,17 +109,17 @@ func (t Topology) complete() Topology {
 }
 
 type topologyFile struct {
-	Agents       tierKeys       `yaml:"agents"`
-	Aggregators  tierKeys       `yaml:"aggregators"`
-	Engines      tierKeys       `yaml:"engines"`
-	Shards       int            `yaml:"shards"`
-	Sources      int            `yaml:"sources"`
-	SourceLabels []string       `yaml:"source_labels"`
-	Labels       map[string]int `yaml:"labels"`
+	Agents       tierKeys                  `yaml:"agents"`
+	Aggregators  tierKeys                  `yaml:"aggregators"`
+	Engines      tierKeys                  `yaml:"engines"`
+	Shards       textfile.Count            `yaml:"shards"`
+	Sources      textfile.Count            `yaml:"sources"`
+	SourceLabels []string                  `yaml:"source_labels"`
+	Labels       map[string]textfile.Count `yaml:"labels"`
 }
 
 type tierKeys struct {
-	Count  int               `yaml:"count"`
+	Count  textfile.Count    `yaml:"count"`
 	Memory textfile.ByteSize `yaml:"memory"`
 }
 
@@ -139,15 +139,15 @@ func ReadTopology(path string) (Topology, error) {
 func parseTopology(text []byte) (Topology, error) {
 	t := DefaultTopology()
 	f := topologyFile{
-		Agents:      tierKeys{t.Agents.Count, DefaultAgentMemory},
-		Aggregators: tierKeys{t.Aggregators.Count, DefaultAggregatorMemory},
-		Engines:     tierKeys{len(t.Engines), DefaultEngineMemory},
+		Agents:      tierKeys{textfile.Count(t.Agents.Count), DefaultAgentMemory},
+		Aggregators: tierKeys{textfile.Count(t.Aggregators.Count), DefaultAggregatorMemory},
+		Engines:     tierKeys{textfile.Count(len(t.Engines)), DefaultEngineMemory},
 	}
 	if err := textfile.DecodeYAML(bytes.NewReader(text), &f); err != nil {
-		return t, fmt.Errorf("%w\nthe keys are agents, aggregators and engines, each with count and memory, and shards, sources, source_labels and labels", err)
+		return t, fmt.Errorf("%w; the keys are agents, aggregators and engines, each with count and memory, and shards, sources, source_labels and labels", err)
 	}
 	var problems []error
-	within := func(key string, n, least, most int) {
+	within := func(key string, n, least, most textfile.Count) {
 		if n < least || n > most {
 			problems = append(problems, fmt.Errorf("%s is %d; it must be from %d to %d", key, n, least, most))
 		}
@@ -157,7 +157,12 @@ func parseTopology(text []byte) (Topology, error) {
 	within("engines.count", f.Engines.Count, 1, maxEngines)
 	within("shards", f.Shards, 0, maxNodes)
 	within("sources", f.Sources, 0, maxCardinality)
+	var labels map[string]int
+	if len(f.Labels) > 0 {
+		labels = map[string]int{}
+	}
 	for _, name := range slices.Sorted(maps.Keys(f.Labels)) {
+		labels[name] = int(f.Labels[name])
 		within("labels."+name, f.Labels[name], 1, maxCardinality)
 	}
 	if slices.Contains(f.SourceLabels, "") {
@@ -167,12 +172,12 @@ func parseTopology(text []byte) (Topology, error) {
 		return t, errors.Join(problems...)
 	}
 	return Topology{
-		Agents:       Nodes{f.Agents.Count, int64(f.Agents.Memory)},
-		Aggregators:  Nodes{f.Aggregators.Count, int64(f.Aggregators.Memory)},
-		Engines:      likeEngines(f.Engines.Count, int64(f.Engines.Memory)),
-		Shards:       f.Shards,
-		Sources:      f.Sources,
+		Agents:       Nodes{int(f.Agents.Count), int64(f.Agents.Memory)},
+		Aggregators:  Nodes{int(f.Aggregators.Count), int64(f.Aggregators.Memory)},
+		Engines:      likeEngines(int(f.Engines.Count), int64(f.Engines.Memory)),
+		Shards:       int(f.Shards),
+		Sources:      int(f.Sources),
 		SourceLabels: f.SourceLabels,
-		Labels:       f.Labels,
+		Labels:       labels,
 	}.complete(), nil
 }

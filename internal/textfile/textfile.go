@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"strconv"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -55,13 +56,26 @@ func DecodeYAML[T any](file io.Reader, into *T) error {
 			return fmt.Errorf("line %d begins a second YAML document; put all keys in one", next.Line)
 		}
 	}
-	switch {
-	case errors.Is(err, io.EOF):
+	if errors.Is(err, io.EOF) {
 		return nil
-	case strings.Contains(text, "\n\t"):
-		return fmt.Errorf("%w (indent with spaces, not tabs)", err)
+	} else if strings.HasPrefix(err.Error(), "yaml: ") {
+		return fmt.Errorf("%w%s", err, LikelyCause(text))
 	}
 	return err
+}
+
+// LikelyCause says, in brackets, what a YAML parser's own messages do not.
+func LikelyCause(text string) string {
+	for _, c := range [][2]string{
+		{"\n```", "remove the Markdown fence"}, {"\n//", "// does not start a comment in YAML or JSON"},
+		{"\u00a0", "the file has a no-break space: use ordinary spaces"}, {"\n\t", "indent with spaces, not tabs"},
+		{"{{", "render templates first"}, {"expr: {", `put quotes around an expr that starts with "{"`},
+	} {
+		if strings.Contains("\n"+text, c[0]) {
+			return " (" + c[1] + ")"
+		}
+	}
+	return ""
 }
 
 // ByteSize is a size in bytes that is written like 48MiB.
@@ -75,5 +89,18 @@ func (b *ByteSize) UnmarshalYAML(value *yaml.Node) error {
 		return fmt.Errorf("line %d: %.40q is no size from 1B to 1PiB; write one like 48MiB or 1.5GiB", value.Line, value.Value)
 	}
 	*b = ByteSize(n)
+	return nil
+}
+
+// Count is a whole number, in quotes or not. The YAML library would cut 1.5 down to 1.
+type Count int
+
+// UnmarshalYAML implements yaml.Unmarshaler.
+func (c *Count) UnmarshalYAML(value *yaml.Node) error {
+	n, err := strconv.Atoi(strings.ReplaceAll(value.Value, "_", ""))
+	if err != nil {
+		return fmt.Errorf("line %d: %.40q is no whole number", value.Line, value.Value)
+	}
+	*c = Count(n)
 	return nil
 }

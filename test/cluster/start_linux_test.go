@@ -45,6 +45,6 @@ func TestAFleetStartsFromItsDescriptionAndTakesANewMachine(t *testing.T) {
 	core.Wait()
 	require.InDelta(t, 2000, core.Value("sum(jobs)", at, "summary"), 0)
 
-	wrong := File(t, "fleet.yaml", text+"roles: {agent: {flags: {log-levle: warn}}}")
-	require.ErrorContains(t, terrace("start", "--fleet", wrong, "--machine", "web", "--data", t.TempDir()), "unknown flag --log-levle")
+	wrong := File(t, "fleet.yaml", text+"roles: {agent: {flags: {verbosity: warn}}}")
+	require.ErrorContains(t, terrace("start", "--fleet", wrong, "--machine", "web", "--data", t.TempDir()), "unknown flag --verbosity")
 }
