@@ -30,6 +30,8 @@ type Steps struct {
 	Start, End, Step int64
 	// Now tells which summaries keep enough history. Zero means End.
 	Now int64
+	// RawAt leaves to raw each operand whose @ names a time.
+	RawAt bool
 }
 
 // Binding is a query with summaries in place of its fragments.
@@ -49,6 +51,8 @@ type Binding struct {
 type Leaf struct {
 	plan.Read
 	Offset int64
+	// Timing says which t the query needs.
+	Timing
 }
 
 const leafPrefix = "__terrace_leaf_"
@@ -188,6 +192,8 @@ type binder struct {
 	index  *Index
 	steps  Steps
 	leaves []Leaf
+	// timing is that of the operand being bound.
+	timing Timing
 	// target is negative unless the expression is one of the plan's.
 	target float64
 	// forged is set if a real selector would pass for a leaf.
@@ -223,11 +229,14 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 		}
 	}
 	var inner error
+	outer := b.timing
+	b.timing = outer.within(expr)
 	bound, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
 		bound, err := b.bind(operand)
 		inner = cmp.Or(inner, err)
 		return bound
 	})
+	b.timing = outer
 	if err != nil {
 		inner = err
 		parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
@@ -268,7 +277,11 @@ func (b *binder) take(w Way, at posrange.PositionRange) (parser.Expr, *missing) 
 func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	var best Leaf
 	var offGrid bool
-	back := max(b.steps.Now, b.steps.End) - b.steps.Start + need.Offset + need.Window
+	timing, ok := b.timing.at(need.Input.at).resolve(b.steps)
+	if !ok {
+		return best, &missing{need: need, fixedTime: true}
+	}
+	back := max(b.steps.Now, b.steps.End) - timing.Span(pane.Span{From: b.steps.Start, To: b.steps.End}).From + need.Offset + need.Window
 	entries := b.index.shapes[need.Input.Shape]
 	for i := range entries {
 		s := entries[i].summary
@@ -279,11 +292,11 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 		if !ok {
 			continue
 		}
-		if !b.onGrid(s.Grid, need) {
+		if !onGrid(s.Grid, need, timing.steps(b.steps)) {
 			offGrid = true
 			continue
 		}
-		leaf := Leaf{plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window}, need.Offset}
+		leaf := Leaf{plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window}, need.Offset, timing}
 		if s.History >= back && (b.steps.Step > 0 || slices.Min(s.Grid) <= freshStep) {
 			return leaf, nil
 		}
@@ -292,20 +305,20 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 		}
 	}
 	if best.Summary == nil {
-		return best, &missing{need, offGrid}
+		return best, &missing{need: need, offGrid: offGrid}
 	}
 	return best, nil
 }
 
 // onGrid reports whether grid has a pane at each time that need reads, and at the start of each pooled window.
-func (b *binder) onGrid(grid pane.Grid, need *Fragment) bool {
+func onGrid(grid pane.Grid, need *Fragment, steps Steps) bool {
 	has := func(back int64) bool {
-		if b.steps.Step == 0 {
+		if steps.Step == 0 {
 			return !slices.ContainsFunc(grid, func(step int64) bool { return back%step != 0 })
 		}
-		single := b.steps.End-b.steps.Start < b.steps.Step
+		single := steps.End-steps.Start < steps.Step
 		return slices.ContainsFunc(grid, func(step int64) bool {
-			return (single || b.steps.Step%step == 0) && (b.steps.Start-back)%step == 0
+			return (single || steps.Step%step == 0) && (steps.Start-back)%step == 0
 		})
 	}
 	return has(need.Offset) && (need.Kind != plan.Pooled || has(need.Offset+need.Window))
@@ -313,11 +326,14 @@ func (b *binder) onGrid(grid pane.Grid, need *Fragment) bool {
 
 // missing is a fragment that no summary serves. Its text is made only if it becomes the reason.
 type missing struct {
-	need    *Fragment
-	offGrid bool
+	need               *Fragment
+	offGrid, fixedTime bool
 }
 
 func (m *missing) Error() string {
+	if m.fixedTime {
+		return errFixedTime.Error()
+	}
 	text := Describe(m.need.Kind, m.need.Grouping, m.need.K, m.need.Input.String())
 	if m.offGrid {
 		return fmt.Sprintf("the times asked for are not on the grid of %s; align the start to the step, or plan that step", text)

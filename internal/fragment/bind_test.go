@@ -70,6 +70,9 @@ func text(b Binding) string {
 		if leaf.Window > 0 {
 			parts = append(parts, fmt.Sprint("over ", time.Duration(leaf.Window)*time.Millisecond))
 		}
+		if leaf.At.Kind == AtTime {
+			parts = append(parts, fmt.Sprint("at ", leaf.At.Time))
+		}
 		if leaf.Offset > 0 {
 			parts = append(parts, fmt.Sprint("back ", time.Duration(leaf.Offset)*time.Millisecond))
 		}
@@ -102,7 +105,10 @@ func TestPlannedQueries(t *testing.T) {
 		`sum(x or vector(0))`:                                                `sum(<series(x)> or vector(0))`,
 		`sum(x / scalar(count(y)))`:                                          `sum(<series(x)> / scalar(<count(y)>))`,
 		`absent(sum(x{a="1"}))`:                                              `absent(<sum(x{a="1"})>)`,
-		`sum(x) / sum(x @ 100)`:                                              `<sum(x)> / sum(x @ 100.000)`,
+		`sum(x) / sum(x @ 100)`:                                              `<sum(x)> / <sum(x) | at 100000>`,
+		`topk(5, sum by (s) (rate(x[1h] @ end())))`:                          `topk(5, <sum by (s) (rate(x[1h])) | at 86400000>)`,
+		`max_over_time(sum(x)[1h:1m] offset 5s)`:                             `max_over_time(<sum(x)>[1h:1m] offset 5s)`,
+		`sum(x @ end() - x)`:                                                 `sum(<series(x) | at 86400000> - <series(x)>)`,
 		`avg by (__name__) (x)`:                                              `avg by (__name__) (<series(x)>)`,
 		`sum(-2 ^ x) + sum((-2) ^ x)`:                                        `<sum(-(2 ^ x))> + <sum((-2) ^ x)>`,
 		`sum by ("on") ({__name__="sum", "a.b"="1"})`:                        `<sum by (on) ({__name__="sum","a.b"="1"})>`,
@@ -121,13 +127,17 @@ func TestRawQueriesHaveAReason(t *testing.T) {
 		`rate(x[5m])`:                            "does not aggregate",
 		`1 + 1`:                                  "does not aggregate",
 		`sum(vector(1))`:                         "reads no series",
-		`sum(x @ end())`:                         "@ modifier",
+		`sum(x @ 15)`:                            "no summary",
+		`topk(time(), sum(x @ end()))`:           "computed parameter",
+		`sum(x)[1h:1m]`:                          "range vector",
+		`max_over_time(sum(x)[30s:1m])`:          "longer than its range",
+		`max_over_time(sum(x)[1h:7s])`:           "grid",
 		`sum(x offset -5m)`:                      "future",
 		`sum(absent(x))`:                         "absent() looks at its selector",
 		`sum(absent_over_time(x[5m]))`:           "absent_over_time depends on",
 		`sum(info(x))`:                           "info()",
 		`limitk(1, x)`:                           "order",
-		`max_over_time(sum(x)[1h:1m])`:           "subquery",
+		`max_over_time(sum(x @ end())[1h:1m])`:   "subquery",
 		`quantile_over_time_by(time(), x[1m])`:   "constant rank",
 		`sum(x) + __terrace_leaf_0 @ 1`:          "reserved",
 		`sum(timestamp(x @ 1)) + sum(vector(1))`: "timestamp() looks at its selector",

@@ -45,28 +45,38 @@ func Cut(expr parser.Expr, sources plan.SourceLabels) []Site {
 	if screen(expr) != nil {
 		return nil
 	}
-	sites, _ := cut(expr, sources)
+	sites, _ := cut(expr, sources, Timing{})
 	return sites
 }
 
-func cut(expr parser.Expr, sources plan.SourceLabels) (sites []Site, raw bool) {
+func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing) (sites []Site, raw bool) {
 	_, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
-		inner, innerRaw := cut(operand, sources)
+		inner, innerRaw := cut(operand, sources, timing.within(expr))
 		sites, raw = append(sites, inner...), raw || innerRaw
 		return operand
 	})
 	raw = raw || err != nil
-	if found, _ := ways(expr, sources); found != nil {
-		return []Site{{Ways: slices.Collect(found), Inner: sites, InnerRaw: raw}}, false
+	found, _ := ways(expr, sources)
+	if found == nil {
+		return sites, raw
 	}
-	return sites, raw
+	all := slices.Collect(found)
+	// A fixed time soon leaves any history, so no summary is kept for its sake.
+	if timing = timing.at(all[0].Fragments[0].Input.at); timing.At.Kind == AtTime {
+		return nil, true
+	}
+	for _, w := range all {
+		for i := range w.Fragments {
+			w.Fragments[i].Timing = timing
+		}
+	}
+	return []Site{{Ways: all, Inner: sites, InnerRaw: raw}}, false
 }
 
 var (
 	errNoAggregation = errors.New("it does not aggregate, so a summary would be as large as the data")
 	errInfo          = errors.New("info() joins with series that it selects itself")
 	errSelector      = errors.New("it selects raw samples")
-	errSubquery      = errors.New("a subquery over an aggregation evaluates it at times of its own")
 	errOrder         = errors.New("limitk depends on the order of the raw series")
 )
 
@@ -77,6 +87,10 @@ func screen(expr parser.Expr) error {
 	walk = func(node parser.Node) bool {
 		switch e := node.(type) {
 		case *parser.AggregateExpr:
+			if _, plain := constant(e.Param); e.Param != nil && !plain && e.Param.Type() == parser.ValueTypeScalar && dialect.Contains(e, hasAt) {
+				reason = errAtParameter
+				return false
+			}
 			reason = nil
 		case *parser.Call:
 			if e.Func.Name == "info" {
@@ -94,7 +108,9 @@ func screen(expr parser.Expr) error {
 		}
 		return true
 	}
-	walk(expr)
+	if walk(expr); reason == nil && expr.Type() == parser.ValueTypeMatrix {
+		return errMatrix
+	}
 	return reason
 }
 
@@ -133,7 +149,12 @@ func mapOperands(expr parser.Expr, replace func(parser.Expr) parser.Expr) (parse
 		}
 		return &out, nil
 	case *parser.SubqueryExpr:
-		return expr, errSubquery
+		if err := subqueryObstacle(e); err != nil {
+			return expr, err
+		}
+		out := *e
+		out.Expr = replace(e.Expr)
+		return &out, nil
 	default:
 		return expr, errSelector
 	}
@@ -174,7 +195,7 @@ func ways(expr parser.Expr, sources plan.SourceLabels) (iter.Seq[Way], error) {
 	return shifted(Way{Fragments: []Fragment{{Kind: plan.Series, Input: in}}}), nil
 }
 
-// overSubquery reports whether expr is a function of a subquery, whose operands cannot be leaves.
+// overSubquery reports whether expr is a function of a subquery, whose value is far less to read than its operands.
 func overSubquery(expr parser.Expr) bool {
 	call, ok := expr.(*parser.Call)
 	return ok && slices.ContainsFunc(call.Args, func(arg parser.Expr) bool { return arg.Type() == parser.ValueTypeMatrix })
@@ -304,7 +325,7 @@ func pooledWays(e *parser.Call, sources plan.SourceLabels) (iter.Seq[Way], error
 
 // acrossTime returns the fragment that merges panes of the samples of matrix, which is in's only selector.
 func acrossTime(kind plan.Kind, in *Input, matrix *parser.MatrixSelector, g plan.Grouping) Fragment {
-	samples := Input{expr: matrix.VectorSelector, selectors: in.selectors, offset: in.offset}
+	samples := Input{expr: matrix.VectorSelector, selectors: in.selectors, offset: in.offset, at: in.at}
 	f := Fragment{Kind: kind, Input: samples.unshifted(), Grouping: g, Window: matrix.Range.Milliseconds(), Offset: in.offset}
 	f.Input.Reach = 0 // It depends on the grid.
 	return f

@@ -24,6 +24,8 @@ type Fragment struct {
 	Quantile float64
 	Window   int64
 	Offset   int64
+	// Timing is set by Cut, for a need.
+	Timing Timing
 }
 
 // Approximate reports whether a kind's reads carry a bound.

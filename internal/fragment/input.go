@@ -35,6 +35,8 @@ type Input struct {
 	rename string
 	// offset is the offset that all selectors share, or 0 if the input cannot be moved in time.
 	offset int64
+	// at is the @ that all selectors share. It is no part of the input's text: it moves the read, not the summary.
+	at At
 }
 
 // String returns the input's one spelling, which is valid PromQL.
@@ -89,7 +91,10 @@ func analyse(expr parser.Expr, sources plan.SourceLabels) (*Input, error) {
 		return nil, err
 	}
 	a.in.Reach = reach
-	if a.timeBound {
+	if a.in.at.Kind != AtNone && a.clocked {
+		return nil, errAt
+	}
+	if a.timeBound || a.clocked {
 		a.in.offset = 0
 	}
 	a.in.Shape = a.in.print(false)
@@ -102,12 +107,14 @@ type analysis struct {
 	nodes   int
 	// timeBound is set if evaluating without offsets at an earlier time would give another result.
 	timeBound bool
+	// clocked is set if the time of evaluation matters other than through the selectors, which an @ would not change.
+	clocked bool
 }
 
 // Why an expression is no input.
 var (
 	errTooLarge   = errors.New("the expression is too large to push down whole")
-	errAt         = errors.New("the @ modifier ties a selector to one time")
+	errAt         = errors.New("the @ modifier applies to only part of what is aggregated")
 	errFuture     = errors.New("a negative offset reads the future")
 	errModifier   = errors.New("anchored, smoothed and computed durations are not summarised")
 	errFill       = errors.New("a fill modifier makes up series")
@@ -160,8 +167,9 @@ func (a *analysis) all(exprs ...parser.Expr) (int64, error) {
 }
 
 func (a *analysis) selector(e *parser.VectorSelector, window int64) (int64, error) {
+	at := atOf(e.Timestamp, e.StartOrEnd)
 	switch {
-	case e.Timestamp != nil || e.StartOrEnd != 0:
+	case len(a.in.selectors) > 0 && at != a.in.at:
 		return 0, errAt
 	case e.OriginalOffset < 0:
 		return 0, errFuture
@@ -172,7 +180,7 @@ func (a *analysis) selector(e *parser.VectorSelector, window int64) (int64, erro
 	if len(a.in.selectors) > 0 && offset != a.in.offset {
 		a.timeBound = true
 	}
-	a.in.offset = offset
+	a.in.offset, a.in.at = offset, at
 	a.in.selectors = append(a.in.selectors, filtersOf(e.LabelMatchers))
 	return window + offset, nil
 }
@@ -190,7 +198,7 @@ func (a *analysis) subquery(e *parser.SubqueryExpr) (int64, error) {
 	if err := dialect.CheckSubqueries(e, 24*3600*1000); err != nil {
 		return 0, err
 	}
-	a.timeBound = true // Its steps are aligned to the epoch, whatever the offsets inside.
+	a.clocked = true // Its steps are aligned to the epoch, whatever the offsets inside.
 	reach, err := a.walk(e.Expr)
 	return reach + e.Range.Milliseconds() + e.OriginalOffset.Milliseconds(), err
 }
@@ -200,7 +208,7 @@ func (a *analysis) call(e *parser.Call) (int64, error) {
 	switch class := functions[name]; class {
 	case perSeries, perHistogram:
 	case readsClock:
-		a.timeBound = true
+		a.clocked = true
 	case relabels:
 		if target := stringArg(e, 1); slices.Contains(a.sources, target) {
 			return 0, fmt.Errorf("%s rewrites the source label %q", name, target)

@@ -17,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/dialect"
+	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/table"
 )
 
 // TestBindingsAgreeWithPrometheus plans a random query, asks a narrower one, and evaluates whatever that binds
@@ -36,12 +38,19 @@ func TestBindingsAgreeWithPrometheus(t *testing.T) {
 		}
 		withLeaves, decided := slices.Clone(data), true
 		for i, leaf := range b.Leaves {
-			samples, ok := read(leaf, data, at)
-			decided = decided && ok
-			for _, s := range samples {
-				// The tag lets the leaf's selector find the series, and is hidden from the query.
-				tagged := labels.NewBuilder(s.Metric).Set(leafTag, fmt.Sprint(leafPrefix, i)).Labels()
-				withLeaves = append(withLeaves, promql.Series{Metric: tagged, Floats: []promql.FPoint{{T: at, F: s.F}}})
+			times := pane.Grid{cmp.Or(leaf.Step(), at)}.Times(leaf.Span(pane.Span{From: at, To: at}))
+			places := map[string]int{}
+			for n, when := range times {
+				samples, ok := read(leaf, data, when)
+				decided = decided && ok
+				for _, s := range samples {
+					// The tag lets the leaf's selector find the series, and is hidden from the query.
+					tagged := labels.NewBuilder(s.Metric).Set(leafTag, fmt.Sprint(leafPrefix, i)).Labels()
+					if _, known := places[tagged.String()]; !known {
+						places[tagged.String()], withLeaves = len(withLeaves), append(withLeaves, absent(tagged, times))
+					}
+					withLeaves[places[tagged.String()]].Floats[n].F = s.F
+				}
 			}
 		}
 		if !decided {
@@ -66,6 +75,15 @@ func TestBindingsAgreeWithPrometheus(t *testing.T) {
 	}
 	t.Logf("%d answers with series compared, %d of them filtered at read time", compared, lifted)
 	require.Greater(t, lifted, 300)
+}
+
+// absent returns a series that is stale at each time.
+func absent(metric labels.Labels, times []int64) promql.Series {
+	s := promql.Series{Metric: metric}
+	for _, t := range times {
+		s.Floats = append(s.Floats, promql.FPoint{T: t, F: table.Absent()})
+	}
+	return s
 }
 
 type generator struct{ *rand.Rand }

@@ -307,9 +307,16 @@ func (p *problem) drawbackOf(f, direct *fragment.Fragment) drawback {
 func (p *problem) use(r *request, f fragment.Fragment, finest bool) (use, bool) {
 	// A range's start is aligned down to its step, and so lies a little further back than its length.
 	slack := min(max(r.history/12, minute), 20*minute)
-	s := spec{grid: r.grid, history: r.history + slack + f.Offset + f.Window, k: f.K}
+	s := spec{grid: r.grid, history: r.history + slack + f.Timing.Reach() + f.Offset + f.Window, k: f.K}
+	// The request's own grid stays, so that an instant query finds a recent pane.
+	if step := f.Timing.Step(); !slices.ContainsFunc(s.grid, func(planned int64) bool { return step%planned == 0 }) {
+		if !plannable(step) {
+			return use{}, false
+		}
+		s.grid = simplest(append(slices.Clone(s.grid), step))
+	}
 	divides := func(n int64) bool { return !slices.ContainsFunc(s.grid, func(step int64) bool { return n%step != 0 }) }
-	if !divides(f.Offset) || f.Input.Reach > maxReach || f.Offset+f.Window > maxReach {
+	if !divides(f.Offset) || f.Input.Reach > maxReach || f.Timing.Reach()+f.Offset+f.Window > maxReach {
 		return use{}, false
 	}
 	if fragment.Approximate(f.Kind) {
@@ -346,6 +353,9 @@ func (p *problem) use(r *request, f fragment.Fragment, finest bool) (use, bool) 
 	return use{candidate: c, need: f, spec: s, points: float64(min(r.history/slices.Min(r.grid)+1, typicalPoints))}, true
 }
 
+// plannable reports whether a subquery's step may be added to a grid.
+func plannable(step int64) bool { return step%second == 0 && finestPooledStep <= step && step <= day }
+
 // scaleFor returns the coarsest scale whose error is within bound, or -1.
 func scaleFor(bound float64) int {
 	for scale := range summary.MaxScale + 1 {
@@ -359,10 +369,12 @@ func scaleFor(bound float64) int {
 // obstacle says why use refused f.
 func obstacle(r *request, f *fragment.Fragment) string {
 	switch {
-	case f.Input.Reach > maxReach || f.Offset+f.Window > maxReach:
+	case f.Input.Reach > maxReach || f.Timing.Reach()+f.Offset+f.Window > maxReach:
 		return fmt.Sprintf("it looks back more than %s, which is as long as agents keep samples", duration(maxReach))
 	case scaleFor(r.target*boundShare/float64(max(r.sketches, 1))) < 0:
 		return fmt.Sprintf("no sketch meets an error target of %g", r.target)
+	case f.Timing.Step() > 0 && !plannable(f.Timing.Step()):
+		return fmt.Sprintf("a subquery's step must be whole seconds, from %s to 1d", duration(finestPooledStep))
 	default:
 		return fmt.Sprintf("its window or offset does not fit its steps; use a multiple of %s", duration(minute))
 	}

@@ -198,7 +198,7 @@ func (s *search) serve(index *fragment.Index, query int, row *QueryReport) (read
 	q := &s.queries[query]
 	for i, form := range fragment.Forms(*q) {
 		for _, step := range gridOf(form) {
-			b := index.Bind(s.forms[query][i], fragment.Steps{Start: step, End: step + cmp.Or(form.History, q.History, defaultHistory), Step: step})
+			b := index.Bind(s.forms[query][i], fragment.Steps{Start: step, End: step + cmp.Or(form.History, q.History, defaultHistory), Step: step, RawAt: true})
 			row.Reason = cmp.Or(row.Reason, b.Reason)
 			for _, leaf := range b.Leaves {
 				read = append(read, leaf.Summary.Key.Summary)

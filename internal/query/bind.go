@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/dialect"
 	"github.com/pellucid-freight/terrace/internal/fragment"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/query/memo"
@@ -46,6 +47,8 @@ type bound struct {
 	// digest stands for the query's text. If pinned, the trees are right for one range only.
 	digest [sha256.Size]byte
 	pinned bool
+	// planned is set if what is raw is so only because a pane is missing.
+	planned bool
 	// plainUntil is when a request may next try for a *render.Text.
 	plainUntil atomic.Int64
 }
@@ -67,7 +70,7 @@ func (g *generation) bind(text string, s steps, now int64) (*bound, error) {
 		return nil, err
 	}
 	// An instant query needs no pinning: it is never split, and its start and end move with it.
-	pinned := s.step > 0 && contains(expr, usesRange)
+	pinned := s.step > 0 && dialect.Contains(expr, dialect.UsesRange)
 	if pinned {
 		if expr, err = pin(expr, s); err != nil {
 			return nil, err
@@ -75,12 +78,6 @@ func (g *generation) bind(text string, s steps, now int64) (*bound, error) {
 	}
 	b := &bound{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
 	b.Binding = g.index.Bind(expr, fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute})
-	if len(b.Leaves) > 0 && contains(b.Expr, func(node parser.Node) bool {
-		_, subquery := node.(*parser.SubqueryExpr)
-		return subquery && contains(node, isLeaf)
-	}) {
-		b.Binding = fragment.Binding{Expr: expr, Raw: true, Reason: "a subquery evaluates an aggregation at times of its own"}
-	}
 	if !pinned {
 		g.bindings.Put(key, b, 4096+32*len(text))
 	}

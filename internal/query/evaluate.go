@@ -23,7 +23,10 @@ type evaluation struct {
 	request *request
 	run     *kernel.Run
 	steps   steps
-	leaves  []*table.Table
+	// leaves has the tables that are read so far.
+	leaves []*table.Table
+	// fixed is set for the one step that stands for all, in an operand whose leaves have an @.
+	fixed bool
 }
 
 // unbounded says that an operator was given approximate values, and nothing is known of its result.
@@ -52,28 +55,34 @@ func literal(expr parser.Expr) (float64, bool) {
 	return 0, false
 }
 
-// table returns the value of a vector or scalar expression. maySwap is set if what is above it shows its
+// table returns the value of a vector or scalar expression, or of a subquery's operand. maySwap is set if what is above it shows its
 // series as they are, so that a topk may choose either of two whose bounds overlap.
 func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool) (*table.Table, error) {
 	expr = dialect.Unparen(expr)
-	if i, ok := leafIndex(expr); ok {
-		return ev.leaves[i], nil
-	}
 	if v, ok := literal(expr); ok {
 		return ev.run.Constant(v), nil
 	}
 	if call, ok := expr.(*parser.Call); ok && call.Func.Name == "vector" {
 		return ev.table(ctx, call.Args[0], false)
 	}
-	if !contains(expr, isLeaf) {
+	if !dialect.Contains(expr, isLeaf) {
 		return ev.prometheus(ctx, expr, nil)
+	}
+	if ev.isFixed(expr) {
+		return ev.once(ctx, expr, maySwap)
+	}
+	if i, ok := leafIndex(expr); ok {
+		return ev.leaf(ctx, i)
+	}
+	if subquery, ok := expr.(*parser.SubqueryExpr); ok {
+		return ev.subquery(ctx, subquery)
 	}
 
 	// A kernel needs every operand as a table. The engine needs only those that hold leaves.
 	apply, needs := ev.kernelFor(expr, maySwap)
 	operands := map[parser.Expr]*table.Table{}
 	for child := range parser.ChildrenIter(expr) {
-		if operand := child.(parser.Expr); slices.Contains(needs, operand) || contains(operand, isLeaf) {
+		if operand := child.(parser.Expr); slices.Contains(needs, operand) || dialect.Contains(operand, isLeaf) {
 			t, err := ev.table(ctx, operand, maySwap && showsSeries(expr))
 			if err != nil {
 				return nil, err
@@ -150,7 +159,7 @@ func sorts(call *parser.Call) bool { return strings.HasPrefix(call.Func.Name, "s
 
 // ordered reports whether the order of expr's series means something. If not, they are sorted by their labels.
 func (ev *evaluation) ordered(expr parser.Expr) bool {
-	return ev.steps.step == 0 && contains(expr, func(node parser.Node) bool {
+	return ev.steps.step == 0 && dialect.Contains(expr, func(node parser.Node) bool {
 		switch e := node.(type) {
 		case *parser.Call:
 			return sorts(e)
@@ -165,10 +174,14 @@ func (ev *evaluation) ordered(expr parser.Expr) bool {
 func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands map[parser.Expr]*table.Table) (*table.Table, error) {
 	over := &tables{raw: ev.request.reader, byMatcher: map[*labels.Matcher][]storage.Series{}}
 	node := withOperands(expr, func(operand parser.Expr) parser.Expr {
-		if t := operands[operand]; t != nil {
-			return over.operand(operand, t, ev.run.Rows(t, !ev.ordered(operand)))
+		t := operands[operand]
+		if t == nil {
+			return clone(operand)
 		}
-		return clone(operand)
+		if subquery, ok := dialect.Unparen(operand).(*parser.SubqueryExpr); ok {
+			return withOperands(subquery, func(inner parser.Expr) parser.Expr { return over.operand(inner, t, ev.run.Rows(t, true)) })
+		}
+		return over.operand(operand, t, ev.run.Rows(t, !ev.ordered(operand)))
 	})
 	value, err := ev.request.prometheus(ctx, node, over, ev.steps)
 	if err != nil {
@@ -181,7 +194,8 @@ func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands
 // those values. So does any aggregation in the second list.
 var (
 	monotoneFunctions = strings.Fields(`absent asinh atan ceil clamp clamp_max clamp_min deg exp floor label_join
-		label_replace ln log10 log2 rad round scalar sgn sinh sort sort_by_label sort_by_label_desc sort_desc sqrt tanh timestamp`)
+		label_replace ln log10 log2 rad round scalar sgn sinh sort sort_by_label sort_by_label_desc sort_desc sqrt tanh timestamp
+		absent_over_time avg_over_time count_over_time first_over_time last_over_time max_over_time min_over_time present_over_time sum_over_time`)
 	monotoneAggregations = []parser.ItemType{parser.SUM, parser.AVG, parser.MIN, parser.MAX, parser.QUANTILE, parser.COUNT, parser.GROUP}
 )
 
@@ -194,6 +208,8 @@ func (ev *evaluation) enclose(ctx context.Context, expr parser.Expr, operands ma
 	case *parser.Call:
 		if refusal.operator = e.Func.Name; slices.Contains(monotoneFunctions, e.Func.Name) {
 			first = e.Args[0]
+		} else if e.Func.Name == "quantile_over_time" || e.Func.Name == dialect.PooledQuantile {
+			first = e.Args[1]
 		}
 	case *parser.AggregateExpr:
 		if refusal.operator = e.Op.String(); slices.Contains(monotoneAggregations, e.Op) {
@@ -213,7 +229,9 @@ func (ev *evaluation) enclose(ctx context.Context, expr parser.Expr, operands ma
 	in := operands[first]
 	var results [3]*table.Table
 	for n, plane := range [][][]float64{in.Values, in.Low, in.High} {
-		side, err := ev.run.Side(in, plane)
+		var side *table.Table
+		var err error
+		ev.run.Inner(in.Times, func(run *kernel.Run) { side, err = run.Side(in, plane) }) // a subquery's operand has its own times
 		if err != nil {
 			return nil, err
 		}

@@ -51,14 +51,26 @@ func describe(s *plan.Summary) string {
 
 // needs returns the panes that the leaf's value at t is made from.
 func (l *leaf) needs(t int64) pane.Span {
-	return summary.Needs(l.Read, t-l.Offset)
+	times := l.Span(pane.Span{From: t, To: t})
+	needed := summary.Needs(l.Read, times.To-l.Offset)
+	if times.From < times.To {
+		needed.From = summary.Needs(l.Read, times.From-l.Offset).From
+	}
+	return needed
+}
+
+// serves reports whether the leaf has a value at t. One with times of its own may need no recent pane, but it
+// goes no further than the newest: beyond that, it is not known which sources are behind.
+func (l *leaf) serves(t int64) bool {
+	return covers(l.fresh, l.needs(t)) && t-l.Offset <= l.fresh[len(l.fresh)-1].To
 }
 
 // onGrid reports whether panes end where the leaf's value at t needs them to.
 // An increase allows for a window that starts inside a pane; a pool of samples cannot.
 func (l *leaf) onGrid(t int64) bool {
 	grid := l.Summary.Grid
-	return grid.Has(t-l.Offset) && (l.Summary.Kind != plan.Pooled || grid.Has(t-l.Offset-l.Window))
+	// Times of its own are on the grid whatever t is, or it would not have been bound.
+	return l.Own() || grid.Has(t-l.Offset) && (l.Summary.Kind != plan.Pooled || grid.Has(t-l.Offset-l.Window))
 }
 
 func covers(held pane.Spans, needed pane.Span) bool {
@@ -71,11 +83,11 @@ func (l *leaf) markMissing(s steps, missing []bool) {
 	aligned := slices.ContainsFunc(l.Summary.Grid, func(step int64) bool {
 		return s.step%step == 0 && (s.start-l.Offset)%step == 0 && l.Window%step == 0
 	})
-	if aligned && covers(l.fresh, pane.Span{From: l.needs(s.start).From, To: l.needs(s.last()).To}) {
+	if aligned && !l.Own() && covers(l.fresh, pane.Span{From: l.needs(s.start).From, To: l.needs(s.last()).To}) {
 		return
 	}
 	for i := range missing {
-		if t := s.at(i); !aligned && !l.onGrid(t) || !covers(l.fresh, l.needs(t)) {
+		if t := s.at(i); !aligned && !l.onGrid(t) || !l.serves(t) {
 			missing[i] = true
 		}
 	}
@@ -83,8 +95,17 @@ func (l *leaf) markMissing(s steps, missing []bool) {
 
 // newest returns the newest time from oldest to t that the leaf can serve.
 func (l *leaf) newest(oldest, t int64) (int64, bool) {
+	floor := func(t int64) int64 { return l.Summary.Grid.Floor(t-l.Offset) + l.Offset }
+	if l.Own() && len(l.fresh) > 0 {
+		// The oldest pane bounds the search, whatever max_lag is.
+		for u := floor(min(t, l.fresh[len(l.fresh)-1].To+l.Offset)); u >= oldest && l.needs(u).From >= l.fresh[0].From; u = floor(u - 1) {
+			if l.serves(u) {
+				return u, true
+			}
+		}
+		return 0, false
+	}
 	for _, held := range slices.Backward(l.fresh) {
-		floor := func(t int64) int64 { return l.Summary.Grid.Floor(t-l.Offset) + l.Offset }
 		for u := floor(min(t, held.To+l.Offset)); u >= oldest && l.needs(u).From >= held.From; u = floor(u - 1) {
 			if l.onGrid(u) {
 				return u, true
@@ -107,8 +128,10 @@ func (l *leaf) whyNot(t, now int64) string {
 	switch {
 	case !l.onGrid(t):
 		return fmt.Sprintf("%s is not on the grid of %s; align the start to the step, or plan that step", at, name)
-	case covers(l.fresh, needed):
+	case l.serves(t):
 		return ""
+	case covers(l.fresh, needed):
+		why = fmt.Sprintf("%s has no pane as new as %s", name, at)
 	case needed.From < now-l.Summary.History:
 		return fmt.Sprintf("%s is older than the %s of history that %s keeps; plan a longer history", at, duration(l.Summary.History), name)
 	case needed.To > now:

@@ -32,6 +32,8 @@ type request struct {
 	active *generation
 	bound  *bound
 	leaves []leaf
+	// fixesLeaves is set if some leaf has an @.
+	fixesLeaves bool
 }
 
 // unserved is why summaries give no part of an answer. It never leaves the package: raw is tried next.
@@ -60,7 +62,7 @@ func (r *request) run(ctx context.Context) error {
 	} else if expr, err = parseFor(r.Request.Query, r.asked); err != nil {
 		return err
 	}
-	readsSeries := contains(expr, func(node parser.Node) bool { _, ok := node.(*parser.VectorSelector); return ok })
+	readsSeries := dialect.Contains(expr, func(node parser.Node) bool { _, ok := node.(*parser.VectorSelector); return ok })
 	if r.Source == FromSummary {
 		if readsSeries || r.active == nil || r.active.plan == nil {
 			return r.forbidden(why.reason)
@@ -114,8 +116,12 @@ func (r *request) trySummaries(ctx context.Context) error {
 	if r.forward(ctx, r.bound.Leaves) {
 		return nil
 	}
-	if err := r.open(ctx, r.bound.Leaves, r.arrival-r.MaxLag.Milliseconds()); err != nil {
+	since := r.arrival - r.MaxLag.Milliseconds()
+	if err := r.open(ctx, r.bound.Leaves, since); err != nil {
 		return cmp.Or[error](ctx.Err(), unserved{err.Error()})
+	}
+	if err := r.settleFixed(ctx, since); err != nil {
+		return err
 	}
 
 	r.answer.Source, r.answer.Generation, r.answer.AsOf = FromSummary, active.Generation, math.MaxInt64
@@ -192,32 +198,18 @@ func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 	run := kernel.NewRun(r.layouts, s.times(0), r.limits.Points)
 	r.answer.cleanups = append(r.answer.cleanups, run.Release)
 	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves))}}
+	// These are read first, so that what they leave undecided is known whichever operand fails.
 	for n := range r.leaves {
-		l, times := &r.leaves[n], run.Times
-		if l.Offset != 0 {
-			times = s.times(l.Offset)
-		}
-		t, err := l.view.Read(ctx, l.Read, times)
-		if err != nil {
-			return nil, cmp.Or[error](ctx.Err(), unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
-		}
-		p.leaves[n] = new(*t)
-		p.leaves[n].Times, p.leaves[n].Series = run.Times, run.Intern(t.Series)
-		for i := 0; i < len(times) && len(t.Undecided) > 0; i++ {
-			if t.Undecided.Has(times[i]) {
-				run.Undecide(i, cmp.Or(run.Why, describe(l.Summary)+" met data that it cannot vouch for at "+formatTime(s.at(i))))
+		if !r.leaves[n].Own() {
+			if _, err := p.leaf(ctx, n); err != nil {
+				return nil, err
 			}
 		}
 	}
 
 	var err error
-	p.table, err = p.evaluation.table(ctx, r.bound.Expr, true)
-	if _, ok := errors.AsType[unbounded](err); ok {
-		return nil, unserved{err.Error()}
-	} else if err != nil && run.Undecided != nil && ctx.Err() == nil && FailureOf(err) == 0 {
-		return nil, unserved{run.Why} // the fault may lie only in values that cannot be trusted
-	} else if err != nil {
-		return nil, err
+	if p.table, err = p.evaluation.table(ctx, r.bound.Expr, true); err != nil {
+		return nil, distrust(ctx, run, err)
 	}
 	if p.table.Low != nil {
 		p.errors = make([]float64, len(run.Times))

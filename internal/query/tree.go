@@ -97,34 +97,6 @@ func withOperands(expr parser.Expr, replace func(parser.Expr) parser.Expr) parse
 // clone returns a tree that the Prometheus engine may use up. Cached trees are shared between requests.
 func clone(expr parser.Expr) parser.Expr { return withOperands(expr, clone) }
 
-// contains reports whether any node of expr passes the test.
-func contains(node parser.Node, test func(parser.Node) bool) bool {
-	if test(node) {
-		return true
-	}
-	for child := range parser.ChildrenIter(node) {
-		if contains(child, test) {
-			return true
-		}
-	}
-	return false
-}
-
-// usesRange reports whether a node's meaning may depend on the start, end or step of the whole request.
-func usesRange(node parser.Node) bool {
-	switch e := node.(type) {
-	case *parser.VectorSelector:
-		return e.StartOrEnd != 0 || e.OriginalOffsetExpr != nil
-	case *parser.MatrixSelector:
-		return e.RangeExpr != nil
-	case *parser.SubqueryExpr:
-		return e.StartOrEnd != 0 || e.OriginalOffsetExpr != nil || e.RangeExpr != nil || e.StepExpr != nil
-	case *parser.Call:
-		return slices.Contains([]string{"start", "end", "range", "step"}, e.Func.Name)
-	}
-	return false
-}
-
 // pin returns expr with the whole request's start, end and step written into it,
 // so that it means the same when evaluated over part of the range.
 func pin(expr parser.Expr, whole steps) (parser.Expr, error) {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -58,6 +59,8 @@ func newCluster(t *testing.T) *cluster {
 	return &cluster{t: t, store: store}
 }
 
+var fixedTime = regexp.MustCompile(`@ *-?[0-9.]+`)
+
 type agent struct {
 	samples *rawstore.Memory
 	sources []plan.Source
@@ -66,8 +69,11 @@ type agent struct {
 // install plans a request's expression alone, and builds the panes that the request needs.
 func (c *cluster) install(raw storage.Queryable, req query.Request) {
 	c.plan, c.now, c.held, c.spread = nil, req.End, map[pane.Key]pane.Spans{}, false
+	// No summary is kept for a fixed time. One that is kept for the end of a request serves such a time too.
+	form := fixedTime.ReplaceAllString(req.Query, "@ end()")
 	expr, err := dialect.Parse(req.Query)
-	if err != nil || len(fragment.Cut(expr, plan.DefaultSourceLabels())) == 0 {
+	general, formErr := dialect.Parse(form)
+	if err != nil || formErr != nil || len(fragment.Cut(general, plan.DefaultSourceLabels())) == 0 {
 		return
 	}
 	series := readAll(c.t, raw)
@@ -75,7 +81,7 @@ func (c *cluster) install(raw storage.Queryable, req query.Request) {
 	topology.Agents.Count, topology.Aggregators.Count, topology.SourceLabels = agents, 2, sourceLabels(series)
 	planned := plan.Query{
 		Name: "q", Expr: req.Query, History: req.End - req.Start + time.Hour.Milliseconds(),
-		Forms: []plan.Form{{Expr: req.Query, Steps: gridFor(req)}},
+		Forms: []plan.Form{{Expr: form, Steps: gridFor(req)}},
 	}
 	report := planner.Plan([]plan.Query{planned}, topology, planner.Measured{}, nil)
 	require.True(c.t, report.Fits, "%s: %s", req.Query, report.Reason)
@@ -85,8 +91,10 @@ func (c *cluster) install(raw storage.Queryable, req query.Request) {
 	c.plan.SetGeneration(c.generation)
 
 	for _, leaf := range fragment.NewIndex(c.plan).Bind(expr, fragment.Steps{Start: req.Start, End: req.End, Step: req.Step}).Leaves {
-		needed := leaf.Summary.Grid.Snap(pane.Span{From: req.Start - leaf.Offset - leaf.Window, To: req.End - leaf.Offset})
-		c.held[leaf.Summary.Key] = c.held[leaf.Summary.Key].Union(pane.Set(needed))
+		for _, times := range []pane.Span{leaf.Span(pane.Span{From: req.Start, To: req.End}), {From: req.End, To: req.End}} {
+			needed := leaf.Summary.Grid.Snap(pane.Span{From: times.From - leaf.Offset - leaf.Window, To: times.To - leaf.Offset})
+			c.held[leaf.Summary.Key] = c.held[leaf.Summary.Key].Union(pane.Set(needed))
+		}
 	}
 	if len(c.held) == 0 {
 		return
@@ -105,7 +113,7 @@ func (c *cluster) install(raw storage.Queryable, req query.Request) {
 	}
 }
 
-// gridFor returns the default grid, or a finer one if the request's times are not on it.
+// gridFor returns the default grid, or a finer one of whole seconds if the request's times are not on it.
 func gridFor(req query.Request) pane.Grid {
 	step := int64(60_000)
 	for _, n := range []int64{req.Start, req.Step} {
@@ -113,7 +121,7 @@ func gridFor(req query.Request) pane.Grid {
 			step, n = max(n, -n), step%n
 		}
 	}
-	if step%15_000 == 0 || step%20_000 == 0 {
+	if step%15_000 == 0 || step%20_000 == 0 || step%1000 != 0 {
 		return nil
 	}
 	return pane.Grid{step}

@@ -174,7 +174,7 @@ func (h *harness) count(req query.Request, answer *query.Answer) {
 	if answer.Source == query.FromSummary && h.cluster.spread {
 		h.counts["source summary, from several agents"]++
 	}
-	// The suite repeats each instant query five times with @ on every selector, which no summary serves.
+	// The suite repeats each instant query five times with @ on every selector.
 	if h.cluster != nil && !strings.Contains(req.Query, "@") {
 		h.counts["answered without @"]++
 		if h.cluster.plan != nil {
