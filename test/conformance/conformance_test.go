@@ -36,8 +36,8 @@ func TestPlanned(t *testing.T) {
 	t.Parallel()
 	counts := runScripts(t, newCluster(t))
 	// A floor, so that the run cannot pass by sending everything to raw.
-	require.Greater(t, counts["source summary"], 400)
-	require.Greater(t, counts["source summary, from several agents"], 400)
+	require.Greater(t, counts["source summary"], 2000)
+	require.Greater(t, counts["source summary, from several agents"], 2000)
 }
 
 func runScripts(t *testing.T, c *cluster) map[string]int {
