@@ -89,7 +89,7 @@ func Dial(cfg Config) (*Remote, error) {
 func parseURL(flag, text string) (*url.URL, error) {
 	u, err := url.Parse(text)
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%s must be an http or https URL, such as http://127.0.0.1:9091", flag)
+		return nil, fmt.Errorf("%s must be an http or https URL, such as http://127.0.0.1:8500", flag)
 	}
 	return u, nil
 }
