@@ -49,16 +49,33 @@ func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareReque
 // measure merges the sizes of the contributors that can be measured in time. One that is left out can
 // only make a reservation too small, which run-time caps then catch.
 func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
-	contributors, err := a.contributors(ctx, request.Shards)
-	if err != nil {
+	if err := a.follower.FetchRosters(ctx, request.Shards); err != nil {
 		return pull.MeasureReply{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	total := make([]summary.Size, len(request.Summaries))
-	return pull.MeasureReply{Sizes: total}, each(ctx, len(contributors), func(ctx context.Context, i int) error {
-		sizes, err := a.measureOne(ctx, contributors[i], request.Summaries)
+	return pull.MeasureReply{Sizes: total}, each(ctx, len(request.Shards), func(ctx context.Context, i int) error {
+		sizes, err := a.measureShard(ctx, request.Shards[i], request.Summaries)
+		mu.Lock()
+		defer mu.Unlock()
+		for j, size := range sizes {
+			total[j] = total[j].Merge(size.AsShard())
+		}
+		return err
+	})
+}
+
+func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*plan.Summary) ([]summary.Size, error) {
+	contributors, err := a.contributors(ctx, []int{shard})
+	if err != nil {
+		return nil, err
+	}
+	var mu sync.Mutex
+	total := make([]summary.Size, len(summaries))
+	return total, each(ctx, len(contributors), func(ctx context.Context, i int) error {
+		sizes, err := a.measureOne(ctx, contributors[i], summaries)
 		if err != nil || len(sizes) != len(total) {
 			a.log.Debug("left out of a measurement", "source", contributors[i].sources[0].Source, "err", err)
 			return nil

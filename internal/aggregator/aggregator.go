@@ -59,6 +59,7 @@ type Aggregator struct {
 	log      *slog.Logger
 	// recent holds each contributor's own panes, and merged each shard's.
 	recent, merged *pull.Pool
+	room           *pull.Room
 
 	mu     sync.Mutex
 	shards map[int]*shard
@@ -77,6 +78,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawstore.Store, cfg Confi
 		log:      n.Log,
 		recent:   pull.NewPool(budget/4, pull.Recent),
 		merged:   pull.NewPool(budget/4, keepMerged),
+		room:     pull.NewRoom(plan.Aggregator, budget/2),
 		shards:   map[int]*shard{},
 	}
 	pull.ShardChanges.Handle(n.Peers, a.changes)
@@ -173,7 +175,7 @@ func (a *Aggregator) part(ctx context.Context, request pull.PartPanesRequest) (p
 	for _, id := range slices.Sorted(maps.Keys(request.Floors)) {
 		shards = append(shards, a.router.Panes(id, func() pull.Cursor { return request.Floors[id] }))
 	}
-	return pull.PanesReply{Results: pull.Gather(ctx, p, wants, shards, pull.FanOut(wants), pull.MergeAt(plan.Aggregator))}, nil
+	return pull.PanesReply{Results: a.room.Gather(ctx, p, wants, shards, pull.FanOut(wants), pull.MergeAt(plan.Aggregator))}, nil
 }
 
 // planOf returns the one plan that wants belong to.
@@ -205,7 +207,7 @@ func mergeShard(s *plan.Summary, times []int64) *summary.Merger {
 }
 
 func (a *Aggregator) report() control.NodeReport {
-	report := control.NodeReport{Node: a.self, Memory: a.recent.Used() + a.merged.Used() + a.standIns.memory()}
+	report := control.NodeReport{Node: a.self, Memory: a.recent.Used() + a.merged.Used() + a.room.Used() + a.standIns.memory()}
 	for _, generation := range slices.Sorted(maps.Keys(a.follower.State().Plans)) {
 		report.Generations = append(report.Generations, control.GenerationReport{Generation: generation})
 	}

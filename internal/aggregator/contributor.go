@@ -18,7 +18,11 @@ const (
 	// lookAhead is how far ahead a stand-in evaluates a contributor that writes nothing. A pane is a function
 	// of samples alone, so a future one is right until a marker says otherwise, and one read serves many.
 	lookAhead = 2 * time.Minute
+	// contributorShare divides the budget into the most that one contributor may send of several panes.
+	contributorShare = 64
 )
+
+var errTooMany = wire.Errorf(wire.TooLarge, "one contributor has too much of these panes to hold at once; ask for fewer")
 
 // fetchOf returns a contributor's pull.Fetch. The caller holds s.mu.
 func (s *shard) fetchOf(c *contributor) pull.Fetch {
@@ -54,7 +58,7 @@ func (s *shard) evaluate(ctx context.Context, c *contributor, p *plan.Plan, want
 	}
 	s.mu.Unlock()
 	if c.owner != nil && !owner.late {
-		results = halving(ctx, p, wants, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+		results = s.halving(ctx, p, wants, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
 			return s.askOwner(ctx, c, owner, p, wants)
 		})
 	}
@@ -63,12 +67,12 @@ func (s *shard) evaluate(ctx context.Context, c *contributor, p *plan.Plan, want
 	var rest []pull.Want
 	var at []int
 	for i, result := range results {
-		if result.Err != nil && result.Err.Code != wire.OverBudget {
+		if result.Err != nil && result.Err.Code != wire.OverBudget && result.Err.Code != wire.TooLarge {
 			rest, at = append(rest, wants[i]), append(at, i)
 		}
 	}
 	if len(rest) > 0 {
-		for i, result := range halving(ctx, p, rest, s.standIns.panes(c.sourceNames())) {
+		for i, result := range s.halving(ctx, p, rest, s.standIns.panes(c.sourceNames())) {
 			results[at[i]] = result
 		}
 	}
@@ -105,7 +109,8 @@ func (s *shard) askOwner(ctx context.Context, c *contributor, owner writer, p *p
 }
 
 // halving fetches wants, and asks again in halves for those that are too large at once.
-func halving(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fetch) []pull.Result {
+// It gives up on a want whose halves add up to more than this aggregator should hold of one contributor.
+func (s *shard) halving(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fetch) []pull.Result {
 	results := fetch(ctx, p, wants)
 	for i, result := range results {
 		if result.Err == nil || result.Err.Code != wire.TooLarge {
@@ -116,7 +121,7 @@ func halving(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fe
 			older.Span.To = times[len(times)/2-1]
 			newer.Span.From = older.Span.To + 1
 		} else if len(wants) > 1 {
-			results[i] = halving(ctx, p, wants[i:i+1], fetch)[0]
+			results[i] = s.halving(ctx, p, wants[i:i+1], fetch)[0]
 			continue
 		} else {
 			results[i].Err = wire.Errorf(wire.OverBudget, "%v", result.Err)
@@ -124,9 +129,13 @@ func halving(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fe
 		}
 		results[i] = pull.Result{}
 		for _, half := range []pull.Want{older, newer} {
-			got := halving(ctx, p, []pull.Want{half}, fetch)[0]
+			got := s.halving(ctx, p, []pull.Want{half}, fetch)[0]
 			if results[i].Blocks = append(results[i].Blocks, got.Blocks...); got.Err != nil {
 				results[i] = got
+				break
+			}
+			if results[i].Bytes() > s.self.Budget/contributorShare {
+				results[i] = pull.Result{Err: errTooMany}
 				break
 			}
 		}

@@ -166,7 +166,7 @@ func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []p
 		children[i] = s.fetchOf(c)
 	}
 	s.mu.Unlock()
-	return pull.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)
+	return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)
 }
 
 func (s *shard) report() control.ShardReport {

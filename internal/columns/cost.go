@@ -15,7 +15,7 @@ const (
 )
 
 // HistoryBytes returns what Bytes reaches once the store holds s.History of s, if the groups stay the same.
-// It allows for two dictionaries, as a change of groups needs, but adds no other room to grow.
+// It adds no room to grow.
 func HistoryBytes(s *plan.Summary, sh summary.Shape) int64 {
 	// A pane or two may arrive before the oldest is trimmed.
 	step := slices.Min(s.Grid)
@@ -28,7 +28,7 @@ func HistoryBytes(s *plan.Summary, sh summary.Shape) int64 {
 			}
 		}
 	}
-	keys, dictionaries := sh.Keys(s), int64(2)
+	keys, dictionaries := sh.Keys(s), int64(1)
 	if s.Kind == plan.TopK || s.Kind == plan.BottomK {
 		// Every pane may bring new series, and every tile a dictionary of its own.
 		keys, dictionaries = min(max(sh.Series, keys), keys*summary.Panes(s.Grid, tileWidth(s))*8/7), tiles

@@ -51,10 +51,13 @@ type collector struct {
 	router   *pull.Router
 	store    Store
 	pool     *pull.Pool
+	room     *pull.Room
 	clock    *clock
 	log      *slog.Logger
 	hurry    chan struct{}
 	lanes    sync.WaitGroup
+	// batchBytes is about the most that one pull brings from one shard.
+	batchBytes int64
 
 	mu sync.RWMutex
 	// moved is closed and replaced whenever anything below changes.

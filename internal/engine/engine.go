@@ -91,6 +91,8 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			store:       env.Store,
 			pool:        pull.NewPool(int64(cfg.Memory)/16, pull.Recent),
 			clock:       newClock(env.Clock),
+			room:        pull.NewRoom(plan.Engine, int64(cfg.Memory)/16),
+			batchBytes:  min(int64(cfg.Memory)/256, mostBatchBytes),
 			log:         n.Log,
 			hurry:       make(chan struct{}, 1),
 			moved:       make(chan struct{}),
@@ -132,7 +134,7 @@ func (e *Engine) Active() *plan.Plan {
 func (e *Engine) Now() time.Time { return e.clock.now() }
 
 func (e *Engine) report() control.NodeReport {
-	report := control.NodeReport{Node: e.self, Memory: e.pool.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
+	report := control.NodeReport{Node: e.self, Memory: e.pool.Used() + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	if e.vouched > 0 {

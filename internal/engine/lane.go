@@ -25,8 +25,8 @@ const (
 const (
 	// tile is the most history pulled at once. Engines cut at the same times, so aggregators' caches serve all copies.
 	tile = time.Hour
-	// batchBytes is about the most that one pull brings from one shard.
-	batchBytes = 32 << 20
+	// mostBatchBytes is about the most that one pull brings from one shard, on an engine with room for that.
+	mostBatchBytes = 32 << 20
 	// inFlightBytes is about the most history that one lane has on its way from all shards.
 	inFlightBytes = 256 << 20
 	// partsAtOnce bounds the parts of one summary being pulled together.
@@ -105,13 +105,13 @@ func (l *lane) pick() []*flight {
 	}
 
 	var batch []*flight
-	room := int64(batchBytes)
+	room := l.batchBytes
 	for i, ledger := range l.ledgers {
 		for _, span := range slices.Backward(needs[i].Intersect(pane.Set(ledger.summary.Grid.Snap(window)))) {
 			if room <= 0 && l.age == history {
 				return batch
 			}
-			span, bytes := ledger.fit(span)
+			span, bytes := ledger.fit(span, l.batchBytes, l.age)
 			room -= bytes
 			batch = append(batch, ledger.begin(span))
 		}
@@ -133,14 +133,18 @@ func (l *lane) share(ledger *ledger) pane.Span {
 
 // fit cuts a span down to its newest panes that fit in a batch, and returns their size.
 // Until the size of a pane is known, that is as many as the reservation allows.
-func (l *ledger) fit(span pane.Span) (pane.Span, int64) {
+func (l *ledger) fit(span pane.Span, batchBytes int64, age age) (pane.Span, int64) {
 	perPane := l.paneBytes
 	if perPane == 0 {
 		perPane = max(1, int64(l.summary.Reserved[plan.Engine].Groups)*8)
 	}
 	times := l.summary.Grid.Times(span)
 	// Earlier panes may be larger than those seen so far, which each tier's caps still bound.
-	if most := int(max(1, batchBytes/perPane)); most < len(times) {
+	most := int(max(1, batchBytes/perPane))
+	if l.longest[age] > 0 {
+		most = min(most, l.longest[age])
+	}
+	if most < len(times) {
 		span.From, times = times[len(times)-most-1]+1, times[len(times)-most:]
 	}
 	return span, perPane * int64(len(times))
@@ -172,14 +176,21 @@ func (l *lane) pull(ctx context.Context, batch []*flight) {
 	nudge := false
 	l.update(func() {
 		for i, f := range batch {
+			panes := len(f.ledger.summary.Grid.Times(f.span))
 			if errs[i] != nil {
-				f.abandon()
+				if f.abandon(); errs[i].Code == wire.TooLarge && panes > 1 {
+					f.ledger.longest[l.age] = (panes + 3) / 4
+					continue
+				}
 				nudge = l.fail(f.ledger, errs[i]) || nudge
 				continue
 			}
 			f.land()
 			f.ledger.problem[l.age] = nil
-			f.ledger.paneBytes = max(1, sizes[i]/int64(len(f.ledger.summary.Grid.Times(f.span))))
+			f.ledger.paneBytes = max(1, sizes[i]/int64(panes))
+			if longest := &f.ledger.longest[l.age]; panes >= *longest && *longest > 0 {
+				*longest += *longest/8 + 1
+			}
 			nudge = nudge || l.age == history && len(f.ledger.needed(l.share(f.ledger))) == 0
 		}
 	})
@@ -238,7 +249,7 @@ func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
 	if l.age == history && len(children) > pull.HistoryFanOut {
 		fanOut = int(min(max(inFlightBytes/max(1, l.warm(ctx, wants)), pull.HistoryFanOut), pull.LiveFanOut))
 	}
-	return pull.Gather(ctx, l.plan, wants, children, fanOut, pull.MergeAt(plan.Engine))
+	return l.room.Gather(ctx, l.plan, wants, children, fanOut, pull.MergeAt(plan.Engine))
 }
 
 // warm has all shards evaluate wants at once, and returns the size of the largest result.

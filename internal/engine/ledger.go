@@ -21,6 +21,8 @@ type ledger struct {
 	flights []*flight
 	// paneBytes is the size of one pane as last pulled, or 0.
 	paneBytes int64
+	// longest is the most panes that each lane asks for since it was refused more, or 0. It creeps back up.
+	longest [2]int
 	// problem is the last failure of each lane, until that lane next succeeds.
 	problem [2]*wire.Error
 }

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// measuredTime is how far back panes are measured for kinds whose pane sees only a few seconds.
-	measuredTime = 2 * 60_000
 	// measuredParts is how many parts a summary that is too large to hold is measured in.
 	measuredParts = 32
 	// defaultRate is the samples a minute of a series that has only one so far.
@@ -48,7 +46,7 @@ func Measure(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 	for i, s := range p.Summaries {
 		last := s.Grid.Floor(now)
 		if wants[i].Span = (pane.Span{From: last, To: last}); s.Kind.AcrossTime() {
-			wants[i].Span.From -= measuredTime
+			wants[i].Span.From -= summary.MeasuredTime
 		}
 	}
 	set := newSourceSet(sourceLabels, sources)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -48,7 +49,7 @@ func (in *Input) Selectors() int { return len(in.selectors) }
 // Metric returns the first metric name that the input selects by, or "".
 func (in *Input) Metric() string {
 	for _, f := range slices.Concat(in.selectors...) {
-		if f.name == labels.MetricName {
+		if f.name == model.MetricNameLabel {
 			return f.value
 		}
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
@@ -108,7 +109,7 @@ type Grouping struct {
 
 // Keeps reports whether the groups of g carry a label.
 func (g Grouping) Keeps(label string) bool {
-	if g.Without && label == labels.MetricName {
+	if g.Without && label == model.MetricNameLabel {
 		return false
 	}
 	return slices.Contains(g.Labels, label) != g.Without

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -70,6 +71,8 @@ type load struct {
 	memory, cores, network perTier
 	// groups is the most that the node sees in a pane.
 	groups perTier
+	// healthy is the memory of an aggregator while no node has failed.
+	healthy float64
 	// history is the bytes of panes that an engine keeps, in memory and on disk.
 	history float64
 	cost    float64
@@ -136,8 +139,20 @@ func panesPerSecond(grid pane.Grid) float64 {
 func (c cardinality) shape(groups, series, children float64) summary.Shape {
 	return summary.Shape{
 		Groups: whole(groups), Series: whole(series), Samples: whole(series * c.rate * 60), Children: whole(children),
-		KeyBytes: whole(c.keyBytes), HistogramBytes: whole(c.histogramBytes), Octaves: octavesAssumed,
+		KeyBytes: whole(c.keyBytes), HistogramBytes: whole(c.histogramBytes), HistogramBuckets: whole(c.buckets()),
+		CellBytes: c.cellBytes, RollUpBytes: c.rollUpBytes, Octaves: c.octaves(),
 	}
+}
+
+// buckets returns those of a native histogram. One that was not measured is taken to hold rates, of nine bytes each.
+func (c cardinality) buckets() float64 { return cmp.Or(c.histogramBuckets, c.histogramBytes/9) }
+
+// octaves is the spread of a group's values. Measured cells cap the widest, which is zero.
+func (c cardinality) octaves() float64 {
+	if c.cellBytes > 0 {
+		return 0
+	}
+	return octavesAssumed
 }
 
 // load returns what c takes when it has grown by a factor.
@@ -150,18 +165,22 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	size = size.atLeast(cardinality{groups: c.peak, agentGroups: c.peak, series: c.peak, agentSeries: c.peak})
 	shardSeries := min(size.series, m.shardAgents*size.agentSeries)
 	shardGroups := min(size.groups, m.shardAgents*size.agentGroups)
+	if size.shardSeries > 0 && c.peak == 0 {
+		shardGroups, shardSeries = size.shardGroups, size.shardSeries
+	}
 	piece := 1.0
 	if at.parts > 1 {
 		piece = partSkew / float64(at.parts)
 	}
 	// A node builds one part at a time, and sends them all.
-	build := func(tier plan.Tier, groups, series, children float64) (building, sent float64) {
-		return float64(summary.PaneBytes(out, tier, size.shape(piece*groups, piece*series, children))),
-			float64(summary.BlockBytes(out, tier, size.shape(groups, series, children)))
+	build := func(tier plan.Tier, groups, series, children, childGroups float64) (building, sent float64) {
+		part := size.shape(piece*groups, piece*series, children)
+		part.ChildGroups = whole(piece * childGroups)
+		return float64(summary.PaneBytes(out, tier, part)), float64(summary.BlockBytes(out, tier, size.shape(groups, series, children)))
 	}
-	agent, agentSent := build(plan.Agent, size.agentGroups, size.agentSeries, 0)
-	shard, shardSent := build(plan.Aggregator, shardGroups, shardSeries, m.shardAgents)
-	fleet, fleetSent := build(plan.Engine, size.groups, size.series, float64(m.Shards))
+	agent, agentSent := build(plan.Agent, size.agentGroups, size.agentSeries, 0, 0)
+	shard, shardSent := build(plan.Aggregator, shardGroups, shardSeries, m.shardAgents, size.agentGroups)
+	fleet, fleetSent := build(plan.Engine, size.groups, size.series, float64(m.Shards), shardGroups)
 
 	l := load{groups: perTier{size.agentGroups, size.groups, steady.groups}}
 	out.Reserved = map[plan.Tier]plan.Reservation{plan.Engine: {Groups: int(whole(steady.groups))}}
@@ -171,11 +190,13 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	l.memory[engines] = fleet + l.history
 
 	shards := float64(m.Shards) / float64(m.Aggregators.Count)
+	l.healthy = math.Ceil(shards) * shard
 	l.network[aggregators] = rate * agentSent * m.shardAgents * shards
 	l.network[engines] = rate * shardSent * float64(m.Shards)
 	if at.tier == plan.Aggregator {
 		// The aggregators that are left when one has failed fold all parts between them.
 		l.memory[aggregators] += fleet * math.Ceil(float64(at.parts)/float64(max(m.Aggregators.Count-1, 1)))
+		l.healthy += fleet * math.Ceil(float64(at.parts)/float64(m.Aggregators.Count))
 		l.network[aggregators] += l.network[engines] / float64(m.Aggregators.Count)
 		l.network[engines] = rate * fleetSent
 	}

@@ -210,7 +210,7 @@ func (p *problem) demand(r *request, s fragment.Site) {
 				filtered = append(filtered, o)
 			}
 		}
-		if finest.optional() || finest.guessed() {
+		if finest.optional() || finest.unknown() {
 			filtered = append(filtered, option{drawback: filterRaw, forgone: without(filters, r.query.Pinned), instead: finest})
 		}
 		p.demands = append(p.demands, &demand{query: r.index, options: filtered})

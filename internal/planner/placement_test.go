@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/columns"
@@ -158,12 +157,16 @@ func newRig(t *testing.T, series []rawstore.Series, now int64) *rig {
 func (c *rig) measure(queries []plan.Query) Measured {
 	candidates := Candidates(queries, nil)
 	total := make([]summary.Size, len(candidates))
-	for _, source := range c.sources {
+	shards := [2][]summary.Size{slices.Clone(total), slices.Clone(total)}
+	for n, source := range c.sources {
 		sizes, err := evaluate.Measure(c.t.Context(), c.raw, plan.DefaultSourceLabels(), []plan.Source{source}, candidates, c.now)
 		require.NoError(c.t, err)
 		for i, size := range sizes {
-			total[i] = total[i].Merge(size)
+			shards[n%2][i] = shards[n%2][i].Merge(size)
 		}
+	}
+	for i := range total {
+		total[i] = shards[0][i].AsShard().Merge(shards[1][i].AsShard())
 	}
 	return NewMeasured(candidates, total)
 }
@@ -191,9 +194,12 @@ func (c *rig) run(p *plan.Plan) *query.Engine {
 		for part := range parts {
 			var shards [2][]*summary.Block
 			for i, source := range c.sources {
-				result := evaluator.Panes(c.t.Context(), c.raw, []plan.Source{source}, []pull.Want{{Key: s.Key, Part: part, Span: c.history(s)}})[0]
-				require.Nil(c.t, result.Err, s.Input)
-				shards[i%2] = append(shards[i%2], result.Blocks...)
+				for times := range slices.Chunk(s.Grid.Times(c.history(s)), 100) {
+					want := pull.Want{Key: s.Key, Part: part, Span: s.Grid.Snap(pane.Span{From: times[0], To: times[len(times)-1]})}
+					result := evaluator.Panes(c.t.Context(), c.raw, []plan.Source{source}, []pull.Want{want})[0]
+					require.Nil(c.t, result.Err, s.Input)
+					shards[i%2] = append(shards[i%2], result.Blocks...)
+				}
 			}
 			blocks := []*summary.Block{merge(s, plan.Aggregator, shards[0]), merge(s, plan.Aggregator, shards[1])}
 			if s.Tier == plan.Aggregator {
@@ -222,36 +228,4 @@ func (v view) Coverage() pane.Coverage { return v.coverage }
 
 func (v view) Read(_ context.Context, read plan.Read, times []int64) (*table.Table, error) {
 	return v.store.Read(read, times)
-}
-
-// TestEngineMemoryIsAsPredicted keeps an hour of steady series, at sizes where assumed ones play no part.
-func TestEngineMemoryIsAsPredicted(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 4))
-	var series []rawstore.Series
-	for i := range 600 {
-		s := rawstore.Series{Labels: labels.FromStrings("__name__", "x", "host", fmt.Sprint("h", i%3), "route", fmt.Sprint("r", i/3))}
-		for at := 50 * minute; at <= 2*hour; at += 15 * second {
-			s.Samples = append(s.Samples, rawstore.Sample{T: at, F: math.Exp(rng.NormFloat64())})
-		}
-		series = append(series, s)
-	}
-	queries := exprs(`sum by (route) (x)`, `stddev(x)`, `quantile by (route) (0.9, x)`, `quantile_over_time_by(0.9, x[1m], "route")`)
-	for i := range queries {
-		queries[i].History = hour
-	}
-	c := newRig(t, series, 2*hour)
-	r := Plan(queries, laptop(), c.measure(queries), nil)
-	r.Plan.SetGeneration(1)
-	c.run(r.Plan)
-	for _, q := range r.Queries {
-		o := q.Operators[engines]
-		used := c.store.Bytes(r.Plan.Summaries[o.Summary].Key)
-		t.Logf("%s: predicted %d, used %d", q.Expr, o.Disk, used)
-		// The store holds the history. The rest of the operator's bytes are the pane being merged.
-		assert.LessOrEqual(t, used, o.Disk, q.Expr)
-		// A pooled sketch's size depends on how widely its values spread, which is not measured. Its prediction is a ceiling.
-		if r.Plan.Summaries[o.Summary].Kind != plan.Pooled {
-			assert.InEpsilon(t, used, o.Disk, 0.25, q.Expr)
-		}
-	}
 }

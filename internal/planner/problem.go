@@ -68,6 +68,8 @@ type candidate struct {
 	assumed, declared, measured, size, lean cardinality
 	// peak is the groups that a few of its panes have had, if that is more than its size.
 	peak float64
+	// least is the most that was declared of any narrower summary.
+	least cardinality
 	// firm is set if assumed rests on what a user has said, of its labels or of a narrower summary.
 	firm bool
 
@@ -102,11 +104,6 @@ func (c *candidate) optional() bool {
 	return c.declared == cardinality{} && (c.Kind == plan.Series || c.perSource && c.measured.agentGroups <= detailGroupsAtMost)
 }
 
-// guessed reports whether c's size rests on assumption alone.
-func (c *candidate) guessed() bool {
-	return c.declared == cardinality{} && c.measured.groups < c.assumed.groups
-}
-
 // unknown reports whether c was neither declared nor measured with any data.
 func (c *candidate) unknown() bool { return c.declared == cardinality{} && c.measured.series == 0 }
 
@@ -138,6 +135,9 @@ func newProblem(queries []plan.Query, t Topology, m Measured) *problem {
 	p.share()
 	for _, c := range p.candidates {
 		c.size = t.size(c.assumed, c.declared, c.measured)
+		if c.measured.series > 0 {
+			c.size = t.size(c.assumed, c.declared.atLeast(c.least), c.measured)
+		}
 		if c.lean = c.size; c.unknown() && (!c.firm || sketch(c.Kind)) {
 			c.lean = t.onFewSources(c.size, c.perSource)
 		}
@@ -170,7 +170,7 @@ func (p *problem) candidate(f fragment.Fragment, s spec, native bool) *candidate
 		c.firm = !f.Without && slices.ContainsFunc(f.Labels, func(l string) bool { return p.topology.Labels[l] > 0 })
 		p.identities[id], p.candidates = c, append(p.candidates, c)
 	}
-	c.first.k = max(c.first.k, s.k)
+	c.first.k, c.first.scale = max(c.first.k, s.k), max(c.first.scale, s.scale)
 	c.assumed = c.assumed.atLeast(p.topology.assume(&f, native))
 	return c
 }
@@ -230,7 +230,7 @@ func (p *problem) share() {
 					wide.assumed = wide.assumed.atLeast(narrow.assumed)
 					wide.peak = max(wide.peak, narrow.peak)
 					if narrow.declared != (cardinality{}) {
-						wide.firm = true
+						wide.firm, wide.least = true, wide.least.atLeast(narrow.declared)
 						wide.assumed = wide.assumed.atLeast(p.topology.size(narrow.assumed, narrow.declared, cardinality{}))
 					}
 				}

@@ -43,6 +43,8 @@ type QueryReport struct {
 	Name   string `json:"name"`
 	Expr   string `json:"expr"`
 	Origin string `json:"origin,omitempty"`
+	// Form is valid PromQL for an Expr that holds variables.
+	Form   string `json:"form,omitempty"`
 	Served Served `json:"served"`
 	Reason string `json:"reason,omitempty"`
 	// Notes name the requests that go to raw although the query itself does not.
@@ -113,6 +115,9 @@ func unplanned(queries []plan.Query) []QueryReport {
 	rows := make([]QueryReport, len(queries))
 	for i, q := range queries {
 		rows[i] = QueryReport{Name: q.Name, Expr: q.Expr, Origin: q.Origin, Served: FromRaw, Reason: "the plan was refused", dropDown: q.DropDown}
+		if len(q.Forms) > 0 {
+			rows[i].Form = q.Forms[0].Expr
+		}
 	}
 	return rows
 }
@@ -245,6 +250,7 @@ func (s *search) remark(o *option) string {
 func (s *search) operators(k *kept, out *plan.Summary) []Operator {
 	at := k.placements[k.placed]
 	now := s.model.load(k.candidate, k.spec, at, 1)
+	now.memory[aggregators] = now.healthy
 	does := [len(tiers)]string{"evaluate the input and pre-add it", string(k.Kind) + " over the shard", "merge the shards, keep " + duration(out.History)}
 	why := [len(tiers)]string{"the input needs one source's samples alone", "exact results merge across sources", "requests read columns"}
 	switch {

@@ -42,8 +42,10 @@ func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
 		c := cardinality{
 			groups: float64(size.Groups()), agentGroups: float64(size.AgentGroups),
 			series: float64(size.Series), agentSeries: float64(size.AgentSeries),
-			keyBytes: float64(size.KeyBytes), histogramBytes: float64(size.HistogramBytes),
+			keyBytes: float64(size.KeyBytes), histogramBytes: float64(size.HistogramBytes), histogramBuckets: float64(size.HistogramBuckets),
+			shardGroups: float64(size.ShardGroups), shardSeries: float64(size.ShardSeries),
 		}
+		c.cellBytes, c.rollUpBytes = size.CellBytes()
 		if size.Series > 0 {
 			c.rate = float64(size.Samples) / float64(size.Series) / 60
 		}
@@ -67,18 +69,23 @@ type cardinality struct {
 	rate float64
 	// keyBytes is the length of a group's labels, and histogramBytes that of its value if it is a native histogram.
 	keyBytes, histogramBytes float64
+	// These are zero unless they were measured. They are those of summary.Size.
+	shardGroups, shardSeries, histogramBuckets, cellBytes, rollUpBytes float64
 }
 
 func (c cardinality) atLeast(o cardinality) cardinality {
 	return cardinality{
 		max(c.groups, o.groups), max(c.agentGroups, o.agentGroups), max(c.series, o.series), max(c.agentSeries, o.agentSeries),
 		max(c.rate, o.rate), max(c.keyBytes, o.keyBytes), max(c.histogramBytes, o.histogramBytes),
+		max(c.shardGroups, o.shardGroups), max(c.shardSeries, o.shardSeries), max(c.histogramBuckets, o.histogramBuckets),
+		max(c.cellBytes, o.cellBytes), max(c.rollUpBytes, o.rollUpBytes),
 	}
 }
 
 // grown returns c with more series and groups.
 func (c cardinality) grown(factor float64) cardinality {
 	c.groups, c.agentGroups, c.series, c.agentSeries = c.groups*factor, c.agentGroups*factor, c.series*factor, c.agentSeries*factor
+	c.shardGroups, c.shardSeries = c.shardGroups*factor, c.shardSeries*factor
 	return c
 }
 
@@ -93,7 +100,6 @@ const (
 	seriesLabels       = 8        // labels of a whole series
 	histogramAssumed   = 400      // bytes of a native histogram
 	octavesAssumed     = 8        // the values of a group span a factor of 256
-	assumedOnceSeen    = 1000     // the most groups assumed of a summary that has been measured with data
 	skew               = 4        // how many times the mean the worst agent has
 	detailGroupsAtMost = 1000     // groups on one agent, for a summary whose size is down to the number of sources
 )
@@ -179,24 +185,25 @@ func (t *Topology) assume(f *fragment.Fragment, native bool) cardinality {
 	return c
 }
 
-// size returns the larger of what was measured and what was declared or, failing that, assumed.
+// size returns the larger of what was measured and what was declared. Assumptions fill in for a summary without data.
 func (t *Topology) size(assumed, declared, measured cardinality) cardinality {
 	c, agents := assumed, float64(t.Agents.Count)
+	if measured.series > 0 {
+		c = measured
+	} else {
+		c.series = c.agentSeries * agents
+	}
 	if declared.groups > 0 {
 		c.groups = declared.groups
 		c.agentGroups = min(c.groups, max(c.agentGroups, math.Ceil(skew*c.groups/agents)))
-	} else if measured.series > 0 {
-		c.groups = min(c.groups, assumedOnceSeen)
 	}
 	if declared.agentGroups > 0 {
 		c.agentGroups = declared.agentGroups
 	}
-	if measured.series > 0 {
-		c.keyBytes, c.histogramBytes = 0, 0
-	} else {
-		c.series = c.agentSeries * agents
+	if c = c.atLeast(measured); c != measured {
+		c.shardGroups, c.shardSeries = 0, 0
 	}
-	c = c.atLeast(measured)
+	c.agentGroups = max(c.agentGroups, 1)
 	c.groups = max(c.groups, c.agentGroups)
 	c.agentSeries = max(c.agentSeries, c.agentGroups)
 	c.series = max(c.series, c.groups, c.agentSeries)

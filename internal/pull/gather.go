@@ -68,11 +68,11 @@ func (r Result) Bytes() int64 {
 
 // Gather merges each wanted pane over all children, whose sources must be disjoint.
 // This is where completeness is decided: a want fails unless every child gave each of its panes exactly once.
-func Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, fanOut int, newMerger func(*plan.Summary, []int64) *summary.Merger) []Result {
+func (r *Room) Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, fanOut int, newMerger func(*plan.Summary, []int64) *summary.Merger) []Result {
 	merges := make([]merge, len(wants))
 	for i, want := range wants {
 		s := p.Summary(want.Key)
-		merges[i].times = s.Grid.Times(want.Span)
+		merges[i].room, merges[i].summary, merges[i].times, merges[i].live = r, s, s.Grid.Times(want.Span), Live(wants[i:i+1])
 		merges[i].merger = newMerger(s, merges[i].times)
 	}
 	var group errgroup.Group
@@ -103,10 +103,15 @@ func Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, f
 }
 
 type merge struct {
-	times []int64
+	room    *Room
+	summary *plan.Summary
+	times   []int64
+	live    bool
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// merger is nil once the merge has failed or ended, and held is what it has of the room.
 	merger *summary.Merger
+	held   int64
 	err    *wire.Error
 }
 
@@ -131,10 +136,22 @@ func (m *merge) add(child Result) {
 		if m.err == nil {
 			m.err = wire.ErrorOf(m.merger.Add(b))
 		}
+		if m.err == nil {
+			m.err = m.room.resize(m, m.merger.Bytes())
+		}
+	}
+	if m.err != nil {
+		m.release()
 	}
 }
 
+func (m *merge) release() {
+	m.merger = nil
+	_ = m.room.resize(m, 0) // never refused
+}
+
 func (m *merge) result() Result {
+	defer m.release()
 	if m.err != nil {
 		return Result{Err: m.err}
 	}

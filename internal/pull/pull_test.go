@@ -115,7 +115,7 @@ func TestGatherRefusesAnythingButEachPaneOnceFromEachChild(t *testing.T) {
 		return func(context.Context, *plan.Plan, []Want) []Result { return []Result{{Blocks: blocks}} }
 	}
 	whole := block(t, p, wants[0].Span)
-	require.Nil(t, Gather(t.Context(), p, wants, []Fetch{gives(whole), gives(whole)}, LiveFanOut, MergeAt(plan.Engine))[0].Err)
+	require.Nil(t, NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, []Fetch{gives(whole), gives(whole)}, LiveFanOut, MergeAt(plan.Engine))[0].Err)
 	for name, bad := range map[string]Fetch{
 		"nothing":            gives(),
 		"a gap":              gives(block(t, p, pane.Span{From: 10, To: 20})),
@@ -123,6 +123,6 @@ func TestGatherRefusesAnythingButEachPaneOnceFromEachChild(t *testing.T) {
 		"another generation": gives(block(t, testPlan(7), wants[0].Span)),
 		"a failure":          (&child{t: t, err: errors.New("down")}).fetch,
 	} {
-		require.NotNil(t, Gather(t.Context(), p, wants, []Fetch{gives(whole), bad}, LiveFanOut, MergeAt(plan.Engine))[0].Err, name)
+		require.NotNil(t, NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, []Fetch{gives(whole), bad}, LiveFanOut, MergeAt(plan.Engine))[0].Err, name)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
@@ -16,10 +17,12 @@ type Shape struct {
 	Groups int64
 	// Series counts the input series of all contributors beneath this node, and Samples their samples a minute.
 	Series, Samples int64
-	// Children counts the blocks that this node merges. It is ignored on an agent.
-	Children int64
-	// KeyBytes and HistogramBytes are as in Size. Zero means DefaultKeyBytes, and floats.
-	KeyBytes, HistogramBytes int64
+	// Children counts the blocks that this node merges, and ChildGroups the groups of one. They are ignored on an agent.
+	Children, ChildGroups int64
+	// KeyBytes, HistogramBytes and HistogramBuckets are as in Size. Zero means DefaultKeyBytes, floats, and a bucket a byte.
+	KeyBytes, HistogramBytes, HistogramBuckets int64
+	// CellBytes and RollUpBytes are those of Size.CellBytes, over the whole fleet. Zero leaves them to a formula.
+	CellBytes, RollUpBytes float64
 	// Octaves is how widely the values of one group spread, in factors of two. Zero means spreadOctaves.
 	Octaves float64
 }
@@ -34,6 +37,9 @@ const (
 	risesBytes = 2 + 2*9 + 2*ceilingBytes
 	// brokenRisesBytes is that of a cell with every term, as a roll-up of a changing fleet has.
 	brokenRisesBytes = 3 + 2*9 + ceilingBytes*(terms-2)
+	day              = 24 * 60 * 60_000
+	// labelBytes is about one label of a key.
+	labelBytes = 20
 	// growth is the most spare capacity that extend leaves.
 	growth = 1.25
 )
@@ -70,13 +76,24 @@ func (sh Shape) buckets(s *plan.Summary) float64 {
 // bins returns the buckets that n values are expected to occupy, if they spread evenly over groups and
 // octaves. Any other spread within those octaves occupies fewer.
 func (sh Shape) bins(s *plan.Summary, n float64) float64 {
-	buckets := float64(max(sh.Groups, 1)) * sh.buckets(s)
-	return -buckets * math.Expm1(-n/buckets)
+	bins := occupied(n, float64(max(sh.Groups, 1))*sh.buckets(s))
+	if sh.CellBytes > 0 {
+		// No node has more than the fleet. The widest pane of a Pooled holds more than the mean one.
+		widest := 1.0
+		if s.Kind == plan.Pooled {
+			widest = float64(slices.Min(s.Grid)*(Panes(s.Grid, day)-1)) / day
+		}
+		bins = min(bins, widest*float64(sh.Groups)*max(sh.CellBytes-frameBytes-sketchBytes, binBytes)/binBytes)
+	}
+	return bins
 }
 
 // contentBytes returns the values and cells of a finished pane, or a roll-up, of the given width.
 func (sh Shape) contentBytes(s *plan.Summary, tier plan.Tier, width int64) float64 {
 	keys := float64(sh.Keys(s))
+	if tier == plan.Engine && sh.CellBytes > 0 {
+		return keys * sh.measuredBytes(s, width)
+	}
 	frame := float64(uvarintLen(int(keys)) + 1)
 	switch s.Kind {
 	case plan.TopK, plan.BottomK:
@@ -100,6 +117,31 @@ func (sh Shape) contentBytes(s *plan.Summary, tier plan.Tier, width int64) float
 	}
 }
 
+// measuredBytes returns what a group takes of the fleet's pane or roll-up, going by what was measured.
+func (sh Shape) measuredBytes(s *plan.Summary, width int64) float64 {
+	bytes, rollUp := sh.CellBytes, width > slices.Min(s.Grid)
+	if rollUp {
+		bytes = max(bytes, sh.RollUpBytes)
+	}
+	if s.Kind != plan.Quantile && s.Kind != plan.Pooled {
+		return bytes
+	}
+	groups := float64(max(sh.Groups, 1))
+	bins, n := max(bytes-frameBytes-sketchBytes, 0)/binBytes, sh.values(s, width)/groups
+	if rollUp {
+		// A roll-up is wider than what was measured. Find the spread that gives the measured bins, and fill it further.
+		seen := sh.values(s, MeasuredTime) / groups
+		spread := float64(sort.Search(int(sh.buckets(s)), func(buckets int) bool { return occupied(seen, float64(buckets+1)) >= bins }) + 1)
+		more := max(occupied(n, spread)-bins, 0)
+		bytes, bins = bytes+more*binBytes, bins+more
+	}
+	// Contributors cannot tell how long the counts will be once they are added up.
+	return bytes + bins*float64(uvarintLen(int(n/max(bins, 1)))-1)
+}
+
+// occupied returns how many of some equally likely buckets n values are expected to fall in.
+func occupied(n, buckets float64) float64 { return -buckets * math.Expm1(-n/buckets) }
+
 // PaneBytes returns what a Builder (on plan.Agent) or a Merger (on the other tiers) holds for one pane,
 // which is the figure that Reserved[tier] caps.
 func PaneBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
@@ -109,16 +151,24 @@ func PaneBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 	case plan.Sum, plan.Count:
 		arrays = keys * float64(unsafe.Sizeof(total{}))
 		if sh.HistogramBytes > 0 && s.Kind == plan.Sum {
-			// A sum and its compensation, at eight bytes for a count that may have been encoded in one.
+			// A sum and its compensation. Merging brings in buckets that no one contributor has.
+			buckets := float64(cmp.Or(sh.HistogramBuckets, sh.HistogramBytes))
+			if tier != plan.Agent {
+				buckets *= max(sh.CellBytes/float64(sh.HistogramBytes), 1)
+			}
 			arrays += keys * float64(unsafe.Sizeof(histogramTotal{}))
-			rest = keys * 2 * float64(168+8*sh.HistogramBytes)
+			rest = keys * 2 * (176 + 8*buckets)
 		}
 	case plan.TopK, plan.BottomK:
 		candidates := max(sh.Series, sh.Groups)
 		if tier != plan.Agent && sh.Children > 0 {
 			candidates = min(candidates, sh.Children*sh.Keys(s))
 		}
-		rest, keys = keys*key, float64(candidates)
+		name := key
+		if !s.Without {
+			name = min(key, keyOverhead+labelBytes*float64(len(s.Labels)))
+		}
+		rest, keys = keys*name, float64(candidates)
 		arrays = keys * float64(unsafe.Sizeof(candidate{})+4)
 	case plan.Increase:
 		arrays = keys * float64(unsafe.Sizeof(rises{}))
@@ -133,7 +183,23 @@ func PaneBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 			arrays += keys * float64(24+sh.HistogramBytes)
 		}
 	}
-	return int64(2*paneOverhead + keys*key + growth*arrays + rest)
+	if tier != plan.Agent {
+		rest += sh.memoBytes(s)
+	}
+	return int64(paneOverhead + keys*key + growth*arrays + rest)
+}
+
+// memoBytes returns what a Merger remembers of its children's key lists. Children that have every group send the same.
+func (sh Shape) memoBytes(s *plan.Summary) float64 {
+	lists, keys := min(sh.Children, sh.Groups), sh.ChildGroups
+	switch {
+	case ranked(s.Kind):
+		lists, keys = sh.Children, min(keys*int64(max(s.K, 1)), sh.Series/max(sh.Children, 1)+1)
+	case keys >= sh.Groups:
+		lists = min(lists, 1)
+	}
+	list := keyOverhead + float64(keys)*(sh.keyBytes()+8)
+	return list * min(float64(lists), math.Floor(memoBytes/list))
 }
 
 // BlockBytes returns the memory of a one-pane block as the tier sends it. It is no larger on the wire,
@@ -146,7 +212,11 @@ func BlockBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 // ContentBytes returns the memory, less keys, of a finished pane or of a roll-up of the given width.
 func ContentBytes(s *plan.Summary, tier plan.Tier, sh Shape, width int64) float64 {
 	// The allocator rounds a small object up by at most an eighth or so, and a large one to a page.
+	// Panes whose size was measured vary, and so meet half of that on average.
 	n := sh.contentBytes(s, tier, width)
+	if tier == plan.Engine && sh.CellBytes > 0 {
+		return n + min(n/16+8, 4<<10)
+	}
 	return n + min(n/6+16, 8<<10)
 }
 

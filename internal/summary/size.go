@@ -1,6 +1,14 @@
 package summary
 
-import "github.com/axiomhq/hyperloglog"
+import (
+	"slices"
+
+	"github.com/axiomhq/hyperloglog"
+	"github.com/cespare/xxhash/v2"
+)
+
+// MeasuredTime is how far back panes are measured for kinds whose pane sees only a few seconds.
+const MeasuredTime = 2 * 60_000
 
 // Size is a summary's measured cardinality over some contributors.
 type Size struct {
@@ -8,11 +16,17 @@ type Size struct {
 	Series, Samples int64
 	// AgentSeries and AgentGroups are those of the worst single contributor.
 	AgentSeries, AgentGroups int64
-	// KeyBytes is the mean length of a key, and HistogramBytes that of an encoded native histogram,
-	// each on the contributor where it is largest.
-	KeyBytes, HistogramBytes int64
+	// ShardSeries and ShardGroups are those of the worst shard, once AsShard has been called.
+	ShardSeries, ShardGroups int64
+	// KeyBytes is the mean length of a key, HistogramBytes that of an encoded native histogram, and
+	// HistogramBuckets its buckets, each on the contributor where it is largest.
+	KeyBytes, HistogramBytes, HistogramBuckets int64
 	// Distinct is an encoded HyperLogLog of the group keys.
 	Distinct []byte
+	// Cells and RollUp are encoded HyperLogLogs with an item for each byte of the cells of the merged panes
+	// at Times, and of one roll-up of them all. A byte that two contributors share counts once, as in a merge.
+	Cells, RollUp []byte
+	Times         []int64
 }
 
 // Size measures the groups of b as those of one contributor. The caller knows the input, and fills in
@@ -32,40 +46,103 @@ func (b *Block) Size() Size {
 	size := Size{AgentGroups: int64(b.Len()), KeyBytes: int64(b.keys.bytes()/b.Len() - 3), Distinct: encodeDistinct(distinct)}
 	if b.ranking != nil {
 		size.AgentGroups = int64(distinct.Estimate())
-	}
-	if dense(b.kind) {
-		var n, bytes int64
-		for _, p := range b.panes {
-			for rest := p.cells; len(rest) > 0; n++ {
-				_, _, rest = nextCell(rest)
-			}
-			bytes += int64(len(p.cells))
-		}
-		size.HistogramBytes = bytes / max(n, 1)
+	} else {
+		b.sizeCells(&size)
 	}
 	return size
 }
 
-// Groups estimates the distinct groups over all contributors. Its standard error is 0.8%.
-func (s Size) Groups() int64 { return max(s.AgentGroups, int64(s.distinct().Estimate())) }
-
-// Merge returns the size over the contributors of both s and o, which are disjoint.
-func (s Size) Merge(o Size) Size {
-	distinct := s.distinct()
-	_ = distinct.Merge(o.distinct()) // fails only for another precision, which distinct rules out
-	return Size{
-		Series: s.Series + o.Series, Samples: s.Samples + o.Samples,
-		AgentSeries: max(s.AgentSeries, o.AgentSeries), AgentGroups: max(s.AgentGroups, o.AgentGroups),
-		KeyBytes: max(s.KeyBytes, o.KeyBytes), HistogramBytes: max(s.HistogramBytes, o.HistogramBytes),
-		Distinct: encodeDistinct(distinct),
+func (b *Block) sizeCells(size *Size) {
+	cells, rollUp := hyperloglog.New(), hyperloglog.New()
+	var n, bytes, buckets int64
+	for i, p := range b.panes {
+		if len(p.cells) == 0 {
+			continue
+		}
+		// Contributors may be measured on either side of a grid time, and a lone pane is the same pane on both.
+		var time int64
+		if b.kind.AcrossTime() {
+			time = b.Times[i]
+		}
+		size.Times, bytes = append(size.Times, time), bytes+int64(len(p.cells))
+		for rest := p.cells; len(rest) > 0; n++ {
+			group, payload, next := nextCell(rest)
+			key := xxhash.Sum64String(string(b.GroupKey(group)))
+			for feature, length := range features(b.kind, b.scale, payload) {
+				if feature != frameFeature {
+					buckets++
+				}
+				for at := range int64(length) {
+					item := mix(mix(key, feature), at)
+					if cells.InsertHash(mix(item, time)); b.kind.AcrossTime() {
+						rollUp.InsertHash(item)
+					}
+				}
+			}
+			rest = next
+		}
+	}
+	if n == 0 {
+		return
+	}
+	if size.Cells, size.RollUp = encodeDistinct(cells), encodeDistinct(rollUp); dense(b.kind) {
+		size.HistogramBytes, size.HistogramBuckets = bytes/n, (buckets+n-1)/n
 	}
 }
 
-// distinct decodes s.Distinct. One that is missing or unreadable counts no groups.
-func (s Size) distinct() *hyperloglog.Sketch {
+// mix is a step of SplitMix64.
+func mix(hash uint64, n int64) uint64 {
+	z := hash + uint64(n+1)*0x9e3779b97f4a7c15
+	z = (z ^ z>>30) * 0xbf58476d1ce4e5b9
+	z = (z ^ z>>27) * 0x94d049bb133111eb
+	return z ^ z>>31
+}
+
+// Groups estimates the distinct groups over all contributors. Its standard error is 0.8%.
+func (s Size) Groups() int64 { return max(s.AgentGroups, int64(decodeDistinct(s.Distinct).Estimate())) }
+
+// CellBytes estimates what a group takes of the mean merged pane, and of a roll-up. It is zero for plain floats.
+func (s Size) CellBytes() (pane, rollUp float64) {
+	if len(s.Times) == 0 {
+		return 0, 0
+	}
+	groups := float64(max(s.Groups(), 1))
+	return float64(decodeDistinct(s.Cells).Estimate()) / groups / float64(len(s.Times)), float64(decodeDistinct(s.RollUp).Estimate()) / groups
+}
+
+// AsShard returns s as the size of one whole shard.
+func (s Size) AsShard() Size {
+	s.ShardSeries, s.ShardGroups = s.Series, s.Groups()
+	return s
+}
+
+// Merge returns the size over the contributors of both s and o, which are disjoint.
+func (s Size) Merge(o Size) Size {
+	return Size{
+		Series: s.Series + o.Series, Samples: s.Samples + o.Samples,
+		AgentSeries: max(s.AgentSeries, o.AgentSeries), AgentGroups: max(s.AgentGroups, o.AgentGroups),
+		ShardSeries: max(s.ShardSeries, o.ShardSeries), ShardGroups: max(s.ShardGroups, o.ShardGroups),
+		KeyBytes: max(s.KeyBytes, o.KeyBytes), HistogramBytes: max(s.HistogramBytes, o.HistogramBytes),
+		HistogramBuckets: max(s.HistogramBuckets, o.HistogramBuckets),
+		Distinct:         union(s.Distinct, o.Distinct), Cells: union(s.Cells, o.Cells), RollUp: union(s.RollUp, o.RollUp),
+		Times: slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Times, o.Times)))),
+	}
+}
+
+func union(a, b []byte) []byte {
+	if len(b) == 0 {
+		return a
+	}
+	distinct := decodeDistinct(a)
+	_ = distinct.Merge(decodeDistinct(b)) // fails only for another precision, which decodeDistinct rules out
+	return encodeDistinct(distinct)
+}
+
+// decodeDistinct counts nothing for what is missing or unreadable.
+func decodeDistinct(encoded []byte) *hyperloglog.Sketch {
 	var decoded hyperloglog.Sketch
 	distinct := hyperloglog.New()
-	if len(s.Distinct) > 0 && decoded.UnmarshalBinary(s.Distinct) == nil {
+	if len(encoded) > 0 && decoded.UnmarshalBinary(encoded) == nil {
 		_ = distinct.Merge(&decoded) // another precision is unreadable too
 	}
 	return distinct

@@ -30,11 +30,11 @@ var bugs = []struct {
 		"internal/query/recall.go", " && slices.Equal(held.revisions, want.revisions) {", " {",
 	}}},
 	{"a late agent is left out", []edit{{
-		"internal/aggregator/shard.go", "	return pull.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)",
+		"internal/aggregator/shard.go", "	return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)",
 		`if i := slices.IndexFunc(s.view.contributors, func(c *contributor) bool { return c.owner != nil && c.owner.late }); i >= 0 {
 			children = slices.Delete(children, i, i+1)
 		}
-		return pull.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)`,
+		return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)`,
 	}}},
 	{"a write is acknowledged before the raw store has it", []edit{{
 		"internal/agent/write.go", "	if err := a.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := a.forward(ctx, b); err != nil {",

@@ -1,0 +1,119 @@
+package budgets
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
+	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/cluster"
+)
+
+func hasProblem(s admin.Status, code string) bool {
+	return slices.ContainsFunc(s.Problems, func(p admin.Problem) bool { return p.Code == code })
+}
+
+func TestASummaryThatGrowsStopsAlone(t *testing.T) {
+	long(t)
+	const other = `sum(rate(requests_total[1m]))`
+	c := start(t, rig.Config{Agents: 2, Aggregators: 2, Queries: []string{cluster.QueryFile(t, byCustomer, other)}})
+	before := justNow().Add(-time.Minute)
+	c.Write(0, cluster.Steady(before.Add(-time.Hour), before.Add(9*time.Minute), "__name__", "requests_total", "host", "h0"))
+	c.writeCustomers(100, before)
+	c.Wait()
+	c.requireCustomers(100, before)
+
+	after := before.Add(30 * time.Second)
+	c.writeCustomers(customers, after)
+	status := c.await(func(s admin.Status) bool {
+		require.InDelta(t, 1, c.Value(other, time.Now(), "summary"), 1e-9, "the other query goes on")
+		return s.Active > 1
+	})
+	require.Contains(t, status.Generations[len(status.Generations)-1].Reason, "outgrew")
+	require.True(t, hasProblem(status, "query_demoted"), "a day of it fits no engine: %+v", status.Problems)
+	require.EqualValues(t, 2, status.Active)
+	c.Wait()
+	answer := c.ask(`quantile by (customer) (0.99, latency_seconds{customer=~"24999."})`, after, "")
+	require.Equal(t, "raw", answer.Terrace.Source)
+	require.Len(t, answer.Data.Result, 10)
+}
+
+func TestASummaryThatGrowsIsMovedUp(t *testing.T) {
+	long(t)
+	c := start(t, rig.Config{Agents: 2, Aggregators: 3, Queries: []string{cascadeFile(t, "    history: 15m\n")}})
+	before := justNow().Add(-time.Minute)
+	c.writeCustomers(100, before)
+	c.Wait()
+	after := before.Add(30 * time.Second)
+	c.writeCustomers(customers, after)
+	c.Wait()
+	c.requireCustomers(100, before)
+	c.requireCustomers(customers, after)
+	require.Empty(t, c.status().Problems)
+}
+
+// TestMoreSeriesThanThereIsRoomForAreNeverCutShort has agents whose whole budget holds about 1,000 groups.
+func TestMoreSeriesThanThereIsRoomForAreNeverCutShort(t *testing.T) {
+	t.Parallel()
+	const total = `count(sum by (id) (x))`
+	file := cluster.File(t, "queries.yaml", "queries:\n  - {name: total, expr: '"+total+"', groups: 1000, groups_per_agent: 1000, history: 5m}\n")
+	c, at := start(t, rig.Config{Queries: []string{file}, Args: []string{"--agent-memory=384KiB"}}), justNow()
+	require.Equal(t, 1, c.check(file).Summaries[0].Parts)
+	c.write(0, 1500, func(i int) prompb.TimeSeries { return gauge(at, 1, "__name__", "x", "host", "h", "id", strconv.Itoa(i)) })
+	acknowledged := float64(time.Now().UnixMilli()) / 1000
+	request := load.Instant(total, at)
+	request.Source = "summary"
+	c.await(func(s admin.Status) bool {
+		code, answer := c.Try(c.Query[0], request)
+		switch {
+		case code != http.StatusOK:
+			require.Equal(t, "unavailable", answer.ErrorType, answer.Error)
+			return false
+		case len(answer.Data.Result) == 0:
+			require.Less(t, *answer.Terrace.AsOf, acknowledged, "only an answer from before the write may be empty")
+			return false
+		}
+		require.InDelta(t, 1500, answer.Data.Result[0].Value.V, 0)
+		return s.Active > 1
+	})
+}
+
+// TestChurnLeavesMemoryFlat replaces all of 500 pods every 15 seconds, for over eight hours of samples.
+func TestChurnLeavesMemoryFlat(t *testing.T) {
+	long(t)
+	const live, rounds, services = 500, 2000, 10
+	const byService, byPod = `sum by (service) (x)`, `topk(3, sum by (pod) (x))`
+	file := cluster.File(t, "queries.yaml", fmt.Sprintf("queries:\n  - {name: service, expr: '%s'}\n  - {name: pod, expr: '%s', history: 15m}\n", byService, byPod))
+	c := start(t, rig.Config{Queries: []string{file}, Args: []string{"--aggregator-memory=256MiB", "--engine-memory=512MiB"}})
+	end := justNow()
+	var peaks []uint64
+	for quarter := range 4 {
+		c.write(0, live*rounds/4, func(i int) prompb.TimeSeries {
+			pod := quarter*live*rounds/4 + i
+			born := end.Add(time.Duration(pod/live-rounds+1) * 15 * time.Second)
+			s := gauge(born, 1, "__name__", "x", "host", "h", "pod", fmt.Sprint("pod-", pod), "service", fmt.Sprint("s", pod%services))
+			s.Samples = append(s.Samples, prompb.Sample{Timestamp: born.Add(15 * time.Second).UnixMilli(), Value: math.Float64frombits(value.StaleNaN)})
+			return s
+		})
+		c.Wait()
+		c.mu.Lock()
+		peaks = append(peaks, c.private["agent"])
+		c.mu.Unlock()
+	}
+	t.Logf("the agent's peak after each 250,000 names: %v", peaks)
+	require.LessOrEqual(t, peaks[3], peaks[0]+peaks[0]/4)
+	for _, at := range []time.Time{end, end.Add(-8 * time.Hour)} {
+		require.InDelta(t, live, c.Value(`sum(`+byService+`)`, at, "summary"), 0)
+	}
+	require.InDelta(t, live, c.Value(`count(sum by (pod) (x))`, end, "summary"), 0)
+}
