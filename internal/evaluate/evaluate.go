@@ -33,6 +33,8 @@ type Evaluator struct {
 	engine *promql.Engine
 	budget budget
 	memos  memos
+	// spill is set by Measure alone. It takes what a job has built so far, which the result then lacks.
+	spill func(*summary.Block)
 	// typed is set once a series with a type or unit label was seen. Only then need every task watch for
 	// series whose labels become the same.
 	typed atomic.Bool

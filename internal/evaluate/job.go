@@ -24,6 +24,7 @@ type job struct {
 	input   *input
 	times   []int64
 	account *account
+	spill   func(*summary.Block)
 
 	// At most one of builder, block and err is set. A job gets a builder only once it has something to add.
 	part    int
@@ -96,6 +97,7 @@ func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *co
 	if j.err != nil {
 		return
 	}
+	j.makeRoom(f)
 	local := j.isLocal(s)
 	for i := c.from; i < c.to && !(local && c.tame); i++ {
 		if state := c.states[i]; state == isUndecided || !local && state != isAbsent {
@@ -147,7 +149,7 @@ func (j *job) hold(leaf int, ls labels.Labels, run *samples.Run) {
 
 // takeSamples takes one series of a leaf that has no pipeline. The run is not empty, and is not the job's to keep.
 func (j *job) takeSamples(f *feed, s *series, run *samples.Run) {
-	switch {
+	switch j.makeRoom(f); {
 	case j.err != nil:
 		return
 	case j.input.rest != "":

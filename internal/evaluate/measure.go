@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// measuredParts is how many parts a summary that is too large to hold is measured in.
-	measuredParts = 32
+	// spillBytes is how large a builder that is being measured may grow before it is sized and emptied.
+	spillBytes = 256 << 10
 	// defaultRate is the samples a minute of a series that has only one so far.
 	defaultRate = 4
 )
@@ -46,7 +46,7 @@ func Measure(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 	for i, s := range p.Summaries {
 		last := s.Grid.Floor(now)
 		if wants[i].Span = (pane.Span{From: last, To: last}); s.Kind.AcrossTime() {
-			wants[i].Span.From -= summary.MeasuredTime
+			wants[i].Span.From -= summary.MeasuredTime - 1
 		}
 	}
 	set := newSourceSet(sourceLabels, sources)
@@ -56,13 +56,13 @@ func Measure(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 		return nil, err
 	}
 	sizes := make([]summary.Size, len(wants))
+	e.spill = func(b *summary.Block) { sizes[b.Key.Summary] = sizes[b.Key.Summary].Add(b.Size()) }
 	for i, result := range e.panes(ctx, q, set, wants) {
-		size, err := sizeOf(result)
-		for _, parts := range [...]int{1, measuredParts} {
-			if isTooLarge(err) {
-				size, err = e.measureParts(ctx, q, set, wants[i], parts)
-			}
+		if result.Err != nil && result.Err.Code == wire.TooLarge {
+			result = e.panes(ctx, q, set, wants[i:i+1])[0]
 		}
+		size, err := sizeOf(result)
+		size = size.Add(sizes[i])
 		if isTooLarge(err) || result.Err == nil && size.AgentGroups == 0 && result.Blocks[0].Pane(0).Undecided() {
 			size, err = summary.Size{AgentGroups: inputs[i].series}, nil // no summary has more
 		}
@@ -84,19 +84,17 @@ func sizeOf(result pull.Result) (summary.Size, error) {
 	return result.Blocks[0].Size(), nil
 }
 
-// measureParts measures one summary of a plan that Measure owns, in so many parts, one after the other.
-func (e *Evaluator) measureParts(ctx context.Context, q storage.Queryable, sources *sourceSet, want pull.Want, parts int) (total summary.Size, _ error) {
-	e.plan.Summary(want.Key).Parts = parts
-	for want.Part = 0; want.Part < parts; want.Part++ {
-		size, err := sizeOf(e.panes(ctx, q, sources, []pull.Want{want})[0])
-		if err != nil {
-			return total, err
-		}
-		groups := total.AgentGroups + size.AgentGroups
-		total = total.Merge(size)
-		total.AgentGroups = groups
+// makeRoom hands a large builder's panes to the job's spill, if it has one, and starts another.
+// So a summary of any size is measured in one scan.
+func (j *job) makeRoom(f *feed) {
+	if j.spill == nil || j.builder == nil || j.builder.Bytes()+j.subtotals.bytes < spillBytes {
+		return
 	}
-	return total, nil
+	j.subtotals.flush(j.builder, len(j.times))
+	if block, err := j.builder.Block(); err == nil { // It has no cap to outgrow.
+		j.spill(block)
+	}
+	j.builder, j.subtotals, f.refs = nil, subtotals{}, nil
 }
 
 // traffic is what a summary's selectors take in: the series seen lately, and their samples a minute.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sort"
 	"strings"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/evaluate"
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/importer"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
@@ -37,7 +39,7 @@ func TestMemoryIsAsPredicted(t *testing.T) {
 			`quantile(0.5, wide)`, `quantile_over_time_by(0.9, wide[1m])`, `quantile_over_time_by(0.9, flat[1m], "route")`,
 			`sum by (route) (increase(whole[1h]))`, `sum by (route) (increase(fractional[1h]))`, `sum by (route) (sparse)`,
 		}},
-		"fleet": {fleetSeries(now), []string{
+		"fleet": {fleetSeries(fleet.Model{Seed: 7, Series: 200, Services: 40}, 0, 24, now-150*minute, now), []string{
 			`sum by (service, le) (rate(http_request_duration_seconds_bucket[5m]))`, `sum by (service) (rate(rpc_duration_seconds[5m]))`,
 			`quantile by (service) (0.9, request_latency_seconds)`, `quantile_over_time_by(0.9, request_latency_seconds[5m], "service")`,
 			`sum by (service, code) (increase(http_requests_total[1h]))`, `max by (service) (queue_depth)`, `count by (region) (up)`,
@@ -83,6 +85,47 @@ func TestMemoryIsAsPredicted(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestTheWholeFleetsDashboardFits measures the sketches and native histograms of 40,000 hosts, which are
+// what is large, and gives the other summaries the fleet's label counts.
+func TestTheWholeFleetsDashboardFits(t *testing.T) {
+	if os.Getenv("TERRACE_TEST_LONG") != "1" {
+		t.Skip("set TERRACE_TEST_LONG=1 to measure 40,000 simulated hosts")
+	}
+	const now = 20_000 * day
+	read, err := importer.Parse("queries.yaml", fleet.Queries())
+	require.NoError(t, err)
+	large := func(text string) bool {
+		return strings.Contains(text, "request_latency_seconds") || strings.Contains(text, "rpc_duration_seconds")
+	}
+	candidates := slices.DeleteFunc(Candidates(read.Queries, nil), func(s *plan.Summary) bool { return !large(s.Input) })
+	topology := DefaultTopology()
+	topology.Shards, topology.Labels = 320, map[string]int{"service": 500, "route": 16, "region": 4, "code": 3, "mode": 4}
+	total := make([]summary.Size, len(candidates))
+	for shard := range topology.Shards {
+		series := fleetSeries(fleet.Model{Seed: 1, Series: 200, Services: 500}, 125*shard, 125*shard+125, now-150*second, now)
+		raw := rawstore.NewMemory()
+		_, err := raw.Write(t.Context(), slices.DeleteFunc(series, func(s rawstore.Series) bool { return !large(s.Labels.Get("__name__")) }), nil)
+		require.NoError(t, err)
+		sizes, err := evaluate.Measure(t.Context(), raw, plan.DefaultSourceLabels(), nil, candidates, now)
+		require.NoError(t, err)
+		for i, size := range sizes {
+			total[i] = total[i].Merge(size.AsShard())
+		}
+	}
+	r := Plan(read.Queries, topology, NewMeasured(candidates, total), nil)
+	requireSound(t, r, topology, nil)
+	for _, q := range r.Queries {
+		require.Equal(t, FromSummary, q.Served, q.Reason)
+		require.Empty(t, q.Notes, q.Name)
+	}
+	for _, s := range r.Summaries {
+		if require.Len(t, s.Engines, 2); large(s.Input) {
+			t.Logf("%s: %s on %v", s.Text, size(float64(s.Reserved[plan.Engine].Bytes)), s.Engines)
+		}
+	}
+	t.Logf("%+v", r.Tiers)
 }
 
 // used returns the most that one node of each tier holds for s: for one of its last panes, and for its history.
@@ -168,11 +211,10 @@ func randomSeries(seed uint64, now int64) (all []rawstore.Series) {
 }
 
 // fleetSeries has small simulated hosts, whose services differ in size and whose pods come and go.
-func fleetSeries(now int64) (all []rawstore.Series) {
-	model := fleet.Model{Seed: 7, Series: 200, Services: 40}
-	for number := range 24 {
+func fleetSeries(model fleet.Model, from, to int, start, now int64) (all []rawstore.Series) {
+	for number := from; number < to; number++ {
 		host := model.Host(number)
-		first, last := host.Scrape(now-150*minute), host.Scrape(now)
+		first, last := host.Scrape(start), host.Scrape(now)
 		series, row := host.Series(first, last), make([]float64, host.Width)
 		out := make([]rawstore.Series, len(series))
 		for scrape := first; scrape <= last; scrape++ {

@@ -8,10 +8,10 @@ import (
 	"github.com/pellucid-freight/terrace/internal/plan"
 )
 
-// generationShare is the part of a node's budget that one generation may reserve. Twice that leaves an agent
-// room to evaluate and to backfill, an aggregator its cache of half its budget, and an engine a quarter for its
-// caches and the panes that it is merging. Since no generation takes more, any generation can be replaced.
-var generationShare = perTier{2.0 / 5, 1.0 / 4, 3.0 / 8}
+// generationShare is the part of a node's budget that one generation may reserve. Since none takes more, any
+// generation can be replaced. Twice that leaves an agent room to encode what it has built and to backfill, an
+// aggregator its cache of half its budget, and an engine a quarter for its caches and the panes that it is merging.
+var generationShare = perTier{1.0 / 4, 1.0 / 4, 3.0 / 8}
 
 const (
 	// Each copy of a summary pulls every shard's panes, and only saves some requests a hop. So there are more than

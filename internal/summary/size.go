@@ -129,6 +129,17 @@ func (s Size) Merge(o Size) Size {
 	}
 }
 
+// Add returns the size of one contributor whose series were measured in two lots, s and o.
+func (s Size) Add(o Size) Size {
+	if o.AgentGroups == 0 {
+		return s
+	}
+	sum := s.Merge(o)
+	// The lots may share groups. The estimate is allowed four standard errors.
+	sum.AgentGroups = min(s.AgentGroups+o.AgentGroups, sum.Groups()*33/32)
+	return sum
+}
+
 func union(a, b []byte) []byte {
 	if len(b) == 0 {
 		return a

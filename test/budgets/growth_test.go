@@ -5,7 +5,6 @@ import (
 	"math"
 	"net/http"
 	"slices"
-	"strconv"
 	"testing"
 	"time"
 
@@ -62,14 +61,16 @@ func TestASummaryThatGrowsIsMovedUp(t *testing.T) {
 	require.Empty(t, c.status().Problems)
 }
 
-// TestMoreSeriesThanThereIsRoomForAreNeverCutShort has agents whose whole budget holds about 1,000 groups.
+// TestMoreSeriesThanThereIsRoomForAreNeverCutShort has an agent with room for the 1,000 groups that are declared, and their margin.
 func TestMoreSeriesThanThereIsRoomForAreNeverCutShort(t *testing.T) {
 	t.Parallel()
 	const total = `count(sum by (id) (x))`
 	file := cluster.File(t, "queries.yaml", "queries:\n  - {name: total, expr: '"+total+"', groups: 1000, groups_per_agent: 1000, history: 5m}\n")
-	c, at := start(t, rig.Config{Queries: []string{file}, Args: []string{"--agent-memory=384KiB"}}), justNow()
+	c, at := start(t, rig.Config{Queries: []string{file}, Args: []string{"--agent-memory=640KiB"}}), justNow()
 	require.Equal(t, 1, c.check(file).Summaries[0].Parts)
-	c.write(0, 1500, func(i int) prompb.TimeSeries { return gauge(at, 1, "__name__", "x", "host", "h", "id", strconv.Itoa(i)) })
+	c.write(0, 1500, func(i int) prompb.TimeSeries {
+		return gauge(at, 1, "__name__", "x", "host", "h", "id", fmt.Sprintf("%020d", i))
+	})
 	acknowledged := float64(time.Now().UnixMilli()) / 1000
 	request := load.Instant(total, at)
 	request.Source = "summary"
