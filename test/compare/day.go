@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,14 +69,24 @@ func (b *bench) day(ctx context.Context) error {
 		})
 	}
 
-	graph := func(_ *rand.Rand, now time.Time) load.Request {
-		r := load.Range(strings.Replace(fleet.ExampleQuery, "[5m]", "[300s]", 1), now, b.Day, time.Minute)
-		r.Panel = "p99_by_service"
-		return r
+	load.Reserve(16, 32<<20)
+	// A graph of a quantile that nobody has asked for shares nothing with an earlier answer.
+	graph := func(fresh bool) draw {
+		return func(random *rand.Rand, now time.Time) load.Request {
+			q := 0.99
+			if fresh {
+				q += random.Float64() / 1000
+			}
+			r := load.Range(fmt.Sprintf(`histogram_quantile(%g, sum by (service, le) (rate(http_request_duration_seconds_bucket[300s])))`, q), now, b.Day, time.Minute)
+			r.Panel = "p99_by_service"
+			return r
+		}
+	}
+	if err := b.time(ctx, terrace, 0, phase{name: "uncached", rate: 2, duration: b.Phase / 2, draw: graph(true)}); err != nil {
+		return err
 	}
 	for _, s := range systems {
-		// Nothing is cached yet, in the driver either.
-		if err := b.time(ctx, s, 0, phase{name: "graph", rate: 4, duration: b.Phase / 2, draw: graph}); err != nil {
+		if err := b.time(ctx, s, 0, phase{name: "graph", rate: 4, duration: b.Phase / 2, draw: graph(false)}); err != nil {
 			return err
 		}
 		if err := b.warm(ctx, s, busyRate, mix.Draw); err != nil {

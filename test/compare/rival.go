@@ -211,6 +211,7 @@ func (b *bench) rivalError(ctx context.Context, rival, terrace *system, mix load
 		}
 		if errs = append(errs, mine...); percentile(mine, 100) > 0.01 {
 			panelsOff++
+			log.Printf("the rules are off on %s by %.2g at the median, and %.2g at most", panel.Name, percentile(mine, 50), percentile(mine, 100))
 		}
 	}
 	b.print("rules/error", "p50=%.2g p99=%.2g max=%.2g points=%d missing=%d panels_over_1%%=%d",

@@ -69,3 +69,10 @@ func (b *buffer) release() {
 		small.put(b.Buffer)
 	}
 }
+
+// Reserve makes buffers for n answers of up to size bytes, so that even the first answers find their pages mapped.
+func Reserve(n, size int) {
+	for range n {
+		large.put(bytes.NewBuffer(bytes.Repeat([]byte{1}, size)))
+	}
+}
