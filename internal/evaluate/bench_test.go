@@ -1,6 +1,7 @@
 package evaluate_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"math"
 	"path/filepath"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
@@ -190,8 +192,8 @@ func BenchmarkAgent(b *testing.B) {
 						lanes[class] = append(lanes[class], w)
 					}
 					began := time.Now()
-					for _, wants := range lanes {
-						ask(b, wants)
+					for class, wants := range lanes {
+						pprof.Do(b.Context(), pprof.Labels("class", fmt.Sprint(class)), func(context.Context) { ask(b, wants) })
 					}
 					evaluating += time.Since(began)
 				}

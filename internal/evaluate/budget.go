@@ -34,6 +34,15 @@ type account struct {
 	limit, ceiling int64
 	// used is what the call holds, of which the budget has been told metered.
 	used, metered int64
+	// scratch is the buffers for one series. They are metered, but maxRunBytes is their cap, not the share.
+	scratch int64
+}
+
+func (a *account) setScratch(bytes int64) {
+	if bytes != a.scratch {
+		a.budget.used.Add(bytes - a.scratch)
+		a.scratch = bytes
+	}
 }
 
 // open waits for a share. Reserved is what the plan has set aside for one pane of each want.

@@ -170,6 +170,8 @@ func (c *call) read(ctx context.Context, q storage.Queryable) (err error) {
 func (c *call) scan(ctx context.Context, querier storage.Querier) {
 	snapshot, local := querier.(*samples.Snapshot)
 	r := &scanner{call: c}
+	r.series.run.Histograms = &samples.Arena{Limit: maxRunBytes}
+	defer c.account.setScratch(0)
 	for _, scan := range planScans(c.tasks, local) {
 		var err error
 		r.begin(scan)
@@ -185,6 +187,9 @@ func (c *call) scan(ctx context.Context, querier storage.Querier) {
 				t.fail(fmt.Errorf("reading samples: %w", err))
 			}
 			c.finishRecall(t)
+			for _, f := range t.feeds {
+				f.job.work += t.work
+			}
 		}
 	}
 }
@@ -199,7 +204,9 @@ func (c *call) finish(ctx context.Context, j *job) {
 	if j.err != nil || len(j.times) == 0 {
 		return
 	}
-	j.learn()
+	if j.learn(); len(j.times) <= livePanes {
+		j.input.work.Store(j.work + 1)
+	}
 	if j.builder == nil {
 		c.noPanes = resize(c.noPanes, len(j.times))
 		j.block = summary.NewBlock(j.summary, j.times, nil, c.noPanes)

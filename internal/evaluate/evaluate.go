@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/dialect"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/samples"
 	"github.com/pellucid-freight/terrace/internal/summary"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -25,14 +26,15 @@ import (
 // maxTime keeps arithmetic on times from overflowing. It is in the year 2248.
 const maxTime = 1 << 43
 
-// Evaluator evaluates the summaries of one plan. Between calls it keeps only memos, which make
-// long windows cheap on a samples.Store. It is safe for concurrent use.
+// Evaluator evaluates the summaries of one plan. Between calls it keeps only memos and rounds, and only
+// of a samples.Store, whose editions tell when they no longer hold. It is safe for concurrent use.
 type Evaluator struct {
 	plan   *plan.Plan
 	inputs []*input
 	engine *promql.Engine
 	budget budget
 	memos  memos
+	rounds rounds
 	// spill is set by Measure alone. It takes what a job has built so far, which the result then lacks.
 	spill func(*summary.Block)
 	// typed is set once a series with a type or unit label was seen. Only then need every task watch for
@@ -45,7 +47,7 @@ func Prepare(p *plan.Plan) (*Evaluator, error) {
 	// The caller's context is the only timeout: any other would pass for an error of PromQL.
 	e := &Evaluator{plan: p, engine: dialect.NewEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour})}
 	e.SetCalls(defaultLiveCalls, defaultLongCalls)
-	e.memos.slots = map[string]*slot{}
+	e.memos.slots, e.rounds.byName = map[string]*slot{}, map[string]*round{}
 	e.SetMemoBytes(MemoBytes)
 	for _, s := range p.Summaries {
 		in, err := compile(s)
@@ -70,7 +72,13 @@ func (e *Evaluator) Bytes() int64 { return e.budget.used.Load() + e.memos.used.L
 // Panes evaluates the wants over exactly the given sources. One want's failure leaves the others.
 // A want fails with wire.TooLarge if it might fit alone or in halves, and with wire.OverBudget if not.
 func (e *Evaluator) Panes(ctx context.Context, q storage.Queryable, sources []plan.Source, wants []pull.Want) []pull.Result {
-	return e.panes(ctx, q, newSourceSet(e.plan.SourceLabels, sources), wants)
+	set := newSourceSet(e.plan.SourceLabels, sources)
+	if store, local := q.(*samples.Store); local {
+		if results := e.fromRound(ctx, store, set, wants); results != nil {
+			return results
+		}
+	}
+	return e.panes(ctx, q, set, wants)
 }
 
 func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sourceSet, wants []pull.Want) []pull.Result {

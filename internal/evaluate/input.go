@@ -25,6 +25,8 @@ type input struct {
 	rest string
 	// paneBytes is what a pane took in the last long evaluation. It lets a span that cannot fit be refused at once.
 	paneBytes atomic.Int64
+	// work is that of the last short evaluation that succeeded, or 0 if it is not known.
+	work atomic.Int64
 }
 
 // leaf is a part of an input that is read series by series.

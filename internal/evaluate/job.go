@@ -38,6 +38,8 @@ type job struct {
 	subtotals subtotals
 	// bytes is what the job has been charged.
 	bytes int64
+	// work counts what the job has read, in floats.
+	work int64
 }
 
 func (j *job) charge(bytes int64) {
@@ -99,7 +101,7 @@ func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *co
 	}
 	j.makeRoom(f)
 	local := j.isLocal(s)
-	for i := c.from; i < c.to && !(local && c.tame); i++ {
+	for i := c.from; i < c.to && (!local || !c.tame); i++ {
 		if state := c.states[i]; state == isUndecided || !local && state != isAbsent {
 			j.undecide(f.leaf, pane.Span{From: times[i], To: times[i]})
 		}
@@ -132,7 +134,7 @@ func runOf(times []int64, c *column) *samples.Run {
 			run.Append(rawstore.Sample{T: times[i], F: c.floats[i]})
 			present = true
 		case i < c.to && c.states[i] == isHistogram:
-			run.Append(rawstore.Sample{T: times[i], H: c.histograms[i]})
+			run.Append(rawstore.Sample{T: times[i], H: c.histograms[i].Copy()})
 			present = true
 		case present:
 			run.Append(rawstore.Sample{T: times[i], F: math.Float64frombits(value.StaleNaN)})
@@ -156,7 +158,7 @@ func (j *job) takeSamples(f *feed, s *series, run *samples.Run) {
 		if l, span := j.input.leaves[f.leaf], run.Span(); !j.isLocal(s) {
 			j.undecide(f.leaf, pane.Span{From: span.From + l.offset, To: span.To + l.offset + l.window - 1})
 		}
-		j.hold(f.leaf, s.labels(false), &samples.Run{T: slices.Clone(run.T), V: slices.Clone(run.V), Others: slices.Clone(run.Others)})
+		j.hold(f.leaf, s.labels(false), run.Clone())
 	case j.summary.Kind == plan.Pooled:
 		j.pool(f, s, run)
 	default:

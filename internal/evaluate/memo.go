@@ -3,6 +3,7 @@ package evaluate
 import (
 	"fmt"
 	"maps"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -77,10 +78,7 @@ func nameOf(t *task, sources *sourceSet) string {
 	for _, f := range t.feeds {
 		fmt.Fprint(&name, f.job.summary.Key.Summary, f.job.part, "")
 	}
-	for _, source := range sources.list {
-		fmt.Fprintf(&name, "%q", source)
-	}
-	return name.String()
+	return name.String() + sources.name()
 }
 
 // find returns a memo that is good for an edition at some times, or else whether to make one.
@@ -166,6 +164,9 @@ func (m *memos) free(doomed func(*slot) bool) {
 
 // SetMemoBytes lowers or restores the cap on what the evaluator keeps between calls. It may be called at any time.
 func (e *Evaluator) SetMemoBytes(bytes int64) {
+	e.rounds.mu.Lock()
+	e.freeRounds(math.MaxInt64)
+	e.rounds.mu.Unlock()
 	m := &e.memos
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/samples"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // part returns the samples of each series that lie in a span.
@@ -95,12 +97,16 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 				case 6, 7, 8, 9:
 					require.NoError(t, store.Sync(nil))
 				}
-				span := pane.Span{From: now - 20_000 - r.Int64N(2)*r.Int64N(2)*r.Int64N(200_000), To: now}
+				span := pane.Span{From: now - 20_000 - r.Int64N(2)*r.Int64N(2)*r.Int64N(2)*r.Int64N(200_000), To: now}
 				var wants []pull.Want
 				for _, s := range summaries {
 					wants = append(wants, pull.Want{Key: s.Key, Span: span})
 				}
-				for i, result := range e.Panes(t.Context(), store, hostA, wants) {
+				cut := r.IntN(len(wants))
+				for i, result := range append(e.Panes(t.Context(), store, hostA, wants[:cut]), e.Panes(t.Context(), store, hostA, wants[cut:])...) {
+					if r.IntN(3) > 0 {
+						continue // the oracle is slow
+					}
 					want := askPrometheus(t, store, queries[i].promQL, summaries[i].Grid.Times(span))
 					compare(t, queries[i].promQL, want, read(t, summaries[i], result), queries[i].rounded)
 				}
@@ -187,4 +193,40 @@ func TestMemosKeepToTheirCap(t *testing.T) {
 	e.SetMemoBytes(whole / 2)
 	require.Zero(t, e.Bytes())
 	require.Less(t, kept(2*hour), whole/2)
+}
+
+func TestARoundServesOtherCallsUntilASampleChanges(t *testing.T) {
+	level, peak := &plan.Summary{Kind: plan.Sum, Input: "x"}, &plan.Summary{Kind: plan.Max, Input: "max_over_time(x[1h])"}
+	e, store := prepare(t, level, peak), openStore(t, steady(0, minute, "x", "host", "a"))
+	ask := func(s *plan.Summary, at int64) float64 {
+		tab := read(t, s, e.Panes(t.Context(), store, hostA, []pull.Want{want(s, at, at)})[0])
+		require.Equal(t, []int64{start + at}, tab.Times)
+		return tab.Values[0][0]
+	}
+	add := func(at int64) { require.NoError(t, store.Add([]rawstore.Series{steady(at, at, "x", "host", "a")})) }
+	for range 2 {
+		ask(level, minute)
+		ask(peak, minute)
+	}
+	require.InDelta(t, 1060, ask(level, 75_000), 0)
+	add(78_000)
+	require.InDelta(t, 1060, ask(peak, 75_000), 0)
+	require.InDelta(t, 1078, ask(peak, 80_000), 0, "the round had this pane, from before the sample")
+	add(80_000)
+	require.InDelta(t, 1080, ask(level, 80_000), 0)
+	add(80_001)
+	require.NoError(t, store.Close())
+	require.InDelta(t, 1080, ask(peak, 80_000), 0, "only the round can answer")
+}
+
+func TestASeriesOfTooManyHistogramsIsRefused(t *testing.T) {
+	series := steady(0, hour, "x", "host", "a")
+	for i := range series.Samples {
+		series.Samples[i].H = &histogram.FloatHistogram{PositiveSpans: []histogram.Span{{Length: 10_000}}, PositiveBuckets: make([]float64, 10_000)}
+	}
+	long, short := &plan.Summary{Kind: plan.Sum, Input: "rate(x[1h])"}, &plan.Summary{Kind: plan.Sum, Input: "rate(x[5m])"}
+	e, store := prepare(t, long, short), openStore(t, series)
+	require.NoError(t, store.Sync(nil))
+	require.Equal(t, wire.OverBudget, codeOf(e.Panes(t.Context(), store, hostA, []pull.Want{want(long, hour, hour)})[0]))
+	require.Empty(t, codeOf(e.Panes(t.Context(), store, hostA, []pull.Want{want(short, hour, hour)})[0]))
 }

@@ -3,6 +3,7 @@ package evaluate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -71,6 +72,9 @@ func newSourceSet(sourceLabels plan.SourceLabels, sources []plan.Source) *source
 	}
 	return s
 }
+
+// name tells lists of sources apart.
+func (s *sourceSet) name() string { return fmt.Sprintf("%q", s.list) }
 
 func (s *sourceSet) isEmpty() bool { return !s.all && len(s.list) == 0 }
 

@@ -22,6 +22,7 @@ type task struct {
 	// A task may use a memo, or make one.
 	recall    *recall
 	recording *recording
+	work      int64
 
 	// watch is set if two series may have the same labels once their names are dropped, which is an
 	// error in PromQL. outputs then lists where each series is present.
@@ -81,6 +82,7 @@ func (t *task) matches(s *series) bool {
 // take evaluates one series and feeds it on.
 func (t *task) take(s *series, m *machine) {
 	p := t.pipeline
+	t.work += int64(seriesWork + len(s.run.T) + histogramWork*len(s.run.Others))
 	if p == nil {
 		if run := s.run.Within(t.span); !run.Span().Empty() {
 			for _, f := range t.feeds {

@@ -148,13 +148,13 @@ func decodeChunk(r *Run, chunk []byte, needs Needs) bool {
 		size := d.count(len(d.b))
 		body := d
 		d.bytes(size)
-		if needs = needs.from(s.T); needs[0].Need == 0 {
+		if needs = needs.from(s.T); needs[0].Need == 0 || r.Histograms.Full() {
 			continue
 		}
 		if size == 0 {
 			s.F = math.Float64frombits(value.StaleNaN)
 		} else {
-			s.H = body.histogram()
+			s.H = r.Histograms.decode(&body)
 		}
 		if d.bad || body.bad {
 			return false

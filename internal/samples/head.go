@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
@@ -133,7 +135,7 @@ func (h *head) samples(buf []rawstore.Sample, s *headSeries, batches uint32, spa
 		ordered = ordered && (len(buf) == 0 || buf[len(buf)-1].T < p.t)
 		buf = append(buf, rawstore.Sample{T: p.t, F: p.f})
 		if p.histogram > 0 {
-			buf[len(buf)-1].H = (&decoder{b: histograms[p.histogram-1]}).histogram()
+			buf[len(buf)-1].H = (&decoder{b: histograms[p.histogram-1]}).histogram(new(histogram.FloatHistogram))
 		}
 	}
 	if !ordered {

@@ -30,9 +30,44 @@ func appendHistogram(dst []byte, h *histogram.FloatHistogram, scratch []int64) (
 	return dst, scratch
 }
 
-// histogram reads what appendHistogram wrote, which padding must follow.
-func (d *decoder) histogram() *histogram.FloatHistogram {
-	h := &histogram.FloatHistogram{CounterResetHint: histogram.CounterResetHint(d.byte()), Schema: int32(d.int())}
+// Arena is the memory of the histograms that a Run decodes from chunks. The Run reuses it after each Reset.
+// A nil Arena allocates them anew, without a limit.
+type Arena struct {
+	// Limit is the bytes at which the Run stops decoding histograms.
+	Limit int64
+
+	all         []*histogram.FloatHistogram
+	used        int
+	bytes, peak int64
+}
+
+// Full reports whether the Run may lack histograms, because of the limit.
+func (a *Arena) Full() bool { return a != nil && a.bytes > a.Limit }
+
+func (a *Arena) reset() {
+	if a != nil {
+		a.used, a.bytes = 0, 0
+	}
+}
+
+func (a *Arena) decode(d *decoder) *histogram.FloatHistogram {
+	if a == nil {
+		return d.histogram(new(histogram.FloatHistogram))
+	}
+	if a.used == len(a.all) {
+		a.all = append(a.all, new(histogram.FloatHistogram))
+	}
+	h := d.histogram(a.all[a.used])
+	a.used, a.bytes = a.used+1, a.bytes+int64(h.Size())
+	a.peak = max(a.peak, a.bytes)
+	return h
+}
+
+// histogram reads into h what appendHistogram wrote, which padding must follow.
+func (d *decoder) histogram(h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	h.CounterResetHint, h.Schema = histogram.CounterResetHint(d.byte()), int32(d.int())
+	h.PositiveSpans, h.NegativeSpans, h.PositiveBuckets, h.NegativeBuckets = h.PositiveSpans[:0], h.NegativeSpans[:0], h.PositiveBuckets[:0], h.NegativeBuckets[:0]
+	h.CustomValues = nil // copies of a histogram share these
 	h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum = d.float(), d.float(), d.float(), d.float()
 	for _, spans := range [...]*[]histogram.Span{&h.PositiveSpans, &h.NegativeSpans} {
 		for range d.count(len(d.b)) {
@@ -42,7 +77,7 @@ func (d *decoder) histogram() *histogram.FloatHistogram {
 	for _, floats := range [...]*[]float64{&h.PositiveBuckets, &h.NegativeBuckets, &h.CustomValues} {
 		if n := d.count(maxBuckets); n > 0 {
 			if column := d.floats(n); !d.bad {
-				*floats = column.appendTo(nil, 0, n)
+				*floats = column.appendTo(*floats, 0, n)
 			}
 		}
 	}

@@ -25,6 +25,8 @@ type Run struct {
 	// Wild may be set only if there are no outlines, and is set if there is a native histogram or
 	// a float that is NaN, infinite or large enough for a sum to overflow.
 	Wild bool
+	// Histograms may be nil.
+	Histograms *Arena
 }
 
 // Outline stands for neighbouring floats that were not decoded.
@@ -39,6 +41,7 @@ type Outline struct {
 // Reset empties r and keeps its memory.
 func (r *Run) Reset() {
 	clear(r.Others)
+	r.Histograms.reset()
 	r.T, r.V, r.Others, r.Outlines, r.Wild = r.T[:0], r.V[:0], r.Others[:0], r.Outlines[:0], false
 }
 
@@ -75,6 +78,26 @@ func (r *Run) Bytes() int64 {
 		bytes += sampleBytes(s)
 	}
 	return bytes
+}
+
+// Capacity returns about how much memory r keeps for reuse.
+func (r *Run) Capacity() int64 {
+	bytes := int64(16*cap(r.T) + 24*cap(r.Others) + 48*cap(r.Outlines))
+	if r.Histograms != nil {
+		bytes += r.Histograms.peak
+	}
+	return bytes
+}
+
+// Clone returns a copy of the samples that shares no memory with r.
+func (r *Run) Clone() *Run {
+	clone := &Run{T: slices.Clone(r.T), V: slices.Clone(r.V), Others: slices.Clone(r.Others), Outlines: slices.Clone(r.Outlines), Wild: r.Wild}
+	for i, s := range clone.Others {
+		if s.H != nil {
+			clone.Others[i].H = s.H.Copy()
+		}
+	}
+	return clone
 }
 
 func sampleBytes(s rawstore.Sample) int64 {

@@ -104,8 +104,8 @@ func overlay(r *Run, pieces []piece, recent []rawstore.Sample, needs Needs) erro
 	var all []rawstore.Sample
 	var layer Run
 	for i := range pieces {
-		layer.Reset()
-		layer.Wild = true // so that nothing is outlined
+		// It is wild so that nothing is outlined, and is not Reset since it shares the histograms of r.
+		layer = Run{T: layer.T[:0], V: layer.V[:0], Others: layer.Others[:0], Wild: true, Histograms: r.Histograms}
 		if err := pieces[i].read(&layer, needs); err != nil {
 			return err
 		}

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -70,7 +71,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 		return nil, err
 	}
 	s := &Store{dir: dir, head: newHead(), editions: new(editions), note: m.Note}
-	s.tails = &tails{sourceLabels: sourceLabels, byHash: map[uint64]sourceTail{}, floor: math.MinInt64}
+	s.tails = &tails{sourceLabels: sourceLabels, byHash: map[uint64]sourceTail{}, bySource: map[unique.Handle[plan.Source]]*sourceProgress{}, floor: math.MinInt64}
 	if err := s.load(m); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -160,6 +161,13 @@ func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
 	}
 	batches, _ := s.head.state()
 	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.current()}, nil
+}
+
+// Edition names the samples that the store has now.
+func (s *Store) Edition() Edition {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.editions.current()
 }
 
 // Add stores samples of any age, and replaces a held value at the same time. A Querier sees all of a batch

@@ -333,6 +333,28 @@ func TestBehindSurvivesFlushesAndRestarts(t *testing.T) {
 	require.Empty(t, s.Behind([]plan.Source{"host=a"}))
 }
 
+func TestBehindIsTheSameAsFromAllSeries(t *testing.T) {
+	r, s := rand.New(rand.NewPCG(1, 1)), open(t, t.TempDir())
+	var tails [4]Tail
+	for step := range int64(3000) {
+		n := r.IntN(len(tails))
+		series := one(n, start+(step/8-r.Int64N(3))*10_000, []float64{1, 1, stale}[r.IntN(3)])
+		require.NoError(t, s.Add([]rawstore.Series{series}))
+		tails[n].Observe(series.Samples[0])
+		all := NewProgress()
+		for _, tail := range tails {
+			all.Add(tail)
+		}
+		var want []pane.Span
+		if span, ok := all.Behind(); ok {
+			want = append(want, span)
+		}
+		if r.IntN(3) == 0 {
+			require.Equal(t, want, s.Behind([]plan.Source{"host=a"}), "step %d", step)
+		}
+	}
+}
+
 // churn writes scrapes of 500 pods that all have new names, and returns the most memory that the store reported.
 func churn(tb testing.TB, s *Store, scrapes int) (peak int64) {
 	for scrape := range scrapes {

@@ -28,6 +28,15 @@ type tails struct {
 	byHash map[uint64]sourceTail
 	// floor is no older than any held sample that is newer than its series' tail, or whose series has none.
 	floor int64
+	// bySource is the progress of the tails in byHash.
+	bySource map[unique.Handle[plan.Source]]*sourceProgress
+}
+
+type sourceProgress struct {
+	Progress
+	// doubtful is set if a series that the progress rests on has ended. Only a newer sample, or a count of
+	// all tails, tells what the progress is then.
+	doubtful bool
 }
 
 type sourceTail struct {
@@ -47,10 +56,25 @@ func (t *tails) observe(series labels.Labels, samples []rawstore.Sample) {
 		source, _ := t.sourceLabels.Of(series)
 		tail.source = unique.Make(source)
 	}
+	before := tail.Tail
 	for _, sample := range samples {
 		tail.Observe(sample)
 	}
 	t.byHash[hash] = tail
+	p := t.progressOf(tail.source)
+	live := p.live
+	p.Add(tail.Tail)
+	p.doubtful = p.live == live && (p.doubtful || ok && tail.stale && !before.stale && before.newest == live)
+}
+
+// progressOf needs mu.
+func (t *tails) progressOf(source unique.Handle[plan.Source]) *sourceProgress {
+	p := t.bySource[source]
+	if p == nil {
+		p = &sourceProgress{Progress: NewProgress()}
+		t.bySource[source] = p
+	}
+	return p
 }
 
 // notNewer returns the indexes of the series whose samples may not all be newer than those held.
@@ -69,28 +93,19 @@ func (t *tails) notNewer(batch []rawstore.Series) (indexes []int) {
 	return indexes
 }
 
-// progress returns that of each source. The caller holds mu.
-func (t *tails) progress() map[unique.Handle[plan.Source]]*Progress {
-	all := map[unique.Handle[plan.Source]]*Progress{}
-	var source unique.Handle[plan.Source]
-	var p *Progress
+// recount works out each source's progress from all tails. The caller holds mu.
+func (t *tails) recount() {
+	t.bySource = map[unique.Handle[plan.Source]]*sourceProgress{}
 	for _, tail := range t.byHash {
-		if tail.source != source {
-			if source, p = tail.source, all[tail.source]; p == nil {
-				p = new(NewProgress())
-				all[source] = p
-			}
-		}
-		p.Add(tail.Tail)
+		t.progressOf(tail.source).Add(tail.Tail)
 	}
-	return all
 }
 
 // forget drops the series that have ended or fallen silent.
 func (t *tails) forget() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	progress, newest, before := t.progress(), int64(math.MinInt64), len(t.byHash)
+	progress, newest, before := t.bySource, int64(math.MinInt64), len(t.byHash)
 	for _, p := range progress {
 		newest = max(newest, p.newest)
 	}
@@ -99,6 +114,9 @@ func (t *tails) forget() {
 			t.floor = max(t.floor, tail.newest)
 			delete(t.byHash, hash)
 		}
+	}
+	if len(t.byHash) < before {
+		t.recount()
 	}
 	if len(t.byHash) < before/2 { // a map never shrinks by itself
 		kept := make(map[uint64]sourceTail, len(t.byHash))
@@ -116,14 +134,16 @@ func (t *tails) len() int64 {
 }
 
 // Behind returns, for each of the sources that sent lately and has not ended, the times at which it is
-// behind unless it sends more. It does not read the disk.
+// behind unless it sends more. It does not read the disk, and seldom looks at a series.
 func (s *Store) Behind(sources []plan.Source) []pane.Span {
 	s.tails.mu.Lock()
-	progress := s.tails.progress()
-	s.tails.mu.Unlock()
+	defer s.tails.mu.Unlock()
 	var spans []pane.Span
 	for _, source := range sources {
-		if p := progress[unique.Make(source)]; p != nil {
+		if p := s.tails.bySource[unique.Make(source)]; p != nil && p.doubtful {
+			s.tails.recount()
+		}
+		if p := s.tails.bySource[unique.Make(source)]; p != nil {
 			if span, ok := p.Behind(); ok {
 				spans = append(spans, span)
 			}
