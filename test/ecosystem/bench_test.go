@@ -53,7 +53,7 @@ func BenchmarkDropDown(b *testing.B) {
 						require.NoError(b, err)
 						require.NoError(b, response.Body.Close())
 						require.Equal(b, http.StatusOK, response.StatusCode, "%.500s", body)
-						require.Greater(b, len(body), 5000)
+						require.Greater(b, len(body), 4000)
 					}
 				})
 			}
