@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -74,7 +75,11 @@ func (a *Agent) replay(ctx context.Context, from uint64) error {
 		kept := occupied(without(l.series, l.refusals))
 		spans = append(spans, changedBy(l.markers).Union(clusters(kept))...)
 		return a.persist(ctx, countSamples(kept), func(ctx context.Context) error {
-			_, err := a.opts.Raw.Write(ctx, kept, nil)
+			refusals, err := a.opts.Raw.Write(ctx, kept, nil)
+			// These samples were acknowledged, so no sender will try again.
+			if i := slices.IndexFunc(refusals, func(r rawstore.Refusal) bool { return r.ForNow }); i >= 0 {
+				return fmt.Errorf("sending lost writes again: %s", refusals[i].Cause)
+			}
 			return err
 		})
 	})

@@ -42,6 +42,8 @@ type world struct {
 	fault func(h *host, step string) error
 	// down fails the steps that start with a key: "raw" or "controller".
 	down map[string]bool
+	// full makes the store refuse every sample for now.
+	full atomic.Bool
 	// skew is how far the agents' wall clocks are ahead.
 	skew atomic.Int64
 	// markers are in order of arrival. arrived has how many there were when each sample was first stored.
@@ -244,6 +246,10 @@ func (l *life) Write(ctx context.Context, batch []rawstore.Series, marker *rawst
 		}
 		w.locked(func() {
 			source, _ := plan.DefaultSourceLabels().Of(series.Labels)
+			if w.full.Load() {
+				refusals = append(refusals, rawstore.Refusal{Series: i, Times: rawstore.Times(series.Samples), Cause: "series limit", ForNow: true})
+				return
+			}
 			if series.Labels.Has("refuse") {
 				refusals = append(refusals, rawstore.Refusal{Series: i, Times: []int64{series.Samples[0].T}, Cause: "not wanted"})
 				return

@@ -256,6 +256,27 @@ func TestForeignStoreThatLosesAcknowledgedWrites(t *testing.T) {
 	}
 }
 
+func TestStoreAtItsSeriesLimit(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		h.steady("one", 90*time.Second)
+		w.full.Store(true)
+		refusals, err := h.try(point("new", "one", now(), 1))
+		require.NoError(t, err)
+		require.True(t, refusals[0].ForNow)
+		h.requireLevel("one")
+
+		// Acknowledged writes that the store then loses must wait for room.
+		want := w.dump(w.raw, "one")
+		w.locked(func() { w.raw = rawstore.NewMemory() })
+		pass(10 * time.Minute)
+		w.full.Store(false)
+		pass(time.Minute)
+		require.Equal(t, want, w.dump(w.store(), "one"))
+	})
+}
+
 // The store refuses markers from its future, and checks that positions rise.
 func TestClockSteps(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
