@@ -11,7 +11,7 @@ import (
 
 // farAway is the round trip from which compression saves time. Every Go client asks for gzip, Grafana too,
 // and within a data centre it takes longer than sending the bytes.
-const farAway = 10 * time.Millisecond
+const farAway = 20 * time.Millisecond
 
 // The options are valid.
 var compress, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed))
