@@ -1,0 +1,78 @@
+//go:build linux
+
+package history
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+)
+
+// Linux has no namespace for the wall clock. So the clock faults use a build of terrace in which time.Now adds an
+// offset, and SIGUSR1 and SIGUSR2 step that by five minutes. The monotonic clock is left alone, as by a real step.
+const (
+	clockRead = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
+
+	offsetSource = `package time
+
+import "sync/atomic"
+
+var OffsetSeconds atomic.Int64
+`
+	signalSource = `package main
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+func init() {
+	signals := make(chan os.Signal, 8)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	go func() {
+		for s := range signals {
+			time.OffsetSeconds.Add(map[os.Signal]int64{syscall.SIGUSR1: 300, syscall.SIGUSR2: -300}[s])
+		}
+	}()
+}
+`
+)
+
+// buildWithSteppedClock builds that terrace in a folder, and returns its path.
+func buildWithSteppedClock(dir string) (string, error) {
+	out, err := exec.Command("go", "list", "-f", "{{.Dir}}", "time", "../../../cmd/terrace").Output()
+	if err != nil {
+		return "", err
+	}
+	timeDir, commandDir, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
+	source, err := os.ReadFile(filepath.Join(timeDir, "time.go"))
+	if err != nil || !strings.Contains(string(source), clockRead) {
+		return "", errors.Join(err, errors.New("time.Now is not as expected; bring clockRead up to date"))
+	}
+	replace := map[string]string{}
+	for path, text := range map[string]string{
+		filepath.Join(timeDir, "time.go"):       strings.Replace(string(source), clockRead, clockRead+"\tsec += OffsetSeconds.Load()\n", 1),
+		filepath.Join(timeDir, "offset.go"):     offsetSource,
+		filepath.Join(commandDir, "stepped.go"): signalSource,
+	} {
+		replace[path] = filepath.Join(dir, filepath.Base(path))
+		if err := os.WriteFile(replace[path], []byte(text), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlay, binary := filepath.Join(dir, "overlay.json"), filepath.Join(dir, "terrace-stepped")
+	text, err := json.Marshal(struct{ Replace map[string]string }{replace})
+	if err = errors.Join(err, os.WriteFile(overlay, text, 0o600)); err != nil {
+		return "", err
+	}
+	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, commandDir).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("%w: %s", err, out)
+	}
+	return binary, nil
+}

@@ -1,0 +1,116 @@
+//go:build linux
+
+package history
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"regexp"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/cluster"
+)
+
+const insideVariable = "TERRACE_TEST_IN_NAMESPACE"
+
+var (
+	seed     = flag.Uint64("seed", 1, "Seed of the data, the queries, the order of faults and their victims.")
+	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
+	clusters = flag.Int("clusters", 14, "Clusters that share out the faults, and run side by side.")
+	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
+)
+
+func TestMain(m *testing.M) {
+	if os.Getenv("TERRACE_TEST_LONG") == "" || os.Getenv(insideVariable) != "" {
+		cluster.Main(m)
+		return
+	}
+	// The namespace has no way out, so the modules are fetched first.
+	packages := map[string]string{"../../..": "./cmd/..."}
+	if os.Getenv("TERRACE_TEST_CORTEX") == "1" {
+		packages["../../cortex"] = "tool"
+	}
+	for module, pattern := range packages {
+		if out, err := exec.Command("go", "-C", module, "list", "-deps", pattern).CombinedOutput(); err != nil {
+			fmt.Printf("cannot fetch the modules: %v: %s", err, out)
+			os.Exit(1)
+		}
+	}
+	again := exec.Command("/proc/self/exe", os.Args[1:]...)
+	again.Stdout, again.Stderr, again.Env = os.Stdout, os.Stderr, append(os.Environ(), insideVariable+"=1")
+	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	if err := again.Run(); err != nil {
+		if _, ran := errors.AsType[*exec.ExitError](err); !ran {
+			fmt.Println("cannot make network and mount namespaces; run as root:", err)
+		}
+		os.Exit(1)
+	}
+}
+
+// episode is one fault, from its start until it is mended.
+type episode struct {
+	fault
+	rollout bool
+}
+
+func (e episode) String() string {
+	if e.rollout {
+		return e.name + " in a rollout"
+	}
+	return e.name
+}
+
+func TestEmbeddedStore(t *testing.T) {
+	t.Parallel()
+	checkHistories(t, embedded)
+}
+
+// checkHistories makes each fault twice, once during a rollout.
+func checkHistories(t *testing.T, kind storeKind) {
+	if os.Getenv(insideVariable) == "" {
+		t.Skip("set TERRACE_TEST_LONG=1")
+	}
+	run(t, "", "ip", "link", "set", "lo", "up")
+	chosen, err := regexp.Compile(*only)
+	require.NoError(t, err)
+	var episodes []episode
+	for _, f := range append(faults(), kind.faults...) {
+		for _, e := range []episode{{f, false}, {f, true}} {
+			if chosen.MatchString(e.String()) {
+				episodes = append(episodes, e)
+			}
+		}
+	}
+	if len(episodes) == 0 {
+		t.Skip("no fault matches -faults")
+	}
+	random := rand.New(rand.NewPCG(*seed, 0))
+	random.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
+
+	var (
+		total   totals
+		running sync.WaitGroup
+	)
+	n := min(*clusters, len(episodes))
+	for i := range n {
+		var share []episode
+		for j := i; j < len(episodes); j += n {
+			share = append(share, episodes[j])
+		}
+		clusterSeed := random.Uint64()
+		// The clusters mostly wait, so they are not held to the limit on parallel tests.
+		running.Go(func() {
+			t.Run(fmt.Sprint(i), func(t *testing.T) { newWorld(t, clusterSeed, kind, share).live(share, &total) })
+		})
+	}
+	running.Wait()
+	t.Logf("seed %d\n%s", *seed, &total)
+}
