@@ -102,7 +102,7 @@ func (n *node) start() {
 	defer log.Close()
 	command := exec.Command(n.w.binary, n.args()...)
 	command.Stdout, command.Stderr, command.Env = log, log, append(os.Environ(), "GOMAXPROCS=2")
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Credential: &syscall.Credential{Gid: uint32(n.group())}}
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL, Credential: &syscall.Credential{Gid: uint32(n.group())}}
 	require.NoError(n.w.t, command.Start())
 	exited, doomed := make(chan struct{}), new(atomic.Bool)
 	n.process, n.exited, n.doomed = command.Process, exited, doomed
