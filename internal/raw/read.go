@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"github.com/prometheus/prometheus/tsdb/chunks"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -182,7 +181,7 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 	set := q.Select(ctx, true, hints, selection.matchers...)
 	series := &prompb.ChunkedSeries{}
 	frame := &prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: index}
-	var it chunks.Iterator
+	var it committed
 	for set.Next() {
 		at := set.At()
 		series.Labels = prompb.FromLabels(at.Labels(), series.Labels)
@@ -192,7 +191,7 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 			}
 			continue
 		}
-		it = at.Iterator(it)
+		it.reset(at)
 		for more := it.Next(); more; {
 			series.Chunks = series.Chunks[:0]
 			for size := 0; more && size < frameBytes; more = it.Next() {
