@@ -58,7 +58,10 @@ func (n *bucketQuantile) eval(t int64, v view) []value {
 			counts[0][0][1+b] = cells[bucket.group]
 		}
 		for _, d := range doubts {
-			variants := make([][]cell, len(d[buckets[len(buckets)-1].group]))
+			var variants [][]cell
+			for _, bucket := range buckets {
+				variants = grown(variants, len(d[bucket.group]))
+			}
 			for variant := range variants {
 				variants[variant] = make([]cell, 1+len(buckets))
 				for b, bucket := range buckets {

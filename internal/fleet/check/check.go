@@ -35,6 +35,7 @@ type Options struct {
 	Newest   int           `help:"Check only this many of the newest steps of a range. 0 checks all."`
 	Validate int           `default:"30"   help:"Answers on which the plain Prometheus engine validates the checker."`
 	Skew     time.Duration `help:"Largest difference between the clocks of senders, query drivers and engines."`
+	Torn     bool          `help:"The raw store shards a request, so an answer may see some series of an unacknowledged write and not others."`
 	Plain    bool          `help:"The answers are from another system: exact, current, and without a terrace object."`
 }
 
@@ -81,17 +82,21 @@ func Check(ctx context.Context, record *fleet.Record, logs []*load.Log, o Option
 	if err != nil {
 		return nil, err
 	}
-	c := compiler{programs: map[string]*program{}, leaves: map[string]*leaf{}}
-	work := c.collect(results, o)
 	engine := dialect.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour})
-	if err := evaluateHosts(ctx, engine, record, slices.Collect(maps.Values(c.leaves))); err != nil {
+	work, err := new(compiler).judgeData(ctx, engine, record, results, o)
+	if err != nil {
 		return nil, err
 	}
-	for _, p := range c.programs {
-		p.bind()
-	}
-	if err := each(ctx, runtime.GOMAXPROCS(0), work, func(s *same) error { return s.judge(o) }); err != nil {
-		return nil, err
+	var again []*Result
+	if o.Torn {
+		// Doubt by series costs far more than doubt by host, and is the same wherever no write is in flight.
+		again = slices.DeleteFunc(slices.Clone(results), func(r *Result) bool { return !r.Checked || r.Verdict != Wrong })
+		for _, r := range again {
+			r.Verdict, r.Detail = Right, ""
+		}
+		if _, err := (&compiler{bySeries: true}).judgeData(ctx, engine, record, again, o); err != nil {
+			return nil, err
+		}
 	}
 	validated, err := validate(ctx, engine, record, work, o.Validate)
 	if err != nil {
@@ -99,7 +104,21 @@ func Check(ctx context.Context, record *fleet.Record, logs []*load.Log, o Option
 	}
 	report := Summarize(results)
 	report.Validated, report.Seconds = validated, time.Since(started).Seconds()
+	report.Torn = Summarize(again).Verdicts[Right]
 	return report, nil
+}
+
+// judgeData judges the data of the answers that are right so far.
+func (c *compiler) judgeData(ctx context.Context, engine *promql.Engine, record *fleet.Record, results []*Result, o Options) ([]*same, error) {
+	c.programs, c.leaves = map[string]*program{}, map[string]*leaf{}
+	work := c.collect(results, o)
+	if err := evaluateHosts(ctx, engine, record, slices.Collect(maps.Values(c.leaves))); err != nil {
+		return nil, err
+	}
+	for _, p := range c.programs {
+		p.bind()
+	}
+	return work, each(ctx, runtime.GOMAXPROCS(0), work, func(s *same) error { return s.judge(o) })
 }
 
 func each[T any](ctx context.Context, workers int, items []T, do func(T) error) error {

@@ -51,6 +51,8 @@ type compiler struct {
 	programs map[string]*program
 	leaves   map[string]*leaf
 	current  *program
+	// bySeries is that of each leaf.
+	bySeries bool
 }
 
 func (c *compiler) program(text string) *program {
@@ -197,7 +199,7 @@ func (c *compiler) leaf(expr parser.Expr, f fold, by []string) *leaf {
 	l := c.leaves[key]
 	if l == nil {
 		oldest, _ := span(expr)
-		l = &leaf{expr: expr, fold: f, by: by, reach: -oldest, steps: map[int64]bool{}, moments: map[int64]*moment{}}
+		l = &leaf{bySeries: c.bySeries, expr: expr, fold: f, by: by, reach: -oldest, steps: map[int64]bool{}, moments: map[int64]*moment{}}
 		c.leaves[key] = l
 	}
 	c.current.leaves = append(c.current.leaves, l)

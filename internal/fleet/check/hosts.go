@@ -166,7 +166,7 @@ func (h hostEvaluator) evaluate(ctx context.Context, l *leaf, start, step int64,
 				t := start + int64(i)*step - offset
 				for _, p := range h.data.samples(series, t-length+1, t, cut).Floats {
 					if !stale.IsStaleNaN(p.F) {
-						results[i] = append(results[i], entry{group, p.F})
+						results[i] = append(results[i], entry{group, p.F, l.identity(series.Labels)})
 					}
 				}
 			}
@@ -174,7 +174,13 @@ func (h hostEvaluator) evaluate(ctx context.Context, l *leaf, start, step int64,
 		return results, nil
 	}
 
-	query, err := h.engine.NewRangeQuery(ctx, h.data.upTo(cut), nil, l.expr.String(),
+	// Under bySeries the leaf's fold does the aggregation.
+	expr := l.expr
+	aggregate, unfold := expr.(*parser.AggregateExpr)
+	if unfold = unfold && l.bySeries && !local(expr); unfold {
+		expr = aggregate.Expr
+	}
+	query, err := h.engine.NewRangeQuery(ctx, h.data.upTo(cut), nil, expr.String(),
 		time.UnixMilli(start), time.UnixMilli(end), time.Duration(step)*time.Millisecond)
 	if err != nil {
 		return nil, err
@@ -185,18 +191,33 @@ func (h hostEvaluator) evaluate(ctx context.Context, l *leaf, start, step int64,
 		return nil, err
 	}
 	for _, series := range matrix {
+		id := l.identity(series.Metric)
+		if unfold {
+			groups, _ := regroup([]labels.Labels{series.Metric}, aggregate)
+			series.Metric = groups[0]
+		}
 		if len(series.Floats) > 0 {
 			group := l.group(series.Metric, false)
 			for _, p := range series.Floats {
 				i := (p.T - start) / step
-				results[i] = append(results[i], entry{group, p.F})
+				if unfold && aggregate.Op == parser.COUNT {
+					p.F = 1
+				}
+				results[i] = append(results[i], entry{group, p.F, id})
 			}
 		}
 		if len(series.Histograms) > 0 {
-			l.addNative(results, series, start, step)
+			l.addNative(results, series, id, start, step)
 		}
 	}
 	return results, nil
+}
+
+func (l *leaf) identity(series labels.Labels) uint64 {
+	if !l.bySeries {
+		return 0
+	}
+	return series.Hash()
 }
 
 func (l *leaf) group(ls labels.Labels, native bool) int {
@@ -208,7 +229,7 @@ func (l *leaf) group(ls labels.Labels, native bool) int {
 
 // addNative adds native histograms as cumulative buckets: an empty one that gives the lowest bound,
 // the fleet's buckets, and one for +Inf.
-func (l *leaf) addNative(results [][]entry, series promql.Series, start, step int64) {
+func (l *leaf) addNative(results [][]entry, series promql.Series, id uint64, start, step int64) {
 	var groups [fleet.NativeBuckets + 2]int
 	for b := range groups {
 		le := fleet.NativeBound(fleet.NativeFirst + b - 1)
@@ -225,7 +246,7 @@ func (l *leaf) addNative(results [][]entry, series promql.Series, start, step in
 		i, total := (p.T-start)/step, 0.0
 		for b, group := range groups {
 			total += counts[b]
-			results[i] = append(results[i], entry{group, total})
+			results[i] = append(results[i], entry{group, total, id})
 		}
 	}
 }

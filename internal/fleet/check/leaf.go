@@ -45,6 +45,8 @@ type view struct{ must, may int64 }
 type leaf struct {
 	expr parser.Expr
 	fold fold
+	// bySeries puts each series in doubt by itself, where otherwise a host's scrape is seen whole or not at all.
+	bySeries bool
 	// by holds the sorted labels that a pool is grouped by.
 	by []string
 	// reach is how far before a time the leaf reads.
@@ -80,6 +82,8 @@ type cell struct {
 type entry struct {
 	group int
 	value float64
+	// series is 0, or under bySeries the hash of the one series that the entry is from.
+	series uint64
 }
 
 // openHost is a host that answers may see differently. Its variant i is its result from the scrapes up to first+i.
@@ -146,10 +150,26 @@ func (m *moment) split(v view) (sure []entry, unsure [][][]entry) {
 		if variants := slices.CompactFunc(slices.Clone(h.variants[from:to+1]), slices.Equal); len(variants) == 1 {
 			sure = append(sure, variants[0]...)
 		} else {
-			unsure = append(unsure, variants)
+			unsure = append(unsure, apart(variants)...)
 		}
 	}
 	return sure, unsure
+}
+
+// apart returns the variants of each series, as if it were a host.
+func apart(variants [][]entry) (all [][][]entry) {
+	places := map[uint64]int{}
+	for n, variant := range variants {
+		for _, e := range variant {
+			place, known := places[e.series]
+			if !known {
+				place, all = len(all), append(all, make([][]entry, len(variants)))
+				places[e.series] = place
+			}
+			all[place][n] = append(all[place][n], e)
+		}
+	}
+	return all
 }
 
 // doubt is one host in doubt: for each of its groups, the cell in each variant.

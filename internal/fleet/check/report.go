@@ -91,6 +91,8 @@ type Report struct {
 	Dispatch Spread                 `json:"dispatch"`
 	Panels   map[string]PanelReport `json:"panels"`
 
+	// Torn counts the answers that are right only as they saw part of a write in flight. See Options.Torn.
+	Torn int `json:"torn"`
 	// Checked counts the answers whose data was compared, and Unsupported those that the checker has no rule for.
 	Checked     int       `json:"checked"`
 	Unsupported int       `json:"unsupported"`

@@ -168,7 +168,9 @@ func (w *world) judge(total *totals) {
 	require.NoError(t, record.Save(filepath.Join(w.dir, "record")))
 	require.NoError(t, w.answers.Save())
 	ctx := context.WithoutCancel(t.Context())
-	report, err := check.Check(ctx, record, []*load.Log{w.answers}, check.DefaultOptions())
+	options := check.DefaultOptions()
+	options.Torn = w.store.cortex != nil
+	report, err := check.Check(ctx, record, []*load.Log{w.answers}, options)
 	require.NoError(t, err)
 
 	w.diary.mu.Lock()
@@ -201,10 +203,10 @@ func (w *world) judge(total *totals) {
 
 // totals add up the clusters of a run.
 type totals struct {
-	mu                                               sync.Mutex
-	faults, rollouts, generations, statuses, summary int
-	verdicts                                         map[check.Verdict]int
-	points, samples, lost, unavailable               int64
+	mu                                                     sync.Mutex
+	faults, rollouts, generations, statuses, summary, torn int
+	verdicts                                               map[check.Verdict]int
+	points, samples, lost, unavailable                     int64
 }
 
 func (t *totals) add(w *world, report *check.Report, audit *check.AuditReport) {
@@ -220,12 +222,12 @@ func (t *totals) add(w *world, report *check.Report, audit *check.AuditReport) {
 		t.unavailable += h.unavailable.Load()
 	}
 	t.faults, t.rollouts, t.statuses = t.faults+len(w.diary.excuses), t.rollouts+w.diary.rollouts, t.statuses+w.diary.statuses
-	t.generations, t.summary = t.generations+len(report.Generations), t.summary+report.FromSummaries
+	t.generations, t.summary, t.torn = t.generations+len(report.Generations), t.summary+report.FromSummaries, t.torn+report.Torn
 	t.points, t.samples, t.lost = t.points+report.Points.Exact+report.Points.Interval, t.samples+audit.Samples, t.lost+audit.Lost+audit.Foreign
 }
 
 func (t *totals) String() string {
-	return fmt.Sprintf("faults: %d, of which %d met a staged generation\nanswers: %v; %d from summaries of %d generations; %d points compared\n"+
+	return fmt.Sprintf("faults: %d, of which %d met a staged generation\nanswers: %v; %d from summaries of %d generations; %d saw part of a write; %d points compared\n"+
 		"writes: %d acknowledged samples read back, %d lost or changed; %d got 503\nstatuses read: %d",
-		t.faults, t.rollouts, t.verdicts, t.summary, t.generations, t.points, t.samples, t.lost, t.unavailable, t.statuses)
+		t.faults, t.rollouts, t.verdicts, t.summary, t.generations, t.torn, t.points, t.samples, t.lost, t.unavailable, t.statuses)
 }
