@@ -214,6 +214,39 @@ func TestAcceptsEveryStateThatWritesInFlightAllow(t *testing.T) {
 	}
 }
 
+func TestTornWritesAreAcceptedOnlyOnRequestAndInFlight(t *testing.T) {
+	record, torn := inDoubt(1, 1), DefaultOptions()
+	torn.Torn = true
+	// Half of the series have the scrape that is in flight.
+	state := source(func(from, to int64, matchers []*labels.Matcher) (out []promql.Series) {
+		for half, cut := range []func(*fleet.HostRecord, int64) int64{(*fleet.HostRecord).AckedBefore, (*fleet.HostRecord).SentBefore} {
+			for _, s := range wholeFleet(record, func(h *fleet.HostRecord) int64 { return cut(h, math.MaxInt64) })(from, to, matchers) {
+				if s.Metric.Hash()%2 == uint64(half) {
+					out = append(out, s)
+				}
+			}
+		}
+		return out
+	})
+	var answers []*exchange
+	for _, r := range dashboard(time.Minute) {
+		answers = append(answers, ask(t, state, r))
+	}
+	wrong := checkAll(t, record, DefaultOptions(), answers...).Verdicts[Wrong]
+	require.Positive(t, wrong)
+	report := checkAll(t, record, torn, answers...)
+	require.True(t, report.AllRight(), report)
+	require.Equal(t, wrong, report.Torn)
+
+	// Once the writes are acknowledged, the option excuses nothing.
+	for _, h := range record.Hosts {
+		h.Batches[len(h.Batches)-1].Acked = 4
+	}
+	wrong = checkAll(t, record, DefaultOptions(), answers...).Verdicts[Wrong]
+	require.Positive(t, wrong)
+	require.Equal(t, wrong, checkAll(t, record, torn, answers...).Verdicts[Wrong])
+}
+
 func TestQuantileOfBucketsStaysTightInDoubt(t *testing.T) {
 	record := inDoubt(1, 1)
 	r := load.Instant(`histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket[5m])))`, end)

@@ -1,0 +1,50 @@
+# Faults on real processes
+
+## The problem
+
+The simulation runs the real protocol, but its store, disks, clocks and network are models, and were written with the same
+assumptions as the code. A second check had to use only what a client sees. It was written by someone who had not written the system.
+
+## How faults are made
+
+| Need | Options | Choice |
+|---|---|---|
+| Partitions | A TCP proxy for each node; a network namespace for each node; one namespace with a firewall | The firewall. A node advertises one URL to all callers, so a proxy cannot tell who calls, and it acknowledges packets that a broken link would not. Addresses beyond loopback need certificates. Each node runs under its own group id, which nftables copies to its connections. The price is root. Only this option was built. |
+| Clock steps | libfaketime; time namespaces; a flag; a build overlay | The overlay, which adds an offset in `time.Now`. Go reads the clock without libc, time namespaces leave the wall clock alone, and a flag would miss the TSDB and etcd. The first build takes 25 s on 32 cores. |
+| Liveness | Deadlines; holding the fault | A fault stays until each unharmed host has an acknowledgement and each unharmed engine a fresh summary. That held on a machine with a load average over 300. |
+
+Silent drops mattered. The hang below shows only when a connection is neither answered nor reset.
+
+## What the fleet checker lacked
+
+- It counted every refusal as a failure, so it could not run through an outage. Each fault now names who may refuse or fail.
+- Its rollouts installed the same queries again. Panes of two such generations are equal, so mixing them could not show.
+  Each install now shuffles and adds queries.
+- It did not judge `sources_behind`, or whether a generation was active.
+- In a small cluster the planner puts every summary on every engine. Three engines never forwarded a read; four engines and nine shards do.
+
+Five bugs planted in the protocol each gave 19 to 147 wrong answers in one fault of under a minute.
+
+## What it found
+
+| Symptom | Cause | Why earlier tests missed it |
+|---|---|---|
+| 261 of 14,267 answers were wrong on separate machines. Those shown had an `as_of` 300 s in the future. | An engine corrected a stepped clock only at its next round. It now runs on the monotonic clock. The same schedule then gave none. | The simulation allowed an engine its own clock's error. |
+| One raw p99 in 40,000 answers was 0.1% off. | Streamed reads sent a head chunk's bytes, and the TSDB applies isolation only in its iterator. The answer had half a scrape. | Needs a read within the milliseconds of a commit. |
+| Raw queries hung past 30 s across a dropping link. | The probe for a silent store took its own dial timeout for an answer. | A paused store still accepts connections. |
+| No summaries while the controller was down, if it died just after an install. | New generations and roster changes shared one marker, so a node that missed the install distrusted its rosters. | The simulation asks for summaries only after the faults end. |
+| Good writes got 400 with Cortex. | Cortex turns `-0` into `0`, and the read-back saw a conflict. | The fleet's data had not been sent to Cortex. |
+| `terrace up` never became ready with 250 agents. | Once, a machine's outgoing ports began at 16384. Once, two clusters drew the same port. | Small clusters. |
+
+## A rule that was too strict
+
+With Cortex, one answer in 41,000 showed half a scrape too. No client can prevent that, and the contract promises nothing about a write
+before its acknowledgement. So for Cortex alone, an answer that fails is judged again with each series of such a write in doubt by itself.
+That has a cost: while an agent is paused its writes stay in flight, and the second pass excused 9 of the 20 wrong answers of the
+planted double count. It still caught all five bugs. The embedded store keeps the first rule, and was mended to meet it.
+
+## Wrong guesses
+
+- Corrupt and restored disks looked the likeliest to fail. None did.
+- An engine fell to raw the instant a partition began, which looked like a clock bug. It did not hold those summaries.
+- Two planted bugs first ended with SIGHUP. That was the kernel hanging up an orphaned process group with a stopped member.
