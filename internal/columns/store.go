@@ -139,6 +139,16 @@ func (st *Store) Bytes(key pane.Key) int64 {
 	return 0
 }
 
+// EndsUndecided reports whether the newest pane that is held of a summary is undecided.
+func (st *Store) EndsUndecided(key pane.Key) bool {
+	sh := st.shelf(key)
+	if sh == nil {
+		return false
+	}
+	snap := sh.snapshot.Load()
+	return len(snap.undecided) > 0 && snap.undecided.Hull().To == snap.held.Hull().To
+}
+
 // CacheBytes returns the memory that is held to speed up reads of all summaries.
 func (st *Store) CacheBytes() int64 { return st.cache.size() }
 

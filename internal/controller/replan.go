@@ -29,6 +29,8 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		engines                 []string
 		changed, needed, latest time.Time
 		gap                     time.Duration
+		// hopeless are the crossed joins for which planning again found no other summary.
+		hopeless = map[string]bool{}
 	)
 	for pause(ctx, 500*time.Millisecond) {
 		var (
@@ -41,7 +43,14 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		if now := rules.Engines(catalog); !slices.Equal(now, engines) {
 			engines, changed, gap = now, time.Now(), min(gap, minGap)
 		}
-		reason, outgrown := unsuited(newest, catalog, c.reports.within(recent), time.Since(changed))
+		reports := c.reports.within(recent)
+		reason, outgrown := unsuited(newest, catalog, reports, time.Since(changed))
+		var crossed []*plan.Summary
+		if reason == "" {
+			if crossed = crossedJoins(newest.Plan, catalog, reports, hopeless); len(crossed) > 0 {
+				reason = fmt.Sprintf("summary %d of generation %d has a join that crosses sources", crossed[0].Key.Summary, newest.Plan.Generation)
+			}
+		}
 		if reason == "" {
 			c.replanFailure.Store(nil)
 			if time.Since(needed) > maxGap {
@@ -52,7 +61,13 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		if needed = time.Now(); time.Since(latest) < gap {
 			continue
 		}
-		err := c.replan(ctx, newest, reason, outgrown)
+		err := c.replan(ctx, newest, reason, outgrown, crossed)
+		if errors.Is(err, errNoBetter) {
+			for _, s := range crossed {
+				hopeless[s.Input] = true
+			}
+			continue
+		}
 		if errors.Is(err, rules.ErrOvertaken) {
 			continue
 		}
@@ -62,6 +77,18 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 			c.replanFailure.Store(new(fmt.Sprintf("%s, and no new plan could be staged: %v", reason, err)))
 		}
 	}
+}
+
+var errNoBetter = errors.New("a new plan would be no better")
+
+// crossedJoins returns the summaries that answer nothing because their join was pushed down in vain.
+func crossedJoins(p *plan.Plan, catalog *plan.Catalog, reports rules.Reports, hopeless map[string]bool) (crossed []*plan.Summary) {
+	for i, state := range rules.Assess(p, catalog, reports).Summaries {
+		if s := p.Summaries[i]; state.Crossed && !hopeless[s.Input] {
+			crossed = append(crossed, s)
+		}
+	}
+	return crossed
 }
 
 // overrun is a summary that is over its reservation, and the most that an engine holds of it.
@@ -105,8 +132,9 @@ func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports, 
 }
 
 // replan stages a generation's queries again. If summaries have outgrown it and the whole no longer fits,
-// queries go to raw, the likeliest first, until the rest does.
-func (c *controller) replan(ctx context.Context, from *rules.Installed, reason string, outgrown []overrun) error {
+// queries go to raw, the likeliest first, until the rest does. A plan for the sake of crossed joins is staged
+// only if it is rid of one.
+func (c *controller) replan(ctx context.Context, from *rules.Installed, reason string, outgrown []overrun, crossed []*plan.Summary) error {
 	release, err := hold(ctx, c.planning)
 	if err != nil {
 		return err
@@ -132,6 +160,12 @@ func (c *controller) replan(ctx context.Context, from *rules.Installed, reason s
 		}
 	}
 	d, err := c.draft(ctx, g, intent)
+	gone := func(s *plan.Summary) bool {
+		return !slices.ContainsFunc(d.record.Plan.Summaries, func(kept *plan.Summary) bool { return kept.Input == s.Input })
+	}
+	if err == nil && len(crossed) > 0 && (!d.Fits || !slices.ContainsFunc(crossed, gone)) {
+		return errNoBetter
+	}
 	var suspects []int
 	if len(outgrown) > 0 {
 		suspects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(from.Readers...))))

@@ -41,6 +41,7 @@ type Store interface {
 	Trim(s *plan.Summary, before int64)
 	Drop(keep func(generation uint64) bool)
 	Bytes(pane.Key) int64
+	EndsUndecided(pane.Key) bool
 }
 
 // collector keeps this engine's summaries complete and fresh.

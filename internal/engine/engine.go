@@ -148,6 +148,7 @@ func (e *Engine) report() control.NodeReport {
 			}
 			held, progress := e.holdingOf(l)
 			summary := control.SummaryReport{Key: l.summary.Key, Ready: held.Ready, Progress: progress, Bytes: e.store.Bytes(l.summary.Key), Problem: l.lastProblem()}
+			summary.Crossed = l.summary.Local != nil && e.store.EndsUndecided(l.summary.Key)
 			summary.Ready = summary.Ready && (summary.Problem == nil || summary.Problem.Code != wire.OverBudget)
 			if summary.Problem == nil {
 				summary.Problem = wire.ErrorOf(e.problem)

@@ -64,7 +64,7 @@ func Measure(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 		size, err := sizeOf(result)
 		size = size.Add(sizes[i])
 		if isTooLarge(err) || result.Err == nil && size.AgentGroups == 0 && result.Blocks[0].Pane(0).Undecided() {
-			size, err = summary.Size{AgentGroups: inputs[i].series}, nil // no summary has more
+			size, err = summary.Size{AgentGroups: inputs[i].series, Undecided: result.Err == nil}, nil // no summary has more
 		}
 		if err != nil {
 			return nil, err

@@ -188,6 +188,7 @@ func (d *dashboard) readTarget(panel, options, target value, refID, plugin strin
 		d.note(target, "%q is planned for only some values of its variables: %v", q.Name, dropped)
 	}
 	d.add(q, target.get("expr"))
+	d.panels[d.Queries[len(d.Queries)-1].Name] = asking{d.vars, t}
 }
 
 // interval reads a minimum interval, with a variable at its saved value. It returns 0 if there is none.

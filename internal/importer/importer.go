@@ -27,6 +27,9 @@ type Result struct {
 	Queries []plan.Query
 	// Notes say what was passed over, and why.
 	Notes []string
+
+	// panels has, by name, what Requests needs of each query of a dashboard.
+	panels map[string]asking
 }
 
 // errUnrelated marks a file of no kind that holds queries. In a folder it is passed over.
@@ -42,7 +45,9 @@ type reader struct {
 	files int
 }
 
-func newReader() *reader { return &reader{seen: map[string]bool{}, names: map[string]int{}} }
+func newReader() *reader {
+	return &reader{Result: Result{panels: map[string]asking{}}, seen: map[string]bool{}, names: map[string]int{}}
+}
 
 // Parse reads the contents of one file. The name is for origins and messages.
 func Parse(name string, data []byte) (Result, error) {

@@ -58,10 +58,19 @@ const (
 type placement struct {
 	tier  plan.Tier
 	parts int
-	// lean reserves for an input that few sources have. It gives a summary of unknown size a chance
-	// where there is no room for it on the whole fleet.
-	lean bool
+	// guess indexes the candidate's sizes.
+	guess guess
 }
+
+// guess is how much a summary of unknown size is taken to need. The smaller ones give it a chance where
+// there is no room for the usual one. If it needs more, it borrows, or is measured and planned again.
+type guess int
+
+const (
+	usual guess = iota
+	lean        // few sources have its input
+	scant       // and they have few groups
+)
 
 var onAgents = placement{tier: plan.Agent, parts: 1}
 
@@ -125,8 +134,10 @@ func (m *model) placements(c *candidate) []placement {
 			all = append(all, placement{tier: tier, parts: 1})
 		}
 	}
-	if c.lean != c.size {
-		all = append(all, placement{tier: plan.Agent, parts: 1, lean: true})
+	for _, g := range []guess{lean, scant} {
+		if c.guessed(g) != c.guessed(g-1) {
+			all = append(all, placement{tier: plan.Agent, parts: 1, guess: g})
+		}
 	}
 	return all
 }
@@ -157,10 +168,7 @@ func (c cardinality) octaves() float64 {
 
 // load returns what c takes when it has grown by a factor.
 func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
-	size, rate, out := c.size.grown(factor), panesPerSecond(s.grid), c.summary(s, at)
-	if at.lean {
-		size = c.lean.grown(factor)
-	}
+	size, rate, out := c.guessed(at.guess).grown(factor), panesPerSecond(s.grid), c.summary(s, at)
 	steady := size
 	size = size.atLeast(cardinality{groups: c.peak, agentGroups: c.peak, series: c.peak, agentSeries: c.peak})
 	shardSeries := min(size.series, m.shardAgents*size.agentSeries)
@@ -214,9 +222,7 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	if lower := slices.Index(tiers[:], at.tier); lower > 0 {
 		l.cost += float64(lower) * m.load(c, s, onAgents, factor).cost
 	}
-	if at.lean {
-		l.cost += m.rawCost() / 8
-	}
+	l.cost += m.rawCost() * [...]float64{usual: 0, lean: 1.0 / 8, scant: 1.0 / 6}[at.guess]
 	return l
 }
 

@@ -64,7 +64,7 @@ const (
 	narrowRaw            // requests for single hosts or pods go to raw, which suits them
 	windowRaw            // windows that are not planned go to raw
 	filterRaw            // all filtered requests go to raw
-	defeated             // a join that gave nothing when measured, most likely because it crosses sources
+	defeated             // a join that was undecided when measured, most likely because it crosses sources
 	allRaw
 )
 
@@ -266,7 +266,7 @@ func (p *problem) options(r *request, s fragment.Site, keep []string) []option {
 			}
 		}
 		if len(o.uses) == len(w.Fragments) {
-			if c := o.uses[0].candidate; p.measured.blank[identity(c.Kind, c.Grouping, c.input)] {
+			if c := o.uses[0].candidate; p.measured.crossed[identity(c.Kind, c.Grouping, c.input)] {
 				o.drawback = defeated
 			}
 			options = append(options, o)

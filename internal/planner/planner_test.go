@@ -76,7 +76,7 @@ func requireSound(t testing.TB, r *Report, topology Topology, running *plan.Plan
 	for _, q := range r.Queries {
 		require.Equal(t, q.Served == FromSummary, q.Reason == "", "%s: %s", q.Expr, q.Reason)
 		for _, o := range q.Operators {
-			require.LessOrEqual(t, o.Bytes, o.Reserved, q.Expr)
+			require.LessOrEqual(t, o.Bytes, o.Cap, q.Expr)
 		}
 	}
 }
@@ -314,6 +314,21 @@ func TestOrdinaryPlansFitAndCanBeReplaced(t *testing.T) {
 			require.Equal(t, first, again, "planning is deterministic")
 		})
 	}
+}
+
+func TestAGuessNeitherRefusesAPlanNorDropsItsFilters(t *testing.T) {
+	small := laptop()
+	small.Engines = likeEngines(1, 1<<30)
+	r := Plan(panels(200), small, Measured{}, nil)
+	requireSound(t, r, small, nil)
+	var notes []string
+	for _, q := range r.Queries {
+		require.Equal(t, FromSummary, q.Served, q.Reason)
+		notes = append(notes, q.Notes...)
+	}
+	require.Contains(t, strings.Join(notes, " "), "it is sized for")
+	require.NotContains(t, strings.Join(notes, " "), "requests that filter")
+	require.GreaterOrEqual(t, r.Plan.Summaries[0].Reserved[plan.Engine].Shared, r.Tiers[engines].Free/2)
 }
 
 func TestTheRunningGenerationCounts(t *testing.T) {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -102,6 +103,19 @@ func (c *candidate) open() bool { return len(c.wanted) > 0 }
 // to nothing, and nobody declared its size.
 func (c *candidate) optional() bool {
 	return c.declared == cardinality{} && (c.Kind == plan.Series || c.perSource && c.measured.agentGroups <= detailGroupsAtMost)
+}
+
+// guessed returns c's size under a guess.
+func (c *candidate) guessed(g guess) cardinality {
+	size := c.size
+	if g != usual {
+		size = c.lean
+	}
+	if g == scant && c.unknown() && !c.firm {
+		size.groups = math.Ceil(size.groups / scantShare)
+		size.agentGroups, size.series = min(size.agentGroups, size.groups), math.Ceil(size.series/scantShare)
+	}
+	return size
 }
 
 // unknown reports whether c was neither declared nor measured with any data.

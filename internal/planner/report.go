@@ -141,11 +141,15 @@ func newReport(s *search, all []*kept, running *plan.Plan, fits bool) *Report {
 		if !fits {
 			k.engines = nil
 		}
-		if k.placements[k.placed].lean {
-			for _, q := range k.queries {
-				s.notes[q].add(fmt.Sprintf("it is sized for a metric that %d sources have, and is raw if many more do: %s", fewSources, s.unaffordable(k.candidate)))
+		if g := k.placements[k.placed].guess; g != usual {
+			sized := fmt.Sprintf("a metric that %d sources have, and is raw if many more do", fewSources)
+			if g == scant {
+				sized = fmt.Sprintf("%s groups, and is raw if it has more and finds no room", count(k.guessed(g).groups))
 			}
-			k.size = k.lean
+			for _, q := range k.queries {
+				s.notes[q].add(fmt.Sprintf("it is sized for %s: %s", sized, s.unaffordable(k.candidate)))
+			}
+			k.size, k.placements[k.placed].guess = k.guessed(g), usual
 		}
 	}
 	p := &plan.Plan{SourceLabels: s.topology.SourceLabels, Queries: s.queries, Summaries: s.summaries(all, fits)}

@@ -189,16 +189,25 @@ func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
 	return chosen
 }
 
-// summaries returns the packed candidates with their reservations. Each has the bytes that it was admitted
-// with, and if the plan fits, they share what is left of each node's room.
+// own returns the bytes that are set aside for k on a tier. Half of what a guess was admitted with is left
+// to share, since some guesses will be too high and others too low.
+func (k *kept) own(tier int) float64 {
+	if k.unknown() {
+		return math.Floor(k.load.memory[tier] / 2)
+	}
+	return math.Floor(k.load.memory[tier])
+}
+
+// summaries returns the packed candidates with their reservations. If the plan fits, they share what is left
+// of each node's room.
 func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 	summaries := make([]*plan.Summary, len(all))
 	left, onEngine := s.room.bytes, slices.Clone(s.room.engines)
 	for _, k := range all {
-		left[agents] -= math.Floor(k.load.memory[agents])
-		left[aggregators] -= math.Floor(k.load.memory[aggregators])
+		left[agents] -= k.own(agents)
+		left[aggregators] -= k.own(aggregators)
 		for _, e := range k.engines {
-			onEngine[e] -= math.Floor(k.load.memory[engines])
+			onEngine[e] -= k.own(engines)
 		}
 	}
 	for i, k := range all {
@@ -208,7 +217,7 @@ func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 			out.Engines, left[engines] = append(out.Engines, s.topology.Engines[e].ID), min(left[engines], onEngine[e])
 		}
 		for t, tier := range tiers {
-			r := plan.Reservation{Groups: int(whole(k.load.groups[t])), Bytes: whole(math.Floor(k.load.memory[t]))}
+			r := plan.Reservation{Groups: int(whole(k.load.groups[t])), Bytes: whole(k.own(t))}
 			if fits {
 				r.Shared = whole(max(left[t], 0))
 			}

@@ -15,8 +15,8 @@ import (
 // Measured holds the sizes that agents measured. The zero value holds none.
 type Measured struct {
 	sizes map[string]cardinality
-	// blank has the summaries with a join on named labels that gave no group, although their input has series.
-	blank map[string]bool
+	// crossed has the summaries with a join on named labels that some agent could not decide.
+	crossed map[string]bool
 }
 
 // Candidates returns every summary that a plan for the queries might keep, for agents to measure.
@@ -36,7 +36,7 @@ func Candidates(queries []plan.Query, sources plan.SourceLabels) []*plan.Summary
 
 // NewMeasured pairs the result of Candidates with the size of each, over the whole cluster.
 func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
-	m := Measured{sizes: map[string]cardinality{}, blank: map[string]bool{}}
+	m := Measured{sizes: map[string]cardinality{}, crossed: map[string]bool{}}
 	for i, s := range candidates[:min(len(candidates), len(sizes))] {
 		size := sizes[i]
 		c := cardinality{
@@ -50,7 +50,7 @@ func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
 			c.rate = float64(size.Samples) / float64(size.Series) / 60
 		}
 		id := identity(s.Kind, s.Grouping, s.Input)
-		m.sizes[id], m.blank[id] = c, s.Local != nil && size.Series > 0 && summary.Size{Distinct: size.Distinct}.Groups() == 0
+		m.sizes[id], m.crossed[id] = c, s.Local != nil && size.Undecided
 	}
 	return m
 }
@@ -106,6 +106,9 @@ const (
 
 // fewSources is how many sources a lean reservation allows for: those of a large service, not of the fleet.
 const fewSources = 250
+
+// scantShare divides a lean size into a scant one.
+const scantShare = 8
 
 // onFewSources scales an assumed size down to what assume gives for that many sources.
 func (t *Topology) onFewSources(c cardinality, perSource bool) cardinality {

@@ -21,6 +21,8 @@ type Size struct {
 	// KeyBytes is the mean length of a key, HistogramBytes that of an encoded native histogram, and
 	// HistogramBuckets its buckets, each on the contributor where it is largest.
 	KeyBytes, HistogramBytes, HistogramBuckets int64
+	// Undecided is set if any contributor left its newest pane to raw.
+	Undecided bool
 	// Distinct is an encoded HyperLogLog of the group keys.
 	Distinct []byte
 	// Cells and RollUp are encoded HyperLogLogs with an item for each byte of the cells of the merged panes
@@ -123,8 +125,8 @@ func (s Size) Merge(o Size) Size {
 		AgentSeries: max(s.AgentSeries, o.AgentSeries), AgentGroups: max(s.AgentGroups, o.AgentGroups),
 		ShardSeries: max(s.ShardSeries, o.ShardSeries), ShardGroups: max(s.ShardGroups, o.ShardGroups),
 		KeyBytes: max(s.KeyBytes, o.KeyBytes), HistogramBytes: max(s.HistogramBytes, o.HistogramBytes),
-		HistogramBuckets: max(s.HistogramBuckets, o.HistogramBuckets),
-		Distinct:         union(s.Distinct, o.Distinct), Cells: union(s.Cells, o.Cells), RollUp: union(s.RollUp, o.RollUp),
+		HistogramBuckets: max(s.HistogramBuckets, o.HistogramBuckets), Undecided: s.Undecided || o.Undecided,
+		Distinct: union(s.Distinct, o.Distinct), Cells: union(s.Cells, o.Cells), RollUp: union(s.RollUp, o.RollUp),
 		Times: slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Times, o.Times)))),
 	}
 }

@@ -40,6 +40,8 @@ type SummaryState struct {
 	Progress float64
 	// Bytes is the most that any holds.
 	Bytes int64
+	// Crossed is set if any says that its join crosses sources.
+	Crossed bool
 	// Problem is one that a holder reports. wire.OverBudget comes before any other.
 	Problem *wire.Error
 }
@@ -88,6 +90,7 @@ func Assess(p *plan.Plan, catalog *plan.Catalog, reports Reports) Assessment {
 			if state.Holders++; state.Holders == 1 || report.Progress < state.Progress {
 				state.Progress = report.Progress
 			}
+			state.Crossed = state.Crossed || report.Crossed
 			if state.Bytes = max(state.Bytes, report.Bytes); report.Problem != nil && !state.Outgrown() {
 				state.Problem = report.Problem
 			}
