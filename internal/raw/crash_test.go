@@ -105,9 +105,12 @@ func TestChild(t *testing.T) {
 	if dir == "" {
 		t.Skip("run by other tests")
 	}
-	fmt.Println(start(t, dir).url)
 	var limit syscall.Rlimit
 	require.NoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &limit))
+	if _, err := fmt.Sscan(os.Getenv("TERRACE_TEST_RAW_LIMIT"), &limit.Cur); err == nil {
+		require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_FSIZE, &limit))
+	}
+	fmt.Println(serve(t, dir).url)
 	for {
 		if _, err := fmt.Scanln(&limit.Cur); err != nil {
 			return
@@ -125,10 +128,18 @@ type child struct {
 	kill func()
 }
 
+// startChild returns once the child takes writes.
 func startChild(t *testing.T, dir string) child {
 	t.Helper()
+	c := spawnChild(t, dir)
+	dial(t, c.url)
+	return c
+}
+
+func spawnChild(t *testing.T, dir string, env ...string) child {
+	t.Helper()
 	process := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestChild$")
-	process.Env = append(os.Environ(), "TERRACE_TEST_RAW_DIR="+dir)
+	process.Env = append(append(os.Environ(), env...), "TERRACE_TEST_RAW_DIR="+dir)
 	process.Stderr = t.Output()
 	in, err := process.StdinPipe()
 	require.NoError(t, err)
@@ -139,7 +150,8 @@ func startChild(t *testing.T, dir string) child {
 	t.Cleanup(c.kill)
 	require.True(t, c.out.Scan())
 	c.url = c.out.Text()
-	c.Remote = dial(t, c.url)
+	c.Remote, err = rawstore.Dial(rawstore.Config{URL: c.url})
+	require.NoError(t, err)
 	return c
 }
 
@@ -210,7 +222,8 @@ func (c child) limitFiles(t *testing.T, bytes int64) {
 	require.True(t, c.out.Scan())
 }
 
-// A chunk file fails first here, and the TSDB cannot go on from that. The process ends, and loses nothing.
+// A chunk file fails first here, and the TSDB cannot go on from that. The write gets 503 and the process ends.
+// Its successor answers 503 while the disk stays full, and then takes writes, with nothing lost.
 func TestFailedChunkWrite(t *testing.T) {
 	t.Parallel()
 	dir, now, w := t.TempDir(), time.Now().UnixMilli(), newWriter(0)
@@ -220,9 +233,17 @@ func TestFailedChunkWrite(t *testing.T) {
 	for err == nil {
 		err = w.write(t, c, now)
 	}
-	require.ErrorContains(t, err, "cannot reach", "the process must not live on with the TSDB's locks held")
+	require.ErrorContains(t, err, "503")
+	require.False(t, c.out.Scan(), "the process must not live on with the TSDB's locks held")
 	c.kill()
-	c = startChild(t, dir)
+
+	c = spawnChild(t, dir, "TERRACE_TEST_RAW_LIMIT=20000")
+	for range 30 {
+		require.ErrorContains(t, w.write(t, c, now), "503")
+		time.Sleep(100 * time.Millisecond)
+	}
+	c.limitFiles(t, 1<<40)
+	dial(t, c.url)
 	for range 20 {
 		require.NoError(t, w.write(t, c, now))
 	}

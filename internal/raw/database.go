@@ -38,6 +38,8 @@ type database struct {
 	// doubtful is the newest out-of-order sample that the logs held. A crash may have taken
 	// the samples that made it so, and then the TSDB would take its time for a free one.
 	doubtful int64
+	// wrecked is set once the TSDB has panicked. Only a new process can open it again.
+	wrecked atomic.Bool
 	// late counts the samples added out of order since the last move to blocks.
 	late atomic.Int64
 	// lateWrites is shared by writers of out-of-order samples. moveLate holds it until admitLate is called.

@@ -25,6 +25,14 @@ type running struct {
 
 func start(t testing.TB, dir string) running {
 	t.Helper()
+	r := serve(t, dir)
+	r.Remote = dial(t, r.url)
+	return r
+}
+
+// serve is start without a client, and does not wait for the store.
+func serve(t testing.TB, dir string) running {
+	t.Helper()
 	n := &node.Node{Dir: dir, Public: http.NewServeMux(), Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Metrics: prometheus.NewRegistry()}
 	server := httptest.NewServer(n.Public)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -36,7 +44,6 @@ func start(t testing.TB, dir string) running {
 		require.NoError(t, <-done)
 	})}
 	t.Cleanup(r.stop)
-	r.Remote = dial(t, server.URL)
 	return r
 }
 

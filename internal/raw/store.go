@@ -28,7 +28,7 @@ const (
 	maxReserve = 256 << 20
 )
 
-var errStarting = errors.New("the raw store is reading its logs, or stopping: try again")
+var errStarting = errors.New("the raw store is reading its logs, waiting for disk space, or stopping: try again")
 
 // store is a directory, and the database that is open on it. A database whose logs have failed
 // is closed and opened again, which repairs them.
@@ -89,11 +89,11 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 	defer func() { err = errors.Join(err, s.families.save(), s.lock.Release()) }()
 	for ctx.Err() == nil {
 		var db *database
-		err := s.hasRoom(4)
+		err := s.proveRoom()
 		if err == nil {
 			db, err = s.openDatabase(ctx)
 		}
-		if errors.Is(err, syscall.ENOSPC) {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
 			s.log.Error("The raw store cannot start until its disk has room", "err", err)
 			started()
 			select {
@@ -112,7 +112,7 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 		started()
 		s.tend(ctx, db)
 		s.set(nil)
-		if ctx.Err() != nil && s.hasRoom(4) != nil {
+		if ctx.Err() != nil && (s.hasRoom(4) != nil || db.wrecked.Load()) {
 			break // Closing writes chunks that the next start would only delete.
 		}
 		if err := db.close(); err != nil {
@@ -143,7 +143,7 @@ func (s *store) tend(ctx context.Context, db *database) {
 		if err := s.families.save(); err != nil {
 			s.log.Warn("Cannot save metric metadata", "err", err)
 		}
-		if err := db.logs.failure(); err != nil {
+		if err := db.logs.failure(); err != nil && !db.wrecked.Load() && s.proveRoom() == nil {
 			s.log.Error("Opening the raw store again after a disk error", "err", err)
 			return
 		}
@@ -169,6 +169,23 @@ func (s *store) hasRoom(divisor uint64) error {
 			humanize.IBytes(free), humanize.IBytes(need), syscall.ENOSPC)
 	}
 	return err
+}
+
+// proveRoom is hasRoom for opening or closing the database, which panics if it cannot write a chunk.
+// It takes the space for a moment, because the count of free bytes leaves out quotas.
+func (s *store) proveRoom() error {
+	if err := s.hasRoom(4); err != nil {
+		return err
+	}
+	_, total, err := s.space()
+	if err != nil {
+		return err
+	}
+	probe, err := os.Create(filepath.Join(s.dir, "raw.probe"))
+	if err != nil {
+		return err
+	}
+	return errors.Join(fileutil.Preallocate(probe, int64(reserve(total)/4), true), probe.Close(), os.Remove(probe.Name()))
 }
 
 func (s *store) set(db *database) {

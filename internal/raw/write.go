@@ -131,8 +131,8 @@ type pending struct {
 	index int
 }
 
-func (w *write) apply(ctx context.Context) error {
-	defer crashOnPanic()
+func (w *write) apply(ctx context.Context) (err error) {
+	defer w.db.endOnPanic(&err)
 	var stripes []int
 	for _, s := range w.series {
 		if i := w.db.stripeOf(s.Labels); len(stripes) == 0 || stripes[len(stripes)-1] != i {
@@ -154,12 +154,15 @@ func (w *write) apply(ctx context.Context) error {
 	return w.addLate(ctx, late)
 }
 
-// crashOnPanic keeps net/http from recovering. The TSDB panics if it cannot write a chunk, with locks held.
-func crashOnPanic() {
+// endOnPanic refuses this write and all others, and ends the process once those answers have had time to leave.
+// The TSDB panics if it cannot write a chunk, with locks held, so it can be neither used nor closed.
+func (db *database) endOnPanic(err *error) {
 	if cause := recover(); cause != nil {
+		db.wrecked.Store(true)
+		db.logs.fail(fmt.Errorf("%v", cause))
+		*err = db.logs.failure()
 		stack := debug.Stack()
-		go func() { panic(fmt.Sprintf("%v\n\n%s", cause, stack)) }()
-		select {}
+		time.AfterFunc(time.Second, func() { panic(fmt.Sprintf("%v\n\n%s", cause, stack)) })
 	}
 }
 
