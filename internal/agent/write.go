@@ -56,11 +56,34 @@ func (a *Agent) Write(ctx context.Context, series []rawstore.Series) (refusals [
 	if a.opts.Foreign {
 		dropSignOfZero(r.series)
 	}
-	r.sources, r.newest = describe(a.sourceLabels, r.series)
+	unfit := a.unclaimable(r.series)
+	r.series = without(r.series, unfit)
+	if r.sources, r.newest = describe(a.sourceLabels, r.series); len(r.sources) == 0 {
+		return unfit, nil
+	}
 	if err := a.claim(ctx, r.sources, r.newest); err != nil {
 		return nil, err
 	}
-	return a.submit(ctx, r)
+	if refusals, err = a.submit(ctx, r); err != nil {
+		return nil, err
+	}
+	return append(refusals, unfit...), nil
+}
+
+// unclaimable refuses the series whose source no controller would enrol. No retry could mend those,
+// and they would fail the claims that shared a call with theirs.
+func (a *Agent) unclaimable(series []rawstore.Series) (refusals []rawstore.Refusal) {
+	for i, s := range series {
+		if s.Labels.ByteSize() < plan.MaxSourceBytes || isEmpty(s) {
+			continue // A source is shorter than the labels that hold it.
+		}
+		if source, _ := a.sourceLabels.Of(s.Labels); len(source) > plan.MaxSourceBytes {
+			name, _ := source.Label()
+			cause := fmt.Sprintf("the label %s names its source, and may have at most %d bytes; shorten it", name, plan.MaxSourceBytes)
+			refusals = append(refusals, rawstore.Refusal{Series: i, Times: rawstore.Times(s.Samples), Cause: cause})
+		}
+	}
+	return refusals
 }
 
 // writeScraped is Write for the agent's own scrapes. Every host may have a target called localhost:9100,

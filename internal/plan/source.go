@@ -10,6 +10,9 @@ import (
 // Every series has exactly one, and a summary counts each source once.
 type Source string
 
+// MaxSourceBytes bounds a source.
+const MaxSourceBytes = 16 << 10
+
 // Label splits s into the label that names it and that label's value.
 func (s Source) Label() (name, value string) {
 	name, value, _ = strings.Cut(string(s), "=")

@@ -3,12 +3,14 @@ package cluster
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 )
 
@@ -53,4 +55,59 @@ func TestWrites(t *testing.T) {
 	require.NoError(t, c.Wipe(c.Context(), c.Agents[0].ID))
 	require.Len(t, c.Stored("after_outage"), 1)
 	require.Len(t, c.Stored("good"), 99)
+}
+
+func TestSourcesOfEveryKind(t *testing.T) {
+	t.Parallel()
+	const query = `sum by (host, instance, "näme.x") (rate(c[5m]))`
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate, query)}, Agents: 2}), pastMinute()
+	steady := func(labels ...string) prompb.TimeSeries {
+		return Steady(at.Add(-10*time.Minute), at, append([]string{"__name__", "c"}, labels...)...)
+	}
+	sent := []prompb.TimeSeries{
+		steady("instance", "a"), steady("host", "a"), steady("host", "a", "instance", "a"), steady("host", "a.b"), steady("host", "a|b"),
+		steady("host", "host=a"), steady("host", "日本\n\"x\\\x00"), steady("host", "\uFFFD"), steady("host", "agent-1", "instance", "x"),
+		steady("host", "b", "näme.x", "🚚"), steady("host", " "), steady("host", strings.Repeat("long", 5000)),
+	}
+	c.Write(0, sent[:len(sent)-1]...)
+	// A source too long to enrol is bad data, and costs no other series.
+	status, text := c.Send(0, sent[len(sent)-1], steady("host", "beside"))
+	require.Equal(t, http.StatusBadRequest, status, text)
+	require.Contains(t, text, "longlong")
+	sent[len(sent)-1] = steady("host", "beside")
+
+	// A series with no source gets the agent's id. An empty label is no label.
+	c.Write(1, steady(), steady("host", "", "instance", "b"))
+	sent = append(sent, steady("host", "agent-1"), steady("instance", "b"))
+
+	// One series is dealt to both agents, and then each is sent a value that the other's contradicts.
+	dealt := steady("host", "dealt")
+	for i, sample := range dealt.Samples {
+		c.Write(i%2, prompb.TimeSeries{Labels: dealt.Labels, Samples: []prompb.Sample{sample}})
+	}
+	for agent := range 2 {
+		c.Write(agent, dealt)
+		wrong := prompb.Sample{Timestamp: dealt.Samples[len(dealt.Samples)-1-agent].Timestamp, Value: 1}
+		status, text := c.Send(1-agent, prompb.TimeSeries{Labels: dealt.Labels, Samples: []prompb.Sample{wrong}})
+		require.Equal(t, http.StatusBadRequest, status)
+		require.Contains(t, text, "dealt")
+	}
+	sent = append(sent, dealt)
+
+	oracle := newOracle(sent)
+	compare := func() {
+		c.Wait()
+		for _, source := range []string{"summary", "raw"} {
+			r := load.Range(query, at, 10*time.Minute, 15*time.Second)
+			r.Source = source
+			require.NoError(t, oracle.judge(t.Context(), r, c.Ask(r), false), source)
+		}
+	}
+	compare()
+	// Stand-ins select the same sources from the raw store.
+	c.Pause(c.Agents[0].ID)
+	c.Pause(c.Agents[1].ID)
+	_, err := c.Terrace("plan", "install", QueryFile(t, query))
+	require.NoError(t, err)
+	compare()
 }

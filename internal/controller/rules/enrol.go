@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// MaxNameBytes bounds an id, a region and an address. MaxSourceBytes bounds a source.
-	MaxNameBytes   = 512
-	MaxSourceBytes = 16 << 10
+	// MaxNameBytes bounds an id, a region and an address.
+	MaxNameBytes = 512
 
 	// A region gets minShards, or two for each aggregator, so that a failed one's load can spread.
 	minShards = 4
@@ -31,8 +30,8 @@ func CheckEnrol(r control.EnrolRequest) error {
 		return wire.Errorf(wire.Invalid, "an agent's id, region and address may each have at most %d bytes", MaxNameBytes)
 	}
 	for _, s := range r.Claim {
-		if name, value := s.Label(); name == "" || value == "" || len(s) > MaxSourceBytes {
-			return wire.Errorf(wire.Invalid, "source %.80q must be label=value, in at most %d bytes", s, MaxSourceBytes)
+		if name, value := s.Label(); name == "" || value == "" || len(s) > plan.MaxSourceBytes {
+			return wire.Errorf(wire.Invalid, "source %.80q must be label=value, in at most %d bytes", s, plan.MaxSourceBytes)
 		}
 	}
 	return nil

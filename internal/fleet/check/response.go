@@ -33,6 +33,7 @@ type Terrace struct {
 	EvaluatedAt   *float64 `json:"evaluated_at"`
 	AsOf          *float64 `json:"as_of"`
 	SourcesBehind int      `json:"sources_behind"`
+	Reason        string   `json:"reason,omitempty"`
 }
 
 type bound struct {
