@@ -82,7 +82,7 @@ func requireSound(t testing.TB, r *Report, topology Topology, running *plan.Plan
 }
 
 func TestPlans(t *testing.T) {
-	const daily = " every 15s and 20s for 1d20m"
+	const daily = " every 15s and 20s for 1d1h"
 	exact, loose := 0.0, 0.05
 	for name, c := range map[string]struct {
 		queries []plan.Query
@@ -103,7 +103,7 @@ func TestPlans(t *testing.T) {
 		},
 		"a short offset reads earlier panes, and a long one has its own": {
 			queries: exprs(`sum(x) / sum(x offset 1h)`, `sum(x offset 1w)`),
-			want:    []string{"sum(x) every 15s and 20s for 1d1h20m", "sum(x offset 1w)" + daily, "summary summary"},
+			want:    []string{"sum(x) every 15s and 20s for 1d2h", "sum(x offset 1w)" + daily, "summary summary"},
 		},
 		"the largest k serves all": {
 			queries: exprs(`topk(3, x)`, `topk(10, x)`),
@@ -121,14 +121,14 @@ func TestPlans(t *testing.T) {
 		},
 		"a pooled window refines the grid": {
 			queries: exprs(`quantile_over_time_by(0.9, x[75s])`, `quantile_over_time_by(0.9, y[61s])`),
-			want:    []string{"pooled(x) every 5s for 1d21m15s, scale 6 on the agents", "summary raw"},
+			want:    []string{"pooled(x) every 5s for 1d1h1m15s, scale 6 on the agents", "summary raw"},
 		},
 		"the grid is the union of the steps": {
 			queries: []plan.Query{
 				{Forms: []plan.Form{{Expr: `sum(x)`, Steps: pane.Grid{minute}, History: 6 * hour}}},
 				{Forms: []plan.Form{{Expr: `sum(x)`, Steps: pane.Grid{30 * second, 20 * second}, History: hour}}},
 			},
-			want: []string{"sum(x) every 20s and 30s for 6h20m", "summary summary"},
+			want: []string{"sum(x) every 20s and 30s for 6h30m", "summary summary"},
 		},
 		"filters are kept, beside the roll-up": {
 			queries: []plan.Query{{Expr: `sum by (a) (x)`, Filters: []string{"b", "host"}}},
