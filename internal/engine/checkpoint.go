@@ -23,6 +23,8 @@ type Checkpoint struct {
 	AsOf    int64
 	Cursors map[int]pull.Cursor
 	Fresh   []Held
+	// Written is the newest sample time behind the cursors, whose pane a wait must still see.
+	Written int64
 }
 
 // Held is the fresh panes of one summary.
@@ -40,7 +42,7 @@ func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
 	if err != nil || c.clock.now().Sub(time.UnixMilli(saved.AsOf)) > checkpointLife {
 		return
 	}
-	c.begun, c.restored = true, map[pane.Key]pane.Spans{}
+	c.begun, c.written, c.restored = true, saved.Written, map[pane.Key]pane.Spans{}
 	for id, cursor := range saved.Cursors {
 		c.shards[id] = &shard{cursor: cursor, cache: c.pool.NewCache()}
 	}
@@ -66,7 +68,7 @@ func (c *collector) keepSaving(ctx context.Context, keeper statefile.Keeper[Chec
 // pane at least as fresh as the checkpoint says.
 func (c *collector) save(keeper statefile.Keeper[Checkpoint]) error {
 	c.mu.RLock()
-	checkpoint := Checkpoint{AsOf: c.asOf, Cursors: map[int]pull.Cursor{}}
+	checkpoint := Checkpoint{AsOf: c.asOf, Written: c.written, Cursors: map[int]pull.Cursor{}}
 	for id, s := range c.shards {
 		checkpoint.Cursors[id] = s.cursor
 	}
