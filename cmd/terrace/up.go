@@ -83,10 +83,7 @@ func (c upCommand) Run(ctx context.Context) error {
 		if err := c.open(ctx, cluster, endpoints.Query[0], queries); err != nil {
 			return err
 		}
-		if err := cluster.Announce(c.endpointsFile(), endpoints.RawQuery); err != nil {
-			return err
-		}
-		return c.serve(ctx, endpoints, c.endpointsFile())
+		return c.serve(ctx, cluster, endpoints)
 	})
 }
 
@@ -157,14 +154,18 @@ func (c upCommand) open(ctx context.Context, cluster *launch.Cluster, engine str
 	return nil
 }
 
-// serve says where the cluster is, and runs until ctx ends.
-func (c upCommand) serve(ctx context.Context, endpoints launch.Endpoints, endpointsFile string) error {
-	engine := endpoints.Query[0]
+// serve says where the cluster is, and runs until ctx ends. The endpoints file comes after the demo's history,
+// so that whoever reads it and runs terrace wait finds all of that.
+func (c upCommand) serve(ctx context.Context, cluster *launch.Cluster, endpoints launch.Endpoints) error {
+	engine, endpointsFile := endpoints.Query[0], c.endpointsFile()
 	announce := func() {
 		fmt.Printf("Terrace is up. Ctrl-C stops it.\n  Prometheus API and console  %s\n  Remote Write                %s\n  All addresses               %s\n",
 			engine, endpoints.Agents[0].Write, endpointsFile)
 	}
 	if !c.Demo {
+		if err := cluster.Announce(endpointsFile, endpoints.RawQuery); err != nil {
+			return err
+		}
 		announce()
 		<-ctx.Done()
 		return nil
@@ -174,7 +175,7 @@ func (c upCommand) serve(ctx context.Context, endpoints launch.Endpoints, endpoi
 	for _, agent := range endpoints.Agents {
 		urls = append(urls, agent.Write)
 	}
-	return fleet.Demo(ctx, urls, demoSeed, time.Hour, func() {
+	return fleet.Demo(ctx, urls, demoSeed, time.Hour, func() error {
 		go func() {
 			progress("Building summaries.")
 			if _, err := (admin.Client{URL: engine}).Wait(ctx, startTimeout); err != nil {
@@ -184,6 +185,7 @@ func (c upCommand) serve(ctx context.Context, endpoints launch.Endpoints, endpoi
 			announce()
 			fmt.Printf("Try:\n  curl %s/api/v1/query --data-urlencode 'query=%s'\n", engine, fleet.ExampleQuery)
 		}()
+		return cluster.Announce(endpointsFile, endpoints.RawQuery)
 	})
 }
 

@@ -10,7 +10,7 @@ const demoHosts = 8
 
 // Demo loads history for a small fleet, calls ready, and then writes live until ctx ends.
 // On a cluster that it has fed before with the same seed, it sends the same samples again, which is harmless.
-func Demo(ctx context.Context, writeURLs []string, seed uint64, history time.Duration, ready func()) error {
+func Demo(ctx context.Context, writeURLs []string, seed uint64, history time.Duration, ready func() error) error {
 	model := DefaultModel()
 	model.Seed, model.Late = seed, 0
 	now := time.Now()
@@ -25,6 +25,8 @@ func Demo(ctx context.Context, writeURLs []string, seed uint64, history time.Dur
 	} else if err != nil {
 		return err
 	}
-	ready()
+	if err := ready(); err != nil {
+		return err
+	}
 	return w.Live(ctx)
 }

@@ -63,10 +63,6 @@ func TestDemoAnswersItsExampleAndResumes(t *testing.T) {
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 2, Args: []string{"--demo"}})
 	for resumed := range 2 {
-		// The endpoints file comes before the history, which loads oldest first.
-		for ctx := c.Context(); len(c.Ask(load.Instant("up", time.Now())).Data.Result) == 0; time.Sleep(100 * time.Millisecond) {
-			require.NoError(t, ctx.Err())
-		}
 		c.Wait()
 		r := load.Instant(fleet.ExampleQuery, time.Now().Add(-30*time.Minute))
 		r.Source = "summary"
