@@ -63,7 +63,7 @@ func (p *plans) prepare(request pull.PrepareRequest) error {
 	if !request.DryRun {
 		p.generations = next
 		for _, g := range next { // memos live in what is not reserved
-			g.evaluator.SetMemoBytes((p.budget - reservedBy(next)) / int64(len(next)))
+			g.evaluator.SetMemoBytes(min(evaluate.MemoBytes, (p.budget-reservedBy(next))/int64(len(next))))
 		}
 	}
 	return nil

@@ -73,7 +73,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawstore.Store, cfg Confi
 		follower: follower,
 		agents:   wire.NewWatcher(n.Transport),
 		router:   pull.NewRouter(n.Transport, follower.Catalog),
-		standIns: newStandIns(raw, n.Metrics),
+		standIns: newStandIns(raw, budget/16, n.Metrics),
 		clock:    clock,
 		log:      n.Log,
 		recent:   pull.NewPool(budget/4, pull.Recent),
@@ -105,7 +105,7 @@ func (a *Aggregator) Run(ctx context.Context) {
 		if err := a.follower.FetchRosters(ctx, stale); err != nil {
 			a.log.Debug("cannot fetch rosters ahead", "err", err)
 		}
-		a.standIns.keep(state.Plans)
+		a.standIns.keep(state.Plans, a.clock())
 		a.dropIdle()
 	})
 }

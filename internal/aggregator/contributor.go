@@ -72,7 +72,7 @@ func (s *shard) evaluate(ctx context.Context, c *contributor, p *plan.Plan, want
 		}
 	}
 	if len(rest) > 0 {
-		for i, result := range s.halving(ctx, p, rest, s.standIns.panes(c.sourceNames())) {
+		for i, result := range s.halving(ctx, p, rest, s.standIns.panes(c.sourceNames(), &c.editions)) {
 			results[at[i]] = result
 		}
 	}

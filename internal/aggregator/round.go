@@ -74,7 +74,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 	}
 	for i, c := range next.contributors {
 		c.quiet, c.behind, c.progressKnown = len(news[i].changed) == 0, news[i].behind, true
-		c.cache.Invalidate(news[i].changed)
+		c.invalidate(news[i].changed)
 	}
 	s.cache.Invalidate(pane.Set(changed...))
 	return nil

@@ -119,7 +119,7 @@ func (s *shard) advance(ctx context.Context, floor pull.Cursor) error {
 			w.jump(position)
 			for _, c := range s.view.contributors {
 				if slices.Contains(c.writers, w) {
-					c.cache.Clear()
+					c.clear()
 				}
 			}
 			s.cache.Clear()

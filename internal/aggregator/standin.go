@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/samples"
 	"github.com/pellucid-freight/terrace/internal/summary"
 )
 
@@ -31,14 +32,17 @@ type standIns struct {
 	raw                   rawstore.Store
 	light, heavy, markers *semaphore.Weighted
 	runs                  prometheus.Counter
+	// memoBytes caps what each generation's evaluator keeps of long windows.
+	memoBytes int64
 
 	mu         sync.Mutex
 	evaluators map[uint64]*evaluate.Evaluator
 }
 
-func newStandIns(raw rawstore.Store, metrics prometheus.Registerer) *standIns {
+func newStandIns(raw rawstore.Store, memoBytes int64, metrics prometheus.Registerer) *standIns {
 	s := &standIns{
 		raw:        raw,
+		memoBytes:  memoBytes,
 		light:      semaphore.NewWeighted(lightAtOnce),
 		heavy:      semaphore.NewWeighted(heavyAtOnce),
 		markers:    semaphore.NewWeighted(markersAtOnce),
@@ -85,7 +89,7 @@ func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources
 }
 
 // panes returns a pull.Fetch for some sources. It needs no floor: the raw store has the samples of every marker.
-func (s *standIns) panes(sources []plan.Source) pull.Fetch {
+func (s *standIns) panes(sources []plan.Source, editions *samples.Editions) pull.Fetch {
 	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
 		queue := s.light
 		if !pull.Live(wants) || slices.ContainsFunc(wants, func(w pull.Want) bool { return pull.ClassOf(p.Summary(w.Key)) > pull.Hours }) {
@@ -97,7 +101,7 @@ func (s *standIns) panes(sources []plan.Source) pull.Fetch {
 				return nil, err
 			}
 			s.runs.Inc()
-			return evaluator.Panes(ctx, s.raw, sources, wants), nil
+			return evaluator.Panes(ctx, evaluate.Followed{Queryable: s.raw, Edition: editions.Current()}, sources, wants), nil
 		})
 		if err != nil {
 			return pull.Failed(wants, fmt.Errorf("standing in for %s: %w", sources[0], err))
@@ -118,16 +122,20 @@ func (s *standIns) evaluator(p *plan.Plan) (e *evaluate.Evaluator, err error) {
 	if e = s.evaluators[p.Generation]; e == nil {
 		if e, err = evaluate.Prepare(p); err == nil {
 			e.SetCalls(lightAtOnce+heavyAtOnce, heavyAtOnce)
+			e.SetMemoBytes(s.memoBytes)
 			s.evaluators[p.Generation] = e
 		}
 	}
 	return e, err
 }
 
-// keep frees the evaluators of all other plans.
-func (s *standIns) keep(plans map[uint64]*plan.Plan) {
+// keep frees the evaluators of all other plans, and the memos of stand-ins that have ended.
+func (s *standIns) keep(plans map[uint64]*plan.Plan, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for _, e := range s.evaluators {
+		e.Forget(now.UnixMilli())
+	}
 	maps.DeleteFunc(s.evaluators, func(generation uint64, _ *evaluate.Evaluator) bool { return plans[generation] == nil })
 }
 

@@ -1,12 +1,14 @@
 package aggregator
 
 import (
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/samples"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -46,7 +48,9 @@ type contributor struct {
 	// writers are all who have ever claimed one of the sources.
 	writers []*writer
 	sources []pull.Owned
-	cache   *pull.Cache
+	// cache and editions learn of every change together. The stand-in's memos go by editions.
+	cache    *pull.Cache
+	editions samples.Editions
 
 	// quiet means that the last round found no writes.
 	quiet bool
@@ -92,6 +96,20 @@ func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
 		}
 	}
 	return v
+}
+
+// invalidate forgets all that depends on samples in changed.
+func (c *contributor) invalidate(changed pane.Spans) {
+	if len(changed) > 0 {
+		c.editions.Touch(changed.Hull())
+	}
+	c.cache.Invalidate(changed)
+}
+
+// clear forgets all that depends on any sample.
+func (c *contributor) clear() {
+	c.editions.Touch(pane.Span{From: math.MinInt64, To: math.MaxInt64})
+	c.cache.Clear()
 }
 
 func contributorName(e plan.Enrolment) string {

@@ -1,7 +1,6 @@
 package evaluate_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,12 +8,12 @@ import (
 	"math"
 	"path/filepath"
 	"runtime"
-	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
@@ -172,6 +171,13 @@ func BenchmarkAgent(b *testing.B) {
 		}
 	})
 	// The host keeps writing, and each grid time is asked for in three calls, as an engine's lanes do.
+	lanes := func(at int64) (lanes [pull.Parted][]pull.Want) {
+		for _, w := range all(at, at) {
+			class := pull.ClassOf(p.Summary(w.Key))
+			lanes[class] = append(lanes[class], w)
+		}
+		return lanes
+	}
 	at, next := int64(now), host.Scrape(now)+1
 	for _, memoBytes := range []int64{0, evaluate.MemoBytes} {
 		b.Run(fmt.Sprintf("half-hour-live/memo-%d", memoBytes), func(b *testing.B) {
@@ -186,19 +192,40 @@ func BenchmarkAgent(b *testing.B) {
 					if at%(5*minute) == 0 {
 						require.NoError(b, store.Sync(nil))
 					}
-					lanes := map[pull.Class][]pull.Want{}
-					for _, w := range all(at, at) {
-						class := pull.ClassOf(p.Summary(w.Key))
-						lanes[class] = append(lanes[class], w)
-					}
 					began := time.Now()
-					for class, wants := range lanes {
-						pprof.Do(b.Context(), pprof.Labels("class", fmt.Sprint(class)), func(context.Context) { ask(b, wants) })
+					for _, wants := range lanes(at) {
+						ask(b, wants)
 					}
 					evaluating += time.Since(began)
 				}
 			}
 			b.ReportMetric(evaluating.Seconds()*1e3/float64(panes), "ms/pane")
+			b.ReportMetric(float64(e.Bytes())/1024, "KiB-kept")
+		})
+	}
+	// A stand-in is asked for one pane after the other. It reads the store as it would the raw store.
+	for _, memoBytes := range []int64{0, evaluate.MemoBytes} {
+		b.Run(fmt.Sprintf("stand-in/memo-%d", memoBytes), func(b *testing.B) {
+			e.SetMemoBytes(memoBytes)
+			var reads, read, panes float64
+			raw := spy{store, func(hints *storage.SelectHints) error {
+				reads, read = reads+1, read+float64(min(hints.End, at)-hints.Start)/minute
+				return nil
+			}}
+			for b.Loop() {
+				followed := evaluate.Followed{Queryable: raw, Edition: new(samples.Editions).Current()}
+				for at = now - 24*minute; at < now; panes++ {
+					at = pane.DefaultGrid().Next(at)
+					for _, wants := range lanes(at) {
+						for _, result := range e.Panes(b.Context(), followed, sources, wants) {
+							require.Nil(b, result.Err)
+						}
+					}
+				}
+			}
+			b.ReportMetric(b.Elapsed().Seconds()*1e3/panes, "ms/pane")
+			b.ReportMetric(reads/panes, "reads/pane")
+			b.ReportMetric(read/panes, "minutes-read/pane")
 			b.ReportMetric(float64(e.Bytes())/1024, "KiB-kept")
 		})
 	}

@@ -152,18 +152,20 @@ func (c *call) read(ctx context.Context, q storage.Queryable) (err error) {
 	for _, t := range c.tasks {
 		span = hull(span, t.span)
 	}
-	querier, err := q.Querier(span.From, span.To)
+	followed, isFollowed := q.(Followed)
+	querier, err := q.Querier(span.From-memoBehind, span.To+memoAhead) // a memo looks further than the wants
 	if err != nil {
 		return fmt.Errorf("reading samples: %w", err)
 	}
 	defer func() { err = errors.Join(err, querier.Close()) }()
-	if snapshot, local := querier.(*samples.Snapshot); local && !c.forgetful {
-		view := snapshot.Unbounded() // a memo looks further than the wants
-		c.recall(ctx, view)
-		c.scan(ctx, view)
-	} else {
-		c.scan(ctx, querier)
+	switch snapshot, local := querier.(*samples.Snapshot); {
+	case c.forgetful:
+	case local:
+		c.recall(ctx, querier, snapshot.Edition(), localWindow)
+	case isFollowed:
+		c.recall(ctx, querier, followed.Edition, remoteWindow)
 	}
+	c.scan(ctx, querier)
 	return nil
 }
 

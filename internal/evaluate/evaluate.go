@@ -26,8 +26,8 @@ import (
 // maxTime keeps arithmetic on times from overflowing. It is in the year 2248.
 const maxTime = 1 << 43
 
-// Evaluator evaluates the summaries of one plan. Between calls it keeps only memos and rounds, and only
-// of a samples.Store, whose editions tell when they no longer hold. It is safe for concurrent use.
+// Evaluator evaluates the summaries of one plan. Between calls it keeps only memos and rounds, and only of
+// a samples.Store or a Followed, whose editions tell when they no longer hold. It is safe for concurrent use.
 type Evaluator struct {
 	plan   *plan.Plan
 	inputs []*input

@@ -14,12 +14,12 @@ import (
 )
 
 const (
-	// memoWindow is the longest window that is as quick to read from the store.
-	memoWindow = 3_600_000
+	// A window needs no memo up to localWindow on an agent's own store, and up to remoteWindow on another.
+	localWindow, remoteWindow = 3_600_000, memoBehind + memoAhead
 	// A memo serves the panes from memoBehind before the one that it is made for, to memoAhead after.
 	// Samples may be as late as memoBehind without spoiling it.
 	memoBehind, memoAhead = 3 * 60_000, 12 * 60_000
-	// MemoBytes is the most that an evaluator's memos hold together.
+	// MemoBytes is the most that one memo holds, and the default for all that an evaluator keeps between calls.
 	MemoBytes = 4 << 20
 	// slotBytes is what a slot costs besides its name and its memo.
 	slotBytes = 512
@@ -162,7 +162,14 @@ func (m *memos) free(doomed func(*slot) bool) {
 	})
 }
 
-// SetMemoBytes lowers or restores the cap on what the evaluator keeps between calls. It may be called at any time.
+// Forget frees the memos that nobody has asked for lately. Now is about the time of the newest pane.
+func (e *Evaluator) Forget(now int64) {
+	e.memos.mu.Lock()
+	defer e.memos.mu.Unlock()
+	e.memos.sweep(now)
+}
+
+// SetMemoBytes sets the cap on what the evaluator keeps between calls. It may be called at any time.
 func (e *Evaluator) SetMemoBytes(bytes int64) {
 	e.rounds.mu.Lock()
 	e.freeRounds(math.MaxInt64)
@@ -170,7 +177,7 @@ func (e *Evaluator) SetMemoBytes(bytes int64) {
 	m := &e.memos
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.limit.Store(min(bytes, MemoBytes)); m.used.Load() > bytes {
+	if m.limit.Store(bytes); m.used.Load() > bytes {
 		m.free(func(*slot) bool { return true })
 	}
 }

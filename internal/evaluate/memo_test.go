@@ -9,8 +9,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/evaluate"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
@@ -77,10 +79,17 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 			r, e := rand.New(rand.NewPCG(seed, 2)), prepare(t, summaries...)
 			all, now := churn(r), int64(start+3*hour+30*minute)
 			store := openStore(t, part(all, 0, now)...)
+			// A stand-in reads the same samples through a plain querier, and is told of changes.
+			standIn, editions := prepare(t, summaries...), new(samples.Editions)
+			plain := spy{store, func(*storage.SelectHints) error { return nil }}
+			add := func(batch ...rawstore.Series) {
+				require.NoError(t, store.Add(batch))
+				editions.Touch(rawstore.Hull(batch))
+			}
 			var remembered int
 			for range 50 {
 				next := now + r.Int64N(100_000)
-				require.NoError(t, store.Add(part(all, now+1, next)))
+				add(part(all, now+1, next)...)
 				now = next
 				odd := rawstore.Series{Labels: all[r.IntN(len(all))].Labels, Samples: []rawstore.Sample{{T: now - r.Int64N(4*minute), F: 3}}}
 				switch r.IntN(40) {
@@ -88,12 +97,13 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 					odd.Samples[0].T -= r.Int64N(3 * hour)
 					fallthrough
 				case 1, 2, 3:
-					require.NoError(t, store.Add([]rawstore.Series{odd}))
+					add(odd)
 				case 4:
 					odd.Samples[0].F = math.Inf(1)
-					require.NoError(t, store.Add([]rawstore.Series{odd}))
+					add(odd)
 				case 5:
 					require.NoError(t, store.Trim(now-2*hour))
+					editions.Touch(pane.Span{To: now - 2*hour})
 				case 6, 7, 8, 9:
 					require.NoError(t, store.Sync(nil))
 				}
@@ -102,6 +112,7 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 				for _, s := range summaries {
 					wants = append(wants, pull.Want{Key: s.Key, Span: span})
 				}
+				stoodIn := standIn.Panes(t.Context(), evaluate.Followed{Queryable: plain, Edition: editions.Current()}, hostA, wants)
 				cut := r.IntN(len(wants))
 				for i, result := range append(e.Panes(t.Context(), store, hostA, wants[:cut]), e.Panes(t.Context(), store, hostA, wants[cut:])...) {
 					if r.IntN(3) > 0 {
@@ -109,8 +120,9 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 					}
 					want := askPrometheus(t, store, queries[i].promQL, summaries[i].Grid.Times(span))
 					compare(t, queries[i].promQL, want, read(t, summaries[i], result), queries[i].rounded)
+					compare(t, queries[i].promQL+" on a stand-in", want, read(t, summaries[i], stoodIn[i]), queries[i].rounded)
 				}
-				if e.Bytes() > 30<<10 {
+				if min(e.Bytes(), standIn.Bytes()) > 30<<10 {
 					remembered++
 				}
 			}
@@ -229,4 +241,23 @@ func TestASeriesOfTooManyHistogramsIsRefused(t *testing.T) {
 	require.NoError(t, store.Sync(nil))
 	require.Equal(t, wire.OverBudget, codeOf(e.Panes(t.Context(), store, hostA, []pull.Want{want(long, hour, hour)})[0]))
 	require.Empty(t, codeOf(e.Panes(t.Context(), store, hostA, []pull.Want{want(short, hour, hour)})[0]))
+}
+
+func TestAStandInReadsALongWindowOnceForManyPanes(t *testing.T) {
+	s := &plan.Summary{Kind: plan.Sum, Input: "rate(x[3h])"}
+	e, editions, long := prepare(t, s), new(samples.Editions), 0
+	raw := spy{memoryOf(t, pods(3, 4*hour)...), func(hints *storage.SelectHints) error {
+		if hints.End-hints.Start > 15*minute {
+			long++
+		}
+		return nil
+	}}
+	for at := int64(3 * hour); at < 3*hour+10*minute; at += 15_000 {
+		editions.Touch(pane.Span{From: start + at, To: start + at})
+		result := e.Panes(t.Context(), evaluate.Followed{Queryable: raw, Edition: editions.Current()}, hostA, []pull.Want{want(s, at, at)})[0]
+		require.InDelta(t, 3, read(t, s, result).Values[0][0], 1e-9)
+	}
+	require.Equal(t, 2, long)
+	e.Forget(start + 4*hour)
+	require.Zero(t, e.Bytes())
 }

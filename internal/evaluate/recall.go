@@ -6,11 +6,19 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/samples"
 )
+
+// Followed is a store whose changes the caller follows, so that Panes can keep memos of it.
+// A read must see all that Edition has. It may see more, if that is touched in a later edition.
+type Followed struct {
+	storage.Queryable
+	Edition samples.Edition
+}
 
 // recall is a task's use of a memo. The task then scans only the memo's fresh times.
 type recall struct {
@@ -31,31 +39,31 @@ type recording struct {
 	room     int64
 }
 
-// suitsMemo reports whether a task has a long window, a few times, and series that add up in any order.
-func (t *task) suitsMemo() bool {
-	return t.pipeline.coreNeed() != samples.NeedSamples && t.window > memoWindow && !t.watch && t.panes().To-t.panes().From <= memoAhead/2 &&
+// suitsMemo reports whether a task has a longer window, a few times, and series that add up in any order.
+func (t *task) suitsMemo(window int64) bool {
+	return t.pipeline.coreNeed() != samples.NeedSamples && t.window > window && !t.watch && t.panes().To-t.panes().From <= memoAhead/2 &&
 		!slices.ContainsFunc(t.feeds, func(f *feed) bool { return f.job.input.rest != "" })
 }
 
 func (t *task) panes() pane.Span { return pane.Span{From: t.times[0], To: t.times[len(t.times)-1]} }
 
 // recall gives a memo to each task that has one, or is due one.
-func (c *call) recall(ctx context.Context, snapshot *samples.Snapshot) {
+func (c *call) recall(ctx context.Context, querier storage.Querier, edition samples.Edition, window int64) {
 	var due []*task
 	for _, t := range c.tasks {
-		if t.suitsMemo() {
+		if t.suitsMemo(window) {
 			name := nameOf(t, c.sources)
-			if m, worthMaking := c.memos.find(name, snapshot.Edition(), t.panes()); m != nil {
+			if m, worthMaking := c.memos.find(name, edition, t.panes()); m != nil {
 				t.use(name, m)
 			} else if worthMaking {
 				due = append(due, t)
 			}
 		}
 	}
-	for i, m := range c.record(ctx, snapshot, due) {
+	for i, m := range c.record(ctx, querier, due) {
 		name := nameOf(due[i], c.sources)
 		if ctx.Err() == nil {
-			c.memos.keep(name, snapshot.Edition(), m)
+			c.memos.keep(name, edition, m)
 		}
 		if m != nil {
 			due[i].use(name, m)
@@ -70,7 +78,7 @@ func (t *task) use(name string, m *memo) {
 }
 
 // record makes a memo for each task in one reading of the store. It gives nil for one that fails or is too large.
-func (c *call) record(ctx context.Context, snapshot *samples.Snapshot, tasks []*task) []*memo {
+func (c *call) record(ctx context.Context, querier storage.Querier, tasks []*task) []*memo {
 	if len(tasks) == 0 {
 		return nil
 	}
@@ -81,7 +89,7 @@ func (c *call) record(ctx context.Context, snapshot *samples.Snapshot, tasks []*
 	for i, t := range tasks {
 		recorders[i] = maker.addRecorder(t)
 	}
-	maker.scan(ctx, snapshot)
+	maker.scan(ctx, querier)
 	for _, j := range maker.jobs {
 		maker.finish(ctx, j)
 	}
@@ -116,7 +124,7 @@ func (c *call) addRecorder(t *task) *task {
 	recorder.recording = &recording{
 		memo:     memo{panes: recorder.panes(), past: pane.Span{From: span.From, To: core.To}, fresh: pane.Span{From: core.To + 1, To: span.To}},
 		excerpts: samples.ExcerptWriter{Edge: pane.Span{From: span.From, To: core.From - 1}, Core: core, Need: t.pipeline.coreNeed()},
-		room:     c.memos.limit.Load(),
+		room:     min(c.memos.limit.Load(), MemoBytes),
 	}
 	return recorder
 }

@@ -7,26 +7,27 @@ import (
 )
 
 // keptEditions is how many editions back a store knows what changed.
-const keptEditions = 256
+const keptEditions = 64
 
-// Edition names the contents of one open store at some moment. The zero value is of no store.
+// Edition names the contents of one store at some moment. The zero value is of no store.
 type Edition struct {
-	of     *editions
+	of     *Editions
 	number uint64
 }
 
-// editions records the times that writes and trims have touched. All that come between two snapshots
-// make one edition, so a busy sender does not push the older ones out.
-type editions struct {
+// Editions records the times that writes and trims have touched. All that come between two calls of Current
+// make one edition, so a busy sender does not push the older ones out. The zero value is ready for use.
+type Editions struct {
 	mu sync.Mutex
 	// touched[n%keptEditions] holds the times at which edition n differs from the one before.
 	touched [keptEditions]pane.Span
 	newest  uint64
-	// unseen is set while no snapshot has the newest edition.
+	// unseen is set while nobody has the newest edition.
 	unseen bool
 }
 
-func (e *editions) touch(span pane.Span) {
+// Touch records that samples in span have changed.
+func (e *Editions) Touch(span pane.Span) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.unseen {
@@ -37,7 +38,8 @@ func (e *editions) touch(span pane.Span) {
 	e.touched[e.newest%keptEditions] = span
 }
 
-func (e *editions) current() Edition {
+// Current returns the edition that has every change so far.
+func (e *Editions) Current() Edition {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.unseen = false

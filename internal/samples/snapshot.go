@@ -24,13 +24,6 @@ type Snapshot struct {
 // Edition names the samples that the snapshot has.
 func (s *Snapshot) Edition() Edition { return s.edition }
 
-// Unbounded returns a view that is not limited to the querier's times. It is good until s is closed.
-func (s *Snapshot) Unbounded() *Snapshot {
-	view := *s
-	view.span = allTime
-	return &view
-}
-
 // Close lets go of the snapshot's files.
 func (s *Snapshot) Close() error {
 	release(s.segments)

@@ -56,7 +56,7 @@ type Store struct {
 	segments []*segment
 	head     *head
 	// editions is touched under the same hold of mu as each change of samples.
-	editions *editions
+	editions *Editions
 	closed   bool
 	note     []byte // changed under syncing, not writing
 }
@@ -70,7 +70,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: dir, head: newHead(), editions: new(editions), note: m.Note}
+	s := &Store{dir: dir, head: newHead(), editions: new(Editions), note: m.Note}
 	s.tails = &tails{sourceLabels: sourceLabels, byHash: map[uint64]sourceTail{}, bySource: map[unique.Handle[plan.Source]]*sourceProgress{}, floor: math.MinInt64}
 	if err := s.load(m); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -160,14 +160,14 @@ func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
 		return nil, err
 	}
 	batches, _ := s.head.state()
-	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.current()}, nil
+	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.Current()}, nil
 }
 
 // Edition names the samples that the store has now.
 func (s *Store) Edition() Edition {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.editions.current()
+	return s.editions.Current()
 }
 
 // Add stores samples of any age, and replaces a held value at the same time. A Querier sees all of a batch
@@ -189,7 +189,7 @@ func (s *Store) Add(batch []rawstore.Series) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.editions.touch(s.head.add(batch))
+	s.editions.Touch(s.head.add(batch))
 	return nil
 }
 
@@ -268,7 +268,7 @@ func (s *Store) Trim(before int64) error {
 	trimmed := s.segments[:n]
 	s.mu.Lock()
 	if s.segments = slices.Clone(s.segments[n:]); n > 0 {
-		s.editions.touch(pane.Span{From: math.MinInt64, To: partitionSpan(trimmed[n-1].partition()).To})
+		s.editions.Touch(pane.Span{From: math.MinInt64, To: partitionSpan(trimmed[n-1].partition()).To})
 	}
 	s.mu.Unlock()
 	discard(trimmed)
