@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,24 +28,28 @@ func BenchmarkMillionPods(b *testing.B) {
 	}
 }
 
-// BenchmarkQuarterMillionSeries writes five minutes of 250,000 active series.
+// BenchmarkQuarterMillionSeries writes ten minutes of 250,000 active series.
 func BenchmarkQuarterMillionSeries(b *testing.B) {
-	const series, scrapes = 250_000, 20
+	const series, scrapes = 250_000, 40
 	for b.Loop() {
 		before, s, peak := liveHeap(), open(b, b.TempDir()), int64(0)
+		var longest time.Duration
 		for scrape := range int64(scrapes) {
 			for first := 0; first < series; first += 2000 {
 				var batch []rawstore.Series
 				for pod := range 2000 {
 					batch = append(batch, one(first+pod, start+scrape*15_000, float64(scrape)))
 				}
+				began := time.Now()
 				_, err := s.Check(batch)
 				require.NoError(b, errors.Join(err, s.Add(batch)))
+				longest = max(longest, time.Since(began))
 				memory, _ := s.Bytes()
 				peak = max(peak, memory)
 			}
 		}
 		b.ReportMetric(float64(peak)/(1<<20), "peak-MiB")
+		b.ReportMetric(longest.Seconds()*1e3, "longest-write-ms")
 		b.ReportMetric(liveHeap()-before, "heap-MiB")
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*series*scrapes), "ns/sample")

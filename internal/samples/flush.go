@@ -3,7 +3,9 @@ package samples
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -15,6 +17,10 @@ const (
 	smallSegment = 2 << 20
 	// flushedPointBytes guesses what a point of the head adds to a segment.
 	flushedPointBytes = 16
+	// A flush merges at most flushMerge bytes of segments, while a partition has fewer than maxLayers.
+	flushMerge, maxLayers = 4 << 20, 32
+	mergeAll              = math.MaxInt64
+	writeBuffer           = 64 << 10
 )
 
 func (s *Store) headIsFull() bool {
@@ -29,10 +35,14 @@ func (s *Store) flush() error {
 		return nil
 	}
 	var written, replaced []*segment
-	out := bufio.NewWriterSize(nil, 64<<10)
+	out := bufio.NewWriterSize(nil, writeBuffer)
 	for _, partition := range slices.Sorted(maps.Keys(s.head.partitions)) {
 		inputs := s.toMerge(partition)
-		segment, err := s.rewrite(partition, inputs, out)
+		var segment *segment
+		w, err := s.createSegment(out)
+		if err == nil {
+			segment, err = rewrite(context.Background(), w, partition, inputs, s.head)
+		}
 		if err != nil {
 			discard(written)
 			return err
@@ -46,32 +56,49 @@ func (s *Store) flush() error {
 	s.mu.Unlock()
 	discard(replaced)
 	s.tails.forget()
+	s.compactSoon()
 	return nil
 }
 
-// toMerge picks the newest segments of a partition to merge with the head. Each segment that is left is
-// over twice the size of all newer ones, which bounds both their number and how often a sample is rewritten.
+// toMerge picks the segments of a partition that a flush merges with the head: few enough that no write
+// waits long, unless compactions have fallen far behind.
 func (s *Store) toMerge(partition int64) []*segment {
-	all := slices.DeleteFunc(slices.Clone(s.segments), func(s *segment) bool { return s.partition() != partition })
-	first, size := len(all), s.head.partitions[partition]*flushedPointBytes
-	for first > 0 && all[first-1].size() <= max(smallSegment, 2*size) {
-		first--
-		size += all[first].size()
+	all, limit := s.segmentsOf(partition), int64(flushMerge)
+	if c := s.compaction; c != nil {
+		all = all[slices.Index(all, c.inputs[len(c.inputs)-1])+1:]
+	}
+	if len(all) >= maxLayers {
+		limit = mergeAll
+	}
+	return mergeable(all, s.head.partitions[partition]*flushedPointBytes, limit)
+}
+
+func (s *Store) segmentsOf(partition int64) []*segment {
+	return slices.DeleteFunc(slices.Clone(s.segments), func(s *segment) bool { return s.partition() != partition })
+}
+
+// mergeable picks the newest of a partition's segments, up to limit bytes, to merge with size newer bytes.
+// Without a limit, each segment that is left is over twice the size of all newer ones, which bounds both
+// their number and how often a sample is rewritten.
+func mergeable(all []*segment, size, limit int64) []*segment {
+	first := len(all)
+	for ; first > 0; first-- {
+		next := all[first-1].size()
+		if limit -= next; limit < 0 || size > 0 && next > max(smallSegment, 2*size) {
+			break
+		}
+		size += next
 	}
 	return all[first:]
 }
 
 // rewrite writes one segment that holds the inputs and the head's samples in the partition.
-func (s *Store) rewrite(partition int64, inputs []*segment, out *bufio.Writer) (*segment, error) {
-	w, err := s.createSegment(out)
-	if err != nil {
-		return nil, err
-	}
+func rewrite(ctx context.Context, w *segmentWriter, partition int64, inputs []*segment, head *head) (*segment, error) {
 	span := partitionSpan(partition)
-	view := Snapshot{span: span, segments: inputs, head: s.head, batches: s.head.batches}
+	view := Snapshot{span: span, segments: inputs, head: head, batches: head.batches}
 	var run Run
 	var encoder chunkEncoder
-	err = view.merge(nil, func([]byte) bool { return true }, s.head.withPrefix(nil), span, func(series *Series) error {
+	err := view.Scan(ctx, "", span, func(series *Series) error {
 		if len(series.pieces) == 1 && len(series.recent) == 0 {
 			chunk, err := series.pieces[0].bytes()
 			if err == nil {

@@ -62,10 +62,18 @@ type merger struct {
 
 var mergers = sync.Pool{New: func() any { return new(merger) }}
 
+// keptCursors is enough for live panes. A pool in steady use would never free the buffers of a day's scan.
+const keptCursors = 3
+
+func (m *merger) recycle() {
+	clear(m.cursors[min(keptCursors, len(m.cursors)):])
+	mergers.Put(m)
+}
+
 // merge visits the series of the segments and of recent together, from key on for as long as within holds.
 func (s *Snapshot) merge(key []byte, within func(key []byte) bool, recent []*headSeries, span pane.Span, visit func(*Series) error) error {
 	m := mergers.Get().(*merger)
-	defer mergers.Put(m)
+	defer m.recycle()
 	span = span.Intersect(s.span)
 	m.cursors = append(m.cursors, make([]cursor, max(len(s.segments)-len(m.cursors), 0))...)
 	m.open = m.open[:0]

@@ -50,6 +50,7 @@ type Store struct {
 	// writing is held by whoever adds to the head or changes the fields below, who may read them without mu.
 	writing    sync.Mutex
 	lastNumber uint64
+	compaction *compaction
 
 	mu sync.Mutex
 	// segments are in the order of a Snapshot's, with a ref each. The slice is replaced, never changed.
@@ -293,10 +294,15 @@ func (s *Store) Close() error {
 	s.syncing.Lock()
 	defer s.syncing.Unlock()
 	s.writing.Lock()
-	defer s.writing.Unlock()
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	discard(s.segments)
 	s.segments, s.closed = nil, true
+	c := s.compaction
+	s.mu.Unlock()
+	s.writing.Unlock()
+	if c != nil {
+		c.cancel()
+		<-c.done
+	}
 	return nil
 }

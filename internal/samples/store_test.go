@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -204,6 +205,45 @@ func TestLargeSegmentsAreLayeredAndTheNewestWins(t *testing.T) {
 	}
 	require.Len(t, s.segments, 2)
 	requireHolds(t, s, held)
+}
+
+func TestCompactionRunsBesideWritesTrimsAndClose(t *testing.T) {
+	dir, held := t.TempDir(), contents{}
+	s := open(t, dir)
+	write := func(round int, at int64) {
+		var batch []rawstore.Series
+		for pod := range 1200 { // 5 MB, too much for a flush to merge
+			batch = append(batch, one(pod, at+int64(pod%2*round), float64(round)))
+			batch[pod].Labels = labels.NewBuilder(batch[pod].Labels).Set("text", strings.Repeat("x", 4000)).Labels()
+		}
+		require.NoError(t, errors.Join(s.Add(batch), s.Sync(nil)))
+		if at >= start+hour {
+			held.add(batch)
+		}
+	}
+	write(0, start)
+	write(1, start)
+	require.NoError(t, s.Trim(start+hour))
+	for round := range 4 {
+		write(round, start+hour)
+	}
+	requireHolds(t, s, held)
+	for running := true; running; {
+		s.writing.Lock()
+		c := s.compaction
+		s.writing.Unlock()
+		if running = c != nil; running {
+			<-c.done
+		}
+	}
+	require.Len(t, s.segments, 1)
+	write(4, start+hour)
+	require.NoError(t, s.Close())
+	s = open(t, dir)
+	requireHolds(t, s, held)
+	files, err := filepath.Glob(filepath.Join(dir, "*"+segmentSuffix))
+	require.NoError(t, err)
+	require.Len(t, files, len(s.segments))
 }
 
 func TestResendsOfRefilledSamplesAreNoConflict(t *testing.T) {
