@@ -44,8 +44,10 @@ type batch struct {
 	requests []*request
 	series   []rawstore.Series
 	index    seriesIndex
-	sources  []plan.Source
-	newest   int64
+	// body is series as they were logged.
+	body    []byte
+	sources []plan.Source
+	newest  int64
 	// spans are what the markers must cover, and markers all that were ever issued for the batch.
 	spans   []pane.Span
 	markers []rawstore.Marker

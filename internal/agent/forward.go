@@ -102,7 +102,12 @@ func (a *Agent) forward(ctx context.Context, b *batch) (err error) {
 	if len(rest) > 0 {
 		first, rest = &rest[0], rest[1:]
 	}
-	if b.refusals, err = a.opts.Raw.Write(ctx, b.series, first); err != nil {
+	if raw, ok := a.opts.Raw.(*rawstore.Remote); ok {
+		b.refusals, err = raw.WriteEncoded(ctx, b.series, b.body, first)
+	} else {
+		b.refusals, err = a.opts.Raw.Write(ctx, b.series, first)
+	}
+	if err != nil {
 		return err
 	}
 	if err := a.readBack(ctx, b); err != nil {

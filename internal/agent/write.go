@@ -274,7 +274,8 @@ func (a *Agent) check(b *batch) pane.Spans {
 func (a *Agent) open(b *batch) error {
 	a.batches++
 	b.number = a.batches
-	err := a.logMarkers(b, record{Opens: true, Series: remotewrite.Encode(b.series)})
+	b.body = remotewrite.Encode(b.series)
+	err := a.logMarkers(b, record{Opens: true, Series: b.body})
 	if err != nil {
 		err = fmt.Errorf("the agent cannot write to its disk; free some space, and retry: %w", err)
 		a.chores.send()

@@ -34,6 +34,12 @@ func (r *Reader) Next() bool {
 	if len(r.rest) == 0 {
 		return false
 	}
+	// Most fields are a one-byte tag, a one-byte length and that many bytes.
+	if b := r.rest; len(b) >= 2 && b[0]&0x87 == byte(protowire.BytesType) && b[0] >= 1<<3 && b[1] < 0x80 && int(b[1]) <= len(b)-2 {
+		end := 2 + int(b[1])
+		r.Number, r.Type, r.Bytes, r.Value, r.rest = protowire.Number(b[0]>>3), protowire.BytesType, b[2:end:end], 0, b[end:]
+		return true
+	}
 	var n int
 	if r.Number, r.Type, n = protowire.ConsumeTag(r.rest); n >= 0 {
 		r.rest, r.Bytes, r.Value = r.rest[n:], nil, 0

@@ -66,7 +66,7 @@ func (a *attempt) halves() []attempt {
 }
 
 func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
-	var all attempt
+	all := attempt{make([]Series, 0, len(series)), make([]int, 0, len(series))}
 	var described []Series
 	var refusals []Refusal
 	for i, s := range series {

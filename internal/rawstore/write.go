@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
+	"slices"
 	"strconv"
+
+	"github.com/klauspost/compress/snappy"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -32,14 +35,11 @@ func (r *Remote) Write(ctx context.Context, series []Series, marker *Marker) ([]
 		if p.last {
 			last = marker
 		}
-		refusals, err := r.writePiece(ctx, p.series, last)
+		refusals, err := r.writePiece(ctx, p, last)
 		if err != nil {
 			return nil, err
 		}
 		for _, refusal := range refusals {
-			if refusal.Series < 0 || refusal.Series >= len(p.origin) {
-				return nil, errors.New("the raw store refused a series that was not sent")
-			}
 			refusal.Series = p.origin[refusal.Series]
 			all = append(all, refusal)
 		}
@@ -47,17 +47,33 @@ func (r *Remote) Write(ctx context.Context, series []Series, marker *Marker) ([]
 	return all, nil
 }
 
-func (r *Remote) writePiece(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
+// WriteEncoded is Write for a caller that has Encode(series) already. The series are distinct, and all have samples.
+func (r *Remote) WriteEncoded(ctx context.Context, series []Series, body []byte, marker *Marker) ([]Refusal, error) {
+	if size, err := snappy.DecodedLen(body); err != nil || size > requestBytes {
+		return r.Write(ctx, series, marker)
+	}
 	if r.foreign != nil {
 		return r.foreign.write(ctx, series, marker)
 	}
+	return r.forward(ctx, len(series), body, marker)
+}
+
+func (r *Remote) writePiece(ctx context.Context, p piece, marker *Marker) ([]Refusal, error) {
+	if r.foreign == nil {
+		return r.forward(ctx, len(p.origin), Encode(p.series), marker)
+	}
+	return r.foreign.write(ctx, p.series, marker)
+}
+
+// forward sends Terrace's own store a body with the samples of n series.
+func (r *Remote) forward(ctx context.Context, n int, body []byte, marker *Marker) ([]Refusal, error) {
 	u := r.base.JoinPath(ForwardPath)
 	if marker != nil {
 		query := u.Query()
 		marker.setParameters(query)
 		u.RawQuery = query.Encode()
 	}
-	resp, err := r.post(ctx, u, Encode(series), "X-Prometheus-Remote-Write-Version")
+	resp, err := r.post(ctx, u, body, "X-Prometheus-Remote-Write-Version")
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +81,9 @@ func (r *Remote) writePiece(ctx context.Context, series []Series, marker *Marker
 	var reply ForwardReply
 	if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
 		return nil, fmt.Errorf("reading the raw store's answer to a write: %w; set --raw-write-url if the store is not Terrace's own", err)
+	}
+	if slices.ContainsFunc(reply.Refusals, func(r Refusal) bool { return r.Series < 0 || r.Series >= n }) {
+		return nil, errors.New("the raw store refused a series that was not sent")
 	}
 	return reply.Refusals, nil
 }
