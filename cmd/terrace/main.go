@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	_ "github.com/pellucid-freight/terrace/cmd/terrace/early"
 )
 
 type cli struct {

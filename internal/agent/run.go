@@ -54,7 +54,6 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw raws
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.Run(ctx) })
-	group.Go(func() error { releaseAfterBursts(ctx); return nil })
 	if scrapes != nil {
 		group.Go(func() error {
 			return scraper.Run(ctx, scrapes, remotewrite.Handler(a.writeScraped, remotewrite.Limits{}), n.Log, n.Metrics)
