@@ -28,9 +28,9 @@ func BenchmarkMillionPods(b *testing.B) {
 	}
 }
 
-// BenchmarkQuarterMillionSeries writes ten minutes of 250,000 active series.
+// BenchmarkQuarterMillionSeries writes forty minutes of 250,000 active series.
 func BenchmarkQuarterMillionSeries(b *testing.B) {
-	const series, scrapes = 250_000, 40
+	const series, scrapes = 250_000, 160
 	for b.Loop() {
 		before, s, peak := liveHeap(), open(b, b.TempDir()), int64(0)
 		var longest time.Duration
