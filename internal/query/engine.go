@@ -54,7 +54,7 @@ type Engine struct {
 
 // New returns an engine. With nil summaries it answers only from raw. The registerer may be nil too.
 func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer prometheus.Registerer) *Engine {
-	limits = limits.withDefaults(summaries != nil)
+	limits = limits.withDefaults()
 	metrics := promauto.With(registerer)
 	e := &Engine{
 		summaries:   summaries,

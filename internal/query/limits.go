@@ -13,7 +13,7 @@ import (
 type Limits struct {
 	Timeout        time.Duration `name:"query-timeout" help:"Longest that a query may wait and run (default 2m)."`
 	Points         int           `name:"query-max-points" help:"Points that one query may hold in memory (default 50 million)."`
-	RawConcurrency int           `name:"query-raw-concurrency" help:"Raw queries that run at once (default on an engine: half the cores, at least 2)."`
+	RawConcurrency int           `name:"query-raw-concurrency" help:"Raw queries that run at once (default: half the cores, at least 2)."`
 	RawQueue       int           `name:"query-raw-queue" help:"Raw queries that may wait for their turn (default 1024)."`
 	RawSeries      int64         `name:"query-raw-max-series" help:"Series that one query may fetch from the raw store (default 2 million)."`
 	RawSamples     int64         `name:"query-raw-max-samples" help:"Samples that one query may fetch from the raw store (default 1 billion)."`
@@ -32,12 +32,9 @@ func (l Limits) Validate() error {
 // lookupConcurrency is how many label and series look-ups run at once. They mostly wait for the raw store.
 const lookupConcurrency = 16
 
-func (l Limits) withDefaults(besideSummaries bool) Limits {
-	concurrency := max(20, runtime.GOMAXPROCS(0))
-	if besideSummaries {
-		// A raw query uses one core, so the other half stays free for planned ones.
-		concurrency = max(2, runtime.GOMAXPROCS(0)/2)
-	}
+func (l Limits) withDefaults() Limits {
+	// A raw query uses one core, so the other half stays free: for planned queries on an engine, and for writes on the raw store.
+	concurrency := max(2, runtime.GOMAXPROCS(0)/2)
 	return Limits{
 		Timeout:        cmp.Or(l.Timeout, 2*time.Minute),
 		Points:         cmp.Or(l.Points, 50_000_000),

@@ -68,7 +68,7 @@ func (e *Engine) lookUpStrings(ctx context.Context, l Lookup, ask func(context.C
 	return slices.Compact(all), notes, err
 }
 
-// Series returns the label sets of the series, sorted.
+// Series returns the label sets of the series. As in Prometheus, those of one selector are in the store's order.
 func (e *Engine) Series(ctx context.Context, l Lookup) (all []labels.Labels, notes annotations.Annotations, err error) {
 	err = e.lookUp(ctx, l, func(ctx context.Context, q storage.Querier) error {
 		for _, matchers := range l.Selectors {
@@ -83,8 +83,11 @@ func (e *Engine) Series(ctx context.Context, l Lookup) (all []labels.Labels, not
 		}
 		return nil
 	})
-	slices.SortFunc(all, labels.Compare)
-	return slices.CompactFunc(all, labels.Equal), notes, err
+	if len(l.Selectors) > 1 {
+		slices.SortFunc(all, labels.Compare)
+		all = slices.CompactFunc(all, labels.Equal)
+	}
+	return all, notes, err
 }
 
 // lookUp has a gate of its own, so that drop-downs do not queue behind heavy raw queries.

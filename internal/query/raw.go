@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -23,10 +24,13 @@ type rawReader struct {
 	limits *Limits
 	// watch starts watching for a silent store, and end ends the request's context.
 	watch, end func()
+	giveUp     context.CancelCauseFunc
 
 	// used is set once the store is wanted, and entered while the request has its turn.
 	used, entered   bool
 	series, samples int64
+	// These add up the estimates of slow reads, which other goroutines make.
+	expectedSeries, expectedSamples atomic.Int64
 }
 
 // begin returns the context of a request and its reader, which the caller must close.
@@ -34,7 +38,7 @@ func (e *Engine) begin(ctx context.Context, g *gate) (context.Context, *rawReade
 	ctx, giveUp := context.WithCancelCause(ctx)
 	ctx, end := context.WithTimeout(ctx, e.limits.Timeout)
 	return ctx, &rawReader{
-		store: e.raw.store, gate: g, limits: &e.limits,
+		store: e.raw.store, gate: g, limits: &e.limits, giveUp: giveUp,
 		watch: func() { go e.raw.watch(ctx, giveUp) },
 		end:   func() { end(); giveUp(nil) },
 	}
@@ -47,10 +51,10 @@ func (r *rawReader) close() {
 	}
 }
 
-// blame returns errSilent in place of the cancellation that it caused.
+// blame returns the reason for giving up in place of the cancellation that it caused.
 func blame(ctx context.Context, err error) error {
-	if err != nil && errors.Is(context.Cause(ctx), errSilent) {
-		return errSilent
+	if cause := context.Cause(ctx); err != nil && FailureOf(cause) != 0 {
+		return cause
 	}
 	return err
 }
@@ -102,12 +106,12 @@ func (q *rawQuerier) Select(ctx context.Context, sorted bool, hints *storage.Sel
 	if err := q.open(ctx); err != nil {
 		return storage.ErrSeriesSet(err)
 	}
-	return &meteredSet{
-		SeriesSet:  q.opened.Select(ctx, sorted, hints, matchers...),
-		ctx:        ctx,
-		reader:     q.reader,
-		labelsOnly: hints != nil && hints.Func == "series",
+	set := &meteredSet{ctx: ctx, reader: q.reader, labelsOnly: hints != nil && hints.Func == "series", stop: func() bool { return false }}
+	if hints != nil && hints.Limit == 0 { // With a limit, the read is cut short.
+		set.stop = q.reader.foresee(ctx, max(q.mint, hints.Start), min(q.maxt, hints.End), set.labelsOnly, matchers)
 	}
+	set.SeriesSet = q.opened.Select(ctx, sorted, hints, matchers...)
+	return set
 }
 
 func (q *rawQuerier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
@@ -138,6 +142,8 @@ type meteredSet struct {
 	ctx        context.Context
 	reader     *rawReader
 	labelsOnly bool
+	// stop calls off the estimate of the read's size.
+	stop func() bool
 
 	current storage.Series
 	refusal error
@@ -145,6 +151,7 @@ type meteredSet struct {
 
 func (s *meteredSet) Next() bool {
 	if s.refusal != nil || !s.SeriesSet.Next() {
+		s.stop()
 		return false
 	}
 	s.current = s.SeriesSet.At()
@@ -154,13 +161,7 @@ func (s *meteredSet) Next() bool {
 			r.samples += countEvery
 		}
 	}
-	const remedy = "narrow its selectors or its time range, add it to the plan, or raise"
-	switch {
-	case r.series > r.limits.RawSeries:
-		s.refusal = failf(Unavailable, "the query needs more than %d series from the raw store: %s --query-raw-max-series", r.limits.RawSeries, remedy)
-	case r.samples > r.limits.RawSamples:
-		s.refusal = failf(Unavailable, "the query needs more than %d samples from the raw store: %s --query-raw-max-samples", r.limits.RawSamples, remedy)
-	}
+	s.refusal = r.limits.refuse(r.series, r.samples)
 	return s.refusal == nil
 }
 

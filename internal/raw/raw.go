@@ -44,6 +44,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.Public.Handle("/api/v1/write", wire.Only(receiver, wire.Admin))
 	n.Public.Handle(rawstore.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.write)), wire.Agent, wire.Controller))
 	n.Public.Handle("POST /api/v1/read", newReadHandler(s, n.Log))
-	api.Register(n.Public, query.New(nil, rawstore.HideMarkers(s), cfg.Query, n.Metrics), s.families.get)
+	n.Public.HandleFunc("POST "+rawstore.SizePath, s.serveSize)
+	api.Register(n.Public, query.New(nil, users{rawstore.HideMarkers(s), s}, cfg.Query, n.Metrics), s.families.get)
 	return s.run(ctx, func() { n.SetReady(s.ready) })
 }

@@ -67,7 +67,7 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer db.users.Done()
-	out := &sender{w: w, turns: h.turns}
+	out := &sender{w: w, turns: h.turns, sorted: !r.URL.Query().Has(rawstore.AnyOrder)}
 	defer out.endTurn()
 	if streamed {
 		err = out.stream(r.Context(), db, selections)
@@ -129,6 +129,7 @@ func decodeRead(body io.Reader) (selections []selection, streamed bool, err erro
 type sender struct {
 	w       http.ResponseWriter
 	turns   *semaphore.Weighted
+	sorted  bool
 	hasTurn bool
 	sent    int
 	buffer  []byte
@@ -178,7 +179,7 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 	if selection.onlyLabels {
 		hints.Func = "series"
 	}
-	set := q.Select(ctx, true, hints, selection.matchers...)
+	set := q.Select(ctx, s.sorted, hints, selection.matchers...)
 	series := &prompb.ChunkedSeries{}
 	frame := &prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: index}
 	var it committed

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +24,10 @@ import (
 // maxSampledBytes bounds the answer of a store that cannot stream: about 14 million samples.
 const maxSampledBytes = 256 << 20
 
+// AnyOrder is the parameter by which a Remote Read request lets the embedded store leave its series unsorted.
+// Sorting them takes longer than sending a chunk of each.
+const AnyOrder = "any_order"
+
 type remoteQuerier struct {
 	remote   *Remote
 	from, to int64
@@ -31,8 +36,8 @@ type remoteQuerier struct {
 	streams []io.Closer
 }
 
-// Select always returns sorted series.
-func (q *remoteQuerier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+// Select implements storage.Querier.
+func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	from, to := q.from, q.to
 	if hints != nil {
 		from, to = max(from, hints.Start), min(to, hints.End)
@@ -41,7 +46,7 @@ func (q *remoteQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 	if to < from {
 		return storage.EmptySeriesSet()
 	}
-	query := &prompb.Query{StartTimestampMs: from, EndTimestampMs: to}
+	query := newQuery(from, to, matchers)
 	if hints != nil && hints.Func == "series" {
 		// Other stores answer this hint with all the samples, or with nothing.
 		if q.remote.foreign != nil {
@@ -49,18 +54,11 @@ func (q *remoteQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 		}
 		query.Hints = &prompb.ReadHints{StartMs: from, EndMs: to, Func: hints.Func}
 	}
-	for _, m := range matchers {
-		// The two enumerations have the same values.
-		query.Matchers = append(query.Matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})
+	u := q.remote.base.JoinPath("/api/v1/read")
+	if !sorted && q.remote.foreign == nil {
+		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+AnyOrder, "&")
 	}
-	request, err := (&prompb.ReadRequest{
-		Queries:               []*prompb.Query{query},
-		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},
-	}).Marshal()
-	if err != nil {
-		return storage.ErrSeriesSet(err)
-	}
-	resp, err := q.remote.post(ctx, q.remote.base.JoinPath("/api/v1/read"), snappy.Encode(nil, request), "X-Prometheus-Remote-Read-Version")
+	resp, err := q.remote.read(ctx, u, query)
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
@@ -76,6 +74,27 @@ func (q *remoteQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 		return storage.ErrSeriesSet(fmt.Errorf("reading from the raw store: %w", err))
 	}
 	return sortedSet(series)
+}
+
+func newQuery(from, to int64, matchers []*labels.Matcher) *prompb.Query {
+	query := &prompb.Query{StartTimestampMs: from, EndTimestampMs: to}
+	for _, m := range matchers {
+		// The two enumerations have the same values.
+		query.Matchers = append(query.Matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})
+	}
+	return query
+}
+
+// read sends a Remote Read request of one query.
+func (r *Remote) read(ctx context.Context, u *url.URL, query *prompb.Query) (*http.Response, error) {
+	request, err := (&prompb.ReadRequest{
+		Queries:               []*prompb.Query{query},
+		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},
+	}).Marshal()
+	if err != nil {
+		return nil, err
+	}
+	return r.post(ctx, u, snappy.Encode(nil, request), "X-Prometheus-Remote-Read-Version")
 }
 
 func (q *remoteQuerier) Close() error {
