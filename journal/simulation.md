@@ -30,3 +30,10 @@ which samples the answer holds and whether any is doubled, so the checker needs 
 The first 400 seeds passed, which proves little. Eight bugs are therefore planted through the same overlay, each of
 which shows only under some fault, and each must produce a wrong answer, not just a stall. All eight are caught within
 300 seeds.
+
+## What it missed
+
+The checker at first allowed an engine whose clock had stepped to state `as_of` wrongly by as much. That allowance hid two
+real faults. A run on real machines found the first: for one round after a step, `as_of` was five minutes in the future.
+With the allowance cut to one second, 3 of 600 seeds found the second: an engine that started with a wrong clock stated
+`as_of` by it in raw answers. An engine now answers nothing until another node, or the raw store, has agreed with its clock.

@@ -1,9 +1,12 @@
 package engine
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // clockSlack is the disagreement with another node's clock that goes uncorrected.
@@ -17,6 +20,8 @@ type clock struct {
 	// origin has a monotonic reading, and atOrigin is this clock's time then, in Unix nanoseconds.
 	origin   time.Time
 	atOrigin atomic.Int64
+	// confirmed is set once another node has agreed with this clock. Until then it may be anything.
+	confirmed atomic.Bool
 }
 
 func newClock(wall func() time.Time) *clock {
@@ -45,7 +50,7 @@ func (c *clock) vote(opinions []time.Duration) time.Duration {
 		return 0
 	}
 	own := c.wall().Sub(c.now())
-	all := append(opinions, own)
+	all := append(slices.Clone(opinions), own)
 	slices.Sort(all)
 	low, high := all[(len(all)-1)/2], all[len(all)/2]
 	shift := min(max(low, 0), high)
@@ -53,5 +58,35 @@ func (c *clock) vote(opinions []time.Duration) time.Duration {
 		shift = own // Of the clocks that agree, only this one is read without a round trip.
 	}
 	c.atOrigin.Add(int64(shift))
+	if slices.ContainsFunc(opinions, func(o time.Duration) bool { return (o - shift).Abs() <= clockSlack }) {
+		c.confirmed.Store(true)
+	}
 	return shift
+}
+
+// check fails until the clock is confirmed. An answer would state as_of by it.
+func (c *clock) check() error {
+	if !c.confirmed.Load() {
+		return wire.Errorf(wire.NotReady, "no other node has confirmed this engine's clock yet; try again, or check its clock and its network")
+	}
+	return nil
+}
+
+// ask returns the opinion of one more clock while this one is unconfirmed. If the two agree, that confirms it.
+func (c *clock) ask(ctx context.Context, other func(context.Context) (time.Time, error)) []time.Duration {
+	if c.confirmed.Load() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	sent := c.now()
+	theirs, err := other(ctx)
+	if err != nil {
+		return nil
+	}
+	opinion := c.opinion(sent, theirs.UnixMilli())
+	if opinion == 0 {
+		c.confirmed.Store(true)
+	}
+	return []time.Duration{opinion}
 }

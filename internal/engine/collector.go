@@ -54,6 +54,7 @@ type collector struct {
 	pool     *pull.Pool
 	room     *pull.Room
 	clock    *clock
+	rawClock func(context.Context) (time.Time, error)
 	log      *slog.Logger
 	hurry    chan struct{}
 	lanes    sync.WaitGroup
@@ -178,6 +179,7 @@ func (c *collector) ledgers(yield func(*ledger) bool) {
 func (c *collector) round(ctx context.Context) error {
 	var number int
 	var sealEarly int64
+	opinions := c.clock.ask(ctx, c.rawClock)
 	c.update(func() { c.rounds++; number, sealEarly = c.rounds, c.sealEarly })
 	began := c.clock.now()
 	through := max(c.clock.now().Add(-sealDelay).UnixMilli(), sealEarly)
@@ -191,7 +193,6 @@ func (c *collector) round(ctx context.Context) error {
 	if err := c.follower.Ready(); err != nil {
 		return err
 	}
-	var opinions []time.Duration
 	if controllerClock != 0 {
 		opinions = append(opinions, c.clock.opinion(began, controllerClock))
 	}
@@ -223,6 +224,9 @@ func (c *collector) round(ctx context.Context) error {
 	}
 	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
 		return errs[i]
+	}
+	if err := c.clock.check(); err != nil {
+		return err
 	}
 
 	c.update(func() {

@@ -2,6 +2,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/alecthomas/units"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
 	"github.com/pellucid-freight/terrace/internal/api"
@@ -47,12 +49,13 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw *raw
 		Store:      store,
 		Checkpoint: statefile.File[Checkpoint](filepath.Join(n.Dir, "checkpoint")),
 		Clock:      time.Now,
+		RawClock:   raw.Now,
 	}, cfg)
 	api.Register(n.Public, e.Queries, raw.Metadata)
 	admin.Register(n.Public, controller)
 	admin.RegisterEngine(n.Public, e)
 	console.Register(n.Public)
-	n.SetReady(e.follower.Ready)
+	n.SetReady(func() error { return cmp.Or(e.follower.Ready(), e.clock.check()) })
 	e.Run(ctx)
 	return store.Close()
 }
@@ -65,6 +68,8 @@ type Env struct {
 	Checkpoint statefile.Keeper[Checkpoint]
 	// Clock is the wall clock, which may be wrong.
 	Clock func() time.Time
+	// RawClock reads the raw store's.
+	RawClock func(context.Context) (time.Time, error)
 }
 
 // Engine is the query.Summaries of one process.
@@ -91,6 +96,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			store:       env.Store,
 			pool:        pull.NewPool(int64(cfg.Memory)/16, pull.Recent),
 			clock:       newClock(env.Clock),
+			rawClock:    env.RawClock,
 			room:        pull.NewRoom(plan.Engine, int64(cfg.Memory)/16),
 			batchBytes:  min(int64(cfg.Memory)/256, mostBatchBytes),
 			log:         n.Log,
@@ -102,7 +108,13 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	}
 	// With the store's cache, that is a sixteenth of the budget.
 	cfg.Limits.CacheBytes = int(cfg.Memory) / 64 * 3
-	e.Queries = query.New(e, env.Raw, cfg.Limits, n.Metrics)
+	raw := storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+		if err := e.clock.check(); err != nil {
+			return nil, err
+		}
+		return env.Raw.Querier(from, to)
+	})
+	e.Queries = query.New(e, raw, cfg.Limits, n.Metrics)
 	e.restore(env.Checkpoint)
 	e.servePeers(n.Peers)
 	e.register(n.Metrics)

@@ -270,7 +270,7 @@ func (w *world) answer(m *machine, s shape, r query.Request, h *history) error {
 		return err
 	}
 	defer a.Close()
-	if err := h.check(s, r, a, asked, m.worst.Load()); err != nil {
+	if err := h.check(s, r, a, asked, m.slack.Load()); err != nil {
 		w.t.Errorf("at %d, %s gave a wrong answer to %+v (%s, generation %d, as of %d): %v", asked.UnixMilli(), m.id, r, a.Source, a.Generation, a.AsOf, err)
 	}
 	return nil
@@ -283,7 +283,7 @@ func (w *world) settle(rng *rand.Rand, h *history) {
 	for _, m := range w.all("engine") {
 		_, err := control.Ask(w.ctx, w.controllers(w.client), admin.DrainMethod, admin.DrainRequest{Node: m.id, Action: admin.Undrain})
 		require.NoError(w.t, err)
-		m.worst.Store(0)
+		m.slack.Store(0)
 	}
 	if rng.IntN(2) == 0 {
 		w.install(rng)

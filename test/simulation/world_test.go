@@ -56,8 +56,8 @@ type world struct {
 type machine struct {
 	id, role string
 	skew     atomic.Int64
-	// worst is the most that the clock has been off, in milliseconds.
-	worst atomic.Int64
+	// slack is how far an engine's as_of may be off once its clock has stepped, in milliseconds.
+	slack atomic.Int64
 	disk  disk
 
 	mu     sync.Mutex
@@ -70,7 +70,7 @@ func (m *machine) clock() time.Time { return time.Now().Add(time.Duration(m.skew
 
 func (m *machine) setSkew(skew time.Duration) {
 	m.skew.Store(int64(skew))
-	m.worst.Store(max(m.worst.Load(), skew.Abs().Milliseconds()))
+	m.slack.Store(1000)
 }
 
 // disk holds what survives a crash.
@@ -235,6 +235,9 @@ func (w *world) start(m *machine) {
 		e := engine.New(n, engine.Env{
 			Follower: follower(), Raw: raw, Store: &panes{Store: store, life: l, files: m.disk.files},
 			Checkpoint: keeper[engine.Checkpoint]{l, m.disk.files, 1}, Clock: m.clock,
+			RawClock: func(ctx context.Context) (time.Time, error) {
+				return remote(ctx, raw, "clock", nil, func(context.Context) (time.Time, error) { return w.all("raw")[0].clock(), nil })
+			},
 		}, engine.Config{Memory: 12 * units.GiB})
 		m.engine, run = e, func() error { e.Run(l.ctx); return nil }
 	}
