@@ -58,8 +58,8 @@ func sampleAt(it chunkenc.Iterator, kind chunkenc.ValueType) (s rawstore.Sample)
 // report them: Cortex answers 200 to an old sample and keeps the first value.
 //
 // Old samples are read back even if the holdings are whole, because an owner is not told when a second
-// member starts to write its source. The store's client would miss that too: it reads first only where a sample
-// is no newer than the last that it wrote itself.
+// member starts to write its source. The store's client reads before it writes, so it misses a value that
+// the other member stores in between.
 func (a *Agent) readBack(ctx context.Context, b *batch) error {
 	if !a.opts.Foreign {
 		return nil

@@ -19,6 +19,21 @@ func TestCortex(t *testing.T) {
 	t.Run("healthy", func(t *testing.T) { storetest.Run(t, store) })
 
 	now := time.Now().UnixMilli()
+	t.Run("a second writer", func(t *testing.T) {
+		other, err := rawstore.Dial(cluster.Config)
+		require.NoError(t, err)
+		write := func(store rawstore.Store, samples ...rawstore.Sample) map[int][]int64 {
+			refusals, err := store.Write(t.Context(), []rawstore.Series{storetest.Series("x", "shared", samples...)}, nil)
+			require.NoError(t, err)
+			return storetest.Refused(refusals)
+		}
+		kept := []rawstore.Sample{{T: now - 600_000, F: 1}, {T: now - 300_000, F: 2}, {T: now, F: 3}}
+		require.Empty(t, write(store, kept[0]))
+		require.Empty(t, write(other, kept[1:]...))
+		require.Equal(t, map[int][]int64{0: {kept[1].T}}, write(store, rawstore.Sample{T: kept[1].T, F: 99}))
+		storetest.RequireSame(t, map[string][]rawstore.Sample{"x": kept}, storetest.Read(t, store, "shared"))
+	})
+
 	ancient := now - (100 * time.Hour).Milliseconds()
 	want := map[string][]rawstore.Sample{}
 	write := func(name string) {

@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/storage"
@@ -18,7 +19,7 @@ import (
 // foreign keeps Store's promises with only Remote Write and Remote Read, which promise less:
 //
 //   - A store may answer 2xx to an old sample that conflicts with one it holds, and later show either.
-//     So samples that are not the newest of their series are compared first, and conflicts are never sent.
+//     So samples that are old, or not the newest of their series, are compared first, and conflicts are never sent.
 //   - After a 400 it may have kept all, part or none of the request. So the request is read back,
 //     and what is missing is sent again in ever smaller parts.
 type foreign struct {
@@ -31,6 +32,10 @@ type foreign struct {
 	// stale maps the hash of a histogram series to a staleness marker of the same type.
 	stale map[uint64]*histogram.FloatHistogram
 }
+
+// liveAge is how old a sample may be and still go unread because this client wrote nothing newer.
+// Past it, another writer of the series is likely to have moved on, which makes the sample a late one.
+const liveAge = time.Minute
 
 // maxRemembered bounds foreign.newest under churn. Forgetting costs one read for each origin.
 const maxRemembered = 100_000
@@ -107,6 +112,7 @@ func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([
 // dropConflicts leaves in the samples that the store already shows, since they may be on too few replicas.
 func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Refusal, error) {
 	var doubtful attempt
+	old := time.Now().Add(-liveAge).UnixMilli()
 	f.mu.Lock()
 	if len(f.newest) > maxRemembered {
 		clear(f.newest)
@@ -114,7 +120,7 @@ func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Re
 	}
 	for i, s := range all.series {
 		hash := s.Labels.Hash()
-		if newest, known := f.newest[hash]; known && s.Samples[0].T > newest {
+		if newest, known := f.newest[hash]; known && s.Samples[0].T > max(newest, old) {
 			f.newest[hash] = s.Samples[len(s.Samples)-1].T
 		} else {
 			doubtful.add(s, i)

@@ -164,3 +164,17 @@ func TestHistogramsAreAdapted(t *testing.T) {
 	s, _ = f.adaptHistograms(named("b", stale))
 	require.Nil(t, s.Samples[0].H)
 }
+
+func TestAnOldConflictWithAnotherWriterIsNeverSent(t *testing.T) {
+	store := &picky{Memory: NewMemory()}
+	first, second := store.client(), store.client()
+	_, err := first.Write(t.Context(), []Series{named("x", Sample{T: 100, F: 1})}, nil)
+	require.NoError(t, err)
+	_, err = second.Write(t.Context(), []Series{named("x", Sample{T: 200, F: 2}, Sample{T: 300, F: 3})}, nil)
+	require.NoError(t, err)
+	sent := store.requests
+	refusals, err := first.Write(t.Context(), []Series{named("x", Sample{T: 200, F: 99})}, nil)
+	require.NoError(t, err)
+	require.Equal(t, []Refusal{{Times: []int64{200}, Cause: Conflict}}, refusals)
+	require.Equal(t, sent, store.requests)
+}
