@@ -37,10 +37,11 @@ type rawReader struct {
 func (e *Engine) begin(ctx context.Context, g *gate) (context.Context, *rawReader) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	ctx, end := context.WithTimeout(ctx, e.limits.Timeout)
+	stop := func() bool { return false }
 	return ctx, &rawReader{
 		store: e.raw.store, gate: g, limits: &e.limits, giveUp: giveUp,
-		watch: func() { go e.raw.watch(ctx, giveUp) },
-		end:   func() { end(); giveUp(nil) },
+		watch: func() { stop = e.raw.watch(ctx, giveUp) },
+		end:   func() { stop(); end(); giveUp(nil) },
 	}
 }
 

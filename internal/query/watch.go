@@ -27,19 +27,20 @@ type watcher struct {
 	probes singleflight.Group
 }
 
-// watch calls giveUp with errSilent if the store falls silent before ctx ends.
-func (w *watcher) watch(ctx context.Context, giveUp context.CancelCauseFunc) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(probeEvery):
+// watch calls giveUp with errSilent if the store falls silent before ctx ends. Most requests end, and call stop,
+// before that takes a goroutine.
+func (w *watcher) watch(ctx context.Context, giveUp context.CancelCauseFunc) (stop func() bool) {
+	return time.AfterFunc(probeEvery, func() {
+		for ctx.Err() == nil {
+			if _, err, _ := w.probes.Do("", func() (any, error) { return nil, w.probe(context.WithoutCancel(ctx)) }); err != nil {
+				giveUp(errSilent)
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(probeEvery):
+			}
 		}
-		if _, err, _ := w.probes.Do("", func() (any, error) { return nil, w.probe(context.WithoutCancel(ctx)) }); err != nil {
-			giveUp(errSilent)
-			return
-		}
-	}
+	}).Stop
 }
 
 // probe fails only for silence. A store that returns errors returns them to the requests too.

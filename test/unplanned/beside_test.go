@@ -4,11 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
 	"net/url"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -20,26 +16,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 )
 
-func init() {
-	if to, err := url.Parse(os.Getenv("RELAY_TO")); err == nil && to.Host != "" {
-		panic(http.ListenAndServe(os.Getenv("RELAY_FROM"), httputil.NewSingleHostReverseProxy(to)))
-	}
-}
-
 // BenchmarkBesidePrometheus prints Prometheus's median time for each request, and Terrace's as a multiple of it.
 func BenchmarkBesidePrometheus(b *testing.B) {
 	prometheus, c := startPrometheus(b), startTerrace(b)
-	// The relay stands for an engine that hands whole requests to the store, and does nothing else.
-	relay := httptest.NewServer(nil)
-	relay.Close()
-	process := exec.CommandContext(b.Context(), os.Args[0])
-	process.Env = append(os.Environ(), "RELAY_FROM="+relay.Listener.Addr().String(), "RELAY_TO="+c.RawQuery)
-	require.NoError(b, process.Start())
-	b.Cleanup(func() { _ = process.Wait() })
 	end := time.Now().Truncate(time.Minute)
 	start := end.Add(-*history)
 	data := newRecorder(b, start)
-	fmt.Printf("%-28s %10s %8s %8s %8s\n", "", "prometheus", "terrace", "store", "relayed")
+	fmt.Printf("%-28s %10s %8s %8s\n", "", "prometheus", "terrace", "store")
 	report := func(name string, times [][]time.Duration) {
 		fmt.Printf("%-28s %10v", name, percentile(times[0], 50))
 		for _, own := range times[1:] {
@@ -85,7 +68,7 @@ func BenchmarkBesidePrometheus(b *testing.B) {
 		{"series, one a host", "series?match[]=up&" + between},
 		{"series of a histogram", "series?match[]=http_request_duration_seconds_bucket&" + between},
 	} {
-		servers := []string{prometheus, c.Query[0], c.RawQuery, relay.URL}
+		servers := []string{prometheus, c.Query[0], c.RawQuery}
 		times, answers := make([][]time.Duration, len(servers)), make([][]byte, len(servers))
 		for began, round := time.Now(), 0; round < 9 || time.Since(began) < time.Second; round++ {
 			for n := range servers {
