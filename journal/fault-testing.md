@@ -32,8 +32,9 @@ Five bugs planted in the protocol each gave 19 to 147 wrong answers in one fault
 | 261 of 14,267 answers were wrong on separate machines. Those shown had an `as_of` 300 s in the future. | An engine corrected a stepped clock only at its next round. It now runs on the monotonic clock. The same schedule then gave none. | The simulation allowed an engine its own clock's error. |
 | One raw p99 in 40,000 answers was 0.1% off. | Streamed reads sent a head chunk's bytes, and the TSDB applies isolation only in its iterator. The answer had half a scrape. | Needs a read within the milliseconds of a commit. |
 | Raw queries hung past 30 s across a dropping link. | The probe for a silent store took its own dial timeout for an answer. | A paused store still accepts connections. |
-| No summaries while the controller was down, if it died just after an install. | New generations and roster changes shared one marker, so a node that missed the install distrusted its rosters. | The simulation asks for summaries only after the faults end. |
+| No summaries while the controller was down, if it died just after an install. | New generations and roster changes shared one marker, so a node that missed the install distrusted its rosters. | The simulation requires summaries only after the faults end. |
 | Good writes got 400 with Cortex. | Cortex turns `-0` into `0`, and the read-back saw a conflict. | The fleet's data had not been sent to Cortex. |
+| One raw query in 40,000 was refused by a healthy Cortex. | Its answer was cut short, probably by the balancer in front. Such a read is now tried once more. | It is rare. |
 | `terrace up` never became ready with 250 agents. | Once, a machine's outgoing ports began at 16384. Once, two clusters drew the same port. | Small clusters. |
 
 ## A rule that was too strict

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
@@ -58,6 +59,25 @@ func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.
 	if !sorted && q.remote.foreign == nil {
 		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+AnyOrder, "&")
 	}
+	set := q.fetch(ctx, u, query)
+	if cutShort(set.Err()) {
+		set = q.fetch(ctx, u, query)
+	}
+	return set
+}
+
+// cutShort reports whether one server, or a balancer's connection to it, ended in the middle of a read.
+// In a replicated store the next may well answer.
+func cutShort(err error) bool {
+	if status, ok := errors.AsType[*statusError](err); ok {
+		return status.status == http.StatusBadGateway
+	}
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+}
+
+// fetch makes one attempt. A set that already has an error has yielded nothing.
+func (q *remoteQuerier) fetch(ctx context.Context, u *url.URL, query *prompb.Query) storage.SeriesSet {
+	from, to := query.StartTimestampMs, query.EndTimestampMs
 	resp, err := q.remote.read(ctx, u, query)
 	if err != nil {
 		return storage.ErrSeriesSet(err)

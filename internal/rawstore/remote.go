@@ -29,7 +29,8 @@ type Config struct {
 	TLS *tls.Config `kong:"-"`
 }
 
-// Remote is a Store reached over HTTP. It makes no retries. A call ends when its context does.
+// Remote is a Store reached over HTTP. A call ends when its context does.
+// Its only retry is one for a read that was cut short before it yielded anything.
 type Remote struct {
 	client *http.Client
 	base   *url.URL
