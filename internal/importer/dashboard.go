@@ -24,6 +24,9 @@ type dashboard struct {
 }
 
 func (r *reader) readDashboard(root value) {
+	if r.panels == nil {
+		r.panels = map[string]asking{}
+	}
 	d := &dashboard{reader: r, title: cmp.Or(root.get("title").text(), "dashboard"), vars: variables{}, plugins: map[string]string{}}
 	for _, input := range root.get("__inputs").items() {
 		if name := input.get("name").text(); input.get("type").text() == "constant" {

@@ -46,7 +46,7 @@ type reader struct {
 }
 
 func newReader() *reader {
-	return &reader{Result: Result{panels: map[string]asking{}}, seen: map[string]bool{}, names: map[string]int{}}
+	return &reader{seen: map[string]bool{}, names: map[string]int{}}
 }
 
 // Parse reads the contents of one file. The name is for origins and messages.

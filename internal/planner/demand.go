@@ -306,7 +306,7 @@ func (p *problem) drawbackOf(f, direct *fragment.Fragment) drawback {
 // use returns the read of f's own summary, or false if no summary of f can serve r.
 func (p *problem) use(r *request, f fragment.Fragment, finest bool) (use, bool) {
 	// A range's start is aligned down to its step, and so lies a little further back than its length.
-	slack := min(max(r.history/12, minute), 60*minute)
+	slack := max(min(max(r.history/12, 5*minute), hour), slices.Max(r.grid))
 	s := spec{grid: r.grid, history: r.history + slack + f.Timing.Reach() + f.Offset + f.Window, k: f.K}
 	// The request's own grid stays, so that an instant query finds a recent pane.
 	if step := f.Timing.Step(); !slices.ContainsFunc(s.grid, func(planned int64) bool { return step%planned == 0 }) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // testPlan has one summary with a pane every 10 ms, each looking 15 ms back.
@@ -106,6 +108,27 @@ func TestPoolStaysWithinItsBytesAndAge(t *testing.T) {
 		require.Zero(t, pool.Used())
 		require.Empty(t, cache.rows)
 	})
+}
+
+func TestAMergeThatFindsNoRoomFailsAndGivesItBack(t *testing.T) {
+	s := &plan.Summary{Kind: plan.Sum, Input: "x", Grouping: plan.Grouping{Labels: []string{"id"}}, Grid: pane.Grid{1000}}
+	p, room := &plan.Plan{Summaries: []*plan.Summary{s}}, NewRoom(plan.Aggregator, 300<<10)
+	gather := func(groups int, panes int64) *wire.Error {
+		want := Want{Span: pane.Span{From: 1, To: 1000 * panes}}
+		b := summary.NewBuilder(s, s.Grid.Times(want.Span), 0)
+		for id := range groups {
+			ref, _ := b.Series(labels.FromStrings("id", strconv.Itoa(id)))
+			b.Add(ref, 0, 1)
+		}
+		block, err := b.Block()
+		require.NoError(t, err)
+		child := func(context.Context, *plan.Plan, []Want) []Result { return []Result{{Blocks: []*summary.Block{block}}} }
+		defer func() { require.Zero(t, room.Used()) }()
+		return room.Gather(t.Context(), p, []Want{want}, []Fetch{child}, 1, MergeAt(plan.Aggregator))[0].Err
+	}
+	require.Nil(t, gather(1000, 1))
+	require.Equal(t, wire.TooLarge, gather(1000, 100).Code, "fewer panes would fit")
+	require.Equal(t, wire.OverBudget, gather(5000, 1).Code)
 }
 
 func TestGatherRefusesAnythingButEachPaneOnceFromEachChild(t *testing.T) {

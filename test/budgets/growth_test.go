@@ -94,7 +94,7 @@ func TestChurnLeavesMemoryFlat(t *testing.T) {
 	long(t)
 	const live, rounds, services = 500, 2000, 10
 	const byService, byPod = `sum by (service) (x)`, `topk(3, sum by (pod) (x))`
-	file := cluster.File(t, "queries.yaml", fmt.Sprintf("queries:\n  - {name: service, expr: '%s'}\n  - {name: pod, expr: '%s', history: 15m}\n", byService, byPod))
+	file := cluster.QueryFile(t, byService)
 	c := start(t, rig.Config{Queries: []string{file}, Args: []string{"--aggregator-memory=256MiB", "--engine-memory=512MiB"}})
 	end := justNow()
 	var peaks []uint64
@@ -106,7 +106,9 @@ func TestChurnLeavesMemoryFlat(t *testing.T) {
 			s.Samples = append(s.Samples, prompb.Sample{Timestamp: born.Add(15 * time.Second).UnixMilli(), Value: math.Float64frombits(value.StaleNaN)})
 			return s
 		})
+		written := time.Now()
 		c.Wait()
+		t.Logf("waited %v", time.Since(written))
 		c.mu.Lock()
 		peaks = append(peaks, c.private["agent"])
 		c.mu.Unlock()
@@ -116,5 +118,37 @@ func TestChurnLeavesMemoryFlat(t *testing.T) {
 	for _, at := range []time.Time{end, end.Add(-8 * time.Hour)} {
 		require.InDelta(t, live, c.Value(`sum(`+byService+`)`, at, "summary"), 0)
 	}
+
+	// A summary that keeps the names is evaluated only over its own history, so it would not weigh on each quarter alike.
+	c.install(cluster.File(t, "pods.yaml", fmt.Sprintf("queries:\n  - {name: pod, expr: '%s', history: 15m}\n", byPod)))
+	c.Wait()
 	require.InDelta(t, live, c.Value(`count(sum by (pod) (x))`, end, "summary"), 0)
+}
+
+// TestHistoryPassesThroughSmallNodes has an hour of panes that is larger than an aggregator, and that an empty
+// cluster could not foresee. An engine with room builds it on the first plan, and one without gives it up alone.
+func TestHistoryPassesThroughSmallNodes(t *testing.T) {
+	const groups, wide, narrow = 6000, `count(sum by (id) (x))`, `max(x)`
+	file := cluster.File(t, "queries.yaml", fmt.Sprintf("queries:\n  - {name: wide, expr: '%s', history: 1h}\n  - {name: narrow, expr: '%s'}\n", wide, narrow))
+	for engine, source := range map[string]string{"128MiB": "summary", "32MiB": "raw"} {
+		t.Run(engine, func(t *testing.T) {
+			t.Parallel()
+			c, end := start(t, rig.Config{Agents: 2, Queries: []string{file}, Args: []string{"--aggregator-memory=16MiB", "--engine-memory=" + engine}}), justNow()
+			for host := range 2 {
+				c.write(host, groups/2, func(i int) prompb.TimeSeries {
+					return cluster.Steady(end.Add(-time.Hour), end, "__name__", "x", "host", fmt.Sprint("h", host), "id", fmt.Sprint(2*i+host))
+				})
+			}
+			c.Wait()
+			for _, at := range []time.Time{end, end.Add(-55 * time.Minute)} {
+				answer := c.ask(wide, at, "")
+				require.Equal(t, source, answer.Terrace.Source)
+				require.InDelta(t, groups, answer.Data.Result[0].Value.V, 0)
+			}
+			require.InDelta(t, 4600, c.Value(narrow, end, "summary"), 0)
+			status := c.status()
+			require.Equal(t, source == "raw", hasProblem(status, "query_demoted"))
+			require.Equal(t, source == "summary", status.Active == 1)
+		})
+	}
 }
