@@ -294,6 +294,7 @@ func TestConcurrentCallsShareTheBudget(t *testing.T) {
 	watcher.Wait()
 	require.Positive(t, peak)
 	require.LessOrEqual(t, peak, int64(2*evaluate.LiveBytes+evaluate.LongBytes))
+	e.SetMemoBytes(0) // all that may outlive the calls
 	require.Zero(t, e.Bytes())
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/samples"
+	"github.com/pellucid-freight/terrace/internal/table"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -43,6 +44,23 @@ func churn(r *rand.Rand) (all []rawstore.Series) {
 		all = append(all, s)
 	}
 	return all
+}
+
+// breakTies changes an answer of topk to the series in got that have the very same values, of which PromQL may choose any.
+func breakTies(want, got, inputs answers) {
+	for i := range want {
+		for series, w := range want[i] {
+			for other := range got[i] {
+				_, settled := got[i][series]
+				_, taken := want[i][other]
+				if input, ok := inputs[i][other]; ok && !settled && !taken && input.F == w.F {
+					delete(want[i], series)
+					want[i][other] = input
+					break
+				}
+			}
+		}
+	}
 }
 
 func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
@@ -119,8 +137,12 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 						continue // the oracle is slow
 					}
 					want := askPrometheus(t, store, queries[i].promQL, summaries[i].Grid.Times(span))
-					compare(t, queries[i].promQL, want, read(t, summaries[i], result), queries[i].rounded)
-					compare(t, queries[i].promQL+" on a stand-in", want, read(t, summaries[i], stoodIn[i]), queries[i].rounded)
+					for who, got := range map[string]*table.Table{"agent": read(t, summaries[i], result), "stand-in": read(t, summaries[i], stoodIn[i])} {
+						if summaries[i].Kind == plan.TopK {
+							breakTies(want, answersOf(got), askPrometheus(t, store, summaries[i].Input, got.Times))
+						}
+						compare(t, queries[i].promQL+" on the "+who, want, got, queries[i].rounded)
+					}
 				}
 				if min(e.Bytes(), standIn.Bytes()) > 30<<10 {
 					remembered++
