@@ -21,10 +21,32 @@ backlog or a history load can. A test with four writers lost 158,000 and 192,000
 | Option | Verdict |
 |---|---|
 | Hold late writes for the whole compaction | Right, but that lasts as long as writing up to 100 million samples, and agents time out after 3 s. |
-| Wrap the TSDB's compactor, and release them at its first write | Needs a private setting of the TSDB to build the inner compactor. |
-| Release them when the TSDB logs that the walk has ended | Chosen. If the message ever changes, this falls back to the first option: slower, and still right. |
+| Wrap the TSDB's compactor, and release them at its first write | Chosen in the end, when merges needed a wrapper too. It seemed to need a private setting of the TSDB, but that setting's default is the one in use. |
+| Release them when the TSDB logs that the walk has ended | Chosen at first (ec4399f). It tied writes to the wording of a message. |
 
 `Compact` also moves late samples by itself after it compacts the head, out of reach of the lock. So the store
 compacts the head itself, and tells `Compact` to leave it alone.
 
-A store built on the same TSDB, such as Cortex, may have the same race. That was not tested.
+## Two more, found by reading
+
+No load test had shown these. Each came from asking what the TSDB assumes about when its compactions run, and each
+has a test that failed before the fix.
+
+**A merge made the next start drop two hours of every series.** A start skips the log up to the end of the newest block
+that is not wholly of late samples. Say it is 12:30: blocks from the head cover 06:00 to 10:00, and the head has the rest.
+A move of late samples leaves blocks for 10:00 to 12:00 and 12:00 to 14:00. The planner spares only the newest block, so it
+merges 06:00 to 12:00, and the result counts as in order. A restart before 13:00 then skips 10:00 to 12:00, which was only
+in the log. Prometheus moves late samples only right after it compacts the head, when no such pair can exist. This store
+also moves them at each start and after each million.
+
+| Option | Verdict |
+|---|---|
+| The TSDB's filter for blocks to leave out | Its planner stops at the first block left out, so nothing written later merges for up to three hours. A load of history makes many overlapping blocks in that time. |
+| Put off a merge that would move the point that a start skips to | Chosen. It waits only until the head's next block. |
+
+**Compacting the head dropped a write in progress.** The block's range was taken before the wait for such writes, as
+Prometheus takes it. One that held a sample older than all others then fell before the block, and was truncated. It
+takes a head that moves three hours during one write, as it can when several hosts load history into an empty store.
+The range is now taken after the wait.
+
+A store built on the same TSDB, such as Cortex, may have the first race. That was not tested.

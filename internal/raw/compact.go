@@ -2,10 +2,15 @@ package raw
 
 import (
 	"context"
+	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/oklog/ulid/v2"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 )
 
 const (
@@ -14,9 +19,6 @@ const (
 	lateHigh, lateLow = 100_000_000, 1_000_000
 
 	compactTick, compactEvery = 5 * time.Second, time.Minute
-
-	// walkEnded is what the TSDB logs between listing the out-of-order chunks and writing them to blocks.
-	walkEnded = "out-of-order compaction started"
 )
 
 // compactLoop stands in for the TSDB's own, which moves out-of-order samples to blocks only every two hours.
@@ -57,9 +59,10 @@ func (db *database) compact(ctx context.Context, late bool) error {
 	// The head takes no sample in order that is over half a block older than its newest.
 	const block = tsdb.DefaultBlockDuration
 	for head := db.Head(); head.MinTime() <= head.MaxTime() && head.MaxTime()-head.MinTime() > block/2*3; late = true {
-		oldest := tsdb.NewRangeHeadWithIsolationDisabled(head, head.MinTime(), head.MinTime()/block*block+block-1)
-		head.WaitForAppendersOverlapping(oldest.MaxTime())
-		if err := db.CompactHead(oldest); err != nil {
+		// A write in progress may lower the head's oldest time, and what lies before the block is deleted with it.
+		head.WaitForAppendersOverlapping(head.MinTime()/block*block + block - 1)
+		from := head.MinTime()
+		if err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(head, from, from/block*block+block-1)); err != nil {
 			return err
 		}
 	}
@@ -75,7 +78,7 @@ func (db *database) compact(ctx context.Context, late bool) error {
 //
 // The TSDB first walks the series to list their chunks, and in the end deletes every chunk up to the
 // last one listed. A chunk that a series outside the list fills during the walk would be deleted
-// unwritten. So late writes wait until the walk has ended, or else until the move has.
+// unwritten. So late writes wait until the first block is begun, or else until the move has ended.
 func (db *database) moveLate(ctx context.Context) error {
 	db.lateWrites.Lock()
 	moving := db.late.Load()
@@ -87,4 +90,49 @@ func (db *database) moveLate(ctx context.Context) error {
 		db.late.Add(-moving)
 	}
 	return err
+}
+
+// compactor is the TSDB's own, kept from the merges that would lose samples.
+type compactor struct {
+	tsdb.Compactor
+	db *database
+}
+
+func (db *database) newCompactor(ctx context.Context, r prometheus.Registerer, log *slog.Logger, ranges []int64, pool chunkenc.Pool, o *tsdb.Options) (tsdb.Compactor, error) {
+	inner, err := tsdb.NewLeveledCompactorWithOptions(ctx, r, log, ranges, pool, tsdb.LeveledCompactorOptions{
+		MaxBlockChunkSegmentSize: o.MaxBlockChunkSegmentSize, EnableOverlappingCompaction: true,
+	})
+	return compactor{inner, db}, err
+}
+
+// Write is first called by a move of late samples once its walk has ended.
+func (c compactor) Write(dest string, b tsdb.BlockReader, from, to int64, base *tsdb.BlockMeta) ([]ulid.ULID, error) {
+	if admit := c.db.admitLate.Load(); admit != nil {
+		(*admit)()
+	}
+	return c.Compactor.Write(dest, b, from, to, base)
+}
+
+// Plan puts off a merge whose block would seem to hold samples that are still only in the head.
+//
+// A start skips the log up to the end of the newest block that is not wholly of late samples. Blocks of late
+// samples may lie beside the head, so merging one with a block from the head would move that end.
+func (c compactor) Plan(dir string) ([]string, error) {
+	merge, err := c.Compactor.Plan(dir)
+	var end, skipped int64
+	mixed := false
+	for _, b := range c.db.Blocks() {
+		meta := b.Meta()
+		inOrder := !meta.Compaction.FromOutOfOrder()
+		if inOrder {
+			skipped = max(skipped, meta.MaxTime)
+		}
+		if slices.Contains(merge, b.Dir()) {
+			end, mixed = max(end, meta.MaxTime), mixed || inOrder
+		}
+	}
+	if mixed && end > skipped {
+		return nil, err
+	}
+	return merge, err
 }

@@ -2,11 +2,14 @@ package raw
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -65,4 +68,58 @@ func TestMergingBlocksLeavesTheHeadAlone(t *testing.T) {
 	require.Empty(t, s.db.Blocks())
 	require.NoError(t, s.db.compact(t.Context(), false))
 	require.NotEmpty(t, s.db.Blocks())
+}
+
+// A start drops the log's samples from before the end of the newest block that is not wholly of late samples.
+func TestMergingLateBlocksKeepsTheHeadThroughARestart(t *testing.T) {
+	const hour = int64(time.Hour / time.Millisecond)
+	dir := t.TempDir()
+	s, base := open(t, dir), (time.Now().UnixMilli()/(6*hour)-3)*6*hour
+	write := func(name string, times ...int64) {
+		series := storetest.Series(name, "h")
+		for _, at := range times {
+			series.Samples = append(series.Samples, rawstore.Sample{T: base + at})
+		}
+		refusals, err := s.write(t.Context(), []rawstore.Series{series}, nil)
+		require.NoError(t, err)
+		require.Empty(t, refusals)
+	}
+	// Hours 0 to 4 go to blocks. Hours 4 to 8 stay in the head, and each half gets a block of late samples.
+	write("live", 0, 2*hour, 4*hour, 5*hour, 6*hour+2)
+	write("live", 4*hour+1, 6*hour+1)
+	require.NoError(t, s.db.compact(t.Context(), true))
+	want := storetest.Read(t, s, "h")
+
+	crashed := filepath.Join(t.TempDir(), "copy")
+	require.NoError(t, os.CopyFS(crashed, os.DirFS(dir)))
+	require.Equal(t, want, storetest.Read(t, open(t, crashed), "h"))
+
+	// The merge was only put off.
+	write("live", 11*hour+1)
+	require.NoError(t, s.db.compact(t.Context(), false))
+	first := s.db.Blocks()[0].Meta()
+	require.Equal(t, [2]int64{base, base + 6*hour}, [2]int64{first.MinTime, first.MaxTime})
+}
+
+// A write that is under way when the head is compacted may hold a sample older than any that the head has.
+func TestCompactingTheHeadKeepsAWriteInProgress(t *testing.T) {
+	const hour = int64(time.Hour / time.Millisecond)
+	s, base := open(t, t.TempDir()), (time.Now().UnixMilli()/(2*hour)-6)*2*hour
+	add := func(at int64) {
+		_, err := s.write(t.Context(), []rawstore.Series{storetest.Series("fast", "other", rawstore.Sample{T: base + at})}, nil)
+		require.NoError(t, err)
+	}
+	add(hour)
+	slow := s.db.AppenderV2(t.Context())
+	_, err := slow.Append(0, storetest.Series("slow", "h").Labels, 0, base+hour/2, 1, nil, nil, storage.AOptions{})
+	require.NoError(t, err)
+	add(5 * hour)
+
+	var compacting sync.WaitGroup
+	compacting.Go(func() { assert.NoError(t, s.db.compact(t.Context(), false)) })
+	time.Sleep(200 * time.Millisecond) // Either order must work. This makes the hard one likely.
+	require.NoError(t, slow.Commit())
+	compacting.Wait()
+	require.NotEmpty(t, s.db.Blocks())
+	require.Len(t, storetest.Read(t, s, "h"), 1)
 }

@@ -68,10 +68,9 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	options.BlockReloadInterval = math.MaxInt64
 	// Compact then only merges blocks. Otherwise, if the head has moved on, it moves late samples without moveLate's care.
 	options.CompactionDelay = math.MaxInt64
-	// Compact must leave the head alone, or it would move late samples too, without moveLate's care.
-	options.CompactionDelay = math.MaxInt64
 
 	db := &database{log: log, metrics: prometheus.NewRegistry()}
+	options.NewCompactorFunc = db.newCompactor
 	db.logs = newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))
 	var damaged atomic.Bool
 	watched := slog.New(watcher{log.With("part", "tsdb").Handler(), func(r slog.Record) {
@@ -81,9 +80,6 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		}
 		if strings.HasPrefix(r.Message, "Encountered WAL read error") {
 			damaged.Store(true)
-		}
-		if admit := db.admitLate.Load(); admit != nil && r.Message == walkEnded {
-			(*admit)()
 		}
 	}})
 	if db.DB, err = tsdb.Open(dir, watched, db.metrics, options, nil); err != nil {
