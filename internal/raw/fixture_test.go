@@ -44,6 +44,11 @@ func serve(t testing.TB, dir string) running {
 		require.NoError(t, <-done)
 	})}
 	t.Cleanup(r.stop)
+	// A real node answers 503 until its role has registered its routes. This bare mux would answer 404.
+	require.Eventually(t, func() bool {
+		_, route := n.Public.Handler(httptest.NewRequest(http.MethodPost, rawstore.ForwardPath, nil))
+		return route != ""
+	}, 2*time.Minute, time.Millisecond)
 	return r
 }
 
