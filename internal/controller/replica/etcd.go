@@ -58,6 +58,9 @@ func (r *Replica) start(m move, members map[string]string) (*server, error) {
 		AutoCompactionMode: "periodic", AutoCompactionRetention: time.Minute,
 		// A plan is one record, and one member's expiry can release all of its sources.
 		MaxRequestBytes: 64 << 20, MaxTxnOps: 1 << 20,
+		// Past a quota etcd refuses every write until a client clears its alarm, and no client port is open. The
+		// quota counts the file, which never shrinks. Compaction bounds it instead, since freed pages are used again.
+		QuotaBackendBytes: -1,
 
 		BackendFreelistType: bbolt.FreelistMapType, AuthToken: "simple", BcryptCost: 10, MaxLearners: 1,
 		WarningApplyDuration: time.Second, WarningUnaryRequestDuration: time.Second, DowngradeCheckTime: time.Minute,

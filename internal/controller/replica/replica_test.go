@@ -17,7 +17,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/storage"
 	"go.uber.org/zap"
 
 	"github.com/pellucid-freight/terrace/internal/controller/store"
@@ -300,4 +302,15 @@ func TestDecide(t *testing.T) {
 	} {
 		assert.Equal(t, test.want, decide(test.disk, test.others, test.waited), test.name)
 	}
+}
+
+// Nothing could clear the alarm that etcd raises at its quota, so the catalog would never change again.
+func TestNoQuotaStopsCommits(t *testing.T) {
+	c := newCluster(t, "a")
+	c.start("a")
+	c.write("a")
+	s, value := c.replicas["a"].running(), make([]byte, 64<<20)
+	put := &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Value: value}}}
+	quota := storage.NewBackendQuota(zap.NewNop(), s.Cfg.QuotaBackendBytes, s.Backend(), "test")
+	require.True(t, quota.Available(&etcdserverpb.TxnRequest{Success: slices.Repeat([]*etcdserverpb.RequestOp{put}, 1000)}))
 }

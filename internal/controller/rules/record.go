@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/snappy"
@@ -106,6 +107,8 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	// Sorted maps make equal records encode equally. The options are valid.
 	encoder, _ = cbor.CoreDetEncOptions().EncMode()
+	// A committed record that cannot be read would stop every replica at each start, so decoder takes all that encoder writes.
+	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 )
 
 // encode returns nil for nil, which deletes a record.
@@ -137,5 +140,5 @@ func decode[T any](value []byte) (*T, error) {
 		return nil, err
 	}
 	record := new(T)
-	return record, cbor.Unmarshal(body, record)
+	return record, decoder.Unmarshal(body, record)
 }

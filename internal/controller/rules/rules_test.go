@@ -232,3 +232,13 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+func TestEveryRecordThatIsWrittenCanBeRead(t *testing.T) {
+	for _, written := range []*Installed{{Text: "a label value of \xff"}, {Readers: make([][]int, 200_000)}} {
+		value, err := encode(written)
+		require.NoError(t, err)
+		read, err := decode[Installed](value)
+		require.NoError(t, err)
+		require.Equal(t, written, read)
+	}
+}
