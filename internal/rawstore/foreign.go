@@ -22,6 +22,8 @@ import (
 //     So samples that are old, or not the newest of their series, are compared first, and conflicts are never sent.
 //   - After a 400 it may have kept all, part or none of the request. So the request is read back,
 //     and what is missing is sent again in ever smaller parts.
+//   - A 400 for one series may come before the others have reached enough replicas, though reads show them.
+//     So those are sent again too, until they get a 2xx or an answer of their own.
 type foreign struct {
 	store storage.Queryable
 	send  func(context.Context, []Series) error
@@ -208,13 +210,20 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 		return f.settleSelective(ctx, a, held, cause)
 	}
 	var refusals []Refusal
-	var missing attempt
+	var missing, shown attempt
 	for i, h := range held {
 		if len(h.Conflicts) > 0 {
 			refusals = append(refusals, Refusal{Series: a.origin[i], Times: h.Conflicts, Cause: Conflict})
 		}
-		missing.add(Series{Labels: a.series[i].Labels, Samples: h.Absent}, a.origin[i])
+		s := a.series[i]
+		missing.add(Series{Labels: s.Labels, Samples: h.Absent}, a.origin[i])
+		shown.add(Series{Labels: s.Labels, Samples: without(without(s.Samples, Times(h.Absent)), h.Conflicts)}, a.origin[i])
 	}
+	unconfirmed, err := f.confirm(ctx, a, shown)
+	if err != nil {
+		return nil, err
+	}
+	refusals = append(refusals, unconfirmed...)
 	var more []Refusal
 	switch n := len(missing.series); {
 	case n == 0:
@@ -226,6 +235,18 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 		more, err = f.settleSeries(ctx, missing.series[0], missing.origin[0])
 	}
 	return append(refusals, more...), err
+}
+
+// confirm sends again the part of a refused attempt that the store shows. The answer to a single series came
+// from enough of its replicas, and may only mean that what they hold is now too old to add.
+func (f *foreign) confirm(ctx context.Context, refused, shown attempt) ([]Refusal, error) {
+	switch {
+	case len(refused.series) == 1:
+		return nil, nil
+	case len(shown.series) < len(refused.series):
+		return f.settle(ctx, shown)
+	}
+	return f.settleEach(ctx, shown.halves()...)
 }
 
 // settleSelective refuses for now what the store does not show, without a request for each such series.

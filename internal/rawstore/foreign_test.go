@@ -154,6 +154,21 @@ func TestASeriesLimitTurnsAwayOnlyTheNewSeries(t *testing.T) {
 	require.Empty(t, refusals)
 }
 
+// Cortex answers as soon as one series has failed on enough replicas, whatever has become of the others.
+func TestASeriesBesideARefusedOneMustReachEnoughReplicas(t *testing.T) {
+	store, down := NewMemory(), &statusError{status: http.StatusInternalServerError, text: "at least 2 live replicas required"}
+	client := &Remote{foreign: newForeign(storage.QueryableFunc(store.querier), func(ctx context.Context, series []Series) error {
+		good := slices.DeleteFunc(slices.Clone(series), func(s Series) bool { return s.Labels.Get(model.MetricNameLabel) == "bad" })
+		_, _ = store.Write(ctx, good, nil) // One replica has it, so reads show it.
+		if len(good) < len(series) {
+			return &statusError{status: http.StatusBadRequest, text: "too old sample"}
+		}
+		return down
+	})}
+	_, err := client.Write(t.Context(), []Series{named("minority", Sample{T: 100}), named("bad", Sample{T: 100})}, nil)
+	require.ErrorIs(t, err, down)
+}
+
 func TestHistogramsAreAdapted(t *testing.T) {
 	f, stale := newForeign(nil, nil), Sample{T: 3, F: staleWhole.Sum}
 	s, unsafe := f.adaptHistograms(named("a", Sample{T: 1, H: &histogram.FloatHistogram{ZeroCount: 1}}, Sample{T: 2, H: &histogram.FloatHistogram{}}))
