@@ -52,10 +52,12 @@ func BenchmarkBesidePrometheus(b *testing.B) {
 		return fmt.Sprintf("query_range?start=%d&end=%d&step=30&query=%s", end.Unix()-3600, end.Unix(), url.QueryEscape(expr))
 	}
 	between, host := fmt.Sprintf("start=%d&end=%d", start.Unix(), end.Unix()), fleet.HostName(0)
+	var services struct{ Data []string }
+	require.NoError(b, json.Unmarshal(succeed(b, http.MethodGet, prometheus+"/api/v1/label/service/values?match[]=http_request_duration_seconds_bucket", nil), &services))
 	for _, request := range [][2]string{
 		{"one series, instant", instant(`up{host="` + host + `"}`)},
 		{"one host, 1h", graph(`sum by (mode) (rate(node_cpu_seconds_total{host="` + host + `"}[5m]))`)},
-		{"one service p99, 1h", graph(`histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket{service="` + fleet.ServiceName(1) + `"}[5m])))`)},
+		{"one service p99, 1h", graph(`histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket{service="` + services.Data[0] + `"}[5m])))`)},
 		{"all rates, 1h", graph(`sum by (service) (rate(http_requests_total[5m]))`)},
 		{"unaggregated rates, 1h", graph(`rate(http_requests_total[5m])`)},
 		{"fleet p99, instant", instant(fleet.ExampleQuery)},
