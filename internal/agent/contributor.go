@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/samples"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -202,8 +203,21 @@ func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply
 	}
 	defer a.backfill.unlock()
 	err = a.local.use(func(store Samples) (err error) {
-		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, a.wall.now())
+		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, lastLive(store.Behind(measured), a.wall.now()))
 		return err
 	})
 	return reply, err
+}
+
+// lastLive returns the time to measure sources at, given when each is behind. If all fell silent
+// in the last day it is that of their newest sample, since a plan must still hold their history.
+func lastLive(behind []pane.Span, now int64) int64 {
+	const day = int64(24 * time.Hour / time.Millisecond)
+	if len(behind) == 0 {
+		return now
+	}
+	if newest := pane.Set(behind...).Hull().To - samples.Silence + 1; newest > now-day {
+		return min(newest, now)
+	}
+	return now
 }

@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -107,6 +109,9 @@ func (c *Cluster) Announce(path, rawQuery string) error {
 	select {
 	case <-c.stale:
 	default:
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
 	}
 	if err := write(); err != nil {
 		return err

@@ -4,10 +4,12 @@ import (
 	"encoding/json"
 	"errors"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
@@ -109,4 +111,37 @@ func TestUpRestartsStopsAndResumes(t *testing.T) {
 	c.Resume()
 	c.Wait()
 	require.InDelta(t, 2, c.Value(totalRate, at, "summary"), 1e-9)
+}
+
+func TestUpResumesWithOtherCountsAndNoQueries(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate)}, Agents: 2, Aggregators: 2, Engines: 2}), pastMinute()
+	c.Config.Queries = nil
+	for i, count := range []int{1, 3} {
+		c.Write(len(c.Agents)-1, Steady(at.Add(-26*time.Hour), at, "__name__", "c", "host", strconv.Itoa(i)))
+		require.NoError(t, c.Stop())
+		c.Config.Agents, c.Config.Aggregators, c.Config.Engines = count, count, count
+		c.Resume()
+		c.Wait()
+		require.Len(t, c.Query, count)
+		require.InDelta(t, i+1, c.Value(totalRate, at.Add(-23*time.Hour), "summary"), 1e-9)
+	}
+}
+
+func TestInstallMeasuresSeriesThatAreNewOrHaveEnded(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Agents: 2, Args: []string{"--engine-memory=512MiB"}})
+	for agent, age := range []time.Duration{0, 40 * time.Minute} {
+		name, at := "wide"+strconv.Itoa(agent), time.Now().Add(-age)
+		var wide []prompb.TimeSeries
+		for id := range 20_000 {
+			wide = append(wide, Steady(at, at, "__name__", name, "host", name, "id", strconv.Itoa(id)))
+		}
+		file := QueryFile(t, `quantile by (id) (0.9, `+name+`)`)
+		_, err := c.Terrace("plan", "check", file)
+		require.NoError(t, err)
+		c.Write(agent, wide...)
+		_, err = c.Terrace("plan", "install", file)
+		requireExit1(t, err)
+	}
 }
