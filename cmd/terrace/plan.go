@@ -31,8 +31,8 @@ func readQueries(paths []string) ([]plan.Query, error) {
 }
 
 type checkCommand struct {
-	URL      string `xor:"fleet" help:"Plan for the running cluster that this engine belongs to."`
-	Topology string `xor:"fleet" placeholder:"FILE" help:"Plan for the fleet that this topology file or fleet description describes. With neither flag: 40,000 agents, 160 aggregators and 12 engines."`
+	URL      string `help:"Plan for the running cluster that this engine belongs to, unless --topology is given."`
+	Topology string `placeholder:"FILE" help:"Plan for the fleet that this topology file or fleet description describes. With neither flag: 40,000 agents, 160 aggregators and 12 engines."`
 	accessFlags
 	JSON  bool     `help:"Print JSON."`
 	Paths []string `arg:"" name:"path" help:"Query files, Grafana dashboards, rule files or folders of them."`
@@ -56,7 +56,7 @@ func (c checkCommand) Run(ctx context.Context) error {
 }
 
 func (c checkCommand) plan(ctx context.Context, queries []plan.Query) (planned admin.Planned, err error) {
-	if c.URL != "" {
+	if c.URL != "" && c.Topology == "" {
 		client, err := engineFlags{c.URL, c.accessFlags}.client()
 		if err != nil {
 			return planned, err
