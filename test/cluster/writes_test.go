@@ -1,13 +1,16 @@
 package cluster
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/prompb"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
@@ -110,4 +113,44 @@ func TestSourcesOfEveryKind(t *testing.T) {
 	_, err := c.Terrace("plan", "install", QueryFile(t, query))
 	require.NoError(t, err)
 	compare()
+}
+
+func TestRemoteWrite2(t *testing.T) {
+	t.Parallel()
+	const count = `histogram_count(sum(n))`
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, count, `sum(g)`)}}), pastMinute()
+	symbols := writev2.NewSymbolTable()
+	series := func(pairs ...string) (refs []uint32) {
+		for _, text := range pairs {
+			refs = append(refs, symbols.Symbolize(text))
+		}
+		return refs
+	}
+	samples := []writev2.Sample{{Timestamp: at.UnixMilli(), Value: 2}, {Timestamp: at.Add(-time.Minute).UnixMilli(), Value: 1}}
+	request := writev2.Request{Timeseries: []writev2.TimeSeries{
+		{LabelsRefs: series("__name__", "g", "host", "a"), Samples: samples},
+		{LabelsRefs: series("__name__", "n", "host", "a"), Histograms: []writev2.Histogram{writev2.FromFloatHistogram(0, at.UnixMilli(), nativeHistogram(0, 1))}},
+	}}
+	send := func(status int) {
+		request.Symbols = symbols.Symbols()
+		data, err := request.Marshal()
+		require.NoError(t, err)
+		post, err := http.NewRequestWithContext(c.Context(), http.MethodPost, c.Agents[0].Write, bytes.NewReader(snappy.Encode(nil, data)))
+		require.NoError(t, err)
+		post.Header.Set("Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request")
+		response, err := http.DefaultClient.Do(post)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, status, response.StatusCode)
+		require.Equal(t, "2", response.Header.Get("X-Prometheus-Remote-Write-Samples-Written"))
+		require.Equal(t, "1", response.Header.Get("X-Prometheus-Remote-Write-Histograms-Written"))
+	}
+	c.Write(0, Steady(at, at, "__name__", "enrolled", "host", "a"))
+	send(http.StatusNoContent)
+	send(http.StatusNoContent)
+	request.Timeseries = append(request.Timeseries, writev2.TimeSeries{LabelsRefs: series("__name__", "g", "host", "\xff"), Samples: samples})
+	send(http.StatusBadRequest)
+	c.Wait()
+	require.InDelta(t, 2, c.Value(`sum(g)`, at, "summary"), 0)
+	require.InDelta(t, 18, c.Value(count, at, "summary"), 0)
 }
