@@ -42,3 +42,13 @@ The same seeded writes go to an in-memory model and to three replicas. Two failu
 One more came from reading its source, and has no test. An ingester drops an uploaded block by the age of its samples, so a
 block of day-old samples would vanish from reads until store gateways discover it. The configuration keeps blocks on
 ingesters for longer than the out-of-order window.
+
+## Two writers, and the agent's read-back
+
+The client reads before it writes, and the agent reads old samples back afterwards. The second read looked redundant. A test on Cortex showed
+that neither was enough. One client wrote a series up to t0, and a second wrote t1 and t2. The first then sent another value for t1. That was newer than its own
+last sample, so it did not read. Cortex answered 200, and from then on showed the new value in place of the acknowledged one. A read-back would have seen no conflict.
+
+The client now reads first for any sample over a minute old, which costs a load of history one more read for each request. The read-back stays, for
+a value that the other writer stores between the first read and the write. Reading before every live write would close the last minute, at the price of a
+query for each scrape of the fleet.

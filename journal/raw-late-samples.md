@@ -26,8 +26,8 @@ records how late each sample is, and whose counters all cores fought over. There
 replaces that private field by reflection. A test fails if an upgrade moves the field, and then only speed is lost.
 Between the two runs the client also changed to Snappy's faster encoder; the slower one had taken 6 s in all.
 
-The TSDB moves late samples to blocks only every two hours. The store does so after 100 million, or at a pause. A load
-of 141 million peaked at 1.3 GB resident.
+The TSDB moves late samples to blocks only every two hours. The store does so after 25 million, or at a pause. At the
+first setting, 100 million, a load of 141 million peaked at 1.3 GB resident, and [a start was slow](raw-beside-prometheus.md#a-start-after-a-kill).
 
 ## Decoding
 

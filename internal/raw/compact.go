@@ -16,7 +16,7 @@ import (
 const (
 	// Out-of-order samples move to blocks once there are lateHigh, or lateLow and a pause.
 	// That bounds their index in memory, and the log that a restart reads.
-	lateHigh, lateLow = 100_000_000, 1_000_000
+	lateHigh, lateLow = 25_000_000, 1_000_000
 
 	compactTick, compactEvery = 5 * time.Second, time.Minute
 )
