@@ -9,6 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -48,12 +49,7 @@ func (c waitCommand) Run(ctx context.Context) error {
 }
 
 func showProgress(ctx context.Context, client admin.Client) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(progressEvery):
-		}
+	for await.Sleep(ctx, progressEvery) {
 		if _, err := client.Wait(ctx, time.Second); err != nil && ctx.Err() == nil {
 			progress("Waiting: %v", err)
 		}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -54,7 +55,7 @@ type Agent struct {
 	metrics metrics
 	plans   *plans
 	// live and backfill admit evaluations, so that neither kind waits for the other.
-	live, backfill gate
+	live, backfill await.Gate
 
 	// recovered is closed once the disk has been compared with the raw store.
 	// The fields that follow are set before that, and never change.
@@ -69,8 +70,8 @@ type Agent struct {
 	// queue is unbuffered: a request that the writer has not taken can still be withdrawn.
 	queue chan *request
 	// waiting tells a stalled writer that a sender is there, and ahead that a reader knows of a later position.
-	waiting, ahead signal
-	chores         signal
+	waiting, ahead await.Signal
+	chores         await.Signal
 	stopped        chan struct{}
 
 	// These belong to the writer. batches is the number of the last batch.
@@ -104,13 +105,13 @@ func New(opts Options) *Agent {
 		holdings:  holdings{wall: opts.Clock},
 		opts:      opts,
 		plans:     newPlans(opts.Budget),
-		live:      make(gate, liveEvaluations),
-		backfill:  newGate(),
+		live:      await.NewGate(liveEvaluations),
+		backfill:  await.NewGate(1),
 		recovered: make(chan struct{}),
 		queue:     make(chan *request),
-		waiting:   newSignal(),
-		ahead:     newSignal(),
-		chores:    newSignal(),
+		waiting:   await.NewSignal(),
+		ahead:     await.NewSignal(),
+		chores:    await.NewSignal(),
 		stopped:   make(chan struct{}),
 	}
 	a.metrics = newMetrics(a)
@@ -167,45 +168,3 @@ func (a *Agent) isRecovered() bool {
 type wall func() time.Time
 
 func (w wall) now() int64 { return w().UnixMilli() }
-
-// signal wakes one goroutine. Signals that it has not yet seen count as one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) send() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// gate admits as many holders as its capacity. Unlike a mutex it may be held across I/O:
-// a wait for it can be given up, and does not stop a simulation's clock.
-type gate chan struct{}
-
-func newGate() gate { return make(gate, 1) }
-
-func (g gate) lock()   { g <- struct{}{} }
-func (g gate) unlock() { <-g }
-
-func (g gate) enter(ctx context.Context) error {
-	select {
-	case g <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// sleep waits for d, or for wake if that is not nil.
-func sleep(ctx context.Context, d time.Duration, wake <-chan struct{}) error {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-wake:
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 )
@@ -61,8 +62,8 @@ type claims struct {
 	disk Disk
 	wall wall
 	// enrolling is held across each call to the controller and the changes that follow from its reply.
-	enrolling gate
-	saving    gate
+	enrolling await.Gate
+	saving    await.Gate
 
 	mu sync.Mutex
 	state
@@ -79,7 +80,7 @@ type claims struct {
 }
 
 func newClaims(disk Disk, wall wall, s state) *claims {
-	c := &claims{disk: disk, wall: wall, enrolling: newGate(), saving: newGate(), state: s, alive: time.Now()}
+	c := &claims{disk: disk, wall: wall, enrolling: await.NewGate(1), saving: await.NewGate(1), state: s, alive: time.Now()}
 	c.Claims = make(map[plan.Source]claim, len(s.Claims))
 	for source, cl := range s.Claims {
 		cl.written = time.Now()
@@ -90,8 +91,8 @@ func newClaims(disk Disk, wall wall, s state) *claims {
 
 // save returns once every change made before the call is durable.
 func (c *claims) save() error {
-	c.saving.lock()
-	defer c.saving.unlock()
+	c.saving.MustEnter()
+	defer c.saving.Leave()
 	c.mu.Lock()
 	if !c.dirty {
 		c.mu.Unlock()

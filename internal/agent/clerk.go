@@ -37,10 +37,10 @@ func (a *Agent) runClerk(ctx context.Context) {
 }
 
 func (a *Agent) greet(ctx context.Context) error {
-	if err := a.claims.enrolling.enter(ctx); err != nil {
+	if err := a.claims.enrolling.Enter(ctx); err != nil {
 		return err
 	}
-	defer a.claims.enrolling.unlock()
+	defer a.claims.enrolling.Leave()
 	_, err := a.enrol(ctx, control.EnrolRequest{})
 	return err
 }
@@ -76,10 +76,10 @@ func (a *Agent) releaseIdle(ctx context.Context) error {
 	if _, err := a.submit(ctx, &request{mark: []pane.Span{nothing}}); err != nil {
 		return err
 	}
-	if err := c.enrolling.enter(ctx); err != nil {
+	if err := c.enrolling.Enter(ctx); err != nil {
 		return err
 	}
-	defer c.enrolling.unlock()
+	defer c.enrolling.Leave()
 	c.mu.Lock()
 	idle = slices.DeleteFunc(idle, func(source plan.Source) bool { return !c.Claims[source].idle() })
 	c.update(idle, func(cl *claim) { cl.Status = releasing })

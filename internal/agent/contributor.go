@@ -43,7 +43,7 @@ func (a *Agent) answersFor(member string, position plan.Position) error {
 	if position > a.sequence.published {
 		// Usually the reader has seen the marker of the batch under way, and the writer finds nothing to do.
 		a.sequence.claimed = max(a.sequence.claimed, position)
-		a.ahead.send()
+		a.ahead.Send()
 	}
 	if position > a.sequence.issued {
 		return wire.Errorf(wire.NotReady, "the agent is catching up with position %d", position)
@@ -121,10 +121,10 @@ func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pul
 	if err := a.vouch(request, needs); err != nil {
 		return reply, err
 	}
-	if err := lane.enter(ctx); err != nil {
+	if err := lane.Enter(ctx); err != nil {
 		return reply, err
 	}
-	defer lane.unlock()
+	defer lane.Leave()
 	sources := make([]plan.Source, len(request.Sources))
 	for i, owned := range request.Sources {
 		sources[i] = owned.Source
@@ -154,7 +154,7 @@ func (a *Agent) vouch(request pull.PanesRequest, needs []pane.Span) (err error) 
 	defer a.mu.Unlock()
 	for _, owned := range request.Sources {
 		if a.holdings.use(owned.Source, owned.Epoch); err == nil && !a.holdings.has(owned.Source, needs...) {
-			a.chores.send()
+			a.chores.Send()
 			err = wire.Errorf(wire.NotReady, "the agent lacks samples of %s that these panes depend on", owned.Source)
 		}
 	}
@@ -178,7 +178,7 @@ func (a *Agent) Prepare(_ context.Context, request pull.PrepareRequest) (wire.Em
 	if retention := a.plans.retention(); retention > a.holdings.Retention || !slices.ContainsFunc(request.Keep, a.plans.lacks) {
 		a.holdings.Retention = retention
 	}
-	a.chores.send()
+	a.chores.Send()
 	return wire.Empty{}, nil
 }
 
@@ -198,10 +198,10 @@ func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply
 	if partial { // too small a size would admit a plan that does not fit
 		return reply, wire.Errorf(wire.NotReady, "the agent is refilling its samples from the raw store")
 	}
-	if err := a.backfill.enter(ctx); err != nil {
+	if err := a.backfill.Enter(ctx); err != nil {
 		return reply, err
 	}
-	defer a.backfill.unlock()
+	defer a.backfill.Leave()
 	err = a.local.use(func(store Samples) (err error) {
 		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, lastLive(store.Behind(measured), a.wall.now()))
 		return err

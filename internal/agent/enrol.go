@@ -58,10 +58,10 @@ func (a *Agent) claim(ctx context.Context, sources []plan.Source, newest int64) 
 
 func (a *Agent) claimWanted(ctx context.Context) error {
 	c := a.claims
-	if err := c.enrolling.enter(ctx); err != nil {
+	if err := c.enrolling.Enter(ctx); err != nil {
 		return err
 	}
-	defer c.enrolling.unlock()
+	defer c.enrolling.Leave()
 	c.mu.Lock()
 	sources := slices.DeleteFunc(slices.Sorted(maps.Keys(c.wanted)), func(s plan.Source) bool { return c.Claims[s].Status == confirmed })
 	c.wanted = nil
@@ -113,7 +113,7 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	}
 	a.mu.Unlock()
 	c.mu.Unlock()
-	defer a.chores.send()
+	defer a.chores.Send()
 
 	if err := a.probe(ctx, fresh); err != nil {
 		return fmt.Errorf("looking for its earlier samples in the raw store: %w", err)

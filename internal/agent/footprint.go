@@ -8,6 +8,8 @@ import (
 	runtimemetrics "runtime/metrics"
 	"strings"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/await"
 )
 
 const (
@@ -41,7 +43,7 @@ func setProcessors(n int) {
 func followLoad(ctx context.Context) {
 	allocated := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var before uint64
-	for wasBusy := true; sleep(ctx, settleInterval, nil) == nil; {
+	for wasBusy := true; await.Sleep(ctx, settleInterval); {
 		runtimemetrics.Read(allocated)
 		now := allocated[0].Value.Uint64()
 		busy := now-before >= burstBytes

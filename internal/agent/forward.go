@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -50,7 +51,7 @@ func (a *Agent) persist(ctx context.Context, samples int, attempt func(context.C
 			a.opts.Log.Warn("writes are refused until this succeeds", "err", err)
 		}
 		a.stall(fmt.Errorf("the agent takes no writes for now; retry: %w", err))
-		if sleep(ctx, minPause, nil) != nil || sleep(ctx, pause-minPause, a.waiting) != nil {
+		if !await.Sleep(ctx, minPause) || !await.SleepUnless(ctx, pause-minPause, a.waiting) {
 			return ctx.Err()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
@@ -43,9 +44,9 @@ func (a *Agent) runKeeper(ctx context.Context) {
 		}
 		switch {
 		case err != nil || full && !worked:
-			_ = sleep(ctx, troublePause, nil) // the loop notices the end of ctx
+			await.Sleep(ctx, troublePause) // the loop notices the end of ctx
 		case !worked:
-			_ = sleep(ctx, checkpointInterval-time.Since(checkpointed), a.chores)
+			await.SleepUnless(ctx, checkpointInterval-time.Since(checkpointed), a.chores)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/samples"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -24,7 +25,7 @@ type local struct {
 	// damaged is set from the first sign of damage until the store has been replaced.
 	damaged atomic.Bool
 	// mend tells the keeper of damage.
-	mend signal
+	mend await.Signal
 }
 
 // use runs f with the store. It never waits: while the store is damaged or being replaced, it fails.
@@ -40,7 +41,7 @@ func (l *local) use(f func(Samples) error) error {
 	// An evaluation turns errors into text, so the store itself is asked.
 	if errors.Is(err, samples.ErrCorrupt) || errors.Is(l.store.Err(), samples.ErrCorrupt) {
 		l.damaged.Store(true)
-		l.mend.send()
+		l.mend.Send()
 		return errWiping
 	}
 	return err

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/remotewrite"
 )
@@ -20,7 +21,7 @@ const (
 // writeLog holds recent batches, in segment files. It is safe for concurrent use.
 type writeLog struct {
 	disk Disk
-	gate gate
+	gate await.Gate
 	// segments are oldest first. Only the last is appended to, and only while it is open.
 	segments []segment
 	// open is false at first and after any failure, so no record ever follows a torn one.
@@ -46,7 +47,7 @@ type logged struct {
 
 func openLog(disk Disk) (*writeLog, error) {
 	names, err := disk.List()
-	l := &writeLog{disk: disk, gate: newGate()}
+	l := &writeLog{disk: disk, gate: await.NewGate(1)}
 	for _, name := range names {
 		digits, ok := strings.CutPrefix(name, segmentPrefix)
 		if number, err := strconv.ParseUint(digits, 16, 64); ok && err == nil {
@@ -60,8 +61,8 @@ func openLog(disk Disk) (*writeLog, error) {
 // append adds a record. One that names markers or opens a batch is synced. A deciding one is not:
 // without it the batch is merely forwarded again.
 func (l *writeLog) append(r record) error {
-	l.gate.lock()
-	defer l.gate.unlock()
+	l.gate.MustEnter()
+	defer l.gate.Leave()
 	var data []byte
 	// A batch's records stay in one segment if they can, so that the next batch's sync covers its decision.
 	starts := !l.open || r.Opens && l.segments[len(l.segments)-1].size >= segmentSize
@@ -91,8 +92,8 @@ func (l *writeLog) append(r record) error {
 // read passes each batch to visit, oldest first, and reports whether any part of the log was unreadable.
 // It must not run beside append.
 func (l *writeLog) read(visit func(logged) error) (damaged bool, err error) {
-	l.gate.lock()
-	defer l.gate.unlock()
+	l.gate.MustEnter()
+	defer l.gate.Leave()
 	var current *logged
 	flush := func() error {
 		if current == nil {
@@ -132,8 +133,8 @@ func (l *writeLog) read(visit func(logged) error) (damaged bool, err error) {
 // truncate deletes the segments that hold no batch after through.
 // Later records go to a new segment, so that the next call can delete this one.
 func (l *writeLog) truncate(through uint64) error {
-	l.gate.lock()
-	defer l.gate.unlock()
+	l.gate.MustEnter()
+	defer l.gate.Leave()
 	var failed error
 	l.open = false
 	l.segments = slices.DeleteFunc(l.segments, func(s segment) bool {

@@ -200,7 +200,7 @@ func (a *Agent) fallBehind(unknown []rawstore.Marker, last plan.Position) pane.S
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.holdings.lose(coarsen(changedBy(unknown).Union(unmarked)))
-	a.chores.send()
+	a.chores.Send()
 	return unmarked
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -140,9 +141,9 @@ func (a *Agent) awaitRecovery(ctx context.Context) error {
 	if a.isRecovered() {
 		return nil
 	}
-	a.waiting.send()
-	if err := sleep(ctx, stallWait, a.recovered); err != nil || a.isRecovered() {
-		return err
+	a.waiting.Send()
+	if !await.SleepUnless(ctx, stallWait, a.recovered) || a.isRecovered() {
+		return ctx.Err()
 	}
 	return cmp.Or[error](a.Ready(), errStarting)
 }
@@ -150,7 +151,7 @@ func (a *Agent) awaitRecovery(ctx context.Context) error {
 // submit hands a request to the writer and waits for its outcome.
 func (a *Agent) submit(ctx context.Context, r *request) ([]rawstore.Refusal, error) {
 	r.done = make(chan outcome, 1)
-	a.waiting.send()
+	a.waiting.Send()
 	patience := time.NewTicker(stallWait)
 	defer patience.Stop()
 	for queue := a.queue; ; {
@@ -278,7 +279,7 @@ func (a *Agent) open(b *batch) error {
 	err := a.logMarkers(b, record{Opens: true, Series: b.body})
 	if err != nil {
 		err = fmt.Errorf("the agent cannot write to its disk; free some space, and retry: %w", err)
-		a.chores.send()
+		a.chores.Send()
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -315,6 +316,6 @@ func (a *Agent) store(series []rawstore.Series) {
 		a.holdings.lose(clusters(series))
 	}
 	if a.unsynced += n; err != nil || a.unsynced >= checkpointSamples {
-		a.chores.send()
+		a.chores.Send()
 	}
 }

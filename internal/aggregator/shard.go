@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -22,7 +23,7 @@ type shard struct {
 	asked time.Time // guarded by Aggregator.mu
 	cache *pull.Cache
 	// turn is held by whoever runs a round or changes the view.
-	turn chan struct{}
+	turn await.Gate
 
 	// mu guards the rest, and the writers and contributors. Every cached pane reflects all markers up
 	// to the writers' positions: positions advance and caches are invalidated in one critical section.
@@ -36,7 +37,7 @@ type shard struct {
 }
 
 func newShard(a *Aggregator, id int) *shard {
-	return &shard{Aggregator: a, id: id, cache: a.merged.NewCache(), turn: make(chan struct{}, 1), endedAt: time.Now()}
+	return &shard{Aggregator: a, id: id, cache: a.merged.NewCache(), turn: await.NewGate(1), endedAt: time.Now()}
 }
 
 // changes answers from a round that began after the request arrived.
@@ -97,12 +98,10 @@ func (s *shard) advance(ctx context.Context, floor pull.Cursor) error {
 	s.mu.Lock()
 	begun := s.begun
 	s.mu.Unlock()
-	select {
-	case s.turn <- struct{}{}:
-		defer func() { <-s.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := s.turn.Enter(ctx); err != nil {
+		return err
 	}
+	defer s.turn.Leave()
 	// Only the holder of the turn writes these, so it may read them without the lock.
 	if s.ended <= begun || s.view.roster.Position < floor.Roster {
 		if err := s.round(ctx, floor.Roster); err != nil {

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -40,7 +41,7 @@ type Follower struct {
 	raw        rawstore.Store
 	keeper     statefile.Keeper[State]
 	log        *slog.Logger
-	nudge      chan struct{}
+	nudge      await.Signal
 
 	mu      sync.Mutex
 	state   State
@@ -56,7 +57,7 @@ func NewFollower(controller *control.Client, raw rawstore.Store, keeper statefil
 		}
 		state = State{Catalog: &plan.Catalog{}}
 	}
-	return &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: make(chan struct{}, 1)}
+	return &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: await.NewSignal()}
 }
 
 // State returns the newest copy.
@@ -169,12 +170,7 @@ func (f *Follower) FetchRosters(ctx context.Context, shards []int) error {
 }
 
 // Nudge makes Run report without waiting for its next turn.
-func (f *Follower) Nudge() {
-	select {
-	case f.nudge <- struct{}{}:
-	default:
-	}
-}
+func (f *Follower) Nudge() { f.nudge.Send() }
 
 // Run reports to the controller and polls it until ctx ends. It calls polled after each poll.
 func (f *Follower) Run(ctx context.Context, report func() control.NodeReport, polled func(State)) {
@@ -191,11 +187,8 @@ func (f *Follower) Run(ctx context.Context, report func() control.NodeReport, po
 		if c := f.Catalog(); c.Generation(plan.Staged) != 0 || c.Revision == 0 {
 			pause = stagedPollEvery
 		}
-		select {
-		case <-ctx.Done():
+		if !await.SleepUnless(ctx, pause, f.nudge) {
 			return
-		case <-f.nudge:
-		case <-time.After(pause):
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/controller/store"
 )
@@ -82,7 +83,7 @@ func (c *controller) commitEdits(ctx context.Context) {
 			}
 			e.done <- refusals[i]
 		}
-		pause(ctx, batchGap)
+		await.Sleep(ctx, batchGap)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/controller/store"
@@ -48,9 +49,9 @@ type controller struct {
 	marks    marks
 	reports  reports
 	peers    atomic.Pointer[peers]
-	planning chan struct{} // held while a plan is made
+	planning await.Gate // held while a plan is made
 	// reported wakes the duty that activates generations.
-	reported chan struct{}
+	reported await.Signal
 	// replanFailure says why the last automatic plan was not staged.
 	replanFailure atomic.Pointer[string]
 }
@@ -65,9 +66,9 @@ func newController(n *node.Node, raw rawstore.Store, options Options) *controlle
 		node: n, log: n.Log, raw: raw, options: options,
 		replica:  replicaState{changed: make(chan struct{})},
 		edits:    make(chan *edit),
-		marks:    marks{writing: make(chan struct{}, 1)},
-		planning: make(chan struct{}, 1),
-		reported: make(chan struct{}, 1),
+		marks:    marks{writing: await.NewGate(1)},
+		planning: await.NewGate(1),
+		reported: await.NewSignal(),
 	}
 	c.leader = leader{controller: c, handlers: map[string]wire.Handler{}}
 	c.peers.Store(&peers{at: time.Now()})
@@ -177,26 +178,6 @@ func checkSourceLabels(labels []string) error {
 		}
 	}
 	return nil
-}
-
-// pause waits, and reports false if the context ended first.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
-// hold takes a lock that is a channel, unless the context ends first.
-func hold(ctx context.Context, lock chan struct{}) (release func(), err error) {
-	select {
-	case lock <- struct{}{}:
-		return func() { <-lock }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }
 
 // warn logs the failure of a duty that will run again.

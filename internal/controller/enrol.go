@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -75,7 +76,7 @@ func (c *controller) expire(ctx context.Context) {
 		age   rules.Age
 		since time.Time // when age was read; zero unless this replica led then
 	)
-	for pause(ctx, every) {
+	for await.Sleep(ctx, every) {
 		var err error
 		if !since.IsZero() && c.leads() {
 			// A pause of this process is not counted: agents could not have enrolled through it.

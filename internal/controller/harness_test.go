@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/controller/store"
@@ -191,7 +192,7 @@ func (c *cluster) addEngines(ids ...string) {
 
 func (c *cluster) reportAs(n plan.Node, fill func(context.Context, *plan.Catalog, *control.NodeReport)) {
 	c.spawn(n.ID, func(ctx context.Context) {
-		for ok := true; ok; ok = pause(ctx, time.Second) {
+		for ok := true; ok; ok = await.Sleep(ctx, time.Second) {
 			report := control.NodeReport{Node: n, Memory: 1 << 20}
 			if reply, err := control.Ask(ctx, c.client, control.Catalog, control.CatalogRequest{}); err == nil {
 				fill(ctx, reply.Catalog, &report)

@@ -42,11 +42,10 @@ type draft struct {
 }
 
 func (c *controller) check(ctx context.Context, r admin.PlanRequest) (admin.Planned, error) {
-	release, err := hold(ctx, c.planning)
-	if err != nil {
+	if err := c.planning.Enter(ctx); err != nil {
 		return admin.Planned{}, err
 	}
-	defer release()
+	defer c.planning.Leave()
 	g, err := c.groundwork(ctx, r.Queries)
 	if err != nil {
 		return admin.Planned{}, err
@@ -95,11 +94,10 @@ type request struct {
 
 // stageRequest plans and stages, and starts again if the generations change meanwhile.
 func (c *controller) stageRequest(ctx context.Context, token string, resolve func(*rules.State) (request, error)) (admin.Planned, error) {
-	release, err := hold(ctx, c.planning)
-	if err != nil {
+	if err := c.planning.Enter(ctx); err != nil {
 		return admin.Planned{}, err
 	}
-	defer release()
+	defer c.planning.Leave()
 	for {
 		var (
 			r     request

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/wire"
@@ -52,7 +53,7 @@ func (l leader) RoundTrip(ctx context.Context, _ wire.Peer, method string, reque
 			return l.handlers[method](ctx, request)
 		}
 		reply, err := l.forward(ctx, id, method, request)
-		if !wire.Is(err, wire.Unavailable) || time.Now().After(deadline) || !pause(ctx, 4*retryAfter) {
+		if !wire.Is(err, wire.Unavailable) || time.Now().After(deadline) || !await.Sleep(ctx, 4*retryAfter) {
 			return reply, err
 		}
 	}
@@ -67,7 +68,7 @@ func (l leader) forward(ctx context.Context, id, method string, request []byte) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		for pause(ctx, 2*retryAfter) && l.store.Leader() == id {
+		for await.Sleep(ctx, 2*retryAfter) && l.store.Leader() == id {
 		}
 		cancel()
 	}()

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -22,7 +23,7 @@ const (
 
 // marks is what this replica knows of the catalog's markers in the raw store.
 type marks struct {
-	writing chan struct{} // held while one is written
+	writing await.Gate // held while one is written
 	newest  atomic.Int64
 	// generation is the position of the newest marker of a generation.
 	generation atomic.Int64
@@ -36,9 +37,9 @@ func (c *controller) mark(ctx context.Context, position plan.Position) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
-	release, err := hold(ctx, c.marks.writing)
+	err := c.marks.writing.Enter(ctx)
 	if err == nil {
-		defer release()
+		defer c.marks.writing.Leave()
 		if int64(position) <= c.marks.newest.Load() {
 			return nil
 		}
@@ -57,11 +58,10 @@ func (c *controller) mark(ctx context.Context, position plan.Position) error {
 func (c *controller) markGeneration(ctx context.Context, position plan.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
-	release, err := hold(ctx, c.marks.writing)
-	if err != nil {
+	if err := c.marks.writing.Enter(ctx); err != nil {
 		return err
 	}
-	defer release()
+	defer c.marks.writing.Leave()
 	if int64(position) > c.marks.generation.Load() {
 		if _, err := c.raw.Write(ctx, nil, &rawstore.Marker{Writer: plan.GenerationWriter, Position: position, Changed: pane.Span{From: 1}}); err != nil {
 			return err
@@ -73,7 +73,7 @@ func (c *controller) markGeneration(ctx context.Context, position plan.Position)
 
 // keepMarked marks the changes that no caller waits for.
 func (c *controller) keepMarked(ctx context.Context) {
-	for pause(ctx, time.Second) {
+	for await.Sleep(ctx, time.Second) {
 		var position, newest plan.Position
 		if c.lead(ctx, func(s *rules.State) { position, newest = s.Catalog().Position, s.Position() }) != nil {
 			continue
@@ -86,7 +86,7 @@ func (c *controller) keepMarked(ctx context.Context) {
 		}
 		if err != nil {
 			c.warn(ctx, "Cannot mark the catalog", err)
-			pause(ctx, 5*time.Second)
+			await.Sleep(ctx, 5*time.Second)
 		}
 	}
 }
@@ -106,11 +106,11 @@ func (c *controller) newestMarker(ctx context.Context, writer string, after plan
 // which is when replicas with old disks could drop a commit. It fails only if the options contradict the catalog.
 func (c *controller) vouch(ctx context.Context) error {
 	var checkedUnder, logged string
-	for ok := true; ok; ok = pause(ctx, retryAfter) {
+	for ok := true; ok; ok = await.Sleep(ctx, retryAfter) {
 		_ = c.replica.awaitRevision(ctx, 0) // fails only when the context ends
 		leader := c.store.Leader()
 		if c.replica.trouble() == nil && (leader == checkedUnder || leader == "") {
-			pause(ctx, 4*retryAfter)
+			await.Sleep(ctx, 4*retryAfter)
 			continue
 		}
 		var state *rules.State
@@ -137,9 +137,9 @@ func (c *controller) vouch(ctx context.Context) error {
 			c.warn(ctx, "Cannot vouch for the catalog", err)
 			logged = err.Error()
 		case wire.Is(err, wire.NotReady):
-			pause(ctx, 2*time.Second)
+			await.Sleep(ctx, 2*time.Second)
 		default:
-			pause(ctx, 2*retryAfter)
+			await.Sleep(ctx, 2*retryAfter)
 		}
 	}
 	return ctx.Err()

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -41,7 +42,7 @@ func (c *controller) now() int64 {
 }
 
 func (c *controller) watchPeers(ctx context.Context) {
-	for pause(ctx, 2*time.Second) {
+	for await.Sleep(ctx, 2*time.Second) {
 		c.askPeers(ctx)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/plan"
 )
@@ -32,7 +33,7 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		// hopeless are the crossed joins for which planning again found no other summary.
 		hopeless = map[string]bool{}
 	)
-	for pause(ctx, 500*time.Millisecond) {
+	for await.Sleep(ctx, 500*time.Millisecond) {
 		var (
 			catalog *plan.Catalog
 			newest  *rules.Installed
@@ -135,11 +136,10 @@ func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports, 
 // queries go to raw, the likeliest first, until the rest does. A plan for the sake of crossed joins is staged
 // only if it is rid of one.
 func (c *controller) replan(ctx context.Context, from *rules.Installed, reason string, outgrown []overrun, crossed []*plan.Summary) error {
-	release, err := hold(ctx, c.planning)
-	if err != nil {
+	if err := c.planning.Enter(ctx); err != nil {
 		return err
 	}
-	defer release()
+	defer c.planning.Leave()
 	g, err := c.groundwork(ctx, from.Queries)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -67,10 +68,7 @@ func (c *controller) report(ctx context.Context, r control.NodeReport) (wire.Emp
 	}
 	c.reports.add(&r)
 	if staged && r.Node.Tier == plan.Engine {
-		select {
-		case c.reported <- struct{}{}:
-		default:
-		}
+		c.reported.Send()
 	}
 	return wire.Empty{}, nil
 }
@@ -81,10 +79,7 @@ func (c *controller) watchNodes(ctx context.Context) {
 	// Silence counts only while this replica has been leading without a break.
 	var listening, last time.Time
 	for {
-		select {
-		case <-c.reported:
-		case <-time.After(every):
-		case <-ctx.Done():
+		if !await.SleepUnless(ctx, every, c.reported) {
 			return
 		}
 		var (

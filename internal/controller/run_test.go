@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/node"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -108,7 +109,7 @@ func TestEnrolmentsSurviveEachReplicaLosingItsDisk(t *testing.T) {
 	defer stop()
 	for w := range 8 {
 		writers.Go(func() {
-			for i := 0; pause(writing, 5*time.Millisecond); i++ {
+			for i := 0; await.Sleep(writing, 5*time.Millisecond); i++ {
 				source := plan.Source(fmt.Sprint("host=", w, "-", i))
 				if reply, err := control.Ask(writing, c.client, control.Enrol, claiming(string(source), source)); err == nil {
 					mu.Lock()
@@ -178,7 +179,7 @@ func BenchmarkFleetEnrols(b *testing.B) {
 		for i := range 160 {
 			nodes.Go(func() {
 				report := control.NodeReport{Node: plan.Node{ID: fmt.Sprint("g", i), URL: "u", Tier: plan.Aggregator, Region: fmt.Sprint(i % 4)}}
-				for wait := time.Duration(i) * time.Second / 160; pause(ctx, wait); wait = time.Second {
+				for wait := time.Duration(i) * time.Second / 160; await.Sleep(ctx, wait); wait = time.Second {
 					_, _ = control.Ask(ctx, c.client, control.Report, report)
 					asked := time.Now()
 					_, _ = control.Ask(ctx, c.client, control.Catalog, control.CatalogRequest{})

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/controller/store"
 	"github.com/pellucid-freight/terrace/internal/wire"
@@ -114,7 +115,7 @@ func (c *controller) follow(ctx context.Context) error {
 			return unreadable
 		}
 		c.warn(ctx, "Lost the catalog's store", err)
-		if !pause(ctx, retryAfter) {
+		if !await.Sleep(ctx, retryAfter) {
 			return ctx.Err()
 		}
 	}
@@ -132,7 +133,7 @@ func (c *controller) catchUp(ctx context.Context) error {
 		if err == nil {
 			return c.replica.awaitRevision(ctx, revision)
 		}
-		if !pause(ctx, retryAfter) {
+		if !await.Sleep(ctx, retryAfter) {
 			return wire.Errorf(wire.Unavailable, "controller %s cannot reach a majority of the replicas: %v", c.node.ID, err)
 		}
 	}

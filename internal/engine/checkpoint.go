@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/statefile"
@@ -54,10 +55,7 @@ func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
 // keepSaving saves a checkpoint now and then, and when ctx ends.
 func (c *collector) keepSaving(ctx context.Context, keeper statefile.Keeper[Checkpoint]) {
 	for ctx.Err() == nil {
-		select {
-		case <-ctx.Done():
-		case <-time.After(checkpointEvery):
-		}
+		await.Sleep(ctx, checkpointEvery)
 		if err := c.save(keeper); err != nil {
 			c.log.Warn("cannot save summaries; a restart will rebuild more of them", "err", err)
 		}

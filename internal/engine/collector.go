@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/catalog"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -56,7 +57,7 @@ type collector struct {
 	clock    *clock
 	rawClock func(context.Context) (time.Time, error)
 	log      *slog.Logger
-	hurry    chan struct{}
+	hurry    await.Signal
 	lanes    sync.WaitGroup
 	// batchBytes is about the most that one pull brings from one shard.
 	batchBytes int64
@@ -111,21 +112,12 @@ func (c *collector) run(ctx context.Context) {
 		if err == nil {
 			pause = c.untilNextSeal()
 		}
-		select {
-		case <-ctx.Done():
-		case <-c.hurry:
-		case <-time.After(pause):
-		}
+		await.SleepUnless(ctx, pause, c.hurry)
 	}
 }
 
 // roundSoon has a round begin without waiting for the next grid time.
-func (c *collector) roundSoon() {
-	select {
-	case c.hurry <- struct{}{}:
-	default:
-	}
-}
+func (c *collector) roundSoon() { c.hurry.Send() }
 
 func (c *collector) untilNextSeal() time.Duration {
 	c.mu.RLock()

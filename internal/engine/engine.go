@@ -16,6 +16,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/admin"
 	"github.com/pellucid-freight/terrace/internal/api"
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/catalog"
 	"github.com/pellucid-freight/terrace/internal/columns"
 	"github.com/pellucid-freight/terrace/internal/console"
@@ -100,7 +101,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			room:        pull.NewRoom(plan.Engine, int64(cfg.Memory)/16),
 			batchBytes:  min(int64(cfg.Memory)/256, mostBatchBytes),
 			log:         n.Log,
-			hurry:       make(chan struct{}, 1),
+			hurry:       await.NewSignal(),
 			moved:       make(chan struct{}),
 			generations: map[uint64]*generation{},
 			shards:      map[int]*shard{},

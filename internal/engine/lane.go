@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
@@ -284,12 +285,12 @@ func (c *collector) cursors() map[int]pull.Cursor {
 func (l *lane) pullParts(ctx context.Context, f *flight) []pull.Result {
 	s, floors := f.ledger.summary, l.cursors()
 	results := make([]pull.Result, s.Parts)
-	turns := make(chan struct{}, partsAtOnce)
+	turns := await.NewGate(partsAtOnce)
 	var pulled sync.WaitGroup
 	for part := range results {
-		turns <- struct{}{}
+		turns.MustEnter()
 		pulled.Go(func() {
-			defer func() { <-turns }()
+			defer turns.Leave()
 			want := pull.Want{Key: s.Key, Part: part, Span: f.span}
 			if s.Tier == plan.Aggregator {
 				results[part] = l.router.Part(ctx, pull.PartPanesRequest{Floors: floors, Want: want})

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/query"
@@ -74,10 +75,8 @@ func (e *Engine) waitThere(ctx context.Context, id string) (uint64, error) {
 		if err == nil {
 			return generation, nil
 		}
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, retryAfter/4) {
 			return 0, fmt.Errorf("engine %s: %w", id, err)
-		case <-time.After(retryAfter / 4):
 		}
 	}
 }
@@ -107,10 +106,8 @@ func (e *Engine) waitHere(ctx context.Context) (uint64, error) {
 		if pending == "" {
 			return state.Catalog.Generation(plan.Active), nil
 		}
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, waitPoll) {
 			return 0, wire.Errorf(wire.NotReady, "%s", pending)
-		case <-time.After(waitPoll):
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/await"
 )
 
 const (
@@ -132,9 +134,9 @@ func (w *Writer) Live(ctx context.Context) error {
 	g, running := errgroup.WithContext(ctx)
 	for _, s := range w.senders {
 		g.Go(func() error {
-			for sleep(running, time.Until(time.UnixMilli(s.host.Time(s.next)).Add(s.delay))) {
+			for await.Sleep(running, time.Until(time.UnixMilli(s.host.Time(s.next)).Add(s.delay))) {
 				if held := time.Until(time.UnixMilli(s.heldUntil.Load())); held > 0 {
-					sleep(running, min(held, time.Second))
+					await.Sleep(running, min(held, time.Second))
 					continue
 				}
 				body, err := w.catchUp(running, s, time.Now().Add(-s.delay).UnixMilli())
@@ -248,19 +250,8 @@ func (w *Writer) deliver(ctx context.Context, s *sender, body []byte) error {
 		}
 		w.retries.Add(1)
 		w.lastRetry.Store(new(err.Error()))
-		if !sleep(ctx, wait) {
+		if !await.Sleep(ctx, wait) {
 			return fmt.Errorf("%w while retrying: %w", ctx.Err(), err)
 		}
 	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

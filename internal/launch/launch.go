@@ -16,6 +16,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -37,7 +38,7 @@ type Cluster struct {
 	stages    []*stage
 	starts    *rate.Limiter
 	// stale has a value when a process has started since the endpoints file was written.
-	stale    chan struct{}
+	stale    await.Signal
 	rewriter sync.WaitGroup
 }
 
@@ -49,7 +50,7 @@ type stage struct {
 // Start runs each process with a program, and reports restarts to out. Agents start and restart
 // one each stagger. The caller must Stop the cluster, once.
 func Start(program string, processes []*Process, stagger time.Duration, out io.Writer) *Cluster {
-	c := &Cluster{program: program, processes: processes, out: out, starts: rate.NewLimiter(rate.Every(stagger), startAtOnce), stale: make(chan struct{}, 1)}
+	c := &Cluster{program: program, processes: processes, out: out, starts: rate.NewLimiter(rate.Every(stagger), startAtOnce), stale: await.NewSignal()}
 	for _, roles := range stopOrder {
 		ctx, stop := context.WithCancel(context.Background())
 		s := &stage{stop: stop}
@@ -90,12 +91,7 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 
 func (c *Cluster) report(line string) { _, _ = fmt.Fprintln(c.out, line) }
 
-func (c *Cluster) changed() {
-	select {
-	case c.stale <- struct{}{}:
-	default:
-	}
-}
+func (c *Cluster) changed() { c.stale.Send() }
 
 // Announce writes the endpoints file, and again after each restart. It is called once.
 func (c *Cluster) Announce(path, rawQuery string) error {

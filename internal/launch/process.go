@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/node"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -82,10 +83,8 @@ func (c *Cluster) keepRunning(ctx context.Context, p *Process) {
 			pause = shortestPause
 		}
 		c.report(fmt.Sprintf("%s ended (%v), and is being restarted%s", p.ID, err, p.seeLog()))
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, pause+rand.N(pause/4)) {
 			return
-		case <-time.After(pause + rand.N(pause/4)):
 		}
 	}
 }

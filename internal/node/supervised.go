@@ -7,6 +7,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/await"
 )
 
 // A supervisor holds a node's standard input open for as long as it lives, and reads its standard output.
@@ -33,10 +35,8 @@ func (n *Node) tellSupervisor(ctx context.Context) {
 		if line == ReadyLine {
 			return
 		}
-		select {
-		case <-ctx.Done():
+		if !await.Sleep(ctx, min(20*time.Millisecond+time.Since(began)/20, time.Second)) {
 			return
-		case <-time.After(min(20*time.Millisecond+time.Since(began)/20, time.Second)):
 		}
 	}
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"github.com/pellucid-freight/terrace/internal/await"
 )
 
 const (
@@ -96,10 +98,7 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
 			s.log.Error("The raw store cannot start until its disk has room", "err", err)
 			started()
-			select {
-			case <-ctx.Done():
-			case <-time.After(2 * time.Second):
-			}
+			await.Sleep(ctx, 2*time.Second)
 			continue
 		}
 		if ctx.Err() != nil && err != nil {

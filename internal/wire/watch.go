@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/await"
 )
 
 // Ping is served by every node, and does nothing.
@@ -43,10 +45,8 @@ func (w *Watcher) RoundTrip(ctx context.Context, to Peer, method string, request
 	defer cancel(nil)
 	watch := time.AfterFunc(pingEvery, func() {
 		for w.ping(ctx, to) {
-			select {
-			case <-ctx.Done():
+			if !await.Sleep(ctx, pingEvery) {
 				return
-			case <-time.After(pingEvery):
 			}
 		}
 		if ctx.Err() == nil {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/test/peers"
 )
@@ -62,12 +63,12 @@ func (b *bench) agent(ctx context.Context) error {
 	if err := together(func() error { return terrace.wait(ctx) }, func() error { return b.feed(ctx, vmagents, model, agentHosts, time.Now()) }); err != nil {
 		return err
 	}
-	sleep(ctx, b.Phase)
+	await.Sleep(ctx, b.Phase)
 	measure := func(name string, pids []int) func() error {
 		return func() error {
 			before, most := usage(pids...)
 			after, began := before, time.Now()
-			for time.Since(began) < 6*b.Phase && sleep(ctx, time.Second) {
+			for time.Since(began) < 6*b.Phase && await.Sleep(ctx, time.Second) {
 				var private uint64
 				after, private = usage(pids...)
 				most = max(most, private)

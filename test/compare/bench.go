@@ -240,14 +240,6 @@ func (b *bench) report(ctx context.Context) (failure error) {
 	return failure
 }
 
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
-}
-
 func (b *bench) warmAndTime(ctx context.Context, s *system, round int, p phase) error {
 	if round == 0 {
 		if err := b.warm(ctx, s, p.rate, p.draw); err != nil {

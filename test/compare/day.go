@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
@@ -138,7 +139,7 @@ func (b *bench) troubles(s *system) []phase {
 				return err
 			}
 			err := s.wait(ctx)
-			sleep(ctx, b.Phase/4)
+			await.Sleep(ctx, b.Phase/4)
 			return err
 		}},
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/check"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
@@ -139,7 +140,7 @@ func (b *bench) rival(ctx context.Context, hosts fleet.Model, start, from time.T
 	}
 	log.Print("the rules are replayed")
 	// The tables' rules have no past, and need a few live evaluations.
-	sleep(ctx, 2*ruleInterval)
+	await.Sleep(ctx, 2*ruleInterval)
 	return s, ctx.Err()
 }
 
@@ -156,7 +157,7 @@ func askOnce(ctx context.Context, c *load.Client, s *system, r load.Request) (*c
 func watchFreshness(ctx context.Context, s *system) (ages []float64) {
 	c := load.NewClient()
 	defer c.Close()
-	for sleep(ctx, time.Second) {
+	for await.Sleep(ctx, time.Second) {
 		now := time.Now()
 		r, err := askOnce(ctx, c, s, load.Instant("tlast_over_time(panel:fleet_rate:300s[5m])", now))
 		if err == nil && len(r.Data.Result) == 1 {

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/check"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
@@ -135,7 +136,7 @@ func (b *bench) peer(ctx context.Context, name string, program peers.Program, li
 	for began := time.Now(); ; {
 		if _, err := get(ctx, s.query+"/-/ready"); err == nil {
 			return s, nil
-		} else if time.Since(began) > time.Minute || !sleep(ctx, 100*time.Millisecond) {
+		} else if time.Since(began) > time.Minute || !await.Sleep(ctx, 100*time.Millisecond) {
 			return nil, fmt.Errorf("%s did not start: %w", name, err)
 		}
 	}

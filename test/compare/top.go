@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/check"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
@@ -81,7 +82,7 @@ func (b *bench) top(ctx context.Context) error {
 		return err
 	}
 	b.background.Go(func() error {
-		for sleep(ctx, time.Second) {
+		for await.Sleep(ctx, time.Second) {
 			if err := catchUp(time.Now().UnixMilli()); err != nil && ctx.Err() == nil {
 				return err
 			}
@@ -132,7 +133,7 @@ func (c customers) write(ctx context.Context, url string, host int, next, until 
 		}
 		request.Header.Set("Content-Type", "application/x-protobuf")
 		request.Header.Set("Content-Encoding", "snappy")
-		if _, err = send(request); err == nil || !sleep(ctx, time.Second) {
+		if _, err = send(request); err == nil || !await.Sleep(ctx, time.Second) {
 			break
 		}
 	}

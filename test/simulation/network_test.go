@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/wire"
@@ -66,15 +67,6 @@ func digest(body []byte) (sum uint64) {
 	return sum
 }
 
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // travel takes one message across, and reports whether it arrived. It is held while the link is cut or an
 // end is paused, as TCP would hold it.
 func (n *network) travel(ctx context.Context, dice *rand.Rand, from, to string) bool {
@@ -85,7 +77,7 @@ func (n *network) travel(ctx context.Context, dice *rand.Rand, from, to string) 
 	if dice.Float64() < rough {
 		delay += time.Duration(dice.Int64N(int64(6 * time.Second)))
 	}
-	for sleep(ctx, delay) {
+	for await.Sleep(ctx, delay) {
 		n.mu.Lock()
 		held := n.cut[[2]string{from, to}] || n.paused[from] || n.paused[to]
 		n.mu.Unlock()
@@ -116,7 +108,7 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 		flying, land := context.WithCancel(context.Background())
 		defer land()
 		defer context.AfterFunc(hungUp, func() {
-			sleep(flying, 30*time.Second)
+			await.Sleep(flying, 30*time.Second)
 			land()
 		})()
 		arrived := n.travel(flying, dice, l.id, to)
@@ -128,7 +120,7 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 			serving, stop := context.WithCancel(callee.ctx)
 			defer stop()
 			defer context.AfterFunc(hungUp, func() {
-				sleep(serving, time.Millisecond)
+				await.Sleep(serving, time.Millisecond)
 				stop()
 			})()
 			reply, err := serve(serving, callee)

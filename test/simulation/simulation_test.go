@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller/store"
 	"github.com/pellucid-freight/terrace/internal/query"
@@ -116,7 +117,7 @@ func simulate(t *testing.T, seed uint64, emptyDir string, trace []string) (got t
 		}
 		reader := fork()
 		w.clients.Go(func() {
-			for sleep(storm, upTo(reader, 3*time.Second)) {
+			for await.Sleep(storm, upTo(reader, 3*time.Second)) {
 				w.query(reader, h)
 			}
 		})
@@ -160,7 +161,7 @@ func (w *world) rage(ctx context.Context, rng *rand.Rand) (faults int) {
 			return true
 		})
 	}
-	for next := time.Now().Add(upTo(rng, gap)); sleep(ctx, upTo(rng, 2*time.Second)); {
+	for next := time.Now().Add(upTo(rng, gap)); await.Sleep(ctx, upTo(rng, 2*time.Second)); {
 		undoBy(time.Now())
 		if m := pick(rng, w.machines); rng.IntN(4) == 0 {
 			backups[m] = m.disk.snapshot()
@@ -183,7 +184,7 @@ func (w *world) send(ctx context.Context, rng *rand.Rand, h *history, host int) 
 	agents := w.all("agent")
 	home, roams := pick(rng, agents), rng.IntN(3) == 0
 	// Some hosts join during the storm, and all bring a backlog.
-	sleep(ctx, upTo(rng, pick(rng, []time.Duration{time.Second, stormLasts})))
+	await.Sleep(ctx, upTo(rng, pick(rng, []time.Duration{time.Second, stormLasts})))
 	next := time.Now().Add(-upTo(rng, 10*time.Minute)).UnixMilli() / interval * interval
 	var due, held []int64
 	for deadline := time.Now().Add(stormLasts + 5*time.Minute); ctx.Err() == nil || len(due)+len(held) > 0; {

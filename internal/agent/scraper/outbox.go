@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
@@ -26,7 +27,7 @@ type outbox struct {
 	receiver          http.Handler
 	log               *slog.Logger
 	dropped, rejected prometheus.Counter
-	arrived           chan struct{}
+	arrived           await.Signal
 
 	mu      sync.Mutex
 	waiting [][]byte
@@ -36,7 +37,7 @@ type outbox struct {
 func newOutbox(receiver http.Handler, log *slog.Logger, metrics prometheus.Registerer) *outbox {
 	with := promauto.With(metrics)
 	return &outbox{
-		receiver: receiver, log: log, arrived: make(chan struct{}, 1),
+		receiver: receiver, log: log, arrived: await.NewSignal(),
 		dropped: with.NewCounter(prometheus.CounterOpts{
 			Name: "terrace_agent_scrapes_dropped_total", Help: "Scrapes lost because writes failed for longer than they could wait.",
 		}),
@@ -56,10 +57,7 @@ func (o *outbox) put(series []rawstore.Series) {
 		o.dropped.Inc()
 	}
 	o.waiting, o.size = append(o.waiting, body), o.size+len(body)
-	select {
-	case o.arrived <- struct{}{}:
-	default:
-	}
+	o.arrived.Send()
 }
 
 // pop returns the oldest scrape, or nil. The caller holds mu.
@@ -93,10 +91,7 @@ func (o *outbox) run(ctx context.Context) {
 			o.log.Warn("a scrape was not stored whole", "status", answer.status, "err", answer.String())
 		}
 		if answer.status == http.StatusTooManyRequests || answer.status >= http.StatusInternalServerError {
-			select {
-			case <-time.After(retryPause):
-			case <-ctx.Done():
-			}
+			await.Sleep(ctx, retryPause)
 			continue
 		}
 		if body = nil; answer.status >= http.StatusBadRequest {

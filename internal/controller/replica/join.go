@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -120,7 +121,7 @@ func (r *Replica) join(ctx context.Context) (*server, error) {
 			logged = time.Now()
 			r.Log.Warn("This replica has no disk, and waits for a majority of the others or, in a new cluster, for all of them", "cluster", r.Cluster)
 		}
-		sleep(ctx, min(max(poll, time.Since(began)/10), time.Second))
+		await.Sleep(ctx, min(max(poll, time.Since(began)/10), time.Second))
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -158,7 +159,7 @@ func (r *Replica) Run(ctx context.Context) error {
 		if ctx.Err() == nil {
 			r.Log.Warn("The replica will join again", "reason", err)
 		}
-		sleep(ctx, backoff)
+		await.Sleep(ctx, backoff)
 		backoff = min(2*backoff, 5*time.Second)
 	}
 	return nil
@@ -186,14 +187,4 @@ func (r *Replica) setDisk(d disk) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.disk = d
-}
-
-// sleep reports false if the context ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -7,6 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/controller/store"
 )
 
@@ -107,7 +108,7 @@ func (r *Replica) awaitWorking(ctx context.Context) (*server, error) {
 		case s.Leader() != 0 && s.working(ctx):
 			return s, nil
 		default:
-			sleep(ctx, poll)
+			await.Sleep(ctx, poll)
 		}
 	}
 	return nil, ctx.Err()

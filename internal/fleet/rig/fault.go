@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 )
 
@@ -68,9 +69,7 @@ func (c *Cluster) Inject(ctx context.Context, faults []Fault, writer *fleet.Writ
 	var g errgroup.Group
 	for _, f := range faults {
 		g.Go(func() error {
-			select {
-			case <-time.After(f.At):
-			case <-ctx.Done():
+			if !await.Sleep(ctx, f.At) {
 				return fmt.Errorf("the run ended before the %s at %v", f.Action, f.At)
 			}
 			lasting, cancel := ctx, func() {}
