@@ -12,7 +12,6 @@ import (
 
 	"github.com/alecthomas/units"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
 	"github.com/pellucid-freight/terrace/internal/api"
@@ -109,13 +108,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	}
 	// With the store's cache, that is a sixteenth of the budget.
 	cfg.Limits.CacheBytes = int(cfg.Memory) / 64 * 3
-	raw := storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
-		if err := e.clock.check(); err != nil {
-			return nil, err
-		}
-		return env.Raw.Querier(from, to)
-	})
-	e.Queries = query.New(e, raw, cfg.Limits, n.Metrics)
+	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check}, cfg.Limits, n.Metrics)
 	e.restore(env.Checkpoint)
 	e.servePeers(n.Peers)
 	e.register(n.Metrics)
