@@ -164,7 +164,7 @@ func mapOperands(expr parser.Expr, replace func(parser.Expr) parser.Expr) (parse
 func readsSelector(e *parser.Call) bool {
 	switch e.Func.Name {
 	case "absent", "timestamp", "start_timestamp":
-		_, ok := unwrap(e.Args[0]).(*parser.VectorSelector)
+		_, ok := dialect.Unparen(e.Args[0]).(*parser.VectorSelector)
 		return ok
 	}
 	return false
@@ -257,7 +257,7 @@ func sumWays(f Fragment) iter.Seq[Way] {
 	if !ok || call.Func.Name != "rate" && call.Func.Name != "increase" {
 		return direct
 	}
-	matrix, ok := unwrap(call.Args[0]).(*parser.MatrixSelector)
+	matrix, ok := dialect.Unparen(call.Args[0]).(*parser.MatrixSelector)
 	if !ok {
 		return direct
 	}
@@ -306,7 +306,7 @@ func (in *Input) oneName() bool {
 
 func pooledWays(e *parser.Call, sources plan.SourceLabels) (iter.Seq[Way], error) {
 	q, ok := constant(e.Args[0])
-	matrix, isSelector := unwrap(e.Args[1]).(*parser.MatrixSelector)
+	matrix, isSelector := dialect.Unparen(e.Args[1]).(*parser.MatrixSelector)
 	var by []string
 	for i := 2; i < len(e.Args); i++ {
 		by = append(by, stringArg(e, i))

@@ -86,7 +86,7 @@ func (in *Input) renamed(function string) *Input {
 
 // analyse returns expr as an Input, or an error that says why it is none.
 func analyse(expr parser.Expr, sources plan.SourceLabels) (*Input, error) {
-	a := analysis{in: &Input{expr: unwrap(expr)}, sources: sources}
+	a := analysis{in: &Input{expr: dialect.Unparen(expr)}, sources: sources}
 	reach, err := a.walk(expr)
 	if err != nil {
 		return nil, err
@@ -302,19 +302,9 @@ var functions = func() map[string]class {
 	return classes
 }()
 
-func unwrap(expr parser.Expr) parser.Expr {
-	for {
-		paren, ok := expr.(*parser.ParenExpr)
-		if !ok {
-			return expr
-		}
-		expr = paren.Expr
-	}
-}
-
 // stringArg returns an argument that the parser has checked to be a string, which is always a literal.
 func stringArg(e *parser.Call, i int) string {
-	if s, ok := unwrap(e.Args[i]).(*parser.StringLiteral); ok {
+	if s, ok := dialect.Unparen(e.Args[i]).(*parser.StringLiteral); ok {
 		return s.Val
 	}
 	return ""
@@ -322,7 +312,7 @@ func stringArg(e *parser.Call, i int) string {
 
 // constant returns the value of a scalar made of numbers and the four basic operations.
 func constant(expr parser.Expr) (float64, bool) {
-	switch e := unwrap(expr).(type) {
+	switch e := dialect.Unparen(expr).(type) {
 	case *parser.NumberLiteral:
 		return e.Val, true
 	case *parser.UnaryExpr:

@@ -41,7 +41,7 @@ func (p *printer) expr(expr parser.Expr) {
 		p.write(strconv.FormatFloat(v, 'g', -1, 64))
 		return
 	}
-	switch e := unwrap(expr).(type) {
+	switch e := dialect.Unparen(expr).(type) {
 	case *parser.StringLiteral:
 		p.write(strconv.Quote(e.Val))
 	case *parser.UnaryExpr:
@@ -101,7 +101,7 @@ func (p *printer) arguments(args ...parser.Expr) {
 // operand writes expr in parentheses if an operator beside it could split it.
 func (p *printer) operand(expr parser.Expr) {
 	var splits bool
-	switch unwrap(expr).(type) {
+	switch dialect.Unparen(expr).(type) {
 	case *parser.BinaryExpr, *parser.UnaryExpr:
 		splits = true
 	}
