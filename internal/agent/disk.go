@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -93,20 +93,11 @@ func (f Folder) Append(name string, data []byte) error {
 }
 
 // Sync implements Disk.
-func (f Folder) Sync(name string) error {
-	file, err := os.Open(f.path(name))
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (f Folder) Sync(name string) error { return durable.Sync(f.path(name)) }
 
 // Replace implements Disk.
 func (f Folder) Replace(name string, data []byte) error {
-	if err := renameio.WriteFile(f.path(name), data, 0o600, renameio.WithTempDir(f.Path)); err != nil {
-		return err
-	}
-	return f.Sync(".")
+	return durable.Replace(f.path(name), data, 0o600)
 }
 
 // Remove implements Disk.

@@ -5,12 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // Every file of an agent is a header and then frames. docs/formats/agent-disk.md describes them.
@@ -21,12 +22,7 @@ const (
 	frameHeader = 8
 )
 
-var (
-	errDamaged = errors.New("damaged")
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	// decoder lifts the default caps on lengths. The options are valid.
-	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
-)
+var errDamaged = errors.New("damaged")
 
 // appendFrame appends a value with its length and checksum.
 func appendFrame[T any](file []byte, value T) ([]byte, error) {
@@ -38,7 +34,7 @@ func appendFrame[T any](file []byte, value T) ([]byte, error) {
 		return nil, fmt.Errorf("a record of %d bytes is too large", len(body))
 	}
 	file = binary.LittleEndian.AppendUint32(file, uint32(len(body)&math.MaxInt32))
-	file = binary.LittleEndian.AppendUint32(file, crc32.Checksum(body, castagnoli))
+	file = binary.LittleEndian.AppendUint32(file, durable.Checksum(body))
 	return append(file, body...), nil
 }
 
@@ -57,7 +53,7 @@ func readFrames[T any](file []byte) ([]T, error) {
 		size, sum := int64(binary.LittleEndian.Uint32(rest)), binary.LittleEndian.Uint32(rest[4:])
 		rest = rest[frameHeader:]
 		var value T
-		if size > int64(len(rest)) || crc32.Checksum(rest[:size], castagnoli) != sum || decoder.Unmarshal(rest[:size], &value) != nil {
+		if size > int64(len(rest)) || durable.Checksum(rest[:size]) != sum || wire.Decoder.Unmarshal(rest[:size], &value) != nil {
 			return values, errDamaged
 		}
 		values, rest = append(values, value), rest[size:]

@@ -20,8 +20,7 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -88,7 +87,7 @@ func newAuthority(path string) ([]byte, error) {
 		err = os.MkdirAll(dir, 0o700)
 	}
 	if err == nil {
-		err = renameio.WriteFile(path, data, 0o600)
+		err = durable.Replace(path, data, 0o600)
 	}
 	return data, err
 }

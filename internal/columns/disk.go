@@ -19,6 +19,7 @@ import (
 	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/summary"
 )
@@ -30,8 +31,6 @@ const (
 	// flushers is how many summaries are written at once, to overlap their syncs.
 	flushers = 4
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // header returns what each file of s starts with. It names all that a pane depends on, so that a disk from
 // another cluster, whose generations have the same numbers, is not believed.
@@ -84,7 +83,7 @@ func (sh *shelf) loadTile(path string, end int64) error {
 		return err
 	}
 	n := len(data) - crc32.Size
-	if n < 0 || crc32.Checksum(data[:n], castagnoli) != binary.LittleEndian.Uint32(data[n:]) {
+	if n < 0 || durable.Checksum(data[:n]) != binary.LittleEndian.Uint32(data[n:]) {
 		return errors.New("the checksum does not match")
 	}
 	body, ok := bytes.CutPrefix(data[:n], header(sh.summary))
@@ -164,9 +163,9 @@ func (st *Store) writeTiles(s *plan.Summary, snap *snapshot, ends []int64, afres
 		}
 	}
 	if afresh {
-		errs = append(errs, syncDir(filepath.Dir(dir)))
+		errs = append(errs, durable.Sync(filepath.Dir(dir)))
 	}
-	return errors.Join(append(errs, syncDir(dir))...)
+	return errors.Join(append(errs, durable.Sync(dir))...)
 }
 
 func writeTile(path string, s *plan.Summary, t *tile) error {
@@ -178,16 +177,8 @@ func writeTile(path string, s *plan.Summary, t *tile) error {
 	if err != nil {
 		return err
 	}
-	data = binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+	data = binary.LittleEndian.AppendUint32(data, durable.Checksum(data))
 	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)))
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
 
 func (st *Store) removeGenerations(keep func(generation uint64) bool) {

@@ -12,8 +12,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -121,7 +120,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	return processes, rawURL, errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), renameio.WriteFile(path, data, 0o644))
+	return processes, rawURL, errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), durable.Replace(path, data, 0o644))
 }
 
 func readLayout(path string) (layout, error) {

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/util/compression"
 
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/remotewrite"
 )
 
@@ -101,7 +102,7 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	err = db.moveLate(ctx)
 	if err == nil {
 		// What was read back may never have been synced, and a repeat of it is acknowledged without a write.
-		err = errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)), db.logs.sync())
+		err = errors.Join(durable.Sync(dir), durable.Sync(filepath.Dir(dir)), db.logs.sync())
 	}
 	if err != nil {
 		return nil, errors.Join(err, db.close())

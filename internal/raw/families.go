@@ -8,14 +8,13 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/google/renameio/v2"
 	"github.com/prometheus/prometheus/model/metadata"
 
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
@@ -114,7 +113,7 @@ func (f *families) save() error {
 	}
 	data, err := json.Marshal(snapshot)
 	if err == nil {
-		err = renameio.WriteFile(f.path, data, 0o644, renameio.WithTempDir(filepath.Dir(f.path)))
+		err = durable.Replace(f.path, data, 0o644)
 	}
 	if err != nil {
 		f.mu.Lock()

@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/wlog"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/durable"
 )
 
 // logs syncs the TSDB's two logs from outside, with one round of fsync for all writers that are waiting.
@@ -152,7 +154,7 @@ func (d *logDir) sync() error {
 			return err
 		}
 	}
-	return syncPath(d.path)
+	return durable.Sync(d.path)
 }
 
 func (d *logDir) syncFile() error {
@@ -172,12 +174,4 @@ func (d *logDir) closeFile() {
 		_ = d.file.Close() // It was only read.
 		d.file = nil
 	}
-}
-
-func syncPath(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb/wlog"
 	"github.com/prometheus/prometheus/util/compression"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/durable"
 )
 
 // tailSegments is how many of the newest segments a crash can leave unsynced, with one to spare.
@@ -89,7 +91,7 @@ func cutTornTail(segment string, log *slog.Logger) error {
 	if err != nil || !torn {
 		return err
 	}
-	return errors.Join(os.Truncate(segment, end), syncPath(segment))
+	return errors.Join(os.Truncate(segment, end), durable.Sync(segment))
 }
 
 // dropChunkPointers replaces a segment of the out-of-order log by a copy that has only its samples.
@@ -107,8 +109,8 @@ func dropChunkPointers(segment, scratch string, log *slog.Logger) error {
 		return copied.Log(r)
 	})
 	name := wlog.SegmentName(scratch, 0)
-	if err := errors.Join(err, copied.Sync(), copied.Close(), syncPath(name)); err != nil {
+	if err := errors.Join(err, copied.Sync(), copied.Close(), durable.Sync(name)); err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(name, segment), syncPath(filepath.Dir(segment)))
+	return errors.Join(os.Rename(name, segment), durable.Sync(filepath.Dir(segment)))
 }

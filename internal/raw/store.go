@@ -15,12 +15,12 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/google/renameio/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"github.com/pellucid-freight/terrace/internal/await"
+	"github.com/pellucid-freight/terrace/internal/durable"
 )
 
 const (
@@ -76,10 +76,10 @@ func checkFormat(dir string) error {
 	found, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		if err := renameio.WriteFile(path, []byte(format+"\n"), 0o644, renameio.WithTempDir(dir)); err != nil {
+		if err := durable.Replace(path, []byte(format+"\n"), 0o644); err != nil {
 			return err
 		}
-		return errors.Join(syncPath(dir), syncPath(filepath.Dir(dir)))
+		return durable.Sync(filepath.Dir(dir))
 	case err == nil && strings.TrimSpace(string(found)) != format:
 		return fmt.Errorf("%s says %.40q, and this version reads %q: run the version that wrote it", path, found, format)
 	}

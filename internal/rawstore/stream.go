@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"math"
 	"slices"
@@ -17,21 +16,19 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/protofield"
 )
 
 // maxFrameBytes is far above the 1 MiB at which stores cut frames.
 const maxFrameBytes = 50 << 20
 
-var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	readers    = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
-)
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
 
 // AppendFrame adds one message to a streamed Remote Read response.
 func AppendFrame(b, message []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(message)))
-	b = binary.BigEndian.AppendUint32(b, crc32.Checksum(message, castagnoli))
+	b = binary.BigEndian.AppendUint32(b, durable.Checksum(message))
 	return append(b, message...)
 }
 
@@ -97,7 +94,7 @@ func (s *stream) readFrame() ([]byte, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if binary.BigEndian.Uint32(frame) != crc32.Checksum(frame[4:], castagnoli) {
+	if binary.BigEndian.Uint32(frame) != durable.Checksum(frame[4:]) {
 		return nil, errors.New("a frame has the wrong checksum")
 	}
 	return frame[4:], nil

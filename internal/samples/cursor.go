@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 	"sort"
+
+	"github.com/pellucid-freight/terrace/internal/durable"
 )
 
 // An entry is a key, less the prefix it shares with the one before, and then fields of a fixed size.
@@ -133,7 +135,7 @@ func (p *piece) bytes() ([]byte, error) {
 		}
 	}
 	chunk := c.ahead[e.Offset-c.aheadAt:][:e.Size]
-	if checksum(chunk) != e.Sum {
+	if durable.Checksum(chunk) != e.Sum {
 		return nil, c.segment.corrupt("wrong checksum")
 	}
 	return chunk, nil

@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"github.com/pellucid-freight/terrace/internal/durable"
 )
 
 const (
@@ -35,7 +35,7 @@ func readManifest(dir string) (manifest, error) {
 		return m, err
 	}
 	end := len(b) - 4
-	if end < 0 || checksum(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
+	if end < 0 || durable.Checksum(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
 		return m, fmt.Errorf("%w: %s: wrong checksum", ErrCorrupt, path)
 	}
 	if err := json.Unmarshal(b[:end], &m); err != nil {
@@ -53,20 +53,9 @@ func writeManifest(dir string, m manifest) error {
 	if err != nil {
 		return err
 	}
-	if err := syncDir(dir); err != nil { // the segments' names
+	if err := durable.Sync(dir); err != nil { // the segments' names
 		return err
 	}
-	b = binary.LittleEndian.AppendUint32(b, checksum(b))
-	if err := renameio.WriteFile(filepath.Join(dir, manifestName), b, 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	return syncDir(dir)
-}
-
-func syncDir(dir string) error {
-	f, err := os.Open(filepath.Clean(dir))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	b = binary.LittleEndian.AppendUint32(b, durable.Checksum(b))
+	return durable.Replace(filepath.Join(dir, manifestName), b, 0o600)
 }

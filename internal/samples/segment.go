@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"math"
@@ -14,6 +13,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/pane"
 )
 
@@ -22,10 +22,6 @@ const (
 	// pageSize is the size at which a page of entries is closed.
 	pageSize = 8 << 10
 )
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-func checksum(b []byte) uint32 { return crc32.Checksum(b, castagnoli) }
 
 // extent is a part of a segment. Whatever points to a part holds its checksum, from the manifest down,
 // so bytes that are intact but in the wrong place are caught too.
@@ -117,7 +113,7 @@ func (s *segment) read(e extent, buf []byte) ([]byte, error) {
 	if err := s.readAt(buf, e.Offset); err != nil {
 		return nil, err
 	}
-	if checksum(buf) != e.Sum {
+	if durable.Checksum(buf) != e.Sum {
 		return nil, s.corrupt("wrong checksum")
 	}
 	return buf, nil
@@ -186,7 +182,7 @@ func (store *Store) createSegment(out *bufio.Writer) (*segmentWriter, error) {
 }
 
 func (w *segmentWriter) write(b []byte) extent {
-	e := extent{Offset: w.offset, Size: len(b), Sum: checksum(b)}
+	e := extent{Offset: w.offset, Size: len(b), Sum: durable.Checksum(b)}
 	_, _ = w.out.Write(b)
 	w.offset += int64(len(b))
 	return e

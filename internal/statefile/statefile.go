@@ -7,18 +7,15 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"os"
 
 	"github.com/fxamacker/cbor/v2"
-	"github.com/google/renameio/v2"
 
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 const magic = "TRST\x01"
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Keeper keeps a value across restarts.
 type Keeper[T any] interface {
@@ -36,8 +33,8 @@ func (f File[T]) Save(value T) error {
 	if err != nil {
 		return err
 	}
-	header := binary.BigEndian.AppendUint32([]byte(magic), crc32.Checksum(body, castagnoli))
-	return renameio.WriteFile(string(f), append(header, body...), 0o600)
+	header := binary.BigEndian.AppendUint32([]byte(magic), durable.Checksum(body))
+	return durable.Replace(string(f), append(header, body...), 0o600)
 }
 
 // Load reads the file.
@@ -47,7 +44,7 @@ func (f File[T]) Load() (value T, err error) {
 		return value, err
 	}
 	rest, ok := bytes.CutPrefix(data, []byte(magic))
-	if !ok || len(rest) < 4 || binary.BigEndian.Uint32(rest) != crc32.Checksum(rest[4:], castagnoli) {
+	if !ok || len(rest) < 4 || binary.BigEndian.Uint32(rest) != durable.Checksum(rest[4:]) {
 		return value, fmt.Errorf("%s is damaged, or of an unknown version", string(f))
 	}
 	err = wire.Decoder.Unmarshal(rest[4:], &value)

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 
 	"github.com/pellucid-freight/terrace/internal/controller/store"
+	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/plan"
 )
 
@@ -104,7 +105,6 @@ type Growth struct {
 }
 
 var (
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	// Sorted maps make equal records encode equally. The options are valid.
 	encoder, _ = cbor.CoreDetEncOptions().EncMode()
 	// A committed record that cannot be read would stop every replica at each start, so decoder takes all that encoder writes.
@@ -121,7 +121,7 @@ func encode[T any](record *T) ([]byte, error) {
 		return nil, err
 	}
 	value := append([]byte{format}, snappy.Encode(nil, body)...)
-	return binary.BigEndian.AppendUint32(value, crc32.Checksum(value, castagnoli)), nil
+	return binary.BigEndian.AppendUint32(value, durable.Checksum(value)), nil
 }
 
 func decode[T any](value []byte) (*T, error) {
@@ -129,7 +129,7 @@ func decode[T any](value []byte) (*T, error) {
 		return nil, nil
 	}
 	end := len(value) - crc32.Size
-	if end < 1 || crc32.Checksum(value[:end], castagnoli) != binary.BigEndian.Uint32(value[end:]) {
+	if end < 1 || durable.Checksum(value[:end]) != binary.BigEndian.Uint32(value[end:]) {
 		return nil, store.ErrDamaged
 	}
 	if value[0] != format {
