@@ -22,6 +22,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/node"
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/port"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -39,19 +40,14 @@ type etcdCluster struct {
 func newEtcdCluster(tb testing.TB) *etcdCluster {
 	transport := wire.HTTPTransport{Client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1000}}}
 	c := &etcdCluster{TB: tb, raw: rawstore.NewMemory(), client: &control.Client{Transport: transport}, config: Config{Cluster: map[string]string{}}}
-	var reserved []net.Listener
 	reserve := func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		free, err := port.Free()
 		require.NoError(tb, err)
-		reserved = append(reserved, l)
-		return "http://" + l.Addr().String()
+		return "http://" + port.Address(free)
 	}
 	for _, id := range replicas {
 		c.config.Cluster[id], c.client.URLs = reserve(), append(c.client.URLs, reserve())
 		c.dirs, c.stops = append(c.dirs, tb.TempDir()), append(c.stops, nil)
-	}
-	for _, l := range reserved {
-		require.NoError(tb, l.Close())
 	}
 	for i := range replicas {
 		c.start(i)

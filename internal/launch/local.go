@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
-	"sync"
 
 	"github.com/pellucid-freight/terrace/internal/durable"
+	"github.com/pellucid-freight/terrace/internal/port"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
@@ -60,7 +60,6 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	saved.TLS = l.Certs != ""
 	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
 	ports := ports{byName: saved.Ports}
-	defer ports.release()
 
 	scheme, known := "http://", schemes{}
 	if l.Certs != "" {
@@ -141,64 +140,31 @@ func readLayout(path string) (layout, error) {
 	return saved, nil
 }
 
-// portLocks are UDP sockets on the numbers of the nodes' ports, kept for as long as this program runs. They keep
-// another terrace up from choosing a port whose node has yet to start, or is restarting.
-var portLocks = struct {
-	sync.Mutex
-	byAddress map[string]net.PacketConn
-}{byAddress: map[string]net.PacketConn{}}
-
-// ports holds each port that it hands out, until all are chosen.
+// ports hands out the ports of one cluster.
 type ports struct {
 	byName map[string]int
-	held   []net.Listener
+	given  []int
 	err    error
 }
 
 // reserve returns the address of a named listener: the given port, or else its last, or else any free one.
-func (p *ports) reserve(name string, port int) string {
+func (p *ports) reserve(name string, number int) string {
 	// Replicas know each other by address, so theirs cannot change.
-	fixed := port != 0 || p.byName[name] != 0 && strings.HasSuffix(name, "/replica")
-	port = cmp.Or(port, p.byName[name])
+	fixed := number != 0 || p.byName[name] != 0 && strings.HasSuffix(name, "/replica")
+	number = cmp.Or(number, p.byName[name])
 	var err error
-	for range 1000 {
-		if port != 0 {
-			address := fmt.Sprintf("127.0.0.1:%d", port)
-			if err = p.take(address); err == nil {
-				p.byName[name] = port
-				return address
-			}
-			if fixed {
-				break
-			}
-		}
-		port = outgoingPorts().drawOutside()
+	if slices.Contains(p.given, number) {
+		err = fmt.Errorf("another node has %s", port.Address(number))
+	} else if number != 0 {
+		err = port.Take(number)
 	}
-	p.err = cmp.Or(p.err, fmt.Errorf("no port for %s: %w", name, err))
-	return ""
-}
-
-// take checks that an address is free, and locks it.
-func (p *ports) take(address string) error {
-	portLocks.Lock()
-	defer portLocks.Unlock()
-	if portLocks.byAddress[address] == nil {
-		lock, err := net.ListenPacket("udp", address)
-		if err != nil {
-			return err
-		}
-		portLocks.byAddress[address] = lock
+	if number == 0 || err != nil && !fixed {
+		number, err = port.Free()
 	}
-	listener, err := net.Listen("tcp", address)
 	if err != nil {
-		return err
+		p.err = cmp.Or(p.err, fmt.Errorf("no port for %s: %w", name, err))
+		return ""
 	}
-	p.held = append(p.held, listener)
-	return nil
-}
-
-func (p *ports) release() {
-	for _, listener := range p.held {
-		_ = listener.Close() // nothing was accepted on it
-	}
+	p.byName[name], p.given = number, append(p.given, number)
+	return port.Address(number)
 }

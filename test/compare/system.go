@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"net"
 	"net/http"
 	"os"
 	"os/exec"
@@ -21,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet/check"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/internal/port"
 	"github.com/pellucid-freight/terrace/test/peers"
 )
 
@@ -101,12 +101,12 @@ func (b *bench) peer(ctx context.Context, name string, program peers.Program, li
 	if err != nil {
 		return nil, err
 	}
-	free, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	free, err := port.Free()
 	if err != nil {
 		return nil, err
 	}
-	dir, address := filepath.Join(b.dir, name), free.Addr().String()
-	if err := errors.Join(free.Close(), os.Mkdir(dir, 0o755)); err != nil {
+	dir, address := filepath.Join(b.dir, name), port.Address(free)
+	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
 	}
 	output, err := os.Create(dir + ".log")

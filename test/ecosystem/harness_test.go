@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/internal/port"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/peers"
 )
@@ -42,10 +42,9 @@ func peer(t *testing.T, p peers.Program) string {
 
 func freeAddress(t *testing.T) string {
 	t.Helper()
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	free, err := port.Free()
 	require.NoError(t, err)
-	defer listener.Close()
-	return listener.Addr().String()
+	return port.Address(free)
 }
 
 // start runs a server until the test ends. It returns a function that reads what the server has logged.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,6 +22,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/pellucid-freight/terrace/internal/controller/store"
+	"github.com/pellucid-freight/terrace/internal/port"
 )
 
 // cluster is real replicas on loopback. It remembers each write that was acknowledged.
@@ -40,10 +40,9 @@ func newCluster(t *testing.T, ids ...string) *cluster {
 	t.Parallel()
 	c := &cluster{t: t, dir: t.TempDir(), urls: map[string]string{}, replicas: map[string]*Replica{}, stops: map[string]func(){}}
 	for _, id := range ids {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		free, err := port.Free()
 		require.NoError(t, err)
-		defer l.Close()
-		c.urls[id] = "http://" + l.Addr().String()
+		c.urls[id] = "http://" + port.Address(free)
 	}
 	t.Cleanup(func() { c.stop(slices.Collect(maps.Keys(c.stops))...) })
 	return c

@@ -4,7 +4,6 @@ package cortextest
 import (
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -20,6 +19,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/port"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
@@ -60,11 +60,15 @@ func Start(t testing.TB, flags ...string) *Cluster {
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 
-	ports := freePorts(t, 3*Replicas)
+	free := func() int {
+		number, err := port.Free()
+		require.NoError(t, err)
+		return number
+	}
 	var peers []string
 	for i := range c.replicas {
-		c.replicas[i] = replica{http: ports[3*i], grpc: ports[3*i+1], gossip: ports[3*i+2]}
-		peers = append(peers, fmt.Sprintf("127.0.0.1:%d", c.replicas[i].gossip))
+		c.replicas[i] = replica{http: free(), grpc: free(), gossip: free()}
+		peers = append(peers, port.Address(c.replicas[i].gossip))
 	}
 	c.peers = strings.Join(peers, ",")
 	t.Cleanup(c.stop)
@@ -81,16 +85,6 @@ func Start(t testing.TB, flags ...string) *Cluster {
 func repository(path ...string) string {
 	_, file, _, _ := runtime.Caller(0)
 	return filepath.Join(filepath.Dir(file), "..", "..", "..", filepath.Join(path...))
-}
-
-func freePorts(t testing.TB, n int) (ports []int) {
-	for range n {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
-	}
-	return ports
 }
 
 func (c *Cluster) firstReady() string {
