@@ -1,0 +1,150 @@
+package layout
+
+import (
+	"bytes"
+	"go/parser"
+	"go/token"
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const module = "github.com/pellucid-freight/terrace/"
+
+var (
+	root  = os.DirFS("../..")
+	roles = []string{"agent", "aggregator", "engine", "controller", "raw"}
+)
+
+// file is a source file of the product. Its path and its imports from this module lack "internal/".
+type file struct {
+	path    string
+	text    []byte
+	imports []string
+}
+
+func sources(t *testing.T) (files []file) {
+	t.Helper()
+	for _, top := range []string{"cmd", "internal"} {
+		require.NoError(t, fs.WalkDir(root, top, func(name string, _ fs.DirEntry, err error) error {
+			if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
+				return err
+			}
+			f := file{path: strings.TrimPrefix(name, "internal/")}
+			f.text, err = fs.ReadFile(root, name)
+			require.NoError(t, err)
+			parsed, err := parser.ParseFile(token.NewFileSet(), name, f.text, parser.ImportsOnly)
+			require.NoError(t, err)
+			for _, spec := range parsed.Imports {
+				imported, _ := strconv.Unquote(spec.Path.Value)
+				f.imports = append(f.imports, strings.Replace(imported, module+"internal/", module, 1))
+			}
+			files = append(files, f)
+			return nil
+		}))
+	}
+	require.NotEmpty(t, files)
+	return files
+}
+
+// within reports whether a path is one of the folders, or below one.
+func within(name string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool { return name == folder || strings.HasPrefix(name, folder+"/") })
+}
+
+// reach returns every package that some packages import, directly or through others of this module.
+func reach(files []file, packages ...string) (imports []string) {
+	for i := 0; i < len(packages); i++ {
+		for _, f := range files {
+			if path.Dir(f.path) != packages[i] {
+				continue
+			}
+			imports = append(imports, f.imports...)
+			for _, imported := range f.imports {
+				if own, ok := strings.CutPrefix(imported, module); ok && !slices.Contains(packages, own) {
+					packages = append(packages, own)
+				}
+			}
+		}
+	}
+	slices.Sort(imports)
+	return slices.Compact(imports)
+}
+
+func TestImportsPointDownTheDocumentedList(t *testing.T) {
+	page, err := fs.ReadFile(root, "docs/architecture.md")
+	require.NoError(t, err)
+	_, table, _ := strings.Cut(string(page), "\n## Packages\n")
+	var listed []string
+	for _, cell := range regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(table, -1) {
+		listed = append(listed, regexp.MustCompile("[a-z/-]+").FindAllString(cell, -1)...)
+	}
+	place := func(name string) int {
+		return slices.IndexFunc(listed, func(folder string) bool { return within(name, folder) })
+	}
+	used := map[int]bool{}
+	for _, f := range sources(t) {
+		used[place(f.path)] = true
+		assert.GreaterOrEqual(t, place(f.path), 0, "docs/architecture.md does not list the package of %s", f.path)
+		for _, imported := range f.imports {
+			if own, ok := strings.CutPrefix(imported, module); ok {
+				assert.GreaterOrEqual(t, place(own), place(f.path), "%s imports %s, which is not listed after it", f.path, own)
+			}
+		}
+	}
+	for i, name := range listed {
+		assert.True(t, used[i], "docs/architecture.md lists %s, which has no code", name)
+	}
+}
+
+// forbid fails if a package reaches any of the folders of this module, or any of the other modules.
+func forbid(t *testing.T, from string, folders []string, modules ...string) {
+	t.Helper()
+	imports := reach(sources(t), from)
+	require.NotEmpty(t, imports, from)
+	for _, imported := range imports {
+		own, ok := strings.CutPrefix(imported, module)
+		assert.False(t, ok && within(own, folders...) || within(imported, modules...), "%s depends on %s", from, imported)
+	}
+}
+
+func TestRolesNeverImportEachOther(t *testing.T) {
+	for i, role := range roles {
+		forbid(t, role, slices.Concat(roles[:i], roles[i+1:]))
+	}
+}
+
+func TestTheAgentNeedsNothingOfTheUpperTiers(t *testing.T) {
+	forbid(t, "agent", []string{"admin", "api", "catalog", "columns", "console", "fragment", "importer", "planner", "query"}, "go.etcd.io")
+}
+
+func TestTheBinaryHoldsNoTestCode(t *testing.T) {
+	forbid(t, "cmd/terrace", []string{"test", "agent/memdisk", "rawstore/storetest", "rawstore/cortextest"}, "testing", "github.com/stretchr/testify")
+}
+
+// What these packages decide must follow from their arguments alone. A topology file is read before planning begins.
+func TestPurePackagesHaveNoClockDiskOrNetwork(t *testing.T) {
+	clock := regexp.MustCompile(`\btime\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)\b`)
+	for _, f := range sources(t) {
+		if within(f.path, "controller/rules", "fragment", "pane", "plan", "planner", "summary", "table") && f.path != "planner/topology.go" {
+			assert.Empty(t, string(clock.Find(f.text)), f.path)
+			for _, imported := range f.imports {
+				assert.False(t, within(imported, "net", "os", "syscall"), "%s imports %s", f.path, imported)
+			}
+		}
+	}
+}
+
+func TestFilesStayShort(t *testing.T) {
+	for _, f := range sources(t) {
+		assert.LessOrEqual(t, bytes.Count(f.text, []byte("\n")), 600, "split %s by job", f.path)
+	}
+}
