@@ -151,7 +151,8 @@ func TestEveryShapeComesFromSummaries(t *testing.T) {
 		require.NoError(t, group.Wait())
 	}
 	compare("planned before the data")
+	c.Pause(c.Agents[0].ID)
 	_, err := c.Terrace("plan", "install", file)
 	require.NoError(t, err)
-	compare("planned after the data")
+	compare("planned after the data, with a stand-in")
 }

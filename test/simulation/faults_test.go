@@ -97,7 +97,7 @@ func (w *world) fault(rng *rand.Rand, backups map[*machine]disk) (what string, u
 		drain(admin.Drain)
 		return "drain " + m.id, func() { drain(admin.Undrain) }
 	default:
-		request := admin.PlanRequest{Queries: someQueries(rng, 1+rng.IntN(len(shapes))), Token: fmt.Sprint(rng.Uint64())}
+		request := admin.PlanRequest{Queries: w.someQueries(rng, 1+rng.IntN(len(shapes))), Token: fmt.Sprint(rng.Uint64())}
 		w.ask(func(ctx context.Context, c *control.Client) { _, _ = control.Ask(ctx, c, admin.InstallMethod, request) })
 		return fmt.Sprint("install ", len(request.Queries), " queries"), func() {}
 	}
@@ -113,9 +113,11 @@ func (w *world) ask(send func(context.Context, *control.Client)) {
 }
 
 // someQueries come in a random order, so that one summary number means different things in different generations.
-func someQueries(rng *rand.Rand, n int) (queries []plan.Query) {
+func (w *world) someQueries(rng *rand.Rand, n int) (queries []plan.Query) {
 	for _, i := range rng.Perm(len(shapes))[:n] {
-		queries = append(queries, plan.Query{Name: fmt.Sprint("q", i), Expr: shapes[i].expr, History: planHistory.Milliseconds()})
+		queries = append(queries, plan.Query{
+			Name: fmt.Sprint("q", i), Expr: shapes[i].expr, History: planHistory.Milliseconds(), Groups: w.groups, GroupsPerAgent: w.groups,
+		})
 	}
 	return queries
 }

@@ -152,7 +152,7 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 	}
 }
 
-// RoundTrip implements wire.Transport. A node's URL is its id.
+// RoundTrip implements wire.Transport. A node's URL is its address.
 func (l *life) RoundTrip(ctx context.Context, to wire.Peer, method string, request []byte) ([]byte, error) {
 	return l.call(ctx, to.URL, method, request, func(ctx context.Context, callee *life) ([]byte, error) {
 		handler, ok := callee.handlers.Load(method)

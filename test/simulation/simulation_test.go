@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/controller/store"
+	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/query"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
@@ -48,11 +49,22 @@ func TestNoFaultGivesAWrongAnswer(t *testing.T) {
 			if !*steady {
 				t.Parallel()
 			}
-			got, _ := simulate(t, seed, emptyDir, nil)
+			got, _ := simulate(t, seed, emptyDir, 0, nil)
 			mu.Lock()
 			defer mu.Unlock()
 			sum = tally{sum.samples + got.samples, sum.answers + got.answers, sum.fromSummaries + got.fromSummaries,
 				sum.refused + got.refused, sum.points + got.points, sum.faults + got.faults}
+		})
+	}
+}
+
+// With this many groups declared, summaries come in parts, and sketches move up to the aggregators.
+func TestSummariesInPartsSurviveFaults(t *testing.T) {
+	emptyDir := t.TempDir()
+	for seed := *first; seed < *first+uint64(*seeds)/5; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			simulate(t, seed, emptyDir, 400_000, nil)
 		})
 	}
 }
@@ -62,8 +74,8 @@ func TestASeedReplays(t *testing.T) {
 		t.Skip("needs the steady runtime: go run ./test/simulation/run --replay")
 	}
 	for seed := *first; seed < *first+uint64(*seeds); seed++ {
-		once, trace := simulate(t, seed, t.TempDir(), []string{})
-		again, retrace := simulate(t, seed, t.TempDir(), []string{})
+		once, trace := simulate(t, seed, t.TempDir(), 0, []string{})
+		again, retrace := simulate(t, seed, t.TempDir(), 0, []string{})
 		for i := range min(len(trace), len(retrace)) {
 			if trace[i] != retrace[i] {
 				t.Errorf("seed %d parts at call %d of %d:\n%s\n%s", seed, i, len(trace), trace[i], retrace[i])
@@ -75,41 +87,20 @@ func TestASeedReplays(t *testing.T) {
 }
 
 // simulate runs one story: a storm of faults under writes and queries, then calm, in which all must come right.
-func simulate(t *testing.T, seed uint64, emptyDir string, trace []string) (got tally, _ []string) {
+func simulate(t *testing.T, seed uint64, emptyDir string, groups int, trace []string) (got tally, _ []string) {
 	if *steady {
 		runtime.GC() // the collector is off while a seed runs
 	}
 	synctest.Test(t, func(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		fork := func() *rand.Rand { return rand.New(rand.NewPCG(rng.Uint64(), 0)) }
-		ctx, end := context.WithCancel(context.Background())
-		w := &world{
-			t: t, ctx: ctx, raw: rawstore.NewMemory(), catalog: store.NewMemory("controller-0"), sharded: rng.IntN(2) == 0,
-			emptyDir: emptyDir, log: slog.New(slog.DiscardHandler),
-			net: &network{seed: seed, trace: trace, lives: map[string]*life{}, paused: map[string]bool{}, cut: map[[2]string]bool{}},
-		}
-		if testing.Verbose() {
-			w.log = slog.New(slog.NewTextHandler(t.Output(), nil))
-		}
-		defer func() {
-			end()
-			w.running.Wait()
-			time.Sleep(10 * time.Minute) // lets detached work and messages in flight run out
-		}()
-		w.add("raw", 1)
-		w.add("controller", 2)
-		w.add("aggregator", 2)
-		w.add("engine", 1+rng.IntN(2))
-		w.add("agent", 2+rng.IntN(3))
-		w.client = w.newLife("client")
-		for _, m := range w.machines {
-			time.Sleep(upTo(rng, time.Second))
-			w.start(m)
-		}
+		w, end := newWorld(t, rng, seed, emptyDir, trace)
+		defer end()
+		w.groups = groups
 		w.install(rng)
 
 		h := &history{acked: map[sample]int64{}}
-		storm, calm := context.WithTimeout(ctx, stormLasts)
+		storm, calm := context.WithTimeout(w.ctx, stormLasts)
 		defer calm()
 		for _, host := range rng.Perm(2 * hostsPerUnit)[:3+rng.IntN(4)] {
 			rng := fork()
@@ -129,8 +120,38 @@ func simulate(t *testing.T, seed uint64, emptyDir string, trace []string) (got t
 	return got, trace
 }
 
-func (w *world) install(rng *rand.Rand) {
-	request := admin.PlanRequest{Queries: someQueries(rng, len(shapes)), Token: fmt.Sprint(rng.Uint64())}
+// newWorld starts a cluster, and returns how to end it.
+func newWorld(t *testing.T, rng *rand.Rand, seed uint64, emptyDir string, trace []string) (*world, func()) {
+	ctx, end := context.WithCancel(context.Background())
+	w := &world{
+		t: t, ctx: ctx, raw: rawstore.NewMemory(), catalog: store.NewMemory("controller-0"), sharded: rng.IntN(2) == 0,
+		emptyDir: emptyDir, log: slog.New(slog.DiscardHandler),
+		net: &network{seed: seed, trace: trace, lives: map[string]*life{}, paused: map[string]bool{}, cut: map[[2]string]bool{}},
+	}
+	if testing.Verbose() {
+		w.log = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
+	w.add("raw", 1)
+	w.add("controller", 2)
+	w.add("aggregator", 2)
+	w.add("engine", 1+rng.IntN(2))
+	w.add("agent", 2+rng.IntN(3))
+	w.client = w.newLife("client", "client")
+	for _, m := range w.machines {
+		time.Sleep(upTo(rng, time.Second))
+		w.start(m)
+	}
+	return w, func() {
+		end()
+		w.running.Wait()
+		time.Sleep(10 * time.Minute) // lets detached work and messages in flight run out
+	}
+}
+
+func (w *world) install(rng *rand.Rand) { w.installQueries(rng, w.someQueries(rng, len(shapes))) }
+
+func (w *world) installQueries(rng *rand.Rand, queries []plan.Query) {
+	request := admin.PlanRequest{Queries: queries, Token: fmt.Sprint(rng.Uint64())}
 	for range 30 {
 		if planned, err := control.Ask(w.ctx, w.controllers(w.client), admin.InstallMethod, request); err == nil && planned.Fits {
 			return
@@ -296,6 +317,9 @@ func (w *world) settle(rng *rand.Rand, h *history) {
 	require.NoError(w.t, err)
 	if generation == 0 {
 		return // the only rollout was aborted
+	}
+	for _, s := range engine.Active().Summaries {
+		require.Equal(w.t, w.groups > 0, s.Parts > 1, "the parts of %s", s.Input)
 	}
 	end := time.Now().Add(-30*time.Second).UnixMilli() / 60_000 * 60_000
 	for _, q := range engine.Active().Queries {

@@ -42,6 +42,8 @@ type world struct {
 	raw     *rawstore.Memory
 	catalog *store.Memory
 	sharded bool
+	// groups is the cardinality that queries declare, if any.
+	groups int
 	// emptyDir is given to the engines' stores, which never write to it.
 	emptyDir string
 	log      *slog.Logger
@@ -59,12 +61,16 @@ type machine struct {
 	// slack is how far an engine's as_of may be off once its clock has stepped, in milliseconds.
 	slack atomic.Int64
 	disk  disk
+	// moves counts its changes of address.
+	moves int
 
 	mu     sync.Mutex
 	life   *life
 	agent  *agent.Agent
 	engine *engine.Engine
 }
+
+func (m *machine) address() string { return m.id + strings.Repeat("'", m.moves) }
 
 func (m *machine) clock() time.Time { return time.Now().Add(time.Duration(m.skew.Load())) }
 
@@ -181,11 +187,11 @@ func (w *world) all(role string) []*machine {
 	return slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !strings.HasPrefix(m.role, role) })
 }
 
-func (w *world) newLife(id string) *life {
+func (w *world) newLife(id, address string) *life {
 	l := &life{net: w.net, id: id}
 	l.ctx, l.end = context.WithCancel(w.ctx)
 	wire.ServePing(l)
-	w.net.change(func() { w.net.lives[id] = l })
+	w.net.change(func() { w.net.lives[address] = l })
 	return l
 }
 
@@ -204,7 +210,7 @@ func (w *world) start(m *machine) {
 	if m.life != nil {
 		return
 	}
-	l := w.newLife(m.id)
+	l := w.newLife(m.id, m.address())
 	m.life = l
 	n := &node.Node{ID: m.id, URL: m.id, Peers: l, Transport: l, Log: w.log.With("id", m.id), Metrics: prometheus.NewRegistry()}
 	raw, controllers := rawClient{l, w.raw, w.sharded}, w.controllers(l)
@@ -217,7 +223,7 @@ func (w *world) start(m *machine) {
 		run = func() error { return controller.Serve(l.ctx, n, raw, w.catalog, controller.Options{}) }
 	case "agent":
 		a := agent.New(agent.Options{
-			ID: m.id, URL: m.id, Budget: int64(48 * units.MiB), Disk: m.disk.agent.Mount(nil), Raw: raw, Foreign: w.sharded, Log: n.Log, Clock: m.clock,
+			ID: m.id, URL: m.address(), Budget: int64(48 * units.MiB), Disk: m.disk.agent.Mount(nil), Raw: raw, Foreign: w.sharded, Log: n.Log, Clock: m.clock,
 			Enrol: func(ctx context.Context, r control.EnrolRequest) (control.EnrolReply, error) {
 				return control.Ask(ctx, controllers, control.Enrol, r)
 			},
@@ -256,7 +262,7 @@ func (w *world) crash(m *machine, rng *rand.Rand) {
 		return
 	}
 	m.disk.agent.Crash(rng)
-	w.net.change(func() { delete(w.net.lives, m.id) })
+	w.net.change(func() { delete(w.net.lives, m.address()) })
 	m.life.end()
 	m.life, m.agent, m.engine = nil, nil, nil
 }
