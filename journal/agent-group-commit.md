@@ -34,5 +34,5 @@ three agents, 6 hours of history and 70 summaries, measured for a minute on a bu
 | 100 | 0.46 to 0.50% | 24 to 30 MiB |
 | 50 | 0.62 to 0.71% | 14 to 19 MiB |
 
-The guess was that an agent allocates too little for the setting to cost any time. It was wrong, and the default stays:
-it alone meets both limits, though narrowly. In a profile, evaluating panes took 81% of the time and committing 6%.
+The guess was that an agent allocates too little for the setting to cost any time. It was wrong: at the time only
+the default met both limits. The setting went to 50 once evaluation was cheaper (`agent-cost.md`). In a profile, evaluating panes took 81% of the time and committing 6%.

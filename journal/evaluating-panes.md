@@ -23,8 +23,8 @@ The rows come from separate runs, and the same build varied by half between runs
 what make a live pane cheap. Neither does the other's job.
 
 Not built: keeping each window's state between panes. It would make a live pane nearly free, but it is a second code
-path for live data, which every late sample, restart and change of sources has to invalidate. As it is, an evaluator
-keeps no sample or pane between calls.
+path for live data, which every late sample, restart and change of sources has to invalidate. Memos were added later, which
+are dropped rather than mended: see `agent-cost.md`.
 
 ## The choice
 
@@ -52,11 +52,10 @@ unless they are all small integers.
 - **"A collision lasts from a series' first value to its last."** Forty random data sets found panes that were undecided
   in a gap. That was safe, but sent a query to raw for nothing.
 
-## Where the time is now
+## Where the time was then
 
 A live pane takes 7.5 ms without the windows of 6 and 24 hours. The profile of the other 20 ms is flat: reading and
-merging 26 files' entries, reading keys, and decoding edges, for up to 16,735 series. The way to avoid it is in the plan:
-a coarser grid for long windows, or `increase` panes that merge across time.
+merging 26 files' entries, reading keys, and decoding edges, for up to 16,735 series. `agent-cost.md` follows it from there.
 
 ## Memory
 

@@ -58,5 +58,5 @@ Listing a chunk's resets, rather than one flag for them, took a pane from 31 ms 
 
 ## What it costs
 
-A flush runs inside the write that fills the head. That is milliseconds for a usual host, but grows with the
-partition, which is rewritten now and then. Native histograms have no digests, and are stored one by one.
+A flush runs inside the write that fills the head. That is milliseconds for a usual host, and large merges run
+beside the writer (`agent-cost.md`). Native histograms have no digests, and are stored one by one.
