@@ -120,12 +120,15 @@ func (h *Held) compare(it chunkenc.Iterator, samples []Sample, newest bool) erro
 	return it.Err()
 }
 
-// covering returns a selector for at least the chosen series: their names, and the labels that they all share.
+// covering returns a selector for at least the chosen series: their names, the labels that they all share,
+// and those of which they have very many values.
 func covering(series []Series, chosen []int) []*labels.Matcher {
 	var matchers []*labels.Matcher
 	series[chosen[0]].Labels.Range(func(l labels.Label) {
 		if !slices.ContainsFunc(chosen, func(i int) bool { return series[i].Labels.Get(l.Name) != l.Value }) {
 			matchers = append(matchers, equal(l.Name, l.Value))
+		} else if m := anyOf(series, chosen, l.Name); m != nil {
+			matchers = append(matchers, m)
 		}
 	})
 	names := map[string]bool{}
@@ -146,4 +149,30 @@ func covering(series []Series, chosen []int) []*labels.Matcher {
 		matchers = append(matchers, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
 	}
 	return matchers
+}
+
+// Listing a label's values pays from manyValues on: an origin whose pods churn has far more series than one write.
+const manyValues, mostValues = 256, 10_000
+
+// anyOf returns a matcher for the chosen series' values of a label if they are many and plain, or else nil.
+func anyOf(series []Series, chosen []int, name string) *labels.Matcher {
+	if len(chosen) < manyValues || name == model.MetricNameLabel {
+		return nil
+	}
+	values := map[string]bool{}
+	for _, i := range chosen {
+		value := series[i].Labels.Get(name)
+		if values[value] = true; value == "" || len(values) > mostValues {
+			return nil
+		}
+	}
+	if len(values) < manyValues {
+		return nil
+	}
+	list := slices.Sorted(maps.Keys(values))
+	if slices.ContainsFunc(list, func(value string) bool { return regexp.QuoteMeta(value) != value }) {
+		return nil // Only a list of plain values is matched without compiling it.
+	}
+	m, _ := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(list, "|")) // nil only makes the selector wider
+	return m
 }
