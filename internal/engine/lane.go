@@ -30,9 +30,7 @@ const (
 	mostBatchBytes = 32 << 20
 	// inFlightBytes is about the most history that one lane has on its way from all shards.
 	inFlightBytes = 256 << 20
-	// partsAtOnce bounds the parts of one summary being pulled together.
-	partsAtOnce = 4
-	pullTimeout = 3 * time.Minute
+	pullTimeout   = 3 * time.Minute
 	// overBudgetPause spares agents from evaluating, over and over, a summary that cannot fit.
 	overBudgetPause = 10 * time.Second
 )
@@ -285,7 +283,7 @@ func (c *collector) cursors() map[int]pull.Cursor {
 func (l *lane) pullParts(ctx context.Context, f *flight) []pull.Result {
 	s, floors := f.ledger.summary, l.cursors()
 	results := make([]pull.Result, s.Parts)
-	turns := await.NewGate(partsAtOnce)
+	turns := await.NewGate(pull.PartsAtOnce)
 	var pulled sync.WaitGroup
 	for part := range results {
 		turns.MustEnter()

@@ -177,7 +177,12 @@ func (t timing) forms(text string) []plan.Form {
 	}
 	for i := range forms {
 		f := &forms[i]
-		if f.Steps = reduce(f.Steps); slices.Equal(f.Steps, pane.DefaultGrid()) {
+		coarsest := slices.Max(f.Steps)
+		// A start is aligned down to its step. A plan allows for an hour of that, or for a step that it is told of.
+		if f.Steps = reduce(f.Steps); coarsest > max(hour, slices.Max(f.Steps)) {
+			f.History += coarsest
+		}
+		if slices.Equal(f.Steps, pane.DefaultGrid()) {
 			f.Steps = nil
 		}
 		if f.History == cmp.Or(t.history, day) {

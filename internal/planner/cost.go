@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fragment"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/summary"
 )
 
@@ -45,6 +46,8 @@ const (
 	growth = 1.25
 	// standIns is how many stand-ins an aggregator is taken to run at once.
 	standIns = 4
+	// cachedShare is the part of an aggregator's budget that its cache has for the arriving blocks of one summary.
+	cachedShare = 1.0 / 32
 	// partSkew is how much larger than the mean a part may be.
 	partSkew = 1.2
 	// typicalPoints is the steps of a dashboard's range request, and windowPieces the panes of its first window.
@@ -194,6 +197,9 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	out.Reserved = map[plan.Tier]plan.Reservation{plan.Engine: {Groups: int(whole(steady.groups))}}
 	l.memory[agents] = agent
 	l.memory[aggregators] = m.shardsEach*shard + standIns*agent
+	// A shard's agents answer together. Their blocks are the cache's to hold, unless they would flood it.
+	arriving := m.shardsEach * m.shardAgents * agentSent * min(piece*pull.PartsAtOnce, 1)
+	l.memory[aggregators] += max(arriving-float64(m.Aggregators.Memory)*cachedShare, 0)
 	l.history = float64(columns.HistoryBytes(out, steady.shape(steady.groups, steady.series, float64(m.Shards))))
 	l.memory[engines] = fleet + l.history
 

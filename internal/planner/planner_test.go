@@ -76,7 +76,7 @@ func requireSound(t testing.TB, r *Report, topology Topology, running *plan.Plan
 	for _, q := range r.Queries {
 		require.Equal(t, q.Served == FromSummary, q.Reason == "", "%s: %s", q.Expr, q.Reason)
 		for _, o := range q.Operators {
-			require.LessOrEqual(t, o.Bytes, o.Cap, q.Expr)
+			require.LessOrEqual(t, o.Bytes, min(o.Reserved, o.Cap), q.Expr)
 		}
 	}
 }
@@ -244,6 +244,19 @@ func TestCascade(t *testing.T) {
 	require.Greater(t, r.Refusal.Needed, r.Refusal.Free)
 	require.EqualValues(t, 1<<20, r.Refusal.Free)
 	require.Regexp(t, `"huge" does not fit the aggregator tier.*It would fit if you give each aggregator \d+ MiB of memory, or remove query "huge"`, r.Reason)
+}
+
+func TestACascadeOnEveryHostOfTheFleetIsRefused(t *testing.T) {
+	fleet := DefaultTopology()
+	r := Plan(cascade(), fleet, Measured{}, nil)
+	require.False(t, r.Fits)
+	require.Equal(t, "huge", r.Refusal.Query)
+
+	// Each aggregator would receive 250,000 values from each of 250 agents, however large the engines are.
+	fleet.Aggregators.Memory, fleet.Engines = 1<<30, likeEngines(12, 1<<40)
+	r = Plan(cascade(), fleet, Measured{}, nil)
+	require.False(t, r.Fits)
+	require.Equal(t, plan.Aggregator, r.Refusal.Tier, r.Reason)
 }
 
 func TestTheSuggestedChangeFits(t *testing.T) {

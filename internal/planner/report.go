@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -66,7 +67,7 @@ type Operator struct {
 	Tier    plan.Tier `json:"tier"`
 	Does    string    `json:"does"`
 	Why     string    `json:"why"`
-	// Bytes is the memory predicted at today's size, Reserved what is set aside, and Cap the most with shared room.
+	// Bytes is the memory predicted at today's size, Reserved what it was admitted with, and Cap the most with shared room.
 	Bytes    int64   `json:"bytes"`
 	Reserved int64   `json:"reserved_bytes"`
 	Cap      int64   `json:"cap_bytes"`
@@ -283,7 +284,7 @@ func (s *search) operators(k *kept, out *plan.Summary) []Operator {
 	for t, tier := range tiers {
 		operators[t] = Operator{
 			Summary: out.Key.Summary, Tier: tier, Does: does[t], Why: why[t],
-			Bytes: whole(now.memory[t]), Reserved: out.Reserved[tier].Bytes, Cap: out.Reserved[tier].Cap(0),
+			Bytes: whole(now.memory[t]), Reserved: whole(math.Floor(k.load.memory[t])), Cap: out.Reserved[tier].Cap(0),
 			Cores: now.cores[t], Network: whole(now.network[t]),
 		}
 	}

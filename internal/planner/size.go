@@ -203,6 +203,9 @@ func (t *Topology) size(assumed, declared, measured cardinality) cardinality {
 	if declared.agentGroups > 0 {
 		c.agentGroups = declared.agentGroups
 	}
+	if declared.agentGroups > measured.agentGroups { // Nothing says that the others have fewer than the worst.
+		c.series = max(c.series, declared.agentGroups*agents)
+	}
 	if c = c.atLeast(measured); c != measured {
 		c.shardGroups, c.shardSeries = 0, 0
 	}

@@ -24,6 +24,9 @@ const (
 	HistoryFanOut = 8
 )
 
+// PartsAtOnce bounds the parts of one summary that an engine pulls together.
+const PartsAtOnce = 4
+
 // FanOut returns how many children to ask at once for wants of unknown size.
 func FanOut(wants []Want) int {
 	if Live(wants) {

@@ -3,8 +3,8 @@ package pull
 import (
 	"context"
 	"errors"
-	"sync"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"

@@ -106,9 +106,7 @@ func TestChurnLeavesMemoryFlat(t *testing.T) {
 			s.Samples = append(s.Samples, prompb.Sample{Timestamp: born.Add(15 * time.Second).UnixMilli(), Value: math.Float64frombits(value.StaleNaN)})
 			return s
 		})
-		written := time.Now()
 		c.Wait()
-		t.Logf("waited %v", time.Since(written))
 		c.mu.Lock()
 		peaks = append(peaks, c.private["agent"])
 		c.mu.Unlock()

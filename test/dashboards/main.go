@@ -216,8 +216,24 @@ func (e *expression) ask(ctx context.Context, client *load.Client, engine string
 			return err
 		}
 		if err := compare(&got, &want, strings.Contains(r.Expr, "topk") || strings.Contains(r.Expr, "bottomk")); err != nil {
-			e.wrong = fmt.Sprintf("%s: %v", about, err)
+			if e.wrong = fmt.Sprintf("%s: %v", about, err); agreeUnrounded(r, send) {
+				e.wrong += "; what is rounded agrees, so this is a tie that the order of a sum tipped"
+			}
 		}
 	}
 	return nil
+}
+
+// agreeUnrounded reports whether r is a call of round whose operand is the same from summaries as from raw.
+func agreeUnrounded(r load.Request, send func(load.Request) (check.Response, error)) bool {
+	expr, _ := dialect.Parse(r.Expr) // It was parsed before.
+	call, ok := expr.(*parser.Call)
+	if !ok || call.Func.Name != "round" {
+		return false
+	}
+	r.Expr, r.Source = call.Args[0].String(), "summary"
+	got, gotErr := send(r)
+	r.Source = "raw"
+	want, wantErr := send(r)
+	return errors.Join(gotErr, wantErr, compare(&got, &want, false)) == nil
 }
