@@ -17,6 +17,9 @@ that they often bind. A plan exists in 302 of them.
 | Greedy: own summary, equal ones shared, lowest tier with room | 289 | 174 | 1.035 | 1.78 | 3.44 |
 | Local search | 302 | 302 | 1.000 | 1.000 | 1.017 |
 
+These are from the first cost model. With measured cells and arriving blocks, a plan exists in 278: the search finds
+all, at worst 1.091, and greedy finds 258, 154 of them within 10%.
+
 All three are in `internal/planner/search_test.go` (36799e0). They share the options and the cost model, so this
 measures the search and not the model. Greedy wrongly refuses 13 plans, which matters more than its cost.
 

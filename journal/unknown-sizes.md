@@ -3,19 +3,16 @@
 ## Problem
 
 An empty cluster measures zero, and an offline check measures nothing. The size that is assumed decides whether a plan
-is admitted, and becomes a cap. Too low, and a summary is outgrown at the first write. Too high, and ordinary dashboards are refused.
+is admitted, and what is set aside for it. Too low, and a summary is outgrown at the first write. Too high, and ordinary dashboards are refused.
 
-## Admit on a small guess, then hand out the rest
+## Admit on a small guess
 
 A fixed generous factor cannot suit both 5 queries and 900: a group costs 69 KB a day on an engine, and one engine
-has 5.25 GiB for a generation. So admission uses a modest guess plus a quarter, and all room that is left becomes
-room to grow. One query on a laptop can grow to 100,000 groups on an agent, and 933 imported queries still fit there.
+has a few GiB for a generation. So admission uses a modest guess plus a quarter. What happens to the room that is left
+is in [shared-room.md](shared-room.md).
 
 Handing out everything would block the next install, so a generation's share of each budget is fixed at under half.
 The cost is that one plan can never use more, even when nothing else runs.
-
-The first version divided the spare room without asking who could use it, and gave 646 MiB to a `sum(x)` that can only
-ever have one group. Summaries now take their share smallest appetite first, and leave the rest.
 
 ## Is every metric on every host?
 
@@ -38,6 +35,10 @@ Refusing everything would reject a folder of dashboards for one per-host panel. 
 anything: one that keeps every series, or a few groups for each source, may go to raw with a reason. Anything declared,
 and any other aggregation, must fit.
 
-## Open
+## A guess must not cost a filter
 
-Sizes are measured at one moment. Groups that churned earlier in the history are covered only by spare room.
+Counting expressions from the planner's report hid a failure. Sent as Grafana sends them, to a small empty cluster with
+all 21 files installed, only 476 of 548 were served: the report said `summary`, with a note that filtered requests were
+raw. Assumed sizes had filled the engines' 4.5 GiB, while the engines really held 565 MiB. Lean did not help, because
+a small cluster has fewer than 250 sources. A third guess, an eighth of lean, now comes before any filter is dropped
+(d8b2dcb), and the same run served 541, and 547 once histories allowed for long steps.
