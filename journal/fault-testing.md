@@ -46,6 +46,8 @@ planted double count. It still caught all five bugs. The embedded store keeps th
 
 ## Wrong guesses
 
+- The first mended engine clock read the wall clock and then its own, and took the gap for a difference. At a load average
+  of 400 one raw answer had an `as_of` 7 ms before its request. The wall clock is now read between two readings of the other.
 - Corrupt and restored disks looked the likeliest to fail. None did.
 - An engine fell to raw the instant a partition began, which looked like a clock bug. It did not hold those summaries.
 - Two planted bugs first ended with SIGHUP. That was the kernel hanging up an orphaned process group with a stopped member.

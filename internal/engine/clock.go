@@ -27,6 +27,7 @@ type clock struct {
 func newClock(wall func() time.Time) *clock {
 	c := &clock{wall: wall, origin: time.Now()}
 	c.atOrigin.Store(wall().UnixNano())
+	c.atOrigin.Add(int64(c.wallOpinion()))
 	return c
 }
 
@@ -43,13 +44,21 @@ func (c *clock) opinion(sent time.Time, peer int64) time.Duration {
 	return min(max(least, 0), most)
 }
 
+// wallOpinion is opinion for the wall clock, with no slack. The goroutine may be held up between two readings,
+// and that must not pass for a difference of the clocks.
+func (c *clock) wallOpinion() time.Duration {
+	before := c.now()
+	wall := c.wall()
+	return min(max(wall.Sub(c.now()), 0), wall.Sub(before))
+}
+
 // vote moves the clock to the median of the peers' opinions and the wall clock's, and returns by how much.
 // A tie leaves it where it is. One goroutine votes.
 func (c *clock) vote(opinions []time.Duration) time.Duration {
 	if len(opinions) == 0 {
 		return 0
 	}
-	own := c.wall().Sub(c.now())
+	own := c.wallOpinion()
 	all := append(slices.Clone(opinions), own)
 	slices.Sort(all)
 	low, high := all[(len(all)-1)/2], all[len(all)/2]

@@ -43,3 +43,17 @@ func TestClockFollowsTheMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestADelayBetweenReadingsDoesNotMoveTheClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var before, after time.Duration
+		clock := newClock(func() time.Time {
+			time.Sleep(before)
+			defer time.Sleep(after)
+			return time.Now()
+		})
+		before, after = 3*time.Millisecond, 7*time.Millisecond
+		require.Zero(t, clock.vote([]time.Duration{0, 0}))
+		require.Zero(t, time.Until(clock.now()))
+	})
+}
