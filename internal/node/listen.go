@@ -9,8 +9,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
+	"net/url"
 	"os"
+	"path"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -103,7 +108,14 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 		})
 		go func() { stop(peers.Serve(tls.NewListener(l.peer, n.Credential.Server()))) }()
 	}
+	// Such a port is private only because other machines cannot reach it. A browser on this one can.
+	unguarded := webConfig == "" && l.onLoopback()
 	public := server(func(w http.ResponseWriter, r *http.Request) {
+		if unguarded && !wire.IsCall(r) && couldBeAPage(r.Host) {
+			http.Error(w, "a loopback port without --web-config does not answer to a public name, which a web page could point at it; "+
+				"use 127.0.0.1, or have your proxy send that as Host", http.StatusForbidden)
+			return
+		}
 		if r.URL.Path == "/api/v1/write" && r.Header.Get("Origin") != "" {
 			http.Error(w, "a web page may not write samples", http.StatusForbidden)
 			return
@@ -111,6 +123,16 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 		handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), anyone)))
 	})
 	go func() { stop(web.Serve(l.public, public, &web.FlagConfig{WebConfigFile: &webConfig}, n.Log)) }()
+}
+
+var ownName = sync.OnceValues(os.Hostname)
+
+// couldBeAPage reports whether a request's Host is a name that someone else could hold in the public DNS.
+func couldBeAPage(hostPort string) bool {
+	host := strings.ToLower((&url.URL{Host: hostPort}).Hostname())
+	own, _ := ownName()
+	_, notAnAddress := netip.ParseAddr(host)
+	return notAnAddress != nil && !strings.EqualFold(host, own) && !slices.Contains([]string{"", ".localhost", ".local", ".internal"}, path.Ext(host))
 }
 
 // drain closes the ports, and waits for the requests under way until ctx ends.

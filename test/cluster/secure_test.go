@@ -86,6 +86,10 @@ func TestAWebPageCannotChangeALoopbackCluster(t *testing.T) {
 			status, text := request(t, http.DefaultClient, http.MethodGet, url+path)
 			require.Equal(t, http.StatusOK, status, "%s %s: %s", id, path, text)
 		}
+		for host, want := range map[string]int{"rebound.example:80": 403, "example.": 403, "localhost:80": 200, "[::1]:80": 200, "host.docker.internal": 200} {
+			status, text := request(t, http.DefaultClient, http.MethodGet, url+"/metrics", "Host", host)
+			require.Equal(t, want, status, "%s as %s: %s", id, host, text)
+		}
 	}
 	require.NoError(t, c.Stop())
 	for id := range urls {
