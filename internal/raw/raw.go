@@ -41,7 +41,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}, remotewrite.Limits{})
 	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s}, node.Gauge("terrace_raw_disk_room_bytes",
 		"Free space less the reserve. At 0 the store refuses writes.", s.room))
-	n.Public.Handle("/api/v1/write", wire.Only(receiver, wire.Admin))
+	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(receiver), wire.Admin))
 	n.Public.Handle(rawstore.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.write)), wire.Agent, wire.Controller))
 	n.Public.Handle("POST /api/v1/read", newReadHandler(s, n.Log))
 	n.Public.HandleFunc("POST "+rawstore.SizePath, s.serveSize)

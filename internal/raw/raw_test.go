@@ -175,7 +175,10 @@ func TestPublicAPI(t *testing.T) {
 		require.NoError(t, err)
 		return resp.StatusCode, string(text)
 	}
-	status, _ := call(http.MethodPost, "/api/v1/write", rawstore.Encode([]rawstore.Series{series}))
+	status, refusal := call(http.MethodPost, "/api/v1/write", rawstore.Encode([]rawstore.Series{series}))
+	require.Equal(t, http.StatusForbidden, status)
+	require.Contains(t, refusal, "send them to an agent")
+	status, _ = call(http.MethodPost, "/api/v1/write?direct=true", rawstore.Encode([]rawstore.Series{series}))
 	require.Equal(t, http.StatusNoContent, status)
 	_, err := s.Write(t.Context(), nil, &rawstore.Marker{Writer: "w", Position: plan.Position(now)})
 	require.NoError(t, err)

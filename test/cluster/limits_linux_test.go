@@ -127,7 +127,7 @@ func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 	for _, p := range c.Processes {
 		require.NoError(t, unix.Prlimit(p.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCap, Max: memoryCap}, nil))
 	}
-	attempts := append(writeAttempts(t, c.Agents[0].Write), writeAttempts(t, c.RawQuery+"/api/v1/write")...)
+	attempts := append(writeAttempts(t, c.Agents[0].Write), writeAttempts(t, c.RawQuery+"/api/v1/write?direct=true")...)
 	attempts = append(attempts, engineAttempts(c.Query[0])...)
 	attempts = append(attempts, attempt{"remote read", c.RawQuery + "/api/v1/read", protobuf, fixed(binary.AppendUvarint(nil, 2<<30-1)), http.StatusBadRequest, ""})
 	for _, a := range attempts {

@@ -168,7 +168,7 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 	require.ErrorContains(t, mark(own, "agent-1"), "403")
 	require.ErrorContains(t, mark(own, plan.CatalogWriter), "403")
 	require.ErrorContains(t, mark(stranger, "agent-0"), "403")
-	status, _ = request(t, http.DefaultClient, http.MethodPost, public["raw"]+"/api/v1/write")
+	status, _ = request(t, http.DefaultClient, http.MethodPost, public["raw"]+"/api/v1/write?direct=true")
 	require.Equal(t, http.StatusForbidden, status)
 
 	t.Log("Only controllers reach the replicas' port.")

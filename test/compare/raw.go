@@ -84,7 +84,7 @@ func (b *bench) store(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	terrace.writes, terrace.serving = []string{terrace.cluster.RawQuery + "/api/v1/write"}, append(terrace.serving, terrace.role("raw")...)
+	terrace.writes, terrace.serving = []string{terrace.cluster.RawQuery + "/api/v1/write?direct=true"}, append(terrace.serving, terrace.role("raw")...)
 	prometheus, err := b.prometheus(ctx)
 	if err != nil {
 		return err

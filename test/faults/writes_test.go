@@ -76,7 +76,7 @@ func TestWrites(t *testing.T) {
 
 	s.run("the raw store refuses a batch for good", func(t *testing.T, s *stage) {
 		// Only the store knows of the first value, so the agent forwards the second.
-		require.Equal(t, http.StatusNoContent, s.postOnce(s.RawQuery+"/api/v1/write", s.series("conflict", "a", 0, 0, flat(1))))
+		require.Equal(t, http.StatusNoContent, s.postOnce(s.RawQuery+"/api/v1/write?direct=true", s.series("conflict", "a", 0, 0, flat(1))))
 		status, text := s.Send(0, s.series("conflict", "a", 0, 0, flat(2)))
 		require.Equal(t, http.StatusBadRequest, status)
 		require.Contains(t, text, "conflict")

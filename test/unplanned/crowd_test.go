@@ -91,7 +91,7 @@ func BenchmarkRefusals(b *testing.B) {
 			})
 		}
 		encoders.Wait()
-		all.send(b, c.RawQuery+"/api/v1/write")
+		all.send(b, c.RawQuery+"/api/v1/write?direct=true")
 	}
 	write("long", 50, 1000, 1000)
 	write("wide", 300, 10_000, 1)
