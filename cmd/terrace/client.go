@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/prometheus/common/config"
@@ -23,15 +24,24 @@ type accessFlags struct {
 
 // engineFlags say how to reach a running cluster.
 type engineFlags struct {
-	URL string `required:"" env:"TERRACE_URL" help:"Address of any engine."`
+	URL string `required:"" env:"TERRACE_URL" placeholder:"URL" help:"Address of any engine, such as http://127.0.0.1:9090."`
 	accessFlags
+}
+
+// checkURL refuses an address that could never be called. It guesses no scheme, since a password may follow in the
+// clear, and does not repeat the address, which may hold one.
+func checkURL(flag, address string) error {
+	if u, err := url.Parse(address); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return fmt.Errorf("%s must be a URL that starts with http:// or https://, such as http://HOST:PORT", flag)
+	}
+	return nil
 }
 
 // client reaches the engine's public port.
 func (f engineFlags) client() (admin.Client, error) {
 	client := admin.Client{URL: f.URL, HTTP: http.DefaultClient}
-	if f.HTTPConfig == "" {
-		return client, nil
+	if err := checkURL("--url", f.URL); err != nil || f.HTTPConfig == "" {
+		return client, err
 	}
 	settings, _, err := config.LoadHTTPConfigFile(f.HTTPConfig)
 	if err == nil {
@@ -58,7 +68,7 @@ func (f engineFlags) adminClient(ctx context.Context) (admin.Client, error) {
 	if err != nil {
 		return public, err
 	}
-	resp, err := public.HTTP.Do(req)
+	resp, err := public.Do(req)
 	if err != nil {
 		return public, err
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"github.com/pellucid-freight/terrace/internal/certs"
@@ -55,13 +56,14 @@ func (f supervisorFlags) supervise(ctx context.Context, lay func() ([]*launch.Pr
 	if err != nil {
 		return err
 	}
+	nodes := english.Plural(len(processes), "node", "")
 	if f.SharedLog {
 		for _, p := range processes {
 			p.Log = ""
 		}
-		progress("Starting %d nodes.", len(processes))
+		progress("Starting %s.", nodes)
 	} else {
-		progress("Starting %d nodes. Their logs are in %s.", len(processes), filepath.Join(f.Data, "logs"))
+		progress("Starting %s. Logs are in %s.", nodes, filepath.Join(f.Data, "logs"))
 	}
 	cluster := launch.Start(program, processes, f.Stagger, os.Stderr)
 	defer cluster.Stop()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -43,7 +44,7 @@ func main() {
 	if err != nil {
 		panic(err) // the flags' tags are wrong
 	}
-	command, err := parser.Parse(os.Args[1:])
+	command, err := parser.Parse(withHelp(os.Args[1:]))
 	parser.FatalIfErrorf(err)
 	command.BindTo(ctx, (*context.Context)(nil))
 	err = command.Run()
@@ -54,6 +55,17 @@ func main() {
 		}
 		os.Exit(1)
 	}
+}
+
+// withHelp turns the usual ways of asking what a program is into the flags that say so.
+func withHelp(args []string) []string {
+	switch {
+	case len(args) == 0:
+		return []string{"--help"}
+	case args[0] == "help", args[0] == "version":
+		return append(slices.Clone(args[1:]), "--"+args[0])
+	}
+	return args
 }
 
 func newParser(into *cli) (*kong.Kong, error) {

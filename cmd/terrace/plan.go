@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/pellucid-freight/terrace/internal/admin"
 	"github.com/pellucid-freight/terrace/internal/importer"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -31,7 +33,7 @@ func readQueries(paths []string) ([]plan.Query, error) {
 }
 
 type checkCommand struct {
-	URL      string `help:"Plan for the running cluster that this engine belongs to, unless --topology is given."`
+	URL      string `placeholder:"URL" help:"Plan for the running cluster that this engine belongs to, unless --topology is given."`
 	Topology string `placeholder:"FILE" help:"Plan for the fleet that this topology file or fleet description describes. With neither flag: 40,000 agents, 160 aggregators and 12 engines."`
 	accessFlags
 	JSON  bool     `help:"Print JSON."`
@@ -64,10 +66,10 @@ func (c checkCommand) plan(ctx context.Context, queries []plan.Query) (planned a
 		return client.Check(ctx, admin.PlanRequest{Queries: queries})
 	}
 	topology := planner.DefaultTopology()
-	if c.Topology != "" {
-		if topology, err = readTopology(c.Topology); err != nil {
-			return planned, err
-		}
+	if c.Topology == "" {
+		progress("Planning for a large assumed fleet. For your own, give --url or --topology.")
+	} else if topology, err = readTopology(c.Topology); err != nil {
+		return planned, err
 	}
 	return admin.PlannedOf(planner.Plan(queries, topology, planner.Measured{}, nil))
 }
@@ -84,10 +86,29 @@ func verdict(planned admin.Planned) error {
 }
 
 func admitted(planned admin.Planned, err error) error {
-	if err = cmp.Or(err, verdict(planned)); err == nil {
-		fmt.Printf("Generation %d is admitted. It serves once its history is built; terrace wait returns then.\n", planned.Generation)
+	if err = cmp.Or(err, verdict(planned)); err != nil {
+		return err
 	}
-	return err
+	fmt.Printf("Generation %d is admitted. It serves once its history is built; terrace wait returns then.\n", planned.Generation)
+	return sayHowServed(planned)
+}
+
+// sayHowServed keeps a plan that leaves queries to raw from passing for one that serves them all.
+func sayHowServed(planned admin.Planned) error {
+	var report planner.Report
+	if err := json.Unmarshal(planned.Report, &report); err != nil {
+		return fmt.Errorf("the plan is admitted, but its report cannot be read: %w", err)
+	}
+	served := map[planner.Served]int{}
+	for _, q := range report.Queries {
+		served[q.Served]++
+	}
+	line := fmt.Sprintf("Queries: %d from summaries, %d mixed, %d raw.", served[planner.FromSummary], served[planner.Mixed], served[planner.FromRaw])
+	if served[planner.FromSummary] < len(report.Queries) {
+		line += " The console's Plan page, or terrace plan check, gives the reasons."
+	}
+	progress("%s", line)
+	return nil
 }
 
 type installCommand struct {
@@ -104,7 +125,7 @@ func (c installCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	progress("Measuring the fleet and planning %d queries.", len(queries))
+	progress("Measuring the fleet and planning %s.", english.Plural(len(queries), "query", ""))
 	return admitted(client.Install(ctx, admin.PlanRequest{Queries: queries}))
 }
 

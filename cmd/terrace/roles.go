@@ -35,6 +35,11 @@ type tierFlags struct {
 }
 
 func (f tierFlags) run(ctx context.Context, role wire.Role, run func(context.Context, *node.Node, *control.Client, *rawstore.Remote) error) error {
+	for _, address := range f.Controllers {
+		if err := checkURL("each of --controllers", address); err != nil {
+			return err
+		}
+	}
 	return node.Run(ctx, role, f.Node, func(ctx context.Context, n *node.Node) error {
 		store, err := dialRaw(n, f.Raw)
 		if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -26,23 +27,31 @@ func (c waitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	deadline := time.Now().Add(c.Timeout)
+	generation, err := await(ctx, client, c.Timeout)
+	switch {
+	case err == nil && generation == 0:
+		fmt.Println("No plan is installed, so every answer comes from raw.")
+	case err == nil:
+		fmt.Printf("Generation %d serves, and is up to date.\n", generation)
+	case ctx.Err() != nil:
+		return errors.New("stopped waiting; the cluster carries on")
+	}
+	return err
+}
+
+// await returns the newest generation once it serves and is up to date. It shows progress, and outlasts a restart.
+func await(ctx context.Context, client admin.Client, timeout time.Duration) (generation uint64, err error) {
+	deadline := time.Now().Add(timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(5*time.Second))
 	defer cancel()
 	go showProgress(ctx, client)
 	for {
 		waited, err := client.Wait(ctx, max(0, time.Until(deadline)))
 		switch {
-		case err == nil && waited.Generation == 0:
-			fmt.Println("No plan is installed, so every answer comes from raw.")
-			return nil
-		case err == nil:
-			fmt.Printf("Generation %d serves, and is up to date.\n", waited.Generation)
-			return nil
-		case wire.Is(err, wire.Invalid), wire.Is(err, wire.Denied):
-			return err
+		case err == nil, wire.Is(err, wire.Invalid), wire.Is(err, wire.Denied):
+			return waited.Generation, err
 		case time.Until(deadline) < time.Second || ctx.Err() != nil:
-			return fmt.Errorf("not ready after %v: %w", c.Timeout, err)
+			return 0, fmt.Errorf("not ready after %v: %w", timeout, err)
 		}
 		time.Sleep(250 * time.Millisecond) // the engine is restarting
 	}
@@ -92,5 +101,11 @@ func (c nodeCommand) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	return client.Drain(ctx, admin.DrainRequest{Node: c.ID, Action: admin.Action(command.Selected().Name)})
+	action := command.Selected().Name
+	if err = client.Drain(ctx, admin.DrainRequest{Node: c.ID, Action: admin.Action(action)}); err == nil {
+		fmt.Println(c.ID, map[string]string{
+			"drain": "is draining. terrace status says when it can be stopped.", "undrain": "takes work again.", "remove": "is removed.",
+		}[action])
+	}
+	return err
 }

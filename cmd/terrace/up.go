@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/alecthomas/units"
 	"github.com/prometheus/exporter-toolkit/web"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
 	"github.com/pellucid-freight/terrace/internal/certs"
@@ -50,6 +52,9 @@ func (c upCommand) Validate() error {
 	if min(c.Agents, c.Aggregators, c.Engines) < 0 {
 		return errors.New("the numbers of agents, aggregators and engines cannot be negative")
 	}
+	if min(c.QueryPort, c.WritePort) < 0 || max(c.QueryPort, c.WritePort) > math.MaxUint16 {
+		return errors.New("--query-port and --write-port take a number from 1 to 65535")
+	}
 	if c.WebConfig != "" && c.Demo {
 		return errors.New("the demo's senders have no credentials; leave out --demo or --web-config")
 	}
@@ -83,7 +88,14 @@ func (c upCommand) Run(ctx context.Context) error {
 		if err := c.open(ctx, cluster, endpoints.Query[0], queries); err != nil {
 			return err
 		}
-		return c.serve(ctx, cluster, endpoints)
+		if c.Demo {
+			return c.demo(ctx, cluster, endpoints)
+		}
+		if err := c.announce(cluster, endpoints); err != nil {
+			return err
+		}
+		<-ctx.Done()
+		return nil
 	})
 }
 
@@ -150,43 +162,46 @@ func (c upCommand) open(ctx context.Context, cluster *launch.Cluster, engine str
 	if !planned.Fits {
 		return fmt.Errorf("the queries were rejected: %s", planned.Reason)
 	}
-	progress("Generation %d has the %d queries.", planned.Generation, len(queries))
+	progress("Generation %d is installed.", planned.Generation)
+	return sayHowServed(planned)
+}
+
+// announce writes the endpoints file, which says that the cluster can be used, and tells the user.
+func (c upCommand) announce(cluster *launch.Cluster, endpoints launch.Endpoints) error {
+	if err := cluster.Announce(c.endpointsFile(), endpoints.RawQuery); err != nil {
+		return err
+	}
+	fmt.Printf("Terrace is up. Ctrl-C stops it.\n  Prometheus API and console  %s\n  Remote Write                %s\n  All addresses               %s\n",
+		endpoints.Query[0], endpoints.Agents[0].Write, c.endpointsFile())
+	if c.Demo {
+		fmt.Printf("Try:\n  curl %s/api/v1/query --data-urlencode 'query=%s'\n", endpoints.Query[0], fleet.ExampleQuery)
+	}
 	return nil
 }
 
-// serve says where the cluster is, and runs until ctx ends. The endpoints file comes after the demo's history,
-// so that whoever reads it and runs terrace wait finds all of that.
-func (c upCommand) serve(ctx context.Context, cluster *launch.Cluster, endpoints launch.Endpoints) error {
-	engine, endpointsFile := endpoints.Query[0], c.endpointsFile()
-	announce := func() {
-		fmt.Printf("Terrace is up. Ctrl-C stops it.\n  Prometheus API and console  %s\n  Remote Write                %s\n  All addresses               %s\n",
-			engine, endpoints.Agents[0].Write, endpointsFile)
-	}
-	if !c.Demo {
-		if err := cluster.Announce(endpointsFile, endpoints.RawQuery); err != nil {
-			return err
-		}
-		announce()
-		<-ctx.Done()
-		return nil
-	}
+// demo feeds the cluster until ctx ends. It announces the cluster once summaries hold the history.
+func (c upCommand) demo(ctx context.Context, cluster *launch.Cluster, endpoints launch.Endpoints) error {
 	progress("Writing an hour of history for a simulated fleet.")
 	var urls []string
 	for _, agent := range endpoints.Agents {
 		urls = append(urls, agent.Write)
 	}
-	return fleet.Demo(ctx, urls, demoSeed, time.Hour, func() error {
-		go func() {
-			progress("Building summaries.")
-			if _, err := (admin.Client{URL: engine}).Wait(ctx, startTimeout); err != nil {
-				progress("Summaries are not ready: %v", err)
-				return
-			}
-			announce()
-			fmt.Printf("Try:\n  curl %s/api/v1/query --data-urlencode 'query=%s'\n", engine, fleet.ExampleQuery)
-		}()
-		return cluster.Announce(endpointsFile, endpoints.RawQuery)
+	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error {
+		return fleet.Demo(ctx, urls, demoSeed, time.Hour, func() error {
+			running.Go(func() error {
+				progress("Building summaries.")
+				if _, err := await(ctx, admin.Client{URL: endpoints.Query[0]}, startTimeout); ctx.Err() != nil {
+					return ctx.Err()
+				} else if err != nil {
+					progress("Answers come from raw for now: %v", err)
+				}
+				return c.announce(cluster, endpoints)
+			})
+			return nil
+		})
 	})
+	return running.Wait()
 }
 
 // progress tells the user what is going on, apart from a command's output.

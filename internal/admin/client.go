@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -81,14 +83,18 @@ func call[Reply any](ctx context.Context, c Client, method, route string, body [
 		return reply, err
 	}
 	req.Header.Set("Content-Type", jsonType)
-	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
+	resp, err := c.Do(req)
 	if err != nil {
 		return reply, err
 	}
 	defer resp.Body.Close()
+	at := origin(req.URL)
 	if resp.StatusCode == http.StatusOK {
+		if !strings.HasPrefix(resp.Header.Get("Content-Type"), jsonType) {
+			return reply, wire.Errorf(wire.Invalid, "%s is not a Terrace engine; give the address of an engine", at)
+		}
 		if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
-			return reply, fmt.Errorf("cannot read the reply of %s: %w", req.URL.Redacted(), err)
+			return reply, fmt.Errorf("cannot read the reply of %s: %w", at, err)
 		}
 		return reply, nil
 	}
@@ -96,8 +102,29 @@ func call[Reply any](ctx context.Context, c Client, method, route string, body [
 	if json.NewDecoder(resp.Body).Decode(&f) == nil && f.Error != nil {
 		return reply, f.Error
 	}
-	if resp.StatusCode == http.StatusNotFound {
-		return reply, wire.Errorf(wire.Invalid, "%s answered %s; give the address of an engine", req.URL.Redacted(), resp.Status)
+	switch resp.StatusCode {
+	case http.StatusNotFound:
+		return reply, wire.Errorf(wire.Invalid, "%s%s answered %s; give the address of an engine, without /api/v1", at, req.URL.Path, resp.Status)
+	case http.StatusBadRequest:
+		return reply, wire.Errorf(wire.Invalid, "%s answered %s; give an engine's public port, with https:// if it has TLS", at, resp.Status)
+	case http.StatusUnauthorized, http.StatusForbidden:
+		return reply, wire.Errorf(wire.Denied, "%s answered %s; give the right credentials with --http-config", at, resp.Status)
 	}
-	return reply, fmt.Errorf("%s answered %s", req.URL.Redacted(), resp.Status)
+	return reply, fmt.Errorf("%s answered %s", at, resp.Status)
 }
+
+// Do sends a request. If there is no answer, the error says what to check.
+func (c Client) Do(req *http.Request) (*http.Response, error) {
+	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
+	if failed, ok := errors.AsType[*url.Error](err); ok {
+		remedy := "check the address, and that the engine is running"
+		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted {
+			remedy = "give the authority of its certificate with --http-config"
+		}
+		err = fmt.Errorf("no answer from %s: %w; %s", origin(req.URL), failed.Err, remedy)
+	}
+	return resp, err
+}
+
+// origin names a server without its password.
+func origin(u *url.URL) string { return u.Scheme + "://" + u.Host }

@@ -364,7 +364,7 @@ func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 	case problem != nil:
 		h.Coverage.Problem = problem.Message
 	case !h.Ready:
-		h.Coverage.Problem = fmt.Sprintf("the summary is being built (%.0f%% done); try again shortly, or run terrace wait", 100*progress)
+		h.Coverage.Problem = fmt.Sprintf("the summary is being built (%.0f%% done)", 100*progress) + adviceToWait
 	}
 	return h, progress
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ const (
 	waitPoll = 50 * time.Millisecond
 	// longestSeal is the longest that wait stays for the pane that holds the newest sample.
 	longestSeal = 20 * time.Second
+	// adviceToWait is for a query's caller, and not for one who is already waiting.
+	adviceToWait = "; try again shortly, or run terrace wait"
 )
 
 // Wait returns the newest generation once it is active on every engine that is up, and reflects every
@@ -145,7 +148,7 @@ func (c *collector) pending(catalog *plan.Catalog, goal goal, now int64) string 
 			if held.Coverage.Problem == "" {
 				held.Coverage.Problem = "recent writes are being summarised"
 			}
-			return fmt.Sprintf("generation %d, %s: %s", number, l.summary.Input, held.Coverage.Problem)
+			return fmt.Sprintf("generation %d, %s: %s", number, l.summary.Input, strings.TrimSuffix(held.Coverage.Problem, adviceToWait))
 		}
 	}
 	if catalog.Generation(plan.Active) != number {
