@@ -55,6 +55,7 @@ func Start(program string, processes []*Process, stagger time.Duration, out io.W
 		ctx, stop := context.WithCancel(context.Background())
 		s := &stage{stop: stop}
 		c.stages = append(c.stages, s)
+		s.running.Go(func() { c.keepLogsShort(ctx, roles) })
 		for _, p := range processes {
 			if slices.Contains(roles, p.Role) {
 				p.ready = make(chan struct{})

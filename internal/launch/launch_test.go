@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/node"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -85,5 +87,36 @@ func BenchmarkSupervising1000(b *testing.B) {
 		b.ReportMetric(float64(memory.HeapInuse+memory.StackInuse)/(1<<20), "MiB")
 		b.ReportMetric(float64(threads), "threads")
 		cluster.Stop()
+	}
+}
+
+func TestARestartNamesTheCause(t *testing.T) {
+	dir := t.TempDir()
+	out, err := os.Create(filepath.Join(dir, "out"))
+	require.NoError(t, err)
+	defer out.Close()
+	p := &Process{Role: wire.Engine, ID: "e", Args: []string{"-c", "echo '" + node.FailedPrefix + "address already in use'; exit 1"}}
+	defer Start("sh", []*Process{p}, 0, out).Stop()
+	require.Eventually(t, func() bool {
+		text, _ := os.ReadFile(out.Name())
+		return strings.Contains(string(text), "e ended (address already in use)")
+	}, time.Minute, time.Millisecond)
+}
+
+func TestALongLogIsRotatedUnderItsWriter(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "node.log")
+	require.NoError(t, rotate(path, 4))
+	log, err := os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	require.NoError(t, err)
+	defer log.Close()
+	for _, line := range []string{"first\n", "b\n", "third\n", "d\n"} {
+		_, err = log.WriteString(line)
+		require.NoError(t, err)
+		require.NoError(t, rotate(path, 4))
+	}
+	for name, want := range map[string]string{path: "d\n", path + ".1": "b\nthird\n"} {
+		text, err := os.ReadFile(name)
+		require.NoError(t, err)
+		require.Equal(t, want, string(text))
 	}
 }

@@ -162,7 +162,11 @@ func (p *ports) reserve(name string, number int) string {
 		number, err = port.Free()
 	}
 	if err != nil {
-		p.err = cmp.Or(p.err, fmt.Errorf("no port for %s: %w", name, err))
+		remedy := "stop what listens there, or choose another --query-port or --write-port; each engine and agent takes the port after the last one's"
+		if strings.HasSuffix(name, "/replica") {
+			remedy = "stop what listens there, since this port cannot change"
+		}
+		p.err = cmp.Or(p.err, fmt.Errorf("no port for %s: %w; %s", name, err, remedy))
 		return ""
 	}
 	p.byName[name], p.given = number, append(p.given, number)

@@ -3,6 +3,7 @@ package launch
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -120,18 +122,26 @@ func (c *Cluster) runOnce(ctx context.Context, p *Process) error {
 	p.pid.Store(int64(cmd.Process.Pid))
 	c.changed()
 	// The pipe ends with the process. Waiting on it takes no thread, as Wait would for each node.
-	p.listen(output)
-	return cmd.Wait()
+	cause := p.listen(output)
+	if err = cmd.Wait(); cause != "" {
+		return errors.New(cause)
+	}
+	return err
 }
 
-func (p *Process) listen(output io.Reader) {
+// listen follows what the node says until it ends, and returns the cause if it gave one.
+func (p *Process) listen(output io.Reader) (cause string) {
 	for lines := bufio.NewScanner(output); lines.Scan(); {
+		if text, failed := strings.CutPrefix(lines.Text(), node.FailedPrefix); failed {
+			cause = text
+		}
 		p.said.Store(new(lines.Text()))
 		if lines.Text() == node.ReadyLine {
 			p.readyOnce.Do(func() { close(p.ready) })
 		}
 	}
 	_, _ = io.Copy(io.Discard, output) // after a line too long to scan, the node must not block
+	return cause
 }
 
 // awaitReady returns once p has been ready.

@@ -122,6 +122,10 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 		}
 		handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), anyone)))
 	})
+	// Other roles' public ports serve a whole fleet's nodes when there are no certificates.
+	if role == wire.Engine || role == wire.Agent {
+		limitConnections(public, maxConnections, n.Metrics)
+	}
 	go func() { stop(web.Serve(l.public, public, &web.FlagConfig{WebConfigFile: &webConfig}, n.Log)) }()
 }
 

@@ -27,6 +27,11 @@ const PeerPath = "/-/peer"
 
 // Run sets up a process, runs a role in it until ctx ends, and shuts down.
 func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Context, *Node) error) (err error) {
+	defer func() {
+		if cfg.Supervised && err != nil {
+			fmt.Println(FailedPrefix + oneLine(err))
+		}
+	}()
 	if cfg.ID == "" {
 		if cfg.ID, err = defaultID(role); err != nil {
 			return err
@@ -68,6 +73,7 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 	}
 	wire.ServePing(n.Peers)
 	n.serveHealth(metrics)
+	n.serveSignposts(role)
 	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "terrace_ready", Help: "Whether /-/ready answers 200.", ConstLabels: prometheus.Labels{"role": string(role)},
 	}, func() float64 {
@@ -123,6 +129,25 @@ func (n *Node) whenStarted(mux *http.ServeMux) http.Handler {
 		}
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// serveSignposts tells a sender or a reader that was given the wrong node's address which one it wants.
+func (n *Node) serveSignposts(role wire.Role) {
+	post := func(pattern, want string) {
+		n.Public.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, fmt.Sprintf("this is the Terrace %s %s; %s", role, n.ID, want), http.StatusNotFound)
+		})
+	}
+	if role != wire.Agent && role != wire.Raw {
+		post("POST /api/v1/write", "send Remote Write to an agent")
+	}
+	if role != wire.Engine {
+		post("/{$}", "an engine has the console, and an agent takes Remote Write at /api/v1/write")
+	}
+	if role != wire.Engine && role != wire.Raw {
+		post("/api/v1/query", "send queries to an engine")
+		post("/api/v1/query_range", "send queries to an engine")
+	}
 }
 
 func (n *Node) serveHealth(metrics prometheus.Gatherer) {

@@ -14,8 +14,14 @@ import (
 // A supervisor holds a node's standard input open for as long as it lives, and reads its standard output.
 // There the node writes a line for each reason that it is not ready, and then ReadyLine.
 
-// ReadyLine is the last line that a supervised node writes to its standard output.
-const ReadyLine = "ready"
+const (
+	// ReadyLine is what a supervised node writes to its standard output when it is first ready.
+	ReadyLine = "ready"
+	// FailedPrefix starts the last line of one that ends with an error, which follows.
+	FailedPrefix = "failed: "
+)
+
+func oneLine(err error) string { return strings.ReplaceAll(err.Error(), "\n", "; ") }
 
 func stopWithSupervisor(stop func()) {
 	_, _ = io.Copy(io.Discard, os.Stdin) // any end of the input means the same
@@ -26,7 +32,7 @@ func (n *Node) tellSupervisor(ctx context.Context) {
 	for began, said := time.Now(), ""; ; {
 		line := ReadyLine
 		if err := n.readiness(); err != nil {
-			line = strings.ReplaceAll(err.Error(), "\n", "; ")
+			line = oneLine(err)
 		}
 		if line != said {
 			said = line
