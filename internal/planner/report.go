@@ -45,7 +45,9 @@ type QueryReport struct {
 	Expr   string `json:"expr"`
 	Origin string `json:"origin,omitempty"`
 	// Form is valid PromQL for an Expr that holds variables.
-	Form   string `json:"form,omitempty"`
+	Form string `json:"form,omitempty"`
+	// Step is the least step that Form is planned for.
+	Step   int64  `json:"step,omitempty"`
 	Served Served `json:"served"`
 	Reason string `json:"reason,omitempty"`
 	// Notes name the requests that go to raw although the query itself does not.
@@ -117,7 +119,7 @@ func unplanned(queries []plan.Query) []QueryReport {
 	for i, q := range queries {
 		rows[i] = QueryReport{Name: q.Name, Expr: q.Expr, Origin: q.Origin, Served: FromRaw, Reason: "the plan was refused", dropDown: q.DropDown}
 		if len(q.Forms) > 0 {
-			rows[i].Form = q.Forms[0].Expr
+			rows[i].Form, rows[i].Step = q.Forms[0].Expr, slices.Min(gridOf(q.Forms[0]))
 		}
 	}
 	return rows

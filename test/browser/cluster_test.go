@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/crypto/bcrypt"
 
-	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/cluster"
 )
@@ -162,6 +161,37 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	b.expect(section("Graph"), "2 series")
 }
 
+func TestPlannedPanelsWithVariablesOpenFromSummaries(t *testing.T) {
+	t.Parallel()
+	chromium(t)
+	dashboard := cluster.File(t, "jobs.json", `{"title": "Jobs", "schemaVersion": 39,
+	  "templating": {"list": [
+	    {"name": "host", "type": "custom", "query": "a"},
+	    {"name": "service", "type": "query", "multi": true, "query": "label_values(requests_total, service)"}]},
+	  "panels": [
+	    {"title": "One host", "targets": [{"refId": "A", "expr": "requests_total{host=\"$host\"}"}]},
+	    {"title": "Rate", "targets": [{"refId": "A", "expr": "sum(rate(requests_total{service=~\"$service\"}[$__rate_interval]))"}]},
+	    {"title": "Slow", "interval": "2m", "targets": [{"refId": "A", "expr": "max(rate(requests_total{service=~\"$service\"}[$__rate_interval]))"}]}]}`)
+	c := cluster.Start(t, rig.Config{Queries: []string{dashboard}})
+	end := time.Now().Truncate(time.Minute)
+	c.Write(0, cluster.Steady(end.Add(-30*time.Minute), end, "__name__", "requests_total", "host", "a", "service", "checkout"))
+	c.Wait()
+	b, past := open(t, engineOf(t, c)), "range=15m&end="+url.QueryEscape(end.UTC().Add(-time.Minute).Format(time.DateTime))
+	for _, panel := range []struct{ row, name, step, source string }{
+		{"nth-child(1)", "Rate", "15s", "summary"}, {"nth-child(2)", "Slow", "2m", "summary"},
+		{"nth-child(3)", "One host", "15s", "raw"},
+	} {
+		link := section("Planned queries") + "tbody tr:" + panel.row + " a"
+		b.visit("#/query?" + past)
+		b.expect(link, panel.name)
+		b.screenshot("dashboard")
+		b.activate(link)
+		b.expect(fact("Step"), panel.step)
+		b.expect(fact("Source"), panel.source)
+		b.expect(section("Graph"), "1 series")
+	}
+}
+
 func TestConsoleOfAnEngineThatWantsAPassword(t *testing.T) {
 	t.Parallel()
 	chromium(t)
@@ -184,11 +214,6 @@ func TestPictureOfTheDemo(t *testing.T) {
 	chromium(t)
 	const expr = `quantile_over_time_by(0.99, request_latency_seconds[15m], "region")`
 	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, expr)}, Args: []string{"--demo"}})
-	// The demo writes its history after the cluster is up.
-	for len(c.Ask(load.Instant("up", time.Now())).Data.Result) < 8 {
-		time.Sleep(time.Second)
-	}
-	c.Wait()
 	b := open(t, engineOf(t, c))
 	b.do(chromedp.EmulateViewport(1320, 700))
 	b.visit(queryLink(expr, "&range=45m"))

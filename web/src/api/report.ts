@@ -14,6 +14,8 @@ export interface QueryReport {
   expr: string;
   /** Valid PromQL that expr stands for, if expr holds a dashboard's variables. */
   form?: string;
+  /** The least step that form is planned for. */
+  step?: number;
   origin?: string;
   served: Source;
   reason?: string;

@@ -1,8 +1,7 @@
 import type { Operator, QueryReport, SummaryReport } from "../api/report";
 import { bytes, percentUp, plural } from "../format";
 import { sourceTone } from "../health";
-import { runnable } from "../query/planned";
-import { href } from "../route";
+import { linkTo } from "../query/planned";
 import { Badge, Notice } from "../ui/parts";
 
 const Step = ({ operator: o }: { operator: Operator }) => (
@@ -39,7 +38,7 @@ export function Placement({ query: q, summaries }: { query: QueryReport; summari
     <article class="placement">
       <header>
         <h3>
-          <a href={href("query", { expr: runnable(q) })}>{q.name}</a>
+          <a href={linkTo(q)}>{q.name}</a>
         </h3>
         <Badge tone={sourceTone[q.served]}>{q.served}</Badge>
         <span class="muted">{q.bound > 0 ? `±${percentUp(q.bound)}` : ""}</span>

@@ -5,18 +5,27 @@ import { href, type Params } from "../route";
 import { useFilter } from "../ui/filter";
 import { Badge, NoPlan, Section } from "../ui/parts";
 import { Table, type Column } from "../ui/table";
+import { stepToPin } from "./range";
 
-export const runnable = (query: QueryReport) => query.form ?? query.expr;
+const runnable = (query: QueryReport) => query.form ?? query.expr;
 
-/** The installed queries, as starting points. Each link keeps the other settings in params. */
+/** A link that asks a query as it was planned: a panel with a least step has no panes between its steps. */
+export const linkTo = (query: QueryReport, params: Params = {}) =>
+  href("query", { ...params, expr: runnable(query), step: stepToPin(query.step) });
+
+const rank = { summary: 0, mixed: 1, raw: 2 };
+
+/** The installed queries, as starting points, with those that summaries serve first. Each link keeps the range in params. */
 export function PlannedQueries({ plans, params }: { plans: Plans; params: Params }) {
-  const queries = (plans.active ?? plans.staged)?.report.queries ?? [];
+  const queries = [...((plans.active ?? plans.staged)?.report.queries ?? [])].sort(
+    (a, b) => rank[a.served] - rank[b.served],
+  );
   const [matches, filter] = useFilter(queries, (q) => `${q.name} ${q.expr}`, "Filter planned queries");
   const columns: Column<QueryReport>[] = [
     {
       name: "Name",
       key: (q) => q.name,
-      cell: (q) => <a href={href("query", { ...params, expr: runnable(q) })}>{q.name}</a>,
+      cell: (q) => <a href={linkTo(q, params)}>{q.name}</a>,
     },
     { name: "Expression", kind: "wide", cell: (q) => <code>{runnable(q)}</code> },
     { name: "Served", key: (q) => q.served, cell: (q) => <Badge tone={sourceTone[q.served]}>{q.served}</Badge> },

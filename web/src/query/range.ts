@@ -27,6 +27,10 @@ export function parseTime(text: string): number {
 /** The steps that Grafana rounds to, from its default least one. A plan serves them all by default. */
 const grafanaSteps = "15s 20s 30s 1m 2m 5m 10m 15m 20m 30m 1h 2h 3h 6h 12h 1d".split(" ").map(parseDuration);
 
+/** The step to ask with, if the automatic ones could fall between those that a query is planned for. */
+export const stepToPin = (planned?: number) =>
+  planned && planned > Math.min(...grafanaSteps) ? formatDuration(planned) : undefined;
+
 /** Fixed, and not the window's width, so that a shared link asks the same question on every screen. */
 const wantedPoints = 360;
 
