@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -113,13 +114,35 @@ func newReadReply(t *table.Table) readReply {
 	return reply
 }
 
-func (r readReply) table(times []int64) *table.Table {
+// table refuses a reply that does not have the shape of a table at those times.
+func (r readReply) table(times []int64) (*table.Table, error) {
 	t := &table.Table{Times: times, Values: unpack(r.Values), Low: unpack(r.Low), High: unpack(r.High), Histograms: r.Histograms, Undecided: r.Undecided}
+	if !wellShaped(t, len(r.Series)) || slices.ContainsFunc(r.Series, notLabels) {
+		return nil, wire.Errorf(wire.Invalid, "another engine's reply is not a table of %d times", len(times))
+	}
 	t.Series = make([]labels.Labels, len(r.Series))
 	for i, pairs := range r.Series {
 		t.Series[i] = labels.FromStrings(pairs...)
 	}
-	return t
+	return t, nil
+}
+
+// notLabels reports whether labels.FromStrings would panic.
+func notLabels(pairs []string) bool {
+	return len(pairs)%2 != 0 || slices.ContainsFunc(pairs, func(s string) bool { return len(s) >= 1<<24 })
+}
+
+func wellShaped(t *table.Table, series int) bool {
+	likeValues := func(columns [][]float64) bool {
+		return slices.EqualFunc(columns, t.Values, func(a, b []float64) bool { return len(a) == len(b) })
+	}
+	return len(t.Values) == len(t.Times) && columnsWithin(t.Values, series) &&
+		(t.Histograms == nil || len(t.Histograms) == len(t.Times) && columnsWithin(t.Histograms, series)) &&
+		(t.Low == nil && t.High == nil || likeValues(t.Low) && likeValues(t.High))
+}
+
+func columnsWithin[T any](columns [][]T, series int) bool {
+	return !slices.ContainsFunc(columns, func(column []T) bool { return len(column) > series })
 }
 
 func pack(columns [][]float64) (packed [][]byte) {

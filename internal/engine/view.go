@@ -105,5 +105,5 @@ func (v *remoteView) Read(ctx context.Context, read plan.Read, times []int64) (*
 	if err != nil {
 		return nil, err
 	}
-	return reply.table(times), nil
+	return reply.table(times)
 }
