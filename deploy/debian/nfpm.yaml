@@ -4,7 +4,7 @@ version: ${VERSION}
 arch: ${ARCH}
 section: net
 priority: optional
-maintainer: Terrace maintainers <terrace@pellucid-freight.example>
+maintainer: tiered-monitoring-query-planner-and-exec maintainers <maintainers@users.noreply.tiered-monitoring-query-planner-and-exec.example>
 homepage: https://github.com/pellucid-freight/terrace
 license: Apache-2.0
 description: |

@@ -3,6 +3,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -110,6 +111,9 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 		return r.answer, nil
 	}
 	r.answer.Close()
+	if _, tooMany := errors.AsType[promql.ErrTooManySamples](err); tooMany {
+		err = fmt.Errorf("%w: the limit is %d points; ask for fewer series or a longer step, or raise --query-max-points", err, e.limits.Points)
+	}
 	if reason := r.answer.Reason; r.bound != nil && reason != "" && r.reader.used && FailureOf(err) != 0 {
 		err = fmt.Errorf("%w. Raw was needed because %s", err, reason)
 	}

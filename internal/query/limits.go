@@ -12,7 +12,7 @@ import (
 // Limits cap what queries may cost. A zero field means its default. The tags make flags of them.
 type Limits struct {
 	Timeout        time.Duration `name:"query-timeout" help:"Longest that a query may wait and run (default 2m)."`
-	Points         int           `name:"query-max-points" help:"Points that one query may hold in memory (default 50 million)."`
+	Points         int           `name:"query-max-points" help:"Points that one query may hold in memory (default 50 million, and on an engine with under 3 GiB of --memory fewer)."`
 	RawConcurrency int           `name:"query-raw-concurrency" help:"Raw queries that run at once (default: half the cores, at least 2)."`
 	RawQueue       int           `name:"query-raw-queue" help:"Raw queries that may wait for their turn (default 1024)."`
 	RawSeries      int64         `name:"query-raw-max-series" help:"Series that one query may fetch from the raw store (default 2 million)."`
@@ -29,6 +29,11 @@ func (l Limits) Validate() error {
 	return nil
 }
 
+const defaultPoints = 50_000_000
+
+// PointsWithin returns the default of Points for a node with a memory budget. At 16 bytes each they take a quarter of it.
+func PointsWithin(budget int64) int { return int(min(max(budget/64, defaultPoints/10), defaultPoints)) }
+
 // lookupConcurrency is how many label and series look-ups run at once. They mostly wait for the raw store.
 const lookupConcurrency = 16
 
@@ -37,7 +42,7 @@ func (l Limits) withDefaults() Limits {
 	concurrency := max(2, runtime.GOMAXPROCS(0)/2)
 	return Limits{
 		Timeout:        cmp.Or(l.Timeout, 2*time.Minute),
-		Points:         cmp.Or(l.Points, 50_000_000),
+		Points:         cmp.Or(l.Points, defaultPoints),
 		RawConcurrency: cmp.Or(l.RawConcurrency, concurrency),
 		RawQueue:       cmp.Or(l.RawQueue, 1024),
 		RawSeries:      cmp.Or(l.RawSeries, 2_000_000),

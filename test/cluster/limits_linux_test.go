@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -76,12 +78,13 @@ func field(number protowire.Number, value []byte) []byte {
 }
 
 func writeAttempts(t *testing.T, url string) []attempt {
-	series := func(labels ...string) func() io.Reader {
-		now := time.Now()
+	timed := func(ahead time.Duration, labels ...string) func() io.Reader {
+		now := time.Now().Add(ahead)
 		data, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{Steady(now, now, append([]string{"__name__", "m", "host", "a"}, labels...)...)}}).Marshal()
 		require.NoError(t, err)
 		return fixed(snappy.Encode(nil, data))
 	}
+	series := func(labels ...string) func() io.Reader { return timed(0, labels...) }
 	var many []string
 	for i := range 255 {
 		many = append(many, fmt.Sprintf("l%03d", i), "v")
@@ -94,6 +97,8 @@ func writeAttempts(t *testing.T, url string) []attempt {
 		{"series", url, protobuf, fixed(snappy.Encode(nil, bytes.Repeat(field(1, nil), 30_000_000))), tooLarge, "500000 series"},
 		{"samples", url, protobuf, fixed(snappy.Encode(nil, field(1, bytes.Repeat(field(2, nil), 30_000_000)))), tooLarge, "5000000 samples"},
 		{"labels", url, protobuf, series(many...), http.StatusBadRequest, "256 labels"},
+		{"a sample too old", url, protobuf, timed(-57 * time.Hour), http.StatusBadRequest, "limit is 50h"},
+		{"a sample too new", url, protobuf, timed(time.Hour), http.StatusBadRequest, "limit is 10m"},
 		{"label bytes", url, protobuf, series("l", strings.Repeat("v", 64<<10)), http.StatusBadRequest, "65536 bytes"},
 	}
 }
@@ -117,19 +122,21 @@ func engineAttempts(base string) []attempt {
 		{"plan body", check, jsonType, undeclared(32<<20 + 1), http.StatusRequestEntityTooLarge, "32 MiB"},
 		{"plan of empty queries", check, jsonType, queries("{}", 10_000_000), http.StatusRequestEntityTooLarge, "queries"},
 		{"plan queries", check, jsonType, queries(`{"name":"a","expr":"sum(m)"}`, 10_001), http.StatusOK, `"fits":false`},
+		{"plan history", check, jsonType, queries(`{"name":"a","expr":"sum(m)","history":8640000000}`, 1), http.StatusOK, "at most 92d"},
 		{"call", base + "/peer/v1/ping", "application/cbor", undeclared(64<<20 + 1), http.StatusInternalServerError, "too_large"},
 	}
 }
 
 func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 	t.Parallel()
-	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}})
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}, Args: []string{"--engine-memory=512MiB"}})
 	for _, p := range c.Processes {
 		require.NoError(t, unix.Prlimit(p.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCap, Max: memoryCap}, nil))
 	}
 	attempts := append(writeAttempts(t, c.Agents[0].Write), writeAttempts(t, c.RawQuery+"/api/v1/write?direct=true")...)
 	attempts = append(attempts, engineAttempts(c.Query[0])...)
 	attempts = append(attempts, attempt{"remote read", c.RawQuery + "/api/v1/read", protobuf, fixed(binary.AppendUvarint(nil, 2<<30-1)), http.StatusBadRequest, ""})
+	attempts = append(attempts, tooManyPoints(c))
 	for _, a := range attempts {
 		began := time.Now()
 		status, text, err := a.send(t)
@@ -156,6 +163,8 @@ func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 	}
 	senders.Wait()
 
+	holdTooManyConnections(t, c.Query[0])
+
 	now, err := rig.ReadEndpoints(c.Config.EndpointsFile())
 	require.NoError(t, err)
 	require.Equal(t, c.Processes, now.Processes, "a node died")
@@ -169,6 +178,39 @@ func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 	c.Write(0, Steady(at, at, "__name__", "jobs", "host", "a"))
 	c.Wait()
 	require.InDelta(t, 1000, c.Value("sum(jobs)", at, "summary"), 0)
+}
+
+// tooManyPoints stores some series, and returns a query for more of their points than fit under the cap.
+func tooManyPoints(c *Cluster) attempt {
+	at := time.Now().Add(-4 * time.Hour)
+	series := make([]prompb.TimeSeries, 10_000)
+	for i := range series {
+		series[i] = Steady(at, at, "__name__", "wide", "host", "a", "i", fmt.Sprint(i))
+	}
+	c.Write(0, series...)
+	body := fmt.Sprintf("query=last_over_time(wide[1d])&start=%d&end=%d&step=1", at.Unix(), at.Unix()+10_000)
+	return attempt{"points", c.Query[0] + "/api/v1/query_range", form, fixed(body), http.StatusUnprocessableEntity, "--query-max-points"}
+}
+
+func holdTooManyConnections(t *testing.T, base string) {
+	const limit = 10_000
+	var files unix.Rlimit
+	if require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &files)); files.Cur < 2*limit {
+		t.Log("connections: not tried, since too few files may be open")
+		return
+	}
+	var status string
+	for range limit + 1 {
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(base, "http://"))
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, "GET /-/healthy HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		require.NoError(t, err)
+		if status, err = bufio.NewReaderSize(conn, 64).ReadString('\n'); err != nil || !strings.Contains(status, "200") {
+			break
+		}
+	}
+	require.Contains(t, status, "503")
 }
 
 type readerFunc func([]byte) (int, error)
