@@ -27,7 +27,7 @@ func (c waitCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	generation, err := await(ctx, client, c.Timeout)
+	generation, err := awaitServing(ctx, client, c.Timeout)
 	switch {
 	case err == nil && generation == 0:
 		fmt.Println("No plan is installed, so every answer comes from raw.")
@@ -39,8 +39,8 @@ func (c waitCommand) Run(ctx context.Context) error {
 	return err
 }
 
-// await returns the newest generation once it serves and is up to date. It shows progress, and outlasts a restart.
-func await(ctx context.Context, client admin.Client, timeout time.Duration) (generation uint64, err error) {
+// awaitServing returns the newest generation once it serves and is up to date. It shows progress, and outlasts a restart.
+func awaitServing(ctx context.Context, client admin.Client, timeout time.Duration) (generation uint64, err error) {
 	deadline := time.Now().Add(timeout)
 	ctx, cancel := context.WithDeadline(ctx, deadline.Add(5*time.Second))
 	defer cancel()

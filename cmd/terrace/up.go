@@ -191,7 +191,7 @@ func (c upCommand) demo(ctx context.Context, cluster *launch.Cluster, endpoints 
 		return fleet.Demo(ctx, urls, demoSeed, time.Hour, func() error {
 			running.Go(func() error {
 				progress("Building summaries.")
-				if _, err := await(ctx, admin.Client{URL: endpoints.Query[0]}, startTimeout); ctx.Err() != nil {
+				if _, err := awaitServing(ctx, admin.Client{URL: endpoints.Query[0]}, startTimeout); ctx.Err() != nil {
 					return ctx.Err()
 				} else if err != nil {
 					progress("Answers come from raw for now: %v", err)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -18,12 +19,7 @@ const (
 
 // keepLogsShort rotates the logs of some roles' nodes until ctx ends.
 func (c *Cluster) keepLogsShort(ctx context.Context, roles []wire.Role) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(rotateEvery):
-		}
+	for await.Sleep(ctx, rotateEvery) {
 		for _, p := range c.processes {
 			if p.Log != "" && slices.Contains(roles, p.Role) {
 				if err := rotate(p.Log, longestLog); err != nil {

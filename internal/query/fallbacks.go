@@ -17,7 +17,7 @@ type Fallback struct {
 	Step   int64     `json:"step"`
 	Range  int64     `json:"range"`
 	Last   time.Time `json:"last"`
-	// Unplanned is set if the plan lacked a summary for some of it, as opposed to panes being missing.
+	// Unplanned is set if the active plan lacks a summary for some of it, as opposed to panes being missing.
 	Unplanned bool `json:"unplanned"`
 	// The rest are totals. Samples is an estimate, from a share of the series.
 	Count   int64   `json:"count"`
@@ -25,6 +25,10 @@ type Fallback struct {
 	Seconds float64 `json:"seconds"`
 	Series  int64   `json:"series"`
 	Samples int64   `json:"samples"`
+
+	// asked are the latest request's steps, and generation the active one then, or 0.
+	asked      steps
+	generation uint64
 }
 
 // fallbackBytes bounds the table: some thousands of ordinary queries. The longest unseen one goes first.
@@ -50,6 +54,27 @@ func (t *fallbacks) add(f Fallback) {
 // Fallbacks returns the queries that lately needed raw, the most time-consuming first.
 func (e *Engine) Fallbacks() []Fallback {
 	all := e.fallbacks.byQuery.Values()
+	for i, f := range all {
+		all[i].Unplanned = f.Unplanned && !e.plannedSince(f)
+	}
 	slices.SortStableFunc(all, func(a, b Fallback) int { return cmp.Compare(b.Seconds, a.Seconds) })
 	return all
+}
+
+// plannedSince reports whether a newer plan than the one that f met would have served it.
+func (e *Engine) plannedSince(f Fallback) bool {
+	if e.activeGeneration() == f.generation {
+		return false
+	}
+	b, err := e.generationOf(e.summaries.Active()).bind(f.Query, f.asked, f.Last.UnixMilli())
+	return err == nil && !b.Raw
+}
+
+func (e *Engine) activeGeneration() uint64 {
+	if e.summaries != nil {
+		if p := e.summaries.Active(); p != nil {
+			return p.Generation
+		}
+	}
+	return 0
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/durable"
 )
 
 func FuzzSegmentIndex(f *testing.F) {
@@ -32,7 +34,7 @@ func FuzzPageEntries(f *testing.F) {
 	f.Fuzz(func(t *testing.T, entries []byte) {
 		_, err := file.WriteAt(entries, 0)
 		require.NoError(t, err)
-		s := &segment{file: file, damage: new(atomic.Pointer[error]), pages: []page{{extent: extent{Size: len(entries), Sum: checksum(entries)}}}}
+		s := &segment{file: file, damage: new(atomic.Pointer[error]), pages: []page{{extent: extent{Size: len(entries), Sum: durable.Checksum(entries)}}}}
 		var c cursor
 		read := 0
 		for err = c.seek(s, nil); err == nil && c.valid; err = c.next() {

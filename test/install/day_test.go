@@ -84,6 +84,7 @@ remote_write: [{url: %q, queue_config: {batch_send_deadline: 1s}}]`, target.List
 	require.Contains(t, do("plan", "install", dashboards, more), "2 from summaries, 0 mixed, 0 raw")
 	require.Contains(t, do("wait"), "Generation 2 serves")
 	served(unplanned, 2, 4)
+	require.NotContains(t, do("plan", "suggest"), "jobs_waiting", "it is planned now")
 	do("plan", "rollback")
 	require.Contains(t, do("wait"), "Generation 3 serves")
 	require.Equal(t, "raw", c.Ask(load.Instant(unplanned, time.Now())).Terrace.Source)
