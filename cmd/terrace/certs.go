@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
@@ -61,8 +62,8 @@ func (c certsCommand) Run() error {
 	if err := issuing.Wait(); err != nil {
 		return err
 	}
-	fmt.Printf("Made %d certificates. Copy to each machine only its own folder of %s, and give it as --certs.\nPlan changes take --certs %s.\n",
-		made.Load(), c.Dir, filepath.Join(c.Dir, certs.Admin.ID))
+	fmt.Printf("Made %s. Copy to each machine only its own folder of %s, and give it as --certs.\nPlan changes take --certs %s.\n",
+		english.Plural(int(made.Load()), "certificate", ""), c.Dir, filepath.Join(c.Dir, certs.Admin.ID))
 	return nil
 }
 
