@@ -129,7 +129,8 @@ func viewKey(r plan.Read, dictionaries []*dictionary) string {
 	}
 	b = binary.AppendUvarint(b, uint64(len(dictionaries)))
 	for _, d := range dictionaries {
-		b = binary.AppendUvarint(b, d.id)
+		// Ids count across the process. At a fixed width they cannot change what the key is charged, or a replay.
+		b = binary.LittleEndian.AppendUint64(b, d.id)
 	}
 	if regroups(r) {
 		if b = append(b, 0); r.Without {
