@@ -133,8 +133,8 @@ func (b *bench) troubles(s *system) []phase {
 				{At: b.Phase / 5, Action: "kill", Role: "aggregator", Count: 1},
 			}, s.writer, b.Hosts)
 		}},
-		// The load lasts until the new generation has served for a while.
-		{name: "rollout", duration: time.Hour, during: func(ctx context.Context) error {
+		// The load lasts until the new generation has served for a while, or for six phases.
+		{name: "rollout", duration: 6 * b.Phase, during: func(ctx context.Context) error {
 			if err := s.cluster.Inject(ctx, []rig.Fault{{Action: "install"}}, s.writer, b.Hosts); err != nil {
 				return err
 			}
