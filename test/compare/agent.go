@@ -63,7 +63,8 @@ func (b *bench) agent(ctx context.Context) error {
 	if err := together(func() error { return terrace.wait(ctx) }, func() error { return b.feed(ctx, vmagents, model, agentHosts, time.Now()) }); err != nil {
 		return err
 	}
-	await.Sleep(ctx, b.Phase)
+	// An agent returns the memory of a load, and builds its memos of long windows, in the minute after it.
+	await.Sleep(ctx, 3*b.Phase)
 	measure := func(name string, pids []int) func() error {
 		return func() error {
 			before, most := usage(pids...)

@@ -133,14 +133,19 @@ func (b *bench) troubles(s *system) []phase {
 				{At: b.Phase / 5, Action: "kill", Role: "aggregator", Count: 1},
 			}, s.writer, b.Hosts)
 		}},
-		// The load lasts until the new generation has served for a while, or for six phases.
-		{name: "rollout", duration: 6 * b.Phase, during: func(ctx context.Context) error {
+		// The load lasts until the new generation has served for a while, or for twelve phases.
+		{name: "rollout", duration: 12 * b.Phase, during: func(ctx context.Context) error {
 			if err := s.cluster.Inject(ctx, []rig.Fault{{Action: "install"}}, s.writer, b.Hosts); err != nil {
 				return err
 			}
-			err := s.wait(ctx)
+			began := time.Now()
+			if err := s.wait(ctx); ctx.Err() != nil {
+				b.print("rollout", "unfinished after %.0fs", time.Since(began).Seconds())
+			} else if err != nil {
+				return err
+			}
 			await.Sleep(ctx, b.Phase/4)
-			return err
+			return nil
 		}},
 	}
 }

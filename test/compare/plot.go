@@ -55,8 +55,8 @@ func (c plotCommand) Run() error {
 		return bottom - (bottom-top)*math.Log(min(max(ms, fastest), slowest)/fastest)/math.Log(slowest/fastest)
 	}
 
-	fmt.Println(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 740 390" font-family="sans-serif" font-size="13">`)
-	fmt.Println(`<rect width="740" height="390" fill="white"/><text x="70" y="22" font-weight="bold">Dashboard latency against load</text>`)
+	fmt.Println(`<svg xmlns="http://www.w3.org/2000/svg" viewBox="-10 0 770 390" font-family="sans-serif" font-size="13">`)
+	fmt.Println(`<rect x="-10" width="770" height="390" fill="white"/><text x="70" y="22" font-weight="bold">Dashboard latency against load</text>`)
 	for ms := 1.0; ms < slowest; ms *= 10 {
 		fmt.Printf(`<path d="M%g %.0fH%g" stroke="#ddd"/><text x="%g" y="%.0f" text-anchor="end">%g ms</text>`+"\n", left, y(ms), right, left-6, y(ms)+4, ms)
 	}

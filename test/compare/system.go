@@ -91,7 +91,9 @@ func (s *system) role(role string) (pids []int) {
 func (s *system) wait(ctx context.Context) error {
 	began := time.Now()
 	_, err := rig.Command(ctx, s.cluster.Config.Binary, "wait", "--url", s.query, "--timeout", "30m")
-	log.Printf("%s is ready after %.0fs", s.name, time.Since(began).Seconds())
+	if err == nil {
+		log.Printf("%s is ready after %.0fs", s.name, time.Since(began).Seconds())
+	}
 	return err
 }
 
