@@ -69,7 +69,7 @@ type agentCommand struct {
 }
 
 func (c agentCommand) Run(ctx context.Context) error {
-	agent.TuneRuntime(ctx)
+	agent.TuneRuntime(ctx, int64(c.Config.Memory))
 	return c.run(ctx, wire.Agent, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
 		return agent.Run(ctx, n, controller, raw, c.Config)
 	})

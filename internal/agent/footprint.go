@@ -17,10 +17,12 @@ const (
 	// An agent that allocates burstBytes within a settleInterval is doing more than keeping up.
 	settleInterval = 10 * time.Second
 	burstBytes     = 12 << 20
+	// besidesBudget is how far past its budget garbage may take an agent.
+	besidesBudget = 44 << 20
 )
 
 // TuneRuntime makes the process a modest guest on its host, until ctx ends. The Go runtime's own variables override it.
-func TuneRuntime(ctx context.Context) {
+func TuneRuntime(ctx context.Context, budget int64) {
 	setProcessors(1)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
@@ -28,7 +30,17 @@ func TuneRuntime(ctx context.Context) {
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") { // the heap profile's tables only grow
 		runtime.MemProfileRate = 0
 	}
-	go followLoad(ctx)
+	limitMemory(budget)
+	go followLoad(ctx, budget)
+}
+
+// limitMemory has the collector work harder near the budget. An agent with very many series holds more than that
+// for good and would collect without end, so the limit stays above what is live.
+func limitMemory(budget int64) {
+	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	if runtimemetrics.Read(live); os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(budget+besidesBudget, int64(live[0].Value.Uint64())/4*5+16<<20))
+	}
 }
 
 func setProcessors(n int) {
@@ -40,7 +52,7 @@ func setProcessors(n int) {
 // followLoad gives a busy agent a second processor, which at rest would only cost memory and wake-ups.
 // Once start-up, a backlog or a backfill is over, it returns memory to the system: an agent at rest collects
 // so seldom that the runtime would keep it for many minutes.
-func followLoad(ctx context.Context) {
+func followLoad(ctx context.Context, budget int64) {
 	allocated := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
 	var before uint64
 	for wasBusy := true; await.Sleep(ctx, settleInterval); {
@@ -54,6 +66,7 @@ func followLoad(ctx context.Context) {
 			runtime.GC() // a pool lets go of its buffers only in the second collection
 			debug.FreeOSMemory()
 		}
+		limitMemory(budget)
 		before, wasBusy = now, busy
 	}
 }
