@@ -15,17 +15,19 @@ func TestClockFollowsTheMajority(t *testing.T) {
 		atStart, stepped time.Duration
 		peers            []time.Duration
 		want             time.Duration
+		// unconfirmed says that the engine must not answer by its clock yet.
+		unconfirmed bool
 	}{
 		"all agree":                       {peers: []time.Duration{300 * time.Millisecond, -300 * time.Millisecond}},
 		"one peer is ahead":               {peers: []time.Duration{off, 0}},
-		"the only peer is ahead":          {peers: []time.Duration{off}},
+		"the only peer is ahead":          {peers: []time.Duration{off}, unconfirmed: true},
 		"it starts ahead":                 {atStart: off, stepped: off, peers: []time.Duration{0, 0}},
 		"it starts behind":                {atStart: -off, stepped: -off, peers: []time.Duration{0, 0}},
-		"one peer cannot outvote it":      {atStart: off, stepped: off, peers: []time.Duration{0}, want: off},
+		"one peer cannot outvote it":      {atStart: off, stepped: off, peers: []time.Duration{0}, want: off, unconfirmed: true},
 		"it starts ahead, and is mended":  {atStart: off, peers: []time.Duration{0}},
 		"it is stepped ahead":             {stepped: off, peers: []time.Duration{0, 0}},
 		"it is stepped back, with a peer": {stepped: -off, peers: []time.Duration{0}},
-		"it is stepped ahead, alone":      {stepped: off},
+		"it is stepped ahead, alone":      {stepped: off, unconfirmed: true},
 		"all are stepped":                 {stepped: off, peers: []time.Duration{off, off}, want: off},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -38,7 +40,9 @@ func TestClockFollowsTheMajority(t *testing.T) {
 			for _, peer := range c.peers {
 				opinions = append(opinions, clock.opinion(clock.now(), time.Now().Add(peer).UnixMilli()))
 			}
+			require.Error(t, clock.check(), name)
 			clock.vote(opinions)
+			require.Equal(t, c.unconfirmed, clock.check() != nil, name)
 			require.Equal(t, c.want, time.Until(clock.now()), name)
 		})
 	}

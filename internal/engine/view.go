@@ -20,6 +20,10 @@ var errNoCopy = errors.New("no engine that holds the summary answers; start one,
 
 // Open implements query.Summaries. It prefers this engine's copy, unless another is ready and this one is not.
 func (e *Engine) Open(ctx context.Context, s *plan.Summary) (query.View, error) {
+	// Even another engine's copy is held to max_lag by this engine's clock.
+	if err := e.clock.check(); err != nil {
+		return nil, err
+	}
 	held, err := e.holding(s.Key)
 	if err == nil && held.Ready {
 		return localView{e.store, held.Coverage}, nil

@@ -127,6 +127,8 @@ func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Ti
 	switch {
 	case a.AsOf < asked.UnixMilli()-lag:
 		return fmt.Errorf("as_of %d is too old for a request at %d", a.AsOf, asked.UnixMilli())
+	case a.AsOf > time.Now().UnixMilli()+slack:
+		return fmt.Errorf("as_of %d is in the future", a.AsOf)
 	case r.Step == 0 && (a.EvaluatedAt > r.End || a.EvaluatedAt < r.End-r.MaxLag.Milliseconds()):
 		return fmt.Errorf("evaluated at %d", a.EvaluatedAt)
 	case r.Step != 0 && a.EvaluatedAt+r.Step <= r.End && a.EvaluatedAt+r.Step < asked.UnixMilli()-lag:
