@@ -39,10 +39,10 @@ func Register(mux *http.ServeMux, engine *query.Engine, metadata MetadataFunc) {
 		"status/buildinfo":    s.buildInfo,
 		// Terrace keeps no exemplars, runs no rules and scrapes nothing, so these lists are empty.
 		"query_exemplars":  s.exemplars,
-		"rules":            s.constant(`{"groups":[]}`),
+		"rules":            s.rules,
 		"alerts":           s.constant(`{"alerts":[]}`),
 		"alertmanagers":    s.constant(`{"activeAlertmanagers":[],"droppedAlertmanagers":[]}`),
-		"targets":          s.constant(`{"activeTargets":[],"droppedTargets":[]}`),
+		"targets":          s.constant(`{"activeTargets":[],"droppedTargets":[],"droppedTargetCounts":{}}`),
 		"targets/metadata": s.constant(`[]`),
 	} {
 		mux.Handle("GET /api/v1/"+path, compressedIfFar(handle, link.RoundTrip))

@@ -72,6 +72,9 @@ func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) err
 	req.Lookback = p.durationOr("lookback_delta", 0)
 	req.MaxLag, req.Source = p.freshness()
 	limit, timeout := p.limit(), p.durationOr("timeout", 0)
+	if timeout <= 0 && p.get("timeout") != "" {
+		p.fail("timeout", errors.New("timeout must be positive"))
+	}
 	if p.err != nil {
 		return p.err
 	}

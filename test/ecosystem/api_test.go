@@ -81,6 +81,13 @@ func TestAPIAgreesWithPrometheus(t *testing.T) {
 		{"metadata"}, {"metadata", "limit", "x"}, {"metadata", "metric", "none"}, {"format_query", "query", "sum(c)by(host)"}, {"format_query", "query", "sum("},
 		{"query_exemplars", "query", "c"}, {"query_exemplars", "query", "sum("}, {"rules"}, {"alerts"}, {"alertmanagers"},
 		{"query_exemplars", "query", "c", "start", end, "end", start}, {"query_exemplars", "query", "c", "start", "x"},
+		{"targets"}, {"targets/metadata"}, {"rules", "type", "x"}, {"rules", "type", "alert"}, {"query"}, {"query_range"}, {"format_query"}, {"query_exemplars"},
+		{"labels", "limit", "-1"}, {"label/host/values", "limit", "x"}, {"label/a.b/values"},
+		{"labels", "start", "-292273086-05-16T16:47:06Z", "end", "292277025-08-18T07:12:54.999999999Z"},
+		{"metadata", "limit", "0"}, {"metadata", "limit", "-1"}, {"metadata", "limit_per_metric", "x"},
+		instant(`c`, "timeout", "0"), instant(`c`, "timeout", "-1"), instant(`c`, "lookback_delta", "0"), instant(`c`, "lookback_delta", "-1"), instant(`c`, "limit", "0"),
+		instant(`1/0`), instant(`-0`), instant(`topk(NaN, c)`), instant(`rate(odd[5m])`), instant(`label_replace(c, "host", "x", "", "")`),
+		instant(`histogram_quantile(0.5, c)`), instant(`c[0s]`), ranged(`c`, start, end, "1e30"), ranged(`c`, start, end, "NaN"), ranged(`1`, start, end, "1y"),
 	} {
 		want := call(t, prometheus, http.MethodGet, request[0], request[1:]...)
 		for _, base := range []string{c.Query[0], c.RawQuery} {
@@ -89,6 +96,21 @@ func TestAPIAgreesWithPrometheus(t *testing.T) {
 			if want.code == http.StatusOK && got.code == http.StatusOK && !unordered(t, request, want, got) {
 				assert.JSONEq(t, string(want.Data), string(got.Data), "%q", request)
 			}
+		}
+	}
+
+	// These differences are deliberate, and docs/integrations.md lists them.
+	for _, d := range []struct {
+		request             []string
+		prometheus, terrace int
+	}{
+		{instant(`limitk(1, c)`), http.StatusBadRequest, http.StatusOK},
+		{[]string{"query", "query", "time()", "time", "NaN"}, http.StatusOK, http.StatusBadRequest},
+		{[]string{"query", "query", "time()", "time", "1e12"}, http.StatusOK, http.StatusBadRequest},
+		{ranged(`time()`, "0", "0.001", "0.0001"), http.StatusUnprocessableEntity, http.StatusBadRequest},
+	} {
+		for base, code := range map[string]int{prometheus: d.prometheus, c.Query[0]: d.terrace, c.RawQuery: d.terrace} {
+			assert.Equal(t, code, call(t, base, http.MethodGet, d.request[0], d.request[1:]...).code, "%s %q", base, d.request)
 		}
 	}
 
