@@ -39,10 +39,15 @@ Five bugs planted in the protocol each gave 19 to 147 wrong answers in one fault
 
 ## A rule that was too strict
 
-With Cortex, one answer in 41,000 showed half a scrape too. No client can prevent that, and the contract promises nothing about a write
+With Cortex, one answer in 41,000 showed half a scrape too. No client can prevent that, and Terrace promises nothing about a write
 before its acknowledgement. So for Cortex alone, an answer that fails is judged again with each series of such a write in doubt by itself.
 That has a cost: while an agent is paused its writes stay in flight, and the second pass excused 9 of the 20 wrong answers of the
 planted double count. It still caught all five bugs. The embedded store keeps the first rule, and was mended to meet it.
+
+The second pass still takes one state of each series, so it never admits two copies of a sample, and a doubled host in a sum or a count
+is caught. But buckets in doubt one by one leave a quantile a wide interval, every part of which some torn write could give.
+What tells a fault from a torn write there is how often it shows: 9 answers in 249, against 1 in 41,000. So the history checker fails a
+cluster in which more than 1 answer in 200 needs the second pass.
 
 ## Wrong guesses
 

@@ -76,6 +76,9 @@ func TestMemoryIsAsPredicted(t *testing.T) {
 					// How often the leaders of a TopK change shows in no one moment, so its history is predicted at its worst.
 					if total[o.Tier] += used[o.Tier]; o.Tier != plan.Engine || r.Plan.Summaries[o.Summary].K == 0 {
 						assert.InEpsilon(t, used[o.Tier], o.Bytes, 0.25, about)
+					} else {
+						assert.LessOrEqual(t, used[o.Tier], o.Bytes, about)
+						assert.LessOrEqual(t, float64(o.Bytes), 2.25*float64(used[o.Tier]), about)
 					}
 				}
 			}

@@ -247,6 +247,26 @@ func TestTornWritesAreAcceptedOnlyOnRequestAndInFlight(t *testing.T) {
 	require.Equal(t, wrong, checkAll(t, record, torn, answers...).Verdicts[Wrong])
 }
 
+func TestTornWritesExcuseNoSecondCopy(t *testing.T) {
+	record, torn := inDoubt(1, 1), DefaultOptions()
+	torn.Torn = true
+	for _, h := range []int{0, 3, 6, 9} { // those with a scrape in flight
+		twice := source(func(from, to int64, matchers []*labels.Matcher) []promql.Series {
+			all := Acknowledged(record, math.MaxInt64).(source)(from, to, matchers)
+			host := &fleet.Record{Model: record.Model, Hosts: record.Hosts[h : h+1]}
+			for _, s := range Acknowledged(host, math.MaxInt64).(source)(from, to, matchers) {
+				s.Metric = labels.NewBuilder(s.Metric).Set("copy", "1").Labels()
+				all = append(all, s)
+			}
+			return all
+		})
+		for _, expr := range []string{rates, total, `count(up)`, `sum by (le) (rate(http_request_duration_seconds_bucket[5m]))`} {
+			report := checkAll(t, record, torn, ask(t, twice, load.Instant(expr, end)))
+			require.Equal(t, Wrong, report.Results[0].Verdict, "host %d: %s", h, expr)
+		}
+	}
+}
+
 func TestQuantileOfBucketsStaysTightInDoubt(t *testing.T) {
 	record := inDoubt(1, 1)
 	r := load.Instant(`histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket[5m])))`, end)

@@ -198,6 +198,8 @@ func (w *world) judge(total *totals) {
 	total.add(w, report, audit)
 	require.True(t, audit.AllRight(), "%s", audit)
 	require.Empty(t, counts)
+	// Cortex shows part of a write for milliseconds. A fault in Terrace that looks like that lasts for whole rounds.
+	require.LessOrEqual(t, report.Torn, 1+report.Checked/200, "too many answers are right only if they saw part of a write")
 	require.Positive(t, report.FromSummaries)
 }
 
