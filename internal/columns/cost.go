@@ -10,13 +10,14 @@ import (
 
 const (
 	// paneOverhead is a pane's header and its place in a tile.
-	paneOverhead = 108
+	paneOverhead = 92
 	tileOverhead = 256
 )
 
 // HistoryBytes returns what Bytes reaches once the store holds s.History of s, if the groups stay the same.
 // It adds no room to grow.
 func HistoryBytes(s *plan.Summary, sh summary.Shape) int64 {
+	s, sh = summary.StoredShape(s, sh)
 	// A pane or two may arrive before the oldest is trimmed.
 	step := slices.Min(s.Grid)
 	panes, tiles := summary.Panes(s.Grid, s.History)+2, s.History/tileWidth(s)+2
@@ -28,11 +29,11 @@ func HistoryBytes(s *plan.Summary, sh summary.Shape) int64 {
 			}
 		}
 	}
-	keys, dictionaries := sh.Keys(s), int64(1)
-	if s.Kind == plan.TopK || s.Kind == plan.BottomK {
-		// Every pane may bring new series, and every tile a dictionary of its own.
-		keys, dictionaries = min(max(sh.Series, keys), keys*summary.Panes(s.Grid, tileWidth(s))*8/7), tiles
+	keys := sh.Keys(s)
+	if ranked(s) {
+		// Any series may lead at some time, and every pane may bring new ones. Their keys stay until they are pruned.
+		keys = min(max(sh.Series, keys), keys*summary.Panes(s.Grid, s.History+2*tileWidth(s))*8/7)
 	}
 	dictionary := dictionaryOverhead + keys*(entryOverhead+2*cmp.Or(sh.KeyBytes, summary.DefaultKeyBytes))
-	return int64(bytes) + dictionaries*dictionary + tiles*(tileOverhead+keys/4)
+	return int64(bytes) + dictionary + tiles*(tileOverhead+keys/4)
 }

@@ -25,8 +25,9 @@ type dictionary struct {
 	published atomic.Pointer[entries]
 
 	entries
-	index map[summary.GroupKey]int32
-	bytes int64
+	index   map[summary.GroupKey]int32
+	bytes   int64
+	scratch labels.ScratchBuilder
 }
 
 type entries struct {
@@ -53,7 +54,6 @@ func newNumbering(n int) numbering { return slices.Repeat(numbering{-1}, n) }
 // number fills in the keys of b that are present in p, and adds those that are new.
 // Readers see them after publish.
 func (d *dictionary) number(b *summary.Block, p summary.Pane, to numbering) {
-	var scratch labels.ScratchBuilder
 	for i := range p.Present() {
 		if to[i] >= 0 {
 			continue
@@ -61,13 +61,19 @@ func (d *dictionary) number(b *summary.Block, p summary.Pane, to numbering) {
 		key := b.GroupKey(i)
 		n, ok := d.index[key]
 		if !ok {
-			key, n = summary.GroupKey(strings.Clone(string(key))), int32(len(d.keys))
-			d.index[key] = n
-			d.keys, d.series = append(d.keys, key), append(d.series, key.Labels(&scratch))
-			d.bytes += entryBytes(key)
+			n = d.add(summary.GroupKey(strings.Clone(string(key))))
 		}
 		to[i] = n
 	}
+}
+
+// add numbers a new key, and keeps its memory.
+func (d *dictionary) add(key summary.GroupKey) int32 {
+	n := int32(len(d.keys))
+	d.index[key] = n
+	d.keys, d.series = append(d.keys, key), append(d.series, key.Labels(&d.scratch))
+	d.bytes += entryBytes(key)
+	return n
 }
 
 func (d *dictionary) publish() {

@@ -35,7 +35,9 @@ const (
 // header returns what each file of s starts with. It names all that a pane depends on, so that a disk from
 // another cluster, whose generations have the same numbers, is not believed.
 func header(s *plan.Summary) []byte {
-	meaning := plan.Summary{Kind: s.Kind, Input: s.Input, Local: s.Local, Grouping: s.Grouping, K: s.K, Scale: s.Scale, Grid: s.Grid, Reach: s.Reach}
+	meaning := plan.Summary{
+		Kind: s.Kind, Input: s.Input, Local: s.Local, Grouping: s.Grouping, K: s.K, Leaders: s.Leaders, Scale: s.Scale, Grid: s.Grid, Reach: s.Reach,
+	}
 	text, _ := json.Marshal(meaning) // plain data always encodes
 	digest := sha256.Sum256(text)
 	return append([]byte(magic), digest[:16]...)
@@ -173,7 +175,15 @@ func writeTile(path string, s *plan.Summary, t *tile) error {
 	for i, e := range t.panes {
 		times[i], panes[i] = e.time, *e.pane
 	}
-	data, err := summary.NewBlock(s, times, t.dictionary.published.Load().keys, panes).AppendBinary(header(s))
+	keys := t.dictionary.published.Load().keys
+	if ranked(s) {
+		var to []int32
+		keys, to = inUse(keys, t.used)
+		for i, p := range panes {
+			panes[i] = renumber(p, to)
+		}
+	}
+	data, err := summary.NewBlock(s, times, keys, panes).AppendBinary(header(s))
 	if err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (s *snapshot) measure() {
 }
 
 // edit returns a tile of s, which is not yet published, that may be changed.
-func (s *snapshot) edit(end int64) *tile {
+func (s *snapshot) edit(of *plan.Summary, end int64) *tile {
 	at, found := s.search(end)
 	if found {
 		s.tiles[at] = s.tiles[at].clone()
@@ -75,9 +75,9 @@ func (s *snapshot) edit(end int64) *tile {
 	}
 	t := &tile{end: end, version: ids.Add(1)}
 	switch {
-	case at > 0 && s.tiles[at-1].lends():
+	case at > 0 && s.tiles[at-1].lends(of):
 		t.dictionary = s.tiles[at-1].dictionary
-	case at < len(s.tiles) && s.tiles[at].lends():
+	case at < len(s.tiles) && s.tiles[at].lends(of):
 		t.dictionary = s.tiles[at].dictionary
 	default:
 		t.dictionary = newDictionary()
@@ -133,7 +133,7 @@ func (sh *shelf) put(parts [][]*summary.Block, dirty bool) error {
 		held, undecided []pane.Span
 	)
 	for from := 0; from < len(pieces[0]); {
-		t := next.edit(ceil(pieces[0][from].time, sh.width))
+		t := next.edit(sh.summary, ceil(pieces[0][from].time, sh.width))
 		edited = append(edited, t)
 		to := from
 		for to < len(pieces[0]) && pieces[0][to].time <= t.end {
@@ -212,6 +212,9 @@ func (sh *shelf) trim(before int64) {
 			t.measure()
 		}
 		next.tiles = append(next.tiles, t)
+	}
+	if ranked(sh.summary) && len(next.tiles) < len(old.tiles) {
+		next.prune()
 	}
 	next.measure()
 	sh.lender.record(sh.summary, old.bytes, next.bytes)

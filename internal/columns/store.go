@@ -60,7 +60,7 @@ func (st *Store) loaded(s *plan.Summary) *shelf {
 			if st.lenders[s.Key.Generation] == nil {
 				st.lenders[s.Key.Generation] = &lender{}
 			}
-			sh = newShelf(s, st.lenders[s.Key.Generation])
+			sh = newShelf(summary.Stored(s), st.lenders[s.Key.Generation])
 			st.shelves[s.Key] = sh
 		}
 		st.mu.Unlock()
@@ -79,13 +79,39 @@ func (st *Store) Put(s *plan.Summary, parts [][]*summary.Block) error {
 	if len(parts) != max(s.Parts, 1) {
 		return wire.Errorf(wire.Invalid, "summary %v has %d parts, and was given %d", s.Key, max(s.Parts, 1), len(parts))
 	}
+	if s.Leaders.Only() {
+		leaders, err := lead(s, parts)
+		if err != nil {
+			return err
+		}
+		parts = [][]*summary.Block{{leaders}}
+	}
 	return st.loaded(s).put(parts, true)
+}
+
+// lead returns the leaders of the panes in parts.
+func lead(s *plan.Summary, parts [][]*summary.Block) (*summary.Block, error) {
+	pieces, err := piecesOf(s, parts)
+	if err != nil {
+		return nil, err
+	}
+	times, panes := make([]int64, len(pieces[0])), make([][]summary.Part, len(pieces[0]))
+	for _, part := range pieces {
+		for i, p := range part {
+			times[i], panes[i] = p.time, append(panes[i], summary.Part{Block: p.block, Pane: p.pane})
+		}
+	}
+	return summary.Lead(s, times, panes), nil
 }
 
 // Read returns the table of r at times, which are grid times in order. It fails with wire.NotReady if a pane
 // that it needs is not held. While the keys of those panes stay the same, so does the slice Table.Series,
-// except for TopK and BottomK.
+// except for TopK, BottomK and leaders.
 func (st *Store) Read(r plan.Read, times []int64) (*table.Table, error) {
+	if r.Summary.Leaders.Only() && (len(r.Matchers) > 0 || regroups(r)) {
+		return nil, wire.Errorf(wire.Invalid, "summary %v keeps only its leaders, which cannot be filtered or regrouped", r.Summary.Key)
+	}
+	r.Summary = summary.Stored(r.Summary)
 	snap := &snapshot{}
 	if sh := st.shelf(r.Summary.Key); sh != nil {
 		snap = sh.snapshot.Load()

@@ -23,7 +23,7 @@ var rollUpWidths = [...]int64{5 * minute, 20 * minute, hour}
 
 // tileWidth returns how much time a tile of s covers.
 func tileWidth(s *plan.Summary) int64 {
-	if !s.Kind.AcrossTime() && int64(s.Reserved[plan.Engine].Groups)*summary.Panes(s.Grid, hour) > largeTileValues {
+	if !s.Kind.AcrossTime() && !s.Leaders.Only() && int64(s.Reserved[plan.Engine].Groups)*summary.Panes(s.Grid, hour) > largeTileValues {
 		return 10 * minute
 	}
 	return hour
@@ -39,6 +39,9 @@ type timed struct {
 	// version is that of the tile in which a pane was set.
 	version uint64
 }
+
+// nothing stands for every empty pane. Installed dashboards often name many metrics that a fleet does not have.
+var nothing = &summary.Pane{}
 
 // timeline is in order of time.
 type timeline []timed
@@ -56,6 +59,9 @@ func (l timeline) within(after, through int64) timeline {
 
 // set replaces the entry at t, or removes it if p is nil.
 func (l timeline) set(t int64, p *summary.Pane, version uint64) timeline {
+	if p != nil && p.Empty() {
+		p = nothing
+	}
 	at, found := l.search(t)
 	switch {
 	case found && p == nil:
@@ -71,7 +77,9 @@ func (l timeline) set(t int64, p *summary.Pane, version uint64) timeline {
 func (l timeline) bytes() int64 {
 	n := int64(cap(l)) * int64(unsafe.Sizeof(timed{}))
 	for _, e := range l {
-		n += e.pane.Bytes() + 8 // as the allocator rounds it
+		if e.pane != nothing {
+			n += e.pane.Bytes() + 8 // as the allocator rounds it
+		}
 	}
 	return n
 }
@@ -121,13 +129,17 @@ func (t *tile) revision(span pane.Span) (revision uint64) {
 }
 
 // lends reports whether a neighbouring tile should share the dictionary. One with many keys that are no
-// longer used is left to age out with its tiles.
-func (t *tile) lends() bool {
-	used := 0
-	for _, word := range t.used {
-		used += bits.OnesCount64(word)
+// longer used is left to age out with its tiles, unless it is a ranking's.
+func (t *tile) lends(s *plan.Summary) bool {
+	return ranked(s) || mostlyUsed(t.used, len(t.dictionary.keys))
+}
+
+func mostlyUsed(used []uint64, keys int) bool {
+	n := 0
+	for _, word := range used {
+		n += bits.OnesCount64(word)
 	}
-	return 8*used >= 7*len(t.dictionary.keys)
+	return 8*n >= 7*keys
 }
 
 // rollUp brings the roll-ups up to date after the panes at the given times, in order, were set.
@@ -182,6 +194,9 @@ func (t *tile) trim(before int64) {
 }
 
 func (t *tile) measure() {
+	if cap(t.panes) > len(t.panes)*9/8 { // Inserting doubles the capacity, and the next change makes a copy anyway.
+		t.panes = slices.Clone(t.panes)
+	}
 	t.bytes = int64(unsafe.Sizeof(*t)) + 8*int64(cap(t.used)) + t.panes.bytes()
 	for _, rollUps := range t.rollUps {
 		t.bytes += rollUps.bytes()

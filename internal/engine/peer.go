@@ -39,7 +39,9 @@ type readRequest struct {
 	plan.Grouping
 	Quantile float64
 	Window   int64
-	Times    []int64
+	// Leaders are those of the caller's summary. One that knows nothing of leaders would take them for all groups.
+	Leaders plan.Leaders
+	Times   []int64
 	// Promised is the coverage that the caller relies on. An engine that has restarted since, or a
 	// different one, may have less.
 	Promised []pane.Run
@@ -52,6 +54,7 @@ type matcher struct {
 
 func newReadRequest(read plan.Read, times []int64, coverage pane.Coverage) readRequest {
 	request := readRequest{Key: read.Summary.Key, Grouping: read.Grouping, Quantile: read.Quantile, Window: read.Window, Times: times}
+	request.Leaders = read.Summary.Leaders
 	for _, m := range read.Matchers {
 		request.Matchers = append(request.Matchers, matcher{m.Type, m.Name, m.Value})
 	}
@@ -81,6 +84,9 @@ func (e *Engine) read(_ context.Context, request readRequest) (readReply, error)
 		return readReply{}, wire.Errorf(wire.NotReady, "engine %s does not hold the summary as fresh as was promised", e.id)
 	}
 
+	if request.Leaders != l.summary.Leaders {
+		return readReply{}, wire.Errorf(wire.Invalid, "engine %s keeps other groups of the summary than were asked for: run the same version on all nodes", e.id)
+	}
 	read := plan.Read{Summary: l.summary, Grouping: request.Grouping, Quantile: request.Quantile, Window: request.Window}
 	for _, m := range request.Matchers {
 		compiled, err := labels.NewMatcher(m.Type, m.Name, m.Value)

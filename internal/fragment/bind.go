@@ -106,7 +106,7 @@ func NewIndex(p *plan.Plan) *Index {
 			continue
 		}
 		if in, err := analyse(expr, x.sources); err == nil {
-			x.shapes[in.Shape] = append(x.shapes[in.Shape], entry{Fragment{Kind: s.Kind, Input: in, Grouping: s.Grouping, K: s.K}, s})
+			x.shapes[in.Shape] = append(x.shapes[in.Shape], entry{Fragment{Kind: s.Kind, Input: in, Grouping: s.Grouping, K: s.K, Leaders: s.Leaders}, s})
 		}
 	}
 	for _, entries := range x.shapes {
@@ -192,8 +192,9 @@ type binder struct {
 	index  *Index
 	steps  Steps
 	leaves []Leaf
-	// timing is that of the operand being bound.
+	// timing is that of the operand being bound, and under is the ranking directly above it.
 	timing Timing
+	under  ranking
 	// target is negative unless the expression is one of the plan's.
 	target float64
 	// forged is set if a real selector would pass for a leaf.
@@ -219,6 +220,7 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 	found, reason := ways(expr, b.index.sources)
 	if found != nil {
 		for w := range found {
+			b.under.mark(expr, w)
 			bound, miss := b.take(w, expr.PositionRange())
 			if miss == nil {
 				return bound, nil
@@ -229,14 +231,14 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 		}
 	}
 	var inner error
-	outer := b.timing
-	b.timing = outer.within(expr)
+	outer, under := b.timing, b.under
+	b.timing, b.under = outer.within(expr), under.within(expr)
 	bound, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
 		bound, err := b.bind(operand)
 		inner = cmp.Or(inner, err)
 		return bound
 	})
-	b.timing = outer
+	b.timing, b.under = outer, under
 	if err != nil {
 		inner = err
 		parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {

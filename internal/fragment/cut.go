@@ -45,13 +45,13 @@ func Cut(expr parser.Expr, sources plan.SourceLabels) []Site {
 	if screen(expr) != nil {
 		return nil
 	}
-	sites, _ := cut(expr, sources, Timing{})
+	sites, _ := cut(expr, sources, Timing{}, ranking{})
 	return sites
 }
 
-func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing) (sites []Site, raw bool) {
+func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranking) (sites []Site, raw bool) {
 	_, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
-		inner, innerRaw := cut(operand, sources, timing.within(expr))
+		inner, innerRaw := cut(operand, sources, timing.within(expr), under.within(expr))
 		sites, raw = append(sites, inner...), raw || innerRaw
 		return operand
 	})
@@ -66,6 +66,7 @@ func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing) (sites []Si
 		return nil, true
 	}
 	for _, w := range all {
+		under.mark(expr, w)
 		for i := range w.Fragments {
 			w.Fragments[i].Timing = timing
 		}

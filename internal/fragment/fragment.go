@@ -20,6 +20,8 @@ type Fragment struct {
 	plan.Grouping
 	// K is the number of series a group, for TopK and BottomK.
 	K int
+	// Leaders, if set, are all the groups that a summary keeps, or that a need can do with.
+	Leaders plan.Leaders
 	// Quantile and Window are those of plan.Read, and Offset is that of Leaf.
 	Quantile float64
 	Window   int64
@@ -40,6 +42,11 @@ func (f *Fragment) Serves(need *Fragment) ([]*labels.Matcher, bool) {
 	}
 	matchers, ok := need.Input.narrows(f.Input)
 	if !ok {
+		return nil, false
+	}
+	// The leaders of all groups say nothing of those of fewer or coarser ones.
+	if f.Leaders.Only() && (!need.Leaders.Only() || f.Leaders.Union(need.Leaders) != f.Leaders || len(matchers) > 0 ||
+		f.Without != need.Without || !slices.Equal(f.Labels, need.Labels)) {
 		return nil, false
 	}
 	// TopK keeps every label of its series, but only a filter on whole groups leaves their K largest in place.

@@ -57,6 +57,8 @@ type Summary struct {
 	Grouping
 	// K is the number of series that TopK and BottomK keep in a group.
 	K int `json:"k,omitempty"`
+	// Leaders, if set, are all that engines store of a Sum, Count, Min or Max. Lower tiers still send every group.
+	Leaders Leaders `json:"leaders,omitzero"`
 	// Scale is a sketch's resolution: neighbouring bucket edges differ by the factor 2^(2^-Scale).
 	Scale int `json:"scale,omitempty"`
 	// Target is the tightest relative error target of the queries that an approximate summary was planned for.
@@ -77,6 +79,18 @@ type Summary struct {
 	// Engines are the ids of the engines that hold a copy.
 	Engines []string `json:"engines"`
 }
+
+// Leaders are the groups with the largest and the smallest values in a pane. The zero value stands for all groups.
+type Leaders struct {
+	Top    int `json:"top,omitempty"`
+	Bottom int `json:"bottom,omitempty"`
+}
+
+// Only reports whether l leaves out the other groups.
+func (l Leaders) Only() bool { return l != Leaders{} }
+
+// Union returns the leaders that include both l and o.
+func (l Leaders) Union(o Leaders) Leaders { return Leaders{max(l.Top, o.Top), max(l.Bottom, o.Bottom)} }
 
 // Touched returns the panes that depend on samples in changed, as snapped spans.
 func (s *Summary) Touched(changed pane.Spans) pane.Spans {

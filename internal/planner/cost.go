@@ -31,14 +31,14 @@ const (
 	networkPerCore = 50e6      // bytes a second
 )
 
-// Seconds of CPU. They rank alternatives, and no budget depends on them.
+// Seconds of CPU, fitted to benchmarks as docs/planning.md describes. They rank alternatives, and no budget depends on them.
 const (
-	paneCPU   = 20e-6  // one pane of one summary, on each node that handles it
-	seriesCPU = 1e-6   // one input series in one pane
-	sampleCPU = 5e-9   // one sample of its window
-	mergeCPU  = 2e-9   // one byte received
-	scanCPU   = 0.2e-9 // one byte read for a request
-	pointCPU  = 50e-9  // one value handed on to the Prometheus engine
+	paneCPU   = 5.4e-6 // one pane of one summary, on each node that handles it
+	seriesCPU = 0.6e-6 // one input series in one pane
+	sampleCPU = 2.6e-9 // one sample of its window
+	mergeCPU  = 4.4e-9 // one byte received
+	scanCPU   = 0.5e-9 // one byte read for a request
+	pointCPU  = 45e-9  // one value handed on to the Prometheus engine
 )
 
 const (
@@ -187,7 +187,7 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	build := func(tier plan.Tier, groups, series, children, childGroups float64) (building, sent float64) {
 		part := size.shape(piece*groups, piece*series, children)
 		part.ChildGroups = whole(piece * childGroups)
-		return float64(summary.PaneBytes(out, tier, part)), float64(summary.BlockBytes(out, tier, size.shape(groups, series, children)))
+		return float64(summary.PaneBytes(out, tier, part)), summary.WireBytes(out, tier, size.shape(groups, series, children))
 	}
 	agent, agentSent := build(plan.Agent, size.agentGroups, size.agentSeries, 0, 0)
 	shard, shardSent := build(plan.Aggregator, shardGroups, shardSeries, m.shardAgents, size.agentGroups)
@@ -198,9 +198,12 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	l.memory[agents] = agent
 	l.memory[aggregators] = m.shardsEach*shard + standIns*agent
 	// A shard's agents answer together. Their blocks are the cache's to hold, unless they would flood it.
-	arriving := m.shardsEach * m.shardAgents * agentSent * min(piece*pull.PartsAtOnce, 1)
+	block := float64(summary.BlockBytes(out, plan.Agent, size.shape(size.agentGroups, size.agentSeries, 0)))
+	arriving := m.shardsEach * m.shardAgents * block * min(piece*pull.PartsAtOnce, 1)
 	l.memory[aggregators] += max(arriving-float64(m.Aggregators.Memory)*cachedShare, 0)
-	l.history = float64(columns.HistoryBytes(out, steady.shape(steady.groups, steady.series, float64(m.Shards))))
+	stored := steady.shape(steady.groups, steady.series, float64(m.Shards))
+	stored.Kept = steady.kept
+	l.history = float64(columns.HistoryBytes(out, stored))
 	l.memory[engines] = fleet + l.history
 
 	shards := float64(m.Shards) / float64(m.Aggregators.Count)
@@ -241,11 +244,15 @@ func (m *model) scanned(u *use) float64 {
 	// Roll-ups let a window be read in a few dozen pieces, however long it is.
 	panes := u.points + min(float64(u.need.Window)/float64(second)*panesPerSecond(u.spec.grid), windowPieces)
 	shape := c.size.shape(c.size.groups, c.size.series, 0)
-	return panes * summary.ContentBytes(c.summary(u.spec, onAgents), plan.Engine, shape, slices.Min(u.spec.grid))
+	stored, shape := summary.StoredShape(c.summary(u.spec, onAgents), shape)
+	return panes * summary.ContentBytes(stored, plan.Engine, shape, slices.Min(u.spec.grid))
 }
 
 // optionCost prices the wait of an option's requests, and its drawback.
 func (m *model) optionCost(o *option) float64 {
+	if len(o.uses) == 1 && o.uses[0].candidate.whole != nil {
+		return m.leadersCost(*o)
+	}
 	var wait, doubt float64
 	for i := range o.uses {
 		u := &o.uses[i]

@@ -38,6 +38,8 @@ type demand struct {
 	query   int
 	options []option
 	chosen  int
+	// unfiltered is set if its requests add no matcher.
+	unfiltered bool
 }
 
 // option is one way to meet a demand.
@@ -84,11 +86,12 @@ type spec struct {
 	grid     pane.Grid
 	history  int64
 	k, scale int
+	leaders  plan.Leaders
 	target   float64
 }
 
 func (s *spec) equal(o *spec) bool {
-	return s.history == o.history && s.k == o.k && s.scale == o.scale && s.target == o.target && slices.Equal(s.grid, o.grid)
+	return s.history == o.history && s.k == o.k && s.scale == o.scale && s.leaders == o.leaders && s.target == o.target && slices.Equal(s.grid, o.grid)
 }
 
 // union returns the least spec that meets both s and o.
@@ -96,7 +99,7 @@ func (s spec) union(o spec) spec {
 	if !slices.Equal(s.grid, o.grid) {
 		s.grid = simplest(slices.Concat(s.grid, o.grid))
 	}
-	return spec{s.grid, max(s.history, o.history), max(s.k, o.k), max(s.scale, o.scale), min(s.target, o.target)}
+	return spec{s.grid, max(s.history, o.history), max(s.k, o.k), max(s.scale, o.scale), s.leaders.Union(o.leaders), min(s.target, o.target)}
 }
 
 // simplest returns the same grid without the steps that are multiples of others. It reorders steps.
@@ -199,7 +202,7 @@ func (p *problem) demand(r *request, s fragment.Site) {
 	if first.optional() {
 		open = append(open, option{drawback: allRaw, instead: first})
 	}
-	p.demands = append(p.demands, &demand{query: r.index, options: open})
+	p.demands = append(p.demands, &demand{query: r.index, options: open, unfiltered: len(r.query.Pinned) == 0})
 
 	if filtered := p.options(r, s, filters); filtered[0].uses[0].candidate != first {
 		finest := filtered[0].uses[0].candidate

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/columns"
 	"github.com/pellucid-freight/terrace/internal/evaluate"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/importer"
@@ -55,7 +56,8 @@ func TestMemoryIsAsPredicted(t *testing.T) {
 			}
 			rig := newRig(t, c.series, now)
 			topology := Topology{Agents: Nodes{Count: len(rig.sources)}, Aggregators: Nodes{Count: 2}, Engines: likeEngines(1, DefaultEngineMemory)}
-			r := Plan(queries, topology, rig.measure(queries), nil)
+			measured := rig.measure(queries)
+			r := Plan(queries, topology, measured, nil)
 			requireSound(t, r, topology, nil)
 			r.Plan.SetGeneration(1)
 			rig.run(r.Plan)
@@ -73,12 +75,10 @@ func TestMemoryIsAsPredicted(t *testing.T) {
 					about := fmt.Sprintf("%-10s %+4.0f%%  %s", o.Tier, 100*(float64(o.Bytes)/float64(used[o.Tier])-1), r.Summaries[o.Summary].Text)
 					t.Log(about)
 					assert.LessOrEqual(t, used[o.Tier], o.Reserved, about)
-					// How often the leaders of a TopK change shows in no one moment, so its history is predicted at its worst.
-					if total[o.Tier] += used[o.Tier]; o.Tier != plan.Engine || r.Plan.Summaries[o.Summary].K == 0 {
-						assert.InEpsilon(t, used[o.Tier], o.Bytes, 0.25, about)
-					} else {
+					assert.InEpsilon(t, used[o.Tier], o.Bytes-rig.unled(o, measured), 0.25, about)
+					if total[o.Tier] += used[o.Tier]; o.Tier == plan.Engine && r.Plan.Summaries[o.Summary].K > 0 {
 						assert.LessOrEqual(t, used[o.Tier], o.Bytes, about)
-						assert.LessOrEqual(t, float64(o.Bytes), 2.25*float64(used[o.Tier]), about)
+						assert.LessOrEqual(t, float64(o.Bytes), 1.4*float64(used[o.Tier]), about)
 					}
 				}
 			}
@@ -129,6 +129,20 @@ func TestTheWholeFleetsDashboardFits(t *testing.T) {
 		}
 	}
 	t.Logf("%+v", r.Tiers)
+}
+
+// unled returns what an operator predicts for the labels of series that never led. Which will lead shows in no
+// one moment, so an engine has room for any of them.
+func (c *rig) unled(o Operator, m Measured) int64 {
+	s := c.plan.Summaries[o.Summary]
+	if o.Tier != plan.Engine || s.K == 0 {
+		return 0
+	}
+	led, err := c.store.Read(plan.Read{Summary: s}, s.Grid.Times(c.history(s)))
+	require.NoError(c.t, err)
+	size := m.sizes[identity(s.Kind, s.Grouping, s.Input)]
+	history := func(series int) int64 { return columns.HistoryBytes(s, size.shape(1, float64(series), 0)) }
+	return max(history(int(size.series))-history(len(led.Series)), 0)
 }
 
 // used returns the most that one node of each tier holds for s: for one of its last panes, and for its history.

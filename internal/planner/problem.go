@@ -64,6 +64,8 @@ type candidate struct {
 	// first is the spec of the use that proposed it.
 	first     spec
 	perSource bool
+	// whole is set if engines keep only the leaders of that candidate's groups.
+	whole *candidate
 
 	// size follows from the first three. lean is the size if few sources have the input, or else equals size.
 	assumed, declared, measured, size, lean cardinality
@@ -124,8 +126,8 @@ func (c *candidate) unknown() bool { return c.declared == cardinality{} && c.mea
 // summary returns c as a summary without reservations or engines.
 func (c *candidate) summary(s spec, at placement) *plan.Summary {
 	out := &plan.Summary{
-		Kind: c.Kind, Input: c.input, Local: c.Input.Local, Grouping: c.Grouping, K: s.k, Scale: s.scale, Target: s.target,
-		Grid: s.grid, History: s.history, Reach: c.Input.Reach, Tier: at.tier, Parts: at.parts,
+		Kind: c.Kind, Input: c.input, Local: c.Input.Local, Grouping: c.Grouping, K: s.k, Leaders: s.leaders,
+		Scale: s.scale, Target: s.target, Grid: s.grid, History: s.history, Reach: c.Input.Reach, Tier: at.tier, Parts: at.parts,
 	}
 	switch c.Kind {
 	case plan.Pooled:
@@ -159,6 +161,7 @@ func newProblem(queries []plan.Query, t Topology, m Measured) *problem {
 			c.lean.groups, c.lean.series = c.size.groups, max(c.lean.series, c.size.groups)
 		}
 	}
+	p.offerLeaders()
 	for _, d := range p.demands {
 		for _, o := range d.options {
 			for _, u := range o.uses {
@@ -177,7 +180,7 @@ func (p *problem) candidate(f fragment.Fragment, s spec, native bool) *candidate
 	id := identity(f.Kind, f.Grouping, input)
 	c := p.identities[id]
 	if c == nil {
-		if f.K > 0 {
+		if f.Leaders = (plan.Leaders{}); f.K > 0 {
 			f.K = fragment.MaxK // It keeps as many as its uses turn out to need.
 		}
 		c = &candidate{Fragment: f, input: input, first: s, perSource: p.topology.perSource(&f), measured: p.measured.sizes[id]}

@@ -246,6 +246,10 @@ func (s *search) remark(o *option) string {
 	default:
 	}
 	for _, u := range o.uses {
+		if c := u.candidate; c.whole != nil {
+			return fmt.Sprintf("engines keep only %s of each pane, so its answers are exact, but requests that filter it or rank more are raw: %s",
+				describeLeaders(c.spec.leaders), s.unaffordable(c.whole))
+		}
 		if local := u.candidate.Input.Local; local != nil {
 			return fmt.Sprintf("it is raw for series whose source is not named by one of the labels (%s)", strings.Join(local[0], ", "))
 		}
@@ -263,6 +267,9 @@ func (s *search) operators(k *kept, out *plan.Summary) []Operator {
 	switch {
 	case k.Kind == plan.Series:
 		does[agents], does[aggregators], why[aggregators] = "evaluate the input", "pass the series on", "what is above them does not merge"
+	case out.Leaders.Only():
+		does[engines] = fmt.Sprintf("merge the shards, keep %s for %s", describeLeaders(out.Leaders), duration(out.History))
+		why[engines] = "there is no room for the history of every group"
 	case out.K > 0:
 		does[agents] = fmt.Sprintf("evaluate the input and keep %d a group", out.K)
 	case k.Kind == plan.Increase:

@@ -26,8 +26,9 @@ func Candidates(queries []plan.Query, sources plan.SourceLabels) []*plan.Summary
 		return nil
 	}
 	p := newProblem(queries, Topology{SourceLabels: sources}.complete(), Measured{})
-	summaries := make([]*plan.Summary, len(p.candidates))
-	for i, c := range p.candidates {
+	distinct := slices.DeleteFunc(p.candidates, func(c *candidate) bool { return c.whole != nil })
+	summaries := make([]*plan.Summary, len(distinct))
+	for i, c := range distinct {
 		summaries[i] = c.summary(c.first, onAgents)
 		summaries[i].Key.Summary = i
 	}
@@ -46,6 +47,7 @@ func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
 			shardGroups: float64(size.ShardGroups), shardSeries: float64(size.ShardSeries),
 		}
 		c.cellBytes, c.rollUpBytes = size.CellBytes()
+		c.kept = size.Census.Kept(s.K)
 		if size.Series > 0 {
 			c.rate = float64(size.Samples) / float64(size.Series) / 60
 		}
@@ -70,7 +72,7 @@ type cardinality struct {
 	// keyBytes is the length of a group's labels, and histogramBytes that of its value if it is a native histogram.
 	keyBytes, histogramBytes float64
 	// These are zero unless they were measured. They are those of summary.Size.
-	shardGroups, shardSeries, histogramBuckets, cellBytes, rollUpBytes float64
+	shardGroups, shardSeries, histogramBuckets, cellBytes, rollUpBytes, kept float64
 }
 
 func (c cardinality) atLeast(o cardinality) cardinality {
@@ -78,7 +80,7 @@ func (c cardinality) atLeast(o cardinality) cardinality {
 		max(c.groups, o.groups), max(c.agentGroups, o.agentGroups), max(c.series, o.series), max(c.agentSeries, o.agentSeries),
 		max(c.rate, o.rate), max(c.keyBytes, o.keyBytes), max(c.histogramBytes, o.histogramBytes),
 		max(c.shardGroups, o.shardGroups), max(c.shardSeries, o.shardSeries), max(c.histogramBuckets, o.histogramBuckets),
-		max(c.cellBytes, o.cellBytes), max(c.rollUpBytes, o.rollUpBytes),
+		max(c.cellBytes, o.cellBytes), max(c.rollUpBytes, o.rollUpBytes), max(c.kept, o.kept),
 	}
 }
 
@@ -207,7 +209,7 @@ func (t *Topology) size(assumed, declared, measured cardinality) cardinality {
 		c.series = max(c.series, declared.agentGroups*agents)
 	}
 	if c = c.atLeast(measured); c != measured {
-		c.shardGroups, c.shardSeries = 0, 0
+		c.shardGroups, c.shardSeries, c.kept = 0, 0, 0
 	}
 	c.agentGroups = max(c.agentGroups, 1)
 	c.groups = max(c.groups, c.agentGroups)

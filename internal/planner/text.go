@@ -119,6 +119,9 @@ func settings(s *plan.Summary) string {
 	if s.K > 0 {
 		text += fmt.Sprintf(", k %d", s.K)
 	}
+	if s.Leaders.Only() {
+		text += ", only " + describeLeaders(s.Leaders)
+	}
 	if sketch(s.Kind) {
 		text += fmt.Sprintf(", scale %d on the %ss", s.Scale, s.Tier)
 	}

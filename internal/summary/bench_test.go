@@ -33,6 +33,7 @@ func BenchmarkDecodeAndMerge(b *testing.B) {
 					finish(b, m.fold)
 				}
 				b.ReportMetric(float64(len(sent[0])), "wire-B/block")
+				b.ReportMetric(float64(hostBlock(b, s, times, 0, 0, 60).Bytes()), "memory-B/block")
 			})
 		}
 	}

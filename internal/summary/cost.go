@@ -23,6 +23,8 @@ type Shape struct {
 	KeyBytes, HistogramBytes, HistogramBuckets int64
 	// CellBytes and RollUpBytes are those of Size.CellBytes, over the whole fleet. Zero leaves them to a formula.
 	CellBytes, RollUpBytes float64
+	// Kept is that of Census, over the whole fleet. Zero means that every group is full.
+	Kept float64
 	// Octaves is how widely the values of one group spread, in factors of two. Zero means spreadOctaves.
 	Octaves float64
 }
@@ -54,7 +56,8 @@ func (sh Shape) keyBytes() float64 {
 // Keys returns the number of keys in one finished pane.
 func (sh Shape) Keys(s *plan.Summary) int64 {
 	if ranked(s.Kind) {
-		return min(max(sh.Series, sh.Groups), sh.Groups*int64(max(s.K, 1)))
+		kept := float64(max(s.K, 1))
+		return min(max(sh.Series, sh.Groups), int64(math.Ceil(float64(sh.Groups)*min(cmp.Or(sh.Kept, kept), kept))))
 	}
 	return sh.Groups
 }
@@ -97,6 +100,9 @@ func (sh Shape) contentBytes(s *plan.Summary, tier plan.Tier, width int64) float
 	frame := float64(uvarintLen(int(keys)) + 1)
 	switch s.Kind {
 	case plan.TopK, plan.BottomK:
+		if tier == plan.Engine { // Its cells index a dictionary of all that have led.
+			return keys * float64(uvarintLen(int(max(sh.Series, sh.Groups)))+1+9)
+		}
 		return keys * (frame + 1 + 9)
 	case plan.Increase:
 		if width > slices.Min(s.Grid) {
@@ -209,12 +215,21 @@ func BlockBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 	return int64(float64(unsafe.Sizeof(Block{})+unsafe.Sizeof(Pane{})+32) + keys + ContentBytes(s, tier, sh, slices.Min(s.Grid)))
 }
 
+// WireBytes estimates that block as it is encoded. Sorted keys share most of their bytes with the one before.
+func WireBytes(s *plan.Summary, tier plan.Tier, sh Shape) float64 {
+	content := sh.contentBytes(s, tier, slices.Min(s.Grid))
+	if dense(s.Kind) && sh.HistogramBytes == 0 {
+		content *= 9.0 / 8
+	}
+	return 32 + float64(sh.Keys(s))*(sh.keyBytes()+4)/4 + content
+}
+
 // ContentBytes returns the memory, less keys, of a finished pane or of a roll-up of the given width.
 func ContentBytes(s *plan.Summary, tier plan.Tier, sh Shape, width int64) float64 {
 	// The allocator rounds a small object up by at most an eighth or so, and a large one to a page.
 	// Panes whose size was measured vary, and so meet half of that on average.
 	n := sh.contentBytes(s, tier, width)
-	if tier == plan.Engine && sh.CellBytes > 0 {
+	if tier == plan.Engine && (sh.CellBytes > 0 || ranked(s.Kind)) {
 		return n + min(n/16+8, 4<<10)
 	}
 	return n + min(n/6+16, 8<<10)

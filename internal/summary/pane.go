@@ -31,6 +31,9 @@ func (p Pane) Bytes() int64 { return int64(unsafe.Sizeof(p)) + int64(8*cap(p.val
 // Undecided reports whether the answer at this time must come from raw.
 func (p Pane) Undecided() bool { return p.undecided }
 
+// Empty reports whether p is decided, and has no room for any value.
+func (p Pane) Empty() bool { return !p.undecided && len(p.values) == 0 && len(p.cells) == 0 }
+
 // Present yields the index of each key that has a value in p.
 func (p Pane) Present() iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -29,6 +29,8 @@ type Size struct {
 	// at Times, and of one roll-up of them all. A byte that two contributors share counts once, as in a merge.
 	Cells, RollUp []byte
 	Times         []int64
+	// Census is empty but for TopK and BottomK.
+	Census Census
 }
 
 // Size measures the groups of b as those of one contributor. The caller knows the input, and fills in
@@ -47,7 +49,7 @@ func (b *Block) Size() Size {
 	}
 	size := Size{AgentGroups: int64(b.Len()), KeyBytes: int64(b.keys.bytes()/b.Len() - 3), Distinct: encodeDistinct(distinct)}
 	if b.ranking != nil {
-		size.AgentGroups = int64(distinct.Estimate())
+		size.AgentGroups, size.Census = int64(distinct.Estimate()), b.census()
 	} else {
 		b.sizeCells(&size)
 	}
@@ -127,7 +129,7 @@ func (s Size) Merge(o Size) Size {
 		KeyBytes: max(s.KeyBytes, o.KeyBytes), HistogramBytes: max(s.HistogramBytes, o.HistogramBytes),
 		HistogramBuckets: max(s.HistogramBuckets, o.HistogramBuckets), Undecided: s.Undecided || o.Undecided,
 		Distinct: union(s.Distinct, o.Distinct), Cells: union(s.Cells, o.Cells), RollUp: union(s.RollUp, o.RollUp),
-		Times: slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Times, o.Times)))),
+		Times: slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Times, o.Times)))), Census: s.Census.merge(o.Census),
 	}
 }
 
