@@ -101,6 +101,12 @@ A flush merged up to a whole hour's segments while writes waited. Merges of over
 Over 40 minutes of 250,000 series, the longest write went from 417 ms to 292 ms, in one run of each on the loaded machine
 (`-bench Quarter` in `internal/samples`). That is less than hoped: a write still waits for the head itself to be written.
 
+### 6. Bursts
+
+When a summary grew from 100 to 250,000 groups, an agent peaked at 86 to 104 MiB, and the tests allow 112. With a soft memory limit
+44 MiB past the budget, five runs of `TestASummaryThatGrowsIsMovedUp` peaked at 78 to 90 MiB. A fixed limit, as aggregators and engines
+have, was not tried: an agent's live heap grows with its series, outside the budget, so its limit is raised every 10 s to stay above that.
+
 ## Checks
 
 `terrace-fleet run --hosts 4 --services 10 --late 0.3 --history 25h --duration 5m --rate 10`, with an agent stopped for
