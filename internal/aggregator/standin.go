@@ -29,9 +29,9 @@ const (
 
 // standIns answer for agents from the raw store, with the code that agents run.
 type standIns struct {
-	raw                   rawstore.Store
-	light, heavy, markers *semaphore.Weighted
-	runs                  prometheus.Counter
+	raw                             rawstore.Store
+	light, heavy, markers, progress *semaphore.Weighted
+	runs                            prometheus.Counter
 	// memoBytes caps what each generation's evaluator keeps of long windows.
 	memoBytes int64
 
@@ -46,6 +46,7 @@ func newStandIns(raw rawstore.Store, memoBytes int64, metrics prometheus.Registe
 		light:      semaphore.NewWeighted(lightAtOnce),
 		heavy:      semaphore.NewWeighted(heavyAtOnce),
 		markers:    semaphore.NewWeighted(markersAtOnce),
+		progress:   semaphore.NewWeighted(lightAtOnce),
 		runs:       prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_aggregator_stand_ins_total", Help: "Evaluations from the raw store in an agent's place."}),
 		evaluators: map[uint64]*evaluate.Evaluator{},
 	}
@@ -81,7 +82,7 @@ func (s *standIns) changes(ctx context.Context, member string, after plan.Positi
 }
 
 func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, now time.Time) ([]pane.Span, error) {
-	return inTurn(ctx, s.markers, func() ([]pane.Span, error) {
+	return inTurn(ctx, s.progress, func() ([]pane.Span, error) {
 		ctx, cancel := context.WithTimeout(ctx, markersTimeout)
 		defer cancel()
 		return evaluate.Behind(ctx, s.raw, labels, sources, now.UnixMilli())

@@ -82,7 +82,10 @@ func PeerOf(state *tls.ConnectionState) wire.Identity {
 
 // Server returns the settings of a listener that only the cluster's certificates can connect to.
 func (c *Credential) Server() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, ClientCAs: c.roots, ClientAuth: tls.RequireAndVerifyClientCert}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, ClientCAs: c.roots, ClientAuth: tls.RequireAndVerifyClientCert,
+		NextProtos: []string{"h2", "http/1.1"},
+	}
 }
 
 // Client returns the settings for connections to a callee at one address.
@@ -119,7 +122,11 @@ func (c *Credential) Secure(t *http.Transport) http.RoundTripper {
 		}
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
-		conn := tls.Client(plain, c.Client(wire.Callee(ctx), address))
+		config := c.Client(wire.Callee(ctx), address)
+		if t.ForceAttemptHTTP2 {
+			config.NextProtos = []string{"h2"}
+		}
+		conn := tls.Client(plain, config)
 		if err := conn.HandshakeContext(ctx); err != nil {
 			_ = plain.Close() // the handshake's error says more
 			return nil, err

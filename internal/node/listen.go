@@ -106,6 +106,7 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 			}
 			handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), caller)))
 		})
+		peers.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections}
 		go func() { stop(peers.Serve(tls.NewListener(l.peer, n.Credential.Server()))) }()
 	}
 	// Such a port is private only because other machines cannot reach it. A browser on this one can.
@@ -163,6 +164,10 @@ func PeerClient(credential *certs.Credential) *http.Client {
 	// An agent chooses its own replies, and must not be able to send its caller elsewhere.
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	if credential != nil {
+		// All calls to a peer share one connection. With one each, a slow call's ping needs a handshake, a cancelled call
+		// wastes one, and a busy aggregator soon does nothing else. Pings find a connection that has died silently.
+		transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 20 * time.Second, PingTimeout: 10 * time.Second}
 		client.Transport = credential.Secure(transport)
 	}
 	return client
