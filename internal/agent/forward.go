@@ -18,6 +18,9 @@ const (
 	attemptTimeout = 3 * time.Second
 	sampleTimeout  = 20 * time.Microsecond
 	maxStretch     = 16
+	// foreignTimeout is the least that an attempt on a foreign store gets, within a sender's usual 30 s. A batch given up
+	// on there is read, written and read back again, and so is the sender's retry, which turns a slow store into a dead one.
+	foreignTimeout = 20 * time.Second
 	// Retries are at least minPause apart, and at most maxPause while no sender is waiting.
 	minPause = 100 * time.Millisecond
 	maxPause = 5 * time.Second
@@ -32,11 +35,19 @@ func timeoutFor(samples int) time.Duration {
 	return attemptTimeout + time.Duration(samples)*sampleTimeout
 }
 
+// attempt bounds one try at the raw store.
+func (a *Agent) attempt(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	if a.opts.Foreign {
+		timeout = max(timeout, foreignTimeout)
+	}
+	return context.WithTimeout(ctx, timeout)
+}
+
 // persist calls attempt until it succeeds. Meanwhile writes fail, so no backlog grows. Only ctx makes it give up.
 func (a *Agent) persist(ctx context.Context, samples int, attempt func(context.Context) error) error {
 	var complained time.Time
 	for stretch, pause := 1, minPause; ; stretch, pause = min(2*stretch, maxStretch), min(2*pause, maxPause) {
-		limited, cancel := context.WithTimeout(ctx, time.Duration(stretch)*timeoutFor(samples))
+		limited, cancel := a.attempt(ctx, time.Duration(stretch)*timeoutFor(samples))
 		err := attempt(limited)
 		cancel()
 		if err == nil {
@@ -96,7 +107,7 @@ func (a *Agent) logMarkers(b *batch, r record) error {
 
 // forward is the first attempt at a batch. The first marker travels with the samples.
 func (a *Agent) forward(ctx context.Context, b *batch) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeoutFor(countSamples(b.series)))
+	ctx, cancel := a.attempt(ctx, timeoutFor(countSamples(b.series)))
 	defer cancel()
 	var first *rawstore.Marker
 	rest := b.latest
