@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/units"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/catalog"
 	"github.com/pellucid-freight/terrace/internal/control"
@@ -30,6 +31,8 @@ import (
 const (
 	// keepMerged is how long a shard's merged panes are cached, to spare its agents when another shard is repaired.
 	keepMerged = 2 * time.Hour
+	// Agents are called at this pace. A round over 250 of them takes half a second.
+	callsPerSecond, callsAtOnce = 2000, 32
 	// idleAfter is how long a shard is kept once no engine asks for it.
 	idleAfter = time.Minute
 	// workTimeout bounds work that goes on for other engines after the one that asked has gone.
@@ -71,7 +74,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawstore.Store, cfg Confi
 	a := &Aggregator{
 		self:     plan.Node{ID: n.ID, Tier: plan.Aggregator, Region: n.Region, URL: n.URL, Budget: budget},
 		follower: follower,
-		agents:   wire.NewWatcher(n.Transport),
+		agents:   wire.Paced{Transport: wire.NewWatcher(n.Transport), Limiter: rate.NewLimiter(callsPerSecond, callsAtOnce)},
 		router:   pull.NewRouter(n.Transport, follower.Catalog),
 		standIns: newStandIns(raw, budget/16, n.Metrics),
 		clock:    clock,
