@@ -49,34 +49,40 @@ func (s *shard) fetchOf(c *contributor) pull.Fetch {
 }
 
 // evaluate gets panes from a contributor's owner, and from a stand-in those that the owner cannot give.
+//
+// The owner is asked even if it missed the last round, and again while stand-ins are busy. A stand-in costs
+// a hundred times as much, so a queue of them that outlived its cause would make the aggregator miss more agents.
 func (s *shard) evaluate(ctx context.Context, c *contributor, p *plan.Plan, wants []pull.Want) []pull.Result {
 	results := pull.Failed(wants, wire.Errorf(wire.Unavailable, "no agent was asked"))
-	s.mu.Lock()
-	var owner writer
-	if c.owner != nil {
-		owner = *c.owner
+	// mend fetches what has failed so far. A summary that outgrew its reservation would do the same anywhere.
+	mend := func(fetch pull.Fetch) (busy bool) {
+		var rest []pull.Want
+		var at []int
+		for i, result := range results {
+			if result.Err != nil && result.Err.Code != wire.OverBudget && result.Err.Code != wire.TooLarge {
+				rest, at = append(rest, wants[i]), append(at, i)
+			}
+		}
+		if len(rest) > 0 {
+			for i, result := range s.halving(ctx, p, rest, fetch) {
+				results[at[i]], busy = result, busy || result.Err == errBusy
+			}
+		}
+		return busy
 	}
-	s.mu.Unlock()
-	if c.owner != nil && !owner.late {
-		results = s.halving(ctx, p, wants, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-			return s.askOwner(ctx, c, owner, p, wants)
-		})
-	}
-
-	// A summary that outgrew its reservation on the agent would do the same on a stand-in.
-	var rest []pull.Want
-	var at []int
-	for i, result := range results {
-		if result.Err != nil && result.Err.Code != wire.OverBudget && result.Err.Code != wire.TooLarge {
-			rest, at = append(rest, wants[i]), append(at, i)
+	for {
+		if c.owner != nil {
+			s.mu.Lock()
+			owner := *c.owner
+			s.mu.Unlock()
+			mend(func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+				return s.askOwner(ctx, c, owner, p, wants)
+			})
+		}
+		if !mend(s.standIns.panes(c.sourceNames(), &c.editions)) || ctx.Err() != nil {
+			return results
 		}
 	}
-	if len(rest) > 0 {
-		for i, result := range s.halving(ctx, p, rest, s.standIns.panes(c.sourceNames(), &c.editions)) {
-			results[at[i]] = result
-		}
-	}
-	return results
 }
 
 func (s *shard) askOwner(ctx context.Context, c *contributor, owner writer, p *plan.Plan, wants []pull.Want) []pull.Result {

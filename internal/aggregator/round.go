@@ -29,6 +29,8 @@ type answer struct {
 	pull.ChangesReply
 	// late means that the answer came from the member's markers in the raw store, and has no progress.
 	late bool
+	// why is the reason that the member itself gave no answer.
+	why error
 }
 
 // round asks every member what changed, and then moves the view in one step. The caller holds the turn.
@@ -68,6 +70,9 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 	s.view, s.ended, s.endedAt, s.joined = next, s.begun, time.Now(), nil
 	var changed []pane.Span
 	for i, w := range next.writers {
+		if answers[i].late && !w.late {
+			s.log.Info("standing in", "agent", w.Name, "err", answers[i].why)
+		}
 		w.Member, w.late, w.memory = roster.Members[i], answers[i].late, answers[i].Memory
 		w.record(answers[i].Position, answers[i].Changed)
 		changed = append(changed, answers[i].Changed...)
@@ -108,7 +113,7 @@ func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, err
 		patient, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		reply, err := pull.AgentChanges.Call(patient, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources})
-		answers[i] = answer{ChangesReply: reply, late: err != nil}
+		answers[i] = answer{ChangesReply: reply, late: err != nil, why: err}
 		if err == nil {
 			return nil
 		}
