@@ -52,4 +52,4 @@ Under overload nothing sheds load, so the cluster does not recover by itself. Th
 - Keep to 500 agents for 8 cores, a whole core for each aggregator, and one 8-core Cortex machine for each 500 agents while hosts enrol.
 - Enrol hosts a few dozen a second, and install the plan afterwards.
 - Let a slow agent finish: keep a live call for as long as the agent answers pings, and back the rounds off when many are slow.
-- History that no shard has any samples in still costs each agent one call for each hour and class. It made most of the time to activate a generation.
+- History that no shard has any samples in still costs each agent one call for each hour and class. With two minutes of data, a generation still took 87 s to become active.
