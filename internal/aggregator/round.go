@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,9 +21,18 @@ const (
 
 // question is what a round asks about one member.
 type question struct {
-	member  plan.Member
-	after   plan.Position
+	member plan.Member
+	after  plan.Position
+	// through is a position that the answer must reach. The view may have it from a marker that the member has yet to publish.
+	through plan.Position
 	sources []plan.Source
+}
+
+func (q question) check(reply pull.ChangesReply) error {
+	if reply.Position < q.through {
+		return fmt.Errorf("its changes end at position %d, short of %d", reply.Position, q.through)
+	}
+	return nil
 }
 
 type answer struct {
@@ -97,7 +107,7 @@ func (s *shard) questions(next view) []question {
 	}
 	questions := make([]question, len(next.writers))
 	for i, w := range next.writers {
-		questions[i] = question{member: next.roster.Members[i], after: pull.Now, sources: owned[w]}
+		questions[i] = question{member: next.roster.Members[i], after: pull.Now, through: w.position, sources: owned[w]}
 		if position, ok := after[w.Name]; ok {
 			questions[i].after = position
 		}
@@ -113,12 +123,13 @@ func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, err
 		patient, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		reply, err := pull.AgentChanges.Call(patient, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources})
+		err = cmp.Or(err, q.check(reply))
 		answers[i] = answer{ChangesReply: reply, late: err != nil, why: err}
 		if err == nil {
 			return nil
 		}
-		var rawErr error
-		if answers[i].ChangesReply, rawErr = s.standIns.changes(ctx, q.member.Name, q.after); rawErr != nil {
+		reply, rawErr := s.standIns.changes(ctx, q.member.Name, q.after)
+		if answers[i].ChangesReply, rawErr = reply, cmp.Or(rawErr, q.check(reply)); rawErr != nil {
 			return fmt.Errorf("agent %s does not answer (%w), nor does the raw store (%w); restore either", q.member.Name, err, rawErr)
 		}
 		return nil

@@ -67,7 +67,7 @@ func (s *shard) changes(ctx context.Context, request pull.ShardChangesRequest) (
 			if spans, logged := w.since(after[w.Name]); logged {
 				changed = append(changed, spans...)
 			} else {
-				unlogged = append(unlogged, question{member: w.Member, after: after[w.Name]})
+				unlogged = append(unlogged, question{member: w.Member, after: after[w.Name], through: w.position})
 			}
 		}
 	}

@@ -52,6 +52,9 @@ func (c *clock) wallOpinion() time.Duration {
 	return min(max(wall.Sub(c.now()), 0), wall.Sub(before))
 }
 
+// prompt reports whether a reply came soon enough to tell the time by. A slow one agrees with too many clocks.
+func (c *clock) prompt(sent time.Time) bool { return c.now().Sub(sent) <= clockSlack }
+
 // vote moves the clock to the median of the peers' opinions and the wall clock's, and returns by how much.
 // A tie leaves it where it is. One goroutine votes.
 func (c *clock) vote(opinions []time.Duration) time.Duration {

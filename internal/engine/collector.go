@@ -185,7 +185,7 @@ func (c *collector) round(ctx context.Context) error {
 	if err := c.follower.Ready(); err != nil {
 		return err
 	}
-	if controllerClock != 0 {
+	if controllerClock != 0 && c.clock.prompt(began) {
 		opinions = append(opinions, c.clock.opinion(began, controllerClock))
 	}
 	c.adopt(ctx, state)
@@ -201,11 +201,13 @@ func (c *collector) round(ctx context.Context) error {
 			if errs[i] = err; err != nil {
 				return
 			}
-			opinion := c.clock.opinion(sent, reply.Clock)
+			opinion, prompt := c.clock.opinion(sent, reply.Clock), c.clock.prompt(sent)
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.apply(s.ID, reply)
-			behind, clocks[aggregator] = append(behind, reply.Behind...), opinion
+			if behind = append(behind, reply.Behind...); prompt {
+				clocks[aggregator] = opinion
+			}
 		})
 	}
 	asked.Wait()

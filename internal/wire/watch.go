@@ -20,6 +20,8 @@ const (
 	// pingEvery is how long a call runs before, and between, checks that its peer still answers.
 	pingEvery   = time.Second
 	pingTimeout = 2 * time.Second
+	// forgetAfter is how long an unanswered ping is held against a peer. It is longer than the gap between rounds.
+	forgetAfter = 25 * time.Second
 )
 
 // Watcher is a Transport that tells a slow call from a silent peer. A call may take as long as its peer
@@ -28,13 +30,18 @@ const (
 type Watcher struct {
 	transport Transport
 
-	mu sync.Mutex
-	// down maps each silent peer to whether a ping is on its way.
-	down map[Peer]bool
+	mu   sync.Mutex
+	down map[Peer]silence
+}
+
+// silence is when a peer last failed a ping, and whether another is on its way.
+type silence struct {
+	at      time.Time
+	pinging bool
 }
 
 // NewWatcher watches the calls that go through t.
-func NewWatcher(t Transport) *Watcher { return &Watcher{transport: t, down: map[Peer]bool{}} }
+func NewWatcher(t Transport) *Watcher { return &Watcher{transport: t, down: map[Peer]silence{}} }
 
 // RoundTrip implements Transport.
 func (w *Watcher) RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error) {
@@ -52,7 +59,7 @@ func (w *Watcher) RoundTrip(ctx context.Context, to Peer, method string, request
 		if ctx.Err() == nil {
 			w.mu.Lock()
 			if _, known := w.down[to]; !known {
-				w.down[to] = false
+				w.down[to] = silence{at: time.Now()}
 			}
 			w.mu.Unlock()
 			cancel(silent(to))
@@ -79,14 +86,18 @@ func (w *Watcher) ping(ctx context.Context, to Peer) bool {
 func (w *Watcher) isDown(ctx context.Context, to Peer) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	pinging, down := w.down[to]
-	if down && !pinging {
-		w.down[to] = true
+	last, down := w.down[to]
+	if down && !last.pinging && time.Since(last.at) > forgetAfter {
+		delete(w.down, to)
+		return false
+	}
+	if down && !last.pinging {
+		w.down[to] = silence{last.at, true}
 		go func() {
 			up := w.ping(context.WithoutCancel(ctx), to)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			if w.down[to] = false; up {
+			if w.down[to] = (silence{at: time.Now()}); up {
 				delete(w.down, to)
 			}
 		}()
