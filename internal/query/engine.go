@@ -39,6 +39,9 @@ type View interface {
 
 // Engine answers queries. It is safe for concurrent use.
 type Engine struct {
+	// CheckClock, if set, fails while Summaries.Now cannot be trusted. It is asked before a query reads the time.
+	CheckClock func() error
+
 	summaries                     Summaries
 	raw                           watcher
 	limits                        Limits
@@ -101,6 +104,11 @@ func (e *Engine) Now() time.Time {
 
 // Query answers a request. The caller closes the answer.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
+	if e.CheckClock != nil {
+		if err := e.CheckClock(); err != nil {
+			return nil, failure{Unavailable, err}
+		}
+	}
 	began := time.Now()
 	ctx, reader := e.begin(ctx, e.rawGate)
 	defer reader.close()
