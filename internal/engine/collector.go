@@ -332,6 +332,8 @@ type holding struct {
 	Coverage pane.Coverage
 	// Ready means that the whole history can be served.
 	Ready bool
+	// Clock is the holder's, by which the coverage is stated.
+	Clock int64
 }
 
 func (c *collector) holding(key pane.Key) (holding, error) {
@@ -342,6 +344,7 @@ func (c *collector) holding(key pane.Key) (holding, error) {
 		return holding{}, errNotHeld
 	}
 	h, _ := c.holdingOf(l)
+	h.Clock = c.clock.now().UnixMilli()
 	return h, nil
 }
 

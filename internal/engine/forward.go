@@ -37,6 +37,8 @@ type answerHeader struct {
 	RelativeError     float64
 	EvaluatedAt, AsOf int64
 	SourcesBehind     int
+	// Clock is the holder's when the request arrived.
+	Clock int64
 }
 
 // Forward implements query.Forwarder.
@@ -63,16 +65,18 @@ func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req que
 		h.patience = forwardPatience
 	}
 	answer, err := ask(ctx, h, holders, func(ctx context.Context, peer wire.Peer) (*query.Answer, error) {
+		sent := e.clock.now().UnixMilli()
 		reply, err := e.peers.RoundTrip(ctx, peer, answerMethod, body)
 		if err != nil {
 			return nil, err
 		}
-		return decodeAnswer(reply, req.Step == 0)
+		return decodeAnswer(reply, req, sent)
 	}, nil)
 	return answer, err == nil
 }
 
 func (e *Engine) answer(ctx context.Context, body []byte) ([]byte, error) {
+	arrived := e.clock.now().UnixMilli()
 	var request answerRequest
 	if err := wire.Decoder.Unmarshal(body, &request); err != nil {
 		return nil, wire.Errorf(wire.Invalid, "%s: %v", answerMethod, err)
@@ -91,20 +95,22 @@ func (e *Engine) answer(ctx context.Context, body []byte) ([]byte, error) {
 		return cbor.Marshal(answerHeader{})
 	}
 	defer a.Close()
-	reply, err := cbor.Marshal(answerHeader{true, a.Generation, a.RelativeError, a.EvaluatedAt, a.AsOf, a.SourcesBehind})
+	reply, err := cbor.Marshal(answerHeader{true, a.Generation, a.RelativeError, a.EvaluatedAt, a.AsOf, a.SourcesBehind, arrived})
 	if err != nil {
 		return nil, err
 	}
 	return a.Value.(*render.Text).AppendBinary(reply)
 }
 
-func decodeAnswer(reply []byte, instant bool) (*query.Answer, error) {
+// decodeAnswer states as_of by the clock that sent was read from. It returns nil if there is no answer that is fresh enough.
+func decodeAnswer(reply []byte, req query.Request, sent int64) (*query.Answer, error) {
 	var h answerHeader
 	rest, err := wire.Decoder.UnmarshalFirst(reply, &h)
-	if err != nil || !h.Answered {
+	h.AsOf -= max(0, h.Clock-sent)
+	if err != nil || !h.Answered || h.AsOf < sent-req.MaxLag.Milliseconds() {
 		return nil, err
 	}
-	text, err := render.Decode(rest, instant)
+	text, err := render.Decode(rest, req.Step == 0)
 	if err != nil {
 		return nil, err
 	}

@@ -47,11 +47,12 @@ func (e *Engine) openRemote(ctx context.Context, s *plan.Summary, haveOwn bool) 
 		h.patience = 3 * hedgeAfter
 	}
 	view, _ := ask(ctx, h, e.otherHolders(s), func(ctx context.Context, peer wire.Peer) (*remoteView, error) {
+		sent := e.clock.now().UnixMilli()
 		held, err := holdingMethod.Call(ctx, e.peers, peer, s.Key)
 		if err != nil {
 			return nil, err
 		}
-		return &remoteView{e, peer, held}, nil
+		return &remoteView{e, peer, held, max(0, held.Clock-sent)}, nil
 	}, func(v *remoteView) bool { return v.held.Ready })
 	return view
 }
@@ -95,9 +96,19 @@ type remoteView struct {
 	engine *Engine
 	peer   wire.Peer
 	held   holding
+	// ahead is the most that the peer's clock may be ahead of this engine's, in milliseconds.
+	ahead int64
 }
 
-func (v *remoteView) Coverage() pane.Coverage { return v.held.Coverage }
+// Coverage states the peer's freshness by this engine's clock.
+func (v *remoteView) Coverage() pane.Coverage {
+	coverage := v.held.Coverage
+	coverage.Runs = slices.Clone(coverage.Runs)
+	for i := range coverage.Runs {
+		coverage.Runs[i].AsOf -= v.ahead
+	}
+	return coverage
+}
 
 // Read asks the engine whose coverage was taken, and if that is slow or has just failed, the others.
 func (v *remoteView) Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error) {
