@@ -37,3 +37,18 @@ The checker at first allowed an engine whose clock had stepped to state `as_of` 
 real faults. A run on real machines found the first: for one round after a step, `as_of` was five minutes in the future.
 With the allowance cut to one second, 3 of 600 seeds found the second: an engine that started with a wrong clock stated
 `as_of` by it in raw answers. An engine now answers nothing until another node, or the raw store, has agreed with its clock.
+
+## What 100,000 seeds found
+
+Some 3,000 seeds and the history checker had passed. The first run of 101,470 failed 36, so CI's 500 would have shown one about once in six runs.
+
+| Seeds | Symptom | Cause |
+|---|---|---|
+| 10 | Acknowledged samples were missing from summaries, for good. | An aggregator learned a position from a marker in the raw store, before the agent had published it. Asked for older changes, it then went to the agent, and passed on that shorter answer with the newer position. An answer must now reach the position, or the markers are read. |
+| 14 | A refusal after all faults had ended. | An engine held a peer to be silent until a call made it ping, and that call failed. Silence is now forgotten after 25 s. |
+| 10 | A raw answer's `as_of` was 1 to 25 s in the future. | A slow reply agrees with a wide range of clocks, and so confirmed a wrong one. Only prompt replies count now. |
+| 1 | The same, by 225 s. | A query read the clock, waited, and passed the check after the clock was corrected. The check now comes first. |
+| 1 | `as_of` was 0.8 s too late. | A forwarded answer was stated by its holder's clock. The first guess was the path that reads a peer's panes, which had the same fault but was not the one taken. Both now translate. |
+
+The first is the only wrong value that the protocol has been seen to give. Reading the code for a while did not find it. Logging each
+cursor in one replayed seed did, at once.
