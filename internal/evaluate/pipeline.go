@@ -1,7 +1,6 @@
 package evaluate
 
 import (
-	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -70,13 +69,13 @@ func asPipeline(expr parser.Expr) *pipeline {
 		}
 		return then(e.Expr, step{op: parser.MUL, constant: -1})
 	case *parser.BinaryExpr:
-		if _, known := operate(e.Op, 0, 0); !known {
+		if _, known := dialect.Operate(e.Op, 0, 0); !known {
 			return nil
 		}
-		if c, ok := constant(e.RHS); ok {
+		if c, ok := dialect.Constant(e.RHS); ok {
 			return then(e.LHS, step{op: e.Op, constant: c, asBool: e.ReturnBool})
 		}
-		if c, ok := constant(e.LHS); ok {
+		if c, ok := dialect.Constant(e.LHS); ok {
 			return then(e.RHS, step{op: e.Op, constant: c, asBool: e.ReturnBool, swapped: true})
 		}
 	}
@@ -105,7 +104,7 @@ func windowPipeline(call *parser.Call) *pipeline {
 			v := m.VectorSelector.(*parser.VectorSelector)
 			v.Offset = v.OriginalOffset // the engine sets it so, and the functions read it
 			call.Args[i], p.selector, p.seconds = m, newSelector(v, m.Range.Milliseconds()), m.Range.Seconds()
-		} else if c, ok := constant(arg); ok {
+		} else if c, ok := dialect.Constant(arg); ok {
 			p.args = append(p.args, promql.Vector{{F: c}})
 		} else {
 			return nil
@@ -115,66 +114,6 @@ func windowPipeline(call *parser.Call) *pipeline {
 		return nil
 	}
 	return p
-}
-
-// constant returns the value of an expression of numbers alone.
-func constant(expr parser.Expr) (float64, bool) {
-	switch e := dialect.Unparen(expr).(type) {
-	case *parser.NumberLiteral:
-		return e.Val, true
-	case *parser.UnaryExpr:
-		v, ok := constant(e.Expr)
-		if e.Op == parser.SUB {
-			v = -v
-		}
-		return v, ok
-	case *parser.BinaryExpr:
-		if a, ok := constant(e.LHS); ok {
-			if b, ok := constant(e.RHS); ok {
-				return operate(e.Op, a, b)
-			}
-		}
-	}
-	return 0, false
-}
-
-// operate applies a binary operator to floats. A comparison gives 1 or 0.
-func operate(op parser.ItemType, a, b float64) (v float64, known bool) {
-	var holds bool
-	switch op {
-	case parser.ADD:
-		return a + b, true
-	case parser.SUB:
-		return a - b, true
-	case parser.MUL:
-		return a * b, true
-	case parser.DIV:
-		return a / b, true
-	case parser.POW:
-		return math.Pow(a, b), true
-	case parser.MOD:
-		return math.Mod(a, b), true
-	case parser.ATAN2:
-		return math.Atan2(a, b), true
-	case parser.EQLC:
-		holds = a == b
-	case parser.NEQ:
-		holds = a != b
-	case parser.GTR:
-		holds = a > b
-	case parser.LSS:
-		holds = a < b
-	case parser.GTE:
-		holds = a >= b
-	case parser.LTE:
-		holds = a <= b
-	default:
-		return 0, false
-	}
-	if holds {
-		return 1, true
-	}
-	return 0, true
 }
 
 // step is one operator between a series and a constant, which is on the left if swapped.
@@ -195,7 +134,7 @@ func (s step) apply(c *column) {
 			if s.swapped {
 				a, b = b, a
 			}
-			if v, _ := operate(s.op, a, b); !filters {
+			if v, _ := dialect.Operate(s.op, a, b); !filters {
 				c.floats[i] = v
 			} else if v == 0 {
 				c.states[i] = isAbsent

@@ -88,7 +88,7 @@ func screen(expr parser.Expr) error {
 	walk = func(node parser.Node) bool {
 		switch e := node.(type) {
 		case *parser.AggregateExpr:
-			if _, plain := constant(e.Param); e.Param != nil && !plain && e.Param.Type() == parser.ValueTypeScalar && dialect.Contains(e, hasAt) {
+			if _, plain := dialect.Constant(e.Param); e.Param != nil && !plain && e.Param.Type() == parser.ValueTypeScalar && dialect.Contains(e, hasAt) {
 				reason = errAtParameter
 				return false
 			}
@@ -204,7 +204,7 @@ func overSubquery(expr parser.Expr) bool {
 
 func aggregateWays(e *parser.AggregateExpr, sources plan.SourceLabels) (iter.Seq[Way], error) {
 	f := Fragment{Grouping: plan.Grouping{Labels: sorted(e.Grouping), Without: e.Without}}
-	param, isConstant := constant(e.Param)
+	param, isConstant := dialect.Constant(e.Param)
 	var above func([]parser.Expr) parser.Expr
 	again := func(leaves []parser.Expr) parser.Expr {
 		out := *e
@@ -306,7 +306,7 @@ func (in *Input) oneName() bool {
 }
 
 func pooledWays(e *parser.Call, sources plan.SourceLabels) (iter.Seq[Way], error) {
-	q, ok := constant(e.Args[0])
+	q, ok := dialect.Constant(e.Args[0])
 	matrix, isSelector := dialect.Unparen(e.Args[1]).(*parser.MatrixSelector)
 	var by []string
 	for i := 2; i < len(e.Args); i++ {

@@ -310,37 +310,6 @@ func stringArg(e *parser.Call, i int) string {
 	return ""
 }
 
-// constant returns the value of a scalar made of numbers and the four basic operations.
-func constant(expr parser.Expr) (float64, bool) {
-	switch e := dialect.Unparen(expr).(type) {
-	case *parser.NumberLiteral:
-		return e.Val, true
-	case *parser.UnaryExpr:
-		v, ok := constant(e.Expr)
-		if e.Op == parser.SUB {
-			v = -v
-		}
-		return v, ok
-	case *parser.BinaryExpr:
-		r, ok := constant(e.RHS)
-		if !ok {
-			return 0, false
-		}
-		l, ok := constant(e.LHS)
-		switch e.Op {
-		case parser.ADD:
-			return l + r, ok
-		case parser.SUB:
-			return l - r, ok
-		case parser.MUL:
-			return l * r, ok
-		case parser.DIV:
-			return l / r, ok
-		}
-	}
-	return 0, false
-}
-
 // sorted returns the distinct names in order, or nil if there are none.
 func sorted(names []string) []string {
 	return slices.Compact(slices.Sorted(slices.Values(names)))

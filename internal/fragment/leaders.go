@@ -21,7 +21,7 @@ func rankingOf(expr parser.Expr) ranking {
 	if !ok || e.Op != parser.TOPK && e.Op != parser.BOTTOMK || e.Without || len(e.Grouping) > 0 {
 		return ranking{}
 	}
-	k, isConstant := constant(e.Param)
+	k, isConstant := dialect.Constant(e.Param)
 	inner, ok := dialect.Unparen(e.Expr).(*parser.AggregateExpr)
 	if !ok || !isConstant || !(k >= 1 && k <= MaxK) {
 		return ranking{}

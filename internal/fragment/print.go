@@ -37,7 +37,7 @@ func (p *printer) write(texts ...string) {
 }
 
 func (p *printer) expr(expr parser.Expr) {
-	if v, ok := constant(expr); ok {
+	if v, ok := dialect.Constant(expr); ok {
 		p.write(strconv.FormatFloat(v, 'g', -1, 64))
 		return
 	}
@@ -105,7 +105,7 @@ func (p *printer) operand(expr parser.Expr) {
 	case *parser.BinaryExpr, *parser.UnaryExpr:
 		splits = true
 	}
-	if v, ok := constant(expr); ok {
+	if v, ok := dialect.Constant(expr); ok {
 		splits = math.Signbit(v) && !math.IsNaN(v) || math.IsInf(v, 0)
 	}
 	if splits {
