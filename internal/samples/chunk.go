@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // partitionLength is the time that a chunk, and a segment, can cover. A long window reads one digest for each
@@ -109,13 +110,13 @@ func appendFalls(dst []byte, floats []float64) []byte {
 }
 
 // decodeFloats appends to r what needs asks of a chunk's n floats. A listed fall ends an outline.
-func decodeFloats(r *Run, d *decoder, n int, needs Needs) {
-	times, values, count := d.ints(n), d.floats(n), d.count(maxFalls+1)
+func decodeFloats(r *Run, d *varint.Reader, n int, needs Needs) {
+	times, values, count := readInts(d, n), readFloats(d, n), d.UpTo(maxFalls+1)
 	falls := make([]int, 0, maxFalls)
 	for count <= maxFalls && len(falls) < count {
-		falls = append(falls, d.count(n))
+		falls = append(falls, d.UpTo(n))
 	}
-	for lo := 0; lo < n && !d.bad; {
+	for lo := 0; lo < n && !d.Bad; {
 		needs = needs.from(times.at(lo))
 		need, hi := needs[0].Need, times.after(needs[0].To, lo+1, n)
 		for len(falls) > 0 && falls[0] <= lo {
@@ -139,15 +140,15 @@ func decodeFloats(r *Run, d *decoder, n int, needs Needs) {
 // decodeChunk appends to r what needs asks of a chunk, and reports false if the chunk is malformed.
 // It outlines nothing if r is wild, and does not set r.Wild.
 func decodeChunk(r *Run, chunk []byte, needs Needs) bool {
-	d := decoder{b: chunk}
-	if n := d.count(partitionLength); n > 0 {
+	d := varint.Reader{Rest: chunk}
+	if n := d.UpTo(partitionLength); n > 0 {
 		decodeFloats(r, &d, n, needs)
 	}
-	for range d.count(len(d.b)) {
-		s := rawstore.Sample{T: d.int()}
-		size := d.count(len(d.b))
+	for range d.Count() {
+		s := rawstore.Sample{T: d.Int()}
+		size := d.Count()
 		body := d
-		d.bytes(size)
+		d.Take(size)
 		if needs = needs.from(s.T); needs[0].Need == 0 || r.Histograms.Full() {
 			continue
 		}
@@ -156,10 +157,10 @@ func decodeChunk(r *Run, chunk []byte, needs Needs) bool {
 		} else {
 			s.H = r.Histograms.decode(&body)
 		}
-		if d.bad || body.bad {
+		if d.Bad || body.Bad {
 			return false
 		}
 		r.Others = append(r.Others, s)
 	}
-	return !d.bad
+	return !d.Bad
 }

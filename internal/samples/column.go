@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // A column of integers is a straight line, and each value's distance from it at one bit width.
@@ -73,59 +75,6 @@ func appendFloat(dst []byte, f float64) []byte {
 	return binary.LittleEndian.AppendUint64(dst, math.Float64bits(f))
 }
 
-// decoder reads fields in turn. After its first failure it stays bad, and reads zeros.
-type decoder struct {
-	b   []byte
-	bad bool
-}
-
-func (d *decoder) fail() { d.b, d.bad = nil, true }
-
-func (d *decoder) bytes(n int) []byte {
-	if n > len(d.b) {
-		d.fail()
-		return nil
-	}
-	b := d.b[:n]
-	d.b = d.b[n:]
-	return b
-}
-
-func (d *decoder) byte() byte {
-	if b := d.bytes(1); len(b) == 1 {
-		return b[0]
-	}
-	return 0
-}
-
-func (d *decoder) float() float64 {
-	if b := d.bytes(8); len(b) == 8 {
-		return math.Float64frombits(binary.LittleEndian.Uint64(b))
-	}
-	return 0
-}
-
-// count reads a number that is at most limit.
-func (d *decoder) count(limit int) int {
-	v, n := binary.Uvarint(d.b)
-	if n <= 0 || v > uint64(limit) {
-		d.fail()
-		return 0
-	}
-	d.b = d.b[n:]
-	return int(v)
-}
-
-func (d *decoder) int() int64 {
-	v, n := binary.Varint(d.b)
-	if n <= 0 {
-		d.fail()
-		return 0
-	}
-	d.b = d.b[n:]
-	return v
-}
-
 // intColumn is an encoded column of integers.
 type intColumn struct {
 	base, slope int64
@@ -133,15 +82,15 @@ type intColumn struct {
 	packed      []byte
 }
 
-// ints reads a column of n integers, which padding must follow.
-func (d *decoder) ints(n int) intColumn {
-	c := intColumn{base: d.int(), slope: d.int(), width: uint(d.byte())}
+// readInts reads a column of n integers, which padding must follow.
+func readInts(d *varint.Reader, n int) intColumn {
+	c := intColumn{base: d.Int(), slope: d.Int(), width: uint(d.Byte())}
 	size := (n*int(c.width) + 7) / 8
-	if c.width > maxWidth || size+padding > len(d.b) {
-		d.fail()
+	if c.width > maxWidth || size+padding > len(d.Rest) {
+		d.Fail()
 		return c
 	}
-	c.packed, d.b = d.b, d.b[size:]
+	c.packed, d.Rest = d.Rest, d.Rest[size:]
 	return c
 }
 
@@ -180,16 +129,16 @@ type floatColumn struct {
 	raw   []byte
 }
 
-func (d *decoder) floats(n int) floatColumn {
-	decimals := int(d.byte())
+func readFloats(d *varint.Reader, n int) floatColumn {
+	decimals := int(d.Byte())
 	if decimals == rawFloats {
-		return floatColumn{raw: d.bytes(8 * n)}
+		return floatColumn{raw: d.Take(8 * n)}
 	}
 	if decimals >= len(scales) {
-		d.fail()
+		d.Fail()
 		return floatColumn{}
 	}
-	return floatColumn{ints: d.ints(n), scale: scales[decimals]}
+	return floatColumn{ints: readInts(d, n), scale: scales[decimals]}
 }
 
 func (c *floatColumn) appendTo(dst []float64, lo, hi int) []float64 {

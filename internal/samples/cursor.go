@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"github.com/pellucid-freight/terrace/internal/durable"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // An entry is a key, less the prefix it shares with the one before, and then fields of a fixed size.
@@ -82,14 +83,14 @@ func (c *cursor) next() (err error) {
 		}
 		c.rest, c.nextOffset, c.key = c.buf, p.chunks, c.key[:0]
 	}
-	d := decoder{b: c.rest}
-	shared := d.count(len(c.key))
-	c.key = append(c.key[:shared], d.bytes(d.count(len(d.b)))...)
-	entry := d.bytes(entrySize)
-	if d.bad {
+	d := varint.Reader{Rest: c.rest}
+	shared := d.UpTo(len(c.key))
+	c.key = append(c.key[:shared], d.Bytes()...)
+	entry := d.Take(entrySize)
+	if d.Bad {
 		return c.segment.corrupt("malformed entry")
 	}
-	c.valid, c.entry, c.rest, c.offset = true, (*[entrySize]byte)(entry), d.b, c.nextOffset
+	c.valid, c.entry, c.rest, c.offset = true, (*[entrySize]byte)(entry), d.Rest, c.nextOffset
 	c.nextOffset += int64(c.uint32(0))
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/util/kahansum"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // An excerpt is what a sliding window needs of one series' past, in a few dozen bytes: the samples that
@@ -114,11 +115,11 @@ func (e *Excerpts) Bytes() int64 { return int64(len(e.rest)) }
 
 // Next moves to the next excerpt, which at first is the first.
 func (e *Excerpts) Next() {
-	d := decoder{b: e.rest}
-	shared := d.count(len(e.key))
-	e.key = append(e.key[:shared], d.bytes(d.count(len(d.b)))...)
-	e.body = d.bytes(d.count(len(d.b)))
-	e.rest = d.b
+	d := varint.Reader{Rest: e.rest}
+	shared := d.UpTo(len(e.key))
+	e.key = append(e.key[:shared], d.Bytes()...)
+	e.body = d.Bytes()
+	e.rest = d.Rest
 }
 
 // Key returns the key of the current excerpt, which is empty past the last.
@@ -127,17 +128,17 @@ func (e *Excerpts) Key() Key { return e.key }
 // Read replaces r with what needs asks of the current excerpt. They may ask no more than its writer kept.
 func (e *Excerpts) Read(r *Run, needs Needs) {
 	r.Reset()
-	d := decoder{b: e.body}
-	r.Wild = d.byte() == flagWild
-	if chunk := d.bytes(d.count(len(d.b))); len(chunk) > 0 {
+	d := varint.Reader{Rest: e.body}
+	r.Wild = d.Byte() == flagWild
+	if chunk := d.Bytes(); len(chunk) > 0 {
 		decodeChunk(r, chunk, needs) // it has not left this process, so it is well formed
 	}
-	for len(d.b) > 0 {
-		o := Outline{At: len(r.T), Count: d.count(math.MaxInt)}
-		from := e.base + d.int()
-		to, first, last := from+d.int(), d.float(), d.float()
+	for len(d.Rest) > 0 {
+		o := Outline{At: len(r.T), Count: d.UpTo(math.MaxInt)}
+		from := e.base + d.Int()
+		to, first, last := from+d.Int(), d.Float(), d.Float()
 		if e.totals {
-			o.Totals = Totals{d.float(), d.float(), d.float(), d.float()}
+			o.Totals = Totals{d.Float(), d.Float(), d.Float(), d.Float()}
 		}
 		if r.T, r.V = append(r.T, from), append(r.V, first); o.Count > 1 {
 			r.T, r.V, r.Outlines = append(r.T, to), append(r.V, last), append(r.Outlines, o)

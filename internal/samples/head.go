@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 const (
@@ -135,7 +136,7 @@ func (h *head) samples(buf []rawstore.Sample, s *headSeries, batches uint32, spa
 		ordered = ordered && (len(buf) == 0 || buf[len(buf)-1].T < p.t)
 		buf = append(buf, rawstore.Sample{T: p.t, F: p.f})
 		if p.histogram > 0 {
-			buf[len(buf)-1].H = (&decoder{b: histograms[p.histogram-1]}).histogram(new(histogram.FloatHistogram))
+			buf[len(buf)-1].H = readHistogram(&varint.Reader{Rest: histograms[p.histogram-1]}, new(histogram.FloatHistogram))
 		}
 	}
 	if !ordered {

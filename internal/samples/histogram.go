@@ -5,6 +5,8 @@ import (
 	"math"
 
 	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // maxBuckets bounds what a decoder allocates. No Remote Write request can carry as many.
@@ -50,33 +52,33 @@ func (a *Arena) reset() {
 	}
 }
 
-func (a *Arena) decode(d *decoder) *histogram.FloatHistogram {
+func (a *Arena) decode(d *varint.Reader) *histogram.FloatHistogram {
 	if a == nil {
-		return d.histogram(new(histogram.FloatHistogram))
+		return readHistogram(d, new(histogram.FloatHistogram))
 	}
 	if a.used == len(a.all) {
 		a.all = append(a.all, new(histogram.FloatHistogram))
 	}
-	h := d.histogram(a.all[a.used])
+	h := readHistogram(d, a.all[a.used])
 	a.used, a.bytes = a.used+1, a.bytes+int64(h.Size())
 	a.peak = max(a.peak, a.bytes)
 	return h
 }
 
-// histogram reads into h what appendHistogram wrote, which padding must follow.
-func (d *decoder) histogram(h *histogram.FloatHistogram) *histogram.FloatHistogram {
-	h.CounterResetHint, h.Schema = histogram.CounterResetHint(d.byte()), int32(d.int())
+// readHistogram reads into h what appendHistogram wrote, which padding must follow.
+func readHistogram(d *varint.Reader, h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	h.CounterResetHint, h.Schema = histogram.CounterResetHint(d.Byte()), int32(d.Int())
 	h.PositiveSpans, h.NegativeSpans, h.PositiveBuckets, h.NegativeBuckets = h.PositiveSpans[:0], h.NegativeSpans[:0], h.PositiveBuckets[:0], h.NegativeBuckets[:0]
 	h.CustomValues = nil // copies of a histogram share these
-	h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum = d.float(), d.float(), d.float(), d.float()
+	h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum = d.Float(), d.Float(), d.Float(), d.Float()
 	for _, spans := range [...]*[]histogram.Span{&h.PositiveSpans, &h.NegativeSpans} {
-		for range d.count(len(d.b)) {
-			*spans = append(*spans, histogram.Span{Offset: int32(d.int()), Length: uint32(d.count(math.MaxUint32))})
+		for range d.Count() {
+			*spans = append(*spans, histogram.Span{Offset: int32(d.Int()), Length: uint32(d.UpTo(math.MaxUint32))})
 		}
 	}
 	for _, floats := range [...]*[]float64{&h.PositiveBuckets, &h.NegativeBuckets, &h.CustomValues} {
-		if n := d.count(maxBuckets); n > 0 {
-			if column := d.floats(n); !d.bad {
+		if n := d.UpTo(maxBuckets); n > 0 {
+			if column := readFloats(d, n); !d.Bad {
 				*floats = column.appendTo(*floats, 0, n)
 			}
 		}

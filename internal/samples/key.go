@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // Key is the labels of a series: its metric name, then the name and value of each other label, each after
@@ -31,9 +33,9 @@ func (k Key) next() (text []byte, rest Key) {
 	if len(k) > 0 && k[0] < 0x80 && int(k[0]) < len(k) {
 		return k[1 : 1+k[0]], k[1+k[0]:]
 	}
-	d := decoder{b: k}
-	text = d.bytes(d.count(len(k)))
-	return text, d.b
+	d := varint.Reader{Rest: k}
+	text = d.Bytes()
+	return text, d.Rest
 }
 
 // Name returns the metric name.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/durable"
 	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 const (
@@ -146,13 +147,13 @@ func (store *Store) openSegment(info segmentInfo) (*segment, error) {
 
 // setIndex readies s for reads, and gives the caller its one ref.
 func (s *segment) setIndex(index []byte) error {
-	d := decoder{b: index}
-	for end := int64(0); len(d.b) > 0; {
-		p := page{firstKey: d.bytes(d.count(len(d.b))), chunks: end}
-		p.extent = extent{Offset: end + int64(d.count(math.MaxInt64)), Size: d.count(math.MaxInt32), Sum: uint32(d.count(math.MaxUint32))}
+	d := varint.Reader{Rest: index}
+	for end := int64(0); len(d.Rest) > 0; {
+		p := page{firstKey: d.Bytes(), chunks: end}
+		p.extent = extent{Offset: end + int64(d.UpTo(math.MaxInt64)), Size: d.UpTo(math.MaxInt32), Sum: uint32(d.UpTo(math.MaxUint32))}
 		s.pages, end = append(s.pages, p), p.Offset+int64(p.Size)
 	}
-	if d.bad {
+	if d.Bad {
 		return s.corrupt("malformed index")
 	}
 	s.refs.Store(1)

@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 const (
@@ -442,7 +443,7 @@ func FuzzFloatColumn(f *testing.F) {
 	f.Fuzz(func(t *testing.T, a, b, c float64) {
 		want := []float64{a, b, c, b}
 		column, _ := appendFloats(nil, want, nil)
-		decoded := (&decoder{b: append(column, make([]byte, padding)...)}).floats(len(want))
+		decoded := readFloats(&varint.Reader{Rest: append(column, make([]byte, padding)...)}, len(want))
 		got := decoded.appendTo(nil, 0, len(want))
 		require.Len(t, got, len(want))
 		for i := range want {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // The format is described in docs/formats/block.md.
@@ -72,39 +73,39 @@ func (b *Block) AppendBinary(out []byte) ([]byte, error) {
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. It checks all that later code relies on.
 func (b *Block) UnmarshalBinary(data []byte) error {
-	r := reader{b: data}
-	if version := r.uvarint(); version != blockVersion {
+	r := varint.Reader{Rest: data}
+	if version := r.Uint(); version != blockVersion {
 		return invalid("block has format version %d, and this build reads %d: run the same version on all nodes", version, blockVersion)
 	}
-	out := Block{kind: kinds[r.upTo(len(kinds)-1)], scale: r.upTo(MaxScale)}
-	out.Key = pane.Key{Generation: r.uvarint(), Summary: r.upTo(math.MaxInt32)}
+	out := Block{kind: kinds[r.UpTo(len(kinds)-1)], scale: r.UpTo(MaxScale)}
+	out.Key = pane.Key{Generation: r.Uint(), Summary: r.UpTo(math.MaxInt32)}
 	out.keys = readKeys(&r)
-	out.Times = make([]int64, r.count())
+	out.Times = make([]int64, r.Count())
 	out.panes = make([]Pane, len(out.Times))
 	var before int64
-	for i := 0; i < len(out.Times) && !r.bad; i++ {
-		t := before + r.varint()
+	for i := 0; i < len(out.Times) && !r.Bad; i++ {
+		t := before + r.Int()
 		if i > 0 && t <= before || t < -maxTime || t > maxTime {
-			r.fail()
+			r.Fail()
 		}
 		out.Times[i], before = t, t
 		out.panes[i] = out.readPane(&r)
 	}
-	if !r.done() {
+	if !r.Done() {
 		return invalid("block of %d bytes is malformed", len(data))
 	}
 	*b = out
 	return nil
 }
 
-func readKeys(r *reader) keyList {
+func readKeys(r *varint.Reader) keyList {
 	b := newKeyListBuilder()
 	last := 0 // where the key before starts
-	for range r.count() {
+	for range r.Count() {
 		start := len(b.data)
-		b.data = append(b.data, b.data[last:][:r.upTo(min(start-last, maxShared))]...)
-		if b.data = append(b.data, r.bytes()...); r.bad || len(b.data) > math.MaxInt32 || !validKey(b.data[start:]) {
-			r.fail()
+		b.data = append(b.data, b.data[last:][:r.UpTo(min(start-last, maxShared))]...)
+		if b.data = append(b.data, r.Bytes()...); r.Bad || len(b.data) > math.MaxInt32 || !validKey(b.data[start:]) {
+			r.Fail()
 			return keyList{}
 		}
 		b.endKey()
@@ -113,22 +114,22 @@ func readKeys(r *reader) keyList {
 	return b.finish()
 }
 
-func (b *Block) readPane(r *reader) Pane {
-	if r.upTo(1) == 1 {
+func (b *Block) readPane(r *varint.Reader) Pane {
+	if r.UpTo(1) == 1 {
 		return Pane{undecided: true}
 	}
-	values := make([]float64, r.count())
+	values := make([]float64, r.Count())
 	if len(values) > b.Len() || len(values) > 0 && !dense(b.kind) {
-		r.fail()
+		r.Fail()
 	}
 	for i := range values {
-		values[i] = r.number()
+		values[i] = readNumber(r)
 	}
-	cells := r.bytes()
-	for c := (reader{b: cells}); len(c.b) > 0; {
-		c.upTo(b.Len() - 1)
-		if payload := c.bytes(); c.bad || !b.validCell(payload) {
-			r.fail()
+	cells := r.Bytes()
+	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
+		c.UpTo(b.Len() - 1)
+		if payload := c.Bytes(); c.Bad || !b.validCell(payload) {
+			r.Fail()
 			return Pane{}
 		}
 	}
@@ -140,9 +141,9 @@ func (b *Block) validCell(payload []byte) bool {
 	case plan.Sum, plan.Series:
 		return validHistogram(payload)
 	case plan.TopK, plan.BottomK:
-		r := reader{b: payload}
-		r.number()
-		return r.done()
+		r := varint.Reader{Rest: payload}
+		readNumber(&r)
+		return r.Done()
 	case plan.Quantile, plan.Pooled:
 		return validSketch(payload, b.scale)
 	case plan.Increase:

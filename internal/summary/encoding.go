@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/pellucid-freight/terrace/internal/table"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // A number is one uvarint: absent, a float64 in the next eight bytes, or a whole number plus wholeBase.
@@ -40,69 +41,17 @@ func uvarintAt[T ~string | ~[]byte](b T, at int) (v uint64, next int) {
 	}
 }
 
-// reader reads input that may be malformed. After the first fault it is bad, empty, and returns zeros.
-type reader struct {
-	b   []byte
-	bad bool
-}
-
-func (r *reader) fail() { r.b, r.bad = nil, true }
-
-// done reports whether the input was well formed and is used up.
-func (r *reader) done() bool { return !r.bad && len(r.b) == 0 }
-
-func (r *reader) uvarint() uint64 {
-	v, n := binary.Uvarint(r.b)
-	if n <= 0 {
-		r.fail()
-		return 0
-	}
-	r.b = r.b[n:]
-	return v
-}
-
-func (r *reader) varint() int64 { return unzigzag(r.uvarint()) }
-
-func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
-
-// upTo reads a uvarint that must not exceed limit.
-func (r *reader) upTo(limit int) int {
-	v := r.uvarint()
-	if limit < 0 || v > uint64(limit) {
-		r.fail()
-		return 0
-	}
-	return int(v)
-}
-
-// count reads the length of a list. Each item takes a byte or more, so the input bounds what is allocated.
-func (r *reader) count() int {
-	n := r.uvarint()
-	if n > uint64(len(r.b)) {
-		r.fail()
-		return 0
-	}
-	return int(n)
-}
-
-func (r *reader) bytes() []byte {
-	n := r.count()
-	b := r.b[:n:n]
-	r.b = r.b[n:]
-	return b
-}
-
-func (r *reader) number() float64 {
-	if len(r.b) > 8 && r.b[0] == floatTag {
-		v := math.Float64frombits(binary.LittleEndian.Uint64(r.b[1:]))
-		r.b = r.b[9:]
+func readNumber(r *varint.Reader) float64 {
+	if len(r.Rest) > 8 && r.Rest[0] == floatTag {
+		v := math.Float64frombits(binary.LittleEndian.Uint64(r.Rest[1:]))
+		r.Rest = r.Rest[9:]
 		return v
 	}
-	switch tag := r.uvarint(); tag {
+	switch tag := r.Uint(); tag {
 	case absentTag:
 		return table.Absent()
 	case floatTag:
-		r.fail()
+		r.Fail()
 		return 0
 	default:
 		return float64(tag - wholeBase)

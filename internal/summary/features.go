@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 const (
@@ -47,7 +48,7 @@ func features(kind plan.Kind, scale int, payload []byte) iter.Seq2[int64, int] {
 			}
 		default:
 			frame += len(payload)
-			for buckets := readHistogram(&reader{b: payload}).AllBucketIterator(); buckets.Next(); {
+			for buckets := readHistogram(&varint.Reader{Rest: payload}).AllBucketIterator(); buckets.Next(); {
 				b := buckets.At()
 				length := len(appendNumber(scratch[:0], b.Count))
 				piece(int64(math.Float64bits(b.Upper)), length)

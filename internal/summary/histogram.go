@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // histogramTotal is a compensated sum of native histograms.
@@ -67,47 +69,47 @@ func appendHistogram(b []byte, h *histogram.FloatHistogram) []byte {
 	return b
 }
 
-func readHistogram(r *reader) *histogram.FloatHistogram {
+func readHistogram(r *varint.Reader) *histogram.FloatHistogram {
 	h := &histogram.FloatHistogram{
-		CounterResetHint: histogram.CounterResetHint(r.upTo(int(histogram.GaugeType))),
-		Schema:           int32(r.varint()),
+		CounterResetHint: histogram.CounterResetHint(r.UpTo(int(histogram.GaugeType))),
+		Schema:           int32(r.Int()),
 	}
-	h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum = r.number(), r.number(), r.number(), r.number()
+	h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum = readNumber(r), readNumber(r), readNumber(r), readNumber(r)
 	h.PositiveSpans, h.NegativeSpans = readSpans(r), readSpans(r)
 	h.PositiveBuckets, h.NegativeBuckets, h.CustomValues = readNumbers(r), readNumbers(r), readNumbers(r)
 	return h
 }
 
-func readSpans(r *reader) []histogram.Span {
-	n := r.count()
+func readSpans(r *varint.Reader) []histogram.Span {
+	n := r.Count()
 	if n == 0 {
 		return nil
 	}
 	spans := make([]histogram.Span, n)
 	for i := range spans {
-		spans[i] = histogram.Span{Offset: int32(r.varint()), Length: uint32(r.upTo(math.MaxInt32))}
+		spans[i] = histogram.Span{Offset: int32(r.Int()), Length: uint32(r.UpTo(math.MaxInt32))}
 	}
 	return spans
 }
 
-func readNumbers(r *reader) []float64 {
-	n := r.count()
+func readNumbers(r *varint.Reader) []float64 {
+	n := r.Count()
 	if n == 0 {
 		return nil
 	}
 	list := make([]float64, n)
 	for i := range list {
-		list[i] = r.number()
+		list[i] = readNumber(r)
 	}
 	return list
 }
 
 // validHistogram checks the layout alone, since PromQL can make any count negative or NaN.
 func validHistogram(payload []byte) bool {
-	r := reader{b: payload}
+	r := varint.Reader{Rest: payload}
 	h := readHistogram(&r)
 	h.Count, h.ZeroCount = 0, 0
 	clear(h.PositiveBuckets)
 	clear(h.NegativeBuckets)
-	return r.done() && h.Validate() == nil
+	return r.Done() && h.Validate() == nil
 }

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 
 	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // An Increase pane bounds sum(increase(x[w])) for any window w. journal/increase-bound.md has the proof.
@@ -148,19 +150,19 @@ func (c *rises) addPayload(payload []byte, follows bool) {
 }
 
 func validRises(payload []byte) bool {
-	r := reader{b: payload}
-	for set := uint(r.upTo(1<<(markBits+terms)-1)) >> markBits; set != 0; set &= set - 1 {
+	r := varint.Reader{Rest: payload}
+	for set := uint(r.UpTo(1<<(markBits+terms)-1)) >> markBits; set != 0; set &= set - 1 {
 		v := math.NaN()
 		if bits.TrailingZeros(set) < largest {
-			v = r.number()
-		} else if len(r.b) >= ceilingBytes {
-			v, r.b = readCeiling(r.b), r.b[ceilingBytes:]
+			v = readNumber(&r)
+		} else if len(r.Rest) >= ceilingBytes {
+			v, r.Rest = readCeiling(r.Rest), r.Rest[ceilingBytes:]
 		}
 		if v < 0 || math.IsNaN(v) {
 			return false
 		}
 	}
-	return r.done()
+	return r.Done()
 }
 
 // doubt makes c, the cell of a window's first whole pane, that of the pane before it as well,

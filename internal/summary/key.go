@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // GroupKey is the labels of a group, or of a series for the kinds that keep series:
@@ -33,16 +34,16 @@ func (k GroupKey) each(f func(name, value string)) {
 }
 
 func validKey(key []byte) bool {
-	r := reader{b: key}
+	r := varint.Reader{Rest: key}
 	var last []byte
-	for len(r.b) > 0 {
-		name, _ := r.bytes(), r.bytes()
+	for len(r.Rest) > 0 {
+		name, _ := r.Bytes(), r.Bytes()
 		if string(name) <= string(last) {
 			return false
 		}
 		last = name
 	}
-	return !r.bad
+	return !r.Bad
 }
 
 // Regroup appends to buf the key of the group that k falls in.

@@ -11,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/table"
+	"github.com/pellucid-freight/terrace/internal/varint"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -160,7 +161,7 @@ func (rd *reading) columns(from, to int) {
 			if rd.out.Histograms[i] == nil {
 				rd.out.Histograms[i] = make([]*histogram.FloatHistogram, n)
 			}
-			rd.out.Histograms[i][group] = readHistogram(&reader{b: payload})
+			rd.out.Histograms[i][group] = readHistogram(&varint.Reader{Rest: payload})
 		}
 		// The two columns of a time have one length.
 		if values := rd.out.Values[i]; len(p.cells) > 0 && rd.out.Histograms[i] != nil && len(values) < n {
@@ -188,7 +189,7 @@ func (rd *reading) ranked() error {
 		}
 		rd.out.Values[i] = absentColumn(len(position))
 		for series, payload := range m.cells(p.cells) {
-			rd.out.Values[i][position[series]] = (&reader{b: payload}).number()
+			rd.out.Values[i][position[series]] = readNumber(&varint.Reader{Rest: payload})
 		}
 	}
 	return nil

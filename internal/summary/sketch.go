@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // MaxScale is the finest scale of a sketch. The coarsest is 0.
@@ -106,7 +107,7 @@ func (s *sketch) addBins(m *meter, encoded []byte, sign int64) {
 		var delta, count uint64
 		delta, i = uvarintAt(encoded, i)
 		count, i = uvarintAt(encoded, i)
-		bucket += int32(unzigzag(delta))
+		bucket += int32(varint.Unzigzag(delta))
 		// Where the sketch has no gaps, the bucket's number gives its position. Each gap puts it one earlier.
 		if at > 0 && delta < 2*nearBuckets {
 			guess := min(at-1+int(delta>>1), len(bins)-1)
@@ -216,15 +217,15 @@ func (a *sketches) mergeSigned(p Pane, m Mapping, sign int64) {
 }
 
 func (a *sketches) addPayload(group int, payload []byte, sign int64) {
-	r := reader{b: payload}
-	for range r.count() {
-		if v := r.number(); a.plain {
+	r := varint.Reader{Rest: payload}
+	for range r.Count() {
+		if v := readNumber(&r); a.plain {
 			a.add(group, v)
 		} else {
 			a.groups[group].add(a.meter, 0, bucketOf(v, a.scale), sign)
 		}
 	}
-	a.groups[group].addBins(a.meter, r.b, sign)
+	a.groups[group].addBins(a.meter, r.Rest, sign)
 }
 
 func (a *sketches) pane() Pane {
@@ -258,17 +259,17 @@ func (a *sketches) pane() Pane {
 const maxCount = 1 << 50
 
 func validSketch(payload []byte, scale int) bool {
-	r := reader{b: payload}
-	for range r.count() {
-		r.number()
+	r := varint.Reader{Rest: payload}
+	for range r.Count() {
+		readNumber(&r)
 	}
 	var bucket int64
-	for first := true; len(r.b) > 0; first = false {
-		delta, count := r.varint(), r.uvarint()
+	for first := true; len(r.Rest) > 0; first = false {
+		delta, count := r.Int(), r.Uint()
 		if bucket += delta; !first && delta <= 0 || count == 0 || count > maxCount ||
 			bucket < int64(nanBucket(scale)) || bucket > int64(infiniteBucket(scale)) {
 			return false
 		}
 	}
-	return !r.bad
+	return !r.Bad
 }

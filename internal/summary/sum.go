@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/util/kahansum"
 
 	"github.com/pellucid-freight/terrace/internal/table"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 // huge is the least finite term that makes a sum undecided. Whether a sum overflows depends on the order
@@ -66,7 +67,7 @@ func (a *sums) merge(p Pane, m Mapping) bool {
 		}
 	}
 	for group, payload := range m.cells(p.cells) {
-		if !a.sumHistogram(group, readHistogram(&reader{b: payload})) {
+		if !a.sumHistogram(group, readHistogram(&varint.Reader{Rest: payload})) {
 			return false
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/varint"
 )
 
 func ranked(kind plan.Kind) bool { return kind == plan.TopK || kind == plan.BottomK }
@@ -42,7 +43,7 @@ func (a *ranking) addHistogram(i int, _ *histogram.FloatHistogram) bool {
 
 func (a *ranking) merge(p Pane, m Mapping) bool {
 	for i, payload := range m.cells(p.cells) {
-		a.add(i, (&reader{b: payload}).number())
+		a.add(i, readNumber(&varint.Reader{Rest: payload}))
 	}
 	return true
 }
