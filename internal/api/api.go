@@ -18,7 +18,7 @@ import (
 type MetadataFunc = func(ctx context.Context, metric string) (map[string][]metadata.Metadata, error)
 
 type server struct {
-	engine   *query.Engine
+	answerer *query.Answerer
 	metadata MetadataFunc
 }
 
@@ -26,8 +26,8 @@ type server struct {
 type handler func(http.ResponseWriter, *http.Request) error
 
 // Register serves the API on mux. A nil metadata means that none is kept.
-func Register(mux *http.ServeMux, engine *query.Engine, metadata MetadataFunc) {
-	s := &server{engine, metadata}
+func Register(mux *http.ServeMux, answerer *query.Answerer, metadata MetadataFunc) {
+	s := &server{answerer, metadata}
 	for path, handle := range map[string]handler{
 		"query":               s.instant,
 		"query_range":         s.ranged,

@@ -168,7 +168,7 @@ func TestRawStoreDown(t *testing.T) {
 func TestPromises(t *testing.T) {
 	w := httptest.NewRecorder()
 	respond(w, &query.Answer{
-		Source: query.FromBoth, Generation: 7, RelativeError: 0.0054, EvaluatedAt: 1799145600_000, AsOf: 1799145611_200, SourcesBehind: 3, Reason: `a "gap"`,
+		Origin: query.FromBoth, Generation: 7, RelativeError: 0.0054, EvaluatedAt: 1799145600_000, AsOf: 1799145611_200, SourcesBehind: 3, Reason: `a "gap"`,
 	}, "", func(out *encoder) { out.raw(`1`) })
 	var got reply
 	require.NoError(t, json.Unmarshal(w.Body.Bytes(), &got))

@@ -21,8 +21,8 @@ import (
 
 // rawAnswer returns the promises of a response that is about to be read from the raw store.
 func (s *server) rawAnswer() *query.Answer {
-	now := s.engine.Now().UnixMilli()
-	return &query.Answer{Source: query.FromRaw, EvaluatedAt: now, AsOf: now}
+	now := s.answerer.Now().UnixMilli()
+	return &query.Answer{Origin: query.FromRaw, EvaluatedAt: now, AsOf: now}
 }
 
 // lookup reads the parameters of a look-up. It asks for one result past the limit, to learn if there are more.
@@ -32,7 +32,7 @@ func lookup(r *http.Request) (l query.Lookup, limit int, err error) {
 		l.Limit = limit + 1
 	}
 	l.Start, l.End = p.timeOr("start", minTime), p.timeOr("end", maxTime)
-	l.MaxLag, l.Source = p.freshness()
+	l.MaxLag, l.Origin = p.freshness()
 	l.Selectors, err = dialect.Parser().ParseMetricSelectors(r.Form["match[]"])
 	p.fail("match[]", err)
 	for _, matchers := range l.Selectors {
@@ -58,7 +58,7 @@ func (s *server) labelNames(w http.ResponseWriter, r *http.Request) error {
 	}
 	a := s.rawAnswer()
 	var names []string
-	if names, a.Annotations, err = s.engine.LabelNames(r.Context(), l); err != nil {
+	if names, a.Annotations, err = s.answerer.LabelNames(r.Context(), l); err != nil {
 		return err
 	}
 	respondList(w, a, names, limit, (*encoder).string)
@@ -77,7 +77,7 @@ func (s *server) labelValues(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	values, a, err := s.engine.LabelValues(r.Context(), name, l)
+	values, a, err := s.answerer.LabelValues(r.Context(), name, l)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (s *server) series(w http.ResponseWriter, r *http.Request) error {
 	}
 	a := s.rawAnswer()
 	var series []labels.Labels
-	if series, a.Annotations, err = s.engine.Series(r.Context(), l); err != nil {
+	if series, a.Annotations, err = s.answerer.Series(r.Context(), l); err != nil {
 		return err
 	}
 	respondList(w, a, series, limit, (*encoder).labels)

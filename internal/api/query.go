@@ -25,7 +25,7 @@ var errTruncated = errors.New("results truncated due to limit")
 
 func (s *server) instant(w http.ResponseWriter, r *http.Request) error {
 	p := &params{request: r}
-	at := p.evaluable("time", p.timeOr("time", s.engine.Now()))
+	at := p.evaluable("time", p.timeOr("time", s.answerer.Now()))
 	return s.answer(w, p, query.Request{Start: at, End: at})
 }
 
@@ -56,11 +56,11 @@ func (p *params) evaluable(name string, t int64) int64 {
 }
 
 // freshness reads Terrace's own two parameters.
-func (p *params) freshness() (maxLag time.Duration, source query.Source) {
+func (p *params) freshness() (maxLag time.Duration, source query.Origin) {
 	if maxLag = p.durationOr("max_lag", query.DefaultMaxLag); maxLag < 0 {
 		p.fail("max_lag", errors.New("max_lag must not be negative"))
 	}
-	if source = query.Source(p.get("source")); source != "" && source != query.FromSummary && source != query.FromRaw {
+	if source = query.Origin(p.get("source")); source != "" && source != query.FromSummary && source != query.FromRaw {
 		p.fail("source", fmt.Errorf("%q is neither summary nor raw; leave it out to allow both", source))
 	}
 	return maxLag, source
@@ -70,7 +70,7 @@ func (p *params) freshness() (maxLag time.Duration, source query.Source) {
 func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) error {
 	req.Query = p.get("query")
 	req.Lookback = p.durationOr("lookback_delta", 0)
-	req.MaxLag, req.Source = p.freshness()
+	req.MaxLag, req.Origin = p.freshness()
 	limit, timeout := p.limit(), p.durationOr("timeout", 0)
 	if timeout <= 0 && p.get("timeout") != "" {
 		p.fail("timeout", errors.New("timeout must be positive"))
@@ -85,7 +85,7 @@ func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) err
 		defer cancel()
 	}
 
-	answer, err := s.engine.Query(ctx, req)
+	answer, err := s.answerer.Query(ctx, req)
 	if query.FailureOf(err) == query.Invalid {
 		return badParameter("query", err)
 	} else if err != nil {
@@ -158,8 +158,8 @@ func (e *encoder) promises(a *query.Answer, text string) {
 	}
 
 	e.raw(`,"terrace":{"source":`)
-	e.string(string(a.Source))
-	if a.Source != query.FromRaw {
+	e.string(string(a.Origin))
+	if a.Origin != query.FromRaw {
 		e.raw(`,"generation":`)
 		e.buf = strconv.AppendUint(e.buf, a.Generation, 10)
 	}

@@ -56,9 +56,7 @@ func benchmarkRead(b *testing.B, st *Store, name string, r plan.Read, times []in
 		_, err := st.Read(r, times)
 		require.NoError(b, err)
 		for b.Loop() {
-			for _, e := range st.cache.entries.Values() {
-				e.result = nil // time the read, and not the last one's table
-			}
+			st.cache.DeleteFunc(func(k cacheKey) bool { return k.steps > 0 }) // time the read, and not the last one's table
 			_, _ = st.Read(r, times)
 		}
 	})

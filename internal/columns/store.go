@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/pellucid-freight/terrace/internal/lru"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/summary"
@@ -24,7 +25,7 @@ import (
 type Store struct {
 	dir   string
 	log   *slog.Logger
-	cache *cache
+	cache cache
 
 	// disk is held to write or remove files, other than by a shelf that is loading. It comes before any other lock.
 	disk sync.Mutex
@@ -41,7 +42,7 @@ func Open(dir string, log *slog.Logger) (*Store, error) {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return nil, fmt.Errorf("open the pane store: %w", err)
 	}
-	return &Store{dir: dir, log: log, cache: newCache(), shelves: map[pane.Key]*shelf{}, lenders: map[uint64]*lender{}}, nil
+	return &Store{dir: dir, log: log, cache: cache{lru.New[cacheKey, cacheEntry](DefaultCacheBytes)}, shelves: map[pane.Key]*shelf{}, lenders: map[uint64]*lender{}}, nil
 }
 
 func (st *Store) shelf(key pane.Key) *shelf {
@@ -145,7 +146,7 @@ func (st *Store) Drop(keep func(generation uint64) bool) {
 			delete(st.shelves, key)
 			delete(st.lenders, key.Generation)
 			st.mu.Unlock()
-			st.cache.drop(key)
+			st.cache.DeleteFunc(func(k cacheKey) bool { return k.summary == key })
 		}
 	}
 	st.removeGenerations(keep)
@@ -176,10 +177,10 @@ func (st *Store) EndsUndecided(key pane.Key) bool {
 }
 
 // CacheBytes returns the memory that is held to speed up reads of all summaries.
-func (st *Store) CacheBytes() int64 { return st.cache.size() }
+func (st *Store) CacheBytes() int64 { return int64(st.cache.Bytes()) }
 
 // LimitCache caps CacheBytes. The default is DefaultCacheBytes.
-func (st *Store) LimitCache(bytes int64) { st.cache.setLimit(bytes) }
+func (st *Store) LimitCache(bytes int64) { st.cache.SetBudget(int(bytes)) }
 
 // Close flushes the store.
 func (st *Store) Close() error { return st.Flush() }

@@ -75,7 +75,7 @@ type Env struct {
 // Engine is the query.Summaries of one process.
 type Engine struct {
 	// Queries answers from this engine's summaries and those of its peers.
-	Queries *query.Engine
+	Queries *query.Answerer
 
 	*collector
 	self       plan.Node

@@ -115,7 +115,7 @@ func decodeAnswer(reply []byte, req query.Request, sent int64) (*query.Answer, e
 		return nil, err
 	}
 	return &query.Answer{
-		Value: text, Source: query.FromSummary, Generation: h.Generation, RelativeError: h.RelativeError,
+		Value: text, Origin: query.FromSummary, Generation: h.Generation, RelativeError: h.RelativeError,
 		EvaluatedAt: h.EvaluatedAt, AsOf: h.AsOf, SourcesBehind: h.SourcesBehind,
 	}, nil
 }

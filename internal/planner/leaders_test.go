@@ -92,9 +92,9 @@ func TestLeadersAgreeWithPrometheus(t *testing.T) {
 		leaders.SetGeneration(2)
 		engine := c.run(whole)
 		c.run(&leaders)
-		ask := func(p *plan.Plan, expr string, at int64, source query.Source) (series []string, values []string, err error) {
+		ask := func(p *plan.Plan, expr string, at int64, source query.Origin) (series []string, values []string, err error) {
 			c.plan = p
-			answer, err := engine.Query(t.Context(), query.Request{Query: expr, Start: at, End: at, MaxLag: time.Minute, Source: source})
+			answer, err := engine.Query(t.Context(), query.Request{Query: expr, Start: at, End: at, MaxLag: time.Minute, Origin: source})
 			if err != nil {
 				return nil, nil, err
 			}

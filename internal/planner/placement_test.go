@@ -102,10 +102,10 @@ func unevenFleet(seed uint64) []rawstore.Series {
 }
 
 // requireAgreement asks summaries and raw for one instant, and returns how many series they agree on.
-func requireAgreement(t *testing.T, engine *query.Engine, expr string, at int64) int {
+func requireAgreement(t *testing.T, engine *query.Answerer, expr string, at int64) int {
 	t.Helper()
-	ask := func(source query.Source) (map[string]float64, float64) {
-		answer, err := engine.Query(t.Context(), query.Request{Query: expr, Start: at, End: at, MaxLag: time.Minute, Source: source})
+	ask := func(source query.Origin) (map[string]float64, float64) {
+		answer, err := engine.Query(t.Context(), query.Request{Query: expr, Start: at, End: at, MaxLag: time.Minute, Origin: source})
 		require.NoError(t, err, expr)
 		defer answer.Close()
 		require.Equal(t, at, answer.EvaluatedAt, expr)
@@ -176,7 +176,7 @@ func (c *rig) history(s *plan.Summary) pane.Span {
 }
 
 // run builds all of a plan's panes.
-func (c *rig) run(p *plan.Plan) *query.Engine {
+func (c *rig) run(p *plan.Plan) *query.Answerer {
 	c.plan = p
 	evaluator, err := evaluate.Prepare(p)
 	require.NoError(c.t, err)

@@ -9,14 +9,14 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// Source is where an answer's points come from.
-type Source string
+// Origin is where an answer's points come from. The API calls it source, which here is where a series comes from.
+type Origin string
 
-// The sources. A request may insist on FromSummary or FromRaw.
+// The origins. A request may insist on FromSummary or FromRaw.
 const (
-	FromSummary Source = "summary"
-	FromRaw     Source = "raw"
-	FromBoth    Source = "mixed"
+	FromSummary Origin = "summary"
+	FromRaw     Origin = "raw"
+	FromBoth    Origin = "mixed"
 )
 
 // DefaultMaxLag is how far behind an answer may be if the caller does not say.
@@ -29,8 +29,8 @@ type Request struct {
 	Start, End, Step int64
 	// MaxLag caps how far behind the answer may be. Zero is Prometheus's own timing, which only raw has.
 	MaxLag time.Duration
-	// Source is empty to allow any.
-	Source Source
+	// Origin is empty to allow any.
+	Origin Origin
 	// Lookback is zero for the default.
 	Lookback time.Duration
 }
@@ -52,7 +52,7 @@ type Answer struct {
 	Value       parser.Value
 	Annotations annotations.Annotations
 
-	Source Source
+	Origin Origin
 	// Generation is the one whose panes were read. It is meaningless for FromRaw.
 	Generation uint64
 	// RelativeError bounds |returned - exact| / |exact| for every point.

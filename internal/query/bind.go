@@ -8,23 +8,23 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/dialect"
 	"github.com/pellucid-freight/terrace/internal/fragment"
+	"github.com/pellucid-freight/terrace/internal/lru"
 	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/query/memo"
 )
 
 // generation is what is kept about the active plan. It goes when another becomes active.
 type generation struct {
 	plan     *plan.Plan
 	index    *fragment.Index
-	bindings *memo.Cache[bindingKey, *bound]
-	parts    *memo.Cache[partKey, part]
+	bindings *lru.Cache[bindingKey, *prepared]
+	parts    *lru.Cache[partKey, part]
 }
 
 // generationOf returns the state for p, which may be nil. Two requests may both make it, and either's will do.
-func (e *Engine) generationOf(p *plan.Plan) *generation {
+func (e *Answerer) generationOf(p *plan.Plan) *generation {
 	g := e.generation.Load()
 	if g == nil || g.plan != p {
-		g = &generation{p, fragment.NewIndex(p), memo.New[bindingKey, *bound](e.limits.bindingBytes()), memo.New[partKey, part](e.limits.partBytes())}
+		g = &generation{p, fragment.NewIndex(p), lru.New[bindingKey, *prepared](e.limits.bindingBytes()), lru.New[partKey, part](e.limits.partBytes())}
 		e.generation.Store(g)
 	}
 	return g
@@ -39,8 +39,8 @@ type bindingKey struct {
 	minutesBack int64
 }
 
-// bound is a parsed query and its binding. Requests share it, so nothing changes its trees.
-type bound struct {
+// prepared is a parsed query and its binding. Requests share it, so nothing changes its trees.
+type prepared struct {
 	// whole is the query as raw evaluates it, over any part of the request's range.
 	whole parser.Expr
 	fragment.Binding
@@ -55,7 +55,7 @@ type bound struct {
 
 const minute = 60_000
 
-func (g *generation) bind(text string, s steps, now int64) (*bound, error) {
+func (g *generation) bind(text string, s steps, now int64) (*prepared, error) {
 	key := bindingKey{query: text, step: s.step, minutesBack: (max(now, s.end) - s.start + minute - 1) / minute}
 	if s.count() > 1 {
 		key.phase = s.start % s.step
@@ -76,7 +76,7 @@ func (g *generation) bind(text string, s steps, now int64) (*bound, error) {
 			return nil, err
 		}
 	}
-	b := &bound{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
+	b := &prepared{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
 	b.Binding = g.index.Bind(expr, fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute})
 	if !pinned {
 		g.bindings.Put(key, b, 4096+32*len(text))

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/query/memo"
+	"github.com/pellucid-freight/terrace/internal/lru"
 )
 
 // Fallback is the record of a query that needed raw although its caller did not ask for that.
@@ -36,7 +36,7 @@ const fallbackBytes = 4 << 20
 
 type fallbacks struct {
 	mu      sync.Mutex // makes a read and its update one step
-	byQuery *memo.Cache[string, Fallback]
+	byQuery *lru.Cache[string, Fallback]
 }
 
 func (t *fallbacks) add(f Fallback) {
@@ -52,7 +52,7 @@ func (t *fallbacks) add(f Fallback) {
 }
 
 // Fallbacks returns the queries that lately needed raw, the most time-consuming first.
-func (e *Engine) Fallbacks() []Fallback {
+func (e *Answerer) Fallbacks() []Fallback {
 	all := e.fallbacks.byQuery.Values()
 	for i, f := range all {
 		all[i].Unplanned = f.Unplanned && !e.plannedSince(f)
@@ -62,7 +62,7 @@ func (e *Engine) Fallbacks() []Fallback {
 }
 
 // plannedSince reports whether a newer plan than the one that f met would have served it.
-func (e *Engine) plannedSince(f Fallback) bool {
+func (e *Answerer) plannedSince(f Fallback) bool {
 	if e.activeGeneration() == f.generation {
 		return false
 	}
@@ -70,7 +70,7 @@ func (e *Engine) plannedSince(f Fallback) bool {
 	return err == nil && !b.Raw
 }
 
-func (e *Engine) activeGeneration() uint64 {
+func (e *Answerer) activeGeneration() uint64 {
 	if e.summaries != nil {
 		if p := e.summaries.Active(); p != nil {
 			return p.Generation

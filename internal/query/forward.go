@@ -31,17 +31,17 @@ func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
 		*r.answer = *answer
 		r.forwarded.Inc()
 	} else if replied {
-		r.bound.plainUntil.Store(r.arrival + plainFor)
+		r.prepared.plainUntil.Store(r.arrival + plainFor)
 	}
 	return answer != nil
 }
 
 // AnswerPeer answers a forwarded request with a *render.Text. It never reads raw, so asking two engines
 // at once is cheap. It returns nil if the request needs anything more, and the asker then evaluates it.
-func (e *Engine) AnswerPeer(ctx context.Context, req Request) *Answer {
+func (e *Answerer) AnswerPeer(ctx context.Context, req Request) *Answer {
 	ctx, reader := e.begin(ctx, e.rawGate)
 	defer reader.close()
-	req.Source = FromSummary
+	req.Origin = FromSummary
 	r := e.newRequest(req, reader)
 	r.fromPeer = true
 	err := r.trySummaries(ctx)

@@ -17,37 +17,37 @@ type Lookup struct {
 	Start, End int64
 	// Limit lets the store stop after that many results. It may return more. Zero is no limit.
 	Limit int
-	// MaxLag and Source are those of Request. Only LabelValues can use summaries.
+	// MaxLag and Origin are those of Request. Only LabelValues can use summaries.
 	MaxLag time.Duration
-	Source Source
+	Origin Origin
 }
 
 // LabelNames returns the sorted label names of the series.
-func (e *Engine) LabelNames(ctx context.Context, l Lookup) ([]string, annotations.Annotations, error) {
+func (e *Answerer) LabelNames(ctx context.Context, l Lookup) ([]string, annotations.Annotations, error) {
 	return e.lookUpStrings(ctx, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
 		return q.LabelNames(ctx, &storage.LabelHints{Limit: l.Limit}, matchers...)
 	})
 }
 
 // LabelValues returns the sorted values that the series have for a label, and an answer without a value that describes them.
-func (e *Engine) LabelValues(ctx context.Context, name string, l Lookup) ([]string, *Answer, error) {
-	r := &request{Engine: e, Request: Request{MaxLag: l.MaxLag, Source: l.Source}, arrival: e.Now().UnixMilli(), answer: &Answer{}}
+func (e *Answerer) LabelValues(ctx context.Context, name string, l Lookup) ([]string, *Answer, error) {
+	r := &request{Answerer: e, Request: Request{MaxLag: l.MaxLag, Origin: l.Origin}, arrival: e.Now().UnixMilli(), answer: &Answer{}}
 	limited, cancel := context.WithTimeout(ctx, e.limits.Timeout)
 	defer cancel()
 	values, err := r.presentValues(limited, name, l)
 	if err == nil {
 		return values, r.answer, nil
-	} else if l.Source == FromSummary {
+	} else if l.Origin == FromSummary {
 		return nil, nil, r.forbidden(err.Error())
 	}
-	a := &Answer{Source: FromRaw, EvaluatedAt: r.arrival, AsOf: r.arrival, Reason: err.Error()}
+	a := &Answer{Origin: FromRaw, EvaluatedAt: r.arrival, AsOf: r.arrival, Reason: err.Error()}
 	values, a.Annotations, err = e.lookUpStrings(ctx, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
 		return q.LabelValues(ctx, name, &storage.LabelHints{Limit: l.Limit}, matchers...)
 	})
 	return values, a, err
 }
 
-func (e *Engine) lookUpStrings(ctx context.Context, l Lookup, ask func(context.Context, storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) (all []string, notes annotations.Annotations, err error) {
+func (e *Answerer) lookUpStrings(ctx context.Context, l Lookup, ask func(context.Context, storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) (all []string, notes annotations.Annotations, err error) {
 	if len(l.Selectors) == 0 {
 		l.Selectors = [][]*labels.Matcher{nil}
 	}
@@ -69,7 +69,7 @@ func (e *Engine) lookUpStrings(ctx context.Context, l Lookup, ask func(context.C
 }
 
 // Series returns the label sets of the series. As in Prometheus, those of one selector are in the store's order.
-func (e *Engine) Series(ctx context.Context, l Lookup) (all []labels.Labels, notes annotations.Annotations, err error) {
+func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, notes annotations.Annotations, err error) {
 	err = e.lookUp(ctx, l, func(ctx context.Context, q storage.Querier) error {
 		for _, matchers := range l.Selectors {
 			set := q.Select(ctx, false, &storage.SelectHints{Start: l.Start, End: l.End, Func: "series", Limit: l.Limit}, matchers...)
@@ -91,7 +91,7 @@ func (e *Engine) Series(ctx context.Context, l Lookup) (all []labels.Labels, not
 }
 
 // lookUp has a gate of its own, so that drop-downs do not queue behind heavy raw queries.
-func (e *Engine) lookUp(ctx context.Context, l Lookup, use func(context.Context, storage.Querier) error) error {
+func (e *Answerer) lookUp(ctx context.Context, l Lookup, use func(context.Context, storage.Querier) error) error {
 	ctx, reader := e.begin(ctx, e.lookupGate)
 	defer reader.close()
 	q := &rawQuerier{reader: reader, mint: l.Start, maxt: l.End}

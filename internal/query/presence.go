@@ -31,7 +31,7 @@ func (r *request) presentValues(ctx context.Context, label string, l Lookup) ([]
 	switch {
 	case r.summaries == nil:
 		return nil, unserved{"this node reads only the raw store"}
-	case r.Source == FromRaw || r.MaxLag <= 0:
+	case r.Origin == FromRaw || r.MaxLag <= 0:
 		return nil, unserved{"the request has source=raw or max_lag=0"}
 	case len(l.Selectors) == 0 || l.Start <= 0 || l.Start > min(l.End, r.arrival):
 		return nil, unserved{"summaries serve only look-ups with match[] and a start in the past"}
@@ -39,7 +39,7 @@ func (r *request) presentValues(ctx context.Context, label string, l Lookup) ([]
 	if r.active = r.generationOf(r.summaries.Active()); r.active.plan == nil {
 		return nil, unserved{"no plan is active yet"}
 	}
-	*r.answer = Answer{Source: FromSummary, Generation: r.active.plan.Generation, EvaluatedAt: l.End, AsOf: r.arrival}
+	*r.answer = Answer{Origin: FromSummary, Generation: r.active.plan.Generation, EvaluatedAt: l.End, AsOf: r.arrival}
 	p := presence{r, l, label, map[string]bool{}}
 	for _, selector := range l.Selectors {
 		if err := p.cover(ctx, selector); err != nil {

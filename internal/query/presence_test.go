@@ -87,7 +87,7 @@ func TestPresenceMissesNoValueAndAddsOnlyNearOnes(t *testing.T) {
 		l := Lookup{Selectors: [][]*labels.Matcher{blipSelector}, Start: min(a, b), End: max(a, b), MaxLag: DefaultMaxLag}
 		values, answer, err := e.LabelValues(t.Context(), "value", l)
 		require.NoError(t, err)
-		if answer.Source == FromRaw {
+		if answer.Origin == FromRaw {
 			require.False(t, l.Start > 10*minute && l.Start < now-minute, "%+v: %s", l, answer.Reason)
 			continue
 		}
@@ -108,7 +108,7 @@ func TestPresenceMissesNoValueAndAddsOnlyNearOnes(t *testing.T) {
 func TestLookUpsThatSummariesCannotProveAreRaw(t *testing.T) {
 	for reason, change := range map[string]func(*Lookup, *blips){
 		"match[]":        func(l *Lookup, _ *blips) { l.Start = math.MinInt64 / 2 },
-		"source=raw":     func(l *Lookup, _ *blips) { l.Source = FromRaw },
+		"source=raw":     func(l *Lookup, _ *blips) { l.Origin = FromRaw },
 		"older than":     func(l *Lookup, _ *blips) { l.Start = 1 },
 		"lacks complete": func(_ *Lookup, b *blips) { clear(b.held) },
 		"more than max":  func(l *Lookup, _ *blips) { l.MaxLag = time.Second },
@@ -122,7 +122,7 @@ func TestLookUpsThatSummariesCannotProveAreRaw(t *testing.T) {
 		change(&l, b)
 		_, answer, err := New(b, rawstore.NewMemory(), Limits{}, nil).LabelValues(t.Context(), "value", l)
 		require.NoError(t, err)
-		require.Equal(t, FromRaw, answer.Source, reason)
+		require.Equal(t, FromRaw, answer.Origin, reason)
 		require.Contains(t, answer.Reason, reason)
 	}
 }

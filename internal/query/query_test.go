@@ -133,7 +133,7 @@ load 5s
 	for name, c := range map[string]struct {
 		request Request
 		arrange func(*world)
-		source  Source
+		source  Origin
 		// evaluatedAt is in seconds.
 		evaluatedAt int64
 		reason      string
@@ -196,7 +196,7 @@ load 5s
 			a, err := e.Query(t.Context(), c.request)
 			require.NoError(t, err)
 			defer a.Close()
-			require.Equal(t, c.source, a.Source, a.Reason)
+			require.Equal(t, c.source, a.Origin, a.Reason)
 			require.Equal(t, c.evaluatedAt*1000, a.EvaluatedAt)
 			require.Contains(t, a.Reason, c.reason)
 			require.Equal(t, c.reason == "", a.Reason == "")
@@ -225,7 +225,7 @@ load 5s
 
 			// What needs raw is refused whole if raw is forbidden or down, and nothing else is.
 			strict := c.request
-			strict.Source = FromSummary
+			strict.Origin = FromSummary
 			_, forbidden := e.Query(t.Context(), strict)
 			w.rawErr = errors.New("connection refused")
 			_, down := e.Query(t.Context(), c.request)

@@ -34,7 +34,7 @@ func (r *request) ranged(ctx context.Context) error {
 		for i := 0; reason == ""; i++ {
 			reason = r.leaves[i].whyNot(s.at(first), r.arrival)
 		}
-		if r.Source == FromSummary {
+		if r.Origin == FromSummary {
 			return unserved{reason}
 		}
 		closeGaps(fromRaw)
@@ -57,7 +57,7 @@ func (r *request) ranged(ctx context.Context) error {
 		r.answer.Value, err = r.take(pieces[0], nil)
 		return err
 	}
-	if closeGaps(fromRaw); r.Source == FromSummary || !slices.Contains(fromRaw, false) {
+	if closeGaps(fromRaw); r.Origin == FromSummary || !slices.Contains(fromRaw, false) {
 		return unserved{reason}
 	}
 
@@ -71,7 +71,7 @@ func (r *request) ranged(ctx context.Context) error {
 		parts = append(parts, Plain(part))
 	}
 	for _, run := range runsOf(fromRaw, true) {
-		part, err := r.prometheus(ctx, clone(r.bound.whole), r.reader, s.slice(run.from, run.to))
+		part, err := r.prometheus(ctx, clone(r.prepared.whole), r.reader, s.slice(run.from, run.to))
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ type rawReader struct {
 }
 
 // begin returns the context of a request and its reader, which the caller must close.
-func (e *Engine) begin(ctx context.Context, g *gate) (context.Context, *rawReader) {
+func (e *Answerer) begin(ctx context.Context, g *gate) (context.Context, *rawReader) {
 	ctx, giveUp := context.WithCancelCause(ctx)
 	ctx, end := context.WithTimeout(ctx, e.limits.Timeout)
 	stop := func() bool { return false }

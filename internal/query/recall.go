@@ -63,7 +63,7 @@ type part struct {
 
 // mayRender reports whether the answer is likely to be a *render.Text, if summaries hold all its steps.
 func (r *request) mayRender() bool {
-	b := r.bound
+	b := r.prepared
 	return !b.Raw && !b.pinned && r.arrival >= b.plainUntil.Load() && (r.Step > 0 || b.Expr.Type() == parser.ValueTypeVector)
 }
 
@@ -88,7 +88,7 @@ func (r *request) recall(ctx context.Context, s steps) (bool, error) {
 		if ok, err := r.render(ctx, keys[run.from:run.to], parts[run.from:run.to]); err != nil {
 			return false, err
 		} else if !ok {
-			r.bound.plainUntil.Store(r.arrival + plainFor)
+			r.prepared.plainUntil.Store(r.arrival + plainFor)
 			return false, nil
 		}
 	}
@@ -112,7 +112,7 @@ func (r *request) cut(s steps) (keys []partKey, parts []part) {
 	keys, parts = make([]partKey, 0, n), make([]part, 0, n)
 	revisions := make([]uint64, 0, n*len(r.leaves))
 	for from, count := 0, s.count(); from < count; {
-		key, to := partKey{query: r.bound.digest, step: s.step, slot: (r.arrival - s.start) / minute}, count
+		key, to := partKey{query: r.prepared.digest, step: s.step, slot: (r.arrival - s.start) / minute}, count
 		if s.step > 0 {
 			// Parts end on round times, as the store's tiles do.
 			number := pane.Grid{s.step}.Next(s.at(from)-1) / s.step
@@ -146,7 +146,7 @@ func (r *request) render(ctx context.Context, keys []partKey, parts []part) (boo
 	if p.run.Undecided != nil || len(p.run.Annotations)+len(r.answer.Annotations) > 0 || kernel.HasHistograms(p.table) {
 		return false, nil
 	}
-	rows := p.run.Rows(p.table, !p.ordered(r.bound.Expr))
+	rows := p.run.Rows(p.table, !p.ordered(r.prepared.Expr))
 	points := len(rows) * s.count()
 	if points > r.limits.partBytes()/4/pointBytes {
 		return false, nil

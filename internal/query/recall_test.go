@@ -91,7 +91,7 @@ func newShifting() *shifting {
 func TestPartsNeverChangeAnAnswer(t *testing.T) {
 	s, random := newShifting(), rand.New(rand.NewPCG(1, 1))
 	// The small budget makes parts come and go.
-	engines := []*Engine{New(s, nil, Limits{}, nil), New(s, nil, Limits{CacheBytes: 256 << 10}, nil)}
+	engines := []*Answerer{New(s, nil, Limits{}, nil), New(s, nil, Limits{CacheBytes: 256 << 10}, nil)}
 	plain := New(unrevised{s}, nil, Limits{}, nil)
 	queries := []string{rates, "topk(2, " + rates + ")", "-" + rates + " > 0", "ceil(" + rates + ")", `sum by (service) (rate(c_total[1m] offset 10m))`}
 	for range 1500 {
@@ -105,7 +105,7 @@ func TestPartsNeverChangeAnAnswer(t *testing.T) {
 				s.plan = newPlan(s.plan.Generation + 1)
 			}
 		}
-		req := Request{Query: queries[random.IntN(len(queries))], Start: s.now, End: s.now, MaxLag: DefaultMaxLag, Source: FromSummary}
+		req := Request{Query: queries[random.IntN(len(queries))], Start: s.now, End: s.now, MaxLag: DefaultMaxLag, Origin: FromSummary}
 		if random.IntN(4) > 0 {
 			req.Step = 15_000 << random.IntN(2)
 			req.End -= req.End % req.Step

@@ -19,7 +19,7 @@ import (
 
 // request is the state of one query while it is answered.
 type request struct {
-	*Engine
+	*Answerer
 	Request
 	asked   steps
 	arrival int64
@@ -29,9 +29,9 @@ type request struct {
 	fromPeer bool
 
 	// These are set once the query is bound to the active plan.
-	active *generation
-	bound  *bound
-	leaves []leaf
+	active   *generation
+	prepared *prepared
+	leaves   []leaf
 	// fixesLeaves is set if some leaf has an @.
 	fixesLeaves bool
 }
@@ -57,17 +57,17 @@ func (r *request) run(ctx context.Context) error {
 	r.answer.Reason = why.reason
 
 	var expr parser.Expr
-	if r.bound != nil {
-		expr = clone(r.bound.whole)
+	if r.prepared != nil {
+		expr = clone(r.prepared.whole)
 	} else if expr, err = parseFor(r.Request.Query, r.asked); err != nil {
 		return err
 	}
 	readsSeries := dialect.Contains(expr, func(node parser.Node) bool { _, ok := node.(*parser.VectorSelector); return ok })
-	if r.Source == FromSummary {
+	if r.Origin == FromSummary {
 		if readsSeries || r.active == nil || r.active.plan == nil {
 			return r.forbidden(why.reason)
 		}
-		r.answer.Source, r.answer.Generation, r.answer.Reason = FromSummary, r.active.plan.Generation, ""
+		r.answer.Origin, r.answer.Generation, r.answer.Reason = FromSummary, r.active.plan.Generation, ""
 	}
 	if r.answer.Value, err = r.prometheus(ctx, expr, r.reader, r.asked); err != nil {
 		return err
@@ -81,7 +81,7 @@ func (r *request) run(ctx context.Context) error {
 // restart makes the answer that of raw, with no value yet.
 func (r *request) restart() {
 	r.answer.Close()
-	*r.answer = Answer{Source: FromRaw, EvaluatedAt: r.asked.last(), AsOf: r.arrival}
+	*r.answer = Answer{Origin: FromRaw, EvaluatedAt: r.asked.last(), AsOf: r.arrival}
 }
 
 func (r *request) forbidden(reason string) error {
@@ -93,40 +93,40 @@ func (r *request) trySummaries(ctx context.Context) error {
 	switch {
 	case r.summaries == nil:
 		return unserved{"this node reads only the raw store; ask an engine for summaries"}
-	case r.Source == FromRaw:
+	case r.Origin == FromRaw:
 		return unserved{"the request has source=raw"}
 	case r.MaxLag <= 0:
 		return unserved{"max_lag=0 asks for writes up to this instant, and summaries are always a little behind"}
 	case r.Lookback > 0 && r.Lookback != dialect.Lookback:
 		return unserved{"summaries are made with a lookback_delta of 5m"}
 	}
-	r.active, r.bound, r.leaves = nil, nil, nil
+	r.active, r.prepared, r.leaves = nil, nil, nil
 	active := r.summaries.Active()
 	r.active = r.generationOf(active)
 	var err error
-	if r.bound, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {
+	if r.prepared, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {
 		return err
 	}
 	if active == nil {
 		return unserved{"no plan is active yet; install one with `terrace plan install`, and wait for it with `terrace wait`"}
 	}
-	if len(r.bound.Leaves) == 0 || r.bound.Raw && r.Source == FromSummary {
-		return unserved{r.bound.Reason}
+	if len(r.prepared.Leaves) == 0 || r.prepared.Raw && r.Origin == FromSummary {
+		return unserved{r.prepared.Reason}
 	}
-	if r.forward(ctx, r.bound.Leaves) {
+	if r.forward(ctx, r.prepared.Leaves) {
 		return nil
 	}
 	since := r.arrival - r.MaxLag.Milliseconds()
-	if err := r.open(ctx, r.bound.Leaves, since); err != nil {
+	if err := r.open(ctx, r.prepared.Leaves, since); err != nil {
 		return cmp.Or[error](ctx.Err(), unserved{err.Error()})
 	}
 	if err := r.settleFixed(ctx, since); err != nil {
 		return err
 	}
 
-	r.answer.Source, r.answer.Generation, r.answer.AsOf = FromSummary, active.Generation, math.MaxInt64
-	if r.bound.Raw {
-		r.usedRaw(r.bound.Reason)
+	r.answer.Origin, r.answer.Generation, r.answer.AsOf = FromSummary, active.Generation, math.MaxInt64
+	if r.prepared.Raw {
+		r.usedRaw(r.prepared.Reason)
 	}
 	if r.Step == 0 {
 		err = r.instant(ctx)
@@ -142,7 +142,7 @@ func (r *request) trySummaries(ctx context.Context) error {
 // usedRaw notes that part of an answer from summaries comes from raw.
 func (r *request) usedRaw(reason string) {
 	a := r.answer
-	a.Source, a.AsOf, a.Reason = FromBoth, min(a.AsOf, r.arrival), cmp.Or(a.Reason, reason)
+	a.Origin, a.AsOf, a.Reason = FromBoth, min(a.AsOf, r.arrival), cmp.Or(a.Reason, reason)
 }
 
 func (r *request) instant(ctx context.Context) error {
@@ -189,7 +189,7 @@ type piece struct {
 // evaluate reads the leaves at steps that they all hold, and evaluates what is above them.
 func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 	// A query that may wait for raw takes no place from those that never do.
-	if !r.bound.Raw {
+	if !r.prepared.Raw {
 		if err := r.plannedGate.enter(ctx); err != nil {
 			return nil, err
 		}
@@ -208,15 +208,15 @@ func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 	}
 
 	var err error
-	if p.table, err = p.evaluation.table(ctx, r.bound.Expr, true); err != nil {
+	if p.table, err = p.evaluation.table(ctx, r.prepared.Expr, true); err != nil {
 		return nil, distrust(ctx, run, err)
 	}
 	if p.table.Low != nil {
 		p.errors = make([]float64, len(run.Times))
 		for i := range p.errors {
-			if p.errors[i] = kernel.RelativeError(p.table, i); !(p.errors[i] <= r.bound.Target) {
+			if p.errors[i] = kernel.RelativeError(p.table, i); !(p.errors[i] <= r.prepared.Target) {
 				run.Undecide(i, fmt.Sprintf("the error bound at %s is %.3g%%, and the query's target is %g%%",
-					formatTime(s.at(i)), 100*p.errors[i], 100*r.bound.Target))
+					formatTime(s.at(i)), 100*p.errors[i], 100*r.prepared.Target))
 			}
 		}
 	}
@@ -243,11 +243,11 @@ func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
 	a.Annotations.Merge(p.run.Annotations)
 	r.weaken(p.steps, worst)
 
-	c := &Columns{Table: t, Rows: p.run.Rows(t, !p.ordered(r.bound.Expr)), Instant: r.Step == 0}
+	c := &Columns{Table: t, Rows: p.run.Rows(t, !p.ordered(r.prepared.Expr)), Instant: r.Step == 0}
 	switch {
 	case len(c.Rows)*len(t.Times) > r.limits.Points:
 		return nil, promql.ErrTooManySamples("query execution")
-	case c.Instant && r.bound.Expr.Type() == parser.ValueTypeScalar:
+	case c.Instant && r.prepared.Expr.Type() == parser.ValueTypeScalar:
 		return promql.Scalar{T: t.Times[0], V: t.Values[0][0]}, nil
 	case kernel.HasHistograms(t):
 		return Plain(c), nil
@@ -258,7 +258,7 @@ func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
 // weaken makes the answer's promises cover steps from summaries, whose largest relative error is worst.
 func (r *request) weaken(s steps, worst float64) {
 	a := r.answer
-	a.RelativeError = max(a.RelativeError, min(roundUp(worst), r.bound.Target))
+	a.RelativeError = max(a.RelativeError, min(roundUp(worst), r.prepared.Target))
 	for i := range r.leaves {
 		asOf, _ := r.leaves[i].asOf(s.start, s.end)
 		a.AsOf = min(a.AsOf, asOf)

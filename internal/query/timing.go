@@ -131,17 +131,17 @@ func (r *request) settleFixed(ctx context.Context, since int64) error {
 	if i < 0 {
 		return nil
 	}
-	why, whole := r.leaves[i].whyNot(r.leaves[i].At.Time, r.arrival), r.bound.whole
-	if r.Source == FromSummary {
+	why, whole := r.leaves[i].whyNot(r.leaves[i].At.Time, r.arrival), r.prepared.whole
+	if r.Origin == FromSummary {
 		return unserved{why}
 	}
 	// It counts as pinned, since nothing about it may be remembered.
-	rest := &bound{whole: whole, pinned: true, planned: !r.bound.Raw}
+	rest := &prepared{whole: whole, pinned: true, planned: !r.prepared.Raw}
 	rest.Binding = r.active.index.Bind(whole, fragment.Steps{Start: r.Start, End: r.End, Step: r.Step, Now: r.arrival, RawAt: true})
 	if len(rest.Leaves) == 0 {
 		return unserved{why}
 	}
-	rest.Reason, r.bound, r.fixesLeaves = why, rest, false
+	rest.Reason, r.prepared, r.fixesLeaves = why, rest, false
 	if err := r.open(ctx, rest.Leaves, since); err != nil {
 		return cmp.Or[error](ctx.Err(), unserved{err.Error()})
 	}

@@ -135,9 +135,9 @@ func (r *request) prometheus(ctx context.Context, expr parser.Expr, over storage
 	var q promql.Query
 	opts := promql.NewPrometheusQueryOpts(false, r.Lookback, nil)
 	if s.step == 0 {
-		q, err = r.engine.NewInstantQuery(ctx, over, opts, standIn, time.UnixMilli(s.start))
+		q, err = r.exact.NewInstantQuery(ctx, over, opts, standIn, time.UnixMilli(s.start))
 	} else {
-		q, err = r.engine.NewRangeQuery(ctx, over, opts, standIn, time.UnixMilli(s.start), time.UnixMilli(s.end), time.Duration(s.step)*time.Millisecond)
+		q, err = r.exact.NewRangeQuery(ctx, over, opts, standIn, time.UnixMilli(s.start), time.UnixMilli(s.end), time.Duration(s.step)*time.Millisecond)
 	}
 	if err != nil {
 		return nil, err

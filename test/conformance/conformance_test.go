@@ -132,7 +132,7 @@ func (h *harness) newQuery(raw storage.Queryable, req query.Request, prepare fun
 		for text, note := range exact.Warnings {
 			switch {
 			case ours.Warnings[text] != nil:
-			case answer.Source != query.FromRaw && mayBeLost(note):
+			case answer.Origin != query.FromRaw && mayBeLost(note):
 				h.counts["annotations that summaries lack"]++
 			default:
 				h.t.Errorf("%s: lacks %q", what, text)
@@ -154,7 +154,7 @@ func (h *harness) newQuery(raw storage.Queryable, req query.Request, prepare fun
 		h.counts["checked only against default Prometheus: approximate"]++
 		ours = expected
 	case len(expected.Warnings) > 0 || len(ours.Warnings) > 0:
-		if !slices.Equal(slices.Sorted(maps.Keys(expected.Warnings)), slices.Sorted(maps.Keys(ours.Warnings))) || answer != nil && answer.Source != query.FromRaw {
+		if !slices.Equal(slices.Sorted(maps.Keys(expected.Warnings)), slices.Sorted(maps.Keys(ours.Warnings))) || answer != nil && answer.Origin != query.FromRaw {
 			h.counts["annotations checked only against default Prometheus"]++
 			ours.Warnings = expected.Warnings
 		}
@@ -170,8 +170,8 @@ func mayBeLost(note error) bool {
 
 func (h *harness) count(req query.Request, answer *query.Answer) {
 	h.counts["answered"]++
-	h.counts["source "+string(answer.Source)]++
-	if answer.Source == query.FromSummary && h.cluster.spread {
+	h.counts["source "+string(answer.Origin)]++
+	if answer.Origin == query.FromSummary && h.cluster.spread {
 		h.counts["source summary, from several agents"]++
 	}
 	// The suite repeats each instant query five times with @ on every selector.

@@ -83,8 +83,8 @@ func TestSubqueriesAndAt(t *testing.T) {
 		require.GreaterOrEqual(t, answer.AsOf, c.now-req.MaxLag.Milliseconds(), what)
 		require.LessOrEqual(t, c.now-(at+req.Step), req.MaxLag.Milliseconds(), what)
 
-		counts[string(answer.Source)]++
-		if answer.Source != query.FromRaw && len(pointsOf(exact)) > 0 {
+		counts[string(answer.Origin)]++
+		if answer.Origin != query.FromRaw && len(pointsOf(exact)) > 0 {
 			for name, has := range map[string]bool{
 				"subquery": strings.Contains(req.Query, ":"), "@": strings.Contains(req.Query, "@"),
 				"approximate": answer.RelativeError > 0, "cut short": at+req.Step <= req.End && req.Step > 0,

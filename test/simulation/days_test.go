@@ -166,7 +166,7 @@ func (w *world) reviewBursts(h *history, bursts []int64) {
 	require.NoError(w.t, err)
 	for _, m := range w.all("engine") {
 		for _, at := range bursts {
-			r := query.Request{Query: shapes[0].expr, Start: at - 2*60_000, End: at - 60_000, Step: 60_000, MaxLag: time.Minute, Source: query.FromSummary}
+			r := query.Request{Query: shapes[0].expr, Start: at - 2*60_000, End: at - 60_000, Step: 60_000, MaxLag: time.Minute, Origin: query.FromSummary}
 			if err := w.answer(m, shapes[0], r, h); time.Since(time.UnixMilli(at)) < 29*time.Hour {
 				require.NoError(w.t, err, "%s: %+v", m.id, r)
 			}

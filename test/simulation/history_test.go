@@ -120,7 +120,7 @@ func (h *history) acknowledged(host int, times []int64) {
 func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Time, slack int64) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.answers++; a.Source == query.FromSummary {
+	if h.answers++; a.Origin == query.FromSummary {
 		h.fromSummaries++
 	}
 	lag := r.MaxLag.Milliseconds() + slack

@@ -260,7 +260,7 @@ func request(rng *rand.Rand, s shape) query.Request {
 		r.Start = r.End - rng.Int64N((planHistory-time.Minute).Milliseconds()/r.Step)*r.Step
 	}
 	if rng.IntN(4) != 0 {
-		r.Source = query.FromSummary
+		r.Origin = query.FromSummary
 	}
 	return r
 }
@@ -293,7 +293,7 @@ func (w *world) answer(m *machine, s shape, r query.Request, h *history) error {
 	}
 	defer a.Close()
 	if err := h.check(s, r, a, asked, m.slack.Load()); err != nil {
-		w.t.Errorf("at %d, %s gave a wrong answer to %+v (%s, generation %d, as of %d): %v", asked.UnixMilli(), m.id, r, a.Source, a.Generation, a.AsOf, err)
+		w.t.Errorf("at %d, %s gave a wrong answer to %+v (%s, generation %d, as of %d): %v", asked.UnixMilli(), m.id, r, a.Origin, a.Generation, a.AsOf, err)
 	}
 	return nil
 }
@@ -324,9 +324,9 @@ func (w *world) settle(rng *rand.Rand, h *history) {
 	end := time.Now().Add(-30*time.Second).UnixMilli() / 60_000 * 60_000
 	for _, q := range engine.Active().Queries {
 		s := shapes[slices.IndexFunc(shapes, func(s shape) bool { return s.expr == q.Expr })]
-		for _, source := range []query.Source{query.FromSummary, query.FromRaw} {
+		for _, source := range []query.Origin{query.FromSummary, query.FromRaw} {
 			for _, m := range w.all("engine") {
-				r := query.Request{Query: s.expr, Start: end - (planHistory - 2*time.Minute).Milliseconds(), End: end, Step: 20_000, MaxLag: time.Minute, Source: source}
+				r := query.Request{Query: s.expr, Start: end - (planHistory - 2*time.Minute).Milliseconds(), End: end, Step: 20_000, MaxLag: time.Minute, Origin: source}
 				require.NoError(w.t, w.answer(m, s, r, h), "%s: %+v", m.id, r)
 			}
 		}

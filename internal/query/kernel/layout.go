@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/schema"
 
-	"github.com/pellucid-freight/terrace/internal/query/memo"
+	"github.com/pellucid-freight/terrace/internal/lru"
 	"github.com/pellucid-freight/terrace/internal/table"
 )
 
@@ -17,11 +17,11 @@ import (
 // identity of that slice. A key keeps the slice alive, and nobody changes one, so a hit is never wrong.
 // A layout's own series are the same slice each time, so the next kernel up hits too.
 type Layouts struct {
-	cache *memo.Cache[layoutKey, *layout]
+	cache *lru.Cache[layoutKey, *layout]
 }
 
 // NewLayouts returns a cache of about so many bytes. It is safe for concurrent use.
-func NewLayouts(bytes int) *Layouts { return &Layouts{memo.New[layoutKey, *layout](bytes)} }
+func NewLayouts(bytes int) *Layouts { return &Layouts{lru.New[layoutKey, *layout](bytes)} }
 
 // Bytes returns about how much the cache holds.
 func (l *Layouts) Bytes() int { return l.cache.Bytes() }

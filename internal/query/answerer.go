@@ -14,10 +14,10 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/dialect"
+	"github.com/pellucid-freight/terrace/internal/lru"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/query/kernel"
-	"github.com/pellucid-freight/terrace/internal/query/memo"
 	"github.com/pellucid-freight/terrace/internal/table"
 )
 
@@ -37,15 +37,15 @@ type View interface {
 	Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error)
 }
 
-// Engine answers queries. It is safe for concurrent use.
-type Engine struct {
+// Answerer answers queries. It is safe for concurrent use.
+type Answerer struct {
 	// CheckClock, if set, fails while Summaries.Now cannot be trusted. It is asked before a query reads the time.
 	CheckClock func() error
 
 	summaries                     Summaries
 	raw                           watcher
 	limits                        Limits
-	engine                        *promql.Engine
+	exact                         *promql.Engine
 	rawGate, lookupGate           *gate
 	plannedGate                   *gate
 	generation                    atomic.Pointer[generation]
@@ -56,20 +56,20 @@ type Engine struct {
 	plannedFromRaw                prometheus.Counter
 }
 
-// New returns an engine. With nil summaries it answers only from raw. The registerer may be nil too.
-func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer prometheus.Registerer) *Engine {
+// New returns an Answerer. With nil summaries it answers only from raw. The registerer may be nil too.
+func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer prometheus.Registerer) *Answerer {
 	limits = limits.withDefaults()
 	metrics := promauto.With(registerer)
-	e := &Engine{
+	e := &Answerer{
 		summaries:   summaries,
 		raw:         watcher{store: raw},
 		limits:      limits,
-		engine:      dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
+		exact:       dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
 		rawGate:     newGate(limits.RawConcurrency, limits.RawQueue),
 		lookupGate:  newGate(lookupConcurrency, limits.RawQueue),
 		plannedGate: newPlannedGate(),
 		layouts:     kernel.NewLayouts(limits.layoutBytes()),
-		fallbacks:   fallbacks{byQuery: memo.New[string, Fallback](fallbackBytes)},
+		fallbacks:   fallbacks{byQuery: lru.New[string, Fallback](fallbackBytes)},
 		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "terrace_query_duration_seconds",
 			Help:    "Time to compute an answer, by its source: summary, mixed, raw, or failed.",
@@ -79,7 +79,7 @@ func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer p
 			Name: "terrace_query_planned_from_raw_total", Help: "Queries that the plan has summaries for, and that needed the raw store all the same.",
 		}),
 	}
-	for _, source := range []Source{FromSummary, FromBoth, FromRaw, "failed"} {
+	for _, source := range []Origin{FromSummary, FromBoth, FromRaw, "failed"} {
 		e.durations.WithLabelValues(string(source))
 	}
 	parts := metrics.NewCounterVec(prometheus.CounterOpts{
@@ -95,7 +95,7 @@ func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer p
 }
 
 // Now is the time that a request without one means.
-func (e *Engine) Now() time.Time {
+func (e *Answerer) Now() time.Time {
 	if e.summaries == nil {
 		return time.Now()
 	}
@@ -103,7 +103,7 @@ func (e *Engine) Now() time.Time {
 }
 
 // Query answers a request. The caller closes the answer.
-func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
+func (e *Answerer) Query(ctx context.Context, req Request) (*Answer, error) {
 	if e.CheckClock != nil {
 		if err := e.CheckClock(); err != nil {
 			return nil, failure{Unavailable, err}
@@ -122,20 +122,20 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	if _, tooMany := errors.AsType[promql.ErrTooManySamples](err); tooMany {
 		err = fmt.Errorf("%w: the limit is %d points; ask for fewer series or a longer step, or raise --query-max-points", err, e.limits.Points)
 	}
-	if reason := r.answer.Reason; r.bound != nil && reason != "" && r.reader.used && FailureOf(err) != 0 {
+	if reason := r.answer.Reason; r.prepared != nil && reason != "" && r.reader.used && FailureOf(err) != 0 {
 		err = fmt.Errorf("%w. Raw was needed because %s", err, reason)
 	}
 	return nil, err
 }
 
-func (e *Engine) newRequest(req Request, reader *rawReader) *request {
-	r := &request{Engine: e, Request: req, asked: steps{req.Start, req.End, req.Step}, arrival: e.Now().UnixMilli(), reader: reader, answer: &Answer{}}
+func (e *Answerer) newRequest(req Request, reader *rawReader) *request {
+	r := &request{Answerer: e, Request: req, asked: steps{req.Start, req.End, req.Step}, arrival: e.Now().UnixMilli(), reader: reader, answer: &Answer{}}
 	r.restart()
 	return r
 }
 
 // CacheBytes returns the memory that is held to speed up later queries. Limits.CacheBytes caps it.
-func (e *Engine) CacheBytes() int64 {
+func (e *Answerer) CacheBytes() int64 {
 	bytes := e.layouts.Bytes()
 	if g := e.generation.Load(); g != nil {
 		bytes += g.bindings.Bytes() + g.parts.Bytes()
@@ -144,18 +144,18 @@ func (e *Engine) CacheBytes() int64 {
 }
 
 func (r *request) record(took time.Duration, err error) {
-	source, failed := string(r.answer.Source), int64(0)
+	source, failed := string(r.answer.Origin), int64(0)
 	if err != nil {
 		source, failed = "failed", 1
 	}
 	r.durations.WithLabelValues(source).Observe(took.Seconds())
-	if r.bound != nil && r.reader.used {
-		if !r.bound.Raw {
+	if r.prepared != nil && r.reader.used {
+		if !r.prepared.Raw {
 			r.plannedFromRaw.Inc()
 		}
 		r.fallbacks.add(Fallback{
 			Query: r.Request.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
-			Unplanned: r.bound.Raw && !r.bound.planned, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
+			Unplanned: r.prepared.Raw && !r.prepared.planned, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
 			asked: r.asked, generation: r.activeGeneration(),
 		})
 	}
