@@ -98,13 +98,15 @@ type Cluster struct {
 	client *load.Client
 }
 
-// Start starts a cluster. It fills in the folder, the binary if there is none, and 1 for each count that is 0.
+// Start starts a cluster. It fills in the folder and the binary if there are none, and 1 for each count that is 0.
 func Start(t testing.TB, config rig.Config) *Cluster {
 	t.Helper()
 	if config.Binary == "" {
 		config.Binary = Binary(t, "terrace")
 	}
-	config.Dir = t.TempDir()
+	if config.Dir == "" {
+		config.Dir = t.TempDir()
+	}
 	config.Agents, config.Aggregators, config.Engines = max(1, config.Agents), max(1, config.Aggregators), max(1, config.Engines)
 	c := &Cluster{t: t, client: load.NewClient()}
 	t.Cleanup(func() {

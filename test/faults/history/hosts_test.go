@@ -84,7 +84,7 @@ func (h *host) forward(r *http.Request, agent *node, body []byte) error {
 		h.unavailable.Add(1)
 	case code != http.StatusTooManyRequests:
 		err := responseError(response)
-		h.w.diary.noteBadStatus(fmt.Sprintf("%s answered a good write with %v", agent.id, err))
+		h.w.badStatus.Store(new(fmt.Errorf("%s answered a good write with %w", agent.id, err)))
 		return err
 	}
 	return responseError(response)

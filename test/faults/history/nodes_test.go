@@ -5,7 +5,6 @@ package history
 import (
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +16,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/cluster"
 )
 
 // node is one process with an address, a group id and a disk of its own.
@@ -82,9 +83,9 @@ func (n *node) url() string     { return "http://" + n.address() + ":9000" }
 
 func (n *node) args() []string {
 	args := []string{n.role, "--id", n.id, "--data", n.disk, "--listen", n.address() + ":9000", "--region", n.region}
-	var urls, replicas []string
+	var replicas []string
 	for _, c := range n.w.all("controller") {
-		urls, replicas = append(urls, c.url()), append(replicas, c.id+"=http://"+c.address()+":9001")
+		replicas = append(replicas, c.id+"=http://"+c.address()+":9001")
 	}
 	switch n.role {
 	case "raw":
@@ -92,7 +93,7 @@ func (n *node) args() []string {
 	case "controller":
 		return slices.Concat(args, n.w.store.flags, []string{"--cluster", strings.Join(replicas, ",")})
 	default:
-		return slices.Concat(args, n.w.store.flags, []string{"--controllers", strings.Join(urls, ",")})
+		return slices.Concat(args, n.w.store.flags, []string{"--controllers", strings.Join(urls(n.w.all("controller")), ",")})
 	}
 }
 
@@ -124,20 +125,15 @@ func (n *node) stop(s syscall.Signal) {
 	}
 }
 
-var prober = http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
 func (n *node) awaitReady() {
-	n.w.await(n.id+" is ready", func() error {
-		response, err := prober.Get(n.url() + "/-/ready")
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusOK {
-			return responseError(response)
-		}
-		return nil
-	})
+	n.w.await(n.id+" is ready", func() error { return cluster.Ready(n.url()) })
+}
+
+func urls(nodes []*node) (all []string) {
+	for _, n := range nodes {
+		all = append(all, n.url())
+	}
+	return all
 }
 
 func (n *node) wipe() {

@@ -5,6 +5,8 @@ package history
 import (
 	"slices"
 	"time"
+
+	"github.com/pellucid-freight/terrace/test/faults/diary"
 )
 
 // fault is something that goes wrong.
@@ -44,7 +46,9 @@ func (w *world) play(e episode) {
 		w.install(well)
 		status := w.status(well)
 		wanted = max(status.Active, status.Staged)
-		w.diary.noteRollout(status.Staged != 0)
+		if status.Staged != 0 {
+			w.rollouts++
+		}
 	}
 	if e.rollout && installFirst {
 		install()
@@ -52,7 +56,7 @@ func (w *world) play(e episode) {
 
 	began := time.Now()
 	w.t.Logf("%s %s", began.Format(time.TimeOnly), e)
-	excuse := w.diary.begin(e, h)
+	over := w.diary.Begin(diary.Excuse{Fault: e.String(), Fail: urls(h.down), Refuse: urls(h.cut), AllEnginesRefuse: h.noRaw})
 	h.begin()
 	if e.rollout && !installFirst {
 		install()
@@ -86,5 +90,5 @@ func (w *world) play(e episode) {
 	for _, host := range w.liveHosts() {
 		host.awaitWrite(mended.Add(-15 * time.Second))
 	}
-	excuse.to = time.Now().Add(time.Second)
+	over()
 }

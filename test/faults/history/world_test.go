@@ -3,9 +3,7 @@
 package history
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -14,7 +12,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,11 +21,11 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/admin"
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/fleet/check"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 	"github.com/pellucid-freight/terrace/internal/rawstore/cortextest"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/faults/diary"
 )
 
 const (
@@ -67,7 +64,11 @@ type world struct {
 	engines atomic.Pointer[[]string]
 	client  *load.Client
 	answers *load.Log
-	diary   diary
+	diary   diary.Diary
+	// rollouts counts the faults that met a generation that was still staged.
+	rollouts int
+	// badStatus is set if an agent refuses a good write for good.
+	badStatus atomic.Pointer[error]
 }
 
 var worlds atomic.Int32
@@ -145,7 +146,7 @@ func (w *world) live(episodes []episode, total *totals) {
 	var clients sync.WaitGroup
 	queries := w.random.Uint64()
 	clients.Go(func() { w.query(ctx, queries) })
-	clients.Go(func() { w.watch(ctx) })
+	clients.Go(func() { w.diary.Watch(ctx, w.t, func() []string { return *w.engines.Load() }) })
 	// What was recorded is judged even if the cluster gets stuck.
 	defer func() {
 		stop()
@@ -156,7 +157,7 @@ func (w *world) live(episodes []episode, total *totals) {
 		w.play(e)
 	}
 	w.settle()
-	w.diary.calmSince = time.Now()
+	w.diary.Calm()
 	time.Sleep(5 * time.Second)
 }
 
@@ -177,15 +178,9 @@ func (w *world) requireSpreadSummaries() {
 	}
 }
 
-func (w *world) balanceQueries(engines []*node) {
-	var urls []string
-	for _, n := range engines {
-		urls = append(urls, n.url())
-	}
-	w.engines.Store(&urls)
-}
+func (w *world) balanceQueries(engines []*node) { w.engines.Store(new(urls(engines))) }
 
-// query sends dashboard queries to the engines of the moment. One in ten asks for raw, or for no lag.
+// query sends dashboard queries to the engines of the moment.
 func (w *world) query(ctx context.Context, seed uint64) {
 	mix := load.Mix{Panels: fleet.Dashboard(), Services: w.model.Services, Longest: time.Hour}
 	var seconds sync.WaitGroup
@@ -193,17 +188,7 @@ func (w *world) query(ctx context.Context, seed uint64) {
 	for tick := time.Tick(time.Second); ; seed++ {
 		engines := slices.Clone(*w.engines.Load())
 		engines = append(engines, engines...)[seed%uint64(len(engines)):][:len(engines)]
-		config := load.Config{Engines: engines, PerSecond: queriesPerSecond, Duration: time.Second, Seed: seed}
-		config.Draw = func(random *rand.Rand, now time.Time) load.Request {
-			r := mix.Draw(random, now)
-			switch random.IntN(20) {
-			case 0:
-				r.Source = "raw"
-			case 1:
-				r.MaxLag = "0"
-			}
-			return r
-		}
+		config := load.Config{Engines: engines, PerSecond: queriesPerSecond, Duration: time.Second, Seed: seed, Draw: diary.Draw(mix)}
 		seconds.Go(func() {
 			if err := load.Drive(ctx, config, w.answers); err != nil {
 				w.t.Error(err)
@@ -217,29 +202,11 @@ func (w *world) query(ctx context.Context, seed uint64) {
 	}
 }
 
-// watch notes each generation's state, and any node over its budget.
-func (w *world) watch(ctx context.Context) {
-	for i := 0; ctx.Err() == nil; i++ {
-		engines := *w.engines.Load()
-		asking, cancel := context.WithTimeout(ctx, time.Second)
-		asked := time.Now()
-		if status, err := (admin.Client{URL: engines[i%len(engines)]}).Status(asking); err == nil {
-			w.diary.noteStatus(w.t, asked, status)
-		}
-		<-asking.Done()
-		cancel()
-	}
-}
-
 // await fails the test unless a step succeeds within the usual patience.
 func (w *world) await(what string, step func() error) {
 	w.t.Helper()
-	deadline := time.Now().Add(cluster.Patience)
-	for err := step(); err != nil; err = step() {
-		if time.Now().After(deadline) {
-			w.t.Fatalf("%s: still waiting until %s: %v", time.Now().Format(time.TimeOnly), what, err)
-		}
-		time.Sleep(250 * time.Millisecond)
+	if err := cluster.Await(what, step); err != nil {
+		w.t.Fatal(err)
 	}
 }
 
@@ -268,39 +235,19 @@ func (w *world) status(among []*node) (status admin.Status) {
 		status, err = admin.Client{URL: engineAmong(among)}.Status(ctx)
 		return err
 	})
-	w.diary.noteStatus(w.t, asked, status)
+	w.diary.NoteStatus(w.t, asked, status)
 	return status
 }
 
-// install stages a new generation. Were its summaries the same as the last one's, mixing the two would be harmless,
-// and so invisible. So it has the dashboard's queries in another order, among others that differ each time.
+// install stages a new generation.
 func (w *world) install(among []*node) {
-	const item = "  - name: "
-	queries := strings.Split(string(fleet.Queries()), item)[1:]
-	for i := range 1 + w.random.IntN(4) {
-		queries = append(queries, fmt.Sprintf("extra%d\n    expr: sum by (service) (%s(http_requests_total[%ds]))\n",
-			i, []string{"rate", "avg_over_time", "changes"}[w.random.IntN(3)], 90+15*w.random.IntN(40)))
-	}
-	w.random.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
-	file := cluster.File(w.t, "queries.yaml", "queries:\n"+item+strings.Join(queries, item))
+	file := cluster.File(w.t, "queries.yaml", diary.Plan(w.random))
 	w.await("a plan is admitted", func() error { return w.terrace(among, "plan", "install", file) })
 }
 
 // awaitSummaries waits until an engine answers from summaries of at least a generation, as of a moment after now.
 func (w *world) awaitSummaries(engine *node, since time.Time, generation uint64) {
-	w.await(engine.id+" serves fresh summaries", func() error {
-		var body bytes.Buffer
-		r := load.Instant("sum(rate(http_requests_total[5m]))", time.Now())
-		r.Source = "summary"
-		var e check.Envelope
-		if a := w.client.Ask(w.t.Context(), []string{engine.url()}, r, &body); a.Status != http.StatusOK || json.Unmarshal(body.Bytes(), &e) != nil {
-			return fmt.Errorf("HTTP %d: %s%s", a.Status, a.Failure, &body)
-		}
-		if min(*e.Terrace.AsOf, *e.Terrace.EvaluatedAt) < float64(since.Unix()+1) || *e.Terrace.Generation < generation {
-			return fmt.Errorf("want generation %d as of %d, got %s", generation, since.Unix(), &body)
-		}
-		return nil
-	})
+	w.await(engine.id+" serves fresh summaries", func() error { return diary.Fresh(w.t.Context(), w.client, engine.url(), since, generation) })
 }
 
 func responseError(response *http.Response) error {

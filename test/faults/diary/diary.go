@@ -1,0 +1,124 @@
+// Package diary notes what happens to a cluster under faults, and judges its answers in that light.
+// The history checker and the soak share it, and so hold answers to the same promises.
+package diary
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/plan"
+)
+
+// Diary is what happened to a cluster, apart from the clients' own records. It is safe for concurrent use.
+type Diary struct {
+	mu      sync.Mutex
+	excuses []*Excuse
+	// calmSince is when the last fault was mended and terrace wait had returned.
+	calmSince   time.Time
+	generations map[uint64]*generation
+	statuses    int
+}
+
+type generation struct {
+	aborted bool
+	// stagedUntil is a moment at which the controller still called the generation staged.
+	stagedUntil time.Time
+}
+
+// Excuse is one fault, and the engines that may fail or refuse while it lasts.
+type Excuse struct {
+	Fault string
+	// Fail and Refuse are base URLs.
+	Fail, Refuse     []string
+	AllEnginesRefuse bool
+
+	from, to time.Time
+}
+
+// Begin notes the start of a fault. Call mended once its victims are ready again.
+func (d *Diary) Begin(x Excuse) (mended func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	x.from, x.to = time.Now(), time.Now().Add(time.Hour)
+	d.excuses = append(d.excuses, &x)
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		x.to = time.Now().Add(time.Second)
+	}
+}
+
+// Calm notes that every planned query must from now on be served from summaries.
+func (d *Diary) Calm() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.calmSince = time.Now()
+}
+
+// Faults returns the names of the faults so far.
+func (d *Diary) Faults() []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return names(d.excuses)
+}
+
+func names(excuses []*Excuse) (faults []string) {
+	for _, x := range excuses {
+		faults = append(faults, x.Fault)
+	}
+	return faults
+}
+
+// Statuses counts the statuses noted.
+func (d *Diary) Statuses() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.statuses
+}
+
+// NoteStatus takes a status that was asked for at a time, and fails the test if a node is over its budget.
+func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.statuses++; d.generations == nil {
+		d.generations = map[uint64]*generation{}
+	}
+	for _, g := range status.Generations {
+		if d.generations[g.Number] == nil {
+			d.generations[g.Number] = new(generation)
+		}
+		noted := d.generations[g.Number]
+		noted.aborted = noted.aborted || g.State == plan.Aborted
+		if g.State == plan.Staged && asked.After(noted.stagedUntil) {
+			noted.stagedUntil = asked
+		}
+	}
+	for _, tier := range status.Tiers {
+		if tier.Budget > 0 && tier.Memory > tier.Budget {
+			t.Errorf("a node is over its budget: %+v", tier)
+		}
+	}
+}
+
+// Watch notes a status each second until ctx ends, from the engines of the moment in turn.
+func (d *Diary) Watch(ctx context.Context, t testing.TB, engines func() []string) {
+	for i := 0; ctx.Err() == nil; i++ {
+		urls := engines()
+		asking, cancel := context.WithTimeout(ctx, time.Second)
+		asked := time.Now()
+		if status, err := (admin.Client{URL: urls[i%len(urls)]}).Status(asking); err == nil {
+			d.NoteStatus(t, asked, status)
+		}
+		<-asking.Done()
+		cancel()
+	}
+}
+
+// during returns the faults that overlap a span of Unix microseconds.
+func (d *Diary) during(from, to int64) []*Excuse {
+	return slices.DeleteFunc(slices.Clone(d.excuses), func(x *Excuse) bool { return to < x.from.UnixMicro() || from > x.to.UnixMicro() })
+}

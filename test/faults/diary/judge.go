@@ -1,0 +1,88 @@
+package diary
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/fleet/check"
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
+)
+
+// Judge fails the test for answers that break a promise, with two examples of each kind, and counts them by kind.
+func (d *Diary) Judge(t testing.TB, report *check.Report, record *fleet.Record, answers *load.Log) map[string]int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	counts := map[string]int{}
+	for _, r := range report.Results {
+		promise := d.broken(r, record)
+		if promise == "" {
+			continue
+		}
+		kind := fmt.Sprint(promise, " during ", names(d.during(r.Sent, r.Ended)))
+		if counts[kind]++; counts[kind] <= 2 {
+			body, _ := answers.Body(r.Body) // The check has read it already.
+			t.Errorf("%s: %s\n  %+v\n  sent %s to %s, took %d ms: ...%s", kind, r.Detail, r.Request,
+				time.UnixMicro(r.Sent).Format("15:04:05.000"), r.Engine, (r.Ended-r.Sent)/1000, body[max(0, len(body)-250):])
+		}
+	}
+	return counts
+}
+
+// broken returns the promise that an answer breaks, or nothing.
+func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
+	mayFail, mayRefuse := false, false
+	for _, x := range d.during(r.Sent, r.Ended) {
+		mayFail = mayFail || slices.Contains(x.Fail, r.Engine)
+		mayRefuse = mayRefuse || x.AllEnginesRefuse || slices.Contains(x.Refuse, r.Engine)
+	}
+	switch clear := r.Status == http.StatusServiceUnavailable && r.Envelope.ErrorType == "unavailable" && r.Envelope.Error != ""; {
+	case r.Verdict == check.Failed && mayFail, r.Verdict == check.Refused && (mayFail && r.Status == http.StatusServiceUnavailable || mayRefuse && clear):
+		return ""
+	case r.Verdict != check.Right:
+		return string(r.Verdict)
+	case !r.Checked:
+		return "not checked"
+	}
+	t := r.Envelope.Terrace
+	if !d.calmSince.IsZero() && r.Sent > d.calmSince.UnixMicro() && r.Source == "" && r.MaxLag == "" && t.Source == "raw" {
+		return "from raw after all was mended"
+	}
+	if t.Generation == nil {
+		return ""
+	}
+	if g := d.generations[*t.Generation]; g != nil && (g.aborted || r.Ended < g.stagedUntil.UnixMicro()) {
+		return "from a generation that was not active"
+	}
+	if least, most := behind(record, r); t.Source == "summary" && (t.SourcesBehind < least || t.SourcesBehind > most) {
+		r.Detail = fmt.Sprintf("want %d to %d", least, most)
+		return "sources_behind is off"
+	}
+	return ""
+}
+
+// behind bounds the hosts that an answer may count as behind. A host is surely behind if it has been silent for one to
+// four minutes, since its scrapes are at most 15 s apart and PromQL looks back five.
+func behind(record *fleet.Record, r *check.Result) (least, most int) {
+	at, asOf := int64(*r.Envelope.Terrace.EvaluatedAt*1000), int64(*r.Envelope.Terrace.AsOf*1e6)-1000
+	for _, h := range record.Hosts {
+		host := record.Model.Host(h.Host)
+		acked, sent := h.AckedBefore(asOf), h.SentBefore(r.Ended)
+		for host.Missed(acked) {
+			acked--
+		}
+		for host.Missed(sent) {
+			sent--
+		}
+		if host.Time(acked) < at {
+			most++
+		}
+		if acked >= h.First && at-host.Time(acked) < 4*60_000 && at-host.Time(sent) > 60_000 {
+			least++
+		}
+	}
+	return least, most
+}
