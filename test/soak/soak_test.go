@@ -1,0 +1,179 @@
+//go:build linux
+
+package soak
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/await"
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/fleet/check"
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
+	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/internal/launch"
+	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/faults/diary"
+)
+
+var (
+	duration     = flag.Duration("duration", 0, "How long the faults and the load last. Without it there is no soak.")
+	seed         = flag.Uint64("seed", 1, "Seed of the data, the queries, the churn, the plans and the faults.")
+	rolloutEvery = flag.Duration("rollout-every", 3*time.Minute, "Mean time between rollouts.")
+	keep         = flag.String("keep", "", "Folder for the disks, logs and readings. The default is kept only on failure.")
+)
+
+const (
+	agents, aggregators, engines = 8, 5, 4
+	hostsPerAgent                = 2
+)
+
+// budgets are small enough for the caches to fill in the first third of an hour.
+var budgets = []string{"--engine-memory=1GiB", "--aggregator-memory=256MiB"}
+
+func TestMain(m *testing.M) { cluster.Main(m) }
+
+// soak is one cluster and its clients. Its activities run side by side, so they report with t.Error and never stop the test.
+type soak struct {
+	*cluster.Cluster
+	t      *testing.T
+	dir    string
+	model  fleet.Model
+	nodes  []launch.ProcessInfo
+	client *load.Client
+	diary  diary.Diary
+	// began is when the faults began.
+	began time.Time
+
+	mu      sync.Mutex
+	hosts   []*host
+	results []*check.Result
+	events  map[string]int
+}
+
+func TestSoak(t *testing.T) {
+	if *duration == 0 {
+		t.Skip("give -duration")
+	}
+	s := &soak{
+		t: t, client: load.NewClient(), events: map[string]int{},
+		model: fleet.Model{Seed: *seed, Series: 600, Services: 20, Late: 0.1, Even: true},
+	}
+	var err error
+	s.dir, err = os.MkdirTemp(*keep, "terrace-soak-")
+	require.NoError(t, err)
+	t.Logf("seed %d; disks, logs and readings are in %s", *seed, s.dir)
+	t.Cleanup(func() {
+		if s.client.Close(); !t.Failed() && *keep == "" {
+			require.NoError(t, os.RemoveAll(s.dir))
+		}
+	})
+	headFull := s.fillHead()
+	s.Cluster = cluster.Start(t, rig.Config{Dir: s.dir, Agents: agents, Aggregators: aggregators, Engines: engines, Args: budgets})
+	s.nodes = s.processes()
+	s.startHosts()
+	require.NoError(t, s.rollOut(s.random("first plan")))
+	s.Wait()
+	require.NoError(t, s.backUp())
+
+	s.began = time.Now()
+	s.note("began", "for %v", *duration)
+	troubled, calm := context.WithTimeout(t.Context(), *duration)
+	defer calm()
+	watched, stop := context.WithCancel(t.Context())
+	var (
+		troubles, watchers sync.WaitGroup
+		readings           []reading
+	)
+	watchers.Go(func() { s.query(watched) })
+	watchers.Go(func() { s.diary.Watch(watched, t, func() []string { return s.Query }) })
+	troubles.Go(func() { readings = s.read(troubled) })
+	troubles.Go(func() { s.repeat(troubled, "churn", 90*time.Second, s.replaceHost) })
+	troubles.Go(func() { s.repeat(troubled, "late data", time.Minute, s.sendLate) })
+	troubles.Go(func() { s.repeat(troubled, "rollouts", *rolloutEvery, s.rollOut) })
+	troubles.Go(func() { s.repeat(troubled, "faults", 15*time.Second, s.faults()) })
+	troubles.Go(func() { s.restartRaw(troubled, headFull) })
+	troubles.Wait()
+
+	if _, err := s.Terrace("wait", "--timeout", "2m"); err != nil {
+		t.Error(err)
+	}
+	s.diary.Calm()
+	time.Sleep(5 * time.Second)
+	stop()
+	s.stopHosts()
+	audit, err := check.Audit(t.Context(), s.record(), s.RawQuery, 1)
+	watchers.Wait()
+	require.NoError(t, err)
+	if !audit.AllRight() {
+		t.Error(audit)
+	}
+	s.requireNoCrash()
+	s.report(audit, judge(readings, *duration))
+}
+
+// random returns the stream of one activity, so that timing cannot change what another draws.
+func (s *soak) random(activity string) *rand.Rand {
+	var key [32]byte
+	copy(key[:], fmt.Sprint(*seed, activity))
+	return rand.New(rand.NewChaCha8(key))
+}
+
+// repeat takes a step again and again, after pauses of a half to one and a half times the mean. A step that has begun is finished.
+func (s *soak) repeat(ctx context.Context, activity string, mean time.Duration, step func(*rand.Rand) error) {
+	for random := s.random(activity); await.Sleep(ctx, between(random, mean/2, mean*3/2)); {
+		if err := step(random); err != nil {
+			s.t.Errorf("%s: %v", activity, err)
+		}
+	}
+}
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return (least + time.Duration(random.Int64N(int64(most-least)))).Round(time.Second)
+}
+
+func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
+
+// note logs an event, and counts it.
+func (s *soak) note(event, format string, args ...any) {
+	s.t.Helper()
+	s.t.Logf("%s %s: %s", time.Now().Format(time.TimeOnly), event, fmt.Sprintf(format, args...))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.events[event]++
+}
+
+func (s *soak) disk(id string) string { return filepath.Join(s.dir, "data", id) }
+
+func (s *soak) report(audit *check.AuditReport, verdicts []verdict) {
+	report := check.Summarize(s.results)
+	var right, late []*check.Result
+	for _, r := range s.results {
+		if r.Verdict == check.Right && r.Source == "" && r.MaxLag == "" {
+			if right = append(right, r); r.Sent > s.began.Add(*duration*2/3).UnixMicro() {
+				late = append(late, r)
+			}
+		}
+	}
+	plain := check.Summarize(right)
+	s.t.Logf("seed %d, %v\nevents: %v\nanswers: %v; %d from summaries of %d generations, %d of them from leaders; %d points compared\n"+
+		"right answers with default parameters: %d, %d from summaries; %v; in the last third %v\n%sstatuses read: %d\n\n%s",
+		*seed, *duration, s.events, report.Verdicts, report.FromSummaries, len(report.Generations), report.Panels[leaders.Name].FromSummaries,
+		report.Points.Exact+report.Points.Interval, len(right), plain.FromSummaries, plain.Latency, check.Summarize(late).Latency,
+		audit, s.diary.Statuses(), table(verdicts))
+	for _, v := range verdicts {
+		if !v.level() {
+			s.t.Errorf("%s of %s did not level off: %s", v.measure.name, v.node, v)
+		}
+	}
+	require.Positive(s.t, report.Panels[leaders.Name].FromSummaries)
+}
