@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -34,7 +35,7 @@ func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareReque
 	if err != nil {
 		return wire.Empty{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, vetoTimeout)
 	defer cancel()
 	return wire.Empty{}, each(ctx, len(contributors), func(ctx context.Context, i int) error {
 		if owner := contributors[i].owner; owner != nil {
@@ -73,9 +74,9 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 		return nil, err
 	}
 	var mu sync.Mutex
-	total := make([]summary.Size, len(summaries))
+	total, agents := make([]summary.Size, len(summaries)), &crowd{patience: measurePatience}
 	return total, each(ctx, len(contributors), func(ctx context.Context, i int) error {
-		sizes, err := a.measureOne(ctx, contributors[i], summaries)
+		sizes, err := a.measureOne(ctx, contributors[i], agents, summaries)
 		if err != nil || len(sizes) != len(total) {
 			a.log.Debug("left out of a measurement", "source", contributors[i].sources[0].Source, "err", err)
 			return nil
@@ -89,14 +90,24 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	})
 }
 
-const measureTimeout = 15 * time.Second
+const (
+	vetoTimeout    = 4 * time.Second
+	measureTimeout = 15 * time.Second
+)
 
-func (a *Aggregator) measureOne(ctx context.Context, c *contributor, summaries []*plan.Summary) ([]summary.Size, error) {
-	if c.owner != nil {
-		reply, err := pull.AgentMeasure.Call(ctx, a.agents, peerOf(c.owner.Member), pull.MeasureRequest{Summaries: summaries, Sources: c.sourceNames()})
-		if err == nil {
-			return reply.Sizes, nil
-		}
+func (a *Aggregator) measureOne(ctx context.Context, c *contributor, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
+	standIn := func(ctx context.Context) ([]summary.Size, error) {
+		return a.standIns.measure(ctx, a.follower.Catalog().SourceLabels, c.sourceNames(), summaries, a.clock())
 	}
-	return a.standIns.measure(ctx, a.follower.Catalog().SourceLabels, c.sourceNames(), summaries, a.clock())
+	if c.owner == nil {
+		return standIn(ctx)
+	}
+	sizes, v := firstOf(ctx, agents, c.owner.quiet, func(ctx context.Context) ([]summary.Size, error) {
+		reply, err := pull.AgentMeasure.Call(ctx, a.agents, peerOf(c.owner.Member), pull.MeasureRequest{Summaries: summaries, Sources: c.sourceNames()})
+		return reply.Sizes, err
+	}, standIn)
+	if !v.answered() {
+		return nil, errors.Join(v.agent, v.standIn)
+	}
+	return sizes, nil
 }

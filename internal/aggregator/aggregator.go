@@ -74,7 +74,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawstore.Store, cfg Confi
 	a := &Aggregator{
 		self:     plan.Node{ID: n.ID, Tier: plan.Aggregator, Region: n.Region, URL: n.URL, Budget: budget},
 		follower: follower,
-		agents:   wire.Paced{Transport: wire.NewWatcher(n.Transport), Limiter: rate.NewLimiter(callsPerSecond, callsAtOnce)},
+		agents:   wire.Paced{Transport: n.Transport, Limiter: rate.NewLimiter(callsPerSecond, callsAtOnce)},
 		router:   pull.NewRouter(n.Transport, follower.Catalog),
 		standIns: newStandIns(raw, budget/16, n.Metrics),
 		clock:    clock,

@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
@@ -13,8 +15,6 @@ import (
 )
 
 const (
-	// livePatience is how long an agent that answers pings gets for live panes, before a stand-in takes over.
-	livePatience = 8 * time.Second
 	// lookAhead is how far ahead a stand-in evaluates a contributor that writes nothing. A pane is a function
 	// of samples alone, so a future one is right until a marker says otherwise, and one read serves many.
 	lookAhead = 2 * time.Minute
@@ -25,10 +25,10 @@ const (
 var errTooMany = wire.Errorf(wire.TooLarge, "one contributor has too much of these panes to hold at once; ask for fewer")
 
 // fetchOf returns a contributor's pull.Fetch. The caller holds s.mu.
-func (s *shard) fetchOf(c *contributor) pull.Fetch {
-	ahead := c.quiet && (c.owner == nil || c.owner.late)
+func (s *shard) fetchOf(c *contributor, agents *crowd) pull.Fetch {
+	ahead := c.idle && (c.owner == nil || c.owner.late)
 	fetch := func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-		return s.evaluate(ctx, c, p, wants)
+		return s.evaluate(ctx, c, agents, p, wants)
 	}
 	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
 		if !pull.Live(wants) {
@@ -48,55 +48,65 @@ func (s *shard) fetchOf(c *contributor) pull.Fetch {
 	}
 }
 
-// evaluate gets panes from a contributor's owner, and from a stand-in those that the owner cannot give.
-//
-// The owner is asked even if it missed the last round, and again while stand-ins are busy. A stand-in costs
-// a hundred times as much, so a queue of them that outlived its cause would make the aggregator miss more agents.
-func (s *shard) evaluate(ctx context.Context, c *contributor, p *plan.Plan, wants []pull.Want) []pull.Result {
-	results := pull.Failed(wants, wire.Errorf(wire.Unavailable, "no agent was asked"))
-	// mend fetches what has failed so far. A summary that outgrew its reservation would do the same anywhere.
-	mend := func(fetch pull.Fetch) (busy bool) {
-		var rest []pull.Want
-		var at []int
-		for i, result := range results {
-			if result.Err != nil && result.Err.Code != wire.OverBudget && result.Err.Code != wire.TooLarge {
-				rest, at = append(rest, wants[i]), append(at, i)
-			}
-		}
-		if len(rest) > 0 {
-			for i, result := range s.halving(ctx, p, rest, fetch) {
-				results[at[i]], busy = result, busy || result.Err == errBusy
-			}
-		}
-		return busy
+// evaluate gets each of wants from a contributor's owner or from a stand-in, whichever gives it first.
+func (s *shard) evaluate(ctx context.Context, c *contributor, agents *crowd, p *plan.Plan, wants []pull.Want) []pull.Result {
+	standIn := s.standIns.panes(c.sourceNames(), &c.editions)
+	if c.owner == nil {
+		return s.halving(ctx, p, wants, standIn)
 	}
-	for {
-		if c.owner != nil {
-			s.mu.Lock()
-			owner := *c.owner
-			s.mu.Unlock()
-			mend(func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-				return s.askOwner(ctx, c, owner, p, wants)
-			})
-		}
-		if !mend(s.standIns.panes(c.sourceNames(), &c.editions)) || ctx.Err() != nil {
-			return results
+	var mu sync.Mutex
+	results := pull.Failed(wants, wire.Errorf(wire.Unavailable, "neither the agent of %s nor the raw store has answered", c.sources[0].Source))
+	// mend fetches what has failed so far.
+	mend := func(fetch pull.Fetch) attempt {
+		return func(ctx context.Context) bool {
+			var rest []pull.Want
+			var at []int
+			mu.Lock()
+			for i, result := range results {
+				if mendable(result) {
+					rest, at = append(rest, wants[i]), append(at, i)
+				}
+			}
+			mu.Unlock()
+			if len(rest) == 0 {
+				return true
+			}
+			got := s.halving(ctx, p, rest, fetch)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, result := range got {
+				if mendable(results[at[i]]) {
+					results[at[i]] = result
+				}
+			}
+			return !slices.ContainsFunc(results, mendable)
 		}
 	}
+	agents.race(ctx, c.owner.quiet, mend(func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+		return s.askOwner(ctx, c, p, wants)
+	}), mend(standIn))
+	mu.Lock()
+	defer mu.Unlock()
+	return slices.Clone(results)
 }
 
-func (s *shard) askOwner(ctx context.Context, c *contributor, owner writer, p *plan.Plan, wants []pull.Want) []pull.Result {
-	if pull.Live(wants) {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, livePatience)
-		defer cancel()
-	}
+// mendable reports whether another try could do better. A summary that outgrew its reservation would do so anywhere.
+func mendable(r pull.Result) bool {
+	return r.Err != nil && r.Err.Code != wire.OverBudget && r.Err.Code != wire.TooLarge
+}
+
+func (s *shard) askOwner(ctx context.Context, c *contributor, p *plan.Plan, wants []pull.Want) []pull.Result {
+	s.mu.Lock()
+	owner := *c.owner
+	s.mu.Unlock()
 	peer := peerOf(owner.Member)
 	request := pull.PanesRequest{Member: owner.Name, Floor: owner.position, Sources: c.sources, Wants: wants}
 	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)
 	if wire.Is(err, wire.UnknownPlan) {
-		keep := slices.Sorted(maps.Keys(s.follower.State().Plans))
-		if _, err = pull.AgentPrepare.Call(ctx, s.agents, peer, pull.PrepareRequest{Plan: p, Keep: keep}); err == nil {
+		sent := c.preparing.DoChan(strconv.FormatUint(p.Generation, 10), func() (any, error) {
+			return pull.AgentPrepare.Call(ctx, s.agents, peer, pull.PrepareRequest{Plan: p, Keep: slices.Sorted(maps.Keys(s.follower.State().Plans))})
+		})
+		if err = (<-sent).Err; err == nil {
 			reply, err = pull.AgentPanes.Call(ctx, s.agents, peer, request)
 		}
 	}

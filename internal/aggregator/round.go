@@ -15,17 +15,20 @@ import (
 const (
 	// muster is how long a round waits before it begins, so that one serves all the engines that ask together.
 	muster = 20 * time.Millisecond
-	// patience is how long a member gets to say what changed, even if it answers pings.
-	patience = 4 * time.Second
+	// changesTimeout bounds a call for changes. It goes on after a stand-in has answered, to learn that the agent is back.
+	changesTimeout = 30 * time.Second
 )
 
 // question is what a round asks about one member.
 type question struct {
 	member plan.Member
+	quiet  *silence
 	after  plan.Position
 	// through is a position that the answer must reach. The view may have it from a marker that the member has yet to publish.
 	through plan.Position
 	sources []plan.Source
+	// progressKnown means that a stand-in need not read the sources' progress unless they changed.
+	progressKnown bool
 }
 
 func (q question) check(reply pull.ChangesReply) error {
@@ -37,8 +40,10 @@ func (q question) check(reply pull.ChangesReply) error {
 
 type answer struct {
 	pull.ChangesReply
-	// late means that the answer came from the member's markers in the raw store, and has no progress.
+	// late means that the answer came from the member's markers in the raw store.
 	late bool
+	// progress means that Behind is valid for the sources asked about.
+	progress bool
 	// why is the reason that the member itself gave no answer.
 	why error
 }
@@ -88,7 +93,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 		changed = append(changed, answers[i].Changed...)
 	}
 	for i, c := range next.contributors {
-		c.quiet, c.behind, c.progressKnown = len(news[i].changed) == 0, news[i].behind, true
+		c.idle, c.behind, c.progressKnown = len(news[i].changed) == 0, news[i].behind, true
 		c.invalidate(news[i].changed)
 	}
 	s.cache.Invalidate(pane.Set(changed...))
@@ -101,13 +106,16 @@ func (s *shard) questions(next view) []question {
 	if s.view.roster != nil {
 		after = rewind(next.roster, s.view.cursor())
 	}
-	owned := map[*writer][]plan.Source{}
+	owned := map[*writer]*contributor{}
 	for _, c := range next.contributors {
-		owned[c.owner] = c.sourceNames()
+		owned[c.owner] = c
 	}
 	questions := make([]question, len(next.writers))
 	for i, w := range next.writers {
-		questions[i] = question{member: next.roster.Members[i], after: pull.Now, through: w.position, sources: owned[w]}
+		questions[i] = question{member: next.roster.Members[i], quiet: w.quiet, after: pull.Now, through: w.position}
+		if c := owned[w]; c != nil {
+			questions[i].sources, questions[i].progressKnown = c.sourceNames(), c.progressKnown
+		}
 		if position, ok := after[w.Name]; ok {
 			questions[i].after = position
 		}
@@ -115,25 +123,40 @@ func (s *shard) questions(next view) []question {
 	return questions
 }
 
-// askAll answers each question from its member, or else from the member's markers.
+// askAll answers each question from its member or from the member's markers, whichever comes first.
 func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, error) {
-	answers := make([]answer, len(questions))
+	answers, agents := make([]answer, len(questions)), &crowd{patience: changesPatience}
 	return answers, each(ctx, len(questions), func(ctx context.Context, i int) error {
 		q := questions[i]
-		patient, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		reply, err := pull.AgentChanges.Call(patient, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources})
-		err = cmp.Or(err, q.check(reply))
-		answers[i] = answer{ChangesReply: reply, late: err != nil, why: err}
-		if err == nil {
-			return nil
+		first, v := firstOf(ctx, agents, q.quiet,
+			func(ctx context.Context) (answer, error) { return s.askMember(ctx, q) },
+			func(ctx context.Context) (answer, error) { return s.askMarkers(ctx, q) })
+		if !v.answered() {
+			return fmt.Errorf("agent %s does not answer (%w), nor does the raw store (%w); restore either", q.member.Name, v.agent, v.standIn)
 		}
-		reply, rawErr := s.standIns.changes(ctx, q.member.Name, q.after)
-		if answers[i].ChangesReply, rawErr = reply, cmp.Or(rawErr, q.check(reply)); rawErr != nil {
-			return fmt.Errorf("agent %s does not answer (%w), nor does the raw store (%w); restore either", q.member.Name, err, rawErr)
-		}
+		answers[i], answers[i].why = first, v.agent
 		return nil
 	})
+}
+
+func (s *shard) askMember(ctx context.Context, q question) (answer, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), changesTimeout)
+	defer cancel()
+	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources})
+	if err == nil {
+		q.quiet.end()
+	}
+	return answer{ChangesReply: reply, progress: true}, cmp.Or(err, q.check(reply))
+}
+
+func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
+	q.quiet.begin()
+	reply, err := s.standIns.changes(ctx, q.member.Name, q.after)
+	a := answer{ChangesReply: reply, late: true, progress: len(q.sources) > 0 && (len(reply.Changed) > 0 || !q.progressKnown)}
+	if err = cmp.Or(err, q.check(reply)); err == nil && a.progress {
+		a.Behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, q.sources, s.clock())
+	}
+	return a, err
 }
 
 // news is what a round learned of one contributor.
@@ -147,7 +170,7 @@ func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]
 		n.changed = n.changed.Union(answers[w].Changed)
 	}
 	switch {
-	case c.owner != nil && !answers[c.owner].late:
+	case c.owner != nil && answers[c.owner].progress:
 		n.behind = answers[c.owner].Behind
 	case c.progressKnown && len(n.changed) == 0:
 		n.behind = slices.Clone(c.behind)

@@ -67,7 +67,7 @@ func (s *shard) changes(ctx context.Context, request pull.ShardChangesRequest) (
 			if spans, logged := w.since(after[w.Name]); logged {
 				changed = append(changed, spans...)
 			} else {
-				unlogged = append(unlogged, question{member: w.Member, after: after[w.Name], through: w.position})
+				unlogged = append(unlogged, question{member: w.Member, quiet: w.quiet, after: after[w.Name], through: w.position})
 			}
 		}
 	}
@@ -159,10 +159,14 @@ func (s *shard) companions(p *plan.Plan, wants []pull.Want) (more []pull.Want) {
 
 // gather is the shard's pull.Fetch.
 func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+	agents := &crowd{patience: historyPatience}
+	if pull.Live(wants) {
+		agents.patience = livePatience
+	}
 	s.mu.Lock()
 	children := make([]pull.Fetch, len(s.view.contributors))
 	for i, c := range s.view.contributors {
-		children[i] = s.fetchOf(c)
+		children[i] = s.fetchOf(c, agents)
 	}
 	s.mu.Unlock()
 	return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)

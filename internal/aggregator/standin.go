@@ -18,7 +18,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/samples"
 	"github.com/pellucid-freight/terrace/internal/summary"
-	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // Stand-ins queue apart by how much they read, so that a lost region's short windows come back first.
@@ -26,11 +25,7 @@ const (
 	lightAtOnce, heavyAtOnce = 8, 4
 	markersAtOnce            = 32
 	markersTimeout           = 10 * time.Second
-	// queuePatience is how long a stand-in waits for its turn before the agent is tried again.
-	queuePatience = 2 * time.Second
 )
-
-var errBusy = wire.Errorf(wire.Unavailable, "too many agents are late, and their stand-ins are queued; restore the agents, or add aggregators")
 
 // standIns answer for agents from the raw store, with the code that agents run.
 type standIns struct {
@@ -101,10 +96,8 @@ func (s *standIns) panes(sources []plan.Source, editions *samples.Editions) pull
 		if !pull.Live(wants) || slices.ContainsFunc(wants, func(w pull.Want) bool { return pull.ClassOf(p.Summary(w.Key)) > pull.Hours }) {
 			queue = s.heavy
 		}
-		waiting, cancel := context.WithTimeout(ctx, queuePatience)
-		defer cancel()
-		if queue.Acquire(waiting, 1) != nil {
-			return slices.Repeat([]pull.Result{{Err: errBusy}}, len(wants))
+		if err := queue.Acquire(ctx, 1); err != nil {
+			return pull.Failed(wants, fmt.Errorf("too many agents are late, and their stand-ins are queued (%w); restore the agents, or add aggregators", err))
 		}
 		defer queue.Release(1)
 		evaluator, err := s.evaluator(p)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
@@ -32,6 +34,7 @@ type writer struct {
 	log  []logged
 	// late means that the member did not answer the last round itself.
 	late   bool
+	quiet  *silence
 	memory int64
 }
 
@@ -52,12 +55,14 @@ type contributor struct {
 	cache    *pull.Cache
 	editions samples.Editions
 
-	// quiet means that the last round found no writes.
-	quiet bool
+	// idle means that the last round found no writes.
+	idle bool
 	// behind is valid if progressKnown.
 	behind        []pane.Span
 	progressKnown bool
 	prepared      map[uint64]bool
+	// preparing lets the calls that find the owner without a plan send it once.
+	preparing singleflight.Group
 }
 
 // newView cuts a roster into contributors. It shares the writers of the view before it, and the
@@ -70,7 +75,7 @@ func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
 	}
 	for _, m := range roster.Members {
 		if writers[m.Name] == nil {
-			writers[m.Name] = &writer{Member: m, position: pull.Now}
+			writers[m.Name] = &writer{Member: m, position: pull.Now, quiet: &silence{}}
 		}
 		v.writers = append(v.writers, writers[m.Name])
 	}

@@ -44,6 +44,11 @@ type lane struct {
 	age     age
 	// rest holds, for each ledger whose last pull failed, when to try again.
 	rest map[*ledger]time.Time
+	// picked is the round after which the lane last picked.
+	picked int
+	// barren means that the last batch of history was wholly empty. What lies before it most likely is too,
+	// as on a new fleet, so the next batch is not cut at a tile.
+	barren bool
 }
 
 func (c *collector) startLanes(ctx context.Context, g *generation) {
@@ -80,9 +85,11 @@ func (l *lane) run(ctx context.Context) {
 // anything. Panes that are being served stale come before missing ones. The caller holds the lock.
 func (l *lane) pick() []*flight {
 	// While a round is under way, changes are still arriving and as_of cannot move yet.
-	if l.vouched == 0 || l.age == live && l.vouched < l.rounds && l.problem == nil {
+	// Each complete round still gets its pick, for slow rounds follow one another without a gap.
+	if l.vouched == 0 || l.age == live && l.vouched < l.rounds && l.problem == nil && l.picked == l.vouched {
 		return nil
 	}
+	l.picked = l.vouched
 	maps.DeleteFunc(l.rest, func(_ *ledger, until time.Time) bool { return !time.Now().Before(until) })
 	needs := make([]pane.Spans, len(l.ledgers))
 	var all, stale pane.Spans
@@ -100,7 +107,9 @@ func (l *lane) pick() []*flight {
 		if len(stale) > 0 {
 			window = stale.Hull()
 		}
-		window.From = pane.Grid{tile.Milliseconds()}.Floor(window.To-1) + 1
+		if !l.barren || len(stale) > 0 {
+			window.From = pane.Grid{tile.Milliseconds()}.Floor(window.To-1) + 1
+		}
 	}
 
 	var batch []*flight
@@ -169,7 +178,9 @@ func (l *lane) pull(ctx context.Context, batch []*flight) {
 	}
 
 	errs, sizes := make([]*wire.Error, len(batch)), make([]int64, len(batch))
+	l.barren = true
 	for i, f := range batch {
+		l.barren = l.barren && !slices.ContainsFunc(parts[i], func(r pull.Result) bool { return !r.Empty() })
 		sizes[i], errs[i] = l.put(f, parts[i])
 	}
 	nudge := false

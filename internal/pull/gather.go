@@ -69,6 +69,11 @@ func (r Result) Bytes() int64 {
 	return n
 }
 
+// Empty reports whether the result holds panes, and none has a group.
+func (r Result) Empty() bool {
+	return r.Err == nil && !slices.ContainsFunc(r.Blocks, func(b *summary.Block) bool { return b.Len() > 0 })
+}
+
 // Gather merges each wanted pane over all children, whose sources must be disjoint.
 // This is where completeness is decided: a want fails unless every child gave each of its panes exactly once.
 func (r *Room) Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, fanOut int, newMerger func(*plan.Summary, []int64) *summary.Merger) []Result {

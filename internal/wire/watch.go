@@ -20,6 +20,8 @@ const (
 	// pingEvery is how long a call runs before, and between, checks that its peer still answers.
 	pingEvery   = time.Second
 	pingTimeout = 2 * time.Second
+	// pingGrace is added to the timeout for each other ping that is out. When many are, this node is likely the slow one.
+	pingGrace = 25 * time.Millisecond
 	// forgetAfter is how long an unanswered ping is held against a peer. It is longer than the gap between rounds.
 	forgetAfter = 25 * time.Second
 )
@@ -32,6 +34,16 @@ type Watcher struct {
 
 	mu   sync.Mutex
 	down map[Peer]silence
+	// pings has the one ping that is out to a peer, however many calls wait for it.
+	pings map[Peer]*ping
+}
+
+type ping struct {
+	done    chan struct{}
+	cancel  context.CancelFunc
+	waiting int
+	// answered is set, under the watcher's lock, by any reply from the peer.
+	answered bool
 }
 
 // silence is when a peer last failed a ping, and whether another is on its way.
@@ -41,7 +53,9 @@ type silence struct {
 }
 
 // NewWatcher watches the calls that go through t.
-func NewWatcher(t Transport) *Watcher { return &Watcher{transport: t, down: map[Peer]silence{}} }
+func NewWatcher(t Transport) *Watcher {
+	return &Watcher{transport: t, down: map[Peer]silence{}, pings: map[Peer]*ping{}}
+}
 
 // RoundTrip implements Transport.
 func (w *Watcher) RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error) {
@@ -67,6 +81,9 @@ func (w *Watcher) RoundTrip(ctx context.Context, to Peer, method string, request
 	})
 	defer watch.Stop()
 	reply, err := w.transport.RoundTrip(ctx, to, method, request)
+	if err == nil {
+		w.heard(to)
+	}
 	if err != nil && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -75,11 +92,52 @@ func (w *Watcher) RoundTrip(ctx context.Context, to Peer, method string, request
 
 func silent(p Peer) error { return Errorf(Unavailable, "%s at %s does not answer", p.ID, p.URL) }
 
+func (w *Watcher) heard(from Peer) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if p := w.pings[from]; p != nil {
+		p.answered = true
+	}
+}
+
+// ping reports whether a peer shows any sign of life before the timeout.
 func (w *Watcher) ping(ctx context.Context, to Peer) bool {
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	_, err := Ping.Call(ctx, w.transport, to, Empty{})
-	return err == nil
+	w.mu.Lock()
+	p := w.pings[to]
+	if p == nil {
+		shared, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		p = &ping{done: make(chan struct{}), cancel: cancel}
+		w.pings[to] = p
+		go w.send(shared, to, p)
+	}
+	p.waiting++
+	w.mu.Unlock()
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if p.waiting--; p.waiting == 0 {
+		p.cancel()
+		delete(w.pings, to)
+	}
+	return p.answered
+}
+
+func (w *Watcher) send(ctx context.Context, to Peer, p *ping) {
+	defer close(p.done)
+	timeout := time.AfterFunc(pingTimeout, func() {
+		w.mu.Lock()
+		others := len(w.pings) - 1
+		w.mu.Unlock()
+		await.Sleep(ctx, time.Duration(others)*pingGrace)
+		p.cancel()
+	})
+	defer timeout.Stop()
+	if _, err := Ping.Call(ctx, w.transport, to, Empty{}); err == nil {
+		w.heard(to)
+	}
 }
 
 // isDown reports whether a peer is down, and if so has it pinged in the background.

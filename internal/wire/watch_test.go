@@ -2,11 +2,14 @@ package wire
 
 import (
 	"context"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -85,5 +88,37 @@ func TestACallerThatGivesUpDoesNotMarkItsPeerDown(t *testing.T) {
 		peer.silent.Store(false)
 		_, err = echo.Call(t.Context(), watcher, Peer{ID: "a"}, "")
 		require.NoError(t, err)
+	})
+}
+
+func TestCallsToOnePeerShareTheirPings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer := new(slowPeer)
+		peer.silent.Store(true)
+		watcher := NewWatcher(peer)
+		var calls sync.WaitGroup
+		for range 20 {
+			calls.Go(func() { _, _ = echo.Call(t.Context(), watcher, Peer{ID: "a"}, "") })
+		}
+		calls.Wait()
+		require.EqualValues(t, 1, peer.pings.Load())
+	})
+}
+
+func TestPeersThatAllFallSilentGetLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peers = 161
+		peer := new(slowPeer)
+		peer.silent.Store(true)
+		watcher, began := NewWatcher(peer), time.Now()
+		var calls sync.WaitGroup
+		for i := range peers {
+			calls.Go(func() {
+				_, err := echo.Call(t.Context(), watcher, Peer{ID: strconv.Itoa(i)}, "")
+				assert.ErrorContains(t, err, "does not answer")
+				assert.Equal(t, pingEvery+pingTimeout+(peers-1)*pingGrace, time.Since(began))
+			})
+		}
+		calls.Wait()
 	})
 }

@@ -23,8 +23,8 @@ var bugs = []struct {
 	}
 `}}},
 	{"a late agent's pane is counted twice", []edit{{
-		"internal/aggregator/shard.go", "children[i] = s.fetchOf(c)",
-		"if children[i] = s.fetchOf(c); c.owner != nil && c.owner.late { children = append(children, children[i]) }",
+		"internal/aggregator/shard.go", "children[i] = s.fetchOf(c, agents)",
+		"if children[i] = s.fetchOf(c, agents); c.owner != nil && c.owner.late { children = append(children, children[i]) }",
 	}}},
 	{"a rendered result outlives a repair of its panes", []edit{{
 		"internal/query/recall.go", " && slices.Equal(held.revisions, want.revisions) {", " {",

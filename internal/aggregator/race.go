@@ -1,0 +1,155 @@
+package aggregator
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// lookEvery is how often a race looks whether its other side is due.
+	lookEvery = 250 * time.Millisecond
+	// againAfter is how long a side that failed rests, while the other is still at work.
+	againAfter = 2 * time.Second
+	// hopelessAfter is how long an agent must have been silent before a failed stand-in ends the race.
+	hopelessAfter = 10 * time.Second
+)
+
+var errSilent = errors.New("no answer came")
+
+// patience says how long agents may all be quiet before stand-ins start. It grows with their number, by about
+// what one stand-in takes: waiting never costs much more than standing in would, and when a whole machine
+// or network is merely slow, its work is not moved onto the raw store.
+type patience struct{ least, each time.Duration }
+
+var (
+	changesPatience = patience{2 * time.Second, 20 * time.Millisecond}
+	livePatience    = patience{2 * time.Second, 100 * time.Millisecond}
+	historyPatience = patience{30 * time.Second, time.Second}
+	measurePatience = patience{3 * time.Second, 100 * time.Millisecond}
+)
+
+// crowd is the agents that were asked one question together.
+type crowd struct {
+	patience patience
+
+	mu      sync.Mutex
+	waiting int
+	// heard is when one of them last answered.
+	heard time.Time
+}
+
+// count runs a call to an agent as one of the crowd.
+func (c *crowd) count(ctx context.Context, call attempt) bool {
+	c.mu.Lock()
+	c.waiting++
+	c.mu.Unlock()
+	done := call(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.waiting--; done {
+		c.heard = time.Now()
+	}
+	return done
+}
+
+func (c *crowd) overdue(asked time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return min(time.Since(asked), time.Since(c.heard)) >= c.patience.least+time.Duration(c.waiting)*c.patience.each
+}
+
+// silence is since when an agent has left rounds unanswered. The zero value is an agent that answers.
+type silence struct{ since atomic.Pointer[time.Time] }
+
+func (s *silence) begin() { s.since.CompareAndSwap(nil, new(time.Now())) }
+func (s *silence) end()   { s.since.Store(nil) }
+
+func (s *silence) lasted(d time.Duration) bool {
+	since := s.since.Load()
+	return since != nil && time.Since(*since) >= d
+}
+
+// attempt does some work, and reports whether nothing is left to do. It may still be running after its race.
+type attempt func(context.Context) bool
+
+// side is the agent or the stand-in, in a race.
+type side struct {
+	attempt        attempt
+	tried, running bool
+	failed         time.Time
+}
+
+// race returns once an agent or its stand-in has done some work, or both have failed.
+//
+// The stand-in starts when the agent fails, is silent or is overdue. Neither is ever cut short for being slow,
+// only because the other has finished. So however overloaded both are, each race makes progress.
+func (c *crowd) race(ctx context.Context, quiet *silence, askAgent, standIn attempt) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	agent, substitute := &side{attempt: func(ctx context.Context) bool { return c.count(ctx, askAgent) }}, &side{attempt: standIn}
+	// A side sends itself if it failed, and nil if it finished the work.
+	ended := make(chan *side, 2)
+	start := func(s *side, due bool) {
+		if s.running || !due || s.tried && time.Since(s.failed) < againAfter {
+			return
+		}
+		s.tried, s.running = true, true
+		go func() {
+			if s.attempt(ctx) {
+				s = nil
+			}
+			ended <- s
+		}()
+	}
+	asked, look := time.Now(), time.NewTicker(lookEvery)
+	defer look.Stop()
+	for {
+		start(agent, true)
+		start(substitute, !agent.running || quiet.lasted(0) || c.overdue(asked))
+		select {
+		case <-look.C:
+		case <-ctx.Done():
+			return
+		case s := <-ended:
+			if s == nil {
+				return
+			}
+			s.running, s.failed = false, time.Now()
+			if substitute.tried && !substitute.running && (!agent.running || quiet.lasted(hopelessAfter)) {
+				return
+			}
+		}
+	}
+}
+
+// firstOf races an agent and its stand-in for one reply. If there is none, it returns why each failed.
+func firstOf[Reply any](ctx context.Context, c *crowd, quiet *silence, askAgent, standIn func(context.Context) (Reply, error)) (Reply, verdict) {
+	var (
+		mu    sync.Mutex
+		first Reply
+		v     = verdict{agent: errSilent, standIn: errSilent}
+	)
+	keep := func(ask func(context.Context) (Reply, error), outcome *error) attempt {
+		return func(ctx context.Context) bool {
+			reply, err := ask(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			if !v.answered() {
+				first, *outcome = reply, err
+			}
+			return err == nil
+		}
+	}
+	c.race(ctx, quiet, keep(askAgent, &v.agent), keep(standIn, &v.standIn))
+	mu.Lock()
+	defer mu.Unlock()
+	return first, v
+}
+
+// verdict has an error for each side of a race but the one that answered.
+type verdict struct{ agent, standIn error }
+
+func (v verdict) answered() bool { return v.agent == nil || v.standIn == nil }
