@@ -133,7 +133,13 @@ func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pul
 		if err := a.vouch(request, needs); err != nil {
 			return err
 		}
-		reply.Results = g.evaluator.Panes(ctx, store, sources, request.Wants)
+		if lane == a.backfill && lacksSamples(ctx, store, pane.Set(needs...).Hull()) {
+			for _, want := range request.Wants {
+				reply.Results = append(reply.Results, pull.Blank(want))
+			}
+		} else {
+			reply.Results = g.evaluator.Panes(ctx, store, sources, request.Wants)
+		}
 		// A trim may have taken samples from under the evaluation.
 		return a.vouch(request, needs)
 	})
@@ -144,6 +150,17 @@ func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pul
 		a.plans.meter(g, request.Wants, reply.Results)
 	}
 	return reply, nil
+}
+
+// lacksSamples reports whether a store is known to have no sample in span, as before a host's first.
+func lacksSamples(ctx context.Context, store Samples, span pane.Span) bool {
+	q, err := store.Querier(span.From, span.To)
+	if err != nil {
+		return false
+	}
+	defer q.Close()
+	names, _, err := q.LabelNames(ctx, nil)
+	return err == nil && len(names) == 0
 }
 
 // vouch fails unless the sample store reflects the request's floor and epochs at the needed times.

@@ -157,6 +157,11 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 		return pull.PanesReply{}, err
 	}
 	results := s.cache.Get(ctx, p, append(request.Wants, s.companions(p, request.Wants)...), s.gather)
+	for i, want := range request.Wants {
+		if results[i].Empty() {
+			results[i] = pull.Blank(want)
+		}
+	}
 	return pull.PanesReply{Results: results[:len(request.Wants)]}, nil
 }
 

@@ -146,6 +146,7 @@ func (s *shard) halving(ctx context.Context, p *plan.Plan, wants []pull.Want, fe
 		results[i] = pull.Result{}
 		for _, half := range []pull.Want{older, newer} {
 			got := s.halving(ctx, p, []pull.Want{half}, fetch)[0]
+			results[i].Blank = results[i].Blank.Union(got.Blank)
 			if results[i].Blocks = append(results[i].Blocks, got.Blocks...); got.Err != nil {
 				results[i] = got
 				break

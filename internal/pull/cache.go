@@ -179,6 +179,7 @@ func (c *Cache) fill(ctx context.Context, p *plan.Plan, missing []*entry, fetch 
 
 func assemble(ctx context.Context, uses []piece) Result {
 	var blocks []*summary.Block
+	var blank pane.Spans
 	for _, use := range uses {
 		select {
 		case <-use.entry.done:
@@ -187,6 +188,9 @@ func assemble(ctx context.Context, uses []piece) Result {
 		}
 		if use.entry.result.Err != nil {
 			return use.entry.result
+		}
+		if len(use.entry.result.Blank) > 0 {
+			blank = blank.Union(use.entry.result.Blank.Intersect(pane.Spans{use.span}))
 		}
 		for _, b := range use.entry.result.Blocks {
 			if use.span != use.entry.span {
@@ -197,7 +201,7 @@ func assemble(ctx context.Context, uses []piece) Result {
 			}
 		}
 	}
-	return Result{Blocks: blocks}
+	return Result{Blocks: blocks, Blank: blank}
 }
 
 // Invalidate forgets the panes that depend on samples in changed.

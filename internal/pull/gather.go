@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/summary"
 	"github.com/pellucid-freight/terrace/internal/wire"
@@ -69,10 +70,20 @@ func (r Result) Bytes() int64 {
 	return n
 }
 
-// Empty reports whether the result holds panes, and none has a group.
+// Empty reports whether the result is complete, and all its panes are empty.
 func (r Result) Empty() bool {
-	return r.Err == nil && !slices.ContainsFunc(r.Blocks, func(b *summary.Block) bool { return b.Len() > 0 })
+	for _, b := range r.Blocks {
+		for i := range b.Times {
+			if !b.Pane(i).Empty() {
+				return false
+			}
+		}
+	}
+	return r.Err == nil
 }
+
+// Blank returns the result whose panes are all empty.
+func Blank(want Want) Result { return Result{Blank: pane.Spans{want.Span}} }
 
 // Gather merges each wanted pane over all children, whose sources must be disjoint.
 // This is where completeness is decided: a want fails unless every child gave each of its panes exactly once.
@@ -130,7 +141,7 @@ func (m *merge) failed() bool {
 }
 
 func (m *merge) add(child Result) {
-	if child.Err == nil && !covers(child.Blocks, m.times) {
+	if child.Err == nil && !covers(child.Blocks, outside(m.times, child.Blank)) {
 		child.Err = wire.Errorf(wire.Invalid, "a contributor did not send each pane exactly once")
 	}
 	m.mu.Lock()
@@ -168,6 +179,20 @@ func (m *merge) result() Result {
 		return Result{Err: wire.ErrorOf(err)}
 	}
 	return Result{Blocks: []*summary.Block{block}}
+}
+
+// outside returns the times that are not in blank.
+func outside(times []int64, blank pane.Spans) []int64 {
+	if len(blank) == 0 {
+		return times
+	}
+	var rest []int64
+	for _, span := range blank {
+		from, _ := slices.BinarySearch(times, span.From)
+		to, _ := slices.BinarySearch(times[from:], span.To+1)
+		rest, times = append(rest, times[:from]...), times[from+to:]
+	}
+	return append(rest, times...)
 }
 
 // covers reports whether blocks, in order, hold exactly the panes at times.

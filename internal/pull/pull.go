@@ -22,11 +22,12 @@ type Want struct {
 	Span pane.Span
 }
 
-// Result answers a Want: blocks that together hold each of its panes once, or an error.
-// A contributor with nothing to say returns empty panes.
+// Result answers a Want: each of its panes once, or an error. A contributor with nothing to say returns empty panes.
 type Result struct {
 	Blocks []*summary.Block
-	Err    *wire.Error
+	// Blank holds empty panes, which Blocks leaves out. A day of them then costs no more than one.
+	Blank pane.Spans `cbor:",omitempty"`
+	Err   *wire.Error
 }
 
 // Contributor is an agent, or a stand-in that answers for one from the raw store.

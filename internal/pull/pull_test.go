@@ -3,6 +3,7 @@ package pull
 import (
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -148,4 +149,31 @@ func TestGatherRefusesAnythingButEachPaneOnceFromEachChild(t *testing.T) {
 	} {
 		require.NotNil(t, NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, []Fetch{gives(whole), bad}, LiveFanOut, MergeAt(plan.Engine))[0].Err, name)
 	}
+}
+
+func TestBlankPanesCountAsGivenAndAddNothing(t *testing.T) {
+	p := testPlan(1)
+	wants := want(p, 10, 40)
+	older, newer := want(p, 10, 20)[0], want(p, 30, 40)[0]
+	gather := func(results ...Result) Result {
+		var children []Fetch
+		for _, r := range results {
+			cache := NewPool(1<<20, Recent).NewCache()
+			children = append(children, func(ctx context.Context, p *plan.Plan, wants []Want) []Result {
+				return cache.Get(ctx, p, wants, func(context.Context, *plan.Plan, []Want) []Result { return []Result{r} })
+			})
+		}
+		return NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, children, 1, MergeAt(plan.Engine))[0]
+	}
+	half := Result{Blank: Blank(older).Blank, Blocks: []*summary.Block{block(t, p, newer.Span)}}
+
+	require.True(t, gather(Blank(wants[0]), Blank(wants[0])).Empty())
+	merged := gather(Blank(wants[0]), half)
+	require.Nil(t, merged.Err)
+	require.Equal(t, []int64{10, 20, 30, 40}, merged.Blocks[0].Times)
+	for i, present := range []int{0, 0, 1, 1} {
+		require.Len(t, slices.Collect(merged.Blocks[0].Pane(i).Present()), present)
+	}
+	require.NotNil(t, gather(Blank(older)).Err, "a gap")
+	require.NotNil(t, gather(Result{Blank: Blank(wants[0]).Blank, Blocks: half.Blocks}).Err, "a pane both blank and given")
 }
