@@ -5,8 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log"
 	"os"
+	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/check"
@@ -16,7 +20,7 @@ import (
 
 type checkFlags struct {
 	check.Options `embed:""`
-	Audit         float64 `default:"0.1" help:"Share of hosts whose samples are all read back from the raw store."`
+	Audit         float64 `default:"0.1" help:"Share of hosts whose samples are all read back from the raw store. Three series of every host are too."`
 	JSON          string  `help:"File for the report as JSON."`
 }
 
@@ -30,12 +34,15 @@ type report struct {
 	Usage       map[string]rig.Usage `json:"usage,omitempty"`
 	Queries     *check.Report        `json:"queries,omitempty"`
 	Audit       *check.AuditReport   `json:"audit,omitempty"`
+	Survey      *check.AuditReport   `json:"survey,omitempty"`
 }
 
 func (f checkFlags) audit(ctx context.Context, r *report, record *fleet.Record, rawQuery string) (err error) {
 	if rawQuery != "" && f.Audit > 0 {
 		log.Print("auditing the raw store")
-		r.Audit, err = check.Audit(ctx, record, rawQuery, f.Audit)
+		if r.Survey, err = check.Survey(ctx, record, rawQuery); err == nil {
+			r.Audit, err = check.Audit(ctx, record, rawQuery, f.Audit)
+		}
 	}
 	return err
 }
@@ -51,9 +58,15 @@ func (f checkFlags) finish(ctx context.Context, r *report, record *fleet.Record,
 		if fmt.Print(r.Queries); !r.Queries.AllRight() {
 			err = errors.New("not every query got a right answer")
 		}
+		if len(logs) > 1 {
+			fmt.Print(check.Table(r.Queries.ByLog()))
+		}
 	}
-	if r.Audit != nil {
-		if fmt.Print(r.Audit); !r.Audit.AllRight() {
+	for _, audit := range []*check.AuditReport{r.Survey, r.Audit} {
+		if audit == nil {
+			continue
+		}
+		if fmt.Print(audit); !audit.AllRight() {
 			err = errors.Join(err, errors.New("the raw store does not hold what was acknowledged"))
 		}
 	}
@@ -70,8 +83,9 @@ func (f checkFlags) finish(ctx context.Context, r *report, record *fleet.Record,
 
 type checkCommand struct {
 	checkFlags `embed:""`
-	Record     []string `help:"Write records of all senders." required:""`
-	Log        []string `help:"Answer logs."`
+	Record     []string `help:"Write records of all senders. Patterns are expanded." required:""`
+	Log        []string `help:"Answer logs, or folders that hold some. Patterns are expanded. Logs of one name are reported together."`
+	Installed  int64    `help:"Unix time of an install, to report how long the new generation took to serve."`
 	RawQuery   string   `help:"Base URL of the raw store's query API, for the audit."`
 }
 
@@ -79,12 +93,17 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if len(c.Log) == 0 && (c.RawQuery == "" || c.Audit <= 0) {
 		return errors.New("nothing to check: give --log, or --raw-query with an --audit above 0")
 	}
-	record, err := fleet.ReadRecords(c.Record...)
+	records, recordsErr := expand(c.Record)
+	dirs, err := findLogs(c.Log)
+	if err = errors.Join(recordsErr, err); err != nil {
+		return err
+	}
+	record, err := fleet.ReadRecords(records...)
 	if err != nil {
 		return err
 	}
 	var logs []*load.Log
-	for _, dir := range c.Log {
+	for _, dir := range dirs {
 		answers, err := load.OpenLog(dir)
 		if err != nil {
 			return err
@@ -94,5 +113,27 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	}
 	var r report
 	err = c.audit(ctx, &r, record, c.RawQuery)
-	return errors.Join(err, c.finish(ctx, &r, record, logs))
+	err = errors.Join(err, c.finish(ctx, &r, record, logs))
+	if c.Installed > 0 && r.Queries != nil {
+		fmt.Print(r.Queries.Rollout(time.Unix(c.Installed, 0)))
+	}
+	return err
+}
+
+func findLogs(patterns []string) (dirs []string, err error) {
+	roots, err := expand(patterns)
+	for _, root := range roots {
+		before := len(dirs)
+		err = errors.Join(err, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() && entry.Name() == load.AnswersFile {
+				dirs = append(dirs, filepath.Dir(path))
+			}
+			return err
+		}))
+		if len(dirs) == before {
+			err = errors.Join(err, fmt.Errorf("%s holds no saved answer log", root))
+		}
+	}
+	slices.Sort(dirs)
+	return slices.Compact(dirs), err
 }

@@ -3,9 +3,12 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -20,13 +23,25 @@ func (queriesCommand) Run() error {
 	return err
 }
 
+// expand returns the files that some patterns match. A pattern that matches none is an error.
+func expand(patterns []string) (paths []string, err error) {
+	for _, pattern := range patterns {
+		matches, err := filepath.Glob(pattern)
+		if err != nil || len(matches) == 0 {
+			return nil, errors.Join(fmt.Errorf("no file matches %s", pattern), err)
+		}
+		paths = append(paths, matches...)
+	}
+	return paths, nil
+}
+
 func main() {
 	var commands struct {
 		Run     runCommand     `cmd:"" help:"Start a cluster, write to it and query it, and check every answer."`
 		Write   writeCommand   `cmd:"" help:"Send the samples of some hosts, and record what was acknowledged."`
 		Query   queryCommand   `cmd:"" help:"Send dashboard queries, and log the answers."`
 		Check   checkCommand   `cmd:"" help:"Judge logged answers by the write records."`
-		Usage   usageCommand   `cmd:"" help:"Measure the cores and memory of the nodes on this machine."`
+		Usage   usageCommand   `cmd:"" help:"Measure cores, memory and network on this machine, or merge what several measured."`
 		Queries queriesCommand `cmd:"" help:"Print the query file of the simulated dashboard."`
 	}
 	log.SetFlags(log.Ltime)

@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
+	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"regexp"
+	"runtime"
+	"runtime/debug"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/fleet/check"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 )
@@ -43,11 +48,19 @@ func (f queryFlags) config(seed uint64, services int) (load.Config, error) {
 
 type queryCommand struct {
 	queryFlags `embed:""`
-	Endpoints  string   `help:"Endpoints file, whose engines take queries in turn." type:"existingfile"`
-	URL        []string `help:"Base URLs of Prometheus query APIs, which take queries in turn."`
-	Seed       uint64   `default:"1"   help:"Seed of the schedule. Give each driver its own."`
-	Services   int      `default:"500" help:"Services in the fleet."`
-	Log        string   `help:"Folder for the answers." required:""`
+	Endpoints  string        `help:"Endpoints file, whose engines take queries in turn." type:"existingfile"`
+	URL        []string      `help:"Base URLs of Prometheus query APIs, which take queries in turn."`
+	Seed       uint64        `default:"1"   help:"Seed of the schedule. Give each driver its own."`
+	Services   int           `default:"500" help:"Services in the fleet."`
+	Log        string        `help:"Folder for the answers." required:""`
+	Keep       float64       `placeholder:"MIB" help:"Keep the data of all fleet totals, and this many MiB of the rest for each rate. The default keeps all."`
+	Silence    time.Duration `default:"1s"    help:"Take an engine's requests elsewhere when it answers nothing, not even health checks, for this long."`
+	Steps      []float64     `help:"Rates to try in turn, in place of --rate, until one misses --hold. Each is logged in LOG/RATE."`
+	Hold       time.Duration `default:"300ms" help:"The p99 that a step must hold."`
+	Refine     int           `help:"Steps to add halfway between the highest rate that held and the lowest that did not."`
+	Timeline   time.Duration `help:"Also print a line for each span of this length."`
+	Skew       time.Duration `help:"Largest difference between the clocks of this machine and the engines."`
+	Plain      bool          `help:"The answers are from another system, and have no terrace object."`
 }
 
 func (c *queryCommand) Run(ctx context.Context) error {
@@ -58,6 +71,9 @@ func (c *queryCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if c.Silence <= 0 || c.Hold <= 0 || c.Keep < 0 || !slices.IsSorted(c.Steps) {
+		return errors.New("--silence and --hold must be above 0, --keep not below it, and --steps rising")
+	}
 	if config.Engines = c.URL; c.Endpoints != "" {
 		e, err := rig.ReadEndpoints(c.Endpoints)
 		if err != nil {
@@ -65,11 +81,75 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		}
 		config.Engines = append(config.Engines, e.Query...)
 	}
-	answers, err := load.CreateLog(c.Log)
-	if err != nil {
-		return err
+	// A collection takes a quarter of the cores, and its delay would be timed as the engines'.
+	debug.SetGCPercent(400)
+	load.Reserve(2*runtime.GOMAXPROCS(0), 2<<20)
+	config.Client = load.NewBalancedClient(config.Engines, c.Silence)
+	defer config.Client.Close()
+	if len(c.Steps) > 0 {
+		return c.climb(ctx, config)
 	}
-	err = load.Drive(ctx, config, answers)
-	log.Printf("logged %d answers in %s", len(answers.Answers()), c.Log)
-	return errors.Join(err, answers.Save(), answers.Close())
+	report, err := c.drive(ctx, config, c.Log)
+	if report != nil {
+		if fmt.Print(report.Brief()); c.Timeline > 0 {
+			fmt.Print(check.Table(report.ByTime(c.Timeline)))
+		}
+	}
+	return err
+}
+
+// drive runs and saves one rate, and judges all but the answers' data.
+func (c *queryCommand) drive(ctx context.Context, config load.Config, dir string) (*check.Report, error) {
+	create := load.CreateLog
+	if c.Keep > 0 {
+		create = func(dir string) (*load.Log, error) { return load.CreateSample(dir, int64(c.Keep*(1<<20)), c.Duration) }
+	}
+	answers, err := create(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(load.Drive(ctx, config, answers), answers.Save(), answers.Close()); err != nil {
+		return nil, err
+	}
+	if answers, err = load.OpenLog(dir); err != nil {
+		return nil, err
+	}
+	defer answers.Close()
+	options := check.DefaultOptions()
+	options.Skew, options.Plain = c.Skew, c.Plain
+	return check.Claims(context.WithoutCancel(ctx), []*load.Log{answers}, options)
+}
+
+// climb finds the highest rate that holds.
+func (c *queryCommand) climb(ctx context.Context, config load.Config) error {
+	var (
+		parts        []check.Part
+		held, missed float64
+	)
+	config.GiveUp = c.Hold
+	for steps, refine := c.Steps, c.Refine; ctx.Err() == nil; config.Seed += 1 << 32 {
+		if missed == 0 && len(steps) > 0 {
+			config.PerSecond, steps = steps[0], steps[1:]
+		} else if config.PerSecond, refine = math.Round((held+missed)/2), refine-1; refine < 0 || config.PerSecond <= held || config.PerSecond >= missed {
+			break
+		}
+		name := strconv.FormatFloat(config.PerSecond, 'f', -1, 64)
+		report, err := c.drive(ctx, config, filepath.Join(c.Log, name))
+		if err != nil {
+			return err
+		}
+		if parts = append(parts, check.Part{Name: name, Report: report}); ctx.Err() != nil {
+			break
+		}
+		if float64(report.Latency.P99) <= c.Hold.Seconds()*1000 {
+			held = config.PerSecond
+		} else {
+			missed = config.PerSecond
+		}
+		fmt.Printf("%s a second:\n%s\n", name, report.Brief())
+		// The answers of all steps together would fill the memory.
+		report.Results = nil
+	}
+	fmt.Printf("%sThe highest rate that held a p99 of %v was %v a second.\n", check.Table(parts), c.Hold, held)
+	return nil
 }

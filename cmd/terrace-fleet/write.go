@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 )
@@ -42,10 +44,17 @@ type writeCommand struct {
 	HostsFrom  int           `help:"First host."`
 	HostsTo    int           `help:"Host after the last. The default is one host for each URL."`
 	Duration   time.Duration `default:"5m" help:"How long to write live."`
+	Ramp       time.Duration `help:"Start the hosts one by one over this long, each with no earlier data. Needs --history 0."`
 	Record     string        `help:"File for the record of what was sent and acknowledged." required:""`
 }
 
+// saveEvery is how often a writer logs its progress, and saves its record so far.
+const saveEvery = 15 * time.Second
+
 func (c *writeCommand) Run(ctx context.Context) error {
+	if c.Ramp > 0 && c.History > 0 {
+		return errors.New("loading history starts all hosts at once: give --history 0 with --ramp")
+	}
 	if c.Endpoints != "" {
 		e, err := rig.ReadEndpoints(c.Endpoints)
 		if err != nil {
@@ -56,7 +65,11 @@ func (c *writeCommand) Run(ctx context.Context) error {
 	if c.HostsTo == 0 {
 		c.HostsTo = c.HostsFrom + len(c.URL)
 	}
-	config := fleet.WriterConfig{Model: c.Model, From: c.HostsFrom, To: c.HostsTo, Protocol: c.Protocol, Start: time.Now().Add(-c.History)}
+	config := fleet.WriterConfig{
+		Model: c.Model, From: c.HostsFrom, To: c.HostsTo, Protocol: c.Protocol, Start: time.Now().Add(-c.History), Ramp: c.Ramp,
+		// Live, one refusal must not end a long run for all hosts. Loading would only wait out its patience.
+		Persist: c.History == 0,
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return c.write(ctx, config, c.URL, c.Record) })
 	// Version 1 is what every peer takes.
@@ -75,14 +88,43 @@ func (c *writeCommand) write(ctx context.Context, config fleet.WriterConfig, url
 		return err
 	}
 	// Saved first too, so that a bad path costs no run.
-	if err := w.Record().Save(record); err != nil {
+	if _, err := saveSoFar(w, record); err != nil {
 		return err
 	}
 	if err = c.loadHistory(ctx, w); err == nil {
 		live, cancel := context.WithTimeout(ctx, c.Duration)
-		defer cancel()
+		var reporter sync.WaitGroup
+		reporter.Go(func() { reportProgress(live, w, record) })
 		err = w.Live(live)
+		cancel()
+		reporter.Wait()
 	}
-	log.Printf("%s: %+v", record, w.Stats())
+	stats := w.Stats()
+	log.Printf("%s: %+v", record, stats)
+	if stats.Refused > 0 {
+		err = errors.Join(err, fmt.Errorf("good writes were refused %d times", stats.Refused))
+	}
 	return errors.Join(err, w.Record().Save(record))
+}
+
+func saveSoFar(w *fleet.Writer, path string) (*fleet.Record, error) {
+	now := time.Now()
+	record := w.Record()
+	record.Until = now.UnixMicro()
+	return record, record.Save(path)
+}
+
+func reportProgress(ctx context.Context, w *fleet.Writer, path string) {
+	for before, since := w.Stats(), time.Now(); await.Sleep(ctx, saveEvery); {
+		record, err := saveSoFar(w, path)
+		if err != nil {
+			log.Printf("saving the record so far: %v", err)
+		}
+		stats, now, retries := w.Stats(), time.UnixMicro(record.Until), ""
+		if stats.Retries > before.Retries {
+			retries = fmt.Sprintf("; %d retries, %d refused: %.200s", stats.Retries-before.Retries, stats.Refused-before.Refused, stats.LastRetry)
+		}
+		log.Printf("%.0f samples/s; %v%s", float64(stats.Samples-before.Samples)/now.Sub(since).Seconds(), record.Progress(since, now), retries)
+		before, since = stats, now
+	}
 }

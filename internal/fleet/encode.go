@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -22,8 +23,11 @@ type encoder struct {
 	// The fields below serve the scrapes from from up to, but not including, until.
 	from, until int64
 	symbols     []byte
-	labels      []byte
 	series      []encodedSeries
+	// In version 2, labels holds each series' encoded references. In version 1 that would be ten times as much,
+	// so it holds two bytes for each label: its number in pairs, which are encoded. A host has under 30,000 pairs.
+	labels []byte
+	pairs  [][]byte
 }
 
 type encodedSeries struct {
@@ -55,30 +59,50 @@ func appendVarint(b []byte, field pb.Number, v uint64) []byte {
 }
 
 func (e *encoder) prepare(scrape int64) {
+	all := e.host.Series(scrape, scrape)
 	e.from, e.until = scrape, e.host.nextChurn(scrape)
-	e.symbols, e.labels, e.series = e.symbols[:0], e.labels[:0], e.series[:0]
-	table := writev2.NewSymbolTable()
-	var message []byte
-	for _, s := range e.host.Series(scrape, scrape) {
+	e.symbols, e.labels, e.pairs, e.series = nil, nil, nil, make([]encodedSeries, 0, len(all))
+	var (
+		table   = writev2.NewSymbolTable()
+		numbers = map[labels.Label]uint16{}
+		message []byte
+		refs    []uint32
+	)
+	for _, s := range all {
 		if e.v2 {
-			message = message[:0]
-			for _, ref := range table.SymbolizeLabels(s.Labels, nil) {
+			message, refs = message[:0], table.SymbolizeLabels(s.Labels, refs)
+			for _, ref := range refs {
 				message = pb.AppendVarint(message, uint64(ref))
 			}
 			e.labels = appendMessage(e.labels, 1, message)
 		} else {
 			s.Labels.Range(func(l labels.Label) {
-				message = appendString(appendString(message[:0], 1, l.Name), 2, l.Value)
-				e.labels = appendMessage(e.labels, 1, message)
+				number, known := numbers[l]
+				if !known {
+					number, message = uint16(len(e.pairs)), appendString(appendString(message[:0], 1, l.Name), 2, l.Value)
+					numbers[l], e.pairs = number, append(e.pairs, appendMessage(make([]byte, 0, len(message)+2), 1, message))
+				}
+				e.labels = binary.LittleEndian.AppendUint16(e.labels, number)
 			})
 		}
 		e.series = append(e.series, encodedSeries{int32(len(e.labels)), int32(s.Column), s.Native, s.Last < scrape})
 	}
+	e.labels = bytes.Clone(e.labels)
 	if e.v2 {
 		for _, symbol := range table.Symbols() {
 			e.symbols = appendString(e.symbols, 4, symbol)
 		}
 	}
+}
+
+func (e *encoder) appendLabels(b, stored []byte) []byte {
+	if e.v2 {
+		return append(b, stored...)
+	}
+	for ; len(stored) > 1; stored = stored[2:] {
+		b = append(b, e.pairs[binary.LittleEndian.Uint16(stored)]...)
+	}
+	return b
 }
 
 // encode returns a compressed request for the scrapes from first to end, where end is last or the scrape before
@@ -110,7 +134,7 @@ func (e *encoder) encode(first, last int64) (body []byte, end int64, samples int
 	b.request = append(b.request[:0], e.symbols...)
 	labelsStart := int32(0)
 	for _, s := range e.series {
-		b.series = append(b.series[:0], e.labels[labelsStart:s.labelsEnd]...)
+		b.series = e.appendLabels(b.series[:0], e.labels[labelsStart:s.labelsEnd])
 		labelsStart = s.labelsEnd
 		switch {
 		case s.ended && b.times[0] != e.host.Time(e.from):

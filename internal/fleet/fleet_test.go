@@ -4,9 +4,12 @@ import (
 	"context"
 	"io"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -211,4 +214,74 @@ func BenchmarkEncodeScrape(b *testing.B) {
 			b.ReportMetric(float64(total)/b.Elapsed().Seconds(), "samples/s")
 		})
 	}
+}
+
+func TestRampGivesEachHostDataFromItsOwnStart(t *testing.T) {
+	start := time.UnixMilli(someTime)
+	w, err := NewWriter(WriterConfig{Model: DefaultModel(), From: 100, To: 200, URLs: []string{"unused"}, Start: start, Ramp: 100 * time.Second})
+	require.NoError(t, err)
+	for i, h := range w.Record().Hosts {
+		clock, own := DefaultModel().Clock(h.Host), start.Add(time.Duration(i)*time.Second).UnixMilli()
+		require.GreaterOrEqual(t, clock.Time(h.First), own)
+		require.Less(t, clock.Time(h.First-1), own)
+	}
+}
+
+func TestALargeFleetScrapesEvenly(t *testing.T) {
+	const hosts, minute, slot = 40_000, 60_000, 100
+	var slots [minute / slot]int
+	for host := range hosts {
+		for clock, at := DefaultModel().Clock(host), int64(0); at < minute; at += clock.Interval {
+			slots[(at+clock.Phase)/slot]++
+		}
+	}
+	// A host scrapes five times a minute on average.
+	require.Less(t, slices.Max(slots[:]), hosts*5/len(slots)*13/10)
+}
+
+func TestPersistentWriterRetriesARefusal(t *testing.T) {
+	var calls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if _, _ = io.Copy(io.Discard, r.Body); calls.Add(1) == 1 {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+	defer server.Close()
+	start := time.UnixMilli(someTime)
+	w, err := NewWriter(WriterConfig{Model: Model{Series: 50, Services: 5}, To: 1, URLs: []string{server.URL}, Start: start, Persist: true})
+	require.NoError(t, err)
+	before := time.Now()
+	require.NoError(t, w.Load(t.Context(), start.Add(5*time.Minute)))
+	require.EqualValues(t, 1, w.Stats().Refused)
+	progress := w.Record().Progress(before, time.Now().Add(time.Minute))
+	require.Equal(t, 1, progress.Started)
+	require.Zero(t, progress.Waiting)
+	require.Len(t, progress.Acks, len(w.Record().Hosts[0].Batches))
+}
+
+func TestRecordIsSmallAndExact(t *testing.T) {
+	record, random := &Record{Version: recordVersion, Model: DefaultModel(), Until: 7}, rand.New(rand.NewPCG(1, 0))
+	for host := range 1000 {
+		clock := record.Model.Clock(host)
+		h := HostRecord{Host: host, First: clock.Scrape(someTime)}
+		for scrape := h.First; clock.Time(scrape) < someTime+25*60_000; scrape++ {
+			sent := 1000*clock.Time(scrape) + record.Model.Delay(host).Microseconds() + int64(2000*random.ExpFloat64())
+			h.Batches = append(h.Batches, Batch{scrape, sent, sent + 20_000 + int64(100_000*random.ExpFloat64())})
+		}
+		h.Batches[len(h.Batches)-1].Acked *= int64(host % 2)
+		record.Hosts = append(record.Hosts, h)
+	}
+	path := filepath.Join(t.TempDir(), "record")
+	require.NoError(t, record.Save(path))
+	read, err := ReadRecords(path)
+	require.NoError(t, err)
+	require.Equal(t, record, read)
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	t.Log(len(data), "bytes")
+	require.Less(t, len(data), 768<<10)
+
+	require.NoError(t, os.WriteFile(path, data[:len(data)/2], 0o600))
+	_, err = ReadRecords(path)
+	require.ErrorContains(t, err, "is not a write record")
 }

@@ -61,11 +61,16 @@ func (c Clock) Time(scrape int64) int64 { return scrape*c.Interval + c.Phase }
 // Scrape returns the newest scrape at or before t.
 func (c Clock) Scrape(t int64) int64 { return (t - c.Phase) / c.Interval }
 
-// Clock returns a host's clock. One host in 16 scrapes on round times, where windows open and close.
+// Clock returns a host's clock. Phases are uniform, but some hosts scrape on round times, where windows open and close:
+// one in 16 of the first 256, and so few of the rest that a large fleet sends no burst.
 func (m Model) Clock(host int) Clock {
 	r := m.dice(host).sub("clock")
 	c := Clock{Interval: [...]int64{10_000, 12_000, 15_000}[r.at(0).below(3)]}
-	if r.at(1).below(16) > 0 {
+	oneIn := int64(16)
+	if host >= 256 {
+		oneIn = 1024
+	}
+	if r.at(1).below(oneIn) > 0 {
 		c.Phase = r.at(2).below(c.Interval)
 	}
 	return c

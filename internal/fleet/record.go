@@ -4,21 +4,21 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sort"
 
-	"github.com/fxamacker/cbor/v2"
-	"github.com/google/renameio/v2"
+	"github.com/pellucid-freight/terrace/internal/fleet/packed"
 )
 
-const recordVersion = 1
+const recordVersion = 2
 
 // Record says which scrapes were sent and acknowledged, and when. With the model, that is all a checker needs.
 type Record struct {
 	Version int
 	Model   Model
 	Hosts   []HostRecord
+	// Until is 0 if the senders have stopped. Otherwise the record may lack what they sent from then on, in Unix microseconds.
+	Until int64
 }
 
 // HostRecord is one host's part of a Record. A host sends its scrapes in order and one batch at a time,
@@ -31,7 +31,6 @@ type HostRecord struct {
 
 // Batch is the scrapes after the previous batch, up to Last.
 type Batch struct {
-	_    struct{} `cbor:",toarray"`
 	Last int64
 	// Sent is just before the first attempt and Acked just after the 2xx, in Unix microseconds.
 	// Acked is 0 if none came, which only the last batch can be.
@@ -56,36 +55,80 @@ func (r *HostRecord) before(done func(*Batch) bool) int64 {
 	return r.Batches[n-1].Last
 }
 
+// savedRecord is a Record by columns of small numbers, which compress to about four bytes a batch.
+type savedRecord struct {
+	Model Model
+	Until int64
+	// These have a place for each host.
+	Host, First, Batches packed.Numbers
+	// These have one for each batch. Delay is from its last scrape to Sent, and Took from there to Acked, or -1.
+	Scrapes, Delay, Took packed.Numbers
+}
+
 // Save writes the record to a file, atomically.
 func (r *Record) Save(path string) error {
-	data, err := cbor.Marshal(r)
-	if err != nil {
-		return err
+	s := savedRecord{Model: r.Model, Until: r.Until}
+	for _, h := range r.Hosts {
+		s.Host, s.First, s.Batches = append(s.Host, int64(h.Host)), append(s.First, h.First), append(s.Batches, int64(len(h.Batches)))
+		clock, last := r.Model.Clock(h.Host), h.First-1
+		for _, b := range h.Batches {
+			took := int64(-1)
+			if b.Acked != 0 {
+				took = max(0, b.Acked-b.Sent)
+			}
+			s.Scrapes, s.Delay, s.Took = append(s.Scrapes, b.Last-last), append(s.Delay, b.Sent-1000*clock.Time(b.Last)), append(s.Took, took)
+			last = b.Last
+		}
 	}
-	return renameio.WriteFile(path, data, 0o644)
+	return packed.Write(path, recordVersion, &s)
+}
+
+func readRecord(path string) (*Record, error) {
+	s, err := packed.Read[savedRecord](path, "a write record", recordVersion)
+	if err != nil {
+		return nil, err
+	}
+	damaged := fmt.Errorf("%s is damaged: its columns do not match", path)
+	if len(s.First) != len(s.Host) || len(s.Batches) != len(s.Host) || len(s.Delay) != len(s.Scrapes) || len(s.Took) != len(s.Scrapes) {
+		return nil, damaged
+	}
+	r, next := &Record{Version: recordVersion, Model: s.Model, Until: s.Until}, 0
+	for i, host := range s.Host {
+		if s.Batches[i] < 0 || s.Batches[i] > int64(len(s.Scrapes)-next) {
+			return nil, damaged
+		}
+		h := HostRecord{Host: int(host), First: s.First[i]}
+		clock, last := r.Model.Clock(h.Host), h.First-1
+		h.Batches = slices.Grow(h.Batches, int(s.Batches[i]))
+		for range s.Batches[i] {
+			last += s.Scrapes[next]
+			b := Batch{Last: last, Sent: s.Delay[next] + 1000*clock.Time(last)}
+			if s.Took[next] >= 0 {
+				b.Acked = b.Sent + s.Took[next]
+			}
+			h.Batches, next = append(h.Batches, b), next+1
+		}
+		r.Hosts = append(r.Hosts, h)
+	}
+	return r, nil
 }
 
 // ReadRecords reads the records of senders that ran different hosts of one fleet, and merges them.
 func ReadRecords(paths ...string) (*Record, error) {
 	var merged *Record
 	for _, path := range paths {
-		data, err := os.ReadFile(path)
-		if err != nil {
+		switch r, err := readRecord(path); {
+		case err != nil:
 			return nil, err
-		}
-		var r Record
-		if err := cbor.Unmarshal(data, &r); err != nil {
-			return nil, fmt.Errorf("%s is not a write record: %w", path, err)
-		}
-		switch {
-		case r.Version != recordVersion:
-			return nil, fmt.Errorf("%s has version %d, and this build reads version %d", path, r.Version, recordVersion)
 		case merged == nil:
-			merged = &r
+			merged = r
 		case r.Model != merged.Model:
 			return nil, fmt.Errorf("%s is of the fleet %+v, not %+v: give every sender the same flags", path, r.Model, merged.Model)
 		default:
 			merged.Hosts = append(merged.Hosts, r.Hosts...)
+			if merged.Until == 0 || r.Until != 0 && r.Until < merged.Until {
+				merged.Until = r.Until
+			}
 		}
 	}
 	if merged == nil {

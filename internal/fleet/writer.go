@@ -53,6 +53,10 @@ type WriterConfig struct {
 	Protocol Protocol
 	// Start is the time of the oldest sample.
 	Start time.Time
+	// Ramp spreads the hosts' own starts evenly over this long after Start.
+	Ramp time.Duration
+	// Persist makes a refusal of good data count in WriteStats and be retried, where otherwise it stops all hosts.
+	Persist bool
 }
 
 // WriteStats counts what a Writer has done.
@@ -60,6 +64,7 @@ type WriteStats struct {
 	Samples   int64  `json:"samples"`
 	Requests  int64  `json:"requests"`
 	Retries   int64  `json:"retries"`
+	Refused   int64  `json:"refused,omitempty"`
 	LastRetry string `json:"last_retry,omitempty"`
 }
 
@@ -70,8 +75,8 @@ type Writer struct {
 	client  *http.Client
 	senders []*sender
 
-	samples, requests, retries atomic.Int64
-	lastRetry                  atomic.Pointer[string]
+	samples, requests, retries, refused atomic.Int64
+	lastRetry                           atomic.Pointer[string]
 }
 
 type sender struct {
@@ -93,6 +98,9 @@ func NewWriter(c WriterConfig) (*Writer, error) {
 	if c.From < 0 || c.To <= c.From || len(c.URLs) == 0 {
 		return nil, errors.New("a writer needs at least one host and one Remote Write URL")
 	}
+	if c.Ramp < 0 {
+		return nil, errors.New("a ramp cannot be negative")
+	}
 	w := &Writer{config: c, client: &http.Client{
 		Timeout:   writeTimeout,
 		Transport: &http.Transport{MaxIdleConnsPerHost: c.To - c.From, IdleConnTimeout: time.Minute},
@@ -100,7 +108,8 @@ func NewWriter(c WriterConfig) (*Writer, error) {
 	for host := c.From; host < c.To; host++ {
 		s := &sender{url: c.URLs[(host-c.From)%len(c.URLs)], delay: c.Model.Delay(host)}
 		s.host, s.v2 = c.Model.Host(host), c.Protocol == V2 || c.Protocol == Mixed && host%2 == 1
-		s.next = s.host.Scrape(c.Start.UnixMilli()-1) + 1
+		start := c.Start.Add(c.Ramp / time.Duration(c.To-c.From) * time.Duration(host-c.From))
+		s.next = s.host.Scrape(start.UnixMilli()-1) + 1
 		s.record = HostRecord{Host: host, First: s.next}
 		w.senders = append(w.senders, s)
 	}
@@ -171,7 +180,7 @@ func (w *Writer) Record() *Record {
 
 // Stats returns the counts so far. Samples are those acknowledged.
 func (w *Writer) Stats() WriteStats {
-	stats := WriteStats{Samples: w.samples.Load(), Requests: w.requests.Load(), Retries: w.retries.Load()}
+	stats := WriteStats{Samples: w.samples.Load(), Requests: w.requests.Load(), Retries: w.retries.Load(), Refused: w.refused.Load()}
 	if reason := w.lastRetry.Load(); reason != nil {
 		stats.LastRetry = *reason
 	}
@@ -209,7 +218,7 @@ func (w *Writer) catchUp(ctx context.Context, s *sender, t int64) (body []byte, 
 	return body, nil
 }
 
-// deliver retries network errors, 5xx and 429 until ctx ends. All data is good, so any other refusal is an error.
+// deliver retries network errors, 5xx and 429 until ctx ends, with jitter. All data is good, so any other refusal is an error.
 func (w *Writer) deliver(ctx context.Context, s *sender, body []byte) error {
 	for attempt, backoff := 0, minBackoff; ; attempt, backoff = attempt+1, min(2*backoff, maxBackoff) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.url, bytes.NewReader(body))
@@ -228,7 +237,9 @@ func (w *Writer) deliver(ctx context.Context, s *sender, body []byte) error {
 		}
 
 		w.requests.Add(1)
-		wait := backoff
+		// Hosts that fail together must not return together.
+		jitter := s.host.dice.sub("retry").at(s.next).at(int64(attempt)).unit()
+		wait := time.Duration((0.5 + jitter) * float64(backoff))
 		response, err := w.client.Do(request)
 		if err == nil {
 			// The status is the verdict; the text only explains it.
@@ -239,10 +250,13 @@ func (w *Writer) deliver(ctx context.Context, s *sender, body []byte) error {
 			}
 			err = fmt.Errorf("%s: %s: %s", s.url, response.Status, bytes.TrimSpace(text))
 			if response.StatusCode/100 != 5 && response.StatusCode != http.StatusTooManyRequests {
-				return fmt.Errorf("a good write of %s was refused: %w", s.host.name, err)
+				if err = fmt.Errorf("a good write of %s was refused: %w", s.host.name, err); !w.config.Persist {
+					return err
+				}
+				w.refused.Add(1)
 			}
 			if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil && seconds > 0 {
-				wait = time.Duration(min(seconds, math.MaxInt32)) * time.Second
+				wait = time.Duration((1 + jitter/2) * float64(min(seconds, math.MaxInt32)) * float64(time.Second))
 			}
 		}
 		if ctx.Err() != nil {

@@ -8,6 +8,8 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -16,6 +18,7 @@ import (
 	stale "github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
 )
@@ -25,11 +28,24 @@ const (
 	auditSpan = 20 * 60_000
 	// auditWorkers stays within the number of raw queries that a store runs at once.
 	auditWorkers = 8
+	// surveyHosts is how many hosts one query of a survey reads.
+	surveyHosts = 100
+	// auditAttempts lets an audit outlast a store's brief refusal.
+	auditAttempts = 4
 )
+
+// surveyed are series that every scrape of every host has, and whose values tell scrapes apart.
+var surveyed = []string{"node_load1", "node_memory_MemAvailable_bytes", "node_network_receive_bytes_total"}
 
 // AuditReport says whether a raw store holds what it acknowledged.
 type AuditReport struct {
-	Hosts int `json:"hosts"`
+	// Hosts were read, of AllHosts. Scrapes counts their acknowledged scrapes, and AllScrapes those of all.
+	Hosts      int   `json:"hosts"`
+	AllHosts   int   `json:"all_hosts"`
+	Scrapes    int64 `json:"scrapes"`
+	AllScrapes int64 `json:"all_scrapes"`
+	// Series is how many series of each host were read, or 0 for all.
+	Series int `json:"series,omitempty"`
 	// Samples counts acknowledged samples and staleness markers, and Lost those of them that are missing.
 	Samples int64 `json:"samples"`
 	Lost    int64 `json:"lost"`
@@ -42,7 +58,12 @@ type AuditReport struct {
 func (r *AuditReport) AllRight() bool { return r.Lost == 0 && r.Foreign == 0 }
 
 func (r *AuditReport) String() string {
-	text := fmt.Sprintf("Audit:    %d acknowledged samples of %d hosts: %d lost, %d changed or never sent\n", r.Samples, r.Hosts, r.Lost, r.Foreign)
+	series := "all"
+	if r.Series > 0 {
+		series = strconv.Itoa(r.Series)
+	}
+	text := fmt.Sprintf("Audit:    %s series of %d of %d hosts (%.1f%% of the scrapes): %d acknowledged samples, %d lost, %d changed or never sent\n",
+		series, r.Hosts, r.AllHosts, 100*float64(r.Scrapes)/float64(max(1, r.AllScrapes)), r.Samples, r.Lost, r.Foreign)
 	for _, problem := range r.Problems {
 		text += "  " + problem + "\n"
 	}
@@ -55,29 +76,50 @@ func (r *AuditReport) note(count *int64, what string, series labels.Labels, t in
 	}
 }
 
-// Audit reads back all samples of an evenly spaced share of the hosts from a Prometheus query API,
-// and compares each with the model. The senders must have stopped.
+// Audit reads back all samples of an evenly spaced share of the hosts from a Prometheus query API, and compares each
+// with the model. If the senders had not stopped when the record was saved, it ignores samples newer than the record's.
 func Audit(ctx context.Context, record *fleet.Record, rawQuery string, share float64) (*AuditReport, error) {
-	var hosts []*fleet.HostRecord
-	for i := range record.Hosts {
+	var hosts []fleet.HostRecord
+	for i, host := range record.Hosts {
 		if math.Ceil(float64(i+1)*share) > math.Ceil(float64(i)*share) {
-			hosts = append(hosts, &record.Hosts[i])
+			hosts = append(hosts, host)
 		}
 	}
+	return audit(ctx, record, rawQuery, slices.Collect(slices.Chunk(hosts, 1)), nil)
+}
+
+// Survey is an Audit of a few series of every host, so it sees the loss of any whole write.
+func Survey(ctx context.Context, record *fleet.Record, rawQuery string) (*AuditReport, error) {
+	return audit(ctx, record, rawQuery, slices.Collect(slices.Chunk(record.Hosts, surveyHosts)), surveyed)
+}
+
+// audit reads each group of hosts together: the series of those names. Without names, it reads all series of a group of one.
+func audit(ctx context.Context, record *fleet.Record, rawQuery string, groups [][]fleet.HostRecord, names []string) (*AuditReport, error) {
 	client := load.NewClient()
 	defer client.Close()
+	acknowledged := func(hosts []fleet.HostRecord) (scrapes int64) {
+		for i := range hosts {
+			scrapes += hosts[i].AckedBefore(math.MaxInt64) + 1 - hosts[i].First
+		}
+		return scrapes
+	}
 	var mu sync.Mutex
-	total := &AuditReport{Hosts: len(hosts)}
-	return total, each(ctx, auditWorkers, hosts, func(host *fleet.HostRecord) error {
-		a := auditor{client: client, url: rawQuery, model: record.Model, host: host}
-		clock := record.Model.Clock(host.Host)
-		for from := clock.Time(host.First); from <= clock.Time(host.SentBefore(math.MaxInt64)); from += auditSpan {
+	total := &AuditReport{AllHosts: len(record.Hosts), AllScrapes: acknowledged(record.Hosts), Series: len(names)}
+	return total, each(ctx, auditWorkers, groups, func(hosts []fleet.HostRecord) error {
+		a := auditor{client: client, url: rawQuery, record: record, hosts: hosts, names: names}
+		first, last := int64(math.MaxInt64), int64(0)
+		for i := range hosts {
+			clock := record.Model.Clock(hosts[i].Host)
+			first, last = min(first, clock.Time(hosts[i].First)), max(last, clock.Time(hosts[i].SentBefore(math.MaxInt64)))
+		}
+		for from := first; from <= last; from += auditSpan {
 			if err := a.span(ctx, from, from+auditSpan-1); err != nil {
-				return fmt.Errorf("auditing %s: %w", fleet.HostName(host.Host), err)
+				return fmt.Errorf("auditing %s: %w", fleet.HostName(hosts[0].Host), err)
 			}
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		total.Hosts, total.Scrapes = total.Hosts+len(hosts), total.Scrapes+acknowledged(hosts)
 		total.Samples, total.Lost, total.Foreign = total.Samples+a.Samples, total.Lost+a.Lost, total.Foreign+a.Foreign
 		total.Problems = append(total.Problems, a.Problems[:min(len(a.Problems), maxProblems-len(total.Problems))]...)
 		return nil
@@ -88,16 +130,23 @@ type auditor struct {
 	AuditReport
 	client *load.Client
 	url    string
-	model  fleet.Model
-	host   *fleet.HostRecord
+	record *fleet.Record
+	hosts  []fleet.HostRecord
+	names  []string
 	body   bytes.Buffer
 }
 
 // query returns the series of an instant query, by their labels.
 func (a *auditor) query(ctx context.Context, expr string, t int64) (map[string]Series, error) {
-	answer := a.client.Ask(ctx, []string{a.url}, load.Instant(expr, time.UnixMilli(t)), &a.body)
-	if answer.Status != http.StatusOK {
-		return nil, fmt.Errorf("%s: HTTP %d: %s%.300s", expr, answer.Status, answer.Failure, a.body.Bytes())
+	for attempt := 1; ; attempt++ {
+		answer := a.client.Ask(ctx, []string{a.url}, load.Instant(expr, time.UnixMilli(t)), &a.body)
+		if answer.Status == http.StatusOK {
+			break
+		}
+		passing := answer.Status == 0 || answer.Status == http.StatusTooManyRequests || answer.Status >= http.StatusInternalServerError
+		if !passing || attempt == auditAttempts || !await.Sleep(ctx, time.Duration(attempt)*time.Second) {
+			return nil, fmt.Errorf("%.200s: HTTP %d: %s%.300s", expr, answer.Status, answer.Failure, a.body.Bytes())
+		}
 	}
 	var response Response
 	if err := json.Unmarshal(a.body.Bytes(), &response); err != nil {
@@ -111,27 +160,34 @@ func (a *auditor) query(ctx context.Context, expr string, t int64) (map[string]S
 }
 
 func (a *auditor) span(ctx context.Context, from, to int64) error {
-	selector := fmt.Sprintf("{host=%q}", fleet.HostName(a.host.Host))
+	var hosts []string
+	// A sample after its host's horizon may be from a write that the record lacks.
+	horizons := map[string]int64{}
+	for i := range a.hosts {
+		h := &a.hosts[i]
+		hosts = append(hosts, fleet.HostName(h.Host))
+		horizons[hosts[i]] = a.record.Model.Clock(h.Host).Time(h.SentBefore(math.MaxInt64))
+	}
+	selector := fmt.Sprintf("{host=%q}", hosts[0])
+	if a.names != nil {
+		selector = fmt.Sprintf("{__name__=~%q,host=~%q}", strings.Join(a.names, "|"), strings.Join(hosts, "|"))
+	}
 	stored, err := a.query(ctx, fmt.Sprintf("%s[%dms]", selector, to-from+1), to)
 	if err != nil {
 		return err
 	}
-	data := newScrapes(a.model, a.host, from, to)
-	acked, ended := data.Time(a.host.AckedBefore(math.MaxInt64)), map[int64][]labels.Labels{}
-	for _, series := range data.series {
-		want, key := data.samples(series, from, to, data.last), series.Labels.String()
-		if n := len(want.Floats) - 1; n >= 0 && stale.IsStaleNaN(want.Floats[n].F) {
-			if t := want.Floats[n].T; t <= acked {
-				ended[t] = append(ended[t], series.Labels)
+	for key, s := range stored {
+		if horizon := horizons[s.Metric["host"]]; a.record.Until != 0 {
+			s.Values = slices.DeleteFunc(s.Values, func(p Point) bool { return p.T > horizon })
+			s.Histograms = slices.DeleteFunc(s.Histograms, func(p model.SampleHistogramPair) bool { return int64(p.Timestamp) > horizon })
+			if stored[key] = s; len(s.Values)+len(s.Histograms) == 0 {
+				delete(stored, key)
 			}
-			want.Floats = want.Floats[:n]
 		}
-		compare(a, series.Labels, acked, want.Floats, stored[key].Values,
-			func(p promql.FPoint) int64 { return p.T }, func(p Point) int64 { return p.T },
-			func(want promql.FPoint, got Point) bool { return want.F == got.V })
-		compare(a, series.Labels, acked, want.Histograms, stored[key].Histograms,
-			func(p promql.HPoint) int64 { return p.T }, func(p model.SampleHistogramPair) int64 { return int64(p.Timestamp) }, sameHistogram)
-		delete(stored, key)
+	}
+	ended := map[int64][]labels.Labels{}
+	for i := range a.hosts {
+		a.compareHost(&a.hosts[i], from, to, stored, ended)
 	}
 	for _, s := range stored {
 		a.note(&a.Foreign, "never sent", labels.FromMap(s.Metric), to)
@@ -151,6 +207,30 @@ func (a *auditor) span(ctx context.Context, from, to int64) error {
 		}
 	}
 	return nil
+}
+
+// compareHost takes a host's series out of stored, and adds those with an acknowledged staleness marker to ended.
+func (a *auditor) compareHost(host *fleet.HostRecord, from, to int64, stored map[string]Series, ended map[int64][]labels.Labels) {
+	data := newScrapes(a.record.Model, host, from, to)
+	acked := data.Time(host.AckedBefore(math.MaxInt64))
+	for _, series := range data.series {
+		if a.names != nil && !slices.Contains(a.names, series.Labels.Get("__name__")) {
+			continue
+		}
+		want, key := data.samples(series, from, to, data.last), series.Labels.String()
+		if n := len(want.Floats) - 1; n >= 0 && stale.IsStaleNaN(want.Floats[n].F) {
+			if t := want.Floats[n].T; t <= acked {
+				ended[t] = append(ended[t], series.Labels)
+			}
+			want.Floats = want.Floats[:n]
+		}
+		compare(a, series.Labels, acked, want.Floats, stored[key].Values,
+			func(p promql.FPoint) int64 { return p.T }, func(p Point) int64 { return p.T },
+			func(want promql.FPoint, got Point) bool { return want.F == got.V })
+		compare(a, series.Labels, acked, want.Histograms, stored[key].Histograms,
+			func(p promql.HPoint) int64 { return p.T }, func(p model.SampleHistogramPair) int64 { return int64(p.Timestamp) }, sameHistogram)
+		delete(stored, key)
+	}
 }
 
 // compare walks the samples sent and the samples stored, which are both in time order.

@@ -132,25 +132,43 @@ func each[T any](ctx context.Context, workers int, items []T, do func(T) error) 
 	return cmp.Or(g.Wait(), ctx.Err())
 }
 
-// readClaims judges all but the data, and parses each distinct body once.
+// Claims judges all that needs no record of the writes: the timing of the answers, and what they say about themselves.
+func Claims(ctx context.Context, logs []*load.Log, o Options) (*Report, error) {
+	results, err := readClaims(ctx, logs, o)
+	if err != nil {
+		return nil, err
+	}
+	return Summarize(results), nil
+}
+
+// readClaims judges all but the data, and parses each distinct tail, or body without one, once.
 func readClaims(ctx context.Context, logs []*load.Log, o Options) ([]*Result, error) {
+	type key struct {
+		body load.Extent
+		tail string
+	}
 	var (
 		results []*Result
 		sharing [][]*Result
 	)
 	for _, log := range logs {
-		answers, byBody := log.Answers(), map[load.Extent][]*Result{}
+		answers, alike := log.Answers(), map[key][]*Result{}
 		for i := range answers {
-			r := &Result{Answer: &answers[i], Verdict: Right, log: log}
-			results, byBody[r.Body] = append(results, r), append(byBody[r.Body], r)
+			r, k := &Result{Answer: &answers[i], Verdict: Right, log: log}, key{tail: answers[i].Tail}
+			if k.tail == "" {
+				k.body = r.Body
+			}
+			results, alike[k] = append(results, r), append(alike[k], r)
 		}
-		sharing = slices.AppendSeq(sharing, maps.Values(byBody))
+		sharing = slices.AppendSeq(sharing, maps.Values(alike))
 	}
 	slices.SortStableFunc(results, func(a, b *Result) int { return cmp.Compare(a.Intended, b.Intended) })
-	return results, each(ctx, runtime.GOMAXPROCS(0), sharing, func(results []*Result) error {
-		body, err := results[0].log.Body(results[0].Body)
-		if err != nil {
-			return err
+	return results, each(ctx, runtime.GOMAXPROCS(0), sharing, func(results []*Result) (err error) {
+		body := []byte(load.Success + results[0].Tail)
+		if results[0].Tail == "" {
+			if body, err = results[0].log.Body(results[0].Body); err != nil {
+				return err
+			}
 		}
 		envelope := new(Envelope)
 		malformed := json.Unmarshal(body, envelope)
@@ -185,7 +203,7 @@ func (c *compiler) collect(results []*Result, o Options) []*same {
 	byKey := map[key]*same{}
 	for _, r := range results {
 		// Sampling by time lets the chosen answers share their leaves.
-		if r.Verdict != Right || !r.Total && o.Share < 1 && rand.New(rand.NewPCG(uint64(r.claim.last), 0)).Float64() >= o.Share {
+		if r.Verdict != Right || !r.Body.Kept() || !r.Total && o.Share < 1 && rand.New(rand.NewPCG(uint64(r.claim.last), 0)).Float64() >= o.Share {
 			continue
 		}
 		k := key{r.log, r.Body, r.Expr, r.claim.start, r.claim.last, r.claim.step}
@@ -220,7 +238,7 @@ func (s *same) judge(o Options) error {
 	}
 	parse := sync.OnceValues(func() (*Response, error) {
 		response := new(Response)
-		return response, json.Unmarshal(body, response)
+		return response, json.Unmarshal(append(body, first.Tail...), response)
 	})
 	slices.SortFunc(s.results, func(a, b *Result) int { return cmp.Compare(a.Ended, b.Ended) })
 	var passed *Result
@@ -231,7 +249,7 @@ func (s *same) judge(o Options) error {
 		}
 		r.Checked = true
 		// What was right for one view is right for any wider one.
-		if v := r.claim.view; passed != nil && v.must <= passed.claim.view.must && v.may >= passed.claim.view.may {
+		if v := r.claim.view; passed != nil && v.must <= passed.claim.view.must && v.may >= passed.claim.view.may && r.claim.bound == passed.claim.bound {
 			r.Points = passed.Points
 			continue
 		}

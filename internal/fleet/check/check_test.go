@@ -301,3 +301,35 @@ func TestAudit(t *testing.T) {
 	require.Len(t, lost.Model.Host(0).Series(lost.Hosts[0].First, lost.Hosts[0].First), int(report.Lost), report)
 	require.Equal(t, 1, report.Hosts)
 }
+
+func TestSurveySeesAnyHostsLostWrite(t *testing.T) {
+	p := newPrometheus(t, end)
+	survey := func(record *fleet.Record) *AuditReport {
+		report, err := Survey(t.Context(), record, p.url)
+		require.NoError(t, err)
+		return report
+	}
+	report := survey(p.writer.Record())
+	require.True(t, report.AllRight(), report)
+	require.Equal(t, 12, report.Hosts)
+	require.Equal(t, report.AllScrapes, report.Scrapes)
+
+	for host := range report.Hosts {
+		lost := p.writer.Record()
+		h := &lost.Hosts[host]
+		for h.First--; lost.Model.Host(host).Missed(h.First); {
+			h.First--
+		}
+		require.EqualValues(t, len(surveyed), survey(lost).Lost)
+	}
+
+	// The senders go on after a record is saved.
+	early := p.writer.Record()
+	require.NoError(t, p.writer.Load(t.Context(), end.Add(10*time.Minute)))
+	require.Positive(t, survey(early).Foreign)
+	early.Until = time.Now().UnixMicro()
+	require.True(t, survey(early).AllRight())
+	report, err := Audit(t.Context(), early, p.url, 1)
+	require.NoError(t, err)
+	require.True(t, report.AllRight(), report)
+}

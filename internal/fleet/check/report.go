@@ -3,12 +3,11 @@ package check
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
-	"strings"
-	"text/tabwriter"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/fleet"
 )
 
 // maxProblems caps the examples of each verdict in a report.
@@ -45,8 +44,7 @@ func spread(times []Millis) Spread {
 		return Spread{}
 	}
 	slices.Sort(times)
-	at := func(percent int) Millis { return times[(len(times)*percent+99)/100-1] }
-	return Spread{len(times), at(50), at(99), at(100)}
+	return Spread{len(times), fleet.Percentile(times, 50), fleet.Percentile(times, 99), fleet.Percentile(times, 100)}
 }
 
 func (s Spread) String() string { return fmt.Sprintf("p50 %v, p99 %v, max %v", s.P50, s.P99, s.Max) }
@@ -56,6 +54,8 @@ type PanelReport struct {
 	Latency Spread `json:"latency"`
 	// FromSummaries counts the right answers whose source is summary.
 	FromSummaries int `json:"from_summaries"`
+	// Checked counts the answers whose data was compared.
+	Checked int `json:"checked"`
 }
 
 // Problem is an answer that was not right, or a query that the checker has no rule for.
@@ -78,9 +78,16 @@ type Report struct {
 	// Sources and Generations count right answers.
 	Sources     map[string]int `json:"sources"`
 	Generations map[uint64]int `json:"generations"`
-	// FirstServed is when each generation first gave a right answer, and LastMiss is when the last query was due
-	// that got no right answer from summaries. Both count from the first query, as the times of faults do.
+	// Reasons counts why right answers were not from summaries.
+	Reasons map[string]int `json:"reasons"`
+	// Began and Finished are when the first and the last query were due.
+	Began    time.Time `json:"began"`
+	Finished time.Time `json:"finished"`
+	Bytes    int64     `json:"bytes"`
+	// FirstServed and LastServed are when each generation first and last gave a right answer. LastMiss is when the last
+	// query was due that got no right answer from summaries. All count from Began, as the times of faults do.
 	FirstServed map[uint64]Millis `json:"first_served_ms"`
+	LastServed  map[uint64]Millis `json:"last_served_ms"`
 	LastMiss    Millis            `json:"last_miss_ms"`
 	// Rerouted counts, by engine, the requests whose connection failed and that went on to another.
 	Rerouted      map[string]int `json:"rerouted"`
@@ -93,8 +100,7 @@ type Report struct {
 
 	// Torn counts the answers that are right only as they saw part of a write in flight. See Options.Torn.
 	Torn int `json:"torn"`
-	// Checked counts the answers whose data was compared, and Unsupported those that the checker has no rule for.
-	Checked     int       `json:"checked"`
+	// Unsupported counts the answers that the checker has no rule for.
 	Unsupported int       `json:"unsupported"`
 	Points      Points    `json:"points"`
 	Validated   int       `json:"validated"`
@@ -109,10 +115,14 @@ type Report struct {
 func Summarize(results []*Result) *Report {
 	r := &Report{
 		Verdicts: map[Verdict]int{}, Sources: map[string]int{}, Generations: map[uint64]int{},
-		FirstServed: map[uint64]Millis{}, Rerouted: map[string]int{}, Panels: map[string]PanelReport{}, Results: results,
+		FirstServed: map[uint64]Millis{}, LastServed: map[uint64]Millis{}, Reasons: map[string]int{},
+		Rerouted: map[string]int{}, Panels: map[string]PanelReport{}, Results: results,
+	}
+	if len(results) > 0 {
+		r.Began, r.Finished = time.UnixMicro(results[0].Intended), time.UnixMicro(results[len(results)-1].Intended)
 	}
 	var all, lags, dispatches []Millis
-	latencies, summaries, examples := map[string][]Millis{}, map[string]int{}, map[Verdict]int{}
+	latencies, summaries, checked, examples := map[string][]Millis{}, map[string]int{}, map[string]int{}, map[Verdict]int{}
 	for _, a := range results {
 		latency, t := Millis(math.Inf(1)), a.Envelope.Terrace
 		if a.Verdict == Right {
@@ -121,6 +131,7 @@ func Summarize(results []*Result) *Report {
 		all, latencies[a.Panel] = append(all, latency), append(latencies[a.Panel], latency)
 		dispatches = append(dispatches, Millis(a.Sent-a.Intended)/1000)
 		r.Verdicts[a.Verdict]++
+		r.Bytes += a.Body.Length + int64(len(a.Tail))
 		r.Warnings += min(1, len(a.Envelope.Warnings))
 		r.Points = Points{r.Points.Exact + a.Points.Exact, r.Points.Interval + a.Points.Interval}
 		for _, engine := range a.Rerouted {
@@ -128,6 +139,7 @@ func Summarize(results []*Result) *Report {
 		}
 		if a.Checked {
 			r.Checked++
+			checked[a.Panel]++
 		} else if a.Verdict == Right && a.Detail != "" {
 			r.Unsupported++
 		}
@@ -137,11 +149,15 @@ func Summarize(results []*Result) *Report {
 		if t != nil && a.Verdict == Right {
 			if r.Sources[t.Source]++; t.Source == "summary" {
 				summaries[a.Panel]++
+			} else {
+				r.Reasons[t.Reason]++
 			}
 			if t.Generation != nil {
-				if r.Generations[*t.Generation]++; r.Generations[*t.Generation] == 1 {
-					r.FirstServed[*t.Generation] = Millis(a.Ended-results[0].Intended) / 1000
+				g, at := *t.Generation, Millis(a.Ended-results[0].Intended)/1000
+				if r.Generations[g]++; r.Generations[g] == 1 || at < r.FirstServed[g] {
+					r.FirstServed[g] = at
 				}
+				r.LastServed[g] = max(r.LastServed[g], at)
 			}
 		}
 		if t == nil || a.Verdict != Right || t.Source != "summary" {
@@ -153,9 +169,9 @@ func Summarize(results []*Result) *Report {
 			r.Problems = append(r.Problems, Problem{a.Verdict, a.Detail, sent, a.Engine, a.Expr, a.Start, a.End, a.Step, t})
 		}
 	}
-	r.PanelReport, r.Lag, r.Dispatch = PanelReport{spread(all), r.Sources["summary"]}, spread(lags), spread(dispatches)
+	r.PanelReport, r.Lag, r.Dispatch = PanelReport{spread(all), r.Sources["summary"], r.Checked}, spread(lags), spread(dispatches)
 	for panel, times := range latencies {
-		r.Panels[panel] = PanelReport{spread(times), summaries[panel]}
+		r.Panels[panel] = PanelReport{spread(times), summaries[panel], checked[panel]}
 	}
 	return r
 }
@@ -163,36 +179,4 @@ func Summarize(results []*Result) *Report {
 // AllRight reports whether there were answers, all of them right, and none that the checker has no rule for.
 func (r *Report) AllRight() bool {
 	return r.Latency.Count > 0 && r.Verdicts[Right] == r.Latency.Count && r.Unsupported == 0
-}
-
-// String is the report as text.
-func (r *Report) String() string {
-	var text strings.Builder
-	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(w, "panel\tqueries\tfrom summaries\tp50\tp99\tmax")
-	for _, name := range slices.Sorted(maps.Keys(r.Panels)) {
-		p := r.Panels[name]
-		fmt.Fprintf(w, "%s\t%d\t%d\t%v\t%v\t%v\n", name, p.Latency.Count, p.FromSummaries, p.Latency.P50, p.Latency.P99, p.Latency.Max)
-	}
-	_ = w.Flush() // A strings.Builder cannot fail.
-	for _, p := range r.Problems {
-		fmt.Fprintf(&text, "\n%s: %s\n  %s\n  start %d, end %d, step %d, sent %s to %s\n", p.Verdict, p.Detail, p.Expr, p.Start, p.End, p.Step, p.Sent, p.Engine)
-		if claimed, err := json.Marshal(p.Terrace); err == nil && p.Terrace != nil {
-			fmt.Fprintf(&text, "  %s\n", claimed)
-		}
-	}
-	v := r.Verdicts
-	fmt.Fprintf(&text, "\nQueries:  %d: %d right, %d wrong, %d too loose, %d too stale, %d refused, %d failed; %d with warnings\n",
-		r.Latency.Count, v[Right], v[Wrong], v[Loose], v[Stale], v[Refused], v[Failed], r.Warnings)
-	fmt.Fprintf(&text, "Sources:  %.2f%% from summaries, %d mixed, %d raw; generations %v; up to %d sources behind\n",
-		100*float64(r.FromSummaries)/float64(max(1, r.Latency.Count)), r.Sources["mixed"], r.Sources["raw"],
-		slices.Sorted(maps.Keys(r.Generations)), r.SourcesBehind)
-	fmt.Fprintf(&text, "Timeline: generations first served at %v; the last query not served from summaries was at %v\n", r.FirstServed, r.LastMiss)
-	for _, engine := range slices.Sorted(maps.Keys(r.Rerouted)) {
-		fmt.Fprintf(&text, "Rerouted: %d from %s\n", r.Rerouted[engine], engine)
-	}
-	fmt.Fprintf(&text, "Latency:  %v, of which the driver's delay is %v\nBehind:   %v\n", r.Latency, r.Dispatch, r.Lag)
-	fmt.Fprintf(&text, "Checked:  the data of %d answers (no rule for %d): %d points exactly, %d by interval; %d validations; %.1fs\n",
-		r.Checked, r.Unsupported, r.Points.Exact, r.Points.Interval, r.Validated, r.Seconds)
-	return text.String()
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,20 +19,29 @@ const (
 	queryTimeout = 30 * time.Second
 	// maxInFlight keeps a stalled server from exhausting the driver. A request past it is logged as failed.
 	maxInFlight = 10_000
+	maxReserved = 2_000_000
 )
 
 // Client sends queries as form-encoded POSTs, and asks for uncompressed answers.
-type Client struct{ http http.Client }
+type Client struct {
+	http     http.Client
+	balancer *balancer
+}
 
 // NewClient returns a client that keeps its connections.
 func NewClient() *Client {
-	return &Client{http.Client{Transport: &http.Transport{
+	return &Client{http: http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: time.Minute, DisableCompression: true, ReadBufferSize: 64 << 10,
 	}}}
 }
 
-// Close drops the client's idle connections.
-func (c *Client) Close() { c.http.CloseIdleConnections() }
+// Close ends the client's health checks, and drops its idle connections.
+func (c *Client) Close() {
+	if c.balancer != nil {
+		c.balancer.stop()
+	}
+	c.http.CloseIdleConnections()
+}
 
 // Ask sends a request to the first engine, and reads the response into body. Like a load balancer, it tries
 // the next engine if the connection fails, and the time lost counts.
@@ -54,7 +64,7 @@ func (c *Client) ask(ctx context.Context, engines []string, r Request, body sink
 	a.Intended = a.Sent
 	for i, engine := range engines {
 		body.Reset()
-		status, err := c.post(ctx, engine+path, encoded, body)
+		status, err := c.balancer.guard(ctx, engine, func(ctx context.Context) (int, error) { return c.post(ctx, engine+path, encoded, body) })
 		a.Engine, a.Rerouted, a.Ended = engine, engines[:i], time.Now().UnixMicro()
 		if err == nil {
 			a.Status, a.Failure = status, ""
@@ -93,6 +103,10 @@ type Config struct {
 	Seed      uint64
 	// Draw makes each request, as Mix.Draw does.
 	Draw func(random *rand.Rand, now time.Time) Request
+	// Client, if given, keeps its connections from one run to the next.
+	Client *Client
+	// GiveUp, if above 0, ends the run early once its p99 is sure to be above this.
+	GiveUp time.Duration
 }
 
 // Drive sends queries for the duration, or until ctx ends, and returns once all are in the log.
@@ -101,18 +115,24 @@ func Drive(ctx context.Context, c Config, log *Log) error {
 	if len(c.Engines) == 0 || !(c.PerSecond > 0 && c.PerSecond <= 1e6) {
 		return errors.New("a query load needs an engine, and a rate above 0 and up to 1000000 a second")
 	}
-	client := NewClient()
-	defer client.Close()
+	client, expected := c.Client, c.PerSecond*c.Duration.Seconds()
+	if client == nil {
+		client = NewClient()
+		defer client.Close()
+	}
+	log.reserve(int(min(1.05*expected, maxReserved)))
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	var (
 		random = rand.New(rand.NewPCG(c.Seed, 0))
-		ring   = append(append([]string(nil), c.Engines...), c.Engines...)
+		ring   = ringOf(c.Engines)
+		slow   atomic.Int64
 		start  = time.Now()
 	)
 	g, running := errgroup.WithContext(ctx)
 	g.SetLimit(maxInFlight)
 	for n, due := 0, start; due.Sub(start) < c.Duration && running.Err() == nil; n++ {
 		intended, r := due.UnixMicro(), c.Draw(random, due)
-		engines := ring[n%len(c.Engines):][:len(c.Engines)]
 		// Requests that are already due go out together, without a trip through the scheduler for each.
 		if wait := time.Until(due); wait > 0 {
 			select {
@@ -121,9 +141,21 @@ func Drive(ctx context.Context, c Config, log *Log) error {
 				return g.Wait()
 			}
 		}
+		if client.balancer != nil {
+			ring = *client.balancer.ring.Load()
+		}
+		engines := ring[n%(len(ring)/2):][:len(ring)/2]
 		if !g.TryGo(func() error {
 			body := &buffer{Buffer: small.get()}
 			defer body.release()
+			if c.GiveUp > 0 {
+				defer time.AfterFunc(time.Until(time.UnixMicro(intended))+c.GiveUp, func() {
+					// Twice the 1% allows for Poisson arrivals that exceed their mean.
+					if float64(slow.Add(1)) > 1+expected/50 {
+						giveUp()
+					}
+				}).Stop()
+			}
 			// A request under way when the run is stopped still gets its answer.
 			a := client.ask(context.WithoutCancel(ctx), engines, r, body)
 			a.Intended = intended

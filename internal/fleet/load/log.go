@@ -1,19 +1,15 @@
 package load
 
 import (
-	"bufio"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/fxamacker/cbor/v2"
 )
-
-const logVersion = 1
 
 // Answer is what came of one request.
 type Answer struct {
@@ -26,16 +22,25 @@ type Answer struct {
 	// Status is 0 if no whole response came, and then Failure says why.
 	Status  int
 	Failure string
-	Body    Extent
+	// The response is Body and then Tail. Only a sampling log gives tails, and only to bodies that start with Success.
+	Body Extent
+	Tail string
 }
 
-// Extent is the place of a body in a Log. Equal bodies have equal extents.
+// Extent is the place of a body in a Log. Equal bodies that were kept have equal extents.
 type Extent struct{ Offset, Length int64 }
+
+// Kept reports whether the log has the body.
+func (e Extent) Kept() bool { return e.Offset >= 0 }
+
+// shelfShift makes room in an offset for the number of its file.
+const shelfShift = 40
 
 // Log is a folder of answers. It stores each distinct body once, on disk. It is safe for concurrent use.
 type Log struct {
-	dir    string
-	bodies *os.File
+	dir     string
+	bodies  []*os.File
+	sampler *sampler
 
 	mu      sync.Mutex
 	size    int64
@@ -48,54 +53,57 @@ type bodyKey struct {
 	length int
 }
 
-// CreateLog starts an empty log in dir, in place of any that is there.
-func CreateLog(dir string) (*Log, error) {
+func emptyLog(dir string) (*Log, error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	if err := os.Remove(filepath.Join(dir, "answers")); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Remove(filepath.Join(dir, AnswersFile)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	return &Log{dir: dir, known: map[bodyKey]Extent{}}, nil
+}
+
+// CreateLog starts an empty log in dir, in place of any that is there.
+func CreateLog(dir string) (*Log, error) {
+	l, err := emptyLog(dir)
+	if err != nil {
 		return nil, err
 	}
 	bodies, err := os.Create(filepath.Join(dir, "bodies"))
-	return &Log{dir: dir, bodies: bodies, known: map[bodyKey]Extent{}}, err
+	l.bodies = []*os.File{bodies}
+	return l, err
 }
 
 // Timings returns a log that keeps no bodies, and only their lengths. It cannot be saved or checked.
 func Timings() *Log { return &Log{} }
 
-// OpenLog opens a saved log for reading.
-func OpenLog(dir string) (*Log, error) {
-	file, err := os.Open(filepath.Join(dir, "answers"))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	decoder, l, version := cbor.NewDecoder(file), &Log{dir: dir}, 0
-	if err := decoder.Decode(&version); err != nil || version != logVersion {
-		return nil, fmt.Errorf("%s is not an answer log of version %d", dir, logVersion)
-	}
-	for {
-		var a Answer
-		if err := decoder.Decode(&a); errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, fmt.Errorf("reading %s: %w", file.Name(), err)
-		}
-		l.answers = append(l.answers, a)
-	}
-	l.bodies, err = os.Open(filepath.Join(dir, "bodies"))
-	return l, err
+// Name returns the name of the log's folder.
+func (l *Log) Name() string { return filepath.Base(l.dir) }
+
+// reserve makes room for n more answers, because copying a long list would hold up all that end meanwhile.
+func (l *Log) reserve(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.answers = slices.Grow(l.answers, n)
 }
 
 // Add records an answer with its body, which it does not keep a reference to.
-func (l *Log) Add(a Answer, body []byte) error {
-	if l.bodies == nil {
-		l.mu.Lock()
-		defer l.mu.Unlock()
+func (l *Log) Add(a Answer, body []byte) (err error) {
+	switch {
+	case l.sampler != nil:
+		err = l.sample(&a, body)
+	case l.bodies != nil:
+		a.Body, err = l.store(body)
+	default:
 		a.Body.Length = int64(len(body))
-		l.answers = append(l.answers, a)
-		return nil
 	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.answers = append(l.answers, a)
+	return err
+}
+
+func (l *Log) store(body []byte) (extent Extent, err error) {
 	key := bodyKey{xxhash.Sum64(body), len(body)}
 	l.mu.Lock()
 	extent, known := l.known[key]
@@ -103,14 +111,11 @@ func (l *Log) Add(a Answer, body []byte) error {
 		extent = Extent{l.size, int64(len(body))}
 		l.known[key], l.size = extent, l.size+extent.Length
 	}
-	a.Body = extent
-	l.answers = append(l.answers, a)
 	l.mu.Unlock()
-	if known {
-		return nil
+	if !known {
+		_, err = l.bodies[0].WriteAt(body, extent.Offset)
 	}
-	_, err := l.bodies.WriteAt(body, extent.Offset)
-	return err
+	return extent, err
 }
 
 // Answers returns the answers, in the order they ended. No Add may be running.
@@ -118,23 +123,23 @@ func (l *Log) Answers() []Answer { return l.answers }
 
 // Body reads a body.
 func (l *Log) Body(e Extent) ([]byte, error) {
-	return io.ReadAll(io.NewSectionReader(l.bodies, e.Offset, e.Length))
+	shelf := int(e.Offset >> shelfShift)
+	switch {
+	case e.Length == 0:
+		return nil, nil
+	case !e.Kept() || shelf >= len(l.bodies) || e.Length < 0:
+		return nil, errors.New("the log does not hold that body")
+	}
+	return io.ReadAll(io.NewSectionReader(l.bodies[shelf], e.Offset&(1<<shelfShift-1), e.Length))
 }
 
-// Save makes the log readable by OpenLog. No Add may be running.
-func (l *Log) Save() error {
-	file, err := os.Create(filepath.Join(l.dir, "answers"))
-	if err != nil {
-		return err
+// Close releases the log's files.
+func (l *Log) Close() (err error) {
+	if l.sampler != nil {
+		err = l.sampler.close()
 	}
-	w := bufio.NewWriter(file)
-	encoder := cbor.NewEncoder(w)
-	err = encoder.Encode(logVersion)
-	for i := 0; i < len(l.answers) && err == nil; i++ {
-		err = encoder.Encode(&l.answers[i])
+	for _, file := range l.bodies {
+		err = errors.Join(err, file.Close())
 	}
-	return errors.Join(err, w.Flush(), file.Close())
+	return err
 }
-
-// Close releases the log's file.
-func (l *Log) Close() error { return l.bodies.Close() }

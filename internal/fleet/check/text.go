@@ -1,0 +1,147 @@
+package check
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+)
+
+// briefExamples caps each list in Brief.
+const briefExamples = 3
+
+// String is the whole report as text.
+func (r *Report) String() string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "panel\tqueries\tfrom summaries\tchecked\tp50\tp99\tmax")
+	for _, name := range slices.Sorted(maps.Keys(r.Panels)) {
+		p := r.Panels[name]
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%v\t%v\t%v\n", name, p.Latency.Count, p.FromSummaries, p.Checked, p.Latency.P50, p.Latency.P99, p.Latency.Max)
+	}
+	_ = w.Flush() // A strings.Builder cannot fail.
+	for _, p := range r.Problems {
+		fmt.Fprintf(&text, "\n%s: %s\n  %s\n  start %d, end %d, step %d, sent %s to %s\n", p.Verdict, p.Detail, p.Expr, p.Start, p.End, p.Step, p.Sent, p.Engine)
+		if claimed, err := json.Marshal(p.Terrace); err == nil && p.Terrace != nil {
+			fmt.Fprintf(&text, "  %s\n", claimed)
+		}
+	}
+	text.WriteString("\n")
+	r.writeTotals(&text)
+	fmt.Fprintf(&text, "Checked:  the data of %d answers, %.1f%% (no rule for %d): %d points exactly, %d by interval; %d validations; %.1fs\n",
+		r.Checked, percent(r.Checked, r.Latency.Count), r.Unsupported, r.Points.Exact, r.Points.Interval, r.Validated, r.Seconds)
+	return text.String()
+}
+
+// Brief is the report of Claims in a few lines.
+func (r *Report) Brief() string {
+	var text strings.Builder
+	r.writeTotals(&text)
+	slowest := largest(r.Panels, func(p PanelReport) Millis { return p.Latency.P99 })
+	for i, name := range slowest {
+		slowest[i] = fmt.Sprintf("%s %v", name, r.Panels[name].Latency.P99)
+	}
+	fmt.Fprintf(&text, "Slowest:  p99 of %s\n", strings.Join(slowest, ", "))
+	fmt.Fprintln(&text, "Checked:  timing and claims, but no data")
+	shown := map[Verdict]int{}
+	for _, p := range r.Problems {
+		if shown[p.Verdict]++; shown[p.Verdict] <= briefExamples {
+			fmt.Fprintf(&text, "  %s at %s: %.300s: %.100s\n", p.Verdict, p.Engine, p.Detail, p.Expr)
+		}
+	}
+	return text.String()
+}
+
+func (r *Report) writeTotals(w io.Writer) {
+	v, seconds := r.Verdicts, max(1e-3, r.Finished.Sub(r.Began).Seconds())
+	fmt.Fprintf(w, "Queries:  %d: %d right, %d wrong, %d too loose, %d too stale, %d refused, %d failed; %d with warnings\n",
+		r.Latency.Count, v[Right], v[Wrong], v[Loose], v[Stale], v[Refused], v[Failed], r.Warnings)
+	fmt.Fprintf(w, "Load:     %.0f a second and %.1f MB/s, for %.1fs from Unix time %d\n",
+		float64(r.Latency.Count)/seconds, float64(r.Bytes)/1e6/seconds, seconds, r.Began.Unix())
+	fmt.Fprintf(w, "Sources:  %.2f%% from summaries, %d mixed, %d raw; up to %d sources behind\n",
+		percent(r.FromSummaries, r.Latency.Count), r.Sources["mixed"], r.Sources["raw"], r.SourcesBehind)
+	for _, reason := range largest(r.Reasons, func(n int) int { return n }) {
+		fmt.Fprintf(w, "  %d because %.200s\n", r.Reasons[reason], reason)
+	}
+	fmt.Fprint(w, "Timeline: ")
+	for _, g := range slices.Sorted(maps.Keys(r.Generations)) {
+		fmt.Fprintf(w, "generation %d served from %.1fs to %.1fs; ", g, r.FirstServed[g]/1000, r.LastServed[g]/1000)
+	}
+	if r.FromSummaries == r.Latency.Count {
+		fmt.Fprintln(w, "every query was served from summaries")
+	} else {
+		fmt.Fprintf(w, "the last query not served from summaries was at %.1fs\n", r.LastMiss/1000)
+	}
+	for _, engine := range slices.Sorted(maps.Keys(r.Rerouted)) {
+		fmt.Fprintf(w, "Rerouted: %d from %s\n", r.Rerouted[engine], engine)
+	}
+	fmt.Fprintf(w, "Latency:  %v, of which the driver's delay is %v\nBehind:   %v\n", r.Latency, r.Dispatch, r.Lag)
+}
+
+// Rollout says how long after an install the newest generation first answered, and an older one last did.
+func (r *Report) Rollout(installed time.Time) string {
+	generations := slices.Sorted(maps.Keys(r.Generations))
+	if len(generations) < 2 {
+		return fmt.Sprintf("Rollout:  no change of generation by %.1fs after the install\n", r.Finished.Sub(installed).Seconds())
+	}
+	newest, before := generations[len(generations)-1], generations[len(generations)-2]
+	since := func(at Millis) float64 { return r.Began.Sub(installed).Seconds() + float64(at)/1000 }
+	return fmt.Sprintf("Rollout:  generation %d first answered %.1fs after the install, and generation %d last did after %.1fs\n",
+		newest, since(r.FirstServed[newest]), before, since(r.LastServed[before]))
+}
+
+// Part is some of a report's results, under a name.
+type Part struct {
+	Name string
+	*Report
+}
+
+// By reports on the results of each name, in the order in which the names first occur.
+func (r *Report) By(name func(*Result) string) (parts []Part) {
+	results := map[string][]*Result{}
+	for _, result := range r.Results {
+		n := name(result)
+		if results[n] = append(results[n], result); len(results[n]) == 1 {
+			parts = append(parts, Part{Name: n})
+		}
+	}
+	for i := range parts {
+		parts[i].Report = Summarize(results[parts[i].Name])
+	}
+	return parts
+}
+
+// ByLog reports on the logs of each name, such as those of one phase from several drivers.
+func (r *Report) ByLog() []Part { return r.By(func(a *Result) string { return a.log.Name() }) }
+
+// ByTime reports on each span of that length.
+func (r *Report) ByTime(length time.Duration) []Part {
+	return r.By(func(a *Result) string { return time.UnixMicro(a.Intended).Sub(r.Began).Truncate(length).String() })
+}
+
+// Table has a line for each part.
+func Table(parts []Part) string {
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "\tqueries\tnot right\tsummaries\tp50\tp99\tmax\tmost behind\tgenerations\tchecked")
+	for _, p := range parts {
+		n := p.Latency.Count
+		fmt.Fprintf(w, "%s\t%d\t%d\t%.2f%%\t%v\t%v\t%v\t%.0fs\t%v\t%d\n", p.Name, n, n-p.Verdicts[Right], percent(p.FromSummaries, n),
+			p.Latency.P50, p.Latency.P99, p.Latency.Max, p.Lag.Max/1000, slices.Sorted(maps.Keys(p.Generations)), p.Checked)
+	}
+	_ = w.Flush() // A strings.Builder cannot fail.
+	return text.String()
+}
+
+func percent(part, whole int) float64 { return 100 * float64(part) / float64(max(1, whole)) }
+
+// largest returns the few keys whose values are largest.
+func largest[V any, N cmp.Ordered](m map[string]V, size func(V) N) []string {
+	keys := slices.SortedFunc(maps.Keys(m), func(a, b string) int { return cmp.Or(cmp.Compare(size(m[b]), size(m[a])), cmp.Compare(a, b)) })
+	return keys[:min(len(keys), briefExamples)]
+}
