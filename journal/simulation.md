@@ -52,3 +52,8 @@ Some 3,000 seeds and the history checker had passed. The first run of 101,470 fa
 
 The first is the only wrong value that the protocol has been seen to give. Reading the code for a while did not find it. Logging each
 cursor in one replayed seed did, at once.
+
+A seed is no regression test: any change of timing makes it tell another story. Each of the five is now a script, and its bug is
+planted again to show that the script still bites. That check paid at once. The first script for the lost samples passed with the
+bug in place: it held the raw store's reply for 20 s, so the agent tried again, and its second marker repaired the panes. The
+fault needs a reply that is late by less than the agent's time-out.

@@ -11,6 +11,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/plan"
 )
 
+// tooManyGroups do not fit an engine, which must then keep only their leaders.
+const tooManyGroups = 20_000_000
+
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
 
 func upTo(rng *rand.Rand, d time.Duration) time.Duration { return time.Duration(rng.Int64N(int64(d))) }
@@ -25,7 +28,7 @@ func (w *world) fault(rng *rand.Rand, backups map[*machine]disk) (what string, u
 			}
 		})
 	}
-	switch rng.IntN(12) {
+	switch rng.IntN(14) {
 	case 0, 1:
 		w.crash(m, rng)
 		return "crash " + m.id, func() { w.start(m) }
@@ -96,11 +99,25 @@ func (w *world) fault(rng *rand.Rand, backups map[*machine]disk) (what string, u
 		}
 		drain(admin.Drain)
 		return "drain " + m.id, func() { drain(admin.Undrain) }
+	case 11, 12:
+		// One node, all agents, the raw store, or both, are alive and slow.
+		victims := pick(rng, [][]*machine{{m}, w.all("agent"), w.all("raw"), append(w.all("agent"), w.all("raw")...)})
+		slow := slowness{most: time.Second + upTo(rng, pick(rng, []time.Duration{5 * time.Second, 40 * time.Second})), pings: rng.IntN(2) == 0}
+		w.slow(victims, slow)
+		return fmt.Sprintf("slow %d nodes from %s on by %+v", len(victims), victims[0].id, slow), func() { w.slow(victims, slowness{}) }
 	default:
 		request := admin.PlanRequest{Queries: w.someQueries(rng, 1+rng.IntN(len(shapes))), Token: fmt.Sprint(rng.Uint64())}
 		w.ask(func(ctx context.Context, c *control.Client) { _, _ = control.Ask(ctx, c, admin.InstallMethod, request) })
 		return fmt.Sprint("install ", len(request.Queries), " queries"), func() {}
 	}
+}
+
+func (w *world) slow(victims []*machine, by slowness) {
+	w.net.change(func() {
+		for _, m := range victims {
+			w.net.slow[m.address()] = by
+		}
+	})
 }
 
 // ask sends an operator's request in the background. Under faults it may well fail.
@@ -115,9 +132,11 @@ func (w *world) ask(send func(context.Context, *control.Client)) {
 // someQueries come in a random order, so that one summary number means different things in different generations.
 func (w *world) someQueries(rng *rand.Rand, n int) (queries []plan.Query) {
 	for _, i := range rng.Perm(len(shapes))[:n] {
-		queries = append(queries, plan.Query{
-			Name: fmt.Sprint("q", i), Expr: shapes[i].expr, History: planHistory.Milliseconds(), Groups: w.groups, GroupsPerAgent: w.groups,
-		})
+		q := plan.Query{Name: fmt.Sprint("q", i), Expr: shapes[i].expr, History: planHistory.Milliseconds(), Groups: w.groups, GroupsPerAgent: w.groups}
+		if shapes[i].top && w.leaders {
+			q.Groups, q.GroupsPerAgent = tooManyGroups, 100
+		}
+		queries = append(queries, q)
 	}
 	return queries
 }

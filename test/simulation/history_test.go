@@ -47,6 +47,8 @@ type shape struct {
 	window int64
 	// judge says whether got fits the samples that must be in the window and those that may be as well.
 	judge func(got float64, must, may []sample, bound float64) bool
+	// top means that only the service with the larger sum is returned.
+	top bool
 }
 
 func spelled(got float64, must, may []sample, _ float64) bool {
@@ -61,6 +63,13 @@ func spelled(got float64, must, may []sample, _ float64) bool {
 		rest &^= int64(s.value())
 	}
 	return rest == 0 && got == math.Trunc(got)
+}
+
+func total(samples []sample) (sum float64) {
+	for _, s := range samples {
+		sum += s.value()
+	}
+	return sum
 }
 
 func counted(got float64, must, may []sample, _ float64) bool {
@@ -78,10 +87,11 @@ func largest(got float64, must, may []sample, bound float64) bool {
 }
 
 var shapes = []shape{
-	{`sum by (service) (sum_over_time(g[1m]))`, 60_000, spelled},
-	{`sum by (service) (sum_over_time(g[30s]))`, 30_000, spelled},
-	{`sum by (service) (count_over_time(g[20m]))`, 1_200_000, counted},
-	{`quantile by (service) (1, max_over_time(g[1m]))`, 60_000, largest},
+	{`sum by (service) (sum_over_time(g[1m]))`, 60_000, spelled, false},
+	{`sum by (service) (sum_over_time(g[30s]))`, 30_000, spelled, false},
+	{`sum by (service) (count_over_time(g[20m]))`, 1_200_000, counted, false},
+	{`quantile by (service) (1, max_over_time(g[1m]))`, 60_000, largest, false},
+	{`topk(1, sum by (service) (sum_over_time(g[50s])))`, 50_000, spelled, true},
 }
 
 // history is what the clients sent and were told.
@@ -140,6 +150,10 @@ func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Ti
 		first, step = r.Start, r.Step
 	}
 	for t := first; t <= a.EvaluatedAt; t += step {
+		values := [2]float64{got[point{service(0), t}], got[point{service(hostsPerUnit), t}]}
+		if s.top && values[0] != 0 && values[1] != 0 {
+			return fmt.Errorf("at %d both services lead", t)
+		}
 		for unit := range 2 {
 			var must, may []sample
 			for host := unit * hostsPerUnit; host < (unit+1)*hostsPerUnit; host++ {
@@ -154,7 +168,8 @@ func (h *history) check(s shape, r query.Request, a *query.Answer, asked time.Ti
 			key := point{service(unit * hostsPerUnit), t}
 			value, present := got[key]
 			delete(got, key)
-			if h.points++; present && (value == 0 || !s.judge(value, must, may, a.RelativeError)) || !present && len(must) > 0 {
+			excused := len(must) == 0 || s.top && values[1-unit] >= total(must)
+			if h.points++; present && (value == 0 || !s.judge(value, must, may, a.RelativeError)) || !present && !excused {
 				return fmt.Errorf("%v is %#x (present: %v); it must hold %v and may hold %v", key, int64(value), present, must, may)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,8 +33,34 @@ type network struct {
 	cut    map[[2]string]bool
 	// rough is the share of messages that are lost, repeated or held back.
 	rough float64
+	// slow has the nodes that are alive, but take their time.
+	slow map[string]slowness
+	// script, unless nil, may meddle with each call.
+	script func(message) fate
 	// trace, unless nil, gets a line for each call.
 	trace []string
+}
+
+// slowness is how long a node takes for a call: between half of most, and most.
+type slowness struct {
+	most time.Duration
+	// pings are slow too, as on a machine that is starved. Otherwise only work is, as with a slow disk.
+	pings bool
+}
+
+type message struct {
+	from, to, method string
+	body             []byte
+}
+
+// fate is what a script does to a call. The zero value leaves it alone.
+type fate struct {
+	// delay holds the request back.
+	delay time.Duration
+	// loseRequest and loseReply reset the connection before the call takes effect, or after.
+	loseRequest, loseReply bool
+	// holdReply keeps the reply until it is closed.
+	holdReply <-chan struct{}
 }
 
 // life is one run of one node, from its start to its crash.
@@ -100,6 +127,12 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 		reply []byte
 		err   error
 	}
+	var scripted fate
+	n.change(func() {
+		if n.script != nil {
+			scripted = n.script(message{l.id, to, method, body})
+		}
+	})
 	outcomes := make(chan outcome, 2)
 	hungUp, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
@@ -111,9 +144,9 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 			await.Sleep(flying, 30*time.Second)
 			land()
 		})()
-		arrived := n.travel(flying, dice, l.id, to)
+		arrived := await.Sleep(flying, scripted.delay) && n.travel(flying, dice, l.id, to) && !scripted.loseRequest
 		n.mu.Lock()
-		callee := n.lives[to]
+		callee, slow := n.lives[to], n.slow[to]
 		n.mu.Unlock()
 		out := outcome{err: errReset}
 		if arrived && callee != nil {
@@ -123,8 +156,25 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 				await.Sleep(serving, time.Millisecond)
 				stop()
 			})()
+			// Part of the time passes before the call takes effect, and the rest after.
+			var before, after time.Duration
+			if slow.most > 0 && (slow.pings || !strings.HasSuffix(method, wire.Ping.Name)) {
+				takes := slow.most - upTo(dice, slow.most/2)
+				before = upTo(dice, takes)
+				after = takes - before
+			}
+			if !await.Sleep(callee.ctx, before) {
+				outcomes <- out
+				return
+			}
 			reply, err := serve(serving, callee)
-			if callee.ctx.Err() == nil && n.travel(hungUp, dice, to, l.id) {
+			if await.Sleep(serving, after); scripted.holdReply != nil {
+				select {
+				case <-scripted.holdReply:
+				case <-hungUp.Done():
+				}
+			}
+			if callee.ctx.Err() == nil && !scripted.loseReply && n.travel(hungUp, dice, to, l.id) {
 				if out = (outcome{reply: reply}); err != nil {
 					out.err = wire.ErrorOf(err)
 				}
@@ -163,6 +213,9 @@ func (l *life) RoundTrip(ctx context.Context, to wire.Peer, method string, reque
 	})
 }
 
+// markerWrite is the method of a write to the raw store that has a marker.
+const markerWrite = "write with a marker"
+
 // rawClient reaches the raw store over the network.
 type rawClient struct {
 	from  *life
@@ -198,7 +251,11 @@ func (c rawClient) Write(ctx context.Context, series []rawstore.Series, marker *
 		}
 		return refusals, err
 	}
-	return remote(ctx, c, "write", rawstore.Encode(series), func(ctx context.Context) ([]rawstore.Refusal, error) {
+	method := "write"
+	if marker != nil {
+		method = markerWrite
+	}
+	return remote(ctx, c, method, rawstore.Encode(series), func(ctx context.Context) ([]rawstore.Refusal, error) {
 		return c.store.Write(context.WithoutCancel(ctx), series, marker)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -96,7 +97,7 @@ func simulate(t *testing.T, seed uint64, emptyDir string, groups int, trace []st
 		fork := func() *rand.Rand { return rand.New(rand.NewPCG(rng.Uint64(), 0)) }
 		w, end := newWorld(t, rng, seed, emptyDir, trace)
 		defer end()
-		w.groups = groups
+		w.groups, w.leaders = groups, groups == 0 && rng.IntN(6) == 0 // their many parts are slow to simulate
 		w.install(rng)
 
 		h := &history{acked: map[sample]int64{}}
@@ -126,7 +127,7 @@ func newWorld(t *testing.T, rng *rand.Rand, seed uint64, emptyDir string, trace 
 	w := &world{
 		t: t, ctx: ctx, raw: rawstore.NewMemory(), catalog: store.NewMemory("controller-0"), sharded: rng.IntN(2) == 0,
 		emptyDir: emptyDir, log: slog.New(slog.DiscardHandler),
-		net: &network{seed: seed, trace: trace, lives: map[string]*life{}, paused: map[string]bool{}, cut: map[[2]string]bool{}},
+		net: &network{seed: seed, trace: trace, lives: map[string]*life{}, paused: map[string]bool{}, cut: map[[2]string]bool{}, slow: map[string]slowness{}},
 	}
 	if testing.Verbose() {
 		w.log = slog.New(slog.NewTextHandler(t.Output(), nil))
@@ -319,7 +320,8 @@ func (w *world) settle(rng *rand.Rand, h *history) {
 		return // the only rollout was aborted
 	}
 	for _, s := range engine.Active().Summaries {
-		require.Equal(w.t, w.groups > 0, s.Parts > 1, "the parts of %s", s.Input)
+		require.Equal(w.t, w.leaders && strings.Contains(s.Input, "[50s]"), s.Leaders.Only(), "the leaders of %s", s.Input)
+		require.True(w.t, s.Leaders.Only() || w.groups > 0 == (s.Parts > 1), "%s has %d parts", s.Input, s.Parts)
 	}
 	end := time.Now().Add(-30*time.Second).UnixMilli() / 60_000 * 60_000
 	for _, q := range engine.Active().Queries {

@@ -44,6 +44,8 @@ type world struct {
 	sharded bool
 	// groups is the cardinality that queries declare, if any.
 	groups int
+	// leaders makes the ranking declare more groups than an engine can keep.
+	leaders bool
 	// emptyDir is given to the engines' stores, which never write to it.
 	emptyDir string
 	log      *slog.Logger
@@ -174,8 +176,8 @@ func (p *panes) Load(s *plan.Summary) (held pane.Spans) {
 }
 
 func (w *world) add(role string, count int) {
-	for i := range count {
-		m := &machine{id: fmt.Sprintf("%s-%d", role, i), role: role, disk: newDisk()}
+	for range count {
+		m := &machine{id: fmt.Sprintf("%s-%d", role, len(w.all(role))), role: role, disk: newDisk()}
 		if role == "raw" {
 			m.id = role
 		}

@@ -1,10 +1,12 @@
 package main
 
-// bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
-var bugs = []struct {
+type bug struct {
 	name  string
 	edits []edit
-}{
+}
+
+// bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
+var bugs = []bug{
 	{"during a rollout, an agent's panes of the old generation pass for the new", []edit{{
 		"internal/aggregator/contributor.go", "	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)\n", `
 	old := s.follower.State().Plans[p.Generation-1]
@@ -51,5 +53,27 @@ var bugs = []struct {
 	}}},
 	{"an engine trusts its rosters while the controller is out of reach", []edit{{
 		"internal/catalog/follower.go", "case len(later) > 0:", "case len(later) < 0:",
+	}}},
+}
+
+// rareBugs took thousands of seeds to show. Each is named for the scripted test that must catch it.
+var rareBugs = []bug{
+	{"TestAnAgentsAnswerFallsShortOfItsMarker", []edit{{
+		"internal/aggregator/round.go", "if reply.Position < q.through {", "if false {",
+	}}},
+	{"TestAnEngineForgetsThatAPeerWasSilent", []edit{{
+		"internal/wire/watch.go", "> forgetAfter {", "> 1000*forgetAfter {",
+	}}},
+	{"TestASlowReplyDoesNotConfirmAWrongClock", []edit{{
+		"internal/engine/clock.go", "return c.now().Sub(sent) <= clockSlack", "return true",
+	}}},
+	{"TestAQueryOutlastsTheCorrectionOfItsClock", []edit{{
+		"internal/query/answerer.go", "if e.CheckClock != nil {", "if false {",
+	}}},
+	{"TestAnEngineStatesAPeersFreshnessByItsOwnClock/forwarded", []edit{{
+		"internal/engine/forward.go", "h.AsOf -= max(0, h.Clock-sent)", "",
+	}}},
+	{"TestAnEngineStatesAPeersFreshnessByItsOwnClock/read", []edit{{
+		"internal/engine/view.go", "coverage.Runs[i].AsOf -= v.ahead", "_ = i",
 	}}},
 }

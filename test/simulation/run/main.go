@@ -85,8 +85,22 @@ const totals = "simulated %d seeds: %d faults, %d samples, %d answers, %d from s
 
 func (o options) plant(dir string) error {
 	var missed error
+	binary := filepath.Join(dir, "planted")
+	for _, bug := range rareBugs {
+		if err := build(dir, binary, bug.edits); err != nil {
+			return fmt.Errorf("%s: %w", bug.name, err)
+		}
+		output, _ := steadily(context.Background(), binary, "-test.run", bug.name)
+		if o.Verbose {
+			fmt.Print(output)
+		}
+		if !strings.Contains(output, "--- FAIL: "+bug.name) {
+			missed = errors.Join(missed, fmt.Errorf("%s did not catch its bug: %s", bug.name, output))
+			continue
+		}
+		fmt.Printf("caught by %s\n", bug.name)
+	}
 	for _, bug := range bugs {
-		binary := filepath.Join(dir, "planted")
 		if err := build(dir, binary, bug.edits); err != nil {
 			return fmt.Errorf("%s: %w", bug.name, err)
 		}
@@ -107,6 +121,14 @@ func (o options) plant(dir string) error {
 	return missed
 }
 
+// steadily runs the simulation's binary so that nothing is left to chance, and returns its output.
+func steadily(ctx context.Context, binary string, args ...string) (string, error) {
+	cmd := exec.CommandContext(ctx, binary, append(args, "-steady", "-test.timeout=5m")...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1")
+	output, err := cmd.CombinedOutput()
+	return string(output), err
+}
+
 // each runs the seeds in batches, and hands each batch's output to judge until that returns false.
 func (o options) each(binary string, judge func(output string, ok bool) bool) error {
 	ctx, stop := context.WithCancel(context.Background())
@@ -120,16 +142,14 @@ func (o options) each(binary string, judge func(output string, ok bool) bool) er
 	}
 	for first, end := o.First, o.First+o.Seeds; first < end && ctx.Err() == nil; first += seedsPerProcess {
 		group.Go(func() error {
-			cmd := exec.CommandContext(ctx, binary, "-steady", "-test.run", test, "-test.timeout=5m", fmt.Sprint("-test.v=", o.Verbose),
+			output, err := steadily(ctx, binary, "-test.run", test, fmt.Sprint("-test.v=", o.Verbose),
 				fmt.Sprint("-first=", first), fmt.Sprint("-seeds=", min(seedsPerProcess, end-first)))
-			cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1")
-			output, err := cmd.CombinedOutput()
 			if _, ran := errors.AsType[*exec.ExitError](err); err != nil && !ran && ctx.Err() == nil {
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if ctx.Err() == nil && !judge(string(output), err == nil) {
+			if ctx.Err() == nil && !judge(output, err == nil) {
 				stop()
 			}
 			return nil

@@ -1,0 +1,183 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/query"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+// Each story here forces what once took thousands of seeds to meet. run/bugs.go has the bug that each must catch.
+
+func (s *story) meddle(script func(message) fate) { s.net.change(func() { s.net.script = script }) }
+
+// twoEngines returns two engines that have a summary with a sample in it. With drain, only the second holds it.
+func (s *story) twoEngines(drain bool) (asker, holder *machine) {
+	s.add("engine", 2-len(s.all("engine")))
+	asker, holder = s.all("engine")[0], s.all("engine")[1]
+	s.start(holder)
+	time.Sleep(10 * time.Second)
+	if drain {
+		_, err := control.Ask(s.ctx, s.controllers(s.client), admin.DrainMethod, admin.DrainRequest{Node: asker.id, Action: admin.Drain})
+		require.NoError(s.t, err)
+	}
+	s.installHistory(s.rng, time.Hour)
+	s.burst(0, 0)
+	time.Sleep(time.Minute)
+	_, _, engine := s.process(asker)
+	for _, summary := range engine.Active().Summaries {
+		require.Contains(s.t, summary.Engines, holder.id)
+		require.Equal(s.t, drain, len(summary.Engines) == 1)
+	}
+	return asker, holder
+}
+
+// askRecent asks for the last five minutes, and judges any answer.
+func (s *story) askRecent(m *machine, origin query.Origin) error {
+	end := time.Now().Truncate(time.Minute).UnixMilli()
+	r := query.Request{Query: shapes[0].expr, Start: end - 5*60_000, End: end, Step: 60_000, MaxLag: time.Minute, Origin: origin}
+	return s.answer(m, shapes[0], r, s.sent)
+}
+
+func (s *story) restart(m *machine, skew time.Duration) {
+	s.crash(m, s.rng)
+	m.setSkew(skew)
+	s.start(m)
+}
+
+// The aggregator has a position from a marker that its agent has yet to publish. An engine asks for changes
+// from before the aggregator's memory, so the agent is asked, and its answer stops short of that position.
+func TestAnAgentsAnswerFallsShortOfItsMarker(t *testing.T) {
+	tell(t, func(s *story) {
+		agent := s.all("agent")[0]
+		s.burst(0, 0)
+		late := sample{0, s.bursts[0] - 70_000}
+		afterOf := func(m message) plan.Position {
+			var request pull.ChangesRequest
+			if m.to != agent.id || m.method != pull.AgentChanges.Name || wire.Decoder.Unmarshal(m.body, &request) != nil {
+				return pull.Now
+			}
+			return request.After
+		}
+		cursor := pull.Now
+		s.meddle(func(m message) fate { cursor = max(cursor, afterOf(m)); return fate{} })
+		time.Sleep(10 * time.Minute)
+
+		// The engines keep their cursor, while a new aggregator's memory begins one write after it.
+		s.meddle(func(m message) fate { return fate{loseReply: m.method == pull.ShardChanges.Name} })
+		for _, m := range s.all("aggregator") {
+			s.crash(m, s.rng)
+		}
+		s.writeOne(agent, s.sent, sample{0, time.Now().Truncate(time.Minute).UnixMilli()})
+		s.start(s.all("aggregator")[0])
+		time.Sleep(40 * time.Second)
+
+		// The raw store has the late write's marker, and the agent has not heard so.
+		// It hears before it gives up, since a second try would bring a second marker.
+		heard, askedOfCursor := make(chan struct{}), false
+		s.meddle(func(m message) fate {
+			if m.method == markerWrite && m.from == agent.id {
+				return fate{holdReply: heard}
+			}
+			return fate{loseRequest: m.method == pull.ShardChanges.Name}
+		})
+		s.clients.Go(func() { s.writeOne(agent, s.sent, late) })
+		time.Sleep(200 * time.Millisecond)
+
+		// The aggregator reads the marker, since the agent fails all questions but that of the engines' cursor.
+		s.meddle(func(m message) fate {
+			askedOfCursor = askedOfCursor || afterOf(m) == cursor
+			return fate{loseRequest: afterOf(m) > cursor}
+		})
+		time.Sleep(2 * time.Second)
+		s.meddle(nil)
+		close(heard)
+		s.clients.Wait()
+		require.True(s.t, askedOfCursor, "the story no longer has the aggregator ask for old changes")
+		s.reviewBursts(s.sent, s.bursts)
+	})
+}
+
+// No call is made between the end of the partition and the query, so nothing has shown that the holder is back.
+func TestAnEngineForgetsThatAPeerWasSilent(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, holder := s.twoEngines(true)
+		link := [2]string{asker.id, holder.id}
+		s.net.change(func() { s.net.cut[link] = true })
+		for range 3 {
+			require.Error(s.t, s.askRecent(asker, query.FromSummary))
+			time.Sleep(15 * time.Second)
+		}
+		s.net.change(func() { s.net.cut[link] = false })
+		time.Sleep(35 * time.Second)
+		require.NoError(s.t, s.askRecent(asker, query.FromSummary))
+	})
+}
+
+// A request that spends two seconds on its way gets a reading that fits a clock two and a half seconds ahead.
+func TestASlowReplyDoesNotConfirmAWrongClock(t *testing.T) {
+	for _, prompt := range []string{"no one", "controller", "aggregator"} {
+		t.Run(prompt+" is prompt", func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.burst(0, 0)
+				engine := s.all("engine")[0]
+				s.meddle(func(m message) fate {
+					if m.from != engine.id || strings.HasPrefix(m.method, "read") || strings.HasSuffix(m.method, wire.Ping.Name) || strings.HasPrefix(m.to, prompt) {
+						return fate{}
+					}
+					return fate{delay: 2 * time.Second}
+				})
+				s.restart(engine, 2500*time.Millisecond)
+				for range 30 {
+					time.Sleep(time.Second)
+					_ = s.askRecent(engine, query.FromRaw) // a refusal is right too
+				}
+				s.meddle(nil)
+				time.Sleep(35 * time.Second)
+				require.NoError(s.t, s.askRecent(engine, query.FromRaw))
+			})
+		})
+	}
+}
+
+// The query arrives by the wrong clock, and waits for another engine while that clock is put right.
+func TestAQueryOutlastsTheCorrectionOfItsClock(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, holder := s.twoEngines(true)
+		s.meddle(func(m message) fate {
+			if m.to == holder.id && m.method != wire.Ping.Name {
+				return fate{delay: 5 * time.Second}
+			}
+			return fate{}
+		})
+		s.restart(asker, 225*time.Second)
+		_ = s.askRecent(asker, "") // a refusal is right too
+		time.Sleep(10 * time.Second)
+		require.NoError(s.t, s.askRecent(asker, ""))
+	})
+}
+
+// The holder's clock is ahead by too little to be corrected. The asker's is right, and so gets no slack.
+func TestAnEngineStatesAPeersFreshnessByItsOwnClock(t *testing.T) {
+	for name, lost := range map[string]string{"forwarded": "engine/read", "read": "engine/answer"} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				asker, holder := s.twoEngines(true)
+				s.meddle(func(m message) fate { return fate{loseRequest: m.method == lost} })
+				holder.setSkew(900 * time.Millisecond)
+				for range 300 {
+					require.NoError(s.t, s.askRecent(asker, query.FromSummary))
+					time.Sleep(100 * time.Millisecond)
+				}
+			})
+		})
+	}
+}
