@@ -41,7 +41,9 @@ type Options struct {
 	Foreign bool
 	// Enrol calls control.Enrol.
 	Enrol func(context.Context, control.EnrolRequest) (control.EnrolReply, error)
-	Log   *slog.Logger
+	// Owns calls control.Owns. Without it, late samples are always compared with a foreign raw store.
+	Owns func(context.Context, control.OwnsRequest) (bool, error)
+	Log  *slog.Logger
 	// Clock is the wall clock. nil means time.Now.
 	Clock func() time.Time
 	// Metrics may be nil.
@@ -78,6 +80,10 @@ type Agent struct {
 	batches uint64
 	// clockAhead means that positions go by the samples' times. See clock.
 	clockAhead bool
+	// last is the last batch, if a foreign raw store took all of it.
+	last receipt
+	// ownsFailed is when the controller last failed to say who owns a source.
+	ownsFailed time.Time
 
 	mu       sync.Mutex
 	sequence sequence

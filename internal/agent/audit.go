@@ -18,6 +18,39 @@ const (
 	syncDelay = 2 * time.Minute
 )
 
+// auditClock tells the writer when to audit a foreign raw store.
+type auditClock struct {
+	agent *Agent
+	timer *time.Timer
+	// due is nil for a store that needs no audits.
+	due       <-chan time.Time
+	postponed bool
+}
+
+func (c *auditClock) start(ctx context.Context) {
+	if c.agent.opts.Foreign {
+		c.timer = time.NewTimer(auditInterval)
+		c.due = c.timer.C
+		c.agent.audit(ctx)
+	}
+}
+
+// ring audits, unless the writer was held up. The store is then slow or just back, and the whole fleet's audits are due at once.
+func (c *auditClock) ring(ctx context.Context, due time.Time) {
+	if c.postponed = !c.postponed && time.Since(due) > attemptTimeout; c.postponed {
+		c.timer.Reset(c.agent.spread(auditInterval))
+		return
+	}
+	c.timer.Reset(auditInterval)
+	c.agent.audit(ctx)
+}
+
+func (c *auditClock) stop() {
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+}
+
 // acknowledged is a batch that the raw store said it has, and the batch's last marker.
 type acknowledged struct {
 	batch    uint64

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -55,6 +56,10 @@ type batch struct {
 	latest []rawstore.Marker
 	// unchecked are the sources whose conflicts the sample store could not have known.
 	unchecked []plan.Source
+	// epochs are those of the holdings that the batch was checked against. It is nil unless they were whole.
+	epochs []control.Epoch
+	// stored is set once the raw store has decided on the samples, and only markers are owed.
+	stored bool
 	// conflicts were taken out before the batch was logged. They index the series as merged.
 	conflicts []rawstore.Refusal
 	// places has the index as merged of each series that is left, and refusals index those left.

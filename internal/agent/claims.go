@@ -77,10 +77,13 @@ type claims struct {
 	newest    int64
 	// wanted are the sources that writes are waiting to have claimed.
 	wanted map[plan.Source]struct{}
+	// probes are what the raw store had of sources whose claims are not yet confirmed.
+	probes map[plan.Source]probe
 }
 
 func newClaims(disk Disk, wall wall, s state) *claims {
 	c := &claims{disk: disk, wall: wall, enrolling: await.NewGate(1), saving: await.NewGate(1), state: s, alive: time.Now()}
+	c.probes = map[plan.Source]probe{}
 	c.Claims = make(map[plan.Source]claim, len(s.Claims))
 	for source, cl := range s.Claims {
 		cl.written = time.Now()

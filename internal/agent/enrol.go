@@ -8,11 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/storage"
-
 	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/evaluate"
-	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/remotewrite"
 )
@@ -38,7 +34,7 @@ func (a *Agent) claim(ctx context.Context, sources []plan.Source, newest int64) 
 	if len(lacking) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, enrolTimeout)
+	ctx, cancel := a.attempt(ctx, enrolTimeout) // a probe that is given up on is made again
 	defer cancel()
 	for ; len(lacking) > 0; lacking = c.touch(sources, newest) {
 		c.mu.Lock()
@@ -82,7 +78,12 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	c := a.claims
 	c.mu.Lock()
 	doubts := c.doubts
+	// After the loss of a disk, sources are seldom new, and writes should not wait for a probe that may not count.
+	likelyNew := slices.DeleteFunc(slices.Clone(sources), func(s plan.Source) bool { return c.Claims[s].Probed || c.Forgot != 0 })
 	c.mu.Unlock()
+	if _, err := a.probe(ctx, likelyNew); err != nil {
+		return err
+	}
 	reply, err := a.enrol(ctx, control.EnrolRequest{Claim: sources})
 	if err != nil {
 		return err
@@ -115,10 +116,13 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	c.mu.Unlock()
 	defer a.chores.Send()
 
-	if err := a.probe(ctx, fresh); err != nil {
-		return fmt.Errorf("looking for its earlier samples in the raw store: %w", err)
+	if err := a.welcome(ctx, fresh); err != nil {
+		return err
 	}
 	c.mu.Lock()
+	for _, source := range sources {
+		delete(c.probes, source)
+	}
 	if c.doubts == doubts {
 		for i, e := range reply.Claimed {
 			if e.Owner != a.member {
@@ -131,40 +135,6 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	}
 	c.mu.Unlock()
 	return c.save()
-}
-
-// probe asks whether the raw store has any samples of sources that are new to their roster. If not, which
-// is usual, their history is complete at once. If so, their first marker covers all of it.
-func (a *Agent) probe(ctx context.Context, fresh []gap) error {
-	if len(fresh) == 0 {
-		return nil
-	}
-	a.mu.Lock()
-	wanted := a.holdings.wanted()
-	a.mu.Unlock()
-	sources, found := sourcesOf(fresh), false
-	err := scan(ctx, a.opts.Raw, evaluate.Select(a.sourceLabels, sources), wanted, func(storage.Series) error {
-		found = true
-		return errEnough
-	})
-	if err != nil {
-		return err
-	}
-	if found {
-		// A plan that this agent has yet to see may keep more history than was probed.
-		const year = int64(365 * 24 * time.Hour / time.Millisecond)
-		all := pane.Set(pane.Span{From: min(wanted.From, a.wall.now()-year), To: a.wall.now() + maxAhead})
-		a.claims.mu.Lock()
-		defer a.claims.mu.Unlock()
-		a.claims.update(sources, func(cl *claim) { cl.Found = all })
-		return nil
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	for _, g := range fresh {
-		a.holdings.gain(g.source, g.round, wanted)
-	}
-	return nil
 }
 
 // sendReleases completes the releases that have been decided on. The caller holds the enrolling gate.

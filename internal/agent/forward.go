@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 	// Retries are at least minPause apart, and at most maxPause while no sender is waiting.
 	minPause = 100 * time.Millisecond
 	maxPause = 5 * time.Second
+	// A foreign store serves a fleet, so a waiting sender hastens nothing there. Its retries come at random,
+	// and slow down until they are as rare as the scrapes that they hold up.
+	minForeignPause = time.Second
+	maxForeignPause = 16 * time.Second
 	// markerLife is how far from the clock a marker may be and still be sent again as it is.
 	markerLife = int64(5 * time.Minute / time.Millisecond)
 )
@@ -43,10 +48,21 @@ func (a *Agent) attempt(ctx context.Context, timeout time.Duration) (context.Con
 	return context.WithTimeout(ctx, timeout)
 }
 
+// spread returns a time below d that differs from agent to agent, and from call to call.
+func (a *Agent) spread(d time.Duration) time.Duration {
+	return time.Duration(float64(d) * float64(crc32.ChecksumIEEE(fmt.Append(nil, a.opts.ID, time.Now().UnixNano()))) / (1 << 32))
+}
+
+// backOff returns the pause after so many failures in a row at a foreign store.
+func (a *Agent) backOff(failures int) time.Duration {
+	half := min(minForeignPause<<min(failures-1, 16), maxForeignPause) / 2
+	return half + a.spread(half)
+}
+
 // persist calls attempt until it succeeds. Meanwhile writes fail, so no backlog grows. Only ctx makes it give up.
 func (a *Agent) persist(ctx context.Context, samples int, attempt func(context.Context) error) error {
 	var complained time.Time
-	for stretch, pause := 1, minPause; ; stretch, pause = min(2*stretch, maxStretch), min(2*pause, maxPause) {
+	for failures, stretch, pause := 1, 1, minPause; ; failures, stretch, pause = failures+1, min(2*stretch, maxStretch), min(2*pause, maxPause) {
 		limited, cancel := a.attempt(ctx, time.Duration(stretch)*timeoutFor(samples))
 		err := attempt(limited)
 		cancel()
@@ -62,7 +78,12 @@ func (a *Agent) persist(ctx context.Context, samples int, attempt func(context.C
 			a.opts.Log.Warn("writes are refused until this succeeds", "err", err)
 		}
 		a.stall(fmt.Errorf("the agent takes no writes for now; retry: %w", err))
-		if !await.Sleep(ctx, minPause) || !await.SleepUnless(ctx, pause-minPause, a.waiting) {
+		if a.opts.Foreign {
+			await.Sleep(ctx, a.backOff(failures))
+		} else if await.Sleep(ctx, minPause) {
+			await.SleepUnless(ctx, pause-minPause, a.waiting)
+		}
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
@@ -105,10 +126,16 @@ func (a *Agent) logMarkers(b *batch, r record) error {
 	return nil
 }
 
-// forward is the first attempt at a batch. The first marker travels with the samples.
+// forward is the first attempt at a batch. If the store can take them together, the first marker travels with the samples.
 func (a *Agent) forward(ctx context.Context, b *batch) (err error) {
 	ctx, cancel := a.attempt(ctx, timeoutFor(countSamples(b.series)))
 	defer cancel()
+	if a.opts.Foreign {
+		if err := a.send(ctx, b); err != nil {
+			return err
+		}
+		return a.finish(ctx, b, b.latest)
+	}
 	var first *rawstore.Marker
 	rest := b.latest
 	if len(rest) > 0 {
@@ -122,10 +149,22 @@ func (a *Agent) forward(ctx context.Context, b *batch) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := a.readBack(ctx, b); err != nil {
-		return err
-	}
 	return a.finish(ctx, b, rest)
+}
+
+// send has the raw store decide on a batch's samples. It reads from a foreign store only if a conflict could be hiding there.
+func (a *Agent) send(ctx context.Context, b *batch) (err error) {
+	checked := a.isChecked(ctx, b)
+	if raw, ok := a.opts.Raw.(*rawstore.Remote); ok && checked {
+		b.refusals, err = raw.WriteChecked(ctx, b.series, b.body)
+	} else {
+		b.refusals, err = a.opts.Raw.Write(ctx, b.series, nil)
+	}
+	if err == nil && !checked {
+		err = a.readBack(ctx, b)
+	}
+	b.stored = err == nil
+	return err
 }
 
 // finish stores markers in order. It fails if the batch's claims have lapsed meanwhile, as they do in a long
@@ -152,21 +191,20 @@ func (a *Agent) finish(ctx context.Context, b *batch, markers []rawstore.Marker)
 // them already, and this attempt may store a sample that the first was refused, such as one from the future.
 func (a *Agent) settle(ctx context.Context, b *batch) error {
 	a.stall(errors.New("the agent is waiting for the raw store to decide on an earlier write; retry"))
-	stored := false
 	b.latest = nil
+	if a.opts.Foreign && !await.Sleep(ctx, a.backOff(1)) {
+		return ctx.Err()
+	}
 	return a.persist(ctx, countSamples(b.series), func(ctx context.Context) (err error) {
 		if len(a.claims.touch(b.sources, b.newest)) > 0 {
 			// Another member may have written these sources meanwhile.
-			stored, b.latest, b.unchecked = false, nil, b.sources
+			b.stored, b.latest, b.unchecked = false, nil, b.sources
 			if err := a.claim(ctx, b.sources, b.newest); err != nil {
 				return err
 			}
 		}
-		if !stored {
-			if b.refusals, err = a.opts.Raw.Write(ctx, b.series, nil); err == nil {
-				err = a.readBack(ctx, b)
-			}
-			if stored = err == nil; !stored {
+		if !b.stored {
+			if err := a.send(ctx, b); err != nil {
 				return fmt.Errorf("writing to the raw store: %w", err)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -39,6 +40,9 @@ type holdings struct {
 	Sources map[plan.Source]holding
 	// Retention is how much history the plans call for. It is kept on disk, because plans are not.
 	Retention int64
+	// Unsure is the times at which a foreign raw store may show samples that no write was acknowledged for,
+	// and that the sample store lacks whatever Have says. One that it refused may be on some of its replicas.
+	Unsure pane.Spans
 
 	wall   wall
 	rounds uint64
@@ -102,10 +106,29 @@ func (h *holdings) lose(spans pane.Spans) {
 	}
 }
 
+// distrust adds to Unsure.
+func (h *holdings) distrust(spans pane.Spans) { h.Unsure = coarsen(h.Unsure.Union(spans)) }
+
+// epochs returns the epoch of each source, if the sample store has all that the raw store shows of them in spans.
+func (h *holdings) epochs(sources []plan.Source, spans pane.Spans) []control.Epoch {
+	if len(h.Unsure.Intersect(spans)) > 0 {
+		return nil
+	}
+	epochs := make([]control.Epoch, len(sources))
+	for i, source := range sources {
+		if !h.has(source, spans...) {
+			return nil
+		}
+		epochs[i] = control.Epoch{Source: source, Number: h.Sources[source].Epoch}
+	}
+	return epochs
+}
+
 // trim gives up the times before those wanted, and sources that nobody has used for as long.
 // It returns the oldest time that is still held.
 func (h *holdings) trim() int64 {
 	wanted := h.wanted()
+	h.Unsure = h.Unsure.Intersect(pane.Set(wanted))
 	maps.DeleteFunc(h.Sources, func(_ plan.Source, held holding) bool { return held.Used < wanted.From })
 	for source, held := range h.Sources {
 		held.Have, held.Copied = held.Have.Intersect(pane.Set(wanted)), held.Copied.Intersect(pane.Set(wanted))

@@ -21,6 +21,7 @@ const (
 func (a *Agent) runKeeper(ctx context.Context) {
 	checkpointed := time.Now()
 	var complained time.Time
+	failures := 0
 	for refilling := false; ; {
 		worked, err := false, a.mend()
 		if err == nil {
@@ -42,7 +43,12 @@ func (a *Agent) runKeeper(ctx context.Context) {
 			complained = time.Now()
 			a.opts.Log.Warn("could not refill the sample store; a stand-in answers meanwhile", "err", err)
 		}
+		if failures++; err == nil {
+			failures = 0
+		}
 		switch {
+		case err != nil && a.opts.Foreign && !full:
+			await.Sleep(ctx, max(troublePause, a.backOff(failures)))
 		case err != nil || full && !worked:
 			await.Sleep(ctx, troublePause) // the loop notices the end of ctx
 		case !worked:

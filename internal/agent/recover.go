@@ -62,6 +62,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	defer a.mu.Unlock()
 	if err == nil && n.Member == a.member {
 		a.batches, a.holdings.Sources, a.holdings.Retention = n.Batch, n.Holdings.Sources, n.Holdings.Retention
+		a.holdings.Unsure = n.Holdings.Unsure
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
 	}
 	for source, cl := range s.Claims { // some may be newer than the note
@@ -118,6 +119,7 @@ func (a *Agent) recover(ctx context.Context) error {
 			return nil
 		case l.decided:
 			a.store(without(l.series, l.refusals))
+			a.noteRefusals(l.refusals)
 			decided = append(decided, l.markers...)
 		default:
 			b := new(batch)
@@ -200,6 +202,7 @@ func (a *Agent) fallBehind(unknown []rawstore.Marker, last plan.Position) pane.S
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.holdings.lose(coarsen(changedBy(unknown).Union(unmarked)))
+	a.holdings.distrust(pane.Set(pane.Span{From: 0, To: a.wall.now()})) // an unmarked batch may have been history
 	a.chores.Send()
 	return unmarked
 }

@@ -33,6 +33,7 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 	a.mu.Lock()
 	gaps := a.holdings.missing()
 	a.mu.Unlock()
+	gaps = slices.DeleteFunc(gaps, func(g gap) bool { return a.claims.awaitsBlank(g.source) })
 	if len(gaps) == 0 {
 		return false, nil
 	}
@@ -78,7 +79,7 @@ func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, slice pane
 	}
 	copied := map[plan.Source]pane.Spans{}
 	var it chunkenc.Iterator
-	err := scan(ctx, a.opts.Raw, evaluate.Select(a.sourceLabels, sources), slice, func(series storage.Series) error {
+	err := scan(ctx, a.opts.Raw, evaluate.Select(a.sourceLabels, sources), storage.SelectHints{Start: slice.From, End: slice.To}, func(series storage.Series) error {
 		patience.Stop()
 		defer patience.Reset(refillPatience)
 		var run []rawstore.Sample

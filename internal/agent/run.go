@@ -31,6 +31,9 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw raws
 		Enrol: func(ctx context.Context, request control.EnrolRequest) (control.EnrolReply, error) {
 			return control.Ask(ctx, controller, control.Enrol, request)
 		},
+		Owns: func(ctx context.Context, request control.OwnsRequest) (bool, error) {
+			return control.Ask(ctx, controller, control.Owns, request)
+		},
 		Log: n.Log, Metrics: n.Metrics,
 	})
 	var scrapes *config.Config

@@ -163,7 +163,7 @@ func (h *host) boot() {
 	ctx, cancel := context.WithCancel(l.alive)
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
-		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Log: slog.New(slog.DiscardHandler),
+		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Log: slog.New(slog.DiscardHandler),
 		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
 	})
@@ -235,6 +235,17 @@ func (l *life) enrol(_ context.Context, r control.EnrolRequest) (control.EnrolRe
 		reply.Held = slices.DeleteFunc(slices.Sorted(maps.Keys(w.sources)), func(s plan.Source) bool { return !holds(w.sources[s], r.Agent) })
 	})
 	return reply, l.step("controller", "reply")
+}
+
+func (l *life) owns(_ context.Context, r control.OwnsRequest) (bool, error) {
+	owns := true
+	l.host.locked(func() {
+		for _, epoch := range r.Epochs {
+			e := l.host.sources[epoch.Source]
+			owns = owns && e != nil && e.Owner == r.Member && e.Epoch == epoch.Number
+		}
+	})
+	return owns, l.step("controller", "owns")
 }
 
 // Write stores series by series, so that a fault can leave half a batch.

@@ -177,19 +177,15 @@ func (a *Agent) submit(ctx context.Context, r *request) ([]rawstore.Refusal, err
 }
 
 func (a *Agent) runWriter(ctx context.Context) {
-	var audits <-chan time.Time
-	if a.opts.Foreign {
-		ticker := time.NewTicker(auditInterval)
-		defer ticker.Stop()
-		audits = ticker.C
-		a.audit(ctx)
-	}
+	audits := auditClock{agent: a}
+	defer audits.stop()
+	audits.start(ctx)
 	for ctx.Err() == nil {
 		select {
 		case r := <-a.queue:
 			a.commit(ctx, a.gather(r))
-		case <-audits:
-			a.audit(ctx)
+		case due := <-audits.due:
+			audits.ring(ctx, due)
 		case <-a.ahead:
 			a.catchUp(ctx)
 		case <-ctx.Done():
@@ -224,7 +220,12 @@ func (a *Agent) commit(ctx context.Context, b *batch) {
 		return
 	}
 	start := time.Now()
-	for _, span := range a.check(b) {
+	spans := a.check(b)
+	if b.body = remotewrite.Encode(b.series); a.last.covers(b) {
+		b.reply(nil)
+		return
+	}
+	for _, span := range spans {
 		if !a.isResend(ctx, b, span) {
 			b.spans = append(b.spans, span)
 		}
@@ -241,6 +242,9 @@ func (a *Agent) commit(ctx context.Context, b *batch) {
 		}
 	}
 	a.apply(b)
+	if a.opts.Foreign {
+		a.last = receiptFor(b)
+	}
 	b.reply(nil)
 	a.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 }
@@ -255,6 +259,9 @@ func (a *Agent) check(b *batch) pane.Spans {
 		if a.holdings.touch(source); !a.holdings.has(source, spans...) {
 			b.unchecked = append(b.unchecked, source)
 		}
+	}
+	if a.opts.Foreign {
+		b.epochs = a.holdings.epochs(b.sources, spans)
 	}
 	a.mu.Unlock()
 	var conflicts []rawstore.Refusal
@@ -275,7 +282,9 @@ func (a *Agent) check(b *batch) pane.Spans {
 func (a *Agent) open(b *batch) error {
 	a.batches++
 	b.number = a.batches
-	b.body = remotewrite.Encode(b.series)
+	if b.body == nil {
+		b.body = remotewrite.Encode(b.series)
+	}
 	err := a.logMarkers(b, record{Opens: true, Series: b.body})
 	if err != nil {
 		err = fmt.Errorf("the agent cannot write to its disk; free some space, and retry: %w", err)
@@ -295,6 +304,7 @@ func (a *Agent) apply(b *batch) {
 	kept := without(b.series, b.refusals)
 	a.metrics.stored.Add(float64(countSamples(kept)))
 	a.store(kept)
+	a.noteRefusals(b.refusals)
 	a.claims.announced(b.sources, changedBy(b.markers))
 	a.expect(b.number, b.latest)
 	a.mu.Lock()

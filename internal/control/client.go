@@ -22,7 +22,7 @@ func patienceFor(method string) patience {
 	switch {
 	case strings.HasPrefix(method, Planning):
 		return patience{hedge: 45 * time.Second, limit: 90 * time.Second}
-	case method == Enrol.Name:
+	case method == Enrol.Name, method == Owns.Name:
 		return patience{hedge: time.Second, limit: 20 * time.Second}
 	default:
 		return patience{hedge: 250 * time.Millisecond, limit: 5 * time.Second}

@@ -15,6 +15,8 @@ var (
 	// Rosters is a linearizable read too.
 	Rosters = wire.Method[RostersRequest, RostersReply]{Name: "controller/rosters"}
 	Enrol   = wire.Method[EnrolRequest, EnrolReply]{Name: "controller/enrol"}
+	// Owns is a linearizable read of whether a member still owns some sources, each at its epoch.
+	Owns = wire.Method[OwnsRequest, bool]{Name: "controller/owns"}
 	// Report registers an aggregator or engine, and is its heartbeat.
 	Report = wire.Method[NodeReport, wire.Empty]{Name: "controller/report"}
 )
@@ -40,6 +42,18 @@ type RostersRequest struct{ Shards []int }
 
 // RostersReply has one roster for each shard, in order.
 type RostersReply struct{ Rosters []*plan.Roster }
+
+// OwnsRequest names a member, and the epochs at which it believes that it owns some sources.
+type OwnsRequest struct {
+	Member string
+	Epochs []Epoch
+}
+
+// Epoch is a source at one of its epochs.
+type Epoch struct {
+	Source plan.Source
+	Number uint64
+}
 
 // EnrolRequest makes an agent a member, and claims and releases sources. Sending it again is harmless.
 // A member that neither enrols nor writes a marker for 50 hours may lose its claims, so an agent that has

@@ -106,6 +106,7 @@ func (c *controller) handle() {
 	control.Catalog.Handle(local, c.catalog)
 	control.Plan.Handle(local, c.plan)
 	control.Rosters.Handle(local, c.rosters)
+	control.Owns.Handle(local, c.owns)
 	control.Enrol.Handle(local, c.enrol)
 	admin.PlansMethod.Handle(local, c.plans)
 
@@ -169,6 +170,14 @@ func (c *controller) rosters(ctx context.Context, r control.RostersRequest) (rep
 		return nil
 	})
 	return reply, err
+}
+
+func (c *controller) owns(ctx context.Context, r control.OwnsRequest) (owns bool, err error) {
+	err = c.read(ctx, func(s *rules.State) error {
+		owns = s.Owns(r)
+		return nil
+	})
+	return owns, err
 }
 
 func checkSourceLabels(labels []string) error {

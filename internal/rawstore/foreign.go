@@ -20,6 +20,7 @@ import (
 //
 //   - A store may answer 2xx to an old sample that conflicts with one it holds, and later show either.
 //     So samples that are old, or not the newest of their series, are compared first, and conflicts are never sent.
+//     A caller with a whole copy of the series can do that itself.
 //   - After a 400 it may have kept all, part or none of the request. So the request is read back,
 //     and what is missing is sent again in ever smaller parts.
 //   - A 400 for one series may come before the others have reached enough replicas, though reads show them.
@@ -72,8 +73,9 @@ func (a *attempt) halves() []attempt {
 	return []attempt{{a.series[:n], a.origin[:n]}, {a.series[n:], a.origin[n:]}}
 }
 
-func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
+func (f *foreign) write(ctx context.Context, series []Series, marker *Marker, checked bool) ([]Refusal, error) {
 	all := attempt{make([]Series, 0, len(series)), make([]int, 0, len(series))}
+	f.forgetIfFull()
 	var described []Series
 	var refusals []Refusal
 	for i, s := range series {
@@ -85,8 +87,11 @@ func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([
 			refusals = append(refusals, Refusal{Series: i, Times: unsafe, Cause: uncounted})
 		}
 	}
-	all, conflicts, err := f.dropConflicts(ctx, all)
-	if err != nil {
+	var conflicts []Refusal
+	var err error
+	if checked {
+		f.advance(all.series)
+	} else if all, conflicts, err = f.dropConflicts(ctx, all); err != nil {
 		return nil, err
 	}
 	refused, err := f.settle(ctx, all)
@@ -111,15 +116,35 @@ func (f *foreign) write(ctx context.Context, series []Series, marker *Marker) ([
 	return slices.Concat(refusals, conflicts, refused), nil
 }
 
+func (f *foreign) forgetIfFull() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if max(len(f.newest), len(f.stale)) > maxRemembered {
+		clear(f.newest)
+		clear(f.stale)
+	}
+}
+
+// advance keeps newest true of series that are about to be sent unread.
+func (f *foreign) advance(series []Series) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if len(f.newest) == 0 {
+		return
+	}
+	for _, s := range series {
+		hash := s.Labels.Hash()
+		if newest, known := f.newest[hash]; known {
+			f.newest[hash] = max(newest, s.Samples[len(s.Samples)-1].T)
+		}
+	}
+}
+
 // dropConflicts leaves in the samples that the store already shows, since they may be on too few replicas.
 func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Refusal, error) {
 	var doubtful attempt
 	old := time.Now().Add(-liveAge).UnixMilli()
 	f.mu.Lock()
-	if len(f.newest) > maxRemembered {
-		clear(f.newest)
-		clear(f.stale)
-	}
 	for i, s := range all.series {
 		hash := s.Labels.Hash()
 		if newest, known := f.newest[hash]; known && s.Samples[0].T > max(newest, old) {

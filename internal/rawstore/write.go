@@ -29,13 +29,30 @@ const requestBytes = 3 << 20
 
 // Write implements Store. A series may be repeated, and its first value at a time wins.
 func (r *Remote) Write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
+	return r.write(ctx, series, marker, false)
+}
+
+// WriteChecked is WriteEncoded for a caller that has ruled out conflicts, so that nothing needs to be read first.
+func (r *Remote) WriteChecked(ctx context.Context, series []Series, body []byte) ([]Refusal, error) {
+	if r.foreign != nil && fits(body) {
+		return r.foreign.write(ctx, series, nil, true)
+	}
+	return r.write(ctx, series, nil, true)
+}
+
+func fits(body []byte) bool {
+	size, err := snappy.DecodedLen(body)
+	return err == nil && size <= requestBytes
+}
+
+func (r *Remote) write(ctx context.Context, series []Series, marker *Marker, checked bool) ([]Refusal, error) {
 	var all []Refusal
 	for p := range pieces(series) {
 		var last *Marker
 		if p.last {
 			last = marker
 		}
-		refusals, err := r.writePiece(ctx, p, last)
+		refusals, err := r.writePiece(ctx, p, last, checked)
 		if err != nil {
 			return nil, err
 		}
@@ -49,20 +66,17 @@ func (r *Remote) Write(ctx context.Context, series []Series, marker *Marker) ([]
 
 // WriteEncoded is Write for a caller that has Encode(series) already. The series are distinct, and all have samples.
 func (r *Remote) WriteEncoded(ctx context.Context, series []Series, body []byte, marker *Marker) ([]Refusal, error) {
-	if size, err := snappy.DecodedLen(body); err != nil || size > requestBytes {
+	if r.foreign != nil || !fits(body) {
 		return r.Write(ctx, series, marker)
-	}
-	if r.foreign != nil {
-		return r.foreign.write(ctx, series, marker)
 	}
 	return r.forward(ctx, len(series), body, marker)
 }
 
-func (r *Remote) writePiece(ctx context.Context, p piece, marker *Marker) ([]Refusal, error) {
+func (r *Remote) writePiece(ctx context.Context, p piece, marker *Marker, checked bool) ([]Refusal, error) {
 	if r.foreign == nil {
 		return r.forward(ctx, len(p.origin), Encode(p.series), marker)
 	}
-	return r.foreign.write(ctx, p.series, marker)
+	return r.foreign.write(ctx, p.series, marker, checked)
 }
 
 // forward sends Terrace's own store a body with the samples of n series.

@@ -131,7 +131,7 @@ func callersOf(method string) []Role {
 	switch method {
 	case "ping", "controller/ping":
 		return NodeRoles
-	case "controller/enrol":
+	case "controller/enrol", "controller/owns":
 		return []Role{Agent}
 	case "controller/catalog", "controller/plan", "controller/rosters", "controller/report":
 		return []Role{Aggregator, Engine}

@@ -83,6 +83,7 @@ func TestEachMethodIsOpenOnlyToItsCallers(t *testing.T) {
 		"aggregator/panes":                      {Aggregator, Engine},
 		"aggregator/prepare":                    {Aggregator, Engine, Controller},
 		"engine/read":                           {Engine},
+		"controller/owns":                       {Agent},
 		"controller/enrol":                      {Agent},
 		"controller/admit":                      {Controller},
 		"controller/report":                     {Aggregator, Engine},

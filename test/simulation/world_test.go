@@ -229,6 +229,9 @@ func (w *world) start(m *machine) {
 			Enrol: func(ctx context.Context, r control.EnrolRequest) (control.EnrolReply, error) {
 				return control.Ask(ctx, controllers, control.Enrol, r)
 			},
+			Owns: func(ctx context.Context, r control.OwnsRequest) (bool, error) {
+				return control.Ask(ctx, controllers, control.Owns, r)
+			},
 		})
 		a.Serve(l)
 		m.agent, run = a, func() error { return a.Run(l.ctx) }

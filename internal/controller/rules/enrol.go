@@ -65,6 +65,14 @@ func (s *State) Enrolled(name string, claimed []plan.Source) control.EnrolReply 
 	return reply
 }
 
+// Owns reports whether a member owns each source at the given epoch. If so, no other has written it since that began.
+func (s *State) Owns(r control.OwnsRequest) bool {
+	return !slices.ContainsFunc(r.Epochs, func(e control.Epoch) bool {
+		src := s.sources[e.Source]
+		return src == nil || src.Owner != r.Member || src.Epoch != e.Number
+	})
+}
+
 // nameFor decides which member an agent is. Two processes that may both be running never get the same name:
 // one that has the member's disk or its address has taken its place, and any other is new.
 func (s *State) nameFor(r control.EnrolRequest) string {
