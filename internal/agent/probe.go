@@ -81,6 +81,9 @@ func (a *Agent) welcome(ctx context.Context, fresh []gap) error {
 	defer a.claims.mu.Unlock()
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if len(fresh) > 0 && len(fresh) == len(a.holdings.Sources) {
+		a.unsynced = checkpointSamples // A crash before the first checkpoint would cost a refill of days of nothing.
+	}
 	for _, g := range fresh {
 		p := probes[g.source]
 		if !p.found {

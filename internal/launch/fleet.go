@@ -190,7 +190,7 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			}
 		}
 		if store, given := machine.store, machine.keys.Settings.RawStore; store != nil {
-			p.useRaw(store.urls[m.rank%len(store.urls)], store.writeURLs[m.rank%len(store.writeURLs)], given.Tenant, given.HTTPConfig)
+			p.useRaw(strings.Join(store.urls, ","), strings.Join(store.writeURLs, ","), given.Tenant, given.HTTPConfig)
 		} else {
 			p.useRaw(raws[0].peerURL(secure), "", "", "")
 		}

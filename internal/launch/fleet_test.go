@@ -49,7 +49,7 @@ func TestAShortFileDescribesAWholeFleet(t *testing.T) {
 		"--region=eu", "--memory=33554432B", "--log-level=warn", "--raw-http-config=/etc/terrace/raw.yaml",
 	})
 	require.Subset(t, agents[1].Env, []string{"GOGC=50", "TERRACE_RAW_TENANT=team-7"})
-	require.NotEqual(t, agents[0].Env, agents[1].Env, "nodes are spread over the store's addresses")
+	require.Contains(t, agents[0].Env, "TERRACE_RAW_WRITE_URL=http://cortex1:9009/api/v1/push,http://cortex2:9009/api/v1/push", "a node can fail over")
 	require.NotRegexp(t, "hunter2|team-7", strings.Join(agents[1].Args, " "), "anyone can read a command line")
 
 	core, err := fleet.Processes(fleet.Machines[1], t.TempDir(), "/certs")

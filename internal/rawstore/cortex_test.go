@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -13,14 +15,14 @@ import (
 
 func TestCortex(t *testing.T) {
 	cluster := cortextest.Start(t)
-	store, err := rawstore.Dial(cluster.Config)
+	store, err := rawstore.Dial(cluster.Direct)
 	require.NoError(t, err)
 	require.False(t, store.Syncs())
 	t.Run("healthy", func(t *testing.T) { storetest.Run(t, store) })
 
 	now := time.Now().UnixMilli()
 	t.Run("a second writer", func(t *testing.T) {
-		other, err := rawstore.Dial(cluster.Config)
+		other, err := rawstore.Dial(cluster.Direct)
 		require.NoError(t, err)
 		write := func(store rawstore.Store, samples ...rawstore.Sample) map[int][]int64 {
 			refusals, err := store.Write(t.Context(), []rawstore.Series{storetest.Series("x", "shared", samples...)}, nil)
@@ -32,6 +34,20 @@ func TestCortex(t *testing.T) {
 		require.Empty(t, write(other, kept[1:]...))
 		require.Equal(t, map[int][]int64{0: {kept[1].T}}, write(store, rawstore.Sample{T: kept[1].T, F: 99}))
 		storetest.RequireSame(t, map[string][]rawstore.Sample{"x": kept}, storetest.Read(t, store, "shared"))
+	})
+
+	t.Run("labels of a source that has only late samples", func(t *testing.T) {
+		_, err := store.Write(t.Context(), []rawstore.Series{storetest.Series("x", "late", rawstore.Sample{T: now - (40 * time.Hour).Milliseconds()})}, nil)
+		require.NoError(t, err)
+		hints := &storage.SelectHints{Start: now - (51 * time.Hour).Milliseconds(), End: rawstore.EndOfTime, Func: "series", Limit: 1}
+		q, err := store.Querier(hints.Start, hints.End)
+		require.NoError(t, err)
+		defer q.Close()
+		for host, want := range map[string]bool{"late": true, "nobody": false} {
+			set := q.Select(t.Context(), false, hints, labels.MustNewMatcher(labels.MatchEqual, "host", host))
+			require.Equal(t, want, set.Next())
+			require.NoError(t, set.Err())
+		}
 	})
 
 	ancient := now - (100 * time.Hour).Milliseconds()

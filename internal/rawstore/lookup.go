@@ -89,13 +89,13 @@ func lookUp[T any](ctx context.Context, r *Remote, method, path string, query ur
 	var reply struct {
 		Data T `json:"data"`
 	}
-	u, header := r.base.JoinPath(path), http.Header{}
+	u, header := route{pool: r.base, path: path}, http.Header{}
 	var body []byte
 	if method == http.MethodPost {
 		body = []byte(query.Encode())
 		header.Set("Content-Type", "application/x-www-form-urlencoded")
 	} else {
-		u.RawQuery = strings.Trim(u.RawQuery+"&"+query.Encode(), "&")
+		u.query = query.Encode()
 	}
 	resp, err := r.do(ctx, method, u, body, header)
 	if err != nil {

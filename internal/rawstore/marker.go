@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -63,17 +65,34 @@ func unpackSpan(v float64) (pane.Span, error) {
 	return pane.Span{From: from * 1000, To: (from + length - 1) * 1000}, nil
 }
 
-// readMarkers reads from a store that shows markers. Its range is open-ended, so no clock is involved.
+// readMarkers reads from a store that shows markers.
 func readMarkers(ctx context.Context, store storage.Queryable, writer string, after plan.Position) ([]Marker, error) {
+	found, err := readWriters(ctx, store, []string{writer}, after)
+	return found[writer], err
+}
+
+// readWriters returns the markers of several writers, from one read. Its range is open-ended, so no clock is involved.
+func readWriters(ctx context.Context, store storage.Queryable, writers []string, after plan.Position) (map[string][]Marker, error) {
 	q, err := store.Querier(int64(after)+1, EndOfTime)
 	if err != nil {
 		return nil, err
 	}
 	defer q.Close()
-	var markers []Marker
-	set := q.Select(ctx, false, nil, equal(model.MetricNameLabel, MarkerName), equal(writerLabel, writer))
+	wanted := equal(writerLabel, writers[0])
+	if len(writers) > 1 {
+		patterns := make([]string, len(writers))
+		for i, writer := range writers {
+			patterns[i] = regexp.QuoteMeta(writer)
+		}
+		if wanted, err = labels.NewMatcher(labels.MatchRegexp, writerLabel, strings.Join(patterns, "|")); err != nil {
+			return nil, err
+		}
+	}
+	markers := map[string][]Marker{}
+	set := q.Select(ctx, false, nil, equal(model.MetricNameLabel, MarkerName), wanted)
 	for set.Next() {
-		if markers != nil {
+		writer := set.At().Labels().Get(writerLabel)
+		if markers[writer] != nil {
 			return nil, fmt.Errorf("the raw store has several marker series for %q: stop it from adding labels to what is written", writer)
 		}
 		it := set.At().Iterator(nil)
@@ -83,7 +102,7 @@ func readMarkers(ctx context.Context, store storage.Queryable, writer string, af
 			if err != nil {
 				return nil, fmt.Errorf("marker %d of %q: %w; the raw store must keep values exactly", t, writer, err)
 			}
-			markers = append(markers, Marker{Writer: writer, Position: plan.Position(t), Changed: span})
+			markers[writer] = append(markers[writer], Marker{Writer: writer, Position: plan.Position(t), Changed: span})
 		}
 		if err := it.Err(); err != nil {
 			return nil, err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -55,9 +54,9 @@ func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.
 		}
 		query.Hints = &prompb.ReadHints{StartMs: from, EndMs: to, Func: hints.Func}
 	}
-	u := q.remote.base.JoinPath("/api/v1/read")
+	u := route{pool: q.remote.base, path: "/api/v1/read"}
 	if !sorted && q.remote.foreign == nil {
-		u.RawQuery = strings.TrimPrefix(u.RawQuery+"&"+AnyOrder, "&")
+		u.query = AnyOrder
 	}
 	set := q.fetch(ctx, u, query)
 	if cutShort(set.Err()) {
@@ -76,7 +75,7 @@ func cutShort(err error) bool {
 }
 
 // fetch makes one attempt. A set that already has an error has yielded nothing.
-func (q *remoteQuerier) fetch(ctx context.Context, u *url.URL, query *prompb.Query) storage.SeriesSet {
+func (q *remoteQuerier) fetch(ctx context.Context, u route, query *prompb.Query) storage.SeriesSet {
 	from, to := query.StartTimestampMs, query.EndTimestampMs
 	resp, err := q.remote.read(ctx, u, query)
 	if err != nil {
@@ -106,7 +105,7 @@ func newQuery(from, to int64, matchers []*labels.Matcher) *prompb.Query {
 }
 
 // read sends a Remote Read request of one query.
-func (r *Remote) read(ctx context.Context, u *url.URL, query *prompb.Query) (*http.Response, error) {
+func (r *Remote) read(ctx context.Context, u route, query *prompb.Query) (*http.Response, error) {
 	request, err := (&prompb.ReadRequest{
 		Queries:               []*prompb.Query{query},
 		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},

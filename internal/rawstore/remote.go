@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -19,10 +20,16 @@ import (
 	"github.com/pellucid-freight/terrace/internal/plan"
 )
 
+const (
+	dialTimeout = 5 * time.Second
+	// hungAfter is how long a call must have gone unanswered for its caller's giving up to count against the address.
+	hungAfter = 2 * time.Second
+)
+
 // Config says where the raw store is.
 type Config struct {
-	URL        string `name:"raw-url" env:"TERRACE_RAW_URL" placeholder:"URL" help:"Base of the raw store's Prometheus API, which includes Remote Read."`
-	WriteURL   string `name:"raw-write-url" env:"TERRACE_RAW_WRITE_URL" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex."`
+	URL        string `name:"raw-url" env:"TERRACE_RAW_URL" placeholder:"URL" help:"Base of the raw store's Prometheus API, which includes Remote Read. Separate several with commas."`
+	WriteURL   string `name:"raw-write-url" env:"TERRACE_RAW_WRITE_URL" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex. Separate several with commas."`
 	Tenant     string `name:"raw-tenant" env:"TERRACE_RAW_TENANT" help:"Tenant to send as X-Scope-OrgID."`
 	HTTPConfig string `name:"raw-http-config" placeholder:"FILE" help:"Credentials, TLS and headers for the raw store, in the form of Prometheus's http_config."`
 	// TLS is how a node with a certificate reaches Terrace's own store.
@@ -30,18 +37,19 @@ type Config struct {
 }
 
 // Remote is a Store reached over HTTP. A call ends when its context does.
-// Its only retry is one for a read that was cut short before it yielded anything.
+// It retries only at another address if one cannot be reached, and a read that was cut short before it yielded anything.
 type Remote struct {
 	client *http.Client
-	base   *url.URL
+	base   *pool
 	tenant string
 	// foreign is nil for Terrace's own store.
 	foreign *foreign
+	markers markerReads
 }
 
 // Dial checks cfg and returns a client. It makes no connection.
 func Dial(cfg Config) (*Remote, error) {
-	base, err := parseURL("--raw-url", cfg.URL)
+	base, err := parsePool("--raw-url", cfg.URL)
 	if err != nil {
 		return nil, err
 	}
@@ -53,12 +61,12 @@ func Dial(cfg Config) (*Remote, error) {
 	}
 	// A redirect would turn a write into a GET, whose 200 would pass for an acknowledgement.
 	settings.FollowRedirects = false
-	dialer := &net.Dialer{Timeout: 5 * time.Second, KeepAliveConfig: net.KeepAliveConfig{
+	dialer := &net.Dialer{Timeout: dialTimeout, KeepAliveConfig: net.KeepAliveConfig{
 		Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3,
 	}}
 	options := []config.HTTPClientOption{config.WithDialContextFunc(dialer.DialContext), config.WithIdleConnTimeout(time.Minute)}
 	if cfg.TLS != nil && cfg.WriteURL == "" {
-		if base.Scheme != "https" {
+		if slices.ContainsFunc(base.urls, func(u *url.URL) bool { return u.Scheme != "https" }) {
 			return nil, errors.New("with --certs, --raw-url must be the https address of the raw node's peer port; for another store, set --raw-write-url")
 		}
 		options = append(options, config.WithNewTLSConfigFunc(func(context.Context, *config.TLSConfig, ...config.TLSConfigOption) (*tls.Config, error) {
@@ -71,12 +79,12 @@ func Dial(cfg Config) (*Remote, error) {
 	}
 	r := &Remote{client: client, base: base, tenant: cfg.Tenant}
 	if cfg.WriteURL != "" {
-		write, err := parseURL("--raw-write-url", cfg.WriteURL)
+		write, err := parsePool("--raw-write-url", cfg.WriteURL)
 		if err != nil {
 			return nil, err
 		}
 		r.foreign = newForeign(r.withMarkers(), func(ctx context.Context, series []Series) error {
-			resp, err := r.post(ctx, write, Encode(series), "X-Prometheus-Remote-Write-Version")
+			resp, err := r.post(ctx, route{pool: write}, Encode(series), "X-Prometheus-Remote-Write-Version")
 			if err == nil {
 				discard(resp)
 			}
@@ -84,15 +92,6 @@ func Dial(cfg Config) (*Remote, error) {
 		})
 	}
 	return r, nil
-}
-
-// parseURL keeps the text out of its error, since it may hold a password.
-func parseURL(flag, text string) (*url.URL, error) {
-	u, err := url.Parse(text)
-	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-		return nil, fmt.Errorf("%s must be an http or https URL, such as http://127.0.0.1:8500", flag)
-	}
-	return u, nil
 }
 
 // Syncs reports whether the store syncs before it acknowledges. If not, a writer should keep
@@ -112,13 +111,15 @@ func (r *Remote) withMarkers() storage.Queryable {
 
 // Markers implements Store.
 func (r *Remote) Markers(ctx context.Context, writer string, after plan.Position) ([]Marker, error) {
+	if r.foreign != nil {
+		return r.markers.read(ctx, r.withMarkers(), writer, after)
+	}
 	return readMarkers(ctx, r.withMarkers(), writer, after)
 }
 
 // Now reads the store's clock, to the second, from the Date of a small answer.
 func (r *Remote) Now(ctx context.Context) (time.Time, error) {
-	u := r.base.JoinPath("/api/v1/metadata")
-	u.RawQuery = strings.TrimPrefix(u.RawQuery+"&metric="+MarkerName, "&")
+	u := route{r.base, "/api/v1/metadata", "metric=" + MarkerName}
 	resp, err := r.do(ctx, http.MethodGet, u, nil, http.Header{"Cache-Control": {"no-store"}})
 	if err != nil {
 		return time.Time{}, err
@@ -150,14 +151,54 @@ func (e *statusError) Error() string {
 }
 
 // post sends a compressed protobuf message.
-func (r *Remote) post(ctx context.Context, u *url.URL, body []byte, versionHeader string) (*http.Response, error) {
+func (r *Remote) post(ctx context.Context, u route, body []byte, versionHeader string) (*http.Response, error) {
 	return r.do(ctx, http.MethodPost, u, body, http.Header{
 		"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}, versionHeader: {"0.1.0"},
 	})
 }
 
 // do returns a 2xx response, whose body the caller closes, or an error.
-func (r *Remote) do(ctx context.Context, method string, u *url.URL, body []byte, header http.Header) (*http.Response, error) {
+//
+// An address that answers with a failure is left, but the call is not repeated: the whole store may be overloaded.
+func (r *Remote) do(ctx context.Context, method string, to route, body []byte, header http.Header) (resp *http.Response, err error) {
+	for range min(maxTries, len(to.pool.urls)) {
+		at, look := to.pool.pick()
+		if look {
+			go r.lookHome(context.WithoutCancel(ctx), to.pool)
+		}
+		start := time.Now()
+		if resp, err = r.exchange(ctx, method, to.at(at), body, header.Clone()); err == nil {
+			return resp, nil
+		}
+		status, answered := errors.AsType[*statusError](err)
+		// A 400 to a write is about its data. Cortex also gives one to any read that it could not serve.
+		refused := answered && status.status/100 == 4 && status.status != http.StatusNotFound && to.pool != r.base
+		withdrawn := errors.Is(ctx.Err(), context.Canceled) && time.Since(start) < hungAfter
+		if !refused && !withdrawn {
+			to.pool.leave(at)
+		}
+		if answered || ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, err
+}
+
+// lookHome returns a pool to its first address if that answers, so that a restarted machine gets its share again.
+func (r *Remote) lookHome(ctx context.Context, p *pool) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	resp, err := r.exchange(ctx, http.MethodHead, p.urls[0], nil, http.Header{})
+	if err == nil {
+		discard(resp)
+	}
+	if status, ok := errors.AsType[*statusError](err); err == nil || ok && status.status < http.StatusInternalServerError {
+		p.goHome()
+	}
+}
+
+// exchange sends one request to one address.
+func (r *Remote) exchange(ctx context.Context, method string, u *url.URL, body []byte, header http.Header) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, u.String(), bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -23,7 +23,7 @@ func (r *Remote) Size(ctx context.Context, from, to int64, matchers []*labels.Ma
 	if r.foreign != nil {
 		return 0, 0, errors.ErrUnsupported
 	}
-	resp, err := r.read(ctx, r.base.JoinPath(SizePath), newQuery(max(from, 0), min(to, EndOfTime), matchers))
+	resp, err := r.read(ctx, route{pool: r.base, path: SizePath}, newQuery(max(from, 0), min(to, EndOfTime), matchers))
 	if err != nil {
 		return 0, 0, err
 	}

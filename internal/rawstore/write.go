@@ -81,11 +81,11 @@ func (r *Remote) writePiece(ctx context.Context, p piece, marker *Marker, checke
 
 // forward sends Terrace's own store a body with the samples of n series.
 func (r *Remote) forward(ctx context.Context, n int, body []byte, marker *Marker) ([]Refusal, error) {
-	u := r.base.JoinPath(ForwardPath)
+	u := route{pool: r.base, path: ForwardPath}
 	if marker != nil {
-		query := u.Query()
+		query := url.Values{}
 		marker.setParameters(query)
-		u.RawQuery = query.Encode()
+		u.query = query.Encode()
 	}
 	resp, err := r.post(ctx, u, body, "X-Prometheus-Remote-Write-Version")
 	if err != nil {

@@ -30,6 +30,8 @@ const Replicas = 3
 type Cluster struct {
 	// Config reaches the replicas through a proxy that passes over killed ones, as a load balancer would.
 	Config rawstore.Config
+	// Direct lists the replicas themselves, which leaves it to the client to fail over.
+	Direct rawstore.Config
 
 	t           testing.TB
 	binary, dir string
@@ -65,11 +67,14 @@ func Start(t testing.TB, flags ...string) *Cluster {
 		require.NoError(t, err)
 		return number
 	}
-	var peers []string
+	var peers, reads, writes []string
 	for i := range c.replicas {
 		c.replicas[i] = replica{http: free(), grpc: free(), gossip: free()}
 		peers = append(peers, port.Address(c.replicas[i].gossip))
+		base := "http://" + port.Address(c.replicas[i].http)
+		reads, writes = append(reads, base+"/prometheus"), append(writes, base+"/api/v1/push")
 	}
+	c.Direct = rawstore.Config{URL: strings.Join(reads, ","), WriteURL: strings.Join(writes, ",")}
 	c.peers = strings.Join(peers, ",")
 	t.Cleanup(c.stop)
 	c.Restart(0, 1, 2)
