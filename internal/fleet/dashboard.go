@@ -39,23 +39,36 @@ func (p Panel) Query(window time.Duration, value string) string {
 
 var tidyFilter = strings.NewReplacer("{}", "", ",}", "}")
 
+// PlannedWindows returns every window that a panel is asked for with.
+func (p Panel) PlannedWindows() []time.Duration {
+	switch {
+	case p.Windows != nil:
+		return p.Windows
+	case strings.Contains(p.Expr, "$window"):
+		return []time.Duration{RateInterval(15 * time.Second), RateInterval(time.Minute)}
+	}
+	return []time.Duration{RateInterval(15 * time.Second)}
+}
+
 // Queries returns the query file that plans every request of Dashboard.
-func Queries() []byte {
+func Queries() []byte { return queries("") }
+
+// QueriesOfNow is Queries for users who look at tables only as they are now. It takes less than half the memory.
+func QueriesOfNow() []byte { return queries("    history: 10m\n") }
+
+func queries(forTables string) []byte {
 	file := []byte("queries:\n")
 	for _, p := range Dashboard() {
-		windows := p.Windows
-		if windows == nil {
-			windows = []time.Duration{RateInterval(15 * time.Second)}
-			if strings.Contains(p.Expr, "$window") {
-				windows = append(windows, RateInterval(time.Minute))
-			}
-		}
+		windows := p.PlannedWindows()
 		for _, window := range windows {
 			name := p.Name
 			if len(windows) > 1 {
 				name = fmt.Sprintf("%s_%.0fs", name, window.Seconds())
 			}
 			file = fmt.Appendf(file, "  - name: %s\n    expr: %q\n", name, p.Query(window, ""))
+			if p.Instant {
+				file = append(file, forTables...)
+			}
 			if p.Filter != "" {
 				file = fmt.Appendf(file, "    filters: [%s]\n", p.Filter)
 			}

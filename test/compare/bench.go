@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,13 +14,14 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/fleet/check"
 	"github.com/pellucid-freight/terrace/internal/fleet/load"
 )
@@ -31,6 +31,7 @@ type bench struct {
 	options
 	row, dir string
 	cores    cores
+	figures  *figures
 
 	// background ends with the row, and its failure ends the row.
 	background *errgroup.Group
@@ -43,8 +44,7 @@ type draw = func(*rand.Rand, time.Time) load.Request
 
 // phase is one timed load.
 type phase struct {
-	name string
-	// rate is 0 to send each query when the last is answered.
+	name     string
 	rate     float64
 	duration time.Duration
 	draw     draw
@@ -58,7 +58,7 @@ type phase struct {
 }
 
 func (b *bench) do(ctx context.Context, run func(*bench, context.Context) error) error {
-	log.Printf("row %s", b.row)
+	log.Printf("row %s, seed %d", b.row, b.Seed)
 	if err := os.Mkdir(b.dir, 0o755); err != nil {
 		return err
 	}
@@ -76,8 +76,25 @@ func (b *bench) do(ctx context.Context, run func(*bench, context.Context) error)
 	return os.RemoveAll(b.dir)
 }
 
+// print records one round of a figure, as fields of the form key=value.
 func (b *bench) print(name, format string, args ...any) {
-	fmt.Printf("%s/%s %s\n", b.row, name, fmt.Sprintf(format, args...))
+	fields := fmt.Sprintf(format, args...)
+	log.Printf("%s/%s %s", b.row, name, fields)
+	b.figures.add(b.row+"/"+name, fields)
+}
+
+// full is a fleet of full hosts.
+func (b *bench) full() fleet.Model {
+	m := fleet.DefaultModel()
+	m.Seed = b.Seed
+	return m
+}
+
+// thin is a fleet with all 500 services and few series, so that a day of it loads in minutes.
+func (b *bench) thin() fleet.Model {
+	m := b.full()
+	m.Series, m.Even = 80, true
+	return m
 }
 
 func (b *bench) moveDriver(set unix.CPUSet) error {
@@ -85,20 +102,26 @@ func (b *bench) moveDriver(set unix.CPUSet) error {
 	return pin(set, os.Getpid())
 }
 
-// focus gives a system's serving processes the serving cores, and moves all else away.
-func (b *bench) focus(on *system) error {
+// focus gives the serving cores to the processes that answer in some systems, and moves all else away.
+func (b *bench) focus(on ...*system) error {
+	err := b.clear(b.cores.rest)
+	for _, s := range on {
+		err = errors.Join(err, pin(b.cores.serving, s.serving...))
+	}
+	return err
+}
+
+// clear moves the driver to its own cores, and every system to others.
+func (b *bench) clear(others unix.CPUSet) error {
 	err := b.moveDriver(b.cores.driver)
 	for _, s := range b.systems {
-		err = errors.Join(err, pin(b.cores.rest, s.pids()...))
+		err = errors.Join(err, pin(others, s.pids()...))
 	}
-	return errors.Join(err, pin(b.cores.serving, on.serving...))
+	return err
 }
 
 // drive sends a load to a system. Loads with the same seed ask the same questions.
 func (b *bench) drive(ctx context.Context, s *system, p *phase, seed uint64) error {
-	if err := b.focus(s); err != nil {
-		return err
-	}
 	ctx, finished := context.WithCancel(ctx)
 	defer finished()
 	var beside errgroup.Group
@@ -107,11 +130,7 @@ func (b *bench) drive(ctx context.Context, s *system, p *phase, seed uint64) err
 	}
 	before, _ := usage(s.serving...)
 	p.system, p.began = s, time.Now()
-	drive := load.Drive
-	if p.rate == 0 {
-		drive = inTurn
-	}
-	err := drive(ctx, load.Config{
+	err := load.Drive(ctx, load.Config{
 		Engines: []string{s.query}, PerSecond: p.rate, Duration: p.duration, Seed: seed,
 		Draw: func(random *rand.Rand, now time.Time) load.Request { return s.rewrite(p.draw(random, now)) },
 	}, p.log)
@@ -122,36 +141,37 @@ func (b *bench) drive(ctx context.Context, s *system, p *phase, seed uint64) err
 	return errors.Join(err, beside.Wait())
 }
 
-// inTurn asks one query after another: at least 3, and at most 41.
-func inTurn(ctx context.Context, c load.Config, answers *load.Log) (err error) {
-	client, random := load.NewClient(), rand.New(rand.NewPCG(c.Seed, 0))
-	defer client.Close()
-	var body bytes.Buffer
-	for n, began := 0, time.Now(); err == nil && (n < 3 || n < 41 && time.Since(began) < c.Duration); n++ {
-		a := client.Ask(ctx, c.Engines, c.Draw(random, time.Now()), &body)
-		err = answers.Add(a, body.Bytes())
-	}
-	return err
-}
-
 // warm sends a load that is not timed, and is not the one that will be.
 func (b *bench) warm(ctx context.Context, s *system, rate float64, d draw) error {
-	return b.drive(ctx, s, &phase{rate: rate, duration: b.Phase / 4, draw: d, log: load.Timings()}, 0)
+	if err := b.focus(s); err != nil {
+		return err
+	}
+	return b.drive(ctx, s, &phase{rate: rate, duration: b.Phase / 2, draw: d, log: load.Timings()}, b.Seed)
 }
 
-// time sends a timed load. The answers of a system with a writer's record are kept, to be checked.
-func (b *bench) time(ctx context.Context, s *system, round int, p phase) (err error) {
+// time sends a timed load to a system on the serving cores.
+func (b *bench) time(ctx context.Context, s *system, round int, p phase) error {
+	if err := b.focus(s); err != nil {
+		return err
+	}
+	return b.timeInPlace(ctx, s, round, p)
+}
+
+// timeInPlace moves no process. The answers of a system with a writer's record are kept, to be checked.
+func (b *bench) timeInPlace(ctx context.Context, s *system, round int, p phase) (err error) {
 	if p.log = load.Timings(); s.checked {
-		if p.log, err = load.CreateLog(filepath.Join(b.dir, "answers-"+strconv.Itoa(len(b.phases)))); err != nil {
+		if p.log, err = load.CreateLog(filepath.Join(b.dir, fmt.Sprintf("answers-%s-%s-%d", s.name, p.name, round))); err != nil {
 			return err
 		}
 	}
 	if b.Profiles != "" && s.cluster != nil {
 		b.background.Go(func() error { return b.profile(context.WithoutCancel(ctx), s, p.name, min(p.duration, b.Phase)) })
 	}
-	if err := b.drive(ctx, s, &p, uint64(round)<<32+uint64(len(p.name))<<16+uint64(p.rate)+1); err != nil {
+	if err := b.drive(ctx, s, &p, xxhash.Sum64String(fmt.Sprint(b.Seed, round, p.name, p.rate))); err != nil {
 		return err
 	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.phases = append(b.phases, &p)
 	log.Printf("%s/%s, unchecked: %s", s.name, p.name, p.figures(p.log.Answers(), nil))
 	return ctx.Err()
@@ -184,8 +204,7 @@ func (p *phase) figures(answers []load.Answer, rejected map[*load.Answer]bool) s
 			bad++
 		}
 	}
-	return fmt.Sprintf("p50=%.1f p99=%.1f max=%.0f cores=%.2f n=%d bad=%d",
-		percentile(latencies, 50), percentile(latencies, 99), percentile(latencies, 100), p.cores, len(answers), bad)
+	return fmt.Sprintf("p50=%.1f p99=%.1f cores=%.2f n=%d bad=%d", percentile(latencies, 50), percentile(latencies, 99), p.cores, len(answers), bad)
 }
 
 // percentile sorts values, and takes the nearest rank.
@@ -221,7 +240,7 @@ func (b *bench) report(ctx context.Context) (failure error) {
 			part := check.Summarize(slices.DeleteFunc(slices.Clone(all.Results), func(r *check.Result) bool {
 				return r.Intended < p.began.UnixMicro() || r.Intended > p.end.UnixMicro()
 			}))
-			notes[p] = fmt.Sprintf(" lag=%.0fs", part.Lag.P99/1000)
+			notes[p] = fmt.Sprintf(" lag=%.0f", part.Lag.P99/1000)
 			if other := part.Verdicts[check.Right] - part.FromSummaries; other > 0 {
 				notes[p] += fmt.Sprintf(" raw=%d", other)
 			}

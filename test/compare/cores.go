@@ -13,7 +13,11 @@ import (
 
 // cores divides the machine. The process under test has a quarter to itself, and so has the query driver.
 // Agents, aggregators, rule evaluation and the systems that are not being timed share the rest.
-type cores struct{ all, serving, driver, rest unix.CPUSet }
+type cores struct {
+	all, serving, driver, rest unix.CPUSet
+	// The rest is made of these, for when two systems are timed at once.
+	secondServing, last unix.CPUSet
+}
 
 func splitCores() (c cores, err error) {
 	if err := unix.SchedGetaffinity(0, &c.all); err != nil {
@@ -25,7 +29,10 @@ func splitCores() (c cores, err error) {
 	}
 	for cpu, seen := 0, 0; seen < n; cpu++ {
 		if c.all.IsSet(cpu) {
-			[...]*unix.CPUSet{&c.serving, &c.driver, &c.rest}[min(2, seen/(n/4))].Set(cpu)
+			quarter := min(3, seen/(n/4))
+			if [...]*unix.CPUSet{&c.serving, &c.driver, &c.secondServing, &c.last}[quarter].Set(cpu); quarter >= 2 {
+				c.rest.Set(cpu)
+			}
 			seen++
 		}
 	}

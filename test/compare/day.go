@@ -5,6 +5,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -25,26 +26,19 @@ const (
 	heavyClients = 8
 )
 
-// thin is a fleet with all 500 services and few series, so that a day of it loads in minutes.
-func thin() fleet.Model {
-	m := fleet.DefaultModel()
-	m.Series, m.Even = 80, true
-	return m
-}
-
 func dashboard(m fleet.Model, longest time.Duration) load.Mix {
 	return load.Mix{Panels: fleet.Dashboard(), Services: m.Services, Longest: longest}
 }
 
-// day times the whole dashboard over a day of history, against the precomputed rival and under faults.
+// day times the whole dashboard over a day of history, against the precomputed rivals and under faults.
 func (b *bench) day(ctx context.Context) error {
-	model, now := thin(), time.Now()
-	mix, start := dashboard(model, b.Day), now.Add(-b.Day-30*time.Minute)
-	terrace, err := b.terrace(ctx, "terrace", b.Hosts, 2, fleet.Queries())
+	model := b.thin()
+	mix, short, start := dashboard(model, b.Day), dashboard(model, b.Streams), time.Now().Add(-b.Day-30*time.Minute)
+	terrace, err := b.terrace(ctx, "terrace", b.Hosts, 2, fleet.QueriesOfNow())
 	if err != nil {
 		return err
 	}
-	var rival *system
+	var rules, streams *system
 	if err := together(func() error {
 		if err := b.feed(ctx, terrace, model, b.Hosts, start); err != nil {
 			return err
@@ -52,25 +46,72 @@ func (b *bench) day(ctx context.Context) error {
 		return terrace.wait(ctx)
 	}, func() (err error) {
 		if !b.NoPeers {
-			rival, err = b.rival(ctx, model, start, now.Add(-b.Day-5*time.Minute))
+			rules, streams, err = b.rivals(ctx, model, start)
 		}
 		return err
 	}); err != nil {
 		return err
 	}
+	load.Reserve(16, 32<<20)
 	systems := []*system{terrace}
-	if rival != nil {
-		systems = append(systems, rival)
-		watching, stop := context.WithCancel(ctx)
-		defer stop()
-		b.background.Go(func() error {
-			ages := watchFreshness(watching, rival)
-			b.print("rules/lag", "p50=%.0fs p99=%.0fs", percentile(ages, 50), percentile(ages, 99))
-			return nil
-		})
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	if !b.NoPeers {
+		systems = append(systems, rules)
+		for s, series := range map[*system]string{rules: ruleOfFleet, streams: streamOfFleet()} {
+			b.background.Go(func() error { b.watchFreshness(watching, s, series); return nil })
+		}
 	}
 
-	load.Reserve(16, 32<<20)
+	if err := b.graphs(ctx, systems); err != nil {
+		return err
+	}
+	for round := range b.Rounds {
+		for _, s := range systems {
+			if err := b.warmAndTime(ctx, s, round, phase{name: fmt.Sprint(busyRate), rate: busyRate, duration: b.Phase, draw: mix.Draw}); err != nil {
+				return err
+			}
+		}
+	}
+	if !b.NoPeers {
+		for round := range b.Rounds {
+			for _, s := range []*system{terrace, rules, streams} {
+				if err := b.warmAndTime(ctx, s, round, phase{name: hours(b.Streams), rate: busyRate, duration: b.Phase / 2, draw: short.Draw}); err != nil {
+					return err
+				}
+			}
+		}
+		if err := errors.Join(b.rivalError(ctx, rules, terrace, mix), b.rivalError(ctx, streams, terrace, short)); err != nil {
+			return err
+		}
+	}
+	stop()
+	// These come after the rivals' other loads, since one may leave a rival overloaded.
+	for _, rate := range b.Rates {
+		for _, s := range systems {
+			if err := b.time(ctx, s, 0, phase{name: fmt.Sprint(rate), rate: rate, duration: b.Phase, draw: mix.Draw}); err != nil {
+				return err
+			}
+		}
+	}
+	if b.NoFaults {
+		return nil
+	}
+	for round := range b.Rounds {
+		for _, p := range b.troubles(terrace) {
+			p.rate, p.draw = busyRate, mix.Draw
+			if err := b.time(ctx, terrace, round, p); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func hours(d time.Duration) string { return fmt.Sprintf("%.0fh", d.Hours()) }
+
+// graphs times the day's p99 graph of every service. The first system is Terrace.
+func (b *bench) graphs(ctx context.Context, systems []*system) error {
 	// A graph of a quantile that nobody has asked for shares nothing with an earlier answer.
 	graph := func(fresh bool) draw {
 		return func(random *rand.Rand, now time.Time) load.Request {
@@ -83,42 +124,14 @@ func (b *bench) day(ctx context.Context) error {
 			return r
 		}
 	}
-	if err := b.time(ctx, terrace, 0, phase{name: "uncached", rate: 2, duration: b.Phase / 2, draw: graph(true)}); err != nil {
-		return err
-	}
-	for _, s := range systems {
-		if err := b.time(ctx, s, 0, phase{name: "graph", rate: 4, duration: b.Phase / 2, draw: graph(false)}); err != nil {
-			return err
-		}
-		if err := b.warm(ctx, s, busyRate, mix.Draw); err != nil {
-			return err
-		}
-	}
 	for round := range b.Rounds {
-		for _, rate := range b.Rates {
-			for _, s := range systems {
-				// Only the rate of the targets is repeated.
-				if round > 0 && rate != busyRate {
-					continue
-				}
-				if err := b.time(ctx, s, round, phase{name: fmt.Sprint(rate), rate: rate, duration: b.Phase, draw: mix.Draw}); err != nil {
-					return err
-				}
+		if err := b.time(ctx, systems[0], round, phase{name: "uncached", rate: 4, duration: b.Phase * 2 / 5, draw: graph(true)}); err != nil {
+			return err
+		}
+		for _, s := range systems {
+			if err := b.time(ctx, s, round, phase{name: "graph", rate: 4, duration: b.Phase * 2 / 5, draw: graph(false)}); err != nil {
+				return err
 			}
-		}
-	}
-	if rival != nil {
-		if err := b.rivalError(ctx, rival, terrace, mix); err != nil {
-			return err
-		}
-	}
-	if b.NoFaults {
-		return nil
-	}
-	for _, p := range b.troubles(terrace) {
-		p.rate, p.draw = busyRate, mix.Draw
-		if err := b.time(ctx, terrace, 0, p); err != nil {
-			return err
 		}
 	}
 	return nil
@@ -140,9 +153,11 @@ func (b *bench) troubles(s *system) []phase {
 			}
 			began := time.Now()
 			if err := s.wait(ctx); ctx.Err() != nil {
-				b.print("rollout", "unfinished after %.0fs", time.Since(began).Seconds())
+				b.print("rollout", "unfinished_after=%.0f", time.Since(began).Seconds())
 			} else if err != nil {
 				return err
+			} else {
+				b.print("rollout", "seconds=%.0f", time.Since(began).Seconds())
 			}
 			await.Sleep(ctx, b.Phase/4)
 			return nil
@@ -174,38 +189,5 @@ func (b *bench) heavy(ctx context.Context, s *system) error {
 	}
 	clients.Wait()
 	b.print("heavy", "answered=%d failed=%d", answered.Load(), failed.Load())
-	return nil
-}
-
-// hosts times the same groups with ten times the hosts. Both fleets are running throughout.
-func (b *bench) hosts(ctx context.Context) error {
-	model := thin()
-	mix, start := dashboard(model, time.Hour), time.Now().Add(-80*time.Minute)
-	var (
-		systems []*system
-		loads   []func() error
-	)
-	for _, hosts := range []int{b.Hosts, 10 * b.Hosts} {
-		s, err := b.terrace(ctx, fmt.Sprint(hosts), max(1, hosts/10), 2, fleet.Queries())
-		if err != nil {
-			return err
-		}
-		systems, loads = append(systems, s), append(loads, func() error {
-			if err := b.feed(ctx, s, model, hosts, start); err != nil {
-				return err
-			}
-			return s.wait(ctx)
-		})
-	}
-	if err := together(loads...); err != nil {
-		return err
-	}
-	for round := range b.Rounds {
-		for _, s := range systems {
-			if err := b.warmAndTime(ctx, s, round, phase{name: "500", rate: busyRate, duration: b.Phase, draw: mix.Draw}); err != nil {
-				return err
-			}
-		}
-	}
 	return nil
 }

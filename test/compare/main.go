@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command compare measures Terrace beside Prometheus and VictoriaMetrics, on the same data, queries and cores.
-// It prints one line for each figure. docs/performance.md describes the rows.
+// It logs as it goes, and ends with one line for each figure. docs/performance.md describes the rows.
 package main
 
 import (
@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -25,9 +26,12 @@ type options struct {
 	Rows     []string      `arg:"" optional:"" enum:"day,raw,store,hosts,top,agent" help:"Rows to run: day, raw, store, hosts, top or agent. The default is all."`
 	Hosts    int           `default:"250" help:"Hosts in the fleet."`
 	Day      time.Duration `default:"24h" help:"Longest range and window of the day and agent rows."`
-	Phase    time.Duration `default:"20s" help:"How long each load is timed."`
-	Rates    []float64     `default:"100,500,2000" help:"Queries a second in the day row."`
-	Rounds   int           `default:"1" help:"How often to repeat the timed loads on the same data."`
+	Phase    time.Duration `default:"10s" help:"How long each load is timed."`
+	Rates    []float64     `default:"100,2000" help:"Queries a second in the day row beside 500, each timed once."`
+	Streams  time.Duration `default:"1h" help:"Longest range and window at which the day row times stream aggregation too."`
+	Rounds   int           `default:"3" help:"How often to repeat the timed loads on the same data, with new queries."`
+	Repeats  int           `default:"1" help:"How often to repeat each row, with new processes and new data."`
+	Seed     uint64        `help:"Seed of the data and the queries. The default is a new one."`
 	NoPeers  bool          `help:"Measure only Terrace."`
 	NoFaults bool          `help:"Leave the faults, heavy raw queries and rollout out of the day row."`
 	Terrace  string        `type:"existingfile" help:"The terrace binary. The default is to build it."`
@@ -61,8 +65,11 @@ var rows = []struct {
 }
 
 func (o options) Run(ctx context.Context) error {
-	if o.Hosts < 1 || o.Rounds < 1 || o.Phase <= 0 || o.Day < time.Hour {
-		return errors.New("--hosts, --rounds and --phase must be above 0, and --day at least 1h")
+	if o.Hosts < 1 || o.Rounds < 1 || o.Repeats < 1 || o.Phase <= 0 || o.Streams < time.Hour || o.Day < o.Streams {
+		return errors.New("--hosts, --rounds, --repeats and --phase must be above 0, and --streams from 1h up to --day")
+	}
+	if o.Seed == 0 {
+		o.Seed = 1 + rand.Uint64N(1e6)
 	}
 	cores, err := splitCores()
 	if err != nil {
@@ -80,13 +87,18 @@ func (o options) Run(ctx context.Context) error {
 	}
 	// The driver's own collections would be timed as the servers'.
 	debug.SetGCPercent(200)
+	figures := new(figures)
+	defer func() { fmt.Printf("# seed %d\n%s", o.Seed, figures) }()
 	for _, row := range rows {
 		if len(o.Rows) > 0 && !slices.Contains(o.Rows, row.name) {
 			continue
 		}
-		b := &bench{options: o, row: row.name, dir: filepath.Join(dir, row.name), cores: cores}
-		if err := b.do(ctx, row.run); err != nil {
-			return fmt.Errorf("%s: %w; the logs are in %s", row.name, err, b.dir)
+		for repeat := range uint64(o.Repeats) {
+			b := &bench{options: o, row: row.name, dir: filepath.Join(dir, row.name), cores: cores, figures: figures}
+			b.Seed += repeat
+			if err := b.do(ctx, row.run); err != nil {
+				return fmt.Errorf("%s: %w; the logs are in %s", row.name, err, b.dir)
+			}
 		}
 	}
 	return os.RemoveAll(dir)

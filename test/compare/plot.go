@@ -32,15 +32,17 @@ func (c plotCommand) Run() error {
 		}
 		for _, m := range dayFigure.FindAllStringSubmatch(string(text), -1) {
 			for i, name := range []string{m[1] + " p50", m[1] + " p99"} {
-				rate, errRate := strconv.ParseFloat(m[2], 64)
-				latency, errLatency := strconv.ParseFloat(m[3+i], 64)
-				if err := errors.Join(errRate, errLatency); err != nil {
-					return fmt.Errorf("%s: %w", path, err)
+				for round := range strings.SplitSeq(m[3+i], ",") {
+					rate, errRate := strconv.ParseFloat(m[2], 64)
+					latency, errLatency := strconv.ParseFloat(round, 64)
+					if err := errors.Join(errRate, errLatency); err != nil {
+						return fmt.Errorf("%s: %w", path, err)
+					}
+					if rates[rate] = true; lines[name] == nil {
+						lines[name] = map[float64][]float64{}
+					}
+					lines[name][rate] = append(lines[name][rate], latency)
 				}
-				if rates[rate] = true; lines[name] == nil {
-					lines[name] = map[float64][]float64{}
-				}
-				lines[name][rate] = append(lines[name][rate], latency)
 			}
 		}
 	}

@@ -54,8 +54,6 @@ func asIs(r load.Request) load.Request { return r }
 // terrace starts a cluster with one engine, and with queries as its plan unless that is nil.
 func (b *bench) terrace(ctx context.Context, name string, agents, aggregators int, queries []byte) (*system, error) {
 	config := rig.Config{Binary: b.Terrace, Dir: filepath.Join(b.dir, name), Agents: agents, Aggregators: aggregators, Engines: 1}
-	// One engine holds every summary, and a day of the dashboard's native histograms outgrows the default.
-	config.Args = []string{"--engine-memory=24GiB"}
 	if queries != nil {
 		config.Queries = []string{config.Dir + ".yaml"}
 		if err := os.WriteFile(config.Queries[0], queries, 0o644); err != nil {

@@ -46,7 +46,7 @@ func topQuery(window time.Duration) string {
 // top times the top 20 of 250,000 groups.
 func (b *bench) top(ctx context.Context) error {
 	start := time.Now().Add(-b.Day - time.Hour).UnixMilli()
-	c := customers{rand.New(rand.NewPCG(1, 1)).Perm(b.Hosts * customersPerHost), start - 1e9}
+	c := customers{rand.New(rand.NewPCG(b.Seed, 1)).Perm(b.Hosts * customersPerHost), start - 1e9}
 	windows, file := []time.Duration{time.Hour, b.Day}, []byte("queries:\n")
 	for i, w := range windows {
 		file = fmt.Appendf(file, "  - {name: top%d, expr: %q, history: 10m, groups: %d, groups_per_agent: %d}\n", i, topQuery(w), len(c.ranks), customersPerHost)
@@ -92,14 +92,15 @@ func (b *bench) top(ctx context.Context) error {
 	if err := s.wait(ctx); err != nil {
 		return err
 	}
-	for _, w := range windows {
+	for i := range b.Rounds * len(windows) {
+		round, w := i/len(windows), windows[i%len(windows)]
 		ask := func(_ *rand.Rand, now time.Time) load.Request {
 			r := load.Instant(topQuery(w), now)
 			r.Panel = w.String()
 			return r
 		}
 		// At this rate the first query after each new pane is among the slowest 1%.
-		if err := b.time(ctx, s, 0, phase{name: fmt.Sprintf("%.0fh", w.Hours()), rate: 5, duration: b.Phase, draw: ask}); err != nil {
+		if err := b.time(ctx, s, round, phase{name: hours(w), rate: 5, duration: b.Phase, draw: ask}); err != nil {
 			return err
 		}
 	}

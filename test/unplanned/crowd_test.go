@@ -23,8 +23,7 @@ import (
 // four clients for each core ask for every sample. Set GOMAXPROCS, which the nodes inherit, to less than the machine has.
 func BenchmarkBesideHeavyQueries(b *testing.B) {
 	c, at := startTerrace(b), time.Now().Add(-15*time.Minute)
-	data := newRecorder(b, at.Add(-*history))
-	data.until(at).send(b, c.WriteURLs()...)
+	record(b, at.Add(-*history), at).send(b, c.WriteURLs()...)
 	store, err := rawstore.Dial(rawstore.Config{URL: c.RawQuery})
 	require.NoError(b, err)
 	heavy := "/api/v1/query?query=" + url.QueryEscape(`sum(last_over_time({host=~".+"}[3h]))`)
@@ -43,9 +42,9 @@ func BenchmarkBesideHeavyQueries(b *testing.B) {
 		var writes, reads []time.Duration
 		for range 10 {
 			at = at.Add(15 * time.Second)
-			for host, bodies := range data.until(at) {
+			for host, bodies := range record(b, at.Add(-15*time.Second), at) {
 				time.Sleep(10 * time.Millisecond)
-				writes = append(writes, timed(func() { batch{bodies}.send(b, c.WriteURLs()[host%len(c.Agents)]) }))
+				writes = append(writes, timed(func() { Batch{bodies}.send(b, c.WriteURLs()[host%len(c.Agents)]) }))
 				reads = append(reads, timed(func() { readHost(b, store, host, at) }))
 			}
 		}
@@ -73,7 +72,7 @@ func readHost(b *testing.B, store *rawstore.Remote, host int, at time.Time) {
 func BenchmarkRefusals(b *testing.B) {
 	c, now := startTerrace(b), time.Now()
 	write := func(name string, requests, series, samples int) {
-		all := make(batch, runtime.GOMAXPROCS(0))
+		all := make(Batch, runtime.GOMAXPROCS(0))
 		var encoders sync.WaitGroup
 		for sender := range all {
 			encoders.Go(func() {
@@ -101,7 +100,7 @@ func BenchmarkRefusals(b *testing.B) {
 	} {
 		var body []byte
 		took := timed(func() {
-			_, body = call(b, http.MethodGet, c.Query[0]+"/api/v1/query?query="+url.QueryEscape(query[1]), nil)
+			_, body = call(b.Context(), http.MethodGet, c.Query[0]+"/api/v1/query?query="+url.QueryEscape(query[1]), nil)
 		})
 		require.Contains(b, string(body), query[2])
 		fmt.Printf("%-18s refused in %v\n", query[0], took.Round(time.Millisecond))
