@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
@@ -41,10 +42,12 @@ type readHandler struct {
 	store *store
 	log   *slog.Logger
 	turns *semaphore.Weighted
+	// spare is one more core, for one read at a time.
+	spare sync.Mutex
 }
 
 func newReadHandler(s *store, log *slog.Logger) *readHandler {
-	return &readHandler{s, log, semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))}
+	return &readHandler{store: s, log: log, turns: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))}
 }
 
 // selection is one query of a request.
@@ -67,7 +70,7 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer db.users.Done()
-	out := &sender{w: w, turns: h.turns, sorted: !r.URL.Query().Has(rawstore.AnyOrder)}
+	out := &sender{w: w, turns: h.turns, spare: &h.spare, sorted: !r.URL.Query().Has(rawstore.AnyOrder)}
 	defer out.endTurn()
 	if streamed {
 		err = out.stream(r.Context(), db, selections)
@@ -129,6 +132,7 @@ func decodeRead(body io.Reader) (selections []selection, streamed bool, err erro
 type sender struct {
 	w       http.ResponseWriter
 	turns   *semaphore.Weighted
+	spare   *sync.Mutex
 	sorted  bool
 	hasTurn bool
 	sent    int
@@ -164,6 +168,7 @@ func (s *sender) stream(ctx context.Context, db *database, selections []selectio
 		if err := s.streamOne(ctx, db, int64(i), selection); err != nil {
 			return err
 		}
+		s.endFrame()
 	}
 	return s.flush()
 }
@@ -183,8 +188,7 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 	series := &prompb.ChunkedSeries{}
 	frame := &prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: index}
 	var it committed
-	for set.Next() {
-		at := set.At()
+	for at := range seriesOf(set, s.spare) {
 		series.Labels = prompb.FromLabels(at.Labels(), series.Labels)
 		if selection.onlyLabels {
 			if err := s.addFrame(ctx, frame); err != nil {
@@ -214,18 +218,30 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 }
 
 func (s *sender) addFrame(ctx context.Context, frame *prompb.ChunkedReadResponse) error {
-	size := frame.Size()
-	s.message = slices.Grow(s.message[:0], size)[:size]
-	if _, err := frame.MarshalToSizedBuffer(s.message); err != nil {
+	at, size := len(s.message), frame.Size()
+	s.message = slices.Grow(s.message, size)[:at+size]
+	if _, err := frame.MarshalToSizedBuffer(s.message[at:]); err != nil {
 		return err
 	}
-	if s.buffer = rawstore.AppendFrame(s.buffer, s.message); len(s.buffer) < sendBytes {
+	// Messages in a row are one message with all their series. Prometheus's client reads only the first series of a frame.
+	if batching && !s.sorted && len(s.message) < sendBytes {
+		return nil
+	}
+	if s.endFrame(); len(s.buffer) < sendBytes {
 		return nil
 	}
 	if err := s.flush(); err != nil || s.sent < lightBytes {
 		return err
 	}
 	return s.takeTurn(ctx)
+}
+
+var batching = rawstore.Trying("batch")
+
+func (s *sender) endFrame() {
+	if len(s.message) > 0 {
+		s.buffer, s.message = rawstore.AppendFrame(s.buffer, s.message), s.message[:0]
+	}
 }
 
 var errTooManySamples = fmt.Errorf("the answer has more than %d samples: accept streamed chunks, or ask for less", maxUnstreamed)

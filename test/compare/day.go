@@ -22,6 +22,8 @@ import (
 const (
 	// busyRate is the queries a second that the targets speak of.
 	busyRate = 500
+	// streamsRate is a rate that stream aggregation sustains.
+	streamsRate = 100
 	// heavyClients each keep one heavy raw query going.
 	heavyClients = 8
 )
@@ -76,7 +78,7 @@ func (b *bench) day(ctx context.Context) error {
 	if !b.NoPeers {
 		for round := range b.Rounds {
 			for _, s := range []*system{terrace, rules, streams} {
-				if err := b.warmAndTime(ctx, s, round, phase{name: hours(b.Streams), rate: busyRate, duration: b.Phase / 2, draw: short.Draw}); err != nil {
+				if err := b.warmAndTime(ctx, s, round, phase{name: hours(b.Streams), rate: streamsRate, duration: b.Phase / 2, draw: short.Draw}); err != nil {
 					return err
 				}
 			}
