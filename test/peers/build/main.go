@@ -1,19 +1,42 @@
-// Command build builds every peer ahead of time, and prints their paths.
+// Command build builds peers ahead of time, and prints their paths. Its arguments name them, and the default is all.
 package main
 
 import (
 	"fmt"
 	"log"
+	"os"
+	"path"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/test/peers"
 )
 
 func main() {
-	for _, p := range []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector} {
-		binary, err := peers.Binary(p)
-		if err != nil {
-			log.Fatal(err)
+	all := []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector}
+	chosen := all
+	if len(os.Args) > 1 {
+		chosen = nil
+	}
+	for _, name := range os.Args[1:] {
+		i := slices.IndexFunc(all, func(p peers.Program) bool { return path.Base(string(p)) == name })
+		if i < 0 {
+			log.Fatalf("%s is no peer: give the last part of one of %v", name, all)
 		}
-		fmt.Println(binary)
+		chosen = append(chosen, all[i])
+	}
+	var builds errgroup.Group
+	for _, p := range chosen {
+		builds.Go(func() error {
+			binary, err := peers.Binary(p)
+			if err == nil {
+				fmt.Println(binary)
+			}
+			return err
+		})
+	}
+	if err := builds.Wait(); err != nil {
+		log.Fatal(err)
 	}
 }
