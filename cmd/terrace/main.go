@@ -40,14 +40,19 @@ var errReported = errors.New("reported")
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	parser, err := newParser(new(cli))
+	flags := new(cli)
+	parser, err := newParser(flags)
 	if err != nil {
 		panic(err) // the flags' tags are wrong
 	}
 	command, err := parser.Parse(withHelp(os.Args[1:]))
 	parser.FatalIfErrorf(err)
 	command.BindTo(ctx, (*context.Context)(nil))
-	err = command.Run()
+	if command.Command() == "agent" {
+		err = flags.Agent.Run(ctx) // Run would keep the parser alive, which is a tenth of an agent's heap
+	} else {
+		err = command.Run()
+	}
 	stop()
 	if err != nil {
 		if !errors.Is(err, errReported) {

@@ -14,6 +14,9 @@ import (
 
 const (
 	gcPercent = 50
+	// An agent at rest collects once it has made restGarbage, between requests. During one, the collection
+	// would find its buffers live, and tax its every write of a pointer. It is left restRoom to get there.
+	restGarbage, restRoom = 3 << 20, 5 << 20
 	// An agent that allocates burstBytes within a settleInterval is doing more than keeping up.
 	settleInterval = 10 * time.Second
 	burstBytes     = 12 << 20
@@ -24,22 +27,31 @@ const (
 // TuneRuntime makes the process a modest guest on its host, until ctx ends. The Go runtime's own variables override it.
 func TuneRuntime(ctx context.Context, budget int64) {
 	setProcessors(1)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") { // the heap profile's tables only grow
 		runtime.MemProfileRate = 0
 	}
-	limitMemory(budget)
+	paceCollector(budget, readHeap().live)
 	go followLoad(ctx, budget)
 }
 
-// limitMemory has the collector work harder near the budget. An agent with very many series holds more than that
-// for good and would collect without end, so the limit stays above what is live.
-func limitMemory(budget int64) {
-	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	if runtimemetrics.Read(live); os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(budget+besidesBudget, int64(live[0].Value.Uint64())/4*5+16<<20))
+// heap has the bytes that were live at the last collection, that have been allocated since, and that ever were.
+type heap struct{ live, since, allocated int64 }
+
+func readHeap() heap {
+	read := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	runtimemetrics.Read(read)
+	bytes := func(i int) int64 { return int64(read[i].Value.Uint64()) }
+	return heap{live: bytes(0), since: bytes(1) - bytes(0), allocated: bytes(2)}
+}
+
+// paceCollector leaves a small heap restRoom, and has the collector work harder near the budget. An agent with very
+// many series holds more than that for good and would collect without end, so the limit stays above what is live.
+func paceCollector(budget, live int64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(int(max(gcPercent, 100*restRoom/max(live, restRoom))))
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(budget+besidesBudget, live/4*5+16<<20))
 	}
 }
 
@@ -53,20 +65,25 @@ func setProcessors(n int) {
 // Once start-up, a backlog or a backfill is over, it returns memory to the system: an agent at rest collects
 // so seldom that the runtime would keep it for many minutes.
 func followLoad(ctx context.Context, budget int64) {
-	allocated := []runtimemetrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var before uint64
+	var before heap
 	for wasBusy := true; await.Sleep(ctx, settleInterval); {
-		runtimemetrics.Read(allocated)
-		now := allocated[0].Value.Uint64()
-		busy := now-before >= burstBytes
-		if busy {
+		now := readHeap()
+		busy := now.allocated-before.allocated >= burstBytes
+		switch {
+		case busy:
 			setProcessors(2)
-		} else if wasBusy {
+		case wasBusy:
 			setProcessors(1)
 			runtime.GC() // a pool lets go of its buffers only in the second collection
 			debug.FreeOSMemory()
+			now = readHeap()
+		case now.since >= max(restGarbage, now.live/2) && os.Getenv("GOGC") == "":
+			runtime.GC()
+			now = readHeap()
 		}
-		limitMemory(budget)
+		if now.live != before.live {
+			paceCollector(budget, now.live)
+		}
 		before, wasBusy = now, busy
 	}
 }

@@ -1,4 +1,4 @@
-// Package early gives an agent one processor before the larger packages are initialised. By the time of main,
+// Package early sets up an agent's process before the larger packages are initialised. By the time of main,
 // the first collection would have started a thread for each core of the host, and doubled the cost of starting.
 // It imports next to nothing, which is what makes it run early.
 package early
@@ -9,7 +9,11 @@ import (
 )
 
 func init() {
-	if len(os.Args) > 1 && os.Args[1] == "agent" && os.Getenv("GOMAXPROCS") == "" {
+	if len(os.Args) < 2 || os.Args[1] != "agent" {
+		return
+	}
+	relax()
+	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}
 }
