@@ -26,7 +26,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
-const maxHeaderBytes = 1 << 20
+const (
+	maxHeaderBytes = 1 << 20
+	// maxFrameBytes is the largest HTTP/2 frame that a node takes. Both ends of a connection keep a buffer
+	// of the largest that they have met, and an aggregator has hundreds of connections.
+	maxFrameBytes = 32 << 10
+)
 
 // listeners are a node's open ports. Without a certificate, peer is nil and public serves nodes too.
 type listeners struct {
@@ -106,7 +111,7 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 			}
 			handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), caller)))
 		})
-		peers.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections}
+		peers.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxFrameBytes}
 		go func() { stop(peers.Serve(tls.NewListener(l.peer, n.Credential.Server()))) }()
 	}
 	// Such a port is private only because other machines cannot reach it. A browser on this one can.
@@ -167,7 +172,7 @@ func PeerClient(credential *certs.Credential) *http.Client {
 		// All calls to a peer share one connection. With one each, a slow call's ping needs a handshake, a cancelled call
 		// wastes one, and a busy aggregator soon does nothing else. Pings find a connection that has died silently.
 		transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
-		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 20 * time.Second, PingTimeout: 10 * time.Second}
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 20 * time.Second, PingTimeout: 10 * time.Second, MaxReadFrameSize: maxFrameBytes}
 		client.Transport = credential.Secure(transport)
 	}
 	return client
