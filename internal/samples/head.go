@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -18,6 +19,9 @@ import (
 const (
 	headSeriesBytes = 112 // a headSeries, and its places in byKey and sorted
 	pointBytes      = 24
+	// A head passes on at most carriedBytes of series to the next, each with room for carriedPoints at most.
+	carriedBytes  = minHeadBytes * 2 / 3
+	carriedPoints = 32
 )
 
 // head holds the samples added since the last flush, in order of arrival. It only grows, so a reader that
@@ -56,11 +60,44 @@ func newHead() *head {
 	return &head{byKey: map[string]*headSeries{}, partitions: map[int64]int64{}}
 }
 
+// successor returns an empty head that expects the series that have not ended in this one. They lie in key order
+// in one block of memory, so that a usual write allocates nothing, and a scan reads straight through.
+// Nothing is added to h meanwhile.
+func (h *head) successor() *head {
+	var carried []*headSeries
+	room := func(s *headSeries) int { return min(len(s.points)+2, carriedPoints) }
+	next, points := newHead(), 0
+	for _, s := range h.withPrefix(nil) {
+		if n := len(s.points); n > 0 && !value.IsStaleNaN(s.points[n-1].f) {
+			carried, points = append(carried, s), points+room(s)
+			if next.bytes += int64(headSeriesBytes + len(s.key) + pointBytes*room(s)); next.bytes > carriedBytes {
+				return newHead()
+			}
+		}
+	}
+	all, free := make([]headSeries, len(carried)), make([]point, points)
+	for i, s := range carried {
+		all[i], free = headSeries{key: s.key, points: free[:0:room(s)]}, free[room(s):]
+		carried[i] = &all[i]
+	}
+	next.sorted, next.byKey = carried, make(map[string]*headSeries, len(carried))
+	for _, s := range carried {
+		next.byKey[s.key] = s
+	}
+	return next
+}
+
 // add returns the times from the batch's oldest sample to its newest.
 func (h *head) add(batch []rawstore.Series) (span pane.Span) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	span = pane.Span{From: math.MaxInt64, To: math.MinInt64}
+	var partition, points int64 // the latest points, which partitions does not count yet
+	count := func() {
+		if points > 0 {
+			h.partitions[partition] += points
+		}
+	}
 	for _, series := range batch {
 		if len(series.Samples) == 0 {
 			continue
@@ -84,10 +121,15 @@ func (h *head) add(batch []rawstore.Series) (span pane.Span) {
 				p.f, p.histogram = 0, uint32(len(h.histograms))
 			}
 			s.points = append(s.points, p)
-			h.partitions[partitionOf(p.t)]++
+			if in := partitionOf(p.t); in != partition {
+				count()
+				partition, points = in, 0
+			}
+			points++
 			span = hull(span, pane.Span{From: p.t, To: p.t})
 		}
 	}
+	count()
 	h.batches++
 	return span
 }

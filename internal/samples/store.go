@@ -72,7 +72,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 		return nil, err
 	}
 	s := &Store{dir: dir, head: newHead(), editions: new(Editions), note: m.Note}
-	s.tails = &tails{sourceLabels: sourceLabels, byHash: map[uint64]sourceTail{}, bySource: map[unique.Handle[plan.Source]]*sourceProgress{}, floor: math.MinInt64}
+	s.tails = &tails{sourceLabels: sourceLabels, byHash: map[uint64]sourceTail{}, bySource: map[unique.Handle[plan.Source]]*sourceProgress{}, floor: math.MinInt64, newest: math.MinInt64}
 	if err := s.load(m); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -123,7 +123,7 @@ func (s *Store) loadTails(span pane.Span) error {
 			return err
 		}
 		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && !IsStale(all[len(all)-1]) {
-			s.tails.observe(series.key.Labels(&builder), all)
+			s.tails.observe(rawstore.Series{Labels: series.key.Labels(&builder), Samples: all})
 		}
 		return nil
 	})
@@ -185,9 +185,7 @@ func (s *Store) Add(batch []rawstore.Series) error {
 		}
 	}
 	// Tails go first, so that Check never takes a held sample for a new one.
-	for _, series := range batch {
-		s.tails.observe(series.Labels, series.Samples)
-	}
+	s.tails.observe(batch...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.editions.Touch(s.head.add(batch))

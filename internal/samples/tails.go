@@ -5,8 +5,6 @@ import (
 	"sync"
 	"unique"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -28,6 +26,8 @@ type tails struct {
 	byHash map[uint64]sourceTail
 	// floor is no older than any held sample that is newer than its series' tail, or whose series has none.
 	floor int64
+	// newest is no older than any tail.
+	newest int64
 	// bySource is the progress of the tails in byHash.
 	bySource map[unique.Handle[plan.Source]]*sourceProgress
 }
@@ -44,27 +44,33 @@ type sourceTail struct {
 	source unique.Handle[plan.Source]
 }
 
-func (t *tails) observe(series labels.Labels, samples []rawstore.Sample) {
-	if len(samples) == 0 {
-		return
-	}
-	hash := series.Hash()
+func (t *tails) observe(batch ...rawstore.Series) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	tail, ok := t.byHash[hash]
-	if !ok {
-		source, _ := t.sourceLabels.Of(series)
-		tail.source = unique.Make(source)
+	var source unique.Handle[plan.Source]
+	var p *sourceProgress // that of source
+	for _, series := range batch {
+		if len(series.Samples) == 0 {
+			continue
+		}
+		hash := series.Labels.Hash()
+		tail, ok := t.byHash[hash]
+		if !ok {
+			source, _ := t.sourceLabels.Of(series.Labels)
+			tail.source = unique.Make(source)
+		}
+		before := tail.Tail
+		for _, sample := range series.Samples {
+			tail.Observe(sample)
+		}
+		t.byHash[hash], t.newest = tail, max(t.newest, tail.newest)
+		if tail.source != source {
+			source, p = tail.source, t.progressOf(tail.source)
+		}
+		live := p.live
+		p.Add(tail.Tail)
+		p.doubtful = p.live == live && (p.doubtful || ok && tail.stale && !before.stale && before.newest == live)
 	}
-	before := tail.Tail
-	for _, sample := range samples {
-		tail.Observe(sample)
-	}
-	t.byHash[hash] = tail
-	p := t.progressOf(tail.source)
-	live := p.live
-	p.Add(tail.Tail)
-	p.doubtful = p.live == live && (p.doubtful || ok && tail.stale && !before.stale && before.newest == live)
 }
 
 // progressOf needs mu.
@@ -82,11 +88,14 @@ func (t *tails) notNewer(batch []rawstore.Series) (indexes []int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i, series := range batch {
+		if len(series.Samples) == 0 || series.Samples[0].T > max(t.floor, t.newest) {
+			continue
+		}
 		newest := t.floor
 		if tail, ok := t.byHash[series.Labels.Hash()]; ok {
 			newest = max(newest, tail.newest)
 		}
-		if len(series.Samples) > 0 && series.Samples[0].T <= newest {
+		if series.Samples[0].T <= newest {
 			indexes = append(indexes, i)
 		}
 	}
