@@ -11,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/remotewrite"
 )
 
 const (
@@ -29,7 +30,7 @@ type request struct {
 	mark []pane.Span
 	done chan outcome
 
-	// places has the index in the batch of each series.
+	// places has the index in the batch of each series. It is nil if that is the series' own.
 	places   []int
 	refusals []rawstore.Refusal
 }
@@ -43,8 +44,9 @@ type outcome struct {
 type batch struct {
 	number   uint64
 	requests []*request
-	series   []rawstore.Series
-	index    seriesIndex
+	// series are the first request's own, and must not be changed, for as long as index is nil.
+	series []rawstore.Series
+	index  seriesIndex
 	// body is series as they were logged.
 	body    []byte
 	sources []plan.Source
@@ -62,7 +64,7 @@ type batch struct {
 	stored bool
 	// conflicts were taken out before the batch was logged. They index the series as merged.
 	conflicts []rawstore.Refusal
-	// places has the index as merged of each series that is left, and refusals index those left.
+	// places has the index as merged of each series that is left, or is nil if all are. Refusals index those left.
 	places   []int
 	refusals []rawstore.Refusal
 }
@@ -86,8 +88,21 @@ func (b *batch) place(series rawstore.Series) (int, bool) {
 
 // add merges a request into the batch. Of two values for one series and time, the first stays.
 func (b *batch) add(r *request) {
-	if b.index == nil {
-		b.index, b.series = make(seriesIndex, len(r.series)), make([]rawstore.Series, 0, len(r.series))
+	if len(b.requests) == 0 && remotewrite.SurelyDistinct(r.series) {
+		b.series = r.series
+	} else {
+		b.merge(r)
+	}
+	b.requests, b.spans, b.newest = append(b.requests, r), append(b.spans, r.mark...), max(b.newest, r.newest)
+	b.sources = slices.Compact(slices.Sorted(slices.Values(append(b.sources, r.sources...))))
+}
+
+func (b *batch) merge(r *request) {
+	if first, n := b.series, len(b.series)+len(r.series); b.index == nil {
+		b.index, b.series = make(seriesIndex, n), make([]rawstore.Series, 0, n)
+		for _, series := range first {
+			b.place(series)
+		}
 	}
 	r.places = make([]int, len(r.series))
 	for i, series := range r.series {
@@ -100,20 +115,29 @@ func (b *batch) add(r *request) {
 		}
 		r.places[i] = place
 	}
-	b.requests, b.spans, b.newest = append(b.requests, r), append(b.spans, r.mark...), max(b.newest, r.newest)
-	b.sources = slices.Compact(slices.Sorted(slices.Values(append(b.sources, r.sources...))))
+}
+
+// placeOf looks an index up in places that may be nil.
+func placeOf(places []int, i int) int {
+	if places == nil {
+		return i
+	}
+	return places[i]
 }
 
 // drop takes out conflicting samples, and series that have no others. Nothing is added afterwards.
 func (b *batch) drop(conflicts []rawstore.Refusal) {
 	b.conflicts, b.index, b.series = conflicts, nil, without(b.series, conflicts)
+	if !slices.ContainsFunc(b.series, isEmpty) {
+		return
+	}
 	b.places = make([]int, 0, len(b.series))
 	for i, series := range b.series {
 		if !isEmpty(series) {
 			b.places = append(b.places, i)
 		}
 	}
-	b.series = slices.DeleteFunc(b.series, isEmpty)
+	b.series = occupied(b.series)
 }
 
 // mergeSamples returns the union of two runs, and the times at which second's differing value lost.
@@ -142,7 +166,7 @@ func (b *batch) reply(err error) {
 		refused[refusal.Series] = append(refused[refusal.Series], refusal)
 	}
 	for _, refusal := range b.refusals {
-		place := b.places[refusal.Series]
+		place := placeOf(b.places, refusal.Series)
 		refused[place] = append(refused[place], refusal)
 	}
 	for _, r := range b.requests {
@@ -150,8 +174,8 @@ func (b *batch) reply(err error) {
 			r.done <- outcome{err: err}
 			continue
 		}
-		for i, place := range r.places {
-			for _, refusal := range refused[place] {
+		for i := range r.series {
+			for _, refusal := range refused[placeOf(r.places, i)] {
 				times := slices.DeleteFunc(slices.Clone(refusal.Times), func(t int64) bool {
 					_, sent := rawstore.Find(r.series[i].Samples, t)
 					return !sent

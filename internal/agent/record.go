@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -33,7 +34,7 @@ func appendFrame[T any](file []byte, value T) ([]byte, error) {
 	if len(body) > math.MaxInt32 {
 		return nil, fmt.Errorf("a record of %d bytes is too large", len(body))
 	}
-	file = binary.LittleEndian.AppendUint32(file, uint32(len(body)&math.MaxInt32))
+	file = binary.LittleEndian.AppendUint32(slices.Grow(file, frameHeader+len(body)), uint32(len(body)&math.MaxInt32))
 	file = binary.LittleEndian.AppendUint32(file, durable.Checksum(body))
 	return append(file, body...), nil
 }

@@ -88,6 +88,12 @@ func (r *Reader) Text() string {
 
 // Label decodes a prompb.Label, under the terms of Text.
 func Label(message []byte) (name, value string, err error) {
+	// Most are a short name and then a short value, each behind a one-byte tag and length.
+	if b := unsafe.String(unsafe.SliceData(message), len(message)); len(b) >= 4 && len(b) < 0x80 && b[0] == 1<<3|2 {
+		if at := 2 + int(b[1]); at+2 <= len(b) && b[at] == 2<<3|2 && int(b[at+1]) == len(b)-at-2 {
+			return b[2:at], b[at+2:], nil
+		}
+	}
 	r := Read(message)
 	for r.Next() {
 		switch r.Number {

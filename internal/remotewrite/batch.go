@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -85,6 +86,39 @@ func describe(pairs []labels.Label) string {
 
 // merge makes the series distinct and their samples rise. Of two values at one time, the first sent wins.
 func (b *batch) merge() {
+	if !SurelyDistinct(b.series) {
+		b.mergeRepeats()
+	}
+	for i, s := range b.series {
+		for j := 1; j < len(s.Samples); j++ {
+			if s.Samples[j].T <= s.Samples[j-1].T {
+				b.sortSamples(i)
+				break
+			}
+		}
+	}
+}
+
+// SurelyDistinct reports true only if no two series have the same labels. It seldom reports false if none have,
+// and takes a small part of the time and memory of a map.
+func SurelyDistinct(series []rawstore.Series) bool {
+	// A hash's low bits pick a place, and its high bits mark it.
+	marks := make([]uint32, 1<<bits.Len(uint(len(series)*3/2)))
+	last := uint64(len(marks) - 1)
+	for i := range series {
+		hash := series[i].Labels.Hash()
+		mark := uint32(hash>>32) | 1
+		for ; marks[hash&last] != 0; hash++ {
+			if marks[hash&last] == mark {
+				return false
+			}
+		}
+		marks[hash&last] = mark
+	}
+	return true
+}
+
+func (b *batch) mergeRepeats() {
 	places := make(map[uint64]int, len(b.series))
 	kept := 0
 next:
@@ -107,14 +141,6 @@ next:
 		kept++
 	}
 	b.series, b.origin = b.series[:kept], b.origin[:kept]
-	for i, s := range b.series {
-		for j := 1; j < len(s.Samples); j++ {
-			if s.Samples[j].T <= s.Samples[j-1].T {
-				b.sortSamples(i)
-				break
-			}
-		}
-	}
 }
 
 func (b *batch) sortSamples(i int) {
@@ -143,8 +169,9 @@ func (b *batch) sortSamples(i int) {
 
 // keepRecent refuses the samples that are too old or too new. It needs merged series.
 func (b *batch) keepRecent(ctx context.Context, limits Limits) error {
-	accepted, err := limits.accepted(ctx, rawstore.Hull(b.series))
-	if err != nil {
+	sent := rawstore.Hull(b.series)
+	accepted, err := limits.accepted(ctx, sent)
+	if err != nil || accepted.Intersect(sent) == sent {
 		return err
 	}
 	kept := 0

@@ -267,15 +267,17 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 	if len(d.pairs) > d.limits.Labels {
 		return labels.EmptyLabels(), fmt.Sprintf("it has more than %d labels", d.limits.Labels)
 	}
-	size := 0
-	for _, l := range d.pairs {
-		size += len(l.Name) + len(l.Value)
+	size, sorted := 0, true
+	for i, l := range d.pairs {
+		size, sorted = size+len(l.Name)+len(l.Value), sorted && (i == 0 || precedes(d.pairs[i-1].Name, l.Name))
 	}
 	if size > d.limits.LabelBytes {
 		return labels.EmptyLabels(), fmt.Sprintf("its labels are longer than %d bytes", d.limits.LabelBytes)
 	}
 	d.grown += size
-	slices.SortFunc(d.pairs, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
+	if !sorted {
+		slices.SortFunc(d.pairs, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
+	}
 	d.builder.Reset()
 	named := false
 	for i, l := range d.pairs {
@@ -285,7 +287,7 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 			cause = "it has a label with an empty name"
 		case !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value):
 			cause = "it has a label that is not valid UTF-8"
-		case i > 0 && l.Name == d.pairs[i-1].Name:
+		case !sorted && i > 0 && l.Name == d.pairs[i-1].Name:
 			cause = fmt.Sprintf("it has the duplicate label name %.100q", l.Name)
 		case strings.HasPrefix(l.Name, rawstore.ReservedPrefix), isName && strings.HasPrefix(l.Value, rawstore.ReservedPrefix):
 			cause = "names that start with " + rawstore.ReservedPrefix + " are reserved"
@@ -299,6 +301,9 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 	}
 	return d.builder.Labels(), cause
 }
+
+// precedes is a < b. The first letters of two label names mostly settle it.
+func precedes(a, b string) bool { return a != "" && b != "" && a[0] < b[0] || a < b }
 
 // decodeHistogram reads either version, whose fields are the same. The time is set even with an error.
 func decodeHistogram(message []byte) (rawstore.Sample, error) {
