@@ -8,6 +8,7 @@ package evaluate
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,8 @@ const maxTime = 1 << 43
 type Evaluator struct {
 	plan   *plan.Plan
 	inputs []*input
-	engine *promql.Engine
+	// engine is made when an input first needs it, since its metrics alone take 250 KiB.
+	engine func() *promql.Engine
 	budget budget
 	memos  memos
 	rounds rounds
@@ -45,7 +47,9 @@ type Evaluator struct {
 // Prepare checks a plan's inputs and readies them for evaluation.
 func Prepare(p *plan.Plan) (*Evaluator, error) {
 	// The caller's context is the only timeout: any other would pass for an error of PromQL.
-	e := &Evaluator{plan: p, engine: dialect.NewEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour})}
+	e := &Evaluator{plan: p, engine: sync.OnceValue(func() *promql.Engine {
+		return dialect.NewEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour})
+	})}
 	e.SetCalls(defaultLiveCalls, defaultLongCalls)
 	e.memos.slots, e.rounds.byName = map[string]*slot{}, map[string]*round{}
 	e.SetMemoBytes(MemoBytes)

@@ -15,7 +15,7 @@ import (
 
 const (
 	// A window needs no memo up to localWindow on an agent's own store, and up to remoteWindow on another.
-	localWindow, remoteWindow = 30 * 60_000, memoBehind + memoAhead
+	localWindow, remoteWindow = 3_600_000, memoBehind + memoAhead
 	// A memo serves the panes from memoBehind before the one that it is made for, to memoAhead after.
 	// Samples may be as late as memoBehind without spoiling it.
 	memoBehind, memoAhead = 3 * 60_000, 12 * 60_000

@@ -49,7 +49,7 @@ func (c *call) evaluateRest(ctx context.Context, j *job) {
 // has found the times at fault.
 func (c *call) query(ctx context.Context, j *job, step int64, indexes []int) {
 	first, last := j.times[indexes[0]], j.times[indexes[len(indexes)-1]]
-	query, err := c.engine.NewRangeQuery(ctx, leaves(j.held), nil, j.input.rest, time.UnixMilli(first), time.UnixMilli(last), time.Duration(step)*time.Millisecond)
+	query, err := c.engine().NewRangeQuery(ctx, leaves(j.held), nil, j.input.rest, time.UnixMilli(first), time.UnixMilli(last), time.Duration(step)*time.Millisecond)
 	if err != nil {
 		j.fail(err)
 		return

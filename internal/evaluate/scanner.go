@@ -46,7 +46,7 @@ func (r *scanner) begin(scan *scan) {
 		}
 		for _, f := range t.feeds {
 			if by := f.job.summary; f.job.input.rest == "" && !by.Without && !summary.KeepsSeries(by.Kind) {
-				slots := s.slots(by.Labels...)
+				slots := s.slots(slices.Compact(slices.Sorted(slices.Values(by.Labels)))...)
 				i := slices.IndexFunc(all, func(g *groups) bool { return slices.Equal(g.slots, slots) })
 				if i < 0 {
 					i, all = len(all), append(all, &groups{slots: slots, numbers: map[string]int{}})

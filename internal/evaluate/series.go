@@ -33,6 +33,9 @@ type series struct {
 	made    [2]labels.Labels
 	madeFor [2]int
 	builder labels.ScratchBuilder
+	// group is in the memory of groupBuilder.
+	group        labels.Labels
+	groupBuilder labels.ScratchBuilder
 }
 
 // slots returns the slots of some labels. It is for use before the scan starts.
@@ -67,8 +70,21 @@ func (s *series) labels(nameless bool) labels.Labels {
 	return s.made[1]
 }
 
+// groupLabels is labels, less those that g does not group by. They are valid until the next call.
+func (s *series) groupLabels(g *groups, nameless bool) labels.Labels {
+	s.groupBuilder.Reset()
+	for _, slot := range g.slots {
+		if name := s.names[slot]; len(s.values[slot]) > 0 && !(nameless && schema.IsMetadataLabel(name)) {
+			s.groupBuilder.Add(name, string(s.values[slot]))
+		}
+	}
+	s.groupBuilder.Overwrite(&s.group)
+	return s.group
+}
+
 // groups numbers the distinct values of some labels. The feeds of a scan that group by those labels share it.
 type groups struct {
+	// slots are distinct, and in the order of their names.
 	slots   []int
 	numbers map[string]int
 	key     []byte
@@ -116,7 +132,7 @@ func (f *feed) ref(s *series, nameless bool) (ref summary.Ref, inPart bool) {
 	r := &f.refs[n]
 	if !r.known {
 		r.known = true
-		r.ref, r.inPart = f.job.build().Series(s.labels(nameless))
+		r.ref, r.inPart = f.job.build().Series(s.groupLabels(f.groups, nameless))
 	}
 	return r.ref, r.inPart
 }
