@@ -229,7 +229,7 @@ func (a *Agent) markAgain(ctx context.Context, b *batch) (err error) {
 		}
 		err = a.finish(ctx, b, b.latest)
 		// A marker that timed out may still arrive, so its position must not be withdrawn.
-		if err == nil || ctx.Err() != nil || errors.Is(err, errUnclaimed) {
+		if err == nil || ctx.Err() != nil || errors.Is(err, errUnclaimed) || a.opts.Foreign && rawstore.Unavailable(err) {
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -45,11 +46,10 @@ const maxRemembered = 100_000
 
 // Some 400s are about a store's present state, not about the data. With overloaded the whole request fails,
 // and a retry soon mends that. With selective the store keeps some series and may turn others away for hours.
-// Both are applied without the quoted parts, which are users' labels.
+// A body that could not be read gets a 400 too.
 var (
-	overloaded = regexp.MustCompile(`(?i)rate limit|too many (requests|inflight)`)
+	overloaded = regexp.MustCompile(`(?i)rate limit|too many (requests|inflight|HA replica)|unexpected EOF|i/o timeout|connection reset|deadline exceeded|context canceled`)
 	selective  = regexp.MustCompile(`(?i)series limit|max.series|too many series|too far in the future|timestamp too new`)
-	quoted     = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
 )
 
 func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {
@@ -214,8 +214,12 @@ func (f *foreign) try(ctx context.Context, series []Series) (cause string, err e
 	return "", err
 }
 
+// says reports whether a store's message gives a reason. Only its start counts: users' names and labels follow.
 func says(text string, reason *regexp.Regexp) bool {
-	return reason.MatchString(quoted.ReplaceAllString(text, ""))
+	if i := strings.IndexAny(text, `"'{`); i >= 0 {
+		text = text[:i]
+	}
+	return reason.MatchString(text)
 }
 
 // settle sends until the store holds each sample, or has refused it for a reason of its own.
@@ -224,6 +228,9 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 		return nil, nil
 	}
 	cause, err := f.try(ctx, a.series)
+	if status, ok := errors.AsType[*statusError](err); ok && status.status == http.StatusRequestEntityTooLarge && len(a.series) > 1 {
+		return f.settleEach(ctx, a.halves()...)
+	}
 	if cause == "" {
 		return nil, err
 	}

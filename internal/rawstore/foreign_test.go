@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -108,6 +109,7 @@ func TestLongRefusedSeriesCostsFewRequests(t *testing.T) {
 func TestWhatTimeCouldMendIsAnError(t *testing.T) {
 	for _, failure := range []*statusError{
 		{status: 400, text: "ingestion rate limit exceeded"},
+		{status: 400, text: "read tcp 10.0.0.1:9009->10.0.0.2:4000: i/o timeout"},
 		{status: 302}, {status: 401}, {status: 403}, {status: 404}, {status: 413}, {status: 429}, {status: 500}, {status: 503},
 	} {
 		store := &picky{Memory: NewMemory(), failure: failure}
@@ -192,4 +194,46 @@ func TestAnOldConflictWithAnotherWriterIsNeverSent(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Refusal{{Times: []int64{200}, Cause: Conflict}}, refusals)
 	require.Equal(t, sent, store.requests)
+}
+
+func TestUsersTextIsNoReason(t *testing.T) {
+	for _, text := range []string{
+		`err: too old sample. series={reason="rate limit and so on, cut short`,
+		`series has too many labels (actual: 300, limit: 257) series: 'cortex_limits_max_series{a="b"}'`,
+	} {
+		store := &picky{Memory: NewMemory(), failure: &statusError{status: http.StatusBadRequest, text: text}}
+		refusals, err := store.client().Write(t.Context(), []Series{named("a", Sample{T: 100})}, nil)
+		require.NoError(t, err)
+		require.False(t, refusals[0].ForNow)
+	}
+}
+
+func TestARequestThatIsTooLargeIsHalved(t *testing.T) {
+	store := NewMemory()
+	client := &Remote{foreign: newForeign(storage.QueryableFunc(store.querier), func(ctx context.Context, series []Series) error {
+		if len(series) > 2 {
+			return &statusError{status: http.StatusRequestEntityTooLarge}
+		}
+		_, err := store.Write(ctx, series, nil)
+		return err
+	})}
+	series := []Series{named("a", Sample{T: 1}), named("b", Sample{T: 1}), named("c", Sample{T: 1})}
+	refusals, err := client.Write(t.Context(), series, nil)
+	require.NoError(t, err)
+	require.Empty(t, refusals)
+	held, err := Compare(t.Context(), store, series, Hull(series), false)
+	require.NoError(t, err)
+	require.False(t, slices.ContainsFunc(held, func(h Held) bool { return len(h.Absent) > 0 }))
+}
+
+func TestSamplesDroppedAsDuplicatesAreNotAcknowledged(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "replicas did not mach, rejecting sample: replica=b, elected=a", http.StatusAccepted)
+	}))
+	defer server.Close()
+	client, err := Dial(Config{URL: server.URL, WriteURL: server.URL})
+	require.NoError(t, err)
+	series := []Series{named("a", Sample{T: 1})}
+	_, err = client.WriteChecked(t.Context(), series, Encode(series))
+	require.ErrorContains(t, err, "accept_ha_samples")
 }

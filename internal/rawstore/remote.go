@@ -88,10 +88,16 @@ func Dial(cfg Config) (*Remote, error) {
 		}
 		r.foreign = newForeign(r.withMarkers(), func(ctx context.Context, series []Series) error {
 			resp, err := r.post(ctx, route{pool: write}, Encode(series), "X-Prometheus-Remote-Write-Version")
-			if err == nil {
-				discard(resp)
+			if err != nil {
+				return err
 			}
-			return err
+			defer discard(resp)
+			if resp.StatusCode == http.StatusAccepted {
+				if text, _ := io.ReadAll(io.LimitReader(resp.Body, 256)); bytes.Contains(text, []byte("replicas did not m")) {
+					return errors.New("the raw store dropped the samples as another replica's; turn off accept_ha_samples for this tenant")
+				}
+			}
+			return nil
 		})
 	}
 	return r, nil
@@ -133,6 +139,16 @@ func (r *Remote) Now(ctx context.Context) (time.Time, error) {
 		return now, fmt.Errorf("the raw store's answer has no valid Date header; let it through any proxy: %w", err)
 	}
 	return now, nil
+}
+
+var errUnreachable = errors.New("cannot reach the raw store")
+
+// Unavailable reports whether a call failed for the store's state, and not for what was sent.
+func Unavailable(err error) bool {
+	if status, ok := errors.AsType[*statusError](err); ok {
+		return status.status >= http.StatusInternalServerError || status.status == http.StatusTooManyRequests
+	}
+	return errors.Is(err, errUnreachable)
 }
 
 // statusError is an answer other than 2xx.
@@ -219,7 +235,7 @@ func (r *Remote) exchange(ctx context.Context, method string, u *url.URL, body [
 		if inner, ok := errors.AsType[*url.Error](err); ok {
 			err = inner.Err // The URL may hold a token.
 		}
-		return nil, fmt.Errorf("cannot reach the raw store at %s: %w", place, err)
+		return nil, fmt.Errorf("%w at %s: %w", errUnreachable, place, err)
 	}
 	if resp.StatusCode/100 != 2 {
 		defer resp.Body.Close()
