@@ -98,14 +98,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawstore.Store, cfg Confi
 // Run follows the catalog until ctx ends.
 func (a *Aggregator) Run(ctx context.Context) {
 	a.follower.Run(ctx, a.report, func(state catalog.State) {
-		// Rosters are fetched ahead for every shard that could fail over to here, as the controller may be down by then.
-		var stale []int
-		for _, s := range state.Catalog.Shards {
-			if r := state.Rosters[s.ID]; slices.Contains(s.Aggregators, a.self.ID) && (r == nil || r.Position < s.Position) {
-				stale = append(stale, s.ID)
-			}
-		}
-		if err := a.follower.FetchRosters(ctx, stale); err != nil {
+		if err := a.follower.FetchAhead(ctx, a.self.ID); err != nil {
 			a.log.Debug("cannot fetch rosters ahead", "err", err)
 		}
 		a.standIns.keep(state.Plans, a.clock())

@@ -169,6 +169,18 @@ func (f *Follower) FetchRosters(ctx context.Context, shards []int) error {
 	return nil
 }
 
+// FetchAhead brings in the rosters of every shard that could fail over to an aggregator, as the controller may be down by then.
+func (f *Follower) FetchAhead(ctx context.Context, aggregator string) error {
+	var stale []int
+	state := f.State()
+	for _, s := range state.Catalog.Shards {
+		if r := state.Rosters[s.ID]; slices.Contains(s.Aggregators, aggregator) && (r == nil || r.Position < s.Position) {
+			stale = append(stale, s.ID)
+		}
+	}
+	return f.FetchRosters(ctx, stale)
+}
+
 // Nudge makes Run report without waiting for its next turn.
 func (f *Follower) Nudge() { f.nudge.Send() }
 

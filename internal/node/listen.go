@@ -158,6 +158,11 @@ func (l *listeners) drain(ctx context.Context) {
 	closing.Wait()
 }
 
+// Transport returns how a node of some role calls others.
+func Transport(_ wire.Role, credential *certs.Credential) wire.Transport {
+	return wire.HTTPTransport{Client: PeerClient(credential)}
+}
+
 // PeerClient returns a client for calls between nodes. credential is nil in a cluster without certificates.
 func PeerClient(credential *certs.Credential) *http.Client {
 	transport := &http.Transport{

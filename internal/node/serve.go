@@ -66,7 +66,7 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		URL:        ports.url,
 		Public:     mux,
 		Peers:      wire.HTTPServer{Mux: mux},
-		Transport:  wire.HTTPTransport{Client: PeerClient(credential)},
+		Transport:  Transport(role, credential),
 		Credential: credential,
 		Log:        cfg.logger().With("role", role, "id", cfg.ID),
 		Metrics:    metrics,

@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -40,7 +39,7 @@ func TestMemoryIsAsPredicted(t *testing.T) {
 			`quantile(0.5, wide)`, `quantile_over_time_by(0.9, wide[1m])`, `quantile_over_time_by(0.9, flat[1m], "route")`,
 			`sum by (route) (increase(whole[1h]))`, `sum by (route) (increase(fractional[1h]))`, `sum by (route) (sparse)`,
 		}},
-		"fleet": {fleetSeries(fleet.Model{Seed: 7, Series: 200, Services: 40}, 0, 24, now-150*minute, now), []string{
+		"fleet": {fleet.Model{Seed: 7, Series: 200, Services: 40}.Samples(0, 24, now-150*minute, now), []string{
 			`sum by (service, le) (rate(http_request_duration_seconds_bucket[5m]))`, `sum by (service) (rate(rpc_duration_seconds[5m]))`,
 			`quantile by (service) (0.9, request_latency_seconds)`, `quantile_over_time_by(0.9, request_latency_seconds[5m], "service")`,
 			`sum by (service, code) (increase(http_requests_total[1h]))`, `max by (service) (queue_depth)`, `count by (region) (up)`,
@@ -107,7 +106,7 @@ func TestTheWholeFleetsDashboardFits(t *testing.T) {
 	topology.Shards, topology.Labels = 320, map[string]int{"service": 500, "route": 16, "region": 4, "code": 3, "mode": 4}
 	total := make([]summary.Size, len(candidates))
 	for shard := range topology.Shards {
-		series := fleetSeries(fleet.Model{Seed: 1, Series: 200, Services: 500}, 125*shard, 125*shard+125, now-150*second, now)
+		series := fleet.Model{Seed: 1, Series: 200, Services: 500}.Samples(125*shard, 125*shard+125, now-150*second, now)
 		raw := rawstore.NewMemory()
 		_, err := raw.Write(t.Context(), slices.DeleteFunc(series, func(s rawstore.Series) bool { return !large(s.Labels.Get("__name__")) }), nil)
 		require.NoError(t, err)
@@ -223,33 +222,6 @@ func randomSeries(seed uint64, now int64) (all []rawstore.Series) {
 			}
 			all = append(all, s)
 		}
-	}
-	return all
-}
-
-// fleetSeries has small simulated hosts, whose services differ in size and whose pods come and go.
-func fleetSeries(model fleet.Model, from, to int, start, now int64) (all []rawstore.Series) {
-	for number := from; number < to; number++ {
-		host := model.Host(number)
-		first, last := host.Scrape(start), host.Scrape(now)
-		series, row := host.Series(first, last), make([]float64, host.Width)
-		out := make([]rawstore.Series, len(series))
-		for scrape := first; scrape <= last; scrape++ {
-			host.Fill(scrape, row)
-			for i, s := range series {
-				sample := rawstore.Sample{T: host.Time(scrape), F: row[s.Column]}
-				switch out[i].Labels = s.Labels; {
-				case scrape < s.First || scrape > s.Last+1:
-					continue
-				case scrape > s.Last:
-					sample.F = math.Float64frombits(value.StaleNaN)
-				case s.Native:
-					sample.F, sample.H = 0, fleet.Histogram(row[s.Column:])
-				}
-				out[i].Samples = append(out[i].Samples, sample)
-			}
-		}
-		all = append(all, out...)
 	}
 	return all
 }

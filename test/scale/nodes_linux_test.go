@@ -1,0 +1,175 @@
+package scale
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/pellucid-freight/terrace/internal/await"
+	"github.com/pellucid-freight/terrace/internal/catalog"
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/planner"
+	"github.com/pellucid-freight/terrace/internal/pull"
+	"github.com/pellucid-freight/terrace/internal/statefile"
+	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/wire"
+)
+
+const (
+	// One agent in lateEvery is reported as late.
+	lateEvery = 100
+	// history is how long the played engines take to build a generation.
+	history = 10 * time.Second
+)
+
+// players are the aggregators, engines and agents. Their clients and followers are real, and the rest is made up.
+type players struct {
+	*site
+	// sizes is what each aggregator measures.
+	sizes func(rank int) []summary.Size
+
+	enrolments, vouches, followed tally
+
+	mu sync.Mutex
+	// claimed has the shard position that each acknowledged claim was made at, and newest the highest.
+	claimed map[plan.Source]plan.Position
+	newest  plan.Position
+}
+
+func (p *players) follow(of seat) *catalog.Follower {
+	dir := filepath.Join(p.dir, of.ID)
+	require.NoError(p, os.Mkdir(dir, 0o750))
+	return catalog.NewFollower(p.client(of, &p.followed), p.raw(of), statefile.File[catalog.State](dir+"/catalog"), slog.New(slog.DiscardHandler))
+}
+
+func (p *players) aggregator(ctx context.Context, of seat) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(p, err)
+	peers := wire.HTTPServer{Mux: http.NewServeMux()}
+	pull.ShardMeasure.Handle(peers, func(ctx context.Context, r pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+		await.Sleep(ctx, 2*of.roundTrip)
+		if sizes := p.sizes(of.rank); len(sizes) == len(r.Summaries) {
+			return pull.MeasureReply{Sizes: sizes}, nil
+		}
+		return pull.MeasureReply{Sizes: make([]summary.Size, len(r.Summaries))}, nil
+	})
+	pull.ShardPrepare.Handle(peers, func(ctx context.Context, _ pull.ShardPrepareRequest) (wire.Empty, error) {
+		await.Sleep(ctx, 2*of.roundTrip)
+		return wire.Empty{}, nil
+	})
+	server := &http.Server{Handler: peers.Mux, ReadHeaderTimeout: time.Minute}
+	defer server.Close()
+	go func() { _ = server.Serve(tls.NewListener(listener, p.credential(of).Server())) }()
+
+	self := plan.Node{ID: of.ID, Tier: plan.Aggregator, Region: of.region, URL: "https://" + listener.Addr().String(), Budget: planner.DefaultAggregatorMemory}
+	follower := p.follow(of)
+	follower.Run(ctx, func() control.NodeReport {
+		state, report := follower.State(), control.NodeReport{Node: self}
+		for _, shard := range state.Catalog.Shards {
+			if roster := state.Rosters[shard.ID]; roster != nil && shard.Aggregators[0] == of.ID {
+				said := control.ShardReport{Shard: shard.ID, Agents: len(roster.Members)}
+				for _, m := range roster.Members {
+					if m.URL == "late" {
+						said.Late = append(said.Late, m.Name)
+					}
+				}
+				report.Shards = append(report.Shards, said)
+			}
+		}
+		return report
+	}, func(catalog.State) { _ = follower.FetchAhead(ctx, of.ID) })
+}
+
+// engine checks at each round that the copy it is given covers every claim acknowledged before it asked.
+func (p *players) engine(ctx context.Context, of seat) {
+	self := plan.Node{ID: of.ID, Tier: plan.Engine, URL: of.ID, Budget: planner.DefaultEngineMemory}
+	follower := p.follow(of)
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
+	rounds.Go(func() {
+		for await.Sleep(ctx, time.Second) {
+			p.mu.Lock()
+			newest := p.newest
+			p.mu.Unlock()
+			began := time.Now()
+			state, _, err := follower.Vouch(ctx)
+			if p.vouches.add(time.Since(began), 0, err); err == nil {
+				assert.GreaterOrEqual(p, state.Catalog.Position, newest)
+			}
+		}
+	})
+	seen := map[uint64]time.Time{}
+	follower.Run(ctx, func() control.NodeReport {
+		report := control.NodeReport{Node: self}
+		for number, installed := range follower.State().Plans {
+			if seen[number].IsZero() {
+				seen[number] = time.Now()
+			}
+			g := control.GenerationReport{Generation: number}
+			for _, s := range installed.Summaries {
+				if slices.Contains(s.Engines, of.ID) {
+					g.Summaries = append(g.Summaries, control.SummaryReport{Key: s.Key, Ready: time.Since(seen[number]) > history})
+				}
+			}
+			report.Generations = append(report.Generations, g)
+		}
+		return report
+	}, func(catalog.State) {})
+}
+
+// enrol has the agents call the controller at some rate, all machines at once. As a real agent does, each gives a
+// call 4 s, and tries until it succeeds.
+func (p *players) enrol(clients []*control.Client, perSecond int, claim bool) {
+	const machines = 40
+	pace := rate.NewLimiter(rate.Limit(perSecond), machines)
+	var agents sync.WaitGroup
+	for n := range p.agents {
+		i := n%machines*(len(p.agents)/machines) + n/machines
+		of := p.agents[i]
+		require.NoError(p, pace.Wait(p.Context()))
+		agents.Go(func() {
+			r := control.EnrolRequest{Agent: of.ID, Region: of.region, URL: fmt.Sprintf("https://%s:%d", of.machine, 12201+n/machines), Budget: planner.DefaultAgentMemory}
+			if i%lateEvery == 0 {
+				r.URL = "late"
+			}
+			if claim {
+				r.Member, r.Claim = of.ID, []plan.Source{plan.Source(fmt.Sprintf("host=host-%05d", i))}
+			} else {
+				clients[i] = p.client(of, new(tally))
+			}
+			for ok := true; ok; ok = await.Sleep(p.Context(), time.Second) {
+				ctx, cancel := context.WithTimeout(p.Context(), 4*time.Second)
+				began := time.Now()
+				reply, err := control.Ask(ctx, clients[i], control.Enrol, r)
+				cancel()
+				if p.enrolments.add(time.Since(began), 0, err); err == nil {
+					assert.Equal(p, of.ID, reply.Member)
+					p.acknowledged(reply)
+					return
+				}
+			}
+		})
+	}
+	agents.Wait()
+}
+
+func (p *players) acknowledged(reply control.EnrolReply) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, e := range reply.Claimed {
+		p.claimed[e.Source], p.newest = e.Claims[0].Added, max(p.newest, e.Claims[0].Added)
+	}
+}

@@ -1,0 +1,262 @@
+package scale
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/await"
+	"github.com/pellucid-freight/terrace/internal/certs"
+	"github.com/pellucid-freight/terrace/internal/control"
+	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/internal/launch"
+	"github.com/pellucid-freight/terrace/internal/node"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/test/cluster"
+)
+
+const rawRoundTrip = 100 * time.Millisecond
+
+// roundTrips has the distance of each region from the controllers.
+var roundTrips = []time.Duration{20 * time.Millisecond, 30 * time.Millisecond, 50 * time.Millisecond, 70 * time.Millisecond}
+
+// site is three controllers and a raw store, which are real processes, and the certificates of a whole fleet.
+type site struct {
+	*testing.T
+	binary, dir, address string
+	controllers          []string
+	agents, aggregators  []seat
+	engines              []seat
+}
+
+// seat is a node of the fleet description that the test plays.
+type seat struct {
+	wire.Identity
+	machine, region string
+	roundTrip       time.Duration
+	rank            int
+}
+
+func newSite(t *testing.T, agents int) *site {
+	s := &site{T: t, binary: cluster.Binary(t, "terrace"), dir: t.TempDir(), address: cluster.LoopbackAddress()}
+	text := fmt.Sprintf(`machines:
+- {name: core, address: %s, run: {raw: 1, controller: 3}, roles: {controller: {env: {GOMAXPROCS: "4", TERRACE_RAW_URL: "https://%s"}}}}
+- {name: "query{1..12}", run: {engine: 1}}
+`, s.address, delayLine(t, s.address+":8510", rawRoundTrip/2))
+	for region := range roundTrips {
+		text += fmt.Sprintf("- {name: \"mid%d-{1..20}\", region: r%[1]d, run: {aggregator: 2}}\n", region)
+		text += fmt.Sprintf("- {name: \"web%d-{1..10}\", region: r%[1]d, run: {agent: %d}}\n", region, agents/40)
+	}
+	path := cluster.File(t, "fleet.yaml", text)
+	began := time.Now()
+	_, err := rig.Command(t.Context(), s.binary, "certs", "--dir", s.dir+"/certs", "--fleet", path)
+	require.NoError(t, err)
+	t.Logf("terrace certs: %v", since(began))
+
+	fleet, err := launch.ReadFleet(path)
+	require.NoError(t, err)
+	seats := func(role wire.Role) (seats []seat) {
+		for rank, p := range launch.Describe(fleet.WithRole(role)) {
+			seat := seat{Identity: wire.Identity{Role: role, ID: p.ID}, machine: p.Machine, region: p.Region, rank: rank}
+			if p.Region != "" {
+				seat.roundTrip = roundTrips[p.Region[1]-'0']
+			}
+			seats = append(seats, seat)
+		}
+		return seats
+	}
+	s.agents, s.aggregators, s.engines = seats(wire.Agent), seats(wire.Aggregator), seats(wire.Engine)
+	for i := range 3 {
+		s.controllers = append(s.controllers, fmt.Sprintf("https://%s:%d", s.address, 8810+i))
+	}
+
+	start := exec.Command(s.binary, "start", "--fleet", path, "--machine", "core", "--data", s.dir+"/core", "--certs", s.dir+"/certs/core")
+	start.Stderr, start.SysProcAttr = t.Output(), rig.DieWithParent()
+	require.NoError(t, start.Start())
+	t.Cleanup(func() {
+		assert.NoError(t, start.Process.Signal(syscall.SIGTERM))
+		assert.NoError(t, start.Wait())
+		logs, _ := filepath.Glob(s.dir + "/core/logs/controller*") // the pattern is valid
+		for _, path := range logs {
+			if log, err := os.ReadFile(path); err == nil && t.Failed() {
+				t.Logf("end of %s:\n%s", path, log[max(0, len(log)-2000):])
+			}
+		}
+	})
+	cluster.Attach(t, s.binary, s.dir+"/core/endpoints.json")
+	return s
+}
+
+func since(began time.Time) time.Duration { return time.Since(began).Round(time.Millisecond) }
+
+// delayLine passes connections on, holding what goes each way for a time. It returns its address.
+func delayLine(t *testing.T, to string, delay time.Duration) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	pass := func(from io.Reader, to io.WriteCloser) {
+		type chunk struct {
+			due  time.Time
+			data []byte
+		}
+		chunks := make(chan chunk, 1024)
+		defer close(chunks)
+		go func() {
+			defer to.Close()
+			for c := range chunks {
+				time.Sleep(time.Until(c.due))
+				_, _ = to.Write(c.data) // the reader of this connection sees the failure too
+			}
+		}()
+		for buffer := make([]byte, 32<<10); ; {
+			n, err := from.Read(buffer)
+			if err != nil {
+				return
+			}
+			chunks <- chunk{time.Now().Add(delay), slices.Clone(buffer[:n])}
+		}
+	}
+	go func() {
+		for {
+			near, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			far, err := net.Dial("tcp", to)
+			if err != nil {
+				_ = near.Close()
+				continue
+			}
+			go pass(near, far)
+			go pass(far, near)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (s *site) credential(of seat) *certs.Credential {
+	credential, err := certs.Load(filepath.Join(s.dir, "certs", of.machine), of.Identity)
+	assert.NoError(s, err)
+	return credential
+}
+
+// client is the one that a real node in that seat has, behind its region's delay.
+func (s *site) client(of seat, received *tally) *control.Client {
+	first := of.rank % len(s.controllers)
+	return &control.Client{
+		Transport: distant{node.Transport(of.Role, s.credential(of)), of.roundTrip, received},
+		URLs:      slices.Concat(s.controllers[first:], s.controllers[:first]),
+	}
+}
+
+func (s *site) raw(of seat) rawstore.Store {
+	store, err := rawstore.Dial(rawstore.Config{URL: "https://" + s.address + ":8510", TLS: s.credential(of).Client(wire.Identity{Role: wire.Raw}, "raw")})
+	require.NoError(s, err)
+	return store
+}
+
+// distant adds a round trip to each call, and counts the bytes of the replies.
+type distant struct {
+	wire.Transport
+	roundTrip time.Duration
+	received  *tally
+}
+
+func (d distant) RoundTrip(ctx context.Context, to wire.Peer, method string, request []byte) ([]byte, error) {
+	await.Sleep(ctx, d.roundTrip/2)
+	reply, err := d.Transport.RoundTrip(ctx, to, method, request)
+	d.received.add(0, len(reply), nil)
+	await.Sleep(ctx, d.roundTrip/2)
+	return reply, err
+}
+
+// tally collects calls of one kind.
+type tally struct {
+	mu            sync.Mutex
+	times         []time.Duration
+	bytes, failed int
+}
+
+func (t *tally) add(took time.Duration, bytes int, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.times, t.bytes = append(t.times, took), t.bytes+bytes; err != nil {
+		t.failed++
+	}
+}
+
+// take returns what was collected, with the times sorted, and starts again.
+func (t *tally) take() (times []time.Duration, bytes, failed int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	times, bytes, failed = t.times, t.bytes, t.failed
+	t.times, t.bytes, t.failed = nil, 0, 0
+	slices.Sort(times)
+	return times, bytes, failed
+}
+
+func (t *tally) String() string {
+	times, _, failed := t.take()
+	if len(times) == 0 {
+		return "none"
+	}
+	at := func(percent int) time.Duration { return times[(len(times)-1)*percent/100].Round(time.Millisecond) }
+	return fmt.Sprintf("%d, p50 %v, p99 %v, max %v, %d failed", len(times), at(50), at(99), at(100), failed)
+}
+
+func (s *site) processes() []rig.Process {
+	endpoints, err := rig.ReadEndpoints(s.dir + "/core/endpoints.json")
+	require.NoError(s, err)
+	return slices.DeleteFunc(endpoints.Processes, func(p rig.Process) bool { return p.Role != string(wire.Controller) })
+}
+
+// usage describes what the controllers used while f ran.
+func (s *site) usage(f func()) string {
+	ctx, stop := context.WithCancel(s.Context())
+	defer stop()
+	var (
+		sampling sync.WaitGroup
+		roles    map[string]rig.Usage
+		files    int
+	)
+	sampling.Go(func() {
+		var err error
+		roles, err = rig.Measure(ctx, s.dir+"/core/endpoints.json")
+		assert.NoError(s, err)
+	})
+	sampling.Go(func() {
+		for await.Sleep(ctx, 250*time.Millisecond) {
+			for _, p := range s.processes() {
+				if process, err := procfs.NewProc(p.PID); err == nil {
+					open, _ := process.FileDescriptorsLen() // it may just have been killed
+					files = max(files, open)
+				}
+			}
+		}
+	})
+	f()
+	stop()
+	sampling.Wait()
+	u := roles[string(wire.Controller)]
+	var disk int64
+	if info, err := os.Stat(s.dir + "/core/controller-core-0/etcd/member/snap/db"); err == nil {
+		disk = info.Size()
+	}
+	return fmt.Sprintf("%.2f cores in all; at most %.2f cores, %s and %d files each; etcd's file %s",
+		u.Cores, u.MostCores, humanize.IBytes(u.MostPrivate), files, humanize.IBytes(uint64(disk)))
+}
