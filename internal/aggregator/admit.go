@@ -2,10 +2,11 @@ package aggregator
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/summary"
@@ -47,67 +48,70 @@ func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareReque
 	})
 }
 
-// measure merges the sizes of the contributors that can be measured in time. One that is left out can
-// only make a reservation too small, which run-time caps then catch.
+// measuringAtOnce is how many agents of a shard measure together. Each works for tens of milliseconds, so where
+// hundreds share a machine, asking them all at once would hold up their live panes.
+const measuringAtOnce = 8
+
+// measure merges the sizes of the contributors that can be measured in time, and counts the rest. One that is
+// left out can only make a reservation too small, which run-time caps then catch.
 func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
-	if err := a.follower.FetchRosters(ctx, request.Shards); err != nil {
-		return pull.MeasureReply{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pull.MeasureTime)
 	defer cancel()
-	var mu sync.Mutex
-	total := make([]summary.Size, len(request.Summaries))
-	return pull.MeasureReply{Sizes: total}, each(ctx, len(request.Shards), func(ctx context.Context, i int) error {
-		sizes, err := a.measureShard(ctx, request.Shards[i], request.Summaries)
-		mu.Lock()
-		defer mu.Unlock()
-		for j, size := range sizes {
-			total[j] = total[j].Merge(size.AsShard())
+	total := pull.NewMeasurement(len(request.Summaries))
+	err := each(ctx, len(request.Shards), func(ctx context.Context, i int) error {
+		reply, err := a.measureShard(ctx, request.Shards[i], request.Summaries)
+		for j, size := range reply.Sizes {
+			reply.Sizes[j] = size.AsShard()
 		}
+		total.Add(reply)
 		return err
 	})
+	return total.Reply(), err
 }
 
-func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*plan.Summary) ([]summary.Size, error) {
+func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*plan.Summary) (pull.MeasureReply, error) {
 	contributors, err := a.contributors(ctx, []int{shard})
 	if err != nil {
-		return nil, err
+		return pull.MeasureReply{}, err
 	}
-	var mu sync.Mutex
-	total, agents := make([]summary.Size, len(summaries)), &crowd{patience: measurePatience}
-	return total, each(ctx, len(contributors), func(ctx context.Context, i int) error {
-		sizes, err := a.measureOne(ctx, contributors[i], agents, summaries)
-		if err != nil || len(sizes) != len(total) {
-			a.log.Debug("left out of a measurement", "source", contributors[i].sources[0].Source, "err", err)
-			return nil
+	total, turns, agents := pull.NewMeasurement(len(summaries)), await.NewGate(measuringAtOnce), &crowd{patience: measurePatience}
+	err = each(ctx, len(contributors), func(ctx context.Context, i int) error {
+		sizes, err := a.measureOne(ctx, contributors[i], turns, agents, summaries)
+		if err == nil && len(sizes) != len(summaries) {
+			err = fmt.Errorf("it gave %d sizes for %d summaries", len(sizes), len(summaries))
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		for j, size := range sizes {
-			total[j] = total[j].Merge(size)
+		if err != nil {
+			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80s: %.400v", contributors[i].sources[0].Source, err)})
+		} else {
+			total.Add(pull.MeasureReply{Sizes: sizes})
 		}
 		return nil
 	})
+	return total.Reply(), err
 }
 
-const (
-	vetoTimeout    = 4 * time.Second
-	measureTimeout = 15 * time.Second
-)
+const vetoTimeout = 4 * time.Second
 
-func (a *Aggregator) measureOne(ctx context.Context, c *contributor, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
+func (a *Aggregator) measureOne(ctx context.Context, c *contributor, turns await.Gate, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
 	standIn := func(ctx context.Context) ([]summary.Size, error) {
 		return a.standIns.measure(ctx, a.follower.Catalog().SourceLabels, c.sourceNames(), summaries, a.clock())
 	}
 	if c.owner == nil {
 		return standIn(ctx)
 	}
+	if err := turns.Enter(ctx); err != nil {
+		return nil, err
+	}
+	// An agent that is slow or silent gives up its turn, so a few cannot keep the rest from being asked.
+	leave := sync.OnceFunc(turns.Leave)
+	defer leave()
+	defer time.AfterFunc(time.Second/2, leave).Stop()
 	sizes, v := firstOf(ctx, agents, c.owner.quiet, func(ctx context.Context) ([]summary.Size, error) {
 		reply, err := pull.AgentMeasure.Call(ctx, a.agents, peerOf(c.owner.Member), pull.MeasureRequest{Summaries: summaries, Sources: c.sourceNames()})
 		return reply.Sizes, err
 	}, standIn)
 	if !v.answered() {
-		return nil, errors.Join(v.agent, v.standIn)
+		return nil, fmt.Errorf("neither the agent (%w) nor a stand-in (%w) measured it", v.agent, v.standIn)
 	}
 	return sizes, nil
 }

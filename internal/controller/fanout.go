@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/summary"
@@ -16,34 +18,34 @@ import (
 
 // An install waits at most two measurements and one veto for nodes that do not answer.
 const (
-	measureTimeout = 12 * time.Second
+	measureTimeout = pull.MeasureTime + 3*time.Second
 	measureRounds  = 2
 	prepareTimeout = 5 * time.Second
 )
 
-// measure returns each candidate's size over all shards, and a note on any that could not be measured.
+// measure returns each candidate's size over all shards, and notes on what could not be measured.
 // A shard that its first aggregator does not measure goes to its second, and counts once.
-func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) ([]summary.Size, []string) {
-	sizes := make([]summary.Size, len(candidates))
+func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) (_ []summary.Size, notes []string) {
 	if len(candidates) == 0 {
-		return sizes, nil
+		return nil, nil
 	}
 	var failure error
-	missing := catalog.Shards
+	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
 		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
-		for _, a := range askEach(ctx, catalog, shardsOf, measureTimeout, func(ctx context.Context, to wire.Peer) (pull.MeasureReply, error) {
-			return pull.ShardMeasure.Call(ctx, t, to, pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates})
-		}) {
-			if a.err == nil && len(a.reply.Sizes) != len(sizes) {
-				a.err = fmt.Errorf("it gave %d sizes for %d summaries", len(a.reply.Sizes), len(sizes))
+		for _, a := range askEach(ctx, catalog, shardsOf, measureTimeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+			reply, err := pull.ShardMeasure.Call(ctx, t, to, pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates})
+			if err == nil && len(reply.Sizes) != len(candidates) {
+				err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(candidates))
 			}
+			if err == nil {
+				total.Add(reply)
+			}
+			return wire.Empty{}, err
+		}) {
 			if a.err != nil {
 				failure = fmt.Errorf("%s: %w", a.from, a.err)
 				continue
-			}
-			for i, size := range a.reply.Sizes {
-				sizes[i] = sizes[i].Merge(size)
 			}
 			for _, shard := range shardsOf[a.from] {
 				measured[shard] = true
@@ -51,14 +53,17 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 		}
 		missing = slices.DeleteFunc(slices.Clone(missing), func(s plan.Shard) bool { return measured[s.ID] })
 	}
-	if len(missing) == 0 {
-		return sizes, nil
+	if len(missing) > 0 {
+		notes = []string{fmt.Sprintf("%d of %d shards could not be measured", len(missing), len(catalog.Shards))}
+		if failure != nil {
+			notes[0] += ": " + failure.Error()
+		}
 	}
-	note := fmt.Sprintf("%d of %d shards could not be measured", len(missing), len(catalog.Shards))
-	if failure != nil {
-		note += ": " + failure.Error()
+	sum := total.Reply()
+	if sum.LeftOut > 0 {
+		notes = append(notes, fmt.Sprintf("the sources of %s could not be measured, so sizes may be too small: %s", english.Plural(sum.LeftOut, "agent", ""), sum.Why))
 	}
-	return sizes, []string{note}
+	return sum.Sizes, notes
 }
 
 // prepare is the first phase of an install. It returns a node's veto, or else a note on those that were not heard.

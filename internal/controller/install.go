@@ -159,6 +159,9 @@ func (c *controller) groundwork(ctx context.Context, queries []plan.Query) (*gro
 	}
 	g.candidates = planner.Candidates(queries, g.catalog.SourceLabels)
 	g.sizes, g.notes = measure(ctx, c.node.Transport, g.catalog, g.candidates)
+	for _, note := range g.notes { // an automatic plan has no reply to carry them
+		c.log.Warn("A measurement is incomplete", "note", note)
+	}
 	return g, ctx.Err()
 }
 

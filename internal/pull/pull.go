@@ -114,4 +114,7 @@ type MeasureRequest struct {
 // MeasureReply has one size for each summary, in order.
 type MeasureReply struct {
 	Sizes []summary.Size
+	// LeftOut counts the contributors that an aggregator could not measure, and Why names one and its failure.
+	LeftOut int
+	Why     string
 }

@@ -1,6 +1,8 @@
 package pull
 
 import (
+	"time"
+
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/wire"
@@ -67,6 +69,9 @@ type ShardPrepareRequest struct {
 	Shards []int
 	PrepareRequest
 }
+
+// MeasureTime is how long an aggregator measures before it answers with what it has.
+const MeasureTime = 15 * time.Second
 
 // ShardMeasureRequest asks how large some summaries would be over the given shards.
 type ShardMeasureRequest struct {

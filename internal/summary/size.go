@@ -122,15 +122,39 @@ func (s Size) AsShard() Size {
 
 // Merge returns the size over the contributors of both s and o, which are disjoint.
 func (s Size) Merge(o Size) Size {
-	return Size{
+	var total SizeMerger
+	total.Add(s)
+	total.Add(o)
+	return total.Size()
+}
+
+// SizeMerger merges many sizes, and encodes their sketches only once. The zero value has none.
+type SizeMerger struct {
+	counts                  Size
+	distinct, cells, rollUp union
+}
+
+// Add takes in the size of further contributors.
+func (m *SizeMerger) Add(o Size) {
+	s := m.counts
+	m.counts = Size{
 		Series: s.Series + o.Series, Samples: s.Samples + o.Samples,
 		AgentSeries: max(s.AgentSeries, o.AgentSeries), AgentGroups: max(s.AgentGroups, o.AgentGroups),
 		ShardSeries: max(s.ShardSeries, o.ShardSeries), ShardGroups: max(s.ShardGroups, o.ShardGroups),
 		KeyBytes: max(s.KeyBytes, o.KeyBytes), HistogramBytes: max(s.HistogramBytes, o.HistogramBytes),
 		HistogramBuckets: max(s.HistogramBuckets, o.HistogramBuckets), Undecided: s.Undecided || o.Undecided,
-		Distinct: union(s.Distinct, o.Distinct), Cells: union(s.Cells, o.Cells), RollUp: union(s.RollUp, o.RollUp),
 		Times: slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Times, o.Times)))), Census: s.Census.merge(o.Census),
 	}
+	m.distinct.add(o.Distinct)
+	m.cells.add(o.Cells)
+	m.rollUp.add(o.RollUp)
+}
+
+// Size returns the size over all that were added.
+func (m *SizeMerger) Size() Size {
+	s := m.counts
+	s.Distinct, s.Cells, s.RollUp = m.distinct.encode(), m.cells.encode(), m.rollUp.encode()
+	return s
 }
 
 // Add returns the size of one contributor whose series were measured in two lots, s and o.
@@ -144,23 +168,31 @@ func (s Size) Add(o Size) Size {
 	return sum
 }
 
-func union(a, b []byte) []byte {
-	if len(b) == 0 {
-		return a
+// union merges encoded HyperLogLogs. It counts nothing for what is missing or unreadable.
+type union struct{ sketch *hyperloglog.Sketch }
+
+func (u *union) add(encoded []byte) {
+	var decoded hyperloglog.Sketch
+	if len(encoded) == 0 || decoded.UnmarshalBinary(encoded) != nil {
+		return
 	}
-	distinct := decodeDistinct(a)
-	_ = distinct.Merge(decodeDistinct(b)) // fails only for another precision, which decodeDistinct rules out
-	return encodeDistinct(distinct)
+	if u.sketch == nil {
+		u.sketch = hyperloglog.New()
+	}
+	_ = u.sketch.Merge(&decoded) // another precision is unreadable too
 }
 
-// decodeDistinct counts nothing for what is missing or unreadable.
-func decodeDistinct(encoded []byte) *hyperloglog.Sketch {
-	var decoded hyperloglog.Sketch
-	distinct := hyperloglog.New()
-	if len(encoded) > 0 && decoded.UnmarshalBinary(encoded) == nil {
-		_ = distinct.Merge(&decoded) // another precision is unreadable too
+func (u *union) encode() []byte {
+	if u.sketch == nil {
+		return nil
 	}
-	return distinct
+	return encodeDistinct(u.sketch)
+}
+
+func decodeDistinct(encoded []byte) *hyperloglog.Sketch {
+	u := union{hyperloglog.New()}
+	u.add(encoded)
+	return u.sketch
 }
 
 func encodeDistinct(distinct *hyperloglog.Sketch) []byte {
