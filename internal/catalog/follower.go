@@ -186,7 +186,7 @@ func (f *Follower) Nudge() { f.nudge.Send() }
 
 // Run reports to the controller and polls it until ctx ends. It calls polled after each poll.
 func (f *Follower) Run(ctx context.Context, report func() control.NodeReport, polled func(State)) {
-	reachable := true
+	reachable, saved := true, true
 	for {
 		err := f.poll(ctx, report())
 		if (err == nil) != reachable && ctx.Err() == nil {
@@ -194,7 +194,10 @@ func (f *Follower) Run(ctx context.Context, report func() control.NodeReport, po
 			f.log.Info("controller", "reachable", reachable, "err", err)
 		}
 		polled(f.State())
-		f.save()
+		if err = f.save(); err != nil && saved {
+			f.log.Warn("cannot save the catalog; a restart will need the controller", "err", err)
+		}
+		saved = err == nil
 		pause := pollEvery
 		if c := f.Catalog(); c.Generation(plan.Staged) != 0 || c.Revision == 0 {
 			pause = stagedPollEvery
@@ -215,17 +218,20 @@ func (f *Follower) poll(ctx context.Context, report control.NodeReport) error {
 	return err
 }
 
-func (f *Follower) save() {
+func (f *Follower) save() (err error) {
 	f.mu.Lock()
 	state, unsaved := f.state, f.unsaved
 	f.unsaved = false
 	f.mu.Unlock()
 	if !unsaved {
-		return
+		return nil
 	}
-	if err := f.keeper.Save(state); err != nil {
-		f.log.Warn("cannot save the catalog; a restart will need the controller", "err", err)
+	if err = f.keeper.Save(state); err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.unsaved = true
 	}
+	return err
 }
 
 // Ready fails until the node has a catalog.
