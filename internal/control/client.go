@@ -1,11 +1,14 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
@@ -22,8 +25,11 @@ func patienceFor(method string) patience {
 	switch {
 	case strings.HasPrefix(method, Planning):
 		return patience{hedge: 45 * time.Second, limit: 90 * time.Second}
-	case method == Enrol.Name, method == Owns.Name:
+	case method == Owns.Name:
 		return patience{hedge: time.Second, limit: 20 * time.Second}
+	case method == Enrol.Name:
+		// It waits for the raw store. When that is slow, each hedge costs a whole fleet another handshake for nothing.
+		return patience{hedge: 2 * time.Second, limit: 20 * time.Second}
 	default:
 		return patience{hedge: 250 * time.Millisecond, limit: 5 * time.Second}
 	}
@@ -37,15 +43,47 @@ type Client struct {
 
 	// preferred indexes the replica that answered last.
 	preferred atomic.Int64
+	// holdOff is nil unless the last call was turned away.
+	holdOff atomic.Pointer[holdOff]
 }
+
+// holdOff is a random pause within a range that doubles for as long as the controller is busy.
+// At the longest, 40,000 agents that all want to enrol ask at about the rate that three replicas take.
+type holdOff struct {
+	within time.Duration
+	until  time.Time
+	cause  error
+}
+
+const shortestHoldOff, longestHoldOff = 2 * time.Second, 30 * time.Second
 
 // Ask calls a method on the controller.
 func Ask[Request, Reply any](ctx context.Context, c *Client, m wire.Method[Request, Reply], request Request) (Reply, error) {
 	return m.Call(ctx, c, wire.Peer{}, request)
 }
 
-// RoundTrip implements wire.Transport. It asks each replica at most once: the next when one fails or is slow.
+// RoundTrip implements wire.Transport. After a busy controller has turned it away, it waits before it sends anything.
 func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) ([]byte, error) {
+	within := shortestHoldOff
+	if h := c.holdOff.Load(); h != nil {
+		if !await.Sleep(ctx, time.Until(h.until)) {
+			return nil, h.cause
+		}
+		within = min(2*h.within, longestHoldOff)
+	}
+	reply, err := c.ask(ctx, method, request)
+	switch {
+	case err == nil:
+		c.holdOff.Store(nil)
+	case wire.Is(err, wire.Busy):
+		err = wire.Errorf(wire.Unavailable, "%v; try again", err)
+		c.holdOff.Store(&holdOff{within, time.Now().Add(rand.N(within)), err})
+	}
+	return reply, err
+}
+
+// ask asks each replica at most once: the next when one fails or is slow. Once one is busy it asks no further ones.
+func (c *Client) ask(ctx context.Context, method string, request []byte) ([]byte, error) {
 	if len(c.URLs) == 0 {
 		return nil, wire.Errorf(wire.Unavailable, "no controller address is configured")
 	}
@@ -69,10 +107,11 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 		hedge   = time.NewTimer(wait.hedge)
 		asked   int
 		failure error
+		busy    error
 	)
 	defer hedge.Stop()
 	askNext := func() {
-		if asked == len(c.URLs) {
+		if asked == len(c.URLs) || busy != nil {
 			return
 		}
 		replica := (first + asked) % len(c.URLs)
@@ -86,12 +125,16 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 		}()
 	}
 	askNext()
-	for failed := 0; failed < len(c.URLs); {
+	for failed := 0; failed < asked; {
 		select {
 		case <-hedge.C:
 			askNext()
 		case a := <-answers:
-			if !wire.Is(a.err, wire.Unavailable) && !wire.Is(a.err, wire.NotReady) {
+			if wire.Is(a.err, wire.Busy) {
+				busy = a.err
+				// The next call goes elsewhere, since agents that all fled a failed replica would otherwise crowd one.
+				c.preferred.Store(int64((a.replica + 1) % len(c.URLs)))
+			} else if !wire.Is(a.err, wire.Unavailable) && !wire.Is(a.err, wire.NotReady) {
 				c.preferred.Store(int64(a.replica))
 				return a.reply, a.err
 			}
@@ -104,8 +147,8 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 		case <-ctx.Done():
 			// A caller whose deadline is shorter than the hedge must not meet the same silent replica each time.
 			c.preferred.CompareAndSwap(int64(first), int64((first+1)%len(c.URLs)))
-			return nil, wire.Errorf(wire.Unavailable, "no controller replica answered: %v", ctx.Err())
+			return nil, cmp.Or[error](busy, wire.Errorf(wire.Unavailable, "no controller replica answered: %v", ctx.Err()))
 		}
 	}
-	return nil, wire.Errorf(wire.Unavailable, "no controller replica can serve: %v", failure)
+	return nil, cmp.Or[error](busy, wire.Errorf(wire.Unavailable, "no controller replica can serve: %v", failure))
 }

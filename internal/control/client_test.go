@@ -31,6 +31,8 @@ func (r *replicas) RoundTrip(ctx context.Context, to wire.Peer, method string, _
 		return nil, errors.New("connection refused")
 	case "stale":
 		return nil, wire.Errorf(wire.NotReady, "the catalog is old")
+	case "busy":
+		return nil, wire.Errorf(wire.Busy, "too many")
 	case "strict":
 		return nil, wire.Errorf(wire.Invalid, "no")
 	}
@@ -55,6 +57,12 @@ func TestClient(t *testing.T) {
 		},
 		"moves on for an impatient caller": {
 			urls: []string{"paused", "up"}, deadline: time.Millisecond, calls: []string{"paused" + ping, "up" + ping},
+		},
+		"leaves a busy replica, but not in the same call": {
+			urls: []string{"busy", "up"}, calls: []string{"busy" + ping, "up" + ping},
+		},
+		"stays away for a while from a busy controller": {
+			urls: []string{"busy", "up"}, deadline: time.Nanosecond, calls: []string{"busy" + ping}, failure: "too many",
 		},
 		"takes a refusal as the answer": {
 			urls: []string{"strict", "up"}, calls: []string{"strict" + ping, "strict" + ping}, failure: "no",

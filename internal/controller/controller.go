@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/admin"
 	"github.com/pellucid-freight/terrace/internal/await"
@@ -50,6 +51,8 @@ type controller struct {
 	reports  reports
 	peers    atomic.Pointer[peers]
 	planning await.Gate // held while a plan is made
+	// enrolling admits the enrolments that this replica is asked for.
+	enrolling *rate.Limiter
 	// reported wakes the duty that activates generations.
 	reported await.Signal
 	// replanFailure says why the last automatic plan was not staged.
@@ -64,11 +67,12 @@ func Serve(ctx context.Context, n *node.Node, raw rawstore.Store, s store.Store,
 func newController(n *node.Node, raw rawstore.Store, options Options) *controller {
 	c := &controller{
 		node: n, log: n.Log, raw: raw, options: options,
-		replica:  replicaState{changed: make(chan struct{})},
-		edits:    make(chan *edit),
-		marks:    marks{writing: await.NewGate(1)},
-		planning: await.NewGate(1),
-		reported: await.NewSignal(),
+		replica:   replicaState{changed: make(chan struct{})},
+		edits:     make(chan *edit),
+		marks:     marks{writing: await.NewGate(1), wanted: await.NewSignal()},
+		enrolling: rate.NewLimiter(enrolmentsPerSecond, enrolmentsAtOnce),
+		planning:  await.NewGate(1),
+		reported:  await.NewSignal(),
 	}
 	c.leader = leader{controller: c, handlers: map[string]wire.Handler{}}
 	c.peers.Store(&peers{at: time.Now()})
@@ -88,7 +92,7 @@ func (c *controller) serve(ctx context.Context, s store.Store) error {
 	group.Go(func() error { return c.follow(running) })
 	group.Go(func() error { return c.vouch(running) })
 	var duties sync.WaitGroup
-	for _, duty := range []func(context.Context){c.commitEdits, c.watchPeers, c.watchNodes, c.keepMarked, c.replanWhenNeeded, c.expire} {
+	for _, duty := range []func(context.Context){c.commitEdits, c.writeMarkers, c.watchPeers, c.watchNodes, c.keepMarked, c.replanWhenNeeded, c.expire} {
 		duties.Go(func() { duty(running) })
 	}
 	err := group.Wait()

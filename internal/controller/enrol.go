@@ -18,6 +18,10 @@ import (
 // so agents can enrol while the leader alone is cut off from the raw store.
 var admitMethod = wire.Method[control.EnrolRequest, admission]{Name: "controller/admit"}
 
+// enrolmentsPerSecond is what one replica takes. Each holds a connection for some seconds if the raw store or the
+// other replicas are down, so this also keeps a whole fleet that is retrying from using up a replica's files.
+const enrolmentsPerSecond, enrolmentsAtOnce = 1000, 2500
+
 type admission struct {
 	Reply control.EnrolReply
 	// Position is that of the catalog that Reply was read from.
@@ -27,6 +31,10 @@ type admission struct {
 func (c *controller) enrol(ctx context.Context, r control.EnrolRequest) (control.EnrolReply, error) {
 	if err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: r.Agent}); err != nil {
 		return control.EnrolReply{}, err
+	}
+	if !c.enrolling.Allow() {
+		c.metrics.turnedAway.Inc()
+		return control.EnrolReply{}, wire.Errorf(wire.Busy, "controller %s takes %d enrolments a second, and more agents than that are asking", c.node.ID, enrolmentsPerSecond)
 	}
 	a, err := admitMethod.Call(ctx, c.leader, wire.Peer{}, r)
 	if err != nil {

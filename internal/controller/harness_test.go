@@ -68,10 +68,11 @@ func (n *network) unplug(url string) {
 	})
 }
 
-// flakyRaw is a raw store that can be down.
+// flakyRaw is a raw store that can be down, or slow to write.
 type flakyRaw struct {
 	rawstore.Store
-	down atomic.Bool
+	delay atomic.Int64
+	down  atomic.Bool
 }
 
 var errRawDown = errors.New("the raw store is down")
@@ -79,6 +80,9 @@ var errRawDown = errors.New("the raw store is down")
 func (r *flakyRaw) Write(ctx context.Context, s []rawstore.Series, m *rawstore.Marker) ([]rawstore.Refusal, error) {
 	if r.down.Load() {
 		return nil, errRawDown
+	}
+	if !await.Sleep(ctx, time.Duration(r.delay.Load())) {
+		return nil, ctx.Err()
 	}
 	return r.Store.Write(ctx, s, m)
 }
@@ -104,6 +108,8 @@ type cluster struct {
 	// groups is the cardinality that aggregators measure for a metric.
 	groups map[string]int
 	veto   error
+	// leftOut is how many agents each aggregator fails to measure.
+	leftOut int
 	// judge is what an engine says of a summary that it holds.
 	judge func(engine string, s *plan.Summary) control.SummaryReport
 }
@@ -232,6 +238,10 @@ func (c *cluster) generationReports(ctx context.Context, catalog *plan.Catalog, 
 }
 
 func (c *cluster) measure(_ context.Context, r pull.ShardMeasureRequest) (reply pull.MeasureReply, _ error) {
+	c.script(func() { reply.LeftOut = c.leftOut })
+	if reply.LeftOut > 0 {
+		reply.Why = "host=a: it does not answer"
+	}
 	for _, s := range r.Summaries {
 		groups := 10
 		c.script(func() { groups = max(groups, c.groups[s.Input]) })

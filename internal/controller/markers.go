@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,40 +18,94 @@ import (
 
 const (
 	rawTimeout = 10 * time.Second
+	// overlapAfter is how long one marker's write holds back the next.
+	overlapAfter = 250 * time.Millisecond
 	// remarkAfter keeps the newest marker young enough for the raw store to accept again, and to retain.
 	remarkAfter = 12 * time.Hour
 )
 
 // marks is what this replica knows of the catalog's markers in the raw store.
 type marks struct {
-	writing await.Gate // held while one is written
-	newest  atomic.Int64
+	mu     sync.Mutex
+	newest plan.Position
+	// next is the marker that callers are waiting to have begun, or nil. wanted says that there is one.
+	next   *marking
+	wanted await.Signal
+
+	writing await.Gate // held while a generation's is written
 	// generation is the position of the newest marker of a generation.
 	generation atomic.Int64
 }
 
+// marking is one write of a catalog marker. err is set before done is closed.
+type marking struct {
+	position plan.Position
+	done     chan struct{}
+	err      error
+}
+
 // mark returns once the raw store has a catalog marker at or after a committed position.
 // Callers that wait together share one marker.
-func (c *controller) mark(ctx context.Context, position plan.Position) error {
-	if int64(position) <= c.marks.newest.Load() {
+func (c *controller) mark(ctx context.Context, position plan.Position) (err error) {
+	c.marks.mu.Lock()
+	if position <= c.marks.newest {
+		c.marks.mu.Unlock()
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
-	defer cancel()
-	err := c.marks.writing.Enter(ctx)
-	if err == nil {
-		defer c.marks.writing.Leave()
-		if int64(position) <= c.marks.newest.Load() {
-			return nil
-		}
-		_ = c.replica.peek(func(s *rules.State) { position = max(position, s.Catalog().Position) }) // the given one will do
-		marker := rawstore.Marker{Writer: plan.CatalogWriter, Position: position, Changed: pane.Span{From: 1}}
-		_, err = c.raw.Write(ctx, nil, &marker)
+	if c.marks.next == nil {
+		c.marks.next = &marking{done: make(chan struct{})}
+		c.marks.wanted.Send()
+	}
+	m := c.marks.next
+	m.position = max(m.position, position)
+	c.marks.mu.Unlock()
+	select {
+	case <-m.done:
+		err = m.err
+	case <-ctx.Done():
+		err = ctx.Err()
 	}
 	if err != nil {
 		return wire.Errorf(wire.Unavailable, "the controller cannot mark a change of the catalog in the raw store: %v", err)
 	}
-	c.marks.newest.Store(int64(position))
+	return nil
+}
+
+// writeMarkers is the duty that serves mark. A write is not tied to a caller, because in a queue the first is the one
+// about to give up. Slow writes overlap, so a caller waits for one write and not for two.
+func (c *controller) writeMarkers(ctx context.Context) {
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	for {
+		select {
+		case <-c.marks.wanted:
+		case <-ctx.Done():
+			return
+		}
+		c.marks.mu.Lock()
+		m, newest := c.marks.next, c.marks.newest
+		c.marks.next = nil
+		c.marks.mu.Unlock()
+		writes.Go(func() {
+			if m.position > newest {
+				m.err = c.writeMarker(ctx, m.position)
+			}
+			close(m.done)
+		})
+		await.SleepUnless(ctx, overlapAfter, m.done)
+	}
+}
+
+func (c *controller) writeMarker(ctx context.Context, position plan.Position) error {
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	_ = c.replica.peek(func(s *rules.State) { position = max(position, s.Catalog().Position) }) // the given one will do
+	if _, err := c.raw.Write(ctx, nil, &rawstore.Marker{Writer: plan.CatalogWriter, Position: position, Changed: pane.Span{From: 1}}); err != nil {
+		return err
+	}
+	c.marks.mu.Lock()
+	defer c.marks.mu.Unlock()
+	c.marks.newest = max(c.marks.newest, position)
 	return nil
 }
 

@@ -8,15 +8,16 @@ import (
 )
 
 type metrics struct {
-	commits prometheus.Counter
-	plans   *prometheus.CounterVec
+	commits, turnedAway prometheus.Counter
+	plans               *prometheus.CounterVec
 }
 
 func (c *controller) registerMetrics() {
 	const prefix = "terrace_controller_"
 	factory := promauto.With(c.node.Metrics)
 	c.metrics = metrics{
-		commits: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commits_total", Help: "Changes that this replica committed."}),
+		commits:    factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commits_total", Help: "Changes that this replica committed."}),
+		turnedAway: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "enrolments_turned_away_total", Help: "Enrolments past this replica's rate. Their agents ask again later."}),
 		plans: factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "plans_total", Help: "Plans that this replica tried to stage, by outcome."},
 			[]string{"outcome"}),
 	}

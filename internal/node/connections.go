@@ -19,7 +19,7 @@ type surplusKey struct{}
 // that answer, and the rest are closed at once. A limiting listener would leave clients waiting, and hide the socket
 // from package link.
 func limitConnections(s *http.Server, limit int64, metrics prometheus.Registerer) {
-	refused := prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_connections_refused_total", Help: "Connections past the public port's limit."})
+	refused := prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_connections_refused_total", Help: "Connections past a port's limit."})
 	metrics.MustRegister(refused)
 	var open atomic.Int64
 	handler, connContext := s.Handler, s.ConnContext

@@ -112,6 +112,9 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 			handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), caller)))
 		})
 		peers.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxFrameBytes}
+		if role == wire.Controller { // every agent may call it at once, and its store must still be able to open files
+			limitConnections(peers, maxConnections, n.Metrics)
+		}
 		go func() { stop(peers.Serve(tls.NewListener(l.peer, n.Credential.Server()))) }()
 	}
 	// Such a port is private only because other machines cannot reach it. A browser on this one can.
@@ -158,17 +161,25 @@ func (l *listeners) drain(ctx context.Context) {
 	closing.Wait()
 }
 
-// Transport returns how a node of some role calls others.
-func Transport(_ wire.Role, credential *certs.Credential) wire.Transport {
+// Transport returns how a node of some role calls others. An agent calls only the controller, and seldom.
+// It hangs up soon, or a controller would hold a connection for each agent of a fleet that is starting.
+func Transport(role wire.Role, credential *certs.Credential) wire.Transport {
+	if role == wire.Agent {
+		return wire.HTTPTransport{Client: peerClient(credential, 2*time.Second)}
+	}
 	return wire.HTTPTransport{Client: PeerClient(credential)}
 }
 
 // PeerClient returns a client for calls between nodes. credential is nil in a cluster without certificates.
 func PeerClient(credential *certs.Credential) *http.Client {
+	return peerClient(credential, 90*time.Second)
+}
+
+func peerClient(credential *certs.Credential, idle time.Duration) *http.Client {
 	transport := &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: 3 * time.Second, KeepAlive: time.Minute}).DialContext,
 		MaxIdleConnsPerHost: 32,
-		IdleConnTimeout:     90 * time.Second,
+		IdleConnTimeout:     idle,
 		DisableCompression:  true,
 	}
 	// An agent chooses its own replies, and must not be able to send its caller elsewhere.

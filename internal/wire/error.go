@@ -14,6 +14,8 @@ const (
 	Unavailable Code = "unavailable"
 	// NotReady means that the node is still catching up.
 	NotReady Code = "not_ready"
+	// Busy means that too many are asking, and that the caller should stay away for a while.
+	Busy Code = "busy"
 	// UnknownPlan means that the node does not have the generation.
 	UnknownPlan Code = "unknown_plan"
 	// OverBudget means that a plan does not fit, or that data outgrew its reservation.

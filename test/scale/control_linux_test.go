@@ -28,6 +28,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/importer"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/planner"
+	"github.com/pellucid-freight/terrace/internal/pull"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/summary"
 	"github.com/pellucid-freight/terrace/test/cluster"
@@ -40,7 +41,13 @@ var (
 	measuredHosts   = flag.Int("measured", 500, "hosts that are really measured, in multiples of 250; aggregators repeat their sizes")
 )
 
-func TestMain(m *testing.M) { cluster.Main(m) }
+func TestMain(m *testing.M) {
+	if os.Getenv(playAgents) == "" {
+		cluster.Main(m)
+	} else if err := playRegion(os.Stdin, os.Stdout); err != nil {
+		panic(err)
+	}
+}
 
 // measureHosts returns the dashboard's candidates as measured on each of the first hosts of the simulated fleet.
 func measureHosts(tb testing.TB, hosts int) (candidates []*plan.Summary, sizes [][]summary.Size) {
@@ -64,6 +71,25 @@ func measureHosts(tb testing.TB, hosts int) (candidates []*plan.Summary, sizes [
 	return candidates, sizes
 }
 
+// BenchmarkMergingSizes is the work of one install on an aggregator of 250 agents, and on the controller of 160 of those.
+func BenchmarkMergingSizes(b *testing.B) {
+	candidates, hosts := measureHosts(b, 250)
+	merge := func(replies [][]summary.Size) []summary.Size {
+		total := pull.NewMeasurement(len(candidates))
+		for _, sizes := range replies {
+			total.Add(pull.MeasureReply{Sizes: sizes})
+		}
+		return total.Reply().Sizes
+	}
+	for name, replies := range map[string][][]summary.Size{"aggregator": hosts, "controller": slices.Repeat([][]summary.Size{merge(hosts)}, 160)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				merge(replies)
+			}
+		})
+	}
+}
+
 // TestTheControlPlaneOfAWholeFleet checks that nothing acknowledged is lost or misplaced, and logs what each step cost.
 func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 	if os.Getenv("TERRACE_TEST_LONG") != "1" {
@@ -72,14 +98,15 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 	candidates, hosts := measureHosts(t, *measuredHosts)
 	var measured [][]summary.Size
 	for some := range slices.Chunk(hosts, 250) {
-		total := make([]summary.Size, len(candidates))
-		for i := range total {
-			for _, host := range some {
-				total[i] = total[i].Merge(host[i])
-			}
-			total[i] = total[i].AsShard()
+		total := pull.NewMeasurement(len(candidates))
+		for _, host := range some {
+			total.Add(pull.MeasureReply{Sizes: host})
 		}
-		measured = append(measured, total)
+		sizes := total.Reply().Sizes
+		for i := range sizes {
+			sizes[i] = sizes[i].AsShard()
+		}
+		measured = append(measured, sizes)
 	}
 	p := &players{site: newSite(t, *agents), claimed: map[plan.Source]plan.Position{}, sizes: func(rank int) []summary.Size { return measured[rank%len(measured)] }}
 	step := func(name string, f func()) {
@@ -89,6 +116,9 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 		seconds := time.Since(began).Seconds()
 		t.Logf("%s: %v\ncontrollers: %s\nenrolments: %s\nengines' reads: %s\nfollowers: %.0f calls and %s a second",
 			name, since(began), usage, &p.enrolments, &p.vouches, float64(len(calls))/seconds, humanize.Bytes(uint64(float64(bytes)/seconds)))
+		if t.Failed() {
+			t.FailNow()
+		}
 	}
 
 	mux := http.NewServeMux()
@@ -130,18 +160,23 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 		awaitStatus(func(c *assert.CollectT, s admin.Status) { assert.Len(c, s.Nodes, 172) })
 	})
 
-	clients := make([]*control.Client, len(p.agents))
-	step("The agents start", func() { p.enrol(clients, *startsPerSecond, false) })
-	step("They claim their sources, and half way the leader stops for 15 s", func() {
-		var claiming sync.WaitGroup
-		claiming.Go(func() { p.enrol(clients, *claimsPerSecond, true) })
-		time.Sleep(time.Duration(*agents / *claimsPerSecond) * time.Second / 2)
-		t.Logf("before it stops, enrolments: %s\nengines' reads: %s", &p.enrolments, &p.vouches)
+	step("The agents start", func() { p.enrol(*startsPerSecond, false) })
+	var claiming sync.WaitGroup
+	t.Cleanup(claiming.Wait)
+	claiming.Go(func() { p.enrol(*claimsPerSecond, true) })
+	quarter := time.Duration(*agents) * time.Second / time.Duration(*claimsPerSecond) / 4
+	step("They claim their sources", func() { time.Sleep(quarter) })
+	step("They go on while the leader is stopped", func() {
 		pid := signalLeader(syscall.SIGSTOP)
-		time.Sleep(15 * time.Second)
+		time.Sleep(quarter)
 		require.NoError(t, syscall.Kill(pid, syscall.SIGCONT))
-		claiming.Wait()
 	})
+	step("They go on while the raw store takes 2.5 s", func() {
+		p.rawDelay.Store(int64(1250 * time.Millisecond))
+		time.Sleep(quarter)
+		p.rawDelay.Store(int64(rawRoundTrip / 2))
+	})
+	step("The rest claim", claiming.Wait)
 	healthy := func(c *assert.CollectT, s admin.Status) {
 		assert.Empty(c, s.Problems)
 		assert.Equal(c, admin.Tally{Agents: *agents, Sources: *agents, Late: *agents / lateEvery}, s.Fleet)
@@ -174,7 +209,9 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 	for _, q := range report.Queries {
 		assert.Equal(t, planner.FromSummary, q.Served, q.Name)
 	}
-	t.Logf("%+v", report.Tiers)
+	for _, tier := range report.Tiers {
+		t.Logf("the fullest %s reserves %s of %s", tier.Tier, humanize.IBytes(uint64(tier.Reserved)), humanize.IBytes(uint64(tier.Free)))
+	}
 
 	step("A quantile of 250,000 groups is refused", func() {
 		_, err := terrace("plan", "install", cluster.File(t, "large.yaml",

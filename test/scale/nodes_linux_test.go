@@ -3,7 +3,6 @@ package scale
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/catalog"
@@ -29,8 +27,6 @@ import (
 )
 
 const (
-	// One agent in lateEvery is reported as late.
-	lateEvery = 100
 	// history is how long the played engines take to build a generation.
 	history = 10 * time.Second
 )
@@ -60,21 +56,21 @@ func (p *players) aggregator(ctx context.Context, of seat) {
 	require.NoError(p, err)
 	peers := wire.HTTPServer{Mux: http.NewServeMux()}
 	pull.ShardMeasure.Handle(peers, func(ctx context.Context, r pull.ShardMeasureRequest) (pull.MeasureReply, error) {
-		await.Sleep(ctx, 2*of.roundTrip)
-		if sizes := p.sizes(of.rank); len(sizes) == len(r.Summaries) {
+		await.Sleep(ctx, 2*of.RoundTrip)
+		if sizes := p.sizes(of.Rank); len(sizes) == len(r.Summaries) {
 			return pull.MeasureReply{Sizes: sizes}, nil
 		}
 		return pull.MeasureReply{Sizes: make([]summary.Size, len(r.Summaries))}, nil
 	})
 	pull.ShardPrepare.Handle(peers, func(ctx context.Context, _ pull.ShardPrepareRequest) (wire.Empty, error) {
-		await.Sleep(ctx, 2*of.roundTrip)
+		await.Sleep(ctx, 2*of.RoundTrip)
 		return wire.Empty{}, nil
 	})
 	server := &http.Server{Handler: peers.Mux, ReadHeaderTimeout: time.Minute}
 	defer server.Close()
 	go func() { _ = server.Serve(tls.NewListener(listener, p.credential(of).Server())) }()
 
-	self := plan.Node{ID: of.ID, Tier: plan.Aggregator, Region: of.region, URL: "https://" + listener.Addr().String(), Budget: planner.DefaultAggregatorMemory}
+	self := plan.Node{ID: of.ID, Tier: plan.Aggregator, Region: of.Region, URL: "https://" + listener.Addr().String(), Budget: planner.DefaultAggregatorMemory}
 	follower := p.follow(of)
 	follower.Run(ctx, func() control.NodeReport {
 		state, report := follower.State(), control.NodeReport{Node: self}
@@ -82,7 +78,7 @@ func (p *players) aggregator(ctx context.Context, of seat) {
 			if roster := state.Rosters[shard.ID]; roster != nil && shard.Aggregators[0] == of.ID {
 				said := control.ShardReport{Shard: shard.ID, Agents: len(roster.Members)}
 				for _, m := range roster.Members {
-					if m.URL == "late" {
+					if m.URL == lateURL {
 						said.Late = append(said.Late, m.Name)
 					}
 				}
@@ -128,48 +124,4 @@ func (p *players) engine(ctx context.Context, of seat) {
 		}
 		return report
 	}, func(catalog.State) {})
-}
-
-// enrol has the agents call the controller at some rate, all machines at once. As a real agent does, each gives a
-// call 4 s, and tries until it succeeds.
-func (p *players) enrol(clients []*control.Client, perSecond int, claim bool) {
-	const machines = 40
-	pace := rate.NewLimiter(rate.Limit(perSecond), machines)
-	var agents sync.WaitGroup
-	for n := range p.agents {
-		i := n%machines*(len(p.agents)/machines) + n/machines
-		of := p.agents[i]
-		require.NoError(p, pace.Wait(p.Context()))
-		agents.Go(func() {
-			r := control.EnrolRequest{Agent: of.ID, Region: of.region, URL: fmt.Sprintf("https://%s:%d", of.machine, 12201+n/machines), Budget: planner.DefaultAgentMemory}
-			if i%lateEvery == 0 {
-				r.URL = "late"
-			}
-			if claim {
-				r.Member, r.Claim = of.ID, []plan.Source{plan.Source(fmt.Sprintf("host=host-%05d", i))}
-			} else {
-				clients[i] = p.client(of, new(tally))
-			}
-			for ok := true; ok; ok = await.Sleep(p.Context(), time.Second) {
-				ctx, cancel := context.WithTimeout(p.Context(), 4*time.Second)
-				began := time.Now()
-				reply, err := control.Ask(ctx, clients[i], control.Enrol, r)
-				cancel()
-				if p.enrolments.add(time.Since(began), 0, err); err == nil {
-					assert.Equal(p, of.ID, reply.Member)
-					p.acknowledged(reply)
-					return
-				}
-			}
-		})
-	}
-	agents.Wait()
-}
-
-func (p *players) acknowledged(reply control.EnrolReply) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, e := range reply.Claimed {
-		p.claimed[e.Source], p.newest = e.Claims[0].Added, max(p.newest, e.Claims[0].Added)
-	}
 }

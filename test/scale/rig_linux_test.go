@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -42,22 +43,25 @@ type site struct {
 	controllers          []string
 	agents, aggregators  []seat
 	engines              []seat
+	// rawDelay is the controllers' distance from the raw store, one way.
+	rawDelay atomic.Int64
 }
 
 // seat is a node of the fleet description that the test plays.
 type seat struct {
 	wire.Identity
-	machine, region string
-	roundTrip       time.Duration
-	rank            int
+	Certs, Region string
+	RoundTrip     time.Duration
+	Rank          int
 }
 
 func newSite(t *testing.T, agents int) *site {
 	s := &site{T: t, binary: cluster.Binary(t, "terrace"), dir: t.TempDir(), address: cluster.LoopbackAddress()}
+	s.rawDelay.Store(int64(rawRoundTrip / 2))
 	text := fmt.Sprintf(`machines:
 - {name: core, address: %s, run: {raw: 1, controller: 3}, roles: {controller: {env: {GOMAXPROCS: "4", TERRACE_RAW_URL: "https://%s"}}}}
 - {name: "query{1..12}", run: {engine: 1}}
-`, s.address, delayLine(t, s.address+":8510", rawRoundTrip/2))
+`, s.address, delayLine(t, s.address+":8510", &s.rawDelay))
 	for region := range roundTrips {
 		text += fmt.Sprintf("- {name: \"mid%d-{1..20}\", region: r%[1]d, run: {aggregator: 2}}\n", region)
 		text += fmt.Sprintf("- {name: \"web%d-{1..10}\", region: r%[1]d, run: {agent: %d}}\n", region, agents/40)
@@ -72,9 +76,9 @@ func newSite(t *testing.T, agents int) *site {
 	require.NoError(t, err)
 	seats := func(role wire.Role) (seats []seat) {
 		for rank, p := range launch.Describe(fleet.WithRole(role)) {
-			seat := seat{Identity: wire.Identity{Role: role, ID: p.ID}, machine: p.Machine, region: p.Region, rank: rank}
+			seat := seat{Identity: wire.Identity{Role: role, ID: p.ID}, Certs: filepath.Join(s.dir, "certs", p.Machine), Region: p.Region, Rank: rank}
 			if p.Region != "" {
-				seat.roundTrip = roundTrips[p.Region[1]-'0']
+				seat.RoundTrip = roundTrips[p.Region[1]-'0']
 			}
 			seats = append(seats, seat)
 		}
@@ -105,7 +109,7 @@ func newSite(t *testing.T, agents int) *site {
 func since(began time.Time) time.Duration { return time.Since(began).Round(time.Millisecond) }
 
 // delayLine passes connections on, holding what goes each way for a time. It returns its address.
-func delayLine(t *testing.T, to string, delay time.Duration) string {
+func delayLine(t *testing.T, to string, delay *atomic.Int64) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
@@ -128,7 +132,7 @@ func delayLine(t *testing.T, to string, delay time.Duration) string {
 			if err != nil {
 				return
 			}
-			chunks <- chunk{time.Now().Add(delay), slices.Clone(buffer[:n])}
+			chunks <- chunk{time.Now().Add(time.Duration(delay.Load())), slices.Clone(buffer[:n])}
 		}
 	}
 	go func() {
@@ -150,17 +154,21 @@ func delayLine(t *testing.T, to string, delay time.Duration) string {
 }
 
 func (s *site) credential(of seat) *certs.Credential {
-	credential, err := certs.Load(filepath.Join(s.dir, "certs", of.machine), of.Identity)
+	credential, err := certs.Load(of.Certs, of.Identity)
 	assert.NoError(s, err)
 	return credential
 }
 
-// client is the one that a real node in that seat has, behind its region's delay.
 func (s *site) client(of seat, received *tally) *control.Client {
-	first := of.rank % len(s.controllers)
+	return of.client(s.credential(of), s.controllers, received)
+}
+
+// client is the one that a real node in that seat has, behind its region's delay.
+func (s seat) client(credential *certs.Credential, controllers []string, received *tally) *control.Client {
+	first := s.Rank % len(controllers)
 	return &control.Client{
-		Transport: distant{node.Transport(of.Role, s.credential(of)), of.roundTrip, received},
-		URLs:      slices.Concat(s.controllers[first:], s.controllers[:first]),
+		Transport: distant{node.Transport(s.Role, credential), s.RoundTrip, received},
+		URLs:      slices.Concat(controllers[first:], controllers[:first]),
 	}
 }
 
