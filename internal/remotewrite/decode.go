@@ -37,7 +37,8 @@ const (
 	v1MetadataField                 = 3
 	v2SymbolsField, v2MetadataField = 4, 5
 	maxHelpBytes, maxHistogramBytes = 64 << 10, 1 << 20
-	histogramOverhead               = 256
+	// These are about what each takes in memory, beside its labels or buckets.
+	seriesOverhead, sampleOverhead, histogramOverhead = 128, 24, 256
 )
 
 // metricTypes is indexed by the enumeration that both versions use.
@@ -57,7 +58,7 @@ func Decode(body []byte) ([]rawstore.Series, error) {
 		return nil, err
 	}
 	const none = math.MaxInt32
-	b, err := decode(message, v1, Limits{DecodedBytes: none, Series: none, Samples: none, Labels: none, LabelBytes: 1<<24 - 1})
+	b, err := decode(message, v1, Limits{DecodedBytes: none, Series: none, Samples: none, Labels: none, LabelBytes: 1<<24 - 1}, func(int) bool { return true })
 	if err != nil {
 		return nil, err
 	}
@@ -78,13 +79,17 @@ type decoder struct {
 	// slab backs the samples of all series.
 	slab []rawstore.Sample
 	// grown counts the bytes of labels and histograms, which can be far larger in memory than in the message.
-	grown   int
+	grown int
+	// fixed is the memory of the series and samples themselves.
+	fixed int
+	// hold asks for the request to take so much memory in all.
+	hold    func(bytes int) bool
 	pairs   []labels.Label
 	builder labels.ScratchBuilder
 }
 
-func decode(message []byte, v *version, limits Limits) (*batch, error) {
-	d := &decoder{version: v, limits: limits, builder: protofield.NewLabels()}
+func decode(message []byte, v *version, limits Limits, hold func(bytes int) bool) (*batch, error) {
+	d := &decoder{version: v, limits: limits, hold: hold, builder: protofield.NewLabels()}
 	err := d.measure(message)
 	if err == nil {
 		err = d.decodeAll(message)
@@ -129,8 +134,23 @@ func (d *decoder) measure(message []byte) error {
 	case symbols > d.limits.Samples:
 		return tooLarge("symbols", d.limits.Samples)
 	}
+	d.fixed = series*seriesOverhead + (samples+symbols)*sampleOverhead
+	if err := d.checkGrowth(); err != nil {
+		return err
+	}
 	d.series, d.origin = make([]rawstore.Series, 0, series), make([]int, 0, series)
 	d.slab, d.symbols = make([]rawstore.Sample, 0, samples), make([]string, 0, symbols)
+	return nil
+}
+
+// checkGrowth fails with errBusy if there is no room now for what the request has grown to.
+func (d *decoder) checkGrowth() error {
+	switch {
+	case d.grown > d.limits.DecodedBytes:
+		return tooLarge("bytes of labels and histograms in memory", d.limits.DecodedBytes)
+	case !d.hold(d.fixed + d.grown):
+		return errBusy
+	}
 	return nil
 }
 
@@ -156,9 +176,7 @@ func (d *decoder) decodeAll(message []byte) error {
 		case d.version == v1 && request.Number == v1MetadataField:
 			request.Check(d.decodeFamily(request.Bytes))
 		}
-		if d.grown > d.limits.DecodedBytes {
-			return tooLarge("bytes of labels and histograms", d.limits.DecodedBytes)
-		}
+		request.Check(d.checkGrowth())
 	}
 	return request.Err()
 }
@@ -171,7 +189,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	d.pairs = d.pairs[:0]
 	first := len(d.slab)
 	fields := protofield.Read(message)
-	for fields.Next() && d.grown <= d.limits.DecodedBytes {
+	for fields.Next() {
 		switch n := fields.Number; {
 		case n == labelsField && d.version == v2:
 			if !d.addReferences(&fields, &refs) {
@@ -188,14 +206,16 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 			fields.Check(err)
 			d.slab = append(d.slab, rawstore.Sample{T: t, F: v})
 		case n == d.version.histogram && fields.Is(protowire.BytesType):
-			d.grown += histogramOverhead + len(fields.Bytes)
+			// A bucket takes a byte or two in the message, and eight here.
+			d.grown += histogramOverhead
 			if sample, err := decodeHistogram(fields.Bytes); err == nil {
-				d.slab = append(d.slab, sample)
+				d.slab, d.grown = append(d.slab, sample), d.grown+sample.H.Size()
 			} else if len(invalid) == 0 {
 				invalid = []problem{{origin: index, times: []int64{sample.T}, cause: "invalid native histogram: " + err.Error()}}
 			} else {
 				invalid[0].times = append(invalid[0].times, sample.T)
 			}
+			fields.Check(d.checkGrowth())
 		case n == d.version.exemplars:
 			d.exemplars++
 		case n == v2MetadataField && d.version == v2:

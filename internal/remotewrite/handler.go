@@ -191,18 +191,19 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 	if err != nil {
 		return err
 	}
-	weight := int64(min(size, r.limits.InFlightBytes))
-	if !r.inFlight.TryAcquire(weight) {
-		ctx, cancel := context.WithTimeout(req.Context(), maxWait)
-		defer cancel()
-		if r.inFlight.Acquire(ctx, weight) != nil {
+	room := &share{all: r.inFlight, most: r.limits.InFlightBytes}
+	defer room.release()
+	var b *batch
+	// A request that outgrows the room that is free starts again, once it has waited its turn for more.
+	for need := size; b == nil; need = max(need, room.asked) * 4 {
+		if !room.await(req.Context(), need) {
 			return errBusy
 		}
-	}
-	defer r.inFlight.Release(weight)
-	b, err := r.decodeBody(body.Bytes(), size, v)
-	if err != nil {
-		return err
+		if b, err = r.decodeBody(body.Bytes(), size, v, room.hold); errors.Is(err, errBusy) {
+			b = nil
+		} else if err != nil {
+			return err
+		}
 	}
 	b.merge()
 	return use(b)
@@ -239,7 +240,7 @@ func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *byte
 
 var errNotSnappy = failf(http.StatusBadRequest, "the body is not compressed in Snappy's block format")
 
-func (r *Receiver) decodeBody(body []byte, size int, v *version) (*batch, error) {
+func (r *Receiver) decodeBody(body []byte, size int, v *version, hold func(int) bool) (*batch, error) {
 	buf := buffers.Get().(*bytes.Buffer)
 	defer recycle(buf)
 	buf.Grow(size)
@@ -247,7 +248,7 @@ func (r *Receiver) decodeBody(body []byte, size int, v *version) (*batch, error)
 	if err != nil {
 		return nil, errNotSnappy
 	}
-	return decode(message, v, r.limits)
+	return decode(message, v, r.limits, hold)
 }
 
 // negotiate takes missing headers to mean version 1.0, as Prometheus does.

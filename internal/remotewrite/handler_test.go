@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -261,6 +262,34 @@ func TestTooMuchInFlight(t *testing.T) {
 		close(release)
 		require.Equal(t, http.StatusNoContent, post(handler, typeV1, request).Code)
 	})
+}
+
+func TestRequestsInFlightCountByTheirMemory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Version 2.0 sends the long value once, so this request of 10 KB takes 1 MB.
+		series := on("a", rawstore.Sample{T: time.Now().UnixMilli()})
+		series.pairs = append(series.pairs, "long", strings.Repeat("v", 10_000))
+		request := body(t, typeV2, slices.Repeat([]sent{series}, 100)...)
+		release := make(chan struct{})
+		handler := Handler(func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error) {
+			<-release
+			return nil, nil
+		}, Limits{InFlightBytes: 1_500_000})
+		go post(handler, typeV2, request)
+		synctest.Wait()
+		time.AfterFunc(maxWait+time.Second, func() { close(release) })
+		require.Equal(t, http.StatusTooManyRequests, post(handler, typeV2, request).Code)
+		require.Equal(t, http.StatusNoContent, post(handler, typeV2, request).Code, "it waits until the first has ended")
+	})
+}
+
+func TestPackedBucketsCountByTheirMemory(t *testing.T) {
+	h := prompb.Histogram{Count: &prompb.Histogram_CountInt{}, Timestamp: now, PositiveSpans: []prompb.BucketSpan{{Length: 1000}}, PositiveDeltas: make([]int64, 1000)}
+	request := &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{Labels: []prompb.Label{{Name: "__name__", Value: "h"}}, Histograms: []prompb.Histogram{h}}}}
+	for limit, want := range map[int]int{8000: http.StatusRequestEntityTooLarge, 9000: http.StatusNoContent} {
+		handler := Handler(func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error) { return nil, nil }, Limits{DecodedBytes: limit})
+		require.Equal(t, want, post(handler, typeV1, marshal(t, request)).Code, limit)
+	}
 }
 
 func TestEncodeRoundTrip(t *testing.T) {

@@ -2,9 +2,12 @@ package remotewrite
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
 )
 
 var errBusy = failf(http.StatusTooManyRequests, "too many writes are in progress: try again")
@@ -49,4 +52,45 @@ func (h *heldBody) Read(p []byte) (int, error) {
 func (h *heldBody) release() {
 	h.all.small.Add(-h.small)
 	h.all.large.Add(-h.large)
+}
+
+// share is one request's part of the memory for decoded requests. That can be far more than its size, since
+// series of version 2.0 share their symbols, and buckets are packed. A request that needs more than most runs alone.
+type share struct {
+	all        *semaphore.Weighted
+	most, held int
+	// asked is the last size that hold was given.
+	asked int
+}
+
+// hold makes the share cover so many bytes, if it can without waiting. Two that waited would wait for each other.
+func (s *share) hold(bytes int) bool {
+	if s.asked = bytes; min(bytes, s.most) <= s.held {
+		return true
+	}
+	more := min(bytes+bytes/4, s.most) - s.held
+	if !s.all.TryAcquire(int64(more)) {
+		return false
+	}
+	s.held += more
+	return true
+}
+
+// await gives the share back, and then waits up to maxWait for one of so many bytes.
+func (s *share) await(ctx context.Context, bytes int) bool {
+	s.release()
+	if bytes = min(bytes, s.most); !s.all.TryAcquire(int64(bytes)) {
+		ctx, cancel := context.WithTimeout(ctx, maxWait)
+		defer cancel()
+		if s.all.Acquire(ctx, int64(bytes)) != nil {
+			return false
+		}
+	}
+	s.held = bytes
+	return true
+}
+
+func (s *share) release() {
+	s.all.Release(int64(s.held))
+	s.held = 0
 }

@@ -32,7 +32,7 @@ type Limits struct {
 	Series, Samples int
 	// Labels and LabelBytes bound a series: 256 and 64 KiB.
 	Labels, LabelBytes int
-	// InFlightBytes bounds the requests in progress, both as sent and decompressed: 128 MiB. A larger one runs alone.
+	// InFlightBytes bounds the requests in progress, both as sent and decoded: 128 MiB. A larger one runs alone.
 	InFlightBytes int
 }
 
