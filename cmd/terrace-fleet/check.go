@@ -58,6 +58,7 @@ func (f checkFlags) finish(ctx context.Context, r *report, record *fleet.Record,
 		if fmt.Print(r.Queries); !r.Queries.AllRight() {
 			err = errors.New("not every query got a right answer")
 		}
+		fmt.Printf("Senders:  during the queries, %v\n", record.Progress(r.Queries.Began, r.Queries.Finished))
 		if len(logs) > 1 {
 			fmt.Print(check.Table(r.Queries.ByLog()))
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -45,6 +46,15 @@ func (r *HostRecord) AckedBefore(t int64) int64 {
 // SentBefore returns the newest scrape sent before a time in Unix microseconds, or First-1.
 func (r *HostRecord) SentBefore(t int64) int64 {
 	return r.before(func(b *Batch) bool { return b.Sent < t })
+}
+
+// AckedAt returns when a scrape was acknowledged, or the end of time.
+func (r *HostRecord) AckedAt(scrape int64) int64 {
+	n := sort.Search(len(r.Batches), func(i int) bool { return r.Batches[i].Last >= scrape })
+	if n == len(r.Batches) || r.Batches[n].Acked == 0 {
+		return math.MaxInt64
+	}
+	return r.Batches[n].Acked
 }
 
 func (r *HostRecord) before(done func(*Batch) bool) int64 {

@@ -52,6 +52,10 @@ func TestSendersDriverAndCheckerWorkApart(t *testing.T) {
 	require.NoError(t, run(append(write, "--hosts-from=3", "--hosts-to=4", "--record", b)...))
 	c.Wait()
 	require.NoError(t, run("query", "--url", c.Query[0], "--duration=1s", "--longest=5m", "--log", answers))
+	sampled := filepath.Join(dir, "sampled")
+	require.NoError(t, run("query", "--url", c.Query[0], "--duration=1s", "--longest=5m", "--steps=50,100", "--hold=1m", "--keep=1", "--log", sampled))
+	require.NoError(t, run("check", "--record", filepath.Join(dir, "[ab]"), "--log", sampled, "--within=10m"))
+	require.ErrorContains(t, run("check", "--record", a, "--log", sampled, "--within=10m"), "not every query got a right answer")
 
 	require.NoError(t, run("check", "--record", a, "--record", b, "--log", answers, "--raw-query", c.RawQuery, "--audit=1"))
 	require.NoError(t, run("check", "--record", a+".peer0", "--raw-query", peer.RawQuery, "--audit=1"))

@@ -20,6 +20,8 @@ type bucketQuantile struct {
 	q          float64
 	leaf       *leaf
 	histograms [][]bucket
+	// of gives the histogram of each of the leaf's groups.
+	of []int
 }
 
 type bucket struct {
@@ -30,7 +32,7 @@ type bucket struct {
 func (n *bucketQuantile) bind() ([]labels.Labels, error) {
 	series := n.leaf.groups.labels
 	out, of := regroup(series, &parser.AggregateExpr{Without: true, Grouping: []string{"le"}})
-	n.histograms = make([][]bucket, len(out))
+	n.histograms, n.of = make([][]bucket, len(out)), of
 	for group, ls := range series {
 		upper, err := strconv.ParseFloat(ls.Get("le"), 64)
 		if err != nil {
@@ -49,7 +51,14 @@ func (n *bucketQuantile) bind() ([]labels.Labels, error) {
 
 func (n *bucketQuantile) eval(t int64, v view) []value {
 	cells, doubts := n.leaf.read(t, v)
-	out := make([]value, len(n.histograms))
+	out, concerned, latest := make([]value, len(n.histograms)), make([][]doubt, len(n.histograms)), make([]int, len(n.histograms))
+	for number, d := range doubts {
+		for group := range d {
+			if i := n.of[group]; latest[i] <= number {
+				concerned[i], latest[i] = append(concerned[i], d), number+1
+			}
+		}
+	}
 	for i, buckets := range n.histograms {
 		// counts is hosts by variant by bucket. The hosts that are not in doubt are one host with one variant.
 		// Place 0 is an empty bucket before the first.
@@ -57,7 +66,7 @@ func (n *bucketQuantile) eval(t int64, v view) []value {
 		for b, bucket := range buckets {
 			counts[0][0][1+b] = cells[bucket.group]
 		}
-		for _, d := range doubts {
+		for _, d := range concerned[i] {
 			var variants [][]cell
 			for _, bucket := range buckets {
 				variants = grown(variants, len(d[bucket.group]))
@@ -70,9 +79,7 @@ func (n *bucketQuantile) eval(t int64, v view) []value {
 					}
 				}
 			}
-			if len(variants) > 0 {
-				counts, present = append(counts, variants), possible
-			}
+			counts, present = append(counts, variants), possible
 		}
 		for _, variants := range counts {
 			if !slices.ContainsFunc(variants, func(c []cell) bool { return !c[len(buckets)].present }) {

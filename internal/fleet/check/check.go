@@ -1,7 +1,7 @@
 // Package check judges Terrace's answers against the Prometheus engine on the samples that a simulated fleet sent.
 //
 // An answer must reflect each write acknowledged before its as_of, and may reflect one sent before it ended.
-// The Prometheus engine evaluates each query's leaves on one host at a time, for each run of scrapes that an answer
+// The Prometheus engine evaluates each query's fragments on one host at a time, for each run of scrapes that an answer
 // may have seen. The rest of the query is evaluated on intervals, which are single values wherever no write is in
 // doubt. The plain engine on the whole fleet validates that shortcut on a sample of each check.
 package check
@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -33,6 +34,8 @@ type Options struct {
 	Target   float64       `default:"0.01" help:"Relative error target of the queries."`
 	Share    float64       `default:"1"    help:"Share of evaluation times whose answers have their data checked. Fleet totals always do."`
 	Newest   int           `help:"Check only this many of the newest steps of a range. 0 checks all."`
+	Within   time.Duration `help:"Aim to finish in this time, by checking answers other than fleet totals at fewer times. The default checks all."`
+	Memory   float64       `default:"16" help:"With --within, the GiB of memory to aim for."`
 	Validate int           `default:"30"   help:"Answers on which the plain Prometheus engine validates the checker."`
 	Skew     time.Duration `help:"Largest difference between the clocks of senders, query drivers and engines."`
 	Torn     bool          `help:"The raw store shards a request, so an answer may see some series of an unacknowledged write and not others."`
@@ -40,7 +43,7 @@ type Options struct {
 }
 
 // DefaultOptions checks everything, as the flags do by default.
-func DefaultOptions() Options { return Options{Target: 0.01, Share: 1, Validate: 30} }
+func DefaultOptions() Options { return Options{Target: 0.01, Share: 1, Memory: 16, Validate: 30} }
 
 // Result is the judgement of one answer.
 type Result struct {
@@ -54,71 +57,108 @@ type Result struct {
 	Checked bool
 	Points  Points
 
-	log   *load.Log
-	claim claim
+	// newest says that the data was compared at the answer's last step. Its steps before suspect are right.
+	newest  bool
+	suspect int64
+	log     *load.Log
+	claim   claim
 }
 
 func (r *Result) fail(f *fault) {
 	if f != nil {
-		r.Verdict, r.Detail = f.verdict, f.detail
+		r.Verdict, r.Detail, r.suspect = f.verdict, f.detail, f.at
 	}
 }
 
 // same is answers with one body and one claim, apart from when they were sent and ended.
 type same struct {
 	program *program
+	// times are those to judge, and mostly step apart.
 	times   []int64
+	step    int64
 	results []*Result
 }
 
-// Check judges every answer in the logs. The record must hold every write that the system has ever taken,
-// up to the end of the last answer. An error means that the check itself failed.
+// maxSecondLooks caps the answers that a check with a time limit judges again for torn writes.
+const maxSecondLooks = 200
+
+// Check judges every answer in the logs. The record must hold every write that the system has ever taken, up to
+// the end of the last answer or the record's Until. An error means that the check itself failed.
 func Check(ctx context.Context, record *fleet.Record, logs []*load.Log, o Options) (*Report, error) {
 	if !(o.Target >= 0 && o.Target < 1) {
 		return nil, fmt.Errorf("the error target is %v, and must be from 0 to below 1", o.Target)
+	}
+	if o.Within > 0 && (!(o.Memory >= 0.001) || len(record.Hosts) == 0) {
+		return nil, errors.New("a check with a time limit needs some memory, and a record of some hosts")
 	}
 	started := time.Now()
 	results, err := readClaims(ctx, logs, o)
 	if err != nil {
 		return nil, err
 	}
+	recorded := slices.DeleteFunc(slices.Clone(results), func(r *Result) bool { return record.Until != 0 && r.claim.view.may > record.Until })
 	engine := dialect.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour})
-	work, err := new(compiler).judgeData(ctx, engine, record, results, o)
+	b, validated := budget{}, 0
+	if o.Within > 0 {
+		if b, validated, err = fitBudget(ctx, engine, record, recorded, o, started); err != nil {
+			return nil, err
+		}
+	}
+	work, err := newCompiler(b).judgeData(ctx, engine, record, recorded, o)
+	if err == nil && o.Within <= 0 {
+		validated, err = validate(ctx, engine, record, work, o.Validate)
+	}
 	if err != nil {
 		return nil, err
 	}
 	var again []*Result
 	if o.Torn {
 		// Doubt by series costs far more than doubt by host, and is the same wherever no write is in flight.
-		again = slices.DeleteFunc(slices.Clone(results), func(r *Result) bool { return !r.Checked || r.Verdict != Wrong })
+		again = slices.DeleteFunc(slices.Clone(recorded), func(r *Result) bool { return !r.Checked || r.Verdict != Wrong })
+		if o.Within > 0 {
+			again = again[:min(len(again), maxSecondLooks)]
+		}
 		for _, r := range again {
 			r.Verdict, r.Detail = Right, ""
 		}
-		if _, err := (&compiler{bySeries: true}).judgeData(ctx, engine, record, again, o); err != nil {
+		b.deadline = time.Time{}
+		c := newCompiler(b)
+		c.bySeries = true
+		if _, err := c.judgeData(ctx, engine, record, again, o); err != nil {
 			return nil, err
 		}
 	}
-	validated, err := validate(ctx, engine, record, work, o.Validate)
-	if err != nil {
-		return nil, err
-	}
 	report := Summarize(results)
-	report.Validated, report.Seconds = validated, time.Since(started).Seconds()
-	report.Torn = Summarize(again).Verdicts[Right]
+	report.Validated, report.Seconds, report.Stride = validated, time.Since(started).Seconds(), max(1, b.stride)
+	report.Torn, report.Unrecorded = Summarize(again).Verdicts[Right], len(results)-len(recorded)
 	return report, nil
 }
 
 // judgeData judges the data of the answers that are right so far.
 func (c *compiler) judgeData(ctx context.Context, engine *promql.Engine, record *fleet.Record, results []*Result, o Options) ([]*same, error) {
-	c.programs, c.leaves = map[string]*program{}, map[string]*leaf{}
 	work := c.collect(results, o)
-	if err := evaluateHosts(ctx, engine, record, slices.Collect(maps.Values(c.leaves))); err != nil {
+	if _, err := c.evaluateHosts(ctx, engine, record); err != nil {
 		return nil, err
 	}
-	for _, p := range c.programs {
-		p.bind()
+	return work, c.inTime(ctx, work, func(s *same) error { return s.judge(o) })
+}
+
+// inTime does the work on all fleet totals, and then on as much of the rest, in a random order, as the deadline allows.
+func (c *compiler) inTime(ctx context.Context, work []*same, do func(*same) error) error {
+	var totals, rest []*same
+	for _, i := range rand.New(rand.NewPCG(1, 0)).Perm(len(work)) {
+		if s := work[i]; s.results[0].Total {
+			totals = append(totals, s)
+		} else {
+			rest = append(rest, s)
+		}
 	}
-	return work, each(ctx, runtime.GOMAXPROCS(0), work, func(s *same) error { return s.judge(o) })
+	return each(ctx, runtime.GOMAXPROCS(0), append(totals, rest...), func(s *same) error {
+		if deadline := c.budget.deadline; !s.results[0].Total && !deadline.IsZero() && time.Now().After(deadline) {
+			return nil
+		}
+		return do(s)
+	})
 }
 
 func each[T any](ctx context.Context, workers int, items []T, do func(T) error) error {
@@ -176,9 +216,9 @@ func readClaims(ctx context.Context, logs []*load.Log, o Options) ([]*Result, er
 			var f *fault
 			switch r.Envelope = envelope; {
 			case r.Status == 0:
-				f = &fault{Failed, r.Failure}
+				f = &fault{verdict: Failed, detail: r.Failure}
 			case r.Status != http.StatusOK:
-				f = &fault{Refused, fmt.Sprintf("HTTP %d: %.300s", r.Status, body)}
+				f = &fault{verdict: Refused, detail: fmt.Sprintf("HTTP %d: %.300s", r.Status, body)}
 			case malformed != nil:
 				f = wrong("not a response: %v", malformed)
 			default:
@@ -194,10 +234,10 @@ func readClaims(ctx context.Context, logs []*load.Log, o Options) ([]*Result, er
 // collect picks the answers whose data is checked, and tells the leaves what they need.
 func (c *compiler) collect(results []*Result, o Options) []*same {
 	type key struct {
-		log               *load.Log
-		body              load.Extent
-		expr              string
-		start, last, step int64
+		log                        *load.Log
+		body                       load.Extent
+		expr                       string
+		start, last, step, suspect int64
 	}
 	var work []*same
 	byKey := map[key]*same{}
@@ -206,12 +246,21 @@ func (c *compiler) collect(results []*Result, o Options) []*same {
 		if r.Verdict != Right || !r.Body.Kept() || !r.Total && o.Share < 1 && rand.New(rand.NewPCG(uint64(r.claim.last), 0)).Float64() >= o.Share {
 			continue
 		}
-		k := key{r.log, r.Body, r.Expr, r.claim.start, r.claim.last, r.claim.step}
-		if byKey[k] == nil {
-			byKey[k] = &same{program: c.program(r.Expr), times: r.claim.times(o.Newest)}
-			work = append(work, byKey[k])
+		k := key{r.log, r.Body, r.Expr, r.claim.start, r.claim.last, r.claim.step, r.suspect}
+		s, known := byKey[k]
+		if !known {
+			s = &same{program: c.program(r.Expr), times: r.claim.times(o.Newest), step: r.Step}
+			s.times = slices.DeleteFunc(s.times, func(t int64) bool { return t < r.suspect })
+			stride := s.program.stride
+			thinned := !r.Total && s.program.err == nil && stride > 1
+			if thinned {
+				s.times, s.step = thin(s.times, stride), stride*gridStep
+			}
+			if byKey[k] = s; len(s.times) > 0 || !thinned {
+				work = append(work, s)
+			}
 		}
-		byKey[k].results = append(byKey[k].results, r)
+		s.results = append(s.results, r)
 	}
 	for _, s := range work {
 		if s.program.err != nil {
@@ -219,11 +268,11 @@ func (c *compiler) collect(results []*Result, o Options) []*same {
 		}
 		widest := s.results[0].claim.view
 		for _, r := range s.results {
-			widest = view{min(widest.must, r.claim.view.must), max(widest.may, r.claim.view.may)}
+			widest = widest.widened(r.claim.view)
 		}
 		for _, l := range s.program.leaves {
 			for _, t := range s.times {
-				l.need(t, s.results[0].Step, widest)
+				l.need(t, s.step, widest)
 			}
 		}
 	}
@@ -247,7 +296,7 @@ func (s *same) judge(o Options) error {
 			r.Detail = s.program.err.Error()
 			continue
 		}
-		r.Checked = true
+		r.Checked, r.newest = true, len(s.times) == 0 || s.times[len(s.times)-1] == r.claim.last
 		// What was right for one view is right for any wider one.
 		if v := r.claim.view; passed != nil && v.must <= passed.claim.view.must && v.may >= passed.claim.view.may && r.claim.bound == passed.claim.bound {
 			r.Points = passed.Points

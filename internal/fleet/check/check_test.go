@@ -333,3 +333,20 @@ func TestSurveySeesAnyHostsLostWrite(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, report.AllRight(), report)
 }
+
+func TestRolloutTimesTheGenerations(t *testing.T) {
+	record, installed := inDoubt(1, 1), end.Add(time.Second)
+	var answers []*exchange
+	for second, generation := range []uint64{1, 1, 1, 2, 1, 2} {
+		x := ask(t, Acknowledged(record, math.MaxInt64), load.Instant(total, end))
+		x.at(end.Add(time.Duration(second) * time.Second))
+		x.Terrace.Generation, answers = &generation, append(answers, x)
+	}
+	// Panes of two generations, added up.
+	answers[5].Data.Result[0].Value.V *= 2
+	require.Equal(t, `Rollout:  of 5 queries after the install, 1 were not right, and 0 more were not from summaries
+          generation 1 answered 3, from 0.0s to 3.0s after the install; the data of 3 was checked
+          generation 2 answered 1, from 2.0s to 2.0s after the install; the data of 1 was checked
+          1 answers were of an older generation than their engine had already given
+`, checkAll(t, record, DefaultOptions(), answers...).Rollout(installed))
+}

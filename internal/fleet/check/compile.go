@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -36,7 +37,10 @@ type program struct {
 	contest  []int
 	contests int
 	// memo maps a memoKey to a func() []value.
-	memo sync.Map
+	memo     sync.Map
+	memoRoom *atomic.Int64
+	// stride is that of the budget for this program.
+	stride int64
 }
 
 type memoKey struct {
@@ -48,18 +52,28 @@ func unsupported(what any) error { return fmt.Errorf("the checker has no rule fo
 
 // compiler shares leaves among programs.
 type compiler struct {
-	programs map[string]*program
-	leaves   map[string]*leaf
-	current  *program
+	programs  map[string]*program
+	leaves    map[string]*leaf
+	fragments map[string]*fragment
+	current   *program
+	budget    budget
 	// bySeries is that of each leaf.
 	bySeries bool
+	// memoRoom is the bytes left for the programs' memos of times in doubt.
+	memoRoom atomic.Int64
+}
+
+func newCompiler(b budget) *compiler {
+	c := &compiler{programs: map[string]*program{}, leaves: map[string]*leaf{}, fragments: map[string]*fragment{}, budget: b}
+	c.memoRoom.Store(1 << 30)
+	return c
 }
 
 func (c *compiler) program(text string) *program {
 	if p := c.programs[text]; p != nil {
 		return p
 	}
-	p := &program{}
+	p := &program{memoRoom: &c.memoRoom}
 	c.programs[text], c.current = p, p
 	expr, err := dialect.Parse(text)
 	if err != nil {
@@ -76,6 +90,7 @@ func (c *compiler) program(text string) *program {
 		return p
 	}
 	p.root = c.node(expr)
+	p.stride = c.budget.strideOf(p)
 	return p
 }
 
@@ -108,6 +123,10 @@ func (p *program) at(t int64, v view) []value {
 	key := memoKey{t, string(signature)}
 	once, ok := p.memo.Load(key)
 	if !ok {
+		// Few answers share a view of a time in doubt, and there is no end to such views.
+		if len(signature) > len(p.leaves) && p.memoRoom.Add(-int64(len(signature)+24*len(p.series.labels))) < 0 {
+			return p.root.eval(t, v)
+		}
 		once, _ = p.memo.LoadOrStore(key, sync.OnceValue(func() []value { return p.root.eval(t, v) }))
 	}
 	return once.(func() []value)()
@@ -151,7 +170,7 @@ func (c *compiler) aggregate(e *parser.AggregateExpr) node {
 		return nil
 	}
 	as := func(op parser.ItemType, f fold) node {
-		return c.leaf(&parser.AggregateExpr{Op: op, Expr: e.Expr, Grouping: e.Grouping, Without: e.Without}, f, nil)
+		return c.leaf(dialect.Unparen(e.Expr), f, &parser.AggregateExpr{Op: op, Grouping: e.Grouping, Without: e.Without})
 	}
 	switch e.Op {
 	case parser.SUM:
@@ -188,19 +207,29 @@ func (c *compiler) call(e *parser.Call) node {
 			for _, arg := range e.Args[2:] {
 				by = append(by, dialect.Unparen(arg).(*parser.StringLiteral).Val)
 			}
-			return &pooledQuantile{first, c.leaf(window, foldPool, slices.Sorted(slices.Values(by)))}
+			return &pooledQuantile{first, c.leaf(window, foldPool, &parser.AggregateExpr{Grouping: by})}
 		}
 	}
 	return nil
 }
 
-func (c *compiler) leaf(expr parser.Expr, f fold, by []string) *leaf {
-	key := fmt.Sprint(expr, by)
+// leaf returns the leaf for the series of a local expression, or for the samples of a window.
+func (c *compiler) leaf(expr parser.Expr, f fold, grouping *parser.AggregateExpr) *leaf {
+	key := expr.String()
+	if grouping != nil {
+		grouping.Grouping = slices.Compact(slices.Sorted(slices.Values(grouping.Grouping)))
+		key = fmt.Sprintf("%s %d %t %q", key, grouping.Op, grouping.Without, grouping.Grouping)
+	}
 	l := c.leaves[key]
 	if l == nil {
-		oldest, _ := span(expr)
-		l = &leaf{bySeries: c.bySeries, expr: expr, fold: f, by: by, reach: -oldest, steps: map[int64]bool{}, moments: map[int64]*moment{}}
-		c.leaves[key] = l
+		l = &leaf{bySeries: c.bySeries, fold: f, grouping: grouping, moments: map[int64]*moment{}}
+		if c.leaves[key] = l; f == foldPool {
+			c.attach(l, key, expr)
+			l.fragment.pool = l
+		} else {
+			expr, l.filter = unfiltered(expr)
+			c.attach(l, expr.String(), expr)
+		}
 	}
 	c.current.leaves = append(c.current.leaves, l)
 	return l

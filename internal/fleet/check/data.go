@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -18,23 +19,29 @@ import (
 type scrapes struct {
 	*fleet.Host
 	first, last int64
-	series      []fleet.Series
-	byName      map[string][]fleet.Series
+	series      []*column
+	byName      map[string][]*column
 	// rows are filled when first read. That of a missed scrape stays nil.
 	rows [][]float64
+}
+
+// column is a series, and once they have been read, all of its samples and its staleness marker.
+type column struct {
+	fleet.Series
+	all *promql.Series
 }
 
 // newScrapes covers what a host ever sent with timestamps from from to to.
 func newScrapes(m fleet.Model, r *fleet.HostRecord, from, to int64) *scrapes {
 	h := m.Host(r.Host)
 	s := &scrapes{Host: h, first: max(r.First, h.Scrape(from)), last: min(r.SentBefore(math.MaxInt64), h.Scrape(to))}
-	s.rows, s.byName = make([][]float64, max(0, s.last-s.first+1)), map[string][]fleet.Series{}
-	if len(s.rows) > 0 {
-		s.series = h.Series(s.first, s.last)
+	s.rows, s.byName = make([][]float64, max(0, s.last-s.first+1)), map[string][]*column{}
+	if len(s.rows) == 0 {
+		return s
 	}
-	for _, series := range s.series {
-		name := series.Labels.Get("__name__")
-		s.byName[name] = append(s.byName[name], series)
+	for _, series := range h.Series(s.first, s.last) {
+		c, name := &column{Series: series}, series.Labels.Get("__name__")
+		s.series, s.byName[name] = append(s.series, c), append(s.byName[name], c)
 	}
 	return s
 }
@@ -48,16 +55,17 @@ func (s *scrapes) row(scrape int64) []float64 {
 	return *row
 }
 
-func (s *scrapes) match(matchers []*labels.Matcher) []fleet.Series {
+func (s *scrapes) match(matchers []*labels.Matcher) (matched []*column) {
 	candidates := s.series
 	for _, m := range matchers {
 		if m.Name == "__name__" && m.Type == labels.MatchEqual {
-			candidates = s.byName[m.Value]
+			if candidates = s.byName[m.Value]; len(matchers) == 1 {
+				return candidates
+			}
 		}
 	}
-	var matched []fleet.Series
 	for _, series := range candidates {
-		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(series.Labels.Get(m.Name)) }) {
+		if matches(matchers, series.Labels) {
 			matched = append(matched, series)
 		}
 	}
@@ -65,9 +73,27 @@ func (s *scrapes) match(matchers []*labels.Matcher) []fleet.Series {
 }
 
 // samples returns a series' samples and staleness marker from the time from to the time to, in scrapes up to cut.
-func (s *scrapes) samples(series fleet.Series, from, to, cut int64) promql.Series {
-	first, last := max(s.first, series.First, s.Scrape(from-1)+1), min(s.last, series.Last+1, s.Scrape(to), cut)
-	out := promql.Series{Metric: series.Labels}
+// They must not be changed.
+func (s *scrapes) samples(series *column, from, to, cut int64) promql.Series {
+	if series.all == nil {
+		series.all = s.read(series.Series)
+	}
+	to = min(to, s.Time(min(cut, s.last)))
+	return promql.Series{
+		Metric:     series.Labels,
+		Floats:     between(series.all.Floats, from, to, func(p promql.FPoint, t int64) int { return cmp.Compare(p.T, t) }),
+		Histograms: between(series.all.Histograms, from, to, func(p promql.HPoint, t int64) int { return cmp.Compare(p.T, t) }),
+	}
+}
+
+func between[P any](points []P, from, to int64, compare func(P, int64) int) []P {
+	end, _ := slices.BinarySearchFunc(points, to+1, compare)
+	start, _ := slices.BinarySearchFunc(points[:end], from, compare)
+	return points[start:end]
+}
+
+func (s *scrapes) read(series fleet.Series) *promql.Series {
+	first, last, out := max(s.first, series.First), min(s.last, series.Last+1), new(promql.Series)
 	if !series.Native && last >= first {
 		out.Floats = make([]promql.FPoint, 0, last-first+1)
 	}
@@ -85,10 +111,15 @@ func (s *scrapes) samples(series fleet.Series, from, to, cut int64) promql.Serie
 	return out
 }
 
-// upTo returns the host's data as it is once the scrapes up to cut have arrived.
-func (s *scrapes) upTo(cut int64) source {
-	return func(from, to int64, matchers []*labels.Matcher) (out []promql.Series) {
-		for _, series := range s.match(matchers) {
+// upTo returns the host's data as it is once the scrapes up to cut have arrived: all series, or those that are wanted.
+func (s *scrapes) upTo(cut int64, wanted func(labels.Labels) bool) source {
+	return func(from, to int64, matchers []*labels.Matcher) []promql.Series {
+		matched := s.match(matchers)
+		out := make([]promql.Series, 0, len(matched))
+		for _, series := range matched {
+			if wanted != nil && !wanted(series.Labels) {
+				continue
+			}
 			if samples := s.samples(series, from, to, cut); len(samples.Floats)+len(samples.Histograms) > 0 {
 				out = append(out, samples)
 			}
@@ -102,7 +133,7 @@ func wholeFleet(record *fleet.Record, cut func(*fleet.HostRecord) int64) source 
 	return func(from, to int64, matchers []*labels.Matcher) (out []promql.Series) {
 		for i := range record.Hosts {
 			r := &record.Hosts[i]
-			out = append(out, newScrapes(record.Model, r, from, to).upTo(cut(r))(from, to, matchers)...)
+			out = append(out, newScrapes(record.Model, r, from, to).upTo(cut(r), nil)(from, to, matchers)...)
 		}
 		return out
 	}

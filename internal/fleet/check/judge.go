@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -24,9 +25,13 @@ const (
 type fault struct {
 	verdict Verdict
 	detail  string
+	// at is the time whose values are wrong, if that is the fault.
+	at int64
 }
 
-func wrong(format string, args ...any) *fault { return &fault{Wrong, fmt.Sprintf(format, args...)} }
+func wrong(format string, args ...any) *fault {
+	return &fault{verdict: Wrong, detail: fmt.Sprintf(format, args...)}
+}
 
 // Points counts the points of answers that were compared.
 type Points struct {
@@ -34,6 +39,8 @@ type Points struct {
 	Exact int64 `json:"exact"`
 	// Interval points depended on a write in flight, so a range of values was accepted.
 	Interval int64 `json:"interval"`
+	// sharp is the newest step that had points, all of them exact and without an error bound, or 0.
+	sharp int64
 }
 
 type returned struct {
@@ -41,7 +48,7 @@ type returned struct {
 	value  float64
 }
 
-// judge compares an answer's data with what its claim allows, at the given steps, which are the claim's newest.
+// judge compares an answer's data with what its claim allows, at the given steps, which are some of the claim's.
 func (p *program) judge(r *Response, c claim, times []int64, target float64) (Points, *fault) {
 	var points Points
 	steps, largest, f := p.sort(r, c, times)
@@ -49,38 +56,47 @@ func (p *program) judge(r *Response, c claim, times []int64, target float64) (Po
 		return points, f
 	}
 	if b := c.bound; b.Absolute > roundoff && b.Relative*largest+b.Absolute > target*largest*(1+roundoff) {
-		return points, &fault{Loose, fmt.Sprintf("an absolute error of %v misses the target even on the largest value, %v", b.Absolute, largest)}
+		return points, &fault{verdict: Loose, detail: fmt.Sprintf("an absolute error of %v misses the target even on the largest value, %v", b.Absolute, largest)}
 	}
 
 	shown := make([]bool, len(p.series.labels))
 	for i, t := range times {
-		values := p.at(t, c.view)
-		clear(shown)
-		for _, got := range steps[i] {
-			want := values[got.series]
-			if !want.within(c.bound).holds(got.value) {
-				return points, wrong("%s at %d is %v, want %v within %+v", p.series.labels[got.series], t, got.value, want, c.bound)
-			}
-			shown[got.series] = true
-			if want.doubt {
-				points.Interval++
-			} else {
-				points.Exact++
-			}
+		before := points.Interval
+		if f := p.judgeStep(t, steps[i], c, shown, &points); f != nil {
+			f.at = t
+			return points, f
 		}
-		if p.cut != nil {
-			if f := p.judgeCut(t, values, shown, c.bound); f != nil {
-				return points, f
-			}
-			continue
-		}
-		for series, want := range values {
-			if want.presence == certain && !shown[series] {
-				return points, wrong("%s at %d is missing, want %v", p.series.labels[series], t, want)
-			}
+		if len(steps[i]) > 0 && points.Interval == before && c.bound.Relative <= roundoff && c.bound.Absolute <= roundoff {
+			points.sharp = t
 		}
 	}
 	return points, nil
+}
+
+func (p *program) judgeStep(t int64, step []returned, c claim, shown []bool, points *Points) *fault {
+	values := p.at(t, c.view)
+	clear(shown)
+	for _, got := range step {
+		want := values[got.series]
+		if !want.within(c.bound).holds(got.value) {
+			return wrong("%s at %d is %v, want %v within %+v", p.series.labels[got.series], t, got.value, want, c.bound)
+		}
+		shown[got.series] = true
+		if want.doubt {
+			points.Interval++
+		} else {
+			points.Exact++
+		}
+	}
+	if p.cut != nil {
+		return p.judgeCut(t, values, shown, c.bound)
+	}
+	for series, want := range values {
+		if want.presence == certain && !shown[series] {
+			return wrong("%s at %d is missing, want %v", p.series.labels[series], t, want)
+		}
+	}
+	return nil
 }
 
 // sort checks the shape of the data, and returns its points at each of times, and its largest finite magnitude.
@@ -103,14 +119,13 @@ func (p *program) sort(r *Response, c claim, times []int64) (steps [][]returned,
 		}
 		series, known := p.series.find(ls)
 		for i, point := range points {
-			switch {
+			switch at, judged := slices.BinarySearch(times, point.T); {
 			case point.T < c.start || point.T > c.last || (point.T-c.start)%step != 0 || i > 0 && point.T <= points[i-1].T:
 				return nil, 0, wrong("%s has a point at %d, which is out of order or not a step from %d to %d", ls, point.T, c.start, c.last)
-			case point.T < times[0]:
+			case !judged:
 			case !known:
 				return nil, 0, wrong("%s at %d is %v, want nothing", ls, point.T, point.V)
 			default:
-				at := (point.T - times[0]) / step
 				steps[at] = append(steps[at], returned{series, point.V})
 			}
 			if magnitude := math.Abs(point.V); magnitude > largest && !math.IsInf(magnitude, 0) {

@@ -25,37 +25,35 @@ const (
 	foldPool
 )
 
+// combine follows Prometheus, whose min and max prefer any number to NaN.
 func (f fold) combine(a, b float64) float64 {
-	switch f {
-	case foldMin:
-		return min(a, b)
-	case foldMax:
-		return max(a, b)
-	default:
+	switch {
+	case f != foldMin && f != foldMax:
 		return a + b
+	case math.IsNaN(a), f == foldMin && b < a, f == foldMax && b > a:
+		return b
 	}
+	return a
 }
 
 // view is what one answer had to see and could see: the writes acknowledged before must,
 // and those sent before may. Both are in Unix microseconds.
 type view struct{ must, may int64 }
 
-// leaf is a part of a query that the Prometheus engine evaluates on one host at a time.
-// All answers that need a leaf at a time share that work.
+func (v view) widened(by view) view { return view{min(v.must, by.must), max(v.may, by.may)} }
+
+// leaf is the series of a fragment that pass a filter, by groups. All answers that need a leaf at a time share it.
 type leaf struct {
-	expr parser.Expr
-	fold fold
+	fragment *fragment
+	filter   []*labels.Matcher
+	// grouping has sorted labels. It is nil if each series is its own group.
+	grouping *parser.AggregateExpr
+	fold     fold
 	// bySeries puts each series in doubt by itself, where otherwise a host's scrape is seen whole or not at all.
 	bySeries bool
-	// by holds the sorted labels that a pool is grouped by.
-	by []string
-	// reach is how far before a time the leaf reads.
-	reach   int64
-	steps   map[int64]bool
-	moments map[int64]*moment
-	runs    []run
+	moments  map[int64]*moment
 
-	// mu guards the rest, and the moments' contents, while hosts are evaluated. After that nothing changes.
+	// mu guards the rest while hosts are evaluated. After that nothing changes.
 	mu     sync.Mutex
 	groups dictionary
 	// native says that the results were native histograms. They are held as cumulative buckets with an le label.
@@ -64,13 +62,14 @@ type leaf struct {
 
 // moment is a leaf at one time.
 type moment struct {
-	t int64
-	// widest is the earliest must and the latest may of the answers that read the moment.
-	widest view
-	// cells or pools hold, by group, the hosts that all of those answers had to see in full.
+	// mu guards the rest while hosts are evaluated.
+	mu sync.Mutex
+	// cells or pools hold, by group, the hosts that are the same for all answers.
 	cells []cell
 	pools [][]float64
 	open  []*openHost
+	// A view whose must is after settled has no doubt about the open hosts.
+	settled int64
 }
 
 type cell struct {
@@ -100,19 +99,32 @@ func (h *openHost) allowed(v view) (from, to int) {
 }
 
 func (l *leaf) need(t, step int64, v view) {
-	m := l.moments[t]
-	if m == nil {
-		m = &moment{t: t, widest: v}
-		l.moments[t] = m
+	f := l.fragment
+	if len(l.moments) == 0 && f.pool == nil {
+		f.subscribe(l)
 	}
-	m.widest = view{min(m.widest.must, v.must), max(m.widest.may, v.may)}
-	if step > 0 {
-		l.steps[step] = true
+	if l.moments[t] == nil {
+		l.moments[t] = new(moment)
+	}
+	if widest, ok := f.widest[t]; ok {
+		v = v.widened(widest)
+	}
+	if f.widest[t] = v; step > 0 {
+		f.steps[step] = true
 	}
 }
 
-// settle folds one host's result into m.
-func (m *moment) settle(f fold, entries []entry) {
+func (m *moment) addOpen(h *openHost) {
+	acked := h.record.AckedAt(h.first + int64(len(h.variants)) - 1)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.open, m.settled = append(m.open, h), max(m.settled, acked)
+}
+
+// fold adds one host's result to m.
+func (m *moment) fold(f fold, entries []entry) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	for _, e := range entries {
 		if f == foldPool {
 			m.pools = grown(m.pools, e.group+1)
@@ -136,7 +148,12 @@ func grown[T any](s []T, length int) []T {
 
 // signature appends a key that is equal for two views only if they read the same at t.
 func (l *leaf) signature(key []byte, t int64, v view) []byte {
-	for _, h := range l.moments[t].open {
+	m := l.moments[t]
+	if v.must > m.settled {
+		return append(key, 0)
+	}
+	key = append(key, 1)
+	for _, h := range m.open {
 		from, to := h.allowed(v)
 		key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(from)), uint64(to))
 	}
@@ -147,7 +164,9 @@ func (l *leaf) signature(key []byte, t int64, v view) []byte {
 func (m *moment) split(v view) (sure []entry, unsure [][][]entry) {
 	for _, h := range m.open {
 		from, to := h.allowed(v)
-		if variants := slices.CompactFunc(slices.Clone(h.variants[from:to+1]), slices.Equal); len(variants) == 1 {
+		if from == to {
+			sure = append(sure, h.variants[from]...)
+		} else if variants := slices.CompactFunc(slices.Clone(h.variants[from:to+1]), slices.Equal); len(variants) == 1 {
 			sure = append(sure, variants[0]...)
 		} else {
 			unsure = append(unsure, apart(variants)...)
@@ -180,7 +199,7 @@ func (l *leaf) read(t int64, v view) ([]cell, []doubt) {
 	m := l.moments[t]
 	sure, unsure := m.split(v)
 	total := moment{cells: grown(slices.Clone(m.cells), len(l.groups.labels))}
-	total.settle(l.fold, sure)
+	total.fold(l.fold, sure)
 	doubts := make([]doubt, len(unsure))
 	for i, variants := range unsure {
 		doubts[i] = doubt{}

@@ -179,11 +179,21 @@ func (n *pooledQuantile) eval(t int64, v view) []value {
 			g.los = m.pools[i]
 		}
 		if len(added[i]) > 0 {
-			g.los = slices.Concat(g.los, added[i])
-			slices.Sort(g.los)
+			slices.Sort(added[i])
+			g.los = merged(g.los, added[i])
 		}
 		g.his = g.los
 		out[i] = g.quantile(n.q)
 	}
 	return out
+}
+
+// merged returns the values of two sorted lists in order. The second should be the shorter.
+func merged(many, few []float64) []float64 {
+	out := make([]float64, 0, len(many)+len(few))
+	for _, v := range few {
+		place, _ := slices.BinarySearch(many, v)
+		out, many = append(append(out, many[:place]...), v), many[place:]
+	}
+	return append(out, many...)
 }

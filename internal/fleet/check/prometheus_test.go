@@ -101,16 +101,20 @@ func (x *exchange) at(now time.Time) {
 	x.Terrace.AsOf = new(float64(now.UnixMicro()) / 1e6)
 }
 
-func checkAll(t *testing.T, record *fleet.Record, o Options, exchanges ...*exchange) *Report {
+func logAll(t *testing.T, exchanges ...*exchange) *load.Log {
 	log, err := load.CreateLog(t.TempDir())
 	require.NoError(t, err)
-	defer log.Close()
+	t.Cleanup(func() { require.NoError(t, log.Close()) })
 	for _, x := range exchanges {
 		body, err := json.Marshal(x.Response)
 		require.NoError(t, err)
 		require.NoError(t, log.Add(x.Answer, body))
 	}
-	report, err := Check(t.Context(), record, []*load.Log{log}, o)
+	return log
+}
+
+func checkAll(t *testing.T, record *fleet.Record, o Options, exchanges ...*exchange) *Report {
+	report, err := Check(t.Context(), record, []*load.Log{logAll(t, exchanges...)}, o)
 	require.NoError(t, err)
 	return report
 }

@@ -71,6 +71,30 @@ type Problem struct {
 	Terrace *Terrace `json:"terrace,omitempty"`
 }
 
+// Totals counts the right answers to panels that add up the whole fleet.
+type Totals struct {
+	Count   int `json:"count"`
+	Checked int `json:"checked"`
+	// Sharp answers had a step with only one right value for each series, so that any one host too many or too few
+	// would show there. For SharpNewest that was their last step.
+	Sharp       int `json:"sharp"`
+	SharpNewest int `json:"sharp_at_newest_step"`
+}
+
+func (t *Totals) add(a *Result) {
+	if !a.Total || a.Verdict != Right {
+		return
+	}
+	if t.Count++; a.Checked {
+		t.Checked++
+	}
+	if a.Points.sharp != 0 {
+		if t.Sharp++; a.Points.sharp == a.claim.last {
+			t.SharpNewest++
+		}
+	}
+}
+
 // Report sums up a check.
 type Report struct {
 	PanelReport
@@ -100,6 +124,13 @@ type Report struct {
 
 	// Torn counts the answers that are right only as they saw part of a write in flight. See Options.Torn.
 	Torn int `json:"torn"`
+	// Stride is how many times there were for each one at which answers other than totals were checked, at least.
+	Stride int64 `json:"stride"`
+	// Newest counts the checked answers whose last step was among those compared.
+	Newest int    `json:"checked_at_newest_step"`
+	Totals Totals `json:"totals"`
+	// Unrecorded counts the answers that ended after a record was saved, and so could not be checked.
+	Unrecorded int `json:"unrecorded"`
 	// Unsupported counts the answers that the checker has no rule for.
 	Unsupported int       `json:"unsupported"`
 	Points      Points    `json:"points"`
@@ -133,7 +164,10 @@ func Summarize(results []*Result) *Report {
 		r.Verdicts[a.Verdict]++
 		r.Bytes += a.Body.Length + int64(len(a.Tail))
 		r.Warnings += min(1, len(a.Envelope.Warnings))
-		r.Points = Points{r.Points.Exact + a.Points.Exact, r.Points.Interval + a.Points.Interval}
+		r.Points = Points{Exact: r.Points.Exact + a.Points.Exact, Interval: r.Points.Interval + a.Points.Interval}
+		if r.Totals.add(a); a.newest {
+			r.Newest++
+		}
 		for _, engine := range a.Rerouted {
 			r.Rerouted[engine]++
 		}
@@ -176,7 +210,7 @@ func Summarize(results []*Result) *Report {
 	return r
 }
 
-// AllRight reports whether there were answers, all of them right, and none that the checker has no rule for.
+// AllRight reports whether there were answers, all of them right, and none that the checker has no rule or no record for.
 func (r *Report) AllRight() bool {
-	return r.Latency.Count > 0 && r.Verdicts[Right] == r.Latency.Count && r.Unsupported == 0
+	return r.Latency.Count > 0 && r.Verdicts[Right] == r.Latency.Count && r.Unsupported+r.Unrecorded == 0
 }

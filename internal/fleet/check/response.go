@@ -140,9 +140,9 @@ func readClaim(a *load.Answer, e *Envelope, o Options) (claim, *fault) {
 	case err != nil:
 		return c, wrong("an answer to a bad max_lag")
 	case t.Error.Relative > o.Target*(1+roundoff):
-		return c, &fault{Loose, fmt.Sprintf("a relative error of %v misses the target of %v", t.Error.Relative, o.Target)}
+		return c, &fault{verdict: Loose, detail: fmt.Sprintf("a relative error of %v misses the target of %v", t.Error.Relative, o.Target)}
 	case c.lag > maxLag || maxLag == 0 && c.last != asked:
-		return c, &fault{Stale, fmt.Sprintf("%v behind, with a max_lag of %v", c.lag, maxLag)}
+		return c, &fault{verdict: Stale, detail: fmt.Sprintf("%v behind, with a max_lag of %v", c.lag, maxLag)}
 	}
 	return c.skewed(o.Skew), nil
 }

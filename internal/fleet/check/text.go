@@ -35,6 +35,19 @@ func (r *Report) String() string {
 	r.writeTotals(&text)
 	fmt.Fprintf(&text, "Checked:  the data of %d answers, %.1f%% (no rule for %d): %d points exactly, %d by interval; %d validations; %.1fs\n",
 		r.Checked, percent(r.Checked, r.Latency.Count), r.Unsupported, r.Points.Exact, r.Points.Interval, r.Validated, r.Seconds)
+	if r.Stride == totalsOnly {
+		fmt.Fprintln(&text, "          there was no time or memory for more than the fleet totals")
+	} else if r.Stride > 1 {
+		fmt.Fprintf(&text, "          other than totals, at one time in %d, which for all but %d included the newest step\n", r.Stride, r.Checked-r.Newest)
+	}
+	if r.Unrecorded > 0 {
+		fmt.Fprintf(&text, "          %d answers ended after a record was saved, and their data could not be checked\n", r.Unrecorded)
+	}
+	if r.Torn > 0 {
+		fmt.Fprintf(&text, "          %d answers are right only if they saw part of a write in flight\n", r.Torn)
+	}
+	fmt.Fprintf(&text, "Totals:   %d of %d right fleet totals checked; one host too many or too few would show in %d, and at the newest step of %d\n",
+		r.Totals.Checked, r.Totals.Count, r.Totals.Sharp, r.Totals.SharpNewest)
 	return text.String()
 }
 
@@ -83,16 +96,39 @@ func (r *Report) writeTotals(w io.Writer) {
 	fmt.Fprintf(w, "Latency:  %v, of which the driver's delay is %v\nBehind:   %v\n", r.Latency, r.Dispatch, r.Lag)
 }
 
-// Rollout says how long after an install the newest generation first answered, and an older one last did.
+// Rollout is what a client can tell of an install: when the newest generation took over, and whether service had a gap.
+// An answer that mixed generations shows only as a wrong one, so it also says how many were checked on each side.
 func (r *Report) Rollout(installed time.Time) string {
-	generations := slices.Sorted(maps.Keys(r.Generations))
-	if len(generations) < 2 {
-		return fmt.Sprintf("Rollout:  no change of generation by %.1fs after the install\n", r.Finished.Sub(installed).Seconds())
+	first, _ := slices.BinarySearchFunc(r.Results, installed.UnixMicro(), func(a *Result, t int64) int { return cmp.Compare(a.Intended, t) })
+	after := Summarize(r.Results[first:])
+	text := fmt.Sprintf("Rollout:  of %d queries after the install, %d were not right, and %d more were not from summaries\n", after.Latency.Count,
+		after.Latency.Count-after.Verdicts[Right], after.Verdicts[Right]-after.FromSummaries)
+
+	checked, returns := map[uint64]int{}, 0
+	// newest is the newest generation that each engine has answered with, and when it first did.
+	type answered struct {
+		generation uint64
+		at         int64
 	}
-	newest, before := generations[len(generations)-1], generations[len(generations)-2]
-	since := func(at Millis) float64 { return r.Began.Sub(installed).Seconds() + float64(at)/1000 }
-	return fmt.Sprintf("Rollout:  generation %d first answered %.1fs after the install, and generation %d last did after %.1fs\n",
-		newest, since(r.FirstServed[newest]), before, since(r.LastServed[before]))
+	newest := map[string]answered{}
+	for _, a := range after.Results {
+		if t := a.Envelope.Terrace; a.Verdict == Right && t != nil && t.Generation != nil {
+			if a.Checked {
+				checked[*t.Generation]++
+			}
+			if n := newest[a.Engine]; *t.Generation > n.generation {
+				newest[a.Engine] = answered{*t.Generation, a.Ended}
+			} else if *t.Generation < n.generation && a.Sent > n.at {
+				returns++
+			}
+		}
+	}
+	since := func(at Millis) float64 { return after.Began.Sub(installed).Seconds() + float64(at)/1000 }
+	for _, g := range slices.Sorted(maps.Keys(after.Generations)) {
+		text += fmt.Sprintf("          generation %d answered %d, from %.1fs to %.1fs after the install; the data of %d was checked\n",
+			g, after.Generations[g], since(after.FirstServed[g]), since(after.LastServed[g]), checked[g])
+	}
+	return text + fmt.Sprintf("          %d answers were of an older generation than their engine had already given\n", returns)
 }
 
 // Part is some of a report's results, under a name.

@@ -27,7 +27,7 @@ func validate(ctx context.Context, engine *promql.Engine, record *fleet.Record, 
 	for _, i := range rand.New(rand.NewPCG(1, 0)).Perm(len(work)) {
 		s := work[i]
 		tooLarge := slices.ContainsFunc(s.program.leaves, func(l *leaf) bool {
-			return int64(len(record.Hosts)*record.Model.Series)*(l.reach/12_000) > validateSamples
+			return int64(len(record.Hosts)*record.Model.Series)*(l.fragment.reach/12_000) > validateSamples
 		})
 		switch panel := s.results[0].Panel; {
 		case s.program.err != nil || len(s.times) == 0 || tooLarge:
