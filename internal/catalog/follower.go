@@ -11,6 +11,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/await"
@@ -22,6 +23,7 @@ import (
 )
 
 const (
+	// callTimeout is how long a caller waits for a controller that is not known to be slow.
 	callTimeout = 3 * time.Second
 	pollEvery   = time.Second
 	// Polls are quicker while a generation is staged, since users are waiting for it.
@@ -42,6 +44,8 @@ type Follower struct {
 	keeper     statefile.Keeper[State]
 	log        *slog.Logger
 	nudge      await.Signal
+	// took is how long the last call to the controller took, or 0 if it failed.
+	took atomic.Int64
 
 	mu      sync.Mutex
 	state   State
@@ -70,12 +74,50 @@ func (f *Follower) State() State {
 // Catalog returns the newest catalog.
 func (f *Follower) Catalog() *plan.Catalog { return f.State().Catalog }
 
+// patience is how long to wait for the controller. One that is down costs callTimeout, but one that is only slow is waited for.
+func (f *Follower) patience() time.Duration { return max(callTimeout, 3*time.Duration(f.took.Load())) }
+
+// ask calls the controller, and notes how long that takes.
+func ask[Request, Reply any](ctx context.Context, f *Follower, m wire.Method[Request, Reply], request Request) (Reply, error) {
+	began := time.Now()
+	reply, err := control.Ask(ctx, f.controller, m, request)
+	if err == nil {
+		f.took.Store(int64(time.Since(began)))
+	} else if ctx.Err() == nil {
+		f.took.Store(0)
+	}
+	return reply, err
+}
+
+// within stops waiting for some calls after a time, but lets them run: a late reply still updates the copy.
+func within[Reply any](ctx context.Context, wait time.Duration, calls func() (Reply, error)) (none Reply, _ error) {
+	type outcome struct {
+		reply Reply
+		err   error
+	}
+	done := make(chan outcome, 1)
+	go func() {
+		reply, err := calls()
+		done <- outcome{reply, err}
+	}()
+	select {
+	case o := <-done:
+		return o.reply, o.err
+	case <-time.After(wait):
+		return none, wire.Errorf(wire.Unavailable, "no controller replica answered in %v", wait.Round(time.Second))
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
 // Refresh brings in every change committed before the call. It returns the controller's clock.
 func (f *Follower) Refresh(ctx context.Context) (clock int64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
+	return within(ctx, f.patience(), func() (int64, error) { return f.refresh(ctx) })
+}
+
+func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 	old := f.State()
-	reply, err := control.Ask(ctx, f.controller, control.Catalog, control.CatalogRequest{Have: old.Catalog.Revision})
+	reply, err := ask(ctx, f, control.Catalog, control.CatalogRequest{Have: old.Catalog.Revision})
 	if err != nil || reply.Catalog == nil {
 		return reply.Clock, err
 	}
@@ -85,7 +127,7 @@ func (f *Follower) Refresh(ctx context.Context) (clock int64, err error) {
 			continue
 		}
 		if plans[g.Number] = old.Plans[g.Number]; plans[g.Number] == nil {
-			if plans[g.Number], err = control.Ask(ctx, f.controller, control.Plan, control.PlanRequest{Generation: g.Number}); err != nil {
+			if plans[g.Number], err = ask(ctx, f, control.Plan, control.PlanRequest{Generation: g.Number}); err != nil {
 				return 0, err
 			}
 		}
@@ -101,13 +143,18 @@ func (f *Follower) Refresh(ctx context.Context) (clock int64, err error) {
 // Vouch returns a copy whose shards and roster positions cover every write acknowledged before the call.
 // It needs either the controller or the raw store. The clock is the controller's, or 0.
 func (f *Follower) Vouch(ctx context.Context) (state State, clock int64, err error) {
-	clock, err = f.Refresh(ctx)
+	clock, err = within(ctx, callTimeout, func() (int64, error) { return f.refresh(ctx) })
 	if state = f.State(); err == nil {
 		return state, clock, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	reading, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	later, rawErr := f.raw.Markers(ctx, plan.CatalogWriter, state.Catalog.Position)
+	later, rawErr := f.raw.Markers(reading, plan.CatalogWriter, state.Catalog.Position)
+	if (rawErr != nil || len(later) > 0) && f.patience() > callTimeout {
+		if clock, err = f.Refresh(ctx); err == nil {
+			return f.State(), clock, nil
+		}
+	}
 	switch {
 	case rawErr != nil:
 		return state, 0, fmt.Errorf("neither the controller (%w) nor the raw store (%w) answers; restore either", err, rawErr)
@@ -147,12 +194,19 @@ func (f *Follower) Roster(ctx context.Context, shard int, least plan.Position) (
 
 // FetchRosters brings in the current rosters of some shards.
 func (f *Follower) FetchRosters(ctx context.Context, shards []int) error {
+	return f.fetchRostersWithin(ctx, f.patience(), shards)
+}
+
+func (f *Follower) fetchRostersWithin(ctx context.Context, wait time.Duration, shards []int) error {
 	if len(shards) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	reply, err := control.Ask(ctx, f.controller, control.Rosters, control.RostersRequest{Shards: shards})
+	_, err := within(ctx, wait, func() (wire.Empty, error) { return wire.Empty{}, f.fetchRosters(ctx, shards) })
+	return err
+}
+
+func (f *Follower) fetchRosters(ctx context.Context, shards []int) error {
+	reply, err := ask(ctx, f, control.Rosters, control.RostersRequest{Shards: shards})
 	if err != nil {
 		return err
 	}
@@ -178,7 +232,7 @@ func (f *Follower) FetchAhead(ctx context.Context, aggregator string) error {
 			stale = append(stale, s.ID)
 		}
 	}
-	return f.FetchRosters(ctx, stale)
+	return f.fetchRostersWithin(ctx, callTimeout, stale)
 }
 
 // Nudge makes Run report without waiting for its next turn.
@@ -208,13 +262,14 @@ func (f *Follower) Run(ctx context.Context, report func() control.NodeReport, po
 	}
 }
 
+// poll never waits long, or a slow controller would hear no reports and take this node for down.
 func (f *Follower) poll(ctx context.Context, report control.NodeReport) error {
-	reportCtx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	if _, err := control.Ask(reportCtx, f.controller, control.Report, report); err != nil {
-		return err
-	}
-	_, err := f.Refresh(ctx)
+	_, err := within(ctx, callTimeout, func() (int64, error) {
+		if _, err := ask(ctx, f, control.Report, report); err != nil {
+			return 0, err
+		}
+		return f.refresh(ctx)
+	})
 	return err
 }
 

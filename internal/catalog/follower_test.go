@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
@@ -33,8 +34,10 @@ type world struct {
 	failing string
 	// delay holds up the next reply, after it is made.
 	delay time.Duration
-	calls []string
-	saved *State
+	// slowness holds up every reply.
+	slowness time.Duration
+	calls    []string
+	saved    *State
 }
 
 func newWorld(catalog plan.Catalog) *world {
@@ -79,12 +82,14 @@ func (w *world) Serve(method string, h wire.Handler) { w.handlers[method] = h }
 func (w *world) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) (reply []byte, err error) {
 	var delay time.Duration
 	w.set(func() {
-		w.calls, delay, w.delay = append(w.calls, strings.TrimPrefix(method, "controller/")), w.delay, 0
+		w.calls, delay, w.delay = append(w.calls, strings.TrimPrefix(method, "controller/")), w.delay+w.slowness, 0
 		if reply, err = w.handlers[method](ctx, request); strings.Contains(w.failing, "controller") || w.failing == w.calls[len(w.calls)-1] {
 			reply, err = nil, errors.New("connection refused")
 		}
 	})
-	time.Sleep(delay)
+	if !await.Sleep(ctx, delay) {
+		return nil, ctx.Err()
+	}
 	return reply, err
 }
 
@@ -256,6 +261,35 @@ func TestRunReportsPollsAndSavesWhatChanged(t *testing.T) {
 		restarted := w.follower()
 		require.NoError(t, restarted.Ready())
 		require.Equal(t, f.State(), restarted.State())
+	})
+}
+
+func TestASlowControllerIsWaitedForAndASilentOneIsNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(plan.Catalog{Revision: 1, Position: 10})
+		f := w.follower()
+		run(t, f)
+		vouchAfterAnEnrolment := func(slowness time.Duration) (time.Duration, error) {
+			w.set(func() { w.slowness = slowness })
+			time.Sleep(20 * time.Second)
+			var position plan.Position
+			w.set(func() {
+				w.catalog.Revision++
+				w.catalog.Position++
+				position = w.catalog.Position
+			})
+			_, err := w.Write(t.Context(), nil, &rawstore.Marker{Writer: plan.CatalogWriter, Position: position, Changed: pane.Span{From: 1}})
+			require.NoError(t, err)
+			began := time.Now()
+			state, _, err := f.Vouch(t.Context())
+			require.Equal(t, err == nil, state.Catalog.Position == position)
+			return time.Since(began), err
+		}
+		_, err := vouchAfterAnEnrolment(8 * time.Second)
+		require.NoError(t, err)
+		took, err := vouchAfterAnEnrolment(time.Hour)
+		require.ErrorContains(t, err, "hosts have enrolled")
+		require.Equal(t, callTimeout, took)
 	})
 }
 

@@ -30,6 +30,9 @@ func patienceFor(method string) patience {
 	case method == Enrol.Name:
 		// It waits for the raw store. When that is slow, each hedge costs a whole fleet another handshake for nothing.
 		return patience{hedge: 2 * time.Second, limit: 20 * time.Second}
+	case method == Catalog.Name, method == Plan.Name, method == Rosters.Name, method == Report.Name:
+		// A follower stops waiting sooner, but can use a late reply.
+		return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
 	default:
 		return patience{hedge: 250 * time.Millisecond, limit: 5 * time.Second}
 	}

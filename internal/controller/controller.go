@@ -51,8 +51,8 @@ type controller struct {
 	reports  reports
 	peers    atomic.Pointer[peers]
 	planning await.Gate // held while a plan is made
-	// enrolling admits the enrolments that this replica is asked for.
-	enrolling *rate.Limiter
+	// agentCalls paces all that agents ask of this replica.
+	agentCalls *rate.Limiter
 	// reported wakes the duty that activates generations.
 	reported await.Signal
 	// replanFailure says why the last automatic plan was not staged.
@@ -67,12 +67,12 @@ func Serve(ctx context.Context, n *node.Node, raw rawstore.Store, s store.Store,
 func newController(n *node.Node, raw rawstore.Store, options Options) *controller {
 	c := &controller{
 		node: n, log: n.Log, raw: raw, options: options,
-		replica:   replicaState{changed: make(chan struct{})},
-		edits:     make(chan *edit),
-		marks:     marks{writing: await.NewGate(1), wanted: await.NewSignal()},
-		enrolling: rate.NewLimiter(enrolmentsPerSecond, enrolmentsAtOnce),
-		planning:  await.NewGate(1),
-		reported:  await.NewSignal(),
+		replica:    replicaState{changed: make(chan struct{})},
+		edits:      make(chan *edit),
+		marks:      marks{writing: await.NewGate(1), wanted: await.NewSignal()},
+		agentCalls: rate.NewLimiter(agentCallsPerSecond, agentCallsAtOnce),
+		planning:   await.NewGate(1),
+		reported:   await.NewSignal(),
 	}
 	c.leader = leader{controller: c, handlers: map[string]wire.Handler{}}
 	c.peers.Store(&peers{at: time.Now()})
@@ -177,6 +177,9 @@ func (c *controller) rosters(ctx context.Context, r control.RostersRequest) (rep
 }
 
 func (c *controller) owns(ctx context.Context, r control.OwnsRequest) (owns bool, err error) {
+	if err := c.takeAgentCall(); err != nil {
+		return false, err
+	}
 	err = c.read(ctx, func(s *rules.State) error {
 		owns = s.Owns(r)
 		return nil

@@ -18,9 +18,17 @@ import (
 // so agents can enrol while the leader alone is cut off from the raw store.
 var admitMethod = wire.Method[control.EnrolRequest, admission]{Name: "controller/admit"}
 
-// enrolmentsPerSecond is what one replica takes. Each holds a connection for some seconds if the raw store or the
+// agentCallsPerSecond is what one replica takes. Each holds a connection for some seconds if the raw store or the
 // other replicas are down, so this also keeps a whole fleet that is retrying from using up a replica's files.
-const enrolmentsPerSecond, enrolmentsAtOnce = 1000, 2500
+const agentCallsPerSecond, agentCallsAtOnce = 1000, 2500
+
+func (c *controller) takeAgentCall() error {
+	if c.agentCalls.Allow() {
+		return nil
+	}
+	c.metrics.turnedAway.Inc()
+	return wire.Errorf(wire.Busy, "controller %s takes %d calls a second from agents, and more than that are asking", c.node.ID, agentCallsPerSecond)
+}
 
 type admission struct {
 	Reply control.EnrolReply
@@ -32,9 +40,8 @@ func (c *controller) enrol(ctx context.Context, r control.EnrolRequest) (control
 	if err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: r.Agent}); err != nil {
 		return control.EnrolReply{}, err
 	}
-	if !c.enrolling.Allow() {
-		c.metrics.turnedAway.Inc()
-		return control.EnrolReply{}, wire.Errorf(wire.Busy, "controller %s takes %d enrolments a second, and more agents than that are asking", c.node.ID, enrolmentsPerSecond)
+	if err := c.takeAgentCall(); err != nil {
+		return control.EnrolReply{}, err
 	}
 	a, err := admitMethod.Call(ctx, c.leader, wire.Peer{}, r)
 	if err != nil {

@@ -17,7 +17,7 @@ func (c *controller) registerMetrics() {
 	factory := promauto.With(c.node.Metrics)
 	c.metrics = metrics{
 		commits:    factory.NewCounter(prometheus.CounterOpts{Name: prefix + "commits_total", Help: "Changes that this replica committed."}),
-		turnedAway: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "enrolments_turned_away_total", Help: "Enrolments past this replica's rate. Their agents ask again later."}),
+		turnedAway: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "agent_calls_turned_away_total", Help: "Calls of agents past this replica's rate."}),
 		plans: factory.NewCounterVec(prometheus.CounterOpts{Name: prefix + "plans_total", Help: "Plans that this replica tried to stage, by outcome."},
 			[]string{"outcome"}),
 	}

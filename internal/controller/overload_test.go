@@ -51,7 +51,7 @@ func TestASteadyStreamEnrolsThroughASlowRawStore(t *testing.T) {
 
 func TestAgentsThatAreTurnedAwayAllEnrolInTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const fleet = 3*enrolmentsAtOnce + 1500
+		const fleet = 3*agentCallsAtOnce + 1500
 		c := newCluster(t)
 		var (
 			agents  sync.WaitGroup
@@ -61,7 +61,7 @@ func TestAgentsThatAreTurnedAwayAllEnrolInTheEnd(t *testing.T) {
 			agents.Go(func() {
 				claim := c.claimAsAnAgent(i)
 				for err := claim(); err != nil; err = claim() {
-					assert.ErrorContains(t, err, "enrolments a second")
+					assert.ErrorContains(t, err, "calls a second")
 					refused.Add(1)
 				}
 			})
