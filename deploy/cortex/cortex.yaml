@@ -2,7 +2,8 @@
 #
 #   cortex -config.file=cortex.yaml -config.expand-env
 #
-# and these variables. On separate machines, run as many as the load needs, and use an object store.
+# and these variables. On separate machines use an object store, and set GOGC=200 and GOMEMLIMIT to three quarters
+# of the memory. For more load, run more such rings of three, each with its own PEERS and its own bucket.
 #
 #   NAME                               differs for each replica
 #   HTTP_PORT, GRPC_PORT, GOSSIP_PORT  differ for each replica
@@ -42,8 +43,15 @@ distributor:
   remote_timeout: 20s
   # With a fixed set of replicas for each series, every read quorum meets every write quorum.
   extend_writes: false
+  # Under overload, refuse at once what would otherwise time out after the work was done. Agents back off.
+  instance_limits: {max_inflight_push_requests: 512}
+  # Leave use_stream_push off: it takes a stream that has ended for an acknowledgement.
 
 ingester:
+  # Tracking them is a second look-up for each sample, and an eighth of all the work.
+  active_series_metrics_enabled: false
+  # Writes do not wait for the slowest replica, so its backlog needs a bound.
+  instance_limits: {max_inflight_push_requests: 1024}
   lifecycler:
     id: ${NAME}
     address: ${ADDRESS:127.0.0.1}
@@ -71,6 +79,7 @@ blocks_storage:
     # as it is uploaded, and reads miss them until the block is discovered.
     retention_period: 60h
     out_of_order_cap_max: 120
+    wal_compression_type: snappy
 
 store_gateway:
   sharding_enabled: true

@@ -136,10 +136,10 @@ func Describe(members []*Member) (processes []*Process) {
 	return processes
 }
 
-// RawQuery returns the base of the raw store's query API, as a machine sees it.
+// RawQuery returns the addresses of the raw store's query API, as a machine sees them.
 func (f *Fleet) RawQuery(m *Machine) string {
 	if m.store != nil {
-		return m.store.urls[0]
+		return m.store.list(m.store.urls)
 	}
 	return f.WithRole(wire.Raw)[0].publicURL(schemes{})
 }
@@ -190,7 +190,7 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			}
 		}
 		if store, given := machine.store, machine.keys.Settings.RawStore; store != nil {
-			p.useRaw(strings.Join(store.urls, ","), strings.Join(store.writeURLs, ","), given.Tenant, given.HTTPConfig)
+			p.useRaw(store.list(store.urls), store.list(store.writeURLs), given.Tenant, given.HTTPConfig)
 		} else {
 			p.useRaw(raws[0].peerURL(secure), "", "", "")
 		}

@@ -101,3 +101,13 @@ func FuzzFleet(f *testing.F) {
 		}
 	})
 }
+
+func TestRingsShareOutTheAddresses(t *testing.T) {
+	store, err := readRawStore(rawStoreKeys{URL: "http://me:pw@c{1..4}/p", WriteURL: "http://w{1..2}", Rings: 2})
+	require.NoError(t, err)
+	require.Equal(t, "http://me:pw@c1/p,http://me:pw@c2/p;http://me:pw@c3/p,http://me:pw@c4/p", store.list(store.urls))
+	require.Equal(t, "http://w1;http://w2", store.list(store.writeURLs))
+	require.Equal(t, "http://c1/p;http://c3/p", EndpointsOf(nil, store.list(store.urls)).RawQuery)
+	_, err = readRawStore(rawStoreKeys{URL: "http://c{1..4}", WriteURL: "http://c{1..4}", Rings: 3})
+	require.ErrorContains(t, err, "equally")
+}

@@ -69,6 +69,7 @@ type rawStoreKeys struct {
 	WriteURL   string `yaml:"write_url"`
 	Tenant     string `yaml:"tenant"`
 	HTTPConfig string `yaml:"http_config"`
+	Rings      int    `yaml:"rings"`
 }
 
 type roleKeys struct {
@@ -97,7 +98,7 @@ func (s settings) over(fleet settings, dir string) settings {
 		return merged
 	}
 	own, all := s.RawStore, fleet.RawStore
-	s.RawStore = rawStoreKeys{cmp.Or(own.URL, all.URL), cmp.Or(own.WriteURL, all.WriteURL), cmp.Or(own.Tenant, all.Tenant), path(own.HTTPConfig, all.HTTPConfig)}
+	s.RawStore = rawStoreKeys{cmp.Or(own.URL, all.URL), cmp.Or(own.WriteURL, all.WriteURL), cmp.Or(own.Tenant, all.Tenant), path(own.HTTPConfig, all.HTTPConfig), cmp.Or(own.Rings, all.Rings)}
 	for _, role := range wire.NodeRoles {
 		own, all, ports := s.Roles.of(role), fleet.Roles.of(role), node.DefaultPorts[role]
 		*own = roleKeys{
@@ -214,14 +215,26 @@ func (f *Fleet) add(keys *machineKeys) error {
 	return nil
 }
 
-// rawStore is a store other than the embedded one. Nodes are spread over its addresses.
-type rawStore struct{ urls, writeURLs []string }
+// rawStore is a store other than the embedded one. Each ring has the next equal share of its addresses.
+type rawStore struct {
+	urls, writeURLs []string
+	rings           int
+}
+
+// list returns addresses as a node's flags take them.
+func (s *rawStore) list(urls []string) string {
+	var rings []string
+	for ring := range slices.Chunk(urls, len(urls)/s.rings) {
+		rings = append(rings, strings.Join(ring, ","))
+	}
+	return strings.Join(rings, ";")
+}
 
 func readRawStore(keys rawStoreKeys) (store *rawStore, err error) {
 	if keys == (rawStoreKeys{}) {
 		return nil, nil //nolint:nilnil // nil is the embedded store
 	}
-	store = new(rawStore)
+	store = &rawStore{rings: cmp.Or(keys.Rings, 1)}
 	if store.urls, err = expand(keys.URL); err != nil {
 		return nil, fmt.Errorf("url: %w", err)
 	}
@@ -229,9 +242,15 @@ func readRawStore(keys rawStoreKeys) (store *rawStore, err error) {
 		return nil, fmt.Errorf("write_url: %w", err)
 	}
 	for _, text := range slices.Concat(store.urls, store.writeURLs) {
+		if strings.ContainsAny(text, ",;") {
+			return nil, errors.New("give several addresses as a pattern such as http://cortex{1..3}, and write a comma or semicolon within one as %2C or %3B")
+		}
 		if u, err := url.Parse(text); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, errors.New("url and write_url must both be http or https URLs; for the embedded store, leave raw_store out and run one raw node")
 		}
+	}
+	if store.rings < 1 || len(store.urls)%store.rings != 0 || len(store.writeURLs)%store.rings != 0 {
+		return nil, fmt.Errorf("%d rings cannot share %d addresses in url and %d in write_url equally", store.rings, len(store.urls), len(store.writeURLs))
 	}
 	return store, nil
 }

@@ -83,7 +83,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		processes = append(processes, p)
 		return p, scheme + address
 	}
-	if rawURL, _, _ = strings.Cut(l.Raw.URL, ","); rawURL == "" {
+	if rawURL = l.Raw.URL; rawURL == "" {
 		raw, peerURL := add(wire.Raw, "raw", 0)
 		rawURL, l.Raw.URL = raw.URL, peerURL
 	}

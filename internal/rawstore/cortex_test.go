@@ -80,3 +80,17 @@ func TestCortex(t *testing.T) {
 	_, err = store.Markers(t.Context(), "nobody", 0)
 	require.Error(t, err, "one replica is no quorum")
 }
+
+func TestCortexRings(t *testing.T) {
+	a, b := cortextest.Start(t).Direct, cortextest.Start(t).Direct
+	dial := func(first, second rawstore.Config) *rawstore.Remote {
+		store, err := rawstore.Dial(rawstore.Config{URL: first.URL + ";" + second.URL, WriteURL: first.WriteURL + ";" + second.WriteURL})
+		require.NoError(t, err)
+		return store
+	}
+	store := dial(a, b)
+	require.False(t, store.Syncs())
+	storetest.Run(t, store)
+	_, err := dial(b, a).Markers(t.Context(), "w", 0)
+	require.ErrorContains(t, err, "cannot change")
+}

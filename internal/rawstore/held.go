@@ -38,9 +38,11 @@ func Hull(series []Series) pane.Span {
 	return hull
 }
 
-// Origin returns a string that a series shares with the others from the same place.
+var originLabels = [...]string{"host", "instance", writerLabel}
+
+// Origin returns a string that a series shares with the others from the same place. Rings hold series by it, so it cannot change.
 func Origin(series labels.Labels) string {
-	for _, name := range [...]string{"host", "instance", writerLabel} {
+	for _, name := range originLabels {
 		if value := series.Get(name); value != "" {
 			return value
 		}

@@ -23,6 +23,9 @@ const maxLookUpBytes = 256 << 20
 
 // Metadata returns the metadata of one metric family, or of all if metric is empty.
 func (r *Remote) Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error) {
+	if r.rings != nil {
+		return r.rings.metadata(ctx, metric)
+	}
 	query := url.Values{}
 	if metric != "" {
 		query.Set("metric", metric)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/klauspost/compress/snappy"
@@ -31,6 +32,8 @@ const AnyOrder = "any_order"
 type remoteQuerier struct {
 	remote   *Remote
 	from, to int64
+	// room is shared with the same read of other rings. If it is nil, each read has its own.
+	room *room
 
 	mu      sync.Mutex
 	streams []io.Closer
@@ -88,7 +91,7 @@ func (q *remoteQuerier) fetch(ctx context.Context, u route, query *prompb.Query)
 		return newStream(resp.Body, from, to)
 	}
 	defer resp.Body.Close()
-	series, err := readSampled(resp, from, to)
+	series, err := readSampled(resp, from, to, cmp.Or(q.room, newRoom()))
 	if err != nil {
 		return storage.ErrSeriesSet(fmt.Errorf("reading from the raw store: %w", err))
 	}
@@ -126,14 +129,35 @@ func (q *remoteQuerier) Close() error {
 	return nil
 }
 
+var errAnswerTooLarge = wire.Errorf(wire.TooLarge, "the store does not stream, and its answer is over %d MiB: ask for fewer series or a shorter time", maxSampledBytes>>20)
+
+// room is how many more bytes an answer may take. Writing to it uses them up.
+type room struct{ left atomic.Int64 }
+
+func newRoom() *room {
+	r := new(room)
+	r.left.Store(maxSampledBytes)
+	return r
+}
+
+func (r *room) take(n int) error {
+	if r.left.Add(-int64(n)) < 0 {
+		return errAnswerTooLarge
+	}
+	return nil
+}
+
+func (r *room) Write(p []byte) (int, error) { return len(p), r.take(len(p)) }
+
 // readSampled reads a prompb.ReadResponse. Samples stay encoded until their series is iterated.
-func readSampled(resp *http.Response, from, to int64) ([]storage.Series, error) {
-	compressed, err := io.ReadAll(io.LimitReader(resp.Body, maxSampledBytes+1))
+func readSampled(resp *http.Response, from, to int64, room *room) ([]storage.Series, error) {
+	compressed, err := io.ReadAll(io.TeeReader(resp.Body, room))
 	if err != nil {
 		return nil, err
 	}
-	if size, _ := snappy.DecodedLen(compressed); max(size, len(compressed)) > maxSampledBytes {
-		return nil, wire.Errorf(wire.TooLarge, "the store does not stream, and its answer is over %d MiB: ask for fewer series or a shorter time", maxSampledBytes>>20)
+	size, _ := snappy.DecodedLen(compressed) // Decode reports damage.
+	if err := room.take(max(size-len(compressed), 0)); err != nil {
+		return nil, err
 	}
 	body, err := snappy.Decode(nil, compressed)
 	if err != nil {

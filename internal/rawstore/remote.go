@@ -28,8 +28,8 @@ const (
 
 // Config says where the raw store is.
 type Config struct {
-	URL        string `name:"raw-url" env:"TERRACE_RAW_URL" placeholder:"URL" help:"Base of the raw store's Prometheus API, which includes Remote Read. Separate several with commas."`
-	WriteURL   string `name:"raw-write-url" env:"TERRACE_RAW_WRITE_URL" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex. Separate several with commas."`
+	URL        string `name:"raw-url" env:"TERRACE_RAW_URL" placeholder:"URL" help:"Base of the raw store's Prometheus API, which includes Remote Read. Separate addresses with commas, and rings with semicolons."`
+	WriteURL   string `name:"raw-write-url" env:"TERRACE_RAW_WRITE_URL" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex. Separate addresses with commas, and rings with semicolons."`
 	Tenant     string `name:"raw-tenant" env:"TERRACE_RAW_TENANT" help:"Tenant to send as X-Scope-OrgID."`
 	HTTPConfig string `name:"raw-http-config" placeholder:"FILE" help:"Credentials, TLS and headers for the raw store, in the form of Prometheus's http_config."`
 	// TLS is how a node with a certificate reaches Terrace's own store.
@@ -45,10 +45,15 @@ type Remote struct {
 	// foreign is nil for Terrace's own store.
 	foreign *foreign
 	markers markerReads
+	// rings is set, and nothing else is, for a store that is made of several.
+	rings rings
 }
 
 // Dial checks cfg and returns a client. It makes no connection.
 func Dial(cfg Config) (*Remote, error) {
+	if strings.Contains(cfg.URL+cfg.WriteURL, ";") {
+		return dialRings(cfg)
+	}
 	base, err := parsePool("--raw-url", cfg.URL)
 	if err != nil {
 		return nil, err
@@ -105,7 +110,7 @@ func Dial(cfg Config) (*Remote, error) {
 
 // Syncs reports whether the store syncs before it acknowledges. If not, a writer should keep
 // its log for a while after each write, and ask Lost before dropping it.
-func (r *Remote) Syncs() bool { return r.foreign == nil }
+func (r *Remote) Syncs() bool { return r.foreign == nil && r.rings == nil }
 
 // Querier implements Store. Closing it ends the reads that are still streaming.
 func (r *Remote) Querier(from, to int64) (storage.Querier, error) {
@@ -114,12 +119,18 @@ func (r *Remote) Querier(from, to int64) (storage.Querier, error) {
 
 func (r *Remote) withMarkers() storage.Queryable {
 	return storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+		if r.rings != nil {
+			return &ringsQuerier{rings: r.rings, from: from, to: to}, nil
+		}
 		return &remoteQuerier{remote: r, from: from, to: to}, nil
 	})
 }
 
 // Markers implements Store.
 func (r *Remote) Markers(ctx context.Context, writer string, after plan.Position) ([]Marker, error) {
+	if r.rings != nil {
+		return r.rings.markers(ctx, writer, after)
+	}
 	if r.foreign != nil {
 		return r.markers.read(ctx, r.withMarkers(), writer, after)
 	}
@@ -128,6 +139,9 @@ func (r *Remote) Markers(ctx context.Context, writer string, after plan.Position
 
 // Now reads the store's clock, to the second, from the Date of a small answer.
 func (r *Remote) Now(ctx context.Context) (time.Time, error) {
+	if r.rings != nil {
+		return r.rings.now(ctx)
+	}
 	u := route{r.base, "/api/v1/metadata", "metric=" + MarkerName}
 	resp, err := r.do(ctx, http.MethodGet, u, nil, http.Header{"Cache-Control": {"no-store"}})
 	if err != nil {

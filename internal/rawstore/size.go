@@ -20,7 +20,7 @@ type Size struct {
 
 // Size estimates what a Select would return. Only the embedded store can tell.
 func (r *Remote) Size(ctx context.Context, from, to int64, matchers []*labels.Matcher) (series, samples int64, err error) {
-	if r.foreign != nil {
+	if !r.Syncs() {
 		return 0, 0, errors.ErrUnsupported
 	}
 	resp, err := r.read(ctx, route{pool: r.base, path: SizePath}, newQuery(max(from, 0), min(to, EndOfTime), matchers))

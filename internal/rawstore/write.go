@@ -46,6 +46,9 @@ func fits(body []byte) bool {
 }
 
 func (r *Remote) write(ctx context.Context, series []Series, marker *Marker, checked bool) ([]Refusal, error) {
+	if r.rings != nil {
+		return r.rings.write(ctx, series, marker, checked)
+	}
 	var all []Refusal
 	for p := range pieces(series) {
 		var last *Marker
@@ -66,7 +69,7 @@ func (r *Remote) write(ctx context.Context, series []Series, marker *Marker, che
 
 // WriteEncoded is Write for a caller that has Encode(series) already. The series are distinct, and all have samples.
 func (r *Remote) WriteEncoded(ctx context.Context, series []Series, body []byte, marker *Marker) ([]Refusal, error) {
-	if r.foreign != nil || !fits(body) {
+	if !r.Syncs() || !fits(body) {
 		return r.Write(ctx, series, marker)
 	}
 	return r.forward(ctx, len(series), body, marker)

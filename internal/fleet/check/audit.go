@@ -136,10 +136,28 @@ type auditor struct {
 	body   bytes.Buffer
 }
 
-// query returns the series of an instant query, by their labels.
+// query returns the series of an instant query, by their labels, from all of the store's rings.
 func (a *auditor) query(ctx context.Context, expr string, t int64) (map[string]Series, error) {
+	series := map[string]Series{}
+	for url := range strings.SplitSeq(a.url, ";") {
+		found, err := a.ask(ctx, url, expr, t)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range found {
+			key := labels.FromMap(s.Metric).String()
+			if _, twice := series[key]; twice {
+				return nil, fmt.Errorf("%s is in two rings", key)
+			}
+			series[key] = s
+		}
+	}
+	return series, nil
+}
+
+func (a *auditor) ask(ctx context.Context, url, expr string, t int64) ([]Series, error) {
 	for attempt := 1; ; attempt++ {
-		answer := a.client.Ask(ctx, []string{a.url}, load.Instant(expr, time.UnixMilli(t)), &a.body)
+		answer := a.client.Ask(ctx, []string{url}, load.Instant(expr, time.UnixMilli(t)), &a.body)
 		if answer.Status == http.StatusOK {
 			break
 		}
@@ -149,14 +167,8 @@ func (a *auditor) query(ctx context.Context, expr string, t int64) (map[string]S
 		}
 	}
 	var response Response
-	if err := json.Unmarshal(a.body.Bytes(), &response); err != nil {
-		return nil, err
-	}
-	series := map[string]Series{}
-	for _, s := range response.Data.Result {
-		series[labels.FromMap(s.Metric).String()] = s
-	}
-	return series, nil
+	err := json.Unmarshal(a.body.Bytes(), &response)
+	return response.Data.Result, err
 }
 
 func (a *auditor) span(ctx context.Context, from, to int64) error {
