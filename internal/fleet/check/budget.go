@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"log"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -29,7 +30,7 @@ const (
 )
 
 // strides are mostly prime, so that the times chosen fall on every part of a minute.
-var strides = []int64{1, 2, 3, 4, 5, 7, 11, 17, 29, 47, 97, 199, totalsOnly}
+var strides = []int64{1, 2, 3, 4, 5, 7, 11, 17, 29, 47, 97, totalsOnly}
 
 // budget thins out the times at which answers other than fleet totals are checked. Each time costs the same
 // however many answers have it, so checking all answers at some times covers far more than the reverse.
@@ -37,10 +38,10 @@ var strides = []int64{1, 2, 3, 4, 5, 7, 11, 17, 29, 47, 97, 199, totalsOnly}
 type budget struct {
 	// stride is how many times of the grid there are for each one that is checked.
 	stride int64
-	// record is of the whole fleet, whose data lasts for span milliseconds.
-	record *fleet.Record
-	span   int64
-	memory int64
+	// record is of the whole fleet, whose data starts at first and lasts for span milliseconds.
+	record      *fleet.Record
+	first, span int64
+	memory      int64
 	// deadline ends the judging of answers other than totals.
 	deadline time.Time
 }
@@ -72,13 +73,14 @@ func (b budget) strideOf(p *program) int64 {
 }
 
 // thin returns the times that are on a stride. A time off the grid is one answer's own, so fewer of those are taken.
-func thin(times []int64, stride int64) []int64 {
-	if stride == 1 {
-		return times
-	}
+// Nor are times before all data, where an answer would count as checked for being empty.
+func (b budget) thin(times []int64, stride int64) []int64 {
 	return slices.Clone(slices.DeleteFunc(times, func(t int64) bool {
-		if t%gridStep != 0 {
-			return stride == totalsOnly || rand.NewPCG(uint64(t), 0).Uint64()%uint64(8*stride) != 0
+		switch {
+		case t < b.first || stride == totalsOnly:
+			return true
+		case t%gridStep != 0:
+			return rand.NewPCG(uint64(t), 0).Uint64()%uint64(8*stride) != 0
 		}
 		return t%(gridStep*stride) != 0
 	}))
@@ -88,17 +90,19 @@ func thin(times []int64, stride int64) []int64 {
 // It also validates the checker on that sample, as the plain engine cannot hold a large fleet.
 func fitBudget(ctx context.Context, engine *promql.Engine, record *fleet.Record, results []*Result, o Options, started time.Time) (b budget, validated int, err error) {
 	share := func(part float64) time.Time { return started.Add(time.Duration(part * float64(o.Within))) }
-	b = budget{record: record, memory: int64(o.Memory * (1 << 30)), deadline: share(judgeShare)}
+	b = budget{record: record, first: math.MaxInt64, memory: int64(o.Memory * (1 << 30)), deadline: share(judgeShare)}
 	// Late hosts cost the most and are evenly spaced, so the sample's spacing must share no factor with theirs.
 	spacing := max(1, len(record.Hosts)/trialHosts)
 	for spacing%2 == 0 || spacing%5 == 0 {
 		spacing++
 	}
-	sample := &fleet.Record{Model: record.Model}
+	sample, last := &fleet.Record{Model: record.Model}, int64(0)
 	for i := 0; i < len(record.Hosts); i += spacing {
-		h := record.Hosts[i]
-		sample.Hosts, b.span = append(sample.Hosts, h), max(b.span, (h.SentBefore(math.MaxInt64)+1-h.First)*record.Model.Clock(h.Host).Interval)
+		h, clock := record.Hosts[i], record.Model.Clock(record.Hosts[i].Host)
+		sample.Hosts = append(sample.Hosts, h)
+		b.first, last = min(b.first, clock.Time(h.First)), max(last, clock.Time(h.SentBefore(math.MaxInt64)))
 	}
+	b.span = max(0, last-b.first)
 	scale := float64(len(record.Hosts)) / float64(len(sample.Hosts))
 
 	low, high := 0, len(strides)-1
@@ -116,8 +120,9 @@ func fitBudget(ctx context.Context, engine *promql.Engine, record *fleet.Record,
 				return b, 0, err
 			}
 		}
-		end := time.Now().Add(time.Duration(scale * float64(cost.time) / float64(runtime.GOMAXPROCS(0))))
-		if end.Before(share(evaluateShare)) && scale*float64(cost.bytes) < float64(b.memory/4) {
+		takes, bytes := time.Duration(scale*float64(cost.time)/float64(runtime.GOMAXPROCS(0))), int64(scale*float64(cost.bytes))
+		log.Printf("checking at one time in %d would take %.0fs, and %d MiB for writes in doubt", b.stride, takes.Seconds(), bytes>>20)
+		if time.Now().Add(takes).Before(share(evaluateShare)) && bytes < b.memory/4 {
 			high = middle
 		} else {
 			low = middle + 1

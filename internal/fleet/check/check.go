@@ -254,7 +254,7 @@ func (c *compiler) collect(results []*Result, o Options) []*same {
 			stride := s.program.stride
 			thinned := !r.Total && s.program.err == nil && stride > 1
 			if thinned {
-				s.times, s.step = thin(s.times, stride), stride*gridStep
+				s.times, s.step = c.budget.thin(s.times, stride), stride*gridStep
 			}
 			if byKey[k] = s; len(s.times) > 0 || !thinned {
 				work = append(work, s)

@@ -10,8 +10,8 @@ import (
 // timed as the server's. So large answers share the few buffers that have already grown.
 const (
 	smallBytes = 256 << 10
-	// keptBuffers caps what a stalled server leaves behind.
-	keptBuffers = 64
+	// A stack that has both this many buffers and this many bytes takes no more, which caps what a stalled server leaves behind.
+	keptBuffers, keptBytes = 64, 512 << 20
 )
 
 var small, large stack
@@ -20,6 +20,7 @@ var small, large stack
 type stack struct {
 	mu   sync.Mutex
 	free []*bytes.Buffer
+	held int
 }
 
 func (s *stack) get() *bytes.Buffer {
@@ -29,15 +30,15 @@ func (s *stack) get() *bytes.Buffer {
 		return new(bytes.Buffer)
 	}
 	b := s.free[len(s.free)-1]
-	s.free = s.free[:len(s.free)-1]
+	s.free, s.held = s.free[:len(s.free)-1], s.held-b.Cap()
 	return b
 }
 
 func (s *stack) put(b *bytes.Buffer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if b.Reset(); len(s.free) < keptBuffers {
-		s.free = append(s.free, b)
+	if b.Reset(); len(s.free) < keptBuffers || s.held < keptBytes {
+		s.free, s.held = append(s.free, b), s.held+b.Cap()
 	}
 }
 
