@@ -23,6 +23,8 @@ import (
 type machine struct {
 	*httptest.Server
 	status, writes atomic.Int64
+	// slow delays the answers to writes.
+	slow atomic.Bool
 }
 
 // machines returns a client of n addresses, and those in the order that it tries them for writes.
@@ -34,7 +36,9 @@ func machines(t *testing.T, n int) (write func(context.Context) error, p *pool, 
 		m.status.Store(http.StatusOK)
 		m.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodPost {
-				m.writes.Add(1)
+				if m.writes.Add(1); m.slow.Load() {
+					time.Sleep(hungAfter + pingTimeout + time.Second)
+				}
 			}
 			if m.status.Load() == 0 {
 				<-ended
@@ -90,6 +94,20 @@ func TestAFailingAddressIsLeftWithoutRepeatingTheCall(t *testing.T) {
 	m[0].status.Store(http.StatusOK)
 	p.looked = time.Now().Add(-homeInterval)
 	require.Eventually(t, func() bool { return write(t.Context()) == nil && m[0].writes.Load() > 2 }, time.Minute, time.Millisecond)
+}
+
+func TestASilentAddressLosesTheCallAndASlowOneKeepsIt(t *testing.T) {
+	for name, moved := range map[string]int64{"silent": 1, "slow": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			write, _, m := machines(t, 2)
+			if m[0].slow.Store(name == "slow"); name == "silent" {
+				m[0].status.Store(0)
+			}
+			require.NoError(t, write(t.Context()))
+			require.Equal(t, moved, m[1].writes.Load())
+		})
+	}
 }
 
 func TestCallsForMarkersShareARead(t *testing.T) {

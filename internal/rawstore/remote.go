@@ -20,11 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/plan"
 )
 
-const (
-	dialTimeout = 5 * time.Second
-	// hungAfter is how long a call must have gone unanswered for its caller's giving up to count against the address.
-	hungAfter = 2 * time.Second
-)
+const dialTimeout = 5 * time.Second
 
 // Config says where the raw store is.
 type Config struct {
@@ -188,46 +184,6 @@ func (r *Remote) post(ctx context.Context, u route, body []byte, versionHeader s
 	return r.do(ctx, http.MethodPost, u, body, http.Header{
 		"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}, versionHeader: {"0.1.0"},
 	})
-}
-
-// do returns a 2xx response, whose body the caller closes, or an error.
-//
-// An address that answers with a failure is left, but the call is not repeated: the whole store may be overloaded.
-func (r *Remote) do(ctx context.Context, method string, to route, body []byte, header http.Header) (resp *http.Response, err error) {
-	for range min(maxTries, len(to.pool.urls)) {
-		at, look := to.pool.pick()
-		if look {
-			go r.lookHome(context.WithoutCancel(ctx), to.pool)
-		}
-		start := time.Now()
-		if resp, err = r.exchange(ctx, method, to.at(at), body, header.Clone()); err == nil {
-			return resp, nil
-		}
-		status, answered := errors.AsType[*statusError](err)
-		// A 400 to a write is about its data. Cortex also gives one to any read that it could not serve.
-		refused := answered && status.status/100 == 4 && status.status != http.StatusNotFound && to.pool != r.base
-		withdrawn := errors.Is(ctx.Err(), context.Canceled) && time.Since(start) < hungAfter
-		if !refused && !withdrawn {
-			to.pool.leave(at)
-		}
-		if answered || ctx.Err() != nil {
-			break
-		}
-	}
-	return nil, err
-}
-
-// lookHome returns a pool to its first address if that answers, so that a restarted machine gets its share again.
-func (r *Remote) lookHome(ctx context.Context, p *pool) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	resp, err := r.exchange(ctx, http.MethodHead, p.urls[0], nil, http.Header{})
-	if err == nil {
-		discard(resp)
-	}
-	if status, ok := errors.AsType[*statusError](err); err == nil || ok && status.status < http.StatusInternalServerError {
-		p.goHome()
-	}
 }
 
 // exchange sends one request to one address.
