@@ -119,4 +119,9 @@ limits:
   max_label_names_per_series: 257
   max_label_name_length: 65536
   max_label_value_length: 65536
-  max_fetched_chunks_per_query: 0
+  # A querier holds a whole answer in memory, at the expense of the ingester beside it. Chunks and bytes count
+  # all three replicas. Stand-ins read an agent's series at once, so the first must exceed what one agent has.
+  max_fetched_series_per_query: 100000
+  max_fetched_chunks_per_query: 1000000
+  max_fetched_chunk_bytes_per_query: 134217728
+  max_fetched_data_bytes_per_query: 268435456

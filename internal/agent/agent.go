@@ -76,6 +76,9 @@ type Agent struct {
 	chores         await.Signal
 	stopped        chan struct{}
 
+	// refillCuts belongs to the keeper. It is how often its reads have been halved.
+	refillCuts int
+
 	// These belong to the writer. batches is the number of the last batch.
 	batches uint64
 	// clockAhead means that positions go by the samples' times. See clock.

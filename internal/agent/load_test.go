@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/agent/memdisk"
 )
 
 // count returns a function that tells the calls to the raw store and the controller since it was last asked.
@@ -113,5 +115,17 @@ func TestRetriesOfAClaimShareOneProbe(t *testing.T) {
 		pass(time.Second)
 		require.Equal(t, 1, calls()["raw read"])
 		h.requireLevel("one")
+	})
+}
+
+func TestARefillShrinksUntilTheStoreTakesIt(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.write(w.counter("one", ago(3*time.Hour), now()), w.counter("two", ago(3*time.Hour), now()))
+		w.longestRead.Store(time.Hour.Milliseconds())
+		h.reboot(memdisk.New())
+		h.write(point("x", "one", now(), 1), point("x", "two", now(), 1))
+		h.requireLevel("one")
+		h.requireLevel("two")
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 const (
@@ -22,6 +23,9 @@ const (
 	// refillSources bounds the sources of one read, and refillSamples the samples held in memory.
 	refillSources = 100
 	refillSamples = 32_768
+	// A read that is too large for the store is cut in half: sourceCuts times in its sources, and then in its time.
+	sourceCuts = 6
+	maxCuts    = sourceCuts + 8
 	// refillPatience is how long a read may go without yielding a series.
 	refillPatience = 30 * time.Second
 )
@@ -35,17 +39,24 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 	a.mu.Unlock()
 	gaps = slices.DeleteFunc(gaps, func(g gap) bool { return a.claims.awaitsBlank(g.source) })
 	if len(gaps) == 0 {
+		a.refillCuts = 0
 		return false, nil
 	}
 	slice := slices.MaxFunc(gaps, func(a, b gap) int { return cmp.Compare(a.span.To, b.span.To) }).span
 	end := min(slice.To, a.wall.now())
-	slice.From = max(slice.From, end-min(max(a.wall.now()-end, minSlice), maxSlice))
+	slice.From = max(slice.From, end-min(max(a.wall.now()-end, minSlice), maxSlice)>>max(0, a.refillCuts-sourceCuts))
 	gaps = slices.DeleteFunc(gaps, func(g gap) bool { return g.span.Intersect(slice).Empty() })
 	// Those that set the slice go first, so that each pass makes progress on the newest gap.
 	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(b.span.To, a.span.To) })
-	gaps = gaps[:min(len(gaps), refillSources)]
+	gaps = gaps[:min(len(gaps), max(1, refillSources>>a.refillCuts))]
 
 	copied, err := a.copySlice(ctx, sourcesOf(gaps), slice)
+	if wire.Is(err, wire.TooLarge) && a.refillCuts < maxCuts {
+		if a.refillCuts++; len(gaps) == 1 {
+			a.refillCuts = max(a.refillCuts, sourceCuts+1)
+		}
+		return true, nil
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err != nil {

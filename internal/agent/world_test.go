@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/plan"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 var errDown = errors.New("down")
@@ -44,6 +45,8 @@ type world struct {
 	down map[string]bool
 	// full makes the store refuse every sample for now.
 	full atomic.Bool
+	// longestRead, if set, is the most milliseconds of the past that the store gives at once.
+	longestRead atomic.Int64
 	// skew is how far the agents' wall clocks are ahead.
 	skew atomic.Int64
 	// markers are in order of arrival. arrived has how many there were when each sample was first stored.
@@ -311,6 +314,9 @@ func (l *life) Markers(ctx context.Context, writer string, after plan.Position) 
 func (l *life) Querier(from, to int64) (storage.Querier, error) {
 	if err := l.step("raw", "read"); err != nil {
 		return nil, err
+	}
+	if most := l.host.longestRead.Load(); most > 0 && min(to, now())-from > most {
+		return nil, wire.Errorf(wire.TooLarge, "too long")
 	}
 	return l.host.store().Querier(from, to)
 }

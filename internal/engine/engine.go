@@ -4,6 +4,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -32,12 +33,16 @@ import (
 
 // Config is an engine's settings.
 type Config struct {
-	Memory units.Base2Bytes `help:"Summary memory budget." default:"12GiB"`
-	Limits query.Limits     `embed:""`
+	Memory   units.Base2Bytes `help:"Summary memory budget." default:"12GiB"`
+	Limits   query.Limits     `embed:""`
+	RawCores float64          `name:"query-raw-cores" default:"2" help:"Cores of a store such as Cortex that this engine's queries across hosts may use, by estimate."`
 }
 
 // Run runs an engine until ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote, cfg Config) error {
+	if !(cfg.RawCores > 0) {
+		return errors.New("--query-raw-cores must be above zero")
+	}
 	store, err := columns.Open(filepath.Join(n.Dir, "columns"), n.Log)
 	if err != nil {
 		return err
@@ -45,7 +50,7 @@ func Run(ctx context.Context, n *node.Node, controller *control.Client, raw *raw
 	store.LimitCache(int64(cfg.Memory) / 64)
 	e := New(n, Env{
 		Follower:   catalog.NewFollower(controller, raw, statefile.File[catalog.State](filepath.Join(n.Dir, "catalog")), n.Log),
-		Raw:        raw,
+		Raw:        raw.Pace(cfg.RawCores),
 		Store:      store,
 		Checkpoint: statefile.File[Checkpoint](filepath.Join(n.Dir, "checkpoint")),
 		Clock:      time.Now,

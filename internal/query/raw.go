@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/wire"
 )
 
 // countEvery is how many series share one count of samples. Counting a few as they arrive refuses a query
@@ -98,6 +100,8 @@ func storeError(ctx context.Context, err error) error {
 		return nil
 	case ctx.Err() != nil:
 		return ctx.Err()
+	case wire.Is(err, wire.TooLarge):
+		return failf(Unavailable, "the query is too costly to serve from raw (%v): narrow its selectors or its time range, or add it to the plan", err)
 	}
 	// The cause is flattened, so that a time-out inside the store's client is not taken for the query's own.
 	return failure{Unavailable, errors.New("the raw store cannot be read; check that it is up, and try again: " + err.Error())}

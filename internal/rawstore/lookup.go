@@ -57,6 +57,8 @@ func (r *Remote) listSeries(ctx context.Context, from, to int64, limit int, matc
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
+	_, room := withRoom(ctx)
+	room.series.Add(int64(len(found)))
 	series := make([]storage.Series, len(found))
 	for i, l := range found {
 		series[i] = listSeries{l, func() ([]Sample, error) { return nil, nil }}
@@ -102,7 +104,7 @@ func lookUp[T any](ctx context.Context, r *Remote, method, path string, query ur
 	}
 	resp, err := r.do(ctx, method, u, body, header)
 	if err != nil {
-		return reply.Data, err
+		return reply.Data, asTooLarge(err)
 	}
 	defer discard(resp)
 	if err := json.NewDecoder(io.LimitReader(resp.Body, maxLookUpBytes)).Decode(&reply); err != nil {

@@ -32,8 +32,6 @@ const AnyOrder = "any_order"
 type remoteQuerier struct {
 	remote   *Remote
 	from, to int64
-	// room is shared with the same read of other rings. If it is nil, each read has its own.
-	room *room
 
 	mu      sync.Mutex
 	streams []io.Closer
@@ -82,7 +80,7 @@ func (q *remoteQuerier) fetch(ctx context.Context, u route, query *prompb.Query)
 	from, to := query.StartTimestampMs, query.EndTimestampMs
 	resp, err := q.remote.read(ctx, u, query)
 	if err != nil {
-		return storage.ErrSeriesSet(err)
+		return storage.ErrSeriesSet(asTooLarge(err))
 	}
 	if strings.HasPrefix(resp.Header.Get("Content-Type"), "application/x-streamed-protobuf") {
 		q.mu.Lock()
@@ -91,7 +89,9 @@ func (q *remoteQuerier) fetch(ctx context.Context, u route, query *prompb.Query)
 		return newStream(resp.Body, from, to)
 	}
 	defer resp.Body.Close()
-	series, err := readSampled(resp, from, to, cmp.Or(q.room, newRoom()))
+	_, room := withRoom(ctx)
+	series, err := readSampled(resp, from, to, room)
+	room.series.Add(int64(len(series)))
 	if err != nil {
 		return storage.ErrSeriesSet(fmt.Errorf("reading from the raw store: %w", err))
 	}
@@ -129,19 +129,24 @@ func (q *remoteQuerier) Close() error {
 	return nil
 }
 
-var errAnswerTooLarge = wire.Errorf(wire.TooLarge, "the store does not stream, and its answer is over %d MiB: ask for fewer series or a shorter time", maxSampledBytes>>20)
+var errAnswerTooLarge = wire.Errorf(wire.TooLarge, "the raw store does not stream, and its answer is over %d MiB", maxSampledBytes>>20)
 
-// room is how many more bytes an answer may take. Writing to it uses them up.
-type room struct{ left atomic.Int64 }
+// room counts what one Select has gathered, from all rings. Writing to it takes bytes.
+type room struct{ bytes, series atomic.Int64 }
 
-func newRoom() *room {
+type roomKey struct{}
+
+// withRoom returns the room of the Select that ctx belongs to, which is new if it has none.
+func withRoom(ctx context.Context) (context.Context, *room) {
+	if r, ok := ctx.Value(roomKey{}).(*room); ok {
+		return ctx, r
+	}
 	r := new(room)
-	r.left.Store(maxSampledBytes)
-	return r
+	return context.WithValue(ctx, roomKey{}, r), r
 }
 
 func (r *room) take(n int) error {
-	if r.left.Add(-int64(n)) < 0 {
+	if r.bytes.Add(int64(n)) > maxSampledBytes {
 		return errAnswerTooLarge
 	}
 	return nil

@@ -2,6 +2,7 @@ package rawstore
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -26,13 +27,22 @@ func (q *ringsQuerier) Select(ctx context.Context, _ bool, hints *storage.Select
 	q.mu.Lock()
 	q.ends = append(q.ends, cancel)
 	q.mu.Unlock()
-	shared := newRoom()
+	ctx, _ = withRoom(ctx)
 	// The group's context ends when each returns, and a stream must outlive that.
-	sets, err := each(ctx, q.rings.holding(matchers), func(group context.Context, r *ring) (storage.SeriesSet, error) {
+	read := func(group context.Context, r *ring) (storage.SeriesSet, error) {
 		defer context.AfterFunc(group, cancel)()
-		set := (&remoteQuerier{remote: r.remote, from: q.from, to: q.to, room: shared}).Select(ctx, true, hints, matchers...)
+		set := (&remoteQuerier{remote: r.remote, from: q.from, to: q.to}).Select(ctx, true, hints, matchers...)
 		return set, set.Err()
-	})
+	}
+	// One ring goes first. A read that is too large for it is then refused at no cost to the others.
+	all := slices.Clone(q.rings.holding(matchers))
+	rand.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	sets, err := each(ctx, all[:1], read)
+	if err == nil {
+		var rest []storage.SeriesSet
+		rest, err = each(ctx, all[1:], read)
+		sets = append(sets, rest...)
+	}
 	if err != nil {
 		cancel()
 		return storage.ErrSeriesSet(err)

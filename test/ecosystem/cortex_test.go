@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/fleet/load"
 	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/rawstore/cortextest"
@@ -45,4 +46,22 @@ func TestCortexAtItsSeriesLimit(t *testing.T) {
 	clock, err := store.Now(t.Context())
 	require.NoError(t, err)
 	require.WithinRange(t, clock, before, time.Now())
+}
+
+func TestCortexRefusesACostlyQuery(t *testing.T) {
+	t.Parallel()
+	const planned, hosts = `sum(count_over_time(c[5m]))`, 6
+	cortex := cortextest.Start(t, "-querier.max-fetched-series-per-query=25")
+	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, planned)}, Args: []string{"--raw-url", cortex.Direct.URL, "--raw-write-url", cortex.Direct.WriteURL}})
+	at := time.Now().Add(-time.Minute).Truncate(time.Minute)
+	for i := range hosts * 10 {
+		c.Write(i%hosts%len(c.Agents), cluster.Steady(at, at, "__name__", "c", "host", fmt.Sprint("h", i%hosts), "n", fmt.Sprint(i)))
+	}
+	c.Wait()
+
+	status, answer := c.Try(c.Query[0], load.Instant(`max(c)`, at))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Regexp(t, `too costly.*limit: 25 series.*add it to the plan`, answer.Error)
+	require.InDelta(t, 10, c.Value(`count(c{host="h1"})`, at, "raw"), 0)
+	require.InDelta(t, hosts*10, c.Value(planned, at, "summary"), 0)
 }
