@@ -133,3 +133,20 @@ func TestLeadersAgreeWithPrometheus(t *testing.T) {
 	t.Logf("%d of %d answers came from leaders", fromSummary, compared)
 	require.Less(t, fromSummary, compared)
 }
+
+// Leaders save nothing on an agent, so they are no answer to a shortage there.
+func TestFullAgentsAreNoReasonForLeaders(t *testing.T) {
+	var queries []plan.Query
+	for _, expr := range []string{
+		"sum by (service) (count_over_time(g[20m]))", "topk(1, sum by (service) (sum_over_time(g[50s])))", "sum by (service) (sum_over_time(g[30s]))",
+		"quantile by (service) (1, max_over_time(g[1m]))", "sum by (service) (sum_over_time(g[1m]))",
+	} {
+		queries = append(queries, plan.Query{Name: expr, Expr: expr, History: 10 * minute, Groups: 400_000, GroupsPerAgent: 400_000})
+	}
+	topology := Topology{Agents: Nodes{Count: 3}, Aggregators: Nodes{Count: 2}, Shards: 3, Engines: likeEngines(1, DefaultEngineMemory)}
+	r := Plan(queries, topology, Measured{}, nil)
+	require.True(t, r.Fits, r.Reason)
+	for _, s := range r.Plan.Summaries {
+		require.False(t, s.Leaders.Only(), s.Input)
+	}
+}

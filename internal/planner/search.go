@@ -161,6 +161,12 @@ func (s *search) descend(keepFit bool) {
 			if c.open() && len(c.placements) > 1 {
 				moved = s.bestOf(len(c.placements), c.placed, func(i int) { s.place(c, i) }) || moved
 			}
+			// The whole summary is tried where its leaders have got to, or they could win by their placement alone.
+			if c.open() && c.whole != nil && !c.whole.open() {
+				if i := slices.Index(c.whole.placements, c.placements[c.placed]); i >= 0 {
+					c.whole.placed = i
+				}
+			}
 		}
 		for _, d := range s.demands {
 			moved = s.bestOf(len(d.options), d.chosen, func(i int) { s.choose(d, i) }) || moved
