@@ -5,21 +5,17 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/storage"
-
-	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
 // aheadBy is how many series make one handover. A read of fewer starts no goroutine.
 const aheadBy = 256
-
-var piping = rawstore.Trying("pipe")
 
 // seriesOf yields the series of a set. Finding a series in the index costs about as much as sending it, so a wide
 // read that gets the spare core does the finding there. The set is no longer in use once the loop has ended.
 func seriesOf(set storage.ChunkSeriesSet, spare *sync.Mutex) iter.Seq[storage.ChunkSeries] {
 	return func(yield func(storage.ChunkSeries) bool) {
 		for n := 1; set.Next() && yield(set.At()); n++ {
-			if piping && n%aheadBy == 0 && spare.TryLock() {
+			if n%aheadBy == 0 && spare.TryLock() {
 				defer spare.Unlock()
 				findAhead(set, yield)
 				return

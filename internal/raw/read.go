@@ -191,7 +191,7 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 	for at := range seriesOf(set, s.spare) {
 		series.Labels = prompb.FromLabels(at.Labels(), series.Labels)
 		if selection.onlyLabels {
-			if err := s.addFrame(ctx, frame); err != nil {
+			if err := s.add(ctx, frame); err != nil {
 				return err
 			}
 			continue
@@ -206,7 +206,7 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 				})
 				size += len(c.Chunk.Bytes())
 			}
-			if err := s.addFrame(ctx, frame); err != nil {
+			if err := s.add(ctx, frame); err != nil {
 				return err
 			}
 		}
@@ -217,14 +217,15 @@ func (s *sender) streamOne(ctx context.Context, db *database, index int64, selec
 	return set.Err()
 }
 
-func (s *sender) addFrame(ctx context.Context, frame *prompb.ChunkedReadResponse) error {
+func (s *sender) add(ctx context.Context, frame *prompb.ChunkedReadResponse) error {
 	at, size := len(s.message), frame.Size()
 	s.message = slices.Grow(s.message, size)[:at+size]
 	if _, err := frame.MarshalToSizedBuffer(s.message[at:]); err != nil {
 		return err
 	}
-	// Messages in a row are one message with all their series. Prometheus's client reads only the first series of a frame.
-	if batching && !s.sorted && len(s.message) < sendBytes {
+	// Messages in a row are one message with all their series. Prometheus's client, which wants them sorted,
+	// reads only the first series of a frame.
+	if !s.sorted && len(s.message) < sendBytes {
 		return nil
 	}
 	if s.endFrame(); len(s.buffer) < sendBytes {
@@ -235,8 +236,6 @@ func (s *sender) addFrame(ctx context.Context, frame *prompb.ChunkedReadResponse
 	}
 	return s.takeTurn(ctx)
 }
-
-var batching = rawstore.Trying("batch")
 
 func (s *sender) endFrame() {
 	if len(s.message) > 0 {

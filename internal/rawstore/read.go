@@ -25,8 +25,8 @@ import (
 // maxSampledBytes bounds the answer of a store that cannot stream: about 14 million samples.
 const maxSampledBytes = 256 << 20
 
-// AnyOrder is the parameter by which a Remote Read request lets the embedded store leave its series unsorted.
-// Sorting them takes longer than sending a chunk of each.
+// AnyOrder is the parameter by which a Remote Read request lets the embedded store leave its series unsorted,
+// and put several in a frame. Sorting them takes longer than sending a chunk of each.
 const AnyOrder = "any_order"
 
 type remoteQuerier struct {

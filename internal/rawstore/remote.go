@@ -78,9 +78,6 @@ func Dial(cfg Config) (*Remote, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
 	}
-	if Trying("direct") {
-		client.Transport = &direct{dialer: dialer}
-	}
 	r := &Remote{client: client, base: base, tenant: cfg.Tenant}
 	if cfg.WriteURL != "" {
 		write, err := parsePool("--raw-write-url", cfg.WriteURL)

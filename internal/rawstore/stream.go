@@ -22,8 +22,6 @@ import (
 // maxFrameBytes is far above the 1 MiB at which stores cut frames.
 const maxFrameBytes = 50 << 20
 
-var seekingAhead = Trying("ahead")
-
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
 
 // AppendFrame adds one message to a streamed Remote Read response.
@@ -73,9 +71,6 @@ func (s *stream) Next() bool {
 	s.current = s.ahead[0]
 	s.ahead[0], s.ahead = nil, s.ahead[1:]
 	s.current.order()
-	if seekingAhead {
-		s.current.seekAhead()
-	}
 	return true
 }
 
@@ -144,22 +139,6 @@ type chunkSeries struct {
 	labels   labels.Labels
 	chunks   []chunk
 	from, to int64
-	// sought, if set, is at from in the first chunk. The first iterator of the series takes it.
-	sought chunkenc.Iterator
-}
-
-// seekAhead passes the samples before from, which for an instant query are most of the chunk. PromQL gathers all
-// series before it iterates any, so this is done while the store is still sending, and while the bytes are in the cache.
-// An iterator of histograms is too large to keep for every series.
-func (s *chunkSeries) seekAhead() {
-	if len(s.chunks) == 0 || s.chunks[0].first >= s.from {
-		return
-	}
-	if c, ok := s.chunks[0].Iterable.(*chunkenc.XORChunk); ok {
-		if it := c.Iterator(nil); it.Seek(s.from) != chunkenc.ValNone {
-			s.sought = it
-		}
-	}
 }
 
 func (s *chunkSeries) add(encoded []byte) error {
@@ -216,8 +195,7 @@ func (s *chunkSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	if !ok {
 		it = &chunkIterator{Iterator: chunkenc.NewNopIterator()}
 	}
-	*it = chunkIterator{Iterator: it.Iterator, rest: s.chunks, from: s.from, to: s.to, sought: s.sought}
-	s.sought = nil
+	*it = chunkIterator{Iterator: it.Iterator, rest: s.chunks, from: s.from, to: s.to}
 	return it
 }
 
@@ -225,7 +203,6 @@ func (s *chunkSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 type chunkIterator struct {
 	chunkenc.Iterator
 	rest     []chunk
-	sought   chunkenc.Iterator
 	from, to int64
 	// kind is that of the current sample: none before the first and after the last.
 	kind chunkenc.ValueType
@@ -265,14 +242,11 @@ func (it *chunkIterator) arrive(kind chunkenc.ValueType) bool {
 func (it *chunkIterator) nextChunk(t int64) chunkenc.ValueType {
 	it.kind = chunkenc.ValNone
 	for len(it.rest) > 0 {
-		c, inner := it.rest[0], it.sought
-		if it.rest, it.sought = it.rest[1:], nil; c.last < t {
+		c := it.rest[0]
+		if it.rest = it.rest[1:]; c.last < t {
 			continue
 		}
-		if inner == nil {
-			inner = c.Iterator(it.Iterator)
-		}
-		it.Iterator, it.last = inner, c.last
+		it.Iterator, it.last = c.Iterator(it.Iterator), c.last
 		if it.arrive(it.Iterator.Seek(t)) {
 			break
 		}
