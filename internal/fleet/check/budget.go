@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -21,8 +22,8 @@ const (
 	gridStep = 15_000
 	// trialHosts is about how many hosts a stride is tried on.
 	trialHosts = 200
-	// These shares of Options.Within go to evaluating hosts, and to that and judging. The rest is for torn writes.
-	evaluateShare, judgeShare = 0.6, 0.85
+	// These shares of Options.Within go to all up to the evaluation of hosts, and to judging. The rest is for torn writes.
+	evaluateShare, judgeShare = 0.7, 0.2
 	// A leaf that keeps every series or every sample gets one part in leafParts of the memory.
 	leafParts = 32
 	// totalsOnly is a stride that no time is on.
@@ -42,8 +43,8 @@ type budget struct {
 	record      *fleet.Record
 	first, span int64
 	memory      int64
-	// deadline ends the judging of answers other than totals.
-	deadline time.Time
+	// judging, if above 0, is the longest time for judging answers other than totals.
+	judging time.Duration
 }
 
 // strideOf widens the stride for a program whose leaves would not fit in memory.
@@ -89,8 +90,8 @@ func (b budget) thin(times []int64, stride int64) []int64 {
 // fitBudget finds the shortest stride that fits the options, by trying some on an even sample of the hosts.
 // It also validates the checker on that sample, as the plain engine cannot hold a large fleet.
 func fitBudget(ctx context.Context, engine *promql.Engine, record *fleet.Record, results []*Result, o Options, started time.Time) (b budget, validated int, err error) {
-	share := func(part float64) time.Time { return started.Add(time.Duration(part * float64(o.Within))) }
-	b = budget{record: record, first: math.MaxInt64, memory: int64(o.Memory * (1 << 30)), deadline: share(judgeShare)}
+	share := func(part float64) time.Duration { return time.Duration(part * float64(o.Within)) }
+	b = budget{record: record, first: math.MaxInt64, memory: int64(o.Memory * (1 << 30)), judging: max(1, share(judgeShare))}
 	// Late hosts cost the most and are evenly spaced, so the sample's spacing must share no factor with theirs.
 	spacing := max(1, len(record.Hosts)/trialHosts)
 	for spacing%2 == 0 || spacing%5 == 0 {
@@ -111,7 +112,9 @@ func fitBudget(ctx context.Context, engine *promql.Engine, record *fleet.Record,
 		b.stride = strides[middle]
 		c := newCompiler(b)
 		work := c.collect(results, o)
-		cost, err := c.evaluateHosts(ctx, engine, sample)
+		before := cpuTime()
+		open, err := c.evaluateHosts(ctx, engine, sample)
+		took := cpuTime() - before
 		if err != nil {
 			return b, 0, err
 		}
@@ -120,9 +123,9 @@ func fitBudget(ctx context.Context, engine *promql.Engine, record *fleet.Record,
 				return b, 0, err
 			}
 		}
-		takes, bytes := time.Duration(scale*float64(cost.time)/float64(runtime.GOMAXPROCS(0))), int64(scale*float64(cost.bytes))
+		takes, bytes := time.Duration(scale*float64(took)/float64(runtime.GOMAXPROCS(0))), int64(scale*float64(open))
 		log.Printf("checking at one time in %d would take %.0fs, and %d MiB for writes in doubt", b.stride, takes.Seconds(), bytes>>20)
-		if time.Now().Add(takes).Before(share(evaluateShare)) && bytes < b.memory/4 {
+		if time.Since(started)+takes < share(evaluateShare) && bytes < b.memory/4 {
 			high = middle
 		} else {
 			low = middle + 1
@@ -130,4 +133,11 @@ func fitBudget(ctx context.Context, engine *promql.Engine, record *fleet.Record,
 	}
 	b.stride = strides[low]
 	return b, validated, nil
+}
+
+// cpuTime is this process's so far. A trial lasts a second or two, and on a busy machine its wall time says little.
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

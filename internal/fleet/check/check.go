@@ -34,7 +34,7 @@ type Options struct {
 	Target   float64       `default:"0.01" help:"Relative error target of the queries."`
 	Share    float64       `default:"1"    help:"Share of evaluation times whose answers have their data checked. Fleet totals always do."`
 	Newest   int           `help:"Check only this many of the newest steps of a range. 0 checks all."`
-	Within   time.Duration `help:"Aim to finish in this time, by checking answers other than fleet totals at fewer times. The default checks all."`
+	Within   time.Duration `help:"Aim to finish in this time on idle cores, by checking answers other than fleet totals at fewer times. The default checks all."`
 	Memory   float64       `default:"16" help:"With --within, the GiB of memory to aim for."`
 	Validate int           `default:"30"   help:"Answers on which the plain Prometheus engine validates the checker."`
 	Skew     time.Duration `help:"Largest difference between the clocks of senders, query drivers and engines."`
@@ -121,7 +121,7 @@ func Check(ctx context.Context, record *fleet.Record, logs []*load.Log, o Option
 		for _, r := range again {
 			r.Verdict, r.Detail = Right, ""
 		}
-		b.deadline = time.Time{}
+		b.judging = 0
 		c := newCompiler(b)
 		c.bySeries = true
 		if _, err := c.judgeData(ctx, engine, record, again, o); err != nil {
@@ -143,7 +143,7 @@ func (c *compiler) judgeData(ctx context.Context, engine *promql.Engine, record 
 	return work, c.inTime(ctx, work, func(s *same) error { return s.judge(o) })
 }
 
-// inTime does the work on all fleet totals, and then on as much of the rest, in a random order, as the deadline allows.
+// inTime does the work on all fleet totals, and then on as much of the rest, in a random order, as the budget allows.
 func (c *compiler) inTime(ctx context.Context, work []*same, do func(*same) error) error {
 	var totals, rest []*same
 	for _, i := range rand.New(rand.NewPCG(1, 0)).Perm(len(work)) {
@@ -153,8 +153,12 @@ func (c *compiler) inTime(ctx context.Context, work []*same, do func(*same) erro
 			rest = append(rest, s)
 		}
 	}
-	return each(ctx, runtime.GOMAXPROCS(0), append(totals, rest...), func(s *same) error {
-		if deadline := c.budget.deadline; !s.results[0].Total && !deadline.IsZero() && time.Now().After(deadline) {
+	if err := each(ctx, runtime.GOMAXPROCS(0), totals, do); err != nil {
+		return err
+	}
+	started := time.Now()
+	return each(ctx, runtime.GOMAXPROCS(0), rest, func(s *same) error {
+		if c.budget.judging > 0 && time.Since(started) > c.budget.judging {
 			return nil
 		}
 		return do(s)

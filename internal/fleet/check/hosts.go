@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"github.com/prometheus/prometheus/promql"
@@ -16,14 +15,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 )
 
-// cost is what evaluating hosts took: the time of all workers together, and the memory for the hosts that answers may see differently.
-type cost struct {
-	time  time.Duration
-	bytes int64
-}
-
 // evaluateHosts fills in every moment of every leaf, building each host's samples once.
-func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, record *fleet.Record) (cost, error) {
+// It returns the bytes that it keeps for hosts that answers may see differently.
+func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, record *fleet.Record) (int64, error) {
 	from, to := int64(math.MaxInt64), int64(0)
 	for _, f := range c.fragments {
 		f.plan()
@@ -31,12 +25,12 @@ func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, rec
 			from, to = min(from, t-f.reach), max(to, t)
 		}
 	}
-	var next, took, bytes atomic.Int64
+	var next, bytes atomic.Int64
 	g, running := errgroup.WithContext(ctx)
 	for range runtime.GOMAXPROCS(0) {
 		g.Go(func() error {
-			h, started := newHostEvaluator(engine), time.Now()
-			defer func() { took.Add(int64(time.Since(started))); bytes.Add(h.openBytes) }()
+			h := newHostEvaluator(engine)
+			defer func() { bytes.Add(h.openBytes) }()
 			for i := next.Add(1) - 1; i < int64(len(record.Hosts)) && from <= to; i = next.Add(1) - 1 {
 				h.record = &record.Hosts[i]
 				h.data = newScrapes(record.Model, h.record, from, to)
@@ -52,7 +46,7 @@ func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, rec
 		})
 	}
 	if err := g.Wait(); err != nil {
-		return cost{}, err
+		return 0, err
 	}
 
 	var pools [][]float64
@@ -65,7 +59,7 @@ func (c *compiler) evaluateHosts(ctx context.Context, engine *promql.Engine, rec
 	for _, p := range c.programs {
 		p.bind()
 	}
-	return cost{time.Duration(took.Load()), bytes.Load()}, err
+	return bytes.Load(), err
 }
 
 // cuts are the numbers of scrapes that answers may have seen of a host at one time: those up to first, and so on to last.
