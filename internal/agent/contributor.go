@@ -133,13 +133,7 @@ func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pul
 		if err := a.vouch(request, needs); err != nil {
 			return err
 		}
-		if lane == a.backfill && lacksSamples(ctx, store, pane.Set(needs...).Hull()) {
-			for _, want := range request.Wants {
-				reply.Results = append(reply.Results, pull.Blank(want))
-			}
-		} else {
-			reply.Results = g.evaluator.Panes(ctx, store, sources, request.Wants)
-		}
+		reply.Results = panesOf(ctx, g, store, sources, request.Wants)
 		// A trim may have taken samples from under the evaluation.
 		return a.vouch(request, needs)
 	})
@@ -152,15 +146,26 @@ func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pul
 	return reply, nil
 }
 
-// lacksSamples reports whether a store is known to have no sample in span, as before a host's first.
-func lacksSamples(ctx context.Context, store Samples, span pane.Span) bool {
-	q, err := store.Querier(span.From, span.To)
-	if err != nil {
-		return false
+// panesOf evaluates wants from the store's oldest sample on. The panes before it are blank.
+func panesOf(ctx context.Context, g *generation, store Samples, sources []plan.Source, wants []pull.Want) []pull.Result {
+	results, oldest := make([]pull.Result, len(wants)), store.Oldest()
+	var rest []pull.Want
+	var at []int
+	for i, want := range wants {
+		if s := g.plan.Summary(want.Key); s != nil && want.Span.From < oldest {
+			want.Span = s.Grid.Snap(pane.Span{From: min(oldest, want.Span.To+1), To: want.Span.To})
+			if results[i].Blank = pane.Set(wants[i].Span).Subtract(pane.Set(want.Span)); want.Span.Empty() {
+				continue
+			}
+		}
+		rest, at = append(rest, want), append(at, i)
 	}
-	defer q.Close()
-	names, _, err := q.LabelNames(ctx, nil)
-	return err == nil && len(names) == 0
+	if len(rest) > 0 {
+		for i, result := range g.evaluator.Panes(ctx, store, sources, rest) {
+			results[at[i]].Blocks, results[at[i]].Err = result.Blocks, result.Err
+		}
+	}
+	return results
 }
 
 // vouch fails unless the sample store reflects the request's floor and epochs at the needed times.

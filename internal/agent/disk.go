@@ -42,6 +42,8 @@ type Samples interface {
 	Check([]rawstore.Series) ([]rawstore.Refusal, error)
 	Add([]rawstore.Series) error
 	Behind([]plan.Source) []pane.Span
+	// Oldest returns a time that no sample is older than.
+	Oldest() int64
 	Sync(note []byte) error
 	Note() []byte
 	Trim(before int64) error

@@ -63,6 +63,7 @@ type Aggregator struct {
 	// recent holds each contributor's own panes, and merged each shard's.
 	recent, merged *pull.Pool
 	room           *pull.Room
+	backlog        backlog
 
 	mu     sync.Mutex
 	shards map[int]*shard
@@ -151,9 +152,7 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	}
 	results := s.cache.Get(ctx, p, append(request.Wants, s.companions(p, request.Wants)...), s.gather)
 	for i, want := range request.Wants {
-		if results[i].Empty() {
-			results[i] = pull.Blank(want)
-		}
+		results[i] = results[i].Trim(want)
 	}
 	return pull.PanesReply{Results: results[:len(request.Wants)]}, nil
 }

@@ -54,6 +54,13 @@ func (s *shard) evaluate(ctx context.Context, c *contributor, agents *crowd, p *
 	if c.owner == nil {
 		return s.halving(ctx, p, wants, standIn)
 	}
+	// The stand-in of a silent agent has a queue of its own.
+	if agents.background && !c.owner.quiet.lasted(0) {
+		if err := s.backlog.enter(ctx); err != nil {
+			return pull.Failed(wants, err)
+		}
+		defer s.backlog.leave()
+	}
 	var mu sync.Mutex
 	results := pull.Failed(wants, wire.Errorf(wire.Unavailable, "neither the agent of %s nor the raw store has answered", c.sources[0].Source))
 	// mend fetches what has failed so far.

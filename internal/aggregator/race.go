@@ -34,6 +34,8 @@ var (
 // crowd is the agents that were asked one question together.
 type crowd struct {
 	patience patience
+	// background means that the question is not about panes that are being served.
+	background bool
 
 	mu      sync.Mutex
 	waiting int

@@ -50,6 +50,7 @@ type answer struct {
 
 // round asks every member what changed, and then moves the view in one step. The caller holds the turn.
 func (s *shard) round(ctx context.Context, least plan.Position) error {
+	defer s.backlog.hurry()()
 	time.Sleep(muster)
 	roster, err := s.follower.Roster(ctx, s.id, least)
 	if err != nil {

@@ -159,9 +159,12 @@ func (s *shard) companions(p *plan.Plan, wants []pull.Want) (more []pull.Want) {
 
 // gather is the shard's pull.Fetch.
 func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-	agents := &crowd{patience: historyPatience}
+	agents := &crowd{patience: historyPatience, background: true}
 	if pull.Live(wants) {
-		agents.patience = livePatience
+		agents = &crowd{patience: livePatience, background: p.Generation == s.follower.Catalog().Generation(plan.Staged)}
+	}
+	if !agents.background {
+		defer s.backlog.hurry()()
 	}
 	s.mu.Lock()
 	children := make([]pull.Fetch, len(s.view.contributors))

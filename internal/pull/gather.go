@@ -82,8 +82,25 @@ func (r Result) Empty() bool {
 	return r.Err == nil
 }
 
-// Blank returns the result whose panes are all empty.
-func Blank(want Want) Result { return Result{Blank: pane.Spans{want.Span}} }
+// Trim returns a complete result for want with its oldest panes moved to Blank, for as long as they are empty.
+func (r Result) Trim(want Want) Result {
+	for n, b := range r.Blocks {
+		for i, t := range b.Times {
+			if b.Pane(i).Empty() {
+				continue
+			}
+			if n == 0 && i == 0 {
+				return r
+			}
+			blocks := append([]*summary.Block{b.Slice(pane.Span{From: t, To: want.Span.To})}, r.Blocks[n+1:]...)
+			return Result{Blocks: blocks, Blank: r.Blank.Union(pane.Spans{{From: want.Span.From, To: t - 1}})}
+		}
+	}
+	if r.Err != nil {
+		return r
+	}
+	return Result{Blank: pane.Spans{want.Span}}
+}
 
 // Gather merges each wanted pane over all children, whose sources must be disjoint.
 // This is where completeness is decided: a want fails unless every child gave each of its panes exactly once.

@@ -165,15 +165,19 @@ func TestBlankPanesCountAsGivenAndAddNothing(t *testing.T) {
 		}
 		return NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, children, 1, MergeAt(plan.Engine))[0]
 	}
-	half := Result{Blank: Blank(older).Blank, Blocks: []*summary.Block{block(t, p, newer.Span)}}
+	blank := func(w Want) Result { return Result{Blank: pane.Spans{w.Span}} }
+	half := Result{Blank: blank(older).Blank, Blocks: []*summary.Block{block(t, p, newer.Span)}}
 
-	require.True(t, gather(Blank(wants[0]), Blank(wants[0])).Empty())
-	merged := gather(Blank(wants[0]), half)
+	require.True(t, gather(blank(wants[0]), blank(wants[0])).Empty())
+	merged := gather(blank(wants[0]), half)
 	require.Nil(t, merged.Err)
 	require.Equal(t, []int64{10, 20, 30, 40}, merged.Blocks[0].Times)
 	for i, present := range []int{0, 0, 1, 1} {
 		require.Len(t, slices.Collect(merged.Blocks[0].Pane(i).Present()), present)
 	}
-	require.NotNil(t, gather(Blank(older)).Err, "a gap")
-	require.NotNil(t, gather(Result{Blank: Blank(wants[0]).Blank, Blocks: half.Blocks}).Err, "a pane both blank and given")
+	trimmed := merged.Trim(wants[0])
+	require.Equal(t, []int64{30, 40}, trimmed.Blocks[0].Times)
+	require.Equal(t, merged.Blocks[0].Times, gather(trimmed).Blocks[0].Times)
+	require.NotNil(t, gather(blank(older)).Err, "a gap")
+	require.NotNil(t, gather(Result{Blank: blank(wants[0]).Blank, Blocks: half.Blocks}).Err, "a pane both blank and given")
 }

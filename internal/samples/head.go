@@ -37,6 +37,8 @@ type head struct {
 	// partitions counts the points in each partition.
 	partitions map[int64]int64
 	bytes      int64
+	// oldest is the time of the oldest point.
+	oldest int64
 	// key and ints are scratch space for add.
 	key  []byte
 	ints []int64
@@ -57,7 +59,7 @@ type point struct {
 }
 
 func newHead() *head {
-	return &head{byKey: map[string]*headSeries{}, partitions: map[int64]int64{}}
+	return &head{byKey: map[string]*headSeries{}, partitions: map[int64]int64{}, oldest: math.MaxInt64}
 }
 
 // successor returns an empty head that expects the series that have not ended in this one. They lie in key order
@@ -131,6 +133,7 @@ func (h *head) add(batch []rawstore.Series) (span pane.Span) {
 	}
 	count()
 	h.batches++
+	h.oldest = min(h.oldest, span.From)
 	return span
 }
 

@@ -164,6 +164,22 @@ func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
 	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.Current()}, nil
 }
 
+// Oldest returns a time that no sample is older than. It is math.MaxInt64 if there is none.
+func (s *Store) Oldest() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.usable() != nil {
+		return math.MinInt64
+	}
+	s.head.mu.Lock()
+	oldest := s.head.oldest
+	s.head.mu.Unlock()
+	for _, segment := range s.segments {
+		oldest = min(oldest, segment.Span.From)
+	}
+	return oldest
+}
+
 // Edition names the samples that the store has now.
 func (s *Store) Edition() Edition {
 	s.mu.Lock()

@@ -3,6 +3,7 @@ package memdisk
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -90,6 +91,19 @@ func (s store) Add(batch []rawstore.Series) error {
 func (s store) Behind(sources []plan.Source) []pane.Span {
 	spans, _ := evaluate.Behind(context.Background(), s, s.sourceLabels, sources, time.Now().UnixMilli()) // a dead disk has none
 	return spans
+}
+
+func (s store) Oldest() int64 {
+	oldest := int64(math.MinInt64) // all that a dead disk can say
+	_ = s.disk.read(s.whole(func() {
+		oldest = math.MaxInt64
+		for _, series := range s.disk.held {
+			if len(series.Samples) > 0 {
+				oldest = min(oldest, series.Samples[0].T)
+			}
+		}
+	}))
+	return oldest
 }
 
 func (s store) Sync(note []byte) error {
