@@ -91,3 +91,17 @@ func (p loweringParser) ParseExpr(query string) (parser.Expr, error) {
 	}
 	return expr, err
 }
+
+// MaxTokens bounds an expression's depth, which costs stack, and time that grows as its square.
+const MaxTokens = 10_000
+
+// Tokens counts the tokens of a text, and stops once they are more than MaxTokens.
+func Tokens(text string) (n int) {
+	lexer, item := parser.Lex(text), parser.Item{}
+	for ; n <= MaxTokens; n++ {
+		if lexer.NextItem(&item); item.Typ == parser.EOF || item.Typ == parser.ERROR {
+			break
+		}
+	}
+	return n
+}

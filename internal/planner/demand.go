@@ -157,6 +157,9 @@ func (p *problem) read(index int) string {
 		for _, s := range sites {
 			p.demand(&r, s)
 		}
+		if p.overgrown = len(p.candidates) > maxCandidates; p.overgrown {
+			return ""
+		}
 	}
 	if q.DropDown {
 		allowRaw(p.demands[first:])

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/dialect"
 	"github.com/pellucid-freight/terrace/internal/fragment"
 	"github.com/pellucid-freight/terrace/internal/plan"
 )
@@ -20,7 +21,10 @@ const (
 	MaxQueries = 10_000
 	// MaxForms counts the forms of all queries, and MaxText the bytes of their expressions.
 	MaxForms = 50_000
-	MaxText  = 32 << 20
+	MaxText  = 4 << 20
+	// Planning takes up to 500 bytes for each token of all forms, and 7 KiB for each summary that could serve one.
+	maxTokens     = 500_000
+	maxCandidates = 20_000
 
 	maxSteps   = 16
 	maxFilters = 64
@@ -39,7 +43,12 @@ func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Rep
 	if len(t.Engines) == 0 {
 		return &Report{Reason: "there is no engine to hold summaries; start one, or stop draining one", Queries: unplanned(queries)}
 	}
-	s, all, fits := place(queries, t, m, running)
+	p := newProblem(queries, t, m)
+	if p.overgrown {
+		reason := fmt.Sprintf("the queries could be served by more than %d different summaries, which is the limit; leave some out", maxCandidates)
+		return &Report{Reason: reason, Queries: unplanned(queries)}
+	}
+	s, all, fits := p.place(running)
 	r := newReport(s, all, running, fits)
 	if !fits {
 		r.refuse(s, all, running)
@@ -48,10 +57,9 @@ func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Rep
 }
 
 // place searches for a plan. If none fits, it returns the one that comes closest.
-func place(queries []plan.Query, t Topology, m Measured, running *plan.Plan) (*search, []*kept, bool) {
-	p := newProblem(queries, t, m)
+func (p *problem) place(running *plan.Plan) (*search, []*kept, bool) {
 	p.model = newModel(&p.topology)
-	s := newSearch(p, roomOf(&t, running))
+	s := newSearch(p, roomOf(&p.topology, running))
 	for range repacks {
 		if !s.solve() {
 			break
@@ -77,9 +85,19 @@ func validate(queries []plan.Query) error {
 		return fmt.Errorf("the plan has %d queries in %d forms of %s; the limits are %d, %d and %s, so leave some out",
 			len(queries), forms, size(float64(text)), MaxQueries, MaxForms, size(MaxText))
 	}
+	tokens := 0
 	for _, q := range queries {
 		if err := validateQuery(q); err != nil {
 			return fmt.Errorf("query %q: %w", q.Name, err)
+		}
+		for _, form := range fragment.Forms(q) {
+			n := dialect.Tokens(form.Expr)
+			if n > dialect.MaxTokens {
+				return fmt.Errorf("query %q has more than %d tokens; split it into several", q.Name, dialect.MaxTokens)
+			}
+			if tokens += n; tokens > maxTokens {
+				return fmt.Errorf("the forms of the plan's queries have more than %d tokens together; leave some out", maxTokens)
+			}
 		}
 	}
 	return nil

@@ -385,9 +385,17 @@ func TestMeasurementsRaiseSizesButNeverLowerThem(t *testing.T) {
 
 func TestBadQueriesAreRefused(t *testing.T) {
 	tooLoose := 5.0
+	terms := func(n int) string { return "x" + strings.Repeat("+x", n-1) }
+	var distinct plan.Query
+	for i := range maxCandidates + 1 {
+		distinct.Forms = append(distinct.Forms, plan.Form{Expr: fmt.Sprintf("sum(x%d)", i)})
+	}
 	for reason, queries := range map[string][]plan.Query{
 		"the limits are":  make([]plan.Query, MaxQueries+1),
 		"error target":    {{Expr: `sum(x)`, Error: &tooLoose}},
+		"10000 tokens":    {{Expr: terms(5001)}},
+		"500000 tokens":   slices.Repeat([]plan.Query{{Expr: terms(5000)}}, 51),
+		"20000 different": {distinct},
 		"declared groups": {{Expr: `sum(x)`, Groups: -1}},
 		"history":         {{Expr: `sum(x)`, History: 1000 * day}},
 		"steps":           {{Forms: []plan.Form{{Expr: `sum(x)`, Steps: pane.Grid{0}}}}},

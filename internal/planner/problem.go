@@ -32,6 +32,8 @@ type problem struct {
 	demands    []*demand
 	candidates []*candidate
 	identities map[string]*candidate
+	// overgrown means that reading stopped at maxCandidates. Nothing else is then set.
+	overgrown bool
 }
 
 // notes is what reading a query showed.
@@ -145,7 +147,9 @@ func newProblem(queries []plan.Query, t Topology, m Measured) *problem {
 		forms: make([][]parser.Expr, len(queries)), notes: make([]notes, len(queries)),
 	}
 	for i := range queries {
-		p.notes[i].settled = p.read(i)
+		if p.notes[i].settled = p.read(i); p.overgrown {
+			return &problem{overgrown: true}
+		}
 	}
 	p.proposeUnions()
 	p.share()

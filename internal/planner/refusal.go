@@ -106,7 +106,11 @@ func edits(whom string) []edit {
 // remedies returns the least change to the queries that makes the plan fit, and the least change to the budgets.
 func remedies(s *search, worst *kept, tier int, running *plan.Plan) []string {
 	fits := func(queries []plan.Query) bool {
-		_, _, ok := place(queries, s.topology, s.measured, running)
+		p := newProblem(queries, s.topology, s.measured)
+		if p.overgrown {
+			return false
+		}
+		_, _, ok := p.place(running)
 		return ok
 	}
 	names := make([]string, len(worst.queries))
@@ -174,7 +178,7 @@ func largerBudgets(s *search, running *plan.Plan) (string, bool) {
 			t.Engines[i].Budget = max(t.Engines[i].Budget, budgets[engines])
 		}
 		var fits bool
-		if s, _, fits = place(s.queries, t, s.measured, running); fits {
+		if s, _, fits = newProblem(s.queries, t, s.measured).place(running); fits {
 			var texts []string
 			for tier, bytes := range budgets {
 				if bytes > 0 {
