@@ -116,6 +116,10 @@ func (e *Answerer) Query(ctx context.Context, req Request) (*Answer, error) {
 	err := blame(ctx, r.run(ctx))
 	r.record(time.Since(began), err)
 	if err == nil {
+		// Large answers that are still being sent would otherwise pile up behind the gate.
+		if m, ok := r.answer.Value.(promql.Matrix); ok && reader.entered && m.TotalSamples() > e.limits.Points/64 {
+			reader.entered, r.answer.cleanups = false, append(r.answer.cleanups, e.rawGate.leave)
+		}
 		return r.answer, nil
 	}
 	r.answer.Close()
