@@ -77,12 +77,16 @@ func field(number protowire.Number, value []byte) []byte {
 	return protowire.AppendBytes(protowire.AppendTag(nil, number, protowire.BytesType), value)
 }
 
+func encode(t *testing.T, series ...prompb.TimeSeries) []byte {
+	data, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
+	require.NoError(t, err)
+	return snappy.Encode(nil, data)
+}
+
 func writeAttempts(t *testing.T, url string) []attempt {
 	timed := func(ahead time.Duration, labels ...string) func() io.Reader {
 		now := time.Now().Add(ahead)
-		data, err := (&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{Steady(now, now, append([]string{"__name__", "m", "host", "a"}, labels...)...)}}).Marshal()
-		require.NoError(t, err)
-		return fixed(snappy.Encode(nil, data))
+		return fixed(encode(t, Steady(now, now, append([]string{"__name__", "m", "host", "a"}, labels...)...)))
 	}
 	series := func(labels ...string) func() io.Reader { return timed(0, labels...) }
 	var many []string
@@ -129,10 +133,7 @@ func engineAttempts(base string) []attempt {
 
 func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 	t.Parallel()
-	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}, Args: []string{"--engine-memory=512MiB"}})
-	for _, p := range c.Processes {
-		require.NoError(t, unix.Prlimit(p.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCap, Max: memoryCap}, nil))
-	}
+	c := startCapped(t)
 	attempts := append(writeAttempts(t, c.Agents[0].Write), writeAttempts(t, c.RawQuery+"/api/v1/write?direct=true")...)
 	attempts = append(attempts, engineAttempts(c.Query[0])...)
 	attempts = append(attempts, attempt{"remote read", c.RawQuery + "/api/v1/read", protobuf, fixed(binary.AppendUvarint(nil, 2<<30-1)), http.StatusBadRequest, ""})
@@ -165,6 +166,19 @@ func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 
 	holdTooManyConnections(t, c.Query[0])
 
+	requireWell(t, c)
+}
+
+func startCapped(t *testing.T) *Cluster {
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}, Args: []string{"--engine-memory=512MiB"}})
+	for _, p := range c.Processes {
+		require.NoError(t, unix.Prlimit(p.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCap, Max: memoryCap}, nil))
+	}
+	return c
+}
+
+// requireWell checks that no node has died, and that a write still reaches the summaries.
+func requireWell(t *testing.T, c *Cluster) {
 	now, err := rig.ReadEndpoints(c.Config.EndpointsFile())
 	require.NoError(t, err)
 	require.Equal(t, c.Processes, now.Processes, "a node died")
