@@ -94,6 +94,9 @@ func TestAnAgentsAnswerFallsShortOfItsMarker(t *testing.T) {
 
 		// The aggregator reads the marker, since the agent fails all questions but that of the engines' cursor.
 		s.meddle(func(m message) fate {
+			if strings.HasPrefix(m.method, "markers") {
+				return fate{delay: 100 * time.Millisecond} // where both are asked, the agent answers first
+			}
 			askedOfCursor = askedOfCursor || afterOf(m) == cursor
 			return fate{loseRequest: afterOf(m) > cursor}
 		})
