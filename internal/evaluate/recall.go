@@ -175,8 +175,7 @@ func (r *recall) join(s *series) *samples.Run {
 		return nil
 	}
 	run := &r.run
-	run.T, run.V, run.Others = append(run.T, fresh.T...), append(run.V, fresh.V...), append(run.Others, fresh.Others...)
-	if run.Wild = run.Wild || fresh.Wild; run.Wild {
+	if run.Extend(&fresh); run.Wild {
 		setHints(run)
 	}
 	return run
