@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -61,7 +62,7 @@ type machine struct {
 }
 
 // evaluate fills the column with the selector or the call of p, before its steps. Span is that of the run.
-func (m *machine) evaluate(p *pipeline, run *samples.Run, span pane.Span, times []int64) {
+func (m *machine) evaluate(p *pipeline, run *samples.Run, span pane.Span, times []int64, c *cadence) {
 	// Only the times that can see the series cost anything, however many short series there are.
 	m.from, m.to = search(times, span.From+p.offset), search(times, span.To+p.offset+p.window)
 	if m.from == m.to {
@@ -77,7 +78,7 @@ func (m *machine) evaluate(p *pipeline, run *samples.Run, span pane.Span, times 
 	case p.call == nil:
 		m.instant(p, run, times)
 	case p.kernel != nil && !run.Wild:
-		m.slide(p, run, times)
+		m.slide(p, run, times, c)
 	default:
 		m.delegate(p, run, times)
 	}
@@ -116,31 +117,44 @@ func (m *machine) instant(p *pipeline, run *samples.Run, times []int64) {
 	}
 }
 
-// slide moves two cursors over the floats, and runs the kernel between them.
-func (m *machine) slide(p *pipeline, run *samples.Run, times []int64) {
+// slide runs the kernel on each window.
+func (m *machine) slide(p *pipeline, run *samples.Run, times []int64, c *cadence) {
 	w, t := &m.window, run.T
 	span := p.reads(times[m.from], times[m.to-1])
 	w.reset(p, run, search(t, span.From), search(t, span.To+1))
-	lo, hi := w.lo, w.hi
-	if m.to-m.from == len(times) && len(times) > 2 && m.hold(p, times) {
-		return
-	}
-	if m.to-m.from > 1 {
-		hi = search(t, times[m.from]-p.offset)
-	}
-	for i := m.from; i < m.to; i++ {
-		end := times[i] - p.offset
-		start := end - p.window
-		for hi < len(t) && t[hi] <= end {
-			hi++
-		}
-		for lo < hi && t[lo] <= start {
-			lo++
-		}
-		if lo < hi {
-			w.start, w.end, w.lo, w.hi = start, end, lo, hi
+	switch {
+	case m.to-m.from == len(times) && len(times) > 2 && m.hold(p, times):
+	case p.extrapolation.per > 0 && len(times) >= minCadence && max(m.to-m.from, w.hi-w.lo) <= maxCadence:
+		m.extrapolateAll(p, times, c)
+	default:
+		for i := range m.windows(p, times) {
 			if v, present := p.kernel.at(w); present {
 				m.states[i], m.floats[i] = isFloat, v
+			}
+		}
+	}
+}
+
+// windows moves two cursors over the floats. It takes a window that was just reset to each time at which
+// it is not empty, and yields the index of that time.
+func (m *machine) windows(p *pipeline, times []int64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		w, t := &m.window, m.window.run.T
+		lo, hi := w.lo, w.hi
+		if m.to-m.from > 1 {
+			hi = search(t, times[m.from]-p.offset)
+		}
+		for i := m.from; i < m.to; i++ {
+			end := times[i] - p.offset
+			start := end - p.window
+			for hi < len(t) && t[hi] <= end {
+				hi++
+			}
+			for lo < hi && t[lo] <= start {
+				lo++
+			}
+			if w.start, w.end, w.lo, w.hi = start, end, lo, hi; lo < hi && !yield(i) {
+				return
 			}
 		}
 	}

@@ -22,9 +22,9 @@ type kernel struct {
 }
 
 var kernels = map[string]*kernel{
-	"rate":     {markFalls, func(w *window) (float64, bool) { return w.extrapolate(true, w.seconds) }, samples.NeedFalls},
-	"increase": {markFalls, func(w *window) (float64, bool) { return w.extrapolate(true, 1) }, samples.NeedFalls},
-	"delta":    {nil, func(w *window) (float64, bool) { return w.extrapolate(false, 1) }, samples.NeedEnds},
+	"rate":     {markFalls, (*window).extrapolate, samples.NeedFalls},
+	"increase": {markFalls, (*window).extrapolate, samples.NeedFalls},
+	"delta":    {nil, (*window).extrapolate, samples.NeedEnds},
 	"irate":    {nil, (*window).irate, samples.NeedSamples},
 	"idelta":   {nil, (*window).idelta, samples.NeedSamples},
 	"resets":   {markFalls, (*window).countMarks, samples.NeedFalls},
@@ -54,7 +54,7 @@ type window struct {
 	// The window is the times in (start, end], which hold the floats from lo up to hi.
 	start, end int64
 	lo, hi     int
-	seconds    float64
+	extrapolation
 	// outlines are those inside the window, which are the same at every step. They omit so many floats.
 	outlines []samples.Outline
 	omitted  int
@@ -77,7 +77,7 @@ type window struct {
 
 // reset readies w for the steps of p whose windows hold the floats from lo up to hi.
 func (w *window) reset(p *pipeline, run *samples.Run, lo, hi int) {
-	w.run, w.lo, w.hi, w.seconds, w.inOrder = run, lo, hi, p.seconds, p.strict
+	w.run, w.lo, w.hi, w.extrapolation, w.inOrder = run, lo, hi, p.extrapolation, p.strict
 	w.marks, w.markLo, w.markHi, w.middle, w.omitted = w.marks[:0], 0, 0, 0, 0
 	w.outlines = run.Outlines
 	for len(w.outlines) > 0 && w.outlines[0].At < lo {
@@ -126,37 +126,6 @@ func (w *window) marked() []int {
 }
 
 func (w *window) countMarks() (float64, bool) { return float64(len(w.marked())), true }
-
-// extrapolate stretches the change between the window's first and last floats to its edges, and divides by per.
-func (w *window) extrapolate(counter bool, per float64) (float64, bool) {
-	intervals := w.count() - 1
-	if intervals == 0 {
-		return 0, false
-	}
-	t, v := w.run.T, w.run.V
-	first := v[w.lo]
-	change := v[w.hi-1] - first
-	for _, i := range w.marked() {
-		change += v[i-1]
-	}
-	before, sampled, after := float64(t[w.lo]-w.start)/1000, float64(t[w.hi-1]-t[w.lo])/1000, float64(w.end-t[w.hi-1])/1000
-	interval := sampled / float64(intervals)
-	// An edge further off than this means that the series starts or ends inside the window.
-	threshold := interval * 1.1
-	w.nearEdge = before < threshold || after < threshold
-	if before >= threshold {
-		before = interval / 2
-	}
-	if after >= threshold {
-		after = interval / 2
-	}
-	if counter && change > 0 && first >= 0 {
-		if toZero := sampled * (first / change); toZero < before {
-			before = toZero
-		}
-	}
-	return change * ((sampled + before + after) / sampled / per), true
-}
 
 func (w *window) idelta() (float64, bool) {
 	if w.hi-w.lo < 2 {

@@ -42,10 +42,9 @@ type pipeline struct {
 	selector
 	text string
 	// call is nil for an instant selector. Its other arguments are in args.
-	call *parser.Call
-	args []promql.Vector
-	// seconds is the window, rounded as Prometheus rounds it.
-	seconds float64
+	call          *parser.Call
+	args          []promql.Vector
+	extrapolation extrapolation
 	// kernel is the faster form of the call, if it has one.
 	kernel    *kernel
 	steps     []step
@@ -103,7 +102,7 @@ func windowPipeline(call *parser.Call) *pipeline {
 		if m, ok := dialect.Unparen(arg).(*parser.MatrixSelector); ok {
 			v := m.VectorSelector.(*parser.VectorSelector)
 			v.Offset = v.OriginalOffset // the engine sets it so, and the functions read it
-			call.Args[i], p.selector, p.seconds = m, newSelector(v, m.Range.Milliseconds()), m.Range.Seconds()
+			call.Args[i], p.selector, p.extrapolation = m, newSelector(v, m.Range.Milliseconds()), extrapolationOf(name, m.Range)
 		} else if c, ok := dialect.Constant(arg); ok {
 			p.args = append(p.args, promql.Vector{{F: c}})
 		} else {

@@ -69,10 +69,7 @@ func (s *subtotals) flush(b *summary.Builder, n int) {
 				t.carry += g.each[i].carry
 			}
 			if t.present {
-				b.Add(summary.Ref(ref), i, t.sum)
-			}
-			if t.carry != 0 {
-				b.Add(summary.Ref(ref), i, t.carry)
+				b.Add(summary.Ref(ref), i, t.sum+t.carry)
 			}
 		}
 	}

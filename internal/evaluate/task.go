@@ -19,6 +19,7 @@ type task struct {
 	recall    *recall
 	recording *recording
 	work      int64
+	cadence   cadence
 
 	// watch is set if two series may have the same labels once their names are dropped, which is an
 	// error in PromQL. outputs then lists where each series is present.
@@ -111,7 +112,7 @@ func (t *task) take(s *series, m *machine) {
 	} else if t.recording != nil && !t.recording.take(s, t) {
 		return
 	}
-	if m.evaluate(p, run, span, t.times); !m.narrow() {
+	if m.evaluate(p, run, span, t.times, &t.cadence); !m.narrow() {
 		return
 	}
 	for _, step := range p.steps[:p.named] {
@@ -159,5 +160,5 @@ func (t *task) finish() {
 		}
 		before.to = max(before.to, o.to)
 	}
-	t.outputs = nil
+	t.outputs, t.cadence = nil, cadence{}
 }

@@ -1,0 +1,126 @@
+package evaluate
+
+import (
+	"slices"
+	"time"
+)
+
+// A cadence pays from minCadence times on. MaxCadence bounds its floats and times, and so its memory to about 100 KiB.
+const minCadence, maxCadence = 6, 1536
+
+// extrapolation tells rate, increase and delta apart. It is zero for other functions.
+type extrapolation struct {
+	counter bool
+	// per divides the change. For rate it is the window in seconds, rounded as Prometheus rounds it.
+	per float64
+}
+
+func extrapolationOf(function string, window time.Duration) extrapolation {
+	switch function {
+	case "rate":
+		return extrapolation{true, window.Seconds()}
+	case "increase":
+		return extrapolation{true, 1}
+	case "delta":
+		return extrapolation{false, 1}
+	}
+	return extrapolation{}
+}
+
+// stretch is the part of an extrapolation that depends only on the times of a window's floats. They are in seconds.
+type stretch struct {
+	before, sampled, after float64
+	// factor takes the change to the result, unless the counter would have been zero within before.
+	factor float64
+}
+
+// extrapolate stretches the change between the window's first and last floats to its edges.
+func (w *window) extrapolate() (float64, bool) {
+	if w.count() < 2 {
+		return 0, false
+	}
+	s := w.stretch()
+	return s.of(w.run.V[w.lo], w.change(), w.extrapolation), true
+}
+
+// stretch needs two floats or more.
+func (w *window) stretch() stretch {
+	t := w.run.T
+	s := stretch{before: float64(t[w.lo]-w.start) / 1000, sampled: float64(t[w.hi-1]-t[w.lo]) / 1000, after: float64(w.end-t[w.hi-1]) / 1000}
+	interval := s.sampled / float64(w.count()-1)
+	// An edge further off than this means that the series starts or ends inside the window.
+	threshold := interval * 1.1
+	w.nearEdge = s.before < threshold || s.after < threshold
+	if s.before >= threshold {
+		s.before = interval / 2
+	}
+	if s.after >= threshold {
+		s.after = interval / 2
+	}
+	s.factor = (s.sampled + s.before + s.after) / s.sampled / w.per
+	return s
+}
+
+// change returns the last float less the first, with a counter's falls added back.
+func (w *window) change() float64 {
+	v := w.run.V
+	change := v[w.hi-1] - v[w.lo]
+	for _, i := range w.marked() {
+		change += v[i-1]
+	}
+	return change
+}
+
+// of returns the result for a window with that first float and change.
+func (s *stretch) of(first, change float64, e extrapolation) float64 {
+	// Before is under 1.1 times sampled, so the first test spares the division wherever it could not matter.
+	if first < 2*change && e.counter && first >= 0 {
+		return s.fromZero(first, change, e.per)
+	}
+	return change * s.factor
+}
+
+func (s *stretch) fromZero(first, change, per float64) float64 {
+	if toZero := s.sampled * (first / change); toZero < s.before {
+		return change * ((s.sampled + toZero + s.after) / s.sampled / per)
+	}
+	return change * s.factor
+}
+
+// cadence holds a task's stretches for the last series that it took. The series of one scrape have their floats
+// at the same times, and are neighbours in a scan, so most find the searches and divisions done.
+type cadence struct {
+	// times are those of the floats in any window, and omitted counts the floats that outlines stand for.
+	times   []int64
+	omitted int
+	beats   []beat
+}
+
+// beat is a window with two floats or more. Lo and hi index cadence.times, and at the task's times.
+type beat struct {
+	stretch
+	at, lo, hi int32
+}
+
+// extrapolateAll is extrapolate for all the times of a window that was just reset.
+func (m *machine) extrapolateAll(p *pipeline, times []int64, c *cadence) {
+	w, base := &m.window, m.window.lo
+	if t := w.run.T[w.lo:w.hi]; w.omitted != c.omitted || !slices.Equal(t, c.times) {
+		c.times, c.omitted, c.beats = append(c.times[:0], t...), w.omitted, c.beats[:0]
+		for i := range m.windows(p, times) {
+			if w.count() >= 2 {
+				c.beats = append(c.beats, beat{w.stretch(), int32(i), int32(w.lo - base), int32(w.hi - base)})
+			}
+		}
+	}
+	v, states, floats, e := w.run.V[base:], m.states, m.floats, w.extrapolation
+	for i := range c.beats {
+		b := &c.beats[i]
+		change := v[b.hi-1] - v[b.lo]
+		if len(w.marks) > 0 {
+			w.lo, w.hi = base+int(b.lo), base+int(b.hi)
+			change = w.change()
+		}
+		states[b.at], floats[b.at] = isFloat, b.of(v[b.lo], change, e)
+	}
+}
