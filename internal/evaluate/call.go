@@ -38,11 +38,8 @@ type call struct {
 	noPanes []summary.Pane
 	// watchAll and sawTyped are the call's view of Evaluator.typed, and its own evidence.
 	watchAll, sawTyped bool
-	// misled is set if a memo or a lineup did not hold, which voids the results. A forgetful call uses none.
+	// misled is set if a memo did not hold, which voids the results. A forgetful call uses none.
 	misled, forgetful bool
-	// lineups are nil unless the call is a round, whose earliest time is first.
-	lineups *lineups
-	first   int64
 }
 
 func (c *call) run(ctx context.Context, q storage.Queryable, wants []pull.Want) {
@@ -127,7 +124,7 @@ func (c *call) addTask(f *feed) {
 		}
 	}
 	first, last := times[0], times[len(times)-1]
-	t := &task{reading: reading{l.selector, l.pipeline, l.reads(first, last), l.reads(last, first)}, times: times, feeds: []*feed{f}}
+	t := &task{selector: l.selector, pipeline: l.pipeline, times: times, span: l.reads(first, last), core: l.reads(last, first), feeds: []*feed{f}}
 	switch p := l.pipeline; {
 	case s.Kind == plan.Pooled: // with no window, these two have no core
 		t.span.From = s.Grid.Floor(first-1) + 1

@@ -82,11 +82,10 @@ func (e *Evaluator) Panes(ctx context.Context, q storage.Queryable, sources []pl
 			return results
 		}
 	}
-	return e.panes(ctx, q, set, wants, nil)
+	return e.panes(ctx, q, set, wants)
 }
 
-// panes is Panes in one call, which is the round r unless that is nil.
-func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sourceSet, wants []pull.Want, r *round) []pull.Result {
+func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sourceSet, wants []pull.Want) []pull.Result {
 	results := make([]pull.Result, len(wants))
 	live, reserved := e.classify(wants)
 	account, err := e.budget.open(ctx, live, reserved)
@@ -98,10 +97,6 @@ func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sou
 		return results
 	}
 	c := &call{Evaluator: e, sources: sources, account: account, watchAll: e.typed.Load()}
-	if r != nil {
-		c.lineups, c.first = &r.lineups, r.span.From
-		defer r.lineups.sweep()
-	}
 	// A call runs again at most twice, since neither cause can come up a second time.
 	for c.run(ctx, q, wants); c.misled || c.sawTyped && !c.watchAll; c.run(ctx, q, wants) {
 		if c.sawTyped {

@@ -23,8 +23,6 @@ type input struct {
 	leaves []leaf
 	// rest is empty if the one leaf is the whole input.
 	rest string
-	// groupNames are the labels of the summary's grouping, sorted and distinct.
-	groupNames []string
 	// paneBytes is what a pane took in the last long evaluation. It lets a span that cannot fit be refused at once.
 	paneBytes atomic.Int64
 	// work is that of the last short evaluation that succeeded, or 0 if it is not known.
@@ -51,16 +49,15 @@ func compile(s *plan.Summary) (*input, error) {
 	if err := checkExpr(expr); err != nil {
 		return nil, err
 	}
-	in := &input{groupNames: slices.Compact(slices.Sorted(slices.Values(s.Labels)))}
 	if s.Kind.AcrossTime() {
 		v, ok := dialect.Unparen(expr).(*parser.VectorSelector)
 		if !ok || v.OriginalOffset != 0 {
 			return nil, errors.New("a summary that merges across time takes a selector without an offset")
 		}
-		in.leaves = []leaf{{selector: new(newSelector(v, 0))}}
-		return in, nil
+		return &input{leaves: []leaf{{selector: new(newSelector(v, 0))}}}, nil
 	}
 	c := cutter{strict: isStrict(expr)}
+	in := &input{}
 	if rest := c.cut(expr, nil); !isLeaf(rest) {
 		in.rest = rest.String()
 	}

@@ -57,9 +57,9 @@ func Measure(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 	}
 	sizes := make([]summary.Size, len(wants))
 	e.spill = func(b *summary.Block) { sizes[b.Key.Summary] = sizes[b.Key.Summary].Add(b.Size()) }
-	for i, result := range e.panes(ctx, q, set, wants, nil) {
+	for i, result := range e.panes(ctx, q, set, wants) {
 		if result.Err != nil && result.Err.Code == wire.TooLarge {
-			result = e.panes(ctx, q, set, wants[i:i+1], nil)[0]
+			result = e.panes(ctx, q, set, wants[i:i+1])[0]
 		}
 		size, err := sizeOf(result)
 		size = size.Add(sizes[i])

@@ -68,30 +68,8 @@ type slot struct {
 	bytes   int64
 	// until is the pane time after which nobody has asked for the task, if nothing moves it on.
 	until int64
-	backoff
-	// strays counts the calls in a row that were for times before the memo's.
-	strays int
-}
-
-// backoff keeps a slot from making, again and again, what does not last.
-type backoff struct {
-	// uses counts the calls that the latest served. Rest is how many more go without one, of penalty.
-	uses, rest, penalty int
-}
-
-// due counts a call that found the slot empty, and reports whether it should fill it.
-func (t *backoff) due() bool {
-	t.rest = max(t.rest-1, -1)
-	return t.rest < 0
-}
-
-func (t *backoff) failed() { t.penalty, t.rest = maxRest, maxRest }
-
-func (t *backoff) ended() {
-	if t.penalty = min(2*t.penalty+1, maxRest); t.uses >= worthUses {
-		t.penalty = 0
-	}
-	t.rest = t.penalty
+	// uses and strays count the memo's calls. Rest is how many more go without one, of penalty.
+	uses, strays, rest, penalty int
 }
 
 // nameOf returns what a task's panes depend on, apart from times and samples.
@@ -130,7 +108,8 @@ func (m *memos) find(name string, edition samples.Edition, times pane.Span) (_ *
 		m.sweep(times.From)
 		m.empty(s)
 	}
-	return nil, s.due()
+	s.rest = max(s.rest-1, -1)
+	return nil, s.rest < 0
 }
 
 // keep offers a memo that was just made, or nil if that failed.
@@ -140,7 +119,7 @@ func (m *memos) keep(name string, edition samples.Edition, made *memo) {
 	switch s := m.slots[name]; {
 	case s == nil || s.memo != nil:
 	case made == nil || m.used.Load()+made.bytes() > m.limit.Load():
-		s.failed()
+		s.penalty, s.rest = maxRest, maxRest
 	default:
 		s.memo, s.edition, s.uses, s.strays = made, edition, 1, 0
 		m.used.Add(made.bytes())
@@ -161,8 +140,10 @@ func (m *memos) empty(s *slot) {
 		return
 	}
 	m.used.Add(-s.memo.bytes())
-	s.memo = nil
-	s.ended()
+	if s.penalty = min(2*s.penalty+1, maxRest); s.uses >= worthUses {
+		s.penalty = 0
+	}
+	s.memo, s.rest = nil, s.penalty
 }
 
 // sweep frees the slots of tasks that are no longer asked for.

@@ -175,7 +175,8 @@ func (r *recall) join(s *series) *samples.Run {
 		return nil
 	}
 	run := &r.run
-	if run.Extend(&fresh); run.Wild {
+	run.T, run.V, run.Others = append(run.T, fresh.T...), append(run.V, fresh.V...), append(run.Others, fresh.Others...)
+	if run.Wild = run.Wild || fresh.Wild; run.Wild {
 		setHints(run)
 	}
 	return run

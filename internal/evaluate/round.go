@@ -36,7 +36,6 @@ type round struct {
 	blocks  []*summary.Block
 	span    pane.Span
 	edition samples.Edition
-	lineups lineups
 
 	// These are guarded by rounds.mu.
 	bytes, newest int64
@@ -102,16 +101,14 @@ func (e *Evaluator) evaluateRound(ctx context.Context, r *round, store *samples.
 			wants = append(wants, pull.Want{Key: s.Key, Span: r.span})
 		}
 	}
-	// Lineups save the least for their size, so they leave half of the room to all else.
-	r.lineups.room = min(e.memos.limit.Load()/2, e.memos.limit.Load()*3/4-e.memos.used.Load()+r.lineups.bytes())
-	for i, result := range e.panes(ctx, store, sources, wants, r) {
+	for i, result := range e.panes(ctx, store, sources, wants) {
 		if n := wants[i].Key.Summary; result.Err != nil {
 			e.inputs[n].work.Store(0)
 		} else if len(result.Blocks) == 1 {
 			r.blocks[n], bytes = result.Blocks[0], bytes+result.Bytes()
 		}
 	}
-	return bytes + r.lineups.bytes()
+	return bytes
 }
 
 func (r *round) answer(wants []pull.Want) []pull.Result {
@@ -137,7 +134,6 @@ func (e *Evaluator) roundOf(name string, now int64) *round {
 		e.freeRounds(now - roundSpan)
 		n := len(e.inputs)
 		r = &round{turn: make(chan struct{}, 1), asked: make([]int64, n), blocks: make([]*summary.Block, n)}
-		r.lineups.slots = map[lineupName]*lineupSlot{}
 		e.rounds.byName[name] = r
 	}
 	r.newest = max(r.newest, now)

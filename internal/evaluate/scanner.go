@@ -32,8 +32,6 @@ type scanner struct {
 	// matched are the tasks that want the series. Needs are those of the tasks in needy.
 	matched, needy []*task
 	needs          samples.Needs
-	// groupings are those of the feeds, in the order of their names.
-	groupings []*groups
 }
 
 // begin readies r for a scan.
@@ -41,19 +39,19 @@ func (r *scanner) begin(scan *scan) {
 	s := &r.series
 	r.scan, s.names, s.values = scan, s.names[:0], s.values[:0]
 	r.sourceSlots, r.typeSlots = s.slots(r.sources.labels...), s.slots(model.MetricTypeLabel, model.MetricUnitLabel)
-	r.groupings = nil
+	var all []*groups
 	for _, t := range scan.tasks {
 		for _, m := range t.rest {
 			t.slots = append(t.slots, s.slots(m.Name)...)
 		}
 		for _, f := range t.feeds {
 			if by := f.job.summary; f.job.input.rest == "" && !by.Without && !summary.KeepsSeries(by.Kind) {
-				names := f.job.input.groupNames
-				i, found := slices.BinarySearchFunc(r.groupings, names, func(g *groups, names []string) int { return slices.Compare(g.names, names) })
-				if !found {
-					r.groupings = slices.Insert(r.groupings, i, &groups{names: names, slots: s.slots(names...), numbers: map[string]int{}})
+				slots := s.slots(slices.Compact(slices.Sorted(slices.Values(by.Labels)))...)
+				i := slices.IndexFunc(all, func(g *groups) bool { return slices.Equal(g.slots, slots) })
+				if i < 0 {
+					i, all = len(all), append(all, &groups{slots: slots, numbers: map[string]int{}})
 				}
-				f.groups = r.groupings[i]
+				f.groups = all[i]
 			}
 		}
 	}
@@ -61,9 +59,6 @@ func (r *scanner) begin(scan *scan) {
 
 // readLocal reads an agent's own store, and decodes only what the tasks need.
 func (r *scanner) readLocal(ctx context.Context, snapshot *samples.Snapshot) error {
-	if l := r.lineupOf(ctx, snapshot); l != nil {
-		return r.readLineup(ctx, snapshot, l)
-	}
 	return snapshot.Scan(ctx, r.scan.tasks[0].name, r.scan.span, func(s *samples.Series) error {
 		if !r.match(s.Key()) {
 			return nil
@@ -74,23 +69,18 @@ func (r *scanner) readLocal(ctx context.Context, snapshot *samples.Snapshot) err
 				r.needs = t.addNeeds(r.needs)
 			}
 		}
-		return r.takeStored(ctx, s, r.needs)
+		if 16*s.Floats(r.needs) > maxRunBytes {
+			return r.refuse()
+		}
+		if err := s.Read(&r.series.run, r.needs); err != nil {
+			return err
+		}
+		if r.series.run.Histograms.Full() {
+			return r.refuse()
+		}
+		setHints(&r.series.run)
+		return r.take(ctx)
 	})
-}
-
-// takeStored reads a series that has been matched, and takes it.
-func (r *scanner) takeStored(ctx context.Context, s *samples.Series, needs samples.Needs) error {
-	if 16*s.Floats(needs) > maxRunBytes {
-		return r.refuse()
-	}
-	if err := s.Read(&r.series.run, needs); err != nil {
-		return err
-	}
-	if r.series.run.Histograms.Full() {
-		return r.refuse()
-	}
-	setHints(&r.series.run)
-	return r.take(ctx)
 }
 
 // setHints gives counter histograms the reset hints that a raw store would: it does not keep a sender's,

@@ -26,8 +26,8 @@ type series struct {
 	sourceLabel string
 	run         samples.Run
 	span        pane.Span
-	// number counts the series of a call, and valuesFor is the one that values are of.
-	number, valuesFor int
+	// number counts the series of a call.
+	number int
 
 	// made are the labels with the metric name and without it, once madeFor is number.
 	made    [2]labels.Labels
@@ -51,18 +51,9 @@ func (s *series) slots(names ...string) (slots []int) {
 }
 
 func (s *series) moveTo(key samples.Key) {
-	s.skipTo(key)
-	s.findValues()
-}
-
-// skipTo is moveTo, but leaves values to findValues.
-func (s *series) skipTo(key samples.Key) { s.key, s.number = key, s.number+1 }
-
-func (s *series) findValues() {
-	if s.valuesFor != s.number {
-		s.valuesFor = s.number
-		s.key.Values(s.names, s.values)
-	}
+	s.key = key
+	s.number++
+	key.Values(s.names, s.values)
 }
 
 // labels returns the labels, less what PromQL drops with the metric name if nameless is set.
@@ -81,7 +72,6 @@ func (s *series) labels(nameless bool) labels.Labels {
 
 // groupLabels is labels, less those that g does not group by. They are valid until the next call.
 func (s *series) groupLabels(g *groups, nameless bool) labels.Labels {
-	s.findValues()
 	s.groupBuilder.Reset()
 	for _, slot := range g.slots {
 		if name := s.names[slot]; len(s.values[slot]) > 0 && (!nameless || !schema.IsMetadataLabel(name)) {
@@ -94,13 +84,10 @@ func (s *series) groupLabels(g *groups, nameless bool) labels.Labels {
 
 // groups numbers the distinct values of some labels. The feeds of a scan that group by those labels share it.
 type groups struct {
-	// names are sorted and distinct, and slots are theirs.
-	names   []string
+	// slots are distinct, and in the order of their names.
 	slots   []int
 	numbers map[string]int
-	// bytes is about what numbers holds.
-	bytes int64
-	key   []byte
+	key     []byte
 	// last is the group of the series numbered lastFor, or -1 if there are too many groups.
 	last, lastFor int
 }
@@ -117,7 +104,7 @@ func (g *groups) of(s *series) int {
 	if !ok {
 		if n = -1; len(g.numbers) < maxKnownGroups {
 			n = len(g.numbers)
-			g.numbers[string(g.key)], g.bytes = n, g.bytes+64+int64(len(g.key))
+			g.numbers[string(g.key)] = n
 		}
 	}
 	g.last, g.lastFor = n, s.number

@@ -10,9 +10,13 @@ import (
 
 // task is one leaf at some times. Jobs that need the same share one.
 type task struct {
-	reading
-	times []int64
-	feeds []*feed
+	*selector
+	// pipeline is nil if the feeds take the samples themselves.
+	pipeline *pipeline
+	times    []int64
+	// span is the samples that the task needs, and core those of them that are in every window.
+	span, core pane.Span
+	feeds      []*feed
 	// slots are where a series has the label of each matcher of the selector.
 	slots []int
 	// A task may use a memo, or make one.
@@ -25,21 +29,6 @@ type task struct {
 	// error in PromQL. outputs then lists where each series is present.
 	watch   bool
 	outputs []output
-}
-
-// reading is what a task reads.
-type reading struct {
-	*selector
-	// pipeline is nil if the feeds take the samples themselves.
-	pipeline *pipeline
-	// span is the samples that the task needs, and core those of them that are in every window.
-	span, core pane.Span
-}
-
-// widen returns what the task would read if it had earlier and later times as well.
-func (t reading) widen(earlier, later int64) reading {
-	t.span, t.core = pane.Span{From: t.span.From - earlier, To: t.span.To + later}, pane.Span{From: t.core.From + later, To: t.core.To - earlier}
-	return t
 }
 
 type output struct {
@@ -74,7 +63,7 @@ func (t *task) fail(err error) {
 }
 
 // addNeeds adds what the task needs of a series. Every edge of a window lies outside the core.
-func (t *reading) addNeeds(needs samples.Needs) samples.Needs {
+func (t *task) addNeeds(needs samples.Needs) samples.Needs {
 	if t.core.Empty() {
 		return needs.Add(t.span, samples.NeedSamples)
 	}

@@ -39,8 +39,6 @@ type head struct {
 	bytes      int64
 	// oldest is the time of the oldest point.
 	oldest int64
-	// newest is the time of the newest point, or 0. It changes only under Store.mu too.
-	newest int64
 	// key and ints are scratch space for add.
 	key  []byte
 	ints []int64
@@ -134,8 +132,8 @@ func (h *head) add(batch []rawstore.Series) (span pane.Span) {
 		}
 	}
 	count()
+	h.batches++
 	h.oldest = min(h.oldest, span.From)
-	h.batches, h.newest = h.batches+1, max(h.newest, span.To)
 	return span
 }
 
@@ -160,27 +158,13 @@ func (h *head) find(key []byte) []*headSeries {
 func (h *head) withPrefix(prefix []byte) []*headSeries {
 	h.mu.Lock()
 	if len(h.fresh) > 0 {
-		h.sorted, h.fresh = withSorted(h.sorted, h.fresh), nil
+		h.sorted, h.fresh = slices.Concat(h.sorted, h.fresh), nil
+		slices.SortFunc(h.sorted, func(a, b *headSeries) int { return strings.Compare(a.key, b.key) })
 	}
 	all := h.sorted
 	h.mu.Unlock()
 	all = all[sort.Search(len(all), func(i int) bool { return all[i].key >= string(prefix) }):]
 	return all[:sort.Search(len(all), func(i int) bool { return !bytes.HasPrefix([]byte(all[i].key), prefix) })]
-}
-
-// withSorted returns a new list of the series of sorted and of fresh, in key order. It sorts fresh.
-func withSorted(sorted, fresh []*headSeries) []*headSeries {
-	byKey := func(a, b *headSeries) int { return strings.Compare(a.key, b.key) }
-	slices.SortFunc(fresh, byKey)
-	all := make([]*headSeries, 0, len(sorted)+len(fresh))
-	for _, s := range fresh {
-		n := 0
-		if len(sorted) > 0 && sorted[0].key < s.key { // a new pod's series are neighbours
-			n, _ = slices.BinarySearchFunc(sorted, s, byKey)
-		}
-		all, sorted = append(append(all, sorted[:n]...), s), sorted[n:]
-	}
-	return append(all, sorted...)
 }
 
 // samples returns in buf the samples in span that the first so many batches gave s, oldest first.

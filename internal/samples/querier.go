@@ -52,7 +52,7 @@ func (s *Snapshot) Select(ctx context.Context, _ bool, hints *storage.SelectHint
 	}
 	var found []storage.Series
 	err := s.matching(ctx, span, matchers, func(ls labels.Labels, series *Series) {
-		kept := &Series{span: series.span, pieces: slices.Clone(series.pieces), recent: slices.Clone(series.recent), recentWild: series.recentWild}
+		kept := &Series{span: series.span, pieces: slices.Clone(series.pieces), recent: slices.Clone(series.recent)}
 		for i := range kept.pieces {
 			kept.pieces[i].cursor = nil
 		}

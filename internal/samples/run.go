@@ -55,15 +55,6 @@ func (r *Run) Append(s rawstore.Sample) {
 	}
 }
 
-// Extend adds the samples of a run that are all newer than those in r.
-func (r *Run) Extend(newer *Run) {
-	for _, o := range newer.Outlines {
-		o.At += len(r.T)
-		r.Outlines = append(r.Outlines, o)
-	}
-	r.T, r.V, r.Others, r.Wild = append(r.T, newer.T...), append(r.V, newer.V...), append(r.Others, newer.Others...), r.Wild || newer.Wild
-}
-
 func isWild(s rawstore.Sample) bool {
 	return s.H != nil || !(math.Abs(s.F) < 1e150) && !value.IsStaleNaN(s.F)
 }
@@ -91,7 +82,7 @@ func (r *Run) Bytes() int64 {
 
 // Capacity returns about how much memory r keeps for reuse.
 func (r *Run) Capacity() int64 {
-	bytes := int64(8*cap(r.T) + 8*cap(r.V) + 24*cap(r.Others) + 48*cap(r.Outlines))
+	bytes := int64(16*cap(r.T) + 24*cap(r.Others) + 48*cap(r.Outlines))
 	if r.Histograms != nil {
 		bytes += r.Histograms.peak
 	}

@@ -13,39 +13,16 @@ type Series struct {
 	span   pane.Span
 	pieces []piece
 	recent []rawstore.Sample
-	// recentWild is set if any of recent is wild.
-	recentWild bool
-	// whole is the needs of the whole span, unless it is empty.
+	// whole is memory for the needs of the whole span.
 	whole Needs
 }
 
 // Key identifies the series. It is valid only during the visit.
 func (s *Series) Key() Key { return s.key }
 
-// Wild reports whether Read gives a wild run.
-func (s *Series) Wild() bool {
-	for i := range s.pieces {
-		if s.pieces[i].wild {
-			return true
-		}
-	}
-	return s.recentWild
-}
-
-// orWhole returns needs, or if they are nil those for all samples in the span of the scan.
-func (s *Series) orWhole(needs Needs) Needs {
-	if needs != nil {
-		return needs
-	}
-	if len(s.whole) == 0 {
-		s.whole = NoNeeds(s.whole).Add(s.span, NeedSamples)
-	}
-	return s.whole
-}
-
 // Floats returns at least the number of floats that Read gives one by one for needs that ask for samples.
 func (s *Series) Floats(needs Needs) int {
-	n, needs := len(s.recent), s.orWhole(needs)
+	n := len(s.recent)
 	for i := range s.pieces {
 		p := &s.pieces[i]
 		if needs = needs.from(p.partition); p.wild || needs[0].To < p.span.To || needs[0].Need&NeedSamples != 0 {
@@ -58,8 +35,15 @@ func (s *Series) Floats(needs Needs) int {
 // Read replaces r with at least what needs asks for. Nil needs ask for all samples in the span of the scan,
 // and no others may reach outside that span.
 func (s *Series) Read(r *Run, needs Needs) error {
+	if needs == nil {
+		s.whole = NoNeeds(s.whole).Add(s.span, NeedSamples)
+		needs = s.whole
+	}
 	r.Reset()
-	r.Wild, needs = s.Wild(), s.orWhole(needs)
+	for i := range s.pieces {
+		r.Wild = r.Wild || s.pieces[i].wild
+	}
+	r.Wild = r.Wild || slices.ContainsFunc(s.recent, isWild)
 	recent := s.recent
 	for pieces := s.pieces; len(pieces) > 0; {
 		partition, n, ordered := partitionSpan(pieces[0].partition), 1, true

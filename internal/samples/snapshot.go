@@ -19,22 +19,10 @@ type Snapshot struct {
 	head     *head
 	batches  uint32
 	edition  Edition
-	newest   int64
 }
 
 // Edition names the samples that the snapshot has.
 func (s *Snapshot) Edition() Edition { return s.edition }
-
-// Newest returns about the time of the newest sample, and 0 if there is none.
-func (s *Snapshot) Newest() int64 { return max(s.newest, s.Flushed()) }
-
-// Flushed returns a time after which no sample has to be read from disk.
-func (s *Snapshot) Flushed() (t int64) {
-	for _, segment := range s.segments {
-		t = max(t, segment.Span.To)
-	}
-	return t
-}
 
 // Close lets go of the snapshot's files.
 func (s *Snapshot) Close() error {
@@ -99,7 +87,7 @@ func (s *Snapshot) merge(key []byte, within func(key []byte) bool, recent []*hea
 		}
 	}
 	series := &m.series
-	series.span, series.whole = span, series.whole[:0]
+	series.span = span
 	for m.findLeast(); ; m.findLeast() {
 		if len(m.least) > 0 && !within(m.least[0].key) {
 			m.open, m.least = m.open[:0], m.least[:0]
@@ -150,7 +138,6 @@ func (m *merger) visit(visit func(*Series) error) error {
 			n++
 		}
 	}
-	series.recentWild = slices.ContainsFunc(series.recent, isWild)
 	if series.pieces = pieces[:n]; n > 0 || len(series.recent) > 0 {
 		if err := visit(series); err != nil {
 			return err

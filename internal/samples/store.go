@@ -161,7 +161,7 @@ func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
 		return nil, err
 	}
 	batches, _ := s.head.state()
-	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.Current(), newest: s.head.newest}, nil
+	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.Current()}, nil
 }
 
 // Oldest returns a time that no sample is older than. It is math.MaxInt64 if there is none.
