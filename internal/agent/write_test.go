@@ -41,6 +41,16 @@ func TestSeriesWithoutASourceGetTheAgentsName(t *testing.T) {
 	})
 }
 
+func TestSeriesThatTheAgentsNameMakesOneAreMerged(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h, at := w.host("a"), now()
+		refusals, err := h.try(point("x", "a", at, 1), rawstore.Series{Labels: labels.FromStrings("__name__", "x"), Samples: []rawstore.Sample{{T: at, F: 2}}})
+		require.NoError(t, err)
+		require.Equal(t, []rawstore.Refusal{{Series: 1, Times: []int64{at}, Cause: rawstore.Conflict}}, refusals)
+		h.requireLevel("a")
+	})
+}
+
 func TestStatusCodes(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		h := w.host("a")

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -150,6 +151,15 @@ func TestAnyOrderAndRepeats(t *testing.T) {
 		}, storetest.Read(t, f.store, "h"))
 		require.Equal(t, metadata.Metadata{Type: model.MetricTypeGauge, Help: "Help."}, f.metadata["a"])
 	})
+}
+
+func TestARepeatAmongManySeriesIsFound(t *testing.T) {
+	var all []rawstore.Series
+	for i := range 500 {
+		all = append(all, rawstore.Series{Labels: labels.FromStrings("n", strconv.Itoa(i))})
+		require.True(t, SurelyDistinct(all))
+		require.False(t, SurelyDistinct(append(all, all[i*7%len(all)])))
+	}
 }
 
 func TestBadSeriesAreNamedAndTheRestKept(t *testing.T) {
