@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
-	"github.com/pellucid-freight/terrace/internal/samples"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
 const (
@@ -123,7 +123,7 @@ func (q leafQuerier) Select(_ context.Context, _ bool, _ *storage.SelectHints, m
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
-	return samples.NewSeriesSet(q.leaves[leaf])
+	return rawstore.NewSeriesSet(q.leaves[leaf])
 }
 
 // countTimes returns at least the number of grid times in span, without listing them.

@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/dialect"
 	"github.com/pellucid-freight/terrace/internal/fragment"
 	"github.com/pellucid-freight/terrace/internal/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/table"
 )
 
@@ -87,7 +88,7 @@ func asSeries(leaves []*table.Table) storage.Queryable {
 	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 			i, _ := fragment.LeafIndex(matchers)
-			return &seriesList{SeriesSet: storage.EmptySeriesSet(), rest: all[i]}
+			return rawstore.NewSeriesSet(all[i])
 		},
 	}}
 }

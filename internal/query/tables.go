@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
 	"github.com/pellucid-freight/terrace/internal/table"
 )
 
@@ -52,27 +53,11 @@ type tablesQuerier struct {
 func (q tablesQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	if len(matchers) == 1 {
 		if series, ok := q.tables.byMatcher[matchers[0]]; ok {
-			return &seriesList{SeriesSet: storage.EmptySeriesSet(), rest: series}
+			return rawstore.NewSeriesSet(series)
 		}
 	}
 	return q.Querier.Select(ctx, sorted, hints, matchers...)
 }
-
-type seriesList struct {
-	storage.SeriesSet // has no error and no warnings
-	current           storage.Series
-	rest              []storage.Series
-}
-
-func (l *seriesList) Next() bool {
-	if len(l.rest) == 0 {
-		return false
-	}
-	l.current, l.rest = l.rest[0], l.rest[1:]
-	return true
-}
-
-func (l *seriesList) At() storage.Series { return l.current }
 
 // tableSeries has a sample at every time of its table. Where the series is absent that is a staleness
 // marker, so the engine never looks back to the step before.

@@ -147,24 +147,7 @@ func (q memoryQuerier) LabelValues(_ context.Context, name string, _ *storage.La
 func (memoryQuerier) Close() error { return nil }
 
 // listSet is a storage.SeriesSet over a slice.
-type listSet struct {
-	current storage.Series
-	rest    []storage.Series
-}
-
 func sortedSet(series []storage.Series) storage.SeriesSet {
 	slices.SortFunc(series, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
-	return &listSet{rest: series}
+	return NewSeriesSet(series)
 }
-
-func (s *listSet) Next() bool {
-	if len(s.rest) == 0 {
-		return false
-	}
-	s.current, s.rest = s.rest[0], s.rest[1:]
-	return true
-}
-
-func (s *listSet) At() storage.Series              { return s.current }
-func (*listSet) Err() error                        { return nil }
-func (*listSet) Warnings() annotations.Annotations { return nil }

@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
@@ -77,23 +75,3 @@ func (it *iterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *hi
 	it.at.H.CopyTo(into)
 	return it.at.T, into
 }
-
-// NewSeriesSet returns a set of the given series.
-func NewSeriesSet(series []storage.Series) storage.SeriesSet { return &seriesSet{rest: series} }
-
-type seriesSet struct {
-	at   storage.Series
-	rest []storage.Series
-}
-
-func (s *seriesSet) Next() bool {
-	if len(s.rest) == 0 {
-		return false
-	}
-	s.at, s.rest = s.rest[0], s.rest[1:]
-	return true
-}
-
-func (s *seriesSet) At() storage.Series                { return s.at }
-func (s *seriesSet) Err() error                        { return nil }
-func (s *seriesSet) Warnings() annotations.Annotations { return nil }

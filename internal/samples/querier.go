@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
+	"github.com/pellucid-freight/terrace/internal/rawstore"
 )
 
 // MetricName returns the metric name that matchers insist on, or "".
@@ -62,7 +63,7 @@ func (s *Snapshot) Select(ctx context.Context, _ bool, hints *storage.SelectHint
 		return storage.ErrSeriesSet(err)
 	}
 	slices.SortFunc(found, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
-	return NewSeriesSet(found)
+	return rawstore.NewSeriesSet(found)
 }
 
 func (s *Series) iterator(chunkenc.Iterator) chunkenc.Iterator {
