@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -21,6 +20,9 @@ const Planning = "controller/planning/"
 // patience is how long a call waits before it asks another replica as well, and before it gives up on one.
 type patience struct{ hedge, limit time.Duration }
 
+// enrolHedge allows for a slow raw store, when each hedge would cost a whole fleet another handshake for nothing.
+const enrolHedge = 2 * time.Second
+
 func patienceFor(method string) patience {
 	switch {
 	case strings.HasPrefix(method, Planning):
@@ -28,8 +30,7 @@ func patienceFor(method string) patience {
 	case method == Owns.Name:
 		return patience{hedge: time.Second, limit: 20 * time.Second}
 	case method == Enrol.Name:
-		// It waits for the raw store. When that is slow, each hedge costs a whole fleet another handshake for nothing.
-		return patience{hedge: 2 * time.Second, limit: 20 * time.Second}
+		return patience{hedge: enrolHedge, limit: 20 * time.Second}
 	case method == Catalog.Name, method == Plan.Name, method == Rosters.Name, method == Report.Name:
 		// A follower stops waiting sooner, but can use a late reply.
 		return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
@@ -46,47 +47,39 @@ type Client struct {
 
 	// preferred indexes the replica that answered last.
 	preferred atomic.Int64
-	// holdOff is nil unless the last call was turned away.
+	// holdOff is nil unless the controller has seemed overloaded since the last call that succeeded.
 	holdOff atomic.Pointer[holdOff]
 }
-
-// holdOff is a random pause within a range that doubles for as long as the controller is busy.
-// At the longest, 40,000 agents that all want to enrol ask at about the rate that three replicas take.
-type holdOff struct {
-	within time.Duration
-	until  time.Time
-	cause  error
-}
-
-const shortestHoldOff, longestHoldOff = 2 * time.Second, 30 * time.Second
 
 // Ask calls a method on the controller.
 func Ask[Request, Reply any](ctx context.Context, c *Client, m wire.Method[Request, Reply], request Request) (Reply, error) {
 	return m.Call(ctx, c, wire.Peer{}, request)
 }
 
-// RoundTrip implements wire.Transport. After a busy controller has turned it away, it waits before it sends anything.
+// RoundTrip implements wire.Transport. While the controller seems overloaded, an agent's calls wait and are not hedged.
 func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) ([]byte, error) {
-	within := shortestHoldOff
-	if h := c.holdOff.Load(); h != nil {
-		if !await.Sleep(ctx, time.Until(h.until)) {
-			return nil, h.cause
+	wait, held := patienceFor(method), c.holdOff.Load()
+	if held != nil {
+		// A call that has spent much of its time waiting would only waste a handshake. The caller's next one is sent.
+		if pause := time.Until(held.until); !await.Sleep(ctx, pause) || pause > enrolHedge/4 {
+			return nil, held.cause
 		}
-		within = min(2*h.within, longestHoldOff)
+		wait.hedge = wait.limit
 	}
-	reply, err := c.ask(ctx, method, request)
-	switch {
-	case err == nil:
+	began := time.Now()
+	reply, err := c.ask(ctx, method, request, wait)
+	if err == nil {
 		c.holdOff.Store(nil)
-	case wire.Is(err, wire.Busy):
-		err = wire.Errorf(wire.Unavailable, "%v; try again", err)
-		c.holdOff.Store(&holdOff{within, time.Now().Add(rand.N(within)), err})
+	} else if wire.Is(err, wire.Busy) || method == Enrol.Name && time.Since(began) >= enrolHedge {
+		held = held.next(began, request, err)
+		c.holdOff.Store(held)
+		err = held.cause
 	}
 	return reply, err
 }
 
 // ask asks each replica at most once: the next when one fails or is slow. Once one is busy it asks no further ones.
-func (c *Client) ask(ctx context.Context, method string, request []byte) ([]byte, error) {
+func (c *Client) ask(ctx context.Context, method string, request []byte, wait patience) ([]byte, error) {
 	if len(c.URLs) == 0 {
 		return nil, wire.Errorf(wire.Unavailable, "no controller address is configured")
 	}
@@ -104,7 +97,6 @@ func (c *Client) ask(ctx context.Context, method string, request []byte) ([]byte
 		err     error
 	}
 	var (
-		wait    = patienceFor(method)
 		first   = int(c.preferred.Load())
 		answers = make(chan answer, len(c.URLs))
 		hedge   = time.NewTimer(wait.hedge)

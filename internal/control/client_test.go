@@ -3,11 +3,13 @@ package control
 import (
 	"context"
 	"errors"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/wire"
@@ -103,4 +105,29 @@ func TestClient(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAgentsAskASilentControllerSeldomAndOnceAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const agents = 100
+		r := &replicas{}
+		var running sync.WaitGroup
+		for i := range agents {
+			running.Go(func() {
+				c := &Client{Transport: r, URLs: []string{"paused", "paused", "paused"}}
+				for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); {
+					ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+					_, err := Ask(ctx, c, Enrol, EnrolRequest{Agent: strconv.Itoa(i)})
+					cancel()
+					assert.True(t, wire.Is(err, wire.Unavailable))
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		r.mu.Lock()
+		r.calls = nil
+		r.mu.Unlock()
+		running.Wait()
+		require.InDelta(t, 4.5, float64(len(r.calls))/agents, 1, "calls in the second minute; with no pauses there would be 30")
+	})
 }

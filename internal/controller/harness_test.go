@@ -34,6 +34,8 @@ import (
 type network struct {
 	handlers sync.Map // by address and method
 	paused   sync.Map // by address
+	// busy counts the calls that were turned away.
+	busy atomic.Int64
 }
 
 type endpoint struct {
@@ -53,6 +55,9 @@ func (n *network) RoundTrip(ctx context.Context, to wire.Peer, method string, re
 		return nil, errors.New("connection refused")
 	}
 	reply, err := h.(wire.Handler)(ctx, request)
+	if wire.Is(err, wire.Busy) {
+		n.busy.Add(1)
+	}
 	if err != nil {
 		return nil, wire.ErrorOf(err)
 	}

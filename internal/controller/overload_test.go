@@ -53,22 +53,18 @@ func TestAgentsThatAreTurnedAwayAllEnrolInTheEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const fleet = 3*agentCallsAtOnce + 1500
 		c := newCluster(t)
-		var (
-			agents  sync.WaitGroup
-			refused atomic.Int64
-		)
+		var agents sync.WaitGroup
 		for i := range fleet {
 			agents.Go(func() {
 				claim := c.claimAsAnAgent(i)
 				for err := claim(); err != nil; err = claim() {
 					assert.ErrorContains(t, err, "calls a second")
-					refused.Add(1)
 				}
 			})
 		}
 		agents.Wait()
 		require.Equal(t, fleet, c.state().Sources())
-		require.InDelta(t, 1500, refused.Load(), 100, "those who retry at once must still come back spread out")
+		require.InDelta(t, 1500, c.net.busy.Load(), 100, "those who retry at once must still come back spread out")
 	})
 }
 

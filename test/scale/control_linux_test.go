@@ -193,6 +193,12 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		t.Logf("terrace status: %s", &statuses)
+		began := time.Now()
+		page, err := admin.Client{URL: engine.URL}.Fleet(t.Context(), admin.FleetRequest{})
+		require.NoError(t, err)
+		require.Len(t, page.Regions, len(roundTrips))
+		require.NotZero(t, page.Shards[0].Late, "the worst come first")
+		t.Logf("the console's page of %d shards: %v", len(page.Shards), since(began))
 	})
 
 	step("The dashboard is installed, and takes 10 s to build", func() {
