@@ -36,6 +36,7 @@ result for each possible end. An answer's value is the total plus the hull of th
 The 9,000 answers have 1,399 distinct leaves. Computing all of their points took 165 s of CPU, 21 s on 8 cores, in 860 MB.
 87% of that is inside the Prometheus engine, so there is little to gain without giving up the oracle.
 The fleet totals of 40,000 hosts, on the five newest steps of each answer, took 637 s of CPU in 1.1 GB.
+Leaves now share their evaluations: see [Checking at fleet size](checking-at-fleet-size.md).
 
 **`histogram_quantile` cannot take an interval for each bucket.** p99 turns on the last 1% of a count, and one scrape in doubt
 can move all buckets by more than that. They move together, though. The quantile is where `count(x) - q*total` crosses zero,

@@ -55,29 +55,22 @@ func TestTotalsShowOneHostMissingOrDoubled(t *testing.T) {
 	seen := func(hosts []fleet.HostRecord) source {
 		return Acknowledged(&fleet.Record{Model: model, Hosts: hosts}, now.Add(-3*time.Second).UnixMicro()).(source)
 	}
-	// The quietest host is the hardest to miss.
-	quietest, least := 0, math.Inf(1)
-	for host := range hosts {
-		r, err := Evaluate(t.Context(), engine, seen(record.Hosts[host:host+1]), total, end.UnixMilli())
-		require.NoError(t, err)
-		if model.Delay(host) == 0 && len(r.Data.Result) > 0 && r.Data.Result[0].Value.V < least && !model.Host(host).Missed(model.Clock(host).Scrape(end.UnixMilli())) {
-			quietest, least = host, r.Data.Result[0].Value.V
+	// The quietest host is the hardest to miss. This is the quietest at a time, of those that are punctual and still there.
+	quietest := func(at time.Time) (found int) {
+		least := math.Inf(1)
+		for host := range hosts {
+			r, err := Evaluate(t.Context(), engine, seen(record.Hosts[host:host+1]), total, at.UnixMilli())
+			require.NoError(t, err)
+			there := model.Delay(host) == 0 && !model.Host(host).Missed(model.Clock(host).Scrape(end.UnixMilli()))
+			if there && len(r.Data.Result) > 0 && r.Data.Result[0].Value.V < least {
+				found, least = host, r.Data.Result[0].Value.V
+			}
 		}
+		return found
 	}
-	doubled := source(func(from, to int64, matchers []*labels.Matcher) []promql.Series {
-		all := seen(record.Hosts)(from, to, matchers)
-		for _, s := range seen(record.Hosts[quietest:quietest+1])(from, to, matchers) {
-			s.Metric = labels.NewBuilder(s.Metric).Set("copy", "1").Labels()
-			all = append(all, s)
-		}
-		return all
-	})
 	var answers []*exchange
-	for _, data := range []source{seen(record.Hosts), seen(slices.Delete(slices.Clone(record.Hosts), quietest, quietest+1)), doubled} {
-		for _, r := range []load.Request{
-			load.Range(total, end, 5*time.Minute, 15*time.Second), load.Instant("sum(up)", end),
-			load.Range("count by (region) (up)", end, 5*time.Minute, 15*time.Second), load.Instant("count by (service) (queue_depth)", end),
-		} {
+	add := func(data source, requests []load.Request) {
+		for _, r := range requests {
 			r.Total = true
 			x := ask(t, data, r)
 			x.at(now)
@@ -85,12 +78,31 @@ func TestTotalsShowOneHostMissingOrDoubled(t *testing.T) {
 			answers = append(answers, x)
 		}
 	}
+	plant := func(host int, requests []load.Request) {
+		add(seen(slices.Delete(slices.Clone(record.Hosts), host, host+1)), requests)
+		add(func(from, to int64, matchers []*labels.Matcher) []promql.Series {
+			all := seen(record.Hosts)(from, to, matchers)
+			for _, s := range seen(record.Hosts[host:host+1])(from, to, matchers) {
+				s.Metric = labels.NewBuilder(s.Metric).Set("copy", "1").Labels()
+				all = append(all, s)
+			}
+			return all
+		}, requests)
+	}
+	totals := []load.Request{
+		load.Range(total, end, 5*time.Minute, 15*time.Second), load.Instant("sum(up)", end),
+		load.Range("count by (region) (up)", end, 5*time.Minute, 15*time.Second), load.Instant("count by (service) (queue_depth)", end),
+	}
+	add(seen(record.Hosts), totals)
+	plant(quietest(end.Add(-3*time.Minute)), totals)
+	// A host that has only just begun is in no step of the rate that late hosts leave without doubt. The counts must show it.
+	plant(quietest(end), totals[1:])
 	// However little time there is, and whatever --torn excuses.
 	options := DefaultOptions()
 	options.Within, options.Torn = time.Nanosecond, true
 	report := checkAll(t, record, options, answers...)
 	for i, r := range report.Results {
-		require.Equal(t, map[bool]Verdict{true: Right, false: Wrong}[i < len(answers)/3], r.Verdict, "%d: %s: %s", i, r.Expr, r.Detail)
+		require.Equal(t, map[bool]Verdict{true: Right, false: Wrong}[i < len(totals)], r.Verdict, "%d: %s: %s", i, r.Expr, r.Detail)
 	}
 	require.Positive(t, report.Points.Interval, "some writes must be in doubt")
 	require.Equal(t, 4, report.Totals.Checked)
