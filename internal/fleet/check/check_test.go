@@ -68,7 +68,7 @@ func TestVerdicts(t *testing.T) {
 	// altered answers from the acknowledged samples after one of the selected series is changed.
 	altered := func(change func([]promql.Series) []promql.Series) func(*exchange) {
 		return func(x *exchange) {
-			all := Acknowledged(record, math.MaxInt64).(source)
+			all := acknowledged(record, math.MaxInt64)
 			x.Data = ask(t, source(func(from, to int64, m []*labels.Matcher) []promql.Series { return change(all(from, to, m)) }), x.Request).Data
 		}
 	}
@@ -252,9 +252,9 @@ func TestTornWritesExcuseNoSecondCopy(t *testing.T) {
 	torn.Torn = true
 	for _, h := range []int{0, 3, 6, 9} { // those with a scrape in flight
 		twice := source(func(from, to int64, matchers []*labels.Matcher) []promql.Series {
-			all := Acknowledged(record, math.MaxInt64).(source)(from, to, matchers)
+			all := acknowledged(record, math.MaxInt64)(from, to, matchers)
 			host := &fleet.Record{Model: record.Model, Hosts: record.Hosts[h : h+1]}
-			for _, s := range Acknowledged(host, math.MaxInt64).(source)(from, to, matchers) {
+			for _, s := range acknowledged(host, math.MaxInt64)(from, to, matchers) {
 				s.Metric = labels.NewBuilder(s.Metric).Set("copy", "1").Labels()
 				all = append(all, s)
 			}
@@ -271,7 +271,7 @@ func TestQuantileOfBucketsStaysTightInDoubt(t *testing.T) {
 	record := inDoubt(1, 1)
 	r := load.Instant(`histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket[5m])))`, end)
 	for factor, want := range map[float64]Verdict{1: Right, 0.98: Wrong, 1.02: Wrong} {
-		x := ask(t, Acknowledged(record, math.MaxInt64), r)
+		x := ask(t, acknowledged(record, math.MaxInt64), r)
 		x.Data.Result[0].Value.V *= factor
 		report := checkAll(t, record, DefaultOptions(), x)
 		require.Equal(t, want, report.Results[0].Verdict, report)
@@ -338,7 +338,7 @@ func TestRolloutTimesTheGenerations(t *testing.T) {
 	record, installed := inDoubt(1, 1), end.Add(time.Second)
 	var answers []*exchange
 	for second, generation := range []uint64{1, 1, 1, 2, 1, 2} {
-		x := ask(t, Acknowledged(record, math.MaxInt64), load.Instant(total, end))
+		x := ask(t, acknowledged(record, math.MaxInt64), load.Instant(total, end))
 		x.at(end.Add(time.Duration(second) * time.Second))
 		x.Terrace.Generation, answers = &generation, append(answers, x)
 	}

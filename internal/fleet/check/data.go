@@ -139,12 +139,6 @@ func wholeFleet(record *fleet.Record, cut func(*fleet.HostRecord) int64) source 
 	}
 }
 
-// Acknowledged returns the samples that were acknowledged before a time in Unix microseconds,
-// for evaluating any query with the Prometheus engine.
-func Acknowledged(record *fleet.Record, before int64) storage.Queryable {
-	return wholeFleet(record, func(r *fleet.HostRecord) int64 { return r.AckedBefore(before) })
-}
-
 // source is a storage.Queryable that is just enough for the Prometheus engine.
 type source func(from, to int64, matchers []*labels.Matcher) []promql.Series
 

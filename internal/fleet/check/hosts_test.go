@@ -53,7 +53,7 @@ func TestTotalsShowOneHostMissingOrDoubled(t *testing.T) {
 	model.Series = 30
 	record := liveRecord(model, hosts, end.Add(-5*time.Minute), now.Add(time.Minute), time.Minute, noPause)
 	seen := func(hosts []fleet.HostRecord) source {
-		return Acknowledged(&fleet.Record{Model: model, Hosts: hosts}, now.Add(-3*time.Second).UnixMicro()).(source)
+		return acknowledged(&fleet.Record{Model: model, Hosts: hosts}, now.Add(-3*time.Second).UnixMicro())
 	}
 	// The quietest host is the hardest to miss. This is the quietest at a time, of those that are punctual and still there.
 	quietest := func(at time.Time) (found int) {
@@ -127,7 +127,7 @@ func TestAStrideChecksEveryGraphAtTheTimesOnIt(t *testing.T) {
 			continue
 		}
 		r.Step = gridStep
-		x := ask(t, Acknowledged(record, math.MaxInt64), r)
+		x := ask(t, acknowledged(record, math.MaxInt64), r)
 		result := judge(x)
 		require.True(t, result.Checked && result.Verdict == Right, "%s: %s", r.Panel, result.Detail)
 		for _, onStride := range []bool{false, true} {
@@ -145,7 +145,7 @@ func TestAStrideChecksEveryGraphAtTheTimesOnIt(t *testing.T) {
 
 func TestAnswersAfterTheRecordAreNotCalledChecked(t *testing.T) {
 	record := inDoubt(1, 1)
-	x := ask(t, Acknowledged(record, math.MaxInt64), load.Instant(total, end))
+	x := ask(t, acknowledged(record, math.MaxInt64), load.Instant(total, end))
 	record.Until = x.Sent
 	report := checkAll(t, record, DefaultOptions(), x)
 	require.Equal(t, 1, report.Unrecorded)

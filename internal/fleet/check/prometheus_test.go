@@ -81,6 +81,11 @@ func evaluate(t *testing.T, data storage.Queryable, r load.Request) []byte {
 	return body
 }
 
+// acknowledged returns the samples that were acknowledged before a time in Unix microseconds.
+func acknowledged(record *fleet.Record, before int64) source {
+	return wholeFleet(record, func(r *fleet.HostRecord) int64 { return r.AckedBefore(before) })
+}
+
 // exchange is an answer that a test may change before it is checked.
 type exchange struct {
 	load.Answer
