@@ -39,6 +39,8 @@ const (
 	maxHelpBytes, maxHistogramBytes = 64 << 10, 1 << 20
 	// These are about what each takes in memory, beside its labels or buckets.
 	seriesOverhead, sampleOverhead, histogramOverhead = 128, 24, 256
+	// histogramCopies allows for what storing a histogram takes: the raw store keeps each series' buckets several times over.
+	histogramCopies = 3
 )
 
 // metricTypes is indexed by the enumeration that both versions use.
@@ -209,7 +211,7 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 			// A bucket takes a byte or two in the message, and eight here.
 			d.grown += histogramOverhead
 			if sample, err := decodeHistogram(fields.Bytes); err == nil {
-				d.slab, d.grown = append(d.slab, sample), d.grown+sample.H.Size()
+				d.slab, d.grown = append(d.slab, sample), d.grown+histogramCopies*sample.H.Size()
 			} else if len(invalid) == 0 {
 				invalid = []problem{{origin: index, times: []int64{sample.T}, cause: "invalid native histogram: " + err.Error()}}
 			} else {

@@ -296,7 +296,7 @@ func TestRequestsInFlightCountByTheirMemory(t *testing.T) {
 func TestPackedBucketsCountByTheirMemory(t *testing.T) {
 	h := prompb.Histogram{Count: &prompb.Histogram_CountInt{}, Timestamp: now, PositiveSpans: []prompb.BucketSpan{{Length: 1000}}, PositiveDeltas: make([]int64, 1000)}
 	request := &prompb.WriteRequest{Timeseries: []prompb.TimeSeries{{Labels: []prompb.Label{{Name: "__name__", Value: "h"}}, Histograms: []prompb.Histogram{h}}}}
-	for limit, want := range map[int]int{8000: http.StatusRequestEntityTooLarge, 9000: http.StatusNoContent} {
+	for limit, want := range map[int]int{24_000: http.StatusRequestEntityTooLarge, 26_000: http.StatusNoContent} {
 		handler := Handler(func(context.Context, []rawstore.Series) ([]rawstore.Refusal, error) { return nil, nil }, Limits{DecodedBytes: limit})
 		require.Equal(t, want, post(handler, typeV1, marshal(t, request)).Code, limit)
 	}

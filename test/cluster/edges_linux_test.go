@@ -102,10 +102,12 @@ func TestWritesAtTheEdge(t *testing.T) {
 		for i := range 120 {
 			series = append(series, histogramOf(1<<20-64, at, fmt.Sprint("h", i)))
 		}
-		status, text := c.Send(0, series...)
-		require.Equal(t, http.StatusRequestEntityTooLarge, status, text)
-		c.Write(0, series[:15]...)
-		require.InDelta(t, 15*(1<<20-64), c.Value(`sum(histogram_count(label_replace({__name__=~"h.+"}, "i", "$1", "__name__", "(.*)")))`, at, "raw"), 0)
+		for _, n := range []int{120, 15, 6} {
+			status, text := c.Send(0, series[:n]...)
+			require.Equal(t, http.StatusRequestEntityTooLarge, status, text)
+		}
+		c.Write(0, series[:5]...)
+		require.InDelta(t, 5*(1<<20-64), c.Value(`sum(histogram_count(label_replace({__name__=~"h.+"}, "i", "$1", "__name__", "(.*)")))`, at, "raw"), 0)
 	})
 	atTheEdge(t, "series", func(t *testing.T, c *Cluster, at time.Time) {
 		c.Write(0, several(500_000, at, "jobs")...)
@@ -134,7 +136,7 @@ func TestWritesAtTheEdge(t *testing.T) {
 		return encode(t, slices.Repeat(several(1, at, "m", "l", strings.Repeat("v", 64<<10-100)), 2040)...)
 	})
 	inProgress("buckets", 16, func(t *testing.T, at time.Time) []byte {
-		return encode(t, slices.Repeat([]prompb.TimeSeries{histogramOf(1000, at, "m")}, 12_000)...)
+		return encode(t, slices.Repeat([]prompb.TimeSeries{histogramOf(1000, at, "m")}, 5000)...)
 	})
 }
 
@@ -269,7 +271,7 @@ func TestPlansAtTheEdge(t *testing.T) {
 		check(t, c, forms(10_000, 2, 1, `sum by (a, b) (rate(m%d{k="v", l="`+strings.Repeat("v", 160)+`"}[5m]))`), planned)
 	})
 	atTheEdge(t, "tokens", func(t *testing.T, c *Cluster, _ time.Time) {
-		check(t, c, forms(1, 1, 1, strings.Repeat("(", 8_000_000)+"%d"), "10000 tokens")
+		check(t, c, forms(1, 1, 1, strings.Repeat("(", 4_000_000)+"%d"), "10000 tokens")
 		check(t, c, forms(5100, 1, 50, "m%d"), "500000 tokens")
 		check(t, c, forms(10_000, 1, 1, "sum(m%d"+strings.Repeat("+m", 23)+")"), `"fits"`)
 		check(t, c, forms(3, 1, 1, "sum(m%d"+strings.Repeat("+m", 4990)+")"), `"fits"`)
