@@ -26,6 +26,8 @@ const (
 	// A memo that served fewer than worthUses calls cost more than it saved. After each such, its task
 	// goes without for twice as many calls, up to maxRest.
 	worthUses, maxRest = 4, 128
+	// If writes spoilt the memo, the rest is over once they have left its past alone for calmCalls.
+	calmCalls = 2
 	// maxStrays is how many calls in a row may be for times before a memo's, before it makes way for them.
 	maxStrays = 16
 )
@@ -70,6 +72,9 @@ type slot struct {
 	until int64
 	// uses and strays count the memo's calls. Rest is how many more go without one, of penalty.
 	uses, strays, rest, penalty int
+	// spoilt is set if a write ended the last memo. Calm then counts the calls since one would have ended another.
+	spoilt bool
+	calm   int
 }
 
 // nameOf returns what a task's panes depend on, apart from times and samples.
@@ -97,6 +102,13 @@ func (m *memos) find(name string, edition samples.Edition, times pane.Span) (_ *
 	}
 	s.until = max(s.until, times.To+memoAhead)
 	switch {
+	case s.memo == nil && s.spoilt:
+		if s.calm++; !s.edition.Agrees(edition, pane.Span{From: math.MinInt64, To: times.From - memoBehind}) {
+			s.calm = 0
+		}
+		if s.edition = edition; s.calm >= calmCalls {
+			s.rest = 0
+		}
 	case s.memo == nil:
 	case times.From < s.memo.panes.From && s.strays < maxStrays:
 		s.strays++
@@ -105,6 +117,7 @@ func (m *memos) find(name string, edition samples.Edition, times pane.Span) (_ *
 		s.edition, s.uses, s.strays = edition, s.uses+1, 0
 		return s.memo, false
 	default:
+		s.spoilt, s.calm, s.edition = !s.edition.Agrees(edition, s.memo.past), 0, edition
 		m.sweep(times.From)
 		m.empty(s)
 	}
@@ -119,9 +132,9 @@ func (m *memos) keep(name string, edition samples.Edition, made *memo) {
 	switch s := m.slots[name]; {
 	case s == nil || s.memo != nil:
 	case made == nil || m.used.Load()+made.bytes() > m.limit.Load():
-		s.penalty, s.rest = maxRest, maxRest
+		s.penalty, s.rest, s.spoilt = maxRest, maxRest, false
 	default:
-		s.memo, s.edition, s.uses, s.strays = made, edition, 1, 0
+		s.memo, s.edition, s.uses, s.strays, s.spoilt = made, edition, 1, 0, false
 		m.used.Add(made.bytes())
 	}
 }

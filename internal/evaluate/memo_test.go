@@ -283,3 +283,25 @@ func TestAStandInReadsALongWindowOnceForManyPanes(t *testing.T) {
 	e.Forget(start + 4*hour)
 	require.Zero(t, e.Bytes())
 }
+
+func TestAMemoReturnsSoonAfterABacklog(t *testing.T) {
+	s := &plan.Summary{Kind: plan.Sum, Input: "rate(x[3h])"}
+	e, editions, long := prepare(t, s), new(samples.Editions), 0
+	raw := spy{memoryOf(t, pods(3, 4*hour)...), func(hints *storage.SelectHints) error {
+		if hints.End-hints.Start > 15*minute {
+			long++
+		}
+		return nil
+	}}
+	at := int64(3 * hour)
+	longReads := func(calls int, late int64) int {
+		for long = 0; calls > 0; calls, at = calls-1, at+15_000 {
+			editions.Touch(pane.Span{From: start + at - late, To: start + at - late})
+			result := e.Panes(t.Context(), evaluate.Followed{Queryable: raw, Edition: editions.Current()}, hostA, []pull.Want{want(s, at, at)})[0]
+			require.InDelta(t, 3, read(t, s, result).Values[0][0], 1e-9)
+		}
+		return long
+	}
+	require.Equal(t, 80, longReads(80, hour))
+	require.Equal(t, 2, longReads(20, 0))
+}
