@@ -13,7 +13,7 @@ the leader batches them: one batch has one position, and callers share one marke
 source, so a commit's size does not grow with the fleet. A change edits the live state, is encoded, and is undone;
 the state moves on only through the watch. That kept the rules free of a second, overlaid set of indexes.
 
-`BenchmarkFleetEnrols`, on 8 threads of a busy machine, with only the constants in `commit.go` changed:
+`BenchmarkFleetEnrols`, which `test/scale` has since replaced, on 8 threads of a busy machine, with only the constants in `commit.go` changed:
 
 | Batching | 40,000 agents enrol and claim | Markers |
 |---|---|---|

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/control"
@@ -157,66 +155,4 @@ func TestSourceLabelsCannotChange(t *testing.T) {
 	c.config.SourceLabels = []string{"pod"}
 	n := &node.Node{ID: replicas[2], Dir: c.dirs[2], Peers: wire.HTTPServer{Mux: http.NewServeMux()}, Transport: c.client.Transport, Log: slog.New(slog.DiscardHandler)}
 	require.ErrorContains(t, Run(t.Context(), n, c.raw, c.config), "was created with [host instance]")
-}
-
-// BenchmarkFleetEnrols has 40,000 agents each say hello and claim a source, 500 at a time,
-// while 160 aggregators poll and report. Then it restarts a replica.
-func BenchmarkFleetEnrols(b *testing.B) {
-	for b.Loop() {
-		began := time.Now()
-		c := newEtcdCluster(b)
-		b.ReportMetric(time.Since(began).Seconds(), "start-s")
-		ctx, stop := context.WithCancel(b.Context())
-		var (
-			mu    sync.Mutex
-			polls []time.Duration
-			nodes sync.WaitGroup
-		)
-		for i := range 160 {
-			nodes.Go(func() {
-				report := control.NodeReport{Node: plan.Node{ID: fmt.Sprint("g", i), URL: "u", Tier: plan.Aggregator, Region: fmt.Sprint(i % 4)}}
-				for wait := time.Duration(i) * time.Second / 160; await.Sleep(ctx, wait); wait = time.Second {
-					_, _ = control.Ask(ctx, c.client, control.Report, report)
-					asked := time.Now()
-					_, _ = control.Ask(ctx, c.client, control.Catalog, control.CatalogRequest{})
-					mu.Lock()
-					polls = append(polls, time.Since(asked))
-					mu.Unlock()
-				}
-			})
-		}
-		began = time.Now()
-		var agents errgroup.Group
-		agents.SetLimit(500)
-		for i := range 40_000 {
-			agents.Go(func() error {
-				r := claiming(fmt.Sprint("agent-", i))
-				r.Region = fmt.Sprint(i % 4)
-				if _, err := control.Ask(ctx, c.client, control.Enrol, r); err != nil {
-					return err
-				}
-				r.Claim = []plan.Source{plan.Source(fmt.Sprint("host=", i))}
-				_, err := control.Ask(ctx, c.client, control.Enrol, r)
-				return err
-			})
-		}
-		require.NoError(b, agents.Wait())
-		b.ReportMetric(time.Since(began).Seconds(), "enrol-s")
-		stop()
-		nodes.Wait()
-		slices.Sort(polls)
-		b.ReportMetric(polls[len(polls)*99/100].Seconds()*1000, "catalog-p99-ms")
-		markers, err := c.raw.Markers(b.Context(), plan.CatalogWriter, 0)
-		require.NoError(b, err)
-		b.ReportMetric(float64(len(markers)), "markers")
-		catalog, err := c.client.RoundTrip(b.Context(), wire.Peer{}, control.Catalog.Name, []byte{0xa0})
-		require.NoError(b, err)
-		b.ReportMetric(float64(len(catalog)), "catalog-bytes")
-
-		c.stops[2]()
-		began = time.Now()
-		c.start(2)
-		c.await(2)
-		b.ReportMetric(time.Since(began).Seconds(), "rejoin-s")
-	}
 }

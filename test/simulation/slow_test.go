@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/admin"
 	"github.com/pellucid-freight/terrace/internal/await"
+	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/query"
 )
 
@@ -52,4 +54,16 @@ func TestSlownessPasses(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAMeasurementNamesTheAgentThatItLeavesOut(t *testing.T) {
+	tell(t, func(s *story) {
+		s.burst(0, 0)
+		s.burst(1, 1)
+		s.slow(append(s.all("raw"), s.all("agent")[0]), slowness{most: 10 * time.Minute})
+		planned, err := control.Ask(s.ctx, s.controllers(s.client), admin.CheckMethod, admin.PlanRequest{Queries: s.someQueries(s.rng, 2)})
+		require.NoError(s.t, err)
+		require.Len(s.t, planned.Notes, 1)
+		require.Contains(s.t, planned.Notes[0], "the sources of 1 agent could not be measured")
+	})
 }
