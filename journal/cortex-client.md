@@ -52,3 +52,5 @@ last sample, so it did not read. Cortex answered 200, and from then on showed th
 The client now reads first for any sample over a minute old, which costs a load of history one more read for each request. The read-back stays, for
 a value that the other writer stores between the first read and the write. Reading before every live write would close the last minute, at the price of a
 query for each scrape of the fleet.
+
+Most of these reads were later found to be needless for an agent with a whole copy: see [cortex-load.md](cortex-load.md).
