@@ -80,11 +80,8 @@ type pacedQuerier struct {
 }
 
 func (q pacedQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	p, read, key := q.pace, refusedRead{from: q.from, to: q.to}, fmt.Sprint(matchers)
-	if hints != nil {
-		read.from, read.to = max(read.from, hints.Start), min(read.to, hints.End)
-		key = fmt.Sprint(key, hints.Func == "series", hints.Limit)
-	}
+	p := q.pace
+	key, read := describeRead(q.from, q.to, hints, matchers)
 	if err := p.recall(key, read); err != nil {
 		return storage.ErrSeriesSet(err)
 	}
@@ -117,6 +114,21 @@ func (q pacedQuerier) Select(ctx context.Context, sorted bool, hints *storage.Se
 		p.paid = now.Add(min(owed, paceSlack))
 	}
 	return set
+}
+
+// Refused returns the refusal that a Select would repeat, or nil. It does not ask the store.
+func (p *Paced) Refused(from, to int64, hints *storage.SelectHints, matchers []*labels.Matcher) error {
+	if p.Syncs() {
+		return nil
+	}
+	return p.recall(describeRead(from, to, hints, matchers))
+}
+
+func describeRead(from, to int64, hints *storage.SelectHints, matchers []*labels.Matcher) (string, refusedRead) {
+	if hints == nil {
+		return fmt.Sprint(matchers), refusedRead{from: from, to: to}
+	}
+	return fmt.Sprint(matchers, hints.Func == "series", hints.Limit), refusedRead{from: max(from, hints.Start), to: min(to, hints.End)}
 }
 
 func (p *Paced) wait() time.Duration {
