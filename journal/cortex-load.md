@@ -9,15 +9,15 @@ A read of one host costs Cortex about twice what its write does, so falling behi
 | Requests of 100 agents | Before | After |
 |---|---|---|
 | Start | 100 reads of markers | The same |
-| First 20 s of writes | 205 reads | 100 look-ups of labels, 1 read |
+| First 20 s of writes | 205 reads | 99 look-ups of labels |
 | A steady minute | 7 reads, 98 audits, two pushes a scrape | No reads; the rest as before |
-| 75 s of 503 | 2,635 requests | 1,068 to 2,226, see below |
+| 75 s of 503 | 2,635 requests | 1,012 |
 | The 30 s after that | 597 reads | None |
 | The 29 s after a hang of 21 s | 201 reads | None |
-| All killed and restarted in their first 5 minutes | 1,968 reads, 295 of markers | 4, and 200 |
+| All killed and restarted in their first 5 minutes | 1,968 reads, 295 of markers | None, and 199 |
 
-The higher figure for the outage is from a run that caught 60 agents between samples and marker. Each attempt then tried the marker
-three times, which is meant for a store that disagrees about the time. It now does that only after a refusal. That was not counted again.
+One run of the outage caught 60 agents between samples and marker, and made 2,226 requests. Each attempt tried the marker
+three times, which is meant for a store that disagrees about the time. It now does that only after a refusal.
 
 ## Late samples
 
@@ -57,3 +57,7 @@ On separate machines, fleet-wide dashboards without a plan took four Cortex node
 Cortex can refuse queries when an ingester is busy, but that would refuse stand-ins and audits too, and so send still more queries to raw.
 Limits on one read do not bound their sum. So there are limits, and each engine also pays for its wide reads from an allowance of two cores.
 The price is an estimate, 50 µs a series, from reads of one host.
+
+With 300 hosts on one ring, no plan, and five dashboard queries a second, Cortex went from 1.4 cores to 4.2, so the estimate is a little low.
+The median write took 33 ms before and 33 to 84 ms during. In a run on a busier machine it rose to 650 ms. The node that was asked grew by 3.5 GB.
+Of 298 queries 127 were refused, and the median took 11 s: the wait moved from writers to queries. There is no run of this rig without the guards.
