@@ -56,6 +56,8 @@ type Result struct {
 	// Checked says that the data was compared. If the checker has no rule for the query, Detail says so.
 	Checked bool
 	Points  Points
+	// Torn says that it was wrong unless it saw part of a write. Verdict says whether that explains it.
+	Torn bool
 
 	// newest says that the data was compared at the answer's last step. Its steps before suspect are right.
 	newest  bool
@@ -119,7 +121,7 @@ func Check(ctx context.Context, record *fleet.Record, logs []*load.Log, o Option
 			again = again[:min(len(again), maxSecondLooks)]
 		}
 		for _, r := range again {
-			r.Verdict, r.Detail = Right, ""
+			r.Verdict, r.Detail, r.Torn = Right, "", true
 		}
 		b.judging = 0
 		c := newCompiler(b)
