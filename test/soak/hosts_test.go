@@ -31,6 +31,8 @@ const (
 	headSpan = 3 * time.Hour
 	// plannedPast is more than any summary keeps, so that engines drop a pane for each that they add.
 	plannedPast = 26 * time.Hour
+	// claimLife is how long after a host moves its old agent lets it go, and its new one copies its past.
+	claimLife = 15 * time.Minute
 	// forebears are enough hosts to have every service and region.
 	forebears = 4
 )
@@ -44,6 +46,9 @@ type host struct {
 	agent int
 	// left has, for each agent that the host has left, the samples that it had sent by then.
 	left map[int]int64
+	// moved is when it last changed agents, and brought is how many samples it had that the new one did not.
+	moved   time.Time
+	brought int64
 	// leave ends the live writes. It is nil unless they are running.
 	leave func()
 }
@@ -196,10 +201,18 @@ func (s *soak) replaceHost(random *rand.Rand) error {
 		s.note("hosts swap agents", "%d of agent-%d and %d of agent-%d", a.number, a.agent, b.number, b.agent)
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		a.left[a.agent], b.left[b.agent] = a.writer.Stats().Samples, b.writer.Stats().Samples
-		a.agent, a.url, b.agent, b.url = b.agent, b.url, a.agent, a.url
+		other := a.agent
+		s.move(a, b.agent)
+		s.move(b, other)
 	}
 	return nil
+}
+
+// move needs the soak's mutex.
+func (s *soak) move(h *host, agent int) {
+	sent := h.writer.Stats().Samples
+	h.left[h.agent], h.moved, h.brought = sent, time.Now(), sent-h.left[agent]
+	h.agent, h.url = agent, s.Agents[agent].Write
 }
 
 // sendLate holds a live host back for minutes, or has a host that is long gone deliver some of its past.
@@ -237,7 +250,9 @@ func (s *soak) duties() (samples, lag map[string]float64) {
 	for _, h := range s.hosts {
 		id, sent := s.Agents[h.agent].ID, float64(h.writer.Stats().Samples)
 		samples["raw"] += sent
-		samples[id] += sent
+		if samples[id] += sent; time.Since(h.moved) < claimLife {
+			samples[id] -= float64(h.brought)
+		}
 		for agent, then := range h.left {
 			if agent != h.agent {
 				samples[s.Agents[agent].ID] += float64(then)

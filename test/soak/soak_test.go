@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"testing"
 	"time"
@@ -85,6 +87,9 @@ func TestSoak(t *testing.T) {
 	s.Wait()
 	require.NoError(t, s.backUp())
 
+	// The checker would take every core for a minute at a time, and queries that read a day from raw would then time out.
+	cores := runtime.GOMAXPROCS(max(2, runtime.GOMAXPROCS(0)/2))
+	defer debug.SetGCPercent(debug.SetGCPercent(300))
 	s.began = time.Now()
 	s.note("began", "for %v", *duration)
 	troubled, calm := context.WithTimeout(t.Context(), *duration)
@@ -103,6 +108,13 @@ func TestSoak(t *testing.T) {
 	troubles.Go(func() { s.repeat(troubled, "faults", 15*time.Second, s.faults()) })
 	troubles.Go(func() { s.restartRaw(troubled, headFull) })
 	troubles.Wait()
+	verdicts := judge(readings, *duration)
+	t.Logf("levels:\n%s", table(verdicts))
+	for _, v := range verdicts {
+		if !v.level() {
+			t.Errorf("%s of %s did not level off: %s", v.measure.name, v.node, v)
+		}
+	}
 
 	if _, err := s.Terrace("wait", "--timeout", "2m"); err != nil {
 		t.Error(err)
@@ -111,14 +123,14 @@ func TestSoak(t *testing.T) {
 	time.Sleep(5 * time.Second)
 	stop()
 	s.stopHosts()
+	runtime.GOMAXPROCS(cores)
 	audit, err := check.Audit(t.Context(), s.record(), s.RawQuery, 1)
-	watchers.Wait()
-	require.NoError(t, err)
-	if !audit.AllRight() {
-		t.Error(audit)
+	if t.Log(audit); err != nil || !audit.AllRight() {
+		t.Error("the audit failed:", err)
 	}
+	watchers.Wait()
 	s.requireNoCrash()
-	s.report(audit, judge(readings, *duration))
+	s.report()
 }
 
 // random returns the stream of one activity, so that timing cannot change what another draws.
@@ -154,10 +166,13 @@ func (s *soak) note(event, format string, args ...any) {
 
 func (s *soak) disk(id string) string { return filepath.Join(s.dir, "data", id) }
 
-func (s *soak) report(audit *check.AuditReport, verdicts []verdict) {
+func (s *soak) report() {
 	report := check.Summarize(s.results)
 	var right, late []*check.Result
 	for _, r := range s.results {
+		if r.Torn {
+			report.Torn++
+		}
 		if r.Verdict == check.Right && r.Source == "" && r.MaxLag == "" {
 			if right = append(right, r); r.Sent > s.began.Add(*duration*2/3).UnixMicro() {
 				late = append(late, r)
@@ -165,15 +180,11 @@ func (s *soak) report(audit *check.AuditReport, verdicts []verdict) {
 		}
 	}
 	plain := check.Summarize(right)
-	s.t.Logf("seed %d, %v\nevents: %v\nanswers: %v; %d from summaries of %d generations, %d of them from leaders; %d points compared\n"+
-		"right answers with default parameters: %d, %d from summaries; %v; in the last third %v\n%sstatuses read: %d\n\n%s",
+	s.t.Logf("seed %d, %v\nevents: %v\nanswers: %v; %d from summaries of %d generations, %d of them from leaders; %d saw part of a write; %d points compared\n"+
+		"right answers with default parameters: %d, %d from summaries; %v; in the last third %v\nstatuses read: %d",
 		*seed, *duration, s.events, report.Verdicts, report.FromSummaries, len(report.Generations), report.Panels[leaders.Name].FromSummaries,
-		report.Points.Exact+report.Points.Interval, len(right), plain.FromSummaries, plain.Latency, check.Summarize(late).Latency,
-		audit, s.diary.Statuses(), table(verdicts))
-	for _, v := range verdicts {
-		if !v.level() {
-			s.t.Errorf("%s of %s did not level off: %s", v.measure.name, v.node, v)
-		}
-	}
+		report.Torn, report.Points.Exact+report.Points.Interval, len(right), plain.FromSummaries, plain.Latency, check.Summarize(late).Latency,
+		s.diary.Statuses())
+	require.LessOrEqual(s.t, report.Torn, 1+report.Checked/2000, "too many answers are right only if they saw part of a write")
 	require.Positive(s.t, report.Panels[leaders.Name].FromSummaries)
 }
