@@ -51,9 +51,8 @@ func (s *Store) flush() error {
 	}
 	segments := slices.DeleteFunc(slices.Concat(s.segments, written), func(s *segment) bool { return slices.Contains(replaced, s) })
 	slices.SortStableFunc(segments, func(a, b *segment) int { return cmp.Compare(a.partition(), b.partition()) })
-	next := s.head.successor()
 	s.mu.Lock()
-	s.segments, s.head = segments, next
+	s.segments, s.head = segments, newHead()
 	s.mu.Unlock()
 	discard(replaced)
 	s.tails.forget()

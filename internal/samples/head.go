@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/pellucid-freight/terrace/internal/pane"
 	"github.com/pellucid-freight/terrace/internal/rawstore"
@@ -19,9 +18,6 @@ import (
 const (
 	headSeriesBytes = 112 // a headSeries, and its places in byKey and sorted
 	pointBytes      = 24
-	// A head passes on at most carriedBytes of series to the next, each with room for carriedPoints at most.
-	carriedBytes  = minHeadBytes * 2 / 3
-	carriedPoints = 32
 )
 
 // head holds the samples added since the last flush, in order of arrival. It only grows, so a reader that
@@ -60,33 +56,6 @@ type point struct {
 
 func newHead() *head {
 	return &head{byKey: map[string]*headSeries{}, partitions: map[int64]int64{}, oldest: math.MaxInt64}
-}
-
-// successor returns an empty head that expects the series that have not ended in this one. They lie in key order
-// in one block of memory, so that a usual write allocates nothing, and a scan reads straight through.
-// Nothing is added to h meanwhile.
-func (h *head) successor() *head {
-	var carried []*headSeries
-	room := func(s *headSeries) int { return min(len(s.points)+2, carriedPoints) }
-	next, points := newHead(), 0
-	for _, s := range h.withPrefix(nil) {
-		if n := len(s.points); n > 0 && !value.IsStaleNaN(s.points[n-1].f) {
-			carried, points = append(carried, s), points+room(s)
-			if next.bytes += int64(headSeriesBytes + len(s.key) + pointBytes*room(s)); next.bytes > carriedBytes {
-				return newHead()
-			}
-		}
-	}
-	all, free := make([]headSeries, len(carried)), make([]point, points)
-	for i, s := range carried {
-		all[i], free = headSeries{key: s.key, points: free[:0:room(s)]}, free[room(s):]
-		carried[i] = &all[i]
-	}
-	next.sorted, next.byKey = carried, make(map[string]*headSeries, len(carried))
-	for _, s := range carried {
-		next.byKey[s.key] = s
-	}
-	return next
 }
 
 // add returns the times from the batch's oldest sample to its newest.
