@@ -57,6 +57,8 @@ type WriterConfig struct {
 	Ramp time.Duration
 	// Persist makes a refusal of good data count in WriteStats and be retried, where otherwise it stops all hosts.
 	Persist bool
+	// Once sends no acknowledged batch again. Prometheus refuses a second staleness marker of a native histogram.
+	Once bool
 }
 
 // WriteStats counts what a Writer has done.
@@ -149,7 +151,7 @@ func (w *Writer) Live(ctx context.Context) error {
 					continue
 				}
 				body, err := w.catchUp(running, s, time.Now().Add(-s.delay).UnixMilli())
-				if err == nil && body != nil && s.host.dice.sub("resend").at(s.next).below(resendEvery) == 0 {
+				if err == nil && body != nil && !w.config.Once && s.host.dice.sub("resend").at(s.next).below(resendEvery) == 0 {
 					err = w.deliver(running, s, body)
 				}
 				if err != nil && running.Err() == nil {

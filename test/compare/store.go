@@ -129,7 +129,7 @@ func (b *bench) ingest(ctx context.Context, systems [2]*system, name string, fro
 func (b *bench) ask(ctx context.Context, systems [2]*system, name, path string) error {
 	var bodies [2][]byte
 	began := time.Now()
-	times, err := turns(func(pairs int) bool { return pairs < 2 || time.Since(began) < b.Phase/10 }, func(_, i int) (err error) {
+	times, err := turns(func(pairs int) bool { return pairs < 2 || time.Since(began) < b.Phase/5 }, func(_, i int) (err error) {
 		bodies[i], err = get(ctx, systems[i].query+"/api/v1/"+path)
 		return err
 	})

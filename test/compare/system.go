@@ -143,7 +143,7 @@ func (b *bench) peer(ctx context.Context, name string, program peers.Program, li
 }
 
 func (b *bench) prometheus(ctx context.Context) (*system, error) {
-	// Senders repeat batches, which Prometheus takes only with this window.
+	// A retried batch is out of order, which Prometheus takes only with this window.
 	config := filepath.Join(b.dir, "prometheus.yaml")
 	if err := os.WriteFile(config, []byte("storage: {tsdb: {out_of_order_time_window: 1h}}\n"), 0o644); err != nil {
 		return nil, err
@@ -165,7 +165,7 @@ func (b *bench) victoria(ctx context.Context, name string) (*system, error) {
 // feed loads a fleet's history into a system, and then writes live until the row ends.
 func (b *bench) feed(ctx context.Context, s *system, model fleet.Model, hosts int, start time.Time) (err error) {
 	// Version 1 is what every peer takes.
-	s.writer, err = fleet.NewWriter(fleet.WriterConfig{Model: model, To: hosts, URLs: s.writes, Protocol: fleet.V1, Start: start})
+	s.writer, err = fleet.NewWriter(fleet.WriterConfig{Model: model, To: hosts, URLs: s.writes, Protocol: fleet.V1, Start: start, Once: s.cluster == nil})
 	began := time.Now()
 	for i := 0; i < 2 && err == nil; i++ {
 		err = s.writer.Load(ctx, time.Now())
