@@ -16,7 +16,7 @@ const (
 	gcPercent = 50
 	// An agent at rest collects once it has made restGarbage, between requests. During one, the collection
 	// would find its buffers live, and tax its every write of a pointer. It is left restRoom to get there.
-	restGarbage, restRoom = 3 << 20, 5 << 20
+	restGarbage, restRoom = 2 << 20, 4 << 20
 	// An agent that allocates burstBytes within a settleInterval is doing more than keeping up.
 	settleInterval = 10 * time.Second
 	burstBytes     = 12 << 20
