@@ -66,8 +66,8 @@ evaluates every summary that was cheap last time, and the others take its blocks
 has changed. It also evaluates the next grid time if that is within five seconds. For a host that sends on time, that
 turns 18 scans a minute into 4. A dear summary stays out, so a lane still never waits long for another.
 
-Not built: a cache of the last 15 minutes of decoded samples. By the profile it would save about as much as rounds did,
-for about 2 MiB. On machines with 4 GiB a core, 2 MiB is worth 0.05% of a core, which is no gain.
+A cache of the last 15 minutes of decoded samples would take about 2 MiB. On machines with 4 GiB a core, that is worth
+0.05% of a core, so it was not built then. It was later, and lost: see "Against vmagent".
 
 ### 3. Memory
 
@@ -113,10 +113,90 @@ have, was not tried: an agent's live heap grows with its series, outside the bud
 150 s, a host held for 220 s, an aggregator killed and an agent wiped: all 3,028 answers were right. In 60 random data sets,
 memos and rounds differed from the Prometheus engine once, in which of several series at +Inf `topk` chose. The test now allows ties.
 
+## Against vmagent
+
+An agent must also take no more time than a vmagent that forwards the same host and aggregates each 15 s. It took 0.38% of a core
+against 0.36%, and 0.60% against 0.29% on an overloaded machine.
+
+**Measuring was the first problem.** With other work on the machine, one build varied by a third from minute to minute, and
+the 10 ms steps of `/proc` are a tenth of an agent's minute. Agents with `perf` attached looked dearer than their twins, which once
+hid a whole gain. What held still was builds running side by side for five minutes, read by their CPU clocks, and two
+benchmarks sharing one core. On two cores, the change that is a fifth quicker below first looked a quarter slower.
+
+### The profile
+
+Four agents with mutual TLS and a day of history, by `perf record -e cpu-clock -g`. The collector's assists and write barriers
+are also inside the other rows. The second column is a share of a total that is a quarter smaller.
+
+| Share of the time | Before | After 88294b9 and d7c066b |
+|---|---|---|
+| Evaluating, four times a minute, at 10 to 25 ms each | 41% | 50% |
+| Writes: decoding | 8% | 5% |
+| Writes: log, raw store and sample store | 13% | 11% |
+| The runtime's monitor thread | 11% | 7% |
+| The collector's workers | 8% | 5% |
+| Write barriers | 4% | 0.4% |
+
+The rest is mostly HTTP/2, TLS and CBOR for 24 calls a minute. No function of Terrace's has over 4% to itself. An evaluation is
+about 7,900 windows, of which the arithmetic is 5%. Reading and merging is two fifths, matching and grouping a sixth, and making memos 8%.
+
+### What was kept
+
+| Commit | Cause | Remedy | Effect |
+|---|---|---|---|
+| adbce1f | After each request, the monitor thread sleeps 20 µs fifty times before it backs off. | 2 ms of timer slack. | That thread went from 661 wake-ups and 18 ms a minute to 206 and 5 ms. |
+| adbce1f | A collection began inside a request, found its buffers live, and taxed the rest of it. | Collect on a timer, once there are a few MiB of garbage. | The last two rows above. |
+| 1f88d14 | Each write was indexed in two maps and copied, to find repeats that it seldom has. | A table of 4-byte marks shows that it has none, and the batch shares the request's series. | 200 KiB less garbage a write, by the sizes. |
+| 10701a1, d7c066b, adbce1f | The heap held a 440 KiB frame buffer, 240 KiB of an unused PromQL engine's metrics, the flag parser, and state for 32 processors. | Frames of 32 KiB, an engine on demand, and the others let go. | About 1.4 MiB less to keep and to mark. |
+| 6903fea | History worked out the same window edges for each series of a scrape. | A task keeps the last series' cadence: the part of `rate` that depends only on times. | 12 hours of history went from 2.56 s to 1.99 s, with the same bits. Live panes gain nothing, and do not use it. |
+| ecf2b23 | After a backlog, long windows went without memos for up to 128 calls. | The rest ends after two calls in which no old sample came. | 2 whole reads in the next 20 calls, in place of 20. |
+
+A thread can set only its own slack, and the monitor thread starts before any Go code. `syscall.AllThreadsSyscall` refuses in a binary
+that is linked with cgo, as a plain `go build` is, and writing another thread's `timerslack_ns` takes a capability. So an agent sets its slack and
+executes itself again, which costs about 3 ms. The price is that timers, and so an agent's own scrapes, may be 2 ms late.
+
+### What lost
+
+The benchmark figures are the time to evaluate a minute of live panes, with the caches emptied before each round.
+
+| Commit | Design | Benchmark | Real agents |
+|---|---|---|---|
+| bec0892 | Lineups: each scan keeps its series decoded, matched and grouped up to a cut, and later rounds read only the head. | 30 ms against 36, for 1.6 MiB | 0.205% and 0.186% against 0.200% and 0.204%, for 3 to 4 MiB more. |
+| f5cae8b | Memos for windows of an hour too. | 44 ms against 43, for 330 KiB | Joining an excerpt cost what reading the chunk did. |
+| 88294b9 | A head passes its series on to the next, in one block of memory. | 470 KiB less garbage a minute, but adding took 4.6 ms against 4.1 | No gain in time. Young agents were about 1 MiB larger. |
+| Not committed | Subtotals for live panes, and a short cut to them. | 29 ms against 30, and more garbage | Not run. |
+
+**Wrong guess: decoding is the cost, so keep the samples decoded.** Lineups removed most reading and label work, and copying their
+1.6 MiB out of cold memory at once became the largest entry of the profile. Packed chunks are small enough to pay for their decoding.
+
+**Wrong guess: passed-on heads cost 5 MiB.** The run that suggested it also collected sooner, and two more runs did not bear it out.
+
+### Result
+
+`go run ./test/compare run agent --seed 1 --rounds 5`, without TLS. Each line is one run, beside its own vmagents, with the medians
+of five minutes and the most memory in any. Two or three ran at once, on 18 shared cores.
+
+| Build | Garbage, room | A day of history | Ten minutes | vmagent | Ratios |
+|---|---|---|---|---|---|
+| 90c0088, before | | 0.241%, 18 MiB | 0.193%, 16 MiB | 0.251%, 16 MiB | 0.96, 0.77 |
+| With passed-on heads | 3, 5 MiB | 0.167%, 23 MiB | 0.135%, 16 MiB | 0.278%, 16 MiB | 0.60, 0.49 |
+| | 2, 4 MiB | 0.175%, 21 MiB | 0.150%, 18 MiB | 0.235%, 17 MiB | 0.74, 0.64 |
+| | 1.5, 3 MiB | 0.203%, 21 MiB | 0.158%, 18 MiB | 0.242%, 18 MiB | 0.84, 0.65 |
+| Without | 1.5, 3 MiB | 0.193%, 18 MiB | 0.156%, 17 MiB | 0.243%, 17 MiB | 0.79, 0.64 |
+| | 3, 5 MiB | 0.192%, 21 MiB | 0.130%, 15 MiB | 0.253%, 16 MiB | 0.76, 0.51 |
+| **Kept** | 2, 4 MiB | 0.166%, 19 MiB | 0.131%, 15 MiB | 0.274%, 18 MiB | 0.61, 0.48 |
+
+Runs differ by more than the settings do, so read the kept build as 0.6 to 0.75 of vmagent with a day of history, and 0.5 to 0.65 without.
+With mutual TLS, before the last two remedies, it was 0.20% against 0.22%, and 0.27% before any. That was a separate rig, whose vmagents had no TLS.
+One host of the four sends late, and costs a third more than the others. Five minutes may miss the making of memos, which comes every twelve.
+
+Starting, taking five minutes of history and building a day of mostly empty panes took an agent 0.3 s of a core.
+A rollout over 25 minutes of history took about 0.2 s.
+
 ## What is left
 
-Evaluation is 35 to 60% of an agent's time, writes 10 to 35%, the collector about 15%, and the runtime's monitor thread 9%.
-The live heap is 5 to 6 MiB, of which 1.7 MiB is the initialised packages of all roles.
+Evaluation is half of an agent's time, and its profile is flat. Two designs are untried. One call for all three lanes would halve the calls,
+which are about 15%. Evaluating the series of a scrape together, as columns, would remove most of the work for each window, but is a second evaluator.
 
 These get no memo, and cost what they did: joins and subqueries, functions that need every sample, such as
 `quantile_over_time`, and plans whose series have `__type__` or `__unit__` labels. Native histograms still have no digests,
