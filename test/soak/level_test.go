@@ -37,10 +37,12 @@ type measure struct {
 }
 
 var measures = []measure{
-	{name: "memory", unit: mib, slack: 2, quantile: 0.5, ofProcess: true, perSample: map[string]float64{"raw": 16}},
+	// A rollout or a large query doubles an engine's memory for a minute. A leak would raise the floor beneath that.
+	{name: "memory", unit: mib, slack: 2, quantile: 0.1, ofProcess: true, perSample: map[string]float64{"raw": 16}},
 	// A log holds the last minutes at several times their final size, and an engine has nothing on disk from a rollout until its next checkpoint.
-	{name: "disk", unit: mib, slack: 4, quantile: 0.25, quantileOf: map[string]float64{"engine": 0.9}, perSample: map[string]float64{"raw": 16, "agent": 8}},
-	// Each burst of calls leaves connections idle for 90 s, with their goroutines. A leak would raise the floor beneath them.
+	// The raw store has a late sample in two logs, and then in a block.
+	{name: "disk", unit: mib, slack: 4, quantile: 0.25, quantileOf: map[string]float64{"engine": 0.9}, perSample: map[string]float64{"raw": 24, "agent": 8}},
+	// Each burst of calls leaves connections idle for 90 s, with their goroutines.
 	{name: "goroutines", unit: 1, slack: 10, quantile: 0.1, ofProcess: true},
 	{name: "files", unit: 1, slack: 10, quantile: 0.1, ofProcess: true},
 	{name: "lag", unit: 1, slack: 2, quantile: 0.5},
