@@ -52,16 +52,29 @@ type replica struct {
 // The flags are passed to each replica.
 func Start(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
+	return StartRings(t, 1, flags...)[0]
+}
+
+// StartRings starts n clusters that know nothing of each other.
+func StartRings(t testing.TB, n int, flags ...string) []*Cluster {
+	t.Helper()
 	if os.Getenv("TERRACE_TEST_CORTEX") != "1" {
 		t.Skip("set TERRACE_TEST_CORTEX=1 to build and test against Cortex")
 	}
-	c := &Cluster{t: t, dir: t.TempDir(), flags: flags}
-	c.binary = filepath.Join(c.dir, "cortex")
-	build := exec.CommandContext(t.Context(), "go", "build", "-tags", "slicelabels", "-o", c.binary, "github.com/cortexproject/cortex/cmd/cortex")
+	binary := filepath.Join(t.TempDir(), "cortex")
+	build := exec.CommandContext(t.Context(), "go", "build", "-tags", "slicelabels", "-o", binary, "github.com/cortexproject/cortex/cmd/cortex")
 	build.Dir = repository("test", "cortex")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	rings := make([]*Cluster, n)
+	for i := range rings {
+		rings[i] = startRing(t, binary, flags)
+	}
+	return rings
+}
 
+func startRing(t testing.TB, binary string, flags []string) *Cluster {
+	c := &Cluster{t: t, binary: binary, dir: t.TempDir(), flags: flags}
 	free := func() int {
 		number, err := port.Free()
 		require.NoError(t, err)
@@ -115,6 +128,15 @@ func (c *Cluster) Kill(replicas ...int) {
 			_ = r.process.Wait()
 			r.process, r.ready = nil, false
 		}
+	}
+}
+
+// Signal sends a signal, such as SIGSTOP, to replicas that are up.
+func (c *Cluster) Signal(s os.Signal, replicas ...int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, i := range replicas {
+		require.NoError(c.t, c.replicas[i].process.Process.Signal(s))
 	}
 }
 

@@ -9,8 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/pellucid-freight/terrace/internal/admin"
 )
 
@@ -51,8 +49,9 @@ func faults() (all []fault) {
 		fault{name: "roll back", prepare: rolledBack},
 		fault{name: "hosts join and leave", prepare: hostsJoinAndLeave},
 		fault{name: "replace an agent's machine", prepare: machineReplaced},
-		fault{name: "deal a host to two agents", prepare: func(w *world) harm { return twoAgents(w, false) }},
-		fault{name: "copy a host to two agents", prepare: func(w *world) harm { return twoAgents(w, true) }},
+		fault{name: "deal a host to two agents", prepare: func(w *world) harm { return twoAgents(w.liveHost(), false) }},
+		fault{name: "copy a host to two agents", prepare: func(w *world) harm { return twoAgents(w.liveHost(), true) }},
+		fault{name: "contradict what a second agent took", prepare: contradictedElsewhere},
 	)
 }
 
@@ -299,12 +298,9 @@ func machineReplaced(w *world) harm {
 	}}
 }
 
-func twoAgents(w *world, both bool) harm {
-	host := w.liveHost()
+func twoAgents(host *host, both bool) harm {
 	first := host.route.Load().agents[0]
-	others := without(w.all("agent"), first)
-	require.NotEmpty(w.t, others)
-	second := others[w.random.IntN(len(others))]
+	second := host.w.another(first)
 	return harm{
 		begin: func() { host.route.Store(&route{[]*node{first, second}, both}) },
 		during: func() {

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -27,8 +28,8 @@ type host struct {
 	writer *fleet.Writer
 	route  atomic.Pointer[route]
 	turn   atomic.Int64
-	// unavailable counts the 503s that agents gave.
-	unavailable atomic.Int64
+	// unavailable counts the 503s that agents gave, and contradicted the 400s that its rival got.
+	unavailable, contradicted atomic.Int64
 	// leave ends the live writes. It is nil unless they are running.
 	leave func()
 }
@@ -65,29 +66,35 @@ func (h *host) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *host) forward(r *http.Request, agent *node, body []byte) error {
-	ctx, cancel := context.WithTimeout(h.w.t.Context(), 30*time.Second)
+	status, text, err := post(h.w.t.Context(), agent, r.Header.Clone(), body)
+	if err != nil || status/100 == 2 {
+		return err
+	}
+	err = fmt.Errorf("%d: %s", status, text)
+	if status == http.StatusServiceUnavailable {
+		h.unavailable.Add(1)
+	} else if status != http.StatusTooManyRequests {
+		h.w.badStatus.Store(new(fmt.Errorf("%s answered a good write with %w", agent.id, err)))
+	}
+	return err
+}
+
+// post sends an agent one request of Remote Write.
+func post(ctx context.Context, agent *node, header http.Header, body []byte) (status int, text string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, agent.url()+"/api/v1/write", bytes.NewReader(body))
 	if err != nil {
-		return err
+		return 0, "", err
 	}
-	request.Header = r.Header.Clone()
+	request.Header = header
 	response, err := forwarder.Do(request)
 	if err != nil {
-		return err
+		return 0, "", err
 	}
 	defer response.Body.Close()
-	switch code := response.StatusCode; {
-	case code/100 == 2:
-		return nil
-	case code == http.StatusServiceUnavailable:
-		h.unavailable.Add(1)
-	case code != http.StatusTooManyRequests:
-		err := responseError(response)
-		h.w.badStatus.Store(new(fmt.Errorf("%s answered a good write with %w", agent.id, err)))
-		return err
-	}
-	return responseError(response)
+	reply, _ := io.ReadAll(response.Body) // The status is the verdict.
+	return response.StatusCode, string(reply), nil
 }
 
 // enlist makes a host, and sends its history up to a time.
@@ -123,8 +130,11 @@ func (h *host) goLive() {
 	ctx, cancel := context.WithCancel(h.w.t.Context())
 	ended := make(chan error)
 	go func() { ended <- h.writer.Live(ctx) }()
+	var rival sync.WaitGroup
+	rival.Go(func() { h.rival(ctx) })
 	h.leave = func() {
 		cancel()
+		rival.Wait()
 		h.leave = nil
 		require.NoError(h.w.t, <-ended)
 	}

@@ -27,7 +27,7 @@ func (w *world) judge(total *totals) {
 	require.NoError(t, w.answers.Save())
 	ctx := context.WithoutCancel(t.Context())
 	options := check.DefaultOptions()
-	options.Torn = w.store.cortex != nil
+	options.Torn = len(w.store.rings) > 0
 	report, err := check.Check(ctx, record, []*load.Log{w.answers}, options)
 	require.NoError(t, err)
 
@@ -50,7 +50,7 @@ type totals struct {
 	mu                                                     sync.Mutex
 	faults, rollouts, generations, statuses, summary, torn int
 	verdicts                                               map[check.Verdict]int
-	points, samples, lost, unavailable                     int64
+	points, samples, lost, unavailable, contradicted       int64
 }
 
 func (t *totals) add(w *world, report *check.Report, audit *check.AuditReport) {
@@ -63,7 +63,7 @@ func (t *totals) add(w *world, report *check.Report, audit *check.AuditReport) {
 		t.verdicts[verdict] += n
 	}
 	for _, h := range w.hosts {
-		t.unavailable += h.unavailable.Load()
+		t.unavailable, t.contradicted = t.unavailable+h.unavailable.Load(), t.contradicted+h.contradicted.Load()
 	}
 	t.faults, t.rollouts, t.statuses = t.faults+len(w.diary.Faults()), t.rollouts+w.rollouts, t.statuses+w.diary.Statuses()
 	t.generations, t.summary, t.torn = t.generations+len(report.Generations), t.summary+report.FromSummaries, t.torn+report.Torn
@@ -72,6 +72,6 @@ func (t *totals) add(w *world, report *check.Report, audit *check.AuditReport) {
 
 func (t *totals) String() string {
 	return fmt.Sprintf("faults: %d, of which %d met a staged generation\nanswers: %v; %d from summaries of %d generations; %d saw part of a write; %d points compared\n"+
-		"writes: %d acknowledged samples read back, %d lost or changed; %d got 503\nstatuses read: %d",
-		t.faults, t.rollouts, t.verdicts, t.summary, t.generations, t.torn, t.points, t.samples, t.lost, t.unavailable, t.statuses)
+		"writes: %d acknowledged samples read back, %d lost or changed; %d got 503; %d second values refused\nstatuses read: %d",
+		t.faults, t.rollouts, t.verdicts, t.summary, t.generations, t.torn, t.points, t.samples, t.lost, t.unavailable, t.contradicted, t.statuses)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -82,7 +83,8 @@ func checkHistories(t *testing.T, kind storeKind) {
 	chosen, err := regexp.Compile(*only)
 	require.NoError(t, err)
 	var episodes []episode
-	for _, f := range append(faults(), kind.faults...) {
+	general := slices.DeleteFunc(faults(), func(f fault) bool { return kind.general != nil && !kind.general.MatchString(f.name) })
+	for _, f := range append(general, kind.faults...) {
 		for _, e := range []episode{{f, false}, {f, true}} {
 			if chosen.MatchString(e.String()) {
 				episodes = append(episodes, e)
@@ -100,6 +102,9 @@ func checkHistories(t *testing.T, kind storeKind) {
 		running sync.WaitGroup
 	)
 	n := min(*clusters, len(episodes))
+	if kind.general != nil {
+		n = min(n, (2**clusters+2)/3) // for fewer faults
+	}
 	for i := range n {
 		var share []episode
 		for j := i; j < len(episodes); j += n {

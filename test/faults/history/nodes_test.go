@@ -73,6 +73,12 @@ func (w *world) one(role string) *node {
 	return nodes[w.random.IntN(len(nodes))]
 }
 
+// another picks a different node of the same role.
+func (w *world) another(n *node) *node {
+	others := without(w.all(n.role), n)
+	return others[w.random.IntN(len(others))]
+}
+
 func without(nodes []*node, these ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(these, n) })
 }

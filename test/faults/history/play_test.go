@@ -91,4 +91,10 @@ func (w *world) play(e episode) {
 		host.awaitWrite(mended.Add(-15 * time.Second))
 	}
 	over()
+	// An agent on an old disk needs the controller for its first write, so the next fault waits for that.
+	for _, host := range w.liveHosts() {
+		if host.uses(h.down...) {
+			host.awaitWrite(mended)
+		}
+	}
 }

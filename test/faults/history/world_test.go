@@ -5,12 +5,11 @@ package history
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -39,13 +38,16 @@ const (
 type storeKind struct {
 	start  func(*world) store
 	faults []fault
+	// general picks among the faults that every store has. Without it, all are made.
+	general *regexp.Regexp
 }
 
 type store struct {
 	// flags point a node at the store, and query is the base of its own query API.
-	flags  []string
-	query  string
-	cortex *cortextest.Cluster
+	flags []string
+	query string
+	// rings is empty for the embedded store.
+	rings []*cortextest.Cluster
 }
 
 // world is one cluster and its clients. Only the test's goroutine changes it.
@@ -248,9 +250,4 @@ func (w *world) install(among []*node) {
 // awaitSummaries waits until an engine answers from summaries of at least a generation, as of a moment after now.
 func (w *world) awaitSummaries(engine *node, since time.Time, generation uint64) {
 	w.await(engine.id+" serves fresh summaries", func() error { return diary.Fresh(w.t.Context(), w.client, engine.url(), since, generation) })
-}
-
-func responseError(response *http.Response) error {
-	text, _ := io.ReadAll(response.Body) // The status is the error.
-	return fmt.Errorf("%s: %s", response.Status, text)
 }
