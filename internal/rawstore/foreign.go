@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/pane"
 )
 
@@ -44,6 +45,14 @@ const liveAge = time.Minute
 // maxRemembered bounds foreign.newest under churn. Forgetting costs one read for each origin.
 const maxRemembered = 100_000
 
+const (
+	// smallBurst is a number of samples that a store with a rate limit is expected to take at once. Cortex takes 50,000 by default.
+	smallBurst    = 10_000
+	throttlePause = time.Second
+)
+
+const tooLarge = "the raw store, or a proxy before it, takes no request as large as this sample; raise its limit on bodies"
+
 // Some 400s are about a store's present state, not about the data. With overloaded the whole request fails,
 // and a retry soon mends that. With selective the store keeps some series and may turn others away for hours.
 // A body that could not be read gets a 400 too.
@@ -68,7 +77,20 @@ func (a *attempt) add(s Series, origin int) {
 	}
 }
 
+func (a *attempt) samples() (n int) {
+	for _, s := range a.series {
+		n += len(s.Samples)
+	}
+	return n
+}
+
+// halves needs two samples or more. It cuts a series only if there is no other.
 func (a *attempt) halves() []attempt {
+	if len(a.series) == 1 {
+		older, newer, n := a.series[0], a.series[0], len(a.series[0].Samples)/2
+		older.Samples, newer.Samples = older.Samples[:n], newer.Samples[n:]
+		return []attempt{{[]Series{older}, a.origin}, {[]Series{newer}, a.origin}}
+	}
 	n := len(a.series) / 2
 	return []attempt{{a.series[:n], a.origin[:n]}, {a.series[n:], a.origin[n:]}}
 }
@@ -210,6 +232,8 @@ func (f *foreign) try(ctx context.Context, series []Series) (cause string, err e
 	switch status.status {
 	case http.StatusBadRequest, http.StatusConflict, http.StatusUnprocessableEntity:
 		return "the raw store says: " + status.text, nil
+	case http.StatusRequestEntityTooLarge:
+		return tooLarge, nil
 	}
 	return "", err
 }
@@ -228,10 +252,12 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 		return nil, nil
 	}
 	cause, err := f.try(ctx, a.series)
-	if status, ok := errors.AsType[*statusError](err); ok && status.status == http.StatusRequestEntityTooLarge && len(a.series) > 1 {
+	switch {
+	case cause == tooLarge && a.samples() > 1:
 		return f.settleEach(ctx, a.halves()...)
-	}
-	if cause == "" {
+	case isThrottled(err) && a.samples() > smallBurst:
+		return f.trickle(ctx, a)
+	case cause == "":
 		return nil, err
 	}
 	held, err := Compare(ctx, f.store, a.series, Hull(a.series), false)
@@ -267,6 +293,30 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 		more, err = f.settleSeries(ctx, missing.series[0], missing.origin[0])
 	}
 	return append(refusals, more...), err
+}
+
+func isThrottled(err error) bool {
+	status, ok := errors.AsType[*statusError](err)
+	return ok && status.status == http.StatusTooManyRequests
+}
+
+// trickle sends an attempt in small parts, at the rate that the store takes them. A request that is larger than the store's
+// burst gets a 429 however long it waits. And were a part to fail, the next try would spend the burst on those before it.
+func (f *foreign) trickle(ctx context.Context, a attempt) ([]Refusal, error) {
+	var all []Refusal
+	for rest := []attempt{a}; len(rest) > 0; {
+		if rest[0].samples() > smallBurst {
+			rest = append(rest[0].halves(), rest[1:]...)
+			continue
+		}
+		refusals, err := f.settle(ctx, rest[0])
+		if err == nil {
+			all, rest = append(all, refusals...), rest[1:]
+		} else if !isThrottled(err) || !await.Sleep(ctx, throttlePause) {
+			return nil, err
+		}
+	}
+	return all, nil
 }
 
 // confirm sends again the part of a refused attempt that the store shows. The answer to a single series came

@@ -8,12 +8,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 )
 
 // picky is a store that answers 400 to negative values, samples before time 100, and series named "bad".
@@ -110,7 +113,7 @@ func TestWhatTimeCouldMendIsAnError(t *testing.T) {
 	for _, failure := range []*statusError{
 		{status: 400, text: "ingestion rate limit exceeded"},
 		{status: 400, text: "read tcp 10.0.0.1:9009->10.0.0.2:4000: i/o timeout"},
-		{status: 302}, {status: 401}, {status: 403}, {status: 404}, {status: 413}, {status: 429}, {status: 500}, {status: 503},
+		{status: 302}, {status: 401}, {status: 403}, {status: 404}, {status: 429}, {status: 500}, {status: 503},
 	} {
 		store := &picky{Memory: NewMemory(), failure: failure}
 		_, err := store.client().Write(t.Context(), []Series{named("a", Sample{T: 100})}, &Marker{Writer: "w", Position: 500})
@@ -224,6 +227,57 @@ func TestARequestThatIsTooLargeIsHalved(t *testing.T) {
 	held, err := Compare(t.Context(), store, series, Hull(series), false)
 	require.NoError(t, err)
 	require.False(t, slices.ContainsFunc(held, func(h Held) bool { return len(h.Absent) > 0 }))
+}
+
+func TestASeriesThatIsTooLargeIsCutUntilOnlyASampleIs(t *testing.T) {
+	store := NewMemory()
+	client := &Remote{foreign: newForeign(storage.QueryableFunc(store.querier), func(ctx context.Context, series []Series) error {
+		if s := series[0].Samples; len(s) > 2 || slices.ContainsFunc(s, func(s Sample) bool { return s.T == 3 }) {
+			return &statusError{status: http.StatusRequestEntityTooLarge}
+		}
+		_, err := store.Write(ctx, series, nil)
+		return err
+	})}
+	series := []Series{named("a", Sample{T: 1}, Sample{T: 2}, Sample{T: 3}, Sample{T: 4}, Sample{T: 5})}
+	refusals, err := client.Write(t.Context(), series, nil)
+	require.NoError(t, err)
+	require.Equal(t, []Refusal{{Times: []int64{3}, Cause: tooLarge}}, refusals)
+	held, err := Compare(t.Context(), store, series, Hull(series), false)
+	require.NoError(t, err)
+	require.Equal(t, []int64{3}, Times(held[0].Absent))
+
+	// A store that takes nothing must not make a sender drop its samples.
+	_, err = client.Write(t.Context(), nil, &Marker{Writer: "w", Position: 3})
+	require.ErrorContains(t, err, "refused marker")
+}
+
+func TestAWriteLargerThanTheBurstGetsThrough(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, limit := NewMemory(), rate.NewLimiter(25_000, 50_000) // Cortex's defaults
+		client := &Remote{foreign: newForeign(storage.QueryableFunc(store.querier), func(ctx context.Context, series []Series) error {
+			if !limit.AllowN(time.Now(), (&attempt{series: series}).samples()) {
+				return &statusError{status: http.StatusTooManyRequests, text: "ingestion rate limit (25000) exceeded"}
+			}
+			_, err := store.Write(ctx, series, nil)
+			return err
+		})}
+		series := []Series{named("a"), named("b"), named("c")}
+		for i := range 165_000 {
+			series[i%3].Samples = append(series[i%3].Samples, Sample{T: int64(i)})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // an agent's first attempt
+		defer cancel()
+		refusals, err := client.Write(ctx, series, nil)
+		require.NoError(t, err)
+		require.Empty(t, refusals)
+		held, err := Compare(t.Context(), store, series, Hull(series), false)
+		require.NoError(t, err)
+		require.False(t, slices.ContainsFunc(held, func(h Held) bool { return len(h.Absent) > 0 }))
+
+		limit.SetBurst(0)
+		_, err = client.Write(ctx, series, nil)
+		require.True(t, Unavailable(err), "a store that stays shut is still an error: %v", err)
+	})
 }
 
 func TestSamplesDroppedAsDuplicatesAreNotAcknowledged(t *testing.T) {

@@ -147,3 +147,16 @@ func TestCallsForMarkersShareARead(t *testing.T) {
 		require.EqualValues(t, 2, reads.Load())
 	})
 }
+
+func TestNodesSpreadOverTheAddresses(t *testing.T) {
+	first := map[string]int{}
+	for range 900 {
+		p, err := parsePool("--raw-url", "http://a,http://b,http://c")
+		require.NoError(t, err)
+		at, _ := p.pick()
+		first[p.urls[at].Host]++
+	}
+	for _, host := range []string{"a", "b", "c"} {
+		require.InDelta(t, 300, first[host], 100, host) // seven standard deviations
+	}
+}
