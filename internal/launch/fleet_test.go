@@ -50,6 +50,7 @@ func TestAShortFileDescribesAWholeFleet(t *testing.T) {
 	})
 	require.Subset(t, agents[1].Env, []string{"GOGC=50", "TERRACE_RAW_TENANT=team-7"})
 	require.Contains(t, agents[0].Env, "TERRACE_RAW_WRITE_URL=http://cortex1:9009/api/v1/push,http://cortex2:9009/api/v1/push", "a node can fail over")
+	require.Contains(t, agents[0].Env, "TERRACE_RAW_URL=http://me:hunter2@cortex1:9009/prometheus,http://me:hunter2@cortex2:9009/prometheus")
 	require.NotRegexp(t, "hunter2|team-7", strings.Join(agents[1].Args, " "), "anyone can read a command line")
 
 	core, err := fleet.Processes(fleet.Machines[1], t.TempDir(), "/certs")

@@ -129,6 +129,14 @@ func TestWritesAtTheEdge(t *testing.T) {
 			a := attempt{url: c.Agents[0].Write, kind: protobuf, body: fixed(request(t, at))}
 			statuses := a.sendAtOnce(t, senders)
 			require.Equal(t, senders, statuses[http.StatusNoContent]+statuses[http.StatusTooManyRequests]+statuses[http.StatusServiceUnavailable])
+			// A 503 is only right if a retry mends it.
+			require.NoError(t, Await("the request is taken", func() error {
+				status, text, err := a.send(t)
+				if err == nil && status != http.StatusNoContent {
+					err = fmt.Errorf("%d: %s", status, text)
+				}
+				return err
+			}))
 			require.Len(t, c.Stored("m"), 1)
 		})
 	}

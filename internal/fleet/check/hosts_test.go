@@ -66,6 +66,7 @@ func TestTotalsShowOneHostMissingOrDoubled(t *testing.T) {
 				found, least = host, r.Data.Result[0].Value.V
 			}
 		}
+		require.False(t, math.IsInf(least, 1), "no host has a rate at %v", at)
 		return found
 	}
 	var answers []*exchange
@@ -94,9 +95,18 @@ func TestTotalsShowOneHostMissingOrDoubled(t *testing.T) {
 		load.Range("count by (region) (up)", end, 5*time.Minute, 15*time.Second), load.Instant("count by (service) (queue_depth)", end),
 	}
 	add(seen(record.Hosts), totals)
-	plant(quietest(end.Add(-3*time.Minute)), totals)
+	settled := end.Add(-3 * time.Minute)
+	plant(quietest(settled), totals)
 	// A host that has only just begun is in no step of the rate that late hosts leave without doubt. The counts must show it.
-	plant(quietest(end), totals[1:])
+	// Any other must show in the rate too.
+	last := quietest(end)
+	before, err := Evaluate(t.Context(), engine, seen(record.Hosts[last:last+1]), total, settled.UnixMilli())
+	require.NoError(t, err)
+	if len(before.Data.Result) == 0 {
+		plant(last, totals[1:])
+	} else {
+		plant(last, totals)
+	}
 	// However little time there is, and whatever --torn excuses.
 	options := DefaultOptions()
 	options.Within, options.Torn = time.Nanosecond, true
