@@ -150,11 +150,11 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	if err := s.reach(ctx, request.Floor); err != nil {
 		return pull.PanesReply{}, err
 	}
-	results := s.cache.Get(ctx, p, append(request.Wants, s.companions(p, request.Wants)...), s.gather)
+	results := s.cache.GetWith(ctx, p, request.Wants, companions(p, request.Wants), s.gather)
 	for i, want := range request.Wants {
 		results[i] = results[i].Trim(want)
 	}
-	return pull.PanesReply{Results: results[:len(request.Wants)]}, nil
+	return pull.PanesReply{Results: results}, nil
 }
 
 func (a *Aggregator) warm(ctx context.Context, request pull.ShardPanesRequest) (bytes int64, _ error) {

@@ -1,9 +1,11 @@
 package aggregator
 
 import (
-	"container/list"
 	"context"
+	"slices"
+	"sort"
 	"sync"
+	"time"
 )
 
 // How many background calls agents have at once: while nothing urgent is under way, and while something is.
@@ -14,7 +16,14 @@ const idleAtOnce, busyAtOnce = 24, 2
 type backlog struct {
 	mu              sync.Mutex
 	urgent, running int
-	queue           list.List // of chan struct{}, closed on admission
+	// queue has the calls of the oldest question first. In order of arrival, one that asks a few agents
+	// at a time would wait behind every later one that asks them all, again and again.
+	queue []waiter
+}
+
+type waiter struct {
+	asked    time.Time
+	admitted chan struct{}
 }
 
 // hurry holds background calls back until the function it returns is called.
@@ -23,11 +32,14 @@ func (b *backlog) hurry() (done func()) {
 	return func() { b.change(func() { b.urgent-- }) }
 }
 
-// enter waits for a background call's turn. After nil, the caller must call leave.
-func (b *backlog) enter(ctx context.Context) error {
+// enter waits for the turn of a background call, for a question that was asked at some time.
+// After nil, the caller must call leave.
+func (b *backlog) enter(ctx context.Context, asked time.Time) error {
 	admitted := make(chan struct{})
-	var place *list.Element
-	b.change(func() { place = b.queue.PushBack(admitted) })
+	b.change(func() {
+		place := sort.Search(len(b.queue), func(i int) bool { return b.queue[i].asked.After(asked) })
+		b.queue = slices.Insert(b.queue, place, waiter{asked, admitted})
+	})
 	select {
 	case <-admitted:
 		return nil
@@ -38,7 +50,7 @@ func (b *backlog) enter(ctx context.Context) error {
 		case <-admitted:
 			b.running--
 		default:
-			b.queue.Remove(place)
+			b.queue = slices.DeleteFunc(b.queue, func(w waiter) bool { return w.admitted == admitted })
 		}
 	})
 	return ctx.Err()
@@ -55,7 +67,8 @@ func (b *backlog) change(f func()) {
 	if b.urgent > 0 {
 		limit = busyAtOnce
 	}
-	for ; b.running < limit && b.queue.Len() > 0; b.running++ {
-		close(b.queue.Remove(b.queue.Front()).(chan struct{}))
+	for ; b.running < limit && len(b.queue) > 0; b.running++ {
+		close(b.queue[0].admitted)
+		b.queue = b.queue[1:]
 	}
 }

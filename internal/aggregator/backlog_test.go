@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -17,7 +18,7 @@ func TestBackgroundCallsYieldButNeverStop(t *testing.T) {
 		done := b.hurry()
 		for range 100 {
 			go func() {
-				if b.enter(ctx) == nil {
+				if b.enter(ctx, time.Now()) == nil {
 					entered.Add(1)
 				}
 			}()

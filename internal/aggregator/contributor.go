@@ -56,7 +56,7 @@ func (s *shard) evaluate(ctx context.Context, c *contributor, agents *crowd, p *
 	}
 	// The stand-in of a silent agent has a queue of its own.
 	if agents.background && !c.owner.quiet.lasted(0) {
-		if err := s.backlog.enter(ctx); err != nil {
+		if err := s.backlog.enter(ctx, agents.began); err != nil {
 			return pull.Failed(wants, err)
 		}
 		defer s.backlog.leave()

@@ -36,6 +36,7 @@ type crowd struct {
 	patience patience
 	// background means that the question is not about panes that are being served.
 	background bool
+	began      time.Time
 
 	mu      sync.Mutex
 	waiting int

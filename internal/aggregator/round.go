@@ -83,7 +83,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.view, s.ended, s.endedAt, s.joined = next, s.begun, time.Now(), nil
+	s.view, s.ended, s.endedAt = next, s.begun, time.Now()
 	var changed []pane.Span
 	for i, w := range next.writers {
 		if answers[i].late && !w.late {

@@ -32,8 +32,6 @@ type shard struct {
 	// begun counts the rounds that have begun. ended is the number of the last that succeeded.
 	begun, ended int
 	endedAt      time.Time
-	// joined lists what companions has added since the last round.
-	joined []batch
 }
 
 func newShard(a *Aggregator, id int) *shard {
@@ -127,31 +125,16 @@ func (s *shard) advance(ctx context.Context, floor pull.Cursor) error {
 	return nil
 }
 
-type batch struct {
-	generation uint64
-	class      pull.Class
-}
-
-// companions returns the live panes that other engines are about to want along with these: those of the
-// rest of their class. Each agent is then called once a round for the class, however the engines share it.
-func (s *shard) companions(p *plan.Plan, wants []pull.Want) (more []pull.Want) {
-	b := batch{p.Generation, pull.ClassOf(p.Summary(wants[0].Key))}
-	asked, spans := map[pane.Key]bool{}, make([]pane.Span, len(wants))
-	for i, want := range wants {
-		asked[want.Key], spans[i] = true, want.Span
-	}
-	span, recent := pane.Set(spans...).Hull(), s.clock().Add(-pull.Recent).UnixMilli()
-	span.From = max(span.From, recent)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if b.class == pull.Parted || !pull.Live(wants) || span.To < recent+pull.Recent.Milliseconds()/2 || slices.Contains(s.joined, b) {
+// companions returns the summaries that other engines will want at the same times as wants: the rest of their class.
+// Each agent is then called once for the class, however the engines share it. History is too large for that.
+func companions(p *plan.Plan, wants []pull.Want) (more []*plan.Summary) {
+	class := pull.ClassOf(p.Summary(wants[0].Key))
+	if class == pull.Parted || !pull.Live(wants) {
 		return nil
 	}
-	s.joined = append(s.joined, b)
-	for _, other := range p.Summaries {
-		if snapped := other.Grid.Snap(span); !asked[other.Key] && pull.ClassOf(other) == b.class && !snapped.Empty() {
-			more = append(more, pull.Want{Key: other.Key, Span: snapped})
+	for _, s := range p.Summaries {
+		if pull.ClassOf(s) == class {
+			more = append(more, s)
 		}
 	}
 	return more
@@ -159,9 +142,9 @@ func (s *shard) companions(p *plan.Plan, wants []pull.Want) (more []pull.Want) {
 
 // gather is the shard's pull.Fetch.
 func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-	agents := &crowd{patience: historyPatience, background: true}
+	agents := &crowd{patience: historyPatience, background: true, began: time.Now()}
 	if pull.Live(wants) {
-		agents = &crowd{patience: livePatience, background: p.Generation == s.follower.Catalog().Generation(plan.Staged)}
+		agents.patience, agents.background = livePatience, p.Generation == s.follower.Catalog().Generation(plan.Staged)
 	}
 	if !agents.background {
 		defer s.backlog.hurry()()

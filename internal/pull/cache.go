@@ -99,15 +99,38 @@ func (p *Pool) NewCache() *Cache { return &Cache{pool: p, rows: map[slot]*row{}}
 
 // Get returns the wanted panes, calling fetch for those that are neither held nor being fetched.
 func (c *Cache) Get(ctx context.Context, p *plan.Plan, wants []Want, fetch Fetch) []Result {
+	return c.GetWith(ctx, p, wants, nil, fetch)
+}
+
+// GetWith is Get. If it has to fetch, it also brings what it lacks of the companions at those times.
+func (c *Cache) GetWith(ctx context.Context, p *plan.Plan, wants []Want, companions []*plan.Summary, fetch Fetch) []Result {
 	done := make(chan struct{})
 	uses := make([][]piece, len(wants))
 	var missing []*entry
-	c.pool.mu.Lock()
-	for i, want := range wants {
-		uses[i] = c.claim(p.Summary(want.Key), want, done)
-		for _, use := range uses[i] {
+	claim := func(s *plan.Summary, want Want) []piece {
+		pieces := c.claim(s, want, done)
+		for _, use := range pieces {
 			if use.entry.done == done && !slices.Contains(missing, use.entry) {
 				missing = append(missing, use.entry)
+			}
+		}
+		return pieces
+	}
+	c.pool.mu.Lock()
+	for i, want := range wants {
+		uses[i] = claim(p.Summary(want.Key), want)
+	}
+	if len(missing) > 0 && len(companions) > 0 {
+		spans := make([]pane.Span, len(missing))
+		for i, e := range missing {
+			spans[i] = e.span
+		}
+		lacking := pane.Set(spans...)
+		for _, s := range companions {
+			for _, span := range lacking {
+				if snapped := s.Grid.Snap(span); !snapped.Empty() {
+					claim(s, Want{Key: s.Key, Span: snapped})
+				}
 			}
 		}
 	}
