@@ -33,6 +33,9 @@ const (
 	keepMerged = 2 * time.Hour
 	// Agents are called at this pace. A round over 250 of them takes half a second.
 	callsPerSecond, callsAtOnce = 2000, 32
+	// mostGuests bounds the shards served for which this aggregator is not listed. Each takes memory and time
+	// from its own, so after a wide outage the first one back must not be handed the whole fleet.
+	mostGuests = 8
 	// idleAfter is how long a shard is kept once no engine asks for it.
 	idleAfter = time.Minute
 	// workTimeout bounds work that goes on for other engines after the one that asked has gone.
@@ -107,14 +110,25 @@ func (a *Aggregator) Run(ctx context.Context) {
 	})
 }
 
-func (a *Aggregator) shard(id int) *shard {
+func (a *Aggregator) shard(id int) (*shard, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.shards[id] == nil {
+		guests, guest := 0, false
+		for _, s := range a.follower.Catalog().Shards {
+			if !slices.Contains(s.Aggregators, a.self.ID) {
+				if guest = guest || s.ID == id; a.shards[s.ID] != nil {
+					guests++
+				}
+			}
+		}
+		if guest && guests >= mostGuests {
+			return nil, wire.Errorf(wire.Unavailable, "%s already serves %d shards of aggregators that are down; restore those", a.self.ID, guests)
+		}
 		a.shards[id] = newShard(a, id)
 	}
 	a.shards[id].asked = time.Now()
-	return a.shards[id]
+	return a.shards[id], nil
 }
 
 func (a *Aggregator) dropIdle() {
@@ -134,7 +148,11 @@ func detach(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 func (a *Aggregator) changes(ctx context.Context, request pull.ShardChangesRequest) (pull.ShardChangesReply, error) {
-	reply, err := a.shard(request.Shard).changes(ctx, request)
+	s, err := a.shard(request.Shard)
+	if err != nil {
+		return pull.ShardChangesReply{}, err
+	}
+	reply, err := s.changes(ctx, request)
 	reply.Clock = a.clock().UnixMilli()
 	return reply, err
 }
@@ -146,7 +164,10 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	}
 	ctx, cancel := detach(ctx)
 	defer cancel()
-	s := a.shard(request.Shard)
+	s, err := a.shard(request.Shard)
+	if err != nil {
+		return pull.PanesReply{}, err
+	}
 	if err := s.reach(ctx, request.Floor); err != nil {
 		return pull.PanesReply{}, err
 	}

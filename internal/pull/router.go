@@ -64,38 +64,41 @@ func (r *Router) warmest(shard int) []string {
 
 // Part has one part of a summary gathered and folded. Parts are dealt round the aggregators.
 func (r *Router) Part(ctx context.Context, request PartPanesRequest) Result {
-	var ids []string
-	for _, n := range r.catalog().Nodes {
-		if n.Tier == plan.Aggregator && !n.Draining && !n.Down {
-			ids = append(ids, n.ID)
-		}
-	}
-	if len(ids) > 0 {
-		first := (request.Want.Key.Summary + request.Want.Part) % len(ids)
-		ids = slices.Concat(ids[first:], ids[:first])
-	}
+	ids := r.dealt(request.Want.Key.Summary + request.Want.Part)
 	reply, _, err := try(ctx, r, ids, PartPanes, request)
 	return Results([]Want{request.Want}, reply, err)[0]
 }
 
+// listed returns a shard's own aggregators, and then all others.
 func (r *Router) listed(shard int) []string {
 	for _, s := range r.catalog().Shards {
 		if s.ID == shard {
-			return s.Aggregators
+			return slices.Concat(s.Aggregators, r.dealt(shard))
 		}
 	}
-	return nil
+	return r.dealt(shard)
 }
 
-// try calls the preferred aggregators in turn, and then any others. It returns the id of the one that answered.
-func try[Request, Reply any](ctx context.Context, r *Router, preferred []string, m wire.Method[Request, Reply], request Request) (reply Reply, id string, err error) {
-	catalog := r.catalog()
-	ids := slices.Clone(preferred)
-	for _, n := range catalog.Nodes {
-		if n.Tier == plan.Aggregator && !n.Down {
-			ids = append(ids, n.ID)
+// dealt lists the aggregators that are up, from a different one for each n, and those that are draining last.
+// When many fail together, their work then spreads over the rest.
+func (r *Router) dealt(n int) []string {
+	var ids, draining []string
+	for _, node := range r.catalog().Nodes {
+		switch {
+		case node.Tier != plan.Aggregator || node.Down:
+		case node.Draining:
+			draining = append(draining, node.ID)
+		default:
+			ids = append(ids, node.ID)
 		}
 	}
+	first := n % max(1, len(ids))
+	return slices.Concat(ids[first:], ids[:first], draining)
+}
+
+// try calls aggregators in turn. It returns the id of the one that answered.
+func try[Request, Reply any](ctx context.Context, r *Router, ids []string, m wire.Method[Request, Reply], request Request) (reply Reply, id string, err error) {
+	catalog := r.catalog()
 	err = wire.Errorf(wire.Unavailable, "no aggregator has registered; start one")
 	var tried []string
 	for _, id := range ids {
