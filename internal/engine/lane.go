@@ -46,8 +46,10 @@ type lane struct {
 	rest map[*ledger]time.Time
 	// picked is the round after which the lane last picked.
 	picked int
-	// barren means that the last batch of history was wholly empty. What lies before it most likely is too,
-	// as on a new fleet, so the next batch is not cut at a tile.
+	// deep means that the last batch of history was from before the newest tile.
+	deep bool
+	// barren means that the last deep batch was wholly empty. What lies before it most likely is too,
+	// as on a new fleet, so the next is not cut at a tile.
 	barren bool
 }
 
@@ -81,8 +83,8 @@ func (l *lane) run(ctx context.Context) {
 	}
 }
 
-// pick begins the flights of the next batch: what the lane's summaries lack in the newest tile that lacks
-// anything. Panes that are being served stale come before missing ones. The caller holds the lock.
+// pick begins the flights of the next batch: what the lane's summaries lack, and of history one tile.
+// The caller holds the lock.
 func (l *lane) pick() []*flight {
 	// While a round is under way, changes are still arriving and as_of cannot move yet.
 	// Each complete round still gets its pick, for slow rounds follow one another without a gap.
@@ -104,12 +106,7 @@ func (l *lane) pick() []*flight {
 	}
 	window := all.Hull()
 	if l.age == history {
-		if len(stale) > 0 {
-			window = stale.Hull()
-		}
-		if !l.barren || len(stale) > 0 {
-			window.From = pane.Grid{tile.Milliseconds()}.Floor(window.To-1) + 1
-		}
+		window = l.nextTile(all, stale, l.staged())
 	}
 
 	var batch []*flight
@@ -125,6 +122,31 @@ func (l *lane) pick() []*flight {
 		}
 	}
 	return batch
+}
+
+// nextTile chooses the history to pull, of all that is lacking. Stale panes come first, and then the newest.
+//
+// But time and late samples keep adding to those, and on a large fleet faster than one batch goes round.
+// So every other batch is from further back. A staged generation serves nothing, and goes back until it is done.
+func (l *lane) nextTile(all, stale pane.Spans, staged bool) pane.Span {
+	tileOf := func(span pane.Span) pane.Span {
+		return pane.Span{From: pane.Grid{tile.Milliseconds()}.Floor(span.To-1) + 1, To: span.To}
+	}
+	newest := tileOf(pane.Span{To: l.through - pull.Recent.Milliseconds()})
+	older := all.Intersect(pane.Set(pane.Span{From: all[0].From, To: newest.From - 1}))
+	switch l.deep = len(older) > 0 && (staged || !l.deep || all.Hull().To < newest.From && len(stale) == 0); {
+	case l.deep && l.barren:
+		return older.Hull()
+	case l.deep:
+		return tileOf(older.Hull())
+	case len(stale) > 0:
+		return tileOf(stale.Hull())
+	}
+	return tileOf(all.Hull())
+}
+
+func (l *lane) staged() bool {
+	return l.follower.Catalog().Generation(plan.Staged) == l.plan.Generation
 }
 
 // share returns the part of a summary's history that is this lane's.
@@ -178,10 +200,13 @@ func (l *lane) pull(ctx context.Context, batch []*flight) {
 	}
 
 	errs, sizes := make([]*wire.Error, len(batch)), make([]int64, len(batch))
-	l.barren = true
+	barren := true
 	for i, f := range batch {
-		l.barren = l.barren && !slices.ContainsFunc(parts[i], func(r pull.Result) bool { return !r.Empty() })
+		barren = barren && !slices.ContainsFunc(parts[i], func(r pull.Result) bool { return !r.Empty() })
 		sizes[i], errs[i] = l.put(f, parts[i])
+	}
+	if l.deep {
+		l.barren = barren
 	}
 	nudge := false
 	l.update(func() {
@@ -205,7 +230,7 @@ func (l *lane) pull(ctx context.Context, batch []*flight) {
 		}
 	})
 	// The controller acts on a summary that is newly complete, or too large.
-	if nudge && l.follower.Catalog().Generation(plan.Staged) == l.plan.Generation {
+	if nudge && l.staged() {
 		l.follower.Nudge()
 	}
 }
