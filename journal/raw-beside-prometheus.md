@@ -32,14 +32,48 @@ for every sample on 4 cores:
 
 So the store's API now keeps to half of the cores, as an engine does.
 
-**Still missed: requests under a millisecond.** They pay 0.1 to 0.6 ms for a second HTTP exchange. In the engine's profile, system calls are 25% of
-the CPU time and the scheduler 19%, while the look-up itself, client included, is 15%. Even the bare relay is at the limit. Only a cache would
-remove the exchange, and a raw answer promises no lag. Starting no goroutine for the watch on a silent store changed nothing measurable.
-
 **Also missed: one agent alone, and old data.** A write syncs on the agent and again on the store, and Prometheus syncs nothing. One host's
 scrape takes 2.1 times as long, though 20 hosts at once take 1.0 to 1.2 times and 100 take 0.85. Samples over an hour old are late for
 Terrace, whose markers keep the head at the present, while an empty Prometheus takes them in order. Six hours of them loaded in twice the time, and
 until they were in merged blocks some queries took 1.9 times as long.
+
+## Four more designs, on a quiet machine
+
+The busy machine had misled in both directions. With nothing else running, a count of every series took 1.15 times Prometheus's time and not 1.4.
+Look-ups took 2.0 times and not 1.6, and a long list of series 1.3 to 1.6 and not 1.1.
+
+Profiles of 3 s in which each request went to Prometheus and to an engine in turn (`run store --profiles`, 30 hosts, busy machine):
+
+| CPU time | Prometheus | Engine | Store |
+|---|---|---|---|
+| Count of every series | 0.94 s | 0.36 s reading, and then 0.64 s decoding chunks | 0.55 s |
+| List of series | 0.27 s | 0.23 s reading, and then 0.15 s writing JSON | 0.49 s, half of it in the index |
+| Label names | 0.52 s | 0.64 s: system calls 25%, the scheduler 16%, the look-up with its client 23% | 0.31 s |
+
+The first two wait on the store, and then do the rest in sequence. Each design was switched on in one build (af4465b), on 100 hosts, three rounds each:
+
+| Multiple of Prometheus's time | Count of every series | List of series | Label names | One series |
+|---|---|---|---|---|
+| None | 1.13 to 1.16 | 1.30 to 1.57 | 1.98 to 2.07 | 1.68 to 1.82 |
+| Direct transport, seeking ahead | 0.98 to 1.19 | 1.11 to 1.45 | 1.86 to 1.89 | 1.52 to 1.63 |
+| Seeking ahead, full frames | 1.06 to 1.17 | 1.24 to 1.35 | 1.98 to 2.01 | 1.71 to 1.82 |
+| Those two and a spare core | 0.98 to 1.27 | 1.09 to 1.13 | 1.95 to 2.02 | 1.60 to 1.67 |
+
+- **Full frames** put 64 KiB of series under one checksum and in one allocation, where each series had its own. Kept.
+- **A spare core** finds series in the index while the first encodes them. Only one read has it at a time, so heavy reads take at most one core more
+  than their half. Kept.
+- **Seeking ahead** had the engine pass each chunk's samples before the window while it waited for the store. The profile promised a fifth off the
+  count. Nothing showed above the noise, and it kept an iterator for each series. Removed.
+- **The direct transport** wrote the request and read the answer on the caller's goroutine, where `net/http` passes through two others. It saved 6 to 10%,
+  about 0.04 ms, for a connection pool of our own without TLS or HTTP/2. Removed.
+
+**Still missed: requests under a millisecond.** Prometheus answers a look-up in 0.3 ms, most of which is the HTTP exchange itself. Terrace makes two
+exchanges, and the engine's and the store's CPU time add up to 1.8 times Prometheus's. The store asked directly takes 0.72 times, so the engine's whole part
+would have to fit in 0.53. Neither the direct transport nor the relay removes an exchange, and the relay's 1.2 above is from the busy machine.
+Starting no goroutine for the watch on a silent store changed nothing measurable.
+
+Only a cache in the engine would remove it, and a raw answer promises no lag. To keep that promise the store would have to reach every engine before it
+acknowledged a new series, and no write may depend on an engine. That was not built. [Planned drop-downs](drop-downs.md) are the cache that states its lag.
 
 ## Refusing early
 

@@ -53,7 +53,7 @@ func (p Panel) PlannedWindows() []time.Duration {
 // Queries returns the query file that plans every request of Dashboard.
 func Queries() []byte { return queries("") }
 
-// QueriesOfNow is Queries for users who look at tables only as they are now. It takes less than half the memory.
+// QueriesOfNow is Queries for users who look at tables only as they are now.
 func QueriesOfNow() []byte { return queries("    history: 10m\n") }
 
 func queries(forTables string) []byte {
