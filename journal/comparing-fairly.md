@@ -32,7 +32,7 @@ Five rounds of 30,000 queries on two seeds gave 0.96, 1.02, 1.04, 1.08 and 1.09 
 heavy raw queries was 5 s, since those 2% of requests waited behind them.
 
 A generation may reserve 4.5 GiB. A day on the grid of 15 s and 20 s is 8,640 panes, and a cell holds the rate of each of up to 26 buckets, as fractions of 9 bytes.
-For 500 services the planner sets aside 1.4 GiB, and the two panels need three such summaries.
+For 500 services that is 1.4 GiB for each window, and the two panels have two windows.
 
 | Option | Verdict |
 |---|---|
@@ -40,7 +40,7 @@ For 500 services the planner sets aside 1.4 GiB, and the two panels need three s
 | Single precision | Half, but exact answers would become approximate. Not built. |
 | Keep no day for tables | Chosen |
 
-Two of the three summaries belong to a table, which the dashboard asks only about the present, and the rival keeps no past for tables either. The query file had planned
+Much of the plan, the longer of those windows included, is for tables. The dashboard asks them only about the present, and the rival keeps no past for them either. The query file had planned
 every table for a day by default. With `history: 10m` on tables, all 50 panels are served from summaries on 12 GiB. The product did not change: someone who
 keeps the default for such tables still needs the larger engine, and `terrace plan check` says which go to raw.
 
