@@ -2,9 +2,7 @@ package engine
 
 import (
 	"context"
-	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -63,9 +61,6 @@ func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req que
 		return nil, false
 	}
 	h := hedge{after: hedgeWorkAfter}
-	if strings.Contains(os.Getenv("TERRACE_TRIAL"), "patient") {
-		h.after *= 10
-	}
 	if haveAll || len(holders) < 2 && len(request.Keys) > 1 {
 		h.patience = forwardPatience
 	}

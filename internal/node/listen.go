@@ -115,9 +115,6 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 		if role == wire.Controller { // every agent may call it at once, and its store must still be able to open files
 			limitConnections(peers, maxConnections, n.Metrics)
 		}
-		if trial("cork") {
-			l.peer = corkListener{l.peer}
-		}
 		go func() { stop(peers.Serve(tls.NewListener(l.peer, n.Credential.Server()))) }()
 	}
 	// Such a port is private only because other machines cannot reach it. A browser on this one can.
@@ -170,9 +167,6 @@ func Transport(role wire.Role, credential *certs.Credential) wire.Transport {
 	if role == wire.Agent {
 		return wire.HTTPTransport{Client: peerClient(credential, 2*time.Second)}
 	}
-	if trial("http1") && credential != nil {
-		return split{bulk(credential), wire.HTTPTransport{Client: PeerClient(credential)}}
-	}
 	return wire.HTTPTransport{Client: PeerClient(credential)}
 }
 
@@ -195,9 +189,6 @@ func peerClient(credential *certs.Credential, idle time.Duration) *http.Client {
 		// wastes one, and a busy aggregator soon does nothing else. Pings find a connection that has died silently.
 		transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 20 * time.Second, PingTimeout: 10 * time.Second, MaxReadFrameSize: maxFrameBytes}
-		if trial("frames") {
-			transport.HTTP2.MaxReadFrameSize = 1 << 20
-		}
 		client.Transport = credential.Secure(transport)
 	}
 	return client
