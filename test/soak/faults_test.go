@@ -153,7 +153,7 @@ func (s *soak) restartRaw(ctx context.Context, headFull time.Time) {
 			assert.NoError(s.t, end("at a block boundary kill", syscall.SIGKILL))
 		}
 	})
-	// The first block is of late samples. Once the head is full, the next is of the head.
+	// The head moves to blocks once it is full, or sooner if a restart has read old samples from the log into it.
 	for _, from := range []time.Time{s.began, headFull} {
 		others.Go(func() {
 			for pause := time.Until(from); await.Sleep(ctx, pause); pause = 5 * time.Millisecond {

@@ -27,9 +27,6 @@ type measure struct {
 	name string
 	// unit divides values for the report. slack, in that unit, is a rise too small to tell from noise.
 	unit, slack float64
-	// quantile picks the reading that stands for a third of the run. quantileOf has the roles that need another.
-	quantile   float64
-	quantileOf map[string]float64
 	// ofProcess says that a restart resets it, so that only nodes that were not restarted are judged.
 	ofProcess bool
 	// perSample has the roles in which it must grow with the data, and by how much at most for each sample.
@@ -37,19 +34,15 @@ type measure struct {
 }
 
 var measures = []measure{
-	// A rollout or a large query doubles an engine's memory for a minute. A leak would raise the floor beneath that.
-	{name: "memory", unit: mib, slack: 2, quantile: 0.1, ofProcess: true, perSample: map[string]float64{"raw": 16}},
-	// A log holds the last minutes at several times their final size, and an engine has nothing on disk from a rollout until its next checkpoint.
-	// The raw store has a late sample in two logs, and then in a block.
-	{name: "disk", unit: mib, slack: 4, quantile: 0.25, quantileOf: map[string]float64{"engine": 0.9}, perSample: map[string]float64{"raw": 24, "agent": 8}},
-	// Each burst of calls leaves connections idle for 90 s, with their goroutines.
-	{name: "goroutines", unit: 1, slack: 10, quantile: 0.1, ofProcess: true},
-	{name: "files", unit: 1, slack: 10, quantile: 0.1, ofProcess: true},
-	{name: "lag", unit: 1, slack: 2, quantile: 0.5},
-	{name: "late agents", unit: 1, slack: 1, quantile: 0.5},
+	{name: "memory", unit: mib, slack: 2, ofProcess: true, perSample: map[string]float64{"raw": 16}},
+	{name: "disk", unit: mib, slack: 2, perSample: map[string]float64{"raw": 16, "agent": 8}},
+	{name: "goroutines", unit: 1, slack: 5, ofProcess: true},
+	{name: "files", unit: 1, slack: 5, ofProcess: true},
+	{name: "lag", unit: 1, slack: 2},
+	{name: "late agents", unit: 1, slack: 1},
 }
 
-// verdict has the levels of one measure of one node in each third of a run, and the most that the last may be.
+// verdict has the medians of one measure of one node in each third of a run, and the most that the last may be.
 type verdict struct {
 	role, node string
 	measure    measure
@@ -70,7 +63,7 @@ func (v verdict) String() string {
 	return text
 }
 
-// judge applies the rule. The first third is for warming up. A measure levels off if its level in the last third is
+// judge applies the rule. The first third is for warming up. A measure is level if its median in the last third is
 // no more than a tenth and the slack above that in the middle third. One that must grow with the data is allowed its
 // bytes for each further sample in place of the tenth.
 func judge(readings []reading, length time.Duration) (verdicts []verdict) {
@@ -98,7 +91,11 @@ func judge(readings []reading, length time.Duration) (verdicts []verdict) {
 			if h.thirds[m.name] == nil || m.ofProcess && len(h.pids) > 1 {
 				continue
 			}
-			v, q := verdict{role: h.role, node: id, measure: m}, cmp.Or(m.quantileOf[h.role], m.quantile)
+			v := verdict{role: h.role, node: id, measure: m}
+			q := 0.5
+			if m.name == "disk" && h.role == "engine" {
+				q = 0.9 // It has nothing on disk from a rollout until its next checkpoint.
+			}
 			for i, values := range h.thirds[m.name] {
 				v.thirds[i] = quantile(values, q) / m.unit
 			}

@@ -17,7 +17,7 @@ func TestTheRuleTellsLeaksFromNoise(t *testing.T) {
 		"a cache that fills":      {"engine", "memory", func(m float64) float64 { return (100 + 10*min(m, 20)) * mib }, true},
 		"a sawtooth":              {"engine", "memory", func(m float64) float64 { return float64(100+30*(int(m)%4)) * mib }, true},
 		"a MiB a minute":          {"engine", "memory", func(m float64) float64 { return (100 + m) * mib }, false},
-		"a goroutine a minute":    {"agent", "goroutines", func(m float64) float64 { return 20 + m }, false},
+		"a goroutine in 2 min":    {"agent", "goroutines", func(m float64) float64 { return 20 + m/2 }, false},
 		"falling behind":          {"engine", "lag", func(m float64) float64 { return 5 + m/4 }, false},
 		"disk in step with data":  {"agent", "disk", func(m float64) float64 { return 3 * samplesAMinute * m }, true},
 		"disk that outruns data":  {"agent", "disk", func(m float64) float64 { return 30 * samplesAMinute * m }, false},
