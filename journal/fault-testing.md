@@ -56,3 +56,20 @@ cluster in which more than 1 answer in 200 needs the second pass.
 - Corrupt and restored disks looked the likeliest to fail. None did.
 - An engine fell to raw the instant a partition began, which looked like a clock bug. It did not hold those summaries.
 - Two planted bugs first ended with SIGHUP. That was the kernel hanging up an orphaned process group with a stopped member.
+
+## Rings, and a second value
+
+Once agents stopped reading Cortex before most writes, nothing under faults sent a conflicting sample, so nothing would have noticed a wrong shortcut.
+The fleet's model has one value for each sample, and teaching the checker a second looked costly. It needs none: a rival that contradicts only
+acknowledged samples must always be refused, so the model stays true and every existing check applies. With the controller's word on
+ownership ignored, Cortex answered 200 to all five second values and then showed them in place of the first.
+
+Three failures of the first runs on rings were the checker's own:
+
+- It expected one wording for a conflict, and there are two.
+- All controllers were killed in the instant after an agent started on an old disk, and that agent's writes waited, as documented. A fault had
+  counted as mended on a write from just before. The next one now waits for a write from after, and no excuse is longer for it.
+- Paused replicas vanished without a word. It was SIGHUP again: nodes had process groups of their own, and replicas did not.
+
+Reading the client against Cortex's errors found two answers that were retried for ever: a 429 to a request above the burst, and a 413 to a single series.
+Halving alone would not mend the first. Each try would spend the burst on the same first parts and fail at the next, so the parts wait for their turn.
