@@ -73,3 +73,8 @@ Three failures of the first runs on rings were the checker's own:
 
 Reading the client against Cortex's errors found two answers that were retried for ever: a 429 to a request above the burst, and a 413 to a single series.
 Halving alone would not mend the first. Each try would spend the burst on the same first parts and fail at the next, so the parts wait for their turn.
+
+The first run of all three stores at once passed on two and lost its paused replicas on the third. The next, with seed 8647, ran the machine out of memory, and
+failed on queries that timed out or were refused. It gave no wrong answer. Aggregators held up to 1 GB each for three hosts, which looked like a new leak.
+One cluster before and after the day's last changes had 640 and 650 MB: it is the cache of merged history, which fills with each generation, within
+its budget. The rings now run by themselves, and the same seed, limits and load pass.

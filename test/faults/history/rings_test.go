@@ -18,9 +18,9 @@ import (
 const ringCount = 3
 
 // TestRings gives nodes the address of every replica, so failing over is up to them.
+// It does not run beside the other stores: the aggregators' caches of all three would take over 100 GiB.
 func TestRings(t *testing.T) {
 	needCortex(t)
-	t.Parallel()
 	checkHistories(t, storeKind{
 		start: func(w *world) (s store) {
 			var reads, writes, queries []string
