@@ -109,5 +109,6 @@ Only fewer bytes would help. Not built: the forwarding engine could keep the [re
 ## Left
 
 - The rig runs agents in the kernel's idle class. A thousand runnable processes otherwise compete with the senders and with the machine's own network.
+- Two runs of 1,000 agents on one shared, busy machine had a p99 of about 1 s, of which 0.6 s was the driver's own delay. On machines of their own it was 5 ms.
 - A host that comes back with minutes of backlog makes its whole shard evaluate those minutes again. During a rollout with 429 such returns, answers were up to 48 s behind.
 - A day of real history was never built at this size. Engines took in 480 MB/s for 150 s to build 24 minutes, live panes included.

@@ -71,6 +71,7 @@ The first two wait on the store, and then do the rest in sequence. Each design w
 exchanges, and the engine's and the store's CPU time add up to 1.8 times Prometheus's. The store asked directly takes 0.72 times, so the engine's whole part
 would have to fit in 0.53. Neither the direct transport nor the relay removes an exchange, and the relay's 1.2 above is from the busy machine.
 Starting no goroutine for the watch on a silent store changed nothing measurable.
+The same half millisecond puts a 2 ms graph of one host on the line: 1.16 to 1.25 times in one run, and 1.24 to 1.29 in the next.
 
 Only a cache in the engine would remove it, and a raw answer promises no lag. To keep that promise the store would have to reach every engine before it
 acknowledged a new series, and no write may depend on an engine. That was not built. [Planned drop-downs](drop-downs.md) are the cache that states its lag.
