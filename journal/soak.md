@@ -1,0 +1,62 @@
+# Telling a leak from an hour's noise
+
+## The problem
+
+The history checker's clusters live for minutes, and most of their nodes are restarted. Nothing showed that a node can run on while
+hosts, generations and its neighbours come and go. An hour is also short beside what Terrace keeps: a day of panes, 51 hours of samples on an
+agent and 15 days in the raw store. On an empty cluster everything grows for the whole hour, leak or no leak.
+
+## Making the hour count
+
+| Choice | Why |
+|---|---|
+| 26 hours of history first, from four hosts that have every service and region | Engines are full from the start. All 16 hosts would be 50 million more samples to load and read back, for panes of about the same size. |
+| A new host takes the place of an old one, on the same agent | Live series stay constant, so any rise is from what has gone. |
+| Small budgets | Caches are shares of the budget. At the defaults they would fill for hours, and look like leaks. |
+| Some nodes are never ended | A restart resets the evidence. There is one raw store, so it is ended only in the first 30%. |
+| The store is loaded before the cluster starts | The first marker has the present time, after which anything over an hour old is a late sample. The head then would not move to a block for two hours. Loaded directly, it is full a quarter of the way in at the latest. |
+| Answers are judged every 3 minutes | A wrong one shows while its cluster is still there to look at, and only failed logs stay on disk. |
+
+Agents' and the store's disks cannot level off in an hour, so they are held to bytes for each sample.
+
+## The rule, and a looser one that was withdrawn
+
+Three trials came first. They ran on 6 cores, the first two side by side.
+
+| Trial | Length | Outcome |
+|---|---|---|
+| Seed 1 | 45 min | Failed: three measures of one agent, one wrong answer and one timeout in 28,169. None of 36.0 million samples lost. |
+| Seed 2, no rollouts | Stopped at 41 min | No broken promise in the 13 logs judged. No audit. |
+| Seed 3 | 18 min | Failed: an engine's memory. No broken promise, and none of 29.4 million samples lost. |
+
+The rule (7c08609) compares medians, and they follow how many bursts a third happens to hold.
+
+| Middle third to last | Median | 10th percentile | Cause |
+|---|---|---|---|
+| An agent's goroutines, seed 1 | 44 to 68 | 37 to 42 | Each rollout leaves up to 32 connections from each aggregator idle for 90 s. Without rollouts the median went from 33 to 34. |
+| An engine's memory in MiB, seed 3 | 399 to 494 | 362 to 382 | A rollout or a large raw query doubles the heap for a minute. |
+
+After those misses the rule was changed to floors, with wider slacks and 24 bytes a sample on the store's disk (734bdc0, 983bbd0). That was a mistake.
+A floor rises with a steady leak as a median does, but it sees only growth that starts in the first tenth of the last third, where a median sees the
+first half. The limits went back (7124177), and the trials' misses stand as misses. One change stayed: an engine's disk is empty from a rollout
+until its next checkpoint, so its 90th percentile is judged. The floor of each third's second half would see growth as early as a median. It is untried.
+
+The run in docs/testing.md began under the looser rule. Its readings were then judged by the first rule too. It passed both, on all 64 measures of the first.
+The nearest to their limits were the store's disk, at 13.6 of 16 bytes a sample, and an engine's memory, at 489 of 509 MiB. A controller went from 32 to 36 to 39 MiB,
+with 16 MiB live at the end. The cause was not found, and an hour cannot show that it stops.
+
+Heap profiles of the spared nodes, 17 and 33 minutes apart, differed by caches and work in progress, and showed no leak.
+
+## Wrong guesses
+
+- **An agent's disk seemed to grow by 21 bytes a sample.** A host had moved to it 15 minutes earlier. The agent copies a host's past only
+  when the old agent lets go, and the soak had counted those samples at the move.
+- **A controller's disk doubled, from 122 to 245 MiB.** A replica that joins anew keeps the data that it gave up, one copy for each of
+  three reasons. Nearly all of it is etcd's preallocated log. The soak leaves out those three folders by name.
+- **The head would move to a block at the planned minute.** It moved at the store's first restart. Late samples are in the ordinary log too, and a store
+  that has no block from its head yet reads them back in order. So the kill that waits for the planned minute may find no block being written.
+- **A raw answer was wrong**: a p99 of 0.88112, where at most 0.88098 was possible. A batch of 6-hour-old samples with that point's time was in flight,
+  and the answer is right if it saw some of the batch's series and not others. The TSDB isolates reads only from in-order writes, as the guarantees say.
+  That limit stands. The soak gives the checker's second look only to an answer that met such a write, and to 1 in 2,000 at most.
+- **A raw query over 24 hours passed the client's 30 s**, during a rollout, with two clusters and two checkers on 6 cores. One check took
+  342 s. The time limit stayed, and the checker now gets half of the cores.
