@@ -18,6 +18,10 @@ fails again.
    off during a seed, 30 of 30 seeds repeated every call to the nanosecond. Chosen. Ties in `select` follow a hash of the
    simulated time, so they still vary between seeds.
 
+Timer ties were at first left to the heap. Later one seed in a hundred stopped repeating, at two pings that an engine sent at one instant.
+The likely cause is that a context cancels its children in the order of their addresses, which shapes the heap. With ties going to the timer
+that was set first, 200 seeds repeated, twice over, that one included.
+
 The cost of 3 is that a new Go release can move those lines. The build then fails and names the edit.
 
 ## What a sum can tell

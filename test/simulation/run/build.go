@@ -20,7 +20,10 @@ var steadyRuntime = []edit{
 		if gp.bubble != nil {
 			j = uint32(uint64(gp.bubble.now+int64(norder))*0x9e3779b97f4a7c15>>40) % uint32(norder+1)
 		}`},
-	{"time.go", "t.rand = cheaprand()", "t.rand = 0"},
+	// Timers that are due together fire in the order they were set. The heap's own order would follow
+	// that in which contexts stop theirs, and so addresses.
+	{"time.go", "t.rand = cheaprand()", "timersSet++; t.rand = timersSet"},
+	{"time.go", "\nconst verifyTimers = false", "\nvar timersSet uint32\n\nconst verifyTimers = false"},
 	{"proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
 	{"proc.go", "pp.schedtick%61 == 0 && !sched.runq.empty()", "false"},
 	{"rand.go", "func maps_rand() uint64 {\n\treturn rand()", "func maps_rand() uint64 {\n\treturn 0"},
