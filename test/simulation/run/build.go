@@ -13,7 +13,7 @@ import (
 // edit replaces text in one source file, for one build. The file itself is not changed.
 type edit struct{ file, old, new string }
 
-// steadyRuntime removes the choices that Go's runtime makes by chance or by the real clock. Ties are
+// steadyRuntime removes the choices that Go's runtime makes by chance or by the real clock. Ties in a select are
 // broken by a hash of the simulated time instead, so they still vary, but the same way in every run.
 var steadyRuntime = []edit{
 	{"select.go", "j := cheaprandn(uint32(norder + 1))", `j := cheaprandn(uint32(norder + 1))
