@@ -265,15 +265,20 @@ func TestASeriesOfTooManyHistogramsIsRefused(t *testing.T) {
 	require.Empty(t, codeOf(e.Panes(t.Context(), store, hostA, []pull.Want{want(short, hour, hour)})[0]))
 }
 
-func TestAStandInReadsALongWindowOnceForManyPanes(t *testing.T) {
-	s := &plan.Summary{Kind: plan.Sum, Input: "rate(x[3h])"}
-	e, editions, long := prepare(t, s), new(samples.Editions), 0
-	raw := spy{memoryOf(t, pods(3, 4*hour)...), func(hints *storage.SelectHints) error {
+// countingLongReads returns a store of four hours, and counts the reads of it that span over 15 minutes.
+func countingLongReads(t *testing.T, long *int) spy {
+	return spy{memoryOf(t, pods(3, 4*hour)...), func(hints *storage.SelectHints) error {
 		if hints.End-hints.Start > 15*minute {
-			long++
+			*long++
 		}
 		return nil
 	}}
+}
+
+func TestAStandInReadsALongWindowOnceForManyPanes(t *testing.T) {
+	s := &plan.Summary{Kind: plan.Sum, Input: "rate(x[3h])"}
+	e, editions, long := prepare(t, s), new(samples.Editions), 0
+	raw := countingLongReads(t, &long)
 	for at := int64(3 * hour); at < 3*hour+10*minute; at += 15_000 {
 		editions.Touch(pane.Span{From: start + at, To: start + at})
 		result := e.Panes(t.Context(), evaluate.Followed{Queryable: raw, Edition: editions.Current()}, hostA, []pull.Want{want(s, at, at)})[0]
@@ -287,12 +292,7 @@ func TestAStandInReadsALongWindowOnceForManyPanes(t *testing.T) {
 func TestAMemoReturnsSoonAfterABacklog(t *testing.T) {
 	s := &plan.Summary{Kind: plan.Sum, Input: "rate(x[3h])"}
 	e, editions, long := prepare(t, s), new(samples.Editions), 0
-	raw := spy{memoryOf(t, pods(3, 4*hour)...), func(hints *storage.SelectHints) error {
-		if hints.End-hints.Start > 15*minute {
-			long++
-		}
-		return nil
-	}}
+	raw := countingLongReads(t, &long)
 	at := int64(3 * hour)
 	longReads := func(calls int, late int64) int {
 		for long = 0; calls > 0; calls, at = calls-1, at+15_000 {
