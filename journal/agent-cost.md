@@ -32,7 +32,7 @@ under a fifth are noise.
 Side by side at the end, for 170 s: 0.42 to 0.59% and 25 to 33 MiB before, 0.15 to 0.22% and 16 to 18 MiB after.
 Loading the day and building its panes took 28 to 31 s of a core before, and 16 to 17 s after.
 
-`go test ./internal/evaluate -run - -bench Agent -cpu 1 -benchtime 1x`, with 48 hours of history:
+`go test ./internal/execution/evaluate -run - -bench Agent -cpu 1 -benchtime 1x`, with 48 hours of history:
 
 | | Before | After |
 |---|---|---|
@@ -99,7 +99,7 @@ now evaluated and added once. Other sums are collected group by group, since a b
 
 A flush merged up to a whole hour's segments while writes waited. Merges of over 4 MiB now run beside the writer.
 Over 40 minutes of 250,000 series, the longest write went from 417 ms to 292 ms, in one run of each on the loaded machine
-(`-bench Quarter` in `internal/samples`). That is less than hoped: a write still waits for the head itself to be written.
+(`-bench Quarter` in `internal/storage/samples`). That is less than hoped: a write still waits for the head itself to be written.
 
 ### 6. Bursts
 

@@ -4,7 +4,7 @@
 regroups `histogram_quantile`'s buckets by label every step, and parses `le` every time. A 24-hour p99 graph over 500
 services took it a second with the data already summed and in memory. The budget for the whole request is 150 ms.
 
-**Options.** `BenchmarkAboveLeaves` in `internal/query` keeps all three, on groups of Zipf's sizes with randomly empty
+**Options.** `BenchmarkAboveLeaves` in `internal/execution/query` keeps all three, on groups of Zipf's sizes with randomly empty
 buckets. One core of an AMD EPYC, on a machine that was busy with other work, so take the ratios more seriously than the times.
 
 | Above the leaves | Prometheus engine | Kernels | Kernels, label work cached |

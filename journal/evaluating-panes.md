@@ -9,7 +9,7 @@ read for each selector of each pane.
 
 ## Options
 
-`go test ./internal/evaluate -run - -bench Agent -cpu 2`, on the data and the loaded machine of `sample-store.md`.
+`go test ./internal/execution/evaluate -run - -bench Agent -cpu 2`, on the data and the loaded machine of `sample-store.md`.
 
 | Evaluator | Store | Live pane | One hour of history |
 |---|---|---|---|

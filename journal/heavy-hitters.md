@@ -11,7 +11,7 @@ Could each shard send only its m largest and a cut-off? A group's upper bound th
 it out. With non-negative values the answer is certain if the k members beat every other upper bound, unseen groups
 included, and each is known within the target.
 
-One pane of the simulated fleet: 40,000 hosts in 320 shards, and a target of 1% (`internal/planner/heavy_test.go` at 8fc5acd).
+One pane of the simulated fleet: 40,000 hosts in 320 shards, and a target of 1% (`internal/planning/planner/heavy_test.go` at 8fc5acd).
 The table has the least m that was certain for k = 10.
 
 | Groups | m | Cells sent, of exact | Groups kept |

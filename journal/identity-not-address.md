@@ -19,7 +19,7 @@ Checking in the handshake is not enough. `net/http` keeps connections by address
 agent B has enrolled with A's URL. Each response is checked too. Reports needed the same care: the leader sees the replica
 that passed one on as its caller, so the replica that is asked does the check.
 
-**Cost.** `go test ./internal/certs -bench Call`, both ends in one process, on 32 cores at a load of about 100:
+**Cost.** `go test ./internal/platform/certs -bench Call`, both ends in one process, on 32 cores at a load of about 100:
 
 | Connection | A call |
 |---|---|

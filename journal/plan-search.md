@@ -20,7 +20,7 @@ that they often bind. A plan exists in 302 of them.
 These are from the first cost model. With measured cells and arriving blocks, a plan exists in 278: the search finds
 all, at worst 1.091, and greedy finds 258, 154 of them within 10%.
 
-All three are in `internal/planner/search_test.go` (36799e0). They share the options and the cost model, so this
+All three are in `internal/planning/planner/search_test.go` (36799e0). They share the options and the cost model, so this
 measures the search and not the model. Greedy wrongly refuses 13 plans, which matters more than its cost.
 
 The local search moves one demand, one placement, or all demands onto or off one summary. The last two moves exist

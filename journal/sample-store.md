@@ -11,9 +11,9 @@ The first store was Prometheus's TSDB (commit 89873df). It had three faults for 
 
 ## Measurements
 
-`go test ./internal/evaluate -run - -bench Agent -cpu 2`: one host of the fleet simulator (1,500 series at 15 s, with
+`go test ./internal/execution/evaluate -run - -bench Agent -cpu 2`: one host of the fleet simulator (1,500 series at 15 s, with
 restarts, pod churn and native histograms), 48 hours of samples, and the plan of its 50 panels, which has 70 summaries.
-The last two rows are `go test ./internal/samples -run - -bench .`. Both stores ran under the same kernels, at the same
+The last two rows are `go test ./internal/storage/samples -run - -bench .`. Both stores ran under the same kernels, at the same
 time, on a 32-core AMD EPYC machine that was fully loaded by other work. Trust the ratios more than the times.
 
 | | TSDB | Segments |

@@ -3,7 +3,7 @@ import { createHash } from "node:crypto";
 import { readdirSync, readFileSync, statSync, writeFileSync } from "node:fs";
 import { build } from "esbuild";
 
-const outdir = "../internal/console/assets";
+const outdir = "../internal/serve/console/assets";
 const { metafile } = await build({
   entryPoints: { app: "src/main.tsx", style: "src/style/index.css" },
   outdir,

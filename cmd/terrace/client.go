@@ -10,10 +10,10 @@ import (
 
 	"github.com/prometheus/common/config"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/certs"
-	"github.com/pellucid-freight/terrace/internal/node"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
 // accessFlags are what a secured engine asks of a command.

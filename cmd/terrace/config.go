@@ -9,7 +9,7 @@ import (
 	"github.com/alecthomas/kong"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/pellucid-freight/terrace/internal/textfile"
+	"github.com/pellucid-freight/terrace/internal/platform/textfile"
 )
 
 // configFile is a YAML file whose keys are flag names. A flag on the command line wins.

@@ -8,17 +8,17 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/alecthomas/units"
 
-	"github.com/pellucid-freight/terrace/internal/agent"
-	"github.com/pellucid-freight/terrace/internal/aggregator"
-	"github.com/pellucid-freight/terrace/internal/certs"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/controller"
-	"github.com/pellucid-freight/terrace/internal/controller/replica"
-	"github.com/pellucid-freight/terrace/internal/engine"
-	"github.com/pellucid-freight/terrace/internal/node"
-	"github.com/pellucid-freight/terrace/internal/raw"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/agent"
+	"github.com/pellucid-freight/terrace/internal/role/aggregator"
+	"github.com/pellucid-freight/terrace/internal/role/controller"
+	"github.com/pellucid-freight/terrace/internal/role/controller/replica"
+	"github.com/pellucid-freight/terrace/internal/role/engine"
+	"github.com/pellucid-freight/terrace/internal/role/raw"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // nodeFlags are those of every role.
@@ -30,11 +30,11 @@ type nodeFlags struct {
 // tierFlags are those of the three tiers.
 type tierFlags struct {
 	nodeFlags
-	Controllers []string        `required:"" placeholder:"URL" help:"Addresses of the controller's replicas: with --certs, those of their peer ports."`
-	Raw         rawstore.Config `embed:""`
+	Controllers []string         `required:"" placeholder:"URL" help:"Addresses of the controller's replicas: with --certs, those of their peer ports."`
+	Raw         rawclient.Config `embed:""`
 }
 
-func (f tierFlags) run(ctx context.Context, role wire.Role, run func(context.Context, *node.Node, *control.Client, *rawstore.Remote) error) error {
+func (f tierFlags) run(ctx context.Context, role wire.Role, run func(context.Context, *node.Node, *controlapi.Client, *rawclient.Remote) error) error {
 	for _, address := range f.Controllers {
 		if err := checkURL("each of --controllers", address); err != nil {
 			return err
@@ -45,15 +45,15 @@ func (f tierFlags) run(ctx context.Context, role wire.Role, run func(context.Con
 		if err != nil {
 			return err
 		}
-		return run(ctx, n, &control.Client{Transport: n.Transport, URLs: f.Controllers}, store)
+		return run(ctx, n, &controlapi.Client{Transport: n.Transport, URLs: f.Controllers}, store)
 	})
 }
 
-func dialRaw(n *node.Node, cfg rawstore.Config) (*rawstore.Remote, error) {
+func dialRaw(n *node.Node, cfg rawclient.Config) (*rawclient.Remote, error) {
 	if n.Credential != nil {
 		cfg.TLS = n.Credential.Client(wire.Identity{Role: wire.Raw}, "raw")
 	}
-	return rawstore.Dial(cfg)
+	return rawclient.Dial(cfg)
 }
 
 // limitMemory has the collector keep garbage from taking a process far past what it is meant to hold.
@@ -70,7 +70,7 @@ type agentCommand struct {
 
 func (c agentCommand) Run(ctx context.Context) error {
 	agent.TuneRuntime(ctx, int64(c.Config.Memory))
-	return c.run(ctx, wire.Agent, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+	return c.run(ctx, wire.Agent, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
 		return agent.Run(ctx, n, controller, raw, c.Config)
 	})
 }
@@ -82,7 +82,7 @@ type aggregatorCommand struct {
 
 func (c aggregatorCommand) Run(ctx context.Context) error {
 	limitMemory(c.Config.Memory + 32*units.MiB)
-	return c.run(ctx, wire.Aggregator, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+	return c.run(ctx, wire.Aggregator, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
 		return aggregator.Run(ctx, n, controller, raw, c.Config)
 	})
 }
@@ -94,14 +94,14 @@ type engineCommand struct {
 
 func (c engineCommand) Run(ctx context.Context) error {
 	limitMemory(c.Config.Memory + 256*units.MiB)
-	return c.run(ctx, wire.Engine, func(ctx context.Context, n *node.Node, controller *control.Client, raw *rawstore.Remote) error {
+	return c.run(ctx, wire.Engine, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
 		return engine.Run(ctx, n, controller, raw, c.Config)
 	})
 }
 
 type controllerCommand struct {
 	nodeFlags
-	Raw    rawstore.Config   `embed:""`
+	Raw    rawclient.Config  `embed:""`
 	Config controller.Config `embed:""`
 }
 

@@ -13,14 +13,14 @@ import (
 	"github.com/prometheus/exporter-toolkit/web"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/certs"
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/importer"
-	"github.com/pellucid-freight/terrace/internal/launch"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/importer"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/launch"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -36,12 +36,12 @@ type upCommand struct {
 	Engines     int      `placeholder:"N" help:"Number of engines (default: as last time, or 2)."`
 	Demo        bool     `help:"Feed the cluster a simulated fleet, with an hour of history."`
 
-	QueryPort        int             `placeholder:"PORT" help:"Port of the first engine; the others follow on (default: any free one)."`
-	WritePort        int             `placeholder:"PORT" help:"Port of the first agent; the others follow on (default: any free one)."`
-	AgentMemory      string          `placeholder:"48MiB" help:"Summary memory of each agent."`
-	AggregatorMemory string          `placeholder:"2GiB" help:"Summary memory of each aggregator."`
-	EngineMemory     string          `placeholder:"12GiB" help:"Summary memory of each engine."`
-	Raw              rawstore.Config `embed:""`
+	QueryPort        int              `placeholder:"PORT" help:"Port of the first engine; the others follow on (default: any free one)."`
+	WritePort        int              `placeholder:"PORT" help:"Port of the first agent; the others follow on (default: any free one)."`
+	AgentMemory      string           `placeholder:"48MiB" help:"Summary memory of each agent."`
+	AggregatorMemory string           `placeholder:"2GiB" help:"Summary memory of each aggregator."`
+	EngineMemory     string           `placeholder:"12GiB" help:"Summary memory of each engine."`
+	Raw              rawclient.Config `embed:""`
 
 	TLS        bool   `name:"tls" help:"Use mutual TLS between nodes, with certificates made in DIR/certs. Plan changes then take --certs DIR/certs/admin."`
 	WebConfig  string `type:"path" placeholder:"FILE" help:"TLS and authentication for the write and query endpoints, in the form of Prometheus's web configuration. Implies --tls."`

@@ -22,7 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/pellucid-freight/terrace/internal/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 )
 
 const someTime = 1_800_000_000_000

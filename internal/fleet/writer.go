@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/await"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
 const (

@@ -23,8 +23,8 @@ import (
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // memoryCap is what each node may allocate. A node that tries for more dies.

@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/pellucid-freight/terrace/internal/dialect"
-	"github.com/pellucid-freight/terrace/internal/fleet/check"
-	"github.com/pellucid-freight/terrace/internal/fleet/load"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
 
 // oracle is the Prometheus engine on the samples that a test sent.

@@ -18,17 +18,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/certs"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
-	"github.com/pellucid-freight/terrace/internal/launch"
-	"github.com/pellucid-freight/terrace/internal/node"
-	"github.com/pellucid-freight/terrace/internal/pane"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/pull"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/launch"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 func request(t *testing.T, client *http.Client, method, url string, headers ...string) (int, string) {
@@ -134,7 +134,7 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 
 	t.Log("A node speaks only for itself.")
 	for to, methods := range map[string][]string{
-		"controller-0": {admin.InstallMethod.Name, admin.InstallMethod.Name + "/forwarded", admin.DrainMethod.Name, "controller/admit", "controller/admit/forwarded", control.Report.Name},
+		"controller-0": {admin.InstallMethod.Name, admin.InstallMethod.Name + "/forwarded", admin.DrainMethod.Name, "controller/admit", "controller/admit/forwarded", controlapi.Report.Name},
 		"agent-1":      {pull.AgentPanes.Name, pull.AgentPrepare.Name},
 		"aggregator-0": {pull.ShardPrepare.Name},
 	} {
@@ -145,23 +145,23 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 			require.True(t, wire.Is(err, wire.Denied), "%s on the public port: %v", method, err)
 		}
 	}
-	_, err = control.Enrol.Call(ctx, agent, controller, control.EnrolRequest{Agent: "agent-1", URL: peer("agent-0").URL})
+	_, err = controlapi.Enrol.Call(ctx, agent, controller, controlapi.EnrolRequest{Agent: "agent-1", URL: peer("agent-0").URL})
 	require.ErrorContains(t, err, "cannot act as agent agent-1")
-	enrolled, err := control.Enrol.Call(ctx, agent, controller, control.EnrolRequest{Agent: "agent-0", Member: "agent-1", URL: peer("agent-0").URL})
+	enrolled, err := controlapi.Enrol.Call(ctx, agent, controller, controlapi.EnrolRequest{Agent: "agent-0", Member: "agent-1", URL: peer("agent-0").URL})
 	require.NoError(t, err)
 	require.Equal(t, "agent-0", enrolled.Member)
-	_, err = control.Report.Call(ctx, aggregator, controller, control.NodeReport{Node: plan.Node{ID: "aggregator-0", Tier: plan.Engine, URL: "x"}})
+	_, err = controlapi.Report.Call(ctx, aggregator, controller, controlapi.NodeReport{Node: plan.Node{ID: "aggregator-0", Tier: plan.Engine, URL: "x"}})
 	require.True(t, wire.Is(err, wire.Denied), err)
 	_, err = pull.AgentPanes.Call(ctx, aggregator, wire.Peer{ID: "agent-1", URL: peer("agent-0").URL}, pull.PanesRequest{})
 	require.ErrorContains(t, err, "is agent agent-0, not agent agent-1")
 
 	t.Log("The raw store takes only a writer's own markers.")
-	own, err := rawstore.Dial(rawstore.Config{URL: peer("raw").URL, TLS: agentsOwn.Client(wire.Identity{Role: wire.Raw}, "raw")})
+	own, err := rawclient.Dial(rawclient.Config{URL: peer("raw").URL, TLS: agentsOwn.Client(wire.Identity{Role: wire.Raw}, "raw")})
 	require.NoError(t, err)
-	stranger, err := rawstore.Dial(rawstore.Config{URL: public["raw"]})
+	stranger, err := rawclient.Dial(rawclient.Config{URL: public["raw"]})
 	require.NoError(t, err)
-	mark := func(store *rawstore.Remote, writer string) error {
-		_, err := store.Write(ctx, nil, &rawstore.Marker{Writer: writer, Position: plan.Position(time.Now().UnixMilli()), Changed: pane.Span{From: 1, To: 2}})
+	mark := func(store *rawclient.Remote, writer string) error {
+		_, err := store.Write(ctx, nil, &rawclient.Marker{Writer: writer, Position: plan.Position(time.Now().UnixMilli()), Changed: pane.Span{From: 1, To: 2}})
 		return err
 	}
 	require.NoError(t, mark(own, "agent-0~9"))

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 func TestAFleetStartsFromItsDescriptionAndTakesANewMachine(t *testing.T) {

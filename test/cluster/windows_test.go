@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // Agents and stand-ins keep memos of a long window's past. A late sample must reach the live panes through both.

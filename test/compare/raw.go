@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // gentleRate is the queries a second at which the raw peers are timed. It leaves most of their cores idle.

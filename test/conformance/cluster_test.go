@@ -18,18 +18,18 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/columns"
-	"github.com/pellucid-freight/terrace/internal/dialect"
-	"github.com/pellucid-freight/terrace/internal/evaluate"
-	"github.com/pellucid-freight/terrace/internal/fragment"
-	"github.com/pellucid-freight/terrace/internal/pane"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/planner"
-	"github.com/pellucid-freight/terrace/internal/pull"
-	"github.com/pellucid-freight/terrace/internal/query"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/summary"
-	"github.com/pellucid-freight/terrace/internal/table"
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -62,7 +62,7 @@ func newCluster(t *testing.T) *cluster {
 var fixedTime = regexp.MustCompile(`@ *-?[0-9.]+`)
 
 type agent struct {
-	samples *rawstore.Memory
+	samples *rawclient.Memory
 	sources []plan.Source
 }
 
@@ -158,7 +158,7 @@ func (c *cluster) pull(evaluator *evaluate.Evaluator, fleet []agent, s *plan.Sum
 
 // sourceLabels spreads a script's series as far as a cluster's settings can: after instance, the label
 // with the most values names a source.
-func sourceLabels(series []rawstore.Series) plan.SourceLabels {
+func sourceLabels(series []rawclient.Series) plan.SourceLabels {
 	values := map[string]map[string]bool{}
 	for _, s := range series {
 		s.Labels.Range(func(l labels.Label) {
@@ -178,10 +178,10 @@ func sourceLabels(series []rawstore.Series) plan.SourceLabels {
 }
 
 // deal gives the sources to the agents in turn.
-func (c *cluster) deal(series []rawstore.Series) []agent {
+func (c *cluster) deal(series []rawclient.Series) []agent {
 	fleet, owners := make([]agent, agents), map[plan.Source]int{}
 	for i := range fleet {
-		fleet[i].samples = rawstore.NewMemory()
+		fleet[i].samples = rawclient.NewMemory()
 	}
 	for _, s := range series {
 		if _, ok := c.plan.SourceLabels.Of(s.Labels); !ok {
@@ -193,7 +193,7 @@ func (c *cluster) deal(series []rawstore.Series) []agent {
 			owner = len(owners) % agents
 			owners[source], fleet[owner].sources = owner, append(fleet[owner].sources, source)
 		}
-		refusals, err := fleet[owner].samples.Write(c.t.Context(), []rawstore.Series{s}, nil)
+		refusals, err := fleet[owner].samples.Write(c.t.Context(), []rawclient.Series{s}, nil)
 		require.NoError(c.t, err)
 		require.Empty(c.t, refusals)
 	}
@@ -201,15 +201,15 @@ func (c *cluster) deal(series []rawstore.Series) []agent {
 	return fleet
 }
 
-func readAll(t *testing.T, raw storage.Queryable) (all []rawstore.Series) {
+func readAll(t *testing.T, raw storage.Queryable) (all []rawclient.Series) {
 	q, err := raw.Querier(math.MinInt64, math.MaxInt64)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, q.Close()) }()
 	set := q.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchRegexp, "any", ".*"))
 	for set.Next() {
-		s, it := rawstore.Series{Labels: set.At().Labels()}, set.At().Iterator(nil)
+		s, it := rawclient.Series{Labels: set.At().Labels()}, set.At().Iterator(nil)
 		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-			var sample rawstore.Sample
+			var sample rawclient.Sample
 			if kind == chunkenc.ValFloat {
 				sample.T, sample.F = it.At()
 			} else {

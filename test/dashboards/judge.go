@@ -10,7 +10,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/pellucid-freight/terrace/internal/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
 )
 
 // rounding allows for the order of sums, also where a difference or a quantile magnifies it.

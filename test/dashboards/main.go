@@ -22,12 +22,12 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/dialect"
-	"github.com/pellucid-freight/terrace/internal/fleet/check"
-	"github.com/pellucid-freight/terrace/internal/fleet/load"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
-	"github.com/pellucid-freight/terrace/internal/importer"
-	"github.com/pellucid-freight/terrace/internal/planner"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/planning/importer"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 type options struct {

@@ -11,8 +11,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // BenchmarkDropDown lists 500 services and 40,000 pods, of one metric with more and more series.

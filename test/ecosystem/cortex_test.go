@@ -9,11 +9,11 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/fleet/load"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/rawstore/cortextest"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 func TestCortexAtItsSeriesLimit(t *testing.T) {
@@ -40,7 +40,7 @@ func TestCortexAtItsSeriesLimit(t *testing.T) {
 	require.InDelta(t, 3*limit, c.Value(count, at, "raw"), 0)
 	require.InDelta(t, 3*limit, c.Value(count, at, "summary"), 0)
 
-	store, err := rawstore.Dial(cortex.Config)
+	store, err := rawclient.Dial(cortex.Config)
 	require.NoError(t, err)
 	before := time.Now().Truncate(time.Second)
 	clock, err := store.Now(t.Context())

@@ -21,7 +21,7 @@ const module = "github.com/pellucid-freight/terrace/"
 
 var (
 	root  = os.DirFS("../..")
-	roles = []string{"agent", "aggregator", "engine", "controller", "raw"}
+	roles = []string{"role/agent", "role/aggregator", "role/engine", "role/controller", "role/raw"}
 )
 
 // file is a source file of the product. Its path and its imports from this module lack "internal/".
@@ -33,7 +33,7 @@ type file struct {
 
 func sources(t *testing.T) (files []file) {
 	t.Helper()
-	for _, top := range []string{"cmd", "internal"} {
+	for _, top := range []string{"cmd", "internal", "test/fleet"} {
 		require.NoError(t, fs.WalkDir(root, top, func(name string, _ fs.DirEntry, err error) error {
 			if err != nil || path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") {
 				return err
@@ -92,10 +92,14 @@ func TestImportsPointDownTheDocumentedList(t *testing.T) {
 	}
 	used := map[int]bool{}
 	for _, f := range sources(t) {
+		if within(f.path, "test") {
+			continue
+		}
 		used[place(f.path)] = true
 		assert.GreaterOrEqual(t, place(f.path), 0, "docs/architecture.md does not list the package of %s", f.path)
 		for _, imported := range f.imports {
-			if own, ok := strings.CutPrefix(imported, module); ok {
+			// The load tool is the one command that is built from test code.
+			if own, ok := strings.CutPrefix(imported, module); ok && (!within(f.path, "cmd/terrace-fleet") || !within(own, "test/fleet")) {
 				assert.GreaterOrEqual(t, place(own), place(f.path), "%s imports %s, which is not listed after it", f.path, own)
 			}
 		}
@@ -123,18 +127,18 @@ func TestRolesNeverImportEachOther(t *testing.T) {
 }
 
 func TestTheAgentNeedsNothingOfTheUpperTiers(t *testing.T) {
-	forbid(t, "agent", []string{"admin", "api", "catalog", "columns", "console", "fragment", "importer", "planner", "query"}, "go.etcd.io")
+	forbid(t, "role/agent", []string{"serve", "planning", "protocol/catalog", "storage/columns", "execution/query"}, "go.etcd.io")
 }
 
 func TestTheBinaryHoldsNoTestCode(t *testing.T) {
-	forbid(t, "cmd/terrace", []string{"test", "agent/memdisk", "rawstore/storetest", "rawstore/cortextest"}, "testing", "github.com/stretchr/testify")
+	forbid(t, "cmd/terrace", []string{"test", "role/agent/memdisk", "storage/rawclient/storetest", "storage/rawclient/cortextest"}, "testing", "github.com/stretchr/testify")
 }
 
 // What these packages decide must follow from their arguments alone. A topology file is read before planning begins.
 func TestPurePackagesHaveNoClockDiskOrNetwork(t *testing.T) {
 	clock := regexp.MustCompile(`\btime\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)\b`)
 	for _, f := range sources(t) {
-		if within(f.path, "controller/rules", "fragment", "pane", "plan", "planner", "summary", "table") && f.path != "planner/topology.go" {
+		if within(f.path, "role/controller/rules", "planning/fragment", "model/pane", "model/plan", "planning/planner", "execution/summary", "model/table") && f.path != "planning/planner/topology.go" {
 			assert.Empty(t, string(clock.Find(f.text)), f.path)
 			for _, imported := range f.imports {
 				assert.False(t, within(imported, "net", "os", "syscall"), "%s imports %s", f.path, imported)

@@ -16,13 +16,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/certs"
-	"github.com/pellucid-freight/terrace/internal/control"
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/planner"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 const (
@@ -45,7 +45,7 @@ type attempt struct {
 	Agent   string
 	Took    time.Duration
 	Failure string
-	Reply   control.EnrolReply
+	Reply   controlapi.EnrolReply
 }
 
 // playRegion has each agent try until it succeeds. As a real one does, it gives a call 4 s.
@@ -64,7 +64,7 @@ func playRegion(in io.Reader, out io.Writer) error {
 			return err
 		}
 		client := of.client(credential, o.Controllers, new(tally))
-		r := control.EnrolRequest{Agent: of.ID, Region: of.Region, URL: "https://" + of.ID + ":12201", Budget: planner.DefaultAgentMemory}
+		r := controlapi.EnrolRequest{Agent: of.ID, Region: of.Region, URL: "https://" + of.ID + ":12201", Budget: planner.DefaultAgentMemory}
 		if of.Rank%lateEvery == 0 {
 			r.URL = lateURL
 		}
@@ -74,7 +74,7 @@ func playRegion(in io.Reader, out io.Writer) error {
 		for ; ; time.Sleep(time.Second) {
 			ctx, cancel := context.WithTimeout(context.Background(), 4*time.Second)
 			began := time.Now()
-			reply, err := control.Ask(ctx, client, control.Enrol, r)
+			reply, err := controlapi.Ask(ctx, client, controlapi.Enrol, r)
 			cancel()
 			a := attempt{Agent: of.ID, Took: time.Since(began), Reply: reply}
 			if err != nil {

@@ -20,18 +20,18 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/evaluate"
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
-	"github.com/pellucid-freight/terrace/internal/importer"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/planner"
-	"github.com/pellucid-freight/terrace/internal/pull"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/summary"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/importer"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 var (
@@ -59,7 +59,7 @@ func measureHosts(tb testing.TB, hosts int) (candidates []*plan.Summary, sizes [
 	measuring.SetLimit(8)
 	for host := range hosts {
 		measuring.Go(func() error {
-			raw := rawstore.NewMemory()
+			raw := rawclient.NewMemory()
 			_, err := raw.Write(tb.Context(), fleet.DefaultModel().Samples(host, host+1, now-150_000, now), nil)
 			if err == nil {
 				sizes[host], err = evaluate.Measure(tb.Context(), raw, plan.DefaultSourceLabels(), nil, candidates, now)
@@ -233,7 +233,7 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 			client := p.client(p.engines[0], new(tally))
 			client.URLs = []string{url}
 			require.Eventually(t, func() bool {
-				_, err := control.Ask(t.Context(), client, control.Catalog, control.CatalogRequest{})
+				_, err := controlapi.Ask(t.Context(), client, controlapi.Catalog, controlapi.CatalogRequest{})
 				return err == nil
 			}, cluster.Patience, 50*time.Millisecond)
 		}
@@ -246,11 +246,11 @@ func TestTheControlPlaneOfAWholeFleet(t *testing.T) {
 // checkRosters finds every acknowledged claim in one roster, and the shards spread evenly within their regions.
 func (p *players) checkRosters(status admin.Status) {
 	client := p.client(p.engines[0], new(tally))
-	reply, err := control.Ask(p.Context(), client, control.Catalog, control.CatalogRequest{})
+	reply, err := controlapi.Ask(p.Context(), client, controlapi.Catalog, controlapi.CatalogRequest{})
 	require.NoError(p, err)
 	listed, load := map[plan.Source]plan.Position{}, map[string]int{}
 	for _, shard := range reply.Catalog.Shards {
-		rosters, err := control.Ask(p.Context(), client, control.Rosters, control.RostersRequest{Shards: []int{shard.ID}})
+		rosters, err := controlapi.Ask(p.Context(), client, controlapi.Rosters, controlapi.RostersRequest{Shards: []int{shard.ID}})
 		require.NoError(p, err)
 		for _, e := range rosters.Rosters[0].Sources {
 			_, twice := listed[e.Source]

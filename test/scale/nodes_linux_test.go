@@ -15,15 +15,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/await"
-	"github.com/pellucid-freight/terrace/internal/catalog"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/planner"
-	"github.com/pellucid-freight/terrace/internal/pull"
-	"github.com/pellucid-freight/terrace/internal/statefile"
-	"github.com/pellucid-freight/terrace/internal/summary"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
 const (
@@ -72,11 +72,11 @@ func (p *players) aggregator(ctx context.Context, of seat) {
 
 	self := plan.Node{ID: of.ID, Tier: plan.Aggregator, Region: of.Region, URL: "https://" + listener.Addr().String(), Budget: planner.DefaultAggregatorMemory}
 	follower := p.follow(of)
-	follower.Run(ctx, func() control.NodeReport {
-		state, report := follower.State(), control.NodeReport{Node: self}
+	follower.Run(ctx, func() controlapi.NodeReport {
+		state, report := follower.State(), controlapi.NodeReport{Node: self}
 		for _, shard := range state.Catalog.Shards {
 			if roster := state.Rosters[shard.ID]; roster != nil && shard.Aggregators[0] == of.ID {
-				said := control.ShardReport{Shard: shard.ID, Agents: len(roster.Members)}
+				said := controlapi.ShardReport{Shard: shard.ID, Agents: len(roster.Members)}
 				for _, m := range roster.Members {
 					if m.URL == lateURL {
 						said.Late = append(said.Late, m.Name)
@@ -108,16 +108,16 @@ func (p *players) engine(ctx context.Context, of seat) {
 		}
 	})
 	seen := map[uint64]time.Time{}
-	follower.Run(ctx, func() control.NodeReport {
-		report := control.NodeReport{Node: self}
+	follower.Run(ctx, func() controlapi.NodeReport {
+		report := controlapi.NodeReport{Node: self}
 		for number, installed := range follower.State().Plans {
 			if seen[number].IsZero() {
 				seen[number] = time.Now()
 			}
-			g := control.GenerationReport{Generation: number}
+			g := controlapi.GenerationReport{Generation: number}
 			for _, s := range installed.Summaries {
 				if slices.Contains(s.Engines, of.ID) {
-					g.Summaries = append(g.Summaries, control.SummaryReport{Key: s.Key, Ready: time.Since(seen[number]) > history})
+					g.Summaries = append(g.Summaries, controlapi.SummaryReport{Key: s.Key, Ready: time.Since(seen[number]) > history})
 				}
 			}
 			report.Generations = append(report.Generations, g)

@@ -20,15 +20,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/await"
-	"github.com/pellucid-freight/terrace/internal/certs"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
-	"github.com/pellucid-freight/terrace/internal/launch"
-	"github.com/pellucid-freight/terrace/internal/node"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/launch"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 const rawRoundTrip = 100 * time.Millisecond
@@ -159,21 +159,21 @@ func (s *site) credential(of seat) *certs.Credential {
 	return credential
 }
 
-func (s *site) client(of seat, received *tally) *control.Client {
+func (s *site) client(of seat, received *tally) *controlapi.Client {
 	return of.client(s.credential(of), s.controllers, received)
 }
 
 // client is the one that a real node in that seat has, behind its region's delay.
-func (s seat) client(credential *certs.Credential, controllers []string, received *tally) *control.Client {
+func (s seat) client(credential *certs.Credential, controllers []string, received *tally) *controlapi.Client {
 	first := s.Rank % len(controllers)
-	return &control.Client{
+	return &controlapi.Client{
 		Transport: distant{node.Transport(s.Role, credential), s.RoundTrip, received},
 		URLs:      slices.Concat(controllers[first:], controllers[:first]),
 	}
 }
 
-func (s *site) raw(of seat) rawstore.Store {
-	store, err := rawstore.Dial(rawstore.Config{URL: "https://" + s.address + ":8510", TLS: s.credential(of).Client(wire.Identity{Role: wire.Raw}, "raw")})
+func (s *site) raw(of seat) rawclient.Store {
+	store, err := rawclient.Dial(rawclient.Config{URL: "https://" + s.address + ":8510", TLS: s.credential(of).Client(wire.Identity{Role: wire.Raw}, "raw")})
 	require.NoError(s, err)
 	return store
 }

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
 // tooManyGroups do not fit an engine, which must then keep only their leaders.
@@ -87,14 +87,14 @@ func (w *world) fault(rng *rand.Rand, backups map[*machine]disk) (what string, u
 		return "elect " + leader, func() {}
 	case 10:
 		if m.role != "aggregator" && m.role != "engine" {
-			w.ask(func(ctx context.Context, c *control.Client) {
-				_, _ = control.Ask(ctx, c, admin.AbortMethod, admin.AbortRequest{})
+			w.ask(func(ctx context.Context, c *controlapi.Client) {
+				_, _ = controlapi.Ask(ctx, c, admin.AbortMethod, admin.AbortRequest{})
 			})
 			return "abort the rollout", func() {}
 		}
 		drain := func(action admin.Action) {
-			w.ask(func(ctx context.Context, c *control.Client) {
-				_, _ = control.Ask(ctx, c, admin.DrainMethod, admin.DrainRequest{Node: m.id, Action: action})
+			w.ask(func(ctx context.Context, c *controlapi.Client) {
+				_, _ = controlapi.Ask(ctx, c, admin.DrainMethod, admin.DrainRequest{Node: m.id, Action: action})
 			})
 		}
 		drain(admin.Drain)
@@ -107,7 +107,9 @@ func (w *world) fault(rng *rand.Rand, backups map[*machine]disk) (what string, u
 		return fmt.Sprintf("slow %d nodes from %s on by %+v", len(victims), victims[0].id, slow), func() { w.slow(victims, slowness{}) }
 	default:
 		request := admin.PlanRequest{Queries: w.someQueries(rng, 1+rng.IntN(len(shapes))), Token: fmt.Sprint(rng.Uint64())}
-		w.ask(func(ctx context.Context, c *control.Client) { _, _ = control.Ask(ctx, c, admin.InstallMethod, request) })
+		w.ask(func(ctx context.Context, c *controlapi.Client) {
+			_, _ = controlapi.Ask(ctx, c, admin.InstallMethod, request)
+		})
 		return fmt.Sprint("install ", len(request.Queries), " queries"), func() {}
 	}
 }
@@ -121,7 +123,7 @@ func (w *world) slow(victims []*machine, by slowness) {
 }
 
 // ask sends an operator's request in the background. Under faults it may well fail.
-func (w *world) ask(send func(context.Context, *control.Client)) {
+func (w *world) ask(send func(context.Context, *controlapi.Client)) {
 	w.clients.Go(func() {
 		ctx, cancel := context.WithTimeout(w.ctx, 30*time.Second)
 		defer cancel()

@@ -10,8 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"github.com/pellucid-freight/terrace/internal/query"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // Each host has one series with a sample every ten seconds. Among the samples of a service in any minute,
@@ -33,12 +33,12 @@ func (s sample) digit() int { return s.host%hostsPerUnit*slots + int(s.t/interva
 
 func (s sample) value() float64 { return float64(int64(1) << (2 * s.digit())) }
 
-func seriesOf(host int, times []int64) []rawstore.Series {
-	series := rawstore.Series{Labels: labels.FromStrings("__name__", "g", "host", fmt.Sprint("h", host), "service", service(host))}
+func seriesOf(host int, times []int64) []rawclient.Series {
+	series := rawclient.Series{Labels: labels.FromStrings("__name__", "g", "host", fmt.Sprint("h", host), "service", service(host))}
 	for _, t := range times {
-		series.Samples = append(series.Samples, rawstore.Sample{T: t, F: sample{host, t}.value()})
+		series.Samples = append(series.Samples, rawclient.Sample{T: t, F: sample{host, t}.value()})
 	}
-	return []rawstore.Series{series}
+	return []rawclient.Series{series}
 }
 
 // shape is a query, and how to judge one of its points.

@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/pellucid-freight/terrace/internal/await"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 var errReset = errors.New("connection reset")
@@ -219,7 +219,7 @@ const markerWrite = "write with a marker"
 // rawClient reaches the raw store over the network.
 type rawClient struct {
 	from  *life
-	store *rawstore.Memory
+	store *rawclient.Memory
 	// sharded makes the store keep a request's series one at a time, as a distributed one does.
 	sharded bool
 }
@@ -243,7 +243,7 @@ func remote[T any](ctx context.Context, c rawClient, method string, body []byte,
 	return results[reply[0]], nil
 }
 
-func (c rawClient) Write(ctx context.Context, series []rawstore.Series, marker *rawstore.Marker) ([]rawstore.Refusal, error) {
+func (c rawClient) Write(ctx context.Context, series []rawclient.Series, marker *rawclient.Marker) ([]rawclient.Refusal, error) {
 	if c.sharded && len(series) > 0 && marker != nil {
 		refusals, err := c.Write(ctx, series, nil)
 		if err == nil {
@@ -255,13 +255,13 @@ func (c rawClient) Write(ctx context.Context, series []rawstore.Series, marker *
 	if marker != nil {
 		method = markerWrite
 	}
-	return remote(ctx, c, method, rawstore.Encode(series), func(ctx context.Context) ([]rawstore.Refusal, error) {
+	return remote(ctx, c, method, rawclient.Encode(series), func(ctx context.Context) ([]rawclient.Refusal, error) {
 		return c.store.Write(context.WithoutCancel(ctx), series, marker)
 	})
 }
 
-func (c rawClient) Markers(ctx context.Context, writer string, after plan.Position) ([]rawstore.Marker, error) {
-	return remote(ctx, c, "markers "+writer+time.UnixMilli(int64(after)).String(), nil, func(ctx context.Context) ([]rawstore.Marker, error) {
+func (c rawClient) Markers(ctx context.Context, writer string, after plan.Position) ([]rawclient.Marker, error) {
+	return remote(ctx, c, "markers "+writer+time.UnixMilli(int64(after)).String(), nil, func(ctx context.Context) ([]rawclient.Marker, error) {
 		return c.store.Markers(ctx, writer, after)
 	})
 }

@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/pull"
-	"github.com/pellucid-freight/terrace/internal/query"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
 // Each story here forces what once took thousands of seeds to meet. run/bugs.go has the bug that each must catch.
@@ -26,7 +26,7 @@ func (s *story) twoEngines(drain bool) (asker, holder *machine) {
 	s.start(holder)
 	time.Sleep(10 * time.Second)
 	if drain {
-		_, err := control.Ask(s.ctx, s.controllers(s.client), admin.DrainMethod, admin.DrainRequest{Node: asker.id, Action: admin.Drain})
+		_, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.DrainMethod, admin.DrainRequest{Node: asker.id, Action: admin.Drain})
 		require.NoError(s.t, err)
 	}
 	s.installHistory(s.rng, time.Hour)

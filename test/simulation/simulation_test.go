@@ -17,13 +17,13 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/await"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/controller/store"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/query"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/role/controller/store"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 var (
@@ -125,7 +125,7 @@ func simulate(t *testing.T, seed uint64, emptyDir string, groups int, trace []st
 func newWorld(t *testing.T, rng *rand.Rand, seed uint64, emptyDir string, trace []string) (*world, func()) {
 	ctx, end := context.WithCancel(context.Background())
 	w := &world{
-		t: t, ctx: ctx, raw: rawstore.NewMemory(), catalog: store.NewMemory("controller-0"), sharded: rng.IntN(2) == 0,
+		t: t, ctx: ctx, raw: rawclient.NewMemory(), catalog: store.NewMemory("controller-0"), sharded: rng.IntN(2) == 0,
 		emptyDir: emptyDir, log: slog.New(slog.DiscardHandler),
 		net: &network{seed: seed, trace: trace, lives: map[string]*life{}, paused: map[string]bool{}, cut: map[[2]string]bool{}, slow: map[string]slowness{}},
 	}
@@ -154,7 +154,7 @@ func (w *world) install(rng *rand.Rand) { w.installQueries(rng, w.someQueries(rn
 func (w *world) installQueries(rng *rand.Rand, queries []plan.Query) {
 	request := admin.PlanRequest{Queries: queries, Token: fmt.Sprint(rng.Uint64())}
 	for range 30 {
-		if planned, err := control.Ask(w.ctx, w.controllers(w.client), admin.InstallMethod, request); err == nil && planned.Fits {
+		if planned, err := controlapi.Ask(w.ctx, w.controllers(w.client), admin.InstallMethod, request); err == nil && planned.Fits {
 			return
 		}
 		time.Sleep(time.Second)
@@ -304,7 +304,7 @@ func (w *world) answer(m *machine, s shape, r query.Request, h *history) error {
 func (w *world) settle(rng *rand.Rand, h *history) {
 	time.Sleep(35 * time.Second)
 	for _, m := range w.all("engine") {
-		_, err := control.Ask(w.ctx, w.controllers(w.client), admin.DrainMethod, admin.DrainRequest{Node: m.id, Action: admin.Undrain})
+		_, err := controlapi.Ask(w.ctx, w.controllers(w.client), admin.DrainMethod, admin.DrainRequest{Node: m.id, Action: admin.Undrain})
 		require.NoError(w.t, err)
 		m.slack.Store(0)
 	}

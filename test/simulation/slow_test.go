@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/await"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/query"
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
 // TestSlownessPasses slows whole tiers for longer than any time-out, under writes and queries.
@@ -61,7 +61,7 @@ func TestAMeasurementNamesTheAgentThatItLeavesOut(t *testing.T) {
 		s.burst(0, 0)
 		s.burst(1, 1)
 		s.slow(append(s.all("raw"), s.all("agent")[0]), slowness{most: 10 * time.Minute})
-		planned, err := control.Ask(s.ctx, s.controllers(s.client), admin.CheckMethod, admin.PlanRequest{Queries: s.someQueries(s.rng, 2)})
+		planned, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.CheckMethod, admin.PlanRequest{Queries: s.someQueries(s.rng, 2)})
 		require.NoError(s.t, err)
 		require.Len(s.t, planned.Notes, 1)
 		require.Contains(s.t, planned.Notes[0], "the sources of 1 agent could not be measured")

@@ -17,21 +17,21 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/pellucid-freight/terrace/internal/agent"
-	"github.com/pellucid-freight/terrace/internal/agent/memdisk"
-	"github.com/pellucid-freight/terrace/internal/aggregator"
-	"github.com/pellucid-freight/terrace/internal/catalog"
-	"github.com/pellucid-freight/terrace/internal/columns"
-	"github.com/pellucid-freight/terrace/internal/control"
-	"github.com/pellucid-freight/terrace/internal/controller"
-	"github.com/pellucid-freight/terrace/internal/controller/store"
-	"github.com/pellucid-freight/terrace/internal/engine"
-	"github.com/pellucid-freight/terrace/internal/node"
-	"github.com/pellucid-freight/terrace/internal/pane"
-	"github.com/pellucid-freight/terrace/internal/plan"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
-	"github.com/pellucid-freight/terrace/internal/summary"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/agent"
+	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+	"github.com/pellucid-freight/terrace/internal/role/aggregator"
+	"github.com/pellucid-freight/terrace/internal/role/controller"
+	"github.com/pellucid-freight/terrace/internal/role/controller/store"
+	"github.com/pellucid-freight/terrace/internal/role/engine"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // world is one simulated cluster.
@@ -39,7 +39,7 @@ type world struct {
 	t       *testing.T
 	ctx     context.Context
 	net     *network
-	raw     *rawstore.Memory
+	raw     *rawclient.Memory
 	catalog *store.Memory
 	sharded bool
 	// groups is the cardinality that queries declare, if any.
@@ -197,8 +197,8 @@ func (w *world) newLife(id, address string) *life {
 	return l
 }
 
-func (w *world) controllers(l *life) *control.Client {
-	client := &control.Client{Transport: l}
+func (w *world) controllers(l *life) *controlapi.Client {
+	client := &controlapi.Client{Transport: l}
 	for _, m := range w.all("controller") {
 		client.URLs = append(client.URLs, m.id)
 	}
@@ -226,11 +226,11 @@ func (w *world) start(m *machine) {
 	case "agent":
 		a := agent.New(agent.Options{
 			ID: m.id, URL: m.address(), Budget: int64(48 * units.MiB), Disk: m.disk.agent.Mount(nil), Raw: raw, Foreign: w.sharded, Log: n.Log, Clock: m.clock,
-			Enrol: func(ctx context.Context, r control.EnrolRequest) (control.EnrolReply, error) {
-				return control.Ask(ctx, controllers, control.Enrol, r)
+			Enrol: func(ctx context.Context, r controlapi.EnrolRequest) (controlapi.EnrolReply, error) {
+				return controlapi.Ask(ctx, controllers, controlapi.Enrol, r)
 			},
-			Owns: func(ctx context.Context, r control.OwnsRequest) (bool, error) {
-				return control.Ask(ctx, controllers, control.Owns, r)
+			Owns: func(ctx context.Context, r controlapi.OwnsRequest) (bool, error) {
+				return controlapi.Ask(ctx, controllers, controlapi.Owns, r)
 			},
 		})
 		a.Serve(l)

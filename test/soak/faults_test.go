@@ -18,12 +18,12 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/pellucid-freight/terrace/internal/await"
-	"github.com/pellucid-freight/terrace/internal/fleet/rig"
-	"github.com/pellucid-freight/terrace/internal/launch"
-	"github.com/pellucid-freight/terrace/internal/wire"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/launch"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/diary"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // blockSpan is the width of the raw store's smallest blocks, which start at its multiples.

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // BenchmarkBesideHeavyQueries prints the times of a host's write, and of a stand-in's read of one host, while
@@ -24,7 +24,7 @@ import (
 func BenchmarkBesideHeavyQueries(b *testing.B) {
 	c, at := startTerrace(b), time.Now().Add(-15*time.Minute)
 	record(b, at.Add(-*history), at).send(b, c.WriteURLs()...)
-	store, err := rawstore.Dial(rawstore.Config{URL: c.RawQuery})
+	store, err := rawclient.Dial(rawclient.Config{URL: c.RawQuery})
 	require.NoError(b, err)
 	heavy := "/api/v1/query?query=" + url.QueryEscape(`sum(last_over_time({host=~".+"}[3h]))`)
 
@@ -56,7 +56,7 @@ func BenchmarkBesideHeavyQueries(b *testing.B) {
 	}
 }
 
-func readHost(b *testing.B, store *rawstore.Remote, host int, at time.Time) {
+func readHost(b *testing.B, store *rawclient.Remote, host int, at time.Time) {
 	q, err := store.Querier(at.Add(-10*time.Minute).UnixMilli(), at.UnixMilli())
 	require.NoError(b, err)
 	defer q.Close()
@@ -76,16 +76,16 @@ func BenchmarkRefusals(b *testing.B) {
 		var encoders sync.WaitGroup
 		for sender := range all {
 			encoders.Go(func() {
-				one := make([]rawstore.Series, series)
-				values := make([]rawstore.Sample, samples)
+				one := make([]rawclient.Series, series)
+				values := make([]rawclient.Sample, samples)
 				for j := range values {
-					values[j] = rawstore.Sample{T: now.UnixMilli() - int64(samples-j)*1000, F: float64(j % 97)}
+					values[j] = rawclient.Sample{T: now.UnixMilli() - int64(samples-j)*1000, F: float64(j % 97)}
 				}
 				for r := sender; r < requests; r += len(all) {
 					for i := range one {
-						one[i] = rawstore.Series{Labels: labels.FromStrings("__name__", name, "host", strconv.Itoa(r), "i", strconv.Itoa(i)), Samples: values}
+						one[i] = rawclient.Series{Labels: labels.FromStrings("__name__", name, "host", strconv.Itoa(r), "i", strconv.Itoa(i)), Samples: values}
 					}
-					all[sender] = append(all[sender], rawstore.Encode(one))
+					all[sender] = append(all[sender], rawclient.Encode(one))
 				}
 			})
 		}

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/fleet/check"
-	"github.com/pellucid-freight/terrace/internal/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
 
 // Plan returns a query file for a new generation. Were its summaries the same as the last one's, mixing the two would be

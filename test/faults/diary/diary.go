@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
-	"github.com/pellucid-freight/terrace/internal/plan"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
 // Diary is what happened to a cluster, apart from the clients' own records. It is safe for concurrent use.

@@ -8,7 +8,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/pellucid-freight/terrace/internal/rawstore/cortextest"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 )
 
 func needCortex(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/admin"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
 // faults are those that do not depend on the kind of raw store.

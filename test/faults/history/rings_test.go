@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/rawstore/cortextest"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 )
 
 const ringCount = 3

@@ -14,9 +14,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/await"
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/rawstore"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // A rival sends another value for a sample that was acknowledged. It must never get a 2xx. That the first value
@@ -56,7 +56,7 @@ func (h *host) contradict(ctx context.Context, agent *node, scrape int64) error 
 	}
 	all := model.Series(scrape, scrape)
 	series := all[slices.IndexFunc(all, func(s fleet.Series) bool { return s.Labels.Get("__name__") == contested })].Labels
-	body := rawstore.Encode([]rawstore.Series{{Labels: series, Samples: []rawstore.Sample{{T: model.Time(scrape), F: -1}}}})
+	body := rawclient.Encode([]rawclient.Series{{Labels: series, Samples: []rawclient.Sample{{T: model.Time(scrape), F: -1}}}})
 	status, text, err := post(ctx, agent, http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}}, body)
 	switch {
 	case err != nil:

@@ -8,7 +8,7 @@ type bug struct {
 // bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
 var bugs = []bug{
 	{"during a rollout, an agent's panes of the old generation pass for the new", []edit{{
-		"internal/aggregator/contributor.go", "	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)\n", `
+		"internal/role/aggregator/contributor.go", "	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)\n", `
 	old := s.follower.State().Plans[p.Generation-1]
 	if request.Wants = slices.Clone(wants); old != nil {
 		for i, w := range wants {
@@ -25,55 +25,55 @@ var bugs = []bug{
 	}
 `}}},
 	{"a late agent's pane is counted twice", []edit{{
-		"internal/aggregator/shard.go", "children[i] = s.fetchOf(c, agents)",
+		"internal/role/aggregator/shard.go", "children[i] = s.fetchOf(c, agents)",
 		"if children[i] = s.fetchOf(c, agents); c.owner != nil && c.owner.late { children = append(children, children[i]) }",
 	}}},
 	{"a rendered result outlives a repair of its panes", []edit{{
-		"internal/query/recall.go", " && slices.Equal(held.revisions, want.revisions) {", " {",
+		"internal/execution/query/recall.go", " && slices.Equal(held.revisions, want.revisions) {", " {",
 	}}},
 	{"a late agent is left out", []edit{{
-		"internal/aggregator/shard.go", "	return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)",
+		"internal/role/aggregator/shard.go", "	return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)",
 		`if i := slices.IndexFunc(s.view.contributors, func(c *contributor) bool { return c.owner != nil && c.owner.late }); i >= 0 {
 			children = slices.Delete(children, i, i+1)
 		}
 		return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)`,
 	}}},
 	{"a write is acknowledged before the raw store has it", []edit{{
-		"internal/agent/write.go", "	if err := a.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := a.forward(ctx, b); err != nil {",
+		"internal/role/agent/write.go", "	if err := a.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := a.forward(ctx, b); err != nil {",
 	}}},
 	{"a late sample's repair is skipped", []edit{{
-		"internal/engine/collector.go", "l.touch(reply.Changed, c.asOf)",
+		"internal/role/engine/collector.go", "l.touch(reply.Changed, c.asOf)",
 		"l.touch(reply.Changed.Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}}), c.asOf)",
 	}}},
 	{"a stand-in does not read a cut-off agent's markers", []edit{{
-		"internal/aggregator/standin.go", "if after != pull.Now {", "if false {",
+		"internal/role/aggregator/standin.go", "if after != pull.Now {", "if false {",
 	}}},
 	{"a new claim does not rewind the cursor", []edit{{
-		"internal/aggregator/view.go", "!known || claim.Added > cursor.Roster && claim.Since < position", "!known",
+		"internal/role/aggregator/view.go", "!known || claim.Added > cursor.Roster && claim.Since < position", "!known",
 	}}},
 	{"an engine trusts its rosters while the controller is out of reach", []edit{{
-		"internal/catalog/follower.go", "case len(later) > 0:", "case len(later) < 0:",
+		"internal/protocol/catalog/follower.go", "case len(later) > 0:", "case len(later) < 0:",
 	}}},
 }
 
 // rareBugs took thousands of seeds to show. Each is named for the scripted test that must catch it.
 var rareBugs = []bug{
 	{"TestAnAgentsAnswerFallsShortOfItsMarker", []edit{{
-		"internal/aggregator/round.go", "if reply.Position < q.through {", "if false {",
+		"internal/role/aggregator/round.go", "if reply.Position < q.through {", "if false {",
 	}}},
 	{"TestAnEngineForgetsThatAPeerWasSilent", []edit{{
-		"internal/wire/watch.go", "> forgetAfter {", "> 1000*forgetAfter {",
+		"internal/protocol/wire/watch.go", "> forgetAfter {", "> 1000*forgetAfter {",
 	}}},
 	{"TestASlowReplyDoesNotConfirmAWrongClock", []edit{{
-		"internal/engine/clock.go", "return c.now().Sub(sent) <= clockSlack", "return true",
+		"internal/role/engine/clock.go", "return c.now().Sub(sent) <= clockSlack", "return true",
 	}}},
 	{"TestAQueryOutlastsTheCorrectionOfItsClock", []edit{{
-		"internal/query/answerer.go", "if e.CheckClock != nil {", "if false {",
+		"internal/execution/query/answerer.go", "if e.CheckClock != nil {", "if false {",
 	}}},
 	{"TestAnEngineStatesAPeersFreshnessByItsOwnClock/forwarded", []edit{{
-		"internal/engine/forward.go", "h.AsOf -= max(0, h.Clock-sent)", "",
+		"internal/role/engine/forward.go", "h.AsOf -= max(0, h.Clock-sent)", "",
 	}}},
 	{"TestAnEngineStatesAPeersFreshnessByItsOwnClock/read", []edit{{
-		"internal/engine/view.go", "coverage.Runs[i].AsOf -= v.ahead", "_ = i",
+		"internal/role/engine/view.go", "coverage.Runs[i].AsOf -= v.ahead", "_ = i",
 	}}},
 }

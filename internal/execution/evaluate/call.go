@@ -1,0 +1,258 @@
+package evaluate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// emptyPaneBytes is about what a job holds for each of its times before it has seen a series.
+const emptyPaneBytes = 160
+
+// call is one run over some wants: it makes a job of each, reads for all together, and finishes each.
+type call struct {
+	*Evaluator
+	sources *sourceSet
+	account *account
+	jobs    []*job
+	tasks   []*task
+	// planned is the memory that the jobs are expected to take.
+	planned   int64
+	lastTimes struct {
+		grid  pane.Grid
+		span  pane.Span
+		times []int64
+	}
+	// noPanes are empty panes, which the blocks of all jobs that met no series share.
+	noPanes []summary.Pane
+	// watchAll and sawTyped are the call's view of Evaluator.typed, and its own evidence.
+	watchAll, sawTyped bool
+	// misled is set if a memo did not hold, which voids the results. A forgetful call uses none.
+	misled, forgetful bool
+}
+
+func (c *call) run(ctx context.Context, q storage.Queryable, wants []pull.Want) {
+	for _, want := range wants {
+		c.jobs = append(c.jobs, &job{summary: c.plan.Summary(want.Key), account: c.account, spill: c.spill})
+	}
+	for i, j := range c.jobs {
+		j.err = c.start(j, wants[i])
+	}
+	if err := c.read(ctx, q); err != nil {
+		for _, t := range c.tasks {
+			t.fail(err)
+		}
+	}
+	for _, j := range c.jobs {
+		c.finish(ctx, j)
+	}
+}
+
+// start gives a job its times and its tasks, unless it has no panes or clearly cannot fit.
+func (c *call) start(j *job, want pull.Want) error {
+	s := j.summary
+	if s == nil {
+		return wire.Errorf(wire.UnknownPlan, "generation %d has no summary %d of generation %d", c.plan.Generation, want.Key.Summary, want.Key.Generation)
+	}
+	if want.Part < 0 || want.Part >= max(s.Parts, 1) {
+		return wire.Errorf(wire.Invalid, "the summary of %s has %d parts, and no part %d", s.Input, s.Parts, want.Part)
+	}
+	if want.Span.Empty() {
+		return nil
+	}
+	if want.Span.From < -maxTime || want.Span.To > maxTime {
+		return wire.Errorf(wire.Invalid, "the span from %d to %d is not in Unix milliseconds", want.Span.From, want.Span.To)
+	}
+	j.input = c.inputs[want.Key.Summary]
+	if bytes := j.input.expectedBytes(s.Grid, want.Span); c.planned+bytes <= c.account.ceiling {
+		c.planned += bytes
+	} else if s.Grid.Next(s.Grid.Next(want.Span.From-1)) <= want.Span.To {
+		return errSpan(s)
+	} else {
+		return c.tooLarge(j)
+	}
+	if j.times = c.timesOf(s.Grid, want.Span); len(j.times) == 0 {
+		return nil
+	}
+	j.part, j.held = want.Part, make([][]storage.Series, len(j.input.leaves))
+	for i := range j.input.leaves {
+		c.addTask(&feed{job: j, leaf: i})
+	}
+	return nil
+}
+
+// timesOf is Grid.Times. Most wants of a call have the same, and share them.
+func (c *call) timesOf(grid pane.Grid, span pane.Span) []int64 {
+	if last := &c.lastTimes; last.span != span || !slices.Equal(last.grid, grid) {
+		last.grid, last.span, last.times = grid, span, grid.Times(span)
+	}
+	return c.lastTimes.times
+}
+
+// expectedBytes guesses what the panes in a span will take. It errs on the low side for a short span,
+// so that halving always ends in an attempt, from which the guess is corrected.
+func (in *input) expectedBytes(grid pane.Grid, span pane.Span) int64 {
+	n := countTimes(grid, span)
+	bytes := n * emptyPaneBytes
+	if n > 4*livePanes {
+		bytes = max(bytes, n*in.paneBytes.Load())
+	}
+	for _, l := range in.leaves {
+		bytes += 17 * countTimes(l.grid(grid, span)) // its times, and a column
+	}
+	return bytes
+}
+
+func (c *call) addTask(f *feed) {
+	s, l, times := f.job.summary, &f.job.input.leaves[f.leaf], f.job.times
+	span := pane.Span{From: times[0], To: times[len(times)-1]}
+	if len(l.within) > 0 {
+		grid, inner := l.grid(s.Grid, span)
+		if times = grid.Times(inner); len(times) == 0 {
+			return
+		}
+	}
+	first, last := times[0], times[len(times)-1]
+	t := &task{selector: l.selector, pipeline: l.pipeline, times: times, span: l.reads(first, last), core: l.reads(last, first), feeds: []*feed{f}}
+	switch p := l.pipeline; {
+	case s.Kind == plan.Pooled: // with no window, these two have no core
+		t.span.From = s.Grid.Floor(first-1) + 1
+	case s.Kind == plan.Increase:
+		t.span.From = first - s.Reach
+	case p != nil:
+		for _, o := range c.tasks {
+			if o.pipeline != nil && o.span == t.span && o.pipeline.text == p.text && o.pipeline.strict == p.strict && slices.Equal(o.times, times) {
+				o.feeds = append(o.feeds, f)
+				return
+			}
+		}
+		t.watch = p.dropsName && (p.name == "" || c.watchAll)
+	}
+	c.tasks = append(c.tasks, t)
+}
+
+// read runs the scans through one querier, so all see the same samples if the store has snapshots.
+// A scan that fails takes only its own jobs with it.
+func (c *call) read(ctx context.Context, q storage.Queryable) (err error) {
+	if len(c.tasks) == 0 || c.sources.isEmpty() {
+		return nil
+	}
+	span := c.tasks[0].span
+	for _, t := range c.tasks {
+		span = hull(span, t.span)
+	}
+	followed, isFollowed := q.(Followed)
+	querier, err := q.Querier(span.From-memoBehind, span.To+memoAhead) // a memo looks further than the wants
+	if err != nil {
+		return fmt.Errorf("reading samples: %w", err)
+	}
+	defer func() { err = errors.Join(err, querier.Close()) }()
+	switch snapshot, local := querier.(*samples.Snapshot); {
+	case c.forgetful:
+	case local:
+		c.recall(ctx, querier, snapshot.Edition(), localWindow)
+	case isFollowed:
+		c.recall(ctx, querier, followed.Edition, remoteWindow)
+	}
+	c.scan(ctx, querier)
+	return nil
+}
+
+func (c *call) scan(ctx context.Context, querier storage.Querier) {
+	snapshot, local := querier.(*samples.Snapshot)
+	r := &scanner{call: c}
+	r.series.run.Histograms = &samples.Arena{Limit: maxRunBytes}
+	defer c.account.setScratch(0)
+	for _, scan := range planScans(c.tasks, local) {
+		var err error
+		r.begin(scan)
+		switch {
+		case !slices.ContainsFunc(r.scan.tasks, (*task).wanted):
+		case local:
+			err = r.readLocal(ctx, snapshot)
+		default:
+			err = r.readAny(ctx, querier)
+		}
+		for _, t := range r.scan.tasks {
+			if t.finish(); err != nil {
+				t.fail(fmt.Errorf("reading samples: %w", err))
+			}
+			c.finishRecall(t)
+			for _, f := range t.feeds {
+				f.job.work += t.work
+			}
+		}
+	}
+}
+
+func (c *call) finish(ctx context.Context, j *job) {
+	if j.err == nil && len(j.times) > 0 && j.input.rest != "" {
+		c.evaluateRest(ctx, j)
+	}
+	if err := ctx.Err(); err != nil {
+		j.fail(err)
+	}
+	if j.err != nil || len(j.times) == 0 {
+		return
+	}
+	if j.learn(); len(j.times) <= livePanes {
+		j.input.work.Store(j.work + 1)
+	}
+	if j.builder == nil {
+		c.noPanes = resize(c.noPanes, len(j.times))
+		j.block = summary.NewBlock(j.summary, j.times, nil, c.noPanes)
+		return
+	}
+	j.subtotals.flush(j.builder, len(j.times))
+	block, err := j.builder.Block()
+	if err != nil {
+		j.fail(err)
+		return
+	}
+	j.builder, j.held, j.block = nil, nil, block
+	j.charge(block.Bytes())
+	c.settle(ctx)
+}
+
+// learn records what a pane of a long job has taken.
+func (j *job) learn() {
+	if len(j.times) > livePanes {
+		j.input.paneBytes.Store(j.bytes / countTimes(j.summary.Grid, pane.Span{From: j.times[0], To: j.times[len(j.times)-1]}))
+	}
+}
+
+// settle fails the largest jobs until the rest fit the call's share.
+func (c *call) settle(ctx context.Context) {
+	for !c.account.fits(ctx) {
+		j := slices.MaxFunc(c.jobs, func(a, b *job) int { return cmp.Compare(a.bytes, b.bytes) })
+		j.learn()
+		j.fail(cmp.Or(ctx.Err(), c.tooLarge(j)))
+	}
+}
+
+// tooLarge returns the error of a job that does not fit: one that says to ask for less, if there is less to ask for.
+func (c *call) tooLarge(j *job) error {
+	if len(j.times) > 1 || len(c.jobs) > 1 {
+		return errSpan(j.summary)
+	}
+	return overBudget(j.summary)
+}
+
+func errSpan(s *plan.Summary) error {
+	return wire.Errorf(wire.TooLarge, "these panes of %s do not fit in memory at once; ask for fewer", s.Input)
+}
+
+func overBudget(s *plan.Summary) error {
+	return wire.Errorf(wire.OverBudget, "one pane of %s needs more memory on an agent than the plan reserves; narrow the query, or install the plan again so that it is measured anew", s.Input)
+}

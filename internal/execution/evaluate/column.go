@@ -1,0 +1,238 @@
+package evaluate
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// state says what a series is at one time.
+type state uint8
+
+const (
+	isAbsent state = iota
+	isFloat
+	isHistogram
+	// isUndecided means that PromQL fails or warns there.
+	isUndecided
+)
+
+// column is the values of one series at each of some times. It is absent outside the indexes from up to to.
+type column struct {
+	from, to   int
+	states     []state
+	floats     []float64
+	histograms []*histogram.FloatHistogram
+	// tame promises only absent values and floats that no sum of can overflow. Constant promises besides
+	// that the series has one value at all the times.
+	tame, constant bool
+}
+
+// narrow drops the absent values at both ends, and reports whether any value is left.
+func (c *column) narrow() bool {
+	for c.from < c.to && c.states[c.from] == isAbsent {
+		c.from++
+	}
+	for c.from < c.to && c.states[c.to-1] == isAbsent {
+		c.to--
+	}
+	return c.from < c.to
+}
+
+func (c *column) set(i int, f float64, h *histogram.FloatHistogram) {
+	if c.states[i], c.floats[i] = isFloat, f; h != nil {
+		c.states[i], c.histograms[i] = isHistogram, h
+	}
+}
+
+// machine runs the first stage of pipelines, one series at a time, in buffers that it reuses.
+type machine struct {
+	column
+	window window
+	// floats and histograms are the series as Prometheus's functions take it.
+	points promql.Series
+	matrix [1]promql.Series
+	helper promql.EvalNodeHelper
+}
+
+// evaluate fills the column with the selector or the call of p, before its steps. Span is that of the run.
+func (m *machine) evaluate(p *pipeline, run *samples.Run, span pane.Span, times []int64, c *cadence) {
+	// Only the times that can see the series cost anything, however many short series there are.
+	m.from, m.to = search(times, span.From+p.offset), search(times, span.To+p.offset+p.window)
+	if m.from == m.to {
+		return
+	}
+	m.states, m.floats = resize(m.states, len(times)), resize(m.floats, len(times))
+	if run.Wild {
+		m.histograms = resize(m.histograms, len(times))
+	}
+	clear(m.states[m.from:m.to])
+	m.tame, m.constant = !run.Wild && len(p.steps) == 0 && (p.call == nil || p.kernel != nil), false
+	switch {
+	case p.call == nil:
+		m.instant(p, run, times)
+	case p.kernel != nil && !run.Wild:
+		m.slide(p, run, times, c)
+	default:
+		m.delegate(p, run, times)
+	}
+}
+
+// search returns the index of the first time at or after t.
+func search(times []int64, t int64) int {
+	switch n := len(times); { // the usual answers, for a live pane
+	case n == 0 || t <= times[0]:
+		return 0
+	case t > times[n-1]:
+		return n
+	}
+	i, _ := slices.BinarySearch(times, t)
+	return i
+}
+
+// instant takes the newest sample within the lookback, unless that is a staleness marker.
+func (m *machine) instant(p *pipeline, run *samples.Run, times []int64) {
+	floats, others := search(run.T, times[m.from]-p.offset), 0 // how many of each are not after the step
+	for i := m.from; i < m.to; i++ {
+		end := times[i] - p.offset
+		for floats < len(run.T) && run.T[floats] <= end {
+			floats++
+		}
+		for others < len(run.Others) && run.Others[others].T <= end {
+			others++
+		}
+		if others > 0 && (floats == 0 || run.Others[others-1].T > run.T[floats-1]) {
+			if s := run.Others[others-1]; s.T > end-p.window && !samples.IsStale(s) {
+				m.set(i, 0, s.H)
+			}
+		} else if floats > 0 && run.T[floats-1] > end-p.window {
+			m.set(i, run.V[floats-1], nil)
+		}
+	}
+}
+
+// slide runs the kernel on each window.
+func (m *machine) slide(p *pipeline, run *samples.Run, times []int64, c *cadence) {
+	w, t := &m.window, run.T
+	span := p.reads(times[m.from], times[m.to-1])
+	w.reset(p, run, search(t, span.From), search(t, span.To+1))
+	switch {
+	case m.to-m.from == len(times) && len(times) > 2 && m.hold(p, times):
+	case p.extrapolation.per > 0 && len(times) >= minCadence && max(m.to-m.from, w.hi-w.lo) <= maxCadence:
+		m.extrapolateAll(p, times, c)
+	default:
+		for i := range m.windows(p, times) {
+			if v, present := p.kernel.at(w); present {
+				m.states[i], m.floats[i] = isFloat, v
+			}
+		}
+	}
+}
+
+// windows moves two cursors over the floats. It takes a window that was just reset to each time at which
+// it is not empty, and yields the index of that time.
+func (m *machine) windows(p *pipeline, times []int64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		w, t := &m.window, m.window.run.T
+		lo, hi := w.lo, w.hi
+		if m.to-m.from > 1 {
+			hi = search(t, times[m.from]-p.offset)
+		}
+		for i := m.from; i < m.to; i++ {
+			end := times[i] - p.offset
+			start := end - p.window
+			for hi < len(t) && t[hi] <= end {
+				hi++
+			}
+			for lo < hi && t[lo] <= start {
+				lo++
+			}
+			if w.start, w.end, w.lo, w.hi = start, end, lo, hi; lo < hi && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// hold fills the column with one value and reports true, if the kernel must give that at all the times:
+// every window has the same floats, and they are too far from its edges for the distance to count.
+func (m *machine) hold(p *pipeline, times []int64) bool {
+	w, core := &m.window, p.reads(times[len(times)-1], times[0])
+	if w.lo == w.hi || !core.Has(w.run.T[w.lo]) || !core.Has(w.run.T[w.hi-1]) {
+		return false
+	}
+	// No window has a nearer edge than the core does.
+	w.start, w.end, w.nearEdge = core.From-1, core.To, false
+	v, present := p.kernel.at(w)
+	if w.nearEdge || !present {
+		return !w.nearEdge
+	}
+	m.states[0], m.floats[0], m.constant = isFloat, v, true
+	for n := 1; n < len(times); n *= 2 {
+		copy(m.states[n:], m.states[:n])
+		copy(m.floats[n:], m.floats[:n])
+	}
+	return true
+}
+
+// delegate calls Prometheus's function on each window, as its engine would.
+func (m *machine) delegate(p *pipeline, run *samples.Run, times []int64) {
+	within := run.Within(p.reads(times[m.from], times[m.to-1]))
+	floats, histograms := resize(m.points.Floats, len(within.T)), m.points.Histograms[:0]
+	for i, t := range within.T {
+		floats[i] = promql.FPoint{T: t, F: within.V[i]}
+	}
+	for _, s := range within.Others {
+		if !samples.IsStale(s) {
+			histograms = append(histograms, promql.HPoint{T: s.T, H: s.H})
+		}
+	}
+	m.points.Floats, m.points.Histograms = floats, histograms
+	var f, h int // how many of each are in the window
+	for i := m.from; i < m.to; i++ {
+		end := times[i] - p.offset
+		for f < len(floats) && floats[f].T <= end {
+			f++
+		}
+		for f > 0 && floats[0].T <= end-p.window {
+			floats, f = floats[1:], f-1
+		}
+		for h < len(histograms) && histograms[h].T <= end {
+			h++
+		}
+		for h > 0 && histograms[0].T <= end-p.window {
+			histograms, h = histograms[1:], h-1
+		}
+		if f+h > 0 {
+			m.matrix[0], m.helper.Ts = promql.Series{Floats: floats[:f], Histograms: histograms[:h]}, times[i]
+			m.call(p, i)
+		}
+	}
+}
+
+func (m *machine) call(p *pipeline, i int) {
+	// These functions report an error by panicking, and Prometheus's engine recovers likewise.
+	defer func() {
+		if recover() != nil {
+			m.states[i] = isUndecided
+		}
+	}()
+	out, notes := promql.FunctionCalls[p.call.Func.Name](p.args, m.matrix[:], p.call.Args, &m.helper)
+	switch m.helper.Out = out[:0]; {
+	case warns(notes):
+		m.states[i] = isUndecided
+	case len(out) > 0:
+		m.set(i, out[0].F, out[0].H)
+	}
+}
+
+func warns(notes annotations.Annotations) bool {
+	warnings, _ := notes.CountWarningsAndInfo()
+	return warnings > 0
+}

@@ -1,0 +1,129 @@
+// Package evaluate turns summaries and samples into panes, for agents, stand-ins and backfill alike.
+//
+// A summary's input is cut into leaves that map each series on its own, such as rate(x[5m]) * 8. All the
+// leaves of a call are evaluated in a few shared scans, one series in memory at a time, and mostly go
+// straight into a summary.Builder. What is left of an input, such as a join, is evaluated by the
+// Prometheus engine over the values of its leaves.
+package evaluate
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// maxTime keeps arithmetic on times from overflowing. It is in the year 2248.
+const maxTime = 1 << 43
+
+// Evaluator evaluates the summaries of one plan. Between calls it keeps only memos and rounds, and only of
+// a samples.Store or a Followed, whose editions tell when they no longer hold. It is safe for concurrent use.
+type Evaluator struct {
+	plan   *plan.Plan
+	inputs []*input
+	// engine is made when an input first needs it, since its metrics alone take 250 KiB.
+	engine func() *promql.Engine
+	budget budget
+	memos  memos
+	rounds rounds
+	// spill is set by Measure alone. It takes what a job has built so far, which the result then lacks.
+	spill func(*summary.Block)
+	// typed is set once a series with a type or unit label was seen. Only then need every task watch for
+	// series whose labels become the same.
+	typed atomic.Bool
+}
+
+// Prepare checks a plan's inputs and readies them for evaluation.
+func Prepare(p *plan.Plan) (*Evaluator, error) {
+	// The caller's context is the only timeout: any other would pass for an error of PromQL.
+	e := &Evaluator{plan: p, engine: sync.OnceValue(func() *promql.Engine {
+		return dialect.NewEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour})
+	})}
+	e.SetCalls(defaultLiveCalls, defaultLongCalls)
+	e.memos.slots, e.rounds.byName = map[string]*slot{}, map[string]*round{}
+	e.SetMemoBytes(MemoBytes)
+	for _, s := range p.Summaries {
+		in, err := compile(s)
+		if err != nil {
+			return nil, wire.Errorf(wire.Invalid, "cannot summarise %s: %v", s.Input, err)
+		}
+		e.inputs = append(e.inputs, in)
+	}
+	return e, nil
+}
+
+// SetCalls sets how many live and long calls of Panes run at once, with LiveBytes and LongBytes each.
+// Others wait. The default suits an agent. It must be called before Panes.
+func (e *Evaluator) SetCalls(live, long int) {
+	e.budget.live, e.budget.long = semaphore.NewWeighted(int64(live)), semaphore.NewWeighted(int64(long))
+	e.budget.growth = semaphore.NewWeighted(int64(long))
+}
+
+// Bytes returns the memory that memos and running evaluations hold.
+func (e *Evaluator) Bytes() int64 { return e.budget.used.Load() + e.memos.used.Load() }
+
+// Panes evaluates the wants over exactly the given sources. One want's failure leaves the others.
+// A want fails with wire.TooLarge if it might fit alone or in halves, and with wire.OverBudget if not.
+func (e *Evaluator) Panes(ctx context.Context, q storage.Queryable, sources []plan.Source, wants []pull.Want) []pull.Result {
+	set := newSourceSet(e.plan.SourceLabels, sources)
+	if store, local := q.(*samples.Store); local {
+		if results := e.fromRound(ctx, store, set, wants); results != nil {
+			return results
+		}
+	}
+	return e.panes(ctx, q, set, wants)
+}
+
+func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sourceSet, wants []pull.Want) []pull.Result {
+	results := make([]pull.Result, len(wants))
+	live, reserved := e.classify(wants)
+	account, err := e.budget.open(ctx, live, reserved)
+	defer account.close()
+	if err != nil {
+		for i := range results {
+			results[i].Err = wire.ErrorOf(err)
+		}
+		return results
+	}
+	c := &call{Evaluator: e, sources: sources, account: account, watchAll: e.typed.Load()}
+	// A call runs again at most twice, since neither cause can come up a second time.
+	for c.run(ctx, q, wants); c.misled || c.sawTyped && !c.watchAll; c.run(ctx, q, wants) {
+		if c.sawTyped {
+			e.typed.Store(true)
+		}
+		c, account.used = &call{Evaluator: e, sources: sources, account: account, watchAll: c.watchAll || c.sawTyped, forgetful: true}, 0
+	}
+	for i, j := range c.jobs {
+		if results[i].Err = wire.ErrorOf(j.err); j.block != nil {
+			results[i].Blocks = []*summary.Block{j.block}
+		}
+	}
+	return results
+}
+
+// classify reports whether wants make a live call, and what the plan reserves for one pane of each.
+func (e *Evaluator) classify(wants []pull.Want) (live bool, reserved int64) {
+	counted, shared := map[*plan.Summary]bool{}, int64(0)
+	for i, want := range wants {
+		if s := e.plan.Summary(want.Key); s != nil && !want.Span.Empty() {
+			if !pull.Live(wants[i:i+1]) && countTimes(s.Grid, want.Span) > livePanes {
+				return false, 0
+			}
+			if r := s.Reserved[plan.Agent]; !counted[s] {
+				counted[s], reserved, shared = true, reserved+r.Bytes, r.Shared
+			}
+		}
+	}
+	return true, reserved + shared
+}

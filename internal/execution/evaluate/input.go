@@ -1,0 +1,171 @@
+package evaluate
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// leafLabel is the label by which a selector in input.rest names a leaf.
+const leafLabel = "__terrace_leaf__"
+
+// input is a summary's Input, cut into leaves that stream and the rest, which the Prometheus engine evaluates.
+type input struct {
+	leaves []leaf
+	// rest is empty if the one leaf is the whole input.
+	rest string
+	// paneBytes is what a pane took in the last long evaluation. It lets a span that cannot fit be refused at once.
+	paneBytes atomic.Int64
+	// work is that of the last short evaluation that succeeded, or 0 if it is not known.
+	work atomic.Int64
+}
+
+// leaf is a part of an input that is read series by series.
+type leaf struct {
+	*selector
+	// pipeline is nil if the samples themselves are wanted.
+	pipeline *pipeline
+	// within are the subqueries around the leaf, outermost first.
+	within []*parser.SubqueryExpr
+}
+
+func compile(s *plan.Summary) (*input, error) {
+	expr, err := dialect.Parse(s.Input)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.Grid) == 0 || slices.Min(s.Grid) <= 0 {
+		return nil, errors.New("its grid needs steps above zero")
+	}
+	if err := checkExpr(expr); err != nil {
+		return nil, err
+	}
+	if s.Kind.AcrossTime() {
+		v, ok := dialect.Unparen(expr).(*parser.VectorSelector)
+		if !ok || v.OriginalOffset != 0 {
+			return nil, errors.New("a summary that merges across time takes a selector without an offset")
+		}
+		return &input{leaves: []leaf{{selector: new(newSelector(v, 0))}}}, nil
+	}
+	c := cutter{strict: isStrict(expr)}
+	in := &input{}
+	if rest := c.cut(expr, nil); !isLeaf(rest) {
+		in.rest = rest.String()
+	}
+	in.leaves = c.leaves
+	return in, nil
+}
+
+// checkExpr refuses what would make a pane depend on more than the recent past of its time.
+func checkExpr(expr parser.Expr) (err error) {
+	if expr.Type() != parser.ValueTypeVector {
+		return errors.New("it is not an instant vector")
+	}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		var bad bool
+		switch e := node.(type) {
+		case *parser.VectorSelector:
+			bad = e.Timestamp != nil || e.StartOrEnd != 0 || e.OriginalOffset < 0 || e.OriginalOffsetExpr != nil || e.Anchored || e.Smoothed
+		case *parser.MatrixSelector:
+			bad = e.RangeExpr != nil
+		case *parser.SubqueryExpr:
+			bad = e.Timestamp != nil || e.StartOrEnd != 0 || e.OriginalOffset < 0 || e.OriginalOffsetExpr != nil || e.RangeExpr != nil || e.StepExpr != nil
+		case *parser.Call:
+			bad = slices.Contains([]string{"info", "absent", "absent_over_time", "start", "end", "step", "range"}, e.Func.Name)
+		}
+		if bad {
+			err = errors.New(node.String() + " cannot be evaluated one source and one pane at a time")
+		}
+		return err
+	})
+	return err
+}
+
+// isStrict reports whether expr has anything but sums and products, such as a comparison, in which
+// a rounding difference could grow into another answer.
+func isStrict(expr parser.Expr) (strict bool) {
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch e := node.(type) {
+		case *parser.BinaryExpr:
+			strict = strict || e.Op != parser.ADD && e.Op != parser.MUL && e.Op != parser.DIV
+		case *parser.AggregateExpr:
+			strict = strict || e.Op != parser.SUM && e.Op != parser.AVG
+		case *parser.Call:
+			strict = strict || windowPipeline(e) == nil
+		}
+		return nil
+	})
+	return strict
+}
+
+type cutter struct {
+	strict bool
+	leaves []leaf
+}
+
+// cut returns expr with a selector in place of each leaf. It changes expr.
+func (c *cutter) cut(expr parser.Expr, within []*parser.SubqueryExpr) parser.Expr {
+	if p := asPipeline(expr); p != nil {
+		p.text, p.strict = expr.String(), c.strict
+		return &parser.VectorSelector{LabelMatchers: c.add(leaf{&p.selector, p, within})}
+	}
+	switch e := expr.(type) {
+	case *parser.ParenExpr:
+		e.Expr = c.cut(e.Expr, within)
+	case *parser.UnaryExpr:
+		e.Expr = c.cut(e.Expr, within)
+	case *parser.BinaryExpr:
+		e.LHS, e.RHS = c.cut(e.LHS, within), c.cut(e.RHS, within)
+	case *parser.AggregateExpr:
+		if e.Expr = c.cut(e.Expr, within); e.Param != nil {
+			e.Param = c.cut(e.Param, within)
+		}
+	case *parser.SubqueryExpr:
+		e.Expr = c.cut(e.Expr, append(slices.Clip(within), e))
+	case *parser.MatrixSelector:
+		c.keepSamples(e.VectorSelector.(*parser.VectorSelector), e.Range.Milliseconds(), within)
+	case *parser.Call:
+		for i, arg := range e.Args {
+			if v, ok := dialect.Unparen(arg).(*parser.VectorSelector); ok && (e.Func.Name == "timestamp" || e.Func.Name == "start_timestamp") {
+				c.keepSamples(v, dialect.Lookback.Milliseconds(), within)
+			} else {
+				e.Args[i] = c.cut(arg, within)
+			}
+		}
+	}
+	return expr
+}
+
+// keepSamples makes v a leaf whose samples the engine sees as they are.
+func (c *cutter) keepSamples(v *parser.VectorSelector, window int64, within []*parser.SubqueryExpr) {
+	v.Name, v.LabelMatchers = "", c.add(leaf{selector: new(newSelector(v, window)), within: within})
+}
+
+func (c *cutter) add(l leaf) []*labels.Matcher {
+	c.leaves = append(c.leaves, l)
+	return []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, leafLabel, strconv.Itoa(len(c.leaves)-1))}
+}
+
+func isLeaf(expr parser.Expr) bool {
+	_, ok := expr.(*parser.VectorSelector)
+	return ok
+}
+
+// grid returns the times at which the leaf is evaluated, for panes of the given grid and span.
+func (l *leaf) grid(grid pane.Grid, span pane.Span) (pane.Grid, pane.Span) {
+	for _, q := range l.within {
+		offset := q.OriginalOffset.Milliseconds()
+		grid = pane.Grid{cmp.Or(q.Step, dialect.SubqueryStep).Milliseconds()}
+		span = pane.Span{From: span.From - offset - q.Range.Milliseconds() + 1, To: span.To - offset}
+	}
+	return grid, span
+}

@@ -1,0 +1,200 @@
+package evaluate
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// heldSeriesBytes is what a held series costs besides its samples, here and then in the Prometheus engine.
+const heldSeriesBytes = 640
+
+// job is the evaluation of one want.
+type job struct {
+	summary *plan.Summary
+	input   *input
+	times   []int64
+	account *account
+	spill   func(*summary.Block)
+
+	// At most one of builder, block and err is set. A job gets a builder only once it has something to add.
+	part    int
+	builder *summary.Builder
+	block   *summary.Block
+	err     error
+
+	// held has the series of each leaf, if the input has a rest.
+	held      [][]storage.Series
+	heldBytes int64
+	subtotals subtotals
+	// bytes is what the job has been charged.
+	bytes int64
+	// work counts what the job has read, in floats.
+	work int64
+}
+
+func (j *job) charge(bytes int64) {
+	j.account.used += bytes - j.bytes
+	j.bytes = bytes
+}
+
+func (j *job) meter() {
+	bytes := j.heldBytes + j.subtotals.bytes
+	if j.builder != nil {
+		bytes += j.builder.Bytes()
+	}
+	j.charge(bytes)
+}
+
+// build returns the builder of a job that has not failed.
+func (j *job) build() *summary.Builder {
+	if j.builder == nil {
+		j.builder = summary.NewBuilder(j.summary, j.times, j.part)
+	}
+	return j.builder
+}
+
+func (j *job) fail(err error) {
+	if j.err == nil {
+		j.builder, j.block, j.held, j.subtotals, j.err = nil, nil, nil, subtotals{}, err
+		j.charge(0)
+	}
+}
+
+// undecide leaves to the raw store the panes that depend on a leaf's values at some times.
+func (j *job) undecide(leaf int, span pane.Span) {
+	if j.err != nil {
+		return
+	}
+	for _, q := range j.input.leaves[leaf].within {
+		span.From += q.OriginalOffset.Milliseconds()
+		span.To += q.OriginalOffset.Milliseconds() + q.Range.Milliseconds() - 1
+	}
+	for i := search(j.times, span.From); i < len(j.times) && j.times[i] <= span.To; i++ {
+		j.build().Undecided(i)
+	}
+}
+
+// isLocal reports whether every join and aggregation of the input keeps the series to its own source.
+func (j *job) isLocal(s *series) bool {
+	for _, names := range j.summary.Local {
+		if !slices.Contains(names, s.sourceLabel) {
+			return false
+		}
+	}
+	return true
+}
+
+// takeColumn takes the values of one series of a leaf.
+func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *column) {
+	if j.err != nil {
+		return
+	}
+	j.makeRoom(f)
+	local := j.isLocal(s)
+	for i := c.from; i < c.to && (!local || !c.tame); i++ {
+		if state := c.states[i]; state == isUndecided || !local && state != isAbsent {
+			j.undecide(f.leaf, pane.Span{From: times[i], To: times[i]})
+		}
+	}
+	if j.input.rest != "" {
+		j.hold(f.leaf, s.labels(nameless), runOf(times, c))
+	} else if ref, ok := f.ref(s, nameless); ok && c.tame && j.summary.Kind == plan.Sum && len(times) >= subtotalTimes {
+		j.subtotals.add(ref, c, len(times))
+	} else if ok {
+		for i := c.from; i < c.to; i++ {
+			switch c.states[i] {
+			case isFloat:
+				j.builder.Add(ref, i, c.floats[i])
+			case isHistogram:
+				j.builder.AddHistogram(ref, i, c.histograms[i])
+			case isAbsent, isUndecided:
+			}
+		}
+	}
+	j.meter()
+}
+
+// runOf returns samples from which an instant selector reads the column back, at its times.
+func runOf(times []int64, c *column) *samples.Run {
+	run := &samples.Run{T: make([]int64, 0, c.to-c.from), V: make([]float64, 0, c.to-c.from)}
+	present := false
+	for i := c.from; i < min(c.to+1, len(times)); i++ {
+		switch {
+		case i < c.to && c.states[i] == isFloat:
+			run.Append(rawclient.Sample{T: times[i], F: c.floats[i]})
+			present = true
+		case i < c.to && c.states[i] == isHistogram:
+			run.Append(rawclient.Sample{T: times[i], H: c.histograms[i].Copy()})
+			present = true
+		case present:
+			run.Append(rawclient.Sample{T: times[i], F: math.Float64frombits(value.StaleNaN)})
+			present = false
+		}
+	}
+	return run
+}
+
+func (j *job) hold(leaf int, ls labels.Labels, run *samples.Run) {
+	j.held[leaf] = append(j.held[leaf], &storage.SeriesEntry{Lset: ls, SampleIteratorFn: run.Iterator})
+	j.heldBytes += heldSeriesBytes + int64(ls.ByteSize()) + run.Bytes()
+}
+
+// takeSamples takes one series of a leaf that has no pipeline. The run is not empty, and is not the job's to keep.
+func (j *job) takeSamples(f *feed, s *series, run *samples.Run) {
+	switch j.makeRoom(f); {
+	case j.err != nil:
+		return
+	case j.input.rest != "":
+		if l, span := j.input.leaves[f.leaf], run.Span(); !j.isLocal(s) {
+			j.undecide(f.leaf, pane.Span{From: span.From + l.offset, To: span.To + l.offset + l.window - 1})
+		}
+		j.hold(f.leaf, s.labels(false), run.Clone())
+	case j.summary.Kind == plan.Pooled:
+		j.pool(f, s, run)
+	default:
+		j.increase(f, s, run)
+	}
+	j.meter()
+}
+
+// pool adds each float to the first pane at or after it. As in quantile_over_time, histograms do not count.
+func (j *job) pool(f *feed, s *series, run *samples.Run) {
+	if len(run.T) == 0 {
+		return
+	}
+	ref, ok := f.ref(s, false)
+	if !ok {
+		return
+	}
+	i := search(j.times, run.T[0])
+	for k, t := range run.T {
+		for j.times[i] < t {
+			i++
+		}
+		j.builder.Add(ref, i, run.V[k])
+	}
+}
+
+// increase hands on the floats. The increase of a native histogram is left to the raw store.
+func (j *job) increase(f *feed, s *series, run *samples.Run) {
+	for _, other := range run.Others {
+		if other.T > j.summary.Grid.Floor(j.times[0]-1) && !samples.IsStale(other) {
+			j.build().Undecided(search(j.times, other.T))
+		}
+	}
+	if len(run.T) > 0 {
+		if ref, ok := f.ref(s, false); ok {
+			j.builder.AddSamples(ref, run.T, run.V)
+		}
+	}
+}

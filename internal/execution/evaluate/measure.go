@@ -1,0 +1,124 @@
+package evaluate
+
+import (
+	"context"
+	"math"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+const (
+	// spillBytes is how large a builder that is being measured may grow before it is sized and emptied.
+	spillBytes = 256 << 10
+	// defaultRate is the samples a minute of a series that has only one so far.
+	defaultRate = 4
+)
+
+// Measure returns how large each summary is now over the given sources, or over all if sources is nil.
+// Its memory is that of one call of Panes, however large they are.
+func Measure(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, summaries []*plan.Summary, now int64) ([]summary.Size, error) {
+	p := &plan.Plan{SourceLabels: sourceLabels}
+	var wants []pull.Want
+	for i, s := range summaries {
+		cheap := *s
+		cheap.Parts, cheap.Reserved, cheap.Tier = 1, nil, plan.Engine // so no sketch is made
+		if len(cheap.Grid) == 0 {
+			cheap.Grid = pane.DefaultGrid()
+		}
+		p.Summaries, wants = append(p.Summaries, &cheap), append(wants, pull.Want{Key: pane.Key{Summary: i}})
+	}
+	p.SetGeneration(0)
+	e, err := Prepare(p)
+	if err != nil {
+		return nil, err
+	}
+	e.SetMemoBytes(0)
+	for i, s := range p.Summaries {
+		last := s.Grid.Next(now - 1) // An earlier pane would miss the series that have only just arrived.
+		if wants[i].Span = (pane.Span{From: last, To: last}); s.Kind.AcrossTime() {
+			wants[i].Span.From -= summary.MeasuredTime - 1
+		}
+	}
+	set := newSourceSet(sourceLabels, sources)
+	set.all = sources == nil
+	inputs, err := e.countInputs(ctx, q, set, now)
+	if err != nil {
+		return nil, err
+	}
+	sizes := make([]summary.Size, len(wants))
+	e.spill = func(b *summary.Block) { sizes[b.Key.Summary] = sizes[b.Key.Summary].Add(b.Size()) }
+	for i, result := range e.panes(ctx, q, set, wants) {
+		if result.Err != nil && result.Err.Code == wire.TooLarge {
+			result = e.panes(ctx, q, set, wants[i:i+1])[0]
+		}
+		size, err := sizeOf(result)
+		size = size.Add(sizes[i])
+		if isTooLarge(err) || result.Err == nil && size.AgentGroups == 0 && result.Blocks[0].Pane(0).Undecided() {
+			size, err = summary.Size{AgentGroups: inputs[i].series, Undecided: result.Err == nil}, nil // no summary has more
+		}
+		if err != nil {
+			return nil, err
+		}
+		size.Series, size.AgentSeries, size.Samples = inputs[i].series, inputs[i].series, int64(math.Ceil(inputs[i].rate))
+		sizes[i] = size
+	}
+	return sizes, nil
+}
+
+func isTooLarge(err error) bool { return wire.Is(err, wire.TooLarge) || wire.Is(err, wire.OverBudget) }
+
+func sizeOf(result pull.Result) (summary.Size, error) {
+	if result.Err != nil {
+		return summary.Size{}, result.Err
+	}
+	return result.Blocks[0].Size(), nil
+}
+
+// makeRoom hands a large builder's panes to the job's spill, if it has one, and starts another.
+// So a summary of any size is measured in one scan.
+func (j *job) makeRoom(f *feed) {
+	if j.spill == nil || j.builder == nil || j.builder.Bytes()+j.subtotals.bytes < spillBytes {
+		return
+	}
+	j.subtotals.flush(j.builder, len(j.times))
+	if block, err := j.builder.Block(); err == nil { // It has no cap to outgrow.
+		j.spill(block)
+	}
+	j.builder, j.subtotals, f.refs = nil, subtotals{}, nil
+}
+
+// traffic is what a summary's selectors take in: the series seen lately, and their samples a minute.
+type traffic struct {
+	series int64
+	rate   float64
+}
+
+func (e *Evaluator) countInputs(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64) ([]traffic, error) {
+	inputs := make([]traffic, len(e.inputs))
+	span := pane.Span{From: now - dialect.Lookback.Milliseconds(), To: now}
+	err := eachSeries(ctx, q, sources, span, func(ls labels.Labels, run *samples.Run) {
+		name, rate := ls.Get(model.MetricNameLabel), float64(defaultRate)
+		if n, seen := len(run.T)+len(run.Others), run.Span(); n > 1 {
+			rate = 60_000 * float64(n-1) / float64(seen.To-seen.From)
+		}
+		for i, in := range e.inputs {
+			for _, l := range in.leaves {
+				if (l.name == "" || l.name == name) && samples.Matches(l.rest, ls) {
+					inputs[i].series++
+					inputs[i].rate += rate
+				}
+			}
+		}
+	})
+	return inputs, err
+}

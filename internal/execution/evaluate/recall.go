@@ -1,0 +1,205 @@
+package evaluate
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// Followed is a store whose changes the caller follows, so that Panes can keep memos of it.
+// A read must see all that Edition has. It may see more, if that is touched in a later edition.
+type Followed struct {
+	storage.Queryable
+	Edition samples.Edition
+}
+
+// recall is a task's use of a memo. The task then scans only the memo's fresh times.
+type recall struct {
+	*memo
+	name string
+	// excerpts is at the next active series, and needs are what the task needs of it.
+	excerpts samples.Excerpts
+	needs    samples.Needs
+	run      samples.Run
+	// stale is set once the fresh samples have shown that the memo does not hold.
+	stale bool
+}
+
+// recording is a task's making of a memo. Its feeds get only the series that have ended.
+type recording struct {
+	memo
+	excerpts samples.ExcerptWriter
+	room     int64
+}
+
+// suitsMemo reports whether a task has a longer window, a few times, and series that add up in any order.
+func (t *task) suitsMemo(window int64) bool {
+	return t.pipeline.coreNeed() != samples.NeedSamples && t.window > window && !t.watch && t.panes().To-t.panes().From <= memoAhead/2 &&
+		!slices.ContainsFunc(t.feeds, func(f *feed) bool { return f.job.input.rest != "" })
+}
+
+func (t *task) panes() pane.Span { return pane.Span{From: t.times[0], To: t.times[len(t.times)-1]} }
+
+// recall gives a memo to each task that has one, or is due one.
+func (c *call) recall(ctx context.Context, querier storage.Querier, edition samples.Edition, window int64) {
+	var due []*task
+	for _, t := range c.tasks {
+		if t.suitsMemo(window) {
+			name := nameOf(t, c.sources)
+			if m, worthMaking := c.memos.find(name, edition, t.panes()); m != nil {
+				t.use(name, m)
+			} else if worthMaking {
+				due = append(due, t)
+			}
+		}
+	}
+	for i, m := range c.record(ctx, querier, due) {
+		name := nameOf(due[i], c.sources)
+		if ctx.Err() == nil {
+			c.memos.keep(name, edition, m)
+		}
+		if m != nil {
+			due[i].use(name, m)
+		}
+	}
+}
+
+func (t *task) use(name string, m *memo) {
+	t.recall = &recall{memo: m, name: name, excerpts: m.active, needs: t.addNeeds(samples.NoNeeds(nil))}
+	t.recall.excerpts.Next()
+	t.span, t.core = m.fresh, pane.Span{To: -1}
+}
+
+// record makes a memo for each task in one reading of the store. It gives nil for one that fails or is too large.
+func (c *call) record(ctx context.Context, querier storage.Querier, tasks []*task) []*memo {
+	if len(tasks) == 0 {
+		return nil
+	}
+	// The call's own jobs hold nothing yet, so the recording has its whole share.
+	defer func(used int64) { c.account.used = used }(c.account.used)
+	maker := &call{Evaluator: c.Evaluator, sources: c.sources, account: c.account}
+	recorders := make([]*task, len(tasks))
+	for i, t := range tasks {
+		recorders[i] = maker.addRecorder(t)
+	}
+	maker.scan(ctx, querier)
+	for _, j := range maker.jobs {
+		maker.finish(ctx, j)
+	}
+	c.sawTyped = c.sawTyped || maker.sawTyped
+	memos := make([]*memo, len(tasks))
+	for i, t := range recorders {
+		if t != nil && !maker.sawTyped {
+			memos[i] = t.recording.finish(t.feeds)
+		}
+	}
+	return memos
+}
+
+// addRecorder adds the jobs and the task that make a memo for t.
+func (c *call) addRecorder(t *task) *task {
+	panes := pane.Span{From: t.times[0] - memoBehind, To: t.times[0] + memoAhead}
+	others := c.tasks
+	c.tasks = nil
+	failed := false
+	for _, f := range t.feeds {
+		j := &job{summary: f.job.summary, account: c.account}
+		j.err = c.start(j, pull.Want{Key: j.summary.Key, Part: f.job.part, Span: panes})
+		c.jobs, failed = append(c.jobs, j), failed || j.err != nil
+	}
+	if failed || len(c.tasks) != 1 { // feeds on two grids can share a pane, but not a memo
+		c.tasks = others
+		return nil
+	}
+	recorder := c.tasks[0]
+	c.tasks = append(others, recorder)
+	span, core := recorder.span, recorder.core
+	recorder.recording = &recording{
+		memo:     memo{panes: recorder.panes(), past: pane.Span{From: span.From, To: core.To}, fresh: pane.Span{From: core.To + 1, To: span.To}},
+		excerpts: samples.ExcerptWriter{Edge: pane.Span{From: span.From, To: core.From - 1}, Core: core, Need: t.pipeline.coreNeed()},
+		room:     min(c.memos.limit.Load(), MemoBytes),
+	}
+	return recorder
+}
+
+// take notes a series, and reports whether it has ended.
+func (r *recording) take(s *series, t *task) (ended bool) {
+	if fresh := s.run.Within(r.fresh); fresh.Span().Empty() {
+		r.endedKeys, ended = append(r.endedKeys, hashOf(s.key)), true
+	} else {
+		r.excerpts.Add(s.key, &s.run)
+	}
+	if r.excerpts.Bytes()+4*int64(len(r.endedKeys)) > r.room {
+		t.fail(errUnwanted)
+	}
+	return ended
+}
+
+func hashOf(key samples.Key) uint32 { return uint32(xxhash.Sum64(key) >> 32) }
+
+func (r *recording) finish(feeds []*feed) *memo {
+	m := r.memo
+	for _, f := range feeds {
+		if f.job.err != nil {
+			return nil
+		}
+		m.ended = append(m.ended, f.job.block)
+	}
+	m.endedKeys, m.active = slices.Clone(m.endedKeys), r.excerpts.Finish()
+	slices.Sort(m.endedKeys)
+	return &m
+}
+
+// join returns the fresh samples of a series after its past, or nil if there is nothing to evaluate.
+func (r *recall) join(s *series) *samples.Run {
+	fresh := s.run.Within(r.fresh)
+	if r.stale || fresh.Span().Empty() {
+		return nil
+	}
+	if bytes.Equal(s.key, r.excerpts.Key()) {
+		r.excerpts.Read(&r.run, r.needs)
+		r.excerpts.Next()
+		r.stale = fresh.Wild && !r.run.Wild // outlines will no longer do
+	} else { // it is new, unless it has come back
+		r.run.Reset()
+		_, r.stale = slices.BinarySearch(r.endedKeys, hashOf(s.key))
+	}
+	if r.stale {
+		return nil
+	}
+	run := &r.run
+	run.T, run.V, run.Others = append(run.T, fresh.T...), append(run.V, fresh.V...), append(run.Others, fresh.Others...)
+	if run.Wild = run.Wild || fresh.Wild; run.Wild {
+		setHints(run)
+	}
+	return run
+}
+
+// finishRecall adds the ended series to a task's jobs, or has the call start again if its memo did not hold.
+func (c *call) finishRecall(t *task) {
+	r := t.recall
+	if r == nil || !t.wanted() {
+		return
+	}
+	// Each active series still has its fresh samples, so the scan has met them all.
+	if r.stale || len(r.excerpts.Key()) > 0 {
+		c.memos.drop(r.name, r.memo)
+		c.misled = true
+		return
+	}
+	for i, f := range t.feeds {
+		if j := f.job; j.err == nil {
+			if err := j.build().Merge(r.ended[i].Slice(t.panes())); err != nil {
+				j.fail(err)
+			}
+			j.meter()
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package evaluate
+
+import (
+	"context"
+	"maps"
+	"math"
+	"sync"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+const (
+	// roundSpan is the longest call that is part of a round, and how long a summary stays in rounds unasked.
+	roundSpan = 3 * 60_000
+	// roundAhead is how far past the wanted times a round evaluates. A pane is first asked for that long
+	// after its time, so the samples of these panes have mostly come.
+	roundAhead = 5_000
+	// roundWork is the most work, in floats, that a summary may have taken last time and join a round.
+	// It is a few milliseconds, so no lane waits long for another's panes.
+	roundWork = 1 << 20
+	// seriesWork is the work of meeting a series, and histogramWork that of one native histogram.
+	seriesWork, histogramWork = 64, 32
+)
+
+// round holds the newest live panes of some sources. Each grid time is asked for in several calls, which
+// read the same series. The first evaluates for all, and the others take its panes if no sample has changed.
+type round struct {
+	// turn is held while the fields below are used, evaluation included.
+	turn chan struct{}
+	// asked has the newest time that each summary was wanted at, or 0.
+	asked []int64
+	// blocks are indexed by summary, and may be nil. They reflect at least edition.
+	blocks  []*summary.Block
+	span    pane.Span
+	edition samples.Edition
+
+	// These are guarded by rounds.mu.
+	bytes, newest int64
+}
+
+// rounds has a round for each list of sources. They count against the cap of the memos.
+type rounds struct {
+	mu     sync.Mutex
+	byName map[string]*round
+}
+
+// fromRound answers wants from a round, or returns nil if they have to be evaluated alone.
+func (e *Evaluator) fromRound(ctx context.Context, store *samples.Store, sources *sourceSet, wants []pull.Want) []pull.Result {
+	span := pane.Span{From: math.MaxInt64, To: math.MinInt64}
+	for _, want := range wants {
+		if s := e.plan.Summary(want.Key); s == nil || want.Part != 0 || want.Span.Empty() || !e.isLight(want.Key.Summary) {
+			return nil
+		}
+		span = hull(span, want.Span)
+	}
+	if span.Empty() || span.From < 0 || span.To > maxTime-roundAhead || span.To-span.From > roundSpan || e.memos.limit.Load() == 0 {
+		return nil
+	}
+	name := sources.name()
+	r := e.roundOf(name, span.To)
+	select {
+	case r.turn <- struct{}{}:
+		defer func() { <-r.turn }()
+	case <-ctx.Done():
+		return nil
+	}
+	for _, want := range wants {
+		r.asked[want.Key.Summary] = max(r.asked[want.Key.Summary], span.To)
+	}
+	// The edition is taken first. The evaluation may then see a later one, which only makes the next check stricter.
+	edition := store.Edition()
+	if r.edition.Agrees(edition, pane.Span{From: math.MinInt64, To: span.To}) && r.span.Intersect(span) == span {
+		if results := r.answer(wants); results != nil {
+			return results
+		}
+	}
+	r.edition, r.span = edition, pane.Span{From: span.From, To: span.To + roundAhead}
+	bytes := e.evaluateRound(ctx, r, store, sources)
+	results := r.answer(wants)
+	if !e.chargeRound(name, r, bytes) {
+		clear(r.blocks)
+	}
+	return results
+}
+
+// isLight reports whether a summary is known to be quick to evaluate.
+func (e *Evaluator) isLight(summary int) bool {
+	work := e.inputs[summary].work.Load()
+	return work > 0 && work <= roundWork && e.plan.Summaries[summary].Parts <= 1
+}
+
+// evaluateRound fills r with the panes of all light summaries that were asked for lately, and returns their size.
+func (e *Evaluator) evaluateRound(ctx context.Context, r *round, store *samples.Store, sources *sourceSet) (bytes int64) {
+	clear(r.blocks)
+	var wants []pull.Want
+	for i, s := range e.plan.Summaries {
+		if r.asked[i] > 0 && r.asked[i] >= r.span.To-roundAhead-roundSpan && e.isLight(i) {
+			wants = append(wants, pull.Want{Key: s.Key, Span: r.span})
+		}
+	}
+	for i, result := range e.panes(ctx, store, sources, wants) {
+		if n := wants[i].Key.Summary; result.Err != nil {
+			e.inputs[n].work.Store(0)
+		} else if len(result.Blocks) == 1 {
+			r.blocks[n], bytes = result.Blocks[0], bytes+result.Bytes()
+		}
+	}
+	return bytes
+}
+
+func (r *round) answer(wants []pull.Want) []pull.Result {
+	results := make([]pull.Result, len(wants))
+	for i, want := range wants {
+		block := r.blocks[want.Key.Summary]
+		if block == nil {
+			return nil
+		}
+		if block = block.Slice(want.Span); len(block.Times) > 0 {
+			results[i].Blocks = []*summary.Block{block}
+		}
+	}
+	return results
+}
+
+// roundOf returns the round of some sources. Making a new one frees those that have been idle.
+func (e *Evaluator) roundOf(name string, now int64) *round {
+	e.rounds.mu.Lock()
+	defer e.rounds.mu.Unlock()
+	r := e.rounds.byName[name]
+	if r == nil {
+		e.freeRounds(now - roundSpan)
+		n := len(e.inputs)
+		r = &round{turn: make(chan struct{}, 1), asked: make([]int64, n), blocks: make([]*summary.Block, n)}
+		e.rounds.byName[name] = r
+	}
+	r.newest = max(r.newest, now)
+	return r
+}
+
+// freeRounds needs rounds.mu.
+func (e *Evaluator) freeRounds(before int64) {
+	maps.DeleteFunc(e.rounds.byName, func(_ string, r *round) bool {
+		if r.newest < before {
+			e.memos.used.Add(-r.bytes)
+		}
+		return r.newest < before
+	})
+}
+
+// chargeRound reports whether r may keep blocks of so many bytes.
+func (e *Evaluator) chargeRound(name string, r *round, bytes int64) bool {
+	e.rounds.mu.Lock()
+	defer e.rounds.mu.Unlock()
+	if e.rounds.byName[name] != r {
+		return true // it goes with its last caller
+	}
+	bytes += slotBytes + int64(len(name)+16*len(r.blocks))
+	fits := e.memos.used.Load()+bytes-r.bytes <= e.memos.limit.Load()
+	if !fits {
+		bytes = 0
+		delete(e.rounds.byName, name)
+	}
+	e.memos.used.Add(bytes - r.bytes)
+	r.bytes = bytes
+	return fits
+}

@@ -1,0 +1,190 @@
+package evaluate
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// maxRunBytes bounds the samples of one series that are in memory at once: a day at ten a second.
+const maxRunBytes = 16 << 20
+
+// errUnwanted ends a scan whose jobs have all failed.
+var errUnwanted = errors.New("no job is left")
+
+// scanner takes series from storage to tasks, one at a time.
+type scanner struct {
+	*call
+	scan    *scan
+	series  series
+	machine machine
+	// sourceSlots hold the source labels, and typeSlots those that PromQL drops with the name.
+	sourceSlots, typeSlots []int
+	// matched are the tasks that want the series. Needs are those of the tasks in needy.
+	matched, needy []*task
+	needs          samples.Needs
+}
+
+// begin readies r for a scan.
+func (r *scanner) begin(scan *scan) {
+	s := &r.series
+	r.scan, s.names, s.values = scan, s.names[:0], s.values[:0]
+	r.sourceSlots, r.typeSlots = s.slots(r.sources.labels...), s.slots(model.MetricTypeLabel, model.MetricUnitLabel)
+	var all []*groups
+	for _, t := range scan.tasks {
+		for _, m := range t.rest {
+			t.slots = append(t.slots, s.slots(m.Name)...)
+		}
+		for _, f := range t.feeds {
+			if by := f.job.summary; f.job.input.rest == "" && !by.Without && !summary.KeepsSeries(by.Kind) {
+				slots := s.slots(slices.Compact(slices.Sorted(slices.Values(by.Labels)))...)
+				i := slices.IndexFunc(all, func(g *groups) bool { return slices.Equal(g.slots, slots) })
+				if i < 0 {
+					i, all = len(all), append(all, &groups{slots: slots, numbers: map[string]int{}})
+				}
+				f.groups = all[i]
+			}
+		}
+	}
+}
+
+// readLocal reads an agent's own store, and decodes only what the tasks need.
+func (r *scanner) readLocal(ctx context.Context, snapshot *samples.Snapshot) error {
+	return snapshot.Scan(ctx, r.scan.tasks[0].name, r.scan.span, func(s *samples.Series) error {
+		if !r.match(s.Key()) {
+			return nil
+		}
+		if !slices.Equal(r.matched, r.needy) {
+			r.needy, r.needs = append(r.needy[:0], r.matched...), samples.NoNeeds(r.needs)
+			for _, t := range r.matched {
+				r.needs = t.addNeeds(r.needs)
+			}
+		}
+		if 16*s.Floats(r.needs) > maxRunBytes {
+			return r.refuse()
+		}
+		if err := s.Read(&r.series.run, r.needs); err != nil {
+			return err
+		}
+		if r.series.run.Histograms.Full() {
+			return r.refuse()
+		}
+		setHints(&r.series.run)
+		return r.take(ctx)
+	})
+}
+
+// setHints gives counter histograms the reset hints that a raw store would: it does not keep a sender's,
+// and says "no reset" where it has checked. That also spares each window from checking again.
+func setHints(run *samples.Run) {
+	var previous *histogram.FloatHistogram
+	for _, s := range run.Others {
+		if samples.IsStale(s) {
+			continue
+		}
+		if h := s.H; h.CounterResetHint != histogram.GaugeType {
+			h.CounterResetHint = histogram.UnknownCounterReset
+			if previous != nil && (onlyGrew(previous, h) || !h.DetectReset(previous)) {
+				h.CounterResetHint = histogram.NotCounterReset
+			}
+		}
+		previous = s.H
+	}
+}
+
+// onlyGrew settles the usual case, in which the buckets stay the same, ten times faster than DetectReset.
+func onlyGrew(a, b *histogram.FloatHistogram) bool {
+	grew := func(a, b float64) bool { return a <= b }
+	return a.Schema == b.Schema && a.ZeroThreshold == b.ZeroThreshold && grew(a.Count, b.Count) && grew(a.ZeroCount, b.ZeroCount) &&
+		slices.Equal(a.PositiveSpans, b.PositiveSpans) && slices.Equal(a.NegativeSpans, b.NegativeSpans) && slices.Equal(a.CustomValues, b.CustomValues) &&
+		slices.EqualFunc(a.PositiveBuckets, b.PositiveBuckets, grew) && slices.EqualFunc(a.NegativeBuckets, b.NegativeBuckets, grew)
+}
+
+// readAny reads any querier, in one pass over each series.
+func (r *scanner) readAny(ctx context.Context, querier storage.Querier) error {
+	matchers := r.scan.shared
+	if r.scan.byName[""] == nil {
+		matchers = append(slices.Clip(matchers), oneOf(model.MetricNameLabel, slices.Collect(maps.Keys(r.scan.byName))))
+	}
+	var it chunkenc.Iterator
+	var key samples.Key
+	return selectEach(ctx, querier, r.sources, r.scan.span, matchers, func(s storage.Series) error {
+		if key = samples.KeyOf(key, s.Labels()); !r.match(key) {
+			return nil
+		}
+		it = s.Iterator(it)
+		switch whole, err := r.series.run.Drain(it, r.scan.span, maxRunBytes); {
+		case err != nil:
+			return err
+		case !whole:
+			return r.refuse()
+		default:
+			return r.take(ctx)
+		}
+	})
+}
+
+// match moves to a series, and reports whether any task wants it.
+func (r *scanner) match(key samples.Key) bool {
+	s := &r.series
+	s.moveTo(key)
+	i := slices.IndexFunc(r.sourceSlots, func(slot int) bool { return len(s.values[slot]) > 0 })
+	if i < 0 || !r.sources.has(i, s.values[r.sourceSlots[i]]) {
+		return false
+	}
+	s.sourceLabel, r.matched = r.sources.labels[i], r.matched[:0]
+	tasks := r.scan.tasks
+	if len(r.scan.byName) > 1 {
+		tasks = r.scan.byName[string(key.Name())]
+	}
+	for _, t := range tasks {
+		if t.matches(s) && t.wanted() {
+			r.matched = append(r.matched, t)
+		}
+	}
+	for _, slot := range r.typeSlots {
+		r.sawTyped = r.sawTyped || len(s.values[slot]) > 0
+	}
+	return len(r.matched) > 0
+}
+
+// take hands the series to its tasks.
+func (r *scanner) take(ctx context.Context) error {
+	s := &r.series
+	s.span = s.run.Span()
+	for _, t := range r.matched {
+		if !s.span.Intersect(t.span).Empty() {
+			t.take(s, &r.machine)
+			r.settle(ctx)
+		}
+	}
+	m := &r.machine
+	r.account.setScratch(s.run.Capacity() + int64(9*cap(m.floats)+8*cap(m.histograms)+16*(cap(m.points.Floats)+cap(m.window.suffixes))))
+	return r.carryOn()
+}
+
+// refuse fails the tasks of a series that has too many samples to hold.
+func (r *scanner) refuse() error {
+	for _, t := range r.matched {
+		for _, f := range t.feeds {
+			f.job.fail(r.tooLarge(f.job))
+		}
+	}
+	return r.carryOn()
+}
+
+func (r *scanner) carryOn() error {
+	if !slices.ContainsFunc(r.scan.tasks, (*task).wanted) {
+		return errUnwanted
+	}
+	return nil
+}

@@ -1,0 +1,172 @@
+package evaluate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// Select returns disjoint selectors that together match exactly the series of the given sources.
+func Select(sourceLabels plan.SourceLabels, sources []plan.Source) [][]*labels.Matcher {
+	var selectors [][]*labels.Matcher
+	var absent []*labels.Matcher // a label names the source only if those before it are absent
+	for _, name := range sourceLabels {
+		var values []string
+		for _, source := range sources {
+			if n, value := source.Label(); n == name && value != "" {
+				values = append(values, value)
+			}
+		}
+		if len(values) > 0 {
+			selectors = append(selectors, append([]*labels.Matcher{oneOf(name, values)}, absent...))
+		}
+		absent = append(absent, labels.MustNewMatcher(labels.MatchEqual, name, ""))
+	}
+	return selectors
+}
+
+// oneOf matches a label against a list of values. It changes the list.
+func oneOf(name string, values []string) *labels.Matcher {
+	slices.Sort(values)
+	if values = slices.Compact(values); len(values) == 1 {
+		return labels.MustNewMatcher(labels.MatchEqual, name, values[0])
+	}
+	for i, value := range values {
+		values[i] = regexp.QuoteMeta(strings.ToValidUTF8(value, "\uFFFD")) // writes of other text are refused
+	}
+	return labels.MustNewMatcher(labels.MatchRegexp, name, strings.Join(values, "|"))
+}
+
+// sourceSet is the sources of a call.
+type sourceSet struct {
+	labels plan.SourceLabels
+	list   []plan.Source
+	// values has, for each of labels, those that name a source of the list.
+	values []map[string]bool
+	// all stands for every source in place of list.
+	all bool
+}
+
+func newSourceSet(sourceLabels plan.SourceLabels, sources []plan.Source) *sourceSet {
+	s := &sourceSet{labels: sourceLabels, list: sources, values: make([]map[string]bool, len(sourceLabels))}
+	for i := range s.values {
+		s.values[i] = map[string]bool{}
+	}
+	for _, source := range sources {
+		name, value := source.Label()
+		if i := slices.Index(sourceLabels, name); i >= 0 {
+			s.values[i][value] = true
+		}
+	}
+	return s
+}
+
+// name tells lists of sources apart.
+func (s *sourceSet) name() string { return fmt.Sprintf("%q", s.list) }
+
+func (s *sourceSet) isEmpty() bool { return !s.all && len(s.list) == 0 }
+
+// has reports whether s has the source that a value of labels[i] names.
+func (s *sourceSet) has(i int, value []byte) bool { return s.all || s.values[i][string(value)] }
+
+func (s *sourceSet) hasSeries(series labels.Labels) bool {
+	source, ok := s.labels.Of(series)
+	name, value := source.Label()
+	return ok && s.has(slices.Index(s.labels, name), []byte(value))
+}
+
+func (s *sourceSet) selectors() [][]*labels.Matcher {
+	if s.all {
+		return [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")}}
+	}
+	return Select(s.labels, s.list)
+}
+
+// selectEach visits the series of some sources that satisfy the matchers, as a querier streams them.
+func selectEach(ctx context.Context, querier storage.Querier, sources *sourceSet, span pane.Span, matchers []*labels.Matcher, visit func(storage.Series) error) error {
+	for _, selector := range sources.selectors() {
+		set := querier.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...)
+		for set.Next() {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			if err := visit(set.At()); err != nil {
+				return err
+			}
+		}
+		// A store warns when a part of it did not answer. Panes from the rest would look complete.
+		if err := errors.Join(append(set.Warnings().AsErrors(), set.Err())...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eachSeries visits every series of some sources that has samples in a short span.
+func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, span pane.Span, visit func(labels.Labels, *samples.Run)) (err error) {
+	querier, err := q.Querier(span.From, span.To)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, querier.Close()) }()
+	var run samples.Run
+	take := func(ls labels.Labels, err error) error {
+		if err == nil && sources.hasSeries(ls) {
+			if within := run.Within(span); !within.Span().Empty() {
+				visit(ls, &within)
+			}
+		}
+		return err
+	}
+	if snapshot, ok := querier.(*samples.Snapshot); ok {
+		var builder labels.ScratchBuilder
+		return snapshot.Scan(ctx, "", span, func(s *samples.Series) error { return take(s.Key().Labels(&builder), s.Read(&run, nil)) })
+	}
+	var it chunkenc.Iterator
+	return selectEach(ctx, querier, sources, span, nil, func(s storage.Series) error {
+		it = s.Iterator(it)
+		_, err := run.Drain(it, span, maxRunBytes)
+		return take(s.Labels(), err)
+	})
+}
+
+// Behind returns, for each of the sources that sent lately and has not ended, the times at which it is
+// behind unless it sends more.
+func Behind(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64) ([]pane.Span, error) {
+	progress := map[plan.Source]*samples.Progress{}
+	for _, source := range sources {
+		progress[source] = new(samples.NewProgress())
+	}
+	// Answers trail now by up to a minute, and samples are accepted up to ten minutes ahead.
+	recent := pane.Span{From: now - samples.Silence - 2*samples.Patience, To: now + 2*samples.Silence}
+	err := eachSeries(ctx, q, newSourceSet(sourceLabels, sources), recent, func(ls labels.Labels, run *samples.Run) {
+		var tail samples.Tail
+		for s := range run.All() {
+			tail.Observe(s)
+		}
+		source, _ := sourceLabels.Of(ls)
+		progress[source].Add(tail)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var spans []pane.Span
+	for _, source := range sources {
+		if span, ok := progress[source].Behind(); ok {
+			spans = append(spans, span)
+		}
+	}
+	return spans, nil
+}

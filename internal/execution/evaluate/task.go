@@ -1,0 +1,153 @@
+package evaluate
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// task is one leaf at some times. Jobs that need the same share one.
+type task struct {
+	*selector
+	// pipeline is nil if the feeds take the samples themselves.
+	pipeline *pipeline
+	times    []int64
+	// span is the samples that the task needs, and core those of them that are in every window.
+	span, core pane.Span
+	feeds      []*feed
+	// slots are where a series has the label of each matcher of the selector.
+	slots []int
+	// A task may use a memo, or make one.
+	recall    *recall
+	recording *recording
+	work      int64
+	cadence   cadence
+
+	// watch is set if two series may have the same labels once their names are dropped, which is an
+	// error in PromQL. outputs then lists where each series is present.
+	watch   bool
+	outputs []output
+}
+
+type output struct {
+	hash     uint64
+	from, to int32
+}
+
+// feed takes the series of a task to one leaf of one job.
+type feed struct {
+	job  *job
+	leaf int
+	// groups is nil if the job's builder has to see each series. Otherwise refs has the builder's
+	// answer for each group.
+	groups *groups
+	refs   []knownRef
+}
+
+// wanted reports whether any job still waits for the task.
+func (t *task) wanted() bool {
+	for _, f := range t.feeds {
+		if f.job.err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *task) fail(err error) {
+	for _, f := range t.feeds {
+		f.job.fail(err)
+	}
+}
+
+// addNeeds adds what the task needs of a series. Every edge of a window lies outside the core.
+func (t *task) addNeeds(needs samples.Needs) samples.Needs {
+	if t.core.Empty() {
+		return needs.Add(t.span, samples.NeedSamples)
+	}
+	needs = needs.Add(pane.Span{From: t.span.From, To: t.core.From - 1}, samples.NeedSamples)
+	return needs.Add(t.core, t.pipeline.coreNeed()).Add(pane.Span{From: t.core.To + 1, To: t.span.To}, samples.NeedSamples)
+}
+
+func (t *task) matches(s *series) bool {
+	for i, m := range t.rest {
+		if !m.Matches(string(s.values[t.slots[i]])) {
+			return false
+		}
+	}
+	return true
+}
+
+// take evaluates one series and feeds it on.
+func (t *task) take(s *series, m *machine) {
+	p := t.pipeline
+	t.work += int64(seriesWork + len(s.run.T) + histogramWork*len(s.run.Others))
+	if p == nil {
+		if run := s.run.Within(t.span); !run.Span().Empty() {
+			for _, f := range t.feeds {
+				f.job.takeSamples(f, s, &run)
+			}
+		}
+		return
+	}
+	run, span := &s.run, s.span
+	if t.recall != nil {
+		if run = t.recall.join(s); run == nil {
+			return
+		}
+		span = run.Span()
+	} else if t.recording != nil && !t.recording.take(s, t) {
+		return
+	}
+	if m.evaluate(p, run, span, t.times, &t.cadence); !m.narrow() {
+		return
+	}
+	for _, step := range p.steps[:p.named] {
+		step.apply(&m.column)
+	}
+	if t.watch {
+		t.record(s.labels(true).Hash(), &m.column)
+	}
+	for _, step := range p.steps[p.named:] {
+		step.apply(&m.column)
+	}
+	if m.narrow() {
+		for _, f := range t.feeds {
+			f.job.takeColumn(f, s, p.dropsName, t.times, &m.column)
+		}
+	}
+}
+
+// record lists each stretch in which a series is present.
+func (t *task) record(hash uint64, c *column) {
+	for i := c.from; i < c.to; i++ {
+		if c.states[i] == isAbsent {
+			continue
+		}
+		if i == c.from || c.states[i-1] == isAbsent {
+			t.outputs = append(t.outputs, output{hash: hash, from: int32(i)})
+		}
+		t.outputs[len(t.outputs)-1].to = int32(i + 1)
+	}
+}
+
+// finish leaves undecided the times at which two series had the same labels.
+func (t *task) finish() {
+	slices.SortFunc(t.outputs, func(a, b output) int { return cmp.Or(cmp.Compare(a.hash, b.hash), cmp.Compare(a.from, b.from)) })
+	var before output
+	for _, o := range t.outputs {
+		if o.hash != before.hash {
+			before = o
+			continue
+		}
+		if to := min(o.to, before.to); o.from < to {
+			for _, f := range t.feeds {
+				f.job.undecide(f.leaf, pane.Span{From: t.times[o.from], To: t.times[to-1]})
+			}
+		}
+		before.to = max(before.to, o.to)
+	}
+	t.outputs, t.cadence = nil, cadence{}
+}

@@ -1,0 +1,166 @@
+// Package query answers PromQL from summaries where they can vouch for the answer, and from raw otherwise.
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/lru"
+)
+
+// Summaries is where a query finds panes.
+type Summaries interface {
+	// Active returns the generation that serves queries, or nil if there is none.
+	Active() *plan.Plan
+	// Now is the engine's clock, corrected if it disagrees with the cluster's.
+	Now() time.Time
+	// Open reaches a copy of a summary, on this engine or another.
+	Open(context.Context, *plan.Summary) (View, error)
+}
+
+// View is one copy of a summary. A Read is at least as fresh as a Coverage taken before it.
+type View interface {
+	Coverage() pane.Coverage
+	Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error)
+}
+
+// Answerer answers queries. It is safe for concurrent use.
+type Answerer struct {
+	// CheckClock, if set, fails while Summaries.Now cannot be trusted. It is asked before a query reads the time.
+	CheckClock func() error
+
+	summaries                     Summaries
+	raw                           watcher
+	limits                        Limits
+	exact                         *promql.Engine
+	rawGate, lookupGate           *gate
+	plannedGate                   *gate
+	generation                    atomic.Pointer[generation]
+	layouts                       *kernel.Layouts
+	fallbacks                     fallbacks
+	durations                     *prometheus.HistogramVec
+	recalled, rendered, forwarded prometheus.Counter
+	plannedFromRaw                prometheus.Counter
+}
+
+// New returns an Answerer. With nil summaries it answers only from raw. The registerer may be nil too.
+func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer prometheus.Registerer) *Answerer {
+	limits = limits.withDefaults()
+	metrics := promauto.With(registerer)
+	e := &Answerer{
+		summaries:   summaries,
+		raw:         watcher{store: raw},
+		limits:      limits,
+		exact:       dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
+		rawGate:     newGate(limits.RawConcurrency, limits.RawQueue),
+		lookupGate:  newGate(lookupConcurrency, limits.RawQueue),
+		plannedGate: newPlannedGate(),
+		layouts:     kernel.NewLayouts(limits.layoutBytes()),
+		fallbacks:   fallbacks{byQuery: lru.New[string, Fallback](fallbackBytes)},
+		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "terrace_query_duration_seconds",
+			Help:    "Time to compute an answer, by its source: summary, mixed, raw, or failed.",
+			Buckets: []float64{.001, .003, .01, .03, .1, .3, 1, 3, 10, 30},
+		}, []string{"source"}),
+		plannedFromRaw: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "terrace_query_planned_from_raw_total", Help: "Queries that the plan has summaries for, and that needed the raw store all the same.",
+		}),
+	}
+	for _, source := range []Origin{FromSummary, FromBoth, FromRaw, "failed"} {
+		e.durations.WithLabelValues(string(source))
+	}
+	parts := metrics.NewCounterVec(prometheus.CounterOpts{
+		Name: "terrace_query_parts_total", Help: "Parts of results, by whether they were recalled from the cache or rendered.",
+	}, []string{"how"})
+	e.recalled, e.rendered = parts.WithLabelValues("recalled"), parts.WithLabelValues("rendered")
+	e.forwarded = metrics.NewCounter(prometheus.CounterOpts{Name: "terrace_query_forwarded_total", Help: "Queries that another engine answered."})
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_query_raw_running", Help: "Queries that are reading the raw store."},
+		func() float64 { return float64(len(e.rawGate.slots)) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_query_raw_waiting", Help: "Queries that are waiting to read the raw store."},
+		func() float64 { return float64(e.rawGate.waiting.Load()) })
+	return e
+}
+
+// Now is the time that a request without one means.
+func (e *Answerer) Now() time.Time {
+	if e.summaries == nil {
+		return time.Now()
+	}
+	return e.summaries.Now()
+}
+
+// Query answers a request. The caller closes the answer.
+func (e *Answerer) Query(ctx context.Context, req Request) (*Answer, error) {
+	if e.CheckClock != nil {
+		if err := e.CheckClock(); err != nil {
+			return nil, failure{Unavailable, err}
+		}
+	}
+	began := time.Now()
+	ctx, reader := e.begin(ctx, e.rawGate)
+	defer reader.close()
+	r := e.newRequest(req, reader)
+	err := blame(ctx, r.run(ctx))
+	r.record(time.Since(began), err)
+	if err == nil {
+		// Large answers that are still being sent would otherwise pile up behind the gate.
+		if m, ok := r.answer.Value.(promql.Matrix); ok && reader.entered && m.TotalSamples() > e.limits.Points/64 {
+			reader.entered, r.answer.cleanups = false, append(r.answer.cleanups, e.rawGate.leave)
+		}
+		return r.answer, nil
+	}
+	r.answer.Close()
+	if _, tooMany := errors.AsType[promql.ErrTooManySamples](err); tooMany {
+		err = fmt.Errorf("%w: the limit is %d points; ask for fewer series or a longer step, or raise --query-max-points", err, e.limits.Points)
+	}
+	if reason := r.answer.Reason; r.prepared != nil && reason != "" && r.reader.used && FailureOf(err) != 0 {
+		err = fmt.Errorf("%w. Raw was needed because %s", err, reason)
+	}
+	return nil, err
+}
+
+func (e *Answerer) newRequest(req Request, reader *rawReader) *request {
+	r := &request{Answerer: e, Request: req, asked: steps{req.Start, req.End, req.Step}, arrival: e.Now().UnixMilli(), reader: reader, answer: &Answer{}}
+	r.restart()
+	return r
+}
+
+// CacheBytes returns the memory that is held to speed up later queries. Limits.CacheBytes caps it.
+func (e *Answerer) CacheBytes() int64 {
+	bytes := e.layouts.Bytes()
+	if g := e.generation.Load(); g != nil {
+		bytes += g.bindings.Bytes() + g.parts.Bytes()
+	}
+	return int64(bytes)
+}
+
+func (r *request) record(took time.Duration, err error) {
+	source, failed := string(r.answer.Origin), int64(0)
+	if err != nil {
+		source, failed = "failed", 1
+	}
+	r.durations.WithLabelValues(source).Observe(took.Seconds())
+	if r.prepared != nil && r.reader.used {
+		if !r.prepared.Raw {
+			r.plannedFromRaw.Inc()
+		}
+		r.fallbacks.add(Fallback{
+			Query: r.Request.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
+			Unplanned: r.prepared.Raw && !r.prepared.planned, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
+			asked: r.asked, generation: r.activeGeneration(),
+		})
+	}
+}

@@ -1,0 +1,96 @@
+package query
+
+import (
+	"crypto/sha256"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/platform/lru"
+)
+
+// generation is what is kept about the active plan. It goes when another becomes active.
+type generation struct {
+	plan     *plan.Plan
+	index    *fragment.Index
+	bindings *lru.Cache[bindingKey, *prepared]
+	parts    *lru.Cache[partKey, part]
+}
+
+// generationOf returns the state for p, which may be nil. Two requests may both make it, and either's will do.
+func (e *Answerer) generationOf(p *plan.Plan) *generation {
+	g := e.generation.Load()
+	if g == nil || g.plan != p {
+		g = &generation{p, fragment.NewIndex(p), lru.New[bindingKey, *prepared](e.limits.bindingBytes()), lru.New[partKey, part](e.limits.partBytes())}
+		e.generation.Store(g)
+	}
+	return g
+}
+
+// bindingKey holds what the choice of summaries depends on, and is the same each time a dashboard refreshes.
+// A binding is right for any times, since coverage is checked afterwards: the key only keeps it well chosen.
+type bindingKey struct {
+	query       string
+	step, phase int64
+	// minutesBack is how long ago the range starts, rounded up.
+	minutesBack int64
+}
+
+// prepared is a parsed query and its binding. Requests share it, so nothing changes its trees.
+type prepared struct {
+	// whole is the query as raw evaluates it, over any part of the request's range.
+	whole parser.Expr
+	fragment.Binding
+	// digest stands for the query's text. If pinned, the trees are right for one range only.
+	digest [sha256.Size]byte
+	pinned bool
+	// planned is set if what is raw is so only because a pane is missing.
+	planned bool
+	// plainUntil is when a request may next try for a *render.Text.
+	plainUntil atomic.Int64
+}
+
+const minute = 60_000
+
+func (g *generation) bind(text string, s steps, now int64) (*prepared, error) {
+	key := bindingKey{query: text, step: s.step, minutesBack: (max(now, s.end) - s.start + minute - 1) / minute}
+	if s.count() > 1 {
+		key.phase = s.start % s.step
+	} else if s.step > 0 {
+		key.phase = s.start
+	}
+	if b, ok := g.bindings.Get(key); ok {
+		return b, nil
+	}
+	expr, err := parseFor(text, s)
+	if err != nil {
+		return nil, err
+	}
+	// An instant query needs no pinning: it is never split, and its start and end move with it.
+	pinned := s.step > 0 && dialect.Contains(expr, dialect.UsesRange)
+	if pinned {
+		if expr, err = pin(expr, s); err != nil {
+			return nil, err
+		}
+	}
+	b := &prepared{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
+	b.Binding = g.index.Bind(expr, fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute})
+	if !pinned {
+		g.bindings.Put(key, b, 4096+32*len(text))
+	}
+	return b, nil
+}
+
+func parseFor(text string, s steps) (parser.Expr, error) {
+	expr, err := Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	if kind := expr.Type(); s.step > 0 && kind != parser.ValueTypeVector && kind != parser.ValueTypeScalar {
+		return nil, failf(Invalid, "invalid expression type %q for range query, must be Scalar or instant Vector", parser.DocumentedType(kind))
+	}
+	return expr, nil
+}

@@ -1,0 +1,248 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+// evaluation computes a bound expression over some steps from its leaves' tables, one operator at a time:
+// by a kernel if one applies, and otherwise by the Prometheus engine.
+type evaluation struct {
+	request *request
+	run     *kernel.Run
+	steps   steps
+	// leaves has the tables that are read so far.
+	leaves []*table.Table
+	// fixed is set for the one step that stands for all, in an operand whose leaves have an @.
+	fixed bool
+}
+
+// unbounded says that an operator was given approximate values, and nothing is known of its result.
+type unbounded struct{ operator string }
+
+func (u unbounded) Error() string {
+	return fmt.Sprintf("error bounds do not carry through %s; plan the query with an error target of 0", u.operator)
+}
+
+func leafIndex(node parser.Node) (int, bool) {
+	if selector, ok := node.(*parser.VectorSelector); ok {
+		return fragment.LeafIndex(selector.LabelMatchers)
+	}
+	return 0, false
+}
+
+func isLeaf(node parser.Node) bool {
+	_, ok := leafIndex(node)
+	return ok
+}
+
+func literal(expr parser.Expr) (float64, bool) {
+	if number, ok := dialect.Unparen(expr).(*parser.NumberLiteral); ok {
+		return number.Val, true
+	}
+	return 0, false
+}
+
+// table returns the value of a vector or scalar expression, or of a subquery's operand. maySwap is set if what is above it shows its
+// series as they are, so that a topk may choose either of two whose bounds overlap.
+func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool) (*table.Table, error) {
+	expr = dialect.Unparen(expr)
+	if v, ok := literal(expr); ok {
+		return ev.run.Constant(v), nil
+	}
+	if call, ok := expr.(*parser.Call); ok && call.Func.Name == "vector" {
+		return ev.table(ctx, call.Args[0], false)
+	}
+	if !dialect.Contains(expr, isLeaf) {
+		return ev.prometheus(ctx, expr, nil)
+	}
+	if ev.isFixed(expr) {
+		return ev.once(ctx, expr, maySwap)
+	}
+	if i, ok := leafIndex(expr); ok {
+		return ev.leaf(ctx, i)
+	}
+	if subquery, ok := expr.(*parser.SubqueryExpr); ok {
+		return ev.subquery(ctx, subquery)
+	}
+
+	// A kernel needs every operand as a table. The engine needs only those that hold leaves.
+	apply, needs := ev.kernelFor(expr, maySwap)
+	operands := map[parser.Expr]*table.Table{}
+	for child := range parser.ChildrenIter(expr) {
+		if operand := child.(parser.Expr); slices.Contains(needs, operand) || dialect.Contains(operand, isLeaf) {
+			t, err := ev.table(ctx, operand, maySwap && showsSeries(expr))
+			if err != nil {
+				return nil, err
+			}
+			operands[operand] = t
+		}
+	}
+	if apply != nil {
+		if t, err := apply(operands[needs[0]], operands[needs[len(needs)-1]]); !errors.Is(err, kernel.ErrDeclined) {
+			return t, err
+		}
+	}
+	for _, t := range operands {
+		if t.Low != nil {
+			return ev.enclose(ctx, expr, operands)
+		}
+	}
+	return ev.prometheus(ctx, expr, operands)
+}
+
+// kernelFor returns the kernel for an operator, if it has one, and the one or two operands to give it.
+func (ev *evaluation) kernelFor(expr parser.Expr, maySwap bool) (func(a, b *table.Table) (*table.Table, error), []parser.Expr) {
+	run := ev.run
+	var unary func(*table.Table) (*table.Table, error)
+	var operand parser.Expr
+	switch e := expr.(type) {
+	case *parser.BinaryExpr:
+		return func(a, b *table.Table) (*table.Table, error) { return run.Binary(e, a, b) }, []parser.Expr{e.LHS, e.RHS}
+	case *parser.UnaryExpr:
+		operand, unary = e.Expr, func(t *table.Table) (*table.Table, error) {
+			if e.Op == parser.ADD {
+				return t, nil
+			}
+			return run.Binary(&parser.BinaryExpr{Op: parser.MUL, LHS: e.Expr, RHS: &parser.NumberLiteral{}}, t, run.Constant(-1))
+		}
+	case *parser.AggregateExpr:
+		if k, ok := literal(e.Param); ok && (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) {
+			operand, unary = e.Expr, func(t *table.Table) (*table.Table, error) { return run.TopK(e, k, t, maySwap) }
+		}
+	case *parser.Call:
+		switch e.Func.Name {
+		case "histogram_quantile":
+			if q, ok := literal(e.Args[0]); ok {
+				operand, unary = e.Args[1], func(t *table.Table) (*table.Table, error) {
+					return run.HistogramQuantile(q, t, e.PositionRange())
+				}
+			}
+		case "sort", "sort_desc":
+			operand, unary = e.Args[0], func(t *table.Table) (*table.Table, error) { return run.Sort(t, e.Func.Name == "sort_desc") }
+		case "abs":
+			operand, unary = e.Args[0], run.Abs
+		}
+	}
+	if unary == nil {
+		return nil, nil
+	}
+	return func(t, _ *table.Table) (*table.Table, error) { return unary(t) }, []parser.Expr{operand}
+}
+
+// showsSeries reports whether an operator gives one series for each of its operand's, whatever their labels.
+func showsSeries(expr parser.Expr) bool {
+	switch e := expr.(type) {
+	case *parser.Call:
+		return sorts(e)
+	case *parser.BinaryExpr:
+		_, left := literal(e.LHS)
+		_, right := literal(e.RHS)
+		return (left || right) && !e.Op.IsComparisonOperator()
+	}
+	return false
+}
+
+func sorts(call *parser.Call) bool { return strings.HasPrefix(call.Func.Name, "sort") }
+
+// ordered reports whether the order of expr's series means something. If not, they are sorted by their labels.
+func (ev *evaluation) ordered(expr parser.Expr) bool {
+	return ev.steps.step == 0 && dialect.Contains(expr, func(node parser.Node) bool {
+		switch e := node.(type) {
+		case *parser.Call:
+			return sorts(e)
+		case *parser.AggregateExpr:
+			return e.Op == parser.TOPK || e.Op == parser.BOTTOMK
+		}
+		return false
+	})
+}
+
+// prometheus evaluates expr in the Prometheus engine, with tables in place of the given operands.
+func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands map[parser.Expr]*table.Table) (*table.Table, error) {
+	over := &tables{raw: ev.request.reader, byMatcher: map[*labels.Matcher][]storage.Series{}}
+	node := withOperands(expr, func(operand parser.Expr) parser.Expr {
+		t := operands[operand]
+		if t == nil {
+			return clone(operand)
+		}
+		if subquery, ok := dialect.Unparen(operand).(*parser.SubqueryExpr); ok {
+			return withOperands(subquery, func(inner parser.Expr) parser.Expr { return over.operand(inner, t, ev.run.Rows(t, true)) })
+		}
+		return over.operand(operand, t, ev.run.Rows(t, !ev.ordered(operand)))
+	})
+	value, err := ev.request.prometheus(ctx, node, over, ev.steps)
+	if err != nil {
+		return nil, err
+	}
+	return tableOf(ev.run, value, ev.steps)
+}
+
+// These never fall as a value of their first operand rises, and which series they give does not depend on
+// those values. So does any aggregation in the second list.
+var (
+	monotoneFunctions = strings.Fields(`absent asinh atan ceil clamp clamp_max clamp_min deg exp floor label_join
+		label_replace ln log10 log2 rad round scalar sgn sinh sort sort_by_label sort_by_label_desc sort_desc sqrt tanh timestamp
+		absent_over_time avg_over_time count_over_time first_over_time last_over_time max_over_time min_over_time present_over_time sum_over_time`)
+	monotoneAggregations = []parser.ItemType{parser.SUM, parser.AVG, parser.MIN, parser.MAX, parser.QUANTILE, parser.COUNT, parser.GROUP}
+)
+
+// enclose carries bounds through a monotone operator by evaluating it three times: on its operand's values,
+// and on each bound. Prometheus's own code thus decides what the operator means.
+func (ev *evaluation) enclose(ctx context.Context, expr parser.Expr, operands map[parser.Expr]*table.Table) (*table.Table, error) {
+	var first parser.Expr
+	var refusal unbounded
+	switch e := expr.(type) {
+	case *parser.Call:
+		if refusal.operator = e.Func.Name; slices.Contains(monotoneFunctions, e.Func.Name) {
+			first = e.Args[0]
+		} else if e.Func.Name == "quantile_over_time" || e.Func.Name == dialect.PooledQuantile {
+			first = e.Args[1]
+		}
+	case *parser.AggregateExpr:
+		if refusal.operator = e.Op.String(); slices.Contains(monotoneAggregations, e.Op) {
+			first = e.Expr
+		}
+	case *parser.BinaryExpr:
+		refusal.operator = "this use of " + e.Op.String()
+	default:
+		refusal.operator = "this negation"
+	}
+	for operand, t := range operands {
+		if t.Low != nil && operand != first {
+			return nil, refusal
+		}
+	}
+
+	in := operands[first]
+	var results [3]*table.Table
+	for n, plane := range [][][]float64{in.Values, in.Low, in.High} {
+		var side *table.Table
+		var err error
+		ev.run.Inner(in.Times, func(run *kernel.Run) { side, err = run.Side(in, plane) }) // a subquery's operand has its own times
+		if err != nil {
+			return nil, err
+		}
+		operands[first] = side
+		if results[n], err = ev.prometheus(ctx, expr, operands); err != nil {
+			return nil, err
+		}
+	}
+	t, err := ev.run.Enclose(results[0], results[1], results[2])
+	if errors.Is(err, kernel.ErrDeclined) {
+		return nil, refusal
+	}
+	return t, err
+}

@@ -1,0 +1,53 @@
+package query
+
+import (
+	"context"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query/render"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+// Forwarder is Summaries that can hand a whole request to an engine that holds what it reads.
+// That moves the answer, where Open would move every table beneath it.
+type Forwarder interface {
+	// Forward returns what another engine's AnswerPeer gave. It returns false if it asked none, because the
+	// summaries are ready here or no one engine has them all, or if none replied.
+	Forward(context.Context, []*plan.Summary, Request) (answer *Answer, replied bool)
+}
+
+// forward reports whether another engine has filled in the answer.
+func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
+	forwarder, ok := r.summaries.(Forwarder)
+	if !ok || r.fromPeer || !r.mayRender() {
+		return false
+	}
+	summaries := make([]*plan.Summary, len(leaves))
+	for i := range leaves {
+		summaries[i] = leaves[i].Summary
+	}
+	answer, replied := forwarder.Forward(ctx, summaries, r.Request)
+	if answer != nil {
+		*r.answer = *answer
+		r.forwarded.Inc()
+	} else if replied {
+		r.prepared.plainUntil.Store(r.arrival + plainFor)
+	}
+	return answer != nil
+}
+
+// AnswerPeer answers a forwarded request with a *render.Text. It never reads raw, so asking two engines
+// at once is cheap. It returns nil if the request needs anything more, and the asker then evaluates it.
+func (e *Answerer) AnswerPeer(ctx context.Context, req Request) *Answer {
+	ctx, reader := e.begin(ctx, e.rawGate)
+	defer reader.close()
+	req.Origin = FromSummary
+	r := e.newRequest(req, reader)
+	r.fromPeer = true
+	err := r.trySummaries(ctx)
+	if _, rendered := r.answer.Value.(*render.Text); err != nil || !rendered {
+		r.answer.Close()
+		return nil
+	}
+	return r.answer
+}

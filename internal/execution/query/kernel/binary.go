@@ -1,0 +1,233 @@
+package kernel
+
+import (
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
+
+	"github.com/pellucid-freight/terrace/internal/model/table"
+)
+
+// Binary evaluates any binary operator, given the values of its operands.
+func (r *Run) Binary(e *parser.BinaryExpr, left, right *table.Table) (*table.Table, error) {
+	if HasHistograms(left) || HasHistograms(right) || e.Op == parser.TRIM_UPPER || e.Op == parser.TRIM_LOWER {
+		return nil, ErrDeclined
+	}
+	if e.Op.IsSetOperator() {
+		return r.set(e, left, right)
+	}
+	leftScalar, rightScalar := e.LHS.Type() == parser.ValueTypeScalar, e.RHS.Type() == parser.ValueTypeScalar
+	o := operator{op: e.Op, asBool: e.ReturnBool, filters: e.Op.IsComparisonOperator() && !e.ReturnBool, keepsRight: leftScalar}
+	var l *layout
+	var err error
+	switch {
+	case rightScalar:
+		l, err = r.beside(left.Series, o.filters)
+	case leftScalar:
+		if l, err = r.beside(right.Series, o.filters); err == nil {
+			l = &layout{series: l.series, left: l.right, right: l.left}
+		}
+	default:
+		l, err = r.join(e.VectorMatching, left.Series, right.Series, o.filters)
+	}
+	if err != nil {
+		return nil, err
+	}
+
+	out, err := r.NewTable(l.series, left.Low != nil || right.Low != nil)
+	if err != nil {
+		return nil, err
+	}
+	for i, column := range out.Values {
+		leftColumn, rightColumn := left.Values[i], right.Values[i]
+		for row := range column {
+			a, b := at(leftColumn, l.left[row]), at(rightColumn, l.right[row])
+			switch {
+			case table.IsAbsent(a) || table.IsAbsent(b):
+				column[row] = absent
+			case out.Low == nil:
+				column[row] = o.apply(a, b)
+			default:
+				p, decided := o.bound(pointAt(left, i, l.left[row]), pointAt(right, i, l.right[row]))
+				if setPoint(out, i, int32(row), p); !decided {
+					r.Undecide(i, "the error bounds leave the result of "+e.Op.String()+" open")
+				}
+			}
+		}
+	}
+	return out, nil
+}
+
+// beside pairs each series, on the left, with a scalar.
+func (r *Run) beside(series []labels.Labels, keepsName bool) (*layout, error) {
+	if !keepsName {
+		var err error
+		if series, err = r.unnamed(series); err != nil {
+			return nil, err
+		}
+	}
+	return r.layout("beside", series, nil, func() *layout {
+		return &layout{series: series, left: upTo(len(series)), right: make([]int32, len(series))}
+	})
+}
+
+// join pairs the series of two vectors: result i comes from left[i] and right[i]. It declines any
+// ambiguity, even between series that are never present together.
+func (r *Run) join(m *parser.VectorMatching, left, right []labels.Labels, keepsName bool) (*layout, error) {
+	if m.FillValues.LHS != nil || m.FillValues.RHS != nil {
+		return nil, ErrDeclined
+	}
+	oneToOne, swapped := m.Card == parser.CardOneToOne, m.Card == parser.CardOneToMany
+	work := describe(describe("join", m.MatchingLabels, m.On, oneToOne, swapped, keepsName)+" with", m.Include)
+	return r.layout(work, left, right, func() *layout {
+		many, one := left, right
+		if swapped {
+			many, one = right, left
+		}
+		numbers := numbering{}
+		if matchOn(numbers, one, m); len(numbers) < len(one) {
+			return nil
+		}
+		// So the one side's signatures are its row numbers.
+		l, taken, builder := &layout{}, make([]bool, len(one)), labels.NewBuilder(labels.EmptyLabels())
+		for row, partner := range matchOn(numbers, many, m) {
+			if int(partner) >= len(one) {
+				continue
+			}
+			if oneToOne && taken[partner] {
+				return nil
+			}
+			taken[partner] = true
+			l.series = append(l.series, joined(builder, m, many[row], one[partner], keepsName))
+			l.left, l.right = append(l.left, int32(row)), append(l.right, partner)
+		}
+		if !distinct(l.series) {
+			return nil
+		}
+		if swapped {
+			l.left, l.right = l.right, l.left
+		}
+		return l
+	})
+}
+
+func matchOn(numbers numbering, series []labels.Labels, m *parser.VectorMatching) []int32 {
+	if m.On {
+		return signatures(numbers, series, true, m.MatchingLabels)
+	}
+	return signatures(numbers, series, false, slices.Concat(m.MatchingLabels, []string{model.MetricNameLabel}))
+}
+
+func joined(b *labels.Builder, m *parser.VectorMatching, many, one labels.Labels, keepsName bool) labels.Labels {
+	b.Reset(many)
+	if !keepsName {
+		schema.Metadata{}.SetToLabels(b)
+	}
+	if m.Card == parser.CardOneToOne {
+		if m.On {
+			b.Keep(m.MatchingLabels...)
+		} else {
+			b.Del(m.MatchingLabels...)
+		}
+	}
+	for _, name := range m.Include {
+		b.Set(name, one.Get(name)) // an empty value deletes
+	}
+	return b.Labels()
+}
+
+// operator is arithmetic or a comparison between two floats.
+type operator struct {
+	op parser.ItemType
+	// A comparison either gives 0 or 1, or filters: it keeps an operand's value or drops it.
+	asBool, filters, keepsRight bool
+}
+
+func (o operator) apply(a, b float64) float64 {
+	switch o.op {
+	case parser.DIV:
+		return a / b
+	case parser.MUL:
+		return a * b
+	case parser.ADD:
+		return a + b
+	case parser.SUB:
+		return a - b
+	case parser.POW:
+		return math.Pow(a, b)
+	case parser.MOD:
+		return math.Mod(a, b)
+	case parser.ATAN2:
+		return math.Atan2(a, b)
+	}
+	switch holds := o.holds(a, b); {
+	case o.asBool && holds:
+		return 1
+	case o.asBool:
+		return 0
+	case !holds:
+		return absent
+	case o.keepsRight:
+		return b
+	}
+	return a
+}
+
+func (o operator) holds(a, b float64) bool {
+	switch o.op {
+	case parser.GTR:
+		return a > b
+	case parser.GTE:
+		return a >= b
+	case parser.LSS:
+		return a < b
+	case parser.LTE:
+		return a <= b
+	case parser.EQLC:
+		return a == b
+	}
+	return a != b
+}
+
+// bound applies the operator to intervals. It reports false if no interval is sure to hold the result,
+// or if the result may or may not be present.
+func (o operator) bound(a, b point) (_ point, decided bool) {
+	v := o.apply(a.value, b.value)
+	withNaN := math.IsNaN(a.value) || math.IsNaN(b.value)
+	if o.asBool || o.filters {
+		decided = a.exact() && b.exact() || withNaN || a.high < b.low || b.high < a.low
+		if !decided && o.op != parser.EQLC && o.op != parser.NEQ {
+			// The intervals touch. An order still holds throughout if it does at both extremes.
+			decided = o.holds(a.low, b.high) == o.holds(a.high, b.low)
+		}
+		switch {
+		case o.asBool || table.IsAbsent(v):
+			return exactly(v), decided
+		case o.keepsRight:
+			return b, decided
+		}
+		return a, decided
+	}
+
+	switch {
+	case a.exact() && b.exact(), withNaN && o.op != parser.POW: // 1^NaN and NaN^0 are 1
+		return exactly(v), true
+	case o.op == parser.MOD, o.op == parser.ATAN2, o.op == parser.POW && !(a.low > 0),
+		o.op == parser.DIV && !b.exact() && b.low <= 0 && 0 <= b.high:
+		return exactly(v), false
+	}
+	// What is left is monotone in each operand, so its extremes are at the corners.
+	w, x, y, z := o.apply(a.low, b.low), o.apply(a.low, b.high), o.apply(a.high, b.low), o.apply(a.high, b.high)
+	p := point{v, min(w, x, y, z), max(w, x, y, z)}
+	return p, p.sound()
+}
+
+// sound reports whether a point that was computed from the ends of intervals stands for all between them.
+// An end that is NaN or infinite when the other is not may hide a NaN in between.
+func (p point) sound() bool {
+	return p.low == p.high || !math.IsNaN(p.high-p.low) && !math.IsInf(p.high-p.low, 0)
+}

@@ -1,0 +1,109 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+// presence gathers a label's values from the summaries of fragment.Presence.
+//
+// The result has every value on a sample from the look-up's start up to the answer's EvaluatedAt. Like
+// Prometheus's it may have more: here, those of samples up to one wide pane outside the range.
+type presence struct {
+	*request
+	lookup Lookup
+	label  string
+	values map[string]bool
+}
+
+// presentValues fills in r's answer and returns the values, or else returns unserved.
+func (r *request) presentValues(ctx context.Context, label string, l Lookup) ([]string, error) {
+	switch {
+	case r.summaries == nil:
+		return nil, unserved{"this node reads only the raw store"}
+	case r.Origin == FromRaw || r.MaxLag <= 0:
+		return nil, unserved{"the request has source=raw or max_lag=0"}
+	case len(l.Selectors) == 0 || l.Start <= 0 || l.Start > min(l.End, r.arrival):
+		return nil, unserved{"summaries serve only look-ups with match[] and a start in the past"}
+	}
+	if r.active = r.generationOf(r.summaries.Active()); r.active.plan == nil {
+		return nil, unserved{"no plan is active yet"}
+	}
+	*r.answer = Answer{Origin: FromSummary, Generation: r.active.plan.Generation, EvaluatedAt: l.End, AsOf: r.arrival}
+	p := presence{r, l, label, map[string]bool{}}
+	for _, selector := range l.Selectors {
+		if err := p.cover(ctx, selector); err != nil {
+			return nil, err
+		}
+	}
+	r.countSourcesBehind(ctx)
+	delete(p.values, "")
+	return slices.Sorted(maps.Keys(p.values)), nil
+}
+
+// cover reads panes that tile the look-up's range. As in a range query, only an end within MaxLag may be left out.
+func (p *presence) cover(ctx context.Context, selector []*labels.Matcher) error {
+	next, why := p.lookup.Start, "" // next is the oldest instant that no pane has covered
+	for _, width := range []int64{fragment.WidePresence, fragment.NarrowPresence} {
+		t := pane.Grid{width}.Next(next - 1)
+		b := p.active.index.Bind(fragment.Presence(selector, p.label, width), fragment.Steps{Start: t, End: t + width, Step: width, Now: p.arrival})
+		if b.Raw || len(b.Leaves) != 1 || b.Leaves[0].Summary.Kind != plan.Count {
+			why = cmp.Or(why, fmt.Sprintf("the plan has no label_values(..., %s) for this selector; add one to a dashboard or a query file", p.label))
+			continue
+		}
+		if err := p.open(ctx, b.Leaves, p.arrival-p.MaxLag.Milliseconds()); err != nil {
+			return unserved{err.Error()}
+		}
+		l := &p.leaves[0]
+		var times []int64
+		for ; next <= p.lookup.End && covers(l.fresh, l.needs(t)); t, next = t+width, t+1 {
+			times = append(times, t)
+		}
+		if err := p.read(ctx, l, times); err != nil || next > p.lookup.End {
+			return err
+		}
+		if t <= p.arrival {
+			why = cmp.Or(why, l.whyNot(t, p.arrival))
+		}
+	}
+	if next == p.lookup.Start || next < p.arrival-p.MaxLag.Milliseconds() {
+		return unserved{cmp.Or(why, "no pane ends within max_lag of now; allow a longer max_lag")}
+	}
+	p.answer.EvaluatedAt = min(p.answer.EvaluatedAt, next-1)
+	return nil
+}
+
+func (p *presence) read(ctx context.Context, l *leaf, times []int64) error {
+	if len(times) == 0 {
+		return nil
+	}
+	t, err := l.view.Read(ctx, l.Read, times)
+	if err != nil {
+		return unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)}
+	}
+	if slices.ContainsFunc(times, t.Undecided.Has) {
+		return unserved{describe(l.Summary) + " met data that it cannot vouch for"}
+	}
+	for row, series := range t.Series {
+		// Most series are still there, so the search starts with the newest pane.
+		for _, column := range slices.Backward(t.Values) {
+			if row < len(column) && !table.IsAbsent(column[row]) {
+				p.values[series.Get(p.label)] = true
+				break
+			}
+		}
+	}
+	asOf, _ := l.asOf(times[0], times[len(times)-1])
+	p.answer.AsOf = min(p.answer.AsOf, asOf)
+	return nil
+}

@@ -1,0 +1,191 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// countEvery is how many series share one count of samples. Counting a few as they arrive refuses a query
+// before its data is all in memory, for 2% of the cost of reading it. It is prime, so that it does not
+// keep meeting the same bucket of a histogram.
+const countEvery = 61
+
+// rawReader is one request's use of the raw store. It waits for its turn only when the store is first
+// read, meters what is fetched, and marks the store's errors as Unavailable. One goroutine uses it.
+type rawReader struct {
+	store  storage.Queryable
+	gate   *gate
+	limits *Limits
+	// watch starts watching for a silent store, and end ends the request's context.
+	watch, end func()
+	giveUp     context.CancelCauseFunc
+
+	// used is set once the store is wanted, and entered while the request has its turn.
+	used, entered   bool
+	series, samples int64
+	// These add up the estimates of slow reads, which other goroutines make.
+	expectedSeries, expectedSamples atomic.Int64
+}
+
+// begin returns the context of a request and its reader, which the caller must close.
+func (e *Answerer) begin(ctx context.Context, g *gate) (context.Context, *rawReader) {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	ctx, end := context.WithTimeout(ctx, e.limits.Timeout)
+	stop := func() bool { return false }
+	return ctx, &rawReader{
+		store: e.raw.store, gate: g, limits: &e.limits, giveUp: giveUp,
+		watch: func() { stop = e.raw.watch(ctx, giveUp) },
+		end:   func() { stop(); end(); giveUp(nil) },
+	}
+}
+
+// close ends the request and its turn.
+func (r *rawReader) close() {
+	if r.end(); r.entered {
+		r.gate.leave()
+	}
+}
+
+// blame returns the reason for giving up in place of the cancellation that it caused.
+func blame(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); err != nil && FailureOf(cause) != 0 {
+		return cause
+	}
+	return err
+}
+
+// Querier implements storage.Queryable.
+func (r *rawReader) Querier(mint, maxt int64) (storage.Querier, error) {
+	return &rawQuerier{reader: r, mint: mint, maxt: maxt}, nil
+}
+
+// Refuser is a raw store that knows some reads to be too costly. Those are refused without waiting for a turn.
+type Refuser interface {
+	Refused(from, to int64, hints *storage.SelectHints, matchers []*labels.Matcher) error
+}
+
+type rawQuerier struct {
+	reader     *rawReader
+	mint, maxt int64
+	opened     storage.Querier
+}
+
+func (q *rawQuerier) open(ctx context.Context) error {
+	if q.opened != nil {
+		return nil
+	}
+	if !q.reader.used {
+		q.reader.used = true
+		q.reader.watch()
+	}
+	if !q.reader.entered {
+		if err := q.reader.gate.enter(ctx); err != nil {
+			return err
+		}
+		q.reader.entered = true
+	}
+	opened, err := q.reader.store.Querier(q.mint, q.maxt)
+	if err == nil {
+		q.opened = opened
+	}
+	return storeError(ctx, err)
+}
+
+func storeError(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case wire.Is(err, wire.TooLarge):
+		return failf(Unavailable, "the query is too costly to serve from raw (%v): narrow its selectors or its time range, or add it to the plan", err)
+	}
+	// The cause is flattened, so that a time-out inside the store's client is not taken for the query's own.
+	return failure{Unavailable, errors.New("the raw store cannot be read; check that it is up, and try again: " + err.Error())}
+}
+
+func (q *rawQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if store, ok := q.reader.store.(Refuser); ok {
+		if err := store.Refused(q.mint, q.maxt, hints, matchers); err != nil {
+			q.reader.used = true
+			return storage.ErrSeriesSet(storeError(ctx, err))
+		}
+	}
+	if err := q.open(ctx); err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	set := &meteredSet{ctx: ctx, reader: q.reader, labelsOnly: hints != nil && hints.Func == "series", stop: func() bool { return false }}
+	if hints != nil && hints.Limit == 0 { // With a limit, the read is cut short.
+		set.stop = q.reader.foresee(ctx, max(q.mint, hints.Start), min(q.maxt, hints.End), set.labelsOnly, matchers)
+	}
+	set.SeriesSet = q.opened.Select(ctx, sorted, hints, matchers...)
+	return set
+}
+
+func (q *rawQuerier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	if err := q.open(ctx); err != nil {
+		return nil, nil, err
+	}
+	values, notes, err := q.opened.LabelValues(ctx, name, hints, matchers...)
+	return values, notes, storeError(ctx, err)
+}
+
+func (q *rawQuerier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	if err := q.open(ctx); err != nil {
+		return nil, nil, err
+	}
+	names, notes, err := q.opened.LabelNames(ctx, hints, matchers...)
+	return names, notes, storeError(ctx, err)
+}
+
+func (q *rawQuerier) Close() error {
+	if q.opened == nil {
+		return nil
+	}
+	return q.opened.Close()
+}
+
+type meteredSet struct {
+	storage.SeriesSet
+	ctx        context.Context
+	reader     *rawReader
+	labelsOnly bool
+	// stop calls off the estimate of the read's size.
+	stop func() bool
+
+	current storage.Series
+	refusal error
+}
+
+func (s *meteredSet) Next() bool {
+	if s.refusal != nil || !s.SeriesSet.Next() {
+		s.stop()
+		return false
+	}
+	s.current = s.SeriesSet.At()
+	r := s.reader
+	if r.series++; r.series%countEvery == 0 && !s.labelsOnly {
+		for it := s.current.Iterator(nil); it.Next() != chunkenc.ValNone; {
+			r.samples += countEvery
+		}
+	}
+	s.refusal = r.limits.refuse(r.series, r.samples)
+	return s.refusal == nil
+}
+
+func (s *meteredSet) At() storage.Series { return s.current }
+
+func (s *meteredSet) Err() error {
+	if s.refusal != nil {
+		return s.refusal
+	}
+	return storeError(s.ctx, s.SeriesSet.Err())
+}

@@ -1,0 +1,297 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+)
+
+// request is the state of one query while it is answered.
+type request struct {
+	*Answerer
+	Request
+	asked   steps
+	arrival int64
+	reader  *rawReader
+	answer  *Answer
+	// fromPeer is set if another engine forwarded the request.
+	fromPeer bool
+
+	// These are set once the query is bound to the active plan.
+	active   *generation
+	prepared *prepared
+	leaves   []leaf
+	// fixesLeaves is set if some leaf has an @.
+	fixesLeaves bool
+}
+
+// unserved is why summaries give no part of an answer. It never leaves the package: raw is tried next.
+type unserved struct{ reason string }
+
+func (u unserved) Error() string { return u.reason }
+
+func (r *request) run(ctx context.Context) error {
+	err := r.trySummaries(ctx)
+	why, ok := errors.AsType[unserved](err)
+	if ok && r.active != nil && r.summaries.Active() != r.active.plan {
+		// The generation was retired under the query. The answer starts afresh, so it still reads only one.
+		r.restart()
+		err = r.trySummaries(ctx)
+		why, ok = errors.AsType[unserved](err)
+	}
+	if !ok {
+		return err
+	}
+	r.restart()
+	r.answer.Reason = why.reason
+
+	var expr parser.Expr
+	if r.prepared != nil {
+		expr = clone(r.prepared.whole)
+	} else if expr, err = parseFor(r.Request.Query, r.asked); err != nil {
+		return err
+	}
+	readsSeries := dialect.Contains(expr, func(node parser.Node) bool { _, ok := node.(*parser.VectorSelector); return ok })
+	if r.Origin == FromSummary {
+		if readsSeries || r.active == nil || r.active.plan == nil {
+			return r.forbidden(why.reason)
+		}
+		r.answer.Origin, r.answer.Generation, r.answer.Reason = FromSummary, r.active.plan.Generation, ""
+	}
+	if r.answer.Value, err = r.prometheus(ctx, expr, r.reader, r.asked); err != nil {
+		return err
+	}
+	if readsSeries {
+		r.countSourcesBehind(ctx)
+	}
+	return nil
+}
+
+// restart makes the answer that of raw, with no value yet.
+func (r *request) restart() {
+	r.answer.Close()
+	*r.answer = Answer{Origin: FromRaw, EvaluatedAt: r.asked.last(), AsOf: r.arrival}
+}
+
+func (r *request) forbidden(reason string) error {
+	return failf(Unavailable, "summaries cannot serve the query: %s. Without source=summary it is answered from raw", reason)
+}
+
+// trySummaries fills in the answer, or returns unserved if all of it must come from raw.
+func (r *request) trySummaries(ctx context.Context) error {
+	switch {
+	case r.summaries == nil:
+		return unserved{"this node reads only the raw store; ask an engine for summaries"}
+	case r.Origin == FromRaw:
+		return unserved{"the request has source=raw"}
+	case r.MaxLag <= 0:
+		return unserved{"max_lag=0 asks for writes up to this instant, and summaries are always a little behind"}
+	case r.Lookback > 0 && r.Lookback != dialect.Lookback:
+		return unserved{"summaries are made with a lookback_delta of 5m"}
+	}
+	r.active, r.prepared, r.leaves = nil, nil, nil
+	active := r.summaries.Active()
+	r.active = r.generationOf(active)
+	var err error
+	if r.prepared, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {
+		return err
+	}
+	if active == nil {
+		return unserved{"no plan is active yet; install one with `terrace plan install`, and wait for it with `terrace wait`"}
+	}
+	if len(r.prepared.Leaves) == 0 || r.prepared.Raw && r.Origin == FromSummary {
+		return unserved{r.prepared.Reason}
+	}
+	if r.forward(ctx, r.prepared.Leaves) {
+		return nil
+	}
+	since := r.arrival - r.MaxLag.Milliseconds()
+	if err := r.open(ctx, r.prepared.Leaves, since); err != nil {
+		return cmp.Or[error](ctx.Err(), unserved{err.Error()})
+	}
+	if err := r.settleFixed(ctx, since); err != nil {
+		return err
+	}
+
+	r.answer.Origin, r.answer.Generation, r.answer.AsOf = FromSummary, active.Generation, math.MaxInt64
+	if r.prepared.Raw {
+		r.usedRaw(r.prepared.Reason)
+	}
+	if r.Step == 0 {
+		err = r.instant(ctx)
+	} else {
+		err = r.ranged(ctx)
+	}
+	if err == nil {
+		r.countSourcesBehind(ctx)
+	}
+	return err
+}
+
+// usedRaw notes that part of an answer from summaries comes from raw.
+func (r *request) usedRaw(reason string) {
+	a := r.answer
+	a.Origin, a.AsOf, a.Reason = FromBoth, min(a.AsOf, r.arrival), cmp.Or(a.Reason, reason)
+}
+
+func (r *request) instant(ctx context.Context) error {
+	oldest := r.End - r.MaxLag.Milliseconds()
+	t := r.End
+	// Each leaf in turn moves the time back, until all agree.
+	for agreed, i := 0, 0; agreed < len(r.leaves); i = (i + 1) % len(r.leaves) {
+		l := &r.leaves[i]
+		newest, ok := l.newest(oldest, t)
+		if !ok {
+			boundary := l.Summary.Grid.Floor(t-l.Offset) + l.Offset
+			if boundary < oldest {
+				return unserved{fmt.Sprintf("%s has no pane boundary within max_lag of the time asked for; allow a longer max_lag", describe(l.Summary))}
+			}
+			return unserved{l.whyNot(boundary, r.arrival)}
+		}
+		if agreed++; newest < t {
+			t, agreed = newest, 1
+		}
+	}
+	r.answer.EvaluatedAt = t
+	if done, err := r.recall(ctx, steps{t, t, 0}); done || err != nil || r.fromPeer {
+		return err
+	}
+	p, err := r.evaluate(ctx, steps{t, t, 0})
+	if err != nil {
+		return err
+	}
+	if p.run.Undecided != nil {
+		return unserved{p.run.Why}
+	}
+	r.answer.Value, err = r.take(p, nil)
+	return err
+}
+
+// piece is what summaries gave for consecutive steps. Its run says which of them are undecided.
+type piece struct {
+	evaluation
+	table *table.Table
+	// errors has the relative error of each step, if the table has bounds.
+	errors []float64
+}
+
+// evaluate reads the leaves at steps that they all hold, and evaluates what is above them.
+func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
+	// A query that may wait for raw takes no place from those that never do.
+	if !r.prepared.Raw {
+		if err := r.plannedGate.enter(ctx); err != nil {
+			return nil, err
+		}
+		defer r.plannedGate.leave()
+	}
+	run := kernel.NewRun(r.layouts, s.times(0), r.limits.Points)
+	r.answer.cleanups = append(r.answer.cleanups, run.Release)
+	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves))}}
+	// These are read first, so that what they leave undecided is known whichever operand fails.
+	for n := range r.leaves {
+		if !r.leaves[n].Own() {
+			if _, err := p.leaf(ctx, n); err != nil {
+				return nil, err
+			}
+		}
+	}
+
+	var err error
+	if p.table, err = p.evaluation.table(ctx, r.prepared.Expr, true); err != nil {
+		return nil, distrust(ctx, run, err)
+	}
+	if p.table.Low != nil {
+		p.errors = make([]float64, len(run.Times))
+		for i := range p.errors {
+			if p.errors[i] = kernel.RelativeError(p.table, i); !(p.errors[i] <= r.prepared.Target) {
+				run.Undecide(i, fmt.Sprintf("the error bound at %s is %.3g%%, and the query's target is %g%%",
+					formatTime(s.at(i)), 100*p.errors[i], 100*r.prepared.Target))
+			}
+		}
+	}
+	return p, nil
+}
+
+// take returns a piece's value without the steps that skip marks, and weakens the answer's promises to cover it.
+func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
+	t := p.table
+	if slices.Contains(skip, true) {
+		t = &table.Table{Times: t.Times, Series: t.Series, Values: slices.Clone(t.Values), Histograms: slices.Clone(t.Histograms)}
+	}
+	a, worst := r.answer, 0.0
+	for i := range t.Times {
+		switch {
+		case skip != nil && skip[i]:
+			if t.Values[i] = nil; t.Histograms != nil {
+				t.Histograms[i] = nil
+			}
+		case p.errors != nil:
+			worst = max(worst, p.errors[i])
+		}
+	}
+	a.Annotations.Merge(p.run.Annotations)
+	r.weaken(p.steps, worst)
+
+	c := &Columns{Table: t, Rows: p.run.Rows(t, !p.ordered(r.prepared.Expr)), Instant: r.Step == 0}
+	switch {
+	case len(c.Rows)*len(t.Times) > r.limits.Points:
+		return nil, promql.ErrTooManySamples("query execution")
+	case c.Instant && r.prepared.Expr.Type() == parser.ValueTypeScalar:
+		return promql.Scalar{T: t.Times[0], V: t.Values[0][0]}, nil
+	case kernel.HasHistograms(t):
+		return Plain(c), nil
+	}
+	return c, nil
+}
+
+// weaken makes the answer's promises cover steps from summaries, whose largest relative error is worst.
+func (r *request) weaken(s steps, worst float64) {
+	a := r.answer
+	a.RelativeError = max(a.RelativeError, min(roundUp(worst), r.prepared.Target))
+	for i := range r.leaves {
+		asOf, _ := r.leaves[i].asOf(s.start, s.end)
+		a.AsOf = min(a.AsOf, asOf)
+	}
+}
+
+// roundUp returns a slightly larger error with six decimals, which is easier to read, and leaves room
+// for the rounding of the bounds themselves.
+func roundUp(relative float64) float64 {
+	if relative == 0 {
+		return 0
+	}
+	return math.Ceil((relative+1e-12)*1e6) / 1e6
+}
+
+// behindTimeout caps what a raw answer waits to learn which sources are behind.
+const behindTimeout = 250 * time.Millisecond
+
+// countSourcesBehind asks the summaries that were opened. Any summary knows, so a raw answer opens one for
+// the purpose. If none can be reached, nothing is known to be behind.
+func (r *request) countSourcesBehind(ctx context.Context) {
+	a := r.answer
+	for i := range r.leaves {
+		a.SourcesBehind = max(a.SourcesBehind, r.leaves[i].coverage.SourcesBehind(a.EvaluatedAt))
+	}
+	if len(r.leaves) > 0 || r.summaries == nil {
+		return
+	}
+	if active := r.summaries.Active(); active != nil && len(active.Summaries) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, behindTimeout)
+		defer cancel()
+		if view, err := r.summaries.Open(ctx, active.Summaries[0]); err == nil {
+			a.SourcesBehind = view.Coverage().SourcesBehind(a.EvaluatedAt)
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+// Operands of a subquery, and those with @, have times of their own. Each is an evaluation inside the query's.
+
+// maxInnerSteps is above 32 days at 15 seconds. Raw takes longer subqueries, under its own limits.
+const maxInnerSteps = 1 << 18
+
+// inner evaluates an operand at other steps. The run that it returns says which of them are undecided.
+func (ev *evaluation) inner(ctx context.Context, expr parser.Expr, s steps, fixed, maySwap bool) (t *table.Table, run *kernel.Run, err error) {
+	if s.count() > maxInnerSteps {
+		return nil, nil, unserved{fmt.Sprintf("a subquery has more than %d steps", maxInnerSteps)}
+	}
+	ev.run.Inner(s.times(0), func(inner *kernel.Run) {
+		run = inner
+		t, err = (&evaluation{request: ev.request, run: run, steps: s, leaves: make([]*table.Table, len(ev.leaves)), fixed: fixed}).table(ctx, expr, maySwap)
+	})
+	return t, run, distrust(ctx, run, err)
+}
+
+// distrust turns a failed evaluation into one for raw if the fault may lie only in values that cannot be trusted.
+func distrust(ctx context.Context, run *kernel.Run, err error) error {
+	if _, ok := errors.AsType[unbounded](err); ok {
+		return unserved{err.Error()}
+	} else if err != nil && run.Undecided != nil && ctx.Err() == nil && FailureOf(err) == 0 {
+		return unserved{run.Why}
+	}
+	return err
+}
+
+// subquery returns the operand of e at all the times that e reads. The table has those times, not the run's.
+func (ev *evaluation) subquery(ctx context.Context, e *parser.SubqueryExpr) (*table.Table, error) {
+	sub := fragment.SubqueryOf(e)
+	window := func(from, to int64) pane.Span {
+		// Only an instant query still has start() or end() here, and both are its time.
+		if e.Timestamp != nil {
+			from, to = *e.Timestamp, *e.Timestamp
+		}
+		return sub.Span(pane.Span{From: from, To: to})
+	}
+	all := window(ev.steps.start, ev.steps.last())
+	t, run, err := ev.inner(ctx, e.Expr, steps{all.From, all.To, sub.Step}, false, false)
+	if err != nil || run.Undecided == nil {
+		return t, err
+	}
+	for i, at := range ev.run.Times {
+		if w := window(at, at); slices.Contains(run.Undecided[(w.From-all.From)/sub.Step:(w.To-all.From)/sub.Step+1], true) {
+			ev.run.Undecide(i, run.Why)
+		}
+	}
+	return t, nil
+}
+
+// isFixed reports whether expr is made of leaves with @, and so has the same value at every step.
+func (ev *evaluation) isFixed(expr parser.Expr) bool {
+	return !ev.fixed && ev.request.fixesLeaves && !dialect.Contains(expr, func(node parser.Node) bool {
+		switch e := node.(type) {
+		case *parser.VectorSelector:
+			i, ok := leafIndex(e)
+			return !ok || ev.request.leaves[i].At.Kind == fragment.AtNone || len(ev.request.leaves[i].Subqueries) > 0
+		case *parser.SubqueryExpr:
+			return true
+		case *parser.Call:
+			_, readsClock := promql.AtModifierUnsafeFunctions[e.Func.Name]
+			return readsClock
+		}
+		return false
+	})
+}
+
+// once evaluates a fixed operand at one step, as Prometheus does, and repeats the result.
+func (ev *evaluation) once(ctx context.Context, expr parser.Expr, maySwap bool) (*table.Table, error) {
+	t, run, err := ev.inner(ctx, expr, ev.steps.slice(0, 1), true, maySwap)
+	if err != nil {
+		return nil, err
+	}
+	for i := 0; run.Undecided != nil && i < len(ev.run.Times); i++ {
+		ev.run.Undecide(i, run.Why)
+	}
+	return ev.run.Repeat(t), nil
+}
+
+// leaf returns the table of a leaf at the evaluation's steps, which it reads the first time.
+func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
+	if ev.leaves[n] != nil {
+		return ev.leaves[n], nil
+	}
+	l, run := &ev.request.leaves[n], ev.run
+	times := run.Times
+	if ev.fixed {
+		times = []int64{l.At.Time - l.Offset}
+	} else if l.Offset != 0 {
+		times = ev.steps.times(l.Offset)
+	}
+	t, err := l.view.Read(ctx, l.Read, times)
+	if err != nil {
+		return nil, cmp.Or[error](ctx.Err(), unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
+	}
+	ev.leaves[n] = new(*t)
+	ev.leaves[n].Times, ev.leaves[n].Series = run.Times, run.Intern(t.Series)
+	for i := 0; i < len(times) && len(t.Undecided) > 0; i++ {
+		if t.Undecided.Has(times[i]) {
+			run.Undecide(i, cmp.Or(run.Why, describe(l.Summary)+" met data that it cannot vouch for at "+formatTime(times[i]+l.Offset)))
+		}
+	}
+	return ev.leaves[n], nil
+}
+
+// settleFixed leaves the operands with @ to raw if a pane that they name is missing. The other operands keep their summaries.
+//
+// The end of a range means the end asked for, even if later steps are left out. Its pane is complete some seconds after it.
+func (r *request) settleFixed(ctx context.Context, since int64) error {
+	r.fixesLeaves = slices.ContainsFunc(r.leaves, func(l leaf) bool { return l.At.Kind != fragment.AtNone })
+	i := slices.IndexFunc(r.leaves, func(l leaf) bool { return l.At.Kind != fragment.AtNone && !covers(l.fresh, l.needs(0)) })
+	if i < 0 {
+		return nil
+	}
+	why, whole := r.leaves[i].whyNot(r.leaves[i].At.Time, r.arrival), r.prepared.whole
+	if r.Origin == FromSummary {
+		return unserved{why}
+	}
+	// It counts as pinned, since nothing about it may be remembered.
+	rest := &prepared{whole: whole, pinned: true, planned: !r.prepared.Raw}
+	rest.Binding = r.active.index.Bind(whole, fragment.Steps{Start: r.Start, End: r.End, Step: r.Step, Now: r.arrival, RawAt: true})
+	if len(rest.Leaves) == 0 {
+		return unserved{why}
+	}
+	rest.Reason, r.prepared, r.fixesLeaves = why, rest, false
+	if err := r.open(ctx, rest.Leaves, since); err != nil {
+		return cmp.Or[error](ctx.Err(), unserved{err.Error()})
+	}
+	return nil
+}

@@ -1,0 +1,150 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+)
+
+// steps are the times of an evaluation, in milliseconds. Step is 0 for an instant.
+type steps struct{ start, end, step int64 }
+
+func (s steps) count() int {
+	if s.step == 0 {
+		return 1
+	}
+	return int((s.end-s.start)/s.step) + 1
+}
+
+func (s steps) at(i int) int64 { return s.start + int64(i)*s.step }
+
+// last returns the last time, which for a request's own range may be before its end.
+func (s steps) last() int64 { return s.at(s.count() - 1) }
+
+// slice returns steps from up to, and not including, to.
+func (s steps) slice(from, to int) steps { return steps{s.at(from), s.at(to - 1), s.step} }
+
+// times returns the times, each moved back by offset.
+func (s steps) times(offset int64) []int64 {
+	times := make([]int64, s.count())
+	for i := range times {
+		times[i] = s.at(i) - offset
+	}
+	return times
+}
+
+func (s steps) preprocess(expr parser.Expr) (parser.Expr, error) {
+	expr, err := promql.PreprocessExpr(expr, time.UnixMilli(s.start), time.UnixMilli(s.end), time.Duration(s.step)*time.Millisecond)
+	if err != nil {
+		return nil, failure{Invalid, err}
+	}
+	return expr, nil
+}
+
+// withOperands returns a copy of one node, with each operand replaced.
+func withOperands(expr parser.Expr, replace func(parser.Expr) parser.Expr) parser.Expr {
+	switch e := expr.(type) {
+	case *parser.AggregateExpr:
+		out := *e
+		if out.Grouping = slices.Clone(e.Grouping); e.Param != nil { // the engine sorts the grouping in place
+			out.Param = replace(e.Param)
+		}
+		out.Expr = replace(e.Expr)
+		return &out
+	case *parser.BinaryExpr:
+		out := *e
+		if m := e.VectorMatching; m != nil {
+			out.VectorMatching = new(*m)
+			out.VectorMatching.MatchingLabels = slices.Clone(m.MatchingLabels)
+		}
+		out.LHS, out.RHS = replace(e.LHS), replace(e.RHS)
+		return &out
+	case *parser.Call:
+		out := *e
+		out.Args = make(parser.Expressions, len(e.Args))
+		for i, arg := range e.Args {
+			out.Args[i] = replace(arg)
+		}
+		return &out
+	case *parser.MatrixSelector:
+		out := *e
+		out.VectorSelector = replace(e.VectorSelector)
+		return &out
+	case *parser.SubqueryExpr:
+		out := *e
+		out.Expr = replace(e.Expr)
+		return &out
+	case *parser.ParenExpr:
+		return &parser.ParenExpr{Expr: replace(e.Expr), PosRange: e.PosRange}
+	case *parser.UnaryExpr:
+		return &parser.UnaryExpr{Op: e.Op, Expr: replace(e.Expr), StartPos: e.StartPos}
+	case *parser.StepInvariantExpr:
+		return replace(e.Expr)
+	case *parser.VectorSelector:
+		out := *e
+		out.LabelMatchers = slices.Clone(e.LabelMatchers) // a TSDB sorts them in place
+		return &out
+	}
+	return expr // a literal, which nothing changes
+}
+
+// clone returns a tree that the Prometheus engine may use up. Cached trees are shared between requests.
+func clone(expr parser.Expr) parser.Expr { return withOperands(expr, clone) }
+
+// pin returns expr with the whole request's start, end and step written into it,
+// so that it means the same when evaluated over part of the range.
+func pin(expr parser.Expr, whole steps) (parser.Expr, error) {
+	expr, err := whole.preprocess(clone(expr))
+	if err != nil {
+		return nil, err
+	}
+	expr = clone(expr)
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch e := node.(type) {
+		case *parser.VectorSelector:
+			e.StartOrEnd, e.OriginalOffsetExpr, e.SkipHistogramBuckets = 0, nil, false
+		case *parser.MatrixSelector:
+			e.RangeExpr = nil
+		case *parser.SubqueryExpr:
+			e.StartOrEnd, e.OriginalOffsetExpr, e.RangeExpr, e.StepExpr = 0, nil, nil, nil
+		}
+		return nil
+	})
+	return expr, nil
+}
+
+// prometheus evaluates expr, which it uses up, in the Prometheus engine. The result lives as long as the answer.
+func (r *request) prometheus(ctx context.Context, expr parser.Expr, over storage.Queryable, s steps) (parser.Value, error) {
+	dialect.Lower(expr, r.limits.Points)
+	expr, err := s.preprocess(expr)
+	if err != nil {
+		return nil, err
+	}
+	if err := dialect.CheckSubqueries(expr, s.end-s.start); err != nil {
+		return nil, failure{Invalid, err}
+	}
+	// The engine takes only text. Giving it the tree in place of a stand-in's saves printing and parsing,
+	// and keeps annotations pointing into what the user wrote.
+	const standIn = "0"
+	var q promql.Query
+	opts := promql.NewPrometheusQueryOpts(false, r.Lookback, nil)
+	if s.step == 0 {
+		q, err = r.exact.NewInstantQuery(ctx, over, opts, standIn, time.UnixMilli(s.start))
+	} else {
+		q, err = r.exact.NewRangeQuery(ctx, over, opts, standIn, time.UnixMilli(s.start), time.UnixMilli(s.end), time.Duration(s.step)*time.Millisecond)
+	}
+	if err != nil {
+		return nil, err
+	}
+	q.Statement().(*parser.EvalStmt).Expr = expr
+	r.answer.cleanups = append(r.answer.cleanups, q.Close)
+	result := q.Exec(ctx)
+	r.answer.Annotations.Merge(result.Warnings)
+	return result.Value, result.Err
+}

@@ -1,0 +1,64 @@
+package summary
+
+import (
+	"unsafe"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// accumulator is one pane in the making, indexed by group. Methods that return a bool report false
+// if the pane is undecided, and the accumulator is then dropped.
+type accumulator interface {
+	// resize makes room for n groups.
+	resize(n int)
+	// reset empties the accumulator, and keeps its memory. A resize must follow.
+	reset()
+	// add and addHistogram take the value of one input series.
+	add(group int, v float64) bool
+	addHistogram(group int, h *histogram.FloatHistogram) bool
+	// merge takes a decided pane.
+	merge(p Pane, m Mapping) bool
+	// pane returns the result so far, indexed by group.
+	pane() Pane
+}
+
+// dense reports whether a kind keeps its floats in a column.
+func dense(kind plan.Kind) bool {
+	return kind == plan.Sum || kind == plan.Count || kind == plan.Min || kind == plan.Max || kind == plan.Series
+}
+
+// newAccumulator returns an accumulator for any kind but TopK and BottomK, which need their keys.
+func newAccumulator(s *plan.Summary, tier plan.Tier, m *meter) accumulator {
+	switch s.Kind {
+	case plan.Sum, plan.Count:
+		return &sums{meter: m, counting: s.Kind == plan.Count}
+	case plan.Min, plan.Max:
+		return &extremes{meter: m, largest: s.Kind == plan.Max}
+	case plan.Quantile, plan.Pooled:
+		return &sketches{meter: m, scale: s.Scale, plain: !folds(s, tier)}
+	case plan.Increase:
+		return &increases{meter: m}
+	default:
+		return &series{meter: m}
+	}
+}
+
+// meter counts the bytes that accumulators hold.
+type meter struct{ bytes int64 }
+
+// extend returns s with length n, or longer if it already was. New elements are set to fill.
+// Capacity grows by a quarter, so that the byte formulas can be close without being under.
+func extend[T any](m *meter, s []T, n int, fill T) []T {
+	if n > cap(s) {
+		grown := make([]T, len(s), max(n, cap(s)+cap(s)/4+1))
+		copy(grown, s)
+		m.bytes += int64(cap(grown)-cap(s)) * int64(unsafe.Sizeof(fill))
+		s = grown
+	}
+	for len(s) < n {
+		s = append(s, fill)
+	}
+	return s
+}

@@ -1,0 +1,84 @@
+// Package summary holds the contents of panes: one file a kind, with its state, merge, size and bound.
+//
+// A Builder turns one contributor's series into a Block, a Merger adds blocks up, and ReadPane and
+// ReadWindows turn stored panes into the columns of a table. All three fold through the same accumulators.
+package summary
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// Block is the panes of one summary at a run of grid times. It is immutable.
+type Block struct {
+	Key   pane.Key
+	Times []int64
+
+	kind  plan.Kind
+	scale int
+	keys  keyList
+	panes []Pane
+	// ranking is the grouping of a TopK or BottomK block that was made on this node. Only Size needs it.
+	ranking *grouper
+}
+
+// NewBlock returns the block with panes[i] at times[i]. The panes index keys, which are distinct.
+func NewBlock(s *plan.Summary, times []int64, keys []GroupKey, panes []Pane) *Block {
+	b := &Block{Key: s.Key, Times: times, kind: s.Kind, scale: s.Scale, keys: newKeyList(keys), panes: panes}
+	if ranked(s.Kind) {
+		b.ranking = newGrouper(s.Grouping)
+	}
+	return b
+}
+
+// Len returns the number of keys that the block's panes index. A key may be absent from every pane.
+func (b *Block) Len() int { return b.keys.n }
+
+// GroupKey returns key i. It shares memory with all the others, so clone one to keep it.
+func (b *Block) GroupKey(i int) GroupKey { return b.keys.at(i) }
+
+// Pane returns the pane at Times[i].
+func (b *Block) Pane(i int) Pane { return b.panes[i] }
+
+// Bytes returns the memory that b holds. A slice counts its own panes and all the keys.
+func (b *Block) Bytes() int64 {
+	n := int64(unsafe.Sizeof(*b)) + int64(b.keys.bytes()+8*len(b.Times))
+	for _, p := range b.panes {
+		n += p.Bytes()
+	}
+	return n
+}
+
+// KeySet identifies a list of keys. All blocks in a process with the same keys share one copy of them.
+type KeySet struct{ keys keyList }
+
+// Shared returns b's keys and how much of Bytes they are, so that a cache can count each list once.
+func (b *Block) Shared() (KeySet, int64) { return KeySet{b.keys}, int64(b.keys.bytes()) }
+
+// Slice returns a view of the panes in span.
+func (b *Block) Slice(span pane.Span) *Block {
+	from, _ := slices.BinarySearch(b.Times, span.From)
+	to, found := slices.BinarySearch(b.Times, span.To)
+	if found {
+		to++
+	}
+	to = max(from, to)
+	view := *b
+	view.Times, view.panes = b.Times[from:to:to], b.panes[from:to:to]
+	return &view
+}
+
+// Check returns an error unless b holds panes of s.
+func (b *Block) Check(s *plan.Summary) error {
+	if b == nil {
+		return invalid("summary %v was sent an empty block", s.Key)
+	}
+	if b.Key != s.Key || b.kind != s.Kind || b.scale != s.Scale {
+		return invalid("a block of summary %v (%s, scale %d) cannot join summary %v (%s, scale %d)",
+			b.Key, b.kind, b.scale, s.Key, s.Kind, s.Scale)
+	}
+	return nil
+}

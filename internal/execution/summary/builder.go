@@ -1,0 +1,123 @@
+package summary
+
+import (
+	"math"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// Builder makes one part of one contributor's panes from its series. It is not safe for concurrent use.
+//
+// It may hold the cap of Reserved[Agent] for each of its times. Past that it frees what it has, ignores
+// further input, and Block fails with wire.OverBudget.
+type Builder struct {
+	*fold
+	part int
+	// group makes the key that picks a series' part, and key the one that it is kept under.
+	group, key grouper
+	buf        []byte
+	// scanner is nil but for Increase.
+	scanner *riseScanner
+}
+
+// Ref stands for a series in the Builder that returned it.
+type Ref int32
+
+// NewBuilder returns a builder for the panes at times, which are grid times in order.
+func NewBuilder(s *plan.Summary, times []int64, part int) *Builder {
+	b := &Builder{
+		fold: newFold(s, times, plan.Agent), part: part,
+		group: grouper{Grouping: s.Grouping, whole: s.Kind == plan.Series, nameless: s.Kind == plan.Increase},
+		key:   grouper{whole: true},
+	}
+	if s.Kind == plan.Increase {
+		var ok bool
+		if b.scanner, ok = newRiseScanner(s.Grid, s.Reach); !ok {
+			b.fail(invalid("increase of %s has a reach of %d ms, and needs %d", s.Input, s.Reach, IncreaseReach(s.Grid)))
+		}
+	}
+	return b
+}
+
+// Series returns the reference for a series, or false if the caller should skip it: its group belongs to
+// another part, or the builder has failed.
+func (b *Builder) Series(series labels.Labels) (ref Ref, inPart bool) {
+	if b.err != nil {
+		return 0, false
+	}
+	b.buf = b.group.appendKey(b.buf[:0], series)
+	if parts := b.summary.Parts; parts > 1 && xxhash.Sum64(b.buf)%uint64(parts) != uint64(b.part) {
+		return 0, false
+	}
+	if ranked(b.summary.Kind) {
+		b.buf = b.key.appendKey(b.buf[:0], series)
+	}
+	i, ok := b.index[GroupKey(b.buf)]
+	if !ok {
+		i = b.insert(GroupKey(b.buf))
+	}
+	return Ref(i), b.checkBytes()
+}
+
+// Add takes a series' value at times[i]. For Pooled, it takes one sample of that pane.
+func (b *Builder) Add(ref Ref, i int, v float64) {
+	if math.IsNaN(v) {
+		v = math.NaN() // never the one that means absent
+	}
+	if a := b.panes[i]; a != nil {
+		a.resize(len(b.keys))
+		b.added(i, a.add(int(ref), v))
+	}
+}
+
+// AddHistogram is Add for a native histogram. It keeps no reference to h.
+func (b *Builder) AddHistogram(ref Ref, i int, h *histogram.FloatHistogram) {
+	if a := b.panes[i]; a != nil {
+		a.resize(len(b.keys))
+		b.added(i, a.addHistogram(int(ref), h))
+	}
+}
+
+// AddSamples takes all of one series' float samples for Increase, in order and without staleness markers,
+// from times[0]-Reach on. Call it once for each series.
+func (b *Builder) AddSamples(ref Ref, ts []int64, vs []float64) {
+	if b.scanner == nil {
+		clear(b.panes)
+		return
+	}
+	b.scanner.start(ts, vs)
+	for i, t := range b.times {
+		if a, ok := b.panes[i].(*increases); ok {
+			if c := b.scanner.pane(t); c != (rises{}) {
+				a.resize(len(b.keys))
+				a.groups[ref].add(&c)
+				b.checkBytes()
+			}
+		}
+	}
+}
+
+func (b *Builder) added(i int, decided bool) {
+	if !decided {
+		b.Undecided(i)
+	}
+	b.checkBytes()
+}
+
+// Merge adds the panes that another builder made of other series, at the times that the two share.
+func (b *Builder) Merge(block *Block) error {
+	return (&Merger{fold: b.fold, memoSize: memoBytes}).Add(block)
+}
+
+// Undecided leaves the answer at times[i] to the raw store.
+func (b *Builder) Undecided(i int) { b.panes[i] = nil }
+
+// Bytes returns the memory that the builder holds.
+func (b *Builder) Bytes() int64 { return b.bytes }
+
+// Block returns the panes. It fails with wire.OverBudget if they outgrew Reserved[Agent].
+func (b *Builder) Block() (*Block, error) { return b.block() }

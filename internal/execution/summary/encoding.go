@@ -1,0 +1,59 @@
+package summary
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+)
+
+// A number is one uvarint: absent, a float64 in the next eight bytes, or a whole number plus wholeBase.
+const (
+	absentTag = iota
+	floatTag
+	wholeBase
+)
+
+func appendNumber(b []byte, v float64) []byte {
+	switch {
+	case v >= 0 && v < 1<<48 && v == float64(int64(v)) && !math.Signbit(v):
+		return binary.AppendUvarint(b, uint64(v)+wholeBase)
+	case table.IsAbsent(v):
+		return append(b, absentTag)
+	default:
+		return binary.LittleEndian.AppendUint64(append(b, floatTag), math.Float64bits(v))
+	}
+}
+
+func uvarintLen(n int) int { return (bits.Len64(uint64(n)|1) + 6) / 7 }
+
+// uvarintAt reads checked input. It is small enough to inline, which binary.Uvarint's checks prevent.
+func uvarintAt[T ~string | ~[]byte](b T, at int) (v uint64, next int) {
+	for shift := uint(0); ; shift += 7 {
+		c := b[at]
+		at++
+		v |= uint64(c&0x7f) << (shift & 63)
+		if c < 0x80 {
+			return v, at
+		}
+	}
+}
+
+func readNumber(r *varint.Reader) float64 {
+	if len(r.Rest) > 8 && r.Rest[0] == floatTag {
+		v := math.Float64frombits(binary.LittleEndian.Uint64(r.Rest[1:]))
+		r.Rest = r.Rest[9:]
+		return v
+	}
+	switch tag := r.Uint(); tag {
+	case absentTag:
+		return table.Absent()
+	case floatTag:
+		r.Fail()
+		return 0
+	default:
+		return float64(tag - wholeBase)
+	}
+}

@@ -1,0 +1,129 @@
+package summary
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// What a fold holds besides its accumulators' arrays.
+const (
+	// keyOverhead is a key's entry in a map and in a list, with their room to grow.
+	keyOverhead = 80
+	// paneOverhead is an empty accumulator.
+	paneOverhead = 128
+)
+
+// fold is what a Builder and a Merger share: keys, an accumulator for each time, and a cap on their bytes.
+type fold struct {
+	meter
+	summary *plan.Summary
+	tier    plan.Tier
+	times   []int64
+	// limit is the tier's reservation for each time.
+	limit int64
+	// err is final. A fold that has one holds no memory.
+	err error
+
+	keys  []GroupKey
+	index map[GroupKey]int32
+	// panes has nil at the times that are undecided.
+	panes []accumulator
+
+	// For TopK and BottomK, groupOf numbers the group of each key.
+	groups  map[GroupKey]int32
+	groupOf []int32
+}
+
+func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
+	f := &fold{
+		summary: s, tier: tier, times: slices.Clone(times), limit: math.MaxInt64,
+		index: map[GroupKey]int32{}, panes: make([]accumulator, len(times)),
+	}
+	if n, reserved := int64(max(len(times), 1)), s.Reserved[tier].Cap(0); reserved > 0 && reserved < math.MaxInt64/n {
+		f.limit = reserved * n
+	}
+	if ranked(s.Kind) {
+		f.groups = map[GroupKey]int32{}
+	}
+	for i := range f.panes {
+		if ranked(s.Kind) {
+			f.panes[i] = &ranking{meter: &f.meter, of: f}
+		} else {
+			f.panes[i] = newAccumulator(s, tier, &f.meter)
+		}
+	}
+	f.bytes = paneOverhead * int64(len(times))
+	if !slices.Contains(kinds, s.Kind) || s.Scale < 0 || s.Scale > MaxScale {
+		f.fail(invalid("this build has no summary of kind %q and scale %d: run the same version on all nodes", s.Kind, s.Scale))
+	}
+	return f
+}
+
+func (f *fold) fail(err error) {
+	f.err = err
+	f.keys, f.index, f.groups, f.groupOf, f.bytes = nil, nil, nil, nil, 0
+	clear(f.panes)
+}
+
+// checkBytes fails the fold if it has outgrown its cap. It reports whether the fold can go on.
+func (f *fold) checkBytes() bool {
+	if f.bytes > f.limit {
+		f.fail(OverBytes(f.summary, f.tier, f.summary.Reserved[f.tier].Cap(0)))
+	}
+	return f.err == nil
+}
+
+// insert numbers a new key, and keeps its memory.
+func (f *fold) insert(key GroupKey) int32 {
+	i := int32(len(f.keys))
+	f.index[key], f.keys = i, append(f.keys, key)
+	f.bytes += keyOverhead + int64(len(key))
+	if f.groups != nil {
+		name := GroupKey(key.Regroup(nil, f.summary.Grouping))
+		group, ok := f.groups[name]
+		if !ok {
+			group = int32(len(f.groups))
+			f.groups[name] = group
+			f.bytes += keyOverhead + int64(len(name))
+		}
+		f.groupOf = extend(&f.meter, f.groupOf, len(f.keys), group)
+	}
+	return i
+}
+
+// block returns the panes so far, over the keys that they use. The keys are sorted, which makes them
+// short on the wire, and makes like contributors send the same list.
+func (f *fold) block() (*Block, error) {
+	if f.err != nil {
+		return nil, f.err
+	}
+	panes, used := make([]Pane, len(f.panes)), make([]bool, len(f.keys))
+	for i, a := range f.panes {
+		if a == nil {
+			panes[i].undecided = true
+			continue
+		}
+		panes[i] = a.pane()
+		for key := range panes[i].Present() {
+			used[key] = true
+		}
+	}
+	order := make([]int32, 0, len(f.keys))
+	for key := range f.keys {
+		if used[key] {
+			order = append(order, int32(key))
+		}
+	}
+	slices.SortFunc(order, func(a, b int32) int { return cmp.Compare(f.keys[a], f.keys[b]) })
+	keys, to := make([]GroupKey, len(order)), make([]int32, len(f.keys))
+	for i, key := range order {
+		keys[i], to[key] = f.keys[key], int32(i)
+	}
+	for i := range panes {
+		panes[i] = Join(panes[i:i+1], [][]int32{to})
+	}
+	return NewBlock(f.summary, f.times, keys, panes), nil
+}

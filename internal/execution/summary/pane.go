@@ -1,0 +1,117 @@
+package summary
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+	"unsafe"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Pane is the contents of one pane, indexed by a list of keys that it does not hold. It is immutable,
+// and free of pointers so that a day of panes costs the collector nothing.
+type Pane struct {
+	// values is a table column: the floats of Sum, Count, Min, Max and Series.
+	values []float64
+	// cells hold all that is sparse or of varying size, as on the wire: index, length, payload.
+	// They are checked on arrival, so readers trust them.
+	cells []byte
+	// undecided panes hold nothing else.
+	undecided bool
+}
+
+// Bytes returns the memory that p holds.
+func (p Pane) Bytes() int64 { return int64(unsafe.Sizeof(p)) + int64(8*cap(p.values)+cap(p.cells)) }
+
+// Undecided reports whether the answer at this time must come from raw.
+func (p Pane) Undecided() bool { return p.undecided }
+
+// Empty reports whether p is decided, and has no room for any value.
+func (p Pane) Empty() bool { return !p.undecided && len(p.values) == 0 && len(p.cells) == 0 }
+
+// Present yields the index of each key that has a value in p.
+func (p Pane) Present() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i, v := range p.values {
+			if !table.IsAbsent(v) && !yield(i) {
+				return
+			}
+		}
+		for rest := p.cells; len(rest) > 0; {
+			var i int
+			if i, _, rest = nextCell(rest); !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// Join returns the pane that holds all of parts, which have no key in common.
+// Key i of parts[p] becomes key to[p][i].
+func Join(parts []Pane, to [][]int32) Pane {
+	var width, size int
+	for p, part := range parts {
+		if part.undecided {
+			return Pane{undecided: true}
+		}
+		for i, v := range part.values {
+			if !table.IsAbsent(v) {
+				width = max(width, int(to[p][i])+1)
+			}
+		}
+		for rest := part.cells; len(rest) > 0; {
+			i, payload, next := nextCell(rest)
+			size += uvarintLen(int(to[p][i])) + uvarintLen(len(payload)) + len(payload)
+			rest = next
+		}
+	}
+	// Grow rounds a capacity up to what the allocator really hands out, which keeps Bytes honest.
+	out := Pane{values: absentColumn(width), cells: slices.Grow([]byte(nil), size)}
+	for p, part := range parts {
+		for i, v := range part.values {
+			if !table.IsAbsent(v) {
+				out.values[to[p][i]] = v
+			}
+		}
+		for rest := part.cells; len(rest) > 0; {
+			i, payload, next := nextCell(rest)
+			out.cells = appendCell(out.cells, int(to[p][i]), payload)
+			rest = next
+		}
+	}
+	return out
+}
+
+// OverBytes returns the error for a summary that needs more than the bytes that a node of the tier has for it.
+func OverBytes(s *plan.Summary, tier plan.Tier, bytes int64) error {
+	return wire.Errorf(wire.OverBudget, "%s of %s has outgrown the %s that an %s has room for: narrow the query, or raise the %[4]s's --memory",
+		s.Kind, s.Input, humanize.IBytes(uint64(bytes)), tier)
+}
+
+func invalid(format string, args ...any) error { return wire.Errorf(wire.Invalid, format, args...) }
+
+func absentColumn(n int) []float64 {
+	column := slices.Grow([]float64(nil), n)[:n]
+	for i := range column {
+		column[i] = table.Absent()
+	}
+	return column
+}
+
+func appendCell(cells []byte, index int, payload []byte) []byte {
+	cells = binary.AppendUvarint(cells, uint64(index))
+	cells = binary.AppendUvarint(cells, uint64(len(payload)))
+	return append(cells, payload...)
+}
+
+// nextCell splits the first cell off checked cells.
+func nextCell(cells []byte) (index int, payload, rest []byte) {
+	i, at := uvarintAt(cells, 0)
+	n, at := uvarintAt(cells, at)
+	return int(i), cells[at : at+int(n)], cells[at+int(n):]
+}

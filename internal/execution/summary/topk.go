@@ -1,0 +1,93 @@
+package summary
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+)
+
+func ranked(kind plan.Kind) bool { return kind == plan.TopK || kind == plan.BottomK }
+
+// ranking accumulates TopK and BottomK. It holds every candidate until the end, because a duplicate of
+// a series that was already cut would go unseen.
+type ranking struct {
+	*meter
+	of         *fold
+	candidates []candidate
+}
+
+type candidate struct {
+	series int32
+	// histogram candidates are never chosen. They only count as duplicates.
+	histogram bool
+	value     float64
+}
+
+func (*ranking) resize(int) {}
+
+func (a *ranking) reset() { a.candidates = a.candidates[:0] }
+
+func (a *ranking) add(i int, v float64) bool {
+	a.candidates = extend(a.meter, a.candidates, len(a.candidates)+1, candidate{series: int32(i), value: v})
+	return true
+}
+
+func (a *ranking) addHistogram(i int, _ *histogram.FloatHistogram) bool {
+	a.candidates = extend(a.meter, a.candidates, len(a.candidates)+1, candidate{series: int32(i), histogram: true})
+	return true
+}
+
+func (a *ranking) merge(p Pane, m Mapping) bool {
+	for i, payload := range m.cells(p.cells) {
+		a.add(i, readNumber(&varint.Reader{Rest: payload}))
+	}
+	return true
+}
+
+func (a *ranking) pane() Pane {
+	seen := make([]bool, len(a.of.keys))
+	floats := make([]candidate, 0, len(a.candidates))
+	for _, c := range a.candidates {
+		if seen[c.series] {
+			return Pane{undecided: true}
+		}
+		if seen[c.series] = true; !c.histogram {
+			floats = append(floats, c)
+		}
+	}
+	slices.SortFunc(floats, a.compare)
+	var (
+		p       Pane
+		payload []byte
+		rank    int
+	)
+	for i, c := range floats {
+		if rank++; i == 0 || a.of.groupOf[c.series] != a.of.groupOf[floats[i-1].series] {
+			rank = 0
+		}
+		if rank < a.of.summary.K {
+			payload = appendNumber(payload[:0], c.value)
+			p.cells = appendCell(p.cells, int(c.series), payload)
+		}
+	}
+	return p
+}
+
+// compare orders by group, then best first with NaN last. Keys break ties, so that every way of merging
+// keeps the same series.
+func (a *ranking) compare(x, y candidate) int {
+	if c := cmp.Compare(a.of.groupOf[x.series], a.of.groupOf[y.series]); c != 0 {
+		return c
+	}
+	if a.of.summary.Kind == plan.BottomK {
+		x.value, y.value = -x.value, -y.value
+	}
+	if c := cmp.Compare(y.value, x.value); c != 0 {
+		return c
+	}
+	return cmp.Compare(a.of.keys[x.series], a.of.keys[y.series])
+}

@@ -1,0 +1,90 @@
+// Package plan holds what all tiers agree on: queries, the summaries that serve them, and the catalog.
+// Values are immutable once published. Times and durations are milliseconds.
+package plan
+
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// Plan is one generation: the summaries that every tier computes, and the queries they are for.
+type Plan struct {
+	Generation uint64 `json:"generation"`
+	// SourceLabels are the labels that name a series' source, in order of preference.
+	SourceLabels SourceLabels `json:"source_labels"`
+	Queries      []Query      `json:"queries"`
+	// Summaries are indexed by their Key.Summary.
+	Summaries []*Summary `json:"summaries"`
+}
+
+// Summary returns the summary with the given key, or nil if it is not part of p.
+func (p *Plan) Summary(key pane.Key) *Summary {
+	if key.Generation != p.Generation || key.Summary < 0 || key.Summary >= len(p.Summaries) {
+		return nil
+	}
+	return p.Summaries[key.Summary]
+}
+
+// Reserved returns the most that p holds on one agent or aggregator, or on the given engine. A nil p holds nothing.
+func (p *Plan) Reserved(tier Tier, engine string) int64 {
+	if p == nil {
+		return 0
+	}
+	var own, shared int64
+	for _, s := range p.Summaries {
+		if r := s.Reserved[tier]; tier != Engine || slices.Contains(s.Engines, engine) {
+			own, shared = own+r.Bytes, max(shared, r.Shared)
+		}
+	}
+	return own + shared
+}
+
+// SetGeneration numbers a plan that is not yet published.
+func (p *Plan) SetGeneration(generation uint64) {
+	p.Generation = generation
+	for i, s := range p.Summaries {
+		s.Key = pane.Key{Generation: generation, Summary: i}
+	}
+}
+
+// Query is one expression that users want served, as read from a query file, a dashboard or a rule file.
+// A zero optional field means its default.
+type Query struct {
+	Name string `json:"name"`
+	// Expr is the expression as its author wrote it, for reports.
+	Expr string `json:"expr"`
+	// Origin is the file and place that the query came from.
+	Origin string `json:"origin,omitempty"`
+	// Forms are the valid PromQL expressions that Expr stands for: one for each window of a family such
+	// as $__rate_interval, less the matchers that hold variables. Empty means Expr itself.
+	Forms []Form `json:"forms,omitempty"`
+	// Filters are labels that requests may add matchers on.
+	Filters []string `json:"filters,omitempty"`
+	// Pinned are those of Filters that every request pins to a single value.
+	Pinned []string `json:"pinned,omitempty"`
+	// AnyWindow asks that long windows other than those of Forms be served too, as $__range needs.
+	AnyWindow bool `json:"any_window,omitempty"`
+	// Error is the relative error target. The default is 0.01; a pointer, because 0 asks for exact answers.
+	Error *float64 `json:"error,omitempty"`
+	// History is how far back the query is served. The default is 24 hours.
+	History int64 `json:"history,omitempty"`
+	// Groups and GroupsPerAgent declare the expected cardinality, in the fleet and on the worst agent.
+	Groups         int `json:"groups,omitempty"`
+	GroupsPerAgent int `json:"groups_per_agent,omitempty"`
+	// PeakGroups is how many groups a few of its panes have had. It sizes the work on one pane, and not the history.
+	PeakGroups int `json:"peak_groups,omitempty"`
+	// DropDown marks a look-up of a label's values, whose forms say which values are present. A plan may do without it.
+	DropDown bool `json:"drop_down,omitempty"`
+	// Skipped says why the expression could not be read. Such a query is reported, and served from raw.
+	Skipped string `json:"skipped,omitempty"`
+}
+
+// Form is one concrete expression of a query, and the requests that use it.
+type Form struct {
+	Expr string `json:"expr"`
+	// Steps are the steps it is asked with. The default is pane.DefaultGrid.
+	Steps pane.Grid `json:"steps,omitempty"`
+	// History overrides the query's history, for a form that only some ranges use.
+	History int64 `json:"history,omitempty"`
+}

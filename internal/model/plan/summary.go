@@ -1,0 +1,143 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// Tier is a level of the tree.
+type Tier string
+
+// The tiers, from the bottom up.
+const (
+	Agent      Tier = "agent"
+	Aggregator Tier = "aggregator"
+	Engine     Tier = "engine"
+)
+
+// Kind is what a summary keeps for each group in a pane, and so how panes merge.
+type Kind string
+
+// These kinds reduce the values of Input at the pane's time. They merge across sources, never across time.
+const (
+	Sum      Kind = "sum" // floats or native histograms
+	Count    Kind = "count"
+	Min      Kind = "min"
+	Max      Kind = "max"
+	TopK     Kind = "topk"     // the K largest series of each group, with all their labels
+	BottomK  Kind = "bottomk"  // the K smallest
+	Quantile Kind = "quantile" // a sketch of the values
+	Series   Kind = "series"   // each series as it is, for work that only an engine can do
+)
+
+// These kinds reduce the samples of the selector Input that lie after the previous grid time, up to the
+// pane's own. They merge across time as well, so one summary serves any window.
+const (
+	Pooled   Kind = "pooled"   // a sketch of the samples, for quantile_over_time_by
+	Increase Kind = "increase" // bounds on the sum of increase over a long window
+)
+
+// AcrossTime reports whether a read merges the panes of a window.
+func (k Kind) AcrossTime() bool { return k == Pooled || k == Increase }
+
+// Summary is a function from any set of sources to panes, and where that function runs.
+type Summary struct {
+	Key  pane.Key `json:"key"`
+	Kind Kind     `json:"kind"`
+	// Input is a PromQL instant vector that can be evaluated on each source alone.
+	Input string `json:"input"`
+	// Local has the matching labels of each join or inner aggregation of Input that names its labels.
+	// Input is local to a source only if each list has the label that names that source. A pane with a
+	// series for which that is not so is undecided.
+	Local [][]string `json:"local,omitempty"`
+	Grouping
+	// K is the number of series that TopK and BottomK keep in a group.
+	K int `json:"k,omitempty"`
+	// Leaders, if set, are all that engines store of a Sum, Count, Min or Max. Lower tiers still send every group.
+	Leaders Leaders `json:"leaders,omitzero"`
+	// Scale is a sketch's resolution: neighbouring bucket edges differ by the factor 2^(2^-Scale).
+	Scale int `json:"scale,omitempty"`
+	// Target is the tightest relative error target of the queries that an approximate summary was planned for.
+	Target float64 `json:"target,omitempty"`
+
+	Grid pane.Grid `json:"grid"`
+	// History is how far back panes are kept. For kinds that merge across time it includes the longest window.
+	History int64 `json:"history"`
+	// Reach is how far back a pane looks: the pane at T depends only on samples in [T-Reach, T].
+	Reach int64 `json:"reach"`
+
+	// Tier is where values are first folded into sketches. Lower tiers pass the values on as they are.
+	Tier Tier `json:"tier"`
+	// Parts is the number of parts that the groups are hashed into, each pulled on its own. At least 1.
+	Parts int `json:"parts"`
+	// Reserved is what one node of each tier may hold for this summary.
+	Reserved map[Tier]Reservation `json:"reserved"`
+	// Engines are the ids of the engines that hold a copy.
+	Engines []string `json:"engines"`
+}
+
+// Leaders are the groups with the largest and the smallest values in a pane. The zero value stands for all groups.
+type Leaders struct {
+	Top    int `json:"top,omitempty"`
+	Bottom int `json:"bottom,omitempty"`
+}
+
+// Only reports whether l leaves out the other groups.
+func (l Leaders) Only() bool { return l != Leaders{} }
+
+// Union returns the leaders that include both l and o.
+func (l Leaders) Union(o Leaders) Leaders { return Leaders{max(l.Top, o.Top), max(l.Bottom, o.Bottom)} }
+
+// Touched returns the panes that depend on samples in changed, as snapped spans.
+func (s *Summary) Touched(changed pane.Spans) pane.Spans {
+	spans := make([]pane.Span, len(changed))
+	for i, c := range changed {
+		spans[i] = s.Grid.Snap(pane.Span{From: c.From, To: c.To + s.Reach})
+	}
+	return pane.Set(spans...)
+}
+
+// Reservation is the memory that one summary may hold on one node. The zero value sets no cap.
+type Reservation struct {
+	// Groups is how many groups of one pane, over all parts, Bytes was worked out for. It caps nothing.
+	Groups int `json:"groups"`
+	// Bytes is set aside for this summary alone.
+	Bytes int64 `json:"bytes"`
+	// Shared is the node's room for this generation that no summary has set aside. All of them borrow from it.
+	Shared int64 `json:"shared,omitempty"`
+}
+
+// Cap returns the most that the summary may hold while the others have borrowed so much. It must leave half
+// as much shared room as it takes, so the largest borrower is always the first to be refused.
+func (r Reservation) Cap(lent int64) int64 { return r.Bytes + max(r.Shared-lent, 0)/3*2 }
+
+// Grouping is PromQL's by or without clause. Labels are sorted.
+type Grouping struct {
+	Labels  []string `json:"labels,omitempty"`
+	Without bool     `json:"without,omitempty"`
+}
+
+// Keeps reports whether the groups of g carry a label.
+func (g Grouping) Keeps(label string) bool {
+	if g.Without && label == model.MetricNameLabel {
+		return false
+	}
+	return slices.Contains(g.Labels, label) != g.Without
+}
+
+// Read is what a query takes from one summary: its groups filtered, merged into coarser ones and read out.
+type Read struct {
+	Summary *Summary
+	// Matchers filter on labels that the summary keeps.
+	Matchers []*labels.Matcher
+	// Grouping regroups. TopK, BottomK and Series ignore it and return the matching series they keep.
+	Grouping
+	// Quantile is the rank that Quantile and Pooled read out.
+	Quantile float64
+	// Window is the length of time that Pooled and Increase merge.
+	Window int64
+}

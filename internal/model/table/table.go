@@ -1,0 +1,37 @@
+// Package table is the form in which summaries reach a query: series by times, one column a time.
+package table
+
+import (
+	"math"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// Table is the result of a plan.Read. It may share memory with stored panes, so nobody changes one.
+type Table struct {
+	Times []int64
+	// Series are distinct, in no promised order. A series may be absent at every time.
+	Series []labels.Labels
+	// Values has a column for each time, indexed by series. A column may be shorter than Series:
+	// the series beyond its end are absent, as is any whose value is Absent.
+	Values [][]float64
+	// Histograms is nil, or has columns like Values. An entry that is not nil is a native histogram,
+	// and the value in its place is Absent.
+	Histograms [][]*histogram.FloatHistogram
+	// Low and High are nil for an exact table. Otherwise they have the shape of Values,
+	// and the exact value lies between them, whatever the data.
+	Low, High [][]float64
+	// Undecided holds the times for which the summary cannot vouch. They must come from raw.
+	Undecided pane.Spans
+}
+
+// Absent returns the value of a series that has none: Prometheus's staleness marker, which no sample
+// that reaches an aggregation can hold.
+func Absent() float64 { return math.Float64frombits(value.StaleNaN) }
+
+// IsAbsent reports whether v is Absent.
+func IsAbsent(v float64) bool { return value.IsStaleNaN(v) }

@@ -1,0 +1,358 @@
+package fragment
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// DefaultTarget is the relative error allowed to a query that names no target.
+const DefaultTarget = 0.01
+
+// freshStep is the coarsest grid step that leaves an instant query well within the default lag.
+const freshStep = 30_000
+
+// Steps are the times at which a query is evaluated. Step is 0 for an instant query,
+// which may be moved back to any grid time.
+type Steps struct {
+	Start, End, Step int64
+	// Now tells which summaries keep enough history. Zero means End.
+	Now int64
+	// RawAt leaves to raw each operand whose @ names a time.
+	RawAt bool
+}
+
+// Binding is a query with summaries in place of its fragments.
+type Binding struct {
+	// Expr is what is left to evaluate. It may share nodes with the query.
+	Expr   parser.Expr
+	Leaves []Leaf
+	// Raw is set if Expr still has real selectors.
+	Raw bool
+	// Reason says why any part is raw, or why there are no leaves.
+	Reason string
+	// Target is the relative error that the answer may have.
+	Target float64
+}
+
+// Leaf is an instant vector that comes from a summary. Its value at t is that of the Read at t-Offset.
+type Leaf struct {
+	plan.Read
+	Offset int64
+	// Timing says which t the query needs.
+	Timing
+}
+
+const leafPrefix = "__terrace_leaf_"
+
+// LeafIndex returns the index of the leaf that a selector of Binding.Expr stands for.
+func LeafIndex(matchers []*labels.Matcher) (int, bool) {
+	if len(matchers) != 1 || matchers[0].Name != model.MetricNameLabel || matchers[0].Type != labels.MatchEqual {
+		return 0, false
+	}
+	number, ok := strings.CutPrefix(matchers[0].Value, leafPrefix)
+	if !ok {
+		return 0, false
+	}
+	i, err := strconv.Atoi(number)
+	return i, err == nil && i >= 0
+}
+
+// leafSelector has no matcher but the name, so that absent() finds no labels in it.
+// It has the position of what it replaces, so that errors point at the user's text.
+func leafSelector(i int, at posrange.PositionRange) parser.Expr {
+	name := leafPrefix + strconv.Itoa(i)
+	return &parser.VectorSelector{Name: name, LabelMatchers: []*labels.Matcher{{Name: model.MetricNameLabel, Value: name}}, PosRange: at}
+}
+
+// Index finds the summaries of one plan. It is safe for concurrent use.
+type Index struct {
+	sources plan.SourceLabels
+	// shapes has the summaries of each input shape, cheapest to read first.
+	shapes map[string][]entry
+	// targets has the error target of each planned expression. It is empty if all have the default.
+	targets map[string]float64
+}
+
+type entry struct {
+	Fragment
+	summary *plan.Summary
+}
+
+// NewIndex indexes a plan, which may be nil. A summary whose input it cannot read serves nothing.
+func NewIndex(p *plan.Plan) *Index {
+	x := &Index{sources: plan.DefaultSourceLabels(), shapes: map[string][]entry{}}
+	if p == nil {
+		return x
+	}
+	if len(p.SourceLabels) > 0 {
+		x.sources = p.SourceLabels
+	}
+	for _, s := range p.Summaries {
+		expr, err := dialect.Parse(s.Input)
+		if err != nil {
+			continue
+		}
+		if in, err := analyse(expr, x.sources); err == nil {
+			x.shapes[in.Shape] = append(x.shapes[in.Shape], entry{Fragment{Kind: s.Kind, Input: in, Grouping: s.Grouping, K: s.K, Leaders: s.Leaders}, s})
+		}
+	}
+	for _, entries := range x.shapes {
+		slices.SortStableFunc(entries, cheaper)
+	}
+	if slices.ContainsFunc(p.Queries, func(q plan.Query) bool { return Target(q) != DefaultTarget }) {
+		x.targets = targets(p.Queries)
+	}
+	return x
+}
+
+// cheaper orders a roll-up before the summaries that it could be made from. Between others it is a guess.
+func cheaper(a, b entry) int {
+	width := func(e entry) int {
+		if e.Without {
+			return 1000 - len(e.Labels)
+		}
+		return len(e.Labels)
+	}
+	return cmp.Or(
+		cmp.Compare(width(a), width(b)),
+		cmp.Compare(len(b.summary.Input), len(a.summary.Input)), // More matchers select less.
+		cmp.Compare(a.summary.Reserved[plan.Engine].Groups, b.summary.Reserved[plan.Engine].Groups),
+	)
+}
+
+// Target returns a query's relative error target.
+func Target(q plan.Query) float64 {
+	if q.Error == nil {
+		return DefaultTarget
+	}
+	return *q.Error
+}
+
+// Forms returns the expressions that a query stands for.
+func Forms(q plan.Query) []plan.Form {
+	if len(q.Forms) == 0 {
+		return []plan.Form{{Expr: q.Expr}}
+	}
+	return q.Forms
+}
+
+func targets(queries []plan.Query) map[string]float64 {
+	tightest := map[string]float64{}
+	for _, q := range queries {
+		for _, form := range Forms(q) {
+			if expr, err := dialect.Parse(form.Expr); err == nil {
+				text := expr.String()
+				if old, ok := tightest[text]; !ok || Target(q) < old {
+					tightest[text] = Target(q)
+				}
+			}
+		}
+	}
+	return tightest
+}
+
+// Bind replaces each fragment of expr that the plan has a summary for. It does not change expr.
+func (x *Index) Bind(expr parser.Expr, steps Steps) Binding {
+	b := binder{index: x, steps: steps, target: -1}
+	if err := screen(expr); err != nil {
+		return Binding{Expr: expr, Raw: true, Reason: err.Error(), Target: DefaultTarget}
+	}
+	if x.targets != nil {
+		if target, planned := x.targets[expr.String()]; planned {
+			b.target = target
+		}
+	}
+	bound, reason := b.bind(expr)
+	out := Binding{Expr: bound, Leaves: b.leaves, Raw: reason != nil, Target: b.finalTarget()}
+	switch {
+	case b.forged:
+		return Binding{Expr: expr, Raw: true, Reason: "it selects a metric whose name is reserved", Target: DefaultTarget}
+	case reason != nil:
+		out.Reason = reason.Error()
+	case len(b.leaves) == 0:
+		out.Reason = "it reads no series"
+	}
+	return out
+}
+
+type binder struct {
+	index  *Index
+	steps  Steps
+	leaves []Leaf
+	// timing is that of the operand being bound, and under is the ranking directly above it.
+	timing Timing
+	under  ranking
+	// target is negative unless the expression is one of the plan's.
+	target float64
+	// forged is set if a real selector would pass for a leaf.
+	forged bool
+}
+
+// finalTarget lets a query that is not in the plan have the target of the summaries that it reads.
+func (b *binder) finalTarget() float64 {
+	if b.target >= 0 {
+		return b.target
+	}
+	target := 0.0
+	for _, leaf := range b.leaves {
+		if t := leaf.Summary.Target; t > 0 && (target == 0 || t < target) {
+			target = t
+		}
+	}
+	return cmp.Or(target, DefaultTarget)
+}
+
+// bind returns what stands for expr, and why some of it is raw.
+func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
+	found, reason := ways(expr, b.index.sources)
+	if found != nil {
+		for w := range found {
+			b.under.mark(expr, w)
+			bound, miss := b.take(w, expr.PositionRange())
+			if miss == nil {
+				return bound, nil
+			}
+			if reason == nil || miss.offGrid {
+				reason = miss
+			}
+		}
+	}
+	var inner error
+	outer, under := b.timing, b.under
+	b.timing, b.under = outer.within(expr), under.within(expr)
+	bound, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
+		bound, err := b.bind(operand)
+		inner = cmp.Or(inner, err)
+		return bound
+	})
+	b.timing, b.under = outer, under
+	if err != nil {
+		inner = err
+		parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+			if selector, ok := node.(*parser.VectorSelector); ok {
+				_, isLeaf := LeafIndex(selector.LabelMatchers)
+				b.forged = b.forged || isLeaf
+			}
+			return nil
+		})
+	}
+	// The outermost missing summary is the most useful thing to name. Failing that, the innermost cause is.
+	if inner != nil && reason != nil && (found != nil || errors.Is(inner, errSelector)) {
+		return bound, reason
+	}
+	return bound, inner
+}
+
+// take binds all of a way's fragments, or none.
+func (b *binder) take(w Way, at posrange.PositionRange) (parser.Expr, *missing) {
+	first := len(b.leaves)
+	selectors := make([]parser.Expr, len(w.Fragments))
+	for i := range w.Fragments {
+		leaf, miss := b.find(&w.Fragments[i])
+		if miss != nil {
+			b.leaves = b.leaves[:first]
+			return nil, miss
+		}
+		selectors[i] = leafSelector(len(b.leaves), at)
+		b.leaves = append(b.leaves, leaf)
+	}
+	if w.above == nil {
+		return selectors[0], nil
+	}
+	return w.above(selectors), nil
+}
+
+// find returns the cheapest summary that has all the times asked for, or else the one that goes back furthest.
+func (b *binder) find(need *Fragment) (Leaf, *missing) {
+	var best Leaf
+	var offGrid bool
+	timing, ok := b.timing.at(need.Input.at).resolve(b.steps)
+	if !ok {
+		return best, &missing{need: need, fixedTime: true}
+	}
+	back := max(b.steps.Now, b.steps.End) - timing.Span(pane.Span{From: b.steps.Start, To: b.steps.End}).From + need.Offset + need.Window
+	entries := b.index.shapes[need.Input.Shape]
+	for i := range entries {
+		s := entries[i].summary
+		if b.target >= 0 && Approximate(s.Kind) && cmp.Or(s.Target, DefaultTarget) > b.target {
+			continue
+		}
+		matchers, ok := entries[i].Serves(need)
+		if !ok {
+			continue
+		}
+		if !onGrid(s.Grid, need, timing.steps(b.steps)) {
+			offGrid = true
+			continue
+		}
+		leaf := Leaf{plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window}, need.Offset, timing}
+		if s.History >= back && (b.steps.Step > 0 || slices.Min(s.Grid) <= freshStep) {
+			return leaf, nil
+		}
+		if best.Summary == nil || min(s.History, back) > best.Summary.History {
+			best = leaf
+		}
+	}
+	if best.Summary == nil {
+		return best, &missing{need: need, offGrid: offGrid}
+	}
+	return best, nil
+}
+
+// onGrid reports whether grid has a pane at each time that need reads, and at the start of each pooled window.
+func onGrid(grid pane.Grid, need *Fragment, steps Steps) bool {
+	has := func(back int64) bool {
+		if steps.Step == 0 {
+			return !slices.ContainsFunc(grid, func(step int64) bool { return back%step != 0 })
+		}
+		single := steps.End-steps.Start < steps.Step
+		return slices.ContainsFunc(grid, func(step int64) bool {
+			return (single || steps.Step%step == 0) && (steps.Start-back)%step == 0
+		})
+	}
+	return has(need.Offset) && (need.Kind != plan.Pooled || has(need.Offset+need.Window))
+}
+
+// missing is a fragment that no summary serves. Its text is made only if it becomes the reason.
+type missing struct {
+	need               *Fragment
+	offGrid, fixedTime bool
+}
+
+func (m *missing) Error() string {
+	if m.fixedTime {
+		return errFixedTime.Error()
+	}
+	text := Describe(m.need.Kind, m.need.Grouping, m.need.K, m.need.Input.String())
+	if m.offGrid {
+		return fmt.Sprintf("the times asked for are not on the grid of %s; align the start to the step, or plan that step", text)
+	}
+	return "the plan has no summary for " + text
+}
+
+// Describe names a fragment or a summary in the manner of PromQL.
+func Describe(kind plan.Kind, g plan.Grouping, k int, input string) string {
+	text := string(kind)
+	if g.Without {
+		text += " without (" + strings.Join(g.Labels, ", ") + ") "
+	} else if len(g.Labels) > 0 {
+		text += " by (" + strings.Join(g.Labels, ", ") + ") "
+	}
+	if k > 0 {
+		input = strconv.Itoa(k) + ", " + input
+	}
+	return text + "(" + input + ")"
+}

@@ -1,0 +1,348 @@
+package fragment
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const (
+	// MaxK is the largest k that a TopK summary keeps. A larger one needs every series.
+	MaxK = 10_000
+	// MinIncreaseWindow is the shortest window that is read from an Increase summary. The bound of a
+	// shorter one is wider than any usual target.
+	MinIncreaseWindow = int64(time.Hour / time.Millisecond)
+)
+
+// Way is one way to compute part of a query: each fragment becomes a leaf, under whatever is left to do.
+type Way struct {
+	Fragments []Fragment
+	// above returns what stands for the part, given its leaves. Nil means the one leaf itself.
+	above func(leaves []parser.Expr) parser.Expr
+}
+
+// Site is a part of a query that summaries can stand for.
+type Site struct {
+	// Ways are the choices, the most direct first.
+	Ways []Way
+	// Inner are the sites among the part's operands, which serve it if none of Ways does.
+	Inner []Site
+	// InnerRaw is set if the operands would still read raw data with all of Inner served.
+	InnerRaw bool
+}
+
+// Cut returns the outermost sites of expr. There are none if it does not aggregate.
+func Cut(expr parser.Expr, sources plan.SourceLabels) []Site {
+	if screen(expr) != nil {
+		return nil
+	}
+	sites, _ := cut(expr, sources, Timing{}, ranking{})
+	return sites
+}
+
+func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranking) (sites []Site, raw bool) {
+	_, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
+		inner, innerRaw := cut(operand, sources, timing.within(expr), under.within(expr))
+		sites, raw = append(sites, inner...), raw || innerRaw
+		return operand
+	})
+	raw = raw || err != nil
+	found, _ := ways(expr, sources)
+	if found == nil {
+		return sites, raw
+	}
+	all := slices.Collect(found)
+	// A fixed time soon leaves any history, so no summary is kept for its sake.
+	if timing = timing.at(all[0].Fragments[0].Input.at); timing.At.Kind == AtTime {
+		return nil, true
+	}
+	for _, w := range all {
+		under.mark(expr, w)
+		for i := range w.Fragments {
+			w.Fragments[i].Timing = timing
+		}
+	}
+	return []Site{{Ways: all, Inner: sites, InnerRaw: raw}}, false
+}
+
+var (
+	errNoAggregation = errors.New("it does not aggregate, so a summary would be as large as the data")
+	errInfo          = errors.New("info() joins with series that it selects itself")
+	errSelector      = errors.New("it selects raw samples")
+	errOrder         = errors.New("limitk depends on the order of the raw series")
+)
+
+// screen returns why no summary should be used anywhere in expr, or nil.
+func screen(expr parser.Expr) error {
+	reason := errNoAggregation
+	var walk func(parser.Node) bool
+	walk = func(node parser.Node) bool {
+		switch e := node.(type) {
+		case *parser.AggregateExpr:
+			if _, plain := dialect.Constant(e.Param); e.Param != nil && !plain && e.Param.Type() == parser.ValueTypeScalar && dialect.Contains(e, hasAt) {
+				reason = errAtParameter
+				return false
+			}
+			reason = nil
+		case *parser.Call:
+			if e.Func.Name == "info" {
+				reason = errInfo
+				return false
+			}
+			if e.Func.Name == dialect.PooledQuantile {
+				reason = nil
+			}
+		}
+		for child := range parser.ChildrenIter(node) {
+			if !walk(child) {
+				return false
+			}
+		}
+		return true
+	}
+	if walk(expr); reason == nil && expr.Type() == parser.ValueTypeMatrix {
+		return errMatrix
+	}
+	return reason
+}
+
+// mapOperands returns a copy of expr in which replace has had its turn at each operand that may be a leaf.
+// If expr must see raw data itself, it returns expr and the reason.
+func mapOperands(expr parser.Expr, replace func(parser.Expr) parser.Expr) (parser.Expr, error) {
+	switch e := expr.(type) {
+	case *parser.NumberLiteral, *parser.StringLiteral:
+		return expr, nil
+	case *parser.ParenExpr:
+		return &parser.ParenExpr{Expr: replace(e.Expr), PosRange: e.PosRange}, nil
+	case *parser.UnaryExpr:
+		return &parser.UnaryExpr{Op: e.Op, Expr: replace(e.Expr), StartPos: e.StartPos}, nil
+	case *parser.BinaryExpr:
+		out := *e
+		out.LHS, out.RHS = replace(e.LHS), replace(e.RHS)
+		return &out, nil
+	case *parser.AggregateExpr:
+		if e.Op == parser.LIMITK {
+			return expr, errOrder
+		}
+		out := *e
+		if e.Param != nil {
+			out.Param = replace(e.Param)
+		}
+		out.Expr = replace(e.Expr)
+		return &out, nil
+	case *parser.Call:
+		if readsSelector(e) {
+			return expr, fmt.Errorf("%s() looks at its selector itself", e.Func.Name)
+		}
+		out := *e
+		out.Args = make(parser.Expressions, len(e.Args))
+		for i, arg := range e.Args {
+			out.Args[i] = replace(arg)
+		}
+		return &out, nil
+	case *parser.SubqueryExpr:
+		if err := subqueryObstacle(e); err != nil {
+			return expr, err
+		}
+		out := *e
+		out.Expr = replace(e.Expr)
+		return &out, nil
+	default:
+		return expr, errSelector
+	}
+}
+
+// readsSelector reports whether e takes more from a selector than its series and values.
+func readsSelector(e *parser.Call) bool {
+	switch e.Func.Name {
+	case "absent", "timestamp", "start_timestamp":
+		_, ok := dialect.Unparen(e.Args[0]).(*parser.VectorSelector)
+		return ok
+	}
+	return false
+}
+
+// ways returns the ways to compute expr as a whole, or nil. An error then says what stood in the way.
+// They are made on demand, because a planned query nearly always takes the first.
+func ways(expr parser.Expr, sources plan.SourceLabels) (iter.Seq[Way], error) {
+	switch e := expr.(type) {
+	case *parser.AggregateExpr:
+		return aggregateWays(e, sources)
+	case *parser.Call:
+		if e.Func.Name == dialect.PooledQuantile {
+			return pooledWays(e, sources)
+		}
+		if e.Type() != parser.ValueTypeVector {
+			return nil, nil
+		}
+	case *parser.VectorSelector, *parser.UnaryExpr, *parser.BinaryExpr:
+	default:
+		return nil, nil
+	}
+	in, err := analyse(expr, sources)
+	// An input that aggregates is smaller as its aggregations, and one that joins on labels is surer as its operands.
+	if err != nil || len(in.selectors) == 0 || (in.Aggregates || in.Local != nil) && !overSubquery(expr) {
+		return nil, err
+	}
+	return shifted(Way{Fragments: []Fragment{{Kind: plan.Series, Input: in}}}), nil
+}
+
+// overSubquery reports whether expr is a function of a subquery, whose value is far less to read than its operands.
+func overSubquery(expr parser.Expr) bool {
+	call, ok := expr.(*parser.Call)
+	return ok && slices.ContainsFunc(call.Args, func(arg parser.Expr) bool { return arg.Type() == parser.ValueTypeMatrix })
+}
+
+func aggregateWays(e *parser.AggregateExpr, sources plan.SourceLabels) (iter.Seq[Way], error) {
+	f := Fragment{Grouping: plan.Grouping{Labels: sorted(e.Grouping), Without: e.Without}}
+	param, isConstant := dialect.Constant(e.Param)
+	var above func([]parser.Expr) parser.Expr
+	again := func(leaves []parser.Expr) parser.Expr {
+		out := *e
+		out.Expr = leaves[0]
+		return &out
+	}
+	switch {
+	case e.Op == parser.SUM, e.Op == parser.AVG && !f.Keeps(model.MetricNameLabel): // A division would drop the name.
+		f.Kind = plan.Sum
+	case e.Op == parser.COUNT:
+		f.Kind = plan.Count
+	case e.Op == parser.GROUP:
+		f.Kind, above = plan.Count, again
+	case e.Op == parser.MIN:
+		f.Kind = plan.Min
+	case e.Op == parser.MAX:
+		f.Kind = plan.Max
+	case e.Op == parser.TOPK && isConstant && param >= 1 && param <= MaxK:
+		f.Kind, f.K, above = plan.TopK, int(param), again
+	case e.Op == parser.BOTTOMK && isConstant && param >= 1 && param <= MaxK:
+		f.Kind, f.K, above = plan.BottomK, int(param), again
+	case e.Op == parser.QUANTILE && isConstant && param >= 0 && param <= 1:
+		f.Kind, f.Quantile = plan.Quantile, param
+	default:
+		return nil, nil
+	}
+	var err error
+	if f.Input, err = analyse(e.Expr, sources); err != nil {
+		return nil, err
+	}
+	switch e.Op {
+	case parser.SUM:
+		return sumWays(f), nil
+	case parser.AVG:
+		count := f
+		count.Kind = plan.Count
+		return shifted(Way{[]Fragment{f, count}, func(leaves []parser.Expr) parser.Expr {
+			return &parser.ParenExpr{PosRange: e.PosRange, Expr: &parser.BinaryExpr{
+				Op: parser.DIV, LHS: leaves[0], RHS: leaves[1], VectorMatching: &parser.VectorMatching{Card: parser.CardOneToOne},
+			}}
+		}}), nil
+	default:
+		return shifted(Way{[]Fragment{f}, above}), nil
+	}
+}
+
+// sumWays adds the ways that only a sum of rate or increase has.
+func sumWays(f Fragment) iter.Seq[Way] {
+	direct := shifted(Way{Fragments: []Fragment{f}})
+	call, ok := f.Input.expr.(*parser.Call)
+	if !ok || call.Func.Name != "rate" && call.Func.Name != "increase" {
+		return direct
+	}
+	matrix, ok := dialect.Unparen(call.Args[0]).(*parser.MatrixSelector)
+	if !ok {
+		return direct
+	}
+	return func(yield func(Way) bool) {
+		for w := range direct {
+			if !yield(w) {
+				return
+			}
+		}
+		isRate, sibling := call.Func.Name == "rate", f
+		convert := func(leaves []parser.Expr) parser.Expr {
+			at := leaves[0].PositionRange()
+			e := &parser.BinaryExpr{Op: parser.MUL, LHS: leaves[0], RHS: &parser.NumberLiteral{Val: matrix.Range.Seconds(), PosRange: at}}
+			if isRate {
+				e.Op = parser.DIV
+			}
+			return &parser.ParenExpr{Expr: e, PosRange: at}
+		}
+		if isRate {
+			sibling.Input = f.Input.renamed("increase")
+		} else {
+			sibling.Input = f.Input.renamed("rate")
+		}
+		for w := range shifted(Way{[]Fragment{sibling}, convert}) {
+			if !yield(w) {
+				return
+			}
+		}
+		// Bounds on single buckets say next to nothing about a quantile.
+		if matrix.Range.Milliseconds() < MinIncreaseWindow || slices.Contains(f.Labels, labels.BucketLabel) && !f.Without ||
+			f.Keeps(model.MetricNameLabel) || !f.Input.oneName() {
+			return
+		}
+		w := Way{Fragments: []Fragment{acrossTime(plan.Increase, f.Input, matrix, f.Grouping)}}
+		if isRate {
+			w.above = convert
+		}
+		yield(w)
+	}
+}
+
+// oneName reports whether the first selector names one metric, so that dropping the name makes no two series equal.
+func (in *Input) oneName() bool {
+	return slices.ContainsFunc(in.selectors[0], func(f filter) bool { return f.name == model.MetricNameLabel && f.op == labels.MatchEqual })
+}
+
+func pooledWays(e *parser.Call, sources plan.SourceLabels) (iter.Seq[Way], error) {
+	q, ok := dialect.Constant(e.Args[0])
+	matrix, isSelector := dialect.Unparen(e.Args[1]).(*parser.MatrixSelector)
+	var by []string
+	for i := 2; i < len(e.Args); i++ {
+		by = append(by, stringArg(e, i))
+	}
+	if !ok || !(q >= 0 && q <= 1) || !isSelector || slices.Contains(by, model.MetricNameLabel) || slices.Contains(by, "") {
+		return nil, fmt.Errorf("%s is summarised only with a constant rank from 0 to 1, a range selector and plain labels", e.Func.Name)
+	}
+	in, err := analyse(matrix, sources)
+	if err != nil {
+		return nil, err
+	}
+	f := acrossTime(plan.Pooled, in, matrix, plan.Grouping{Labels: sorted(by)})
+	f.Quantile = q
+	return slices.Values([]Way{{Fragments: []Fragment{f}}}), nil
+}
+
+// acrossTime returns the fragment that merges panes of the samples of matrix, which is in's only selector.
+func acrossTime(kind plan.Kind, in *Input, matrix *parser.MatrixSelector, g plan.Grouping) Fragment {
+	samples := Input{expr: matrix.VectorSelector, selectors: in.selectors, offset: in.offset, at: in.at}
+	f := Fragment{Kind: kind, Input: samples.unshifted(), Grouping: g, Window: matrix.Range.Milliseconds(), Offset: in.offset}
+	f.Input.Reach = 0 // It depends on the grid.
+	return f
+}
+
+// shifted returns w, and then w reading earlier panes in place of an offset that all its selectors share.
+func shifted(w Way) iter.Seq[Way] {
+	return func(yield func(Way) bool) {
+		in := w.Fragments[0].Input
+		if !yield(w) || in.offset == 0 {
+			return
+		}
+		earlier, plain := Way{slices.Clone(w.Fragments), w.above}, in.unshifted()
+		for i := range earlier.Fragments {
+			earlier.Fragments[i].Input, earlier.Fragments[i].Offset = plain, in.offset
+		}
+		yield(earlier)
+	}
+}

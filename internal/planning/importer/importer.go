@@ -1,0 +1,222 @@
+// Package importer reads queries from query files, Grafana dashboards and Prometheus rule files.
+package importer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const (
+	maxFileBytes = 32 << 20
+	maxQueries   = 100_000
+	maxExprBytes = 64 << 10
+)
+
+// Result is what some files hold.
+type Result struct {
+	// Queries has one entry for each expression, in the order read. Their names differ.
+	Queries []plan.Query
+	// Notes say what was passed over, and why.
+	Notes []string
+
+	// panels has, by name, what Requests needs of each query of a dashboard.
+	panels map[string]asking
+}
+
+// errUnrelated marks a file of no kind that holds queries. In a folder it is passed over.
+var errUnrelated = errors.New(`not a query file (which starts with "queries:"), a Grafana dashboard or a Prometheus rule file`)
+
+type reader struct {
+	Result
+	// seen has the real paths of the files and folders that are read.
+	seen  map[string]bool
+	names map[string]int
+	// file is the one being read, and files counts those that were understood.
+	file  string
+	files int
+}
+
+func newReader() *reader {
+	return &reader{seen: map[string]bool{}, names: map[string]int{}}
+}
+
+// Parse reads the contents of one file. The name is for origins and messages.
+func Parse(name string, data []byte) (Result, error) {
+	r := newReader()
+	if err := r.readContents(name, bytes.NewReader(data)); err != nil {
+		return Result{}, fmt.Errorf("%s: %w", name, err)
+	}
+	return r.Result, nil
+}
+
+// Read reads files, and folders at any depth. A file that is reached twice is read once.
+func Read(paths ...string) (Result, error) {
+	r := newReader()
+	for _, path := range paths {
+		if err := r.readPath(path, true); err != nil {
+			return Result{}, err
+		}
+	}
+	if len(paths) > 0 && r.files == 0 {
+		return Result{}, fmt.Errorf("%s: found no query file, Grafana dashboard or Prometheus rule file (*.yaml, *.yml, *.json or *.rules)", strings.Join(paths, ", "))
+	}
+	return r.Result, nil
+}
+
+// readPath follows links, as a mounted Kubernetes ConfigMap needs. named is set for a path that the user gave.
+func (r *reader) readPath(path string, named bool) error {
+	info, err := os.Stat(path)
+	if !named && errors.Is(err, fs.ErrNotExist) {
+		r.Notes = append(r.Notes, path+": skipped: a link to nothing")
+		return nil
+	} else if err != nil {
+		return err
+	}
+	identity := path
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		identity, _ = filepath.Abs(target)
+	}
+	if r.seen[identity] {
+		return nil
+	}
+	if info.IsDir() {
+		r.seen[identity] = true
+		return r.readFolder(path)
+	}
+	likely := info.Mode().IsRegular() && slices.Contains([]string{".yaml", ".yml", ".json", ".rules"}, strings.ToLower(filepath.Ext(path)))
+	if !named && !likely {
+		r.Notes = append(r.Notes, path+": skipped: not a YAML or JSON file")
+		return nil
+	}
+	err = r.readFile(path)
+	if !named && errors.Is(err, errUnrelated) {
+		r.Notes = append(r.Notes, fmt.Sprintf("%s: skipped: %v", path, err))
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	r.seen[identity] = true
+	r.files++
+	return nil
+}
+
+func (r *reader) readFolder(path string) error {
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if err == nil && !strings.HasPrefix(entry.Name(), ".") {
+			err = r.readPath(filepath.Join(path, entry.Name()), false)
+		}
+	}
+	return err
+}
+
+func (r *reader) readFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return r.readContents(path, file)
+}
+
+func (r *reader) readContents(name string, contents io.Reader) error {
+	r.file = name
+	text, err := readText(contents)
+	if err == nil {
+		err = r.readDocuments(text)
+	}
+	// A broken file that may hold queries must not be dropped from a plan with only a note.
+	if _, broken := errors.AsType[syntaxError](err); broken && !strings.Contains(text, "expr") {
+		return fmt.Errorf("%w: %w", errUnrelated, err)
+	}
+	if len(r.Queries) > maxQueries {
+		return fmt.Errorf("there are more than %d queries", maxQueries)
+	}
+	return err
+}
+
+func (r *reader) readDocuments(text string) error {
+	documents, err := parseDocuments(text)
+	if err != nil {
+		return err
+	}
+	return r.readEach(documents)
+}
+
+// readEach fails with errUnrelated only if all of the documents are.
+func (r *reader) readEach(documents []value) error {
+	result := errUnrelated
+	for _, document := range documents {
+		if err := r.readDocument(document); err == nil {
+			result = nil
+		} else if !errors.Is(err, errUnrelated) {
+			return err
+		}
+	}
+	return result
+}
+
+func (r *reader) readDocument(d value) error {
+	switch kind := d.get("kind").text(); {
+	case d.has("queries"):
+		return r.readQueryFile(d)
+	case d.get("groups").isList():
+		return r.readRules(d)
+	case d.get("panels").isList(), d.get("rows").isList(), d.has("elements") && d.has("layout"):
+		r.readDashboard(d)
+		return nil
+	case d.get("dashboard").isMap():
+		return r.readDocument(d.get("dashboard"))
+	case kind == "ConfigMap":
+		return r.readEmbedded(d.get("data").values())
+	case kind == "GrafanaDashboard":
+		return r.readEmbedded([]value{d.get("spec", "json")})
+	case strings.HasSuffix(kind, "List"):
+		return r.readEach(d.get("items").items())
+	case d.get("spec").isMap():
+		return r.readDocument(d.get("spec"))
+	case d.isList():
+		return r.readEach(d.items())
+	}
+	return errUnrelated
+}
+
+// readEmbedded reads files that are strings in a Kubernetes object.
+func (r *reader) readEmbedded(files []value) error {
+	result, outer := errUnrelated, r.file
+	defer func() { r.file = outer }()
+	for _, file := range files {
+		if !strings.Contains(file.text(), "expr") {
+			continue
+		}
+		r.file = fmt.Sprintf("%s:%d", outer, file.line())
+		if err := r.readDocuments(file.text()); err == nil {
+			result = nil
+		} else if !errors.Is(err, errUnrelated) {
+			return fmt.Errorf("the text that starts at line %d: %w", file.line(), err)
+		}
+	}
+	return result
+}
+
+func (r *reader) add(q plan.Query, at value) {
+	q.Origin = fmt.Sprintf("%s:%d", r.file, at.line())
+	for base := q.Name; r.names[q.Name] > 0; q.Name = fmt.Sprintf("%s #%d", base, r.names[base]) {
+		r.names[base]++
+	}
+	r.names[q.Name]++
+	r.Queries = append(r.Queries, q)
+}
+
+func (r *reader) note(at value, format string, args ...any) {
+	r.Notes = append(r.Notes, fmt.Sprintf("%s:%d: %s", r.file, at.line(), fmt.Sprintf(format, args...)))
+}

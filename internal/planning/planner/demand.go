@@ -1,0 +1,394 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+const (
+	second = int64(time.Second / time.Millisecond)
+	minute = 60 * second
+	hour   = 60 * minute
+	day    = 24 * hour
+
+	defaultHistory = day
+	// maxReach is the furthest back that a pane may look, since agents keep their samples that long.
+	maxReach = 32 * day
+	// finestPooledStep bounds how far an odd window may refine a grid.
+	finestPooledStep = 5 * second
+	// increaseStep is the grid of an Increase summary, which leaves an instant query within the default lag.
+	// Series with fewer samples than slowRate a second need panes of a minute.
+	increaseStep = 30 * second
+	slowRate     = 1.0 / 40
+	// boundShare is the part of a query's error target that its sketches may use up.
+	boundShare = 0.6
+)
+
+// demand is one site of a query, as one kind of request asks for it. Exactly one of its options is taken.
+type demand struct {
+	query   int
+	options []option
+	chosen  int
+	// unfiltered is set if its requests add no matcher.
+	unfiltered bool
+}
+
+// option is one way to meet a demand.
+type option struct {
+	uses []use
+	// drawback is what the option gives up, beyond the cost of its uses.
+	drawback drawback
+	// forgone are the filter labels whose requests go to raw.
+	forgone []string
+	// instead is the summary that an option with a gap does without.
+	instead *candidate
+	cost    float64
+}
+
+// drawback is a cost that no node pays.
+type drawback int
+
+const (
+	none        drawback = iota
+	rescaled             // another window function's summary, times a constant
+	mayBeRaw             // a bound or a join that some data defeats, which sends the request to raw
+	oftenRaw             // a join that data with the first source label defeats
+	dropDownRaw          // a drop-down's look-ups go to raw
+	narrowRaw            // requests for single hosts or pods go to raw, which suits them
+	windowRaw            // windows that are not planned go to raw
+	filterRaw            // all filtered requests go to raw
+	defeated             // a join that was undecided when measured, most likely because it crosses sources
+	allRaw
+)
+
+// use is a read of a candidate.
+type use struct {
+	candidate *candidate
+	need      fragment.Fragment
+	spec      spec
+	// regroups is set if the candidate is finer than the demand needs.
+	regroups bool
+	// points is how many times a request reads.
+	points float64
+}
+
+// spec is what a use requires of a summary's panes.
+type spec struct {
+	grid     pane.Grid
+	history  int64
+	k, scale int
+	leaders  plan.Leaders
+	target   float64
+}
+
+func (s *spec) equal(o *spec) bool {
+	return s.history == o.history && s.k == o.k && s.scale == o.scale && s.leaders == o.leaders && s.target == o.target && slices.Equal(s.grid, o.grid)
+}
+
+// union returns the least spec that meets both s and o.
+func (s spec) union(o spec) spec {
+	if !slices.Equal(s.grid, o.grid) {
+		s.grid = simplest(slices.Concat(s.grid, o.grid))
+	}
+	return spec{s.grid, max(s.history, o.history), max(s.k, o.k), max(s.scale, o.scale), s.leaders.Union(o.leaders), min(s.target, o.target)}
+}
+
+// simplest returns the same grid without the steps that are multiples of others. It reorders steps.
+func simplest(steps []int64) pane.Grid {
+	slices.Sort(steps)
+	var grid pane.Grid
+	for _, step := range steps {
+		if !slices.ContainsFunc(grid, func(finer int64) bool { return step%finer == 0 }) {
+			grid = append(grid, step)
+		}
+	}
+	return grid
+}
+
+// request is the context of one form's demands.
+type request struct {
+	index   int
+	query   *plan.Query
+	grid    pane.Grid
+	history int64
+	target  float64
+	// sketches counts the approximate operands, whose errors may add up.
+	sketches int
+	// native is set if the form reads native histograms, as far as its text shows.
+	native bool
+}
+
+// read turns a query into demands. It returns why the query is raw, if that is settled already.
+func (p *problem) read(index int) string {
+	q := &p.queries[index]
+	if q.Skipped != "" {
+		return q.Skipped
+	}
+	narrow := p.topology.narrow()
+	if i := slices.IndexFunc(q.Pinned, func(l string) bool { return slices.Contains(narrow, l) }); i >= 0 {
+		return fmt.Sprintf("it is pinned to one %s, whose raw series are few", q.Pinned[i])
+	}
+	for _, form := range fragment.Forms(*q) {
+		expr, err := dialect.Parse(form.Expr)
+		if err != nil {
+			return "it is not valid PromQL: " + err.Error()
+		}
+		p.forms[index] = append(p.forms[index], expr)
+	}
+	first := len(p.demands)
+	for i, form := range fragment.Forms(*q) {
+		r := request{index: index, query: q, target: fragment.Target(*q), native: strings.Contains(form.Expr, "histogram_")}
+		r.grid, r.history = gridOf(form), cmp.Or(form.History, q.History, defaultHistory)
+		sites := fragment.Cut(p.forms[index][i], p.topology.SourceLabels)
+		for _, s := range sites {
+			if fragment.Approximate(s.Ways[0].Fragments[0].Kind) {
+				r.sketches++
+			}
+		}
+		for _, s := range sites {
+			p.demand(&r, s)
+		}
+		if p.overgrown = len(p.candidates) > maxCandidates; p.overgrown {
+			return ""
+		}
+	}
+	if q.DropDown {
+		allowRaw(p.demands[first:])
+	}
+	return ""
+}
+
+func gridOf(form plan.Form) pane.Grid {
+	if len(form.Steps) == 0 {
+		return pane.DefaultGrid()
+	}
+	return simplest(slices.Clone(form.Steps))
+}
+
+// demand adds what a site needs: for requests that leave the filters open, for those that set them,
+// and for those with other windows.
+func (p *problem) demand(r *request, s fragment.Site) {
+	direct := &s.Ways[0].Fragments[0]
+	if direct.Input.Pins(p.topology.narrow()) {
+		p.notes[r.index].raw = "it selects one host or pod, whose raw series are few"
+		return
+	}
+	filters := r.query.Filters
+	stuck := slices.ContainsFunc(filters, func(l string) bool { return !direct.Input.Lifts(l) })
+	open := p.options(r, s, r.query.Pinned)
+	// Where a filter cannot be applied to the result, it may still be applied to the operands.
+	if len(s.Inner) > 0 && !s.InnerRaw && (len(open) == 0 || stuck && deep(direct.Input)) {
+		for _, inner := range s.Inner {
+			p.demand(r, inner)
+		}
+		return
+	}
+	if len(open) == 0 {
+		p.notes[r.index].raw = obstacle(r, direct)
+		return
+	}
+	for _, l := range filters {
+		if !direct.Input.Lifts(l) {
+			p.notes[r.index].add(fmt.Sprintf("requests that filter on %s are raw: the expression rewrites or drops that label", l))
+		}
+	}
+	first := open[0].uses[0].candidate
+	if first.optional() {
+		open = append(open, option{drawback: allRaw, instead: first})
+	}
+	p.demands = append(p.demands, &demand{query: r.index, options: open, unfiltered: len(r.query.Pinned) == 0})
+
+	if filtered := p.options(r, s, filters); filtered[0].uses[0].candidate != first {
+		finest := filtered[0].uses[0].candidate
+		wide := slices.DeleteFunc(slices.Clone(filters), func(l string) bool { return slices.Contains(p.topology.narrow(), l) })
+		if len(wide) < len(filters) && finest.optional() {
+			for _, o := range p.options(r, s, wide) {
+				o.drawback, o.forgone, o.instead = narrowRaw, without(filters, wide), finest
+				filtered = append(filtered, o)
+			}
+		}
+		if finest.optional() || finest.unknown() {
+			filtered = append(filtered, option{drawback: filterRaw, forgone: without(filters, r.query.Pinned), instead: finest})
+		}
+		p.demands = append(p.demands, &demand{query: r.index, options: filtered})
+	}
+	if last := s.Ways[len(s.Ways)-1].Fragments[0]; r.query.AnyWindow && last.Kind == plan.Increase && r.target > 0 {
+		p.anyWindow(r, last)
+	}
+}
+
+// deep reports whether an input has more structure than one selector under functions.
+func deep(in *fragment.Input) bool { return in.Aggregates || in.Selectors() > 1 }
+
+// anyWindow asks for Increase panes that serve every window up to the query's history, ending at any recent time.
+func (p *problem) anyWindow(r *request, f fragment.Fragment) {
+	recent := *r
+	recent.grid, recent.history = pane.Grid{minute}, hour
+	f.Window = cmp.Or(r.query.History, defaultHistory)
+	wide := without(r.query.Filters, p.topology.narrow())
+	var options []option
+	for i, keep := range [][]string{r.query.Filters, wide} {
+		if u, ok := p.use(&recent, f.Keeping(keep), i == 0); ok {
+			u.points = 1
+			options = append(options, option{uses: []use{u}, drawback: []drawback{none, mayBeRaw}[i]})
+		}
+	}
+	if len(options) > 0 && p.notes[r.index].firstAnyWindow(options[0].uses[0].candidate) {
+		options = append(options, option{drawback: windowRaw, instead: options[0].uses[0].candidate})
+		p.demands = append(p.demands, &demand{query: r.index, options: options})
+	}
+}
+
+func without(names, drop []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(l string) bool { return slices.Contains(drop, l) })
+}
+
+// options returns the ways to serve a site from summaries made for it, which keep the given labels.
+func (p *problem) options(r *request, s fragment.Site, keep []string) []option {
+	direct := &s.Ways[0].Fragments[0]
+	finest := len(keep) == len(r.query.Filters)
+	keep = slices.DeleteFunc(slices.Clone(keep), func(l string) bool { return !direct.Input.Lifts(l) })
+	var options []option
+	for _, w := range s.Ways {
+		// Of rate and increase it is rate that is shared, since hot panels read it and would have to be rescaled.
+		// An offset beyond the history would keep panes that nobody reads.
+		if f := &w.Fragments[0]; f.Kind == plan.Sum && strings.HasPrefix(f.Input.Shape, "increase(") && strings.HasPrefix(direct.Input.Shape, "rate(") ||
+			f.Offset > r.history && !f.Kind.AcrossTime() {
+			continue
+		}
+		o := option{drawback: p.drawbackOf(&w.Fragments[0], direct)}
+		for _, f := range w.Fragments {
+			if u, ok := p.use(r, f.Keeping(keep), finest); ok {
+				o.uses = append(o.uses, u)
+			}
+		}
+		if len(o.uses) == len(w.Fragments) {
+			if c := o.uses[0].candidate; p.measured.crossed[identity(c.Kind, c.Grouping, c.input)] {
+				o.drawback = defeated
+			}
+			options = append(options, o)
+		}
+	}
+	if len(options) == 0 || len(s.Inner) == 0 || s.InnerRaw || direct.Input.Local == nil && direct.K == 0 {
+		return options
+	}
+	// The operands' summaries are larger, but rest on no assumption, and several queries may share them.
+	var operands option
+	for _, inner := range s.Inner {
+		choices := p.options(r, inner, keep)
+		if len(choices) == 0 {
+			return options
+		}
+		surest := slices.MinFunc(choices, func(a, b option) int { return cmp.Compare(a.drawback, b.drawback) })
+		operands.uses, operands.drawback = append(operands.uses, surest.uses...), max(operands.drawback, surest.drawback)
+	}
+	for i := range operands.uses {
+		operands.uses[i].regroups = direct.Input.Local == nil
+	}
+	return append(options, operands)
+}
+
+func (p *problem) drawbackOf(f, direct *fragment.Fragment) drawback {
+	switch {
+	case slices.ContainsFunc(f.Input.Local, func(l []string) bool { return !slices.Contains(l, p.topology.SourceLabels[0]) }):
+		return oftenRaw
+	case f.Input.Local != nil, f.Kind == plan.Increase:
+		return mayBeRaw
+	case f.Input != direct.Input:
+		return rescaled
+	}
+	return none
+}
+
+// use returns the read of f's own summary, or false if no summary of f can serve r.
+func (p *problem) use(r *request, f fragment.Fragment, finest bool) (use, bool) {
+	// A range's start is aligned down to its step, and so lies a little further back than its length.
+	slack := max(min(max(r.history/12, 5*minute), hour), slices.Max(r.grid))
+	s := spec{grid: r.grid, history: r.history + slack + f.Timing.Reach() + f.Offset + f.Window, k: f.K}
+	// The request's own grid stays, so that an instant query finds a recent pane.
+	if step := f.Timing.Step(); !slices.ContainsFunc(s.grid, func(planned int64) bool { return step%planned == 0 }) {
+		if !plannable(step) {
+			return use{}, false
+		}
+		s.grid = simplest(append(slices.Clone(s.grid), step))
+	}
+	divides := func(n int64) bool { return !slices.ContainsFunc(s.grid, func(step int64) bool { return n%step != 0 }) }
+	if !divides(f.Offset) || f.Input.Reach > maxReach || f.Timing.Reach()+f.Offset+f.Window > maxReach {
+		return use{}, false
+	}
+	if fragment.Approximate(f.Kind) {
+		s.target = r.target
+		if s.scale = scaleFor(r.target * boundShare / float64(max(r.sketches, 1))); s.scale < 0 {
+			return use{}, false
+		}
+	}
+	switch f.Kind {
+	case plan.Pooled:
+		steps := make([]int64, len(s.grid))
+		for i, step := range s.grid {
+			if steps[i] = gcd(step, f.Window); steps[i] < min(step, finestPooledStep) {
+				return use{}, false
+			}
+		}
+		s.grid = simplest(steps)
+	case plan.Increase:
+		width := increaseStep
+		if m := p.measured.sizes[identity(f.Kind, f.Grouping, f.Input.String())]; m.rate > 0 && m.rate < slowRate {
+			width = minute
+		}
+		if slices.ContainsFunc(s.grid, func(step int64) bool { return step%width != 0 }) {
+			return use{}, false
+		}
+		s.grid, s.scale = pane.Grid{width}, 0
+	default:
+	}
+	c := p.candidate(f, s, r.native)
+	if finest {
+		c.peak = max(c.peak, float64(r.query.PeakGroups))
+		c.declared = c.declared.atLeast(cardinality{groups: float64(r.query.Groups), agentGroups: float64(r.query.GroupsPerAgent)})
+	}
+	return use{candidate: c, need: f, spec: s, points: float64(min(r.history/slices.Min(r.grid)+1, typicalPoints))}, true
+}
+
+// plannable reports whether a subquery's step may be added to a grid.
+func plannable(step int64) bool { return step%second == 0 && finestPooledStep <= step && step <= day }
+
+// scaleFor returns the coarsest scale whose error is within bound, or -1.
+func scaleFor(bound float64) int {
+	for scale := range summary.MaxScale + 1 {
+		if summary.RelativeError(scale) <= bound {
+			return scale
+		}
+	}
+	return -1
+}
+
+// obstacle says why use refused f.
+func obstacle(r *request, f *fragment.Fragment) string {
+	switch {
+	case f.Input.Reach > maxReach || f.Timing.Reach()+f.Offset+f.Window > maxReach:
+		return fmt.Sprintf("it looks back more than %s, which is as long as agents keep samples", duration(maxReach))
+	case scaleFor(r.target*boundShare/float64(max(r.sketches, 1))) < 0:
+		return fmt.Sprintf("no sketch meets an error target of %g", r.target)
+	case f.Timing.Step() > 0 && !plannable(f.Timing.Step()):
+		return fmt.Sprintf("a subquery's step must be whole seconds, from %s to 1d", duration(finestPooledStep))
+	default:
+		return fmt.Sprintf("its window or offset does not fit its steps; use a multiple of %s", duration(minute))
+	}
+}
+
+func gcd(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}

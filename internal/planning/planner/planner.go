@@ -1,0 +1,125 @@
+// Package planner turns queries into a placed plan that fits a cluster's budgets, or into a refusal.
+//
+// Each site of each query is a demand, which several options can meet: its own summary, another query's finer
+// one, another kind, or for some the raw store. A local search picks options and placements for the least cost
+// within the budgets. The room that is left becomes room to grow. Planning does no I/O, reads no clock, and
+// gives the same plan for the same input.
+package planner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+// The limits of one plan.
+const (
+	MaxQueries = 10_000
+	// MaxForms counts the forms of all queries, and MaxText the bytes of their expressions.
+	MaxForms = 50_000
+	MaxText  = 4 << 20
+	// Planning takes up to 500 bytes for each token of all forms, and 7 KiB for each summary that could serve one.
+	maxTokens     = 500_000
+	maxCandidates = 20_000
+
+	maxSteps   = 16
+	maxFilters = 64
+	maxHistory = 92 * day
+)
+
+// repacks is how many times the engines' room is cut back when the summaries fit their sum but not the engines.
+const repacks = 8
+
+// Plan plans all queries together, beside the running plan if there is one. It changes none of its arguments.
+func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Report {
+	t = t.complete()
+	if err := validate(queries); err != nil {
+		return &Report{Reason: err.Error(), Queries: unplanned(queries)}
+	}
+	if len(t.Engines) == 0 {
+		return &Report{Reason: "there is no engine to hold summaries; start one, or stop draining one", Queries: unplanned(queries)}
+	}
+	p := newProblem(queries, t, m)
+	if p.overgrown {
+		reason := fmt.Sprintf("the queries could be served by more than %d different summaries, which is the limit; leave some out", maxCandidates)
+		return &Report{Reason: reason, Queries: unplanned(queries)}
+	}
+	s, all, fits := p.place(running)
+	r := newReport(s, all, running, fits)
+	if !fits {
+		r.refuse(s, all, running)
+	}
+	return r
+}
+
+// place searches for a plan. If none fits, it returns the one that comes closest.
+func (p *problem) place(running *plan.Plan) (*search, []*kept, bool) {
+	p.model = newModel(&p.topology)
+	s := newSearch(p, roomOf(&p.topology, running))
+	for range repacks {
+		if !s.solve() {
+			break
+		}
+		if all := s.kept(); s.pack(all) {
+			return s, all, true
+		}
+		s.room.bytes[engines] = 0.95 * s.memory[engines]
+	}
+	all := s.kept()
+	return s, all, false
+}
+
+// validate refuses what no planning could mend. An expression that does not parse is only reported.
+func validate(queries []plan.Query) error {
+	var forms, text int
+	for _, q := range queries {
+		for _, form := range fragment.Forms(q) {
+			forms, text = forms+1, text+len(form.Expr)
+		}
+	}
+	if len(queries) > MaxQueries || forms > MaxForms || text > MaxText {
+		return fmt.Errorf("the plan has %d queries in %d forms of %s; the limits are %d, %d and %s, so leave some out",
+			len(queries), forms, size(float64(text)), MaxQueries, MaxForms, size(MaxText))
+	}
+	tokens := 0
+	for _, q := range queries {
+		if err := validateQuery(q); err != nil {
+			return fmt.Errorf("query %q: %w", q.Name, err)
+		}
+		for _, form := range fragment.Forms(q) {
+			n := dialect.Tokens(form.Expr)
+			if n > dialect.MaxTokens {
+				return fmt.Errorf("query %q has more than %d tokens; split it into several", q.Name, dialect.MaxTokens)
+			}
+			if tokens += n; tokens > maxTokens {
+				return fmt.Errorf("the forms of the plan's queries have more than %d tokens together; leave some out", maxTokens)
+			}
+		}
+	}
+	return nil
+}
+
+func validateQuery(q plan.Query) error {
+	if target := fragment.Target(q); !(target >= 0 && target < 1) {
+		return fmt.Errorf("its error target is %g; give a fraction from 0 up to 1, such as 0.01", target)
+	}
+	if min(q.Groups, q.GroupsPerAgent) < 0 || max(q.Groups, q.GroupsPerAgent) > maxCardinality {
+		return fmt.Errorf("its declared groups must be from 0 to %d", maxCardinality)
+	}
+	if len(q.Filters) > maxFilters || slices.Contains(q.Filters, "") {
+		return fmt.Errorf("it may have up to %d filter labels, none of them empty", maxFilters)
+	}
+	for _, form := range fragment.Forms(q) {
+		if min(q.History, form.History) < 0 || max(q.History, form.History) > maxHistory {
+			return fmt.Errorf("its history must be at most %s", duration(maxHistory))
+		}
+		if len(form.Steps) > maxSteps || slices.ContainsFunc(form.Steps, func(step int64) bool { return step < second || step > day || step%second != 0 }) {
+			return errors.New("it may have up to 16 steps, each of whole seconds from 1s to 1d")
+		}
+	}
+	return nil
+}

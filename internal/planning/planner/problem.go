@@ -1,0 +1,299 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+// Bounds on the search for shared summaries, which keep planning linear in the number of queries.
+const (
+	widestConsidered = 48 // candidates of one input shape that are tried against each use
+	sharedKept       = 4  // of those, how many become options
+)
+
+// problem is all queries as demands, and the summaries that could meet them.
+type problem struct {
+	queries  []plan.Query
+	topology Topology
+	measured Measured
+	model    *model
+
+	// These are indexed by query.
+	forms [][]parser.Expr
+	notes []notes
+
+	demands    []*demand
+	candidates []*candidate
+	identities map[string]*candidate
+	// overgrown means that reading stopped at maxCandidates. Nothing else is then set.
+	overgrown bool
+}
+
+// notes is what reading a query showed.
+type notes struct {
+	// settled says why the whole query is raw, and raw why a part of it was given no demand.
+	settled, raw string
+	remarks      []string
+	anyWindow    []*candidate
+}
+
+func (n *notes) add(remark string) {
+	if !slices.Contains(n.remarks, remark) {
+		n.remarks = append(n.remarks, remark)
+	}
+}
+
+// firstAnyWindow reports whether c is new to the query, whose forms all ask for the same.
+func (n *notes) firstAnyWindow(c *candidate) bool {
+	if slices.Contains(n.anyWindow, c) {
+		return false
+	}
+	n.anyWindow = append(n.anyWindow, c)
+	return true
+}
+
+// candidate is a summary that the plan may keep. It is open while a chosen option uses it.
+type candidate struct {
+	fragment.Fragment
+	input string
+	// first is the spec of the use that proposed it.
+	first     spec
+	perSource bool
+	// whole is set if engines keep only the leaders of that candidate's groups.
+	whole *candidate
+
+	// size follows from the first three. lean is the size if few sources have the input, or else equals size.
+	assumed, declared, measured, size, lean cardinality
+	// peak is the groups that a few of its panes have had, if that is more than its size.
+	peak float64
+	// least is the most that was declared of any narrower summary.
+	least cardinality
+	// firm is set if assumed rests on what a user has said, of its labels or of a narrower summary.
+	firm bool
+
+	placements []placement
+	placed     int
+	// wanted counts the chosen uses of each distinct spec. spec is their union, and load follows from it.
+	wanted []wanted
+	spec   spec
+	load   load
+	// loads has those worked out so far. The search comes back to the same few again and again.
+	loads []knownLoad
+	// demands are those with an option that uses the candidate.
+	demands []*demand
+}
+
+type knownLoad struct {
+	spec   spec
+	placed int
+	load   load
+}
+
+type wanted struct {
+	spec *spec
+	uses int
+}
+
+func (c *candidate) open() bool { return len(c.wanted) > 0 }
+
+// optional reports whether a plan may do without c, and not be refused. That is so if c reduces next
+// to nothing, and nobody declared its size.
+func (c *candidate) optional() bool {
+	return c.declared == cardinality{} && (c.Kind == plan.Series || c.perSource && c.measured.agentGroups <= detailGroupsAtMost)
+}
+
+// guessed returns c's size under a guess.
+func (c *candidate) guessed(g guess) cardinality {
+	size := c.size
+	if g != usual {
+		size = c.lean
+	}
+	if g == scant && c.unknown() && !c.firm {
+		size.groups = math.Ceil(size.groups / scantShare)
+		size.agentGroups, size.series = min(size.agentGroups, size.groups), math.Ceil(size.series/scantShare)
+	}
+	return size
+}
+
+// unknown reports whether c was neither declared nor measured with any data.
+func (c *candidate) unknown() bool { return c.declared == cardinality{} && c.measured.series == 0 }
+
+// summary returns c as a summary without reservations or engines.
+func (c *candidate) summary(s spec, at placement) *plan.Summary {
+	out := &plan.Summary{
+		Kind: c.Kind, Input: c.input, Local: c.Input.Local, Grouping: c.Grouping, K: s.k, Leaders: s.leaders,
+		Scale: s.scale, Target: s.target, Grid: s.grid, History: s.history, Reach: c.Input.Reach, Tier: at.tier, Parts: at.parts,
+	}
+	switch c.Kind {
+	case plan.Pooled:
+		out.Reach = slices.Min(s.grid) // No pane is wider than the finest step.
+	case plan.Increase:
+		out.Reach = summary.IncreaseReach(s.grid)
+	default:
+	}
+	return out
+}
+
+func newProblem(queries []plan.Query, t Topology, m Measured) *problem {
+	p := &problem{
+		queries: queries, topology: t, measured: m, identities: map[string]*candidate{},
+		forms: make([][]parser.Expr, len(queries)), notes: make([]notes, len(queries)),
+	}
+	for i := range queries {
+		if p.notes[i].settled = p.read(i); p.overgrown {
+			return &problem{overgrown: true}
+		}
+	}
+	p.proposeUnions()
+	p.share()
+	for _, c := range p.candidates {
+		c.size = t.size(c.assumed, c.declared, c.measured)
+		if c.measured.series > 0 {
+			c.size = t.size(c.assumed, c.declared.atLeast(c.least), c.measured)
+		}
+		if c.lean = c.size; c.unknown() && (!c.firm || sketch(c.Kind)) {
+			c.lean = t.onFewSources(c.size, c.perSource)
+		}
+		if c.firm { // Its groups are known, though not how many series fill them.
+			c.lean.groups, c.lean.series = c.size.groups, max(c.lean.series, c.size.groups)
+		}
+	}
+	p.offerLeaders()
+	for _, d := range p.demands {
+		for _, o := range d.options {
+			for _, u := range o.uses {
+				if c := u.candidate; len(c.demands) == 0 || c.demands[len(c.demands)-1] != d {
+					c.demands = append(c.demands, d)
+				}
+			}
+		}
+	}
+	return p
+}
+
+// candidate returns the one candidate that keeps f.
+func (p *problem) candidate(f fragment.Fragment, s spec, native bool) *candidate {
+	input := f.Input.String()
+	id := identity(f.Kind, f.Grouping, input)
+	c := p.identities[id]
+	if c == nil {
+		if f.Leaders = (plan.Leaders{}); f.K > 0 {
+			f.K = fragment.MaxK // It keeps as many as its uses turn out to need.
+		}
+		c = &candidate{Fragment: f, input: input, first: s, perSource: p.topology.perSource(&f), measured: p.measured.sizes[id]}
+		c.firm = !f.Without && slices.ContainsFunc(f.Labels, func(l string) bool { return p.topology.Labels[l] > 0 })
+		p.identities[id], p.candidates = c, append(p.candidates, c)
+	}
+	c.first.k, c.first.scale = max(c.first.k, s.k), max(c.first.scale, s.scale)
+	c.assumed = c.assumed.atLeast(p.topology.assume(&f, native))
+	return c
+}
+
+// family is what two fragments must have in common for one to serve the other.
+type family struct {
+	kind plan.Kind
+	text string
+}
+
+// group returns the candidates by a key, each in the order of its first member.
+func group(candidates []*candidate, key func(*candidate) family) [][]*candidate {
+	var groups [][]*candidate
+	index := map[family]int{}
+	for _, c := range candidates {
+		i, ok := index[key(c)]
+		if !ok {
+			i, groups = len(groups), append(groups, nil)
+			index[key(c)] = i
+		}
+		groups[i] = append(groups[i], c)
+	}
+	return groups
+}
+
+// proposeUnions adds, for each input that queries group in several ways, a summary fine enough for them all.
+func (p *problem) proposeUnions() {
+	for _, same := range group(p.candidates, func(c *candidate) family { return family{c.Kind, c.input} }) {
+		same = slices.DeleteFunc(same, func(c *candidate) bool { return c.Without || c.perSource })
+		if len(same) < 2 {
+			continue
+		}
+		union := same[0].Fragment
+		for _, c := range same[1:] {
+			union = union.Keeping(c.Labels)
+		}
+		// Beyond that many labels, the assumed size no longer grows with them.
+		if len(union.Labels) <= mostDoublings+1 {
+			p.candidate(union, same[0].first, same[0].assumed.histogramBytes > 0)
+		}
+	}
+}
+
+// share gives each option twins that read other queries' summaries in place of its own.
+func (p *problem) share() {
+	wider := map[*candidate][]*candidate{}
+	for _, same := range group(p.candidates, func(c *candidate) family { return family{c.Kind, c.Input.Shape} }) {
+		// Those with few matchers and many labels serve the most.
+		widest := slices.SortedStableFunc(slices.Values(same), func(a, b *candidate) int {
+			return cmp.Or(cmp.Compare(len(a.input), len(b.input)), cmp.Compare(len(b.Labels), len(a.Labels)))
+		})
+		for _, narrow := range same {
+			for _, wide := range widest[:min(len(widest), widestConsidered)] {
+				if _, ok := wide.Serves(&narrow.Fragment); ok && wide != narrow {
+					wider[narrow] = append(wider[narrow], wide)
+					// It has at least as many groups, so sharing is no way round a declared size.
+					wide.assumed = wide.assumed.atLeast(narrow.assumed)
+					wide.peak = max(wide.peak, narrow.peak)
+					if narrow.declared != (cardinality{}) {
+						wide.firm, wide.least = true, wide.least.atLeast(narrow.declared)
+						wide.assumed = wide.assumed.atLeast(p.topology.size(narrow.assumed, narrow.declared, cardinality{}))
+					}
+				}
+			}
+		}
+	}
+	for narrow, all := range wider {
+		if len(all) > sharedKept {
+			widest := all[0]
+			slices.SortStableFunc(all[1:], func(a, b *candidate) int {
+				return cmp.Compare(max(a.assumed.groups, a.measured.groups), max(b.assumed.groups, b.measured.groups))
+			})
+			wider[narrow] = append(all[1:sharedKept], widest)
+		}
+	}
+	for _, d := range p.demands {
+		for _, own := range slices.Clone(d.options) {
+			for i, u := range own.uses {
+				for _, wide := range wider[u.candidate] {
+					twin := own
+					twin.uses = slices.Clone(own.uses)
+					twin.uses[i].candidate, twin.uses[i].regroups = wide, true
+					d.options = append(d.options, twin)
+					d.options = append(d.options, p.alike(twin, i, wider)...)
+				}
+			}
+		}
+	}
+}
+
+// alike returns o with its later uses moved to summaries like that of use i, as an average's count follows its sum.
+func (p *problem) alike(o option, i int, wider map[*candidate][]*candidate) []option {
+	lead, moved := o.uses[i].candidate, false
+	o.uses = slices.Clone(o.uses)
+	for j := i + 1; j < len(o.uses); j++ {
+		u := &o.uses[j]
+		if c := p.identities[identity(u.candidate.Kind, lead.Grouping, lead.input)]; slices.Contains(wider[u.candidate], c) {
+			u.candidate, u.regroups, moved = c, true, true
+		}
+	}
+	if !moved {
+		return nil
+	}
+	return []option{o}
+}

@@ -1,0 +1,365 @@
+package planner
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+// Report is a plan and its explanation, or a refusal and the plan that came closest.
+type Report struct {
+	Fits    bool     `json:"fits"`
+	Reason  string   `json:"reason,omitempty"`
+	Refusal *Refusal `json:"refusal,omitempty"`
+	// Queries has one row for each query given, in order.
+	Queries   []QueryReport   `json:"queries"`
+	Summaries []SummaryReport `json:"summaries,omitempty"`
+	Tiers     []TierReport    `json:"tiers,omitempty"`
+	// Difference is nil if no plan is running.
+	Difference *Difference `json:"difference,omitempty"`
+	// Cost is what the search minimised, in cores.
+	Cost float64 `json:"cost"`
+	// Plan is nil unless Fits. It has generation 0.
+	Plan *plan.Plan `json:"-"`
+}
+
+// Served says where a query's answers come from.
+type Served string
+
+// A query is mixed if some of its operands or forms are raw.
+const (
+	FromSummary Served = "summary"
+	Mixed       Served = "mixed"
+	FromRaw     Served = "raw"
+)
+
+// QueryReport is how one query is served.
+type QueryReport struct {
+	Name   string `json:"name"`
+	Expr   string `json:"expr"`
+	Origin string `json:"origin,omitempty"`
+	// Form is valid PromQL for an Expr that holds variables.
+	Form string `json:"form,omitempty"`
+	// Step is the least step that Form is planned for.
+	Step   int64  `json:"step,omitempty"`
+	Served Served `json:"served"`
+	Reason string `json:"reason,omitempty"`
+	// Notes name the requests that go to raw although the query itself does not.
+	Notes []string `json:"notes,omitempty"`
+	// Bound is the largest relative error of any summary that it reads, and Target what its answers may have.
+	Bound  float64 `json:"bound"`
+	Target float64 `json:"target"`
+	// Scanned is the bytes that its largest usual request reads.
+	Scanned   int64      `json:"scanned_bytes,omitempty"`
+	Operators []Operator `json:"operators,omitempty"`
+
+	dropDown bool
+}
+
+// Operator is one step of a summary, and what it takes of one node of its tier.
+type Operator struct {
+	// Summary is an index into the report's summaries.
+	Summary int       `json:"summary"`
+	Tier    plan.Tier `json:"tier"`
+	Does    string    `json:"does"`
+	Why     string    `json:"why"`
+	// Bytes is the memory predicted at today's size, Reserved what it was admitted with, and Cap the most with shared room.
+	Bytes    int64   `json:"bytes"`
+	Reserved int64   `json:"reserved_bytes"`
+	Cap      int64   `json:"cap_bytes"`
+	Cores    float64 `json:"cores"`
+	// Network is the bytes a second that it receives.
+	Network int64 `json:"network_bytes_per_second"`
+	Disk    int64 `json:"disk_bytes,omitempty"`
+}
+
+// SummaryReport is one summary, and what its size rests on.
+type SummaryReport struct {
+	*plan.Summary
+	Text        string `json:"text"`
+	Groups      int64  `json:"groups"`
+	AgentGroups int64  `json:"groups_per_agent"`
+	// Basis is measured, declared or assumed.
+	Basis string `json:"basis"`
+	// Queries counts those that read it.
+	Queries int `json:"queries"`
+}
+
+// TierReport is the plan's memory on the fullest node of a tier, in bytes.
+type TierReport struct {
+	Tier   plan.Tier `json:"tier"`
+	Nodes  int       `json:"nodes"`
+	Budget int64     `json:"budget_bytes"`
+	// Running is what the running generation reserves, and Free what the new one may.
+	Running int64 `json:"running_bytes"`
+	Free    int64 `json:"free_bytes"`
+	// Predicted is at today's sizes. Reserved includes room to grow, and the summaries share the rest of Free.
+	Predicted int64   `json:"predicted_bytes"`
+	Reserved  int64   `json:"reserved_bytes"`
+	Cores     float64 `json:"cores"`
+}
+
+// Difference is how a plan's summaries differ from those of the running generation.
+type Difference struct {
+	Generation uint64   `json:"generation"`
+	Added      []string `json:"added,omitempty"`
+	Removed    []string `json:"removed,omitempty"`
+	Changed    []string `json:"changed,omitempty"`
+	Same       int      `json:"same"`
+}
+
+func unplanned(queries []plan.Query) []QueryReport {
+	rows := make([]QueryReport, len(queries))
+	for i, q := range queries {
+		rows[i] = QueryReport{Name: q.Name, Expr: q.Expr, Origin: q.Origin, Served: FromRaw, Reason: "the plan was refused", dropDown: q.DropDown}
+		if len(q.Forms) > 0 {
+			rows[i].Form, rows[i].Step = q.Forms[0].Expr, slices.Min(gridOf(q.Forms[0]))
+		}
+	}
+	return rows
+}
+
+func (c *candidate) describe() string {
+	return fragment.Describe(c.Kind, c.Grouping, cmp.Or(c.spec.k, c.first.k), c.input)
+}
+
+func (c *candidate) basis() string {
+	switch {
+	case c.measured.series > 0 && c.measured.groups >= c.size.groups:
+		return "measured"
+	case c.declared != cardinality{}:
+		return "declared"
+	}
+	return "assumed"
+}
+
+func newReport(s *search, all []*kept, running *plan.Plan, fits bool) *Report {
+	for _, k := range all {
+		if !fits {
+			k.engines = nil
+		}
+		if g := k.placements[k.placed].guess; g != usual {
+			sized := fmt.Sprintf("a metric that %d sources have, and is raw if many more do", fewSources)
+			if g == scant {
+				sized = fmt.Sprintf("%s groups, and is raw if it has more and finds no room", count(k.guessed(g).groups))
+			}
+			for _, q := range k.queries {
+				s.notes[q].add(fmt.Sprintf("it is sized for %s: %s", sized, s.unaffordable(k.candidate)))
+			}
+			k.size, k.placements[k.placed].guess = k.guessed(g), usual
+		}
+	}
+	p := &plan.Plan{SourceLabels: s.topology.SourceLabels, Queries: s.queries, Summaries: s.summaries(all, fits)}
+	p.SetGeneration(0)
+	r := &Report{Fits: fits, Queries: unplanned(s.queries), Cost: s.cost}
+	if fits {
+		r.Plan = p
+	}
+	operators, numbers := make([][]Operator, len(all)), map[*candidate]int{}
+	for i, k := range all {
+		r.Summaries = append(r.Summaries, SummaryReport{
+			p.Summaries[i], k.describe(), whole(k.size.groups), whole(k.size.agentGroups), k.basis(), len(k.queries),
+		})
+		operators[i], numbers[k.candidate] = s.operators(k, p.Summaries[i]), i
+	}
+	reads, gaps := make([][]int, len(s.queries)), make([]string, len(s.queries))
+	for _, d := range s.demands {
+		o, row := &d.options[d.chosen], &r.Queries[d.query]
+		for i := range o.uses {
+			reads[d.query] = append(reads[d.query], numbers[o.uses[i].candidate])
+			row.Scanned = max(row.Scanned, whole(s.model.scanned(&o.uses[i])))
+		}
+		if o.drawback == allRaw {
+			gaps[d.query] = s.unaffordable(o.instead)
+		} else if remark := s.remark(o); remark != "" {
+			s.notes[d.query].add(remark)
+		}
+	}
+	index := fragment.NewIndex(p)
+	for i := range r.Queries {
+		row := &r.Queries[i]
+		row.Target, row.Notes = fragment.Target(s.queries[i]), s.notes[i].remarks
+		if row.Reason = s.notes[i].settled; row.Reason != "" {
+			continue
+		}
+		read := append(reads[i], s.serve(index, i, row)...)
+		if row.Served != FromSummary {
+			row.Reason = cmp.Or(gaps[i], s.notes[i].raw, row.Reason)
+		}
+		slices.Sort(read)
+		for _, n := range slices.Compact(read) {
+			row.Operators = append(row.Operators, operators[n]...)
+			if sketch(p.Summaries[n].Kind) {
+				row.Bound = max(row.Bound, summary.RelativeError(p.Summaries[n].Scale))
+			}
+		}
+	}
+	r.Tiers, r.Difference = s.tierReports(all, operators, running), difference(running, p)
+	return r
+}
+
+// serve binds each form of a query as an engine will, so that the report cannot promise what no engine does.
+// It returns the summaries read.
+func (s *search) serve(index *fragment.Index, query int, row *QueryReport) (read []int) {
+	q := &s.queries[query]
+	for i, form := range fragment.Forms(*q) {
+		for _, step := range gridOf(form) {
+			b := index.Bind(s.forms[query][i], fragment.Steps{Start: step, End: step + cmp.Or(form.History, q.History, defaultHistory), Step: step, RawAt: true})
+			row.Reason = cmp.Or(row.Reason, b.Reason)
+			for _, leaf := range b.Leaves {
+				read = append(read, leaf.Summary.Key.Summary)
+			}
+		}
+	}
+	switch {
+	case len(read) == 0:
+		row.Served = FromRaw
+	case row.Reason != "":
+		row.Served = Mixed
+	default:
+		row.Served = FromSummary
+	}
+	return read
+}
+
+func (s *search) unaffordable(c *candidate) string {
+	l := s.model.load(c, c.first, onAgents, growth)
+	return fmt.Sprintf("the budgets have no room for %s, whose %s groups (%s) need %s on an agent and %s on an engine",
+		c.describe(), count(c.size.groups), c.basis(), size(l.memory[agents]), size(l.memory[engines]))
+}
+
+// remark says which requests an option leaves to raw.
+func (s *search) remark(o *option) string {
+	switch o.drawback {
+	case narrowRaw, filterRaw:
+		return fmt.Sprintf("requests that filter on %s are raw: %s", strings.Join(o.forgone, " or "), s.unaffordable(o.instead))
+	case dropDownRaw:
+		return "some or all of its look-ups are raw: " + s.unaffordable(o.instead)
+	case windowRaw:
+		return "windows that are not planned are raw: " + s.unaffordable(o.instead)
+	default:
+	}
+	for _, u := range o.uses {
+		if c := u.candidate; c.whole != nil {
+			return fmt.Sprintf("engines keep only %s of each pane, so its answers are exact, but requests that filter it or rank more are raw: %s",
+				describeLeaders(c.spec.leaders), s.unaffordable(c.whole))
+		}
+		if local := u.candidate.Input.Local; local != nil {
+			return fmt.Sprintf("it is raw for series whose source is not named by one of the labels (%s)", strings.Join(local[0], ", "))
+		}
+	}
+	return ""
+}
+
+// operators describes a summary tier by tier.
+func (s *search) operators(k *kept, out *plan.Summary) []Operator {
+	at := k.placements[k.placed]
+	now := s.model.load(k.candidate, k.spec, at, 1)
+	now.memory[aggregators] = now.healthy
+	does := [len(tiers)]string{"evaluate the input and pre-add it", string(k.Kind) + " over the shard", "merge the shards, keep " + duration(out.History)}
+	why := [len(tiers)]string{"the input needs one source's samples alone", "exact results merge across sources", "requests read columns"}
+	switch {
+	case k.Kind == plan.Series:
+		does[agents], does[aggregators], why[aggregators] = "evaluate the input", "pass the series on", "what is above them does not merge"
+	case out.Leaders.Only():
+		does[engines] = fmt.Sprintf("merge the shards, keep %s for %s", describeLeaders(out.Leaders), duration(out.History))
+		why[engines] = "there is no room for the history of every group"
+	case out.K > 0:
+		does[agents] = fmt.Sprintf("evaluate the input and keep %d a group", out.K)
+	case k.Kind == plan.Increase:
+		does[agents], does[aggregators] = "bound each pane's increase", "add the bounds"
+		why[aggregators] = "one set of panes serves any long window"
+	case sketch(k.Kind) && at.tier == plan.Agent:
+		does[agents], does[aggregators], why[aggregators] = "fold the values into sketches", "merge the sketches", "sketches merge with no more error"
+	case sketch(k.Kind):
+		folded := s.model.load(k.candidate, k.spec, onAgents, growth).memory[agents]
+		does[agents], why[agents] = "send the plain values", "its sketches would need "+size(folded)+" here"
+		does[aggregators], why[aggregators] = "fold each part into sketches", "moved up from the agents, and spread by group"
+		if at.tier == plan.Engine {
+			does[aggregators], why[aggregators] = "pass the values on", "there is no room for the sketches here either"
+			does[engines], why[engines] = "fold the values into sketches, keep "+duration(out.History), "moved up two tiers"
+		}
+	}
+	if at.parts > 1 {
+		does[agents] += fmt.Sprintf(", in %d parts", at.parts)
+	}
+	operators := make([]Operator, len(tiers))
+	for t, tier := range tiers {
+		operators[t] = Operator{
+			Summary: out.Key.Summary, Tier: tier, Does: does[t], Why: why[t],
+			Bytes: whole(now.memory[t]), Reserved: whole(math.Floor(k.load.memory[t])), Cap: out.Reserved[tier].Cap(0),
+			Cores: now.cores[t], Network: whole(now.network[t]),
+		}
+	}
+	operators[engines].Disk = whole(now.history)
+	return operators
+}
+
+func (s *search) tierReports(all []*kept, operators [][]Operator, running *plan.Plan) []TierReport {
+	t, r := &s.topology, roomOf(&s.topology, running)
+	node := func(tier, count int, budget int64, id string, free float64) TierReport {
+		return TierReport{Tier: tiers[tier], Nodes: count, Budget: budget, Running: running.Reserved(tiers[tier], id), Free: whole(free)}
+	}
+	nodes := []TierReport{
+		node(agents, t.Agents.Count, t.Agents.Memory, "", r.bytes[agents]),
+		node(aggregators, t.Aggregators.Count, t.Aggregators.Memory, "", r.bytes[aggregators]),
+	}
+	for i, e := range t.Engines {
+		nodes = append(nodes, node(engines, len(t.Engines), e.Budget, e.ID, r.engines[i]))
+	}
+	add := func(n *TierReport, o Operator, share float64) {
+		n.Predicted = whole(float64(n.Predicted) + share*float64(o.Bytes))
+		n.Reserved = whole(float64(n.Reserved) + share*float64(o.Reserved))
+		n.Cores += share * o.Cores
+	}
+	for i, k := range all {
+		add(&nodes[agents], operators[i][agents], 1)
+		add(&nodes[aggregators], operators[i][aggregators], 1)
+		for _, e := range k.engines {
+			add(&nodes[engines+e], operators[i][engines], 1)
+		}
+		if k.engines == nil { // A refused plan is not packed, so it shows the mean.
+			add(&nodes[engines], operators[i][engines], s.model.copies/float64(len(t.Engines)))
+		}
+	}
+	fullest := slices.MaxFunc(nodes[engines:], func(a, b TierReport) int {
+		return cmp.Compare(float64(a.Predicted)/float64(a.Budget), float64(b.Predicted)/float64(b.Budget))
+	})
+	return append(nodes[:engines], fullest)
+}
+
+func difference(running, p *plan.Plan) *Difference {
+	if running == nil {
+		return nil
+	}
+	d := &Difference{Generation: running.Generation}
+	text := func(s *plan.Summary) string { return fragment.Describe(s.Kind, s.Grouping, 0, s.Input) }
+	old := map[string]*plan.Summary{}
+	for _, s := range running.Summaries {
+		old[text(s)] = s
+	}
+	for _, s := range p.Summaries {
+		was, ok := old[text(s)]
+		delete(old, text(s))
+		switch {
+		case !ok:
+			d.Added = append(d.Added, text(s))
+		case settings(was) != settings(s):
+			d.Changed = append(d.Changed, fmt.Sprintf("%s: was %s; now %s", text(s), settings(was), settings(s)))
+		default:
+			d.Same++
+		}
+	}
+	for _, s := range running.Summaries {
+		if old[text(s)] != nil {
+			d.Removed = append(d.Removed, text(s))
+		}
+	}
+	return d
+}

@@ -1,0 +1,229 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// generationShare is the part of a node's budget that one generation may reserve. Since none takes more, any
+// generation can be replaced. Twice that leaves an agent room to encode what it has built and to backfill, an
+// aggregator its cache of half its budget, and an engine a quarter for its caches and the panes that it is merging.
+var generationShare = perTier{1.0 / 4, 1.0 / 4, 3.0 / 8}
+
+const (
+	// Each copy of a summary pulls every shard's panes, and only saves some requests a hop. So there are more than
+	// two only while engines times shards is at most fewPulls, and in everywhereShare of an engine's spare room.
+	fewPulls        = 32
+	everywhereShare = 1.0 / 32
+)
+
+// room is the bytes that a new generation may reserve.
+type room struct {
+	// bytes is the room on one agent, on one aggregator and on all engines together.
+	bytes perTier
+	// engines has the room on each, and engine is the most that one summary can have on enough of them.
+	engines []float64
+	engine  float64
+}
+
+func roomOf(t *Topology, running *plan.Plan) room {
+	free := func(tier int, budget int64, engine string) float64 {
+		share := generationShare[tier] * float64(budget)
+		return math.Floor(max(0, min(share, 2*share-float64(running.Reserved(tiers[tier], engine)))))
+	}
+	r := room{bytes: perTier{free(agents, t.Agents.Memory, ""), free(aggregators, t.Aggregators.Memory, "")}}
+	for _, e := range t.Engines {
+		r.engines = append(r.engines, free(engines, e.Budget, e.ID))
+		r.bytes[engines] += r.engines[len(r.engines)-1]
+	}
+	if n := len(r.engines); n > 0 {
+		r.engine = slices.Sorted(slices.Values(r.engines))[max(n-2, 0)]
+	}
+	return r
+}
+
+// kept is an open candidate on its way to being a summary.
+type kept struct {
+	*candidate
+	// queries are those that read it, in order.
+	queries []int
+	// engines are indexes into the topology's.
+	engines []int
+}
+
+// kept returns the open candidates in the order in which queries first use them.
+func (s *search) kept() []*kept {
+	var all []*kept
+	index := map[*candidate]*kept{}
+	for _, d := range s.demands {
+		for _, u := range d.options[d.chosen].uses {
+			k := index[u.candidate]
+			if k == nil {
+				k = &kept{candidate: u.candidate}
+				index[u.candidate], all = k, append(all, k)
+			}
+			if n := len(k.queries); n == 0 || k.queries[n-1] != d.query {
+				k.queries = append(k.queries, d.query)
+			}
+		}
+	}
+	return all
+}
+
+// pack gives each summary its engines, and reports whether all found room. Summaries that belong together
+// share their engines if they fit there, and the largest such cluster goes first.
+func (s *search) pack(all []*kept) bool {
+	free := slices.Clone(s.room.engines)
+	// Whatever an engine does not set aside is its summaries' room to grow, so none is to be far fuller than the rest.
+	limit := s.room.engine * min(1, max(1.5*s.memory[engines]/max(s.room.bytes[engines], 1), 1.0/8))
+	for _, cluster := range clusters(all, limit) {
+		bytes := engineBytes(cluster)
+		chosen := s.emptiest(free, bytes)
+		for _, k := range cluster {
+			if k.engines = slices.Clone(chosen); chosen == nil {
+				if k.engines = s.emptiest(free, k.load.memory[engines]); k.engines == nil {
+					return false
+				}
+			}
+			for _, e := range k.engines {
+				free[e] -= k.load.memory[engines]
+			}
+		}
+	}
+	for e := range free {
+		if free[e] *= everywhereShare; len(free)*s.topology.Shards > fewPulls {
+			free[e] = 0
+		}
+	}
+	for _, k := range slices.SortedStableFunc(slices.Values(all), smaller) {
+		for e := range free {
+			if left := free[e] - k.load.memory[engines]; left >= 0 && !s.topology.Engines[e].Down && !slices.Contains(k.engines, e) {
+				free[e], k.engines = left, append(k.engines, e)
+			}
+		}
+		slices.Sort(k.engines)
+	}
+	return true
+}
+
+func smaller(a, b *kept) int { return cmp.Compare(a.load.memory[engines], b.load.memory[engines]) }
+
+func engineBytes(cluster []*kept) (bytes float64) {
+	for _, k := range cluster {
+		bytes += k.load.memory[engines]
+	}
+	return bytes
+}
+
+// clusters joins the summaries of one query, so that one engine can answer it, and then those of one metric,
+// so that agents evaluate them in one scan. None is joined past limit bytes. The largest comes first.
+func clusters(all []*kept, limit float64) [][]*kept {
+	type cluster struct {
+		members []*kept
+		bytes   float64
+	}
+	of := map[*kept]*cluster{}
+	for _, k := range all {
+		of[k] = &cluster{[]*kept{k}, k.load.memory[engines]}
+	}
+	join := func(first, k *kept, limit float64) {
+		a, b := of[first], of[k]
+		if a == b || a.bytes+b.bytes > limit {
+			return
+		}
+		a.members, a.bytes = append(a.members, b.members...), a.bytes+b.bytes
+		for _, member := range b.members {
+			of[member] = a
+		}
+	}
+	ofQuery, ofMetric := map[int]*kept{}, map[string]*kept{}
+	for _, k := range all {
+		for _, q := range k.queries {
+			ofQuery[q] = cmp.Or(ofQuery[q], k)
+			join(ofQuery[q], k, 2*limit)
+		}
+	}
+	for _, k := range all {
+		metric := k.Input.Metric()
+		ofMetric[metric] = cmp.Or(ofMetric[metric], k)
+		join(ofMetric[metric], k, limit)
+	}
+	var out [][]*kept
+	for _, k := range all {
+		if members := of[k].members; members[0] == k {
+			out = append(out, slices.SortedStableFunc(slices.Values(members), func(a, b *kept) int { return smaller(b, a) }))
+		}
+	}
+	slices.SortStableFunc(out, func(a, b []*kept) int { return cmp.Compare(engineBytes(b), engineBytes(a)) })
+	return out
+}
+
+// emptiest returns the engines for the copies of so many bytes, or nil if too few have room. Engines that
+// are up come first, and then those of a region that has no copy yet.
+func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
+	nodes := s.topology.Engines
+	rank := func(e int) int {
+		switch {
+		case nodes[e].Down:
+			return 2
+		case len(chosen) > 0 && nodes[e].Region == nodes[chosen[0]].Region:
+			return 1
+		}
+		return 0
+	}
+	for range int(s.model.copies) {
+		best := -1
+		for e := range free {
+			if free[e] >= bytes && !slices.Contains(chosen, e) && (best < 0 || cmp.Or(cmp.Compare(rank(e), rank(best)), cmp.Compare(free[best], free[e])) < 0) {
+				best = e
+			}
+		}
+		if best < 0 {
+			return nil
+		}
+		chosen = append(chosen, best)
+	}
+	return chosen
+}
+
+// own returns the bytes that are set aside for k on a tier. Half of what a guess was admitted with is left
+// to share, since some guesses will be too high and others too low.
+func (k *kept) own(tier int) float64 {
+	if k.unknown() {
+		return math.Floor(k.load.memory[tier] / 2)
+	}
+	return math.Floor(k.load.memory[tier])
+}
+
+// summaries returns the packed candidates with their reservations. If the plan fits, they share what is left
+// of each node's room.
+func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
+	summaries := make([]*plan.Summary, len(all))
+	left, onEngine := s.room.bytes, slices.Clone(s.room.engines)
+	for _, k := range all {
+		left[agents] -= k.own(agents)
+		left[aggregators] -= k.own(aggregators)
+		for _, e := range k.engines {
+			onEngine[e] -= k.own(engines)
+		}
+	}
+	for i, k := range all {
+		out := k.summary(k.spec, k.placements[k.placed])
+		out.Reserved, left[engines] = map[plan.Tier]plan.Reservation{}, s.room.bytes[engines]
+		for _, e := range k.engines {
+			out.Engines, left[engines] = append(out.Engines, s.topology.Engines[e].ID), min(left[engines], onEngine[e])
+		}
+		for t, tier := range tiers {
+			r := plan.Reservation{Groups: int(whole(k.load.groups[t])), Bytes: whole(k.own(t))}
+			if fits {
+				r.Shared = whole(max(left[t], 0))
+			}
+			out.Reserved[tier] = r
+		}
+		summaries[i] = out
+	}
+	return summaries
+}

@@ -1,0 +1,140 @@
+package planner
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode"
+
+	"github.com/dustin/go-humanize"
+	prommodel "github.com/prometheus/common/model"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// WriteText prints the report for a terminal. The verdict comes last, where it stays in view.
+func (r *Report) WriteText(w io.Writer) error {
+	var out bytes.Buffer
+	served := map[Served]int{}
+	for i := range r.Queries {
+		r.writeQuery(&out, &r.Queries[i])
+		served[r.Queries[i].Served]++
+	}
+	if len(r.Tiers) > 0 {
+		rows := [][]string{{"TIER", "NODES", "PREDICTED", "RESERVED", "FREE", "RUNNING", "BUDGET", "CORES"}}
+		for _, t := range r.Tiers {
+			row := []string{string(t.Tier), count(float64(t.Nodes))}
+			for _, bytes := range []int64{t.Predicted, t.Reserved, t.Free, t.Running, t.Budget} {
+				row = append(row, size(float64(bytes)))
+			}
+			rows = append(rows, append(row, fmt.Sprintf("%.2g", t.Cores)))
+		}
+		writeTable(&out, "", rows)
+		out.WriteString("Figures are for the fullest node. FREE is one generation's part of the budget. Its summaries share what they have not RESERVED.\n\n")
+	}
+	if d := r.Difference; d != nil {
+		fmt.Fprintf(&out, "Against generation %d: %d summaries added, %d removed, %d changed, %d the same.\n",
+			d.Generation, len(d.Added), len(d.Removed), len(d.Changed), d.Same)
+		for i, texts := range [][]string{d.Added, d.Removed, d.Changed} {
+			for _, text := range texts {
+				fmt.Fprintf(&out, "  %c %s\n", "+-~"[i], oneLine(text))
+			}
+		}
+		out.WriteString("\n")
+	}
+	if r.Fits {
+		fmt.Fprintf(&out, "The plan fits. Summaries: %d. Queries: %d from summaries, %d mixed, %d raw.\n",
+			len(r.Summaries), served[FromSummary], served[Mixed], served[FromRaw])
+	} else {
+		fmt.Fprintf(&out, "The plan is refused: %s\n", oneLine(r.Reason))
+	}
+	_, err := out.WriteTo(w)
+	return err
+}
+
+func (r *Report) writeQuery(out *bytes.Buffer, q *QueryReport) {
+	fmt.Fprintf(out, "%s: %s", oneLine(q.Name), q.Served)
+	if q.Served != FromRaw {
+		bound := "exact"
+		if q.Bound > 0 {
+			bound = fmt.Sprintf("within %.2g%% (target %.3g%%)", 100*q.Bound, 100*q.Target)
+		}
+		fmt.Fprintf(out, ", %s, scans %s", bound, size(float64(q.Scanned)))
+	}
+	fmt.Fprintf(out, "\n  %s\n", oneLine(q.Expr))
+	if q.Reason != "" {
+		fmt.Fprintf(out, "  raw because %s\n", oneLine(q.Reason))
+	}
+	for _, note := range q.Notes {
+		fmt.Fprintf(out, "  note: %s\n", oneLine(note))
+	}
+	var rows [][]string
+	for _, o := range q.Operators {
+		rows = append(rows, []string{
+			string(o.Tier), o.Does, size(float64(o.Bytes)) + " of " + size(float64(o.Cap)),
+			fmt.Sprintf("%.1g cores", o.Cores), size(float64(o.Network)) + "/s in", o.Why,
+		})
+		if o.Tier != plan.Engine {
+			continue
+		}
+		s := r.Summaries[o.Summary]
+		fmt.Fprintf(out, "  #%d %s\n     %s groups (%s), %s an agent; %s", o.Summary, oneLine(s.Text),
+			count(float64(s.Groups)), s.Basis, count(float64(s.AgentGroups)), settings(s.Summary))
+		if len(s.Engines) > 0 {
+			fmt.Fprintf(out, "; copies %d", len(s.Engines))
+		}
+		if s.Queries > 1 {
+			fmt.Fprintf(out, "; shared by %d queries", s.Queries)
+		}
+		out.WriteString("\n")
+		writeTable(out, "     ", rows)
+		rows = nil
+	}
+	out.WriteString("\n")
+}
+
+func writeTable(out *bytes.Buffer, indent string, rows [][]string) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		_, _ = io.WriteString(table, indent+strings.Join(row, "\t")+"\n") // A buffer takes every write.
+	}
+	_ = table.Flush()
+}
+
+// oneLine keeps users' text from breaking the layout or controlling the terminal.
+func oneLine(text string) string {
+	return strings.Join(strings.FieldsFunc(text, func(r rune) bool { return unicode.IsSpace(r) || unicode.IsControl(r) }), " ")
+}
+
+// settings returns what the planner chose for a summary, less its reservations and engines.
+func settings(s *plan.Summary) string {
+	steps := make([]string, len(s.Grid))
+	for i, step := range s.Grid {
+		steps[i] = duration(step)
+	}
+	text := fmt.Sprintf("every %s for %s", strings.Join(steps, " and "), duration(s.History))
+	if s.K > 0 {
+		text += fmt.Sprintf(", k %d", s.K)
+	}
+	if s.Leaders.Only() {
+		text += ", only " + describeLeaders(s.Leaders)
+	}
+	if sketch(s.Kind) {
+		text += fmt.Sprintf(", scale %d on the %ss", s.Scale, s.Tier)
+	}
+	if s.Parts > 1 {
+		text += fmt.Sprintf(", %d parts", s.Parts)
+	}
+	return text
+}
+
+func size(bytes float64) string { return humanize.IBytes(uint64(whole(bytes))) }
+
+func count(n float64) string { return humanize.Comma(whole(n)) }
+
+func duration(ms int64) string {
+	return prommodel.Duration(time.Duration(ms) * time.Millisecond).String()
+}

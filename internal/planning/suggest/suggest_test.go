@@ -1,0 +1,31 @@
+package suggest
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/planning/importer"
+)
+
+func TestSuggestionsAreAQueryFileOfWhatAPlanWouldHelp(t *testing.T) {
+	const quoted = `sum by (job) (rate(b{path="a: #1"}[5m]))`
+	var out strings.Builder
+	require.NoError(t, Write(&out, []query.Fallback{
+		{Query: `max(a)`, Unplanned: true, Count: 1, Seconds: 3, Step: 7000, Range: 48 * 3600_000},
+		{Query: quoted, Unplanned: true, Count: 2, Seconds: 2},
+		{Query: quoted, Unplanned: true, Count: 5, Seconds: 2},
+		{Query: `up{host="h1"}`, Unplanned: true, Count: 9, Seconds: 9},
+		{Query: `sum(planned_but_late)`, Count: 9, Seconds: 9},
+	}))
+	require.Contains(t, out.String(), "7 requests took 4.00 s")
+
+	read, err := importer.Parse("suggested.yaml", []byte(out.String()))
+	require.NoError(t, err)
+	require.Len(t, read.Queries, 2)
+	require.Equal(t, quoted, read.Queries[0].Expr)
+	require.EqualValues(t, 48*3600_000, read.Queries[1].History)
+	require.Contains(t, read.Queries[1].Forms[0].Steps, int64(7000))
+}

@@ -1,0 +1,160 @@
+// Package certs makes a cluster's certificates, and turns them into TLS settings.
+//
+// A certificate names a role and an id, and no address, so a node can move without a new one.
+// docs/formats/certificates.md describes the files.
+package certs
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	authorityFile = "authority.pem"
+	caFile        = "ca.pem"
+	authorityLife = 30 * 365 * 24 * time.Hour
+	// backdate lets a machine with a slow clock accept a new certificate.
+	backdate = 48 * time.Hour
+)
+
+// HostName returns the name that every certificate of a role has. With no role, it is that of all nodes.
+func HostName(role wire.Role) string {
+	if role == "" {
+		role = "node"
+	}
+	return string(role) + ".terrace.invalid"
+}
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,199}$`)
+
+// CheckName refuses an id or a machine's name that could not be part of a file's name.
+func CheckName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("%.80q is no valid name; use up to 200 letters, digits, dots, dashes and underscores, starting with a letter or digit", name)
+	}
+	return nil
+}
+
+func fileOf(dir string, who wire.Identity) string {
+	return filepath.Join(dir, who.ID+"."+string(who.Role)+".pem")
+}
+
+// Authority signs a cluster's certificates. It is safe for concurrent use.
+type Authority struct{ pair tls.Certificate }
+
+// OpenAuthority reads the authority in a folder, or makes one if it has none.
+func OpenAuthority(dir string) (_ *Authority, made bool, _ error) {
+	path := filepath.Join(dir, authorityFile)
+	data, err := os.ReadFile(path)
+	if made = errors.Is(err, fs.ErrNotExist); made {
+		data, err = newAuthority(path)
+	}
+	if err != nil {
+		return nil, false, err
+	}
+	pair, err := tls.X509KeyPair(data, data)
+	if err != nil {
+		return nil, false, fmt.Errorf("%s: %w; restore it from a backup", path, err)
+	}
+	return &Authority{pair}, made, nil
+}
+
+func newAuthority(path string) ([]byte, error) {
+	dir := filepath.Dir(path)
+	if issued, _ := filepath.Glob(filepath.Join(dir, "*", caFile)); len(issued) > 0 {
+		return nil, fmt.Errorf("%s has certificates but no %s; put it back, or start a new cluster in an empty folder", dir, authorityFile)
+	}
+	data, err := sign(&x509.Certificate{
+		Subject: pkix.Name{CommonName: "Terrace authority " + rand.Text()[:8]},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}, authorityLife, nil)
+	if err == nil {
+		err = os.MkdirAll(dir, 0o700)
+	}
+	if err == nil {
+		err = durable.Replace(path, data, 0o600)
+	}
+	return data, err
+}
+
+// sign returns a new key and its certificate as PEM. With no issuer, it signs itself.
+func sign(template *x509.Certificate, life time.Duration, issuer *tls.Certificate) ([]byte, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	if issuer == nil {
+		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(life)
+	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	private, err := x509.MarshalPKCS8PrivateKey(key)
+	return append(encode("CERTIFICATE", certificate), encode("PRIVATE KEY", private)...), err
+}
+
+func encode(kind string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+}
+
+// Issue fills a folder with what its holders need, and returns how many certificates it made.
+// It keeps those that this authority signed and that are still valid at keepUntil.
+func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duration, keepUntil time.Time) (made int, _ error) {
+	if err := os.MkdirAll(dir, 0o750); err != nil {
+		return 0, err
+	}
+	if err := replace(filepath.Join(dir, caFile), encode("CERTIFICATE", a.pair.Leaf.Raw), 0o644); err != nil {
+		return 0, err
+	}
+	for _, who := range holders {
+		if err := CheckName(who.ID); err != nil {
+			return made, err
+		}
+		path := fileOf(dir, who)
+		if old, err := tls.LoadX509KeyPair(path, path); err == nil && old.Leaf.NotAfter.After(keepUntil) && old.Leaf.CheckSignatureFrom(a.pair.Leaf) == nil {
+			continue
+		}
+		template := &x509.Certificate{
+			Subject:  pkix.Name{CommonName: who.ID, OrganizationalUnit: []string{string(who.Role)}},
+			KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		}
+		if who.Role != wire.Admin {
+			template.DNSNames = []string{HostName(who.Role), HostName("")}
+			template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		}
+		data, err := sign(template, life, &a.pair)
+		if err == nil {
+			err = replace(path, data, 0o600)
+		}
+		if err != nil {
+			return made, err
+		}
+		made++
+	}
+	return made, nil
+}
+
+// replace does not sync, which would take minutes for a fleet. A file that a crash damages is issued again.
+func replace(path string, data []byte, mode os.FileMode) error {
+	if err := os.WriteFile(path+".new", data, mode); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

@@ -1,0 +1,114 @@
+package launch
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const wholeFleet = `
+raw_store:
+  url: http://me:hunter2@cortex{1..2}:9009/prometheus
+  write_url: http://cortex{1..2}:9009/api/v1/push
+  tenant: team-7
+  http_config: raw.yaml
+roles:
+  engine: {expose: true}
+  agent: {memory: 32MiB, flags: {log_level: warn}}
+machines:
+  - name: core-{a,b,c}
+    address: 10.0.0.{1..3}
+    run: {controller: 1, engine: 4, aggregator: 50}
+  - name: web{001..100}
+    region: eu
+    run: {agent: 400}
+    roles:
+      agent: {port: 7000, env: {GOGC: 50}}
+`
+
+func TestAShortFileDescribesAWholeFleet(t *testing.T) {
+	fleet, err := parseFleet(strings.NewReader(wholeFleet), "/etc/terrace")
+	require.NoError(t, err)
+	endpoints := EndpointsOf(Describe(fleet.Members), fleet.RawQuery(fleet.Machines[0]))
+	require.Len(t, endpoints.Agents, 40_000)
+	require.Equal(t, AgentEndpoint{"agent-web100-399", "http://127.0.0.1:7399/api/v1/write", "web100"}, endpoints.Agents[39_999])
+	require.Equal(t, "http://10.0.0.3:9093", endpoints.Query[11])
+	require.Equal(t, "http://cortex1:9009/prometheus", endpoints.RawQuery)
+
+	machine, err := fleet.Machine("web007")
+	require.NoError(t, err)
+	_, err = fleet.Processes(machine, t.TempDir(), "")
+	require.ErrorContains(t, err, "needs mutual TLS")
+	agents, err := fleet.Processes(machine, t.TempDir(), "/certs")
+	require.NoError(t, err)
+	require.Subset(t, agents[1].Args, []string{
+		"agent", "--id=agent-web007-1", "--listen=127.0.0.1:7001", "--peer-listen=:12202", "--advertise=https://web007:12202",
+		"--region=eu", "--memory=33554432B", "--log-level=warn", "--raw-http-config=/etc/terrace/raw.yaml",
+	})
+	require.Subset(t, agents[1].Env, []string{"GOGC=50", "TERRACE_RAW_TENANT=team-7"})
+	require.Contains(t, agents[0].Env, "TERRACE_RAW_WRITE_URL=http://cortex1:9009/api/v1/push,http://cortex2:9009/api/v1/push", "a node can fail over")
+	require.Contains(t, agents[0].Env, "TERRACE_RAW_URL=http://me:hunter2@cortex1:9009/prometheus,http://me:hunter2@cortex2:9009/prometheus")
+	require.NotRegexp(t, "hunter2|team-7", strings.Join(agents[1].Args, " "), "anyone can read a command line")
+
+	core, err := fleet.Processes(fleet.Machines[1], t.TempDir(), "/certs")
+	require.NoError(t, err)
+	require.Equal(t, wire.Controller, core[0].Role)
+	require.Contains(t, core[0].Args, "--cluster=controller-core-a-0=https://10.0.0.1:8820,controller-core-b-0=https://10.0.0.2:8820,controller-core-c-0=https://10.0.0.3:8820")
+}
+
+func TestBadFleets(t *testing.T) {
+	for _, c := range [][3]string{
+		{"region:", "regoin:", `line 15: unknown key "regoin"`},
+		{"{agent: 400}", "{agents: 400}", `line 16: unknown key "agents"`},
+		{"{agent: 400}", "{agent: -1}", "run.agent is -1"},
+		{"{agent: 400}", "{agent: 1.5}", "line 16"},
+		{"{agent: 400}", "{}", "runs nothing"},
+		{"{agent: 400}", "{agent: 400, raw: 1}", "one raw store"},
+		{"32MiB", "'1,5GiB'", "line 9"},
+		{"port: 7000", "port: 12000", "would both listen on port 12201"},
+		{"port: 7000", "port: 65500", "port 65536"},
+		{"10.0.0.{1..3}", "10.0.0.{1..4}", "3 names and 4 addresses"},
+		{"10.0.0.{1..3}", "10.0.0.{1..3}:80", "without a scheme or a port"},
+		{"10.0.0.{1..3}", "10.0.0.{254..256}", "neither an IP address nor a host name"},
+		{"web{001..100}", "web{9..1}", "count upwards"},
+		{"web{001..100}", "web{1-9}", "neither a range"},
+		{"web{001..100}", "w{1..999}{1..999}", "more than 200000"},
+		{"web{001..100}", "core-a", "core-a is taken"},
+		{"web{001..100}", "../web", "no valid name"},
+		{"controller: 1", "controller: 2", "6 controllers"},
+		{"engine: 4", "engine: 0", "no machine runs an engine"},
+		{"url: http://me", "url: htp://me", "http or https"},
+		{"machines:", "```\nmachines:", "Markdown fence"},
+		{"roles:", "version: 2\nroles:", "version 2"},
+	} {
+		_, err := parseFleet(strings.NewReader(strings.Replace(wholeFleet, c[0], c[1], 1)), "/")
+		require.ErrorContains(t, err, c[2], c[1])
+		require.NotContains(t, err.Error(), "hunter2")
+	}
+}
+
+func FuzzFleet(f *testing.F) {
+	f.Add(strings.NewReplacer("400", "2", "..100", "..2", "50", "1").Replace(wholeFleet))
+	f.Add("machines: [{name: a, address: '::1', run: {raw: 1, controller: 1, aggregator: 1, engine: 1}}]")
+	dir := f.TempDir()
+	f.Fuzz(func(t *testing.T, text string) {
+		if fleet, err := parseFleet(strings.NewReader(text), dir); err == nil {
+			processes, err := fleet.Processes(fleet.Machines[0], dir, dir)
+			require.NoError(t, err)
+			require.NotEmpty(t, processes)
+		}
+	})
+}
+
+func TestRingsShareOutTheAddresses(t *testing.T) {
+	store, err := readRawStore(rawStoreKeys{URL: "http://me:pw@c{1..4}/p", WriteURL: "http://w{1..2}", Rings: 2})
+	require.NoError(t, err)
+	require.Equal(t, "http://me:pw@c1/p,http://me:pw@c2/p;http://me:pw@c3/p,http://me:pw@c4/p", store.list(store.urls))
+	require.Equal(t, "http://w1;http://w2", store.list(store.writeURLs))
+	require.Equal(t, "http://c1/p;http://c3/p", EndpointsOf(nil, store.list(store.urls)).RawQuery)
+	_, err = readRawStore(rawStoreKeys{URL: "http://c{1..4}", WriteURL: "http://c{1..4}", Rings: 3})
+	require.ErrorContains(t, err, "equally")
+}

@@ -1,0 +1,125 @@
+// Package launch starts nodes as processes and keeps them running: a whole cluster on loopback,
+// or one machine's part of a fleet.
+package launch
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// stopOrder lets each role finish with those that it depends on still up.
+var stopOrder = [][]wire.Role{{wire.Agent, wire.Engine, wire.Aggregator}, {wire.Controller, wire.Raw}}
+
+const (
+	// startAtOnce is how many agents may start together, so that a small cluster does not wait.
+	startAtOnce = 16
+	// rewritePause keeps a storm of restarts from rewriting the endpoints file for each.
+	rewritePause = 50 * time.Millisecond
+)
+
+// Cluster is some running processes.
+type Cluster struct {
+	program   string
+	processes []*Process
+	out       io.Writer
+	stages    []*stage
+	starts    *rate.Limiter
+	// stale has a value when a process has started since the endpoints file was written.
+	stale    await.Signal
+	rewriter sync.WaitGroup
+}
+
+type stage struct {
+	stop    context.CancelFunc
+	running sync.WaitGroup
+}
+
+// Start runs each process with a program, and reports restarts to out. Agents start and restart
+// one each stagger. The caller must Stop the cluster, once.
+func Start(program string, processes []*Process, stagger time.Duration, out io.Writer) *Cluster {
+	c := &Cluster{program: program, processes: processes, out: out, starts: rate.NewLimiter(rate.Every(stagger), startAtOnce), stale: await.NewSignal()}
+	for _, roles := range stopOrder {
+		ctx, stop := context.WithCancel(context.Background())
+		s := &stage{stop: stop}
+		c.stages = append(c.stages, s)
+		s.running.Go(func() { c.keepLogsShort(ctx, roles) })
+		for _, p := range processes {
+			if slices.Contains(roles, p.Role) {
+				p.ready = make(chan struct{})
+				s.running.Go(func() { c.keepRunning(ctx, p) })
+			}
+		}
+	}
+	return c
+}
+
+// Stop ends every process, and returns when they are gone.
+func (c *Cluster) Stop() {
+	for _, s := range c.stages {
+		s.stop()
+		s.running.Wait()
+	}
+	close(c.stale)
+	c.rewriter.Wait()
+}
+
+// AwaitReady returns once every process has been ready. If ctx ends first, it says how many have not, and why one has not.
+func (c *Cluster) AwaitReady(ctx context.Context) error {
+	var late []error
+	for _, p := range c.processes {
+		if err := p.awaitReady(ctx); err != nil {
+			late = append(late, err)
+		}
+	}
+	if len(late) > 0 {
+		return fmt.Errorf("%d of %d nodes are ready: %w", len(c.processes)-len(late), len(c.processes), late[0])
+	}
+	return nil
+}
+
+func (c *Cluster) report(line string) { _, _ = fmt.Fprintln(c.out, line) }
+
+func (c *Cluster) changed() { c.stale.Send() }
+
+// Announce writes the endpoints file, and again after each restart. It is called once.
+func (c *Cluster) Announce(path, rawQuery string) error {
+	write := func() error {
+		data, err := json.MarshalIndent(EndpointsOf(c.processes, rawQuery), "", "  ")
+		if err != nil {
+			return err
+		}
+		return renameio.WriteFile(path, append(data, '\n'), 0o644)
+	}
+	select {
+	case <-c.stale:
+	default:
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		return err
+	}
+	if err := write(); err != nil {
+		return err
+	}
+	c.rewriter.Go(func() {
+		for range c.stale {
+			if err := write(); err != nil {
+				c.report("cannot rewrite the endpoints file: " + err.Error())
+			}
+			time.Sleep(rewritePause)
+		}
+	})
+	return nil
+}

@@ -1,0 +1,174 @@
+package launch
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/platform/port"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Local describes a whole cluster on loopback. A zero count means that of the last run, or else the default.
+type Local struct {
+	Dir                          string
+	Agents, Aggregators, Engines int
+	// QueryPort, if set, is the first engine's port, and WritePort the first agent's. The others follow on.
+	QueryPort, WritePort int
+	// Raw names a raw store to use in place of the embedded one, if it has a URL.
+	Raw rawclient.Config
+	// Memory has the budget of each role that does not take its default.
+	Memory map[wire.Role]string
+	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for engines and agents.
+	Certs, WebConfig string
+}
+
+const (
+	controllers   = 3
+	layoutVersion = 1
+)
+
+// layout is cluster.json: what a resumed cluster must keep.
+type layout struct {
+	Version     int            `json:"version"`
+	Agents      int            `json:"agents"`
+	Aggregators int            `json:"aggregators"`
+	Engines     int            `json:"engines"`
+	Ports       map[string]int `json:"ports"`
+	// TLS cannot change, because the controller's replicas know each other by URL.
+	TLS bool `json:"tls,omitempty"`
+}
+
+// Processes lays the cluster out in its directory. It also returns the raw store's address.
+func (l Local) Processes() (processes []*Process, rawURL string, err error) {
+	path := filepath.Join(l.Dir, "cluster.json")
+	saved, err := readLayout(path)
+	if err != nil {
+		return nil, "", err
+	}
+	if len(saved.Ports) > 0 && saved.TLS != (l.Certs != "") {
+		return nil, "", fmt.Errorf("%s was first started with --tls=%t; give that, or use another --data", l.Dir, saved.TLS)
+	}
+	saved.TLS = l.Certs != ""
+	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
+	ports := ports{byName: saved.Ports}
+
+	scheme, known := "http://", schemes{}
+	if l.Certs != "" {
+		scheme = "https://"
+	}
+	add := func(role wire.Role, id string, port int) (p *Process, peerURL string) {
+		address, webConfig := ports.reserve(id, port), ""
+		if role == wire.Engine || role == wire.Agent {
+			webConfig = l.WebConfig
+		}
+		p = &Process{Role: role, ID: id, URL: known.of(webConfig) + address}
+		p.lay(l.Dir, address)
+		p.flag("memory", l.Memory[role])
+		p.flag("web-config", webConfig)
+		if l.Certs != "" {
+			address = ports.reserve(id+"/peer", 0)
+			p.flag("certs", l.Certs)
+			p.flag("peer-listen", address)
+		}
+		p.useRaw(l.Raw.URL, l.Raw.WriteURL, l.Raw.Tenant, l.Raw.HTTPConfig)
+		processes = append(processes, p)
+		return p, scheme + address
+	}
+	if rawURL = l.Raw.URL; rawURL == "" {
+		raw, peerURL := add(wire.Raw, "raw", 0)
+		rawURL, l.Raw.URL = raw.URL, peerURL
+	}
+	var replicas, controllerURLs []string
+	for i := range controllers {
+		id := fmt.Sprintf("controller-%d", i)
+		replicas = append(replicas, id+"="+scheme+ports.reserve(id+"/replica", 0))
+	}
+	for _, replica := range replicas {
+		id, _, _ := strings.Cut(replica, "=")
+		p, peerURL := add(wire.Controller, id, 0)
+		p.flag("cluster", strings.Join(replicas, ","))
+		controllerURLs = append(controllerURLs, peerURL)
+	}
+	for _, tier := range []struct {
+		role             wire.Role
+		count, firstPort int
+	}{{wire.Aggregator, saved.Aggregators, 0}, {wire.Engine, saved.Engines, l.QueryPort}, {wire.Agent, saved.Agents, l.WritePort}} {
+		for i := range tier.count {
+			port := 0
+			if tier.firstPort != 0 {
+				port = tier.firstPort + i
+			}
+			p, _ := add(tier.role, fmt.Sprintf("%s-%d", tier.role, i), port)
+			p.flag("controllers", strings.Join(controllerURLs, ","))
+		}
+	}
+	if ports.err != nil {
+		return nil, "", ports.err
+	}
+
+	data, err := json.MarshalIndent(saved, "", "  ")
+	if err != nil {
+		return nil, "", err
+	}
+	return processes, rawURL, errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), durable.Replace(path, data, 0o644))
+}
+
+func readLayout(path string) (layout, error) {
+	saved := layout{Version: layoutVersion, Agents: 3, Aggregators: 2, Engines: 2, Ports: map[string]int{}}
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return saved, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	if err == nil && saved.Version != layoutVersion {
+		err = fmt.Errorf("version %d is not known to this program", saved.Version)
+	}
+	if err != nil {
+		return saved, fmt.Errorf("%s: %w", path, err)
+	}
+	return saved, nil
+}
+
+// ports hands out the ports of one cluster.
+type ports struct {
+	byName map[string]int
+	given  []int
+	err    error
+}
+
+// reserve returns the address of a named listener: the given port, or else its last, or else any free one.
+func (p *ports) reserve(name string, number int) string {
+	// Replicas know each other by address, so theirs cannot change.
+	fixed := number != 0 || p.byName[name] != 0 && strings.HasSuffix(name, "/replica")
+	number = cmp.Or(number, p.byName[name])
+	var err error
+	if slices.Contains(p.given, number) {
+		err = fmt.Errorf("another node has %s", port.Address(number))
+	} else if number != 0 {
+		err = port.Take(number)
+	}
+	if number == 0 || err != nil && !fixed {
+		number, err = port.Free()
+	}
+	if err != nil {
+		remedy := "stop what listens there, or choose another --query-port or --write-port; each engine and agent takes the port after the last one's"
+		if strings.HasSuffix(name, "/replica") {
+			remedy = "stop what listens there, since this port cannot change"
+		}
+		p.err = cmp.Or(p.err, fmt.Errorf("no port for %s: %w; %s", name, err, remedy))
+		return ""
+	}
+	p.byName[name], p.given = number, append(p.given, number)
+	return port.Address(number)
+}

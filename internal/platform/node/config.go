@@ -1,0 +1,56 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Config is the settings that all roles share.
+type Config struct {
+	ID         string     `help:"Name of this node, unique in the cluster. Defaults to the host's name for an agent, and to ROLE-HOST for the others."`
+	Data       string     `help:"Directory for this node's data." required:"" type:"path" placeholder:"DIR"`
+	Listen     string     `help:"Address for writes, queries, metrics and health. Defaults to the role's port on loopback." placeholder:"HOST:PORT"`
+	Certs      string     `help:"Folder with this node's certificate, from terrace certs. Needed to listen beyond loopback." type:"path" placeholder:"DIR"`
+	PeerListen string     `help:"With --certs, the address for other nodes. Defaults to the role's peer port on loopback." placeholder:"HOST:PORT"`
+	Advertise  string     `help:"URL at which other nodes reach this one. Defaults to the address that it listens on for them." placeholder:"URL"`
+	WebConfig  string     `help:"TLS and authentication for --listen, in the form of Prometheus's web configuration." type:"path" placeholder:"FILE"`
+	Region     string     `help:"Region. Agents are served by aggregators of their own region first."`
+	LogLevel   slog.Level `help:"Least level logged: debug, info, warn or error." default:"info"`
+	LogFormat  string     `help:"Form of the log: logfmt or json." enum:"logfmt,json" default:"logfmt"`
+	// Supervised is set by terrace up and terrace start. See supervised.go.
+	Supervised bool `hidden:""`
+}
+
+// Ports are where a node listens. Further nodes of a role on one machine take the ports that follow.
+type Ports struct{ Public, Peer int }
+
+// DefaultPorts leaves room for 3,000 agents on a machine, below the ports that kernels hand out.
+var DefaultPorts = map[wire.Role]Ports{
+	wire.Raw:        {8500, 8510},
+	wire.Aggregator: {8600, 8700},
+	wire.Controller: {8800, 8810},
+	wire.Engine:     {9090, 8900},
+	wire.Agent:      {9201, 12201},
+}
+
+func defaultID(role wire.Role) (string, error) {
+	host, err := os.Hostname()
+	if err != nil {
+		return "", fmt.Errorf("give --id: %w", err)
+	}
+	if role == wire.Agent {
+		return host, nil
+	}
+	return string(role) + "-" + host, nil
+}
+
+func (c Config) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

@@ -1,0 +1,195 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/exporter-toolkit/web"
+
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/link"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	maxHeaderBytes = 1 << 20
+	// maxFrameBytes is the largest HTTP/2 frame that a node takes. Both ends of a connection keep a buffer
+	// of the largest that they have met, and an aggregator has hundreds of connections.
+	maxFrameBytes = 32 << 10
+)
+
+// listeners are a node's open ports. Without a certificate, peer is nil and public serves nodes too.
+type listeners struct {
+	public, peer net.Listener
+	// url is where other nodes reach this one.
+	url     string
+	servers []*http.Server
+}
+
+func listen(ctx context.Context, role wire.Role, cfg Config) (_ *listeners, err error) {
+	open := func(flag, address string, port int) (net.Listener, error) {
+		address = cmp.Or(address, net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
+		resolved, err := net.ResolveTCPAddr("tcp", address)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w; give HOST:PORT", flag, err)
+		}
+		if cfg.Certs == "" && !resolved.IP.IsLoopback() {
+			return nil, fmt.Errorf("%s %s is beyond loopback, which needs mutual TLS between nodes; make certificates with terrace certs, and give --certs", flag, address)
+		}
+		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", resolved.String())
+		if err != nil {
+			return nil, fmt.Errorf("%w; choose another address with %s", err, flag)
+		}
+		return listener, nil
+	}
+	if cfg.Certs == "" && (cfg.PeerListen != "" || cfg.WebConfig != "") {
+		return nil, errors.New("--peer-listen and --web-config need --certs, because without certificates nodes call each other at --listen; make them with terrace certs")
+	}
+	if err := web.Validate(cfg.WebConfig); err != nil {
+		return nil, fmt.Errorf("--web-config %s: %w", cfg.WebConfig, err)
+	}
+	l := new(listeners)
+	if l.public, err = open("--listen", cfg.Listen, DefaultPorts[role].Public); err != nil {
+		return nil, err
+	}
+	if cfg.Certs == "" {
+		l.url = cmp.Or(cfg.Advertise, "http://"+l.public.Addr().String())
+		return l, nil
+	}
+	if l.peer, err = open("--peer-listen", cfg.PeerListen, DefaultPorts[role].Peer); err != nil {
+		return nil, errors.Join(err, l.public.Close())
+	}
+	address := l.peer.Addr().String()
+	if tcp, _ := l.peer.Addr().(*net.TCPAddr); tcp.IP.IsUnspecified() {
+		host, _ := os.Hostname() // if it has none, calls to this node fail and name the address
+		address = net.JoinHostPort(host, strconv.Itoa(tcp.Port))
+	}
+	l.url = cmp.Or(cfg.Advertise, "https://"+address)
+	return l, nil
+}
+
+func (l *listeners) onLoopback() bool {
+	tcp, _ := l.public.Addr().(*net.TCPAddr)
+	return tcp.IP.IsLoopback()
+}
+
+// serve names the caller of every request. It calls stop if a listener fails.
+func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(error)) {
+	handler := n.whenStarted(n.Public)
+	server := func(handle http.HandlerFunc) *http.Server {
+		s := &http.Server{
+			Handler: handle, ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
+			ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn), ConnContext: link.WithConn,
+		}
+		l.servers = append(l.servers, s)
+		return s
+	}
+	anyone := wire.Local
+	if l.peer != nil {
+		anyone = wire.Stranger
+		peers := server(func(w http.ResponseWriter, r *http.Request) {
+			caller := certs.PeerOf(r.TLS)
+			// A node's certificate must not be a way around an engine's or agent's --web-config.
+			if caller.Role != wire.Admin && role != wire.Raw && !wire.IsCall(r) {
+				http.Error(w, "the peer port serves this only to the admin", http.StatusForbidden)
+				return
+			}
+			handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), caller)))
+		})
+		peers.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxFrameBytes}
+		if role == wire.Controller { // every agent may call it at once, and its store must still be able to open files
+			limitConnections(peers, maxConnections, n.Metrics)
+		}
+		go func() { stop(peers.Serve(tls.NewListener(l.peer, n.Credential.Server()))) }()
+	}
+	// Such a port is private only because other machines cannot reach it. A browser on this one can.
+	unguarded := webConfig == "" && l.onLoopback()
+	public := server(func(w http.ResponseWriter, r *http.Request) {
+		if unguarded && !wire.IsCall(r) && couldBeAPage(r.Host) {
+			http.Error(w, "a loopback port without --web-config does not answer to a public name, which a web page could point at it; "+
+				"use 127.0.0.1, or have your proxy send that as Host", http.StatusForbidden)
+			return
+		}
+		if r.URL.Path == "/api/v1/write" && r.Header.Get("Origin") != "" {
+			http.Error(w, "a web page may not write samples", http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), anyone)))
+	})
+	// Other roles' public ports serve a whole fleet's nodes when there are no certificates.
+	if role == wire.Engine || role == wire.Agent {
+		limitConnections(public, maxConnections, n.Metrics)
+	}
+	go func() { stop(web.Serve(l.public, public, &web.FlagConfig{WebConfigFile: &webConfig}, n.Log)) }()
+}
+
+var ownName = sync.OnceValues(os.Hostname)
+
+// couldBeAPage reports whether a request's Host is a name that someone else could hold in the public DNS.
+func couldBeAPage(hostPort string) bool {
+	host := strings.ToLower((&url.URL{Host: hostPort}).Hostname())
+	own, _ := ownName()
+	_, notAnAddress := netip.ParseAddr(host)
+	return notAnAddress != nil && !strings.EqualFold(host, own) && !slices.Contains([]string{"", ".localhost", ".local", ".internal"}, path.Ext(host))
+}
+
+// drain closes the ports, and waits for the requests under way until ctx ends.
+func (l *listeners) drain(ctx context.Context) {
+	var closing sync.WaitGroup
+	for _, s := range l.servers {
+		closing.Go(func() {
+			if s.Shutdown(ctx) != nil {
+				_ = s.Close() // the listener is already closed
+			}
+		})
+	}
+	closing.Wait()
+}
+
+// Transport returns how a node of some role calls others. An agent calls only the controller, and seldom.
+// It hangs up soon, or a controller would hold a connection for each agent of a fleet that is starting.
+func Transport(role wire.Role, credential *certs.Credential) wire.Transport {
+	if role == wire.Agent {
+		return wire.HTTPTransport{Client: peerClient(credential, 2*time.Second)}
+	}
+	return wire.HTTPTransport{Client: PeerClient(credential)}
+}
+
+// PeerClient returns a client for calls between nodes. credential is nil in a cluster without certificates.
+func PeerClient(credential *certs.Credential) *http.Client {
+	return peerClient(credential, 90*time.Second)
+}
+
+func peerClient(credential *certs.Credential, idle time.Duration) *http.Client {
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 3 * time.Second, KeepAlive: time.Minute}).DialContext,
+		MaxIdleConnsPerHost: 32,
+		IdleConnTimeout:     idle,
+		DisableCompression:  true,
+	}
+	// An agent chooses its own replies, and must not be able to send its caller elsewhere.
+	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	if credential != nil {
+		// All calls to a peer share one connection. With one each, a slow call's ping needs a handshake, a cancelled call
+		// wastes one, and a busy aggregator soon does nothing else. Pings find a connection that has died silently.
+		transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
+		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 20 * time.Second, PingTimeout: 10 * time.Second, MaxReadFrameSize: maxFrameBytes}
+		client.Transport = credential.Secure(transport)
+	}
+	return client
+}

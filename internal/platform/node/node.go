@@ -1,0 +1,38 @@
+// Package node is what every role's process has in common: an identity, a disk, listeners, logs and metrics.
+package node
+
+import (
+	"log/slog"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Node is a role's view of its process. A role's Run registers its handlers, calls SetReady,
+// and blocks until its context ends.
+type Node struct {
+	ID     string
+	Region string
+	// Dir is the node's own data directory. It exists.
+	Dir string
+	// URL is where other nodes reach Peers.
+	URL string
+	// Public serves users: writes, queries, /metrics and health. A route that is not for everyone uses wire.Permit.
+	Public *http.ServeMux
+	// Peers serves other nodes, and Transport calls them.
+	Peers     wire.Server
+	Transport wire.Transport
+	// Credential is nil in a cluster without certificates.
+	Credential *certs.Credential
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
+
+	ready atomic.Pointer[func() error]
+}
+
+// SetReady says that the role's handlers are registered, and how /-/ready learns whether it can work.
+func (n *Node) SetReady(check func() error) { n.ready.Store(&check) }

@@ -1,0 +1,188 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/prometheus/tsdb/fileutil"
+
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const drainTimeout = 5 * time.Second
+
+// PeerPath is where a node with a certificate gives the URL of its peer port, so that an admin can find it.
+const PeerPath = "/-/peer"
+
+// Run sets up a process, runs a role in it until ctx ends, and shuts down.
+func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Context, *Node) error) (err error) {
+	defer func() {
+		if cfg.Supervised && err != nil {
+			fmt.Println(FailedPrefix + oneLine(err))
+		}
+	}()
+	if cfg.ID == "" {
+		if cfg.ID, err = defaultID(role); err != nil {
+			return err
+		}
+	}
+	var credential *certs.Credential
+	if cfg.Certs != "" {
+		if credential, err = certs.Load(cfg.Certs, wire.Identity{Role: role, ID: cfg.ID}); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(cfg.Data, 0o750); err != nil {
+		return err
+	}
+	lock, _, err := fileutil.Flock(filepath.Join(cfg.Data, "node.lock"))
+	if err != nil {
+		return fmt.Errorf("cannot lock %s; is another node using it? %w", cfg.Data, err)
+	}
+	defer func() { _ = lock.Release() }() // the lock also ends with the process
+	ports, err := listen(ctx, role, cfg)
+	if err != nil {
+		return err
+	}
+
+	metrics := prometheus.NewRegistry()
+	metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	mux := http.NewServeMux()
+	n := &Node{
+		ID:         cfg.ID,
+		Region:     cfg.Region,
+		Dir:        cfg.Data,
+		URL:        ports.url,
+		Public:     mux,
+		Peers:      wire.HTTPServer{Mux: mux},
+		Transport:  Transport(role, credential),
+		Credential: credential,
+		Log:        cfg.logger().With("role", role, "id", cfg.ID),
+		Metrics:    metrics,
+	}
+	wire.ServePing(n.Peers)
+	n.serveHealth(metrics)
+	n.serveSignposts(role)
+	metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "terrace_ready", Help: "Whether /-/ready answers 200.", ConstLabels: prometheus.Labels{"role": string(role)},
+	}, func() float64 {
+		if n.readiness() != nil {
+			return 0
+		}
+		return 1
+	}))
+	n.serveProfiles(ports.onLoopback())
+	if credential != nil {
+		mux.HandleFunc("GET "+PeerPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, n.URL) })
+		metrics.MustRegister(Gauge("terrace_certificate_expiry_timestamp_seconds", "When this node's certificate ends.",
+			func() float64 { return float64(credential.Expires().Unix()) }))
+	}
+
+	asked := ctx
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if cfg.Supervised {
+		go stopWithSupervisor(func() { stop(nil) })
+		go n.tellSupervisor(ctx)
+	}
+	ports.serve(n, role, cfg.WebConfig, stop)
+
+	// Requests drain while the role still runs, so that a write under way is acknowledged or refused cleanly.
+	running, finish := context.WithCancel(context.WithoutCancel(ctx))
+	defer finish()
+	context.AfterFunc(ctx, func() {
+		draining, cancel := context.WithTimeout(running, drainTimeout)
+		defer cancel()
+		ports.drain(draining)
+		finish()
+	})
+	n.Log.Info("starting", "listen", ports.public.Addr().String(), "advertise", n.URL)
+	err = run(running, n)
+	if cause := context.Cause(ctx); cause != nil && (err == nil || errors.Is(err, context.Canceled)) {
+		if err = nil; asked.Err() == nil && !errors.Is(cause, context.Canceled) {
+			err = cause // a listener failed
+		}
+	}
+	n.Log.Info("stopped", "err", err)
+	return err
+}
+
+// whenStarted answers 503 for a route that the role may not have registered yet. A 404 would make senders drop data.
+func (n *Node) whenStarted(mux *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if n.ready.Load() == nil {
+			if _, pattern := mux.Handler(r); pattern == "" {
+				http.Error(w, "starting; try again", http.StatusServiceUnavailable)
+				return
+			}
+		}
+		mux.ServeHTTP(w, r)
+	})
+}
+
+// serveSignposts tells a sender or a reader that was given the wrong node's address which one it wants.
+func (n *Node) serveSignposts(role wire.Role) {
+	post := func(pattern, want string) {
+		n.Public.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, fmt.Sprintf("this is the Terrace %s %s; %s", role, n.ID, want), http.StatusNotFound)
+		})
+	}
+	if role != wire.Agent && role != wire.Raw {
+		post("POST /api/v1/write", "send Remote Write to an agent")
+	}
+	if role != wire.Engine {
+		post("/{$}", "an engine has the console, and an agent takes Remote Write at /api/v1/write")
+	}
+	if role != wire.Engine && role != wire.Raw {
+		post("/api/v1/query", "send queries to an engine")
+		post("/api/v1/query_range", "send queries to an engine")
+	}
+}
+
+func (n *Node) serveHealth(metrics prometheus.Gatherer) {
+	n.Public.Handle("GET /metrics", promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}))
+	n.Public.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "healthy\n") })
+	n.Public.HandleFunc("GET /-/ready", func(w http.ResponseWriter, _ *http.Request) {
+		if err := n.readiness(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = io.WriteString(w, "ready\n")
+	})
+}
+
+func (n *Node) readiness() error {
+	if check := n.ready.Load(); check != nil {
+		return (*check)()
+	}
+	return errors.New("starting")
+}
+
+// serveProfiles opens profiles to the admin, and to programs on this machine if only they can reach the public port.
+func (n *Node) serveProfiles(onLoopback bool) {
+	for pattern, handle := range map[string]http.HandlerFunc{"GET /debug/pprof/": pprof.Index, "GET /debug/pprof/profile": pprof.Profile} {
+		guarded := wire.Only(handle, wire.Admin)
+		n.Public.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+			if caller, _ := wire.Caller(r.Context()); caller == wire.Stranger && onLoopback {
+				r = r.WithContext(wire.WithCaller(r.Context(), wire.Local))
+			}
+			guarded.ServeHTTP(w, r)
+		})
+	}
+}
+
+// Gauge returns a metric that is read when it is scraped.
+func Gauge(name, help string, read func() float64) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+}

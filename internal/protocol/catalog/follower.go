@@ -1,0 +1,298 @@
+// Package catalog is an aggregator's or engine's copy of the catalog, and of the plans and rosters it names.
+// The copy is kept on disk, so a node can restart while the controller is down.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+)
+
+const (
+	// callTimeout is how long a caller waits for a controller that is not known to be slow.
+	callTimeout = 3 * time.Second
+	pollEvery   = time.Second
+	// Polls are quicker while a generation is staged, since users are waiting for it.
+	stagedPollEvery = 250 * time.Millisecond
+)
+
+// State is one consistent copy. It is immutable, and has the plans of its active and staged generations.
+type State struct {
+	Catalog *plan.Catalog
+	Plans   map[uint64]*plan.Plan
+	Rosters map[int]*plan.Roster
+}
+
+// Follower keeps a State up to date.
+type Follower struct {
+	controller *controlapi.Client
+	raw        rawclient.Store
+	keeper     statefile.Keeper[State]
+	log        *slog.Logger
+	nudge      await.Signal
+	// took is how long the last call to the controller took, or 0 if it failed.
+	took atomic.Int64
+
+	mu      sync.Mutex
+	state   State
+	unsaved bool
+}
+
+// NewFollower starts from what keeper holds, however old.
+func NewFollower(controller *controlapi.Client, raw rawclient.Store, keeper statefile.Keeper[State], log *slog.Logger) *Follower {
+	state, err := keeper.Load()
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			log.Warn("ignoring the saved catalog", "err", err)
+		}
+		state = State{Catalog: &plan.Catalog{}}
+	}
+	return &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: await.NewSignal()}
+}
+
+// State returns the newest copy.
+func (f *Follower) State() State {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.state
+}
+
+// Catalog returns the newest catalog.
+func (f *Follower) Catalog() *plan.Catalog { return f.State().Catalog }
+
+// patience is how long to wait for the controller. One that is down costs callTimeout, but one that is only slow is waited for.
+func (f *Follower) patience() time.Duration { return max(callTimeout, 3*time.Duration(f.took.Load())) }
+
+// ask calls the controller, and notes how long that takes.
+func ask[Request, Reply any](ctx context.Context, f *Follower, m wire.Method[Request, Reply], request Request) (Reply, error) {
+	began := time.Now()
+	reply, err := controlapi.Ask(ctx, f.controller, m, request)
+	if err == nil {
+		f.took.Store(int64(time.Since(began)))
+	} else if ctx.Err() == nil {
+		f.took.Store(0)
+	}
+	return reply, err
+}
+
+// within stops waiting for some calls after a time, but lets them run: a late reply still updates the copy.
+func within[Reply any](ctx context.Context, wait time.Duration, calls func() (Reply, error)) (none Reply, _ error) {
+	type outcome struct {
+		reply Reply
+		err   error
+	}
+	done := make(chan outcome, 1)
+	go func() {
+		reply, err := calls()
+		done <- outcome{reply, err}
+	}()
+	select {
+	case o := <-done:
+		return o.reply, o.err
+	case <-time.After(wait):
+		return none, wire.Errorf(wire.Unavailable, "no controller replica answered in %v", wait.Round(time.Second))
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+// Refresh brings in every change committed before the call. It returns the controller's clock.
+func (f *Follower) Refresh(ctx context.Context) (clock int64, err error) {
+	return within(ctx, f.patience(), func() (int64, error) { return f.refresh(ctx) })
+}
+
+func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
+	old := f.State()
+	reply, err := ask(ctx, f, controlapi.Catalog, controlapi.CatalogRequest{Have: old.Catalog.Revision})
+	if err != nil || reply.Catalog == nil {
+		return reply.Clock, err
+	}
+	plans := map[uint64]*plan.Plan{}
+	for _, g := range reply.Catalog.Generations {
+		if g.State != plan.Active && g.State != plan.Staged {
+			continue
+		}
+		if plans[g.Number] = old.Plans[g.Number]; plans[g.Number] == nil {
+			if plans[g.Number], err = ask(ctx, f, controlapi.Plan, controlapi.PlanRequest{Generation: g.Number}); err != nil {
+				return 0, err
+			}
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.state.Catalog == old.Catalog || f.state.Catalog.Revision < reply.Catalog.Revision {
+		f.state.Catalog, f.state.Plans, f.unsaved = reply.Catalog, plans, true
+	}
+	return reply.Clock, nil
+}
+
+// Vouch returns a copy whose shards and roster positions cover every write acknowledged before the call.
+// It needs either the controller or the raw store. The clock is the controller's, or 0.
+func (f *Follower) Vouch(ctx context.Context) (state State, clock int64, err error) {
+	clock, err = within(ctx, callTimeout, func() (int64, error) { return f.refresh(ctx) })
+	if state = f.State(); err == nil {
+		return state, clock, nil
+	}
+	reading, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	later, rawErr := f.raw.Markers(reading, plan.CatalogWriter, state.Catalog.Position)
+	if (rawErr != nil || len(later) > 0) && f.patience() > callTimeout {
+		if clock, err = f.Refresh(ctx); err == nil {
+			return f.State(), clock, nil
+		}
+	}
+	switch {
+	case rawErr != nil:
+		return state, 0, fmt.Errorf("neither the controller (%w) nor the raw store (%w) answers; restore either", err, rawErr)
+	case len(later) > 0:
+		return state, 0, fmt.Errorf("hosts have enrolled that this node does not know, and the controller does not answer (%w); restore it", err)
+	}
+	return state, 0, nil
+}
+
+// Plan returns the plan of an active or staged generation.
+func (f *Follower) Plan(ctx context.Context, generation uint64) (*plan.Plan, error) {
+	if p := f.State().Plans[generation]; p != nil {
+		return p, nil
+	}
+	if _, err := f.Refresh(ctx); err != nil {
+		return nil, fmt.Errorf("fetching generation %d: %w", generation, err)
+	}
+	if p := f.State().Plans[generation]; p != nil {
+		return p, nil
+	}
+	return nil, wire.Errorf(wire.UnknownPlan, "generation %d is neither active nor staged", generation)
+}
+
+// Roster returns a shard's roster at the given position or later.
+func (f *Follower) Roster(ctx context.Context, shard int, least plan.Position) (*plan.Roster, error) {
+	if r := f.State().Rosters[shard]; r != nil && r.Position >= least {
+		return r, nil
+	}
+	if err := f.FetchRosters(ctx, []int{shard}); err != nil {
+		return nil, fmt.Errorf("fetching the roster of shard %d: %w", shard, err)
+	}
+	if r := f.State().Rosters[shard]; r != nil && r.Position >= least {
+		return r, nil
+	}
+	return nil, wire.Errorf(wire.Unavailable, "the controller has no roster of shard %d at position %d", shard, least)
+}
+
+// FetchRosters brings in the current rosters of some shards.
+func (f *Follower) FetchRosters(ctx context.Context, shards []int) error {
+	return f.fetchRostersWithin(ctx, f.patience(), shards)
+}
+
+func (f *Follower) fetchRostersWithin(ctx context.Context, wait time.Duration, shards []int) error {
+	if len(shards) == 0 {
+		return nil
+	}
+	_, err := within(ctx, wait, func() (wire.Empty, error) { return wire.Empty{}, f.fetchRosters(ctx, shards) })
+	return err
+}
+
+func (f *Follower) fetchRosters(ctx context.Context, shards []int) error {
+	reply, err := ask(ctx, f, controlapi.Rosters, controlapi.RostersRequest{Shards: shards})
+	if err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	rosters := map[int]*plan.Roster{}
+	maps.Copy(rosters, f.state.Rosters)
+	for _, r := range slices.DeleteFunc(reply.Rosters, func(r *plan.Roster) bool { return r == nil }) {
+		if old := rosters[r.Shard]; old == nil || old.Position < r.Position {
+			rosters[r.Shard], f.unsaved = r, true
+		}
+	}
+	f.state.Rosters = rosters
+	return nil
+}
+
+// FetchAhead brings in the rosters of every shard that could fail over to an aggregator, as the controller may be down by then.
+func (f *Follower) FetchAhead(ctx context.Context, aggregator string) error {
+	var stale []int
+	state := f.State()
+	for _, s := range state.Catalog.Shards {
+		if r := state.Rosters[s.ID]; slices.Contains(s.Aggregators, aggregator) && (r == nil || r.Position < s.Position) {
+			stale = append(stale, s.ID)
+		}
+	}
+	return f.fetchRostersWithin(ctx, callTimeout, stale)
+}
+
+// Nudge makes Run report without waiting for its next turn.
+func (f *Follower) Nudge() { f.nudge.Send() }
+
+// Run reports to the controller and polls it until ctx ends. It calls polled after each poll.
+func (f *Follower) Run(ctx context.Context, report func() controlapi.NodeReport, polled func(State)) {
+	reachable, saved := true, true
+	for {
+		err := f.poll(ctx, report())
+		if (err == nil) != reachable && ctx.Err() == nil {
+			reachable = err == nil
+			f.log.Info("controller", "reachable", reachable, "err", err)
+		}
+		polled(f.State())
+		if err = f.save(); err != nil && saved {
+			f.log.Warn("cannot save the catalog; a restart will need the controller", "err", err)
+		}
+		saved = err == nil
+		pause := pollEvery
+		if c := f.Catalog(); c.Generation(plan.Staged) != 0 || c.Revision == 0 {
+			pause = stagedPollEvery
+		}
+		if !await.SleepUnless(ctx, pause, f.nudge) {
+			return
+		}
+	}
+}
+
+// poll never waits long, or a slow controller would hear no reports and take this node for down.
+func (f *Follower) poll(ctx context.Context, report controlapi.NodeReport) error {
+	_, err := within(ctx, callTimeout, func() (int64, error) {
+		if _, err := ask(ctx, f, controlapi.Report, report); err != nil {
+			return 0, err
+		}
+		return f.refresh(ctx)
+	})
+	return err
+}
+
+func (f *Follower) save() (err error) {
+	f.mu.Lock()
+	state, unsaved := f.state, f.unsaved
+	f.unsaved = false
+	f.mu.Unlock()
+	if !unsaved {
+		return nil
+	}
+	if err = f.keeper.Save(state); err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.unsaved = true
+	}
+	return err
+}
+
+// Ready fails until the node has a catalog.
+func (f *Follower) Ready() error {
+	if f.Catalog().Revision == 0 {
+		return errors.New("no controller has answered yet; check --controllers")
+	}
+	return nil
+}

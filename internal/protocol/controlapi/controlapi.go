@@ -1,0 +1,131 @@
+// Package controlapi is the protocol between the controller and the other nodes.
+package controlapi
+
+import (
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// The methods of a controller. Any replica takes any of them.
+var (
+	// Catalog is a linearizable read: the reply holds every change committed before the request was sent.
+	Catalog = wire.Method[CatalogRequest, CatalogReply]{Name: "controller/catalog"}
+	Plan    = wire.Method[PlanRequest, *plan.Plan]{Name: "controller/plan"}
+	// Rosters is a linearizable read too.
+	Rosters = wire.Method[RostersRequest, RostersReply]{Name: "controller/rosters"}
+	Enrol   = wire.Method[EnrolRequest, EnrolReply]{Name: "controller/enrol"}
+	// Owns is a linearizable read of whether a member still owns some sources, each at its epoch.
+	Owns = wire.Method[OwnsRequest, bool]{Name: "controller/owns"}
+	// Report registers an aggregator or engine, and is its heartbeat.
+	Report = wire.Method[NodeReport, wire.Empty]{Name: "controller/report"}
+)
+
+// CatalogRequest asks for the catalog.
+type CatalogRequest struct {
+	// Have is the revision that the caller holds.
+	Have int64
+}
+
+// CatalogReply has the catalog, or nil if the caller's is current.
+type CatalogReply struct {
+	Catalog *plan.Catalog
+	// Clock is the controller's wall clock.
+	Clock int64
+}
+
+// PlanRequest asks for the plan of a generation in the catalog.
+type PlanRequest struct{ Generation uint64 }
+
+// RostersRequest asks for the rosters of some shards.
+type RostersRequest struct{ Shards []int }
+
+// RostersReply has one roster for each shard, in order.
+type RostersReply struct{ Rosters []*plan.Roster }
+
+// OwnsRequest names a member, and the epochs at which it believes that it owns some sources.
+type OwnsRequest struct {
+	Member string
+	Epochs []Epoch
+}
+
+// Epoch is a source at one of its epochs.
+type Epoch struct {
+	Source plan.Source
+	Number uint64
+}
+
+// EnrolRequest makes an agent a member, and claims and releases sources. Sending it again is harmless.
+// A member that neither enrols nor writes a marker for 50 hours may lose its claims, so an agent that has
+// been idle for a day enrols again before it acknowledges a write.
+type EnrolRequest struct {
+	Agent, Region, URL string
+	// Member is the name on the agent's disk, or empty if the disk has none.
+	Member string
+	// Budget is the agent's summary memory in bytes.
+	Budget int64
+	// Position is the member's newest. An agent learns its name first, then its position, and then claims.
+	// It also orders requests: a release that could be older than a claim of that source is ignored.
+	Position       plan.Position
+	Claim, Release []plan.Source
+}
+
+// EnrolReply is sent once the change is committed, and marked in the raw store under plan.CatalogWriter.
+type EnrolReply struct {
+	Member       string
+	SourceLabels plan.SourceLabels
+	// Claimed has the enrolment of each claimed source, in order.
+	Claimed []plan.Enrolment
+	// Held lists all the sources on which the member has an unreleased claim.
+	Held []plan.Source
+}
+
+// NodeReport is what an aggregator or engine says of itself every few seconds.
+type NodeReport struct {
+	Node plan.Node `json:"node"`
+	// Memory is the summary memory in use, in bytes.
+	Memory int64 `json:"memory"`
+	// Generations are those the node has prepared.
+	Generations []GenerationReport `json:"generations,omitempty"`
+	// Shards are those an aggregator is being asked for.
+	Shards []ShardReport `json:"shards,omitempty"`
+	// Lag is how far an engine's as_of is behind its clock, in milliseconds.
+	Lag int64 `json:"lag,omitempty"`
+}
+
+// GenerationReport is a node's readiness for one generation.
+type GenerationReport struct {
+	Generation uint64 `json:"generation"`
+	// Summaries are those an engine holds.
+	Summaries []SummaryReport `json:"summaries,omitempty"`
+}
+
+// SummaryReport is the state of one summary on one engine.
+type SummaryReport struct {
+	Key pane.Key `json:"key"`
+	// Ready means that every pane of the history is complete and fresh enough to serve.
+	Ready bool `json:"ready"`
+	// Progress is the share of the history that is held, from 0 to 1.
+	Progress float64 `json:"progress"`
+	Bytes    int64   `json:"bytes"`
+	// Crossed is set if the summary has a join on named labels, and its newest pane is left to raw.
+	Crossed bool `json:"crossed,omitempty"`
+	// Problem is the last failure to build panes. wire.OverBudget calls for a new plan.
+	Problem *wire.Error `json:"problem,omitempty"`
+}
+
+// ShardReport is the state of one shard on one aggregator.
+type ShardReport struct {
+	Shard  int `json:"shard"`
+	Agents int `json:"agents"`
+	// Late names the members that a stand-in answers for.
+	Late []string `json:"late,omitempty"`
+	// Shared counts the sources that have several writers, which a stand-in evaluates too.
+	Shared int `json:"shared,omitempty"`
+	// Prepared counts, for each generation, the agents that have delivered panes of it.
+	Prepared map[uint64]int `json:"prepared,omitempty"`
+	// AgentMemory is the summary memory in use on the worst agent.
+	AgentMemory int64 `json:"agent_memory"`
+	// Lag is the time since the last complete round, in milliseconds.
+	Lag int64 `json:"lag"`
+}

@@ -1,0 +1,34 @@
+package pull
+
+import (
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// Class groups summaries by how much a stand-in must read for one pane.
+// Those of a class are pulled together, and never wait for another class.
+type Class int
+
+// The classes, cheapest first.
+const (
+	Minutes Class = iota
+	Hours
+	Day
+	// Parted summaries are pulled one part at a time.
+	Parted
+)
+
+// ClassOf returns a summary's class.
+func ClassOf(s *plan.Summary) Class {
+	switch reach := time.Duration(s.Reach) * time.Millisecond; {
+	case s.Parts > 1 || s.Tier == plan.Aggregator:
+		return Parted
+	case reach > 2*time.Hour:
+		return Day
+	case reach > 15*time.Minute:
+		return Hours
+	default:
+		return Minutes
+	}
+}

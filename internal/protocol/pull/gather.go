@@ -1,0 +1,229 @@
+package pull
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Recent is how long each child's own panes are kept, so that a late child is asked again alone.
+// An older pane is rebuilt from all children.
+const Recent = 3 * time.Minute
+
+// How many children are asked at once. History comes in large blocks, and yields to live panes.
+const (
+	LiveFanOut    = 512
+	HistoryFanOut = 8
+)
+
+// PartsAtOnce bounds the parts of one summary that an engine pulls together.
+const PartsAtOnce = 4
+
+// FanOut returns how many children to ask at once for wants of unknown size.
+func FanOut(wants []Want) int {
+	if Live(wants) {
+		return LiveFanOut
+	}
+	return HistoryFanOut
+}
+
+// merging admits merges to half of the process's cores. Hundreds of replies arrive together, and on an
+// engine a query would otherwise queue behind them all.
+var merging = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
+
+// Live reports whether wants are short enough to be for recent panes, rather than for history.
+func Live(wants []Want) bool {
+	return !slices.ContainsFunc(wants, func(w Want) bool { return w.Span.To-w.Span.From > 2*Recent.Milliseconds() })
+}
+
+// Failed returns the same failure for each of wants.
+func Failed(wants []Want, err error) []Result {
+	return slices.Repeat([]Result{{Err: wire.ErrorOf(err)}}, len(wants))
+}
+
+// Results unpacks the outcome of a call for panes.
+func Results(wants []Want, reply PanesReply, err error) []Result {
+	if err == nil && len(reply.Results) != len(wants) {
+		err = wire.Errorf(wire.Invalid, "got %d results for %d wants", len(reply.Results), len(wants))
+	}
+	if err != nil {
+		return Failed(wants, err)
+	}
+	return reply.Results
+}
+
+// Bytes returns the size of the blocks.
+func (r Result) Bytes() int64 {
+	var n int64
+	for _, b := range r.Blocks {
+		n += b.Bytes()
+	}
+	return n
+}
+
+// Empty reports whether the result is complete, and all its panes are empty.
+func (r Result) Empty() bool {
+	for _, b := range r.Blocks {
+		for i := range b.Times {
+			if !b.Pane(i).Empty() {
+				return false
+			}
+		}
+	}
+	return r.Err == nil
+}
+
+// Trim returns a complete result for want with its oldest panes moved to Blank, for as long as they are empty.
+func (r Result) Trim(want Want) Result {
+	for n, b := range r.Blocks {
+		for i, t := range b.Times {
+			if b.Pane(i).Empty() {
+				continue
+			}
+			if n == 0 && i == 0 {
+				return r
+			}
+			blocks := append([]*summary.Block{b.Slice(pane.Span{From: t, To: want.Span.To})}, r.Blocks[n+1:]...)
+			return Result{Blocks: blocks, Blank: r.Blank.Union(pane.Spans{{From: want.Span.From, To: t - 1}})}
+		}
+	}
+	if r.Err != nil {
+		return r
+	}
+	return Result{Blank: pane.Spans{want.Span}}
+}
+
+// Gather merges each wanted pane over all children, whose sources must be disjoint.
+// This is where completeness is decided: a want fails unless every child gave each of its panes exactly once.
+func (r *Room) Gather(ctx context.Context, p *plan.Plan, wants []Want, children []Fetch, fanOut int, newMerger func(*plan.Summary, []int64) *summary.Merger) []Result {
+	merges := make([]merge, len(wants))
+	for i, want := range wants {
+		s := p.Summary(want.Key)
+		merges[i].room, merges[i].summary, merges[i].times, merges[i].live = r, s, s.Grid.Times(want.Span), Live(wants[i:i+1])
+		merges[i].merger = newMerger(s, merges[i].times)
+	}
+	var group errgroup.Group
+	group.SetLimit(fanOut)
+	for _, child := range children {
+		group.Go(func() error {
+			var open []*merge
+			var asked []Want
+			for i := range merges {
+				if !merges[i].failed() {
+					open, asked = append(open, &merges[i]), append(asked, wants[i])
+				}
+			}
+			if len(asked) > 0 {
+				for i, result := range child(ctx, p, asked) {
+					open[i].add(result)
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // failures are recorded for each want
+	results := make([]Result, len(wants))
+	for i := range merges {
+		results[i] = merges[i].result()
+	}
+	return results
+}
+
+type merge struct {
+	room    *Room
+	summary *plan.Summary
+	times   []int64
+	live    bool
+
+	mu sync.Mutex
+	// merger is nil once the merge has failed or ended, and held is what it has of the room.
+	merger *summary.Merger
+	held   int64
+	err    *wire.Error
+}
+
+func (m *merge) failed() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.err != nil
+}
+
+func (m *merge) add(child Result) {
+	if child.Err == nil && !covers(child.Blocks, outside(m.times, child.Blank)) {
+		child.Err = wire.Errorf(wire.Invalid, "a contributor did not send each pane exactly once")
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.err == nil {
+		m.err = child.Err
+	}
+	merging <- struct{}{}
+	defer func() { <-merging }()
+	for _, b := range child.Blocks {
+		if m.err == nil {
+			m.err = wire.ErrorOf(m.merger.Add(b))
+		}
+		if m.err == nil {
+			m.err = m.room.resize(m, m.merger.Bytes())
+		}
+	}
+	if m.err != nil {
+		m.release()
+	}
+}
+
+func (m *merge) release() {
+	m.merger = nil
+	_ = m.room.resize(m, 0) // never refused
+}
+
+func (m *merge) result() Result {
+	defer m.release()
+	if m.err != nil {
+		return Result{Err: m.err}
+	}
+	block, err := m.merger.Block()
+	if err != nil {
+		return Result{Err: wire.ErrorOf(err)}
+	}
+	return Result{Blocks: []*summary.Block{block}}
+}
+
+// outside returns the times that are not in blank.
+func outside(times []int64, blank pane.Spans) []int64 {
+	if len(blank) == 0 {
+		return times
+	}
+	var rest []int64
+	for _, span := range blank {
+		from, _ := slices.BinarySearch(times, span.From)
+		to, _ := slices.BinarySearch(times[from:], span.To+1)
+		rest, times = append(rest, times[:from]...), times[from+to:]
+	}
+	return append(rest, times...)
+}
+
+// covers reports whether blocks, in order, hold exactly the panes at times.
+func covers(blocks []*summary.Block, times []int64) bool {
+	for _, b := range blocks {
+		if b == nil || len(b.Times) > len(times) || !slices.Equal(b.Times, times[:len(b.Times)]) {
+			return false
+		}
+		times = times[len(b.Times):]
+	}
+	return len(times) == 0
+}
+
+// MergeAt returns Gather's newMerger for a tier.
+func MergeAt(tier plan.Tier) func(*plan.Summary, []int64) *summary.Merger {
+	return func(s *plan.Summary, times []int64) *summary.Merger { return summary.NewMerger(s, times, tier) }
+}

@@ -1,0 +1,120 @@
+// Package pull is the protocol by which each tier takes panes from the one below.
+//
+// It has two questions. Changes asks which sample times were written since a position; the answer covers
+// every write acknowledged before the question was asked, which is what as_of rests on. Panes asks for
+// whole panes that reflect at least a given position. Neither changes anything that an answer depends on,
+// so both can be lost, repeated, reordered or sent to a substitute.
+package pull
+
+import (
+	"context"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Want asks for one part of a summary's panes in a snapped span.
+type Want struct {
+	Key  pane.Key
+	Part int
+	Span pane.Span
+}
+
+// Result answers a Want: each of its panes once, or an error. A contributor with nothing to say returns empty panes.
+type Result struct {
+	Blocks []*summary.Block
+	// Blank holds empty panes, which Blocks leaves out. A day of them then costs no more than one.
+	Blank pane.Spans `cbor:",omitempty"`
+	Err   *wire.Error
+}
+
+// Contributor is an agent, or a stand-in that answers for one from the raw store.
+type Contributor interface {
+	Changes(context.Context, ChangesRequest) (ChangesReply, error)
+	// Panes fails with wire.UnknownPlan until Prepare was called for the generation, and with
+	// wire.NotReady while it lacks samples that the request calls for.
+	Panes(context.Context, PanesRequest) (PanesReply, error)
+	// Prepare makes a plan known and reserves its memory. It fails with wire.OverBudget if it cannot.
+	Prepare(context.Context, PrepareRequest) (wire.Empty, error)
+	Measure(context.Context, MeasureRequest) (MeasureReply, error)
+}
+
+// The methods of an agent.
+var (
+	AgentChanges = wire.Method[ChangesRequest, ChangesReply]{Name: "agent/changes"}
+	AgentPanes   = wire.Method[PanesRequest, PanesReply]{Name: "agent/panes"}
+	AgentPrepare = wire.Method[PrepareRequest, wire.Empty]{Name: "agent/prepare"}
+	AgentMeasure = wire.Method[MeasureRequest, MeasureReply]{Name: "agent/measure"}
+)
+
+// Now as ChangesRequest.After asks for the current position and no changes.
+const Now plan.Position = -1
+
+// ChangesRequest asks what a member wrote after a position.
+type ChangesRequest struct {
+	// Member guards against another agent answering at the same address.
+	Member string
+	After  plan.Position
+	// Sources are those whose progress to report.
+	Sources []plan.Source
+}
+
+// ChangesReply covers every write that was acknowledged before the request was sent.
+type ChangesReply struct {
+	// Position is the member's newest, and never less than After.
+	Position plan.Position
+	// Changed holds the timestamps of all samples marked in (After, Position]. It may hold more.
+	Changed pane.Spans
+	// Behind has, for each of Sources that has not ended, the times at which it counts as behind
+	// unless it sends more.
+	Behind []pane.Span
+	// Memory is the summary memory in use, in bytes.
+	Memory int64
+}
+
+// PanesRequest asks for panes over exactly the given sources.
+type PanesRequest struct {
+	Member string
+	// Floor is a position of the member that the panes must reflect.
+	Floor   plan.Position
+	Sources []Owned
+	// Wants all name one generation.
+	Wants []Want
+}
+
+// Owned is a source, and the epoch for which its owner must have caught up with the raw store.
+type Owned struct {
+	Source plan.Source
+	Epoch  uint64
+}
+
+// PanesReply has one result for each want, in order.
+type PanesReply struct {
+	Results []Result
+}
+
+// PrepareRequest hands a plan to a node.
+type PrepareRequest struct {
+	Plan *plan.Plan
+	// Keep lists the other generations in use. The node frees any older than Plan that are not listed.
+	Keep []uint64
+	// DryRun only asks whether the plan would fit beside those.
+	DryRun bool
+}
+
+// MeasureRequest asks how large some summaries would be now. Their keys and reservations are ignored.
+type MeasureRequest struct {
+	Summaries []*plan.Summary
+	// Sources narrows the measurement. An agent that is given none measures all it holds.
+	Sources []plan.Source
+}
+
+// MeasureReply has one size for each summary, in order.
+type MeasureReply struct {
+	Sizes []summary.Size
+	// LeftOut counts the contributors that an aggregator could not measure, and Why names one and its failure.
+	LeftOut int
+	Why     string
+}

@@ -1,0 +1,48 @@
+package pull
+
+import (
+	"sync"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Room is the memory that all of a node's merges share. A merge may always have its summary's own bytes, and
+// borrows the rest by the rule of plan.Reservation. One that is refused fails, and none ever waits.
+type Room struct {
+	tier  plan.Tier
+	limit int64
+
+	mu   sync.Mutex
+	used int64
+}
+
+// NewRoom returns a room of limit bytes on a node of the tier.
+func NewRoom(tier plan.Tier, limit int64) *Room { return &Room{tier: tier, limit: limit} }
+
+// Used returns the bytes held.
+func (r *Room) Used() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.used
+}
+
+// resize lets m hold so many bytes, or says why not. History may have only half the room, so live panes find some.
+func (r *Room) resize(m *merge, bytes int64) *wire.Error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	room := plan.Reservation{Shared: r.limit}
+	if !m.live {
+		room.Shared /= 2
+	}
+	own := m.summary.Reserved[r.tier].Bytes
+	switch {
+	case bytes <= max(m.held, own, room.Cap(r.used-m.held)):
+		r.used, m.held = r.used-m.held+bytes, bytes
+		return nil
+	case len(m.times) == 1 && bytes > room.Cap(0):
+		return wire.ErrorOf(summary.OverBytes(m.summary, r.tier, max(own, room.Cap(0))))
+	}
+	return wire.Errorf(wire.TooLarge, "an %s has no room just now to merge %d panes of %s", r.tier, len(m.times), m.summary.Input)
+}

@@ -1,0 +1,433 @@
+package remotewrite
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/pellucid-freight/terrace/internal/platform/protofield"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// version gives the field numbers that differ between the two protocols.
+type version struct {
+	name                         string
+	series, histogram, exemplars protowire.Number
+}
+
+var (
+	v1 = &version{"prometheus.WriteRequest", 1, 4, 3}
+	v2 = &version{"io.prometheus.write.v2.Request", 5, 3, 4}
+)
+
+const (
+	labelsField, samplesField       = 1, 2
+	v1MetadataField                 = 3
+	v2SymbolsField, v2MetadataField = 4, 5
+	maxHelpBytes, maxHistogramBytes = 64 << 10, 1 << 20
+	// These are about what each takes in memory, beside its labels or buckets.
+	seriesOverhead, sampleOverhead, histogramOverhead = 128, 24, 256
+	// histogramCopies allows for what storing a histogram takes: the raw store keeps each series' buckets several times over.
+	histogramCopies = 3
+)
+
+// metricTypes is indexed by the enumeration that both versions use.
+var metricTypes = []model.MetricType{
+	model.MetricTypeUnknown, model.MetricTypeCounter, model.MetricTypeGauge, model.MetricTypeHistogram,
+	model.MetricTypeGaugeHistogram, model.MetricTypeSummary, model.MetricTypeInfo, model.MetricTypeStateset,
+}
+
+// Encode returns series as the body of a Remote Write 1.0 request.
+func Encode(series []rawclient.Series) []byte { return rawclient.Encode(series) }
+
+// Decode reverses Encode, keeping order and repeats, with no limits on size or age.
+// Metadata comes back after the samples, as series that have only a name.
+func Decode(body []byte) ([]rawclient.Series, error) {
+	message, err := snappy.Decode(nil, body)
+	if err != nil {
+		return nil, err
+	}
+	const none = math.MaxInt32
+	b, err := decode(message, v1, Limits{DecodedBytes: none, Series: none, Samples: none, Labels: none, LabelBytes: 1<<24 - 1}, func(int) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	if len(b.problems) > 0 {
+		return nil, errors.New(b.problems[0].String())
+	}
+	return b.series, nil
+}
+
+// decoder turns one message into a batch. Nothing in the batch points into the message.
+type decoder struct {
+	batch
+	version *version
+	limits  Limits
+	symbols []string
+	// owned holds copies of the symbols that metadata uses.
+	owned map[uint64]string
+	// slab backs the samples of all series.
+	slab []rawclient.Sample
+	// grown counts the bytes of labels and histograms, which can be far larger in memory than in the message.
+	grown int
+	// fixed is the memory of the series and samples themselves.
+	fixed int
+	// hold asks for the request to take so much memory in all.
+	hold    func(bytes int) bool
+	pairs   []labels.Label
+	builder labels.ScratchBuilder
+}
+
+func decode(message []byte, v *version, limits Limits, hold func(bytes int) bool) (*batch, error) {
+	d := &decoder{version: v, limits: limits, hold: hold, builder: protofield.NewLabels()}
+	err := d.measure(message)
+	if err == nil {
+		err = d.decodeAll(message)
+	}
+	if _, refused := errors.AsType[*failure](err); err != nil && !refused {
+		err = failf(http.StatusBadRequest, "the body is not a %s: %v", v.name, err)
+	}
+	return &d.batch, err
+}
+
+// measure checks the request's limits, and only then allocates.
+func (d *decoder) measure(message []byte) error {
+	var series, samples, symbols int
+	request := protofield.Read(message)
+	for request.Next() {
+		switch n := request.Number; {
+		case n == d.version.series && request.Is(protowire.BytesType):
+			series++
+			fields := protofield.Read(request.Bytes)
+			for fields.Next() {
+				if fields.Number == samplesField || fields.Number == d.version.histogram {
+					samples++
+				}
+			}
+			request.Check(fields.Err())
+		case d.version == v1 && n == v1MetadataField:
+			series++
+		case d.version == v2 && n == v2SymbolsField:
+			symbols++
+		case n == v1.series || n == v1MetadataField || n == v2.series:
+			// Skipping these as unknown fields would acknowledge samples that were never read.
+			return errors.New("it belongs to the other version of Remote Write; set Content-Type to match")
+		}
+	}
+	switch {
+	case request.Err() != nil:
+		return request.Err()
+	case series > d.limits.Series:
+		return tooLarge("series", d.limits.Series)
+	case samples > d.limits.Samples:
+		return tooLarge("samples", d.limits.Samples)
+	case symbols > d.limits.Samples:
+		return tooLarge("symbols", d.limits.Samples)
+	}
+	d.fixed = series*seriesOverhead + (samples+symbols)*sampleOverhead
+	if err := d.checkGrowth(); err != nil {
+		return err
+	}
+	d.series, d.origin = make([]rawclient.Series, 0, series), make([]int, 0, series)
+	d.slab, d.symbols = make([]rawclient.Sample, 0, samples), make([]string, 0, symbols)
+	return nil
+}
+
+// checkGrowth fails with errBusy if there is no room now for what the request has grown to.
+func (d *decoder) checkGrowth() error {
+	switch {
+	case d.grown > d.limits.DecodedBytes:
+		return tooLarge("bytes of labels and histograms in memory", d.limits.DecodedBytes)
+	case !d.hold(d.fixed + d.grown):
+		return errBusy
+	}
+	return nil
+}
+
+func (d *decoder) decodeAll(message []byte) error {
+	request := protofield.Read(message)
+	for d.version == v2 && request.Next() {
+		if request.Number == v2SymbolsField {
+			d.symbols = append(d.symbols, request.Text())
+		}
+	}
+	if err := request.Err(); err != nil {
+		return err
+	}
+	if len(d.symbols) > 0 && d.symbols[0] != "" {
+		return errors.New("its first symbol is not the empty string")
+	}
+	request = protofield.Read(message)
+	for index := 0; request.Next(); {
+		switch {
+		case request.Number == d.version.series:
+			request.Check(d.decodeSeries(request.Bytes, index))
+			index++
+		case d.version == v1 && request.Number == v1MetadataField:
+			request.Check(d.decodeFamily(request.Bytes))
+		}
+		request.Check(d.checkGrowth())
+	}
+	return request.Err()
+}
+
+func (d *decoder) decodeSeries(message []byte, index int) error {
+	var s rawclient.Series
+	var cause string
+	var refs int
+	var invalid []problem
+	d.pairs = d.pairs[:0]
+	first := len(d.slab)
+	fields := protofield.Read(message)
+	for fields.Next() {
+		switch n := fields.Number; {
+		case n == labelsField && d.version == v2:
+			if !d.addReferences(&fields, &refs) {
+				cause = "it refers to a symbol that the request does not have"
+			}
+		case n == labelsField && fields.Is(protowire.BytesType):
+			name, value, err := protofield.Label(fields.Bytes)
+			fields.Check(err)
+			if len(d.pairs) <= d.limits.Labels {
+				d.pairs = append(d.pairs, labels.Label{Name: name, Value: value})
+			}
+		case n == samplesField && fields.Is(protowire.BytesType):
+			t, v, err := protofield.Sample(fields.Bytes)
+			fields.Check(err)
+			d.slab = append(d.slab, rawclient.Sample{T: t, F: v})
+		case n == d.version.histogram && fields.Is(protowire.BytesType):
+			// A bucket takes a byte or two in the message, and eight here.
+			d.grown += histogramOverhead
+			if sample, err := decodeHistogram(fields.Bytes); err == nil {
+				d.slab, d.grown = append(d.slab, sample), d.grown+histogramCopies*sample.H.Size()
+			} else if len(invalid) == 0 {
+				invalid = []problem{{origin: index, times: []int64{sample.T}, cause: "invalid native histogram: " + err.Error()}}
+			} else {
+				invalid[0].times = append(invalid[0].times, sample.T)
+			}
+			fields.Check(d.checkGrowth())
+		case n == d.version.exemplars:
+			d.exemplars++
+		case n == v2MetadataField && d.version == v2:
+			var err error
+			if s.Metadata, err = d.decodeMetadata(fields.Bytes); err != nil {
+				cause = "invalid metadata: " + err.Error()
+			}
+		}
+	}
+	if err := fields.Err(); err != nil {
+		return err
+	}
+	s.Samples = slices.Clip(d.slab[first:])
+	if refs%2 != 0 {
+		cause = "it has a label name without a value"
+	}
+	if cause == "" {
+		s.Labels, cause = d.labels()
+	}
+	for _, p := range invalid {
+		p.series = describe(d.pairs)
+		d.refuse(p)
+	}
+	switch {
+	case cause != "":
+		d.refuse(problem{origin: index, series: describe(d.pairs), times: rawclient.Times(s.Samples), cause: cause})
+	case len(s.Samples) > 0 || !s.Metadata.IsEmpty():
+		d.series, d.origin = append(d.series, s), append(d.origin, index)
+	}
+	return nil
+}
+
+// addReferences reads labels_refs, packed or not, and reports whether all of them name symbols.
+func (d *decoder) addReferences(field *protofield.Reader, count *int) bool {
+	valid := true
+	add := func(ref uint64) {
+		var symbol string
+		if ref < uint64(len(d.symbols)) {
+			symbol = d.symbols[ref]
+		} else {
+			valid = false
+		}
+		if *count%2 != 0 {
+			d.pairs[len(d.pairs)-1].Value = symbol
+		} else if len(d.pairs) <= d.limits.Labels {
+			d.pairs = append(d.pairs, labels.Label{Name: symbol})
+		}
+		*count++
+	}
+	if field.Type == protowire.VarintType {
+		add(field.Value)
+	} else if field.Is(protowire.BytesType) {
+		for packed := field.Bytes; len(packed) > 0; {
+			ref, n := protowire.ConsumeVarint(packed)
+			if n < 0 {
+				field.Check(protofield.ErrMalformed)
+				break
+			}
+			add(ref)
+			packed = packed[n:]
+		}
+	}
+	return valid
+}
+
+// labels builds the labels in d.pairs, or says what is wrong with them. As in Prometheus,
+// they may come in any order, and one with an empty value is the same as none.
+func (d *decoder) labels() (_ labels.Labels, cause string) {
+	if len(d.pairs) > d.limits.Labels {
+		return labels.EmptyLabels(), fmt.Sprintf("it has more than %d labels", d.limits.Labels)
+	}
+	size, sorted := 0, true
+	for i, l := range d.pairs {
+		size, sorted = size+len(l.Name)+len(l.Value), sorted && (i == 0 || precedes(d.pairs[i-1].Name, l.Name))
+	}
+	if size > d.limits.LabelBytes {
+		return labels.EmptyLabels(), fmt.Sprintf("its labels are longer than %d bytes", d.limits.LabelBytes)
+	}
+	d.grown += size
+	if !sorted {
+		slices.SortFunc(d.pairs, func(a, b labels.Label) int { return strings.Compare(a.Name, b.Name) })
+	}
+	d.builder.Reset()
+	named := false
+	for i, l := range d.pairs {
+		isName := l.Name == model.MetricNameLabel
+		switch {
+		case l.Name == "":
+			cause = "it has a label with an empty name"
+		case !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value):
+			cause = "it has a label that is not valid UTF-8"
+		case !sorted && i > 0 && l.Name == d.pairs[i-1].Name:
+			cause = fmt.Sprintf("it has the duplicate label name %.100q", l.Name)
+		case strings.HasPrefix(l.Name, rawclient.ReservedPrefix), isName && strings.HasPrefix(l.Value, rawclient.ReservedPrefix):
+			cause = "names that start with " + rawclient.ReservedPrefix + " are reserved"
+		case l.Value != "":
+			named = named || isName
+			d.builder.Add(l.Name, l.Value)
+		}
+	}
+	if cause == "" && !named {
+		cause = "it has no metric name"
+	}
+	return d.builder.Labels(), cause
+}
+
+// precedes is a < b. The first letters of two label names mostly settle it.
+func precedes(a, b string) bool { return a != "" && b != "" && a[0] < b[0] || a < b }
+
+// decodeHistogram reads either version, whose fields are the same. The time is set even with an error.
+func decodeHistogram(message []byte) (rawclient.Sample, error) {
+	var wire writev2.Histogram
+	if len(message) > maxHistogramBytes {
+		return rawclient.Sample{}, fmt.Errorf("it is larger than %d bytes", maxHistogramBytes)
+	}
+	if err := wire.Unmarshal(message); err != nil {
+		return rawclient.Sample{T: wire.Timestamp}, err
+	}
+	s := rawclient.Sample{T: wire.Timestamp, H: wire.ToFloatHistogram()}
+	if wire.ResetHint < 0 || wire.ResetHint > writev2.Histogram_RESET_HINT_GAUGE {
+		return s, fmt.Errorf("unknown reset hint %d", wire.ResetHint)
+	}
+	// Prometheus lowers a resolution that is finer than it can store.
+	tooFine := histogram.IsExponentialSchemaReserved(wire.Schema) && wire.Schema > histogram.ExponentialSchemaMax
+	if tooFine {
+		wire.Schema = histogram.ExponentialSchemaMax
+	}
+	// Only the integer form has a count that must agree with the buckets.
+	if !wire.IsFloatHistogram() {
+		if err := wire.ToIntHistogram().Validate(); err != nil {
+			return s, err
+		}
+	}
+	if tooFine {
+		if err := s.H.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
+			return s, err
+		}
+	}
+	return s, s.H.Validate()
+}
+
+func (d *decoder) decodeMetadata(message []byte) (metadata.Metadata, error) {
+	var m metadata.Metadata
+	fields := protofield.Read(message)
+	for fields.Next() {
+		switch fields.Number {
+		case 1:
+			m.Type = metricType(fields.Value)
+		case 3:
+			m.Help = d.ownedSymbol(&fields)
+		case 4:
+			m.Unit = d.ownedSymbol(&fields)
+		}
+	}
+	if m.Type == "" && !m.IsEmpty() {
+		m.Type = model.MetricTypeUnknown
+	}
+	return m, fields.Err()
+}
+
+func (d *decoder) ownedSymbol(field *protofield.Reader) string {
+	if field.Value >= uint64(max(len(d.symbols), 1)) {
+		field.Check(errors.New("it refers to a symbol that the request does not have"))
+		return ""
+	}
+	text, ok := d.owned[field.Value]
+	if !ok && field.Value > 0 {
+		if d.owned == nil {
+			d.owned = map[uint64]string{}
+		}
+		text = ownText(d.symbols[field.Value])
+		d.owned[field.Value] = text
+	}
+	return text
+}
+
+// ownText copies descriptive text. A flaw in it is no reason to refuse samples, so it is cut and mended.
+func ownText(text string) string {
+	return strings.ToValidUTF8(strings.Clone(text[:min(len(text), maxHelpBytes)]), "\uFFFD")
+}
+
+func metricType(value uint64) model.MetricType {
+	if value >= uint64(len(metricTypes)) {
+		return model.MetricTypeUnknown
+	}
+	return metricTypes[value]
+}
+
+// decodeFamily reads the metadata of version 1.0, which travels apart from series.
+func (d *decoder) decodeFamily(message []byte) error {
+	s := rawclient.Series{Metadata: metadata.Metadata{Type: model.MetricTypeUnknown}}
+	d.pairs = d.pairs[:0]
+	fields := protofield.Read(message)
+	for fields.Next() {
+		switch fields.Number {
+		case 1:
+			s.Metadata.Type = metricType(fields.Value)
+		case 2:
+			d.pairs = append(d.pairs[:0], labels.Label{Name: model.MetricNameLabel, Value: fields.Text()})
+		case 4:
+			s.Metadata.Help = ownText(fields.Text())
+		case 5:
+			s.Metadata.Unit = ownText(fields.Text())
+		}
+	}
+	var cause string
+	if s.Labels, cause = d.labels(); cause != "" {
+		d.refuse(problem{origin: -1, series: describe(d.pairs), cause: "invalid metadata: " + cause})
+	} else if !s.Metadata.IsEmpty() {
+		d.series, d.origin = append(d.series, s), append(d.origin, -1)
+	}
+	return fields.Err()
+}

@@ -1,0 +1,273 @@
+package remotewrite
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"mime"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// maxWait is how long a request waits for room before it gets a 429.
+	maxWait = 10 * time.Second
+	// maxExpansion is above what Snappy can achieve: 64 bytes from 3.
+	maxExpansion = 24
+	// maxPooled keeps one large request from pinning its buffer.
+	maxPooled = 4 << 20
+)
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func recycle(buf *bytes.Buffer) {
+	if buf.Cap() <= maxPooled {
+		buf.Reset()
+		buffers.Put(buf)
+	}
+}
+
+// Receiver is the http.Handler of a Remote Write endpoint, and the prometheus.Collector of its metrics.
+type Receiver struct {
+	write    func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
+	limits   Limits
+	bodies   bodies
+	inFlight *semaphore.Weighted
+	requests *prometheus.CounterVec
+	samples  *prometheus.CounterVec
+}
+
+// Handler returns a receiver that hands each request's valid series to write, unless there are none.
+//
+// The series are distinct, and their samples rise in time. One without samples carries only metadata.
+// write may keep them and replace their labels, but must not change their samples or their order.
+// Its errors become 503, or 429 if they are wire.OverBudget. Its refusals become 400, or 429 if any is only for now.
+func Handler(write func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error), limits Limits) *Receiver {
+	limits = limits.withDefaults()
+	r := &Receiver{
+		write: write, limits: limits, inFlight: semaphore.NewWeighted(int64(limits.InFlightBytes)),
+		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "terrace_write_requests_total", Help: "Remote Write requests, by status code.",
+		}, []string{"code"}),
+		samples: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "terrace_write_samples_total", Help: "Samples written and refused, and exemplars dropped.",
+		}, []string{"outcome"}),
+	}
+	// A counter that appears with its first event hides that event from rate.
+	for _, status := range []int{http.StatusNoContent, http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+		r.requests.WithLabelValues(strconv.Itoa(status))
+	}
+	r.settle(&batch{}, nil)
+	return r
+}
+
+// Describe implements prometheus.Collector.
+func (r *Receiver) Describe(ch chan<- *prometheus.Desc) {
+	r.requests.Describe(ch)
+	r.samples.Describe(ch)
+}
+
+// Collect implements prometheus.Collector.
+func (r *Receiver) Collect(ch chan<- prometheus.Metric) {
+	r.requests.Collect(ch)
+	r.samples.Collect(ch)
+}
+
+func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	var written tally
+	err := r.receive(w, req, func(b *batch) (err error) {
+		if err := b.keepRecent(req.Context(), r.limits); err != nil {
+			return err
+		}
+		var refusals []rawclient.Refusal
+		if len(b.series) > 0 {
+			if refusals, err = r.write(req.Context(), b.series); err != nil {
+				return err
+			}
+		}
+		written = r.settle(b, refusals)
+		if slices.ContainsFunc(refusals, func(r rawclient.Refusal) bool { return r.ForNow }) {
+			return &failure{http.StatusTooManyRequests, b.report()}
+		} else if len(b.problems) > 0 {
+			return &failure{http.StatusBadRequest, b.report()}
+		}
+		return nil
+	})
+	w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(written.floats))
+	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.histograms))
+	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	r.answer(w, http.StatusNoContent, err)
+}
+
+// Forwarded returns the handler of rawclient.ForwardPath, which shares the receiver's limits and metrics.
+// It leaves the age of samples to write, because one that is too old to add may be stored already.
+func (r *Receiver) Forwarded(write func(context.Context, []rawclient.Series, *rawclient.Marker) ([]rawclient.Refusal, error)) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		var reply rawclient.ForwardReply
+		err := r.receive(w, req, func(b *batch) error {
+			var marker *rawclient.Marker
+			if m, ok, err := rawclient.MarkerOf(req.URL.Query()); err != nil {
+				return &failure{http.StatusBadRequest, err.Error()}
+			} else if ok {
+				marker = &m
+			}
+			refusals, err := write(req.Context(), b.series, marker)
+			if err != nil {
+				return err
+			}
+			r.settle(b, refusals)
+			for _, p := range b.problems {
+				if len(p.times) > 0 {
+					reply.Refusals = append(reply.Refusals, rawclient.Refusal{Series: p.origin, Times: p.times, Cause: p.cause})
+				}
+			}
+			return nil
+		})
+		w.Header().Set("Content-Type", "application/json")
+		if r.answer(w, http.StatusOK, err); err == nil {
+			_ = json.NewEncoder(w).Encode(reply)
+		}
+	})
+}
+
+func (r *Receiver) settle(b *batch, refusals []rawclient.Refusal) tally {
+	written := b.settle(refusals)
+	refused := 0
+	for _, p := range b.problems {
+		refused += len(p.times)
+	}
+	r.samples.WithLabelValues("written").Add(float64(max(written.floats+written.histograms, 0)))
+	r.samples.WithLabelValues("refused").Add(float64(refused))
+	r.samples.WithLabelValues("exemplar_dropped").Add(float64(b.exemplars))
+	return written
+}
+
+func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
+	if f, ok := errors.AsType[*failure](err); ok {
+		status = f.status
+	} else if wire.Is(err, wire.OverBudget) {
+		status = http.StatusTooManyRequests
+	} else if err != nil {
+		status = http.StatusServiceUnavailable
+	}
+	r.requests.WithLabelValues(strconv.Itoa(status)).Inc()
+	if err == nil {
+		w.WriteHeader(status)
+		return
+	}
+	if status == http.StatusTooManyRequests {
+		w.Header().Set("Retry-After", "1")
+	}
+	http.Error(w, err.Error(), status)
+}
+
+// receive calls use with the request's merged series, while the request counts against InFlightBytes.
+func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*batch) error) error {
+	if req.Method != http.MethodPost {
+		w.Header().Set("Allow", http.MethodPost)
+		return failf(http.StatusMethodNotAllowed, "Remote Write uses POST")
+	}
+	v, err := negotiate(req.Header)
+	if err != nil {
+		return err
+	}
+	body := buffers.Get().(*bytes.Buffer)
+	defer recycle(body)
+	held := &heldBody{all: &r.bodies, limit: int64(max(r.limits.InFlightBytes, r.limits.BodyBytes))}
+	defer held.release()
+	size, err := r.readBody(w, req, body, held)
+	if err != nil {
+		return err
+	}
+	room := &share{all: r.inFlight, most: r.limits.InFlightBytes}
+	defer room.release()
+	var b *batch
+	// A request that outgrows the room that is free starts again, once it has waited its turn for more.
+	for need := size; b == nil; need = max(need, room.asked) * 4 {
+		if !room.await(req.Context(), need) {
+			return errBusy
+		}
+		if b, err = r.decodeBody(body.Bytes(), size, v, room.hold); errors.Is(err, errBusy) {
+			b = nil
+		} else if err != nil {
+			return err
+		}
+	}
+	b.merge()
+	return use(b)
+}
+
+// readBody returns the size that the body decompresses to.
+func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *bytes.Buffer, held *heldBody) (int, error) {
+	if req.ContentLength > int64(r.limits.BodyBytes) {
+		return 0, tooLarge("bytes", r.limits.BodyBytes)
+	}
+	body.Grow(int(min(req.ContentLength, smallBody)) + bytes.MinRead)
+	most := req.ContentLength
+	if most < 0 {
+		most = int64(r.limits.BodyBytes)
+	}
+	if err := held.readAll(body, http.MaxBytesReader(w, req.Body, int64(r.limits.BodyBytes)), most); err != nil {
+		if _, over := errors.AsType[*http.MaxBytesError](err); over {
+			return 0, tooLarge("bytes", r.limits.BodyBytes)
+		}
+		if errors.Is(err, errBusy) {
+			return 0, errBusy
+		}
+		return 0, failf(http.StatusServiceUnavailable, "the body did not arrive whole: %v", err)
+	}
+	size, err := snappy.DecodedLen(body.Bytes())
+	switch {
+	case err == nil && size > r.limits.DecodedBytes:
+		return 0, tooLarge("bytes once decompressed", r.limits.DecodedBytes)
+	case err != nil || size > maxExpansion*body.Len():
+		return 0, errNotSnappy
+	}
+	return size, nil
+}
+
+var errNotSnappy = failf(http.StatusBadRequest, "the body is not compressed in Snappy's block format")
+
+func (r *Receiver) decodeBody(body []byte, size int, v *version, hold func(int) bool) (*batch, error) {
+	buf := buffers.Get().(*bytes.Buffer)
+	defer recycle(buf)
+	buf.Grow(size)
+	message, err := snappy.Decode(buf.AvailableBuffer()[:size], body)
+	if err != nil {
+		return nil, errNotSnappy
+	}
+	return decode(message, v, r.limits, hold)
+}
+
+// negotiate takes missing headers to mean version 1.0, as Prometheus does.
+func negotiate(header http.Header) (*version, error) {
+	if encoding := header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
+		return nil, failf(http.StatusUnsupportedMediaType, "Content-Encoding %.100q is not supported: use snappy", encoding)
+	}
+	contentType := header.Get("Content-Type")
+	if contentType == "" || contentType == "application/x-protobuf" {
+		return v1, nil
+	}
+	media, parameters, err := mime.ParseMediaType(contentType)
+	if err == nil && media == "application/x-protobuf" {
+		if slices.Contains([]string{"", v1.name}, parameters["proto"]) {
+			return v1, nil
+		}
+		if parameters["proto"] == v2.name {
+			return v2, nil
+		}
+	}
+	return nil, failf(http.StatusUnsupportedMediaType, "Content-Type %.200q is not supported: use application/x-protobuf with proto=%s or proto=%s", contentType, v1.name, v2.name)
+}

@@ -1,0 +1,179 @@
+// Package agent is the role that runs on each host. It takes writes, forwards them to the raw store,
+// keeps its own copy, and evaluates panes from that copy when its aggregator asks.
+//
+// Three goroutines do the work, and none is in the way of Changes:
+//
+//   - The writer recovers the disk, and then takes one batch at a time through the log, the raw store and
+//     the sample store. It alone issues and publishes positions.
+//   - The keeper refills the sample store from the raw store, checkpoints it and trims it.
+//   - The clerk announces the agent to the controller and releases idle claims.
+//
+// An Agent does no I/O of its own: it has a Disk, a rawclient.Store and a function that reaches the
+// controller. It holds no mutex across a call to any of them, so it runs under testing/synctest.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Options are an agent's identity and surroundings.
+type Options struct {
+	ID, Region string
+	// URL is where aggregators reach the agent.
+	URL string
+	// Budget is the summary memory in bytes.
+	Budget int64
+	Disk   Disk
+	Raw    rawclient.Store
+	// Foreign says that Raw may acknowledge before it syncs, and may accept a conflicting value without keeping it.
+	Foreign bool
+	// Enrol calls controlapi.Enrol.
+	Enrol func(context.Context, controlapi.EnrolRequest) (controlapi.EnrolReply, error)
+	// Owns calls controlapi.Owns. Without it, late samples are always compared with a foreign raw store.
+	Owns func(context.Context, controlapi.OwnsRequest) (bool, error)
+	Log  *slog.Logger
+	// Clock is the wall clock. nil means time.Now.
+	Clock func() time.Time
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Agent is one life of an agent process. It implements pull.Contributor.
+type Agent struct {
+	opts    Options
+	wall    wall
+	metrics metrics
+	plans   *plans
+	// live and backfill admit evaluations, so that neither kind waits for the other.
+	live, backfill await.Gate
+
+	// recovered is closed once the disk has been compared with the raw store.
+	// The fields that follow are set before that, and never change.
+	recovered    chan struct{}
+	abort        context.CancelCauseFunc
+	member       string
+	sourceLabels plan.SourceLabels
+	log          *writeLog
+	local        *local
+	claims       *claims
+
+	// queue is unbuffered: a request that the writer has not taken can still be withdrawn.
+	queue chan *request
+	// waiting tells a stalled writer that a sender is there, and ahead that a reader knows of a later position.
+	waiting, ahead await.Signal
+	chores         await.Signal
+	stopped        chan struct{}
+
+	// refillCuts belongs to the keeper. It is how often its reads have been halved.
+	refillCuts int
+
+	// These belong to the writer. batches is the number of the last batch.
+	batches uint64
+	// clockAhead means that positions go by the samples' times. See clock.
+	clockAhead bool
+	// last is the last batch, if a foreign raw store took all of it.
+	last receipt
+	// ownsFailed is when the controller last failed to say who owns a source.
+	ownsFailed time.Time
+
+	mu       sync.Mutex
+	sequence sequence
+	holdings holdings
+	// unaudited are the writes that a foreign raw store may yet lose, oldest first.
+	unaudited []acknowledged
+	// stalled is why the writer takes no batches, and diskFailure why the last one could not be logged.
+	stalled, diskFailure error
+	// unsynced is about how many samples were added since the last checkpoint.
+	unsynced int
+}
+
+var (
+	errStarting = wire.Errorf(wire.NotReady, "the agent is starting; retry shortly")
+	errStopped  = wire.Errorf(wire.Unavailable, "the agent is shutting down; retry shortly")
+)
+
+// New returns an agent that does nothing until Run is called.
+func New(opts Options) *Agent {
+	if opts.Clock == nil {
+		opts.Clock = time.Now
+	}
+	a := &Agent{
+		wall:      opts.Clock,
+		holdings:  holdings{wall: opts.Clock},
+		opts:      opts,
+		plans:     newPlans(opts.Budget),
+		live:      await.NewGate(liveEvaluations),
+		backfill:  await.NewGate(1),
+		recovered: make(chan struct{}),
+		queue:     make(chan *request),
+		waiting:   await.NewSignal(),
+		ahead:     await.NewSignal(),
+		chores:    await.NewSignal(),
+		stopped:   make(chan struct{}),
+	}
+	a.metrics = newMetrics(a)
+	return a
+}
+
+// Run works until ctx ends, and then checkpoints. It outlasts any failure of the disk, the raw store or the
+// controller. Its only error is that the controller has given the agent a new identity, which takes a restart.
+func (a *Agent) Run(ctx context.Context) error {
+	ctx, a.abort = context.WithCancelCause(ctx)
+	defer a.abort(nil)
+	// Each step fails only when ctx ends.
+	identified := a.persist(ctx, 0, a.identify) == nil
+	if identified {
+		defer a.local.close()
+	}
+	var background sync.WaitGroup
+	if identified && a.recover(ctx) == nil {
+		background.Go(func() { a.runKeeper(ctx) })
+		background.Go(func() { a.runClerk(ctx) })
+		a.runWriter(ctx)
+	}
+	close(a.stopped)
+	background.Wait()
+	if errors.Is(context.Cause(ctx), errRenamed) {
+		return errors.Join(errRenamed, a.opts.Disk.Remove(stateFile))
+	}
+	if a.isRecovered() {
+		a.checkpoint()
+	}
+	return nil
+}
+
+// Ready returns nil if the agent can take writes, and otherwise why not.
+func (a *Agent) Ready() error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.stalled == nil && !a.isRecovered() {
+		return errStarting
+	}
+	return errors.Join(a.stalled, a.diskFailure)
+}
+
+func (a *Agent) isRecovered() bool {
+	select {
+	case <-a.recovered:
+		return true
+	default:
+		return false
+	}
+}
+
+// wall is the wall clock, which may be wrong and may step. Timers and intervals do not use it.
+type wall func() time.Time
+
+func (w wall) now() int64 { return w().UnixMilli() }

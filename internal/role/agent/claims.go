@@ -1,0 +1,210 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+)
+
+const (
+	stateFile = "state"
+	// idleAfter is how long a source goes unwritten before its claim is released.
+	idleAfter = 15 * time.Minute
+	// lapseAfter is how long a member trusts its claims without storing a marker.
+	// The controller waits much longer before it retires a silent member.
+	lapseAfter = time.Hour
+)
+
+// status is what an agent knows of its claim on a source.
+type status uint8
+
+const (
+	// unconfirmed: the controller may or may not list the claim. A write claims again.
+	unconfirmed status = iota
+	// confirmed: writes may be acknowledged.
+	confirmed
+	// releasing: a release may have been sent. It must be completed before the source is claimed again.
+	releasing
+	released
+)
+
+type claim struct {
+	Status status
+	// Epoch is the source's epoch when it was last claimed, or 0 if the member did not own it.
+	Epoch uint64
+	// Probed is set once earlier samples of the source have been looked for in the raw store, or need not be.
+	Probed bool
+	// Found is where such samples may lie, until a marker has covered them.
+	Found pane.Spans
+	// Released is when the claim was given up.
+	Released int64
+
+	// written is the last attempt to write the source, or else when this process learnt of the claim.
+	written time.Time
+}
+
+// state is the contents of the state file.
+type state struct {
+	Agent, Member string
+	SourceLabels  plan.SourceLabels
+	// Forgot is the newest marker that the disk was ever found not to know.
+	Forgot plan.Position
+	Claims map[plan.Source]claim
+}
+
+// claims is the member's rights to write, and their file. It is safe for concurrent use.
+type claims struct {
+	disk Disk
+	wall wall
+	// enrolling is held across each call to the controller and the changes that follow from its reply.
+	enrolling await.Gate
+	saving    await.Gate
+
+	mu sync.Mutex
+	state
+	// dirty means that the file is behind.
+	dirty bool
+	// doubts counts the times that all claims fell into doubt. A reply from before one confirms nothing.
+	doubts uint64
+	// alive and aliveWall are when a marker was last stored, and newest the latest sample time seen up to then.
+	alive     time.Time
+	aliveWall int64
+	newest    int64
+	// wanted are the sources that writes are waiting to have claimed.
+	wanted map[plan.Source]struct{}
+	// probes are what the raw store had of sources whose claims are not yet confirmed.
+	probes map[plan.Source]probe
+}
+
+func newClaims(disk Disk, wall wall, s state) *claims {
+	c := &claims{disk: disk, wall: wall, enrolling: await.NewGate(1), saving: await.NewGate(1), state: s, alive: time.Now()}
+	c.probes = map[plan.Source]probe{}
+	c.Claims = make(map[plan.Source]claim, len(s.Claims))
+	for source, cl := range s.Claims {
+		cl.written = time.Now()
+		c.Claims[source] = cl
+	}
+	return c
+}
+
+// save returns once every change made before the call is durable.
+func (c *claims) save() error {
+	c.saving.MustEnter()
+	defer c.saving.Leave()
+	c.mu.Lock()
+	if !c.dirty {
+		c.mu.Unlock()
+		return nil
+	}
+	c.dirty = false
+	file, err := seal(c.state)
+	c.mu.Unlock()
+	if err == nil {
+		err = c.disk.Replace(stateFile, file)
+	}
+	if err != nil {
+		c.mu.Lock()
+		c.dirty = true
+		c.mu.Unlock()
+	}
+	return err
+}
+
+// update changes the claims on sources. The caller holds mu.
+func (c *claims) update(sources []plan.Source, change func(*claim)) {
+	for _, source := range sources {
+		cl, known := c.Claims[source]
+		if !known {
+			cl.written = time.Now()
+		}
+		change(&cl)
+		c.Claims[source], c.dirty = cl, true
+	}
+}
+
+// where returns the sources whose claims pass a test, sorted. The caller holds mu.
+func (c *claims) where(test func(plan.Source, claim) bool) []plan.Source {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Claims)), func(s plan.Source) bool { return !test(s, c.Claims[s]) })
+}
+
+// takeUp notes claims that only the controller knew of, so that they are released if they stay idle.
+// The caller holds mu.
+func (c *claims) takeUp(held []plan.Source) {
+	c.update(slices.DeleteFunc(slices.Clone(held), func(source plan.Source) bool {
+		cl, known := c.Claims[source]
+		return known && cl.Status != released
+	}), func(cl *claim) { cl.Status = unconfirmed })
+}
+
+// doubt makes every source need the controller again. The caller holds mu.
+func (c *claims) doubt() {
+	c.doubts++
+	held := c.where(func(_ plan.Source, cl claim) bool { return cl.Status == confirmed })
+	c.update(held, func(cl *claim) { cl.Status = unconfirmed })
+}
+
+// forget records that the disk did not know a marker, and so may not know of a release either.
+func (c *claims) forget(marker plan.Position) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.doubt()
+	c.Forgot, c.dirty = max(c.Forgot, marker), true
+}
+
+// touch notes an attempt to write sources, with samples up to newest, and returns those without a confirmed claim.
+//
+// A long silence puts all claims in doubt. Each of three clocks can reveal one: the monotonic clock stops
+// in a suspended machine, and the wall clock may be wrong, but the samples bring the sender's.
+func (c *claims) touch(sources []plan.Source, newest int64) (lacking []plan.Source) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t, wall := time.Now(), c.wall.now()
+	silence := max(t.Sub(c.alive).Milliseconds(), wall-c.aliveWall, c.aliveWall-wall, newest-max(c.newest, c.aliveWall))
+	if silence > lapseAfter.Milliseconds() {
+		c.doubt()
+		c.alive, c.aliveWall, c.newest = t, wall, newest
+	}
+	for _, source := range sources {
+		cl, known := c.Claims[source]
+		if known {
+			cl.written = t
+			c.Claims[source] = cl
+		}
+		if cl.Status != confirmed {
+			lacking = append(lacking, source)
+		}
+	}
+	return lacking
+}
+
+// marked records that a marker was stored at a time, for samples up to newest.
+func (c *claims) marked(wall, newest int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.alive, c.aliveWall, c.newest = time.Now(), wall, max(c.newest, newest)
+}
+
+// found returns the earlier samples of sources that no marker has covered yet.
+func (c *claims) found(sources []plan.Source) (spans pane.Spans) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, source := range sources {
+		spans = spans.Union(c.Claims[source].Found)
+	}
+	return spans
+}
+
+// announced records that markers have covered spans, in a write of sources.
+func (c *claims) announced(sources []plan.Source, spans pane.Spans) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	sources = slices.DeleteFunc(slices.Clone(sources), func(s plan.Source) bool { return len(c.Claims[s].Found) == 0 })
+	c.update(sources, func(cl *claim) { cl.Found = cl.Found.Subtract(spans) })
+}
+
+func (cl claim) idle() bool { return time.Since(cl.written) >= idleAfter }

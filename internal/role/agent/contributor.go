@@ -1,0 +1,245 @@
+package agent
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+const (
+	// A request is live if no want spans more than livePanes.
+	livePanes       = int64(3 * time.Minute / time.Millisecond)
+	liveEvaluations = 2
+)
+
+var _ pull.Contributor = (*Agent)(nil)
+
+// Serve registers the agent's methods.
+func (a *Agent) Serve(s wire.Server) {
+	pull.AgentChanges.Handle(s, a.Changes)
+	pull.AgentPanes.Handle(s, a.Panes)
+	pull.AgentPrepare.Handle(s, a.Prepare)
+	pull.AgentMeasure.Handle(s, a.Measure)
+}
+
+// answersFor fails unless the agent is that member, and has issued every position up to the one given.
+func (a *Agent) answersFor(member string, position plan.Position) error {
+	if !a.isRecovered() {
+		return errStarting
+	}
+	if member != a.member {
+		return wire.Errorf(wire.Unavailable, "this agent is member %q, not %q", a.member, member)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if position > a.sequence.published {
+		// Usually the reader has seen the marker of the batch under way, and the writer finds nothing to do.
+		a.sequence.claimed = max(a.sequence.claimed, position)
+		a.ahead.Send()
+	}
+	if position > a.sequence.issued {
+		return wire.Errorf(wire.NotReady, "the agent is catching up with position %d", position)
+	}
+	return nil
+}
+
+// Changes implements pull.Contributor. It waits for no write and no evaluation.
+func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.ChangesReply, error) {
+	if err := a.answersFor(request.Member, request.After); err != nil {
+		return pull.ChangesReply{}, err
+	}
+	reply, remembered := pull.ChangesReply{Memory: a.plans.used()}, true
+	var held, lacking []plan.Source
+	a.mu.Lock()
+	reply.Position = max(a.sequence.published, request.After)
+	if request.After != pull.Now {
+		reply.Changed, remembered = a.sequence.changed(request.After)
+	}
+	for _, source := range request.Sources {
+		if a.holdings.current(source) {
+			held = append(held, source)
+		} else {
+			lacking = append(lacking, source)
+		}
+	}
+	a.mu.Unlock()
+
+	if !remembered {
+		// Every marker up to the published position was stored before this read began.
+		markers, err := a.opts.Raw.Markers(ctx, a.member, request.After)
+		if err != nil {
+			return pull.ChangesReply{}, err
+		}
+		reply.Changed = changedBy(markers)
+	}
+	err := a.local.use(func(store Samples) error {
+		reply.Behind = store.Behind(held)
+		return nil
+	})
+	if err != nil {
+		return pull.ChangesReply{}, err
+	}
+	if len(lacking) > 0 {
+		behind, err := evaluate.Behind(ctx, a.opts.Raw, a.sourceLabels, lacking, a.wall.now())
+		if err != nil {
+			return pull.ChangesReply{}, err
+		}
+		reply.Behind = append(reply.Behind, behind...)
+	}
+	return reply, nil
+}
+
+// Panes implements pull.Contributor.
+func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pull.PanesReply, err error) {
+	if err := a.answersFor(request.Member, request.Floor); err != nil || len(request.Wants) == 0 {
+		return reply, err
+	}
+	g, err := a.plans.get(request.Wants[0].Key.Generation)
+	if err != nil {
+		return reply, err
+	}
+	lane := a.live
+	var needs []pane.Span
+	for _, want := range request.Wants {
+		if s := g.plan.Summary(want.Key); s != nil && !want.Span.Empty() {
+			first := s.Grid.Next(want.Span.From - 1)
+			needs = append(needs, pane.Span{From: first - s.Reach, To: want.Span.To})
+			if want.Span.To-first > livePanes {
+				lane = a.backfill
+			}
+		}
+	}
+	// Asked before the wait, to refuse at once, and after it, since the holdings may have changed.
+	if err := a.vouch(request, needs); err != nil {
+		return reply, err
+	}
+	if err := lane.Enter(ctx); err != nil {
+		return reply, err
+	}
+	defer lane.Leave()
+	sources := make([]plan.Source, len(request.Sources))
+	for i, owned := range request.Sources {
+		sources[i] = owned.Source
+	}
+	err = a.local.use(func(store Samples) error {
+		if err := a.vouch(request, needs); err != nil {
+			return err
+		}
+		reply.Results = panesOf(ctx, g, store, sources, request.Wants)
+		// A trim may have taken samples from under the evaluation.
+		return a.vouch(request, needs)
+	})
+	if err != nil {
+		return pull.PanesReply{}, err
+	}
+	if lane == a.live {
+		a.plans.meter(g, request.Wants, reply.Results)
+	}
+	return reply, nil
+}
+
+// panesOf evaluates wants from the store's oldest sample on. The panes before it are blank.
+func panesOf(ctx context.Context, g *generation, store Samples, sources []plan.Source, wants []pull.Want) []pull.Result {
+	results, oldest := make([]pull.Result, len(wants)), store.Oldest()
+	var rest []pull.Want
+	var at []int
+	for i, want := range wants {
+		if s := g.plan.Summary(want.Key); s != nil && want.Span.From < oldest {
+			want.Span = s.Grid.Snap(pane.Span{From: min(oldest, want.Span.To+1), To: want.Span.To})
+			if results[i].Blank = pane.Set(wants[i].Span).Subtract(pane.Set(want.Span)); want.Span.Empty() {
+				continue
+			}
+		}
+		rest, at = append(rest, want), append(at, i)
+	}
+	if len(rest) > 0 {
+		for i, result := range g.evaluator.Panes(ctx, store, sources, rest) {
+			results[at[i]].Blocks, results[at[i]].Err = result.Blocks, result.Err
+		}
+	}
+	return results
+}
+
+// vouch fails unless the sample store reflects the request's floor and epochs at the needed times.
+// It starts a refill of what is lacking.
+func (a *Agent) vouch(request pull.PanesRequest, needs []pane.Span) (err error) {
+	needs = pane.Set(needs...)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, owned := range request.Sources {
+		if a.holdings.use(owned.Source, owned.Epoch); err == nil && !a.holdings.has(owned.Source, needs...) {
+			a.chores.Send()
+			err = wire.Errorf(wire.NotReady, "the agent lacks samples of %s that these panes depend on", owned.Source)
+		}
+	}
+	if request.Floor > a.sequence.published {
+		return wire.Errorf(wire.NotReady, "the agent has yet to apply position %d", request.Floor)
+	}
+	return err
+}
+
+// Prepare implements pull.Contributor. A plan that looks further back than the agent holds starts a refill.
+func (a *Agent) Prepare(_ context.Context, request pull.PrepareRequest) (wire.Empty, error) {
+	if !a.isRecovered() && !request.DryRun {
+		return wire.Empty{}, errStarting
+	}
+	if err := a.plans.prepare(request); err != nil || request.DryRun {
+		return wire.Empty{}, err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	// After a restart the generations come one by one, and those still to come may need the longer history.
+	if retention := a.plans.retention(); retention > a.holdings.Retention || !slices.ContainsFunc(request.Keep, a.plans.lacks) {
+		a.holdings.Retention = retention
+	}
+	a.chores.Send()
+	return wire.Empty{}, nil
+}
+
+// Measure implements pull.Contributor.
+func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply pull.MeasureReply, err error) {
+	if !a.isRecovered() {
+		return reply, errStarting
+	}
+	sources := request.Sources
+	a.mu.Lock()
+	measured := sources
+	if len(sources) == 0 {
+		sources, measured = nil, slices.Collect(maps.Keys(a.holdings.Sources))
+	}
+	partial := slices.ContainsFunc(measured, func(source plan.Source) bool { return !a.holdings.current(source) })
+	a.mu.Unlock()
+	if partial { // too small a size would admit a plan that does not fit
+		return reply, wire.Errorf(wire.NotReady, "the agent is refilling its samples from the raw store")
+	}
+	if err := a.backfill.Enter(ctx); err != nil {
+		return reply, err
+	}
+	defer a.backfill.Leave()
+	err = a.local.use(func(store Samples) (err error) {
+		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, lastLive(store.Behind(measured), a.wall.now()))
+		return err
+	})
+	return reply, err
+}
+
+// lastLive returns the time to measure sources at, given when each is behind. If all fell silent
+// in the last day it is that of their newest sample, since a plan must still hold their history.
+func lastLive(behind []pane.Span, now int64) int64 {
+	const day = int64(24 * time.Hour / time.Millisecond)
+	if len(behind) == 0 {
+		return now
+	}
+	if newest := pane.Set(behind...).Hull().To - samples.Silence + 1; newest > now-day {
+		return min(newest, now)
+	}
+	return now
+}

@@ -1,0 +1,89 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"strings"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+)
+
+const (
+	gcPercent = 50
+	// An agent at rest collects once it has made restGarbage, between requests. During one, the collection
+	// would find its buffers live, and tax its every write of a pointer. It is left restRoom to get there.
+	restGarbage, restRoom = 2 << 20, 4 << 20
+	// An agent that allocates burstBytes within a settleInterval is doing more than keeping up.
+	settleInterval = 10 * time.Second
+	burstBytes     = 12 << 20
+	// besidesBudget is how far past its budget garbage may take an agent.
+	besidesBudget = 44 << 20
+)
+
+// TuneRuntime makes the process a modest guest on its host, until ctx ends. The Go runtime's own variables override it.
+func TuneRuntime(ctx context.Context, budget int64) {
+	setProcessors(1)
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") { // the heap profile's tables only grow
+		runtime.MemProfileRate = 0
+	}
+	paceCollector(budget, readHeap().live)
+	go followLoad(ctx, budget)
+}
+
+// heap has the bytes that were live at the last collection, that have been allocated since, and that ever were.
+type heap struct{ live, since, allocated int64 }
+
+func readHeap() heap {
+	read := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	runtimemetrics.Read(read)
+	bytes := func(i int) int64 { return int64(read[i].Value.Uint64()) }
+	return heap{live: bytes(0), since: bytes(1) - bytes(0), allocated: bytes(2)}
+}
+
+// paceCollector leaves a small heap restRoom, and has the collector work harder near the budget. An agent with very
+// many series holds more than that for good and would collect without end, so the limit stays above what is live.
+func paceCollector(budget, live int64) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(int(max(gcPercent, 100*restRoom/max(live, restRoom))))
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(max(budget+besidesBudget, live/4*5+16<<20))
+	}
+}
+
+func setProcessors(n int) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(n, runtime.NumCPU()))
+	}
+}
+
+// followLoad gives a busy agent a second processor, which at rest would only cost memory and wake-ups.
+// Once start-up, a backlog or a backfill is over, it returns memory to the system: an agent at rest collects
+// so seldom that the runtime would keep it for many minutes.
+func followLoad(ctx context.Context, budget int64) {
+	var before heap
+	for wasBusy := true; await.Sleep(ctx, settleInterval); {
+		now := readHeap()
+		busy := now.allocated-before.allocated >= burstBytes
+		switch {
+		case busy:
+			setProcessors(2)
+		case wasBusy:
+			setProcessors(1)
+			runtime.GC() // a pool lets go of its buffers only in the second collection
+			debug.FreeOSMemory()
+			now = readHeap()
+		case now.since >= max(restGarbage, now.live/2) && os.Getenv("GOGC") == "":
+			runtime.GC()
+			now = readHeap()
+		}
+		if now.live != before.live {
+			paceCollector(budget, now.live)
+		}
+		before, wasBusy = now, busy
+	}
+}

@@ -1,0 +1,157 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// accepted is the age of the oldest sample that a write may carry.
+	accepted = int64(remotewrite.DefaultPast / time.Millisecond)
+	// retentionMargin allows for clocks that differ, and for evaluations that are under way.
+	retentionMargin = int64(time.Hour / time.Millisecond)
+)
+
+// holding is what the sample store has of one source.
+type holding struct {
+	// Epoch had begun before any of Have was read from the raw store.
+	Epoch uint64
+	// Have is the times at which the sample store equals the raw store, up to the published position.
+	Have pane.Spans
+	// Copied covers the samples that came from the raw store and not from a write. No marker need cover those.
+	Copied pane.Spans
+	// Used is when the source was last claimed, written or asked for.
+	Used int64
+
+	// round changes whenever Have loses anything, which voids the refills that are under way.
+	round uint64
+}
+
+// holdings says what the agent can vouch for. An empty or old disk, a new epoch, a longer plan and a failed
+// append all come down to times that a holding lacks, and the keeper's refill mends them all.
+type holdings struct {
+	Sources map[plan.Source]holding
+	// Retention is how much history the plans call for. It is kept on disk, because plans are not.
+	Retention int64
+	// Unsure is the times at which a foreign raw store may show samples that no write was acknowledged for,
+	// and that the sample store lacks whatever Have says. One that it refused may be on some of its replicas.
+	Unsure pane.Spans
+
+	wall   wall
+	rounds uint64
+}
+
+// wanted returns the times that every holding should have.
+func (h *holdings) wanted() pane.Span {
+	return pane.Span{From: h.wall.now() - max(accepted, h.Retention) - retentionMargin, To: rawclient.EndOfTime}
+}
+
+// reset starts a source afresh at an epoch.
+func (h *holdings) reset(source plan.Source, epoch uint64) {
+	if h.Sources == nil {
+		h.Sources = map[plan.Source]holding{}
+	}
+	h.rounds++
+	h.Sources[source] = holding{Epoch: epoch, Used: h.wall.now(), round: h.rounds}
+}
+
+// use makes sure that a source is held, or will be, at the given epoch or a later one.
+func (h *holdings) use(source plan.Source, epoch uint64) {
+	if held, ok := h.Sources[source]; !ok || held.Epoch < epoch {
+		h.reset(source, epoch)
+	}
+	h.touch(source)
+}
+
+// touch keeps a source's holding, if it has one, from being trimmed as unused.
+func (h *holdings) touch(source plan.Source) {
+	if held, ok := h.Sources[source]; ok {
+		held.Used = h.wall.now()
+		h.Sources[source] = held
+	}
+}
+
+// current reports whether the sample store has a source's newest samples.
+func (h *holdings) current(source plan.Source) bool {
+	return h.has(source, pane.Span{From: h.wall.now() - minSlice/2, To: rawclient.EndOfTime})
+}
+
+// has reports whether the sample store has all of a source's samples in spans.
+func (h *holdings) has(source plan.Source, spans ...pane.Span) bool {
+	return len(pane.Set(spans...).Subtract(h.Sources[source].Have)) == 0
+}
+
+// gain records that a span was read from the raw store during a round, and where it had samples.
+func (h *holdings) gain(source plan.Source, round uint64, span pane.Span, copied ...pane.Span) {
+	if held, ok := h.Sources[source]; ok && held.round == round {
+		held.Have = held.Have.Union(pane.Set(span))
+		held.Copied = held.Copied.Union(pane.Set(copied...))
+		h.Sources[source] = held
+	}
+}
+
+// lose records that the sample store may lack any source's samples in spans.
+func (h *holdings) lose(spans pane.Spans) {
+	h.rounds++
+	for source, held := range h.Sources {
+		held.Have, held.round = held.Have.Subtract(spans), h.rounds
+		h.Sources[source] = held
+	}
+}
+
+// distrust adds to Unsure.
+func (h *holdings) distrust(spans pane.Spans) { h.Unsure = coarsen(h.Unsure.Union(spans)) }
+
+// epochs returns the epoch of each source, if the sample store has all that the raw store shows of them in spans.
+func (h *holdings) epochs(sources []plan.Source, spans pane.Spans) []controlapi.Epoch {
+	if len(h.Unsure.Intersect(spans)) > 0 {
+		return nil
+	}
+	epochs := make([]controlapi.Epoch, len(sources))
+	for i, source := range sources {
+		if !h.has(source, spans...) {
+			return nil
+		}
+		epochs[i] = controlapi.Epoch{Source: source, Number: h.Sources[source].Epoch}
+	}
+	return epochs
+}
+
+// trim gives up the times before those wanted, and sources that nobody has used for as long.
+// It returns the oldest time that is still held.
+func (h *holdings) trim() int64 {
+	wanted := h.wanted()
+	h.Unsure = h.Unsure.Intersect(pane.Set(wanted))
+	maps.DeleteFunc(h.Sources, func(_ plan.Source, held holding) bool { return held.Used < wanted.From })
+	for source, held := range h.Sources {
+		held.Have, held.Copied = held.Have.Intersect(pane.Set(wanted)), held.Copied.Intersect(pane.Set(wanted))
+		h.Sources[source] = held
+	}
+	return wanted.From
+}
+
+// gap is the newest run of wanted times that a source lacks.
+type gap struct {
+	source plan.Source
+	round  uint64
+	span   pane.Span
+}
+
+// missing returns the gap of each source that has one, sorted by source.
+func (h *holdings) missing() []gap {
+	var gaps []gap
+	wanted := pane.Set(h.wanted())
+	for _, source := range slices.Sorted(maps.Keys(h.Sources)) {
+		if lacks := wanted.Subtract(h.Sources[source].Have); len(lacks) > 0 {
+			gaps = append(gaps, gap{source, h.Sources[source].round, lacks[len(lacks)-1]})
+		}
+	}
+	return gaps
+}

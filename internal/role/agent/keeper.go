@@ -1,0 +1,112 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// A checkpoint is due after checkpointInterval or checkpointSamples, whichever comes first.
+	checkpointInterval = 5 * time.Minute
+	checkpointSamples  = 4_000_000
+	// troublePause spaces the keeper's attempts while the disk or the raw store fails.
+	troublePause = 2 * time.Second
+)
+
+// runKeeper looks after the sample store.
+func (a *Agent) runKeeper(ctx context.Context) {
+	checkpointed := time.Now()
+	var complained time.Time
+	failures := 0
+	for refilling := false; ; {
+		worked, err := false, a.mend()
+		if err == nil {
+			worked, err = a.refill(ctx)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		a.mu.Lock()
+		full, large := a.diskFailure != nil, a.unsynced >= checkpointSamples
+		a.mu.Unlock()
+		refilled := refilling && !worked && err == nil
+		if full || large || refilled || time.Since(checkpointed) >= checkpointInterval {
+			a.checkpoint()
+			checkpointed = time.Now()
+		}
+		refilling = worked || refilling && !refilled
+		if err != nil && time.Since(complained) >= time.Minute {
+			complained = time.Now()
+			a.opts.Log.Warn("could not refill the sample store; a stand-in answers meanwhile", "err", err)
+		}
+		if failures++; err == nil {
+			failures = 0
+		}
+		switch {
+		case err != nil && a.opts.Foreign && !full:
+			await.Sleep(ctx, max(troublePause, a.backOff(failures)))
+		case err != nil || full && !worked:
+			await.Sleep(ctx, troublePause) // the loop notices the end of ctx
+		case !worked:
+			await.SleepUnless(ctx, checkpointInterval-time.Since(checkpointed), a.chores)
+		}
+	}
+}
+
+// mend replaces a damaged sample store with an empty one. The log, the claims and the position stay good.
+func (a *Agent) mend() error {
+	if !a.local.damaged.Load() {
+		return nil
+	}
+	return a.local.replace(func() (Samples, error) {
+		a.mu.Lock()
+		a.holdings.lose(pane.Set(pane.Span{From: -rawclient.EndOfTime, To: rawclient.EndOfTime}))
+		a.mu.Unlock()
+		return a.wipeSamples(errWiping)
+	})
+}
+
+// checkpoint trims and syncs the sample store, and then truncates the log.
+func (a *Agent) checkpoint() {
+	a.mu.Lock()
+	before := a.holdings.trim()
+	n := note{Member: a.member, Batch: a.sequence.applied, Position: a.sequence.published, Holdings: a.holdings}
+	file, err := seal(n)
+	a.unsynced = 0
+	full, through := a.diskFailure != nil, n.Batch
+	if len(a.unaudited) > 0 {
+		through = min(through, a.unaudited[0].batch-1)
+	}
+	a.mu.Unlock()
+	if err == nil {
+		// The note makes markers known, so what was learnt from them must be durable before it is.
+		err = a.claims.save()
+	}
+	if err == nil {
+		err = a.local.use(func(store Samples) error {
+			// Samples go only after the note that gives them up.
+			if err := store.Sync(file); err != nil {
+				return err
+			}
+			return store.Trim(before)
+		})
+	}
+	if err != nil && !full {
+		a.opts.Log.Warn("could not sync the sample store; a crash would cost a refill", "err", err)
+	}
+	// The log goes even if the sync failed, since that may be what frees a full disk. Its batches are in
+	// the raw store, and a restart would find their markers unknown and refill.
+	if err := a.log.truncate(through); err != nil {
+		a.opts.Log.Warn("could not truncate the log", "err", err)
+	}
+	if full && err == nil {
+		// A load balancer sends no writes to an agent that is not ready, so no write could show this.
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.diskFailure = nil
+	}
+}

@@ -1,0 +1,70 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+const allUsers = math.MaxInt32
+
+var errWiping = wire.Errorf(wire.NotReady, "the agent's sample store is damaged, and is being rebuilt from the raw store")
+
+// local lends out the sample store, which is replaced when it turns out to be damaged.
+type local struct {
+	// users is held in part to use store, and whole to replace it.
+	users *semaphore.Weighted
+	store Samples
+	// damaged is set from the first sign of damage until the store has been replaced.
+	damaged atomic.Bool
+	// mend tells the keeper of damage.
+	mend await.Signal
+}
+
+// use runs f with the store. It never waits: while the store is damaged or being replaced, it fails.
+func (l *local) use(f func(Samples) error) error {
+	if !l.users.TryAcquire(1) {
+		return errWiping
+	}
+	defer l.users.Release(1)
+	if l.damaged.Load() {
+		return errWiping
+	}
+	err := f(l.store)
+	// An evaluation turns errors into text, so the store itself is asked.
+	if errors.Is(err, samples.ErrCorrupt) || errors.Is(l.store.Err(), samples.ErrCorrupt) {
+		l.damaged.Store(true)
+		l.mend.Send()
+		return errWiping
+	}
+	return err
+}
+
+// replace closes the store once nobody uses it, and calls open for another, if it is not nil.
+func (l *local) replace(open func() (Samples, error)) error {
+	_ = l.users.Acquire(context.Background(), allUsers) // only a context can fail it
+	defer l.users.Release(allUsers)
+	l.damaged.Store(true)
+	if l.store != nil {
+		_ = l.store.Close() // it is damaged, or it was just synced
+		l.store = nil
+	}
+	if open == nil {
+		return nil
+	}
+	store, err := open()
+	if err == nil {
+		l.store = store
+		l.damaged.Store(false)
+	}
+	return err
+}
+
+func (l *local) close() { _ = l.replace(nil) } // without open it cannot fail

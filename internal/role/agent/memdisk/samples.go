@@ -1,0 +1,131 @@
+package memdisk
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// seriesMap is keyed by labels. Its runs of samples are never changed in place.
+type seriesMap map[string]rawclient.Series
+
+// store implements agent.Samples.
+type store struct {
+	disk         mount
+	sourceLabels plan.SourceLabels
+}
+
+// whole runs f unless the store is corrupt.
+func (s store) whole(f func()) func() error {
+	return func() error {
+		err := s.disk.intact()
+		if err == nil {
+			f()
+		}
+		return err
+	}
+}
+
+// Querier reads a copy, so it sees all of an Add or none.
+func (s store) Querier(mint, maxt int64) (storage.Querier, error) {
+	var all []rawclient.Series
+	if err := s.disk.read(s.whole(func() { all = slices.Collect(maps.Values(s.disk.held)) })); err != nil {
+		return nil, err
+	}
+	for i, series := range all {
+		from, _ := rawclient.Find(series.Samples, mint)
+		to, _ := rawclient.Find(series.Samples[from:], min(maxt, rawclient.EndOfTime)+1)
+		all[i].Samples = series.Samples[from : from+to]
+	}
+	view := rawclient.NewMemory()
+	if _, err := view.Write(context.Background(), all, nil); err != nil {
+		return nil, err
+	}
+	return view.Querier(mint, maxt)
+}
+
+func (s store) Check(batch []rawclient.Series) (refusals []rawclient.Refusal, err error) {
+	err = s.disk.read(s.whole(func() {
+		for i, series := range batch {
+			var times []int64
+			held := s.disk.held[series.Labels.String()].Samples
+			for _, sample := range series.Samples {
+				if at, found := rawclient.Find(held, sample.T); found && !held[at].Same(sample) {
+					times = append(times, sample.T)
+				}
+			}
+			if len(times) > 0 {
+				refusals = append(refusals, rawclient.Refusal{Series: i, Times: times, Cause: rawclient.Conflict})
+			}
+		}
+	}))
+	return refusals, err
+}
+
+func (s store) Add(batch []rawclient.Series) error {
+	return s.disk.change("add samples", s.whole(func() {
+		for _, series := range batch {
+			key := series.Labels.String()
+			run := slices.Clone(s.disk.held[key].Samples)
+			for _, sample := range series.Samples {
+				if at, found := rawclient.Find(run, sample.T); found {
+					run[at] = sample
+				} else {
+					run = slices.Insert(run, at, sample)
+				}
+			}
+			s.disk.held[key] = rawclient.Series{Labels: series.Labels, Samples: run}
+		}
+	}))
+}
+
+func (s store) Behind(sources []plan.Source) []pane.Span {
+	spans, _ := evaluate.Behind(context.Background(), s, s.sourceLabels, sources, time.Now().UnixMilli()) // a dead disk has none
+	return spans
+}
+
+func (s store) Oldest() int64 {
+	oldest := int64(math.MinInt64) // all that a dead disk can say
+	_ = s.disk.read(s.whole(func() {
+		oldest = math.MaxInt64
+		for _, series := range s.disk.held {
+			if len(series.Samples) > 0 {
+				oldest = min(oldest, series.Samples[0].T)
+			}
+		}
+	}))
+	return oldest
+}
+
+func (s store) Sync(note []byte) error {
+	return s.disk.change("sync samples", s.whole(func() { s.disk.synced, s.disk.note = maps.Clone(s.disk.held), note }))
+}
+
+func (s store) Note() (note []byte) {
+	_ = s.disk.read(s.whole(func() { note = s.disk.note })) // a dead disk has none
+	return note
+}
+
+func (s store) Trim(before int64) error {
+	return s.disk.change("trim samples", s.whole(func() {
+		for key, series := range s.disk.held {
+			from, _ := rawclient.Find(series.Samples, before)
+			s.disk.held[key] = rawclient.Series{Labels: series.Labels, Samples: series.Samples[from:]}
+		}
+	}))
+}
+
+func (s store) Err() error { return s.disk.read(s.disk.intact) }
+
+func (store) Bytes() (memory, disk int64) { return 0, 0 }
+
+func (store) Close() error { return nil }

@@ -1,0 +1,137 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// plans are the prepared generations, whose reservations together never exceed the budget.
+type plans struct {
+	budget int64
+
+	mu          sync.Mutex
+	generations map[uint64]*generation
+}
+
+type generation struct {
+	plan      *plan.Plan
+	evaluator *evaluate.Evaluator
+	reserved  int64
+	// used has the size of each summary's last live panes. plans.mu guards it.
+	used map[pane.Key]int64
+}
+
+func newPlans(budget int64) *plans {
+	return &plans{budget: budget, generations: map[uint64]*generation{}}
+}
+
+// prepare admits a plan beside the generations to keep, and frees others. A refusal changes nothing.
+func (p *plans) prepare(request pull.PrepareRequest) error {
+	if request.Plan == nil {
+		return wire.Errorf(wire.Invalid, "the request has no plan")
+	}
+	number := request.Plan.Generation
+	evaluator, err := evaluate.Prepare(request.Plan)
+	if err != nil {
+		return wire.Errorf(wire.Invalid, "generation %d: %v", number, err)
+	}
+	added := &generation{plan: request.Plan, evaluator: evaluator, reserved: request.Plan.Reserved(plan.Agent, ""), used: map[pane.Key]int64{}}
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	next := maps.Clone(p.generations)
+	next[number] = added
+	unlisted := func(n uint64) bool { return n != number && !slices.Contains(request.Keep, n) }
+	maps.DeleteFunc(next, func(n uint64, _ *generation) bool { return unlisted(n) && n < number })
+	if reservedBy(next) > p.budget {
+		// A newer one may have been aborted. If it was not, its aggregator will hand it over again.
+		maps.DeleteFunc(next, func(n uint64, _ *generation) bool { return unlisted(n) })
+	}
+	if total := reservedBy(next); total > p.budget {
+		return wire.Errorf(wire.OverBudget, "the plan needs %s of summary memory on an agent that has %s free of %s; shrink the plan, or raise the agent's --memory",
+			size(added.reserved), size(p.budget-total+added.reserved), size(p.budget))
+	}
+	if !request.DryRun {
+		p.generations = next
+		for _, g := range next { // memos live in what is not reserved
+			g.evaluator.SetMemoBytes(min(evaluate.MemoBytes, (p.budget-reservedBy(next))/int64(len(next))))
+		}
+	}
+	return nil
+}
+
+func size(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }
+
+func reservedBy(generations map[uint64]*generation) (bytes int64) {
+	for _, g := range generations {
+		bytes += g.reserved
+	}
+	return bytes
+}
+
+func (p *plans) reserved() int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return reservedBy(p.generations)
+}
+
+func (p *plans) get(number uint64) (*generation, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if g := p.generations[number]; g != nil {
+		return g, nil
+	}
+	return nil, wire.Errorf(wire.UnknownPlan, "the agent does not have generation %d", number)
+}
+
+// retention returns the age of the oldest sample that any pane of a prepared plan depends on.
+func (p *plans) retention() (age int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, g := range p.generations {
+		for _, s := range g.plan.Summaries {
+			age = max(age, s.History+s.Reach)
+		}
+	}
+	return age
+}
+
+// meter records the size of some live panes.
+func (p *plans) meter(g *generation, wants []pull.Want, results []pull.Result) {
+	sizes := map[pane.Key]int64{}
+	for i, result := range results {
+		for _, block := range result.Blocks {
+			sizes[wants[i].Key] += block.Bytes()
+		}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	maps.Copy(g.used, sizes)
+}
+
+// used returns the summary memory that one round of live panes takes, and that memos and running evaluations hold.
+func (p *plans) used() (bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, g := range p.generations {
+		bytes += g.evaluator.Bytes()
+		for _, n := range g.used {
+			bytes += n
+		}
+	}
+	return bytes
+}
+
+func (p *plans) lacks(number uint64) bool {
+	_, err := p.get(number)
+	return err != nil
+}

@@ -1,0 +1,239 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// halfStored is how far from the end of an earlier life a batch that it stored but never marked is looked for.
+const halfStored = int64(10 * time.Minute / time.Millisecond)
+
+// note is synced with the sample store, and says what that store can be trusted for after a crash.
+type note struct {
+	Member string
+	// Batch and Position are the last that Holdings accounts for.
+	Batch    uint64
+	Position plan.Position
+	Holdings holdings
+}
+
+// identify opens the disk. Only a disk that does not say who the agent is needs the controller.
+func (a *Agent) identify(ctx context.Context) (err error) {
+	disk := a.opts.Disk
+	if a.log, err = openLog(disk); err != nil {
+		return err
+	}
+	file, err := disk.Read(stateFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s, err := unseal[state](file)
+	if err != nil || s.Agent != a.opts.ID || len(s.SourceLabels) == 0 {
+		if s, err = a.startAfresh(ctx); err != nil {
+			return err
+		}
+	}
+	a.member, a.sourceLabels, a.claims = s.Member, s.SourceLabels, newClaims(disk, a.wall, s)
+
+	store, err := disk.OpenSamples(a.sourceLabels)
+	if errors.Is(err, samples.ErrCorrupt) {
+		store, err = a.wipeSamples(err)
+	}
+	if err != nil {
+		return fmt.Errorf("opening the sample store: %w", err)
+	}
+	a.local = &local{users: semaphore.NewWeighted(allUsers), store: store, mend: a.chores}
+	n, err := unseal[note](store.Note())
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err == nil && n.Member == a.member {
+		a.batches, a.holdings.Sources, a.holdings.Retention = n.Batch, n.Holdings.Sources, n.Holdings.Retention
+		a.holdings.Unsure = n.Holdings.Unsure
+		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
+	}
+	for source, cl := range s.Claims { // some may be newer than the note
+		if cl.Status == confirmed && cl.Epoch > 0 {
+			a.holdings.use(source, cl.Epoch)
+		}
+	}
+	return nil
+}
+
+// startAfresh learns the member's name, and empties the disk. From there on it is an old disk like any other:
+// one that knows none of its markers.
+func (a *Agent) startAfresh(ctx context.Context) (state, error) {
+	reply, err := a.call(ctx, controlapi.EnrolRequest{})
+	if err != nil {
+		return state{}, fmt.Errorf("enrolling at the controller: %w", err)
+	}
+	if reply.Member == "" || len(reply.SourceLabels) == 0 {
+		return state{}, errors.New("the controller gave no member name or no source labels")
+	}
+	if err := errors.Join(a.opts.Disk.RemoveSamples(), a.log.truncate(math.MaxUint64)); err != nil {
+		return state{}, err
+	}
+	s := state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels}
+	file, err := seal(s)
+	if err != nil {
+		return s, err
+	}
+	return s, a.opts.Disk.Replace(stateFile, file)
+}
+
+func (a *Agent) wipeSamples(cause error) (Samples, error) {
+	a.opts.Log.Error("deleting the sample store, which will be refilled from the raw store", "err", cause)
+	a.metrics.wipes.Inc()
+	if err := a.opts.Disk.RemoveSamples(); err != nil {
+		return nil, err
+	}
+	return a.opts.Disk.OpenSamples(a.sourceLabels)
+}
+
+// recover brings the agent level with its markers. It reads no history: what the sample store lacks is
+// only struck from the holdings, so writes resume at once. Only ctx makes it give up.
+func (a *Agent) recover(ctx context.Context) error {
+	synced := a.sequence // the writer is the only one to change it
+	var own, decided []rawclient.Marker
+	var inDoubt []*batch
+	damaged, _ := a.log.read(func(l logged) error { // only a visit can fail it
+		a.batches = max(a.batches, l.number)
+		if l.decided && len(l.markers) > 0 { // the raw store may have restarted while the agent was down
+			a.expect(l.number, l.markers[len(l.markers)-1:])
+		}
+		switch {
+		case l.number <= synced.applied:
+			return nil
+		case l.decided:
+			a.store(without(l.series, l.refusals))
+			a.noteRefusals(l.refusals)
+			decided = append(decided, l.markers...)
+		default:
+			b := new(batch)
+			r := &request{series: l.series}
+			r.sources, r.newest = describe(a.sourceLabels, l.series)
+			for _, m := range l.markers {
+				r.mark = append(r.mark, m.Changed)
+			}
+			b.add(r)
+			b.number, b.markers, b.requests, b.unchecked = l.number, l.markers, nil, b.sources
+			inDoubt = append(inDoubt, b)
+		}
+		own = append(own, l.markers...)
+		return nil
+	})
+
+	var stored []rawclient.Marker
+	err := a.persist(ctx, 0, func(ctx context.Context) (err error) {
+		if stored, err = a.opts.Raw.Markers(ctx, a.member, synced.published); err != nil {
+			return fmt.Errorf("reading markers from the raw store: %w", err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(own, byPosition)
+	unknown := slices.DeleteFunc(slices.Clone(stored), func(m rawclient.Marker) bool {
+		_, known := slices.BinarySearchFunc(own, m, byPosition)
+		return known
+	})
+
+	// Nobody is answered before recovery ends, so the position may run ahead of the batches in doubt.
+	a.mu.Lock()
+	a.sequence.publish(slices.SortedStableFunc(slices.Values(slices.Concat(decided, stored)), byPosition))
+	if len(own) > 0 {
+		a.sequence.issued = max(a.sequence.issued, own[len(own)-1].Position)
+	}
+	last := a.sequence.published
+	a.mu.Unlock()
+	a.claims.marked(int64(last), 0)
+	var unmarked pane.Spans
+	if len(unknown) > 0 || damaged {
+		unmarked = a.fallBehind(unknown, last)
+	}
+
+	for _, b := range inDoubt {
+		a.metrics.inDoubt.Inc()
+		if err := a.settle(ctx, b); err != nil {
+			return err
+		}
+		a.apply(b)
+	}
+	if len(unmarked) > 0 {
+		if err := a.mark(ctx, unmarked...); err != nil {
+			return err
+		}
+	}
+	a.mu.Lock()
+	a.sequence.applied = a.batches
+	a.mu.Unlock()
+	close(a.recovered)
+	return nil
+}
+
+func byPosition(a, b rawclient.Marker) int { return cmp.Compare(a.Position, b.Position) }
+
+// fallBehind gives up what the disk cannot vouch for, given markers that it did not know and the last one of all.
+// It returns the times at which a lost life may have stored a batch without a marker.
+func (a *Agent) fallBehind(unknown []rawclient.Marker, last plan.Position) pane.Spans {
+	unmarked := pane.Set(pane.Span{From: a.wall.now() - halfStored, To: a.wall.now()})
+	if last > 0 {
+		unmarked = unmarked.Union(pane.Set(pane.Span{From: int64(last) - halfStored, To: min(a.wall.now(), int64(last)+halfStored)}))
+	}
+	if len(unknown) > 0 {
+		a.opts.Log.Warn("the disk is behind the raw store, and will be refilled", "markers", len(unknown))
+		a.metrics.catchUps.Inc()
+		a.claims.forget(unknown[len(unknown)-1].Position)
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.holdings.lose(coarsen(changedBy(unknown).Union(unmarked)))
+	a.holdings.distrust(pane.Set(pane.Span{From: 0, To: a.wall.now()})) // an unmarked batch may have been history
+	a.chores.Send()
+	return unmarked
+}
+
+// catchUp runs when a reader names a position that this process never issued, as after a machine is
+// restored from a snapshot of its memory. If it fails, the next such reader starts it again.
+func (a *Agent) catchUp(ctx context.Context) {
+	a.mu.Lock()
+	s := a.sequence
+	a.mu.Unlock()
+	if s.claimed <= s.published {
+		return
+	}
+	limited, cancel := context.WithTimeout(ctx, attemptTimeout)
+	unknown, err := a.opts.Raw.Markers(limited, a.member, s.published)
+	cancel()
+	if err != nil {
+		return
+	}
+	last := s.published
+	if len(unknown) > 0 {
+		last = unknown[len(unknown)-1].Position
+	}
+	unmarked := a.fallBehind(unknown, last)
+	a.mu.Lock()
+	a.sequence.publish(unknown)
+	// The raw store may have lost or expired the marker that the reader saw. The next one must still pass it.
+	if int64(s.claimed) < a.wall.now()+markerLife {
+		a.sequence.issued = max(a.sequence.issued, s.claimed)
+	}
+	a.sequence.claimed = 0
+	a.mu.Unlock()
+	_ = a.mark(ctx, unmarked...) // it fails only when ctx ends
+}

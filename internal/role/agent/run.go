@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/alecthomas/units"
+	"github.com/prometheus/prometheus/config"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/role/agent/scraper"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Config is an agent's flags.
+type Config struct {
+	Memory       units.Base2Bytes `default:"48MiB" help:"Summary memory. A plan that reserves more on this agent is refused."`
+	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes."`
+}
+
+// Run is the agent role. It returns when ctx ends.
+func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
+	syncer, ok := raw.(interface{ Syncs() bool })
+	a := New(Options{
+		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory),
+		Disk: Folder{Path: n.Dir, Log: n.Log},
+		Raw:  raw, Foreign: ok && !syncer.Syncs(),
+		Enrol: func(ctx context.Context, request controlapi.EnrolRequest) (controlapi.EnrolReply, error) {
+			return controlapi.Ask(ctx, controller, controlapi.Enrol, request)
+		},
+		Owns: func(ctx context.Context, request controlapi.OwnsRequest) (bool, error) {
+			return controlapi.Ask(ctx, controller, controlapi.Owns, request)
+		},
+		Log: n.Log, Metrics: n.Metrics,
+	})
+	var scrapes *config.Config
+	if cfg.ScrapeConfig != "" {
+		var err error
+		if scrapes, err = scraper.Load(cfg.ScrapeConfig, n.Log); err != nil {
+			return fmt.Errorf("--scrape-config: %w", err)
+		}
+	}
+	var limits remotewrite.Limits
+	if remote, ok := raw.(*rawclient.Remote); ok {
+		limits.SecondClock = remote.Now
+	}
+	receiver := remotewrite.Handler(a.Write, limits)
+	if err := n.Metrics.Register(receiver); err != nil {
+		return err
+	}
+	n.Public.Handle("/api/v1/write", receiver)
+	a.Serve(n.Peers)
+	n.SetReady(a.Ready)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return a.Run(ctx) })
+	if scrapes != nil {
+		group.Go(func() error {
+			return scraper.Run(ctx, scrapes, remotewrite.Handler(a.writeScraped, remotewrite.Limits{}), n.Log, n.Metrics)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,182 @@
+package aggregator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+const (
+	// muster is how long a round waits before it begins, so that one serves all the engines that ask together.
+	muster = 20 * time.Millisecond
+	// changesTimeout bounds a call for changes. It goes on after a stand-in has answered, to learn that the agent is back.
+	changesTimeout = 30 * time.Second
+)
+
+// question is what a round asks about one member.
+type question struct {
+	member plan.Member
+	quiet  *silence
+	after  plan.Position
+	// through is a position that the answer must reach. The view may have it from a marker that the member has yet to publish.
+	through plan.Position
+	sources []plan.Source
+	// progressKnown means that a stand-in need not read the sources' progress unless they changed.
+	progressKnown bool
+}
+
+func (q question) check(reply pull.ChangesReply) error {
+	if reply.Position < q.through {
+		return fmt.Errorf("its changes end at position %d, short of %d", reply.Position, q.through)
+	}
+	return nil
+}
+
+type answer struct {
+	pull.ChangesReply
+	// late means that the answer came from the member's markers in the raw store.
+	late bool
+	// progress means that Behind is valid for the sources asked about.
+	progress bool
+	// why is the reason that the member itself gave no answer.
+	why error
+}
+
+// round asks every member what changed, and then moves the view in one step. The caller holds the turn.
+func (s *shard) round(ctx context.Context, least plan.Position) error {
+	defer s.backlog.hurry()()
+	time.Sleep(muster)
+	roster, err := s.follower.Roster(ctx, s.id, least)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.begun++
+	s.mu.Unlock()
+
+	next := s.view
+	if roster != next.roster {
+		next = newView(roster, s.view, s.recent)
+	}
+	answers, err := s.askAll(ctx, s.questions(next))
+	if err != nil {
+		return err
+	}
+	byWriter := make(map[*writer]answer, len(answers))
+	for i, w := range next.writers {
+		byWriter[w] = answers[i]
+	}
+	news := make([]news, len(next.contributors))
+	err = each(ctx, len(news), func(ctx context.Context, i int) (err error) {
+		news[i], err = s.newsOf(ctx, next.contributors[i], byWriter)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.view, s.ended, s.endedAt = next, s.begun, time.Now()
+	var changed []pane.Span
+	for i, w := range next.writers {
+		if answers[i].late && !w.late {
+			s.log.Info("standing in", "agent", w.Name, "err", answers[i].why)
+		}
+		w.Member, w.late, w.memory = roster.Members[i], answers[i].late, answers[i].Memory
+		w.record(answers[i].Position, answers[i].Changed)
+		changed = append(changed, answers[i].Changed...)
+	}
+	for i, c := range next.contributors {
+		c.idle, c.behind, c.progressKnown = len(news[i].changed) == 0, news[i].behind, true
+		c.invalidate(news[i].changed)
+	}
+	s.cache.Invalidate(pane.Set(changed...))
+	return nil
+}
+
+// questions returns one question for each writer of next.
+func (s *shard) questions(next view) []question {
+	var after map[string]plan.Position
+	if s.view.roster != nil {
+		after = rewind(next.roster, s.view.cursor())
+	}
+	owned := map[*writer]*contributor{}
+	for _, c := range next.contributors {
+		owned[c.owner] = c
+	}
+	questions := make([]question, len(next.writers))
+	for i, w := range next.writers {
+		questions[i] = question{member: next.roster.Members[i], quiet: w.quiet, after: pull.Now, through: w.position}
+		if c := owned[w]; c != nil {
+			questions[i].sources, questions[i].progressKnown = c.sourceNames(), c.progressKnown
+		}
+		if position, ok := after[w.Name]; ok {
+			questions[i].after = position
+		}
+	}
+	return questions
+}
+
+// askAll answers each question from its member or from the member's markers, whichever comes first.
+func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, error) {
+	answers, agents := make([]answer, len(questions)), &crowd{patience: changesPatience}
+	return answers, each(ctx, len(questions), func(ctx context.Context, i int) error {
+		q := questions[i]
+		first, v := firstOf(ctx, agents, q.quiet,
+			func(ctx context.Context) (answer, error) { return s.askMember(ctx, q) },
+			func(ctx context.Context) (answer, error) { return s.askMarkers(ctx, q) })
+		if !v.answered() {
+			return fmt.Errorf("agent %s does not answer (%w), nor does the raw store (%w); restore either", q.member.Name, v.agent, v.standIn)
+		}
+		answers[i], answers[i].why = first, v.agent
+		return nil
+	})
+}
+
+func (s *shard) askMember(ctx context.Context, q question) (answer, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), changesTimeout)
+	defer cancel()
+	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources})
+	if err == nil {
+		q.quiet.end()
+	}
+	return answer{ChangesReply: reply, progress: true}, cmp.Or(err, q.check(reply))
+}
+
+func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
+	q.quiet.begin()
+	reply, err := s.standIns.changes(ctx, q.member.Name, q.after)
+	a := answer{ChangesReply: reply, late: true, progress: len(q.sources) > 0 && (len(reply.Changed) > 0 || !q.progressKnown)}
+	if err = cmp.Or(err, q.check(reply)); err == nil && a.progress {
+		a.Behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, q.sources, s.clock())
+	}
+	return a, err
+}
+
+// news is what a round learned of one contributor.
+type news struct {
+	changed pane.Spans
+	behind  []pane.Span
+}
+
+func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]answer) (n news, err error) {
+	for _, w := range c.writers {
+		n.changed = n.changed.Union(answers[w].Changed)
+	}
+	switch {
+	case c.owner != nil && answers[c.owner].progress:
+		n.behind = answers[c.owner].Behind
+	case c.progressKnown && len(n.changed) == 0:
+		n.behind = slices.Clone(c.behind)
+	default:
+		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.clock())
+	}
+	return n, err
+}

@@ -1,0 +1,189 @@
+package aggregator
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+// shard is this aggregator's view of one shard.
+type shard struct {
+	*Aggregator
+	id    int
+	asked time.Time // guarded by Aggregator.mu
+	cache *pull.Cache
+	// turn is held by whoever runs a round or changes the view.
+	turn await.Gate
+
+	// mu guards the rest, and the writers and contributors. Every cached pane reflects all markers up
+	// to the writers' positions: positions advance and caches are invalidated in one critical section.
+	mu   sync.Mutex
+	view view
+	// begun counts the rounds that have begun. ended is the number of the last that succeeded.
+	begun, ended int
+	endedAt      time.Time
+}
+
+func newShard(a *Aggregator, id int) *shard {
+	return &shard{Aggregator: a, id: id, cache: a.merged.NewCache(), turn: await.NewGate(1), endedAt: time.Now()}
+}
+
+// changes answers from a round that began after the request arrived.
+func (s *shard) changes(ctx context.Context, request pull.ShardChangesRequest) (pull.ShardChangesReply, error) {
+	floor := pull.Cursor{Roster: request.Roster}
+	if request.After != nil {
+		floor = pull.Cursor{Roster: max(request.Roster, request.After.Roster), Positions: request.After.Positions}
+	}
+	if err := s.advance(ctx, floor); err != nil {
+		return pull.ShardChangesReply{}, err
+	}
+
+	s.mu.Lock()
+	reply := pull.ShardChangesReply{Cursor: s.view.cursor()}
+	for _, c := range s.view.contributors {
+		for _, span := range c.behind {
+			if span.From <= request.Through {
+				reply.Behind = append(reply.Behind, span)
+			}
+		}
+	}
+	var changed []pane.Span
+	var unlogged []question
+	if request.After != nil {
+		after := rewind(s.view.roster, *request.After)
+		for _, w := range s.view.writers {
+			if spans, logged := w.since(after[w.Name]); logged {
+				changed = append(changed, spans...)
+			} else {
+				unlogged = append(unlogged, question{member: w.Member, quiet: w.quiet, after: after[w.Name], through: w.position})
+			}
+		}
+	}
+	s.mu.Unlock()
+
+	// The caller's cursor is older than this aggregator's memory, as after a failover.
+	answers, err := s.askAll(ctx, unlogged)
+	for _, answer := range answers {
+		changed = append(changed, answer.Changed...)
+	}
+	reply.Changed = pane.Set(changed...)
+	return reply, err
+}
+
+// reach makes sure that panes will reflect floor.
+func (s *shard) reach(ctx context.Context, floor pull.Cursor) error {
+	s.mu.Lock()
+	reached := s.view.reached(floor)
+	s.mu.Unlock()
+	if reached {
+		return nil
+	}
+	return s.advance(ctx, floor)
+}
+
+// advance returns once a round that began after the call has ended, and the view is at floor or beyond.
+func (s *shard) advance(ctx context.Context, floor pull.Cursor) error {
+	s.mu.Lock()
+	begun := s.begun
+	s.mu.Unlock()
+	if err := s.turn.Enter(ctx); err != nil {
+		return err
+	}
+	defer s.turn.Leave()
+	// Only the holder of the turn writes these, so it may read them without the lock.
+	if s.ended <= begun || s.view.roster.Position < floor.Roster {
+		if err := s.round(ctx, floor.Roster); err != nil {
+			return err
+		}
+	}
+
+	// Another aggregator may have read a marker that the member has not published yet, or that has
+	// since expired. What it covers is unknown, so nothing cached for that member can be trusted.
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, w := range s.view.writers {
+		if position := floor.Positions[w.Name]; position > w.position {
+			w.jump(position)
+			for _, c := range s.view.contributors {
+				if slices.Contains(c.writers, w) {
+					c.clear()
+				}
+			}
+			s.cache.Clear()
+		}
+	}
+	return nil
+}
+
+// companions returns the summaries that other engines will want at the same times as wants: the rest of their class.
+// Each agent is then called once for the class, however the engines share it. History is too large for that.
+func companions(p *plan.Plan, wants []pull.Want) (more []*plan.Summary) {
+	class := pull.ClassOf(p.Summary(wants[0].Key))
+	if class == pull.Parted || !pull.Live(wants) {
+		return nil
+	}
+	for _, s := range p.Summaries {
+		if pull.ClassOf(s) == class {
+			more = append(more, s)
+		}
+	}
+	return more
+}
+
+// gather is the shard's pull.Fetch.
+func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+	agents := &crowd{patience: historyPatience, background: true, began: time.Now()}
+	if pull.Live(wants) {
+		agents.patience, agents.background = livePatience, p.Generation == s.follower.Catalog().Generation(plan.Staged)
+	}
+	if !agents.background {
+		defer s.backlog.hurry()()
+	}
+	s.mu.Lock()
+	children := make([]pull.Fetch, len(s.view.contributors))
+	for i, c := range s.view.contributors {
+		children[i] = s.fetchOf(c, agents)
+	}
+	s.mu.Unlock()
+	return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)
+}
+
+func (s *shard) report() controlapi.ShardReport {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	report := controlapi.ShardReport{Shard: s.id, Lag: time.Since(s.endedAt).Milliseconds(), Prepared: map[uint64]int{}}
+	for _, c := range s.view.contributors {
+		if c.owner == nil {
+			report.Shared += len(c.sources)
+			continue
+		}
+		report.Agents++
+		report.AgentMemory = max(report.AgentMemory, c.owner.memory)
+		if c.owner.late {
+			report.Late = append(report.Late, c.owner.Name)
+		}
+		for generation := range maps.Keys(c.prepared) {
+			report.Prepared[generation]++
+		}
+	}
+	return report
+}
+
+// each runs f for 0 to n-1 at once, and returns the first error.
+func each(ctx context.Context, n int, f func(context.Context, int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range n {
+		group.Go(func() error { return f(ctx, i) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,148 @@
+package aggregator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// Stand-ins queue apart by how much they read, so that a lost region's short windows come back first.
+const (
+	lightAtOnce, heavyAtOnce = 8, 4
+	markersAtOnce            = 32
+	markersTimeout           = 10 * time.Second
+)
+
+// standIns answer for agents from the raw store, with the code that agents run.
+type standIns struct {
+	raw                             rawclient.Store
+	light, heavy, markers, progress *semaphore.Weighted
+	runs                            prometheus.Counter
+	// memoBytes caps what each generation's evaluator keeps of long windows.
+	memoBytes int64
+
+	mu         sync.Mutex
+	evaluators map[uint64]*evaluate.Evaluator
+}
+
+func newStandIns(raw rawclient.Store, memoBytes int64, metrics prometheus.Registerer) *standIns {
+	s := &standIns{
+		raw:        raw,
+		memoBytes:  memoBytes,
+		light:      semaphore.NewWeighted(lightAtOnce),
+		heavy:      semaphore.NewWeighted(heavyAtOnce),
+		markers:    semaphore.NewWeighted(markersAtOnce),
+		progress:   semaphore.NewWeighted(lightAtOnce),
+		runs:       prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_aggregator_stand_ins_total", Help: "Evaluations from the raw store in an agent's place."}),
+		evaluators: map[uint64]*evaluate.Evaluator{},
+	}
+	metrics.MustRegister(s.runs)
+	return s
+}
+
+// inTurn runs f once the queue lets it.
+func inTurn[T any](ctx context.Context, queue *semaphore.Weighted, f func() (T, error)) (result T, err error) {
+	if err := queue.Acquire(ctx, 1); err != nil {
+		return result, err
+	}
+	defer queue.Release(1)
+	return f()
+}
+
+func (s *standIns) changes(ctx context.Context, member string, after plan.Position) (pull.ChangesReply, error) {
+	markers, err := inTurn(ctx, s.markers, func() ([]rawclient.Marker, error) {
+		ctx, cancel := context.WithTimeout(ctx, markersTimeout)
+		defer cancel()
+		return s.raw.Markers(ctx, member, max(after, 0))
+	})
+	reply := pull.ChangesReply{Position: max(after, 0)}
+	var changed []pane.Span
+	for _, m := range markers {
+		reply.Position = max(reply.Position, m.Position)
+		if after != pull.Now {
+			changed = append(changed, m.Changed)
+		}
+	}
+	reply.Changed = pane.Set(changed...)
+	return reply, err
+}
+
+func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, now time.Time) ([]pane.Span, error) {
+	return inTurn(ctx, s.progress, func() ([]pane.Span, error) {
+		ctx, cancel := context.WithTimeout(ctx, markersTimeout)
+		defer cancel()
+		return evaluate.Behind(ctx, s.raw, labels, sources, now.UnixMilli())
+	})
+}
+
+// panes returns a pull.Fetch for some sources. It needs no floor: the raw store has the samples of every marker.
+func (s *standIns) panes(sources []plan.Source, editions *samples.Editions) pull.Fetch {
+	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+		queue := s.light
+		if !pull.Live(wants) || slices.ContainsFunc(wants, func(w pull.Want) bool { return pull.ClassOf(p.Summary(w.Key)) > pull.Hours }) {
+			queue = s.heavy
+		}
+		if err := queue.Acquire(ctx, 1); err != nil {
+			return pull.Failed(wants, fmt.Errorf("too many agents are late, and their stand-ins are queued (%w); restore the agents, or add aggregators", err))
+		}
+		defer queue.Release(1)
+		evaluator, err := s.evaluator(p)
+		if err != nil {
+			return pull.Failed(wants, fmt.Errorf("standing in for %s: %w", sources[0], err))
+		}
+		s.runs.Inc()
+		return evaluator.Panes(ctx, evaluate.Followed{Queryable: s.raw, Edition: editions.Current()}, sources, wants)
+	}
+}
+
+func (s *standIns) measure(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, summaries []*plan.Summary, now time.Time) ([]summary.Size, error) {
+	return inTurn(ctx, s.heavy, func() ([]summary.Size, error) {
+		return evaluate.Measure(ctx, s.raw, labels, sources, summaries, now.UnixMilli())
+	})
+}
+
+func (s *standIns) evaluator(p *plan.Plan) (e *evaluate.Evaluator, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e = s.evaluators[p.Generation]; e == nil {
+		if e, err = evaluate.Prepare(p); err == nil {
+			e.SetCalls(lightAtOnce+heavyAtOnce, heavyAtOnce)
+			e.SetMemoBytes(s.memoBytes)
+			s.evaluators[p.Generation] = e
+		}
+	}
+	return e, err
+}
+
+// keep frees the evaluators of all other plans, and the memos of stand-ins that have ended.
+func (s *standIns) keep(plans map[uint64]*plan.Plan, now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.evaluators {
+		e.Forget(now.UnixMilli())
+	}
+	maps.DeleteFunc(s.evaluators, func(generation uint64, _ *evaluate.Evaluator) bool { return plans[generation] == nil })
+}
+
+func (s *standIns) memory() (bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range s.evaluators {
+		bytes += e.Bytes()
+	}
+	return bytes
+}

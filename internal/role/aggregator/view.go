@@ -1,0 +1,199 @@
+package aggregator
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// logLength is how many rounds of changes are remembered for each writer. Older ones are asked for again.
+const logLength = 32
+
+// view is a roster, cut into contributors. Each source of the roster is in exactly one.
+type view struct {
+	roster       *plan.Roster
+	writers      []*writer
+	contributors []*contributor
+}
+
+// writer follows one member's markers.
+type writer struct {
+	plan.Member
+	// position is pull.Now until the first round.
+	position plan.Position
+	// log holds the changes after base, up to position.
+	base plan.Position
+	log  []logged
+	// late means that the member did not answer the last round itself.
+	late   bool
+	quiet  *silence
+	memory int64
+}
+
+type logged struct {
+	through plan.Position
+	changed pane.Spans
+}
+
+// contributor is the sources that one member owns, or that the same members share.
+type contributor struct {
+	name string
+	// owner is nil for shared sources, which only a stand-in can evaluate.
+	owner *writer
+	// writers are all who have ever claimed one of the sources.
+	writers []*writer
+	sources []pull.Owned
+	// cache and editions learn of every change together. The stand-in's memos go by editions.
+	cache    *pull.Cache
+	editions samples.Editions
+
+	// idle means that the last round found no writes.
+	idle bool
+	// behind is valid if progressKnown.
+	behind        []pane.Span
+	progressKnown bool
+	prepared      map[uint64]bool
+	// preparing lets the calls that find the owner without a plan send it once.
+	preparing singleflight.Group
+}
+
+// newView cuts a roster into contributors. It shares the writers of the view before it, and the
+// contributors that did not change, and it changes neither.
+func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
+	v := view{roster: roster}
+	writers := map[string]*writer{}
+	for _, w := range old.writers {
+		writers[w.Name] = w
+	}
+	for _, m := range roster.Members {
+		if writers[m.Name] == nil {
+			writers[m.Name] = &writer{Member: m, position: pull.Now, quiet: &silence{}}
+		}
+		v.writers = append(v.writers, writers[m.Name])
+	}
+
+	byName := map[string]*contributor{}
+	for _, e := range roster.Sources {
+		name := contributorName(e)
+		c := byName[name]
+		if c == nil {
+			c = &contributor{name: name, owner: writers[e.Owner], cache: pool.NewCache(), prepared: map[uint64]bool{}}
+			byName[name], v.contributors = c, append(v.contributors, c)
+		}
+		c.sources = append(c.sources, pull.Owned{Source: e.Source, Epoch: e.Epoch})
+		for _, claim := range e.Claims {
+			if w := writers[claim.Member]; !slices.Contains(c.writers, w) {
+				c.writers = append(c.writers, w)
+			}
+		}
+	}
+	for _, was := range old.contributors {
+		if c := byName[was.name]; c != nil && slices.Equal(c.sources, was.sources) && slices.Equal(c.writers, was.writers) {
+			v.contributors[slices.Index(v.contributors, c)] = was
+		}
+	}
+	return v
+}
+
+// invalidate forgets all that depends on samples in changed.
+func (c *contributor) invalidate(changed pane.Spans) {
+	if len(changed) > 0 {
+		c.editions.Touch(changed.Hull())
+	}
+	c.cache.Invalidate(changed)
+}
+
+// clear forgets all that depends on any sample.
+func (c *contributor) clear() {
+	c.editions.Touch(pane.Span{From: math.MinInt64, To: math.MaxInt64})
+	c.cache.Clear()
+}
+
+func contributorName(e plan.Enrolment) string {
+	if e.Owner != "" {
+		return e.Owner
+	}
+	names := []string{""}
+	for _, claim := range e.Claims {
+		names = append(names, claim.Member)
+	}
+	slices.Sort(names)
+	return strings.Join(names, "\x00")
+}
+
+func (v view) cursor() pull.Cursor {
+	cursor := pull.Cursor{Roster: v.roster.Position, Positions: make(map[string]plan.Position, len(v.writers))}
+	for _, w := range v.writers {
+		cursor.Positions[w.Name] = w.position
+	}
+	return cursor
+}
+
+func (v view) reached(floor pull.Cursor) bool {
+	return v.roster != nil && v.roster.Position >= floor.Roster &&
+		!slices.ContainsFunc(v.writers, func(w *writer) bool { return w.position < floor.Positions[w.Name] })
+}
+
+// rewind returns, for each member of a roster, the position after which panes built at cursor may lack
+// its writes. A claim that the cursor's roster lacked moves the member back to where it made the claim:
+// its later markers may have been seen, but panes were then built without the source.
+func rewind(roster *plan.Roster, cursor pull.Cursor) map[string]plan.Position {
+	after := make(map[string]plan.Position, len(roster.Members))
+	for _, e := range roster.Sources {
+		for _, claim := range e.Claims {
+			position, known := cursor.Positions[claim.Member]
+			if !known || claim.Added > cursor.Roster && claim.Since < position {
+				position = claim.Since
+			}
+			if least, seen := after[claim.Member]; !seen || position < least {
+				after[claim.Member] = position
+			}
+		}
+	}
+	return after
+}
+
+func peerOf(m plan.Member) wire.Peer { return wire.Peer{ID: m.Agent, URL: m.URL} }
+
+// jump moves to a position without knowing what changed on the way.
+func (w *writer) jump(position plan.Position) { w.position, w.base, w.log = position, position, nil }
+
+// record moves to a position, given at least the changes since the present one.
+func (w *writer) record(position plan.Position, changed pane.Spans) {
+	if w.position == pull.Now {
+		w.jump(position)
+	}
+	if position <= w.position {
+		return
+	}
+	w.position, w.log = position, append(w.log, logged{position, changed})
+	if len(w.log) > logLength {
+		w.base, w.log = w.log[0].through, slices.Delete(w.log, 0, 1)
+	}
+}
+
+// since returns at least the changes after a position. It reports false if the log does not go back that far.
+func (w *writer) since(after plan.Position) (changed []pane.Span, ok bool) {
+	for _, entry := range w.log {
+		if entry.through > after {
+			changed = append(changed, entry.changed...)
+		}
+	}
+	return changed, after >= w.base
+}
+
+func (c *contributor) sourceNames() []plan.Source {
+	names := make([]plan.Source, len(c.sources))
+	for i, owned := range c.sources {
+		names[i] = owned.Source
+	}
+	return names
+}

@@ -1,0 +1,133 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// An install waits at most two measurements and one veto for nodes that do not answer.
+const (
+	measureTimeout = pull.MeasureTime + 3*time.Second
+	measureRounds  = 2
+	prepareTimeout = 5 * time.Second
+)
+
+// measure returns each candidate's size over all shards, and notes on what could not be measured.
+// A shard that its first aggregator does not measure goes to its second, and counts once.
+func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) (_ []summary.Size, notes []string) {
+	if len(candidates) == 0 {
+		return nil, nil
+	}
+	var failure error
+	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
+	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
+		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
+		for _, a := range askEach(ctx, catalog, shardsOf, measureTimeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+			reply, err := pull.ShardMeasure.Call(ctx, t, to, pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates})
+			if err == nil && len(reply.Sizes) != len(candidates) {
+				err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(candidates))
+			}
+			if err == nil {
+				total.Add(reply)
+			}
+			return wire.Empty{}, err
+		}) {
+			if a.err != nil {
+				failure = fmt.Errorf("%s: %w", a.from, a.err)
+				continue
+			}
+			for _, shard := range shardsOf[a.from] {
+				measured[shard] = true
+			}
+		}
+		missing = slices.DeleteFunc(slices.Clone(missing), func(s plan.Shard) bool { return measured[s.ID] })
+	}
+	if len(missing) > 0 {
+		notes = []string{fmt.Sprintf("%d of %d shards could not be measured", len(missing), len(catalog.Shards))}
+		if failure != nil {
+			notes[0] += ": " + failure.Error()
+		}
+	}
+	sum := total.Reply()
+	if sum.LeftOut > 0 {
+		notes = append(notes, fmt.Sprintf("the sources of %s could not be measured, so sizes may be too small: %s", english.Plural(sum.LeftOut, "agent", ""), sum.Why))
+	}
+	return sum.Sizes, notes
+}
+
+// prepare is the first phase of an install. It returns a node's veto, or else a note on those that were not heard.
+func prepare(ctx context.Context, t wire.Transport, catalog *plan.Catalog, p *plan.Plan) (veto string, notes []string) {
+	request := pull.PrepareRequest{Plan: p, DryRun: true}
+	if active := catalog.Generation(plan.Active); active != 0 {
+		request.Keep = []uint64{active}
+	}
+	shardsOf := byAggregator(catalog.Shards, 0)
+	for _, n := range catalog.Nodes {
+		if n.Tier == plan.Aggregator && !n.Draining && !n.Down && shardsOf[n.ID] == nil {
+			shardsOf[n.ID] = []int{} // it may inherit some
+		}
+	}
+	var unheard []answer[wire.Empty]
+	for _, a := range askEach(ctx, catalog, shardsOf, prepareTimeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+		return pull.ShardPrepare.Call(ctx, t, to, pull.ShardPrepareRequest{Shards: shardsOf[to.ID], PrepareRequest: request})
+	}) {
+		// Invalid is a node that could never run the plan, for instance because it is an older version.
+		if wire.Is(a.err, wire.OverBudget) || wire.Is(a.err, wire.Invalid) {
+			return fmt.Sprintf("%s refused the plan: %v", a.from, a.err), nil
+		}
+		if a.err != nil {
+			unheard = append(unheard, a)
+		}
+	}
+	if len(unheard) > 0 {
+		notes = []string{fmt.Sprintf("%d of %d aggregators could not be asked whether the plan fits: %s: %v", len(unheard), len(shardsOf), unheard[0].from, unheard[0].err)}
+	}
+	return "", notes
+}
+
+// byAggregator groups shards by the aggregator at one place in their lists.
+func byAggregator(shards []plan.Shard, choice int) map[string][]int {
+	shardsOf := map[string][]int{}
+	for _, s := range shards {
+		if choice < len(s.Aggregators) {
+			shardsOf[s.Aggregators[choice]] = append(shardsOf[s.Aggregators[choice]], s.ID)
+		}
+	}
+	return shardsOf
+}
+
+type answer[Reply any] struct {
+	from  string
+	reply Reply
+	err   error
+}
+
+// askEach calls the aggregators at once, and returns their answers in order of id.
+func askEach[Reply any](ctx context.Context, catalog *plan.Catalog, shardsOf map[string][]int, timeout time.Duration,
+	call func(context.Context, wire.Peer) (Reply, error),
+) []answer[Reply] {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	answers := make([]answer[Reply], len(shardsOf))
+	var calls sync.WaitGroup
+	for i, id := range slices.Sorted(maps.Keys(shardsOf)) {
+		n, _ := catalog.Node(id)
+		calls.Go(func() {
+			reply, err := call(ctx, wire.Peer{ID: id, URL: n.URL})
+			answers[i] = answer[Reply]{id, reply, err}
+		})
+	}
+	calls.Wait()
+	return answers
+}

@@ -1,0 +1,316 @@
+package controller
+
+import (
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+)
+
+// serving runs a test on a small cluster whose generation 1 sums the metrics a and b.
+func serving(t *testing.T, test func(c *cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.addAggregators("g0", "g1")
+		c.addEngines("e0", "e1")
+		for _, agent := range []string{"a0", "a1", "a2", "a3"} {
+			ask(c, controlapi.Enrol, claiming(agent, plan.Source("host="+agent)))
+		}
+		require.EqualValues(t, 1, ask(c, admin.InstallMethod, summing("a", "b")).Generation)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, []plan.State{plan.Active}, c.states())
+		test(c)
+	})
+}
+
+func (c *cluster) readyOnly(engines ...string) {
+	c.script(func() {
+		c.judge = func(engine string, s *plan.Summary) controlapi.SummaryReport {
+			return controlapi.SummaryReport{Ready: s.Key.Generation == 1 || slices.Contains(engines, engine)}
+		}
+	})
+}
+
+// outgrow makes engines refuse any summary of the metric a that has room for fewer groups.
+func (c *cluster) outgrow(groups int) {
+	c.script(func() {
+		c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
+			if r := s.Reserved[plan.Engine]; s.Input == "a" && groupsIn(r.Cap(0), r) < groups {
+				return controlapi.SummaryReport{Bytes: r.Cap(0), Problem: wire.Errorf(wire.OverBudget, "too many groups")}
+			}
+			return controlapi.SummaryReport{Ready: true}
+		}
+	})
+}
+
+// pastReservation is a few more groups than the active summary of the metric a has room for.
+func (c *cluster) pastReservation() int {
+	summaries := c.plan(plan.Active).Summaries
+	a := summaries[slices.IndexFunc(summaries, func(s *plan.Summary) bool { return s.Input == "a" })]
+	return groupsIn(a.Reserved[plan.Engine].Cap(0), a.Reserved[plan.Engine]) * 11 / 10
+}
+
+func problemCodes(s admin.Status) (codes []string) {
+	for _, p := range s.Problems {
+		codes = append(codes, p.Code)
+	}
+	return codes
+}
+
+func TestActivationWaitsForEveryHolderThatIsUp(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.readyOnly("e0")
+		ask(c, admin.InstallMethod, summing("c"))
+		time.Sleep(time.Minute)
+		require.Equal(c, []plan.State{plan.Active, plan.Staged}, c.states())
+		require.Equal(c, admin.Readiness{Tier: plan.Engine, Ready: 1, Total: 2}, c.status().Generations[1].Readiness[2])
+
+		c.stop("e1")
+		time.Sleep(12 * time.Second)
+		require.Equal(c, []plan.State{plan.Retired, plan.Active}, c.states())
+		require.Len(c, c.plan(plan.Retired).Summaries, 2)
+	})
+}
+
+func TestNothingIsActivatedWithEveryHolderDown(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.readyOnly()
+		ask(c, admin.InstallMethod, summing("c"))
+		c.stop("e0", "e1")
+		time.Sleep(time.Minute)
+		require.Equal(c, []plan.State{plan.Active, plan.Staged}, c.states())
+		require.Contains(c, problemCodes(c.status()), "summary_unheld")
+		require.Contains(c, ask(c, admin.InstallMethod, summing("d")).Reason, "no engine is up")
+	})
+}
+
+func TestASuccessorFinishesTheRollout(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.readyOnly()
+		ask(c, admin.InstallMethod, summing("c"))
+		c.net.paused.Store("c0", true)
+		c.stop("c0")
+		time.Sleep(2 * time.Second)
+		c.store.SetLeader("c2")
+		c.readyOnly("e0", "e1")
+		time.Sleep(3 * time.Second)
+		require.Equal(c, []plan.State{plan.Retired, plan.Active}, c.states())
+		require.Equal(c, []string{"controller_down"}, problemCodes(c.status()))
+	})
+}
+
+func TestARefusalChangesNothing(t *testing.T) {
+	serving(t, func(c *cluster) {
+		before := c.catalog()
+		huge := summing("c")
+		huge.Queries[0].Groups = 50_000_000
+		refused := ask(c, admin.InstallMethod, huge)
+		require.False(c, refused.Fits)
+		require.Contains(c, refused.Reason, `"c"`)
+
+		require.True(c, ask(c, admin.CheckMethod, summing("c")).Fits)
+		c.script(func() { c.veto = wire.Errorf(wire.OverBudget, "agent a2 has no room") })
+		refused = ask(c, admin.InstallMethod, summing("c"))
+		require.Equal(c, "g0 refused the plan: agent a2 has no room", refused.Reason)
+		require.Contains(c, string(refused.Report), `"fits":false`)
+		require.Zero(c, refused.Generation)
+		require.Equal(c, before, c.catalog())
+	})
+}
+
+func TestAPausedAggregatorDoesNotBlockAnInstall(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.net.paused.Store("g0", true)
+		installed := ask(c, admin.InstallMethod, summing("c"))
+		require.EqualValues(c, 2, installed.Generation)
+		require.Len(c, installed.Notes, 1, "its shards are measured by the other")
+		require.Contains(c, installed.Notes[0], "1 of 2 aggregators could not be asked")
+	})
+}
+
+func TestInstallsAreSerialisedAndIdempotent(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.readyOnly()
+		tokens := []string{"x", "y", "x", "z", "y"}
+		numbers := make([]uint64, len(tokens))
+		var installs sync.WaitGroup
+		for i, token := range tokens {
+			installs.Go(func() {
+				r := summing(token)
+				r.Token = token
+				installed, err := controlapi.Ask(c.Context(), c.client, admin.InstallMethod, r)
+				assert.NoError(c, err)
+				numbers[i] = installed.Generation
+			})
+		}
+		installs.Wait()
+		require.ElementsMatch(c, []uint64{2, 3, 4}, []uint64{numbers[0], numbers[1], numbers[3]})
+		require.Equal(c, []uint64{numbers[0], numbers[1]}, []uint64{numbers[2], numbers[4]})
+		require.Equal(c, []plan.State{plan.Active, plan.Aborted, plan.Aborted, plan.Staged}, c.states())
+
+		for range 2 {
+			require.EqualValues(c, 4, ask(c, admin.AbortMethod, admin.AbortRequest{Token: "t"}).Generation)
+		}
+		same := summing("a", "b")
+		same.IfChanged = true
+		require.EqualValues(c, 1, ask(c, admin.InstallMethod, same).Generation)
+		require.EqualValues(c, 5, ask(c, admin.InstallMethod, summing("a", "b")).Generation)
+	})
+}
+
+func TestRollbackSkipsGenerationsWithTheSameQueries(t *testing.T) {
+	serving(t, func(c *cluster) {
+		for range 20 {
+			ask(c, admin.InstallMethod, summing("c"))
+			time.Sleep(2 * time.Second)
+		}
+		require.EqualValues(c, 22, ask(c, admin.RollbackMethod, admin.RollbackRequest{}).Generation)
+		time.Sleep(2 * time.Second)
+		require.Equal(c, summing("a", "b").Queries, c.plan(plan.Active).Queries)
+		require.Less(c, len(c.states()), 20)
+	})
+}
+
+func TestTheFirstInstallWaitsForAnEngine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.addAggregators("g0")
+		var install sync.WaitGroup
+		install.Go(func() {
+			installed, err := controlapi.Ask(t.Context(), c.client, admin.InstallMethod, summing("a"))
+			assert.NoError(t, err)
+			assert.True(t, installed.Fits, installed.Reason)
+		})
+		time.Sleep(2 * time.Second)
+		c.addEngines("e0")
+		install.Wait()
+	})
+}
+
+func TestAGrownSummaryIsMeasuredAgain(t *testing.T) {
+	serving(t, func(c *cluster) {
+		groups := c.pastReservation()
+		c.script(func() { c.groups["a"] = groups })
+		c.outgrow(groups)
+		time.Sleep(4 * time.Second)
+		require.Equal(c, []plan.State{plan.Retired, plan.Active}, c.states())
+		require.Len(c, c.plan(plan.Active).Summaries, 2)
+		require.Empty(c, c.status().Problems)
+	})
+}
+
+func TestGrowthThatCannotBeMeasuredIsStillMet(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.outgrow(c.pastReservation())
+		time.Sleep(2 * time.Minute)
+		require.Equal(c, []plan.State{plan.Retired, plan.Aborted, plan.Active}, c.states())
+		require.Len(c, c.plan(plan.Active).Summaries, 2)
+		require.Zero(c, c.status().Staged)
+		require.Empty(c, c.status().Problems)
+	})
+}
+
+func TestAnOldSpikeIsMetWithPartsAndNotWithHistory(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.script(func() {
+			c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
+				if s.Input == "a" && s.Parts == 1 {
+					return controlapi.SummaryReport{Problem: wire.Errorf(wire.OverBudget, "one pane is too large for an agent")}
+				}
+				return controlapi.SummaryReport{Ready: true}
+			}
+		})
+		time.Sleep(2 * time.Minute)
+		require.Equal(c, []plan.State{plan.Retired, plan.Aborted, plan.Active}, c.states())
+		require.Less(c, c.plan(plan.Active).Summaries[0].Reserved[plan.Engine].Groups, 100)
+		require.Empty(c, c.status().Problems)
+	})
+}
+
+func TestAQueryThatFitsNowhereGoesToRawAlone(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.script(func() { c.groups["a"] = 100_000 })
+		c.outgrow(100_000)
+		time.Sleep(4 * time.Second)
+		require.Equal(c, []plan.State{plan.Retired, plan.Active}, c.states())
+		summaries := c.plan(plan.Active).Summaries
+		require.Len(c, summaries, 1)
+		require.Equal(c, "b", summaries[0].Input)
+		status := c.status()
+		require.Equal(c, []string{"query_demoted"}, problemCodes(status))
+		require.Contains(c, status.Problems[0].Message, `query "a" from raw`)
+	})
+}
+
+func TestEnginesAreAddedDrainedAndRemoved(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.addEngines("e2", "e3")
+		time.Sleep(5 * time.Second)
+		require.Equal(c, []plan.State{plan.Retired, plan.Active}, c.states())
+
+		ask(c, admin.DrainMethod, admin.DrainRequest{Node: "e0"})
+		time.Sleep(10 * time.Second)
+		for _, s := range c.plan(plan.Active).Summaries {
+			require.NotContains(c, s.Engines, "e0")
+		}
+		var text strings.Builder
+		status := c.status()
+		require.NoError(c, status.WriteText(&text))
+		require.Contains(c, text.String(), "e0 can be stopped")
+
+		c.stop("e0")
+		time.Sleep(12 * time.Second)
+		ask(c, admin.DrainMethod, admin.DrainRequest{Node: "e0", Action: admin.Remove})
+		time.Sleep(time.Minute)
+		require.Len(c, c.states(), 3)
+		require.Empty(c, c.status().Problems)
+	})
+}
+
+func TestASilentAggregatorLosesItsShardsUntilItReturns(t *testing.T) {
+	serving(t, func(c *cluster) {
+		served := func() map[string]int {
+			count := map[string]int{}
+			for _, s := range ask(c, admin.FleetMethod, admin.FleetRequest{}).Shards {
+				count[s.ServedBy]++
+			}
+			return count
+		}
+		c.stop("g0")
+		time.Sleep(13 * time.Second)
+		require.Equal(c, map[string]int{"g1": 4}, served())
+		require.Equal(c, []string{"aggregator_down"}, problemCodes(c.status()))
+		c.addAggregators("g0")
+		time.Sleep(3 * time.Second)
+		require.Equal(c, map[string]int{"g0": 2, "g1": 2}, served())
+
+		page := ask(c, admin.FleetMethod, admin.FleetRequest{Offset: 1, Limit: 2})
+		require.Equal(c, []int{4, 3, 0}, []int{page.Total, page.Shards[0].Shard, page.Shards[1].Shard})
+		require.Equal(c, admin.Tally{Agents: 4, Sources: 4, Late: 2}, page.Regions[0].Tally)
+		require.Equal(c, []string{"late-1", "late-3"}, c.status().LateAgents)
+	})
+}
+
+func TestAnInstallLeavesRostersVouchedFor(t *testing.T) {
+	serving(t, func(c *cluster) {
+		rosters := c.catalog().Position
+		ask(c, admin.InstallMethod, summing("c"))
+		time.Sleep(2 * time.Second)
+		later, err := c.raw.Markers(c.Context(), plan.CatalogWriter, rosters)
+		require.NoError(c, err)
+		require.Empty(c, later, "a node that missed the install would take its rosters for old")
+		later, err = c.raw.Markers(c.Context(), plan.GenerationWriter, rosters)
+		require.NoError(c, err)
+		require.Equal(c, c.state().Position(), later[len(later)-1].Position)
+	})
+}

@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+var clockMethod = wire.Method[wire.Empty, clockReply]{Name: "controller/clock"}
+
+type clockReply struct {
+	// Clock is the replica's own wall clock.
+	Clock   int64
+	Serving bool
+}
+
+func (c *controller) clock(context.Context, wire.Empty) (clockReply, error) {
+	return clockReply{time.Now().UnixMilli(), c.replica.trouble() == nil}, nil
+}
+
+// peers is what a replica last heard from the others.
+type peers struct {
+	// at is when, and skew corrects this replica's wall clock at that moment to the median of them all.
+	at   time.Time
+	skew int64
+	// silent are the ids of those that did not answer, or cannot serve.
+	silent []string
+}
+
+// now is the cluster's time. Positions follow it and never fall, and the raw store refuses a marker
+// from the future, so one replica's fast clock could otherwise stop enrolment until time caught up with it.
+func (c *controller) now() int64 {
+	heard := c.peers.Load()
+	// The monotonic clock carries it on, so a step of the wall clock counts only once the others have been asked.
+	return heard.at.Add(time.Since(heard.at)).UnixMilli() + heard.skew
+}
+
+func (c *controller) watchPeers(ctx context.Context) {
+	for await.Sleep(ctx, 2*time.Second) {
+		c.askPeers(ctx)
+	}
+}
+
+func (c *controller) askPeers(ctx context.Context) {
+	const timeout, tolerance = 500 * time.Millisecond, 2000
+	var urls map[string]string
+	if c.replica.peek(func(s *rules.State) { urls = s.Replicas() }) != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var (
+		mu    sync.Mutex
+		calls sync.WaitGroup
+		heard = peers{at: time.Now()}
+		skews = []int64{0}
+	)
+	for _, id := range slices.Sorted(maps.Keys(urls)) {
+		if id == c.node.ID {
+			continue
+		}
+		calls.Go(func() {
+			reply, err := clockMethod.Call(ctx, c.node.Transport, wire.Peer{ID: id, URL: urls[id]}, wire.Empty{})
+			mu.Lock()
+			defer mu.Unlock()
+			if !reply.Serving {
+				heard.silent = append(heard.silent, id)
+			}
+			if err == nil {
+				skews = append(skews, reply.Clock-heard.at.Add(time.Since(heard.at)).UnixMilli())
+			}
+		})
+	}
+	calls.Wait()
+	slices.Sort(heard.silent)
+	slices.Sort(skews)
+	// Of two clocks the slower is taken: a position that is too low is only raised by one.
+	if skew := skews[(len(skews)-1)/2]; max(skew, -skew) > tolerance {
+		heard.skew = skew
+	}
+	c.peers.Store(&heard)
+}

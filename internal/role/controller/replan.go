@@ -1,0 +1,223 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+const (
+	// enginesSettle lets engines that start or drain together share one plan.
+	enginesSettle = 2 * time.Second
+	// engineLost is how long an engine is down before its copies are made again elsewhere.
+	engineLost = 5 * time.Minute
+	// The gap between automatic plans doubles from minGap to maxGap, until there has been no need of one for maxGap.
+	minGap, maxGap = 4 * time.Second, 5 * time.Minute
+)
+
+// replanWhenNeeded is the duty that stages the same queries again when the newest plan no longer suits the cluster.
+func (c *controller) replanWhenNeeded(ctx context.Context) {
+	var (
+		engines                 []string
+		changed, needed, latest time.Time
+		gap                     time.Duration
+		// hopeless are the crossed joins for which planning again found no other summary.
+		hopeless = map[string]bool{}
+	)
+	for await.Sleep(ctx, 500*time.Millisecond) {
+		var (
+			catalog *plan.Catalog
+			newest  *rules.Installed
+		)
+		if c.lead(ctx, func(s *rules.State) { catalog, newest = s.Catalog(), s.Installed(s.Basis().Newest()) }) != nil || newest == nil {
+			continue
+		}
+		if now := rules.Engines(catalog); !slices.Equal(now, engines) {
+			engines, changed, gap = now, time.Now(), min(gap, minGap)
+		}
+		reports := c.reports.within(recent)
+		reason, outgrown := unsuited(newest, catalog, reports, time.Since(changed))
+		var crossed []*plan.Summary
+		if reason == "" {
+			if crossed = crossedJoins(newest.Plan, catalog, reports, hopeless); len(crossed) > 0 {
+				reason = fmt.Sprintf("summary %d of generation %d has a join that crosses sources", crossed[0].Key.Summary, newest.Plan.Generation)
+			}
+		}
+		if reason == "" {
+			c.replanFailure.Store(nil)
+			if time.Since(needed) > maxGap {
+				gap = 0
+			}
+			continue
+		}
+		if needed = time.Now(); time.Since(latest) < gap {
+			continue
+		}
+		err := c.replan(ctx, newest, reason, outgrown, crossed)
+		if errors.Is(err, errNoBetter) {
+			for _, s := range crossed {
+				hopeless[s.Input] = true
+			}
+			continue
+		}
+		if errors.Is(err, rules.ErrOvertaken) {
+			continue
+		}
+		latest, gap = time.Now(), min(max(2*gap, minGap), maxGap)
+		if err != nil {
+			c.warn(ctx, "Cannot plan again", err)
+			c.replanFailure.Store(new(fmt.Sprintf("%s, and no new plan could be staged: %v", reason, err)))
+		}
+	}
+}
+
+var errNoBetter = errors.New("a new plan would be no better")
+
+// crossedJoins returns the summaries that answer nothing because their join was pushed down in vain.
+func crossedJoins(p *plan.Plan, catalog *plan.Catalog, reports rules.Reports, hopeless map[string]bool) (crossed []*plan.Summary) {
+	for i, state := range rules.Assess(p, catalog, reports).Summaries {
+		if s := p.Summaries[i]; state.Crossed && !hopeless[s.Input] {
+			crossed = append(crossed, s)
+		}
+	}
+	return crossed
+}
+
+// overrun is a summary that is over its reservation, and the most that an engine holds of it.
+type overrun struct {
+	*plan.Summary
+	held int64
+}
+
+// unsuited says why a plan must be made again, if it must, and lists the summaries that are over their reservations.
+// The engines that are up have been the same for the time that is given.
+func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports, settled time.Duration) (reason string, outgrown []overrun) {
+	unheld := false
+	for i, state := range rules.Assess(g.Plan, catalog, reports).Summaries {
+		if unheld = unheld || state.Holders == 0; state.Outgrown() {
+			outgrown = append(outgrown, overrun{g.Plan.Summaries[i], state.Bytes})
+		}
+	}
+	if len(outgrown) > 0 {
+		return fmt.Sprintf("summary %d of generation %d outgrew its reservation", outgrown[0].Key.Summary, g.Plan.Generation), outgrown
+	}
+	engines := rules.Engines(catalog)
+	if len(engines) == 0 || len(g.Plan.Summaries) == 0 || settled < enginesSettle {
+		return "", nil
+	}
+	for _, id := range engines {
+		if !slices.Contains(g.Engines, id) {
+			return fmt.Sprintf("engine %s joined", id), nil
+		}
+	}
+	for _, id := range g.Engines {
+		switch n, ok := catalog.Node(id); {
+		case !ok:
+			return fmt.Sprintf("engine %s was removed", id), nil
+		case n.Draining:
+			return fmt.Sprintf("engine %s is draining", id), nil
+		case n.Down && (unheld || settled > engineLost):
+			return fmt.Sprintf("engine %s is down", id), nil
+		}
+	}
+	return "", nil
+}
+
+// replan stages a generation's queries again. If summaries have outgrown it and the whole no longer fits,
+// queries go to raw, the likeliest first, until the rest does. A plan for the sake of crossed joins is staged
+// only if it is rid of one.
+func (c *controller) replan(ctx context.Context, from *rules.Installed, reason string, outgrown []overrun, crossed []*plan.Summary) error {
+	if err := c.planning.Enter(ctx); err != nil {
+		return err
+	}
+	defer c.planning.Leave()
+	g, err := c.groundwork(ctx, from.Queries)
+	if err != nil {
+		return err
+	}
+	if g.basis.Newest() != from.Plan.Generation {
+		return rules.ErrOvertaken
+	}
+	intent, blamed := grown(from, outgrown, g.basis.Staged != 0)
+	if slices.ContainsFunc(g.topology.Engines, func(n plan.Node) bool { return !slices.Contains(from.Engines, n.ID) }) {
+		// There may be room now for what was sent to raw.
+		hopeful := rules.Intent{Queries: intent.Queries, Grown: map[int]rules.Growth{}}
+		for i, growth := range intent.Grown {
+			growth.Raw = ""
+			hopeful.Grown[i] = growth
+		}
+		if d, err := c.draft(ctx, g, hopeful); err == nil && d.Fits {
+			return c.stage(ctx, g, &d, "", reason)
+		}
+	}
+	d, err := c.draft(ctx, g, intent)
+	gone := func(s *plan.Summary) bool {
+		return !slices.ContainsFunc(d.record.Plan.Summaries, func(kept *plan.Summary) bool { return kept.Input == s.Input })
+	}
+	if err == nil && len(crossed) > 0 && (!d.Fits || !slices.ContainsFunc(crossed, gone)) {
+		return errNoBetter
+	}
+	var suspects []int
+	if len(outgrown) > 0 {
+		suspects = slices.Compact(slices.Sorted(slices.Values(slices.Concat(from.Readers...))))
+		slices.SortStableFunc(suspects, func(a, b int) int {
+			return cmp.Or(cmp.Compare(blamed[b], blamed[a]), cmp.Compare(d.bytes[b], d.bytes[a]))
+		})
+	}
+	for demoted := 0; err == nil && !d.Fits; d, err = c.draft(ctx, g, intent) {
+		if demoted == len(suspects) {
+			return errors.New(d.Reason)
+		}
+		// The steps lengthen, so that a plan of a thousand queries takes few tries.
+		next := min(demoted+1+demoted/4, len(suspects))
+		for _, i := range suspects[demoted:next] {
+			growth := intent.Grown[i]
+			growth.Raw = "it has grown, and fits nowhere: " + d.Reason
+			intent.Grown[i] = growth
+		}
+		demoted = next
+	}
+	if err != nil {
+		return err
+	}
+	return c.stage(ctx, g, &d, "", reason)
+}
+
+// grown returns a generation's intent with the growth of some summaries noted, and counts
+// for each query how many of them it reads.
+func grown(from *rules.Installed, outgrown []overrun, staged bool) (intent rules.Intent, blamed map[int]int) {
+	intent, blamed = rules.Intent{Queries: from.Queries, Grown: map[int]rules.Growth{}}, map[int]int{}
+	maps.Copy(intent.Grown, from.Grown)
+	for _, s := range outgrown {
+		for _, i := range from.Readers[s.Key.Summary] {
+			// Measuring again is usually enough. But a measurement sees only the present, and what did not fit may be
+			// old. If the successor fails too, the next plan is told of more than it had room for, so the plans come to an end.
+			growth := intent.Grown[i]
+			if _, again := from.Grown[i]; again && staged {
+				if engine := s.Reserved[plan.Engine]; s.held > engine.Bytes {
+					growth.Groups = max(growth.Groups*5/4, groupsIn(s.held, engine))
+				} else {
+					agent := s.Reserved[plan.Agent]
+					growth.PeakGroups = 2 * max(growth.PeakGroups, groupsIn(agent.Cap(0), agent))
+				}
+			}
+			intent.Grown[i] = growth
+			blamed[i]++
+		}
+	}
+	return intent, blamed
+}
+
+// groupsIn returns how many groups so many bytes hold, going by a reservation.
+func groupsIn(bytes int64, r plan.Reservation) int {
+	return int(math.Ceil(float64(r.Groups) * float64(bytes) / float64(max(r.Bytes, 1))))
+}

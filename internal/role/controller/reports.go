@@ -1,0 +1,135 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+)
+
+// recent is how long a report counts as a node's present state.
+const recent = 6 * time.Second
+
+// reports is the last report of each node. Only the leader has them, and only in memory.
+type reports struct {
+	mu   sync.Mutex
+	last map[string]heard
+}
+
+type heard struct {
+	report *controlapi.NodeReport
+	at     time.Time
+}
+
+func (r *reports) add(report *controlapi.NodeReport) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.last == nil {
+		r.last = map[string]heard{}
+	}
+	r.last[report.Node.ID] = heard{report, time.Now()}
+}
+
+// within returns the reports that are at most so old.
+func (r *reports) within(age time.Duration) rules.Reports {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.last, func(_ string, h heard) bool { return time.Since(h.at) > rules.DownAfter })
+	fresh := rules.Reports{}
+	for id, h := range r.last {
+		if time.Since(h.at) <= age {
+			fresh[id] = h.report
+		}
+	}
+	return fresh
+}
+
+func (c *controller) report(ctx context.Context, r controlapi.NodeReport) (wire.Empty, error) {
+	var known, staged bool
+	err := c.replica.peek(func(s *rules.State) { known, staged = s.Knows(r.Node), s.Basis().Staged != 0 })
+	if err == nil && !known {
+		err = c.change(ctx, size{records: 1}, func(ch *rules.Change) error {
+			if err := ch.Register(r.Node); err != nil {
+				return err
+			}
+			c.reports.add(&r) // before the record shows, or the node could be found silent
+			return nil
+		})
+	}
+	if err != nil {
+		return wire.Empty{}, err
+	}
+	c.reports.add(&r)
+	if staged && r.Node.Tier == plan.Engine {
+		c.reported.Send()
+	}
+	return wire.Empty{}, nil
+}
+
+// watchNodes is the duty that marks silent nodes as down, and activates the staged generation.
+func (c *controller) watchNodes(ctx context.Context) {
+	const every, stall = 500 * time.Millisecond, 3 * time.Second
+	// Silence counts only while this replica has been leading without a break.
+	var listening, last time.Time
+	for {
+		if !await.SleepUnless(ctx, every, c.reported) {
+			return
+		}
+		var (
+			catalog *plan.Catalog
+			staged  *rules.Installed
+		)
+		if c.lead(ctx, func(s *rules.State) { catalog, staged = s.Catalog(), s.Installed(s.Basis().Staged) }) != nil {
+			continue
+		}
+		if time.Since(last) > stall {
+			listening = time.Now()
+		}
+		last = time.Now()
+		if time.Since(listening) > rules.DownAfter {
+			c.warn(ctx, "Cannot mark nodes as down", c.markDown(ctx, catalog))
+		}
+		if staged != nil && rules.Assess(staged.Plan, catalog, c.reports.within(recent)).Ready() {
+			c.log.Info("Activating", "generation", staged.Plan.Generation)
+			c.warn(ctx, "Cannot activate", c.do(ctx, func(ch *rules.Change) { ch.Activate(staged.Plan.Generation) }))
+		}
+	}
+}
+
+func (c *controller) markDown(ctx context.Context, catalog *plan.Catalog) error {
+	var silent []string
+	reports := c.reports.within(rules.DownAfter)
+	for _, n := range catalog.Nodes {
+		if !n.Down && reports[n.ID] == nil {
+			silent = append(silent, n.ID)
+		}
+	}
+	if len(silent) == 0 {
+		return nil
+	}
+	c.log.Warn("Nodes are down", "nodes", silent)
+	return c.do(ctx, func(ch *rules.Change) {
+		for _, id := range silent {
+			ch.MarkDown(id)
+		}
+	})
+}
+
+func (c *controller) drain(ctx context.Context, r admin.DrainRequest) (wire.Empty, error) {
+	return wire.Empty{}, c.change(ctx, size{records: 1}, func(ch *rules.Change) error {
+		switch r.Action {
+		case "", admin.Drain, admin.Undrain:
+			return ch.Drain(r.Node, r.Action != admin.Undrain)
+		case admin.Remove:
+			return ch.Remove(r.Node)
+		}
+		return wire.Errorf(wire.Invalid, "the action %.20q is none of drain, undrain and remove", r.Action)
+	})
+}

@@ -1,0 +1,150 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const (
+	// DownAfter is how long a node may go without reporting before its work moves.
+	DownAfter = 10 * time.Second
+	// choices is the most aggregators that a shard lists.
+	choices = 4
+)
+
+// assign replaces each shard's list of aggregators. A shard keeps its first choice unless that is unusable or
+// has two shards more than another, because a move makes the next aggregator start cold.
+func assign(shards []plan.Shard, nodes []plan.Node) {
+	var usable, down []plan.Node
+	for _, n := range nodes {
+		switch {
+		case n.Tier != plan.Aggregator || n.Draining:
+		case n.Down:
+			down = append(down, n)
+		default:
+			usable = append(usable, n)
+		}
+	}
+	if len(usable) == 0 {
+		// Down is only a hint, so with nothing better the lists keep the nodes that they name.
+		usable, down = down, nil
+	}
+	local := map[string][]string{}
+	var all []string
+	for _, n := range usable {
+		local[n.Region], all = append(local[n.Region], n.ID), append(all, n.ID)
+	}
+	if len(all) == 0 {
+		for i := range shards {
+			shards[i].Aggregators = nil
+		}
+		return
+	}
+
+	// Shards whose region has no aggregator go last, to wherever the rest leave the most room.
+	var homed, strays []int
+	for i, s := range shards {
+		if len(local[s.Region]) > 0 {
+			homed = append(homed, i)
+		} else {
+			strays = append(strays, i)
+		}
+	}
+	first, load := make([]string, len(shards)), map[string]int{}
+	balance(shards, homed, func(region string) []string { return local[region] }, first, load)
+	balance(shards, strays, func(string) []string { return all }, first, load)
+
+	// inherits counts the shards that one aggregator would take from another that fails.
+	inherits := map[[2]string]int{}
+	for i := range shards {
+		shard := &shards[i]
+		var near, far []string
+		for _, n := range ranked(shard.ID, usable) {
+			switch {
+			case n.ID == first[i]:
+			case n.Region == shard.Region:
+				near = append(near, n.ID)
+			default:
+				far = append(far, n.ID)
+			}
+		}
+		heirs := near
+		if len(near) == 0 {
+			heirs = far
+		}
+		if len(heirs) > 0 {
+			heir := slices.MinFunc(heirs, func(a, b string) int {
+				return cmp.Compare(inherits[[2]string{first[i], a}], inherits[[2]string{first[i], b}])
+			})
+			inherits[[2]string{first[i], heir}]++
+			heirs[slices.Index(heirs, heir)], heirs[0] = heirs[0], heir
+		}
+		if len(far) > 0 {
+			near = near[:min(len(near), choices-2)] // the last choice outlives the region
+		}
+		list := slices.Concat(first[i:i+1], near, far)
+		for _, n := range down {
+			list = append(list, n.ID)
+		}
+		shard.Aggregators = slices.Clone(list[:min(len(list), choices)])
+	}
+}
+
+// balance sets the first choice of the given shards, each from the pool of its region.
+func balance(shards []plan.Shard, which []int, pool func(region string) []string, first []string, load map[string]int) {
+	lightest := func(i int) string {
+		return slices.MinFunc(pool(shards[i].Region), func(a, b string) int { return cmp.Compare(load[a], load[b]) })
+	}
+	// Engines have already failed over along the old list, so its first usable entry is the warm one.
+	for _, i := range which {
+		for _, id := range shards[i].Aggregators {
+			if slices.Contains(pool(shards[i].Region), id) {
+				first[i] = id
+				load[id]++
+				break
+			}
+		}
+	}
+	for _, i := range which {
+		if first[i] == "" {
+			first[i] = lightest(i)
+			load[first[i]]++
+		}
+	}
+	for {
+		// Taking from the heaviest first means that no shard moves twice.
+		move, gap := -1, 1
+		least := map[string]int{}
+		for _, i := range which {
+			region := shards[i].Region
+			if _, ok := least[region]; !ok {
+				least[region] = load[lightest(i)]
+			}
+			if over := load[first[i]] - least[region]; over > gap {
+				move, gap = i, over
+			}
+		}
+		if move < 0 {
+			return
+		}
+		to := lightest(move)
+		load[first[move]]--
+		load[to]++
+		first[move] = to
+	}
+}
+
+// ranked orders nodes by rendezvous hashing, so a shard's later choices hardly change when nodes come and go.
+func ranked(shard int, nodes []plan.Node) []plan.Node {
+	scores := make(map[string]uint64, len(nodes))
+	for _, n := range nodes {
+		scores[n.ID] = xxhash.Sum64String(strconv.Itoa(shard) + "/" + n.ID)
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b plan.Node) int { return cmp.Compare(scores[a.ID], scores[b.ID]) })
+}

@@ -1,0 +1,219 @@
+package rules
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	// MaxNameBytes bounds an id, a region and an address.
+	MaxNameBytes = 512
+
+	// A region gets minShards, or two for each aggregator, so that a failed one's load can spread.
+	minShards = 4
+	// shardMembers is how many members share a home shard before another is made.
+	shardMembers = 125
+)
+
+// CheckEnrol refuses a request that no state could accept.
+func CheckEnrol(r controlapi.EnrolRequest) error {
+	if r.Agent == "" || strings.HasPrefix(r.Agent, "@") || r.URL == "" {
+		return wire.Errorf(wire.Invalid, "an agent needs an address, and an id that does not start with @")
+	}
+	if max(len(r.Agent), len(r.Region), len(r.URL), len(r.Member)/2) > MaxNameBytes {
+		return wire.Errorf(wire.Invalid, "an agent's id, region and address may each have at most %d bytes", MaxNameBytes)
+	}
+	for _, s := range r.Claim {
+		if name, value := s.Label(); name == "" || value == "" || len(s) > plan.MaxSourceBytes {
+			return wire.Errorf(wire.Invalid, "source %.80q must be label=value, in at most %d bytes", s, plan.MaxSourceBytes)
+		}
+	}
+	return nil
+}
+
+// Enrol makes the agent of a checked request a member, releases and then claims, and returns the member's name.
+func (c *Change) Enrol(r controlapi.EnrolRequest) string {
+	name := c.admit(r)
+	for _, s := range r.Release {
+		if held, ok := c.sources[s].held(name); ok && r.Position > held.Fence {
+			c.release(name, s)
+		}
+	}
+	for _, s := range r.Claim {
+		c.claim(name, s, r.Position)
+	}
+	return name
+}
+
+// Enrolled is the reply to a member that claimed some sources.
+func (s *State) Enrolled(name string, claimed []plan.Source) controlapi.EnrolReply {
+	reply := controlapi.EnrolReply{Member: name, SourceLabels: s.head.Catalog.SourceLabels}
+	for _, src := range claimed {
+		reply.Claimed = append(reply.Claimed, s.enrolment(src))
+	}
+	for _, src := range s.sourcesOfMember.sorted(name) {
+		if _, ok := s.sources[src].held(name); ok {
+			reply.Held = append(reply.Held, src)
+		}
+	}
+	return reply
+}
+
+// Owns reports whether a member owns each source at the given epoch. If so, no other has written it since that began.
+func (s *State) Owns(r controlapi.OwnsRequest) bool {
+	return !slices.ContainsFunc(r.Epochs, func(e controlapi.Epoch) bool {
+		src := s.sources[e.Source]
+		return src == nil || src.Owner != r.Member || src.Epoch != e.Number
+	})
+}
+
+// nameFor decides which member an agent is. Two processes that may both be running never get the same name:
+// one that has the member's disk or its address has taken its place, and any other is new.
+func (s *State) nameFor(r controlapi.EnrolRequest) string {
+	if m := s.members[r.Member]; m != nil && m.Agent == r.Agent {
+		return r.Member
+	} else if m == nil && (r.Member == r.Agent || strings.HasPrefix(r.Member, r.Agent+"~")) {
+		return r.Member // back after its record expired
+	}
+	for _, name := range s.membersOfAgent.sorted(r.Agent) {
+		if s.members[name].URL == r.URL {
+			return name
+		}
+	}
+	name := r.Agent
+	for n := 2; s.members[name] != nil; n++ {
+		name = fmt.Sprintf("%s~%d", r.Agent, n)
+	}
+	return name
+}
+
+func (c *Change) admit(r controlapi.EnrolRequest) string {
+	name := c.nameFor(r)
+	var m member
+	old := c.members[name]
+	if old != nil {
+		m = *old
+	}
+	if old != nil && old.URL != r.URL {
+		for s := range c.sourcesOfMember[name] {
+			c.touch(c.sources[s].Shard)
+		}
+	}
+	if old == nil || old.Region != r.Region {
+		if old != nil {
+			c.head.Homes[old.Home]--
+		}
+		m.Home = c.homeIn(r.Region)
+		c.head.Homes[m.Home]++
+	}
+	m.Member = plan.Member{Name: name, Agent: r.Agent, URL: r.URL}
+	m.Region, m.Budget = r.Region, r.Budget
+	m.Heard, m.Checked = c.head.Age, c.head.Age
+	c.putMember(name, &m)
+	return name
+}
+
+// homeIn picks the emptiest shard of a region, or makes one.
+func (c *Change) homeIn(region string) int {
+	catalog, homes := &c.head.Catalog, c.head.Homes
+	aggregators, shards, emptiest := 0, 0, -1
+	for _, n := range catalog.Nodes {
+		if n.Tier == plan.Aggregator && n.Region == region && !n.Draining {
+			aggregators++
+		}
+	}
+	for id, shard := range catalog.Shards {
+		if shard.Region == region {
+			if shards++; emptiest < 0 || homes[id] < homes[emptiest] {
+				emptiest = id
+			}
+		}
+	}
+	if shards >= max(minShards, 2*aggregators) && homes[emptiest] < shardMembers {
+		return emptiest
+	}
+	id := len(catalog.Shards)
+	catalog.Shards = append(catalog.Shards, plan.Shard{ID: id, Region: region})
+	c.head.Homes = append(homes, 0)
+	c.touch(id)
+	c.reassign = true
+	return id
+}
+
+func (c *Change) claim(name string, s plan.Source, at plan.Position) {
+	src := c.sources[s].clone()
+	if src == nil {
+		src = &source{Shard: c.members[name].Home}
+	}
+	i, found := src.find(name)
+	if !found || src.Claims[i].Released != 0 {
+		c.touch(src.Shard)
+	}
+	if found {
+		// A release that was sent at this position may still be on its way.
+		held := &src.Claims[i]
+		held.Released, held.ReleasedAt, held.Fence = 0, 0, max(held.Fence, at)
+	} else {
+		src.Claims = slices.Insert(src.Claims, i, claim{Claim: plan.Claim{Member: name, Since: at, Added: c.position}, Fence: at - 1})
+	}
+	src.Removed = 0
+	src.settle()
+	c.putSource(s, src)
+}
+
+// release ends a claim that is held.
+func (c *Change) release(name string, s plan.Source) {
+	src := c.sources[s].clone()
+	i, _ := src.find(name)
+	src.Claims[i].Released, src.Claims[i].ReleasedAt = int64(c.position), c.head.Age
+	src.settle()
+	c.touch(src.Shard)
+	c.putSource(s, src)
+}
+
+// settle decides the owner. Owner stays one member for exactly as long as no other can have written,
+// so any other way of becoming the owner starts an epoch.
+func (s *source) settle() {
+	var writers []string
+	for _, c := range s.Claims {
+		if c.Released == 0 {
+			writers = append(writers, c.Member)
+		}
+	}
+	switch {
+	case len(writers) > 1:
+		s.Owner = ""
+	case len(writers) == 1 && s.Owner != writers[0]:
+		s.Owner = writers[0]
+		s.Epoch++
+	}
+}
+
+func (s *source) find(name string) (int, bool) {
+	return slices.BinarySearchFunc(s.Claims, name, func(c claim, name string) int { return cmp.Compare(c.Member, name) })
+}
+
+// held returns a member's claim if it is not released. s may be nil.
+func (s *source) held(name string) (claim, bool) {
+	if s != nil {
+		if i, ok := s.find(name); ok && s.Claims[i].Released == 0 {
+			return s.Claims[i], true
+		}
+	}
+	return claim{}, false
+}
+
+func (s *source) clone() *source {
+	if s == nil {
+		return nil
+	}
+	clone := *s
+	clone.Claims = slices.Clone(s.Claims)
+	return &clone
+}

@@ -1,0 +1,130 @@
+package rules
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// keptGenerations is how many records the catalog keeps.
+const keptGenerations = 12
+
+// Basis is the generations that a plan was admitted beside. It is void once any of them changes.
+type Basis struct{ Last, Active, Staged uint64 }
+
+// Basis returns the current basis. The next generation has the number Last+1.
+func (s *State) Basis() Basis {
+	catalog := s.Catalog()
+	return Basis{s.head.LastGeneration, catalog.Generation(plan.Active), catalog.Generation(plan.Staged)}
+}
+
+// Newest is the staged generation, or else the active one, or 0.
+func (b Basis) Newest() uint64 { return cmp.Or(b.Staged, b.Active) }
+
+// ErrOvertaken means that the basis of a plan is void, and it must be made again.
+var ErrOvertaken = wire.Errorf(wire.Unavailable, "the generations changed while the plan was made; try again")
+
+// Stage records a plan that is numbered Last+1 as the staged generation.
+func (c *Change) Stage(basis Basis, g *Installed, reason string) error {
+	if basis != c.Basis() {
+		return ErrOvertaken
+	}
+	c.setState(basis.Staged, plan.Aborted)
+	c.head.LastGeneration++
+	number, catalog := c.head.LastGeneration, &c.head.Catalog
+	catalog.Generations = append(catalog.Generations, plan.Generation{Number: number, State: plan.Staged, Reason: reason, Installed: c.now})
+	c.putGeneration(number, g)
+	// A run of automatic plans must not push out the one that a rollback would return to.
+	previous := c.Previous()
+	for len(catalog.Generations) > keptGenerations {
+		i := slices.IndexFunc(catalog.Generations, func(g plan.Generation) bool { return g.State != plan.Active && g.Number != previous })
+		c.putGeneration(catalog.Generations[i].Number, nil)
+		catalog.Generations = slices.Delete(catalog.Generations, i, i+1)
+	}
+	// Panes are keyed by the number, so a catalog that has lost this record must be found out.
+	c.head.Staged = c.position
+	return nil
+}
+
+// Activate makes a generation active, if it is still staged.
+func (c *Change) Activate(number uint64) {
+	if basis := c.Basis(); basis.Staged == number {
+		c.setState(basis.Active, plan.Retired)
+		c.setState(number, plan.Active)
+	}
+}
+
+// Abort gives up the staged generation, which must be the given one unless that is 0, and returns its number.
+func (c *Change) Abort(number uint64, token string) (uint64, error) {
+	if token != "" && token == c.head.AbortToken {
+		return c.head.Aborted, nil
+	}
+	staged := c.Basis().Staged
+	if staged == 0 {
+		return 0, wire.Errorf(wire.Invalid, "no generation is staged; to leave the active one, roll back")
+	}
+	if number != 0 && number != staged {
+		return 0, wire.Errorf(wire.Invalid, "generation %d is not staged; %d is", number, staged)
+	}
+	c.setState(staged, plan.Aborted)
+	c.head.Aborted, c.head.AbortToken = staged, token
+	return staged, nil
+}
+
+func (c *Change) setState(number uint64, state plan.State) {
+	for i := range c.head.Catalog.Generations {
+		if g := &c.head.Catalog.Generations[i]; g.Number == number {
+			if g.State = state; state == plan.Active {
+				g.Activated = c.now
+			}
+		}
+	}
+}
+
+// Previous is the newest retired generation whose queries differ from the active one's, or 0.
+func (s *State) Previous() uint64 {
+	active := s.generations[s.Basis().Active]
+	for _, g := range slices.Backward(s.head.Catalog.Generations) {
+		if g.State == plan.Retired && !active.Serves(s.generations[g.Number].Queries) {
+			return g.Number
+		}
+	}
+	return 0
+}
+
+// Serves reports whether g was made from exactly these queries. g may be nil.
+func (g *Installed) Serves(queries []plan.Query) bool {
+	return g != nil && slices.EqualFunc(g.Queries, queries, func(a, b plan.Query) bool { return reflect.DeepEqual(a, b) })
+}
+
+// InstalledBy returns the generation that a request with the given token installed, or nil.
+func (s *State) InstalledBy(token string) *Installed {
+	for _, g := range s.generations {
+		if token != "" && g.Token == token {
+			return g
+		}
+	}
+	return nil
+}
+
+// Abandon carries on from a catalog that lacks the changes up to a marked position.
+// What those changes enrolled is forgotten, and the generation numbers they may have used are skipped.
+func (c *Change) Abandon(marked plan.Position) {
+	if c.Position() >= marked {
+		return
+	}
+	c.position = max(c.position, marked+1)
+	c.Advance()
+	for shard := range c.head.Catalog.Shards {
+		c.touch(shard)
+	}
+	basis := c.Basis()
+	c.setState(basis.Staged, plan.Aborted)
+	c.setState(basis.Active, plan.Retired)
+	// No cluster has installed a generation for each second since 1970.
+	c.head.LastGeneration = max(c.head.LastGeneration, uint64(c.position/1000))
+	c.head.Catalog.Forgotten = int64(c.position) + maxAhead
+}

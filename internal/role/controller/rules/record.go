@@ -1,0 +1,144 @@
+package rules
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/snappy"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/role/controller/store"
+)
+
+// The keys and the encoding of records are described in docs/formats/catalog.md.
+const (
+	format = 1
+
+	headKey          = "head"
+	memberPrefix     = "member/"
+	sourcePrefix     = "source/"
+	generationPrefix = "generation/"
+)
+
+// Age is how long the cluster has run, in milliseconds, summed from its leaders' monotonic clocks.
+// Expiry goes by Age, so a wrong wall clock cannot take a claim from an agent that still writes.
+type Age int64
+
+// head is the record that holds everything small.
+type head struct {
+	Catalog plan.Catalog
+	Age     Age
+	// Homes counts, for each shard, the members whose home it is.
+	Homes []int
+	// LastGeneration is the highest number ever used.
+	LastGeneration uint64
+	// Staged is the position at which that number was taken.
+	Staged plan.Position
+	// AbortToken is that of the request that aborted generation Aborted.
+	AbortToken string
+	Aborted    uint64
+	// Replicas maps each controller replica's id to its address.
+	Replicas map[string]string
+}
+
+// member is the record of an agent as a writer.
+type member struct {
+	plan.Member
+	Region string
+	Budget int64
+	Home   int
+	// Heard is when it last enrolled, or was found to have a marker after Marker. Checked is when that was looked for.
+	Heard, Checked Age
+	Marker         plan.Position
+}
+
+// source is the record of a source. With no claims it is in no roster, and only pins the shard and the epoch.
+type source struct {
+	Shard  int
+	Owner  string
+	Epoch  uint64
+	Claims []claim
+	// Removed is when the last claim was removed.
+	Removed Age
+}
+
+type claim struct {
+	plan.Claim
+	// Fence is the newest position at which a release could be older than the claim.
+	Fence plan.Position
+	// ReleasedAt is Released, as an Age.
+	ReleasedAt Age
+}
+
+// Installed is the record of a generation. It is immutable.
+type Installed struct {
+	Plan *plan.Plan
+	Intent
+	// Engines are those that the planner could use, sorted.
+	Engines []string
+	// Readers has, for each summary, the indexes of the queries that read it.
+	Readers [][]int
+	// Report and Text are the planner's report, as JSON and for a terminal.
+	Report []byte
+	Text   string
+	// Token is that of the request that installed it.
+	Token string
+}
+
+// Intent is what a plan is made from, besides the state of the fleet.
+type Intent struct {
+	// Queries are as the user gave them.
+	Queries []plan.Query
+	// Grown is, by index in Queries, what was learnt when a query's summary outgrew its reservation.
+	Grown map[int]Growth
+}
+
+// Growth overrides what a query declares.
+type Growth struct {
+	Groups, PeakGroups int
+	// Raw says why the query is served from raw, if it fits nowhere.
+	Raw string
+}
+
+var (
+	// Sorted maps make equal records encode equally. The options are valid.
+	encoder, _ = cbor.CoreDetEncOptions().EncMode()
+	// A committed record that cannot be read would stop every replica at each start, so decoder takes all that encoder writes.
+	decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// encode returns nil for nil, which deletes a record.
+func encode[T any](record *T) ([]byte, error) {
+	if record == nil {
+		return nil, nil
+	}
+	body, err := encoder.Marshal(record)
+	if err != nil {
+		return nil, err
+	}
+	value := append([]byte{format}, snappy.Encode(nil, body)...)
+	return binary.BigEndian.AppendUint32(value, durable.Checksum(value)), nil
+}
+
+func decode[T any](value []byte) (*T, error) {
+	if value == nil {
+		return nil, nil
+	}
+	end := len(value) - crc32.Size
+	if end < 1 || durable.Checksum(value[:end]) != binary.BigEndian.Uint32(value[end:]) {
+		return nil, store.ErrDamaged
+	}
+	if value[0] != format {
+		return nil, fmt.Errorf("it has format %d, and this version reads %d; upgrade this replica", value[0], format)
+	}
+	body, err := snappy.Decode(nil, value[1:end])
+	if err != nil {
+		return nil, err
+	}
+	record := new(T)
+	return record, decoder.Unmarshal(body, record)
+}

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+)
+
+const (
+	checkpointEvery = 2 * time.Minute
+	// checkpointLife is shorter than markers and released claims are kept, so the changes since are all known.
+	checkpointLife = 24 * time.Hour
+)
+
+// Checkpoint ties the panes on disk to the cursors that they reflect. However old it is, the next round
+// finds what has changed since, and until that round ends the panes have no as_of and serve nothing.
+type Checkpoint struct {
+	AsOf    int64
+	Cursors map[int]pull.Cursor
+	Fresh   []Held
+	// Written is the newest sample time behind the cursors, whose pane a wait must still see.
+	Written int64
+}
+
+// Held is the fresh panes of one summary.
+type Held struct {
+	Key   pane.Key
+	Spans pane.Spans
+}
+
+// restore takes up a checkpoint, before the first round.
+func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
+	saved, err := keeper.Load()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		c.log.Warn("rebuilding all summaries", "err", err)
+	}
+	if err != nil || c.clock.now().Sub(time.UnixMilli(saved.AsOf)) > checkpointLife {
+		return
+	}
+	c.begun, c.written, c.restored = true, saved.Written, map[pane.Key]pane.Spans{}
+	for id, cursor := range saved.Cursors {
+		c.shards[id] = &shard{cursor: cursor, cache: c.pool.NewCache()}
+	}
+	for _, held := range saved.Fresh {
+		c.restored[held.Key] = held.Spans
+	}
+}
+
+// keepSaving saves a checkpoint now and then, and when ctx ends.
+func (c *collector) keepSaving(ctx context.Context, keeper statefile.Keeper[Checkpoint]) {
+	for ctx.Err() == nil {
+		await.Sleep(ctx, checkpointEvery)
+		if err := c.save(keeper); err != nil {
+			c.log.Warn("cannot save summaries; a restart will rebuild more of them", "err", err)
+		}
+	}
+}
+
+// save notes the ledgers first, then flushes the panes, then writes the note. So the disk has each
+// pane at least as fresh as the checkpoint says.
+func (c *collector) save(keeper statefile.Keeper[Checkpoint]) error {
+	c.mu.RLock()
+	checkpoint := Checkpoint{AsOf: c.asOf, Written: c.written, Cursors: map[int]pull.Cursor{}}
+	for id, s := range c.shards {
+		checkpoint.Cursors[id] = s.cursor
+	}
+	for l := range c.ledgers {
+		checkpoint.Fresh = append(checkpoint.Fresh, Held{l.summary.Key, l.fresh})
+	}
+	vouched := c.vouched > 0
+	c.mu.RUnlock()
+	if !vouched {
+		return nil
+	}
+	if err := c.store.Flush(); err != nil {
+		return err
+	}
+	return keeper.Save(checkpoint)
+}

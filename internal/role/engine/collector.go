@@ -1,0 +1,375 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	// sealDelay is how long after its time a pane is first pulled. Senders batch for up to five seconds,
+	// so by then most panes need no repair.
+	sealDelay    = 5 * time.Second
+	retryAfter   = time.Second
+	roundTimeout = time.Minute
+	// linger is how long a retired generation stays readable, for engines that have not heard yet.
+	linger = 10 * time.Second
+)
+
+// Store holds an engine's panes. It is a *columns.Store outside simulations.
+type Store interface {
+	Put(s *plan.Summary, parts [][]*summary.Block) error
+	Read(r plan.Read, times []int64) (*table.Table, error)
+	Revision(pane.Key, pane.Span) uint64
+	CacheBytes() int64
+	Load(s *plan.Summary) pane.Spans
+	Flush() error
+	Trim(s *plan.Summary, before int64)
+	Drop(keep func(generation uint64) bool)
+	Bytes(pane.Key) int64
+	EndsUndecided(pane.Key) bool
+}
+
+// collector keeps this engine's summaries complete and fresh.
+// Rounds learn what changed. Lanes pull whatever the ledgers then lack.
+type collector struct {
+	id       string
+	follower *catalog.Follower
+	router   *pull.Router
+	store    Store
+	pool     *pull.Pool
+	room     *pull.Room
+	clock    *clock
+	rawClock func(context.Context) (time.Time, error)
+	log      *slog.Logger
+	hurry    await.Signal
+	lanes    sync.WaitGroup
+	// batchBytes is about the most that one pull brings from one shard.
+	batchBytes int64
+
+	mu sync.RWMutex
+	// moved is closed and replaced whenever anything below changes.
+	moved       chan struct{}
+	generations map[uint64]*generation
+	// shards are those that have a cursor.
+	shards map[int]*shard
+	// begun is set by the first complete round. Only then are panes pulled.
+	begun bool
+	// asOf is when the last complete round began, and rounds counts those begun before it and itself.
+	asOf            int64
+	rounds, vouched int
+	// through is the newest time that is sealed. Callers of wait raise it early, up to sealEarly.
+	through, sealEarly int64
+	// written is the newest sample time that a round has heard of.
+	written int64
+	behind  []pane.Span
+	problem error
+	// restored holds the panes that were fresh at the saved cursors, until the first round takes them up.
+	restored map[pane.Key]pane.Spans
+}
+
+type generation struct {
+	plan *plan.Plan
+	// ledgers are indexed like the plan's summaries, and nil for those held elsewhere.
+	ledgers []*ledger
+	stop    context.CancelFunc
+	retired time.Time
+}
+
+type shard struct {
+	cursor pull.Cursor
+	// cache holds the shard's recent panes, so that a change in another shard does not fetch them again.
+	cache *pull.Cache
+}
+
+// run does rounds until ctx ends.
+func (c *collector) run(ctx context.Context) {
+	defer c.lanes.Wait()
+	for ctx.Err() == nil {
+		err := c.round(ctx)
+		c.update(func() {
+			if (err == nil) != (c.problem == nil) && ctx.Err() == nil {
+				c.log.Info("summaries", "fresh", err == nil, "err", err)
+			}
+			c.problem = err
+		})
+		pause := retryAfter
+		if err == nil {
+			pause = c.untilNextSeal()
+		}
+		await.SleepUnless(ctx, pause, c.hurry)
+	}
+}
+
+// roundSoon has a round begin without waiting for the next grid time.
+func (c *collector) roundSoon() { c.hurry.Send() }
+
+func (c *collector) untilNextSeal() time.Duration {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	next := pane.DefaultGrid().Next(c.through)
+	for l := range c.ledgers {
+		next = min(next, l.summary.Grid.Next(c.through))
+	}
+	// The upper limit keeps a clock that steps back from stopping the rounds.
+	return min(time.UnixMilli(next).Add(sealDelay).Sub(c.clock.now()), 20*time.Second)
+}
+
+// update changes the collector and wakes those who wait for it.
+func (c *collector) update(change func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change()
+	close(c.moved)
+	c.moved = make(chan struct{})
+}
+
+// await returns once done, which runs under the lock, reports true.
+func (c *collector) await(ctx context.Context, done func() bool) error {
+	for {
+		c.mu.Lock()
+		ok, moved := done(), c.moved
+		c.mu.Unlock()
+		if ok {
+			return nil
+		}
+		select {
+		case <-moved:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// ledgers yields every ledger. The caller holds the lock.
+func (c *collector) ledgers(yield func(*ledger) bool) {
+	for _, g := range c.generations {
+		for _, l := range g.ledgers {
+			if l != nil && !yield(l) {
+				return
+			}
+		}
+	}
+}
+
+// round learns of every write acknowledged before it began, and if it does, advances as_of to that moment.
+func (c *collector) round(ctx context.Context) error {
+	var number int
+	var sealEarly int64
+	opinions := c.clock.ask(ctx, c.rawClock)
+	c.update(func() { c.rounds++; number, sealEarly = c.rounds, c.sealEarly })
+	began := c.clock.now()
+	through := max(c.clock.now().Add(-sealDelay).UnixMilli(), sealEarly)
+
+	bounded, cancel := context.WithTimeout(ctx, roundTimeout)
+	defer cancel()
+	state, controllerClock, err := c.follower.Vouch(bounded)
+	if err != nil {
+		return err
+	}
+	if err := c.follower.Ready(); err != nil {
+		return err
+	}
+	if controllerClock != 0 && c.clock.prompt(began) {
+		opinions = append(opinions, c.clock.opinion(began, controllerClock))
+	}
+	c.adopt(ctx, state)
+
+	var behind []pane.Span
+	var asked sync.WaitGroup
+	errs := make([]error, len(state.Catalog.Shards))
+	clocks := map[string]time.Duration{}
+	for i, s := range state.Catalog.Shards {
+		asked.Go(func() {
+			sent := c.clock.now()
+			reply, aggregator, err := c.router.Changes(bounded, pull.ShardChangesRequest{Shard: s.ID, Roster: s.Position, After: c.after(s.ID), Through: through})
+			if errs[i] = err; err != nil {
+				return
+			}
+			opinion, prompt := c.clock.opinion(sent, reply.Clock), c.clock.prompt(sent)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.apply(s.ID, reply)
+			if behind = append(behind, reply.Behind...); prompt {
+				clocks[aggregator] = opinion
+			}
+		})
+	}
+	asked.Wait()
+	shift := c.clock.vote(slices.AppendSeq(opinions, maps.Values(clocks)))
+	if shift.Abs() > clockSlack {
+		c.roundSoon()
+		return fmt.Errorf("this engine's clock was %v off the cluster's; correcting for it", -shift.Round(time.Millisecond))
+	}
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		return errs[i]
+	}
+	if err := c.clock.check(); err != nil {
+		return err
+	}
+
+	c.update(func() {
+		c.asOf, c.vouched, c.through, c.behind = began.Add(shift).UnixMilli(), number, through, behind
+		if !c.begun {
+			// What was written before the first cursors is unknown, and may be as new as this.
+			c.begun, c.written = true, max(c.written, c.asOf)
+		}
+	})
+	c.trim(through)
+	return nil
+}
+
+// after returns the cursor to ask a shard's changes from.
+func (c *collector) after(id int) *pull.Cursor {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	if s := c.shards[id]; s != nil {
+		return &pull.Cursor{Roster: s.cursor.Roster, Positions: s.cursor.Positions}
+	}
+	if c.begun {
+		return &pull.Cursor{} // panes were built without this shard, so all that it ever wrote is a change
+	}
+	return nil
+}
+
+// apply moves a shard's cursor and marks what its changes touch, in one step. The caller holds the lock.
+func (c *collector) apply(id int, reply pull.ShardChangesReply) {
+	if c.shards[id] == nil {
+		c.shards[id] = &shard{cache: c.pool.NewCache()}
+	}
+	c.shards[id].cursor = reply.Cursor
+	if len(reply.Changed) == 0 {
+		return
+	}
+	c.shards[id].cache.Invalidate(reply.Changed)
+	c.written = max(c.written, reply.Changed.Hull().To)
+	for l := range c.ledgers {
+		l.touch(reply.Changed, c.asOf)
+	}
+}
+
+// adopt starts collecting the generations in state, and lets go of the others.
+func (c *collector) adopt(ctx context.Context, state catalog.State) {
+	// Only rounds change the set of generations, so this one may read it without the lock.
+	for _, number := range slices.Sorted(maps.Keys(state.Plans)) {
+		if c.generations[number] != nil {
+			continue
+		}
+		g := &generation{plan: state.Plans[number], ledgers: make([]*ledger, len(state.Plans[number].Summaries))}
+		for i, s := range g.plan.Summaries {
+			if slices.Contains(s.Engines, c.id) {
+				g.ledgers[i] = &ledger{summary: s, forgotten: state.Catalog.Forgotten, fresh: c.store.Load(s).Intersect(c.restored[s.Key])}
+			}
+		}
+		var lanes context.Context
+		lanes, g.stop = context.WithCancel(ctx)
+		c.update(func() { c.generations[number] = g })
+		c.startLanes(lanes, g)
+	}
+	c.update(func() {
+		c.restored = nil
+		for l := range c.ledgers {
+			l.forgotten = state.Catalog.Forgotten
+		}
+		for number, g := range c.generations {
+			if state.Plans[number] == nil && g.retired.IsZero() {
+				g.retired = time.Now()
+				g.stop()
+			}
+			if !g.retired.IsZero() && time.Since(g.retired) > linger {
+				delete(c.generations, number)
+			}
+		}
+	})
+	c.store.Drop(func(number uint64) bool { return c.generations[number] != nil })
+}
+
+// trim frees the panes that have aged out. It keeps a minute more than coverage offers, for reads under way.
+func (c *collector) trim(through int64) {
+	for l := range c.ledgers {
+		before := l.history(through - time.Minute.Milliseconds()).From
+		c.mu.Lock()
+		l.forget(pane.Span{From: math.MinInt64 / 2, To: before - 1})
+		c.mu.Unlock()
+		c.store.Trim(l.summary, before)
+	}
+}
+
+var errNotHeld = errors.New("this engine does not hold the summary")
+
+// ledger returns the ledger of a summary, or nil. The caller holds the lock.
+func (c *collector) ledger(key pane.Key) *ledger {
+	if g := c.generations[key.Generation]; g != nil && g.plan.Summary(key) != nil {
+		return g.ledgers[key.Summary]
+	}
+	return nil
+}
+
+// Ready panes are those that a query with the default max_lag can use, with some time to spare.
+const (
+	readyLag = 50 * time.Second
+	// readyTail is the newest part of the history, which may still be on its way.
+	readyTail = 30 * time.Second
+)
+
+// holding is what an engine has of one summary.
+type holding struct {
+	Coverage pane.Coverage
+	// Ready means that the whole history can be served.
+	Ready bool
+	// Clock is the holder's, by which the coverage is stated.
+	Clock int64
+}
+
+func (c *collector) holding(key pane.Key) (holding, error) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	l := c.ledger(key)
+	if l == nil {
+		return holding{}, errNotHeld
+	}
+	h, _ := c.holdingOf(l)
+	h.Clock = c.clock.now().UnixMilli()
+	return h, nil
+}
+
+// holdingOf also returns the share of the history that can be served. The caller holds the lock.
+func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
+	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through), Behind: c.behind}
+	needed := l.history(c.through)
+	needed.To = l.summary.Grid.Floor(needed.To - readyTail.Milliseconds())
+	var missing int64
+	for _, span := range pane.Set(needed).Subtract(h.Coverage.Since(c.clock.now().Add(-readyLag).UnixMilli())) {
+		missing += span.To - span.From + 1
+	}
+	h.Ready = c.vouched > 0 && missing == 0
+	if c.vouched > 0 {
+		progress = 1 - float64(missing)/float64(max(1, needed.To-needed.From+1))
+	}
+	switch problem := l.lastProblem(); {
+	case c.problem != nil:
+		h.Coverage.Problem = c.problem.Error()
+	case problem != nil && problem.Code == wire.OverBudget:
+		h.Coverage.Problem = problem.Message + "; a larger plan is being made, see terrace status"
+	case problem != nil:
+		h.Coverage.Problem = problem.Message
+	case !h.Ready:
+		h.Coverage.Problem = fmt.Sprintf("the summary is being built (%.0f%% done)", 100*progress) + adviceToWait
+	}
+	return h, progress
+}

@@ -1,0 +1,202 @@
+// Package engine is the top tier: it holds fleet-wide summaries, keeps them fresh and answers queries from them.
+package engine
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/alecthomas/units"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/serve/api"
+	"github.com/pellucid-freight/terrace/internal/serve/console"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+)
+
+// Config is an engine's settings.
+type Config struct {
+	Memory   units.Base2Bytes `help:"Summary memory budget." default:"12GiB"`
+	Limits   query.Limits     `embed:""`
+	RawCores float64          `name:"query-raw-cores" default:"2" help:"Cores of a store such as Cortex that this engine's queries across hosts may use, by estimate."`
+}
+
+// Run runs an engine until ctx ends.
+func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote, cfg Config) error {
+	if !(cfg.RawCores > 0) {
+		return errors.New("--query-raw-cores must be above zero")
+	}
+	store, err := columns.Open(filepath.Join(n.Dir, "columns"), n.Log)
+	if err != nil {
+		return err
+	}
+	store.LimitCache(int64(cfg.Memory) / 64)
+	e := New(n, Env{
+		Follower:   catalog.NewFollower(controller, raw, statefile.File[catalog.State](filepath.Join(n.Dir, "catalog")), n.Log),
+		Raw:        raw.Pace(cfg.RawCores),
+		Store:      store,
+		Checkpoint: statefile.File[Checkpoint](filepath.Join(n.Dir, "checkpoint")),
+		Clock:      time.Now,
+		RawClock:   raw.Now,
+	}, cfg)
+	api.Register(n.Public, e.Queries, raw.Metadata)
+	admin.Register(n.Public, controller)
+	admin.RegisterEngine(n.Public, e)
+	console.Register(n.Public)
+	n.SetReady(func() error { return cmp.Or(e.follower.Ready(), e.clock.check()) })
+	e.Run(ctx)
+	return store.Close()
+}
+
+// Env is what an engine needs of the world.
+type Env struct {
+	Follower   *catalog.Follower
+	Raw        rawclient.Store
+	Store      Store
+	Checkpoint statefile.Keeper[Checkpoint]
+	// Clock is the wall clock, which may be wrong.
+	Clock func() time.Time
+	// RawClock reads the raw store's.
+	RawClock func(context.Context) (time.Time, error)
+}
+
+// Engine is the query.Summaries of one process.
+type Engine struct {
+	// Queries answers from this engine's summaries and those of its peers.
+	Queries *query.Answerer
+
+	*collector
+	self       plan.Node
+	peers      wire.Transport
+	checkpoint statefile.Keeper[Checkpoint]
+}
+
+// New registers an engine's methods on n.
+func New(n *node.Node, env Env, cfg Config) *Engine {
+	e := &Engine{
+		self:       plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory)},
+		peers:      wire.NewWatcher(n.Transport),
+		checkpoint: env.Checkpoint,
+		collector: &collector{
+			id:          n.ID,
+			follower:    env.Follower,
+			router:      pull.NewRouter(n.Transport, env.Follower.Catalog),
+			store:       env.Store,
+			pool:        pull.NewPool(int64(cfg.Memory)/16, pull.Recent),
+			clock:       newClock(env.Clock),
+			rawClock:    env.RawClock,
+			room:        pull.NewRoom(plan.Engine, int64(cfg.Memory)/16),
+			batchBytes:  min(int64(cfg.Memory)/256, mostBatchBytes),
+			log:         n.Log,
+			hurry:       await.NewSignal(),
+			moved:       make(chan struct{}),
+			generations: map[uint64]*generation{},
+			shards:      map[int]*shard{},
+		},
+	}
+	// With the store's cache, that is a sixteenth of the budget.
+	cfg.Limits.CacheBytes = int(cfg.Memory) / 64 * 3
+	cfg.Limits = cfg.Limits.Within(int64(cfg.Memory))
+	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check}, cfg.Limits, n.Metrics)
+	e.Queries.CheckClock = e.clock.check
+	e.restore(env.Checkpoint)
+	e.servePeers(n.Peers)
+	e.register(n.Metrics)
+	return e
+}
+
+// Run keeps the summaries fresh until ctx ends.
+func (e *Engine) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	loops.Go(func() { e.run(ctx) })
+	loops.Go(func() { e.keepSaving(ctx, e.checkpoint) })
+	var known []uint64
+	e.follower.Run(ctx, e.report, func(state catalog.State) {
+		if numbers := slices.Sorted(maps.Keys(state.Plans)); !slices.Equal(numbers, known) {
+			known = numbers
+			e.roundSoon()
+		}
+	})
+	loops.Wait()
+}
+
+// Active implements query.Summaries.
+func (e *Engine) Active() *plan.Plan {
+	state := e.follower.State()
+	return state.Plans[state.Catalog.Generation(plan.Active)]
+}
+
+// Now implements query.Summaries.
+func (e *Engine) Now() time.Time { return e.clock.now() }
+
+func (e *Engine) report() controlapi.NodeReport {
+	report := controlapi.NodeReport{Node: e.self, Memory: e.pool.Used() + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	if e.vouched > 0 {
+		report.Lag = e.clock.now().UnixMilli() - e.asOf
+	}
+	for _, number := range slices.Sorted(maps.Keys(e.generations)) {
+		generation := controlapi.GenerationReport{Generation: number}
+		for _, l := range e.generations[number].ledgers {
+			if l == nil {
+				continue
+			}
+			held, progress := e.holdingOf(l)
+			summary := controlapi.SummaryReport{Key: l.summary.Key, Ready: held.Ready, Progress: progress, Bytes: e.store.Bytes(l.summary.Key), Problem: l.lastProblem()}
+			summary.Crossed = l.summary.Local != nil && e.store.EndsUndecided(l.summary.Key)
+			summary.Ready = summary.Ready && (summary.Problem == nil || summary.Problem.Code != wire.OverBudget)
+			if summary.Problem == nil {
+				summary.Problem = wire.ErrorOf(e.problem)
+			}
+			report.Memory += summary.Bytes
+			generation.Summaries = append(generation.Summaries, summary)
+		}
+		report.Generations = append(report.Generations, generation)
+	}
+	return report
+}
+
+func (e *Engine) register(metrics prometheus.Registerer) {
+	metrics.MustRegister(
+		node.Gauge("terrace_summary_memory_bytes", "Summary memory in use.", func() float64 { return float64(e.report().Memory) }),
+		node.Gauge("terrace_summary_memory_budget_bytes", "Summary memory budget.", func() float64 { return float64(e.self.Budget) }),
+		node.Gauge("terrace_engine_lag_seconds", "How far as_of is behind.", func() float64 { return float64(e.report().Lag) / 1e3 }),
+		node.Gauge("terrace_engine_sources_behind", "Live sources that have not sent their data up to the last round.", func() float64 {
+			e.mu.RLock()
+			defer e.mu.RUnlock()
+			return float64(pane.Coverage{Behind: e.behind}.SourcesBehind(e.through))
+		}),
+		node.Gauge("terrace_engine_active_generation", "The generation that answers queries.", func() float64 {
+			return float64(e.follower.Catalog().Generation(plan.Active))
+		}),
+		node.Gauge("terrace_engine_summaries_not_ready", "Summaries of the active generation that cannot serve their whole history.", func() float64 {
+			active, n := e.follower.Catalog().Generation(plan.Active), 0
+			for _, g := range e.report().Generations {
+				for _, s := range g.Summaries {
+					if g.Generation == active && !s.Ready {
+						n++
+					}
+				}
+			}
+			return float64(n)
+		}),
+	)
+}

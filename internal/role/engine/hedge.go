@@ -1,0 +1,74 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// outlive is how long a call goes on once nobody waits for it, which is how a silent peer comes to be known as down.
+const outlive = 5 * time.Second
+
+// hedge says how to ask several holders for the same thing.
+type hedge struct {
+	// after is how long the first has to answer before the next is asked as well. It doubles with each,
+	// so that holders that are merely busy get little extra work.
+	after time.Duration
+	// patience caps the whole wait, unless it is 0.
+	patience time.Duration
+}
+
+// ask returns the first reply that is good enough, or else the last one. A peer that fails is passed over at once.
+func ask[Reply any](ctx context.Context, h hedge, peers []wire.Peer, call func(context.Context, wire.Peer) (Reply, error), good func(Reply) bool) (Reply, error) {
+	type outcome struct {
+		reply Reply
+		err   error
+	}
+	var (
+		outcomes        = make(chan outcome, len(peers))
+		best            = outcome{err: errNoCopy}
+		asked, answered int
+		giveUp          <-chan time.Time
+	)
+	calls, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer func() {
+		if answered == asked {
+			cancel()
+		} else {
+			time.AfterFunc(outlive, cancel)
+		}
+	}()
+	if h.patience > 0 {
+		giveUp = time.After(h.patience)
+	}
+	for answered < len(peers) {
+		var next <-chan time.Time
+		if asked < len(peers) {
+			go func(peer wire.Peer) {
+				reply, err := call(calls, peer)
+				outcomes <- outcome{reply, err}
+			}(peers[asked])
+			asked++
+			next = time.After(h.after)
+		}
+		select {
+		case o := <-outcomes:
+			answered++
+			if o.err == nil && (good == nil || good(o.reply)) {
+				return o.reply, nil
+			}
+			if o.err == nil || best.err != nil {
+				best = o
+			}
+		case <-next:
+			h.after *= 2
+		case <-giveUp:
+			return best.reply, best.err
+		case <-ctx.Done():
+			return best.reply, errors.Join(best.err, ctx.Err())
+		}
+	}
+	return best.reply, best.err
+}

@@ -1,0 +1,338 @@
+package engine
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// age says which panes a lane pulls.
+type age int
+
+const (
+	live    age = iota // the last few minutes
+	history            // everything older, newest first
+)
+
+const (
+	// tile is the most history pulled at once. Engines cut at the same times, so aggregators' caches serve all copies.
+	tile = time.Hour
+	// mostBatchBytes is about the most that one pull brings from one shard, on an engine with room for that.
+	mostBatchBytes = 32 << 20
+	// inFlightBytes is about the most history that one lane has on its way from all shards.
+	inFlightBytes = 256 << 20
+	pullTimeout   = 3 * time.Minute
+	// overBudgetPause spares agents from evaluating, over and over, a summary that cannot fit.
+	overBudgetPause = 10 * time.Second
+)
+
+// lane pulls one age of some summaries that cost about the same, a batch at a time.
+// Lanes do not wait for each other, so neither backfill nor a day-long window delays a live pane.
+type lane struct {
+	*collector
+	plan    *plan.Plan
+	ledgers []*ledger
+	age     age
+	// rest holds, for each ledger whose last pull failed, when to try again.
+	rest map[*ledger]time.Time
+	// picked is the round after which the lane last picked.
+	picked int
+	// deep means that the last batch of history was from before the newest tile.
+	deep bool
+	// barren means that the last deep batch was wholly empty. What lies before it most likely is too,
+	// as on a new fleet, so the next is not cut at a tile.
+	barren bool
+}
+
+func (c *collector) startLanes(ctx context.Context, g *generation) {
+	classes := map[pull.Class][]*ledger{}
+	for _, l := range g.ledgers {
+		if l != nil {
+			classes[pull.ClassOf(l.summary)] = append(classes[pull.ClassOf(l.summary)], l)
+		}
+	}
+	for _, ledgers := range classes {
+		for _, age := range []age{live, history} {
+			l := &lane{collector: c, plan: g.plan, ledgers: ledgers, age: age, rest: map[*ledger]time.Time{}}
+			c.lanes.Go(func() { l.run(ctx) })
+		}
+	}
+}
+
+func (l *lane) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		var batch []*flight
+		waiting, cancel := ctx, func() {}
+		if len(l.rest) > 0 {
+			waiting, cancel = context.WithTimeout(ctx, retryAfter)
+		}
+		err := l.await(waiting, func() bool { batch = l.pick(); return len(batch) > 0 })
+		cancel()
+		if err == nil {
+			l.pull(ctx, batch)
+		}
+	}
+}
+
+// pick begins the flights of the next batch: what the lane's summaries lack, and of history one tile.
+// The caller holds the lock.
+func (l *lane) pick() []*flight {
+	// While a round is under way, changes are still arriving and as_of cannot move yet.
+	// Each complete round still gets its pick, for slow rounds follow one another without a gap.
+	if l.vouched == 0 || l.age == live && l.vouched < l.rounds && l.problem == nil && l.picked == l.vouched {
+		return nil
+	}
+	l.picked = l.vouched
+	maps.DeleteFunc(l.rest, func(_ *ledger, until time.Time) bool { return !time.Now().Before(until) })
+	needs := make([]pane.Spans, len(l.ledgers))
+	var all, stale pane.Spans
+	for i, ledger := range l.ledgers {
+		if _, resting := l.rest[ledger]; !resting {
+			needs[i] = ledger.needed(l.share(ledger))
+			all, stale = all.Union(needs[i]), stale.Union(needs[i].Intersect(spansOf(ledger.stale)))
+		}
+	}
+	if len(all) == 0 {
+		return nil
+	}
+	window := all.Hull()
+	if l.age == history {
+		window = l.nextTile(all, stale, l.staged())
+	}
+
+	var batch []*flight
+	room := l.batchBytes
+	for i, ledger := range l.ledgers {
+		for _, span := range slices.Backward(needs[i].Intersect(pane.Set(ledger.summary.Grid.Snap(window)))) {
+			if room <= 0 && l.age == history {
+				return batch
+			}
+			span, bytes := ledger.fit(span, l.batchBytes, l.age)
+			room -= bytes
+			batch = append(batch, ledger.begin(span))
+		}
+	}
+	return batch
+}
+
+// nextTile chooses the history to pull, of all that is lacking. Stale panes come first, and then the newest.
+//
+// But time and late samples keep adding to those, and on a large fleet faster than one batch goes round.
+// So every other batch is from further back. A staged generation serves nothing, and goes back until it is done.
+func (l *lane) nextTile(all, stale pane.Spans, staged bool) pane.Span {
+	tileOf := func(span pane.Span) pane.Span {
+		return pane.Span{From: pane.Grid{tile.Milliseconds()}.Floor(span.To-1) + 1, To: span.To}
+	}
+	newest := tileOf(pane.Span{To: l.through - pull.Recent.Milliseconds()})
+	older := all.Intersect(pane.Set(pane.Span{From: all[0].From, To: newest.From - 1}))
+	switch l.deep = len(older) > 0 && (staged || !l.deep || all.Hull().To < newest.From && len(stale) == 0); {
+	case l.deep && l.barren:
+		return older.Hull()
+	case l.deep:
+		return tileOf(older.Hull())
+	case len(stale) > 0:
+		return tileOf(stale.Hull())
+	}
+	return tileOf(all.Hull())
+}
+
+func (l *lane) staged() bool {
+	return l.follower.Catalog().Generation(plan.Staged) == l.plan.Generation
+}
+
+// share returns the part of a summary's history that is this lane's.
+func (l *lane) share(ledger *ledger) pane.Span {
+	span := ledger.history(l.through)
+	divide := ledger.summary.Grid.Floor(l.through - pull.Recent.Milliseconds())
+	if l.age == live {
+		span.From = max(span.From, divide+1)
+	} else {
+		span.To = min(span.To, divide)
+	}
+	return span
+}
+
+// fit cuts a span down to its newest panes that fit in a batch, and returns their size.
+// Until the size of a pane is known, that is as many as the reservation allows.
+func (l *ledger) fit(span pane.Span, batchBytes int64, age age) (pane.Span, int64) {
+	perPane := l.paneBytes
+	if perPane == 0 {
+		perPane = max(1, int64(l.summary.Reserved[plan.Engine].Groups)*8)
+	}
+	times := l.summary.Grid.Times(span)
+	// Earlier panes may be larger than those seen so far, which each tier's caps still bound.
+	most := int(max(1, batchBytes/perPane))
+	if l.longest[age] > 0 {
+		most = min(most, l.longest[age])
+	}
+	if most < len(times) {
+		span.From, times = times[len(times)-most-1]+1, times[len(times)-most:]
+	}
+	return span, perPane * int64(len(times))
+}
+
+// pull brings a batch in, and ends its flights.
+func (l *lane) pull(ctx context.Context, batch []*flight) {
+	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
+	defer cancel()
+	parts := make([][]pull.Result, len(batch))
+	if pull.ClassOf(batch[0].ledger.summary) == pull.Parted {
+		for i, f := range batch {
+			parts[i] = l.pullParts(ctx, f)
+		}
+	} else {
+		wants := make([]pull.Want, len(batch))
+		for i, f := range batch {
+			wants[i] = pull.Want{Key: f.ledger.summary.Key, Span: f.span}
+		}
+		for i, result := range l.gather(ctx, wants) {
+			parts[i] = []pull.Result{result}
+		}
+	}
+
+	errs, sizes := make([]*wire.Error, len(batch)), make([]int64, len(batch))
+	barren := true
+	for i, f := range batch {
+		barren = barren && !slices.ContainsFunc(parts[i], func(r pull.Result) bool { return !r.Empty() })
+		sizes[i], errs[i] = l.put(f, parts[i])
+	}
+	if l.deep {
+		l.barren = barren
+	}
+	nudge := false
+	l.update(func() {
+		for i, f := range batch {
+			panes := len(f.ledger.summary.Grid.Times(f.span))
+			if errs[i] != nil {
+				if f.abandon(); errs[i].Code == wire.TooLarge && panes > 1 {
+					f.ledger.longest[l.age] = (panes + 3) / 4
+					continue
+				}
+				nudge = l.fail(f.ledger, errs[i]) || nudge
+				continue
+			}
+			f.land()
+			f.ledger.problem[l.age] = nil
+			f.ledger.paneBytes = max(1, sizes[i]/int64(panes))
+			if longest := &f.ledger.longest[l.age]; panes >= *longest && *longest > 0 {
+				*longest += *longest/8 + 1
+			}
+			nudge = nudge || l.age == history && len(f.ledger.needed(l.share(f.ledger))) == 0
+		}
+	})
+	// The controller acts on a summary that is newly complete, or too large.
+	if nudge && l.staged() {
+		l.follower.Nudge()
+	}
+}
+
+func (l *lane) put(f *flight, parts []pull.Result) (bytes int64, _ *wire.Error) {
+	blocks := make([][]*summary.Block, len(parts))
+	for i, part := range parts {
+		if part.Err != nil {
+			return 0, part.Err
+		}
+		blocks[i], bytes = part.Blocks, bytes+part.Bytes()
+	}
+	return bytes, wire.ErrorOf(l.store.Put(f.ledger.summary, blocks))
+}
+
+// fail records a failed pull, and reports whether it is news. The caller holds the lock.
+func (l *lane) fail(ledger *ledger, err *wire.Error) bool {
+	news := ledger.problem[l.age] == nil || ledger.problem[l.age].Code != err.Code
+	if news {
+		l.log.Info("cannot pull panes", "generation", l.plan.Generation, "summary", ledger.summary.Key.Summary, "err", err)
+	}
+	ledger.problem[l.age] = err
+	l.rest[ledger] = time.Now().Add(retryAfter)
+	if err.Code == wire.OverBudget {
+		l.rest[ledger] = time.Now().Add(overBudgetPause)
+	}
+	return news
+}
+
+// gather merges wants over all shards.
+func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
+	l.mu.RLock()
+	var children []pull.Fetch
+	for _, id := range slices.Sorted(maps.Keys(l.shards)) {
+		s := l.shards[id]
+		fetch := l.router.Panes(id, func() pull.Cursor {
+			l.mu.RLock()
+			defer l.mu.RUnlock()
+			return s.cursor
+		})
+		if l.age == history {
+			children = append(children, fetch)
+			continue
+		}
+		children = append(children, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+			return s.cache.Get(ctx, p, wants, fetch)
+		})
+	}
+	l.mu.RUnlock()
+	fanOut := pull.FanOut(wants)
+	if l.age == history && len(children) > pull.HistoryFanOut {
+		fanOut = int(min(max(inFlightBytes/max(1, l.warm(ctx, wants)), pull.HistoryFanOut), pull.LiveFanOut))
+	}
+	return l.room.Gather(ctx, l.plan, wants, children, fanOut, pull.MergeAt(plan.Engine))
+}
+
+// warm has all shards evaluate wants at once, and returns the size of the largest result.
+// The engine has room for only a few shards' history at a time, and the rest would meanwhile sit idle.
+func (l *lane) warm(ctx context.Context, wants []pull.Want) (largest int64) {
+	var mu sync.Mutex
+	var asked sync.WaitGroup
+	for id, floor := range l.cursors() {
+		asked.Go(func() {
+			// A shard that fails here fails again when it is asked for the panes.
+			bytes, _ := l.router.Warm(ctx, pull.ShardPanesRequest{Shard: id, Floor: floor, Wants: wants})
+			mu.Lock()
+			defer mu.Unlock()
+			largest = max(largest, bytes)
+		})
+	}
+	asked.Wait()
+	return largest
+}
+
+func (c *collector) cursors() map[int]pull.Cursor {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	cursors := make(map[int]pull.Cursor, len(c.shards))
+	for id, s := range c.shards {
+		cursors[id] = s.cursor
+	}
+	return cursors
+}
+
+// pullParts brings in each part of one flight.
+func (l *lane) pullParts(ctx context.Context, f *flight) []pull.Result {
+	s, floors := f.ledger.summary, l.cursors()
+	results := make([]pull.Result, s.Parts)
+	turns := await.NewGate(pull.PartsAtOnce)
+	var pulled sync.WaitGroup
+	for part := range results {
+		turns.MustEnter()
+		pulled.Go(func() {
+			defer turns.Leave()
+			want := pull.Want{Key: s.Key, Part: part, Span: f.span}
+			if s.Tier == plan.Aggregator {
+				results[part] = l.router.Part(ctx, pull.PartPanesRequest{Floors: floors, Want: want})
+			} else {
+				results[part] = l.gather(ctx, []pull.Want{want})[0]
+			}
+		})
+	}
+	pulled.Wait()
+	return results
+}

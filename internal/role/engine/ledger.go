@@ -1,0 +1,131 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// ledger records which panes of one summary this engine holds, and how fresh each is.
+// All its spans are snapped, and fresh and stale are disjoint.
+type ledger struct {
+	summary *plan.Summary
+	// forgotten is the catalog's: a pane that reaches back to it could lack a source.
+	forgotten int64
+	// fresh panes reflect the engine's cursors, and so everything acknowledged before its as_of.
+	fresh pane.Spans
+	// stale panes were touched by a later change. Each run keeps the as_of at which it was last fresh.
+	stale   []pane.Run
+	flights []*flight
+	// paneBytes is the size of one pane as last pulled, or 0.
+	paneBytes int64
+	// longest is the most panes that each lane asks for since it was refused more, or 0. It creeps back up.
+	longest [2]int
+	// problem is the last failure of each lane, until that lane next succeeds.
+	problem [2]*wire.Error
+}
+
+// flight is a span being pulled. No two flights of a ledger overlap, so a pane never replaces a fresher one.
+type flight struct {
+	ledger *ledger
+	span   pane.Span
+	// overtaken are the panes that changes touched after the flight began.
+	overtaken []pane.Run
+}
+
+// history returns the panes that the summary should have when through is the newest time sealed.
+func (l *ledger) history(through int64) pane.Span {
+	from := through - l.summary.History
+	if l.forgotten != 0 {
+		from = max(from, l.forgotten+l.summary.Reach+1)
+	}
+	return l.summary.Grid.Snap(pane.Span{From: from, To: through})
+}
+
+// touch marks the panes that depend on changed samples as no fresher than asOf.
+func (l *ledger) touch(changed pane.Spans, asOf int64) {
+	touched := l.summary.Touched(changed)
+	l.stale = addRun(l.stale, l.fresh.Intersect(touched), asOf)
+	l.fresh = l.fresh.Subtract(touched)
+	for _, f := range l.flights {
+		f.overtaken = addRun(f.overtaken, touched.Intersect(pane.Spans{f.span}).Subtract(spansOf(f.overtaken)), asOf)
+	}
+}
+
+// needed returns the panes in span that are neither fresh nor being pulled.
+func (l *ledger) needed(span pane.Span) pane.Spans {
+	needed := pane.Set(span).Subtract(l.fresh)
+	for _, f := range l.flights {
+		needed = needed.Subtract(pane.Spans{f.span})
+	}
+	return needed
+}
+
+func (l *ledger) begin(span pane.Span) *flight {
+	f := &flight{ledger: l, span: span}
+	l.flights = append(l.flights, f)
+	return f
+}
+
+// abandon ends a flight that stored nothing.
+func (f *flight) abandon() {
+	f.ledger.flights = slices.DeleteFunc(f.ledger.flights, func(other *flight) bool { return other == f })
+}
+
+// land ends a flight whose panes are in the store.
+func (f *flight) land() {
+	f.abandon()
+	l := f.ledger
+	l.forget(f.span)
+	l.fresh = l.fresh.Union(pane.Spans{f.span}.Subtract(spansOf(f.overtaken)))
+	for _, run := range f.overtaken {
+		l.stale = addRun(l.stale, run.Spans, run.AsOf)
+	}
+}
+
+// forget marks the panes in span as not held.
+func (l *ledger) forget(span pane.Span) {
+	l.fresh = l.fresh.Subtract(pane.Spans{span})
+	var stale []pane.Run
+	for _, run := range l.stale {
+		stale = addRun(stale, run.Spans.Subtract(pane.Spans{span}), run.AsOf)
+	}
+	l.stale = stale
+}
+
+// runs returns all held panes up to through, given the engine's as_of.
+func (l *ledger) runs(asOf, through int64) []pane.Run {
+	sealed := pane.Set(l.history(through))
+	runs := addRun(make([]pane.Run, 0, 1+len(l.stale)), l.fresh.Intersect(sealed), asOf)
+	for _, run := range l.stale {
+		runs = addRun(runs, run.Spans.Intersect(sealed), run.AsOf)
+	}
+	return runs
+}
+
+func (l *ledger) lastProblem() *wire.Error {
+	if l.problem[live] != nil {
+		return l.problem[live]
+	}
+	return l.problem[history]
+}
+
+func addRun(runs []pane.Run, spans pane.Spans, asOf int64) []pane.Run {
+	if len(spans) == 0 {
+		return runs
+	}
+	if last := len(runs) - 1; last >= 0 && runs[last].AsOf == asOf {
+		runs[last].Spans = runs[last].Spans.Union(spans)
+		return runs
+	}
+	return append(runs, pane.Run{Spans: spans, AsOf: asOf})
+}
+
+func spansOf(runs []pane.Run) (spans pane.Spans) {
+	for _, run := range runs {
+		spans = spans.Union(run.Spans)
+	}
+	return spans
+}

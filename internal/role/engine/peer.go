@@ -1,0 +1,174 @@
+package engine
+
+import (
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// The methods that engines call on each other.
+var (
+	holdingMethod   = wire.Method[pane.Key, holding]{Name: "engine/holding"}
+	readMethod      = wire.Method[readRequest, readReply]{Name: "engine/read"}
+	waitMethod      = wire.Method[wire.Empty, uint64]{Name: "engine/wait"}
+	fallbacksMethod = wire.Method[wire.Empty, []query.Fallback]{Name: "engine/fallbacks"}
+)
+
+func (e *Engine) servePeers(s wire.Server) {
+	holdingMethod.Handle(s, func(_ context.Context, key pane.Key) (holding, error) { return e.holding(key) })
+	readMethod.Handle(s, e.read)
+	s.Serve(answerMethod, e.answer)
+	waitMethod.Handle(s, func(ctx context.Context, _ wire.Empty) (uint64, error) { return e.waitHere(ctx) })
+	fallbacksMethod.Handle(s, func(context.Context, wire.Empty) ([]query.Fallback, error) { return e.Queries.Fallbacks(), nil })
+}
+
+// readRequest is a plan.Read on the wire.
+type readRequest struct {
+	Key      pane.Key
+	Matchers []matcher
+	plan.Grouping
+	Quantile float64
+	Window   int64
+	// Leaders are those of the caller's summary. One that knows nothing of leaders would take them for all groups.
+	Leaders plan.Leaders
+	Times   []int64
+	// Promised is the coverage that the caller relies on. An engine that has restarted since, or a
+	// different one, may have less.
+	Promised []pane.Run
+}
+
+type matcher struct {
+	Type        labels.MatchType
+	Name, Value string
+}
+
+func newReadRequest(read plan.Read, times []int64, coverage pane.Coverage) readRequest {
+	request := readRequest{Key: read.Summary.Key, Grouping: read.Grouping, Quantile: read.Quantile, Window: read.Window, Times: times}
+	request.Leaders = read.Summary.Leaders
+	for _, m := range read.Matchers {
+		request.Matchers = append(request.Matchers, matcher{m.Type, m.Name, m.Value})
+	}
+	if len(times) > 0 {
+		used := pane.Set(pane.Span{From: times[0] - read.Window, To: times[len(times)-1]})
+		for _, run := range coverage.Runs {
+			request.Promised = addRun(request.Promised, run.Spans.Intersect(used), run.AsOf)
+		}
+	}
+	return request
+}
+
+func (e *Engine) read(_ context.Context, request readRequest) (readReply, error) {
+	e.mu.RLock()
+	l := e.ledger(request.Key)
+	var held pane.Coverage
+	if l != nil {
+		held.Runs = append([]pane.Run{{Spans: l.fresh, AsOf: e.asOf}}, l.stale...)
+		for _, run := range request.Promised {
+			if len(run.Spans.Subtract(held.Since(run.AsOf))) > 0 {
+				l = nil
+			}
+		}
+	}
+	e.mu.RUnlock()
+	if l == nil {
+		return readReply{}, wire.Errorf(wire.NotReady, "engine %s does not hold the summary as fresh as was promised", e.id)
+	}
+
+	if request.Leaders != l.summary.Leaders {
+		return readReply{}, wire.Errorf(wire.Invalid, "engine %s keeps other groups of the summary than were asked for: run the same version on all nodes", e.id)
+	}
+	read := plan.Read{Summary: l.summary, Grouping: request.Grouping, Quantile: request.Quantile, Window: request.Window}
+	for _, m := range request.Matchers {
+		compiled, err := labels.NewMatcher(m.Type, m.Name, m.Value)
+		if err != nil {
+			return readReply{}, wire.Errorf(wire.Invalid, "%v", err)
+		}
+		read.Matchers = append(read.Matchers, compiled)
+	}
+	t, err := e.store.Read(read, request.Times)
+	if err != nil {
+		return readReply{}, err
+	}
+	return newReadReply(t), nil
+}
+
+// readReply is a table.Table on the wire. Columns travel as bytes, since CBOR would not keep the bits of Absent.
+type readReply struct {
+	// Series alternate names and values.
+	Series            [][]string
+	Values, Low, High [][]byte
+	Histograms        [][]*histogram.FloatHistogram
+	Undecided         pane.Spans
+}
+
+func newReadReply(t *table.Table) readReply {
+	reply := readReply{Values: pack(t.Values), Low: pack(t.Low), High: pack(t.High), Histograms: t.Histograms, Undecided: t.Undecided}
+	reply.Series = make([][]string, len(t.Series))
+	for i, series := range t.Series {
+		series.Range(func(l labels.Label) { reply.Series[i] = append(reply.Series[i], l.Name, l.Value) })
+	}
+	return reply
+}
+
+// table refuses a reply that does not have the shape of a table at those times.
+func (r readReply) table(times []int64) (*table.Table, error) {
+	t := &table.Table{Times: times, Values: unpack(r.Values), Low: unpack(r.Low), High: unpack(r.High), Histograms: r.Histograms, Undecided: r.Undecided}
+	if !wellShaped(t, len(r.Series)) || slices.ContainsFunc(r.Series, notLabels) {
+		return nil, wire.Errorf(wire.Invalid, "another engine's reply is not a table of %d times", len(times))
+	}
+	t.Series = make([]labels.Labels, len(r.Series))
+	for i, pairs := range r.Series {
+		t.Series[i] = labels.FromStrings(pairs...)
+	}
+	return t, nil
+}
+
+// notLabels reports whether labels.FromStrings would panic.
+func notLabels(pairs []string) bool {
+	return len(pairs)%2 != 0 || slices.ContainsFunc(pairs, func(s string) bool { return len(s) >= 1<<24 })
+}
+
+func wellShaped(t *table.Table, series int) bool {
+	likeValues := func(columns [][]float64) bool {
+		return slices.EqualFunc(columns, t.Values, func(a, b []float64) bool { return len(a) == len(b) })
+	}
+	return len(t.Values) == len(t.Times) && columnsWithin(t.Values, series) &&
+		(t.Histograms == nil || len(t.Histograms) == len(t.Times) && columnsWithin(t.Histograms, series)) &&
+		(t.Low == nil && t.High == nil || likeValues(t.Low) && likeValues(t.High))
+}
+
+func columnsWithin[T any](columns [][]T, series int) bool {
+	return !slices.ContainsFunc(columns, func(column []T) bool { return len(column) > series })
+}
+
+func pack(columns [][]float64) (packed [][]byte) {
+	for _, column := range columns {
+		bytes := make([]byte, 0, 8*len(column))
+		for _, v := range column {
+			bytes = binary.LittleEndian.AppendUint64(bytes, math.Float64bits(v))
+		}
+		packed = append(packed, bytes)
+	}
+	return packed
+}
+
+func unpack(packed [][]byte) (columns [][]float64) {
+	for _, bytes := range packed {
+		column := make([]float64, len(bytes)/8)
+		for i := range column {
+			column[i] = math.Float64frombits(binary.LittleEndian.Uint64(bytes[8*i:]))
+		}
+		columns = append(columns, column)
+	}
+	return columns
+}

@@ -1,0 +1,58 @@
+package raw
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
+)
+
+func TestAReadSeesAllOfAScrapeOrNone(t *testing.T) {
+	store, first := start(t, t.TempDir()), time.Now().Add(-10*time.Minute).UnixMilli()
+	const buckets, scrapes = 500, 150
+	var writer errgroup.Group
+	writer.Go(func() error {
+		for i := range int64(scrapes) {
+			var scrape []rawclient.Series
+			for b := range buckets {
+				sample := rawclient.Sample{T: first + 1000*i, F: float64(i)}
+				if b%100 == 0 {
+					sample = rawclient.Sample{T: sample.T, H: storetest.Histogram(1)}
+				}
+				scrape = append(scrape, storetest.Series(fmt.Sprint("bucket", b), "h", sample))
+			}
+			if _, err := store.Write(t.Context(), scrape, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	defer func() { require.NoError(t, writer.Wait()) }()
+
+	for seen, deadline := 0, time.Now().Add(time.Minute); seen < scrapes; {
+		require.True(t, time.Now().Before(deadline), "the writes did not end")
+		q, err := store.Querier(first, rawclient.EndOfTime)
+		require.NoError(t, err)
+		seriesByLength := map[int]int{}
+		set := q.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchEqual, "host", "h"))
+		for set.Next() {
+			seen = 0
+			for it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone; {
+				seen++
+			}
+			seriesByLength[seen]++
+		}
+		require.NoError(t, set.Err())
+		require.NoError(t, q.Close())
+		if len(seriesByLength) > 0 {
+			require.Equal(t, map[int]int{seen: buckets}, seriesByLength)
+		}
+	}
+}

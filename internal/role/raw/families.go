@@ -1,0 +1,124 @@
+package raw
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// maxFamilyBytes bounds all metadata. Past it, new families go without.
+	maxFamilyBytes = 64 << 20
+	// maxVariants is how many different descriptions of one family are kept. The oldest gives way.
+	maxVariants = 8
+)
+
+// families is the metadata of metrics. It is saved within a second or so, not before the
+// acknowledgement, since senders repeat it.
+type families struct {
+	path string
+
+	mu sync.RWMutex
+	// byName's slices are never changed in place.
+	byName  map[string][]metadata.Metadata
+	bytes   int
+	changed bool
+}
+
+func openFamilies(path string, log *slog.Logger) *families {
+	f := &families{path: path}
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &f.byName)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		log.Warn("Starting without metric metadata, which senders will supply again", "file", path, "err", err)
+	}
+	if err != nil || f.byName == nil {
+		f.byName = map[string][]metadata.Metadata{}
+	}
+	for name, variants := range f.byName {
+		f.bytes += sizeOf(name, variants...)
+	}
+	return f
+}
+
+func sizeOf(name string, variants ...metadata.Metadata) (size int) {
+	for _, m := range variants {
+		size += 128 + len(name) + len(m.Help) + len(m.Unit)
+	}
+	return size
+}
+
+func (f *families) add(series []rawclient.Series) {
+	for _, s := range series {
+		if s.Metadata.IsEmpty() {
+			continue
+		}
+		name := s.Family()
+		f.mu.RLock()
+		known := slices.Contains(f.byName[name], s.Metadata)
+		f.mu.RUnlock()
+		if !known {
+			f.addVariant(strings.Clone(name), s.Metadata)
+		}
+	}
+}
+
+func (f *families) addVariant(name string, m metadata.Metadata) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	old := f.byName[name]
+	variants := append(slices.Clone(old[max(len(old)-maxVariants+1, 0):]), m)
+	if bytes := f.bytes - sizeOf(name, old...) + sizeOf(name, variants...); bytes <= maxFamilyBytes && !slices.Contains(old, m) {
+		f.byName[name], f.bytes, f.changed = variants, bytes, true
+	}
+}
+
+func (f *families) get(_ context.Context, metric string) (map[string][]metadata.Metadata, error) {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if metric == "" {
+		return maps.Clone(f.byName), nil
+	}
+	found := map[string][]metadata.Metadata{}
+	if variants, ok := f.byName[metric]; ok {
+		found[metric] = variants
+	}
+	return found, nil
+}
+
+// save must not be called by two goroutines at once.
+func (f *families) save() error {
+	f.mu.Lock()
+	var snapshot map[string][]metadata.Metadata
+	if f.changed {
+		snapshot, f.changed = maps.Clone(f.byName), false
+	}
+	f.mu.Unlock()
+	if snapshot == nil {
+		return nil
+	}
+	data, err := json.Marshal(snapshot)
+	if err == nil {
+		err = durable.Replace(f.path, data, 0o644)
+	}
+	if err != nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.changed = true
+	}
+	return err
+}

@@ -1,0 +1,50 @@
+// Package raw is the embedded raw store: Prometheus's TSDB, made to keep every sample that it acknowledges.
+//
+// The TSDB syncs its logs only when a segment ends, does not notice a conflict between out-of-order
+// samples, and recovers from a crash on a best-effort basis. This package closes those three gaps.
+package raw
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/serve/api"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const defaultRetention = 15 * 24 * time.Hour
+
+// Config is the raw role's settings. A zero field means its default.
+type Config struct {
+	Retention time.Duration `help:"How long samples are kept (default 360h, which is 15 days)."`
+	Query     query.Limits  `embed:""`
+}
+
+// Run serves Remote Write, Remote Read and the Prometheus query API until ctx ends.
+func Run(ctx context.Context, n *node.Node, cfg Config) error {
+	retention := cmp.Or(cfg.Retention, defaultRetention)
+	if retention < oldest {
+		return fmt.Errorf("--retention is %v, but writes are accepted back to %v: set it to that or more", retention, oldest)
+	}
+	s, err := openStore(n.Dir, retention, n.Log)
+	if err != nil {
+		return err
+	}
+	receiver := remotewrite.Handler(func(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
+		return s.write(ctx, series, nil)
+	}, remotewrite.Limits{})
+	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s}, node.Gauge("terrace_raw_disk_room_bytes",
+		"Free space less the reserve. At 0 the store refuses writes.", s.room))
+	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(receiver), wire.Admin))
+	n.Public.Handle(rawclient.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.write)), wire.Agent, wire.Controller))
+	n.Public.Handle("POST /api/v1/read", newReadHandler(s, n.Log))
+	n.Public.HandleFunc("POST "+rawclient.SizePath, s.serveSize)
+	api.Register(n.Public, query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics), s.families.get)
+	return s.run(ctx, func() { n.SetReady(s.ready) })
+}

@@ -1,0 +1,146 @@
+package admin
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// Status is the state of the cluster. Its size does not grow with the number of agents.
+type Status struct {
+	Time int64 `json:"time"`
+	// Leader is the controller replica that answered.
+	Leader string `json:"leader"`
+	// Active and Staged are generation numbers, or 0.
+	Active uint64 `json:"active"`
+	Staged uint64 `json:"staged"`
+	// Generations are the recent ones, oldest first.
+	Generations []Generation `json:"generations"`
+	// Tiers are from the bottom up.
+	Tiers []Tier `json:"tiers"`
+	// Nodes are the aggregators and engines.
+	Nodes  []Node `json:"nodes"`
+	Shards int    `json:"shards"`
+	Fleet  Tally  `json:"fleet"`
+	// LateAgents names the first few of those that Fleet.Late counts.
+	LateAgents []string `json:"late_agents,omitempty"`
+	// Lag is how far the worst engine's as_of is behind.
+	Lag      int64     `json:"lag"`
+	Problems []Problem `json:"problems"`
+}
+
+// Generation is a generation's record and, while it is staged or active, its readiness.
+type Generation struct {
+	plan.Generation
+	Queries   int `json:"queries"`
+	Summaries int `json:"summaries"`
+	// ReadySummaries counts those that are ready on every holder that is up, and on at least one.
+	ReadySummaries int `json:"ready_summaries"`
+	// Progress is the share of all history that the engines hold, from 0 to 1.
+	Progress  float64     `json:"progress"`
+	Readiness []Readiness `json:"readiness,omitempty"`
+}
+
+// Readiness counts the nodes of a tier that are ready for a generation, out of those that it uses.
+type Readiness struct {
+	Tier  plan.Tier `json:"tier"`
+	Ready int       `json:"ready"`
+	Total int       `json:"total"`
+}
+
+// Tier sums up the nodes of a tier.
+type Tier struct {
+	Tier  plan.Tier `json:"tier"`
+	Nodes int       `json:"nodes"`
+	// Down counts the nodes that are not heard from. For agents, those are the late ones.
+	Down int `json:"down"`
+	// Memory and Budget are those of the node that uses the largest share of its budget.
+	// For agents they are the largest use and the smallest budget.
+	Memory int64 `json:"memory"`
+	Budget int64 `json:"budget"`
+}
+
+// Node is the state of an aggregator or an engine.
+type Node struct {
+	plan.Node
+	Memory int64 `json:"memory"`
+	Lag    int64 `json:"lag"`
+	// Shards counts those for which an aggregator is first choice.
+	Shards int `json:"shards,omitempty"`
+	// Summaries counts those that the generations in use place on an engine.
+	Summaries int `json:"summaries,omitempty"`
+}
+
+// Problem is something that needs attention.
+type Problem struct {
+	// Code is stable, for programs.
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Remedy  string `json:"remedy"`
+}
+
+// WriteText writes s for a terminal.
+func (s *Status) WriteText(w io.Writer) error {
+	var text bytes.Buffer
+	table := func(header string, rows []string) {
+		tw := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+		_, _ = fmt.Fprintf(tw, "%s\n%s\n\n", header, strings.Join(rows, "\n")) // a Buffer never fails
+		_ = tw.Flush()
+	}
+	if len(s.Generations) == 0 {
+		text.WriteString("No plan is installed: every query is served from raw.\n\n")
+	} else {
+		table("GENERATION\tSTATE\tINSTALLED\tQUERIES\tREADY\tREASON", rowsOf(s.Generations, s.generationRow))
+	}
+	table("TIER\tNODES\tDOWN\tMEMORY (FULLEST NODE)", rowsOf(s.Tiers, func(t Tier) string {
+		return fmt.Sprintf("%s\t%d\t%d\t%s of %s", t.Tier, t.Nodes, t.Down, size(t.Memory), size(t.Budget))
+	}))
+	fmt.Fprintf(&text, "Lag:         %s\n", (time.Duration(s.Lag) * time.Millisecond).Round(100*time.Millisecond))
+	fmt.Fprintf(&text, "Sources:     %d in %d shards, %d with several writers\n", s.Fleet.Sources, s.Shards, s.Fleet.Shared)
+	fmt.Fprintf(&text, "Late agents: %d", s.Fleet.Late)
+	if len(s.LateAgents) > 0 {
+		fmt.Fprintf(&text, ", such as %s", strings.Join(s.LateAgents, ", "))
+	}
+	fmt.Fprintf(&text, "\nController:  %s leads\n", s.Leader)
+	for _, n := range s.Nodes {
+		if n.Draining && n.Shards+n.Summaries == 0 {
+			fmt.Fprintf(&text, "Drained:     %s can be stopped and removed\n", n.ID)
+		} else if n.Draining {
+			fmt.Fprintf(&text, "Draining:    %s still has work\n", n.ID)
+		}
+	}
+	for _, p := range s.Problems {
+		fmt.Fprintf(&text, "\nProblem: %s\n  %s\n", p.Message, p.Remedy)
+	}
+	_, err := w.Write(text.Bytes())
+	return err
+}
+
+func (s *Status) generationRow(g Generation) string {
+	ready := "-"
+	if len(g.Readiness) > 0 {
+		ready = fmt.Sprintf("%d/%d summaries (%.0f%% of history)", g.ReadySummaries, g.Summaries, 100*g.Progress)
+		for _, r := range g.Readiness {
+			ready += fmt.Sprintf(", %d/%d %ss", r.Ready, r.Total, r.Tier)
+		}
+	}
+	installed := humanize.RelTime(time.UnixMilli(g.Installed), time.UnixMilli(s.Time), "ago", "ahead")
+	return fmt.Sprintf("%d\t%s\t%s\t%d\t%s\t%s", g.Number, g.State, installed, g.Queries, ready, g.Reason)
+}
+
+func rowsOf[T any](items []T, row func(T) string) []string {
+	rows := make([]string, len(items))
+	for i, item := range items {
+		rows[i] = row(item)
+	}
+	return rows
+}
+
+func size(n int64) string { return humanize.IBytes(uint64(max(n, 0))) }

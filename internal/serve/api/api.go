@@ -1,0 +1,99 @@
+// Package api serves the Prometheus HTTP API, with Terrace's two parameters and its one extra object.
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/promql"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/platform/link"
+)
+
+// MetadataFunc returns the metadata of one metric, or of all if metric is empty.
+type MetadataFunc = func(ctx context.Context, metric string) (map[string][]metadata.Metadata, error)
+
+type server struct {
+	answerer *query.Answerer
+	metadata MetadataFunc
+}
+
+// handler writes a successful response, or returns an error having written nothing.
+type handler func(http.ResponseWriter, *http.Request) error
+
+// Register serves the API on mux. A nil metadata means that none is kept.
+func Register(mux *http.ServeMux, answerer *query.Answerer, metadata MetadataFunc) {
+	s := &server{answerer, metadata}
+	for path, handle := range map[string]handler{
+		"query":               s.instant,
+		"query_range":         s.ranged,
+		"series":              s.series,
+		"labels":              s.labelNames,
+		"label/{name}/values": s.labelValues,
+		"metadata":            s.metricMetadata,
+		"format_query":        s.formatQuery,
+		"status/buildinfo":    s.buildInfo,
+		// Terrace keeps no exemplars, runs no rules and scrapes nothing, so these lists are empty.
+		"query_exemplars":  s.exemplars,
+		"rules":            s.rules,
+		"alerts":           s.constant(`{"alerts":[]}`),
+		"alertmanagers":    s.constant(`{"activeAlertmanagers":[],"droppedAlertmanagers":[]}`),
+		"targets":          s.constant(`{"activeTargets":[],"droppedTargets":[],"droppedTargetCounts":{}}`),
+		"targets/metadata": s.constant(`[]`),
+	} {
+		mux.Handle("GET /api/v1/"+path, compressedIfFar(handle, link.RoundTrip))
+		mux.Handle("POST /api/v1/"+path, compressedIfFar(handle, link.RoundTrip))
+	}
+}
+
+func (handle handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	err := parseForm(w, r)
+	if err == nil {
+		err = handle(w, r)
+	}
+	if err == nil {
+		return
+	}
+	status, errorType := classify(err)
+	out := newEncoder(w, status)
+	out.raw(`{"status":"error","errorType":"` + errorType + `","error":`)
+	out.string(err.Error())
+	out.raw(`}`)
+	out.close()
+}
+
+// badData is a fault in a request.
+type badData struct{ error }
+
+func badParameter(name string, err error) error {
+	return badData{fmt.Errorf("invalid parameter %q: %w", name, err)}
+}
+
+// unavailable is a failure of the raw store.
+type unavailable struct{ error }
+
+// statusClientClosed is what Prometheus, after nginx, answers to a caller that has gone.
+const statusClientClosed = 499
+
+func classify(err error) (status int, errorType string) {
+	switch kind := query.FailureOf(err); {
+	case is[badData](err):
+		return http.StatusBadRequest, "bad_data"
+	case kind == query.Unavailable || is[unavailable](err):
+		return http.StatusServiceUnavailable, "unavailable"
+	case is[promql.ErrQueryTimeout](err) || errors.Is(err, context.DeadlineExceeded):
+		return http.StatusServiceUnavailable, "timeout"
+	case is[promql.ErrQueryCanceled](err) || errors.Is(err, context.Canceled):
+		return statusClientClosed, "canceled"
+	}
+	return http.StatusUnprocessableEntity, "execution"
+}
+
+func is[E error](err error) bool {
+	_, ok := errors.AsType[E](err)
+	return ok
+}

@@ -1,0 +1,185 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/execution/query/render"
+)
+
+const (
+	// sendTimeout is how long a client gets to read an answer from the raw store.
+	sendTimeout = 2 * time.Minute
+	// maxEvalTime is the furthest time from 1970, in milliseconds, that the Prometheus engine can hold.
+	maxEvalTime = math.MaxInt64 / int64(time.Millisecond)
+)
+
+var errTruncated = errors.New("results truncated due to limit")
+
+func (s *server) instant(w http.ResponseWriter, r *http.Request) error {
+	p := &params{request: r}
+	at := p.evaluable("time", p.timeOr("time", s.answerer.Now()))
+	return s.answer(w, p, query.Request{Start: at, End: at})
+}
+
+func (s *server) ranged(w http.ResponseWriter, r *http.Request) error {
+	p := &params{request: r}
+	req := query.Request{Start: p.evaluable("start", p.time("start")), End: p.evaluable("end", p.time("end"))}
+	if req.End < req.Start {
+		p.fail("end", errors.New("end timestamp must not be before start time"))
+	}
+	step := p.duration("step")
+	switch req.Step = step.Milliseconds(); {
+	case p.err != nil:
+	case step <= 0:
+		p.fail("step", errors.New("zero or negative query resolution step widths are not accepted. Try a positive integer"))
+	case req.Step == 0:
+		p.fail("step", errors.New("query resolution step widths under 1ms are not accepted"))
+	case (req.End-req.Start)/req.Step > query.MaxSteps:
+		return badData{errors.New("exceeded maximum resolution of 11,000 points per timeseries. Try decreasing the query resolution (?step=XX)")}
+	}
+	return s.answer(w, p, req)
+}
+
+func (p *params) evaluable(name string, t int64) int64 {
+	if t < -maxEvalTime || t > maxEvalTime {
+		p.fail(name, errors.New("the time is not between the years 1678 and 2262; give Unix seconds, not milliseconds"))
+	}
+	return t
+}
+
+// freshness reads Terrace's own two parameters.
+func (p *params) freshness() (maxLag time.Duration, source query.Origin) {
+	if maxLag = p.durationOr("max_lag", query.DefaultMaxLag); maxLag < 0 {
+		p.fail("max_lag", errors.New("max_lag must not be negative"))
+	}
+	if source = query.Origin(p.get("source")); source != "" && source != query.FromSummary && source != query.FromRaw {
+		p.fail("source", fmt.Errorf("%q is neither summary nor raw; leave it out to allow both", source))
+	}
+	return maxLag, source
+}
+
+// answer reads the parameters that both kinds of query have, and runs the query.
+func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) error {
+	req.Query = p.get("query")
+	req.Lookback = p.durationOr("lookback_delta", 0)
+	req.MaxLag, req.Origin = p.freshness()
+	limit, timeout := p.limit(), p.durationOr("timeout", 0)
+	if timeout <= 0 && p.get("timeout") != "" {
+		p.fail("timeout", errors.New("timeout must be positive"))
+	}
+	if p.err != nil {
+		return p.err
+	}
+	ctx := p.request.Context()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+
+	answer, err := s.answerer.Query(ctx, req)
+	if query.FailureOf(err) == query.Invalid {
+		return badParameter("query", err)
+	} else if err != nil {
+		return err
+	}
+	defer answer.Close()
+	if answer.Origin != query.FromSummary {
+		// It may hold a turn at the raw store, which a client that has stopped reading must not keep.
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout)) // A test's recorder has none.
+	}
+	value, cut := truncate(answer.Value, limit)
+	if cut {
+		answer.Annotations.Add(errTruncated)
+	}
+	respond(w, answer, req.Query, func(out *encoder) { out.result(value) })
+	return nil
+}
+
+func truncate(value parser.Value, limit int) (_ parser.Value, cut bool) {
+	switch v := value.(type) {
+	case promql.Vector:
+		return first(v, limit)
+	case promql.Matrix:
+		return first(v, limit)
+	case *render.Text:
+		if cut = limit > 0 && v.Len() > limit; cut {
+			v.Truncate(limit)
+		}
+	case *query.Columns:
+		v.Rows, cut = first(v.Rows, limit)
+	}
+	return value, cut
+}
+
+func first[S ~[]E, E any](all S, limit int) (_ S, cut bool) {
+	if limit > 0 && len(all) > limit {
+		return all[:limit], true
+	}
+	return all, false
+}
+
+// respond writes a successful response around what data writes.
+func respond(w http.ResponseWriter, a *query.Answer, text string, data func(*encoder)) {
+	out := newEncoder(w, http.StatusOK)
+	defer out.close()
+	// The trailer is written first, so that data can tell the whole length.
+	out.promises(a, text)
+	out.trailer, out.buf = append(out.trailer, out.buf...), out.buf[:0]
+	out.raw(`{"status":"success","data":`)
+	data(out)
+}
+
+// promises writes all that follows a response's data.
+func (e *encoder) promises(a *query.Answer, text string) {
+	var warnings, infos []string
+	if len(a.Annotations) > 0 {
+		warnings, infos = a.Annotations.AsStrings(text, 10, 10)
+	}
+	if a.RelativeError > 0 {
+		infos = append(infos, "Terrace: approximate answer. Every point is within "+
+			strconv.FormatFloat(100*a.RelativeError, 'g', 6, 64)+"% of the exact value (relative error bound).")
+	}
+	if a.SourcesBehind > 0 {
+		infos = append(infos, "Terrace: sources behind: "+strconv.Itoa(a.SourcesBehind)+
+			". They have not yet sent their newest samples, so the latest values may change.")
+	}
+	if len(warnings) > 0 {
+		e.raw(`,"warnings":`)
+		e.strings(warnings)
+	}
+	if len(infos) > 0 {
+		e.raw(`,"infos":`)
+		e.strings(infos)
+	}
+
+	e.raw(`,"terrace":{"source":`)
+	e.string(string(a.Origin))
+	if a.Origin != query.FromRaw {
+		e.raw(`,"generation":`)
+		e.buf = strconv.AppendUint(e.buf, a.Generation, 10)
+	}
+	e.raw(`,"error":{"relative":`)
+	e.buf = render.AppendFloat(e.buf, a.RelativeError)
+	e.raw(`,"absolute":0},"evaluated_at":`)
+	e.buf = render.AppendTime(e.buf, a.EvaluatedAt)
+	e.raw(`,"as_of":`)
+	e.buf = render.AppendTime(e.buf, a.AsOf)
+	e.raw(`,"sources_behind":`)
+	e.buf = strconv.AppendInt(e.buf, int64(a.SourcesBehind), 10)
+	if a.Reason != "" {
+		e.raw(`,"reason":`)
+		e.string(a.Reason)
+	}
+	e.raw(`}}`)
+}

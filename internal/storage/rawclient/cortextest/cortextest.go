@@ -1,0 +1,205 @@
+// Package cortextest builds Cortex and runs three replicas of it on loopback, as deploy/cortex configures them.
+package cortextest
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/port"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Replicas is how many are started. Any one of them can be lost.
+const Replicas = 3
+
+// Cluster is running replicas. They end with the test.
+type Cluster struct {
+	// Config reaches the replicas through a proxy that passes over killed ones, as a load balancer would.
+	Config rawclient.Config
+	// Direct lists the replicas themselves, which leaves it to the client to fail over.
+	Direct rawclient.Config
+
+	t           testing.TB
+	binary, dir string
+	peers       string
+	flags       []string
+	mu          sync.Mutex
+	replicas    [Replicas]replica
+}
+
+type replica struct {
+	http, grpc, gossip int
+	// process is nil while the replica is down.
+	process *exec.Cmd
+	ready   bool
+}
+
+// Start skips the test unless TERRACE_TEST_CORTEX=1, because the first build takes minutes.
+// The flags are passed to each replica.
+func Start(t testing.TB, flags ...string) *Cluster {
+	t.Helper()
+	return StartRings(t, 1, flags...)[0]
+}
+
+// StartRings starts n clusters that know nothing of each other.
+func StartRings(t testing.TB, n int, flags ...string) []*Cluster {
+	t.Helper()
+	if os.Getenv("TERRACE_TEST_CORTEX") != "1" {
+		t.Skip("set TERRACE_TEST_CORTEX=1 to build and test against Cortex")
+	}
+	binary := filepath.Join(t.TempDir(), "cortex")
+	build := exec.CommandContext(t.Context(), "go", "build", "-tags", "slicelabels", "-o", binary, "github.com/cortexproject/cortex/cmd/cortex")
+	build.Dir = repository("test", "cortex")
+	output, err := build.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	rings := make([]*Cluster, n)
+	for i := range rings {
+		rings[i] = startRing(t, binary, flags)
+	}
+	return rings
+}
+
+func startRing(t testing.TB, binary string, flags []string) *Cluster {
+	c := &Cluster{t: t, binary: binary, dir: t.TempDir(), flags: flags}
+	free := func() int {
+		number, err := port.Free()
+		require.NoError(t, err)
+		return number
+	}
+	var peers, reads, writes []string
+	for i := range c.replicas {
+		c.replicas[i] = replica{http: free(), grpc: free(), gossip: free()}
+		peers = append(peers, port.Address(c.replicas[i].gossip))
+		base := "http://" + port.Address(c.replicas[i].http)
+		reads, writes = append(reads, base+"/prometheus"), append(writes, base+"/api/v1/push")
+	}
+	c.Direct = rawclient.Config{URL: strings.Join(reads, ","), WriteURL: strings.Join(writes, ",")}
+	c.peers = strings.Join(peers, ",")
+	t.Cleanup(c.stop)
+	c.Restart(0, 1, 2)
+
+	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL.Scheme, r.Out.URL.Host = "http", c.firstReady()
+	}})
+	t.Cleanup(proxy.Close)
+	c.Config = rawclient.Config{URL: proxy.URL + "/prometheus", WriteURL: proxy.URL + "/api/v1/push"}
+	return c
+}
+
+func repository(path ...string) string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..", "..", "..", filepath.Join(path...))
+}
+
+func (c *Cluster) firstReady() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	port := c.replicas[0].http
+	for _, r := range c.replicas {
+		if r.ready {
+			port = r.http
+			break
+		}
+	}
+	return fmt.Sprintf("127.0.0.1:%d", port)
+}
+
+// Kill ends replicas with SIGKILL. Their disks stay.
+func (c *Cluster) Kill(replicas ...int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, i := range replicas {
+		if r := &c.replicas[i]; r.process != nil {
+			_ = r.process.Process.Signal(syscall.SIGKILL)
+			_ = r.process.Wait()
+			r.process, r.ready = nil, false
+		}
+	}
+}
+
+// Signal sends a signal, such as SIGSTOP, to replicas that are up.
+func (c *Cluster) Signal(s os.Signal, replicas ...int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, i := range replicas {
+		require.NoError(c.t, c.replicas[i].process.Process.Signal(s))
+	}
+}
+
+// Restart starts replicas that are down, and waits until each sees all three in the ring. All must then be up.
+func (c *Cluster) Restart(replicas ...int) {
+	c.t.Helper()
+	for _, i := range replicas {
+		c.start(i)
+	}
+	for i := range c.replicas {
+		base := fmt.Sprintf("http://127.0.0.1:%d", c.replicas[i].http)
+		require.Eventually(c.t, func() bool {
+			return strings.TrimSpace(c.get(base+"/ready")) == "ready" && strings.Count(c.get(base+"/ingester/ring"), `"ACTIVE"`) == Replicas
+		}, 90*time.Second, 100*time.Millisecond, "replica %d did not become ready", i)
+		c.mu.Lock()
+		c.replicas[i].ready = true
+		c.mu.Unlock()
+	}
+}
+
+func (c *Cluster) start(i int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r, name := &c.replicas[i], fmt.Sprint("replica-", i)
+	require.NoError(c.t, os.MkdirAll(filepath.Join(c.dir, name), 0o755))
+	log, err := os.OpenFile(c.logPath(i), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	require.NoError(c.t, err)
+	defer log.Close()
+	process := exec.CommandContext(c.t.Context(), c.binary, "-config.file", repository("deploy", "cortex", "cortex.yaml"), "-config.expand-env")
+	process.Args = append(process.Args, c.flags...)
+	process.Dir, process.Stdout, process.Stderr = c.dir, log, log
+	process.Env = append(os.Environ(), "NAME="+name, "DATA="+c.dir, "PEERS="+c.peers,
+		fmt.Sprint("HTTP_PORT=", r.http), fmt.Sprint("GRPC_PORT=", r.grpc), fmt.Sprint("GOSSIP_PORT=", r.gossip))
+	process.SysProcAttr = dieWithParent()
+	require.NoError(c.t, process.Start())
+	r.process = process
+}
+
+func (c *Cluster) logPath(i int) string {
+	return filepath.Join(c.dir, fmt.Sprintf("replica-%d.log", i))
+}
+
+// get returns "" on any failure.
+func (c *Cluster) get(url string) string {
+	req, err := http.NewRequestWithContext(c.t.Context(), http.MethodGet, url, nil)
+	if err != nil {
+		return ""
+	}
+	req.Header.Set("Accept", "application/json")
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return ""
+	}
+	defer resp.Body.Close()
+	body, _ := io.ReadAll(resp.Body)
+	return string(body)
+}
+
+func (c *Cluster) stop() {
+	c.Kill(0, 1, 2)
+	for i := range c.replicas {
+		if log, err := os.ReadFile(c.logPath(i)); err == nil && c.t.Failed() {
+			c.t.Logf("replica %d:\n%s", i, log[max(len(log)-2000, 0):])
+		}
+	}
+}

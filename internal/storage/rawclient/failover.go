@@ -1,0 +1,104 @@
+package rawclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+const (
+	// hungAfter is how long a call goes unanswered before its address is suspected.
+	hungAfter = 2 * time.Second
+	// pingTimeout is how long a suspected address has to show that it is only slow.
+	pingTimeout = 3 * time.Second
+)
+
+var errSilent = errors.New("it answers nothing")
+
+// do returns a 2xx response, whose body the caller closes, or an error.
+//
+// An address that answers with a failure is left, but the call is not repeated: the whole store may be overloaded.
+func (r *Remote) do(ctx context.Context, method string, to route, body []byte, header http.Header) (resp *http.Response, err error) {
+	if len(to.pool.urls) == 1 {
+		return r.exchange(ctx, method, to.at(0), body, header)
+	}
+	for range min(maxTries, len(to.pool.urls)) {
+		at, look := to.pool.pick()
+		if look {
+			go func() { // so that a restarted machine gets its share again
+				if status := r.ping(context.WithoutCancel(ctx), to.pool.urls[0]); status != 0 && status < http.StatusInternalServerError {
+					to.pool.goHome()
+				}
+			}()
+		}
+		start := time.Now()
+		resp, err = r.watch(ctx, to.pool.urls[at], func(ctx context.Context) (*http.Response, error) {
+			return r.exchange(ctx, method, to.at(at), body, header.Clone())
+		})
+		if err == nil {
+			return resp, nil
+		}
+		status, answered := errors.AsType[*statusError](err)
+		// A 400 to a write is about its data. Cortex also gives one to any read that it could not serve.
+		refused := answered && status.status/100 == 4 && status.status != http.StatusNotFound && (to.pool != r.base || overLimit.MatchString(status.text))
+		withdrawn := errors.Is(ctx.Err(), context.Canceled) && time.Since(start) < hungAfter
+		if !refused && !withdrawn {
+			to.pool.leave(at)
+		}
+		if answered || ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, err
+}
+
+// watch ends a call early if its machine is silent, as a lost one is. A store that is only slow keeps the call.
+func (r *Remote) watch(ctx context.Context, u *url.URL, call func(context.Context) (*http.Response, error)) (*http.Response, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	waiting, answered := context.WithCancel(ctx)
+	defer answered()
+	suspicion := time.AfterFunc(hungAfter, func() {
+		if r.ping(waiting, u) == 0 && waiting.Err() == nil {
+			cancel(errSilent)
+		}
+	})
+	defer suspicion.Stop()
+	resp, err := call(ctx)
+	if err != nil {
+		if cancel(nil); errors.Is(context.Cause(ctx), errSilent) {
+			err = fmt.Errorf("%w at %s: %w", errUnreachable, u.Host, errSilent)
+		}
+		return nil, err
+	}
+	resp.Body = watchedBody{resp.Body, cancel}
+	return resp, nil
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	cancel context.CancelCauseFunc
+}
+
+func (b watchedBody) Close() error {
+	defer b.cancel(nil)
+	return b.ReadCloser.Close()
+}
+
+// ping returns the status of a request that costs the store nothing, or 0 if there is no answer.
+func (r *Remote) ping(ctx context.Context, u *url.URL) int {
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	resp, err := r.exchange(ctx, http.MethodHead, u, nil, http.Header{})
+	if err == nil {
+		discard(resp)
+		return resp.StatusCode
+	}
+	if status, ok := errors.AsType[*statusError](err); ok {
+		return status.status
+	}
+	return 0
+}

@@ -1,0 +1,180 @@
+package rawclient
+
+import (
+	"context"
+	"maps"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// Held is how a store's samples of one series compare with those of a write.
+type Held struct {
+	// Absent are the write's samples at times where the store has none.
+	Absent []Sample
+	// Conflicts are the times at which the store has another value.
+	Conflicts []int64
+	// Before and After are the store's nearest samples outside the write's, and Newest is its last one.
+	// Each is limited to the span that was read: one past its ends, or for Newest one before its start, means none.
+	Before, After, Newest int64
+}
+
+// Hull returns the span of all samples in series.
+func Hull(series []Series) pane.Span {
+	hull := pane.Span{From: math.MaxInt64, To: math.MinInt64}
+	for _, s := range series {
+		if n := len(s.Samples); n > 0 {
+			hull = pane.Span{From: min(hull.From, s.Samples[0].T), To: max(hull.To, s.Samples[n-1].T)}
+		}
+	}
+	return hull
+}
+
+var originLabels = [...]string{"host", "instance", writerLabel}
+
+// Origin returns a string that a series shares with the others from the same place. Rings hold series by it, so it cannot change.
+func Origin(series labels.Labels) string {
+	for _, name := range originLabels {
+		if value := series.Get(name); value != "" {
+			return value
+		}
+	}
+	return series.Get(model.MetricNameLabel)
+}
+
+// Compare reads a span of the given series from a store. They must be distinct, and have samples within the span.
+// It fills in Newest only if asked, because that takes reading every sample.
+func Compare(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, newest bool) ([]Held, error) {
+	held := make([]Held, len(series))
+	groups := map[string][]int{}
+	for i, s := range series {
+		held[i] = Held{Absent: s.Samples, Before: span.From - 1, After: span.To + 1, Newest: span.From - 1}
+		groups[Origin(s.Labels)] = append(groups[Origin(s.Labels)], i)
+	}
+	q, err := store.Querier(span.From, span.To)
+	if err != nil {
+		return nil, err
+	}
+	defer q.Close()
+	var it chunkenc.Iterator
+	var key []byte
+	// One selector for each origin reads a few series too many, and saves a call for each series.
+	for _, origin := range slices.Sorted(maps.Keys(groups)) {
+		wanted := make(map[string]int, len(groups[origin]))
+		for _, i := range groups[origin] {
+			key = series[i].Labels.Bytes(key)
+			wanted[string(key)] = i
+		}
+		set := q.Select(ctx, false, nil, covering(series, groups[origin])...)
+		for set.Next() {
+			key = set.At().Labels().Bytes(key)
+			if i, ok := wanted[string(key)]; ok {
+				it = set.At().Iterator(it)
+				if err := held[i].compare(it, series[i].Samples, newest); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if err := set.Err(); err != nil {
+			return nil, err
+		}
+	}
+	return held, nil
+}
+
+func (h *Held) compare(it chunkenc.Iterator, samples []Sample, newest bool) error {
+	h.Absent = nil
+	first := samples[0].T
+	for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+		stored := Sample{T: it.AtT()}
+		h.Newest = stored.T
+		for len(samples) > 0 && samples[0].T < stored.T {
+			h.Absent, samples = append(h.Absent, samples[0]), samples[1:]
+		}
+		switch {
+		case stored.T < first:
+			h.Before = stored.T
+		case len(samples) == 0:
+			if h.After = min(h.After, stored.T); !newest {
+				return nil
+			}
+		case samples[0].T == stored.T:
+			if kind == chunkenc.ValFloat {
+				_, stored.F = it.At()
+			} else {
+				_, stored.H = it.AtFloatHistogram(nil)
+			}
+			if !stored.Same(samples[0]) {
+				h.Conflicts = append(h.Conflicts, stored.T)
+			}
+			samples = samples[1:]
+		}
+	}
+	h.Absent = append(h.Absent, samples...)
+	return it.Err()
+}
+
+// covering returns a selector for at least the chosen series: their names, the labels that they all share,
+// and those of which they have very many values.
+func covering(series []Series, chosen []int) []*labels.Matcher {
+	var matchers []*labels.Matcher
+	series[chosen[0]].Labels.Range(func(l labels.Label) {
+		if !slices.ContainsFunc(chosen, func(i int) bool { return series[i].Labels.Get(l.Name) != l.Value }) {
+			matchers = append(matchers, equal(l.Name, l.Value))
+		} else if m := anyOf(series, chosen, l.Name); m != nil {
+			matchers = append(matchers, m)
+		}
+	})
+	names := map[string]bool{}
+	for _, i := range chosen {
+		names[series[i].Labels.Get(model.MetricNameLabel)] = true
+	}
+	if len(names) > 1 {
+		patterns := slices.Sorted(maps.Keys(names))
+		for i, name := range patterns {
+			patterns[i] = regexp.QuoteMeta(name)
+		}
+		// Too many names for one expression only make the selector wider.
+		if m, err := labels.NewMatcher(labels.MatchRegexp, model.MetricNameLabel, strings.Join(patterns, "|")); err == nil {
+			matchers = append(matchers, m)
+		}
+	}
+	if len(matchers) == 0 {
+		matchers = append(matchers, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
+	}
+	return matchers
+}
+
+// Listing a label's values pays from manyValues on: an origin whose pods churn has far more series than one write.
+const manyValues, mostValues = 256, 10_000
+
+// anyOf returns a matcher for the chosen series' values of a label if they are many and plain, or else nil.
+func anyOf(series []Series, chosen []int, name string) *labels.Matcher {
+	if len(chosen) < manyValues || name == model.MetricNameLabel {
+		return nil
+	}
+	values := map[string]bool{}
+	for _, i := range chosen {
+		value := series[i].Labels.Get(name)
+		if values[value] = true; value == "" || len(values) > mostValues {
+			return nil
+		}
+	}
+	if len(values) < manyValues {
+		return nil
+	}
+	list := slices.Sorted(maps.Keys(values))
+	if slices.ContainsFunc(list, func(value string) bool { return regexp.QuoteMeta(value) != value }) {
+		return nil // Only a list of plain values is matched without compiling it.
+	}
+	m, _ := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(list, "|")) // nil only makes the selector wider
+	return m
+}

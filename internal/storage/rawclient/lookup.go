@@ -1,0 +1,114 @@
+package rawclient
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// maxLookUpBytes bounds an answer from the store's Prometheus API.
+const maxLookUpBytes = 256 << 20
+
+// Metadata returns the metadata of one metric family, or of all if metric is empty.
+func (r *Remote) Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error) {
+	if r.rings != nil {
+		return r.rings.metadata(ctx, metric)
+	}
+	query := url.Values{}
+	if metric != "" {
+		query.Set("metric", metric)
+	}
+	return lookUp[map[string][]metadata.Metadata](ctx, r, http.MethodGet, "/api/v1/metadata", query)
+}
+
+func (q *remoteQuerier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return q.strings(ctx, http.MethodPost, "/api/v1/labels", hints, matchers)
+}
+
+func (q *remoteQuerier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	// The escaped form has only letters, digits and underscores, so a name cannot alter the path.
+	return q.strings(ctx, http.MethodGet, "/api/v1/label/"+model.EscapeName(name, model.ValueEncodingEscaping)+"/values", hints, matchers)
+}
+
+func (q *remoteQuerier) strings(ctx context.Context, method, path string, hints *storage.LabelHints, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+	limit := 0
+	if hints != nil {
+		limit = hints.Limit
+	}
+	found, err := lookUp[[]string](ctx, q.remote, method, path, parameters(q.from, q.to, limit, matchers))
+	slices.Sort(found)
+	return found, nil, err
+}
+
+func (r *Remote) listSeries(ctx context.Context, from, to int64, limit int, matchers []*labels.Matcher) storage.SeriesSet {
+	found, err := lookUp[[]labels.Labels](ctx, r, http.MethodPost, "/api/v1/series", parameters(from, to, limit, matchers))
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	_, room := withRoom(ctx)
+	room.series.Add(int64(len(found)))
+	series := make([]storage.Series, len(found))
+	for i, l := range found {
+		series[i] = listSeries{l, func() ([]Sample, error) { return nil, nil }}
+	}
+	return sortedSet(series)
+}
+
+func parameters(from, to int64, limit int, matchers []*labels.Matcher) url.Values {
+	query := url.Values{}
+	if from > 0 {
+		query.Set("start", model.Time(from).String())
+	}
+	if to < EndOfTime {
+		query.Set("end", model.Time(to).String())
+	}
+	if limit > 0 {
+		query.Set("limit", strconv.Itoa(limit))
+	}
+	if len(matchers) > 0 {
+		parts := make([]string, len(matchers))
+		for i, m := range matchers {
+			parts[i] = m.String()
+		}
+		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
+			parts = append(parts, `__name__!=""`)
+		}
+		query.Set("match[]", "{"+strings.Join(parts, ",")+"}")
+	}
+	return query
+}
+
+func lookUp[T any](ctx context.Context, r *Remote, method, path string, query url.Values) (T, error) {
+	var reply struct {
+		Data T `json:"data"`
+	}
+	u, header := route{pool: r.base, path: path}, http.Header{}
+	var body []byte
+	if method == http.MethodPost {
+		body = []byte(query.Encode())
+		header.Set("Content-Type", "application/x-www-form-urlencoded")
+	} else {
+		u.query = query.Encode()
+	}
+	resp, err := r.do(ctx, method, u, body, header)
+	if err != nil {
+		return reply.Data, asTooLarge(err)
+	}
+	defer discard(resp)
+	if err := json.NewDecoder(io.LimitReader(resp.Body, maxLookUpBytes)).Decode(&reply); err != nil {
+		return reply.Data, fmt.Errorf("reading the raw store's answer to %s (at most %d MiB): %w", path, maxLookUpBytes>>20, err)
+	}
+	return reply.Data, nil
+}

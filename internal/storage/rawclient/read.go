@@ -1,0 +1,226 @@
+package rawclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/platform/protofield"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// maxSampledBytes bounds the answer of a store that cannot stream: about 14 million samples.
+const maxSampledBytes = 256 << 20
+
+// AnyOrder is the parameter by which a Remote Read request lets the embedded store leave its series unsorted,
+// and put several in a frame. Sorting them takes longer than sending a chunk of each.
+const AnyOrder = "any_order"
+
+type remoteQuerier struct {
+	remote   *Remote
+	from, to int64
+
+	mu      sync.Mutex
+	streams []io.Closer
+}
+
+// Select implements storage.Querier.
+func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	from, to := q.from, q.to
+	if hints != nil {
+		from, to = max(from, hints.Start), min(to, hints.End)
+	}
+	from, to = max(from, 0), min(to, EndOfTime)
+	if to < from {
+		return storage.EmptySeriesSet()
+	}
+	query := newQuery(from, to, matchers)
+	if hints != nil && hints.Func == "series" {
+		// Other stores answer this hint with all the samples, or with nothing.
+		if q.remote.foreign != nil {
+			return q.remote.listSeries(ctx, from, to, hints.Limit, matchers)
+		}
+		query.Hints = &prompb.ReadHints{StartMs: from, EndMs: to, Func: hints.Func}
+	}
+	u := route{pool: q.remote.base, path: "/api/v1/read"}
+	if !sorted && q.remote.foreign == nil {
+		u.query = AnyOrder
+	}
+	set := q.fetch(ctx, u, query)
+	if cutShort(set.Err()) {
+		set = q.fetch(ctx, u, query)
+	}
+	return set
+}
+
+// cutShort reports whether one server, or a balancer's connection to it, ended in the middle of a read.
+// In a replicated store the next may well answer.
+func cutShort(err error) bool {
+	if status, ok := errors.AsType[*statusError](err); ok {
+		return status.status == http.StatusBadGateway
+	}
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
+}
+
+// fetch makes one attempt. A set that already has an error has yielded nothing.
+func (q *remoteQuerier) fetch(ctx context.Context, u route, query *prompb.Query) storage.SeriesSet {
+	from, to := query.StartTimestampMs, query.EndTimestampMs
+	resp, err := q.remote.read(ctx, u, query)
+	if err != nil {
+		return storage.ErrSeriesSet(asTooLarge(err))
+	}
+	if strings.HasPrefix(resp.Header.Get("Content-Type"), "application/x-streamed-protobuf") {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.streams = append(q.streams, resp.Body)
+		return newStream(resp.Body, from, to)
+	}
+	defer resp.Body.Close()
+	_, room := withRoom(ctx)
+	series, err := readSampled(resp, from, to, room)
+	room.series.Add(int64(len(series)))
+	if err != nil {
+		return storage.ErrSeriesSet(fmt.Errorf("reading from the raw store: %w", err))
+	}
+	return sortedSet(series)
+}
+
+func newQuery(from, to int64, matchers []*labels.Matcher) *prompb.Query {
+	query := &prompb.Query{StartTimestampMs: from, EndTimestampMs: to}
+	for _, m := range matchers {
+		// The two enumerations have the same values.
+		query.Matchers = append(query.Matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})
+	}
+	return query
+}
+
+// read sends a Remote Read request of one query.
+func (r *Remote) read(ctx context.Context, u route, query *prompb.Query) (*http.Response, error) {
+	request, err := (&prompb.ReadRequest{
+		Queries:               []*prompb.Query{query},
+		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},
+	}).Marshal()
+	if err != nil {
+		return nil, err
+	}
+	return r.post(ctx, u, snappy.Encode(nil, request), "X-Prometheus-Remote-Read-Version")
+}
+
+func (q *remoteQuerier) Close() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, stream := range q.streams {
+		_ = stream.Close()
+	}
+	q.streams = nil
+	return nil
+}
+
+var errAnswerTooLarge = wire.Errorf(wire.TooLarge, "the raw store does not stream, and its answer is over %d MiB", maxSampledBytes>>20)
+
+// room counts what one Select has gathered, from all rings. Writing to it takes bytes.
+type room struct{ bytes, series atomic.Int64 }
+
+type roomKey struct{}
+
+// withRoom returns the room of the Select that ctx belongs to, which is new if it has none.
+func withRoom(ctx context.Context) (context.Context, *room) {
+	if r, ok := ctx.Value(roomKey{}).(*room); ok {
+		return ctx, r
+	}
+	r := new(room)
+	return context.WithValue(ctx, roomKey{}, r), r
+}
+
+func (r *room) take(n int) error {
+	if r.bytes.Add(int64(n)) > maxSampledBytes {
+		return errAnswerTooLarge
+	}
+	return nil
+}
+
+func (r *room) Write(p []byte) (int, error) { return len(p), r.take(len(p)) }
+
+// readSampled reads a prompb.ReadResponse. Samples stay encoded until their series is iterated.
+func readSampled(resp *http.Response, from, to int64, room *room) ([]storage.Series, error) {
+	compressed, err := io.ReadAll(io.TeeReader(resp.Body, room))
+	if err != nil {
+		return nil, err
+	}
+	size, _ := snappy.DecodedLen(compressed) // Decode reports damage.
+	if err := room.take(max(size-len(compressed), 0)); err != nil {
+		return nil, err
+	}
+	body, err := snappy.Decode(nil, compressed)
+	if err != nil {
+		return nil, err
+	}
+	return decodeSampled(body, from, to)
+}
+
+func decodeSampled(body []byte, from, to int64) ([]storage.Series, error) {
+	response := protofield.Read(body)
+	if !response.Next() || response.Number != 1 {
+		return nil, errors.New("the answer holds no result")
+	}
+	var series []storage.Series
+	builder := protofield.NewLabels()
+	result := protofield.Read(response.Bytes)
+	for result.Next() {
+		if result.Number != 1 {
+			continue
+		}
+		encoded := result.Bytes
+		fields := protofield.Read(encoded)
+		builder.Reset()
+		for fields.Next() {
+			if fields.Number == 1 {
+				fields.Check(protofield.AddLabel(&builder, fields.Bytes))
+			}
+		}
+		result.Check(fields.Err())
+		builder.Sort()
+		series = append(series, listSeries{builder.Labels(), func() ([]Sample, error) {
+			samples, err := decodeSamples(encoded)
+			return between(samples, from, to), err
+		}})
+	}
+	return series, result.Err()
+}
+
+func decodeSamples(series []byte) ([]Sample, error) {
+	samples := make([]Sample, 0, len(series)/18)
+	fields := protofield.Read(series)
+	for fields.Next() {
+		switch fields.Number {
+		case 2:
+			t, v, err := protofield.Sample(fields.Bytes)
+			fields.Check(err)
+			samples = append(samples, Sample{T: t, F: v})
+		case 4:
+			var h prompb.Histogram
+			fields.Check(h.Unmarshal(fields.Bytes))
+			samples = append(samples, Sample{T: h.Timestamp, H: h.ToFloatHistogram()})
+			fields.Check(samples[len(samples)-1].H.Validate())
+		}
+	}
+	if err := fields.Err(); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(samples, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
+	// Cortex can repeat a late sample of a series that has both floats and histograms.
+	return slices.CompactFunc(samples, func(a, b Sample) bool { return a.T == b.T }), nil
+}

@@ -1,0 +1,185 @@
+package rawclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"iter"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/klauspost/compress/snappy"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// ForwardPath is where Terrace's own store takes samples and their marker in one request.
+const ForwardPath = "/terrace/v1/write"
+
+// ForwardReply is the body of a 200 from ForwardPath.
+type ForwardReply struct {
+	Refusals []Refusal `json:"refusals"`
+}
+
+// requestBytes is roughly the most that one request holds before compression. Stores commonly take 4 MiB or more.
+const requestBytes = 3 << 20
+
+// Write implements Store. A series may be repeated, and its first value at a time wins.
+func (r *Remote) Write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
+	return r.write(ctx, series, marker, false)
+}
+
+// WriteChecked is WriteEncoded for a caller that has ruled out conflicts, so that nothing needs to be read first.
+func (r *Remote) WriteChecked(ctx context.Context, series []Series, body []byte) ([]Refusal, error) {
+	if r.foreign != nil && fits(body) {
+		return r.foreign.write(ctx, series, nil, true)
+	}
+	return r.write(ctx, series, nil, true)
+}
+
+func fits(body []byte) bool {
+	size, err := snappy.DecodedLen(body)
+	return err == nil && size <= requestBytes
+}
+
+func (r *Remote) write(ctx context.Context, series []Series, marker *Marker, checked bool) ([]Refusal, error) {
+	if r.rings != nil {
+		return r.rings.write(ctx, series, marker, checked)
+	}
+	var all []Refusal
+	for p := range pieces(series) {
+		var last *Marker
+		if p.last {
+			last = marker
+		}
+		refusals, err := r.writePiece(ctx, p, last, checked)
+		if err != nil {
+			return nil, err
+		}
+		for _, refusal := range refusals {
+			refusal.Series = p.origin[refusal.Series]
+			all = append(all, refusal)
+		}
+	}
+	return all, nil
+}
+
+// WriteEncoded is Write for a caller that has Encode(series) already. The series are distinct, and all have samples.
+func (r *Remote) WriteEncoded(ctx context.Context, series []Series, body []byte, marker *Marker) ([]Refusal, error) {
+	if !r.Syncs() || !fits(body) {
+		return r.Write(ctx, series, marker)
+	}
+	return r.forward(ctx, len(series), body, marker)
+}
+
+func (r *Remote) writePiece(ctx context.Context, p piece, marker *Marker, checked bool) ([]Refusal, error) {
+	if r.foreign == nil {
+		return r.forward(ctx, len(p.origin), Encode(p.series), marker)
+	}
+	return r.foreign.write(ctx, p.series, marker, checked)
+}
+
+// forward sends Terrace's own store a body with the samples of n series.
+func (r *Remote) forward(ctx context.Context, n int, body []byte, marker *Marker) ([]Refusal, error) {
+	u := route{pool: r.base, path: ForwardPath}
+	if marker != nil {
+		query := url.Values{}
+		marker.setParameters(query)
+		u.query = query.Encode()
+	}
+	resp, err := r.post(ctx, u, body, "X-Prometheus-Remote-Write-Version")
+	if err != nil {
+		return nil, err
+	}
+	defer discard(resp)
+	var reply ForwardReply
+	if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
+		return nil, fmt.Errorf("reading the raw store's answer to a write: %w; set --raw-write-url if the store is not Terrace's own", err)
+	}
+	if slices.ContainsFunc(reply.Refusals, func(r Refusal) bool { return r.Series < 0 || r.Series >= n }) {
+		return nil, errors.New("the raw store refused a series that was not sent")
+	}
+	return reply.Refusals, nil
+}
+
+func (m Marker) setParameters(query url.Values) {
+	query.Set("writer", m.Writer)
+	query.Set("position", strconv.FormatInt(int64(m.Position), 10))
+	query.Set("from", strconv.FormatInt(m.Changed.From, 10))
+	query.Set("to", strconv.FormatInt(m.Changed.To, 10))
+}
+
+// MarkerOf returns the marker in the parameters of a request to ForwardPath, and whether there is one.
+func MarkerOf(query url.Values) (Marker, bool, error) {
+	if !query.Has("writer") {
+		return Marker{}, false, nil
+	}
+	position, errPosition := strconv.ParseInt(query.Get("position"), 10, 64)
+	from, errFrom := strconv.ParseInt(query.Get("from"), 10, 64)
+	to, errTo := strconv.ParseInt(query.Get("to"), 10, 64)
+	if query.Get("writer") == "" || errors.Join(errPosition, errFrom, errTo) != nil {
+		return Marker{}, false, errors.New("a marker needs a writer, and whole numbers for position, from and to")
+	}
+	return Marker{query.Get("writer"), plan.Position(position), pane.Span{From: from, To: to}}, true, nil
+}
+
+// piece is one request's share of a write. No series is repeated in it, and those without samples come last.
+type piece struct {
+	series []Series
+	// origin gives the place in the write of each series that has samples.
+	origin []int
+	last   bool
+}
+
+// pieces cuts a write into requests, keeping its order. There is always at least one.
+func pieces(series []Series) iter.Seq[piece] {
+	return func(yield func(piece) bool) {
+		room := min(len(series), requestBytes/64)
+		p := piece{series: make([]Series, 0, room), origin: make([]int, 0, room)}
+		seen := make(map[uint64]struct{}, room)
+		var described []Series
+		size := 0
+		flush := func() bool {
+			p.series = append(p.series, described...)
+			more := yield(p)
+			p.series, p.origin, described, size = p.series[:0], p.origin[:0], nil, 0
+			clear(seen)
+			return more
+		}
+		for i, s := range series {
+			overhead := 64 + int(s.Labels.ByteSize())
+			if len(s.Samples) == 0 {
+				described = append(described, s)
+				if size += overhead + len(s.Metadata.Help); size >= requestBytes && !flush() {
+					return
+				}
+				continue
+			}
+			hash := s.Labels.Hash()
+			for rest := s.Samples; len(rest) > 0; {
+				if _, repeated := seen[hash]; (repeated || size >= requestBytes) && !flush() {
+					return
+				}
+				seen[hash] = struct{}{}
+				n := 0
+				for size += overhead; n < len(rest) && (n == 0 || size < requestBytes); n++ {
+					size += encodedSize(rest[n])
+				}
+				s.Samples, rest = rest[:n], rest[n:]
+				p.series, p.origin = append(p.series, s), append(p.origin, i)
+			}
+		}
+		p.last = true
+		flush()
+	}
+}
+
+func encodedSize(s Sample) int {
+	if s.H == nil {
+		return 18
+	}
+	return s.H.Size()
+}

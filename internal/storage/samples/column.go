@@ -1,0 +1,161 @@
+package samples
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+)
+
+// A column of integers is a straight line, and each value's distance from it at one bit width.
+// So any value can be read without those before it, which Gorilla's XOR coding does not allow.
+
+const (
+	// maxWidth is the widest value that one 8-byte load holds at any bit offset.
+	maxWidth = 56
+	// padding follows a chunk's columns, so that the last value has its 8 bytes too.
+	padding = 8
+	// rawFloats in place of a number of decimals marks a column of IEEE 754 bit patterns.
+	rawFloats = 0xff
+)
+
+var scales = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9}
+
+// appendInts appends a column of at least one integer. No two may differ by more than 2^54.
+func appendInts(dst []byte, ints []int64) []byte {
+	slope := (ints[len(ints)-1] - ints[0]) / int64(max(len(ints)-1, 1))
+	base, top := ints[0], ints[0]
+	for i, v := range ints {
+		v -= int64(i) * slope
+		base, top = min(base, v), max(top, v)
+	}
+	width := bits.Len64(uint64(top - base))
+	dst = append(binary.AppendVarint(binary.AppendVarint(dst, base), slope), byte(width))
+	var pending uint64
+	held := 0
+	for i, v := range ints {
+		pending |= uint64(v-int64(i)*slope-base) << held
+		for held += width; held >= 8; held -= 8 {
+			dst = append(dst, byte(pending))
+			pending >>= 8
+		}
+	}
+	if held > 0 {
+		dst = append(dst, byte(pending))
+	}
+	return dst
+}
+
+// appendFloats appends a column of at least one float: as integers if they are all short decimals,
+// as counters and most gauges are, and otherwise as they are. It returns scratch for reuse.
+func appendFloats(dst []byte, floats []float64, scratch []int64) ([]byte, []int64) {
+	for decimals, scale := range scales {
+		scratch = scratch[:0]
+		for _, f := range floats {
+			scaled := math.RoundToEven(f * scale)
+			if !(math.Abs(scaled) <= 1<<53) || math.Float64bits(float64(int64(scaled))/scale) != math.Float64bits(f) {
+				break
+			}
+			scratch = append(scratch, int64(scaled))
+		}
+		if len(scratch) == len(floats) {
+			return appendInts(append(dst, byte(decimals)), scratch), scratch
+		}
+	}
+	dst = append(dst, rawFloats)
+	for _, f := range floats {
+		dst = appendFloat(dst, f)
+	}
+	return dst, scratch
+}
+
+func appendFloat(dst []byte, f float64) []byte {
+	return binary.LittleEndian.AppendUint64(dst, math.Float64bits(f))
+}
+
+// intColumn is an encoded column of integers.
+type intColumn struct {
+	base, slope int64
+	width       uint
+	packed      []byte
+}
+
+// readInts reads a column of n integers, which padding must follow.
+func readInts(d *varint.Reader, n int) intColumn {
+	c := intColumn{base: d.Int(), slope: d.Int(), width: uint(d.Byte())}
+	size := (n*int(c.width) + 7) / 8
+	if c.width > maxWidth || size+padding > len(d.Rest) {
+		d.Fail()
+		return c
+	}
+	c.packed, d.Rest = d.Rest, d.Rest[size:]
+	return c
+}
+
+func (c *intColumn) at(i int) int64 {
+	bit := uint(i) * c.width
+	return c.base + int64(i)*c.slope + int64(binary.LittleEndian.Uint64(c.packed[bit>>3:])>>(bit&7)&(1<<(c.width&63)-1))
+}
+
+// after returns the index of the first value above v, of those from lo up to hi, which rise.
+func (c *intColumn) after(v int64, lo, hi int) int {
+	if lo == hi || c.at(hi-1) <= v {
+		return hi
+	}
+	for lo < hi {
+		if middle := int(uint(lo+hi) >> 1); c.at(middle) <= v {
+			lo = middle + 1
+		} else {
+			hi = middle
+		}
+	}
+	return lo
+}
+
+func (c *intColumn) appendTo(dst []int64, lo, hi int) []int64 {
+	dst = slices.Grow(dst, hi-lo)
+	for i := lo; i < hi; i++ {
+		dst = append(dst, c.at(i))
+	}
+	return dst
+}
+
+// floatColumn is an encoded column of floats: raw, or else ints divided by scale.
+type floatColumn struct {
+	ints  intColumn
+	scale float64
+	raw   []byte
+}
+
+func readFloats(d *varint.Reader, n int) floatColumn {
+	decimals := int(d.Byte())
+	if decimals == rawFloats {
+		return floatColumn{raw: d.Take(8 * n)}
+	}
+	if decimals >= len(scales) {
+		d.Fail()
+		return floatColumn{}
+	}
+	return floatColumn{ints: readInts(d, n), scale: scales[decimals]}
+}
+
+func (c *floatColumn) appendTo(dst []float64, lo, hi int) []float64 {
+	dst = slices.Grow(dst, hi-lo)
+	switch {
+	case c.raw != nil:
+		for i := lo; i < hi; i++ {
+			dst = append(dst, math.Float64frombits(binary.LittleEndian.Uint64(c.raw[8*i:])))
+		}
+	case c.scale == 1:
+		for i := lo; i < hi; i++ {
+			dst = append(dst, float64(c.ints.at(i)))
+		}
+	default:
+		for i := lo; i < hi; i++ {
+			dst = append(dst, float64(c.ints.at(i))/c.scale)
+		}
+	}
+	return dst
+}

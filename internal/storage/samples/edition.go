@@ -1,0 +1,68 @@
+package samples
+
+import (
+	"sync"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// keptEditions is how many editions back a store knows what changed.
+const keptEditions = 64
+
+// Edition names the contents of one store at some moment. The zero value is of no store.
+type Edition struct {
+	of     *Editions
+	number uint64
+}
+
+// Editions records the times that writes and trims have touched. All that come between two calls of Current
+// make one edition, so a busy sender does not push the older ones out. The zero value is ready for use.
+type Editions struct {
+	mu sync.Mutex
+	// touched[n%keptEditions] holds the times at which edition n differs from the one before.
+	touched [keptEditions]pane.Span
+	newest  uint64
+	// unseen is set while nobody has the newest edition.
+	unseen bool
+}
+
+// Touch records that samples in span have changed.
+func (e *Editions) Touch(span pane.Span) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.unseen {
+		span = hull(span, e.touched[e.newest%keptEditions])
+	} else {
+		e.newest, e.unseen = e.newest+1, true
+	}
+	e.touched[e.newest%keptEditions] = span
+}
+
+// Current returns the edition that has every change so far.
+func (e *Editions) Current() Edition {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.unseen = false
+	return Edition{e, e.newest}
+}
+
+// Agrees reports whether two editions are known to have the same samples in span.
+func (e Edition) Agrees(o Edition, span pane.Span) bool {
+	if e.of == nil || e.of != o.of {
+		return false
+	}
+	e.of.mu.Lock()
+	defer e.of.mu.Unlock()
+	older := min(e.number, o.number)
+	if e.of.newest-older > keptEditions {
+		return false
+	}
+	for n := max(e.number, o.number); n > older; n-- {
+		if !e.of.touched[n%keptEditions].Intersect(span).Empty() {
+			return false
+		}
+	}
+	return true
+}
+
+func hull(a, b pane.Span) pane.Span { return pane.Span{From: min(a.From, b.From), To: max(a.To, b.To)} }

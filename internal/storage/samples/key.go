@@ -1,0 +1,84 @@
+package samples
+
+import (
+	"encoding/binary"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+)
+
+// Key is the labels of a series: its metric name, then the name and value of each other label, each after
+// its length. The store is sorted by key, so a metric's series are neighbours and it needs no index in memory.
+type Key []byte
+
+func appendString(dst []byte, s string) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(s))), s...)
+}
+
+// KeyOf returns the key of a series, in the memory of buf.
+func KeyOf(buf Key, series labels.Labels) Key {
+	key := appendString(buf[:0], series.Get(model.MetricNameLabel))
+	series.Range(func(l labels.Label) {
+		if l.Name != model.MetricNameLabel {
+			key = appendString(appendString(key, l.Name), l.Value)
+		}
+	})
+	return key
+}
+
+// next splits the first string off k.
+func (k Key) next() (text []byte, rest Key) {
+	if len(k) > 0 && k[0] < 0x80 && int(k[0]) < len(k) {
+		return k[1 : 1+k[0]], k[1+k[0]:]
+	}
+	d := varint.Reader{Rest: k}
+	text = d.Bytes()
+	return text, d.Rest
+}
+
+// Name returns the metric name.
+func (k Key) Name() []byte {
+	name, _ := k.next()
+	return name
+}
+
+// Values sets values[i] to the value of the label names[i], in the memory of k. It is much cheaper than Labels.
+func (k Key) Values(names []string, values [][]byte) {
+	clear(values)
+	value, k := k.next()
+	for name := []byte(model.MetricNameLabel); ; {
+		for i, wanted := range names {
+			if len(name) == len(wanted) && string(name) == wanted {
+				values[i] = value
+				break
+			}
+		}
+		if len(k) == 0 {
+			return
+		}
+		name, k = k.next()
+		value, k = k.next()
+	}
+}
+
+// Labels returns the labels, which the caller may keep.
+func (k Key) Labels(b *labels.ScratchBuilder) labels.Labels {
+	all, rest := string(k), k
+	next := func() string {
+		var text []byte
+		text, rest = rest.next()
+		end := len(k) - len(rest)
+		return all[end-len(text) : end]
+	}
+	b.Reset()
+	if name := next(); name != "" {
+		b.Add(model.MetricNameLabel, name)
+	}
+	for len(rest) > 0 {
+		b.Add(next(), next())
+	}
+	b.Sort()
+	return b.Labels()
+}

@@ -1,0 +1,104 @@
+package samples
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// MetricName returns the metric name that matchers insist on, or "".
+func MetricName(matchers []*labels.Matcher) string {
+	for _, m := range matchers {
+		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
+			return m.Value
+		}
+	}
+	return ""
+}
+
+// Matches reports whether a series satisfies all matchers.
+func Matches(matchers []*labels.Matcher, series labels.Labels) bool {
+	for _, m := range matchers {
+		if !m.Matches(series.Get(m.Name)) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Snapshot) matching(ctx context.Context, span pane.Span, matchers []*labels.Matcher, visit func(labels.Labels, *Series)) error {
+	var builder labels.ScratchBuilder
+	return s.Scan(ctx, MetricName(matchers), span, func(series *Series) error {
+		if ls := series.key.Labels(&builder); Matches(matchers, ls) {
+			visit(ls, series)
+		}
+		return nil
+	})
+}
+
+// Select implements storage.Querier. Series are sorted, and each is read from disk when it is iterated.
+func (s *Snapshot) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	span := s.span
+	if hints != nil {
+		span = pane.Span{From: hints.Start, To: hints.End}
+	}
+	var found []storage.Series
+	err := s.matching(ctx, span, matchers, func(ls labels.Labels, series *Series) {
+		kept := &Series{span: series.span, pieces: slices.Clone(series.pieces), recent: slices.Clone(series.recent)}
+		for i := range kept.pieces {
+			kept.pieces[i].cursor = nil
+		}
+		found = append(found, &storage.SeriesEntry{Lset: ls, SampleIteratorFn: kept.iterator})
+	})
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	slices.SortFunc(found, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
+	return rawclient.NewSeriesSet(found)
+}
+
+func (s *Series) iterator(chunkenc.Iterator) chunkenc.Iterator {
+	var r Run
+	if err := s.Read(&r, nil); err != nil {
+		return &iterator{run: &Run{}, err: err}
+	}
+	return &iterator{run: new(r.Within(s.span))}
+}
+
+// LabelValues implements storage.Querier.
+func (s *Snapshot) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return s.distinct(ctx, hints, matchers, func(l labels.Label) (string, bool) { return l.Value, l.Name == name })
+}
+
+// LabelNames implements storage.Querier.
+func (s *Snapshot) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return s.distinct(ctx, hints, matchers, func(l labels.Label) (string, bool) { return l.Name, true })
+}
+
+func (s *Snapshot) distinct(ctx context.Context, hints *storage.LabelHints, matchers []*labels.Matcher, pick func(labels.Label) (string, bool)) ([]string, annotations.Annotations, error) {
+	seen := map[string]struct{}{}
+	err := s.matching(ctx, s.span, matchers, func(ls labels.Labels, _ *Series) {
+		ls.Range(func(l labels.Label) {
+			if text, ok := pick(l); ok {
+				seen[text] = struct{}{}
+			}
+		})
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	sorted := slices.Sorted(maps.Keys(seen))
+	if hints != nil && hints.Limit > 0 {
+		sorted = sorted[:min(len(sorted), hints.Limit)]
+	}
+	return sorted, nil, nil
+}

@@ -1,0 +1,152 @@
+package samples
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// Snapshot is the store at one moment. It is the storage.Querier that a Store returns, and Scan is the
+// faster way to read it. It is safe for concurrent use until it is closed.
+type Snapshot struct {
+	span pane.Span
+	// segments are in order of partition, and then oldest first. At the same time the newer sample wins,
+	// and the head is newest of all.
+	segments []*segment
+	head     *head
+	batches  uint32
+	edition  Edition
+}
+
+// Edition names the samples that the snapshot has.
+func (s *Snapshot) Edition() Edition { return s.edition }
+
+// Close lets go of the snapshot's files.
+func (s *Snapshot) Close() error {
+	release(s.segments)
+	s.segments = nil
+	return nil
+}
+
+// Scan visits each series of a metric, or of all metrics if name is empty, that may have samples in span.
+// The order is that of the keys. The Series is valid only during its visit.
+func (s *Snapshot) Scan(ctx context.Context, name string, span pane.Span, visit func(*Series) error) error {
+	var prefix []byte
+	if name != "" {
+		prefix = appendString(nil, name)
+	}
+	within := func(key []byte) bool { return bytes.HasPrefix(key, prefix) }
+	return s.merge(prefix, within, s.head.withPrefix(prefix), span, func(series *Series) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return visit(series)
+	})
+}
+
+// lookup visits the series with the given key, if it may have samples in span.
+func (s *Snapshot) lookup(key []byte, span pane.Span, visit func(*Series) error) error {
+	return s.merge(key, func(k []byte) bool { return bytes.Equal(k, key) }, s.head.find(key), span, visit)
+}
+
+// merger holds the buffers of one merge.
+type merger struct {
+	cursors []cursor
+	// open are the cursors that have keys left, and least those of them at the least key.
+	open, least []*cursor
+	series      Series
+}
+
+var mergers = sync.Pool{New: func() any { return new(merger) }}
+
+// keptCursors is enough for live panes. A pool in steady use would never free the buffers of a day's scan.
+const keptCursors = 3
+
+func (m *merger) recycle() {
+	clear(m.cursors[min(keptCursors, len(m.cursors)):])
+	mergers.Put(m)
+}
+
+// merge visits the series of the segments and of recent together, from key on for as long as within holds.
+func (s *Snapshot) merge(key []byte, within func(key []byte) bool, recent []*headSeries, span pane.Span, visit func(*Series) error) error {
+	m := mergers.Get().(*merger)
+	defer m.recycle()
+	span = span.Intersect(s.span)
+	m.cursors = append(m.cursors, make([]cursor, max(len(s.segments)-len(m.cursors), 0))...)
+	m.open = m.open[:0]
+	for _, segment := range s.segments {
+		if !segment.Span.Intersect(span).Empty() {
+			c := &m.cursors[len(m.open)]
+			if err := c.seek(segment, key); err != nil {
+				return err
+			}
+			m.open = append(m.open, c)
+		}
+	}
+	series := &m.series
+	series.span = span
+	for m.findLeast(); ; m.findLeast() {
+		if len(m.least) > 0 && !within(m.least[0].key) {
+			m.open, m.least = m.open[:0], m.least[:0]
+		}
+		series.recent = series.recent[:0]
+		switch {
+		case len(recent) > 0 && (len(m.least) == 0 || recent[0].key <= string(m.least[0].key)):
+			if len(m.least) > 0 && recent[0].key != string(m.least[0].key) {
+				m.least = m.least[:0]
+			}
+			series.key = append(series.key[:0], recent[0].key...)
+			series.recent, recent = s.head.samples(series.recent, recent[0], s.batches, span), recent[1:]
+		case len(m.least) > 0:
+			series.key = append(series.key[:0], m.least[0].key...)
+		default:
+			return nil
+		}
+		if err := m.visit(visit); err != nil {
+			return err
+		}
+	}
+}
+
+func (m *merger) findLeast() {
+	m.least = m.least[:0]
+	for _, c := range m.open {
+		if !c.valid {
+			continue
+		}
+		if len(m.least) > 0 {
+			order := bytes.Compare(c.key, m.least[0].key)
+			if order > 0 {
+				continue
+			} else if order < 0 {
+				m.least = m.least[:0]
+			}
+		}
+		m.least = append(m.least, c)
+	}
+}
+
+// visit visits the series at the least cursors, and moves them on.
+func (m *merger) visit(visit func(*Series) error) error {
+	series := &m.series
+	pieces, n := slices.Grow(series.pieces[:0], len(m.least))[:len(m.least)], 0
+	for _, c := range m.least {
+		if c.describe(&pieces[n]); !pieces[n].span.Intersect(series.span).Empty() {
+			n++
+		}
+	}
+	if series.pieces = pieces[:n]; n > 0 || len(series.recent) > 0 {
+		if err := visit(series); err != nil {
+			return err
+		}
+	}
+	for _, c := range m.least {
+		if err := c.next(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,176 @@
+package check
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+)
+
+const defaultMaxLag = time.Minute
+
+// Envelope is a response of the query API, without its data.
+type Envelope struct {
+	Status    string   `json:"status"`
+	ErrorType string   `json:"errorType"`
+	Error     string   `json:"error"`
+	Infos     []string `json:"infos"`
+	Warnings  []string `json:"warnings"`
+	Terrace   *Terrace `json:"terrace"`
+}
+
+// Terrace is what an answer says about itself. A nil field was left out.
+type Terrace struct {
+	Source        string   `json:"source"`
+	Generation    *uint64  `json:"generation"`
+	Error         bound    `json:"error"`
+	EvaluatedAt   *float64 `json:"evaluated_at"`
+	AsOf          *float64 `json:"as_of"`
+	SourcesBehind int      `json:"sources_behind"`
+	Reason        string   `json:"reason,omitempty"`
+}
+
+type bound struct {
+	Relative float64 `json:"relative"`
+	Absolute float64 `json:"absolute"`
+}
+
+// Response is a whole response whose result is a vector or a matrix.
+type Response struct {
+	Envelope
+	Data struct {
+		ResultType string   `json:"resultType"`
+		Result     []Series `json:"result"`
+	} `json:"data"`
+}
+
+// Series is one series of a Response. A vector's has a Value, and a matrix's has Values.
+type Series struct {
+	Metric     map[string]string           `json:"metric"`
+	Value      *Point                      `json:"value,omitempty"`
+	Values     []Point                     `json:"values,omitempty"`
+	Histograms []model.SampleHistogramPair `json:"histograms,omitempty"`
+}
+
+// Point is a float sample at a time in Unix milliseconds. It decodes several times faster than model.SamplePair.
+type Point struct {
+	T int64
+	V float64
+}
+
+// UnmarshalJSON reads [seconds, "value"].
+func (p *Point) UnmarshalJSON(text []byte) error {
+	t, v, _ := bytes.Cut(text, []byte(","))
+	seconds, errT := strconv.ParseFloat(string(bytes.Trim(t, "[ \t\r\n")), 64)
+	value, errV := strconv.ParseFloat(string(bytes.Trim(v, "\"] \t\r\n")), 64)
+	p.T, p.V = milliseconds(seconds), value
+	return errors.Join(errT, errV)
+}
+
+// MarshalJSON writes what UnmarshalJSON reads.
+func (p Point) MarshalJSON() ([]byte, error) {
+	return model.SamplePair{Timestamp: model.Time(p.T), Value: model.SampleValue(p.V)}.MarshalJSON()
+}
+
+func milliseconds(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }
+
+// claim is what an answer commits itself to.
+type claim struct {
+	// The answer has the steps from start to last.
+	start, last, step int64
+	view              view
+	bound             bound
+	// lag is how far behind it is, in the worse of the senses that max_lag caps.
+	lag time.Duration
+}
+
+// readClaim checks all that docs/api.md promises about an answer apart from its data.
+func readClaim(a *load.Answer, e *Envelope, o Options) (claim, *fault) {
+	c := claim{start: a.Start, last: a.End, step: a.Step, view: view{a.Sent, a.Ended}}
+	if a.Step > 0 {
+		c.last -= (a.End - a.Start) % a.Step
+	}
+	asked, t := c.last, e.Terrace
+	switch {
+	case e.Status != "success":
+		return c, wrong("HTTP 200 with status %q", e.Status)
+	case o.Plain:
+		return c.skewed(o.Skew), nil
+	case t == nil || t.EvaluatedAt == nil || t.AsOf == nil:
+		return c, wrong("no terrace object with evaluated_at and as_of")
+	}
+	c.last, c.bound = milliseconds(*t.EvaluatedAt), t.Error
+	// as_of may have been rounded to a millisecond.
+	asOf, raw := int64(*t.AsOf*1e6), t.Source == "raw"
+	c.view.must = asOf - 1000
+	if raw {
+		c.view.must = max(c.view.must, a.Sent)
+	}
+
+	behind := time.Duration(asked-c.last) * time.Millisecond
+	if a.Step == 0 {
+		c.start = c.last
+	} else if behind > 0 {
+		behind = time.Duration(a.Sent-1000*(c.last+a.Step))*time.Microsecond - o.Skew
+	}
+	c.lag = max(0, behind, time.Duration(a.Sent-asOf-1000)*time.Microsecond-o.Skew)
+	maxLag, err := parseMaxLag(a.MaxLag)
+
+	switch {
+	case !raw && t.Source != "summary" && t.Source != "mixed", a.Source != "" && a.Source != t.Source:
+		return c, wrong("source is %q, and %q was asked for", t.Source, a.Source)
+	case raw != (t.Generation == nil):
+		return c, wrong("an answer has a generation exactly if it is not from raw")
+	case c.last > asked || a.Step > 0 && ((c.last-a.Start)%a.Step != 0 || c.last < a.Start-a.Step):
+		return c, wrong("evaluated_at %d is not among the times asked for", c.last)
+	case c.view.must > a.Ended+o.Skew.Microseconds():
+		return c, wrong("as_of is %d us after the answer ended", asOf-a.Ended)
+	case !(t.Error.Relative >= 0 && t.Error.Absolute >= 0) || t.SourcesBehind < 0:
+		return c, wrong("a negative bound or count")
+	case raw && (t.Error != bound{} || c.last != asked):
+		return c, wrong("a raw answer has an error bound or lag")
+	case len(e.Infos) == 0 && (t.Error != bound{} || t.SourcesBehind > 0):
+		return c, wrong("infos is empty despite an error bound or sources behind")
+	case err != nil:
+		return c, wrong("an answer to a bad max_lag")
+	case t.Error.Relative > o.Target*(1+roundoff):
+		return c, &fault{verdict: Loose, detail: fmt.Sprintf("a relative error of %v misses the target of %v", t.Error.Relative, o.Target)}
+	case c.lag > maxLag || maxLag == 0 && c.last != asked:
+		return c, &fault{verdict: Stale, detail: fmt.Sprintf("%v behind, with a max_lag of %v", c.lag, maxLag)}
+	}
+	return c.skewed(o.Skew), nil
+}
+
+func (c claim) skewed(skew time.Duration) claim {
+	c.view = view{c.view.must - skew.Microseconds(), c.view.may + skew.Microseconds()}
+	return c
+}
+
+func parseMaxLag(text string) (time.Duration, error) {
+	if text == "" {
+		return defaultMaxLag, nil
+	}
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil {
+		return time.Duration(seconds * float64(time.Second)), nil
+	}
+	d, err := model.ParseDuration(text)
+	return time.Duration(d), err
+}
+
+// times returns the newest steps of the claim, or all of them if newest is 0.
+func (c claim) times(newest int) []int64 {
+	var times []int64
+	for t := c.start; t <= c.last; t += max(c.step, 1) {
+		times = append(times, t)
+	}
+	if newest > 0 {
+		times = times[max(0, len(times)-newest):]
+	}
+	return times
+}
