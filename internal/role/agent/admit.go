@@ -1,0 +1,116 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Write stores series. Without an error the raw store holds every sample but those refused, and a marker.
+// With one, any of them may or may not come to be stored. The caller must not change series afterwards.
+func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals []rawclient.Refusal, err error) {
+	defer func() {
+		if err != nil {
+			a.metrics.failedWrites.Inc()
+		}
+		for _, refusal := range refusals {
+			a.metrics.refused.Add(float64(len(refusal.Times)))
+		}
+	}()
+	// Metadata is no part of any pane, so it needs no claim, log or marker.
+	if slices.ContainsFunc(series, isEmpty) {
+		described := slices.DeleteFunc(slices.Clone(series), func(s rawclient.Series) bool { return !isEmpty(s) })
+		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
+		defer cancel()
+		if _, err := a.opts.Raw.Write(limited, described, nil); err != nil {
+			return nil, fmt.Errorf("the raw store did not take the metadata; retry: %w", err)
+		}
+	}
+	if countSamples(series) == 0 {
+		return nil, nil
+	}
+	if err := a.awaitRecovery(ctx); err != nil {
+		return nil, err
+	}
+	r := &request{series: a.adopt(series, a.sourceLabels)}
+	unfit := a.unclaimable(r.series)
+	r.series = without(r.series, unfit)
+	if r.sources, r.newest = describe(a.sourceLabels, r.series); len(r.sources) == 0 {
+		return unfit, nil
+	}
+	if err := a.claim(ctx, r.sources, r.newest); err != nil {
+		return nil, err
+	}
+	if refusals, err = a.submit(ctx, r); err != nil {
+		return nil, err
+	}
+	return append(refusals, unfit...), nil
+}
+
+// unclaimable refuses the series whose source no controller would enrol. No retry could mend those,
+// and they would fail the claims that shared a call with theirs.
+func (a *Agent) unclaimable(series []rawclient.Series) (refusals []rawclient.Refusal) {
+	for i, s := range series {
+		if s.Labels.ByteSize() < plan.MaxSourceBytes || isEmpty(s) {
+			continue // A source is shorter than the labels that hold it.
+		}
+		if source, _ := a.sourceLabels.Of(s.Labels); len(source) > plan.MaxSourceBytes {
+			name, _ := source.Label()
+			cause := fmt.Sprintf("the label %s names its source, and may have at most %d bytes; shorten it", name, plan.MaxSourceBytes)
+			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: cause})
+		}
+	}
+	return refusals
+}
+
+// writeScraped is Write for the agent's own scrapes. Every host may have a target called localhost:9100,
+// so only the first source label names another source here.
+func (a *Agent) writeScraped(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
+	if err := a.awaitRecovery(ctx); err != nil {
+		return nil, err
+	}
+	refusals, err := a.Write(ctx, a.adopt(series, a.sourceLabels[:1]))
+	// Scrapes wait in one queue, so waiting for the store to take one series would cost all the others.
+	for i := range refusals {
+		refusals[i].ForNow = false
+	}
+	return refusals, err
+}
+
+// adopt returns the series, with the agent as the source of those that have none of the given labels.
+func (a *Agent) adopt(series []rawclient.Series, names plan.SourceLabels) []rawclient.Series {
+	orphan := func(s rawclient.Series) bool {
+		return !isEmpty(s) && !slices.ContainsFunc(names, func(name string) bool { return s.Labels.Get(name) != "" })
+	}
+	if !slices.ContainsFunc(series, orphan) {
+		return series
+	}
+	series = slices.Clone(series)
+	builder := labels.NewBuilder(labels.EmptyLabels())
+	for i, s := range series {
+		if orphan(s) {
+			builder.Reset(s.Labels)
+			series[i].Labels = builder.Set(names[0], a.opts.ID).Labels()
+		}
+	}
+	return series
+}
+
+// awaitRecovery gives start-up a moment to finish. Before it has, the position to claim at is unknown.
+func (a *Agent) awaitRecovery(ctx context.Context) error {
+	if a.isRecovered() {
+		return nil
+	}
+	a.waiting.Send()
+	if !await.SleepUnless(ctx, stallWait, a.recovered) || a.isRecovered() {
+		return ctx.Err()
+	}
+	return cmp.Or[error](a.Ready(), errStarting)
+}
