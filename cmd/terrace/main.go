@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
+	"github.com/prometheus/common/model"
 
 	_ "github.com/pellucid-freight/terrace/cmd/terrace/early"
 )
@@ -76,7 +79,25 @@ func withHelp(args []string) []string {
 func newParser(into *cli) (*kong.Kong, error) {
 	return kong.New(into, kong.Name("terrace"), kong.Vars{"version": version()},
 		kong.Description("Fast PromQL dashboards from summaries, with a stated bound."),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig))
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig),
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)))
+}
+
+// decodeDuration takes Prometheus's form of a duration, such as 15d, as well as Go's, such as 1.5h.
+func decodeDuration(ctx *kong.DecodeContext, into reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
+		return err
+	}
+	d, err := time.ParseDuration(text)
+	if long, longErr := model.ParseDuration(text); err != nil && longErr == nil {
+		d, err = time.Duration(long), nil
+	}
+	if err != nil {
+		return fmt.Errorf("%q is not a duration such as 30s, 12h or 15d", text)
+	}
+	into.SetInt(int64(d))
+	return nil
 }
 
 // release is set by the linker in a release build.

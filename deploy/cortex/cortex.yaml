@@ -103,7 +103,8 @@ limits:
   # Agents accept samples 50 hours old, and may take a while to deliver them.
   out_of_order_time_window: 56h
   creation_grace_period: 10m
-  compactor_blocks_retention_period: 15d
+  # Covers 30-day SLO rules. If you change it, give the controllers the same figure as --raw-retention.
+  compactor_blocks_retention_period: 35d
   # Without this Cortex acknowledges native histograms and drops them.
   enable_native_histograms: true
   # Reducing a histogram's resolution would leave the store with other samples than the agent has.

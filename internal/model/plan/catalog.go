@@ -11,6 +11,14 @@ const CatalogWriter = "@catalog"
 // a node that has missed a generation still knows its rosters.
 const GenerationWriter = "@generations"
 
+// DirectWriter is the member that stands for all who write to the raw store without an agent. The controller
+// claims the sources that it finds them writing, and writes their markers. It has no address, and owns no source.
+const DirectWriter = "@direct"
+
+// DefaultRetention is how long the raw store keeps samples, in milliseconds, unless the operator says otherwise.
+// It covers a day's graph of a 30-day window, and the longest reach that a plan may have.
+const DefaultRetention = 35 * 24 * 60 * 60 * 1000
+
 // Catalog is the state of the cluster, less the plans and rosters that it names.
 type Catalog struct {
 	// Revision rises with every change of the catalog.
@@ -20,9 +28,11 @@ type Catalog struct {
 	// its rosters are current if CatalogWriter has no later marker.
 	Position     Position     `json:"position"`
 	SourceLabels SourceLabels `json:"source_labels"`
-	// Forgotten is the newest time at which a source that is in no roster any more may have samples, or 0.
-	// A pane that reaches back to it may lack that source.
+	// Forgotten is the newest time at which the rosters' sources may not be just what the raw store holds, or 0.
+	// A pane that reaches back to it may lack a source, or count samples that the store has deleted.
 	Forgotten int64 `json:"forgotten,omitempty"`
+	// Retention is how long the raw store keeps samples, in milliseconds, or 0 while that is unknown.
+	Retention int64 `json:"retention,omitempty"`
 	// Generations are the recent ones, oldest first. At most one is active and at most one is staged.
 	Generations []Generation `json:"generations"`
 	Shards      []Shard      `json:"shards"`

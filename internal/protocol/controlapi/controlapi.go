@@ -17,6 +17,8 @@ var (
 	Enrol   = wire.Method[EnrolRequest, EnrolReply]{Name: "controller/enrol"}
 	// Owns is a linearizable read of whether a member still owns some sources, each at its epoch.
 	Owns = wire.Method[OwnsRequest, bool]{Name: "controller/owns"}
+	// Store returns the identity of the cluster's raw store. It is empty until the catalog is bound to one.
+	Store = wire.Method[wire.Empty, string]{Name: "controller/store"}
 	// Report registers an aggregator or engine, and is its heartbeat.
 	Report = wire.Method[NodeReport, wire.Empty]{Name: "controller/report"}
 )

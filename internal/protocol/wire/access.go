@@ -129,13 +129,13 @@ func serverOf(method string) Role {
 // callersOf is the whole rule of who may call what.
 func callersOf(method string) []Role {
 	switch method {
-	case "ping", "controller/ping":
+	case "ping", "controller/ping", "controller/store":
 		return NodeRoles
 	case "controller/enrol", "controller/owns":
 		return []Role{Agent}
 	case "controller/catalog", "controller/plan", "controller/rosters", "controller/report":
 		return []Role{Aggregator, Engine}
-	case "controller/admit", "controller/clock":
+	case "controller/admit", "controller/clock", "agent/count":
 		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":
 		return []Role{Controller, Engine, Aggregator}

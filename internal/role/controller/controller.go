@@ -92,7 +92,7 @@ func (c *controller) serve(ctx context.Context, s store.Store) error {
 	group.Go(func() error { return c.follow(running) })
 	group.Go(func() error { return c.vouch(running) })
 	var duties sync.WaitGroup
-	for _, duty := range []func(context.Context){c.commitEdits, c.writeMarkers, c.watchPeers, c.watchNodes, c.keepMarked, c.replanWhenNeeded, c.expire} {
+	for _, duty := range []func(context.Context){c.commitEdits, c.writeMarkers, c.watchPeers, c.watchNodes, c.keepMarked, c.replanWhenNeeded, c.expire, c.watchStore} {
 		duties.Go(func() { duty(running) })
 	}
 	err := group.Wait()

@@ -177,7 +177,7 @@ func TestPositionsFollowTheMedianClock(t *testing.T) {
 		c := newCluster(t)
 		behind := func(id string, by time.Duration) {
 			clockMethod.Handle(endpoint{c.net, id}, func(context.Context, wire.Empty) (clockReply, error) {
-				return clockReply{time.Now().Add(-by).UnixMilli(), true}, nil
+				return clockReply{Clock: time.Now().Add(-by).UnixMilli(), Serving: true}, nil
 			})
 			time.Sleep(3 * time.Second)
 		}

@@ -18,10 +18,12 @@ type clockReply struct {
 	// Clock is the replica's own wall clock.
 	Clock   int64
 	Serving bool
+	// Format is the newest format of the catalog that it reads, or 0 for the first.
+	Format int
 }
 
 func (c *controller) clock(context.Context, wire.Empty) (clockReply, error) {
-	return clockReply{time.Now().UnixMilli(), c.replica.trouble() == nil}, nil
+	return clockReply{time.Now().UnixMilli(), c.replica.trouble() == nil, rules.Format}, nil
 }
 
 // peers is what a replica last heard from the others.
@@ -31,6 +33,8 @@ type peers struct {
 	skew int64
 	// silent are the ids of those that did not answer, or cannot serve.
 	silent []string
+	// upgradable means that a majority read rules.Format, and that no replica which answered lacks it.
+	upgradable bool
 }
 
 // now is the cluster's time. Positions follow it and never fall, and the raw store refuses a marker
@@ -44,7 +48,17 @@ func (c *controller) now() int64 {
 func (c *controller) watchPeers(ctx context.Context) {
 	for await.Sleep(ctx, 2*time.Second) {
 		c.askPeers(ctx)
+		c.warn(ctx, "Cannot upgrade the catalog", c.upgrade(ctx))
 	}
+}
+
+// upgrade moves the catalog to this version's format once that stops no replica that is running.
+func (c *controller) upgrade(ctx context.Context) error {
+	var done bool
+	if c.replica.peek(func(s *rules.State) { done = s.Upgraded() }) != nil || done || !c.leads() || !c.peers.Load().upgradable {
+		return nil
+	}
+	return c.do(ctx, (*rules.Change).Upgrade)
 }
 
 func (c *controller) askPeers(ctx context.Context) {
@@ -60,6 +74,7 @@ func (c *controller) askPeers(ctx context.Context) {
 		calls sync.WaitGroup
 		heard = peers{at: time.Now()}
 		skews = []int64{0}
+		older bool
 	)
 	for _, id := range slices.Sorted(maps.Keys(urls)) {
 		if id == c.node.ID {
@@ -74,10 +89,12 @@ func (c *controller) askPeers(ctx context.Context) {
 			}
 			if err == nil {
 				skews = append(skews, reply.Clock-heard.at.Add(time.Since(heard.at)).UnixMilli())
+				older = older || reply.Format < rules.Format
 			}
 		})
 	}
 	calls.Wait()
+	heard.upgradable = !older && len(skews) > len(urls)/2
 	slices.Sort(heard.silent)
 	slices.Sort(skews)
 	// Of two clocks the slower is taken: a position that is too low is only raised by one.

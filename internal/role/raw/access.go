@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -17,7 +16,7 @@ func ownMarkers(next http.Handler) http.Handler {
 			// A member's name is its agent's id, or that and ~N. No id in a certificate has a ~.
 			id, _, _ := strings.Cut(marker.Writer, "~")
 			writer := wire.Identity{Role: wire.Agent, ID: id}
-			if marker.Writer == plan.CatalogWriter || marker.Writer == plan.GenerationWriter {
+			if strings.HasPrefix(marker.Writer, "@") { // no agent's id starts so
 				caller, _ := wire.Caller(r.Context())
 				writer = wire.Identity{Role: wire.Controller, ID: caller.ID}
 			}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -18,11 +19,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-const defaultRetention = 15 * 24 * time.Hour
+const defaultRetention = plan.DefaultRetention * time.Millisecond
 
 // Config is the raw role's settings. A zero field means its default.
 type Config struct {
-	Retention time.Duration `help:"How long samples are kept (default 360h, which is 15 days)."`
+	Retention time.Duration `help:"How long samples are kept (default 35d)."`
 	Query     query.Limits  `embed:""`
 }
 

@@ -130,6 +130,14 @@ func (c *Change) RegisterReplica(id, url string, labels plan.SourceLabels) {
 	if c.head.Replicas == nil {
 		c.head.Replicas = map[string]string{}
 		c.head.Catalog.SourceLabels = labels
+		c.Upgrade()
 	}
 	c.head.Replicas[id] = url
 }
+
+// Upgraded reports whether fields that are new in Format may be written. Until then a replica of the release
+// before may lead, and would drop them when it next rewrote their record.
+func (s *State) Upgraded() bool { return s.head.Upgraded }
+
+// Upgrade moves the catalog to Format. A replica that cannot read it stops, and asks to be upgraded.
+func (c *Change) Upgrade() { c.head.Upgraded = true }

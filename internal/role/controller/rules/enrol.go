@@ -138,9 +138,13 @@ func (c *Change) homeIn(region string) int {
 	if shards >= max(minShards, 2*aggregators) && homes[emptiest] < shardMembers {
 		return emptiest
 	}
-	id := len(catalog.Shards)
-	catalog.Shards = append(catalog.Shards, plan.Shard{ID: id, Region: region})
-	c.head.Homes = append(homes, 0)
+	return c.addShard(region)
+}
+
+func (c *Change) addShard(region string) int {
+	id := len(c.head.Catalog.Shards)
+	c.head.Catalog.Shards = append(c.head.Catalog.Shards, plan.Shard{ID: id, Region: region})
+	c.head.Homes = append(c.head.Homes, 0)
 	c.touch(id)
 	c.reassign = true
 	return id
@@ -187,7 +191,7 @@ func (s *source) settle() {
 		}
 	}
 	switch {
-	case len(writers) > 1:
+	case len(writers) > 1, slices.Contains(writers, plan.DirectWriter):
 		s.Owner = ""
 	case len(writers) == 1 && s.Owner != writers[0]:
 		s.Owner = writers[0]

@@ -126,7 +126,7 @@ func (c *Change) Expire(names []plan.Source) {
 		}
 		if src.Claims = slices.DeleteFunc(src.Claims, expired); len(src.Claims) == 0 {
 			src.Owner, src.Removed = "", c.head.Age
-			c.head.Catalog.Forgotten = max(c.head.Catalog.Forgotten, released+maxAhead)
+			c.forget(released + maxAhead)
 		}
 		c.touch(src.Shard)
 		c.putSource(name, src)

@@ -126,5 +126,5 @@ func (c *Change) Abandon(marked plan.Position) {
 	c.setState(basis.Active, plan.Retired)
 	// No cluster has installed a generation for each second since 1970.
 	c.head.LastGeneration = max(c.head.LastGeneration, uint64(c.position/1000))
-	c.head.Catalog.Forgotten = int64(c.position) + maxAhead
+	c.forget(int64(c.position) + maxAhead)
 }

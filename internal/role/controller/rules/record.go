@@ -16,7 +16,10 @@ import (
 
 // The keys and the encoding of records are described in docs/formats/catalog.md.
 const (
-	format = 1
+	// Format is the newest that this version reads. Only the head has it, and only once State.Upgraded.
+	Format = 2
+	// firstFormat is that of all other records.
+	firstFormat = 1
 
 	headKey          = "head"
 	memberPrefix     = "member/"
@@ -43,6 +46,12 @@ type head struct {
 	Aborted    uint64
 	// Replicas maps each controller replica's id to its address.
 	Replicas map[string]string
+	// Upgraded means that the head is stored in Format, which stops any replica that would drop its newer fields.
+	Upgraded bool `cbor:",omitempty"`
+	// Binding is what only the controller needs to know of the raw store.
+	Binding Binding
+	// Expired is the part of Catalog.Forgotten that is for good, and Fence the part that is lifted again.
+	Expired, Fence int64
 }
 
 // member is the record of an agent as a writer.
@@ -120,6 +129,10 @@ func encode[T any](record *T) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	format := byte(firstFormat)
+	if h, ok := any(record).(*head); ok && h.Upgraded {
+		format = Format
+	}
 	value := append([]byte{format}, snappy.Encode(nil, body)...)
 	return binary.BigEndian.AppendUint32(value, durable.Checksum(value)), nil
 }
@@ -132,8 +145,8 @@ func decode[T any](value []byte) (*T, error) {
 	if end < 1 || durable.Checksum(value[:end]) != binary.BigEndian.Uint32(value[end:]) {
 		return nil, store.ErrDamaged
 	}
-	if value[0] != format {
-		return nil, fmt.Errorf("it has format %d, and this version reads %d; upgrade this replica", value[0], format)
+	if value[0] < firstFormat || value[0] > Format {
+		return nil, fmt.Errorf("it has format %d, and this version reads up to %d; upgrade this replica", value[0], Format)
 	}
 	body, err := snappy.Decode(nil, value[1:end])
 	if err != nil {
