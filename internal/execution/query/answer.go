@@ -12,12 +12,16 @@ import (
 // Origin is where an answer's points come from. The API calls it source, which here is where a series comes from.
 type Origin string
 
-// The origins. A request may insist on FromSummary or FromRaw.
+// The origins. A request may insist on any but FromBoth. No answer has FromStore: one from the raw store is FromRaw.
 const (
 	FromSummary Origin = "summary"
 	FromRaw     Origin = "raw"
 	FromBoth    Origin = "mixed"
+	FromStore   Origin = "store"
 )
+
+// forbidsSummaries reports whether a request that insists on o may read only raw samples.
+func (o Origin) forbidsSummaries() bool { return o == FromRaw || o == FromStore }
 
 // DefaultMaxLag is how far behind an answer may be if the caller does not say.
 const DefaultMaxLag = time.Minute

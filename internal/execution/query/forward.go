@@ -19,7 +19,7 @@ type Forwarder interface {
 // forward reports whether another engine has filled in the answer.
 func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
 	forwarder, ok := r.summaries.(Forwarder)
-	if !ok || r.fromPeer || !r.mayRender() {
+	if !ok || r.fromPeer || !r.mayRender() || r.endsInFuture() { // A peer reads no raw, which future steps need.
 		return false
 	}
 	summaries := make([]*plan.Summary, len(leaves))

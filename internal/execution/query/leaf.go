@@ -135,7 +135,7 @@ func (l *leaf) whyNot(t, now int64) string {
 	case needed.From < now-l.Summary.History:
 		return fmt.Sprintf("%s is older than the %s of history that %s keeps; plan a longer history", at, duration(l.Summary.History), name)
 	case needed.To > now:
-		return at + " is in the future, for which there are no panes; check the caller's clock"
+		return at + " is in the future, for which there are no panes; ask for no later time than now, or check the caller's clock"
 	case covers(l.coverage.Since(0), needed):
 		asOf, _ := l.coverage.AsOf(pane.Spans{needed})
 		why = fmt.Sprintf("%s is %s behind at %s, which is more than max_lag", name, duration(now-asOf), at)

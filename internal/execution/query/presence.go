@@ -31,8 +31,8 @@ func (r *request) presentValues(ctx context.Context, label string, l Lookup) ([]
 	switch {
 	case r.summaries == nil:
 		return nil, unserved{"this node reads only the raw store"}
-	case r.Origin == FromRaw || r.MaxLag <= 0:
-		return nil, unserved{"the request has source=raw or max_lag=0"}
+	case r.Origin.forbidsSummaries() || r.MaxLag <= 0:
+		return nil, unserved{"the request has source=raw, source=store or max_lag=0"}
 	case len(l.Selectors) == 0 || l.Start <= 0 || l.Start > min(l.End, r.arrival):
 		return nil, unserved{"summaries serve only look-ups with match[] and a start in the past"}
 	}

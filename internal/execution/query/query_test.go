@@ -157,17 +157,19 @@ load 5s
 		"a failed read":                                  {request: instant(rates, 3607), arrange: func(w *world) { w.readErr = errors.New("bad disk") }, source: FromRaw, evaluatedAt: 3607, reason: "bad disk"},
 		"a generation retired in mid-query":              {request: instant(rates, 3607), arrange: func(w *world) { next := newPlan(8); w.onRead = func() { w.plan = next } }, source: FromSummary, evaluatedAt: 3600},
 
-		"a range":                           {request: graph(rates, 600, 3600, 20), source: FromSummary, evaluatedAt: 3600},
-		"recent and future steps are cut":   {request: graph(rates, 600, 4000, 15), arrange: held(seconds(600, 3540)), source: FromSummary, evaluatedAt: 3540},
-		"steps missing for longer are not":  {request: graph(rates, 600, 3605, 15), arrange: held(seconds(600, 3525)), source: FromBoth, evaluatedAt: 3600, reason: "lacks complete panes"},
-		"steps before the history":          {request: graph(rates, 0, 3600, 60), source: FromBoth, evaluatedAt: 3600, reason: "older than"},
-		"steps off the grid":                {request: graph(rates, 607, 3607, 60), source: FromRaw, evaluatedAt: 3607, reason: "grid"},
-		"stale panes":                       {request: graph(rates, 600, 3600, 30), arrange: staleMiddle, source: FromBoth, evaluatedAt: 3600, reason: "agent-3 is late"},
-		"stale panes within max_lag":        {request: lag(graph(rates, 600, 3600, 30), 2*time.Minute), arrange: staleMiddle, source: FromSummary, evaluatedAt: 3600, asOf: now - 90_000},
-		"a window needs all its panes":      {request: instant(median, 2340), arrange: staleMiddle, source: FromRaw, evaluatedAt: 2340, reason: "behind"},
-		"undecided steps":                   {request: graph(rates, 600, 3600, 30), arrange: func(w *world) { w.undecided = pane.Set(seconds(700, 800), seconds(3000, 3000)) }, source: FromBoth, evaluatedAt: 3600, reason: "cannot vouch"},
-		"many holes":                        {request: graph(rates, 600, 3600, 30), arrange: held(seconds(630, 700), seconds(800, 900), seconds(1000, 1100), seconds(1200, 1300), seconds(1400, 2000), seconds(2100, 3600)), source: FromBoth, evaluatedAt: 3600, reason: "older than"},
-		"a split keeps the range's meaning": {request: graph(rates+` + on (service) g @ end() + on (service) count_over_time(g[step() * 2]) + range() + start()`, 0, 3610, 60), source: FromBoth, evaluatedAt: 3600, reason: "no summary"},
+		"a range":                             {request: graph(rates, 600, 3600, 20), source: FromSummary, evaluatedAt: 3600},
+		"steps near the present are cut":      {request: graph(rates, 600, 3667, 15), arrange: held(seconds(600, 3540)), source: FromSummary, evaluatedAt: 3540},
+		"unless the range ends in the future": {request: graph(rates, 600, 3668, 15), arrange: held(seconds(600, 3540)), source: FromBoth, evaluatedAt: 3660, reason: "lacks complete panes"},
+		"a last bar that is still filling":    {request: lag(graph(rates, 615, 3615, 300), 7*time.Second), source: FromBoth, evaluatedAt: 3615, reason: "in the future"},
+		"steps missing for longer are not":    {request: graph(rates, 600, 3605, 15), arrange: held(seconds(600, 3525)), source: FromBoth, evaluatedAt: 3600, reason: "lacks complete panes"},
+		"steps before the history":            {request: graph(rates, 0, 3600, 60), source: FromBoth, evaluatedAt: 3600, reason: "older than"},
+		"steps off the grid":                  {request: graph(rates, 607, 3607, 60), source: FromRaw, evaluatedAt: 3607, reason: "grid"},
+		"stale panes":                         {request: graph(rates, 600, 3600, 30), arrange: staleMiddle, source: FromBoth, evaluatedAt: 3600, reason: "agent-3 is late"},
+		"stale panes within max_lag":          {request: lag(graph(rates, 600, 3600, 30), 2*time.Minute), arrange: staleMiddle, source: FromSummary, evaluatedAt: 3600, asOf: now - 90_000},
+		"a window needs all its panes":        {request: instant(median, 2340), arrange: staleMiddle, source: FromRaw, evaluatedAt: 2340, reason: "behind"},
+		"undecided steps":                     {request: graph(rates, 600, 3600, 30), arrange: func(w *world) { w.undecided = pane.Set(seconds(700, 800), seconds(3000, 3000)) }, source: FromBoth, evaluatedAt: 3600, reason: "cannot vouch"},
+		"many holes":                          {request: graph(rates, 600, 3600, 30), arrange: held(seconds(630, 700), seconds(800, 900), seconds(1000, 1100), seconds(1200, 1300), seconds(1400, 2000), seconds(2100, 3600)), source: FromBoth, evaluatedAt: 3600, reason: "older than"},
+		"a split keeps the range's meaning":   {request: graph(rates+` + on (service) g @ end() + on (service) count_over_time(g[step() * 2]) + range() + start()`, 0, 3610, 60), source: FromBoth, evaluatedAt: 3600, reason: "no summary"},
 
 		"a subquery":                       {request: graph("max_over_time("+rates+"[10m:1m])", 1200, 3600, 15), source: FromSummary, evaluatedAt: 3600},
 		"a subquery needs all its panes":   {request: instant("max_over_time("+rates+"[10m:1m])", 2400), arrange: staleMiddle, source: FromRaw, evaluatedAt: 2400, reason: "behind"},
@@ -222,6 +224,14 @@ load 5s
 			want := oracle(t, defaultEngine, store, c.request.Query, exact)
 			require.NotEmpty(t, want.points)
 			requireClose(t, want, outcomeOf(a.Value, nil, nil), a.RelativeError+1e-12, name)
+
+			for _, origin := range []Origin{FromRaw, FromStore} {
+				onlyRaw := c.request
+				onlyRaw.Origin = origin
+				a, err := e.Query(t.Context(), onlyRaw)
+				require.NoError(t, err)
+				require.Equal(t, FromRaw, a.Origin)
+			}
 
 			// What needs raw is refused whole if raw is forbidden or down, and nothing else is.
 			strict := c.request

@@ -24,7 +24,7 @@ func (r *request) ranged(ctx context.Context) error {
 	for held > 0 && fromRaw[held-1] {
 		held--
 	}
-	if held > 0 && held < len(fromRaw) && r.arrival-s.at(held) <= r.MaxLag.Milliseconds() {
+	if held > 0 && held < len(fromRaw) && r.arrival-s.at(held) <= r.MaxLag.Milliseconds() && !r.endsInFuture() {
 		fromRaw = fromRaw[:held]
 	}
 	r.answer.EvaluatedAt = s.at(len(fromRaw) - 1)
@@ -80,6 +80,10 @@ func (r *request) ranged(ctx context.Context) error {
 	r.answer.Value = stitch(parts)
 	return nil
 }
+
+// endsInFuture reports whether the request must have all its steps. Those near the present may be left out, since a refresh soon
+// brings them. Later ones are asked for on purpose: in a chart with a bar for each day, the last shows what has come so far today.
+func (r *request) endsInFuture() bool { return r.End-r.arrival > r.MaxLag.Milliseconds() }
 
 // run is the steps from up to, and not including, to.
 type run struct{ from, to int }

@@ -93,8 +93,8 @@ func (r *request) trySummaries(ctx context.Context) error {
 	switch {
 	case r.summaries == nil:
 		return unserved{"this node reads only the raw store; ask an engine for summaries"}
-	case r.Origin == FromRaw:
-		return unserved{"the request has source=raw"}
+	case r.Origin.forbidsSummaries():
+		return unserved{"the request has source=" + string(r.Origin)}
 	case r.MaxLag <= 0:
 		return unserved{"max_lag=0 asks for writes up to this instant, and summaries are always a little behind"}
 	case r.Lookback > 0 && r.Lookback != dialect.Lookback:

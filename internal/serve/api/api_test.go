@@ -106,6 +106,7 @@ func TestAnswers(t *testing.T) {
 			require.Equal(t, "success", got.Status)
 			require.Equal(t, want, string(got.Data), request)
 			require.Equal(t, `"raw"`, string(got.Terrace["source"]))
+			require.Equal(t, `"store"`, string(got.Terrace["via"]))
 			require.NotContains(t, got.Terrace, "generation")
 			cut := strings.HasSuffix(request, "limit=1") && !strings.HasPrefix(request, "metadata")
 			require.Equal(t, cut, len(got.Warnings) > 0, request)
@@ -174,7 +175,7 @@ func TestPromises(t *testing.T) {
 	require.NoError(t, json.Unmarshal(w.Body.Bytes(), &got))
 	promises, err := json.Marshal(got.Terrace)
 	require.NoError(t, err)
-	require.JSONEq(t, `{"source":"mixed","generation":7,"error":{"relative":0.0054,"absolute":0},
+	require.JSONEq(t, `{"source":"mixed","generation":7,"via":"store","error":{"relative":0.0054,"absolute":0},
 		"evaluated_at":1799145600,"as_of":1799145611.2,"sources_behind":3,"reason":"a \"gap\""}`, string(promises))
 	require.Empty(t, got.Warnings)
 	require.Len(t, got.Infos, 2)

@@ -62,8 +62,10 @@ func (p *params) freshness() (maxLag time.Duration, source query.Origin) {
 	if maxLag = p.durationOr("max_lag", query.DefaultMaxLag); maxLag < 0 {
 		p.fail("max_lag", errors.New("max_lag must not be negative"))
 	}
-	if source = query.Origin(p.get("source")); source != "" && source != query.FromSummary && source != query.FromRaw {
-		p.fail("source", fmt.Errorf("%q is neither summary nor raw; leave it out to allow both", source))
+	switch source = query.Origin(p.get("source")); source {
+	case "", query.FromSummary, query.FromRaw, query.FromStore:
+	default:
+		p.fail("source", fmt.Errorf("%q is not summary, raw or store; leave it out to allow any", source))
 	}
 	return maxLag, source
 }
@@ -168,6 +170,9 @@ func (e *encoder) promises(a *query.Answer, text string) {
 	if a.Origin != query.FromRaw {
 		e.raw(`,"generation":`)
 		e.buf = strconv.AppendUint(e.buf, a.Generation, 10)
+	}
+	if a.Origin != query.FromSummary {
+		e.raw(`,"via":"store"`)
 	}
 	e.raw(`,"error":{"relative":`)
 	e.buf = render.AppendFloat(e.buf, a.RelativeError)
