@@ -43,7 +43,7 @@ type Contributor interface {
 
 // The methods of an agent.
 var (
-	AgentChanges = wire.Method[ChangesRequest, ChangesReply]{Name: "agent/changes"}
+	AgentChanges = wire.Method[ChangesRequest, ChangesReply]{Name: "agent/changes2"}
 	AgentPanes   = wire.Method[PanesRequest, PanesReply]{Name: "agent/panes"}
 	AgentPrepare = wire.Method[PrepareRequest, wire.Empty]{Name: "agent/prepare"}
 	AgentMeasure = wire.Method[MeasureRequest, MeasureReply]{Name: "agent/measure"}

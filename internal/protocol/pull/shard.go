@@ -10,8 +10,8 @@ import (
 
 // The methods of an aggregator.
 var (
-	ShardChanges = wire.Method[ShardChangesRequest, ShardChangesReply]{Name: "aggregator/changes"}
-	ShardPanes   = wire.Method[ShardPanesRequest, PanesReply]{Name: "aggregator/panes"}
+	ShardChanges = wire.Method[ShardChangesRequest, ShardChangesReply]{Name: "aggregator/changes2"}
+	ShardPanes   = wire.Method[ShardPanesRequest, PanesReply]{Name: "aggregator/panes2"}
 	// ShardWarm has the panes merged into the aggregator's cache, and returns only their size.
 	ShardWarm = wire.Method[ShardPanesRequest, int64]{Name: "aggregator/warm"}
 	PartPanes = wire.Method[PartPanesRequest, PanesReply]{Name: "aggregator/part"}
