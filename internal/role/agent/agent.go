@@ -66,37 +66,15 @@ type Agent struct {
 	member       string
 	sourceLabels plan.SourceLabels
 	log          *writeLog
-	local        *local
 	claims       *claims
 
-	// queue is unbuffered: a request that the writer has not taken can still be withdrawn.
-	queue chan *request
-	// waiting tells a stalled writer that a sender is there, and ahead that a reader knows of a later position.
-	waiting, ahead await.Signal
-	chores         await.Signal
-	stopped        chan struct{}
+	*intake
+	ownCopy
+	// ahead tells the writer that a reader knows of a later position.
+	ahead await.Signal
 
 	// refillCuts belongs to the keeper. It is how often its reads have been halved.
 	refillCuts int
-
-	// These belong to the writer. batches is the number of the last batch.
-	batches uint64
-	// clockAhead means that positions go by the samples' times. See clock.
-	clockAhead bool
-	// last is the last batch, if a foreign raw store took all of it.
-	last receipt
-	// ownsFailed is when the controller last failed to say who owns a source.
-	ownsFailed time.Time
-
-	mu       sync.Mutex
-	sequence sequence
-	holdings holdings
-	// unaudited are the writes that a foreign raw store may yet lose, oldest first.
-	unaudited []acknowledged
-	// stalled is why the writer takes no batches, and diskFailure why the last one could not be logged.
-	stalled, diskFailure error
-	// unsynced is about how many samples were added since the last checkpoint.
-	unsynced int
 }
 
 var (
@@ -109,19 +87,20 @@ func New(opts Options) *Agent {
 	if opts.Clock == nil {
 		opts.Clock = time.Now
 	}
+	pace := embeddedPacing
+	if opts.Foreign {
+		pace = foreignPacing
+	}
 	a := &Agent{
+		intake:    newIntake(pace(opts.ID), opts.Log),
+		ownCopy:   ownCopy{holdings: holdings{wall: opts.Clock}, chores: await.NewSignal()},
 		wall:      opts.Clock,
-		holdings:  holdings{wall: opts.Clock},
 		opts:      opts,
 		plans:     newPlans(opts.Budget),
 		live:      await.NewGate(liveEvaluations),
 		backfill:  await.NewGate(1),
 		recovered: make(chan struct{}),
-		queue:     make(chan *request),
-		waiting:   await.NewSignal(),
 		ahead:     await.NewSignal(),
-		chores:    await.NewSignal(),
-		stopped:   make(chan struct{}),
 	}
 	a.metrics = newMetrics(a)
 	return a
@@ -134,14 +113,15 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer a.abort(nil)
 	// Each step fails only when ctx ends.
 	identified := a.persist(ctx, 0, a.identify) == nil
+	var background sync.WaitGroup
 	if identified {
 		defer a.local.close()
-	}
-	var background sync.WaitGroup
-	if identified && a.recover(ctx) == nil {
-		background.Go(func() { a.runKeeper(ctx) })
-		background.Go(func() { a.runClerk(ctx) })
-		a.runWriter(ctx)
+		if w := a.newWriter(); w.recover(ctx) == nil {
+			close(a.recovered)
+			background.Go(func() { a.runKeeper(ctx) })
+			background.Go(func() { a.runClerk(ctx) })
+			w.run(ctx)
+		}
 	}
 	close(a.stopped)
 	background.Wait()
@@ -154,14 +134,26 @@ func (a *Agent) Run(ctx context.Context) error {
 	return nil
 }
 
+// newWriter needs the disk to be open.
+func (a *Agent) newWriter() *writer {
+	var raw upstream = embedded{a.opts.Raw}
+	if a.opts.Foreign {
+		raw = &foreign{Store: a.opts.Raw, member: a.member, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, owns: a.opts.Owns}
+	}
+	return &writer{writerEnv: writerEnv{
+		member: a.member, sourceLabels: a.sourceLabels,
+		intake: a.intake, log: a.log, raw: raw, own: &a.ownCopy, claims: a.claims, claim: a.claim, ahead: a.ahead,
+		wall: a.wall, logger: a.opts.Log, metrics: a.metrics,
+	}}
+}
+
 // Ready returns nil if the agent can take writes, and otherwise why not.
 func (a *Agent) Ready() error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.stalled == nil && !a.isRecovered() {
+	stalled, diskFailure := a.troubles()
+	if stalled == nil && !a.isRecovered() {
 		return errStarting
 	}
-	return errors.Join(a.stalled, a.diskFailure)
+	return errors.Join(stalled, diskFailure)
 }
 
 func (a *Agent) isRecovered() bool {

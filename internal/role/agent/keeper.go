@@ -30,8 +30,9 @@ func (a *Agent) runKeeper(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
+		_, diskFailure := a.troubles()
 		a.mu.Lock()
-		full, large := a.diskFailure != nil, a.unsynced >= checkpointSamples
+		full, large := diskFailure != nil, a.unsynced >= checkpointSamples
 		a.mu.Unlock()
 		refilled := refilling && !worked && err == nil
 		if full || large || refilled || time.Since(checkpointed) >= checkpointInterval {
@@ -47,7 +48,7 @@ func (a *Agent) runKeeper(ctx context.Context) {
 			failures = 0
 		}
 		switch {
-		case err != nil && a.opts.Foreign && !full:
+		case err != nil && !full:
 			await.Sleep(ctx, max(troublePause, a.backOff(failures)))
 		case err != nil || full && !worked:
 			await.Sleep(ctx, troublePause) // the loop notices the end of ctx
@@ -72,12 +73,13 @@ func (a *Agent) mend() error {
 
 // checkpoint trims and syncs the sample store, and then truncates the log.
 func (a *Agent) checkpoint() {
+	_, diskFailure := a.troubles()
 	a.mu.Lock()
 	before := a.holdings.trim()
 	n := note{Member: a.member, Batch: a.sequence.applied, Position: a.sequence.published, Holdings: a.holdings}
 	file, err := seal(n)
 	a.unsynced = 0
-	full, through := a.diskFailure != nil, n.Batch
+	full, through := diskFailure != nil, n.Batch
 	if len(a.unaudited) > 0 {
 		through = min(through, a.unaudited[0].batch-1)
 	}
@@ -105,8 +107,6 @@ func (a *Agent) checkpoint() {
 	}
 	if full && err == nil {
 		// A load balancer sends no writes to an agent that is not ready, so no write could show this.
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.diskFailure = nil
+		a.setDiskFailure(nil)
 	}
 }

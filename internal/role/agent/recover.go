@@ -61,7 +61,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err == nil && n.Member == a.member {
-		a.batches, a.holdings.Sources, a.holdings.Retention = n.Batch, n.Holdings.Sources, n.Holdings.Retention
+		a.holdings.Sources, a.holdings.Retention = n.Holdings.Sources, n.Holdings.Retention
 		a.holdings.Unsure = n.Holdings.Unsure
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
 	}
@@ -105,26 +105,27 @@ func (a *Agent) wipeSamples(cause error) (Samples, error) {
 
 // recover brings the agent level with its markers. It reads no history: what the sample store lacks is
 // only struck from the holdings, so writes resume at once. Only ctx makes it give up.
-func (a *Agent) recover(ctx context.Context) error {
-	synced := a.sequence // the writer is the only one to change it
+func (w *writer) recover(ctx context.Context) error {
+	synced := w.own.sequence // the writer is the only one to change it
+	w.batches = synced.applied
 	var own, decided []rawclient.Marker
 	var inDoubt []*batch
-	damaged, _ := a.log.read(func(l logged) error { // only a visit can fail it
-		a.batches = max(a.batches, l.number)
+	damaged, _ := w.log.read(func(l logged) error { // only a visit can fail it
+		w.batches = max(w.batches, l.number)
 		if l.decided && len(l.markers) > 0 { // the raw store may have restarted while the agent was down
-			a.expect(l.number, l.markers[len(l.markers)-1:])
+			w.expect(l.number, l.markers[len(l.markers)-1:])
 		}
 		switch {
 		case l.number <= synced.applied:
 			return nil
 		case l.decided:
-			a.store(without(l.series, l.refusals))
-			a.noteRefusals(l.refusals)
+			w.own.store(without(l.series, l.refusals))
+			w.raw.noteRefusals(l.refusals)
 			decided = append(decided, l.markers...)
 		default:
 			b := new(batch)
 			r := &request{series: l.series}
-			r.sources, r.newest = describe(a.sourceLabels, l.series)
+			r.sources, r.newest = describe(w.sourceLabels, l.series)
 			for _, m := range l.markers {
 				r.mark = append(r.mark, m.Changed)
 			}
@@ -137,8 +138,8 @@ func (a *Agent) recover(ctx context.Context) error {
 	})
 
 	var stored []rawclient.Marker
-	err := a.persist(ctx, 0, func(ctx context.Context) (err error) {
-		if stored, err = a.opts.Raw.Markers(ctx, a.member, synced.published); err != nil {
+	err := w.intake.persist(ctx, 0, func(ctx context.Context) (err error) {
+		if stored, err = w.raw.Markers(ctx, w.member, synced.published); err != nil {
 			return fmt.Errorf("reading markers from the raw store: %w", err)
 		}
 		return nil
@@ -153,35 +154,34 @@ func (a *Agent) recover(ctx context.Context) error {
 	})
 
 	// Nobody is answered before recovery ends, so the position may run ahead of the batches in doubt.
-	a.mu.Lock()
-	a.sequence.publish(slices.SortedStableFunc(slices.Values(slices.Concat(decided, stored)), byPosition))
+	w.own.mu.Lock()
+	w.own.sequence.publish(slices.SortedStableFunc(slices.Values(slices.Concat(decided, stored)), byPosition))
 	if len(own) > 0 {
-		a.sequence.issued = max(a.sequence.issued, own[len(own)-1].Position)
+		w.own.sequence.issued = max(w.own.sequence.issued, own[len(own)-1].Position)
 	}
-	last := a.sequence.published
-	a.mu.Unlock()
-	a.claims.marked(int64(last), 0)
+	last := w.own.sequence.published
+	w.own.mu.Unlock()
+	w.claims.marked(int64(last), 0)
 	var unmarked pane.Spans
 	if len(unknown) > 0 || damaged {
-		unmarked = a.fallBehind(unknown, last)
+		unmarked = w.fallBehind(unknown, last)
 	}
 
 	for _, b := range inDoubt {
-		a.metrics.inDoubt.Inc()
-		if err := a.settle(ctx, b); err != nil {
+		w.metrics.inDoubt.Inc()
+		if err := w.settle(ctx, b); err != nil {
 			return err
 		}
-		a.apply(b)
+		w.apply(b)
 	}
 	if len(unmarked) > 0 {
-		if err := a.mark(ctx, unmarked...); err != nil {
+		if err := w.mark(ctx, unmarked...); err != nil {
 			return err
 		}
 	}
-	a.mu.Lock()
-	a.sequence.applied = a.batches
-	a.mu.Unlock()
-	close(a.recovered)
+	w.own.mu.Lock()
+	w.own.sequence.applied = w.batches
+	w.own.mu.Unlock()
 	return nil
 }
 
@@ -189,35 +189,35 @@ func byPosition(a, b rawclient.Marker) int { return cmp.Compare(a.Position, b.Po
 
 // fallBehind gives up what the disk cannot vouch for, given markers that it did not know and the last one of all.
 // It returns the times at which a lost life may have stored a batch without a marker.
-func (a *Agent) fallBehind(unknown []rawclient.Marker, last plan.Position) pane.Spans {
-	unmarked := pane.Set(pane.Span{From: a.wall.now() - halfStored, To: a.wall.now()})
+func (w *writer) fallBehind(unknown []rawclient.Marker, last plan.Position) pane.Spans {
+	unmarked := pane.Set(pane.Span{From: w.wall.now() - halfStored, To: w.wall.now()})
 	if last > 0 {
-		unmarked = unmarked.Union(pane.Set(pane.Span{From: int64(last) - halfStored, To: min(a.wall.now(), int64(last)+halfStored)}))
+		unmarked = unmarked.Union(pane.Set(pane.Span{From: int64(last) - halfStored, To: min(w.wall.now(), int64(last)+halfStored)}))
 	}
 	if len(unknown) > 0 {
-		a.opts.Log.Warn("the disk is behind the raw store, and will be refilled", "markers", len(unknown))
-		a.metrics.catchUps.Inc()
-		a.claims.forget(unknown[len(unknown)-1].Position)
+		w.logger.Warn("the disk is behind the raw store, and will be refilled", "markers", len(unknown))
+		w.metrics.catchUps.Inc()
+		w.claims.forget(unknown[len(unknown)-1].Position)
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.holdings.lose(coarsen(changedBy(unknown).Union(unmarked)))
-	a.holdings.distrust(pane.Set(pane.Span{From: 0, To: a.wall.now()})) // an unmarked batch may have been history
-	a.chores.Send()
+	w.own.mu.Lock()
+	defer w.own.mu.Unlock()
+	w.own.holdings.lose(coarsen(changedBy(unknown).Union(unmarked)))
+	w.own.holdings.distrust(pane.Set(pane.Span{From: 0, To: w.wall.now()})) // an unmarked batch may have been history
+	w.own.chores.Send()
 	return unmarked
 }
 
 // catchUp runs when a reader names a position that this process never issued, as after a machine is
 // restored from a snapshot of its memory. If it fails, the next such reader starts it again.
-func (a *Agent) catchUp(ctx context.Context) {
-	a.mu.Lock()
-	s := a.sequence
-	a.mu.Unlock()
+func (w *writer) catchUp(ctx context.Context) {
+	w.own.mu.Lock()
+	s := w.own.sequence
+	w.own.mu.Unlock()
 	if s.claimed <= s.published {
 		return
 	}
 	limited, cancel := context.WithTimeout(ctx, attemptTimeout)
-	unknown, err := a.opts.Raw.Markers(limited, a.member, s.published)
+	unknown, err := w.raw.Markers(limited, w.member, s.published)
 	cancel()
 	if err != nil {
 		return
@@ -226,14 +226,14 @@ func (a *Agent) catchUp(ctx context.Context) {
 	if len(unknown) > 0 {
 		last = unknown[len(unknown)-1].Position
 	}
-	unmarked := a.fallBehind(unknown, last)
-	a.mu.Lock()
-	a.sequence.publish(unknown)
+	unmarked := w.fallBehind(unknown, last)
+	w.own.mu.Lock()
+	w.own.sequence.publish(unknown)
 	// The raw store may have lost or expired the marker that the reader saw. The next one must still pass it.
-	if int64(s.claimed) < a.wall.now()+markerLife {
-		a.sequence.issued = max(a.sequence.issued, s.claimed)
+	if int64(s.claimed) < w.wall.now()+markerLife {
+		w.own.sequence.issued = max(w.own.sequence.issued, s.claimed)
 	}
-	a.sequence.claimed = 0
-	a.mu.Unlock()
-	_ = a.mark(ctx, unmarked...) // it fails only when ctx ends
+	w.own.sequence.claimed = 0
+	w.own.mu.Unlock()
+	_ = w.mark(ctx, unmarked...) // it fails only when ctx ends
 }

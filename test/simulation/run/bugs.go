@@ -39,7 +39,7 @@ var bugs = []bug{
 		return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)`,
 	}}},
 	{"a write is acknowledged before the raw store has it", []edit{{
-		"internal/role/agent/write.go", "	if err := a.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := a.forward(ctx, b); err != nil {",
+		"internal/role/agent/write.go", "	if err := w.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := w.forward(ctx, b); err != nil {",
 	}}},
 	{"a late sample's repair is skipped", []edit{{
 		"internal/role/engine/collector.go", "l.touch(reply.Changed, c.asOf)",

@@ -1,0 +1,158 @@
+package agent
+
+import (
+	"context"
+	"crypto/sha256"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// ownsTimeout is how long a write waits for the controller in the hope of saving two reads.
+	ownsTimeout = 2 * time.Second
+	// ownsPause is how long a controller that failed to answer is left alone.
+	ownsPause = 30 * time.Second
+)
+
+// foreign is a standard store, such as Cortex. It may split a request between machines, acknowledge before it syncs,
+// and answer 2xx to a conflicting value that it does not keep.
+type foreign struct {
+	rawclient.Store
+	member       string
+	sourceLabels plan.SourceLabels
+	wall         wall
+	own          *ownCopy
+	// owns is Options.Owns.
+	owns func(context.Context, controlapi.OwnsRequest) (bool, error)
+
+	// last is the last batch, if the store took all of it.
+	last receipt
+	// ownsFailed is when the controller last failed to say who owns a source.
+	ownsFailed time.Time
+}
+
+// canonicalize turns -0 into 0, as Cortex does on the way to its ingesters. Otherwise the agent's copy would
+// differ from the store's, and the read-back would refuse the sample.
+func (*foreign) canonicalize(series []rawclient.Series) {
+	negative := func(s rawclient.Sample) bool { return s.F == 0 && math.Signbit(s.F) }
+	for i, s := range series {
+		if slices.ContainsFunc(s.Samples, negative) {
+			series[i].Samples = slices.Clone(s.Samples)
+			for j, sample := range s.Samples {
+				if negative(sample) {
+					series[i].Samples[j].F = 0
+				}
+			}
+		}
+	}
+}
+
+// send stores no marker, since one could arrive before its samples. It reads the store only if a conflict could be hiding there.
+func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker) (_ []rawclient.Marker, err error) {
+	checked := f.isChecked(ctx, b)
+	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
+		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
+	} else {
+		b.refusals, err = f.Write(ctx, b.series, nil)
+	}
+	if err == nil && !checked {
+		err = f.readBack(ctx, b)
+	}
+	return markers, err
+}
+
+func (f *foreign) committed(b *batch)    { f.last = receiptFor(b) }
+func (f *foreign) repeats(b *batch) bool { return f.last.covers(b) }
+func (*foreign) exposure() time.Duration { return syncDelay }
+
+// isChecked reports whether the check against the sample store has ruled out every conflict that reading a foreign
+// raw store is meant to find. That leaves a second writer of the source, of which an owner is not told. Live samples
+// run that risk. For old ones the controller is asked, which costs far less than a read of every replica.
+func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
+	if b.epochs == nil || len(b.unchecked) > 0 {
+		return false
+	}
+	if rawclient.Hull(b.series).From > f.wall.now()-oldAge {
+		return true
+	}
+	if f.owns == nil || time.Since(f.ownsFailed) < ownsPause {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, ownsTimeout)
+	defer cancel()
+	owns, err := f.owns(ctx, controlapi.OwnsRequest{Member: f.member, Epochs: b.epochs})
+	if err != nil {
+		f.ownsFailed = time.Now()
+	}
+	return owns && err == nil
+}
+
+// readBack finds the conflicts that the sample store could not have known. A foreign raw store need not
+// report them: Cortex answers 200 to an old sample and keeps the first value.
+//
+// Old samples are read back even if the holdings are whole, because a second member may be writing their
+// source. The store's client reads before it writes, so it misses a value that
+// the other member stores in between.
+func (f *foreign) readBack(ctx context.Context, b *batch) error {
+	var doubtful []rawclient.Series
+	var places []int
+	for i, series := range without(b.series, b.refusals) {
+		if isEmpty(series) {
+			continue
+		}
+		source, _ := f.sourceLabels.Of(series.Labels)
+		if _, unchecked := slices.BinarySearch(b.unchecked, source); unchecked || series.Samples[0].T <= f.wall.now()-oldAge {
+			doubtful, places = append(doubtful, series), append(places, i)
+		}
+	}
+	if len(doubtful) == 0 {
+		return nil
+	}
+	held, err := rawclient.Compare(ctx, f.Store, doubtful, rawclient.Hull(doubtful), false)
+	for i, h := range held {
+		if len(h.Conflicts) > 0 {
+			b.refusals = append(b.refusals, rawclient.Refusal{Series: places[i], Times: h.Conflicts, Cause: rawclient.Conflict})
+		}
+	}
+	return err
+}
+
+// noteRefusals records the times of samples that the raw store refused, and so may show without holding them.
+func (f *foreign) noteRefusals(refusals []rawclient.Refusal) {
+	var spans []pane.Span
+	for _, r := range refusals {
+		if len(r.Times) > 0 {
+			spans = append(spans, pane.Span{From: slices.Min(r.Times), To: slices.Max(r.Times)})
+		}
+	}
+	if len(spans) > 0 {
+		f.own.mu.Lock()
+		defer f.own.mu.Unlock()
+		f.own.holdings.distrust(pane.Set(spans...))
+	}
+}
+
+// receipt stands for a batch that was stored whole and marked. A sender that got no answer in time, or a 503 while
+// the batch was in doubt, sends it again. That must not double the load of a store that is already slow.
+type receipt struct {
+	digest [sha256.Size]byte
+	at     time.Time
+}
+
+func receiptFor(b *batch) receipt {
+	if len(b.refusals) > 0 {
+		return receipt{}
+	}
+	return receipt{sha256.Sum256(b.body), time.Now()}
+}
+
+// covers reports whether b repeats the batch, and so soon that the log still guards its samples.
+func (r receipt) covers(b *batch) bool {
+	return time.Since(r.at) < syncDelay/2 && len(b.spans) == 0 && r.digest == sha256.Sum256(b.body)
+}

@@ -1,0 +1,49 @@
+package agent
+
+import (
+	"context"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// upstream is the raw store as the writer sees it. All that differs from one kind of store to another is behind it,
+// or in pacing.
+type upstream interface {
+	rawclient.Store
+	// canonicalize gives series the values that the store would hold. It replaces their samples, and does not edit them.
+	canonicalize([]rawclient.Series)
+	// send has the store decide on a batch's samples, and sets the batch's refusals. If the store can take
+	// some of the markers in the same request, it stores those too. It returns the others.
+	send(ctx context.Context, b *batch, markers []rawclient.Marker) ([]rawclient.Marker, error)
+	// committed is told of each batch that was stored and marked, and repeats says whether another needs no sending for that.
+	committed(*batch)
+	repeats(*batch) bool
+	// noteRefusals is told of the samples that the store refused.
+	noteRefusals([]rawclient.Refusal)
+	// exposure is how long a write that the store has acknowledged may still be in memory alone.
+	exposure() time.Duration
+}
+
+// embedded is Terrace's own store. It takes samples and a marker at once, syncs them, and names every sample that it refuses.
+type embedded struct{ rawclient.Store }
+
+func (embedded) canonicalize([]rawclient.Series) {}
+
+func (e embedded) send(ctx context.Context, b *batch, markers []rawclient.Marker) (_ []rawclient.Marker, err error) {
+	var first *rawclient.Marker
+	if len(markers) > 0 {
+		first, markers = &markers[0], markers[1:]
+	}
+	if remote, ok := e.Store.(*rawclient.Remote); ok {
+		b.refusals, err = remote.WriteEncoded(ctx, b.series, b.body, first)
+	} else {
+		b.refusals, err = e.Write(ctx, b.series, first)
+	}
+	return markers, err
+}
+
+func (embedded) committed(*batch)                 {}
+func (embedded) repeats(*batch) bool              { return false }
+func (embedded) noteRefusals([]rawclient.Refusal) {}
+func (embedded) exposure() time.Duration          { return 0 }
