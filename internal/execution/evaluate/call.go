@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
@@ -49,13 +50,15 @@ func (c *call) run(ctx context.Context, q storage.Queryable, wants []pull.Want) 
 	for i, j := range c.jobs {
 		j.err = c.start(j, wants[i])
 	}
-	if err := c.read(ctx, q); err != nil {
+	if err := guard.Run(func() error { return c.read(ctx, q) }); err != nil {
 		for _, t := range c.tasks {
 			t.fail(err)
 		}
 	}
 	for _, j := range c.jobs {
-		c.finish(ctx, j)
+		if err := guard.Run(func() error { c.finish(ctx, j); return nil }); err != nil {
+			j.fail(err)
+		}
 	}
 }
 
@@ -180,9 +183,9 @@ func (c *call) scan(ctx context.Context, querier storage.Querier) {
 		switch {
 		case !slices.ContainsFunc(r.scan.tasks, (*task).wanted):
 		case local:
-			err = r.readLocal(ctx, snapshot)
+			err = guard.Run(func() error { return r.readLocal(ctx, snapshot) })
 		default:
-			err = r.readAny(ctx, querier)
+			err = guard.Run(func() error { return r.readAny(ctx, querier) })
 		}
 		for _, t := range r.scan.tasks {
 			if t.finish(); err != nil {

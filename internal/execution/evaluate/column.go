@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -29,6 +30,8 @@ type column struct {
 	states     []state
 	floats     []float64
 	histograms []*histogram.FloatHistogram
+	// merges has an entry for each histogram.
+	merges []native.Merges
 	// tame promises only absent values and floats that no sum of can overflow. Constant promises besides
 	// that the series has one value at all the times.
 	tame, constant bool
@@ -47,7 +50,7 @@ func (c *column) narrow() bool {
 
 func (c *column) set(i int, f float64, h *histogram.FloatHistogram) {
 	if c.states[i], c.floats[i] = isFloat, f; h != nil {
-		c.states[i], c.histograms[i] = isHistogram, h
+		c.states[i], c.histograms[i], c.merges[i] = isHistogram, h, 0
 	}
 }
 
@@ -70,7 +73,7 @@ func (m *machine) evaluate(p *pipeline, run *samples.Run, span pane.Span, times 
 	}
 	m.states, m.floats = resize(m.states, len(times)), resize(m.floats, len(times))
 	if run.Wild {
-		m.histograms = resize(m.histograms, len(times))
+		m.histograms, m.merges = resize(m.histograms, len(times)), resize(m.merges, len(times))
 	}
 	clear(m.states[m.from:m.to])
 	m.tame, m.constant = !run.Wild && len(p.steps) == 0 && (p.call == nil || p.kernel != nil), false
@@ -228,7 +231,9 @@ func (m *machine) call(p *pipeline, i int) {
 	case warns(notes):
 		m.states[i] = isUndecided
 	case len(out) > 0:
-		m.set(i, out[0].F, out[0].H)
+		if m.set(i, out[0].F, out[0].H); out[0].H != nil {
+			m.merges[i] = native.MergesOf(notes)
+		}
 	}
 }
 

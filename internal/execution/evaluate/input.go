@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
@@ -23,11 +24,17 @@ type input struct {
 	leaves []leaf
 	// rest is empty if the one leaf is the whole input.
 	rest string
+	// showsBuckets is set if the rest may depend on the buckets of native histograms.
+	showsBuckets bool
 	// paneBytes is what a pane took in the last long evaluation. It lets a span that cannot fit be refused at once.
 	paneBytes atomic.Int64
 	// work is that of the last short evaluation that succeeded, or 0 if it is not known.
 	work atomic.Int64
 }
+
+// losesNotice reports whether a pane would lack a notice about merged bounds that its reader needs. Panes keep the
+// notice with the histogram that it is about, and the Prometheus engine does not say which of its results that is.
+func (in *input) losesNotice(merges native.Merges) bool { return merges != 0 && in.showsBuckets }
 
 // leaf is a part of an input that is read series by series.
 type leaf struct {
@@ -59,7 +66,7 @@ func compile(s *plan.Summary) (*input, error) {
 	c := cutter{strict: isStrict(expr)}
 	in := &input{}
 	if rest := c.cut(expr, nil); !isLeaf(rest) {
-		in.rest = rest.String()
+		in.rest, in.showsBuckets = rest.String(), native.ShowsBuckets(rest)
 	}
 	in.leaves = c.leaves
 	return in, nil

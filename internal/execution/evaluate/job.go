@@ -102,7 +102,7 @@ func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *co
 	j.makeRoom(f)
 	local := j.isLocal(s)
 	for i := c.from; i < c.to && (!local || !c.tame); i++ {
-		if state := c.states[i]; state == isUndecided || !local && state != isAbsent {
+		if state := c.states[i]; state == isUndecided || !local && state != isAbsent || state == isHistogram && j.input.losesNotice(c.merges[i]) {
 			j.undecide(f.leaf, pane.Span{From: times[i], To: times[i]})
 		}
 	}
@@ -116,7 +116,7 @@ func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *co
 			case isFloat:
 				j.builder.Add(ref, i, c.floats[i])
 			case isHistogram:
-				j.builder.AddHistogram(ref, i, c.histograms[i])
+				j.builder.AddHistogram(ref, i, c.histograms[i], c.merges[i])
 			case isAbsent, isUndecided:
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -56,7 +57,7 @@ func (c *call) query(ctx context.Context, j *job, step int64, indexes []int) {
 	}
 	result := query.Exec(ctx)
 	matrix, err := result.Matrix()
-	decided := err == nil && !warns(result.Warnings)
+	decided := err == nil && !warns(result.Warnings) && !j.input.losesNotice(native.MergesOf(result.Warnings))
 	if decided {
 		j.takeMatrix(matrix, indexes)
 	}
@@ -99,7 +100,7 @@ func (j *job) takeMatrix(matrix promql.Matrix, indexes []int) {
 		rest = indexes
 		for _, p := range s.Histograms {
 			if wanted(p.T) {
-				j.builder.AddHistogram(ref, rest[0], p.H)
+				j.builder.AddHistogram(ref, rest[0], p.H, 0)
 			}
 		}
 	}

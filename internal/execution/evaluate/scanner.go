@@ -7,11 +7,11 @@ import (
 	"slices"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -78,42 +78,20 @@ func (r *scanner) readLocal(ctx context.Context, snapshot *samples.Snapshot) err
 		if r.series.run.Histograms.Full() {
 			return r.refuse()
 		}
+		normalize(&r.series.run)
 		setHints(&r.series.run)
 		return r.take(ctx)
 	})
-}
-
-// setHints gives counter histograms the reset hints that a raw store would: it does not keep a sender's,
-// and says "no reset" where it has checked. That also spares each window from checking again.
-func setHints(run *samples.Run) {
-	var previous *histogram.FloatHistogram
-	for _, s := range run.Others {
-		if samples.IsStale(s) {
-			continue
-		}
-		if h := s.H; h.CounterResetHint != histogram.GaugeType {
-			h.CounterResetHint = histogram.UnknownCounterReset
-			if previous != nil && (onlyGrew(previous, h) || !h.DetectReset(previous)) {
-				h.CounterResetHint = histogram.NotCounterReset
-			}
-		}
-		previous = s.H
-	}
-}
-
-// onlyGrew settles the usual case, in which the buckets stay the same, ten times faster than DetectReset.
-func onlyGrew(a, b *histogram.FloatHistogram) bool {
-	grew := func(a, b float64) bool { return a <= b }
-	return a.Schema == b.Schema && a.ZeroThreshold == b.ZeroThreshold && grew(a.Count, b.Count) && grew(a.ZeroCount, b.ZeroCount) &&
-		slices.Equal(a.PositiveSpans, b.PositiveSpans) && slices.Equal(a.NegativeSpans, b.NegativeSpans) && slices.Equal(a.CustomValues, b.CustomValues) &&
-		slices.EqualFunc(a.PositiveBuckets, b.PositiveBuckets, grew) && slices.EqualFunc(a.NegativeBuckets, b.NegativeBuckets, grew)
 }
 
 // readAny reads any querier, in one pass over each series.
 func (r *scanner) readAny(ctx context.Context, querier storage.Querier) error {
 	matchers := r.scan.shared
 	if r.scan.byName[""] == nil {
-		matchers = append(slices.Clip(matchers), oneOf(model.MetricNameLabel, slices.Collect(maps.Keys(r.scan.byName))))
+		// With more names than one matcher takes, match does the choosing.
+		if names := oneOf(model.MetricNameLabel, slices.Collect(maps.Keys(r.scan.byName))); len(names) == 1 {
+			matchers = slices.Concat(matchers, names)
+		}
 	}
 	var it chunkenc.Iterator
 	var key samples.Key
@@ -128,6 +106,7 @@ func (r *scanner) readAny(ctx context.Context, querier storage.Querier) error {
 		case !whole:
 			return r.refuse()
 		default:
+			normalize(&r.series.run)
 			return r.take(ctx)
 		}
 	})
@@ -163,7 +142,9 @@ func (r *scanner) take(ctx context.Context) error {
 	s.span = s.run.Span()
 	for _, t := range r.matched {
 		if !s.span.Intersect(t.span).Empty() {
-			t.take(s, &r.machine)
+			if err := guard.Run(func() error { t.take(s, &r.machine); return nil }); err != nil {
+				t.fail(err)
+			}
 			r.settle(ctx)
 		}
 	}

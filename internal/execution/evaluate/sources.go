@@ -29,24 +29,39 @@ func Select(sourceLabels plan.SourceLabels, sources []plan.Source) [][]*labels.M
 				values = append(values, value)
 			}
 		}
-		if len(values) > 0 {
-			selectors = append(selectors, append([]*labels.Matcher{oneOf(name, values)}, absent...))
+		for _, some := range oneOf(name, values) {
+			selectors = append(selectors, append([]*labels.Matcher{some}, absent...))
 		}
 		absent = append(absent, labels.MustNewMatcher(labels.MatchEqual, name, ""))
 	}
 	return selectors
 }
 
-// oneOf matches a label against a list of values. It changes the list.
-func oneOf(name string, values []string) *labels.Matcher {
+// maxPatternBytes keeps a pattern quick to compile, and a read within what stores accept. It holds thousands of usual names.
+const maxPatternBytes = 256 << 10
+
+// oneOf returns disjoint matchers that together match a label against a list of values. It changes the list.
+func oneOf(name string, values []string) []*labels.Matcher {
 	slices.Sort(values)
-	if values = slices.Compact(values); len(values) == 1 {
-		return labels.MustNewMatcher(labels.MatchEqual, name, values[0])
+	switch values = slices.Compact(values); len(values) {
+	case 0:
+		return nil
+	case 1:
+		return []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, name, values[0])}
 	}
-	for i, value := range values {
-		values[i] = regexp.QuoteMeta(strings.ToValidUTF8(value, "\uFFFD")) // writes of other text are refused
+	var patterns []string
+	for size := 0; len(patterns) < len(values) && size <= maxPatternBytes; {
+		pattern := regexp.QuoteMeta(values[len(patterns)])
+		patterns, size = append(patterns, pattern), size+len(pattern)+1
 	}
-	return labels.MustNewMatcher(labels.MatchRegexp, name, strings.Join(values, "|"))
+	// Even a short pattern may not compile: names that are each a prefix of the next nest too deeply.
+	if len(patterns) == len(values) {
+		if m, err := labels.NewMatcher(labels.MatchRegexp, name, strings.Join(patterns, "|")); err == nil {
+			return []*labels.Matcher{m}
+		}
+	}
+	half := len(values) / 2
+	return append(oneOf(name, values[:half]), oneOf(name, values[half:])...)
 }
 
 // sourceSet is the sources of a call.

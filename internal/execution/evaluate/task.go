@@ -86,6 +86,7 @@ func (t *task) take(s *series, m *machine) {
 	t.work += int64(seriesWork + len(s.run.T) + histogramWork*len(s.run.Others))
 	if p == nil {
 		if run := s.run.Within(t.span); !run.Span().Empty() {
+			t.undecideUnusable(&run)
 			for _, f := range t.feeds {
 				f.job.takeSamples(f, s, &run)
 			}
@@ -101,6 +102,7 @@ func (t *task) take(s *series, m *machine) {
 	} else if t.recording != nil && !t.recording.take(s, t) {
 		return
 	}
+	t.undecideUnusable(run)
 	if m.evaluate(p, run, span, t.times, &t.cadence); !m.narrow() {
 		return
 	}

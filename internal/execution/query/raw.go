@@ -181,7 +181,7 @@ func (s *meteredSet) Next() bool {
 	return s.refusal == nil
 }
 
-func (s *meteredSet) At() storage.Series { return s.current }
+func (s *meteredSet) At() storage.Series { return normalSeries{s.current} }
 
 func (s *meteredSet) Err() error {
 	if s.refusal != nil {

@@ -112,6 +112,9 @@ func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
 	if err != nil {
 		return nil, cmp.Or[error](ctx.Err(), unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
 	}
+	if t.Merges != 0 {
+		tellMerges(&run.Annotations, ev.request.prepared.Expr, n, t.Merges)
+	}
 	ev.leaves[n] = new(*t)
 	ev.leaves[n].Times, ev.leaves[n].Series = run.Times, run.Intern(t.Series)
 	for i := 0; i < len(times) && len(t.Undecided) > 0; i++ {

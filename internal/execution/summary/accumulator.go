@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -17,7 +18,7 @@ type accumulator interface {
 	reset()
 	// add and addHistogram take the value of one input series.
 	add(group int, v float64) bool
-	addHistogram(group int, h *histogram.FloatHistogram) bool
+	addHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool
 	// merge takes a decided pane.
 	merge(p Pane, m Mapping) bool
 	// pane returns the result so far, indexed by group.

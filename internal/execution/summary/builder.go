@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -74,11 +75,11 @@ func (b *Builder) Add(ref Ref, i int, v float64) {
 	}
 }
 
-// AddHistogram is Add for a native histogram. It keeps no reference to h.
-func (b *Builder) AddHistogram(ref Ref, i int, h *histogram.FloatHistogram) {
+// AddHistogram is Add for a native histogram, and the merges that went into it. It keeps no reference to h.
+func (b *Builder) AddHistogram(ref Ref, i int, h *histogram.FloatHistogram, merges native.Merges) {
 	if a := b.panes[i]; a != nil {
 		a.resize(len(b.keys))
-		b.added(i, a.addHistogram(int(ref), h))
+		b.added(i, a.addHistogram(int(ref), h, merges))
 	}
 }
 

@@ -12,7 +12,9 @@ import (
 
 // The format is described in docs/formats/block.md.
 const (
-	blockVersion = 1
+	blockVersion = 2
+	// oldestVersion is the first that can be read. Its blocks are valid in every later one.
+	oldestVersion = 1
 	// maxShared caps the prefix that a key takes from the one before, and so how far input can expand.
 	maxShared = 512
 	// maxTime keeps arithmetic on decoded times from overflowing.
@@ -74,8 +76,8 @@ func (b *Block) AppendBinary(out []byte) ([]byte, error) {
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. It checks all that later code relies on.
 func (b *Block) UnmarshalBinary(data []byte) error {
 	r := varint.Reader{Rest: data}
-	if version := r.Uint(); version != blockVersion {
-		return invalid("block has format version %d, and this build reads %d: run the same version on all nodes", version, blockVersion)
+	if version := r.Uint(); version < oldestVersion || version > blockVersion {
+		return invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", version, oldestVersion, blockVersion)
 	}
 	out := Block{kind: kinds[r.UpTo(len(kinds)-1)], scale: r.UpTo(MaxScale)}
 	out.Key = pane.Key{Generation: r.Uint(), Summary: r.UpTo(math.MaxInt32)}
@@ -125,21 +127,28 @@ func (b *Block) readPane(r *varint.Reader) Pane {
 	for i := range values {
 		values[i] = readNumber(r)
 	}
-	cells := r.Bytes()
+	cells, decided := r.Bytes(), true
 	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
 		c.UpTo(b.Len() - 1)
-		if payload := c.Bytes(); c.Bad || !b.validCell(payload) {
+		payload, valid, usable := c.Bytes(), false, true
+		if b.kind == plan.Sum || b.kind == plan.Series {
+			valid, usable = checkHistogram(payload)
+		} else {
+			valid = b.validCell(payload)
+		}
+		if decided = decided && usable; c.Bad || !valid {
 			r.Fail()
 			return Pane{}
 		}
+	}
+	if !decided {
+		return Pane{undecided: true}
 	}
 	return Pane{values: values, cells: append([]byte(nil), cells...)}
 }
 
 func (b *Block) validCell(payload []byte) bool {
 	switch b.kind {
-	case plan.Sum, plan.Series:
-		return validHistogram(payload)
 	case plan.TopK, plan.BottomK:
 		r := varint.Reader{Rest: payload}
 		readNumber(&r)

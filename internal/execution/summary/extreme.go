@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
@@ -28,7 +29,7 @@ func (a *extremes) add(group int, v float64) bool {
 	return true
 }
 
-func (*extremes) addHistogram(int, *histogram.FloatHistogram) bool { return true }
+func (*extremes) addHistogram(int, *histogram.FloatHistogram, native.Merges) bool { return true }
 
 func (a *extremes) merge(p Pane, m Mapping) bool {
 	for group, v := range m.values(p.values) {

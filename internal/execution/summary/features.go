@@ -48,7 +48,8 @@ func features(kind plan.Kind, scale int, payload []byte) iter.Seq2[int64, int] {
 			}
 		default:
 			frame += len(payload)
-			for buckets := readHistogram(&varint.Reader{Rest: payload}).AllBucketIterator(); buckets.Next(); {
+			h, _ := readHistogram(&varint.Reader{Rest: payload})
+			for buckets := h.AllBucketIterator(); buckets.Next(); {
 				b := buckets.At()
 				length := len(appendNumber(scratch[:0], b.Count))
 				piece(int64(math.Float64bits(b.Upper)), length)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
@@ -217,8 +218,8 @@ func (a *increases) resize(n int) { a.groups = extend(a.meter, a.groups, n, rise
 func (a *increases) reset() { clear(a.groups) }
 
 // A value without its time, or a native histogram, cannot be bounded.
-func (*increases) add(int, float64) bool                            { return false }
-func (*increases) addHistogram(int, *histogram.FloatHistogram) bool { return false }
+func (*increases) add(int, float64) bool                                           { return false }
+func (*increases) addHistogram(int, *histogram.FloatHistogram, native.Merges) bool { return false }
 
 func (a *increases) merge(p Pane, m Mapping) bool {
 	for group, payload := range m.cells(p.cells) {

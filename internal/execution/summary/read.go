@@ -8,9 +8,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -49,14 +51,15 @@ type reading struct {
 	plan.Read
 	source Source
 	out    *table.Table
-	// undecided is by step. Each goroutine writes only its own steps, here and in out.
+	// undecided and merges are by step. Each goroutine writes only its own steps, here and in out.
 	undecided []bool
+	merges    []native.Merges
 }
 
 // Read returns the table of r at times, which are grid times in order. The source holds all that Needs
 // calls for, and its mappings have already applied r's filters and grouping.
 func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*table.Table, error) {
-	rd := reading{r, source, &table.Table{Times: times, Series: series, Values: make([][]float64, len(times))}, make([]bool, len(times))}
+	rd := reading{r, source, &table.Table{Times: times, Series: series, Values: make([][]float64, len(times))}, make([]bool, len(times)), make([]native.Merges, len(times))}
 	var err error
 	switch r.Summary.Kind {
 	case plan.TopK, plan.BottomK:
@@ -75,7 +78,7 @@ func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*t
 	}
 	var undecided []pane.Span
 	for i, t := range times {
-		if rd.undecided[i] {
+		if rd.out.Merges |= rd.merges[i]; rd.undecided[i] {
 			undecided = append(undecided, r.Summary.Grid.Snap(pane.Span{From: t, To: t}))
 		}
 	}
@@ -92,20 +95,17 @@ func (rd *reading) checkBytes(bytes int) error {
 }
 
 // inBatches splits steps among goroutines, given about how many values they must touch in all.
-func inBatches(steps, work int, read func(from, to int)) {
+func inBatches(steps, work int, read func(from, to int)) error {
 	batches := min(steps, work/batchWork, maxReaders, runtime.GOMAXPROCS(0))
+	batch := func(from, to int) error { return guard.Run(func() error { read(from, to); return nil }) }
 	if batches <= 1 {
-		read(0, steps)
-		return
+		return batch(0, steps)
 	}
 	var group errgroup.Group
 	for i := range batches {
-		group.Go(func() error {
-			read(i*steps/batches, (i+1)*steps/batches)
-			return nil
-		})
+		group.Go(func() error { return batch(i*steps/batches, (i+1)*steps/batches) })
 	}
-	_ = group.Wait() // none fails
+	return group.Wait()
 }
 
 // exact reads the kinds that keep a column.
@@ -127,8 +127,7 @@ func (rd *reading) exact() error {
 	if err := rd.checkBytes(bytes); err != nil {
 		return err
 	}
-	inBatches(len(rd.out.Times), work, rd.columns)
-	return nil
+	return inBatches(len(rd.out.Times), work, rd.columns)
 }
 
 func (rd *reading) columns(from, to int) {
@@ -161,7 +160,8 @@ func (rd *reading) columns(from, to int) {
 			if rd.out.Histograms[i] == nil {
 				rd.out.Histograms[i] = make([]*histogram.FloatHistogram, n)
 			}
-			rd.out.Histograms[i][group] = readHistogram(&varint.Reader{Rest: payload})
+			h, merges := readHistogram(&varint.Reader{Rest: payload})
+			rd.out.Histograms[i][group], rd.merges[i] = h, rd.merges[i]|merges
 		}
 		// The two columns of a time have one length.
 		if values := rd.out.Values[i]; len(p.cells) > 0 && rd.out.Histograms[i] != nil && len(values) < n {
@@ -208,8 +208,7 @@ func (rd *reading) bounded(read func(from, to int)) error {
 		p, _ := rd.source.Pane(t)
 		work += len(p.cells)
 	}
-	inBatches(len(rd.out.Times), work, read)
-	return nil
+	return inBatches(len(rd.out.Times), work, read)
 }
 
 // setColumn fills step i with what estimateOf knows of each series.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
@@ -30,8 +31,8 @@ func (a *series) add(i int, v float64) bool {
 	return free
 }
 
-func (a *series) addHistogram(i int, h *histogram.FloatHistogram) bool {
-	return a.keep(i, appendHistogram(nil, h))
+func (a *series) addHistogram(i int, h *histogram.FloatHistogram, merges native.Merges) bool {
+	return native.Check(h) == nil && a.keep(i, appendHistogram(nil, h, merges))
 }
 
 func (a *series) keep(i int, payload []byte) bool {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
@@ -202,7 +203,7 @@ func (a *sketches) add(group int, v float64) bool {
 	return true
 }
 
-func (*sketches) addHistogram(int, *histogram.FloatHistogram) bool { return true }
+func (*sketches) addHistogram(int, *histogram.FloatHistogram, native.Merges) bool { return true }
 
 func (a *sketches) merge(p Pane, m Mapping) bool {
 	a.mergeSigned(p, m, 1)

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/util/kahansum"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
@@ -48,16 +49,16 @@ func (a *sums) add(group int, v float64) bool {
 	return !isHuge(v)
 }
 
-func (a *sums) addHistogram(group int, h *histogram.FloatHistogram) bool {
+func (a *sums) addHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool {
 	if a.counting {
 		return a.add(group, 1)
 	}
-	return summable(h) && a.sumHistogram(group, h)
+	return summable(h) && a.sumHistogram(group, h, merges)
 }
 
-func (a *sums) sumHistogram(group int, h *histogram.FloatHistogram) bool {
+func (a *sums) sumHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool {
 	a.histograms = extend(a.meter, a.histograms, group+1, histogramTotal{})
-	return a.histograms[group].add(h, a.meter)
+	return a.histograms[group].add(h, merges, a.meter)
 }
 
 func (a *sums) merge(p Pane, m Mapping) bool {
@@ -67,7 +68,7 @@ func (a *sums) merge(p Pane, m Mapping) bool {
 		}
 	}
 	for group, payload := range m.cells(p.cells) {
-		if !a.sumHistogram(group, readHistogram(&varint.Reader{Rest: payload})) {
+		if h, merges := readHistogram(&varint.Reader{Rest: payload}); !a.sumHistogram(group, h, merges) {
 			return false
 		}
 	}
@@ -89,7 +90,7 @@ func (a *sums) pane() Pane {
 		if !table.IsAbsent(p.values[group]) {
 			return Pane{undecided: true} // Prometheus drops a group of both floats and histograms, and warns
 		}
-		payload = appendHistogram(payload[:0], t.result())
+		payload = appendHistogram(payload[:0], t.result(), t.merges)
 		p.cells = appendCell(p.cells, group, payload)
 	}
 	return p

@@ -121,7 +121,7 @@ func FuzzBlock(f *testing.F) {
 		f.Add(encode(f, finish(f, b.fold)))
 		for i, h := range []*histogram.FloatHistogram{tsdbutil.GenerateTestFloatHistogram(1), tsdbutil.GenerateTestCustomBucketsFloatHistogram(1)} {
 			ref, _ := b.Series(seriesOf(0, 5+i))
-			b.AddHistogram(ref, 0, h)
+			b.AddHistogram(ref, 0, h, 0)
 		}
 		f.Add(encode(f, finish(f, b.fold)))
 	}
@@ -172,7 +172,7 @@ func TestWhatDependsOnOrderIsUndecided(t *testing.T) {
 	native := func(change func(*histogram.FloatHistogram)) func(*Builder, Ref) {
 		h := tsdbutil.GenerateTestFloatHistogram(1)
 		change(h)
-		return func(b *Builder, ref Ref) { b.AddHistogram(ref, 0, h) }
+		return func(b *Builder, ref Ref) { b.AddHistogram(ref, 0, h, 0) }
 	}
 	plain := native(func(*histogram.FloatHistogram) {})
 	for _, c := range []struct {

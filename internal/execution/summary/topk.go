@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
@@ -36,7 +37,7 @@ func (a *ranking) add(i int, v float64) bool {
 	return true
 }
 
-func (a *ranking) addHistogram(i int, _ *histogram.FloatHistogram) bool {
+func (a *ranking) addHistogram(i int, _ *histogram.FloatHistogram, _ native.Merges) bool {
 	a.candidates = extend(a.meter, a.candidates, len(a.candidates)+1, candidate{series: int32(i), histogram: true})
 	return true
 }

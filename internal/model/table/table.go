@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
@@ -22,6 +23,8 @@ type Table struct {
 	// Histograms is nil, or has columns like Values. An entry that is not nil is a native histogram,
 	// and the value in its place is Absent.
 	Histograms [][]*histogram.FloatHistogram
+	// Merges are those that went into any of the histograms.
+	Merges native.Merges
 	// Low and High are nil for an exact table. Otherwise they have the shape of Values,
 	// and the exact value lies between them, whatever the data.
 	Low, High [][]float64

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -170,7 +171,7 @@ func (m *merge) add(child Result) {
 	defer func() { <-merging }()
 	for _, b := range child.Blocks {
 		if m.err == nil {
-			m.err = wire.ErrorOf(m.merger.Add(b))
+			m.err = wire.ErrorOf(guard.Run(func() error { return m.merger.Add(b) }))
 		}
 		if m.err == nil {
 			m.err = m.room.resize(m, m.merger.Bytes())
@@ -191,8 +192,8 @@ func (m *merge) result() Result {
 	if m.err != nil {
 		return Result{Err: m.err}
 	}
-	block, err := m.merger.Block()
-	if err != nil {
+	var block *summary.Block
+	if err := guard.Run(func() (err error) { block, err = m.merger.Block(); return err }); err != nil {
 		return Result{Err: wire.ErrorOf(err)}
 	}
 	return Result{Blocks: []*summary.Block{block}}

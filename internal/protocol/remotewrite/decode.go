@@ -17,6 +17,7 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/platform/protofield"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -60,7 +61,7 @@ func Decode(body []byte) ([]rawclient.Series, error) {
 		return nil, err
 	}
 	const none = math.MaxInt32
-	b, err := decode(message, v1, Limits{DecodedBytes: none, Series: none, Samples: none, Labels: none, LabelBytes: 1<<24 - 1}, func(int) bool { return true })
+	b, err := decode(message, v1, Limits{DecodedBytes: none, Series: none, Samples: none, Labels: none, LabelBytes: 1<<24 - 1, verbatim: true}, func(int) bool { return true })
 	if err != nil {
 		return nil, err
 	}
@@ -210,8 +211,8 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 		case n == d.version.histogram && fields.Is(protowire.BytesType):
 			// A bucket takes a byte or two in the message, and eight here.
 			d.grown += histogramOverhead
-			if sample, err := decodeHistogram(fields.Bytes); err == nil {
-				d.slab, d.grown = append(d.slab, sample), d.grown+histogramCopies*sample.H.Size()
+			if sample, err := d.decodeHistogram(fields.Bytes); err == nil {
+				d.slab = append(d.slab, sample)
 			} else if len(invalid) == 0 {
 				invalid = []problem{{origin: index, times: []int64{sample.T}, cause: "invalid native histogram: " + err.Error()}}
 			} else {
@@ -328,7 +329,7 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 func precedes(a, b string) bool { return a != "" && b != "" && a[0] < b[0] || a < b }
 
 // decodeHistogram reads either version, whose fields are the same. The time is set even with an error.
-func decodeHistogram(message []byte) (rawclient.Sample, error) {
+func (d *decoder) decodeHistogram(message []byte) (rawclient.Sample, error) {
 	var wire writev2.Histogram
 	if len(message) > maxHistogramBytes {
 		return rawclient.Sample{}, fmt.Errorf("it is larger than %d bytes", maxHistogramBytes)
@@ -337,6 +338,7 @@ func decodeHistogram(message []byte) (rawclient.Sample, error) {
 		return rawclient.Sample{T: wire.Timestamp}, err
 	}
 	s := rawclient.Sample{T: wire.Timestamp, H: wire.ToFloatHistogram()}
+	d.grown += histogramCopies * s.H.Size()
 	if wire.ResetHint < 0 || wire.ResetHint > writev2.Histogram_RESET_HINT_GAUGE {
 		return s, fmt.Errorf("unknown reset hint %d", wire.ResetHint)
 	}
@@ -356,7 +358,10 @@ func decodeHistogram(message []byte) (rawclient.Sample, error) {
 			return s, err
 		}
 	}
-	return s, s.H.Validate()
+	if err := s.H.Validate(); err != nil || d.limits.verbatim {
+		return s, err
+	}
+	return s, native.Normalize(s.H)
 }
 
 func (d *decoder) decodeMetadata(message []byte) (metadata.Metadata, error) {

@@ -34,6 +34,9 @@ type Limits struct {
 	Labels, LabelBytes int
 	// InFlightBytes bounds the requests in progress, both as sent and decoded: 128 MiB. A larger one runs alone.
 	InFlightBytes int
+
+	// verbatim takes native histograms as they are. A log must open whole, whatever was let into it.
+	verbatim bool
 }
 
 func (l Limits) withDefaults() Limits {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
@@ -108,11 +109,12 @@ type readReply struct {
 	Series            [][]string
 	Values, Low, High [][]byte
 	Histograms        [][]*histogram.FloatHistogram
+	Merges            native.Merges `cbor:",omitempty"`
 	Undecided         pane.Spans
 }
 
 func newReadReply(t *table.Table) readReply {
-	reply := readReply{Values: pack(t.Values), Low: pack(t.Low), High: pack(t.High), Histograms: t.Histograms, Undecided: t.Undecided}
+	reply := readReply{Values: pack(t.Values), Low: pack(t.Low), High: pack(t.High), Histograms: t.Histograms, Merges: t.Merges, Undecided: t.Undecided}
 	reply.Series = make([][]string, len(t.Series))
 	for i, series := range t.Series {
 		series.Range(func(l labels.Label) { reply.Series[i] = append(reply.Series[i], l.Name, l.Value) })
@@ -122,7 +124,7 @@ func newReadReply(t *table.Table) readReply {
 
 // table refuses a reply that does not have the shape of a table at those times.
 func (r readReply) table(times []int64) (*table.Table, error) {
-	t := &table.Table{Times: times, Values: unpack(r.Values), Low: unpack(r.Low), High: unpack(r.High), Histograms: r.Histograms, Undecided: r.Undecided}
+	t := &table.Table{Times: times, Values: unpack(r.Values), Low: unpack(r.Low), High: unpack(r.High), Histograms: r.Histograms, Merges: r.Merges, Undecided: r.Undecided}
 	if !wellShaped(t, len(r.Series)) || slices.ContainsFunc(r.Series, notLabels) {
 		return nil, wire.Errorf(wire.Invalid, "another engine's reply is not a table of %d times", len(times))
 	}

@@ -150,7 +150,7 @@ func feed(b *summary.Builder, s *plan.Summary, series promql.Series, times []int
 	}
 	for _, p := range series.Histograms {
 		if i, ok := slices.BinarySearch(times, s.Grid.Next(p.T-1)); ok {
-			b.AddHistogram(ref, i, p.H)
+			b.AddHistogram(ref, i, p.H, 0)
 		}
 	}
 }

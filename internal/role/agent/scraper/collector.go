@@ -2,6 +2,7 @@ package scraper
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -60,6 +62,15 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 		sample.H = h.ToFloat(nil)
 	} else if fh != nil {
 		sample.H = fh.Copy()
+	}
+	if sample.H != nil {
+		err := sample.H.Validate()
+		if err == nil {
+			err = native.Normalize(sample.H)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("invalid native histogram %s: %w", series, err)
+		}
 	}
 	// A loop tracks staleness by reference, and only for one that is not zero.
 	ref := storage.SeriesRef(series.Hash() | 1)

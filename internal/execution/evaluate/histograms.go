@@ -1,0 +1,70 @@
+package evaluate
+
+import (
+	"slices"
+
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"github.com/pellucid-freight/terrace/internal/model/native"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
+)
+
+// unusableCount marks the empty histogram that stands for a stored one that cannot be evaluated. No sample that was
+// written has a negative count, and a memo keeps the mark as it keeps any sample.
+const unusableCount = -1
+
+// normalize gives the histograms of a run the form in which all tiers evaluate them.
+func normalize(run *samples.Run) {
+	for i, s := range run.Others {
+		if s.H == nil || samples.IsStale(s) {
+			continue
+		}
+		h := s.H
+		if !native.IsNormal(h) {
+			h = h.Copy() // a store's iterator shares spans between samples
+		}
+		if native.Normalize(h) != nil {
+			h = &histogram.FloatHistogram{Count: unusableCount}
+		}
+		run.Others[i].H = h
+	}
+}
+
+// undecideUnusable leaves to the raw store the panes that may read a histogram that cannot be evaluated.
+// A query of those times then fails with the series' name, and all others are served as before.
+func (t *task) undecideUnusable(run *samples.Run) {
+	for _, s := range run.Others {
+		if s.H != nil && s.H.Count == unusableCount {
+			for _, f := range t.feeds {
+				f.job.undecide(f.leaf, pane.Span{From: s.T + t.offset, To: s.T + t.offset + t.window - 1})
+			}
+		}
+	}
+}
+
+// setHints gives counter histograms the reset hints that a raw store would: it does not keep a sender's,
+// and says "no reset" where it has checked. That also spares each window from checking again.
+func setHints(run *samples.Run) {
+	var previous *histogram.FloatHistogram
+	for _, s := range run.Others {
+		if samples.IsStale(s) {
+			continue
+		}
+		if h := s.H; h.CounterResetHint != histogram.GaugeType {
+			h.CounterResetHint = histogram.UnknownCounterReset
+			if previous != nil && (onlyGrew(previous, h) || !h.DetectReset(previous)) {
+				h.CounterResetHint = histogram.NotCounterReset
+			}
+		}
+		previous = s.H
+	}
+}
+
+// onlyGrew settles the usual case, in which the buckets stay the same, ten times faster than DetectReset.
+func onlyGrew(a, b *histogram.FloatHistogram) bool {
+	grew := func(a, b float64) bool { return a <= b }
+	return a.Schema == b.Schema && a.ZeroThreshold == b.ZeroThreshold && grew(a.Count, b.Count) && grew(a.ZeroCount, b.ZeroCount) &&
+		slices.Equal(a.PositiveSpans, b.PositiveSpans) && slices.Equal(a.NegativeSpans, b.NegativeSpans) && slices.Equal(a.CustomValues, b.CustomValues) &&
+		slices.EqualFunc(a.PositiveBuckets, b.PositiveBuckets, grew) && slices.EqualFunc(a.NegativeBuckets, b.NegativeBuckets, grew)
+}

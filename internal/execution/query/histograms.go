@@ -1,0 +1,66 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/model/native"
+)
+
+// tellMerges adds the notices about the merged custom bounds of a leaf, if its buckets count in node.
+func tellMerges(notices *annotations.Annotations, node parser.Node, leaf int, merges native.Merges) {
+	if i, ok := leafIndex(node); ok && i == leaf {
+		merges.Tell(notices, node.PositionRange())
+	} else if native.ShowsBuckets(node) {
+		for child := range parser.ChildrenIter(node) {
+			tellMerges(notices, child, leaf, merges)
+		}
+	}
+}
+
+// normalSeries shows the Prometheus engine the native histograms of a raw series in the form in which agents
+// evaluate them, whatever padding the store has added.
+type normalSeries struct{ storage.Series }
+
+func (s normalSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*normalIterator)
+	if !ok {
+		it = new(normalIterator)
+	}
+	it.series, it.Iterator = s.Series, s.Series.Iterator(it.Iterator)
+	return it
+}
+
+type normalIterator struct {
+	chunkenc.Iterator
+	series storage.Series
+}
+
+func (it *normalIterator) Next() chunkenc.ValueType { return asFloats(it.Iterator.Next()) }
+
+func (it *normalIterator) Seek(t millis) chunkenc.ValueType { return asFloats(it.Iterator.Seek(t)) }
+
+// asFloats makes the engine read every histogram through AtFloatHistogram.
+func asFloats(kind chunkenc.ValueType) chunkenc.ValueType {
+	if kind == chunkenc.ValHistogram {
+		return chunkenc.ValFloatHistogram
+	}
+	return kind
+}
+
+func (it *normalIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	if into == nil {
+		into = new(histogram.FloatHistogram) // given nil, an iterator may share its own slices
+	}
+	t, h := it.Iterator.AtFloatHistogram(into)
+	if err := native.Normalize(h); err != nil {
+		// The engine does not ask for Err before it uses a sample. It returns an error that is raised like this.
+		panic(fmt.Errorf("the native histogram of %.1000s at %s cannot be evaluated, so leave that series or time out of the query: %w", it.series.Labels().String(), formatTime(t), err))
+	}
+	return t, h
+}
