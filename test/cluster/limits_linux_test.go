@@ -157,9 +157,9 @@ func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 		senders.Go(func() {
 			defer done()
 			last := readerFunc(func([]byte) (int, error) { done(); sent.Wait(); return 0, io.EOF })
-			// The client may meet the closed connection before it reads a 429.
+			// The client may meet the closed connection before it reads a 503.
 			status, _, _ := attempt{url: c.Agents[0].Write, kind: protobuf, body: func() io.Reader { return io.MultiReader(bytes.NewReader(body), last) }}.send(t)
-			assert.Contains(t, []int{0, http.StatusTooManyRequests, http.StatusBadRequest}, status)
+			assert.Contains(t, []int{0, http.StatusServiceUnavailable, http.StatusBadRequest}, status)
 		})
 	}
 	senders.Wait()

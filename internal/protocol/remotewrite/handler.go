@@ -17,12 +17,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
-	// maxWait is how long a request waits for room before it gets a 429.
+	// maxWait is how long a request waits for room before it gets a 503.
 	maxWait = 10 * time.Second
 	// maxExpansion is above what Snappy can achieve: 64 bytes from 3.
 	maxExpansion = 24
@@ -53,7 +52,7 @@ type Receiver struct {
 //
 // The series are distinct, and their samples rise in time. One without samples carries only metadata.
 // write may keep them and replace their labels, but must not change their samples or their order.
-// Its errors become 503, or 429 if they are wire.OverBudget. Its refusals become 400, or 429 if any is only for now.
+// Its errors become 503. See statusOf for its refusals.
 func Handler(write func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error), limits Limits) *Receiver {
 	limits = limits.withDefaults()
 	r := &Receiver{
@@ -98,10 +97,8 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 			}
 		}
 		written = r.settle(b, refusals)
-		if slices.ContainsFunc(refusals, func(r rawclient.Refusal) bool { return r.ForNow }) {
-			return &failure{http.StatusTooManyRequests, b.report()}
-		} else if len(b.problems) > 0 {
-			return &failure{http.StatusBadRequest, b.report()}
+		if len(b.problems) > 0 {
+			return &failure{statusOf(refusals), b.report()}
 		}
 		return nil
 	})
@@ -109,6 +106,21 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", strconv.Itoa(written.histograms))
 	w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
 	r.answer(w, http.StatusNoContent, err)
+}
+
+// statusOf is the answer to a request of which some samples were refused. Prometheus by default drops a request that
+// gets a 429, so whatever a retry could mend gets 503. Series past the raw store's limit are the exception:
+// a sender that waited for them would hold up all its other series, perhaps for days.
+func statusOf(refusals []rawclient.Refusal) int {
+	status := http.StatusBadRequest
+	for _, refusal := range refusals {
+		if refusal.AtSeriesLimit() {
+			status = http.StatusTooManyRequests
+		} else if refusal.ForNow {
+			return http.StatusServiceUnavailable
+		}
+	}
+	return status
 }
 
 // Forwarded returns the handler of rawclient.ForwardPath, which shares the receiver's limits and metrics.
@@ -157,8 +169,6 @@ func (r *Receiver) settle(b *batch, refusals []rawclient.Refusal) tally {
 func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
 	if f, ok := errors.AsType[*failure](err); ok {
 		status = f.status
-	} else if wire.Is(err, wire.OverBudget) {
-		status = http.StatusTooManyRequests
 	} else if err != nil {
 		status = http.StatusServiceUnavailable
 	}

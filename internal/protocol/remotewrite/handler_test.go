@@ -245,7 +245,7 @@ func TestWholeRequestsRefused(t *testing.T) {
 		"symbols multiplied":   {limits: Limits{DecodedBytes: 2000}, contentType: typeV2, body: body(t, typeV2, wide, wide, wide), status: 413},
 		"store down":           {contentType: typeV1, body: one, err: errors.New("down"), status: 503},
 		"a peer's bad request": {contentType: typeV1, body: one, err: wire.Errorf(wire.Invalid, "no"), status: 503},
-		"over budget":          {contentType: typeV1, body: one, err: wire.Errorf(wire.OverBudget, "full"), status: 429},
+		"over budget":          {contentType: typeV1, body: one, err: wire.Errorf(wire.OverBudget, "full"), status: 503},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(c.limits)
@@ -268,7 +268,7 @@ func TestTooMuchInFlight(t *testing.T) {
 		request := body(t, typeV1, on("a", rawclient.Sample{T: time.Now().UnixMilli()}))
 		go post(handler, typeV1, request)
 		synctest.Wait()
-		require.Equal(t, http.StatusTooManyRequests, post(handler, typeV1, request).Code)
+		require.Equal(t, http.StatusServiceUnavailable, post(handler, typeV1, request).Code)
 		close(release)
 		require.Equal(t, http.StatusNoContent, post(handler, typeV1, request).Code)
 	})
@@ -288,7 +288,7 @@ func TestRequestsInFlightCountByTheirMemory(t *testing.T) {
 		go post(handler, typeV2, request)
 		synctest.Wait()
 		time.AfterFunc(maxWait+time.Second, func() { close(release) })
-		require.Equal(t, http.StatusTooManyRequests, post(handler, typeV2, request).Code)
+		require.Equal(t, http.StatusServiceUnavailable, post(handler, typeV2, request).Code)
 		require.Equal(t, http.StatusNoContent, post(handler, typeV2, request).Code, "it waits until the first has ended")
 	})
 }

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-var errBusy = failf(http.StatusTooManyRequests, "too many writes are in progress: try again")
+var errBusy = failf(http.StatusServiceUnavailable, "too many writes are in progress: try again")
 
 // smallBody is far above what senders put in a request by default.
 const smallBody = 1 << 20

@@ -45,3 +45,21 @@ func TestARefusalForNowCanBeRetried(t *testing.T) {
 	require.Regexp(t, `"new".*series limit`, w.Body.String())
 	require.Equal(t, []string{"1", "0", "0"}, written(w))
 }
+
+func TestOnlyASeriesLimitGets429(t *testing.T) {
+	limit := rawclient.Refusal{Series: 0, Times: []int64{now}, Cause: "per-user series limit of 10 exceeded", ForNow: true}
+	early := rawclient.Refusal{Series: 1, Times: []int64{now}, Cause: "timestamp too new", ForNow: true}
+	conflict := rawclient.Refusal{Series: 1, Times: []int64{now}, Cause: rawclient.Conflict}
+	for name, c := range map[string]struct {
+		refusals []rawclient.Refusal
+		status   int
+	}{
+		"too new for the store":  {[]rawclient.Refusal{early}, http.StatusServiceUnavailable},
+		"a limit and too new":    {[]rawclient.Refusal{limit, early}, http.StatusServiceUnavailable},
+		"a limit and a conflict": {[]rawclient.Refusal{limit, conflict}, http.StatusTooManyRequests},
+	} {
+		receiver := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) { return c.refusals, nil }, Limits{})
+		w := post(receiver, typeV1, body(t, typeV1, on("a", rawclient.Sample{T: now}), on("b", rawclient.Sample{T: now})))
+		require.Equal(t, c.status, w.Code, name)
+	}
+}
