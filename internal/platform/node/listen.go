@@ -142,10 +142,10 @@ var ownName = sync.OnceValues(os.Hostname)
 
 // couldBeAPage reports whether a request's Host is a name that someone else could hold in the public DNS.
 func couldBeAPage(hostPort string) bool {
-	host := strings.ToLower((&url.URL{Host: hostPort}).Hostname())
+	host := strings.TrimSuffix(strings.ToLower((&url.URL{Host: hostPort}).Hostname()), ".")
 	own, _ := ownName()
 	_, notAnAddress := netip.ParseAddr(host)
-	return notAnAddress != nil && !strings.EqualFold(host, own) && !slices.Contains([]string{"", ".localhost", ".local", ".internal"}, path.Ext(host))
+	return notAnAddress != nil && !strings.EqualFold(host, own) && !slices.Contains([]string{"", ".localhost", ".localdomain", ".local", ".internal"}, path.Ext(host))
 }
 
 // drain closes the ports, and waits for the requests under way until ctx ends.

@@ -89,7 +89,8 @@ func Permit(r *http.Request, roles ...Role) error {
 	case !ok, slices.Contains(roles, caller.Role):
 		return nil
 	case caller == Local:
-		if host := (&url.URL{Host: r.Host}).Hostname(); !IsLoopback(host) {
+		// Many systems call loopback localhost.localdomain, which no one can hold in the public DNS.
+		if host := (&url.URL{Host: r.Host}).Hostname(); !IsLoopback(strings.TrimSuffix(host, ".localdomain")) {
 			return Errorf(Denied, "a node without certificates takes this request only at a loopback address, not at %.100q; use 127.0.0.1 or localhost", host)
 		}
 		return nil
