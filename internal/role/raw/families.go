@@ -31,7 +31,7 @@ type families struct {
 	path string
 
 	mu sync.RWMutex
-	// byName's slices are never changed in place.
+	// byName has each family's descriptions in the order that they were last sent. Its slices are never changed in place.
 	byName  map[string][]metadata.Metadata
 	bytes   int
 	changed bool
@@ -69,9 +69,9 @@ func (f *families) add(series []rawclient.Series) {
 		}
 		name := s.Family()
 		f.mu.RLock()
-		known := slices.Contains(f.byName[name], s.Metadata)
+		variants := f.byName[name]
 		f.mu.RUnlock()
-		if !known {
+		if len(variants) == 0 || variants[len(variants)-1] != s.Metadata {
 			f.addVariant(strings.Clone(name), s.Metadata)
 		}
 	}
@@ -81,21 +81,27 @@ func (f *families) addVariant(name string, m metadata.Metadata) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	old := f.byName[name]
-	variants := append(slices.Clone(old[max(len(old)-maxVariants+1, 0):]), m)
-	if bytes := f.bytes - sizeOf(name, old...) + sizeOf(name, variants...); bytes <= maxFamilyBytes && !slices.Contains(old, m) {
-		f.byName[name], f.bytes, f.changed = variants, bytes, true
+	others := slices.DeleteFunc(slices.Clone(old), func(other metadata.Metadata) bool { return other == m })
+	variants := append(others[max(len(others)-maxVariants+1, 0):], m)
+	if bytes := f.bytes - sizeOf(name, old...) + sizeOf(name, variants...); bytes <= maxFamilyBytes {
+		// A new order alone is not worth a save: two senders that disagree change it with every write.
+		f.byName[name], f.bytes, f.changed = variants, bytes, f.changed || len(others) == len(old)
 	}
 }
 
+// get lists the description that was sent last first, since Grafana reads only that one.
 func (f *families) get(_ context.Context, metric string) (map[string][]metadata.Metadata, error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if metric == "" {
-		return maps.Clone(f.byName), nil
-	}
 	found := map[string][]metadata.Metadata{}
-	if variants, ok := f.byName[metric]; ok {
+	if metric == "" {
+		maps.Copy(found, f.byName)
+	} else if variants, ok := f.byName[metric]; ok {
 		found[metric] = variants
+	}
+	for name, variants := range found {
+		found[name] = slices.Clone(variants)
+		slices.Reverse(found[name])
 	}
 	return found, nil
 }
