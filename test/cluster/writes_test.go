@@ -79,9 +79,9 @@ func TestSourcesOfEveryKind(t *testing.T) {
 	require.Contains(t, text, "longlong")
 	sent[len(sent)-1] = steady("host", "beside")
 
-	// A series with no source gets the agent's id. An empty label is no label.
+	// A series with no source keeps its labels. An empty label is no label.
 	c.Write(1, steady(), steady("host", "", "instance", "b"))
-	sent = append(sent, steady("host", "agent-1"), steady("instance", "b"))
+	sent = append(sent, steady(), steady("instance", "b"))
 
 	// One series is dealt to both agents, and then each is sent a value that the other's contradicts.
 	dealt := steady("host", "dealt")

@@ -32,12 +32,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-const (
-	agents = 3
-	// agentLabel stands for the host label that an agent gives to a series that names no source.
-	// The scripts do not expect it, so the cluster takes it off again as summaries are read.
-	agentLabel = "agent_host"
-)
+const agents = 3
 
 // cluster is the path from samples to an engine's panes, without the network. It serves one request at a time.
 type cluster struct {
@@ -174,7 +169,7 @@ func sourceLabels(series []rawclient.Series) plan.SourceLabels {
 	names := slices.SortedFunc(maps.Keys(values), func(a, b string) int {
 		return cmp.Or(cmp.Compare(len(values[b]), len(values[a])), cmp.Compare(a, b))
 	})
-	return slices.Concat([]string{agentLabel, "instance"}, names[:min(1, len(names))])
+	return slices.Concat([]string{"instance"}, names[:min(1, len(names))])
 }
 
 // deal gives the sources to the agents in turn.
@@ -184,9 +179,6 @@ func (c *cluster) deal(series []rawclient.Series) []agent {
 		fleet[i].samples = rawclient.NewMemory()
 	}
 	for _, s := range series {
-		if _, ok := c.plan.SourceLabels.Of(s.Labels); !ok {
-			s.Labels = labels.NewBuilder(s.Labels).Set(agentLabel, "agent").Labels()
-		}
 		source, _ := c.plan.SourceLabels.Of(s.Labels)
 		owner, known := owners[source]
 		if !known {
@@ -246,11 +238,6 @@ func (v view) Read(_ context.Context, read plan.Read, times []int64) (*table.Tab
 	if err != nil {
 		v.t.Errorf("a read within the coverage failed: %v", err)
 		return nil, fmt.Errorf("reading: %w", err)
-	}
-	t = new(*t)
-	t.Series = slices.Clone(t.Series)
-	for i, s := range t.Series {
-		t.Series[i] = labels.NewBuilder(s).Del(agentLabel).Labels()
 	}
 	return t, nil
 }

@@ -103,7 +103,7 @@ groups:
 	require.NotContains(t, *notified.Load(), "Idle")
 
 	recorded := c.Stored("c:sum")[0]
-	require.Equal(t, map[string]string{"__name__": "c:sum", "host": c.Agents[0].ID}, recorded.Metric)
+	require.Equal(t, map[string]string{"__name__": "c:sum"}, recorded.Metric)
 	for _, point := range recorded.Values {
 		require.True(t, pane.DefaultGrid().Has(point.T), point.T)
 		require.InDelta(t, c.Value(`sum(c)`, time.UnixMilli(point.T), "raw"), point.V, 0)

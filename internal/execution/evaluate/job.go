@@ -85,7 +85,13 @@ func (j *job) undecide(leaf int, span pane.Span) {
 }
 
 // isLocal reports whether every join and aggregation of the input keeps the series to its own source.
+//
+// A series with no source label always is. Under on(host) it could meet one that has only an instance,
+// but that one is not local, and leaves the pane undecided by itself.
 func (j *job) isLocal(s *series) bool {
+	if s.sourceLabel == "" {
+		return true
+	}
 	for _, names := range j.summary.Local {
 		if !slices.Contains(names, s.sourceLabel) {
 			return false

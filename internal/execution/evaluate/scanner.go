@@ -117,10 +117,14 @@ func (r *scanner) match(key samples.Key) bool {
 	s := &r.series
 	s.moveTo(key)
 	i := slices.IndexFunc(r.sourceSlots, func(slot int) bool { return len(s.values[slot]) > 0 })
-	if i < 0 || !r.sources.has(i, s.values[r.sourceSlots[i]]) {
+	var source []byte
+	if s.sourceLabel = ""; i >= 0 {
+		s.sourceLabel, source = r.sources.labels[i], s.values[r.sourceSlots[i]]
+	}
+	if !r.sources.has(i, source) {
 		return false
 	}
-	s.sourceLabel, r.matched = r.sources.labels[i], r.matched[:0]
+	r.matched = r.matched[:0]
 	tasks := r.scan.tasks
 	if len(r.scan.byName) > 1 {
 		tasks = r.scan.byName[string(key.Name())]

@@ -22,7 +22,7 @@ type series struct {
 	// names are the labels that the scan looks at, and values are theirs. A slot is an index of both.
 	names  []string
 	values [][]byte
-	// sourceLabel is the label that names the source.
+	// sourceLabel is the label that names the source, or "" for plan.Unlabelled.
 	sourceLabel string
 	run         samples.Run
 	span        pane.Span

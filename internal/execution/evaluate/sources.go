@@ -34,6 +34,9 @@ func Select(sourceLabels plan.SourceLabels, sources []plan.Source) [][]*labels.M
 		}
 		absent = append(absent, labels.MustNewMatcher(labels.MatchEqual, name, ""))
 	}
+	if slices.Contains(sources, plan.Unlabelled) {
+		selectors = append(selectors, absent)
+	}
 	return selectors
 }
 
@@ -70,12 +73,15 @@ type sourceSet struct {
 	list   []plan.Source
 	// values has, for each of labels, those that name a source of the list.
 	values []map[string]bool
+	// unlabelled is set if the list has plan.Unlabelled.
+	unlabelled bool
 	// all stands for every source in place of list.
 	all bool
 }
 
 func newSourceSet(sourceLabels plan.SourceLabels, sources []plan.Source) *sourceSet {
 	s := &sourceSet{labels: sourceLabels, list: sources, values: make([]map[string]bool, len(sourceLabels))}
+	s.unlabelled = slices.Contains(sources, plan.Unlabelled)
 	for i := range s.values {
 		s.values[i] = map[string]bool{}
 	}
@@ -93,13 +99,18 @@ func (s *sourceSet) name() string { return fmt.Sprintf("%q", s.list) }
 
 func (s *sourceSet) isEmpty() bool { return !s.all && len(s.list) == 0 }
 
-// has reports whether s has the source that a value of labels[i] names.
-func (s *sourceSet) has(i int, value []byte) bool { return s.all || s.values[i][string(value)] }
+// has reports whether s has the source that a value of labels[i] names. A negative i stands for plan.Unlabelled.
+func (s *sourceSet) has(i int, value []byte) bool {
+	if i < 0 {
+		return s.all || s.unlabelled
+	}
+	return s.all || s.values[i][string(value)]
+}
 
 func (s *sourceSet) hasSeries(series labels.Labels) bool {
-	source, ok := s.labels.Of(series)
+	source, _ := s.labels.Of(series)
 	name, value := source.Label()
-	return ok && s.has(slices.Index(s.labels, name), []byte(value))
+	return s.has(slices.Index(s.labels, name), []byte(value))
 }
 
 func (s *sourceSet) selectors() [][]*labels.Matcher {

@@ -13,8 +13,15 @@ type Source string
 // MaxSourceBytes bounds a source.
 const MaxSourceBytes = 16 << 10
 
-// Label splits s into the label that names it and that label's value.
+// Unlabelled is the source of every series that has no source label, such as most recorded ones. They share one
+// source so that a join of two of them stays within a source, and can be pushed down. It has no "=", so no label can name it.
+const Unlabelled Source = "(no source label)"
+
+// Label splits s into the label that names it and that label's value. Both are empty for Unlabelled.
 func (s Source) Label() (name, value string) {
+	if s == Unlabelled {
+		return "", ""
+	}
 	name, value, _ = strings.Cut(string(s), "=")
 	return name, value
 }
@@ -25,12 +32,12 @@ type SourceLabels []string
 // DefaultSourceLabels returns host, then instance.
 func DefaultSourceLabels() SourceLabels { return SourceLabels{"host", "instance"} }
 
-// Of returns the source of a series. It reports false if the series has none of the labels.
+// Of returns the source of a series. If the series has none of the labels, that is Unlabelled, and it reports false.
 func (l SourceLabels) Of(series labels.Labels) (Source, bool) {
 	for _, name := range l {
 		if value := series.Get(name); value != "" {
 			return Source(name + "=" + value), true
 		}
 	}
-	return "", false
+	return Unlabelled, false
 }

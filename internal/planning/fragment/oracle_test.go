@@ -170,7 +170,7 @@ func read(leaf Leaf, data []promql.Series, at int64) (promql.Vector, bool) {
 	for source, own := range bySource {
 		name, _ := source.Label()
 		v, err := evaluate(s.Input, own, at)
-		if err != nil || slices.ContainsFunc(s.Local, func(l []string) bool { return !slices.Contains(l, name) }) {
+		if err != nil || source != plan.Unlabelled && slices.ContainsFunc(s.Local, func(l []string) bool { return !slices.Contains(l, name) }) {
 			return nil, false
 		}
 		input = append(input, v...)

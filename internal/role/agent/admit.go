@@ -39,7 +39,7 @@ func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals 
 	if err := a.awaitRecovery(ctx); err != nil {
 		return nil, err
 	}
-	r := &request{series: a.adopt(series, a.sourceLabels)}
+	r := &request{series: series}
 	unfit := a.unclaimable(r.series)
 	r.series = without(r.series, unfit)
 	if r.sources, r.newest = describe(a.sourceLabels, r.series); len(r.sources) == 0 {

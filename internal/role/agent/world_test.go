@@ -335,9 +335,6 @@ func (h *host) try(batch ...rawclient.Series) ([]rawclient.Refusal, error) {
 		return nil, errors.Join(err, h.alive.Err())
 	}
 	for i, series := range batch {
-		if !series.Labels.Has("host") && !series.Labels.Has("instance") {
-			series.Labels = labels.NewBuilder(series.Labels).Set("host", h.id).Labels()
-		}
 		held, err := rawclient.Compare(h.t.Context(), h.store(), []rawclient.Series{series}, rawclient.Hull(batch), false)
 		assert.NoError(h.t, err)
 		for _, sample := range series.Samples {

@@ -30,27 +30,6 @@ func (h *host) post(batch ...rawclient.Series) *httptest.ResponseRecorder {
 	return reply
 }
 
-func TestSeriesWithoutASourceGetTheAgentsName(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, w *world) {
-		h := w.host("a")
-		samples := []rawclient.Sample{{T: now(), F: 1}}
-		h.write(rawclient.Series{Labels: labels.FromStrings("__name__", "x"), Samples: samples},
-			rawclient.Series{Labels: labels.FromStrings("__name__", "x", "instance", "i"), Samples: samples})
-		require.Equal(t, []string{`{__name__="x", host="a"} 0 1`}, w.dump(w.raw, "a"))
-		require.Equal(t, "a", w.enrolment("instance=i").Owner)
-	})
-}
-
-func TestSeriesThatTheAgentsNameMakesOneAreMerged(t *testing.T) {
-	simulate(t, 1, func(t *testing.T, w *world) {
-		h, at := w.host("a"), now()
-		refusals, err := h.try(point("x", "a", at, 1), rawclient.Series{Labels: labels.FromStrings("__name__", "x"), Samples: []rawclient.Sample{{T: at, F: 2}}})
-		require.NoError(t, err)
-		require.Equal(t, []rawclient.Refusal{{Series: 1, Times: []int64{at}, Cause: rawclient.Conflict}}, refusals)
-		h.requireLevel("a")
-	})
-}
-
 func TestStatusCodes(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		h := w.host("a")

@@ -30,7 +30,7 @@ func CheckEnrol(r controlapi.EnrolRequest) error {
 		return wire.Errorf(wire.Invalid, "an agent's id, region and address may each have at most %d bytes", MaxNameBytes)
 	}
 	for _, s := range r.Claim {
-		if name, value := s.Label(); name == "" || value == "" || len(s) > plan.MaxSourceBytes {
+		if name, value := s.Label(); s != plan.Unlabelled && (name == "" || value == "") || len(s) > plan.MaxSourceBytes {
 			return wire.Errorf(wire.Invalid, "source %.80q must be label=value, in at most %d bytes", s, plan.MaxSourceBytes)
 		}
 	}

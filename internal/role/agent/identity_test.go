@@ -1,0 +1,30 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+)
+
+func TestSeriesWithNoSourceLabelKeepTheirLabelsAndAreRefilled(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h, bare, other := w.host("a"), point("x", "", now(), 1), point("x", "one", now(), 2)
+		bare.Labels = bare.Labels.WithoutEmpty()
+		h.write(bare)
+		w.host("b").write(other)
+		require.Equal(t, "a", w.enrolment(plan.Unlabelled).Owner)
+
+		h.reboot(memdisk.New())
+		pass(time.Second)
+		h.write(bare)
+		pass(time.Minute)
+		store, err := h.disk.Mount(nil).OpenSamples(plan.DefaultSourceLabels())
+		require.NoError(t, err)
+		require.Equal(t, []string{`{__name__="x"} 0 1`}, w.dump(store, ""))
+		require.Empty(t, w.dump(store, "one"), "the refill took another source's series")
+	})
+}
