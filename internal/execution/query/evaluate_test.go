@@ -152,11 +152,12 @@ func addHistograms(random *rand.Rand, t *table.Table) {
 func randomSeries(random *rand.Rand) []labels.Labels {
 	var series []labels.Labels
 	routes, names := pick(random, []string{""}, []string{""}, []string{"", "x", "y"}), pick(random, []string{""}, []string{""}, []string{"m"}, []string{"m", "n"})
+	unit := pick(random, "", "", "seconds", "bytes")
 	for _, service := range []string{"", "a", "b", "c", "d", "e"} {
 		for _, route := range routes {
 			for _, name := range names {
 				if random.IntN(4) > 0 {
-					series = append(series, labels.NewBuilder(labels.EmptyLabels()).Set("__name__", name).Set("service", service).Set("route", route).Labels())
+					series = append(series, labels.NewBuilder(labels.EmptyLabels()).Set("__name__", name).Set("service", service).Set("route", route).Set("__unit__", unit).Labels())
 				}
 			}
 		}

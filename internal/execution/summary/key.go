@@ -2,12 +2,10 @@ package summary
 
 import (
 	"encoding/binary"
-	"slices"
 	"sync"
 	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/schema"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
@@ -65,7 +63,7 @@ type grouper struct {
 func newGrouper(by plan.Grouping) *grouper { return &grouper{Grouping: by} }
 
 func (g *grouper) appendLabel(key []byte, name, value string) []byte {
-	if !g.whole && (slices.Contains(g.Labels, name) == g.Without || (g.Without || g.nameless) && schema.IsMetadataLabel(name)) {
+	if !g.whole && (!g.Keeps(name) || g.nameless && plan.NamesMetric(name)) {
 		return key
 	}
 	key = append(binary.AppendUvarint(key, uint64(len(name))), name...)

@@ -3,7 +3,7 @@ package plan
 import (
 	"slices"
 
-	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -121,9 +121,17 @@ type Grouping struct {
 	Without bool     `json:"without,omitempty"`
 }
 
-// Keeps reports whether the groups of g carry a label.
+// NamesMetric reports whether a label says which metric a series is of: __name__, __type__ or __unit__.
+// PromQL drops these together: in most functions, in arithmetic, and under "without" and "ignoring".
+func NamesMetric(label string) bool { return schema.IsMetadataLabel(label) }
+
+// KeepsMetric reports whether the groups of g carry any label that names the metric.
+func (g Grouping) KeepsMetric() bool { return !g.Without && slices.ContainsFunc(g.Labels, NamesMetric) }
+
+// Keeps reports whether the groups of g carry a label. It also says which labels "on" and "ignoring" match by.
+// Planning, binding, summaries and kernels all ask it, so that none counts on a label that another has dropped.
 func (g Grouping) Keeps(label string) bool {
-	if g.Without && label == model.MetricNameLabel {
+	if g.Without && NamesMetric(label) {
 		return false
 	}
 	return slices.Contains(g.Labels, label) != g.Without

@@ -212,7 +212,7 @@ func aggregateWays(e *parser.AggregateExpr, sources plan.SourceLabels) (iter.Seq
 		return &out
 	}
 	switch {
-	case e.Op == parser.SUM, e.Op == parser.AVG && !f.Keeps(model.MetricNameLabel): // A division would drop the name.
+	case e.Op == parser.SUM, e.Op == parser.AVG && !f.KeepsMetric(): // A division would drop those labels.
 		f.Kind = plan.Sum
 	case e.Op == parser.COUNT:
 		f.Kind = plan.Count
@@ -289,7 +289,7 @@ func sumWays(f Fragment) iter.Seq[Way] {
 		}
 		// Bounds on single buckets say next to nothing about a quantile.
 		if matrix.Range.Milliseconds() < MinIncreaseWindow || slices.Contains(f.Labels, labels.BucketLabel) && !f.Without ||
-			f.Keeps(model.MetricNameLabel) || !f.Input.oneName() {
+			f.KeepsMetric() || !f.Input.oneName() {
 			return
 		}
 		w := Way{Fragments: []Fragment{acrossTime(plan.Increase, f.Input, matrix, f.Grouping)}}
@@ -312,7 +312,7 @@ func pooledWays(e *parser.Call, sources plan.SourceLabels) (iter.Seq[Way], error
 	for i := 2; i < len(e.Args); i++ {
 		by = append(by, stringArg(e, i))
 	}
-	if !ok || !(q >= 0 && q <= 1) || !isSelector || slices.Contains(by, model.MetricNameLabel) || slices.Contains(by, "") {
+	if !ok || !(q >= 0 && q <= 1) || !isSelector || slices.ContainsFunc(by, plan.NamesMetric) || slices.Contains(by, "") {
 		return nil, fmt.Errorf("%s is summarised only with a constant rank from 0 to 1, a range selector and plain labels", e.Func.Name)
 	}
 	in, err := analyse(matrix, sources)

@@ -19,7 +19,8 @@ const maxInputNodes = 256
 
 // Input is an instant vector that gives the same series whether sources are evaluated together or apart.
 type Input struct {
-	// Shape is the canonical text less all matchers but those on the metric name.
+	// Shape is the canonical text less all matchers but those that name the metric. Most operators drop those
+	// labels, so such a matcher cannot wait until a summary is read.
 	// Only inputs of one shape can stand for each other.
 	Shape string
 	// Reach and Local are those of plan.Summary.

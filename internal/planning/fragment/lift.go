@@ -3,7 +3,6 @@ package fragment
 import (
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -45,7 +44,7 @@ func (in *Input) narrows(wide *Input) ([]*labels.Matcher, bool) {
 // Lifts reports whether a matcher on a label, added to every selector, just filters the result.
 func (in *Input) Lifts(label string) bool {
 	l := lift{label: label, added: func(int) bool { return true }}
-	return label != model.MetricNameLabel && l.effect(in.expr) == filtered
+	return !plan.NamesMetric(label) && l.effect(in.expr) == filtered
 }
 
 // effect is what adding a matcher to some selectors does to the value of an expression.

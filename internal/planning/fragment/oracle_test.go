@@ -27,7 +27,7 @@ import (
 func TestBindingsAgreeWithPrometheus(t *testing.T) {
 	const at = 3_600_000
 	var compared, lifted int
-	for seed := range uint64(6000) {
+	for seed := range uint64(8000) {
 		g := generator{rand.New(rand.NewPCG(seed, 1))}
 		data := g.data(at)
 		planned, asked := g.query()
@@ -99,6 +99,7 @@ func (g generator) data(end int64) []promql.Series {
 		for _, set := range []string{"x 1 1", "x 1 2", "x 2 1", "x 2 2", "y 1 1", "y 2 1", "y 2 2", "z 1 2", "z 2 1"} {
 			f := strings.Fields(set)
 			s := promql.Series{Metric: labels.FromStrings(append([]string{"__name__", f[0], "a", f[1], "b", f[2]}, source...)...)}
+			s.Metric = labels.NewBuilder(s.Metric).Set("__unit__", g.pick("", "seconds", "bytes")).Labels()
 			value := 0.0
 			for t := end - 1_200_000 + g.Int64N(60_000); t <= end-g.Int64N(4)/3*400_000; t += 60_000 {
 				value += g.Float64()
@@ -116,8 +117,8 @@ func (g generator) data(end int64) []promql.Series {
 func (g generator) query() (planned, asked string) {
 	inner := g.vector(g.IntN(3))
 	op := g.pick("sum", "sum", "count", "min", "max", "avg", "group", "stdvar")
-	fine := g.pick("by (a, b)", "by (a, b, host)", "without (host)", "without (b)")
-	coarse := g.pick(fine, "by (a)", "by (b)", "", "without (b, host)")
+	fine := g.pick("by (a, b)", "by (a, b, host)", "without (host)", "without (b)", "by (a, __unit__)")
+	coarse := g.pick(fine, "by (a)", "by (b)", "", "without (b, host)", "by (__unit__)")
 	if g.IntN(10) == 0 {
 		op, inner = g.pick("topk", "bottomk"), "2, "+g.vector(0)
 	}
@@ -130,7 +131,7 @@ func (g generator) query() (planned, asked string) {
 		}
 		return out
 	}
-	matcher, offset := g.pick(`a="1"`, `b!="1"`, `a="2",b=~"1|3"`, `host="h1"`), g.pick("", "", " offset 2m")
+	matcher, offset := g.pick(`a="1"`, `b!="1"`, `a="2",b=~"1|3"`, `host="h1"`, `__unit__="bytes"`), g.pick("", "", " offset 2m")
 	wide := fill(func() string { return g.pick("", "", "", "", "", `a=~"1|2"`, matcher) }, func() string { return "" })
 	narrow := fill(func() string { return g.pick(matcher, matcher, "") }, func() string { return offset })
 	return fmt.Sprintf("%s %s (%s)", op, fine, wide), fmt.Sprintf("%s %s (%s)", op, coarse, narrow)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // printer writes an input's one spelling. Prometheus's printer keeps the author's parentheses and label order.
@@ -169,7 +170,7 @@ func (p *printer) selector(e *parser.VectorSelector, window time.Duration) {
 	}
 	separator := "{"
 	for i, f := range filters {
-		if i == bare || !p.matchers && !isName(f) {
+		if i == bare || !p.matchers && !plan.NamesMetric(f.name) {
 			continue
 		}
 		name := f.name

@@ -2,13 +2,12 @@ package kernel
 
 import (
 	"math"
-	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
@@ -116,10 +115,7 @@ func (r *Run) join(m *parser.VectorMatching, left, right []labels.Labels, keepsN
 }
 
 func matchOn(numbers numbering, series []labels.Labels, m *parser.VectorMatching) []int32 {
-	if m.On {
-		return signatures(numbers, series, true, m.MatchingLabels)
-	}
-	return signatures(numbers, series, false, slices.Concat(m.MatchingLabels, []string{model.MetricNameLabel}))
+	return signatures(numbers, series, plan.Grouping{Labels: m.MatchingLabels, Without: !m.On}.Keeps)
 }
 
 func joined(b *labels.Builder, m *parser.VectorMatching, many, one labels.Labels, keepsName bool) labels.Labels {

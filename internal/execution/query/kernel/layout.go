@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/schema"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 )
@@ -187,18 +187,21 @@ func (r *Run) unnamed(series []labels.Labels) ([]labels.Labels, error) {
 	return l.series, nil
 }
 
-func unname(series labels.Labels) labels.Labels { return series.DropReserved(schema.IsMetadataLabel) }
+func unname(series labels.Labels) labels.Labels { return series.DropReserved(plan.NamesMetric) }
 
-// signatures numbers series by the labels that are kept, or by all but those. Equal numbers match.
-func signatures(numbers numbering, series []labels.Labels, keep bool, names []string) []int32 {
-	names = slices.Sorted(slices.Values(names))
-	out, buf := make([]int32, len(series)), []byte(nil)
+// signatures numbers series by the labels that are kept. Equal numbers match.
+func signatures(numbers numbering, series []labels.Labels, keeps func(label string) bool) []int32 {
+	out := make([]int32, len(series))
+	var names []string
+	var buf []byte
 	for i, s := range series {
-		if keep {
-			buf = s.BytesWithLabels(buf, names...)
-		} else {
-			buf = s.BytesWithoutLabels(buf, names...)
-		}
+		names = names[:0]
+		s.Range(func(l labels.Label) {
+			if keeps(l.Name) {
+				names = append(names, l.Name)
+			}
+		})
+		buf = s.BytesWithLabels(buf, names...)
 		out[i], _ = numbers.of(buf)
 	}
 	return out

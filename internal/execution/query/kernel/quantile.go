@@ -130,7 +130,7 @@ func groupBuckets(series []labels.Labels) *layout {
 		}
 	}
 	l, builder := &layout{}, labels.NewBuilder(labels.EmptyLabels())
-	for row, g := range signatures(numbering{}, series, false, []string{labels.BucketLabel}) {
+	for row, g := range signatures(numbering{}, series, func(label string) bool { return label != labels.BucketLabel }) {
 		if int(g) == len(l.series) {
 			builder.Reset(series[row])
 			l.series = append(l.series, unname(builder.Del(labels.BucketLabel).Labels()))

@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
@@ -122,17 +122,13 @@ func (r *Run) groups(e *parser.AggregateExpr, series []labels.Labels) *layout {
 		if len(e.Grouping) == 0 && !e.Without {
 			return &layout{left: upTo(len(series)), right: []int32{int32(len(series))}}
 		}
-		names := e.Grouping
-		if e.Without {
-			names = slices.Concat(names, []string{model.MetricNameLabel, model.MetricTypeLabel, model.MetricUnitLabel})
-		}
 		// Numbering the groups in order of labels keeps the result's order apart from the table's.
 		rows := sortedRows(series)
 		sorted := make([]labels.Labels, len(rows))
 		for i, row := range rows {
 			sorted[i] = series[row]
 		}
-		group := signatures(numbering{}, sorted, !e.Without, names)
+		group := signatures(numbering{}, sorted, plan.Grouping{Labels: e.Grouping, Without: e.Without}.Keeps)
 		l := &layout{left: upTo(len(rows))}
 		slices.SortStableFunc(l.left, func(a, b int32) int { return cmp.Compare(group[a], group[b]) })
 		for i, at := range l.left {

@@ -60,8 +60,9 @@ func (r *Run) set(e *parser.BinaryExpr, left, right *table.Table) (*table.Table,
 // unite returns the left series and then the others. Its right has the place of each right series.
 func unite(left, right []labels.Labels) *layout {
 	l, numbers := &layout{series: slices.Clone(left)}, numbering{}
-	signatures(numbers, left, false, nil)
-	l.right = signatures(numbers, right, false, nil)
+	whole := func(string) bool { return true }
+	signatures(numbers, left, whole)
+	l.right = signatures(numbers, right, whole)
 	for row, place := range l.right {
 		if int(place) >= len(left) {
 			l.series = append(l.series, right[row])
