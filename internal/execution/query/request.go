@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 // request is the state of one query while it is answered.
@@ -107,6 +108,9 @@ func (r *request) trySummaries(ctx context.Context) error {
 	if r.prepared, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {
 		return err
 	}
+	if r.prepared.current != nil && r.Origin != FromSummary {
+		r.prepared = r.prepared.current
+	}
 	if active == nil {
 		return unserved{"no plan is active yet; install one with `terrace plan install`, and wait for it with `terrace wait`"}
 	}
@@ -162,6 +166,9 @@ func (r *request) instant(ctx context.Context) error {
 		if agreed++; newest < t {
 			t, agreed = newest, 1
 		}
+	}
+	if t < r.End && r.prepared.recorded {
+		return unserved{fragment.ErrRecorded.Error()}
 	}
 	r.answer.EvaluatedAt = t
 	if done, err := r.recall(ctx, steps{t, t, 0}); done || err != nil || r.fromPeer {

@@ -76,6 +76,10 @@ type Query struct {
 	PeakGroups int `json:"peak_groups,omitempty"`
 	// DropDown marks a look-up of a label's values, whose forms say which values are present. A plan may do without it.
 	DropDown bool `json:"drop_down,omitempty"`
+	// Records is the metric that a recording rule writes.
+	Records string `json:"records,omitempty"`
+	// GraphOnly marks a dashboard's target that is never sent as an instant query.
+	GraphOnly bool `json:"graph_only,omitempty"`
 	// Skipped says why the expression could not be read. Such a query is reported, and served from raw.
 	Skipped string `json:"skipped,omitempty"`
 }

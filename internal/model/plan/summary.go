@@ -3,8 +3,8 @@ package plan
 import (
 	"slices"
 
-	"github.com/prometheus/prometheus/schema"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/schema"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )

@@ -32,6 +32,8 @@ type Steps struct {
 	Now int64
 	// RawAt leaves to raw each operand whose @ names a time.
 	RawAt bool
+	// RawRecorded leaves to raw each operand that reads a recorded metric.
+	RawRecorded bool
 }
 
 // Binding is a query with summaries in place of its fragments.
@@ -84,6 +86,8 @@ type Index struct {
 	shapes map[string][]entry
 	// targets has the error target of each planned expression. It is empty if all have the default.
 	targets map[string]float64
+	// recorded are the metrics that the plan's recording rules write.
+	recorded []string
 }
 
 type entry struct {
@@ -107,6 +111,11 @@ func NewIndex(p *plan.Plan) *Index {
 		}
 		if in, err := analyse(expr, x.sources); err == nil {
 			x.shapes[in.Shape] = append(x.shapes[in.Shape], entry{Fragment{Kind: s.Kind, Input: in, Grouping: s.Grouping, K: s.K, Leaders: s.Leaders}, s})
+		}
+	}
+	for _, q := range p.Queries {
+		if q.Records != "" {
+			x.recorded = append(x.recorded, q.Records)
 		}
 	}
 	for _, entries := range x.shapes {
@@ -281,7 +290,10 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	var offGrid bool
 	timing, ok := b.timing.at(need.Input.at).resolve(b.steps)
 	if !ok {
-		return best, &missing{need: need, fixedTime: true}
+		return best, &missing{need: need, cause: errFixedTime}
+	}
+	if b.steps.RawRecorded && b.index.ReadsRecorded(need.Input.expr) {
+		return best, &missing{need: need, cause: ErrRecorded}
 	}
 	back := max(b.steps.Now, b.steps.End) - timing.Span(pane.Span{From: b.steps.Start, To: b.steps.End}).From + need.Offset + need.Window
 	entries := b.index.shapes[need.Input.Shape]
@@ -328,13 +340,15 @@ func onGrid(grid pane.Grid, need *Fragment, steps Steps) bool {
 
 // missing is a fragment that no summary serves. Its text is made only if it becomes the reason.
 type missing struct {
-	need               *Fragment
-	offGrid, fixedTime bool
+	need    *Fragment
+	offGrid bool
+	// cause is set if no summary could serve it.
+	cause error
 }
 
 func (m *missing) Error() string {
-	if m.fixedTime {
-		return errFixedTime.Error()
+	if m.cause != nil {
+		return m.cause.Error()
 	}
 	text := Describe(m.need.Kind, m.need.Grouping, m.need.K, m.need.Input.String())
 	if m.offGrid {

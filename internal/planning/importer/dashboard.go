@@ -184,6 +184,7 @@ func (d *dashboard) readTarget(panel, options, target value, refID, plugin strin
 	t.stepIsRate = strings.Contains(target.get("interval").text(), "__rate_interval")
 	t.points, _ = strconv.ParseInt(options.get("maxDataPoints").text(), 10, 32)
 	t.factor, _ = strconv.ParseInt(target.get("intervalFactor").text(), 10, 8)
+	q.GraphOnly = !t.instant
 	dropped, err := expand(&q, d.vars, t)
 	if err != nil {
 		q = plan.Query{Name: q.Name, Expr: q.Expr, Skipped: err.Error()}

@@ -15,8 +15,9 @@ func (r *reader) readRules(file value) error {
 		related = related || group.has("rules")
 		for _, rule := range group.get("rules").items() {
 			q := plan.Query{
-				Name: cmp.Or(rule.get("record").text(), rule.get("alert").text(), group.get("name").text(), "rule"),
-				Expr: strings.TrimSpace(rule.get("expr").text()),
+				Name:    cmp.Or(rule.get("record").text(), rule.get("alert").text(), group.get("name").text(), "rule"),
+				Expr:    strings.TrimSpace(rule.get("expr").text()),
+				Records: rule.get("record").text(),
 			}
 			if q.Expr == "" {
 				r.note(rule, "skipped rule %q: it has no expr", q.Name)

@@ -212,6 +212,9 @@ func (s *search) serve(index *fragment.Index, query int, row *QueryReport) (read
 		for _, step := range gridOf(form) {
 			b := index.Bind(s.forms[query][i], fragment.Steps{Start: step, End: step + cmp.Or(form.History, q.History, defaultHistory), Step: step, RawAt: true})
 			row.Reason = cmp.Or(row.Reason, b.Reason)
+			if row.Reason == "" && !q.GraphOnly && !q.DropDown && index.ReadsRecorded(s.forms[query][i]) {
+				row.Reason = fragment.ErrRecorded.Error()
+			}
 			for _, leaf := range b.Leaves {
 				read = append(read, leaf.Summary.Key.Summary)
 			}
