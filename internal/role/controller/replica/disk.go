@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"syscall"
 	"time"
@@ -28,9 +31,17 @@ const (
 
 var errDiskInUse = errors.New("another process uses this controller's data directory")
 
-// inspect reads the whole disk before etcd does, because etcd meets damage with a panic in a goroutine
-// of its own. A damaged disk is set aside.
+// inspect reads the whole disk before etcd does, because etcd meets damage with a panic in a goroutine of its own.
+//
+// Only files that were read in full and found wrong are set aside. Any other failure is the machine's, such as a
+// missing permission or a volume that is away, and says nothing about a catalog that may be the only copy.
 func (r *Replica) inspect() (disk, error) {
+	if _, err := os.Lstat(r.Dir); errors.Is(err, fs.ErrNotExist) {
+		return empty, nil
+	}
+	if err := readable(r.Dir); err != nil {
+		return unread, fmt.Errorf("cannot read the catalog, which is left as it is: %w", err)
+	}
 	if !wal.Exist(datadir.ToWALDir(r.Dir)) {
 		return empty, r.setAside("damaged") // what is there, if anything, cannot be started from
 	}
@@ -41,17 +52,29 @@ func (r *Replica) inspect() (disk, error) {
 	if errors.Is(err, bolterrors.ErrTimeout) {
 		return unread, errDiskInUse
 	}
-	if !isDamage(err) {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT {
 		return unread, err
 	}
 	r.Log.Warn("The disk is damaged", "err", err)
 	return empty, r.setAside("damaged")
 }
 
-// isDamage tells a failure of the files from one of the machine, such as a full disk or a missing permission.
-func isDamage(err error) bool {
-	errno, ok := errors.AsType[syscall.Errno](err)
-	return !ok || errno == syscall.ENOENT || errno == syscall.EIO
+// readable reads all that is at a path, through any links. etcd cannot be asked: it takes a directory that it
+// may not list for an empty one, and loses the cause of many other errors.
+func readable(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(0)
+	if errors.Is(err, syscall.ENOTDIR) {
+		_, err = io.Copy(io.Discard, file)
+	}
+	for _, name := range names {
+		err = cmp.Or(err, readable(filepath.Join(path, name)))
+	}
+	return err
 }
 
 func verify(dir string) (err error) {

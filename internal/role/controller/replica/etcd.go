@@ -22,6 +22,9 @@ import (
 	"go.uber.org/zap/zapcore"
 )
 
+// errCannotResume ends the process, since etcd keeps its files locked after a failed start.
+var errCannotResume = errors.New("cannot start etcd from its disk")
+
 // server is one run of etcd.
 type server struct {
 	*etcdserver.EtcdServer
@@ -67,12 +70,12 @@ func (r *Replica) start(m move, members map[string]string) (*server, error) {
 		V2Deprecation: config.V2DeprDefault, ServerFeatureGate: features.NewDefaultServerFeatureGate(r.ID, log),
 	})
 	if err != nil {
-		if m == found || m == renew {
-			err = errors.Join(err, os.RemoveAll(r.Dir)) // it was empty, and this member has done nothing yet
-		} else if isDamage(err) {
-			err = errors.Join(err, r.setAside("damaged"))
+		if m == resume || m == salvage {
+			// The files passed inspect, and etcd reports a full disk as it does damage: by a panic that has lost its cause.
+			return nil, fmt.Errorf("%w: %w; the catalog is left as it is, so check that %s has room and can be written", errCannotResume, err, r.Dir)
 		}
-		return nil, fmt.Errorf("cannot start etcd: %w", err)
+		// The disk was empty, and this member has done nothing yet.
+		return nil, fmt.Errorf("cannot start etcd: %w", errors.Join(err, os.RemoveAll(r.Dir)))
 	}
 	s.Start()
 	s.client, s.handler = v3client.New(s.EtcdServer), etcdhttp.NewPeerHandler(log, s.EtcdServer)

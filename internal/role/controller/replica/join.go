@@ -91,9 +91,9 @@ func decide(d disk, others []standing, waited time.Duration) move {
 
 // join returns once etcd runs.
 func (r *Replica) join(ctx context.Context) (*server, error) {
-	d, err := r.inspect()
-	if err != nil {
-		return nil, err
+	d, unreadable := r.inspect()
+	if errors.Is(unreadable, errDiskInUse) {
+		return nil, unreadable
 	}
 	r.setDisk(d)
 	defer r.setDisk(unread)
@@ -103,7 +103,11 @@ func (r *Replica) join(ctx context.Context) (*server, error) {
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		switch decide(d, others, time.Since(began)) {
+		next := decide(d, others, time.Since(began))
+		if unreadable != nil && next != renew { // only a copy from the others can take the place of such a disk
+			return nil, unreadable
+		}
+		switch next {
 		case found:
 			r.Log.Info("Starting a new catalog")
 			return r.start(found, r.Cluster)

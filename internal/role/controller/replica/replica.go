@@ -140,7 +140,7 @@ func (r *Replica) Run(ctx context.Context) error {
 
 	for backoff := poll; ctx.Err() == nil; {
 		s, err := r.join(ctx)
-		if errors.Is(err, errDiskInUse) {
+		if errors.Is(err, errDiskInUse) || errors.Is(err, errCannotResume) {
 			return err
 		}
 		if err == nil {
