@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 
 	"github.com/alecthomas/kong"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
@@ -19,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/engine"
 	"github.com/pellucid-freight/terrace/internal/role/raw"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
 // nodeFlags are those of every role.
@@ -45,7 +48,13 @@ func (f tierFlags) run(ctx context.Context, role wire.Role, run func(context.Con
 		if err != nil {
 			return err
 		}
-		return run(ctx, n, &controlapi.Client{Transport: n.Transport, URLs: f.Controllers}, store)
+		controller := &controlapi.Client{Transport: n.Transport, URLs: f.Controllers}
+		identity := catalog.NewStoreIdentity(controller, statefile.File[string](filepath.Join(n.Dir, "raw-store")), n.Log)
+		store.Bind(identity.Get)
+		if role != wire.Agent { // an agent reads the store as it starts
+			go identity.Learn(ctx)
+		}
+		return run(ctx, n, controller, store)
 	})
 }
 

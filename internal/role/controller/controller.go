@@ -31,8 +31,10 @@ import (
 
 // Options are the settings that do not depend on the store.
 type Options struct {
-	SourceLabels   []string `name:"source-labels" placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed when the cluster first starts. The default is host,instance."`
-	AbandonCatalog int64    `name:"abandon-catalog" placeholder:"POSITION" help:"Carry on from a catalog that has lost its changes up to this position. A controller that needs this says so, and gives the position."`
+	SourceLabels   []string      `name:"source-labels" placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed when the cluster first starts. The default is host,instance."`
+	AbandonCatalog int64         `name:"abandon-catalog" placeholder:"POSITION" help:"Carry on from a catalog that has lost its changes up to this position. A controller that needs this says so, and gives the position."`
+	ReplaceStore   string        `name:"replace-store" placeholder:"IDENTITY" help:"Carry on with another raw store than the one with this identity, which is gone for good. A controller that needs this says so, and gives the identity."`
+	RawRetention   time.Duration `name:"raw-retention" placeholder:"35d" help:"How long a store other than Terrace's own keeps samples. No plan may reach further back. The default is the last one given, or 35d."`
 }
 
 // controller is one replica.
@@ -57,6 +59,8 @@ type controller struct {
 	reported await.Signal
 	// replanFailure says why the last automatic plan was not staged.
 	replanFailure atomic.Pointer[string]
+	// storeFailures has the error of each check of the raw store that is failing, by what it logs.
+	storeFailures sync.Map
 }
 
 // Serve runs one replica over a store until the context ends. With a store.Memory it uses no disk or socket.
@@ -76,12 +80,18 @@ func newController(n *node.Node, raw rawclient.Store, options Options) *controll
 	}
 	c.leader = leader{controller: c, handlers: map[string]wire.Handler{}}
 	c.peers.Store(&peers{at: time.Now()})
+	if store, ok := raw.(bindable); ok {
+		store.Bind(c.storeIdentity)
+	}
 	return c
 }
 
 func (c *controller) serve(ctx context.Context, s store.Store) error {
 	if err := checkSourceLabels(c.options.SourceLabels); err != nil {
 		return err
+	}
+	if r := c.options.RawRetention; r != 0 && r < leastRetention {
+		return fmt.Errorf("--raw-retention is %v, but writes are accepted back to %v: the store must keep them that long", r, leastRetention)
 	}
 	c.store = s
 	c.registerMetrics()
@@ -111,6 +121,7 @@ func (c *controller) handle() {
 	controlapi.Plan.Handle(local, c.plan)
 	controlapi.Rosters.Handle(local, c.rosters)
 	controlapi.Owns.Handle(local, c.owns)
+	controlapi.Store.Handle(local, c.serveStoreIdentity)
 	controlapi.Enrol.Handle(local, c.enrol)
 	admin.PlansMethod.Handle(local, c.plans)
 

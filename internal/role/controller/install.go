@@ -30,6 +30,8 @@ type groundwork struct {
 	candidates []*plan.Summary
 	sizes      []summary.Size
 	notes      []string
+	// retention is as far back as the plan may reach. It is 0 for an automatic plan, which reaches no further than the last.
+	retention int64
 }
 
 // draft is a plan that has been made and put to the nodes.
@@ -46,7 +48,7 @@ func (c *controller) check(ctx context.Context, r admin.PlanRequest) (admin.Plan
 		return admin.Planned{}, err
 	}
 	defer c.planning.Leave()
-	g, err := c.groundwork(ctx, r.Queries)
+	g, err := c.groundworkAsked(ctx, r.Queries)
 	if err != nil {
 		return admin.Planned{}, err
 	}
@@ -114,7 +116,7 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 		if r.done != nil {
 			return planned(r.done), nil
 		}
-		g, err := c.groundwork(ctx, r.queries)
+		g, err := c.groundworkAsked(ctx, r.queries)
 		if err != nil {
 			return admin.Planned{}, err
 		}
@@ -129,6 +131,16 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 			return d.Planned, err
 		}
 	}
+}
+
+// groundworkAsked is groundwork for a plan that a user asks for.
+func (c *controller) groundworkAsked(ctx context.Context, queries []plan.Query) (*groundwork, error) {
+	_ = c.recordRetention(ctx) // if the store does not answer, what it last said will do
+	g, err := c.groundwork(ctx, queries)
+	if err == nil {
+		g.retention = cmp.Or(g.catalog.Retention, plan.DefaultRetention)
+	}
+	return g, err
 }
 
 // groundwork reads the cluster, and measures what the queries might need.
@@ -172,6 +184,8 @@ func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Inte
 	switch {
 	case len(engines) == 0:
 		report.Fits, report.Reason = false, "no engine is up; start one with the controllers' addresses, and install again"
+	case report.Fits && beyondRetention(report.Plan, g.retention) != "":
+		report.Fits, report.Reason = false, beyondRetention(report.Plan, g.retention)
 	case report.Fits:
 		report.Plan.SetGeneration(g.basis.Last + 1)
 		veto, unasked := prepare(ctx, c.node.Transport, g.catalog, report.Plan)

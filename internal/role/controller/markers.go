@@ -172,9 +172,15 @@ func (c *controller) vouch(ctx context.Context) error {
 		if c.replica.peek(func(s *rules.State) { state = s }) != nil {
 			continue
 		}
-		err := c.compare(ctx)
+		// The first bind mends or refuses a catalog's store, and the second ties a catalog that register has just made.
+		var err error
+		for _, step := range []func(context.Context) error{c.bind, c.compare, c.probeStore, c.register, c.bind} {
+			if err = step(ctx); err != nil {
+				break
+			}
+		}
 		if err == nil {
-			err = c.register(ctx)
+			_ = c.recordRetention(ctx) // the leader keeps trying
 		}
 		if wire.Is(err, wire.Invalid) {
 			return err

@@ -108,6 +108,7 @@ func (c *controller) status(ctx context.Context, _ wire.Empty) (admin.Status, er
 	for _, id := range c.peers.Load().silent {
 		problem(&status, "controller_down", "Start it again. It needs no disk: it joins the others by itself.", "controller replica %s is not serving", id)
 	}
+	c.describeStore(&status)
 	if failure := c.replanFailure.Load(); failure != nil {
 		problem(&status, "replan_failed", "Add memory or nodes, or install fewer queries. The controller keeps trying.", "%s", *failure)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
 // storeCheck is one thing that the leader keeps looking for in the raw store.
@@ -18,7 +19,10 @@ type storeCheck struct {
 }
 
 func (c *controller) storeChecks() []storeCheck {
-	return []storeCheck{}
+	return []storeCheck{
+		{"The raw store is not known to be this cluster's", 2 * time.Second, c.keepBound()},
+		{"Cannot learn the raw store's retention", 5 * time.Second, c.recordRetention},
+	}
 }
 
 // watchStore is the duty that runs the checks, while this replica leads an upgraded catalog.
@@ -27,18 +31,27 @@ func (c *controller) watchStore(ctx context.Context) {
 	var checks sync.WaitGroup
 	for _, check := range c.storeChecks() {
 		checks.Go(func() {
-			for failing := false; await.Sleep(ctx, check.every); {
+			for await.Sleep(ctx, check.every) {
 				var upgraded bool
 				if !c.leads() || c.replica.trouble() != nil || c.replica.peek(func(s *rules.State) { upgraded = s.Upgraded() }) != nil || !upgraded {
-					continue
-				}
-				err := check.run(ctx)
-				if !failing {
+					c.storeFailures.Delete(check.failure)
+				} else if err := check.run(ctx); err == nil {
+					c.storeFailures.Delete(check.failure)
+				} else if _, failing := c.storeFailures.Swap(check.failure, err); !failing {
 					c.warn(ctx, check.failure, err)
 				}
-				failing = err != nil
 			}
 		})
 	}
 	checks.Wait()
+}
+
+// describeStore adds the first check that is failing to a status. One is enough: they mostly fail together.
+func (c *controller) describeStore(status *admin.Status) {
+	for _, check := range c.storeChecks() {
+		if err, failing := c.storeFailures.Load(check.failure); failing {
+			problem(status, "raw_store", "Check the raw store. The controller keeps trying.", "%s: %v", check.failure, err)
+			return
+		}
+	}
 }

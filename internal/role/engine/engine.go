@@ -114,7 +114,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	// With the store's cache, that is a sixteenth of the budget.
 	cfg.Limits.CacheBytes = int(cfg.Memory) / 64 * 3
 	cfg.Limits = cfg.Limits.Within(int64(cfg.Memory))
-	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check}, cfg.Limits, n.Metrics)
+	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check, e.pastRetention}, cfg.Limits, n.Metrics)
 	e.Queries.CheckClock = e.clock.check
 	e.restore(env.Checkpoint)
 	e.servePeers(n.Peers)

@@ -14,6 +14,8 @@ import (
 type checkedRaw struct {
 	store storage.Queryable
 	check func() error
+	// notice returns what to tell a query that reads from a time on, or nil.
+	notice func(from int64) error
 }
 
 var _ query.Sizer = checkedRaw{}
@@ -22,7 +24,11 @@ func (r checkedRaw) Querier(from, to int64) (storage.Querier, error) {
 	if err := r.check(); err != nil {
 		return nil, err
 	}
-	return r.store.Querier(from, to)
+	q, err := r.store.Querier(from, to)
+	if notice := r.notice(from); notice != nil && err == nil {
+		q = noticing{q, notice}
+	}
+	return q, err
 }
 
 // Size lets costly queries be refused before they are read.

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
@@ -45,6 +46,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(receiver), wire.Admin))
 	n.Public.Handle(rawclient.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.write)), wire.Agent, wire.Controller))
 	n.Public.Handle("POST /api/v1/read", newReadHandler(s, n.Log))
+	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
+	})
 	n.Public.HandleFunc("POST "+rawclient.SizePath, s.serveSize)
 	api.Register(n.Public, query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics), s.families.get)
 	return s.run(ctx, func() { n.SetReady(s.ready) })

@@ -41,6 +41,7 @@ type Remote struct {
 	// foreign is nil for Terrace's own store.
 	foreign *foreign
 	markers markerReads
+	guard   *guard
 	// rings is set, and nothing else is, for a store that is made of several.
 	rings rings
 }
@@ -65,7 +66,8 @@ func Dial(cfg Config) (*Remote, error) {
 	dialer := &net.Dialer{Timeout: dialTimeout, KeepAliveConfig: net.KeepAliveConfig{
 		Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3,
 	}}
-	options := []config.HTTPClientOption{config.WithDialContextFunc(dialer.DialContext), config.WithIdleConnTimeout(time.Minute)}
+	guard := newGuard()
+	options := []config.HTTPClientOption{config.WithDialContextFunc(guard.dialing(dialer)), config.WithIdleConnTimeout(time.Minute)}
 	if cfg.TLS != nil && cfg.WriteURL == "" {
 		if slices.ContainsFunc(base.urls, func(u *url.URL) bool { return u.Scheme != "https" }) {
 			return nil, errors.New("with --certs, --raw-url must be the https address of the raw node's peer port; for another store, set --raw-write-url")
@@ -79,6 +81,7 @@ func Dial(cfg Config) (*Remote, error) {
 		return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
 	}
 	r := &Remote{client: client, base: base, tenant: cfg.Tenant}
+	guard.protect(r, cfg)
 	if cfg.WriteURL != "" {
 		write, err := parsePool("--raw-write-url", cfg.WriteURL)
 		if err != nil {
@@ -95,7 +98,8 @@ func Dial(cfg Config) (*Remote, error) {
 					return errors.New("the raw store dropped the samples as another replica's; turn off accept_ha_samples for this tenant")
 				}
 			}
-			return nil
+			discard(resp) // so that the read below needs no other connection
+			return guard.echo(ctx, series)
 		})
 	}
 	return r, nil

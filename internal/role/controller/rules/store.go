@@ -37,6 +37,11 @@ func (c *Change) Retain(retention int64) {
 		c.forget(c.now - former)
 	}
 	c.head.Catalog.Retention = retention
+	// A plan that was admitted under a longer retention loses its oldest panes as the store loses their samples.
+	// This runs ahead by up to two hours, so it changes the catalog once an hour.
+	if c.horizon()-slack > Age(retention) {
+		c.forget((c.now-retention)/int64(hour)*int64(hour) + 2*int64(hour))
+	}
 }
 
 // forget keeps summaries from serving any pane that reaches back to a time, for good.

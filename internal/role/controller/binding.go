@@ -1,0 +1,133 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// syncedAfter is how long a store such as Cortex may hold its first stamp only in a log that it has not synced.
+const syncedAfter = rules.Age(3 * time.Hour / time.Millisecond)
+
+// bindable is a raw store that could be swapped for another. One in memory is not.
+type bindable interface {
+	Bind(rawclient.Identity)
+	Stamp(ctx context.Context, id string, at plan.Position) error
+	Stamped(ctx context.Context, id string) error
+	Probe(context.Context) error
+	Syncs() bool
+	Address() string
+}
+
+// storeIdentity is the rawclient.Identity of this replica's own client.
+func (c *controller) storeIdentity(context.Context, bool) (id string, err error) {
+	err = c.replica.peek(func(s *rules.State) { id = s.Binding().ID })
+	return id, err
+}
+
+func (c *controller) serveStoreIdentity(ctx context.Context, _ wire.Empty) (id string, err error) {
+	err = c.read(ctx, func(s *rules.State) error {
+		id = s.Binding().ID
+		return nil
+	})
+	return id, err
+}
+
+// probeStore refuses a store that acknowledges samples and does not show them.
+func (c *controller) probeStore(ctx context.Context) error {
+	store, ok := c.raw.(bindable)
+	if !ok || c.replica.trouble() == nil { // once the cluster runs, each agent checks its own writes
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	err := store.Probe(ctx)
+	if errors.Is(err, rawclient.ErrUnfit) {
+		return wire.Errorf(wire.NotReady, "%v", err)
+	}
+	if id, _ := c.storeIdentity(ctx, false); id != "" {
+		return nil // a store that takes no writes for now must not keep a replica from serving reads
+	}
+	return err
+}
+
+// bind ties a catalog to its raw store, and from then on fails if the store is another.
+func (c *controller) bind(ctx context.Context) error {
+	store, ok := c.raw.(bindable)
+	if !ok {
+		return nil
+	}
+	var (
+		was           rules.Binding
+		upgraded      bool
+		used, isYoung bool
+	)
+	if err := cmp.Or(c.catchUp(ctx), c.replica.peek(func(s *rules.State) {
+		was, upgraded, used = s.Binding(), s.Upgraded(), s.Catalog().Position != 0
+		isYoung = s.Age()-was.Since < syncedAfter
+	})); err != nil || !upgraded {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	var err error
+	if was.ID != "" {
+		err = store.Stamped(ctx, was.ID)
+	} else if used {
+		// A catalog from before stamps knows its store by its own markers.
+		var marked plan.Position
+		if marked, err = c.newestMarker(ctx, plan.CatalogWriter, 0); err == nil && marked == 0 {
+			err = rawclient.ErrOtherStore
+		}
+	}
+	other, name := errors.Is(err, rawclient.ErrOtherStore), cmp.Or(was.ID, "unstamped")
+	switch {
+	case err == nil && was.ID == "", other && c.options.ReplaceStore == name:
+		// Replicas that race each stamp an identity of their own, and the first to commit wins.
+		id := rand.Text()
+		c.log.Info("Binding the catalog to its raw store", "identity", id, "replaces", was.ID)
+		if err := store.Stamp(ctx, id, plan.Position(c.now())); err != nil {
+			return err
+		}
+		return c.commit(ctx, c.catchUp, func(ch *rules.Change) { ch.Bind(was, id, store.Address()) })
+	case other && was.Address == store.Address() && !store.Syncs() && isYoung:
+		// A loss of power can empty a store that is this new. Agents still hold all that it had, and send it again.
+		c.log.Warn("The raw store has lost its stamp, which it may never have synced; stamping it again")
+		return store.Stamp(ctx, was.ID, plan.Position(c.now()))
+	case other:
+		return wire.Errorf(wire.Unavailable, "the store at --raw-url is refused: %v. Give every node the store that this cluster has written to, and check its disk. "+
+			"If that is gone for good, start the controllers with --replace-store=%s to carry on with this one", rawclient.ErrOtherStore, name)
+	case err != nil:
+		return fmt.Errorf("the controller cannot check its catalog against the raw store: %w", err)
+	}
+	return nil
+}
+
+// keepBound is the check that reports another store, and keeps the right one's stamp recent and within its retention.
+func (c *controller) keepBound() func(context.Context) error {
+	var stamped time.Time
+	return func(ctx context.Context) error {
+		store, ok := c.raw.(bindable)
+		if err := c.bind(ctx); err != nil || !ok || time.Since(stamped) < rawclient.StampEvery {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+		defer cancel()
+		id, err := c.storeIdentity(ctx, false)
+		if err == nil {
+			err = store.Stamp(ctx, id, plan.Position(c.now()))
+		}
+		if err == nil {
+			stamped = time.Now()
+		}
+		return err
+	}
+}

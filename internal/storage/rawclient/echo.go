@@ -1,0 +1,134 @@
+package rawclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+)
+
+// ErrUnfit means that a store acknowledged a sample, and does not show it.
+var ErrUnfit = errors.New("the raw store acknowledges what it does not keep or show")
+
+// probeAge is that of the oldest sample that agents accept.
+const probeAge = 50 * time.Hour
+
+// echoes is which kinds of sample a store other than Terrace's own has been seen to show after a 2xx.
+//
+// Such a store may be set to drop native histograms, or to hide late samples, and says nothing of it. So the first
+// sample of each kind is read back before its write counts, and again whenever the store may have changed.
+type echoes struct {
+	check
+	histogram bool
+	// hours is 1 more than the age of the oldest sample shown, in whole hours. It is 0 if none was.
+	hours int64
+}
+
+// echo fails with ErrUnfit if the store does not show a kind of sample that it has just acknowledged in series.
+func (g *guard) echo(ctx context.Context, series []Series) error {
+	if g.identity == nil {
+		return nil
+	}
+	era, now := g.era.Load(), time.Now()
+	g.mu.Lock()
+	seen := g.echoes
+	g.mu.Unlock()
+	ctx, cancel := seen.limit(ctx, era)
+	defer cancel()
+	routine := seen.spans(era) && !seen.holds(era)
+	if !seen.holds(era) {
+		seen = echoes{check: check{era, now}}
+	}
+	oldest, firstHistogram := picks(series, now.UnixMilli())
+	var err error
+	if oldest != nil {
+		if hours := 1 + (now.UnixMilli()-oldest.Samples[0].T)/time.Hour.Milliseconds(); hours > seen.hours {
+			err, seen.hours = g.readBack(ctx, *oldest, now), hours
+		}
+	}
+	if firstHistogram != nil && !seen.histogram && err == nil {
+		err, seen.histogram = g.readBack(ctx, *firstHistogram, now), true
+	}
+	// As in verify, a routine check that cannot be made stops nothing.
+	if err != nil && (!routine || errors.Is(err, ErrUnfit)) {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.echoes = seen
+	return nil
+}
+
+// picks returns the oldest sample of a write, and one native histogram, each as a series of its own.
+// It passes over samples that a store may rightly show in another form, or not yet.
+func picks(series []Series, now int64) (oldest, firstHistogram *Series) {
+	for _, s := range series {
+		for i, sample := range s.Samples {
+			older, histogram := oldest == nil || sample.T < oldest.Samples[0].T, firstHistogram == nil && sample.H != nil
+			if !older && !histogram || sample.T > now || sample.Stale() {
+				continue
+			}
+			one := &Series{Labels: s.Labels, Samples: s.Samples[i : i+1]}
+			if older {
+				oldest = one
+			}
+			if histogram {
+				firstHistogram = one
+			}
+		}
+	}
+	return oldest, firstHistogram
+}
+
+// readBack reads just the time of a series' one sample, as a query of that time would.
+func (g *guard) readBack(ctx context.Context, one Series, now time.Time) error {
+	series := []Series{one}
+	held, err := Compare(ctx, g.remote.withMarkers(), series, Hull(series), false)
+	if err != nil {
+		return fmt.Errorf("reading a write back: %v", err) //nolint:errorlint // a status would pass for the answer to the write
+	}
+	if len(held[0].Absent) == 0 {
+		return nil
+	}
+	causes := "Check that --raw-url and --raw-write-url name one store, and that it neither relabels nor drops series"
+	age := now.Sub(time.UnixMilli(one.Samples[0].T)).Round(time.Second)
+	if age >= time.Hour {
+		causes = "Reads must always ask the ingesters: set query_ingesters_within to 0s in Cortex or Mimir, and out_of_order_time_window to 56h"
+	}
+	if one.Samples[0].H != nil {
+		causes = "For native histograms set enable_native_histograms in Cortex, or native_histograms_ingestion_enabled in Mimir. " + causes
+	}
+	return fmt.Errorf("%w: a sample of %.200s that is %v old. %s", ErrUnfit, one.Labels, age, causes)
+}
+
+// Probe writes a sample of each kind to a bound client's store, and fails with ErrUnfit if one is acknowledged and not shown.
+// A kind that the store refuses passes, since senders are told of that.
+func (r *Remote) Probe(ctx context.Context) error {
+	return r.eachStore(ctx, func(ctx context.Context, one *Remote) error {
+		if one.foreign == nil {
+			return nil
+		}
+		now := time.Now()
+		counted := &histogram.FloatHistogram{Count: 1, Sum: 1, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{1}}
+		// The live sample goes first: to an empty store, no sample is late.
+		for _, probe := range []struct {
+			kind   string
+			sample Sample
+		}{
+			{"live", Sample{T: now.UnixMilli()}},
+			{"histogram", Sample{T: now.UnixMilli(), H: counted}},
+			{"late", Sample{T: now.Add(-probeAge).UnixMilli()}},
+		} {
+			series := Marker{Writer: "@probe/" + probe.kind}.Series()
+			series.Samples[0] = probe.sample
+			err := one.foreign.send(ctx, []Series{series})
+			if status, ok := errors.AsType[*statusError](err); err != nil && (!ok || status.status != http.StatusBadRequest) {
+				return err
+			}
+		}
+		return nil
+	})
+}
