@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize/english"
@@ -21,14 +22,15 @@ import (
 
 // supervisorFlags are those of the commands that run nodes.
 type supervisorFlags struct {
-	Data          string        `required:"" type:"path" placeholder:"DIR" help:"Directory for all the nodes' data and logs. An existing one is resumed."`
-	EndpointsFile string        `type:"path" placeholder:"FILE" help:"Where to write the addresses and process ids (default: DIR/endpoints.json)."`
+	Data          string        `once:"" required:"" type:"path" placeholder:"DIR" help:"Directory for all the nodes' data and logs. An existing one is resumed."`
+	EndpointsFile string        `default:"" type:"path" placeholder:"FILE" help:"Where to write the addresses and process ids, besides DIR/endpoints.json."`
 	Stagger       time.Duration `default:"25ms" help:"Time between the starts of two agents."`
 	SharedLog     bool          `help:"Send the nodes' logs to standard error, in place of a file each in DIR/logs."`
 }
 
-func (f supervisorFlags) endpointsFile() string {
-	return cmp.Or(f.EndpointsFile, filepath.Join(f.Data, "endpoints.json"))
+func (f supervisorFlags) endpointsFiles() []string {
+	usual := filepath.Join(f.Data, "endpoints.json")
+	return slices.Compact([]string{usual, cmp.Or(f.EndpointsFile, usual)})
 }
 
 // supervise runs the processes that lay returns for as long as use takes. An interrupt is no error.
@@ -46,8 +48,10 @@ func (f supervisorFlags) supervise(ctx context.Context, lay func() ([]*launch.Pr
 	}
 	defer func() { _ = lock.Release() }() // the lock also ends with the process
 	// The file's presence says that the nodes are up, so one from an earlier run must not linger.
-	if err := os.Remove(f.endpointsFile()); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
+	for _, path := range f.endpointsFiles() {
+		if err := os.Remove(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
 	}
 	processes, err := lay()
 	if err == nil {
@@ -136,10 +140,10 @@ func (c startCommand) Run(ctx context.Context) error {
 		if err := awaitReady(ctx, cluster); err != nil {
 			return err
 		}
-		if err := cluster.Announce(c.endpointsFile(), fleet.RawQuery(machine)); err != nil {
+		if err := cluster.Announce(c.endpointsFiles(), fleet.RawQuery(machine)); err != nil {
 			return err
 		}
-		fmt.Printf("The nodes of %s are up. Their addresses are in %s.\n", machine.Name, c.endpointsFile())
+		fmt.Printf("The nodes of %s are up. Their addresses are in %s.\n", machine.Name, c.endpointsFiles()[0])
 		<-ctx.Done()
 		return nil
 	})

@@ -20,7 +20,7 @@ import (
 )
 
 type cli struct {
-	Up        upCommand        `cmd:"" help:"Run a whole cluster on loopback, one process a node."`
+	Up        upCommand        `cmd:"" help:"Run a whole cluster on loopback, one process a node. A resumed one keeps each setting that is not given anew."`
 	Start     startCommand     `cmd:"" help:"Run one machine's nodes of a fleet description."`
 	Endpoints endpointsCommand `cmd:"" help:"Print the addresses of a fleet description's nodes."`
 	Certs     certsCommand     `cmd:"" help:"Make the certificates of a cluster, and add to them."`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/alecthomas/units"
 	"github.com/prometheus/exporter-toolkit/web"
 	"golang.org/x/sync/errgroup"
@@ -28,13 +30,14 @@ const (
 	demoSeed     = 1
 )
 
+// upCommand keeps each flag for the next run in the same directory, unless it is tagged once.
 type upCommand struct {
 	supervisorFlags
-	Queries     []string `sep:"none" placeholder:"PATH" help:"Query file, Grafana dashboard, rule file or folder of them. May be repeated."`
-	Agents      int      `placeholder:"N" help:"Number of agents (default: as last time, or 3)."`
-	Aggregators int      `placeholder:"N" help:"Number of aggregators (default: as last time, or 2)."`
-	Engines     int      `placeholder:"N" help:"Number of engines (default: as last time, or 2)."`
-	Demo        bool     `help:"Feed the cluster a simulated fleet, with an hour of history."`
+	Queries     []string `once:"" sep:"none" placeholder:"PATH" help:"Query file, Grafana dashboard, rule file or folder of them. May be repeated."`
+	Agents      int      `placeholder:"N" help:"Number of agents (default: 3)."`
+	Aggregators int      `placeholder:"N" help:"Number of aggregators (default: 2)."`
+	Engines     int      `placeholder:"N" help:"Number of engines (default: 2)."`
+	Demo        bool     `once:"" help:"Feed the cluster a simulated fleet, with an hour of history."`
 
 	QueryPort        int              `placeholder:"PORT" help:"Port of the first engine; the others follow on (default: any free one)."`
 	WritePort        int              `placeholder:"PORT" help:"Port of the first agent; the others follow on (default: any free one)."`
@@ -42,13 +45,15 @@ type upCommand struct {
 	AggregatorMemory string           `placeholder:"2GiB" help:"Summary memory of each aggregator."`
 	EngineMemory     string           `placeholder:"12GiB" help:"Summary memory of each engine."`
 	Raw              rawclient.Config `embed:""`
+	Retention        time.Duration    `placeholder:"35d" help:"How long the embedded store keeps samples, or how long the one at --raw-url is set to."`
+	ReplaceStore     string           `once:"" placeholder:"IDENTITY" help:"Carry on with another raw store. A controller that needs this says so, and gives the identity."`
 
 	TLS        bool   `name:"tls" help:"Use mutual TLS between nodes, with certificates made in DIR/certs. Plan changes then take --certs DIR/certs/admin."`
-	WebConfig  string `type:"path" placeholder:"FILE" help:"TLS and authentication for the write and query endpoints, in the form of Prometheus's web configuration. Implies --tls."`
-	HTTPConfig string `name:"http-config" type:"path" placeholder:"FILE" help:"How this command gets past --web-config, in the form of Prometheus's http_config."`
+	WebConfig  string `default:"" type:"path" placeholder:"FILE" help:"TLS and authentication for the write and query endpoints, in the form of Prometheus's web configuration. Implies --tls."`
+	HTTPConfig string `name:"http-config" default:"" type:"path" placeholder:"FILE" help:"How this command gets past --web-config, in the form of Prometheus's http_config."`
 }
 
-func (c upCommand) Validate() error {
+func (c *upCommand) Validate() error {
 	if min(c.Agents, c.Aggregators, c.Engines) < 0 {
 		return errors.New("the numbers of agents, aggregators and engines cannot be negative")
 	}
@@ -69,14 +74,34 @@ func (c upCommand) Validate() error {
 	return nil
 }
 
-func (c upCommand) Run(ctx context.Context) error {
+// resume takes up the settings of the last run that are not given anew, and returns those of this run.
+func (c *upCommand) resume(command *kong.Context) (launch.Settings, error) {
+	saved, err := launch.SavedSettings(c.Data)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(resume(command, saved), c.Validate()); err != nil {
+		return nil, err
+	}
+	c.TLS = c.certs("") != "" // it outlasts the --web-config that implied it
+	if c.Raw.HTTPConfig != "" {
+		c.Raw.HTTPConfig = kong.ExpandPath(c.Raw.HTTPConfig) // the next run may start elsewhere
+	}
+	return settings(command)
+}
+
+func (c *upCommand) Run(ctx context.Context, command *kong.Context) error {
+	settings, err := c.resume(command)
+	if err != nil {
+		return err
+	}
 	queries, err := c.queries()
 	if err != nil {
 		return err
 	}
 	var endpoints launch.Endpoints
 	lay := func() ([]*launch.Process, error) {
-		local := c.local()
+		local := c.local(settings)
 		processes, rawURL, err := local.Processes()
 		endpoints = launch.EndpointsOf(processes, rawURL)
 		if err == nil && local.Certs != "" {
@@ -100,14 +125,14 @@ func (c upCommand) Run(ctx context.Context) error {
 }
 
 // certs returns a folder of certificates, or nothing for a cluster without TLS.
-func (c upCommand) certs(folder string) string {
+func (c *upCommand) certs(folder string) string {
 	if !c.TLS && c.WebConfig == "" {
 		return ""
 	}
 	return filepath.Join(c.Data, "certs", folder)
 }
 
-func (c upCommand) certify(processes []*launch.Process) error {
+func (c *upCommand) certify(processes []*launch.Process) error {
 	const life = 2 * 365 * 24 * time.Hour
 	authority, _, err := certs.OpenAuthority(c.certs(""))
 	if err != nil {
@@ -123,7 +148,7 @@ func (c upCommand) certify(processes []*launch.Process) error {
 	return err
 }
 
-func (c upCommand) queries() (queries []plan.Query, err error) {
+func (c *upCommand) queries() (queries []plan.Query, err error) {
 	if len(c.Queries) > 0 {
 		if queries, err = readQueries(c.Queries); err != nil {
 			return nil, err
@@ -136,16 +161,17 @@ func (c upCommand) queries() (queries []plan.Query, err error) {
 	return queries, nil
 }
 
-func (c upCommand) local() launch.Local {
+func (c *upCommand) local(settings launch.Settings) launch.Local {
 	return launch.Local{
 		Dir: c.Data, Agents: c.Agents, Aggregators: c.Aggregators, Engines: c.Engines,
 		QueryPort: c.QueryPort, WritePort: c.WritePort, Raw: c.Raw, Certs: c.certs("nodes"), WebConfig: c.WebConfig,
+		Retention: c.Retention, ReplaceStore: c.ReplaceStore, Settings: settings,
 		Memory: map[wire.Role]string{wire.Agent: c.AgentMemory, wire.Aggregator: c.AggregatorMemory, wire.Engine: c.EngineMemory},
 	}
 }
 
 // open waits for the nodes, and installs the queries.
-func (c upCommand) open(ctx context.Context, cluster *launch.Cluster, engine string, queries []plan.Query) error {
+func (c *upCommand) open(ctx context.Context, cluster *launch.Cluster, engine string, queries []plan.Query) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if err := awaitReady(ctx, cluster); err != nil || len(queries) == 0 {
@@ -167,12 +193,12 @@ func (c upCommand) open(ctx context.Context, cluster *launch.Cluster, engine str
 }
 
 // announce writes the endpoints file, which says that the cluster can be used, and tells the user.
-func (c upCommand) announce(cluster *launch.Cluster, endpoints launch.Endpoints) error {
-	if err := cluster.Announce(c.endpointsFile(), endpoints.RawQuery); err != nil {
+func (c *upCommand) announce(cluster *launch.Cluster, endpoints launch.Endpoints) error {
+	if err := cluster.Announce(c.endpointsFiles(), endpoints.RawQuery); err != nil {
 		return err
 	}
 	fmt.Printf("Terrace is up. Ctrl-C stops it.\n  Prometheus API and console  %s\n  Remote Write                %s\n  All addresses               %s\n",
-		endpoints.Query[0], endpoints.Agents[0].Write, c.endpointsFile())
+		endpoints.Query[0], endpoints.Agents[0].Write, c.endpointsFiles()[0])
 	if c.Demo {
 		fmt.Printf("Try:\n  curl %s/api/v1/query --data-urlencode 'query=%s'\n", endpoints.Query[0], fleet.ExampleQuery)
 	}
@@ -180,7 +206,7 @@ func (c upCommand) announce(cluster *launch.Cluster, endpoints launch.Endpoints)
 }
 
 // demo feeds the cluster until ctx ends. It announces the cluster once summaries hold the history.
-func (c upCommand) demo(ctx context.Context, cluster *launch.Cluster, endpoints launch.Endpoints) error {
+func (c *upCommand) demo(ctx context.Context, cluster *launch.Cluster, endpoints launch.Endpoints) error {
 	progress("Writing an hour of history for a simulated fleet.")
 	var urls []string
 	for _, agent := range endpoints.Agents {

@@ -3,6 +3,7 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -94,21 +95,20 @@ func (c *Cluster) report(line string) { _, _ = fmt.Fprintln(c.out, line) }
 
 func (c *Cluster) changed() { c.stale.Send() }
 
-// Announce writes the endpoints file, and again after each restart. It is called once.
-func (c *Cluster) Announce(path, rawQuery string) error {
+// Announce writes the endpoints file at each path, and again after each restart. It is called once.
+func (c *Cluster) Announce(paths []string, rawQuery string) error {
 	write := func() error {
 		data, err := json.MarshalIndent(EndpointsOf(c.processes, rawQuery), "", "  ")
-		if err != nil {
-			return err
+		for _, path := range paths {
+			if err == nil {
+				err = cmp.Or(os.MkdirAll(filepath.Dir(path), 0o750), renameio.WriteFile(path, append(data, '\n'), 0o644))
+			}
 		}
-		return renameio.WriteFile(path, append(data, '\n'), 0o644)
+		return err
 	}
 	select {
 	case <-c.stale:
 	default:
-	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
-		return err
 	}
 	if err := write(); err != nil {
 		return err

@@ -30,7 +30,7 @@ func TestNodesAreRestartedAndStoppedInOrder(t *testing.T) {
 	cluster := Start("sh", []*Process{script(dir, wire.Raw, `ready\n`), agent}, time.Millisecond, io.Discard)
 	require.NoError(t, cluster.AwaitReady(t.Context()))
 	path := filepath.Join(dir, "endpoints.json")
-	require.NoError(t, cluster.Announce(path, "http://raw"))
+	require.NoError(t, cluster.Announce([]string{path}, "http://raw"))
 	announced := func() int {
 		var e Endpoints
 		data, _ := os.ReadFile(path)

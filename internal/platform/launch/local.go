@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/port"
@@ -29,11 +30,27 @@ type Local struct {
 	Memory map[wire.Role]string
 	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for engines and agents.
 	Certs, WebConfig string
+	// Retention, if set, is how long the raw store keeps samples. ReplaceStore is the controllers' flag.
+	Retention    time.Duration
+	ReplaceStore string
+	// Settings are saved for the next run.
+	Settings Settings
+}
+
+// Settings are the values of a command's flags, by name.
+type Settings map[string]json.RawMessage
+
+// SavedSettings returns those of the last run in a directory, if there was one.
+func SavedSettings(dir string) (Settings, error) {
+	saved, err := readLayout(filepath.Join(dir, layoutFile))
+	return saved.Settings, err
 }
 
 const (
-	controllers   = 3
-	layoutVersion = 1
+	controllers = 3
+	layoutFile  = "cluster.json"
+	// layoutVersion is the one that is written. Version 1 has no Settings.
+	layoutVersion = 2
 )
 
 // layout is cluster.json: what a resumed cluster must keep.
@@ -44,20 +61,24 @@ type layout struct {
 	Engines     int            `json:"engines"`
 	Ports       map[string]int `json:"ports"`
 	// TLS cannot change, because the controller's replicas know each other by URL.
-	TLS bool `json:"tls,omitempty"`
+	TLS      bool     `json:"tls,omitempty"`
+	Settings Settings `json:"settings"`
 }
 
 // Processes lays the cluster out in its directory. It also returns the raw store's address.
 func (l Local) Processes() (processes []*Process, rawURL string, err error) {
-	path := filepath.Join(l.Dir, "cluster.json")
+	path := filepath.Join(l.Dir, layoutFile)
 	saved, err := readLayout(path)
 	if err != nil {
 		return nil, "", err
 	}
-	if len(saved.Ports) > 0 && saved.TLS != (l.Certs != "") {
-		return nil, "", fmt.Errorf("%s was first started with --tls=%t; give that, or use another --data", l.Dir, saved.TLS)
+	if saved.Version == 1 && saved.Ports["raw"] == 0 && l.Raw.URL == "" {
+		return nil, "", fmt.Errorf("%s was last run with --raw-url, by a version that kept no settings; give them all once more", l.Dir)
 	}
-	saved.TLS = l.Certs != ""
+	if len(saved.Ports) > 0 && saved.TLS != (l.Certs != "") {
+		return nil, "", fmt.Errorf("%s was first started with --tls=%t; give that, with any --web-config that it had, or use another --data", l.Dir, saved.TLS)
+	}
+	saved.Version, saved.Settings, saved.TLS = layoutVersion, l.Settings, l.Certs != ""
 	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
 	ports := ports{byName: saved.Ports}
 
@@ -83,8 +104,13 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		processes = append(processes, p)
 		return p, scheme + address
 	}
+	var retention string
+	if l.Retention != 0 {
+		retention = l.Retention.String()
+	}
 	if rawURL = l.Raw.URL; rawURL == "" {
 		raw, peerURL := add(wire.Raw, "raw", 0)
+		raw.flag("retention", retention)
 		rawURL, l.Raw.URL = raw.URL, peerURL
 	}
 	var replicas, controllerURLs []string
@@ -96,6 +122,8 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		id, _, _ := strings.Cut(replica, "=")
 		p, peerURL := add(wire.Controller, id, 0)
 		p.flag("cluster", strings.Join(replicas, ","))
+		p.flag("raw-retention", retention)
+		p.flag("replace-store", l.ReplaceStore)
 		controllerURLs = append(controllerURLs, peerURL)
 	}
 	for _, tier := range []struct {
@@ -119,7 +147,8 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	return processes, rawURL, errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), durable.Replace(path, data, 0o644))
+	// The address of a raw store may hold a credential.
+	return processes, rawURL, errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), durable.Replace(path, data, 0o600))
 }
 
 func readLayout(path string) (layout, error) {
@@ -131,7 +160,7 @@ func readLayout(path string) (layout, error) {
 	if err == nil {
 		err = json.Unmarshal(data, &saved)
 	}
-	if err == nil && saved.Version != layoutVersion {
+	if err == nil && (saved.Version < 1 || saved.Version > layoutVersion) {
 		err = fmt.Errorf("version %d is not known to this program", saved.Version)
 	}
 	if err != nil {
