@@ -344,10 +344,14 @@ func TestAgentAndStandInAgreeOnWhoIsBehind(t *testing.T) {
 	churned.Samples[len(churned.Samples)-1].F = stale
 	series := []rawclient.Series{steady(0, 3*minute, "x", "host", "a"), churned, steady(0, minute, "x", "host", "held"), ended}
 	sources := []plan.Source{"host=a", "host=held", "host=ended", "host=unknown"}
-	expected := []pane.Span{{From: start + 3*minute + 15_000, To: start + 8*minute - 1}, {From: start + minute + 15_000, To: start + 6*minute - 1}}
+	expected := openStore(t, series...).Progress(sources)
+	require.Len(t, expected, 2)
+	for i, span := range []pane.Span{{From: start + 3*minute + 15_000, To: start + 8*minute - 1}, {From: start + minute + 15_000, To: start + 6*minute - 1}} {
+		require.Equal(t, string(sources[i]), expected[i].Source)
+		require.Equal(t, []pane.Lag{{Spans: pane.Spans{span}, Metrics: pane.MetricsOf("x")}}, expected[i].Lags)
+	}
 
-	require.Equal(t, expected, openStore(t, series...).Behind(sources))
-	spans, err := evaluate.Behind(t.Context(), memoryOf(t, series...), plan.DefaultSourceLabels(), sources, start+3*minute)
+	progress, err := evaluate.Progress(t.Context(), memoryOf(t, series...), plan.DefaultSourceLabels(), sources, start+3*minute)
 	require.NoError(t, err)
-	require.Equal(t, expected, spans)
+	require.Equal(t, expected, progress)
 }

@@ -106,7 +106,7 @@ type traffic struct {
 func (e *Evaluator) countInputs(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64) ([]traffic, error) {
 	inputs := make([]traffic, len(e.inputs))
 	span := pane.Span{From: now - dialect.Lookback.Milliseconds(), To: now}
-	err := eachSeries(ctx, q, sources, span, func(ls labels.Labels, run *samples.Run) {
+	err := eachSeries(ctx, q, sources, span, nil, func(ls labels.Labels, run *samples.Run) {
 		name, rate := ls.Get(model.MetricNameLabel), float64(defaultRate)
 		if n, seen := len(run.T)+len(run.Others), run.Span(); n > 1 {
 			rate = 60_000 * float64(n-1) / float64(seen.To-seen.From)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -140,8 +141,8 @@ func selectEach(ctx context.Context, querier storage.Querier, sources *sourceSet
 	return nil
 }
 
-// eachSeries visits every series of some sources that has samples in a short span.
-func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, span pane.Span, visit func(labels.Labels, *samples.Run)) (err error) {
+// eachSeries visits every series of some sources that satisfies the matchers and has samples in a short span.
+func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, span pane.Span, matchers []*labels.Matcher, visit func(labels.Labels, *samples.Run)) (err error) {
 	querier, err := q.Querier(span.From, span.To)
 	if err != nil {
 		return err
@@ -156,43 +157,37 @@ func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, sp
 		}
 		return err
 	}
-	if snapshot, ok := querier.(*samples.Snapshot); ok {
+	if snapshot, ok := querier.(*samples.Snapshot); ok && len(matchers) == 0 {
 		var builder labels.ScratchBuilder
 		return snapshot.Scan(ctx, "", span, func(s *samples.Series) error { return take(s.Key().Labels(&builder), s.Read(&run, nil)) })
 	}
 	var it chunkenc.Iterator
-	return selectEach(ctx, querier, sources, span, nil, func(s storage.Series) error {
+	return selectEach(ctx, querier, sources, span, matchers, func(s storage.Series) error {
 		it = s.Iterator(it)
 		_, err := run.Drain(it, span, maxRunBytes)
 		return take(s.Labels(), err)
 	})
 }
 
-// Behind returns, for each of the sources that sent lately and has not ended, the times at which it is
-// behind unless it sends more.
-func Behind(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64) ([]pane.Span, error) {
-	progress := map[plan.Source]*samples.Progress{}
-	for _, source := range sources {
-		progress[source] = new(samples.NewProgress())
+// Progress returns that of each of the sources that sent lately and has not ended. If there are selectors,
+// it goes by their series alone.
+func Progress(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64, selectors ...pane.Selector) ([]pane.Progress, error) {
+	// Answers trail now by up to a minute. A series that is overdue in one has a sample in the five minutes
+	// before, and its interval shows in five more. Samples are accepted up to ten minutes ahead.
+	recent := pane.Span{From: now - 2*samples.Silence - samples.Patience, To: now + 2*samples.Silence}
+	if len(selectors) == 0 {
+		selectors = []pane.Selector{nil}
 	}
-	// Answers trail now by up to a minute, and samples are accepted up to ten minutes ahead.
-	recent := pane.Span{From: now - samples.Silence - 2*samples.Patience, To: now + 2*samples.Silence}
-	err := eachSeries(ctx, q, newSourceSet(sourceLabels, sources), recent, func(ls labels.Labels, run *samples.Run) {
-		var tail samples.Tail
-		for s := range run.All() {
-			tail.Observe(s)
-		}
-		source, _ := sourceLabels.Of(ls)
-		progress[source].Add(tail)
-	})
-	if err != nil {
-		return nil, err
-	}
-	var spans []pane.Span
-	for _, source := range sources {
-		if span, ok := progress[source].Behind(); ok {
-			spans = append(spans, span)
+	tails := samples.NewTails(sourceLabels)
+	var all []rawclient.Sample
+	for _, selector := range selectors {
+		err := eachSeries(ctx, q, newSourceSet(sourceLabels, sources), recent, selector, func(ls labels.Labels, run *samples.Run) {
+			all = slices.AppendSeq(all[:0], run.All())
+			tails.Observe(rawclient.Series{Labels: ls, Samples: all})
+		})
+		if err != nil {
+			return nil, err
 		}
 	}
-	return spans, nil
+	return tails.Progress(sources), nil
 }

@@ -64,6 +64,18 @@ func (w *world) Now() time.Time                                    { return time
 func (w *world) Open(context.Context, *plan.Summary) (View, error) { return w, nil }
 func (w *world) Coverage() pane.Coverage                           { return w.coverage }
 
+// One source is behind from 3,590 s on.
+func (w *world) SourcesBehind(_ []pane.Selector, at, _ int64) int {
+	if at >= 3_590_000 {
+		return 1
+	}
+	return 0
+}
+
+func (w *world) SourcesBehindInStore(_ context.Context, selectors []pane.Selector, at int64) int {
+	return w.SourcesBehind(selectors, at, now)
+}
+
 func (w *world) Querier(mint, maxt int64) (storage.Querier, error) {
 	if w.rawErr != nil {
 		return nil, w.rawErr
@@ -188,8 +200,7 @@ load 5s
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := &world{t: t, store: store, plan: newPlan(7), blur: 0.004, coverage: pane.Coverage{
-				Runs:   []pane.Run{{Spans: pane.Set(seconds(600, 3600)), AsOf: now - 5000}},
-				Behind: []pane.Span{{From: 3_590_000, To: 3_900_000}},
+				Runs: []pane.Run{{Spans: pane.Set(seconds(600, 3600)), AsOf: now - 5000}},
 			}}
 			if c.arrange != nil {
 				c.arrange(w)
@@ -202,7 +213,7 @@ load 5s
 			require.Equal(t, c.evaluatedAt*1000, a.EvaluatedAt)
 			require.Contains(t, a.Reason, c.reason)
 			require.Equal(t, c.reason == "", a.Reason == "")
-			require.Equal(t, c.evaluatedAt >= 3590 && w.plan != nil, a.SourcesBehind == 1)
+			require.Equal(t, c.evaluatedAt >= 3590, a.SourcesBehind == 1)
 			require.Equal(t, c.approximate, a.RelativeError > 0)
 			require.LessOrEqual(t, a.RelativeError, 0.01)
 			switch {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -70,13 +69,9 @@ func (r *request) run(ctx context.Context) error {
 		}
 		r.answer.Origin, r.answer.Generation, r.answer.Reason = FromSummary, r.active.plan.Generation, ""
 	}
-	if r.answer.Value, err = r.prometheus(ctx, expr, r.reader, r.asked); err != nil {
-		return err
-	}
-	if readsSeries {
-		r.countSourcesBehind(ctx)
-	}
-	return nil
+	r.countSourcesBehindInStore(ctx, expr)
+	r.answer.Value, err = r.prometheus(ctx, expr, r.reader, r.asked)
+	return err
 }
 
 // restart makes the answer that of raw, with no value yet.
@@ -138,7 +133,7 @@ func (r *request) trySummaries(ctx context.Context) error {
 		err = r.ranged(ctx)
 	}
 	if err == nil {
-		r.countSourcesBehind(ctx)
+		r.countSourcesBehind(selectorsOf(r.prepared.whole))
 	}
 	return err
 }
@@ -279,26 +274,4 @@ func roundUp(relative float64) float64 {
 		return 0
 	}
 	return math.Ceil((relative+1e-12)*1e6) / 1e6
-}
-
-// behindTimeout caps what a raw answer waits to learn which sources are behind.
-const behindTimeout = 250 * time.Millisecond
-
-// countSourcesBehind asks the summaries that were opened. Any summary knows, so a raw answer opens one for
-// the purpose. If none can be reached, nothing is known to be behind.
-func (r *request) countSourcesBehind(ctx context.Context) {
-	a := r.answer
-	for i := range r.leaves {
-		a.SourcesBehind = max(a.SourcesBehind, r.leaves[i].coverage.SourcesBehind(a.EvaluatedAt))
-	}
-	if len(r.leaves) > 0 || r.summaries == nil {
-		return
-	}
-	if active := r.summaries.Active(); active != nil && len(active.Summaries) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, behindTimeout)
-		defer cancel()
-		if view, err := r.summaries.Open(ctx, active.Summaries[0]); err == nil {
-			a.SourcesBehind = view.Coverage().SourcesBehind(a.EvaluatedAt)
-		}
-	}
 }

@@ -5,8 +5,6 @@ package pane
 type Coverage struct {
 	// Runs are disjoint sets of snapped spans.
 	Runs []Run
-	// Behind has one span for each source that stopped sending: the times at which it is live but behind.
-	Behind []Span
 	// Problem says why panes are missing or not being refreshed, and what to do. It is empty when all is well.
 	Problem string
 }
@@ -36,15 +34,4 @@ func (c Coverage) AsOf(spans Spans) (asOf int64, ok bool) {
 		}
 	}
 	return asOf, ok
-}
-
-// SourcesBehind counts the sources that were live at t and have not sent their data up to t.
-func (c Coverage) SourcesBehind(t int64) int {
-	n := 0
-	for _, span := range c.Behind {
-		if span.Has(t) {
-			n++
-		}
-	}
-	return n
 }

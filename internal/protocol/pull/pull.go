@@ -67,9 +67,8 @@ type ChangesReply struct {
 	Position plan.Position
 	// Changed holds the timestamps of all samples marked in (After, Position]. It may hold more.
 	Changed pane.Spans
-	// Behind has, for each of Sources that has not ended, the times at which it counts as behind
-	// unless it sends more.
-	Behind []pane.Span
+	// Progress has that of each of Sources that sent lately and has not ended.
+	Progress []pane.Progress
 	// Memory is the summary memory in use, in bytes.
 	Memory int64
 }

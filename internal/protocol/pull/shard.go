@@ -43,8 +43,8 @@ type ShardChangesRequest struct {
 type ShardChangesReply struct {
 	Cursor  Cursor
 	Changed pane.Spans
-	// Behind has a span for each source that is behind at some time up to Through.
-	Behind []pane.Span
+	// Behind has the sources that are behind at some time up to Through.
+	Behind Behind
 	// Clock is the aggregator's wall clock, by which an engine notices that its own is wrong.
 	Clock int64
 }

@@ -81,18 +81,18 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 		reply.Changed = changedBy(markers)
 	}
 	err := a.local.use(func(store Samples) error {
-		reply.Behind = store.Behind(held)
+		reply.Progress = store.Progress(held)
 		return nil
 	})
 	if err != nil {
 		return pull.ChangesReply{}, err
 	}
 	if len(lacking) > 0 {
-		behind, err := evaluate.Behind(ctx, a.opts.Raw, a.sourceLabels, lacking, a.wall.now())
+		progress, err := evaluate.Progress(ctx, a.opts.Raw, a.sourceLabels, lacking, a.wall.now())
 		if err != nil {
 			return pull.ChangesReply{}, err
 		}
-		reply.Behind = append(reply.Behind, behind...)
+		reply.Progress = append(reply.Progress, progress...)
 	}
 	return reply, nil
 }
@@ -225,7 +225,7 @@ func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply
 	}
 	defer a.backfill.Leave()
 	err = a.local.use(func(store Samples) (err error) {
-		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, lastLive(store.Behind(measured), a.wall.now()))
+		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, lastLive(store.Progress(measured), a.wall.now()))
 		return err
 	})
 	return reply, err
@@ -233,8 +233,14 @@ func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply
 
 // lastLive returns the time to measure sources at, given when each is behind. If all fell silent
 // in the last day it is that of their newest sample, since a plan must still hold their history.
-func lastLive(behind []pane.Span, now int64) int64 {
+func lastLive(progress []pane.Progress, now int64) int64 {
 	const day = int64(24 * time.Hour / time.Millisecond)
+	var behind []pane.Span
+	for _, p := range progress {
+		for _, lag := range p.Lags {
+			behind = append(behind, lag.Spans...)
+		}
+	}
 	if len(behind) == 0 {
 		return now
 	}

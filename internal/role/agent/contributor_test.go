@@ -188,10 +188,10 @@ func TestBehindAndMeasureWhileRefilling(t *testing.T) {
 		h := w.host("a")
 		h.steady("one", 2*time.Minute)
 		sources := []plan.Source{"host=one"}
-		behind := func() []pane.Span {
+		behind := func() []pane.Progress {
 			reply, err := h.agent.Changes(t.Context(), pull.ChangesRequest{Member: "a", After: pull.Now, Sources: sources})
 			require.NoError(t, err)
-			return reply.Behind
+			return reply.Progress
 		}
 		measure := pull.MeasureRequest{Summaries: increases(1, 0, 0).Summaries, Sources: sources}
 		want := behind()

@@ -41,7 +41,7 @@ type Samples interface {
 	storage.Queryable
 	Check([]rawclient.Series) ([]rawclient.Refusal, error)
 	Add([]rawclient.Series) error
-	Behind([]plan.Source) []pane.Span
+	Progress([]plan.Source) []pane.Progress
 	// Oldest returns a time that no sample is older than.
 	Oldest() int64
 	Sync(note []byte) error

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -42,7 +41,7 @@ type answer struct {
 	pull.ChangesReply
 	// late means that the answer came from the member's markers in the raw store.
 	late bool
-	// progress means that Behind is valid for the sources asked about.
+	// progress means that Progress is valid for the sources asked about.
 	progress bool
 	// why is the reason that the member itself gave no answer.
 	why error
@@ -155,7 +154,7 @@ func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
 	reply, err := s.standIns.changes(ctx, q.member.Name, q.after)
 	a := answer{ChangesReply: reply, late: true, progress: len(q.sources) > 0 && (len(reply.Changed) > 0 || !q.progressKnown)}
 	if err = cmp.Or(err, q.check(reply)); err == nil && a.progress {
-		a.Behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, q.sources, s.clock())
+		a.Progress, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, q.sources, s.clock())
 	}
 	return a, err
 }
@@ -163,7 +162,7 @@ func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
 // news is what a round learned of one contributor.
 type news struct {
 	changed pane.Spans
-	behind  []pane.Span
+	behind  []pane.Progress
 }
 
 func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]answer) (n news, err error) {
@@ -172,9 +171,9 @@ func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]
 	}
 	switch {
 	case c.owner != nil && answers[c.owner].progress:
-		n.behind = answers[c.owner].Behind
+		n.behind = answers[c.owner].Progress
 	case c.progressKnown && len(n.changed) == 0:
-		n.behind = slices.Clone(c.behind)
+		n.behind = c.behind
 	default:
 		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.clock())
 	}

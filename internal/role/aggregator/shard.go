@@ -51,11 +51,7 @@ func (s *shard) changes(ctx context.Context, request pull.ShardChangesRequest) (
 	s.mu.Lock()
 	reply := pull.ShardChangesReply{Cursor: s.view.cursor()}
 	for _, c := range s.view.contributors {
-		for _, span := range c.behind {
-			if span.From <= request.Through {
-				reply.Behind = append(reply.Behind, span)
-			}
-		}
+		reply.Behind.Add(pane.Through(c.behind, request.Through))
 	}
 	var changed []pane.Span
 	var unlogged []question

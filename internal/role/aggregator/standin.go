@@ -81,11 +81,11 @@ func (s *standIns) changes(ctx context.Context, member string, after plan.Positi
 	return reply, err
 }
 
-func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, now time.Time) ([]pane.Span, error) {
-	return inTurn(ctx, s.progress, func() ([]pane.Span, error) {
+func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, now time.Time) ([]pane.Progress, error) {
+	return inTurn(ctx, s.progress, func() ([]pane.Progress, error) {
 		ctx, cancel := context.WithTimeout(ctx, markersTimeout)
 		defer cancel()
-		return evaluate.Behind(ctx, s.raw, labels, sources, now.UnixMilli())
+		return evaluate.Progress(ctx, s.raw, labels, sources, now.UnixMilli())
 	})
 }
 

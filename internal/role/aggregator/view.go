@@ -58,7 +58,7 @@ type contributor struct {
 	// idle means that the last round found no writes.
 	idle bool
 	// behind is valid if progressKnown.
-	behind        []pane.Span
+	behind        []pane.Progress
 	progressKnown bool
 	prepared      map[uint64]bool
 	// preparing lets the calls that find the owner without a plan send it once.

@@ -77,8 +77,9 @@ type collector struct {
 	through, sealEarly int64
 	// written is the newest sample time that a round has heard of.
 	written int64
-	behind  []pane.Span
-	problem error
+	// censuses are those of the last few rounds, oldest first.
+	censuses []census
+	problem  error
 	// restored holds the panes that were fresh at the saved cursors, until the first round takes them up.
 	restored map[pane.Key]pane.Spans
 }
@@ -190,7 +191,7 @@ func (c *collector) round(ctx context.Context) error {
 	}
 	c.adopt(ctx, state)
 
-	var behind []pane.Span
+	var behind []pane.Progress
 	var asked sync.WaitGroup
 	errs := make([]error, len(state.Catalog.Shards))
 	clocks := map[string]time.Duration{}
@@ -205,7 +206,7 @@ func (c *collector) round(ctx context.Context) error {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			c.apply(s.ID, reply)
-			if behind = append(behind, reply.Behind...); prompt {
+			if behind = append(behind, reply.Behind.Progress()...); prompt {
 				clocks[aggregator] = opinion
 			}
 		})
@@ -224,7 +225,8 @@ func (c *collector) round(ctx context.Context) error {
 	}
 
 	c.update(func() {
-		c.asOf, c.vouched, c.through, c.behind = began.Add(shift).UnixMilli(), number, through, behind
+		c.asOf, c.vouched, c.through = began.Add(shift).UnixMilli(), number, through
+		c.record(census{c.asOf, through, behind})
 		if !c.begun {
 			// What was written before the first cursors is unknown, and may be as new as this.
 			c.begun, c.written = true, max(c.written, c.asOf)
@@ -350,7 +352,7 @@ func (c *collector) holding(key pane.Key) (holding, error) {
 
 // holdingOf also returns the share of the history that can be served. The caller holds the lock.
 func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
-	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through), Behind: c.behind}
+	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through)}
 	needed := l.history(c.through)
 	needed.To = l.summary.Grid.Floor(needed.To - readyTail.Milliseconds())
 	var missing int64

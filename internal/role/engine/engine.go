@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -86,6 +87,8 @@ type Engine struct {
 	self       plan.Node
 	peers      wire.Transport
 	checkpoint statefile.Keeper[Checkpoint]
+	raw        rawclient.Store
+	rechecks   await.Gate
 }
 
 // New registers an engine's methods on n.
@@ -94,6 +97,8 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 		self:       plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory)},
 		peers:      wire.NewWatcher(n.Transport),
 		checkpoint: env.Checkpoint,
+		raw:        env.Raw,
+		rechecks:   await.NewGate(recheckAtOnce),
 		collector: &collector{
 			id:          n.ID,
 			follower:    env.Follower,
@@ -180,9 +185,8 @@ func (e *Engine) register(metrics prometheus.Registerer) {
 		node.Gauge("terrace_summary_memory_budget_bytes", "Summary memory budget.", func() float64 { return float64(e.self.Budget) }),
 		node.Gauge("terrace_engine_lag_seconds", "How far as_of is behind.", func() float64 { return float64(e.report().Lag) / 1e3 }),
 		node.Gauge("terrace_engine_sources_behind", "Live sources that have not sent their data up to the last round.", func() float64 {
-			e.mu.RLock()
-			defer e.mu.RUnlock()
-			return float64(pane.Coverage{Behind: e.behind}.SourcesBehind(e.through))
+			last := e.censusAt(math.MaxInt64)
+			return float64(len(pane.Behind(last.behind, last.through, nil)))
 		}),
 		node.Gauge("terrace_engine_active_generation", "The generation that answers queries.", func() float64 {
 			return float64(e.follower.Catalog().Generation(plan.Active))

@@ -181,6 +181,7 @@ func TestPromises(t *testing.T) {
 	require.Len(t, got.Infos, 2)
 	require.Contains(t, got.Infos[0], "0.54%")
 	require.Contains(t, got.Infos[1], "behind: 3")
+	require.Equal(t, "no-store", w.Header().Get("Cache-Control"))
 }
 
 func encoded(write func(*encoder)) string {

@@ -133,6 +133,10 @@ func first[S ~[]E, E any](all S, limit int) (_ S, cut bool) {
 
 // respond writes a successful response around what data writes.
 func respond(w http.ResponseWriter, a *query.Answer, text string, data func(*encoder)) {
+	if a.SourcesBehind > 0 {
+		// A caching front end would otherwise keep the dip after the late samples have come.
+		w.Header().Set("Cache-Control", "no-store")
+	}
 	out := newEncoder(w, http.StatusOK)
 	defer out.close()
 	// The trailer is written first, so that data can tell the whole length.

@@ -1,41 +1,74 @@
 package samples
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
-	// Silence is how long a source stays live after its newest sample: PromQL's lookback.
+	// Silence is how long a series stays live after its newest sample: PromQL's lookback.
 	Silence = 5 * 60_000
-	// Patience is the longest that a source's next sample is waited for, whatever its interval.
+	// Patience is the interval assumed of a series with one sample: Prometheus's default.
 	Patience = 60_000
 )
 
-// Tail is the end of one series. Its zero value has seen no sample.
-type Tail struct {
+// tail is the end of one series. Its zero value has seen no sample.
+type tail struct {
 	newest int64
-	// gap is the time from the sample before the newest, capped at Patience. It is 0 before any sample.
-	gap   int32
-	stale bool
+	// before has how much older the two samples before the newest are, nearest first, or 0 if there is none.
+	before [2]int32
+	// family is an index of Tails.families. A pointer would make the tail a third larger.
+	family      uint32
+	seen, stale bool
 }
 
-// Observe takes in a sample of the series. Samples may come in any order, and more than once.
-func (t *Tail) Observe(s rawclient.Sample) {
+// observe takes in a sample of the series. Samples may come in any order, and more than once.
+func (t *tail) observe(s rawclient.Sample) {
+	age := func(ms int64) int32 { return int32(min(ms, math.MaxInt32)) }
 	switch {
-	case t.gap == 0:
-		t.gap = Patience
+	case !t.seen:
+		t.seen = true
+	case s.T > t.newest && t.before[0] == 0:
+		t.before[0] = age(s.T - t.newest)
 	case s.T > t.newest:
-		t.gap = int32(min(s.T-t.newest, Patience))
+		t.before = [2]int32{age(s.T - t.newest), age(s.T - t.newest + int64(t.before[0]))}
 	case s.T < t.newest:
-		t.gap = int32(min(t.newest-s.T, int64(t.gap)))
+		if older := age(t.newest - s.T); t.before[0] == 0 || older < t.before[0] {
+			t.before = [2]int32{older, t.before[0]}
+		} else if older > t.before[0] && (t.before[1] == 0 || older < t.before[1]) {
+			t.before[1] = older
+		}
 		return
 	}
 	t.newest, t.stale = s.T, IsStale(s)
+}
+
+// interval is the shorter of the last two gaps, so that an outage does not pass for a slow scrape.
+func (t *tail) interval() int64 {
+	switch {
+	case t.before[0] == 0:
+		return Patience
+	case t.before[1] <= t.before[0]:
+		return int64(t.before[0])
+	}
+	return int64(min(t.before[0], t.before[1]-t.before[0]))
+}
+
+// overdue is the one rule for when a source counts as behind: from when the next sample of one of its series
+// is due, for as long as PromQL still sees the last. It goes by each series, because a sender deals a host's
+// series to several queues. If the one with a histogram's lower buckets is late, the others say nothing of it.
+func (t *tail) overdue() pane.Span {
+	if t.stale {
+		return pane.Span{From: 0, To: -1}
+	}
+	return pane.Span{From: t.newest + t.interval(), To: t.newest + Silence - 1}
 }
 
 // IsStale reports whether s is a staleness marker.
@@ -46,34 +79,72 @@ func IsStale(s rawclient.Sample) bool {
 	return value.IsStaleNaN(s.F)
 }
 
-// Progress is how far one source has sent. It is the one rule for when a source counts as behind.
-type Progress struct {
-	newest int64 // of any series
-	live   int64 // the newest sample that no staleness marker follows
-	due    int64 // when a series with a sample at live should have its next
+// source is what the tails of one source have in common.
+type source struct {
+	labels   pane.LabelValues
+	families map[pane.Metric]uint32
+	newest   int64
 }
 
-// NewProgress returns the progress of a source without series.
-func NewProgress() Progress { return Progress{math.MinInt64, math.MinInt64, math.MinInt64} }
+func newSource() *source {
+	return &source{families: map[pane.Metric]uint32{}, newest: math.MinInt64}
+}
 
-// Add takes in one of the source's series.
-func (p *Progress) Add(t Tail) {
-	if t.gap == 0 {
-		return
-	}
-	p.newest = max(p.newest, t.newest)
-	due := t.newest + int64(t.gap)
-	if !t.stale && (t.newest > p.live || t.newest == p.live && due < p.due) {
-		p.live, p.due = t.newest, due
+// family is the series of one source and one metric.
+type family struct {
+	source *source
+	// overdue and kept are scratch space for a pass over all tails.
+	overdue pane.Spans
+	kept    bool
+}
+
+func (f *family) add(span pane.Span) {
+	switch last := len(f.overdue) - 1; {
+	case span.Empty():
+	case last < 0:
+		f.overdue = append(f.overdue, span)
+	case last == 0 && !f.overdue[0].Intersect(span).Empty(): // the usual case, which needs no memory
+		f.overdue[0] = hull(f.overdue[0], span)
+	default:
+		f.overdue = f.overdue.Union(pane.Spans{span})
 	}
 }
 
-// Behind returns the times at which the source is behind unless it sends more: from when its next sample
-// is due, for as long as PromQL still sees its last. It reports false if the source has ended.
-func (p *Progress) Behind() (pane.Span, bool) {
-	if p.live == math.MinInt64 {
-		return pane.Span{}, false
+// Progress returns that of each of the sources that sent lately and has not ended.
+func (t *Tails) Progress(sources []plan.Source) (all []pane.Progress) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for i := range t.families {
+		t.families[i].overdue = t.families[i].overdue[:0]
 	}
-	span := pane.Span{From: max(p.due, p.newest+1), To: p.live + Silence - 1}
-	return span, !span.Empty()
+	for _, tail := range t.byHash {
+		t.families[tail.family].add(tail.overdue())
+	}
+	for _, name := range sources {
+		if s := t.sources[name]; s != nil {
+			if lags := t.lags(s); len(lags) > 0 {
+				all = append(all, pane.Progress{Source: string(name), Labels: s.labels, Lags: lags})
+			}
+		}
+	}
+	return all
 }
+
+// lags groups the metrics by when they are overdue. Those of one scrape make one group.
+func (t *Tails) lags(s *source) (lags []pane.Lag) {
+	for _, metric := range slices.Sorted(maps.Keys(s.families)) {
+		overdue := t.families[s.families[metric]].overdue
+		if len(overdue) == 0 {
+			continue
+		}
+		i := slices.IndexFunc(lags, func(lag pane.Lag) bool { return slices.Equal(lag.Spans, overdue) })
+		if i < 0 {
+			i, lags = len(lags), append(lags, pane.Lag{Spans: slices.Clone(overdue)})
+		}
+		lags[i].Metrics = append(lags[i].Metrics, metric)
+	}
+	return lags
+}
+
+// Progress returns that of each of the sources that sent lately and has not ended. It does not read the disk.
+func (s *Store) Progress(sources []plan.Source) []pane.Progress { return s.tails.Progress(sources) }

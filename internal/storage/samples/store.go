@@ -17,7 +17,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -39,7 +38,7 @@ var (
 // wait for the disk writes of others. Locks are taken in the order of the fields.
 type Store struct {
 	dir    string
-	tails  *tails
+	tails  *Tails
 	damage atomic.Pointer[error]
 
 	// syncing is held throughout a Sync.
@@ -72,7 +71,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 		return nil, err
 	}
 	s := &Store{dir: dir, head: newHead(), editions: new(Editions), note: m.Note}
-	s.tails = &tails{sourceLabels: sourceLabels, byHash: map[uint64]sourceTail{}, bySource: map[unique.Handle[plan.Source]]*sourceProgress{}, floor: math.MinInt64, newest: math.MinInt64}
+	s.tails = NewTails(sourceLabels)
 	if err := s.load(m); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -123,7 +122,7 @@ func (s *Store) loadTails(span pane.Span) error {
 			return err
 		}
 		if all = slices.AppendSeq(all[:0], run.All()); len(all) > 0 && !IsStale(all[len(all)-1]) {
-			s.tails.observe(rawclient.Series{Labels: series.key.Labels(&builder), Samples: all})
+			s.tails.Observe(rawclient.Series{Labels: series.key.Labels(&builder), Samples: all})
 		}
 		return nil
 	})
@@ -201,7 +200,7 @@ func (s *Store) Add(batch []rawclient.Series) error {
 		}
 	}
 	// Tails go first, so that Check never takes a held sample for a new one.
-	s.tails.observe(batch...)
+	s.tails.Observe(batch...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.editions.Touch(s.head.add(batch))
@@ -292,7 +291,7 @@ func (s *Store) Trim(before int64) error {
 
 // Bytes returns an estimate of the store's memory, and the size of the segments that it reads.
 func (s *Store) Bytes() (memory, disk int64) {
-	memory = s.tails.len() * tailBytes
+	memory = s.tails.bytes()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, segment := range s.segments {

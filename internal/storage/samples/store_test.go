@@ -360,42 +360,6 @@ func TestReadersSeeWholeBatches(t *testing.T) {
 	readers.Wait()
 }
 
-func TestBehindSurvivesFlushesAndRestarts(t *testing.T) {
-	dir := t.TempDir()
-	s := open(t, dir)
-	require.NoError(t, s.Add([]rawclient.Series{one(0, start, 1), one(0, start+20_000, 1), one(0, start+10_000, 1), one(1, start+20_000, stale)}))
-	want := []pane.Span{{From: start + 30_000, To: start + 20_000 + Silence - 1}}
-	require.NoError(t, s.Sync(nil))
-	require.Equal(t, want, s.Behind([]plan.Source{"host=a", "host=b"}))
-	require.NoError(t, s.Close())
-	s = open(t, dir)
-	require.Equal(t, want, s.Behind([]plan.Source{"host=a"}))
-	require.NoError(t, s.Add([]rawclient.Series{one(0, start+30_000, stale)}))
-	require.Empty(t, s.Behind([]plan.Source{"host=a"}))
-}
-
-func TestBehindIsTheSameAsFromAllSeries(t *testing.T) {
-	r, s := rand.New(rand.NewPCG(1, 1)), open(t, t.TempDir())
-	var tails [4]Tail
-	for step := range int64(3000) {
-		n := r.IntN(len(tails))
-		series := one(n, start+(step/8-r.Int64N(3))*10_000, []float64{1, 1, stale}[r.IntN(3)])
-		require.NoError(t, s.Add([]rawclient.Series{series}))
-		tails[n].Observe(series.Samples[0])
-		all := NewProgress()
-		for _, tail := range tails {
-			all.Add(tail)
-		}
-		var want []pane.Span
-		if span, ok := all.Behind(); ok {
-			want = append(want, span)
-		}
-		if r.IntN(3) == 0 {
-			require.Equal(t, want, s.Behind([]plan.Source{"host=a"}), "step %d", step)
-		}
-	}
-}
-
 // churn writes scrapes of 500 pods that all have new names, and returns the most memory that the store reported.
 func churn(tb testing.TB, s *Store, scrapes int) (peak int64) {
 	for scrape := range scrapes {

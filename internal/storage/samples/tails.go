@@ -1,9 +1,12 @@
 package samples
 
 import (
+	"maps"
 	"math"
 	"sync"
-	"unique"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -11,44 +14,41 @@ import (
 )
 
 const (
-	// recentTime is how far behind the store's newest sample a source may still matter to Behind.
-	// That sample may be ten minutes ahead of the clock.
-	recentTime = 2*Silence + Silence + 2*Patience
-	tailBytes  = 48
+	// sourceTime is how far behind its source's newest sample a series may still be overdue in an answer.
+	sourceTime = Silence + 2*Patience
+	// recentTime is the same for the store's newest sample, which may be ten minutes ahead of the clock.
+	recentTime = 2*Silence + sourceTime
+	// Estimates of memory, for a series, for a metric of a source, and for a source with its labels.
+	tailBytes, familyBytes, sourceBytes = 48, 96, 2048
 )
 
-// tails is all that the store remembers of a series between flushes, and only while the series is active.
-type tails struct {
+// Tails is all that the store remembers of a series between flushes, and only while the series is active.
+// A stand-in fills one from the raw store, so that it agrees with the agent on who is behind.
+type Tails struct {
 	sourceLabels plan.SourceLabels
 
 	mu sync.Mutex
 	// byHash is keyed by the hash of the labels. Series that collide share the newer tail, which is harmless.
-	byHash map[uint64]sourceTail
+	byHash map[uint64]tail
 	// floor is no older than any held sample that is newer than its series' tail, or whose series has none.
 	floor int64
 	// newest is no older than any tail.
-	newest int64
-	// bySource is the progress of the tails in byHash.
-	bySource map[unique.Handle[plan.Source]]*sourceProgress
+	newest  int64
+	sources map[plan.Source]*source
+	// families has unused places, which free lists.
+	families []family
+	free     []uint32
 }
 
-type sourceProgress struct {
-	Progress
-	// doubtful is set if a series that the progress rests on has ended. Only a newer sample, or a count of
-	// all tails, tells what the progress is then.
-	doubtful bool
+// NewTails returns tails that have seen no series.
+func NewTails(sourceLabels plan.SourceLabels) *Tails {
+	return &Tails{sourceLabels: sourceLabels, byHash: map[uint64]tail{}, sources: map[plan.Source]*source{}, floor: math.MinInt64, newest: math.MinInt64}
 }
 
-type sourceTail struct {
-	Tail
-	source unique.Handle[plan.Source]
-}
-
-func (t *tails) observe(batch ...rawclient.Series) {
+// Observe takes in samples, which may come in any order and more than once. It keeps no reference to them.
+func (t *Tails) Observe(batch ...rawclient.Series) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	var source unique.Handle[plan.Source]
-	var p *sourceProgress // that of source
 	for _, series := range batch {
 		if len(series.Samples) == 0 {
 			continue
@@ -56,35 +56,39 @@ func (t *tails) observe(batch ...rawclient.Series) {
 		hash := series.Labels.Hash()
 		tail, ok := t.byHash[hash]
 		if !ok {
-			source, _ := t.sourceLabels.Of(series.Labels)
-			tail.source = unique.Make(source)
+			tail.family = t.familyOf(series.Labels)
 		}
-		before := tail.Tail
 		for _, sample := range series.Samples {
-			tail.Observe(sample)
+			tail.observe(sample)
 		}
-		t.byHash[hash], t.newest = tail, max(t.newest, tail.newest)
-		if tail.source != source {
-			source, p = tail.source, t.progressOf(tail.source)
-		}
-		live := p.live
-		p.Add(tail.Tail)
-		p.doubtful = p.live == live && (p.doubtful || ok && tail.stale && !before.stale && before.newest == live)
+		source := t.families[tail.family].source
+		t.byHash[hash], t.newest, source.newest = tail, max(t.newest, tail.newest), max(source.newest, tail.newest)
 	}
 }
 
-// progressOf needs mu.
-func (t *tails) progressOf(source unique.Handle[plan.Source]) *sourceProgress {
-	p := t.bySource[source]
-	if p == nil {
-		p = &sourceProgress{Progress: NewProgress()}
-		t.bySource[source] = p
+// familyOf takes in a new series. The caller holds mu.
+func (t *Tails) familyOf(series labels.Labels) uint32 {
+	name, _ := t.sourceLabels.Of(series)
+	s := t.sources[name]
+	if s == nil {
+		s = newSource()
+		t.sources[name] = s
 	}
-	return p
+	s.labels.Add(series)
+	metric := pane.MetricOf(series.Get(model.MetricNameLabel))
+	i, known := s.families[metric]
+	if !known {
+		if len(t.free) == 0 {
+			t.free, t.families = append(t.free, uint32(len(t.families))), append(t.families, family{})
+		}
+		i, t.free = t.free[len(t.free)-1], t.free[:len(t.free)-1]
+		s.families[metric], t.families[i] = i, family{source: s}
+	}
+	return i
 }
 
 // notNewer returns the indexes of the series whose samples may not all be newer than those held.
-func (t *tails) notNewer(batch []rawclient.Series) (indexes []int) {
+func (t *Tails) notNewer(batch []rawclient.Series) (indexes []int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i, series := range batch {
@@ -102,61 +106,51 @@ func (t *tails) notNewer(batch []rawclient.Series) (indexes []int) {
 	return indexes
 }
 
-// recount works out each source's progress from all tails. The caller holds mu.
-func (t *tails) recount() {
-	t.bySource = map[unique.Handle[plan.Source]]*sourceProgress{}
-	for _, tail := range t.byHash {
-		t.progressOf(tail.source).Add(tail.Tail)
-	}
-}
-
-// forget drops the series that have ended or fallen silent.
-func (t *tails) forget() {
+// forget drops the series that have ended or fallen silent, and the metrics and sources that have none left.
+func (t *Tails) forget() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	progress, newest, before := t.bySource, int64(math.MinInt64), len(t.byHash)
-	for _, p := range progress {
-		newest = max(newest, p.newest)
+	newest, before := int64(math.MinInt64), len(t.byHash)
+	for _, s := range t.sources {
+		newest = max(newest, s.newest)
 	}
 	for hash, tail := range t.byHash {
-		if tail.stale || tail.newest < max(newest-recentTime, progress[tail.source].newest-2*Patience) {
+		if tail.stale || tail.newest < max(newest-recentTime, t.families[tail.family].source.newest-sourceTime) {
 			t.floor = max(t.floor, tail.newest)
 			delete(t.byHash, hash)
+		} else {
+			t.families[tail.family].kept = true
 		}
 	}
-	if len(t.byHash) < before {
-		t.recount()
-	}
+	maps.DeleteFunc(t.sources, func(_ plan.Source, s *source) bool {
+		maps.DeleteFunc(s.families, func(_ pane.Metric, i uint32) bool {
+			kept := t.families[i].kept
+			if t.families[i].kept = false; !kept {
+				t.families[i], t.free = family{}, append(t.free, i)
+			}
+			return !kept
+		})
+		return len(s.families) == 0
+	})
 	if len(t.byHash) < before/2 { // a map never shrinks by itself
-		kept := make(map[uint64]sourceTail, len(t.byHash))
-		for hash, tail := range t.byHash {
-			kept[hash] = tail
-		}
+		kept := make(map[uint64]tail, len(t.byHash))
+		maps.Copy(kept, t.byHash)
 		t.byHash = kept
 	}
 }
 
-func (t *tails) len() int64 {
+func (t *Tails) len() int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return int64(len(t.byHash))
 }
 
-// Behind returns, for each of the sources that sent lately and has not ended, the times at which it is
-// behind unless it sends more. It does not read the disk, and seldom looks at a series.
-func (s *Store) Behind(sources []plan.Source) []pane.Span {
-	s.tails.mu.Lock()
-	defer s.tails.mu.Unlock()
-	var spans []pane.Span
-	for _, source := range sources {
-		if p := s.tails.bySource[unique.Make(source)]; p != nil && p.doubtful {
-			s.tails.recount()
-		}
-		if p := s.tails.bySource[unique.Make(source)]; p != nil {
-			if span, ok := p.Behind(); ok {
-				spans = append(spans, span)
-			}
-		}
+func (t *Tails) bytes() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	bytes := tailBytes * len(t.byHash)
+	for _, s := range t.sources {
+		bytes += sourceBytes + familyBytes*len(s.families)
 	}
-	return spans
+	return int64(bytes)
 }

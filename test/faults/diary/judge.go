@@ -77,7 +77,7 @@ func behind(record *fleet.Record, r *check.Result) (least, most int) {
 		for host.Missed(sent) {
 			sent--
 		}
-		if host.Time(acked) < at {
+		if host.Time(acked) < at || endedUnmarked(host, acked, at) {
 			most++
 		}
 		if acked >= h.First && at-host.Time(acked) < 4*60_000 && at-host.Time(sent) > 60_000 {
@@ -85,4 +85,17 @@ func behind(record *fleet.Record, r *check.Result) (least, most int) {
 		}
 	}
 	return least, most
+}
+
+// endedUnmarked reports whether PromQL still sees, at some time, a series whose staleness marker fell in a missed
+// scrape. Nobody can tell such a series from one that waits in a late queue.
+func endedUnmarked(host *fleet.Host, newest, at int64) bool {
+	const lookback = 5 * 60_000
+	for scrape := newest; host.Time(scrape) > at-lookback; scrape-- {
+		ends := func(s fleet.Series) bool { return s.Last+1 == scrape }
+		if host.Missed(scrape) && slices.ContainsFunc(host.Series(scrape, scrape), ends) {
+			return true
+		}
+	}
+	return false
 }

@@ -88,9 +88,9 @@ func (s store) Add(batch []rawclient.Series) error {
 	}))
 }
 
-func (s store) Behind(sources []plan.Source) []pane.Span {
-	spans, _ := evaluate.Behind(context.Background(), s, s.sourceLabels, sources, time.Now().UnixMilli()) // a dead disk has none
-	return spans
+func (s store) Progress(sources []plan.Source) []pane.Progress {
+	progress, _ := evaluate.Progress(context.Background(), s, s.sourceLabels, sources, time.Now().UnixMilli()) // a dead disk has none
+	return progress
 }
 
 func (s store) Oldest() int64 {

@@ -1,0 +1,141 @@
+package pane
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+// Progress says when the series of one source are overdue, unless it sends more.
+type Progress struct {
+	Source string
+	Labels LabelValues
+	Lags   []Lag
+}
+
+// Lag is the times at which some series of each of these metrics is overdue.
+type Lag struct {
+	Spans   Spans
+	Metrics Metrics `cbor:",omitempty"`
+}
+
+// Through returns the progress of the sources that are behind at some time up to t, less what falls due later.
+// Samples that are due after t may still be on their way from a punctual sender.
+func Through(all []Progress, t int64) (behind []Progress) {
+	for _, p := range all {
+		var lags []Lag
+		for _, lag := range p.Lags {
+			if due := sort.Search(len(lag.Spans), func(i int) bool { return lag.Spans[i].From > t }); due > 0 {
+				lags = append(lags, Lag{lag.Spans[:due], lag.Metrics})
+			}
+		}
+		if p.Lags = lags; len(lags) > 0 {
+			behind = append(behind, p)
+		}
+	}
+	return behind
+}
+
+// Selector is the matchers of one selector of a query. Without any, it reads every series.
+type Selector []*labels.Matcher
+
+// Metrics returns the metrics that s can match.
+func (s Selector) Metrics() Metrics {
+	for _, m := range s {
+		switch {
+		case m.Name != model.MetricNameLabel:
+		case m.Type == labels.MatchEqual:
+			return MetricsOf(m.Value)
+		case m.Type == labels.MatchRegexp && len(m.SetMatches()) > 0:
+			return MetricsOf(m.SetMatches()...)
+		}
+	}
+	return nil
+}
+
+// Behind returns the sources that have an overdue series at t which one of the selectors may read.
+func Behind(all []Progress, t int64, selectors ...Selector) (sources []string) {
+	if len(all) == 0 {
+		return nil
+	}
+	metrics := make([]Metrics, len(selectors))
+	for i, s := range selectors {
+		metrics[i] = s.Metrics()
+	}
+	for _, p := range all {
+		for i, s := range selectors {
+			if slices.ContainsFunc(p.Lags, func(lag Lag) bool { return lag.Spans.Has(t) && lag.Metrics.Meets(metrics[i]) }) && p.Labels.mayMatch(s) {
+				sources = append(sources, p.Source)
+				break
+			}
+		}
+	}
+	return sources
+}
+
+// Past these limits a label may have any value. They keep what a source reports each round to about a kilobyte.
+const (
+	mostLabelNames, mostLabelValues = 48, 8
+	longestLabel                    = 128
+)
+
+// LabelValues has the values that the labels of some series take, so that a query for one service or region
+// need not count the late hosts of the others. The zero value has seen no series.
+type LabelValues struct {
+	// Values has "" for a label that some series lack, and no values for one that may have any.
+	Values map[string][]string `cbor:",omitempty"`
+	// Open means that some names were left out of Values. Otherwise no series has a label that is not listed.
+	Open bool `cbor:",omitempty"`
+}
+
+// Add takes in the labels of a series. It changes no map or list that an earlier copy of v can see.
+func (v *LabelValues) Add(series labels.Labels) {
+	first, shared := v.Values == nil, true
+	set := func(name string, values []string) {
+		if shared {
+			own := make(map[string][]string, len(v.Values)+1)
+			maps.Copy(own, v.Values)
+			v.Values, shared = own, false
+		}
+		v.Values[name] = values
+	}
+	series.Range(func(l labels.Label) {
+		switch _, known := v.Values[l.Name]; {
+		case known || l.Name == model.MetricNameLabel:
+		case len(v.Values) == mostLabelNames || len(l.Name) > longestLabel:
+			v.Open = true
+		case len(l.Value) > longestLabel:
+			set(strings.Clone(l.Name), nil)
+		case first:
+			set(strings.Clone(l.Name), []string{strings.Clone(l.Value)})
+		default:
+			set(strings.Clone(l.Name), []string{""})
+		}
+	})
+	if v.Values == nil {
+		v.Values = map[string][]string{}
+	}
+	for name, values := range v.Values {
+		switch value := series.Get(name); {
+		case len(values) == 0 || slices.Contains(values, value):
+		case len(values) == mostLabelValues || len(value) > longestLabel:
+			set(name, nil)
+		default:
+			set(name, append(slices.Clip(values), strings.Clone(value)))
+		}
+	}
+}
+
+func (v LabelValues) mayMatch(s Selector) bool {
+	return !slices.ContainsFunc(s, func(m *labels.Matcher) bool {
+		values, listed := v.Values[m.Name]
+		if !listed {
+			return m.Name != model.MetricNameLabel && !v.Open && !m.Matches("")
+		}
+		return len(values) > 0 && !slices.ContainsFunc(values, m.Matches)
+	})
+}

@@ -1,0 +1,52 @@
+package cluster
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+func TestSourcesBehindAreThoseThatTheQueryMisses(t *testing.T) {
+	t.Parallel()
+	queries := []string{`sum by (service, host) (queued)`, `sum(whole)`, `sum(slow)`}
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, queries...)}, Agents: 1}), time.Now().Add(-15*time.Second).Truncate(15*time.Second)
+	until := func(end time.Duration, labels ...string) prompb.TimeSeries {
+		return Steady(at.Add(-20*time.Minute), at.Add(end), labels...)
+	}
+	slow := until(-90*time.Second, "__name__", "slow", "host", "switch")
+	newest := slow.Samples[len(slow.Samples)-1].Timestamp
+	slow.Samples = slices.DeleteFunc(slow.Samples, func(s prompb.Sample) bool { return (newest-s.Timestamp)%120_000 != 0 })
+	lateQueue := []string{"__name__", "queued", "host", "a", "service", "search", "le", "0.1"}
+	c.Write(0, slow, until(-45*time.Second, lateQueue...),
+		until(0, "__name__", "queued", "host", "a", "service", "search", "le", "1"),
+		until(0, "__name__", "whole", "host", "a"),
+		until(0, "__name__", "queued", "host", "b", "service", "billing", "le", "1"))
+	c.Wait()
+	behind := func(query, source string) int {
+		request := load.Instant(query, at)
+		request.Source = source
+		return c.Ask(request).Terrace.SourcesBehind
+	}
+	for query, want := range map[string]int{
+		`sum by (service, host) (queued)`:                    1,
+		`sum by (service, host) (queued{service="search"})`:  1,
+		`sum by (service, host) (queued{service=~"bill.*"})`: 0,
+		`sum by (service, host) (queued{host="b"})`:          0,
+		`sum(whole)`: 0,
+		`sum(slow)`:  0,
+	} {
+		require.Equal(t, want, behind(query, "summary"), query)
+		require.Equal(t, want, behind(query, "raw"), query)
+	}
+
+	// No round comes between the write and the raw answer that holds it.
+	c.Pause("aggregator-0")
+	c.Write(0, until(0, lateQueue...))
+	require.Zero(t, behind(queries[0], "raw"))
+}
