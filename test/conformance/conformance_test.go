@@ -43,8 +43,8 @@ func TestPlanned(t *testing.T) {
 func runScripts(t *testing.T, c *cluster) map[string]int {
 	h := &harness{
 		t: t, cluster: c, counts: map[string]int{},
-		server:  dialect.NewEngine(promql.EngineOpts{}),
-		flagged: dialect.NewEngine(promql.EngineOpts{EnableDelayedNameRemoval: true, UseStartTimestamps: true}),
+		server:  dialect.NewPlainEngine(promql.EngineOpts{}),
+		flagged: dialect.NewPlainEngine(promql.EngineOpts{EnableDelayedNameRemoval: true, UseStartTimestamps: true}),
 	}
 	promqltest.RunBuiltinTests(t, h)
 	upstream := maps.Clone(h.counts)

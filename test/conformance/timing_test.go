@@ -26,7 +26,7 @@ func TestSubqueriesAndAt(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
 	g := generator{random}
-	raw, c, server := promqltest.LoadedStorage(t, g.data()), newCluster(t), dialect.NewEngine(promql.EngineOpts{})
+	raw, c, server := promqltest.LoadedStorage(t, g.data()), newCluster(t), dialect.NewPlainEngine(promql.EngineOpts{})
 	counts := map[string]int{}
 	for round := range 1200 {
 		req := query.Request{Query: g.query(), End: 1_500_000 + 60_000*random.Int64N(5), MaxLag: query.DefaultMaxLag}

@@ -83,14 +83,30 @@ func (g *generation) bind(text string, s steps, now int64) (*prepared, error) {
 	}
 	b := &prepared{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
 	asked := fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute}
-	b.Binding = g.index.Bind(expr, asked)
+	b.Binding = g.bindSettled(expr, asked)
 	if asked.RawRecorded = s.step == 0 && len(b.Leaves) > 0 && g.index.ReadsRecorded(expr); asked.RawRecorded {
-		b.current = &prepared{whole: expr, Binding: g.index.Bind(expr, asked), planned: !b.Raw, recorded: true}
+		b.current = &prepared{whole: expr, Binding: g.bindSettled(expr, asked), planned: !b.Raw, recorded: true}
 	}
 	if !pinned {
 		g.bindings.Put(key, b, 4096+32*len(text))
 	}
 	return b, nil
+}
+
+// bindSettled returns a binding whose expression follows the rule for ties, as the same query does from raw.
+func (g *generation) bindSettled(expr parser.Expr, asked fragment.Steps) fragment.Binding {
+	b := g.index.Bind(expr, asked)
+	if len(b.Leaves) == 0 {
+		return b
+	}
+	b.Expr = clone(b.Expr)
+	dialect.SettleTies(b.Expr, func(selector *parser.VectorSelector) dialect.Sums {
+		if i, ok := leafIndex(selector); ok {
+			return b.Leaves[i].Sums
+		}
+		return dialect.NoSums
+	})
+	return b
 }
 
 func parseFor(text string, s steps) (parser.Expr, error) {

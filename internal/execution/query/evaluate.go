@@ -82,7 +82,7 @@ func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool)
 	apply, needs := ev.kernelFor(expr, maySwap)
 	operands := map[parser.Expr]*table.Table{}
 	for child := range parser.ChildrenIter(expr) {
-		if operand := child.(parser.Expr); slices.Contains(needs, operand) || dialect.Contains(operand, isLeaf) {
+		if operand, _ := dialect.Prepared(child.(parser.Expr)); slices.Contains(needs, operand) || dialect.Contains(operand, isLeaf) {
 			t, err := ev.table(ctx, operand, maySwap && showsSeries(expr))
 			if err != nil {
 				return nil, err
@@ -108,6 +108,7 @@ func (ev *evaluation) kernelFor(expr parser.Expr, maySwap bool) (func(a, b *tabl
 	run := ev.run
 	var unary func(*table.Table) (*table.Table, error)
 	var operand parser.Expr
+	var sums dialect.Sums
 	switch e := expr.(type) {
 	case *parser.BinaryExpr:
 		return func(a, b *table.Table) (*table.Table, error) { return run.Binary(e, a, b) }, []parser.Expr{e.LHS, e.RHS}
@@ -120,20 +121,26 @@ func (ev *evaluation) kernelFor(expr parser.Expr, maySwap bool) (func(a, b *tabl
 		}
 	case *parser.AggregateExpr:
 		if k, ok := literal(e.Param); ok && (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) {
-			operand, unary = e.Expr, func(t *table.Table) (*table.Table, error) { return run.TopK(e, k, t, maySwap) }
+			operand, sums = dialect.Prepared(e.Expr)
+			unary = func(t *table.Table) (*table.Table, error) { return run.TopK(e, k, t, sums, maySwap) }
 		}
 	case *parser.Call:
 		switch e.Func.Name {
 		case "histogram_quantile":
 			if q, ok := literal(e.Args[0]); ok {
-				operand, unary = e.Args[1], func(t *table.Table) (*table.Table, error) {
-					return run.HistogramQuantile(q, t, e.PositionRange())
+				operand, sums = dialect.Prepared(e.Args[1])
+				unary = func(t *table.Table) (*table.Table, error) {
+					return run.HistogramQuantile(q, t, sums, e.PositionRange())
 				}
 			}
 		case "sort", "sort_desc":
 			operand, unary = e.Args[0], func(t *table.Table) (*table.Table, error) { return run.Sort(t, e.Func.Name == "sort_desc") }
 		case "abs":
 			operand, unary = e.Args[0], run.Abs
+		default:
+			if f := dialect.Adjustment(e); f != nil {
+				operand, unary = e.Args[0], func(t *table.Table) (*table.Table, error) { return run.Adjust(t, f) }
+			}
 		}
 	}
 	if unary == nil {
@@ -173,17 +180,18 @@ func (ev *evaluation) ordered(expr parser.Expr) bool {
 // prometheus evaluates expr in the Prometheus engine, with tables in place of the given operands.
 func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands map[parser.Expr]*table.Table) (*table.Table, error) {
 	over := &tables{raw: ev.request.reader, byMatcher: map[*labels.Matcher][]storage.Series{}}
-	node := withOperands(expr, func(operand parser.Expr) parser.Expr {
+	var replace func(parser.Expr) parser.Expr
+	replace = func(operand parser.Expr) parser.Expr {
 		t := operands[operand]
 		if t == nil {
-			return clone(operand)
+			return withOperands(operand, replace) // The table may be inside what dialect.Prepared takes off.
 		}
 		if subquery, ok := dialect.Unparen(operand).(*parser.SubqueryExpr); ok {
 			return withOperands(subquery, func(inner parser.Expr) parser.Expr { return over.operand(inner, t, ev.run.Rows(t, true)) })
 		}
 		return over.operand(operand, t, ev.run.Rows(t, !ev.ordered(operand)))
-	})
-	value, err := ev.request.prometheus(ctx, node, over, ev.steps)
+	}
+	value, err := ev.request.prometheus(ctx, withOperands(expr, replace), over, ev.steps)
 	if err != nil {
 		return nil, err
 	}

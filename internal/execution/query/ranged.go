@@ -71,7 +71,7 @@ func (r *request) ranged(ctx context.Context) error {
 		parts = append(parts, Plain(part))
 	}
 	for _, run := range runsOf(fromRaw, true) {
-		part, err := r.prometheus(ctx, clone(r.prepared.whole), r.reader, s.slice(run.from, run.to))
+		part, err := r.fromRaw(ctx, clone(r.prepared.whole), s.slice(run.from, run.to))
 		if err != nil {
 			return err
 		}

@@ -70,7 +70,7 @@ func (r *request) run(ctx context.Context) error {
 		r.answer.Origin, r.answer.Generation, r.answer.Reason = FromSummary, r.active.plan.Generation, ""
 	}
 	r.countSourcesBehindInStore(ctx, expr)
-	r.answer.Value, err = r.prometheus(ctx, expr, r.reader, r.asked)
+	r.answer.Value, err = r.fromRaw(ctx, expr, r.asked)
 	return err
 }
 

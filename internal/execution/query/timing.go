@@ -140,7 +140,7 @@ func (r *request) settleFixed(ctx context.Context, since int64) error {
 	}
 	// It counts as pinned, since nothing about it may be remembered.
 	rest := &prepared{whole: whole, pinned: true, planned: !r.prepared.Raw || r.prepared.planned, recorded: r.prepared.recorded}
-	rest.Binding = r.active.index.Bind(whole, fragment.Steps{Start: r.Start, End: r.End, Step: r.Step, Now: r.arrival, RawAt: true, RawRecorded: rest.recorded})
+	rest.Binding = r.active.bindSettled(whole, fragment.Steps{Start: r.Start, End: r.End, Step: r.Step, Now: r.arrival, RawAt: true, RawRecorded: rest.recorded})
 	if len(rest.Leaves) == 0 {
 		return unserved{why}
 	}

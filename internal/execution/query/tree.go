@@ -119,6 +119,12 @@ func pin(expr parser.Expr, whole steps) (parser.Expr, error) {
 	return expr, nil
 }
 
+// fromRaw evaluates a whole query, which it uses up, on raw samples.
+func (r *request) fromRaw(ctx context.Context, expr parser.Expr, s steps) (parser.Value, error) {
+	dialect.SettleTies(expr, nil)
+	return r.prometheus(ctx, expr, r.reader, s)
+}
+
 // prometheus evaluates expr, which it uses up, in the Prometheus engine. The result lives as long as the answer.
 func (r *request) prometheus(ctx context.Context, expr parser.Expr, over storage.Queryable, s steps) (parser.Value, error) {
 	dialect.Lower(expr, r.limits.Points)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -35,6 +36,7 @@ type fold struct {
 	// For TopK and BottomK, groupOf numbers the group of each key.
 	groups  map[GroupKey]int32
 	groupOf []int32
+	sums    dialect.Sums
 }
 
 func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
@@ -46,7 +48,7 @@ func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
 		f.limit = reserved * n
 	}
 	if ranked(s.Kind) {
-		f.groups = map[GroupKey]int32{}
+		f.groups, f.sums = map[GroupKey]int32{}, sumsOf(s)
 	}
 	for i := range f.panes {
 		if ranked(s.Kind) {

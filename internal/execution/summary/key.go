@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync"
 	"unique"
@@ -29,6 +30,19 @@ func (k GroupKey) each(f func(name, value string)) {
 		at = value + int(m)
 		f(string(k[name:name+int(n)]), string(k[value:at]))
 	}
+}
+
+// compare orders keys as labels.Compare orders their labels.
+func (k GroupKey) compare(other GroupKey) int {
+	for len(k) > 0 && len(other) > 0 {
+		n, a := uvarintAt(k, 0)
+		m, b := uvarintAt(other, 0)
+		if c := cmp.Compare(k[a:a+int(n)], other[b:b+int(m)]); c != 0 {
+			return c
+		}
+		k, other = k[a+int(n):], other[b+int(m):]
+	}
+	return cmp.Compare(len(k), len(other))
 }
 
 func validKey(key []byte) bool {

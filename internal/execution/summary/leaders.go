@@ -1,12 +1,10 @@
 package summary
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
@@ -44,7 +42,7 @@ func Lead(s *plan.Summary, times []int64, panes [][]Part) *Block {
 		keys    []GroupKey
 		payload []byte
 	)
-	index, out := map[GroupKey]int{}, make([]Pane, len(panes))
+	index, out, sums := map[GroupKey]int{}, make([]Pane, len(panes)), sumsOf(s)
 	for i, parts := range panes {
 		// Prometheus leaves histograms out of a ranking with a notice, which only raw can give.
 		if slices.ContainsFunc(parts, func(p Part) bool { return p.Pane.undecided || len(p.Pane.cells) > 0 }) {
@@ -52,7 +50,7 @@ func Lead(s *plan.Summary, times []int64, panes [][]Part) *Block {
 			continue
 		}
 		taken := map[GroupKey]bool{}
-		for _, l := range slices.Concat(best(parts, s.Leaders.Top, 1), best(parts, s.Leaders.Bottom, -1)) {
+		for _, l := range slices.Concat(best(parts, s.Leaders.Top, 1, sums), best(parts, s.Leaders.Bottom, -1, sums)) {
 			if taken[l.key] {
 				continue
 			}
@@ -74,23 +72,22 @@ type leader struct {
 
 // best returns the k groups with the largest values times sign. NaN comes last, and labels settle ties,
 // as they do when a query ranks a whole pane.
-func best(parts []Part, k int, sign float64) []leader {
+func best(parts []Part, k int, sign float64, sums dialect.Sums) []leader {
 	if k == 0 {
 		return nil
 	}
-	var scratch labels.ScratchBuilder
 	compare := func(a, b leader) int {
-		if c := cmp.Compare(sign*b.value, sign*a.value); c != 0 {
+		if c := dialect.CompareRanks(sign*b.value, sign*a.value, sums); c != 0 {
 			return c
 		}
-		return labels.Compare(a.key.Labels(&scratch), b.key.Labels(&scratch))
+		return a.key.compare(b.key)
 	}
 	// It gathers up to 2k and then drops the worse half, after which most groups fail one comparison with the bar.
 	var kept []leader
 	bar, full := leader{value: math.NaN()}, false
 	for _, part := range parts {
 		for i, v := range part.Pane.values {
-			if sign*v < sign*bar.value || table.IsAbsent(v) {
+			if sign*v < dialect.Below(sign*bar.value) || table.IsAbsent(v) {
 				continue
 			}
 			l := leader{part.Block.GroupKey(i), v}

@@ -6,12 +6,22 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
 func ranked(kind plan.Kind) bool { return kind == plan.TopK || kind == plan.BottomK }
+
+// sumsOf says what a ranking of the values of s has to allow for.
+func sumsOf(s *plan.Summary) dialect.Sums {
+	input, err := dialect.Parse(s.Input)
+	if s.Kind == plan.Sum || err != nil {
+		return dialect.OverSeries
+	}
+	return dialect.SumsIn(input)
+}
 
 // ranking accumulates TopK and BottomK. It holds every candidate until the end, because a duplicate of
 // a series that was already cut would go unseen.
@@ -78,8 +88,8 @@ func (a *ranking) pane() Pane {
 	return p
 }
 
-// compare orders by group, then best first with NaN last. Keys break ties, so that every way of merging
-// keeps the same series.
+// compare orders by group, then best first with NaN last. Labels break ties, so that every way of merging
+// keeps the same series as raw does.
 func (a *ranking) compare(x, y candidate) int {
 	if c := cmp.Compare(a.of.groupOf[x.series], a.of.groupOf[y.series]); c != 0 {
 		return c
@@ -87,8 +97,8 @@ func (a *ranking) compare(x, y candidate) int {
 	if a.of.summary.Kind == plan.BottomK {
 		x.value, y.value = -x.value, -y.value
 	}
-	if c := cmp.Compare(y.value, x.value); c != 0 {
+	if c := dialect.CompareRanks(y.value, x.value, a.of.sums); c != 0 {
 		return c
 	}
-	return cmp.Compare(a.of.keys[x.series], a.of.keys[y.series])
+	return a.of.keys[x.series].compare(a.of.keys[y.series])
 }

@@ -1,5 +1,5 @@
 // Package dialect is the PromQL that Terrace speaks: Prometheus 3's, with its experimental syntax
-// switched on, and one more function. Every tier parses and evaluates through it, so that a query has
+// switched on, one more function, and a rule for ties. Every tier parses and evaluates through it, so that a query has
 // one meaning.
 package dialect
 
@@ -60,7 +60,12 @@ func Parse(query string) (parser.Expr, error) {
 // NewEngine returns a Prometheus engine that evaluates the dialect. It sets the parser and enables the
 // @ modifier and negative offsets. A zero lookback, subquery step, sample limit or timeout in opts
 // becomes that of a Prometheus server.
-func NewEngine(opts promql.EngineOpts) *promql.Engine {
+func NewEngine(opts promql.EngineOpts) *promql.Engine { return newEngine(opts, true) }
+
+// NewPlainEngine is NewEngine without the rule for ties, for tests that hold Terrace to Prometheus's own answers.
+func NewPlainEngine(opts promql.EngineOpts) *promql.Engine { return newEngine(opts, false) }
+
+func newEngine(opts promql.EngineOpts, settles bool) *promql.Engine {
 	opts.EnableAtModifier, opts.EnableNegativeOffset = true, true
 	if opts.LookbackDelta == 0 {
 		opts.LookbackDelta = Lookback
@@ -74,7 +79,7 @@ func NewEngine(opts promql.EngineOpts) *promql.Engine {
 	if opts.Timeout == 0 {
 		opts.Timeout = defaultTimeout
 	}
-	opts.Parser = loweringParser{shared, opts.MaxSamples}
+	opts.Parser = loweringParser{shared, opts.MaxSamples, settles}
 	return promql.NewEngine(opts)
 }
 
@@ -82,14 +87,19 @@ func NewEngine(opts promql.EngineOpts) *promql.Engine {
 type loweringParser struct {
 	parser.Parser
 	maxSamples int
+	settles    bool
 }
 
 func (p loweringParser) ParseExpr(query string) (parser.Expr, error) {
 	expr, err := Parse(query)
-	if err == nil {
-		Lower(expr, p.maxSamples)
+	if err != nil {
+		return nil, err
 	}
-	return expr, err
+	if p.settles {
+		SettleTies(expr, nil)
+	}
+	Lower(expr, p.maxSamples)
+	return expr, nil
 }
 
 // MaxTokens bounds an expression's depth, which costs stack, and time that grows as its square.

@@ -55,6 +55,8 @@ type Leaf struct {
 	Offset int64
 	// Timing says which t the query needs.
 	Timing
+	// Sums are those in the part of the query that the leaf helps to stand for.
+	Sums dialect.Sums
 }
 
 const leafPrefix = "__terrace_leaf_"
@@ -230,7 +232,7 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 	if found != nil {
 		for w := range found {
 			b.under.mark(expr, w)
-			bound, miss := b.take(w, expr.PositionRange())
+			bound, miss := b.take(w, expr)
 			if miss == nil {
 				return bound, nil
 			}
@@ -266,7 +268,7 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 }
 
 // take binds all of a way's fragments, or none.
-func (b *binder) take(w Way, at posrange.PositionRange) (parser.Expr, *missing) {
+func (b *binder) take(w Way, expr parser.Expr) (parser.Expr, *missing) {
 	first := len(b.leaves)
 	selectors := make([]parser.Expr, len(w.Fragments))
 	for i := range w.Fragments {
@@ -275,7 +277,7 @@ func (b *binder) take(w Way, at posrange.PositionRange) (parser.Expr, *missing) 
 			b.leaves = b.leaves[:first]
 			return nil, miss
 		}
-		selectors[i] = leafSelector(len(b.leaves), at)
+		selectors[i], leaf.Sums = leafSelector(len(b.leaves), expr.PositionRange()), dialect.SumsIn(expr)
 		b.leaves = append(b.leaves, leaf)
 	}
 	if w.above == nil {
@@ -310,7 +312,7 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 			offGrid = true
 			continue
 		}
-		leaf := Leaf{plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window}, need.Offset, timing}
+		leaf := Leaf{Read: plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window}, Offset: need.Offset, Timing: timing}
 		if s.History >= back && (b.steps.Step > 0 || slices.Min(s.Grid) <= freshStep) {
 			return leaf, nil
 		}

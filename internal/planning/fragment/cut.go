@@ -274,8 +274,9 @@ func sumWays(f Fragment) iter.Seq[Way] {
 			e := &parser.BinaryExpr{Op: parser.MUL, LHS: leaves[0], RHS: &parser.NumberLiteral{Val: matrix.Range.Seconds(), PosRange: at}}
 			if isRate {
 				e.Op = parser.DIV
+				return &parser.ParenExpr{Expr: e, PosRange: at}
 			}
-			return &parser.ParenExpr{Expr: e, PosRange: at}
+			return dialect.Whole(e) // 55 events in 300 seconds, multiplied back, are 54.99999999999999.
 		}
 		if isRate {
 			sibling.Input = f.Input.renamed("increase")

@@ -1,35 +1,162 @@
 package planner
 
 import (
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// This is the example of docs/api.md.
-func TestASumOnATieIsThatOfSummingByHostFirst(t *testing.T) {
-	one := func(host, i string, v float64) rawclient.Series {
-		return rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", host, "i", i), Samples: []rawclient.Sample{{T: hour, F: v}}}
+// quietFleet has a few busy services and many that see a request now and then, so its sums often tie.
+// Requests are fast or slow, with an empty bucket between. Some services get them in batches, of which exactly 70% are fast.
+// The gauge has one decimal.
+func quietFleet(seed uint64) (all []rawclient.Series) {
+	rng := rand.New(rand.NewPCG(seed, 5))
+	for host := range 8 {
+		phase := rng.Int64N(15 * second)
+		for service := range 12 {
+			series := func(name string, more ...string) rawclient.Series {
+				return rawclient.Series{Labels: labels.FromStrings(append(more, "__name__", name, "host", fmt.Sprint("h", host), "service", fmt.Sprint("s", service))...)}
+			}
+			own := []rawclient.Series{
+				series("wait_bucket", "le", "0.1"), series("wait_bucket", "le", "2.5"), series("wait_bucket", "le", "+Inf"), series("wait_bucket", "le", "5"),
+				series("calls", "speed", "fast"), series("calls", "speed", "slow"), series("load"), series("wait"),
+			}
+			fast, slow := 1000.0, 1000.0
+			for at := phase; at <= hour; at += 15 * second {
+				for range int(rng.Float64() + 3/math.Pow(float64(service+1), 2)) {
+					switch {
+					case service%4 == 1:
+						fast, slow = fast+7, slow+3
+					case rng.IntN(10) < 3:
+						slow++
+					default:
+						fast++
+					}
+				}
+				for i, v := range []float64{fast, fast, fast + slow, fast + slow, fast, slow, float64(rng.IntN(10)) / 10} {
+					own[i].Samples = append(own[i].Samples, rawclient.Sample{T: at, F: v})
+				}
+				own[7].Samples = append(own[7].Samples, rawclient.Sample{T: at, H: &histogram.FloatHistogram{
+					Count: fast + slow, Sum: fast/10 + 4*slow, PositiveBuckets: []float64{fast, slow}, PositiveSpans: []histogram.Span{{Offset: -3, Length: 1}, {Offset: 4, Length: 1}},
+				}})
+			}
+			all = append(all, own...)
+		}
 	}
-	c, queries := newRig(t, []rawclient.Series{one("a", "1", 0.2), one("a", "2", 0.7), one("b", "1", 0.1)}, hour), exprs("sum(x)")
-	queries[0].History = minute
-	p := Plan(queries, laptop(), Measured{}, nil).Plan
+	return all
+}
+
+// pointsOf returns the points of a range, by series and time.
+func pointsOf(value parser.Value) map[string]float64 {
+	points := map[string]float64{}
+	for _, s := range query.Plain(value).(promql.Matrix) {
+		for _, p := range s.Floats {
+			points[fmt.Sprint(s.Metric, p.T)] = p.F
+		}
+	}
+	return points
+}
+
+// differing counts the points that only one side has, or whose values differ by more than rounding.
+func differing(a, b map[string]float64) (n int) {
+	for key, v := range a {
+		if w, ok := b[key]; !ok || math.Abs(v-w) > 1e-9*max(1, math.Abs(v)) || math.IsNaN(v) != math.IsNaN(w) {
+			n++
+		}
+	}
+	for key := range b {
+		if _, ok := a[key]; !ok {
+			n++
+		}
+	}
+	return n
+}
+
+// With -v this prints the table of journal/sums-on-a-tie.md.
+func TestTiesFallTheSameWayOnEveryPath(t *testing.T) {
+	const (
+		rates   = `sum by (service) (rate(calls[5m]))`
+		counted = `sum by (service) (increase(calls[5m]))`
+		slow    = `sum by (service) (rate(calls{speed="slow"}[5m]))`
+		fast    = `sum by (service) (rate(calls{speed="fast"}[5m]))`
+		load    = `sum by (service) (load)`
+	)
+	planned := exprs(
+		`histogram_quantile(0.5, sum by (service, le) (rate(wait_bucket[5m])))`,
+		`histogram_quantile(0.7, sum by (service, le) (rate(wait_bucket[5m])))`,
+		`histogram_quantile(0.7, sum by (service) (rate(wait[5m])))`,
+		`sum by (service, speed) (rate(calls[5m])) > 0`, `topk(3, load)`,
+		`floor(`+load+`)`, `ceil(avg by (service) (load) * 10)`, `count(sum by (host) (load) >= 5.4)`,
+	)
+	asked := []string{
+		slow + ` / ` + rates + ` >= 0.3`, `0.3 < bool ` + slow + ` / ` + rates, slow + ` == ` + fast, slow + ` - ` + fast + ` > 0`,
+		`round(` + counted + ` * 0.95, 2)`, counted + ` * 0.95 % 2`, `count_values("n", ` + rates + `)`,
+		`topk(8, ` + rates + `)`, `bottomk(2, ` + load + `)`, `changes(` + load + `[2m:15s])`, load + ` >= 3.6`,
+	}
+	for i := range planned {
+		planned[i].History, asked = 50*minute, append(asked, planned[i].Expr)
+	}
+	c := newRig(t, quietFleet(1), hour)
+	p := Plan(planned, laptop(), c.measure(planned), nil).Plan
 	p.SetGeneration(1)
-	engine := c.run(p)
-	value := func(expr string, origin query.Origin) float64 {
-		answer, err := engine.Query(t.Context(), query.Request{Query: expr, Start: hour, End: hour, MaxLag: time.Minute, Origin: origin})
+	engine, prometheus := c.run(p), dialect.NewPlainEngine(promql.EngineOpts{})
+
+	request := query.Request{Start: 15 * minute, End: hour, Step: 15 * second, MaxLag: time.Minute}
+	for _, request.Query = range asked {
+		ask := func(origin query.Origin) map[string]float64 {
+			request.Origin = origin
+			answer, err := engine.Query(t.Context(), request)
+			require.NoError(t, err, request.Query)
+			defer answer.Close()
+			require.Zero(t, answer.RelativeError)
+			return pointsOf(answer.Value)
+		}
+		summary, raw := ask(query.FromSummary), ask(query.FromRaw)
+		require.NotEmpty(t, raw, request.Query)
+		assert.Zero(t, differing(summary, raw), request.Query)
+
+		q, err := prometheus.NewRangeQuery(t.Context(), c.raw, nil, request.Query, time.UnixMilli(request.Start), time.UnixMilli(request.End), 15*time.Second)
 		require.NoError(t, err)
-		defer answer.Close()
-		require.Zero(t, answer.RelativeError)
-		return query.Plain(answer.Value).(promql.Vector)[0].F
+		t.Logf("%4d points, %3d differ from raw and %3d from Prometheus: %s", len(raw), differing(summary, raw), differing(summary, pointsOf(q.Exec(t.Context()).Value)), request.Query)
+		q.Close()
 	}
-	require.Equal(t, 1.0, value("sum(x)", query.FromRaw))
-	require.Equal(t, 0.9999999999999999, value("sum(x)", query.FromSummary))
-	require.Equal(t, value("floor(sum(sum by (host) (x)))", query.FromRaw), value("floor(sum(x))", query.FromSummary))
+}
+
+// Each counter is scraped once a minute and gains 4n once, which Prometheus extrapolates to exactly 5n.
+func TestAWholeIncreaseFromARateIsWhole(t *testing.T) {
+	var series []rawclient.Series
+	for n := range 100 {
+		s := rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "n", fmt.Sprint(5*n))}
+		for at := 50 * minute; at <= hour; at += minute {
+			s.Samples = append(s.Samples, rawclient.Sample{T: at, F: float64(1000 + 4*n*int(at/(59*minute)))})
+		}
+		series = append(series, s)
+	}
+	c, planned := newRig(t, series, hour), exprs(`sum by (n) (rate(x[5m]))`)
+	planned[0].History = minute
+	p := Plan(planned, laptop(), Measured{}, nil).Plan
+	p.SetGeneration(1)
+	answer, err := c.run(p).Query(t.Context(), query.Request{
+		Query: `sum by (n) (increase(x[5m]))`, Start: hour, End: hour, MaxLag: time.Minute, Origin: query.FromSummary,
+	})
+	require.NoError(t, err)
+	defer answer.Close()
+	vector := query.Plain(answer.Value).(promql.Vector)
+	require.Len(t, vector, len(series))
+	for _, s := range vector {
+		require.Equal(t, s.Metric.Get("n"), fmt.Sprint(s.F))
+	}
 }

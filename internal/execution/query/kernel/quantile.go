@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser/posrange"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
@@ -24,12 +25,13 @@ type classic struct {
 
 // HistogramQuantile evaluates histogram_quantile over all classic or all native histograms.
 // Annotations point at where.
-func (r *Run) HistogramQuantile(q float64, in *table.Table, where posrange.PositionRange) (*table.Table, error) {
+func (r *Run) HistogramQuantile(q float64, in *table.Table, sums dialect.Sums, where posrange.PositionRange) (*table.Table, error) {
+	ties := sums == dialect.OverSeries
 	if !(q >= 0 && q <= 1) || in.Low != nil {
 		return nil, ErrDeclined
 	}
 	if HasHistograms(in) {
-		return r.nativeQuantile(q, in, where)
+		return r.nativeQuantile(q, in, ties, where)
 	}
 	l, err := r.layout("buckets", in.Series, nil, func() *layout { return groupBuckets(in.Series) })
 	if err != nil {
@@ -43,9 +45,12 @@ func (r *Run) HistogramQuantile(q float64, in *table.Table, where posrange.Posit
 	for i, column := range in.Values {
 		for g := range l.histograms {
 			h := &l.histograms[g]
-			v, ok := h.quantile(q, column)
+			v, ok := h.quantile(q, column, ties)
 			if !ok {
 				buckets = h.present(buckets[:0], column)
+				if ties {
+					reachRank(q, buckets)
+				}
 				v = r.oddQuantile(q, buckets, r.Times[i], where)
 			}
 			out.Values[i][g] = v
@@ -66,13 +71,17 @@ func asInt(b bool) int {
 }
 
 // quantile handles the usual case: every bucket is there, and the counts need no mending.
-func (h *classic) quantile(q float64, column []float64) (float64, bool) {
+func (h *classic) quantile(q float64, column []float64, ties bool) (float64, bool) {
 	if !h.regular {
 		return 0, false
 	}
 	last := len(h.rows) - 1
 	total := at(column, h.rows[last])
 	rank := q * total
+	enough := rank
+	if ties {
+		enough = dialect.Below(rank)
+	}
 	// Empty buckets come at random, so this loop does not branch on the counts. It compares their bits,
 	// which rise as positive floats do. Negative ones and NaN, and so absent buckets, are above them all.
 	var b, odd int
@@ -80,7 +89,7 @@ func (h *classic) quantile(q float64, column []float64) (float64, bool) {
 	for _, row := range h.rows {
 		count := math.Float64bits(at(column, row))
 		odd |= asInt(count < before) | asInt(count-before-1 < clearRise)
-		b += asInt(count < math.Float64bits(rank))
+		b += asInt(count < math.Float64bits(enough))
 		before = count
 	}
 	switch {
@@ -97,7 +106,7 @@ func (h *classic) quantile(q float64, column []float64) (float64, bool) {
 	if b > 0 {
 		start, below = h.bounds[b-1], column[h.rows[b-1]]
 	}
-	return start + (h.bounds[b]-start)*((rank-below)/(column[h.rows[b]]-below)), true
+	return start + (h.bounds[b]-start)*((rank-below)/(max(column[h.rows[b]], rank)-below)), true
 }
 
 func (h *classic) present(buckets promql.Buckets, column []float64) promql.Buckets {
@@ -107,6 +116,18 @@ func (h *classic) present(buckets promql.Buckets, column []float64) promql.Bucke
 		}
 	}
 	return buckets
+}
+
+func reachRank(q float64, buckets promql.Buckets) {
+	rank := 0.0
+	for _, b := range buckets {
+		if math.IsInf(b.UpperBound, +1) {
+			rank += q * b.Count
+		}
+	}
+	for i := range buckets {
+		buckets[i].Count = dialect.ReachRank(buckets[i].Count, rank)
+	}
 }
 
 // oddQuantile leaves one histogram at one time to Prometheus's own function.
@@ -156,7 +177,7 @@ func groupBuckets(series []labels.Labels) *layout {
 	return l
 }
 
-func (r *Run) nativeQuantile(q float64, in *table.Table, where posrange.PositionRange) (*table.Table, error) {
+func (r *Run) nativeQuantile(q float64, in *table.Table, ties bool, where posrange.PositionRange) (*table.Table, error) {
 	for _, column := range in.Values {
 		if slices.ContainsFunc(column, func(v float64) bool { return !table.IsAbsent(v) }) {
 			return nil, ErrDeclined
@@ -173,6 +194,9 @@ func (r *Run) nativeQuantile(q float64, in *table.Table, where posrange.Position
 	for i, column := range in.Histograms {
 		for row, h := range column {
 			if h != nil {
+				if ties {
+					h = dialect.MeetRank(q, h)
+				}
 				v, notes := promql.HistogramQuantile(q, h, "", where)
 				out.Values[i][row] = v
 				r.Annotations.Merge(notes)

@@ -8,21 +8,22 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
-// order ranks the rows of one column, best first. NaN is worst. Prometheus leaves ties to the order of its
-// input; here labels settle them, so that every engine gives the same answer.
+// order ranks the rows of one column, best first. NaN is worst. Labels settle ties, as they do from raw.
 type order struct {
 	column []float64
 	series []labels.Labels
 	// sign is 1 if larger is better, and -1 if smaller is.
 	sign float64
+	sums dialect.Sums
 }
 
 func (o *order) compare(a, b int32) int {
-	if c := cmp.Compare(o.sign*o.column[b], o.sign*o.column[a]); c != 0 {
+	if c := dialect.CompareRanks(o.sign*o.column[b], o.sign*o.column[a], o.sums); c != 0 {
 		return c
 	}
 	return labels.Compare(o.series[a], o.series[b])
@@ -41,7 +42,7 @@ func (r *Run) Sort(in *table.Table, descending bool) (*table.Table, error) {
 		return nil, ErrDeclined
 	}
 	rows := r.Rows(in, false)
-	slices.SortFunc(rows, (&order{in.Values[0], in.Series, signOf(descending)}).compare)
+	slices.SortFunc(rows, (&order{column: in.Values[0], series: in.Series, sign: signOf(descending)}).compare)
 	out, _, err := r.pick(in, rows, []int{len(rows)})
 	return out, err
 }
@@ -72,12 +73,12 @@ func (r *Run) pick(in *table.Table, chosen []int32, ends []int) (out *table.Tabl
 
 // TopK evaluates topk or bottomk. At a single time its series come group by group, best first.
 // If bounds leave the members open, that time is undecided, unless maySwap allows either choice.
-func (r *Run) TopK(e *parser.AggregateExpr, k float64, in *table.Table, maySwap bool) (*table.Table, error) {
+func (r *Run) TopK(e *parser.AggregateExpr, k float64, in *table.Table, sums dialect.Sums, maySwap bool) (*table.Table, error) {
 	if !(k >= 1 && k < math.MaxInt32) || HasHistograms(in) {
 		return nil, ErrDeclined
 	}
 	groups := r.groups(e, in.Series)
-	o := &order{series: in.Series, sign: signOf(e.Op == parser.TOPK)}
+	o := &order{series: in.Series, sign: signOf(e.Op == parser.TOPK), sums: sums}
 	var chosen, best []int32
 	var rivals []rival
 	ends := make([]int, len(r.Times))
@@ -155,7 +156,7 @@ func (o *order) worst(rows []int32) float64 {
 // worse half, after which most members fail one comparison with the k-th. The bar is NaN, or a signed
 // value that k members are known to reach.
 func (o *order) best(kept, members []int32, k int, bar float64) []int32 {
-	last := int32(-1)
+	last, bar := int32(-1), dialect.Below(bar)
 	for _, row := range members {
 		v := at(o.column, row)
 		if o.sign*v < bar || table.IsAbsent(v) || last >= 0 && o.compare(row, last) > 0 {
@@ -164,7 +165,7 @@ func (o *order) best(kept, members []int32, k int, bar float64) []int32 {
 		if kept = append(kept, row); len(kept) == 2*k {
 			slices.SortFunc(kept, o.compare)
 			kept, last = kept[:k], kept[k-1]
-			bar = o.sign * o.column[last]
+			bar = dialect.Below(o.sign * o.column[last])
 		}
 	}
 	slices.SortFunc(kept, o.compare)

@@ -1,0 +1,198 @@
+package dialect
+
+import (
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// Sums says how a value depends on the order of additions.
+type Sums int
+
+const (
+	// NoSums is for samples, counts and the like.
+	NoSums Sums = iota
+	// OverTime is for the rate or sum of one series. Every path gives the same bits until it is aggregated,
+	// and from then on an agent may keep a running total of a long window.
+	OverTime
+	// OverSeries is for a value whose last digits depend on the path.
+	OverSeries
+)
+
+// SumsIn returns how the value of expr depends on the order of additions.
+func SumsIn(expr parser.Expr) Sums {
+	return (&settler{dry: true}).walk(expr)
+}
+
+// SettleTies rewrites expr in place, once, so that its operators follow the rule for ties. If some of its selectors stand for
+// expressions, standIn says what those hold. An engine from NewEngine does this to the queries that it parses.
+func SettleTies(expr parser.Expr, standIn func(*parser.VectorSelector) Sums) {
+	(&settler{standIn: standIn}).walk(expr)
+}
+
+type settler struct {
+	standIn func(*parser.VectorSelector) Sums
+	// dry leaves the tree as it is.
+	dry bool
+}
+
+func (s *settler) walk(node parser.Node) (sums Sums) {
+	for child := range parser.ChildrenIter(node) {
+		sums = max(sums, s.walk(child))
+	}
+	switch e := node.(type) {
+	case *parser.VectorSelector:
+		if s.standIn != nil {
+			return s.standIn(e)
+		}
+	case *parser.AggregateExpr:
+		if sums != NoSums || e.Op == parser.SUM || e.Op == parser.AVG {
+			sums = OverSeries
+		}
+		if !s.dry {
+			settleAggregation(e, sums)
+		}
+	case *parser.Call:
+		switch e.Func.Name {
+		case "rate", "increase", "sum_over_time", "avg_over_time":
+			return max(sums, OverTime)
+		}
+		if !s.dry && sums == OverSeries {
+			settleCall(e)
+		}
+	case *parser.BinaryExpr:
+		if !s.dry && sums == OverSeries {
+			settleBinary(e)
+		}
+	}
+	return sums
+}
+
+func settleAggregation(e *parser.AggregateExpr, sums Sums) {
+	switch k, constant := Constant(e.Param); {
+	case e.Op == parser.COUNT_VALUES && sums == OverSeries:
+		e.Expr = toSettled.around(e.Expr)
+	case (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) && constant && k >= 1:
+		e.Expr = shortlistFor(e, k, sums)
+	}
+}
+
+func settleCall(e *parser.Call) {
+	switch e.Func.Name {
+	case "floor", "ceil":
+		e.Args[0] = toWhole.around(e.Args[0])
+	case "round":
+		e.Args[0] = toSettled.around(e.Args[0])
+	case "sgn":
+		settleDifference(e.Args[0])
+	case "changes", "resets":
+		if subquery, ok := Unparen(e.Args[0]).(*parser.SubqueryExpr); ok {
+			subquery.Expr = toSettled.around(subquery.Expr)
+		}
+	case "histogram_quantile":
+		e.Args[1] = edgesFor(e.Args[0], e.Args[1])
+	case "histogram_quantiles":
+		for _, q := range e.Args[2:] {
+			e.Args[0] = edgesFor(q, e.Args[0])
+		}
+	}
+}
+
+func settleBinary(e *parser.BinaryExpr) {
+	// A filter hands on the values of one side, so it is the other side that moves: sum(a) / (sum(a) > 5) stays exactly 1.
+	kept, bar, raise, lower := &e.LHS, &e.RHS, toAbove, toBelow
+	if e.LHS.Type() == parser.ValueTypeScalar {
+		kept, bar, raise, lower = bar, kept, lower, raise
+	}
+	switch v, constant := Constant(*bar); {
+	case e.Op.IsComparisonOperator() && constant && v == 0:
+		settleDifference(*kept)
+	case e.Op == parser.GTR, e.Op == parser.LTE:
+		*bar = raise.around(*bar)
+	case e.Op == parser.LSS, e.Op == parser.GTE:
+		*bar = lower.around(*bar)
+	case e.Op == parser.EQLC, e.Op == parser.NEQ:
+		e.LHS, e.RHS = toSettled.around(e.LHS), toSettled.around(e.RHS)
+	case e.Op == parser.MOD:
+		e.LHS = toWhole.around(e.LHS)
+	}
+}
+
+// settleDifference is for an operand that is compared with zero. Nothing ties with zero but a difference of two values that tie.
+func settleDifference(expr parser.Expr) {
+	if e, ok := Unparen(expr).(*parser.BinaryExpr); ok && e.Op == parser.SUB {
+		e.LHS, e.RHS = toSettled.around(e.LHS), toSettled.around(e.RHS)
+	}
+}
+
+// adjustment is a function of each float, which keeps labels and native histograms, and never falls as its argument rises.
+type adjustment struct {
+	name  string
+	apply func(float64) float64
+}
+
+// The parser knows none of these names.
+var (
+	toAbove     = adjustment{"tie:above", Above}
+	toBelow     = adjustment{"tie:below", Below}
+	toWhole     = adjustment{"tie:whole", whole}
+	toSettled   = adjustment{"tie:settled", settled}
+	adjustments = []adjustment{toAbove, toBelow, toWhole, toSettled}
+)
+
+func init() {
+	for _, a := range adjustments {
+		promql.FunctionCalls[a.name] = func(args []promql.Vector, _ promql.Matrix, _ parser.Expressions, enh *promql.EvalNodeHelper) (promql.Vector, annotations.Annotations) {
+			for _, sample := range args[0] {
+				sample.F = a.apply(sample.F)
+				enh.Out = append(enh.Out, sample)
+			}
+			return enh.Out, nil
+		}
+	}
+	promql.FunctionCalls[edgesName], promql.FunctionCalls[shortlistName] = edges, shortlist
+}
+
+func (a adjustment) around(expr parser.Expr) parser.Expr {
+	if v, ok := Constant(expr); ok {
+		return &parser.NumberLiteral{Val: a.apply(v), PosRange: expr.PositionRange()}
+	}
+	return hiddenCall(a.name, expr)
+}
+
+// hiddenCall returns a call that has the type and the position of its first argument.
+func hiddenCall(name string, args ...parser.Expr) *parser.Call {
+	return &parser.Call{Func: &parser.Function{Name: name, ReturnType: args[0].Type()}, Args: args, PosRange: args[0].PositionRange()}
+}
+
+// Whole returns an expression that gives the values of expr, with those that tie with a whole number replaced by it.
+func Whole(expr parser.Expr) parser.Expr { return toWhole.around(expr) }
+
+// Adjustment returns what a call from SettleTies or Whole does to each float of its one argument, or nil if it is no such call.
+func Adjustment(call *parser.Call) func(float64) float64 {
+	for _, a := range adjustments {
+		if a.name == call.Func.Name {
+			return a.apply
+		}
+	}
+	return nil
+}
+
+// Prepared undoes what SettleTies put around the operand of a histogram_quantile, topk or bottomk, for an evaluator that
+// follows the rule for ties by itself. It returns the operand as it was, and the sums that the rule is to allow for.
+func Prepared(expr parser.Expr) (parser.Expr, Sums) {
+	call, ok := expr.(*parser.Call)
+	switch {
+	case ok && call.Func.Name == edgesName:
+		operand, _ := Prepared(call.Args[0])
+		return operand, OverSeries
+	case ok && call.Func.Name == shortlistName:
+		return call.Args[0], Sums(numberArg(call.Args, shortlistSums))
+	}
+	return expr, NoSums
+}
+
+func numberArg(args parser.Expressions, i int) float64 {
+	v, _ := Constant(args[i])
+	return v
+}
