@@ -69,8 +69,7 @@ func (s *subtotals) flush(b *summary.Builder, n int) {
 				t.carry += g.each[i].carry
 			}
 			if t.present {
-				b.Add(summary.Ref(ref), i, t.sum)
-				b.Add(summary.Ref(ref), i, t.carry)
+				b.Add(summary.Ref(ref), i, t.sum+t.carry)
 			}
 		}
 	}

@@ -12,7 +12,7 @@ import (
 
 // The format is described in docs/formats/block.md.
 const (
-	blockVersion = 3
+	blockVersion = 2
 	// oldestVersion is the first that can be read. Its blocks are valid in every later one.
 	oldestVersion = 1
 	// maxShared caps the prefix that a key takes from the one before, and so how far input can expand.
@@ -31,7 +31,7 @@ var kinds = []plan.Kind{
 func (b *Block) MarshalBinary() ([]byte, error) {
 	size := 32 + b.keys.bytes()/2
 	for _, p := range b.panes {
-		size += 12 + 9*len(p.values) + 4*len(p.carries) + len(p.cells)
+		size += 12 + 9*len(p.values) + len(p.cells)
 	}
 	return b.AppendBinary(make([]byte, 0, size))
 }
@@ -67,10 +67,6 @@ func (b *Block) AppendBinary(out []byte) ([]byte, error) {
 		out = binary.AppendUvarint(append(out, 0), uint64(len(p.values)))
 		for _, v := range p.values {
 			out = appendNumber(out, v)
-		}
-		out = binary.AppendUvarint(out, uint64(len(p.carries)))
-		for _, carry := range p.carries {
-			out = binary.LittleEndian.AppendUint32(out, math.Float32bits(carry))
 		}
 		out = append(binary.AppendUvarint(out, uint64(len(p.cells))), p.cells...)
 	}
@@ -131,17 +127,6 @@ func (b *Block) readPane(r *varint.Reader) Pane {
 	for i := range values {
 		values[i] = readNumber(r)
 	}
-	var carries []float32
-	if n := r.Count(); n > 0 {
-		if n != len(values) || len(r.Rest) < 4*n {
-			r.Fail()
-			return Pane{}
-		}
-		carries = make([]float32, n)
-		for i := range carries {
-			carries[i], r.Rest = math.Float32frombits(binary.LittleEndian.Uint32(r.Rest)), r.Rest[4:]
-		}
-	}
 	cells, decided := r.Bytes(), true
 	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
 		c.UpTo(b.Len() - 1)
@@ -159,7 +144,7 @@ func (b *Block) readPane(r *varint.Reader) Pane {
 	if !decided {
 		return Pane{undecided: true}
 	}
-	return Pane{values: values, carries: carries, cells: append([]byte(nil), cells...)}
+	return Pane{values: values, cells: append([]byte(nil), cells...)}
 }
 
 func (b *Block) validCell(payload []byte) bool {

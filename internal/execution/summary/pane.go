@@ -18,8 +18,6 @@ import (
 type Pane struct {
 	// values is a table column: the floats of Sum, Count, Min, Max and Series.
 	values []float64
-	// carries is nil, or has what rounding took from each of the values of a Sum.
-	carries []float32
 	// cells hold all that is sparse or of varying size, as on the wire: index, length, payload.
 	// They are checked on arrival, so readers trust them.
 	cells []byte
@@ -28,16 +26,7 @@ type Pane struct {
 }
 
 // Bytes returns the memory that p holds.
-func (p Pane) Bytes() int64 { return int64(unsafe.Sizeof(p)) + int64(8*cap(p.values)+4*cap(p.carries)+cap(p.cells)) }
-
-func (p *Pane) setCarry(i int, carry float32) {
-	if carry != 0 {
-		if p.carries == nil {
-			p.carries = make([]float32, len(p.values))
-		}
-		p.carries[i] = carry
-	}
-}
+func (p Pane) Bytes() int64 { return int64(unsafe.Sizeof(p)) + int64(8*cap(p.values)+cap(p.cells)) }
 
 // Undecided reports whether the answer at this time must come from raw.
 func (p Pane) Undecided() bool { return p.undecided }
@@ -87,9 +76,6 @@ func Join(parts []Pane, to [][]int32) Pane {
 		for i, v := range part.values {
 			if !table.IsAbsent(v) {
 				out.values[to[p][i]] = v
-				if part.carries != nil {
-					out.setCarry(int(to[p][i]), part.carries[i])
-				}
 			}
 		}
 		for rest := part.cells; len(rest) > 0; {

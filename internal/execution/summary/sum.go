@@ -67,15 +67,6 @@ func (a *sums) merge(p Pane, m Mapping) bool {
 			a.totals[group].add(v)
 		}
 	}
-	for at, group := range m.To {
-		if m.From != nil {
-			at = int(m.From[at])
-		}
-		if at >= len(p.carries) {
-			break
-		}
-		a.totals[group].compensation += float64(p.carries[at])
-	}
 	for group, payload := range m.cells(p.cells) {
 		if h, merges := readHistogram(&varint.Reader{Rest: payload}); !a.sumHistogram(group, h, merges) {
 			return false
@@ -89,9 +80,6 @@ func (a *sums) pane() Pane {
 	for group, t := range a.totals {
 		if p.values[group] = t.sum; !table.IsAbsent(t.sum) {
 			p.values[group] += t.compensation
-			if carry := t.compensation - (p.values[group] - t.sum); math.Abs(carry) < math.MaxFloat32 {
-				p.setCarry(group, float32(carry))
-			}
 		}
 	}
 	var payload []byte

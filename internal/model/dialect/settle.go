@@ -27,7 +27,7 @@ func SumsIn(expr parser.Expr) Sums {
 // SettleTies rewrites expr in place, once, so that its operators follow the rule for ties. If some of its selectors stand for
 // expressions, standIn says what those hold. An engine from NewEngine does this to the queries that it parses.
 func SettleTies(expr parser.Expr, standIn func(*parser.VectorSelector) Sums) {
-	(&settler{standIn: standIn, dry: true}).walk(expr)
+	(&settler{standIn: standIn}).walk(expr)
 }
 
 type settler struct {
@@ -166,7 +166,7 @@ func hiddenCall(name string, args ...parser.Expr) *parser.Call {
 }
 
 // Whole returns an expression that gives the values of expr, with those that tie with a whole number replaced by it.
-func Whole(expr parser.Expr) parser.Expr { return &parser.ParenExpr{Expr: expr} }
+func Whole(expr parser.Expr) parser.Expr { return toWhole.around(expr) }
 
 // Adjustment returns what a call from SettleTies or Whole does to each float of its one argument, or nil if it is no such call.
 func Adjustment(call *parser.Call) func(float64) float64 {

@@ -11,7 +11,7 @@ import (
 // journal/sums-on-a-tie.md has the alternatives.
 
 // tolerance is far above the rounding of any sum, and a hundredth of what the definition of exact allows.
-const tolerance = 0
+const tolerance = 1e-11
 
 // slack is how far from v a value may lie and still tie with it. The cap keeps different whole numbers apart.
 func slack(v float64) float64 { return min(tolerance*math.Abs(v), 0.25) }

@@ -180,21 +180,13 @@ func (c *rig) run(p *plan.Plan) *query.Answerer {
 	c.plan = p
 	evaluator, err := evaluate.Prepare(p)
 	require.NoError(c.t, err)
-	sent, held := map[plan.Tier]int{}, int64(0)
-	defer func() { c.t.Logf("bytes sent to each tier: %v; held by the engine: %d", sent, held) }()
 	merge := func(s *plan.Summary, tier plan.Tier, blocks []*summary.Block) *summary.Block {
 		merger := summary.NewMerger(s, s.Grid.Times(c.history(s)), tier)
 		for _, b := range blocks {
-			data, err := b.MarshalBinary()
-			require.NoError(c.t, err)
-			sent[tier] += len(data)
 			require.NoError(c.t, merger.Add(b))
 		}
 		merged, err := merger.Block()
 		require.NoError(c.t, err)
-		if tier == plan.Engine {
-			held += merged.Bytes()
-		}
 		return merged
 	}
 	for _, s := range p.Summaries {
