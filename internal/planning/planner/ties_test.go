@@ -160,3 +160,27 @@ func TestAWholeIncreaseFromARateIsWhole(t *testing.T) {
 		require.Equal(t, s.Metric.Get("n"), fmt.Sprint(s.F))
 	}
 }
+
+// What the rule for ties adds to a query from raw. Reading the samples, which here is free, is usually most of such a query.
+func BenchmarkTiesFromRaw(b *testing.B) {
+	store := rawclient.NewMemory()
+	_, err := store.Write(b.Context(), quietFleet(1), nil)
+	require.NoError(b, err)
+	for name, text := range map[string]string{
+		"p99":         `histogram_quantile(0.99, sum by (service, le) (rate(wait_bucket[5m])))`,
+		"p99 by host": `histogram_quantile(0.99, sum by (service, host, le) (rate(wait_bucket[5m])))`,
+		"topk":        `topk(5, rate(calls[5m]))`,
+		"threshold":   `sum by (service) (rate(calls[5m])) > 0.1`,
+	} {
+		for variant, engine := range map[string]*promql.Engine{"plain": dialect.NewPlainEngine(promql.EngineOpts{}), "rule": dialect.NewEngine(promql.EngineOpts{})} {
+			b.Run(name+"/"+variant, func(b *testing.B) {
+				for b.Loop() {
+					q, err := engine.NewRangeQuery(b.Context(), store, nil, text, time.UnixMilli(15*minute), time.UnixMilli(hour), 15*time.Second)
+					require.NoError(b, err)
+					require.NoError(b, q.Exec(b.Context()).Err)
+					q.Close()
+				}
+			})
+		}
+	}
+}
