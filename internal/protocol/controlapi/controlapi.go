@@ -64,6 +64,8 @@ type EnrolRequest struct {
 	Agent, Region, URL string
 	// Member is the name on the agent's disk, or empty if the disk has none.
 	Member string
+	// Machine is where the agent runs. An agent that gives it keeps its name only there, and at the same URL.
+	Machine *plan.Machine
 	// Budget is the agent's summary memory in bytes.
 	Budget int64
 	// Position is the member's newest. An agent learns its name first, then its position, and then claims.
@@ -80,6 +82,8 @@ type EnrolReply struct {
 	Claimed []plan.Enrolment
 	// Held lists all the sources on which the member has an unreleased claim.
 	Held []plan.Source
+	// Leased is set if the member has a Lease, which it may have forgotten in a restart.
+	Leased bool
 }
 
 // NodeReport is what an aggregator or engine says of itself every few seconds.

@@ -132,11 +132,11 @@ func callersOf(method string) []Role {
 	switch method {
 	case "ping", "controller/ping", "controller/store":
 		return NodeRoles
-	case "controller/enrol", "controller/owns":
+	case "controller/enrol", "controller/lease", "controller/owns":
 		return []Role{Agent}
 	case "controller/catalog", "controller/plan", "controller/rosters", "controller/report":
 		return []Role{Aggregator, Engine}
-	case "controller/admit", "controller/clock", "agent/count":
+	case "controller/admit", "controller/grant", "controller/clock", "agent/count":
 		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":
 		return []Role{Controller, Engine, Aggregator}

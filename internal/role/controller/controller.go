@@ -55,6 +55,7 @@ type controller struct {
 	planning await.Gate // held while a plan is made
 	// agentCalls paces all that agents ask of this replica.
 	agentCalls *rate.Limiter
+	leases     leaseWatch
 	// reported wakes the duty that activates generations.
 	reported await.Signal
 	// replanFailure says why the last automatic plan was not staged.
@@ -123,9 +124,11 @@ func (c *controller) handle() {
 	controlapi.Owns.Handle(local, c.owns)
 	controlapi.Store.Handle(local, c.serveStoreIdentity)
 	controlapi.Enrol.Handle(local, c.enrol)
+	controlapi.Lease.Handle(local, c.lease)
 	admin.PlansMethod.Handle(local, c.plans)
 
 	admitMethod.Handle(c.leader, c.admit)
+	grantMethod.Handle(c.leader, c.grant)
 	controlapi.Report.Handle(ownReports{c.leader}, c.report)
 	admin.CheckMethod.Handle(c.leader, c.check)
 	admin.InstallMethod.Handle(c.leader, c.install)

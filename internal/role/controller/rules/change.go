@@ -26,6 +26,7 @@ type Change struct {
 	oldMembers     map[string]*member
 	oldSources     map[plan.Source]*source
 	oldGenerations map[uint64]*Installed
+	oldLeases      map[string]*lease
 }
 
 // Propose returns the writes that would make the edits, and leaves s as it was. There are none if nothing changed.
@@ -45,6 +46,7 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 		oldMembers:     map[string]*member{},
 		oldSources:     map[plan.Source]*source{},
 		oldGenerations: map[uint64]*Installed{},
+		oldLeases:      map[string]*lease{},
 	}
 	edit(c)
 	if c.reassign {
@@ -79,6 +81,10 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 	for number, old := range c.oldGenerations {
 		write(generationPrefix + strconv.FormatUint(number, 10))(encode(s.generations[number]))
 		set(s.generations, number, old)
+	}
+	for name, old := range c.oldLeases {
+		write(leasePrefix + name)(encode(s.leases[name]))
+		set(s.leases, name, old)
 	}
 	slices.SortFunc(writes, func(a, b store.Write) int { return cmp.Compare(a.Key, b.Key) })
 	return writes, errors.Join(errs...)

@@ -29,6 +29,9 @@ func CheckEnrol(r controlapi.EnrolRequest) error {
 	if max(len(r.Agent), len(r.Region), len(r.URL), len(r.Member)/2) > MaxNameBytes {
 		return wire.Errorf(wire.Invalid, "an agent's id, region and address may each have at most %d bytes", MaxNameBytes)
 	}
+	if r.Machine != nil && len(strings.Join(r.Machine.Hardware, ",")) > 8*MaxNameBytes {
+		return wire.Errorf(wire.Invalid, "an agent's hardware addresses may have at most %d bytes", 8*MaxNameBytes)
+	}
 	for _, s := range r.Claim {
 		if name, value := s.Label(); s != plan.Unlabelled && (name == "" || value == "") || len(s) > plan.MaxSourceBytes {
 			return wire.Errorf(wire.Invalid, "source %.80q must be label=value, in at most %d bytes", s, plan.MaxSourceBytes)
@@ -53,7 +56,7 @@ func (c *Change) Enrol(r controlapi.EnrolRequest) string {
 
 // Enrolled is the reply to a member that claimed some sources.
 func (s *State) Enrolled(name string, claimed []plan.Source) controlapi.EnrolReply {
-	reply := controlapi.EnrolReply{Member: name, SourceLabels: s.head.Catalog.SourceLabels}
+	reply := controlapi.EnrolReply{Member: name, SourceLabels: s.head.Catalog.SourceLabels, Leased: s.leases[name] != nil}
 	for _, src := range claimed {
 		reply.Claimed = append(reply.Claimed, s.enrolment(src))
 	}
@@ -74,15 +77,17 @@ func (s *State) Owns(r controlapi.OwnsRequest) bool {
 }
 
 // nameFor decides which member an agent is. Two processes that may both be running never get the same name:
-// one that has the member's disk or its address has taken its place, and any other is new.
+// one on the member's machine and at its address has taken its place, and any other is new. Having the member's disk
+// proves nothing, since disks are cloned, but an agent of the first release cannot take another name and keep running.
 func (s *State) nameFor(r controlapi.EnrolRequest) string {
-	if m := s.members[r.Member]; m != nil && m.Agent == r.Agent {
+	samePlace := func(m *member) bool { return m.URL == r.URL && !m.Machine.Differs(r.Machine) }
+	if m := s.members[r.Member]; m != nil && m.Agent == r.Agent && (r.Machine == nil || samePlace(m)) {
 		return r.Member
 	} else if m == nil && (r.Member == r.Agent || strings.HasPrefix(r.Member, r.Agent+"~")) {
 		return r.Member // back after its record expired
 	}
 	for _, name := range s.membersOfAgent.sorted(r.Agent) {
-		if s.members[name].URL == r.URL {
+		if samePlace(s.members[name]) {
 			return name
 		}
 	}
@@ -113,7 +118,7 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 		c.head.Homes[m.Home]++
 	}
 	m.Member = plan.Member{Name: name, Agent: r.Agent, URL: r.URL}
-	m.Region, m.Budget = r.Region, r.Budget
+	m.Region, m.Budget, m.Machine = r.Region, r.Budget, cmp.Or(r.Machine, m.Machine)
 	m.Heard, m.Checked = c.head.Age, c.head.Age
 	c.putMember(name, &m)
 	return name

@@ -24,6 +24,7 @@ const (
 	headKey          = "head"
 	memberPrefix     = "member/"
 	sourcePrefix     = "source/"
+	leasePrefix      = "lease/"
 	generationPrefix = "generation/"
 )
 
@@ -57,9 +58,11 @@ type head struct {
 // member is the record of an agent as a writer.
 type member struct {
 	plan.Member
-	Region string
-	Budget int64
-	Home   int
+	// Machine is nil until an agent that states it has enrolled.
+	Machine *plan.Machine `cbor:",omitempty"`
+	Region  string
+	Budget  int64
+	Home    int
 	// Heard is when it last enrolled, or was found to have a marker after Marker. Checked is when that was looked for.
 	Heard, Checked Age
 	Marker         plan.Position

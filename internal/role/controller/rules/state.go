@@ -20,6 +20,7 @@ type State struct {
 	members     map[string]*member
 	sources     map[plan.Source]*source
 	generations map[uint64]*Installed
+	leases      map[string]*lease // by member
 
 	membersOfAgent  index[string, string]
 	sourcesOfMember index[string, plan.Source] // by any claim, released or not
@@ -33,6 +34,7 @@ func NewState() *State {
 		members:         map[string]*member{},
 		sources:         map[plan.Source]*source{},
 		generations:     map[uint64]*Installed{},
+		leases:          map[string]*lease{},
 		membersOfAgent:  index[string, string]{},
 		sourcesOfMember: index[string, plan.Source]{},
 		sourcesOfShard:  index[int, plan.Source]{},
@@ -59,6 +61,11 @@ func (s *State) apply(w store.Write) error {
 	if name, ok := strings.CutPrefix(w.Key, sourcePrefix); ok {
 		src, err := decode[source](w.Value)
 		s.setSource(plan.Source(name), src)
+		return err
+	}
+	if name, ok := strings.CutPrefix(w.Key, leasePrefix); ok {
+		l, err := decode[lease](w.Value)
+		set(s.leases, name, l)
 		return err
 	}
 	if digits, ok := strings.CutPrefix(w.Key, generationPrefix); ok {
