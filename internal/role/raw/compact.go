@@ -65,6 +65,11 @@ func (db *database) compact(ctx context.Context, late bool) error {
 		if err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(head, from, from/block*block+block-1)); err != nil {
 			return err
 		}
+		// That may have replaced old segments of the log by a checkpoint, which now holds the only record of live series.
+		if err := (rewriter{db.Dir(), db.log, 1}).secureCheckpoint(); err != nil {
+			db.logs.fail(err)
+			return err
+		}
 	}
 	if late {
 		if err := db.moveLate(ctx); err != nil {

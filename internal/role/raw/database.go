@@ -7,7 +7,7 @@ import (
 	"log/slog"
 	"math"
 	"path/filepath"
-	"strings"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,19 +48,14 @@ type database struct {
 	admitLate  atomic.Pointer[func()]
 }
 
-func (s *store) openDatabase(ctx context.Context) (*database, error) {
-	dir, retention, log := filepath.Join(s.dir, "tsdb"), s.retention, s.log
-	_, total, err := s.space()
-	if err != nil {
-		return nil, err
-	}
-	if err := repair(dir, log); err != nil {
-		return nil, fmt.Errorf("repairing the logs: %w", err)
-	}
+// tsdbOptions are those of a store on a disk of so many bytes.
+func tsdbOptions(retention time.Duration, disk uint64) *tsdb.Options {
 	options := tsdb.DefaultOptions()
 	options.RetentionDuration = retention.Milliseconds()
 	options.MaxBlockDuration = min(retention/10, 31*24*time.Hour).Milliseconds()
-	options.MaxBlockChunkSegmentSize = int64(max(reserve(total)/4, 64<<10)) // Each is allocated in full before it is written.
+	options.MaxBlockChunkSegmentSize = int64(max(reserve(disk)/4, 64<<10)) // Each is allocated in full before it is written.
+	// A start copies segments, and must find room for one in the reserve.
+	options.WALSegmentSize = int(max(reserve(disk)/2>>20, 1) << 20)
 	options.OutOfOrderTimeWindow = oldest.Milliseconds()
 	options.OutOfOrderCapMax = lateChunk
 	options.WALCompression = compression.Snappy
@@ -69,28 +64,42 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	options.BlockReloadInterval = math.MaxInt64
 	// Compact then only merges blocks. Otherwise, if the head has moved on, it moves late samples without moveLate's care.
 	options.CompactionDelay = math.MaxInt64
+	return options
+}
 
-	db := &database{log: log, metrics: prometheus.NewRegistry()}
+// openDatabase returns a database in which every sample that can be read is on disk. It has to be: a write that
+// repeats such a sample is acknowledged without being written again.
+func (s *store) openDatabase(ctx context.Context) (*database, error) {
+	dir := filepath.Join(s.dir, "tsdb")
+	if err := deleteExpired(dir, s.retention); err != nil {
+		s.log.Warn("Cannot delete the blocks that are past retention", "err", err)
+	}
+	if err := s.proveRoom(); err != nil {
+		return nil, err
+	}
+	free, total, err := s.space()
+	if err != nil {
+		return nil, err
+	}
+	workers := min(runtime.GOMAXPROCS(0), 4, int(max(free/maxReserve, 1)))
+	if err := (rewriter{dir, s.log, workers}).repair(); err != nil {
+		return nil, fmt.Errorf("repairing the logs: %w", err)
+	}
+
+	db := &database{log: s.log, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))}
+	options := tsdbOptions(s.retention, total)
 	options.NewCompactorFunc = db.newCompactor
-	db.logs = newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))
-	var damaged atomic.Bool
-	watched := slog.New(watcher{log.With("part", "tsdb").Handler(), func(r slog.Record) {
-		// Some failures to write or sync a log reach no caller, and are only logged.
-		if r.Level >= slog.LevelError && !strings.HasPrefix(r.Message, "Failed to calculate size") {
-			db.logs.fail(errors.New(r.Message))
-		}
-		if strings.HasPrefix(r.Message, "Encountered WAL read error") {
-			damaged.Store(true)
-		}
-	}})
-	if db.DB, err = tsdb.Open(dir, watched, db.metrics, options, nil); err != nil {
+	log := slog.New(tsdbLog{s.log.With("part", "tsdb").Handler(), db.logs.fail})
+	if db.DB, err = tsdb.Open(dir, log, db.metrics, options, nil); err != nil {
 		return nil, err
 	}
 	db.DisableCompactions()
 	stopMeasuringLateness(db.Head())
-	if damaged.Load() {
+	if damaged, err := metDamage(db.metrics); err != nil {
+		return nil, errors.Join(err, db.close())
+	} else if damaged {
 		// The TSDB cut its log at the damage, and then skipped the out-of-order log.
-		log.Error("The raw store's log is damaged before its end, and the samples after the damage are lost", "dir", dir)
+		s.log.Error("The raw store's log is damaged before its end, and the samples after the damage are lost", "dir", dir)
 		if err := db.close(); err != nil {
 			return nil, err
 		}
@@ -101,7 +110,6 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	// to be used again, so it must be emptied before the first write.
 	err = db.moveLate(ctx)
 	if err == nil {
-		// What was read back may never have been synced, and a repeat of it is acknowledged without a write.
 		err = errors.Join(durable.Sync(dir), durable.Sync(filepath.Dir(dir)), db.logs.sync())
 	}
 	if err != nil {
@@ -114,30 +122,4 @@ func (db *database) close() error {
 	db.users.Wait()
 	db.logs.close()
 	return db.Close()
-}
-
-// watcher shows the TSDB's log to a function, and demotes its running commentary.
-type watcher struct {
-	slog.Handler
-	see func(slog.Record)
-}
-
-func (w watcher) Enabled(ctx context.Context, level slog.Level) bool {
-	return level >= slog.LevelInfo || w.Handler.Enabled(ctx, slog.LevelDebug)
-}
-
-func (w watcher) Handle(ctx context.Context, r slog.Record) error {
-	w.see(r)
-	if !w.Handler.Enabled(ctx, r.Level) || r.Level < slog.LevelWarn && !w.Handler.Enabled(ctx, slog.LevelDebug) {
-		return nil
-	}
-	return w.Handler.Handle(ctx, r)
-}
-
-func (w watcher) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return watcher{w.Handler.WithAttrs(attrs), w.see}
-}
-
-func (w watcher) WithGroup(name string) slog.Handler {
-	return watcher{w.Handler.WithGroup(name), w.see}
 }

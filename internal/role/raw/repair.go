@@ -5,9 +5,10 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
-	"runtime"
+	"strconv"
 	"syscall"
 
 	"github.com/prometheus/prometheus/tsdb/record"
@@ -18,99 +19,152 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
-// tailSegments is how many of the newest segments a crash can leave unsynced, with one to spare.
-const tailSegments = 3
+const (
+	// unsyncedBytes is more of the in-order log than the writes in progress can add between two syncs.
+	unsyncedBytes = 2 * wlog.DefaultSegmentSize
+	// syncedName is a file in a checkpoint's directory. It says that the segments beside it are known to be on disk.
+	syncedName = "synced"
+)
 
-// repair leaves a TSDB directory in which all that counts is blocks and whole log records.
+// rewriter makes sure that what can be read from a TSDB's logs is on disk, by copying it to new files.
+//
+// Syncing the old files would not do. When Linux fails to write a page it reports that once, marks the page clean, and
+// keeps it cached. The record then reads back whole, and every later sync succeeds, yet the disk never gets it.
+// A store that trusted it would acknowledge the sender's retry without writing anything.
+type rewriter struct {
+	// dir is the TSDB's.
+	dir string
+	log *slog.Logger
+	// workers is how many segments are copied at once. Each needs room for its copy.
+	workers int
+}
+
+// repair leaves a closed TSDB in which all that counts is blocks, and whole log records that are on disk.
 // Every step can be cut short by another crash.
 //
 // The TSDB never syncs the chunks that it maps from its head, yet on start it drops the log's samples
 // that it takes them to hold. So the chunks go, and so do the log records that point to them.
-func repair(dir string, log *slog.Logger) error {
-	scratch := filepath.Join(dir, "repair")
-	if err := errors.Join(os.RemoveAll(filepath.Join(dir, "chunks_head")), os.RemoveAll(scratch)); err != nil {
+func (r rewriter) repair() error {
+	if err := os.RemoveAll(filepath.Join(r.dir, "chunks_head")); err != nil {
+		return err
+	}
+	inOrder, err := newestSegments(filepath.Join(r.dir, "wal"), unsyncedBytes)
+	if err != nil {
+		return err
+	}
+	late, err := allSegments(filepath.Join(r.dir, "wbl"))
+	if err != nil {
+		return err
+	}
+	if err := r.secureCheckpoint(); err != nil {
+		return err
+	}
+	return r.rewrite(append(inOrder, late...))
+}
+
+// secureCheckpoint rewrites the newest checkpoint, unless that has been done. The TSDB ignores a failure to sync one.
+func (r rewriter) secureCheckpoint() error {
+	dir, _, err := wlog.LastCheckpoint(filepath.Join(r.dir, "wal"))
+	if errors.Is(err, record.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	synced := filepath.Join(dir, syncedName)
+	if _, err := os.Stat(synced); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	segments, err := allSegments(dir)
+	if err != nil {
+		return err
+	}
+	if err := r.rewrite(segments); err != nil {
+		return err
+	}
+	return os.WriteFile(synced, nil, 0o644)
+}
+
+func allSegments(dir string) ([]string, error) { return newestSegments(dir, math.MaxInt64) }
+
+// newestSegments returns the paths of the segments that hold a log's last so many bytes.
+func newestSegments(dir string, bytes int64) (paths []string, err error) {
+	first, last, err := wlog.Segments(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	for index := last; index >= max(first, 0) && bytes > 0; index-- {
+		path := wlog.SegmentName(dir, index)
+		info, err := os.Stat(path)
+		if err != nil {
+			return nil, err
+		}
+		if info.Size() > 0 {
+			paths, bytes = append(paths, path), bytes-info.Size()
+		}
+	}
+	return paths, nil
+}
+
+func (r rewriter) rewrite(segments []string) error {
+	scratch := filepath.Join(r.dir, "repair")
+	if err := os.RemoveAll(scratch); err != nil {
 		return err
 	}
 	var group errgroup.Group
-	group.SetLimit(min(runtime.GOMAXPROCS(0), 4))
-	for _, name := range []string{"wal", "wbl"} {
-		path := filepath.Join(dir, name)
-		first, last, err := wlog.Segments(path)
-		if errors.Is(err, fs.ErrNotExist) || err == nil && last < 0 {
-			continue
-		} else if err != nil {
-			return errors.Join(err, group.Wait())
-		}
-		if name == "wal" {
-			first = max(first, last-tailSegments+1)
-		}
-		for index := first; index <= last; index++ {
-			segment := wlog.SegmentName(path, index)
-			group.Go(func() error {
-				if name == "wal" {
-					return cutTornTail(segment, log)
-				}
-				return dropChunkPointers(segment, filepath.Join(scratch, filepath.Base(segment)), log)
-			})
-		}
+	group.SetLimit(r.workers)
+	for i, segment := range segments {
+		group.Go(func() error { return r.rewriteSegment(segment, filepath.Join(scratch, strconv.Itoa(i))) })
 	}
 	return errors.Join(group.Wait(), os.RemoveAll(scratch))
 }
 
-// readSegment calls use for each whole record. It returns where they end, and whether anything else follows.
-func readSegment(path string, log *slog.Logger, use func([]byte) error) (end int64, torn bool, err error) {
+// rewriteSegment replaces a segment by a synced copy of its whole records, less those that point to chunks.
+// It goes record by record: a file system may answer a plain copy by sharing the blocks that were never written.
+func (r rewriter) rewriteSegment(segment, scratch string) error {
+	// One segment of this size holds any of the TSDB's, however well its records compress this time.
+	copied, err := wlog.NewSize(r.log, nil, scratch, 8*wlog.DefaultSegmentSize, compression.Snappy)
+	if err != nil {
+		return err
+	}
+	// Close only logs a failure to sync. A descriptor that was open by then is told of it too.
+	file, err := os.Open(wlog.SegmentName(scratch, 0))
+	if err != nil {
+		return errors.Join(err, copied.Close())
+	}
+	var decoder record.Decoder
+	err = r.readSegment(segment, func(rec []byte) error {
+		if decoder.Type(rec) == record.MmapMarkers {
+			return nil
+		}
+		return copied.Log(rec)
+	})
+	if err := errors.Join(err, copied.Close(), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(file.Name(), segment), durable.Sync(filepath.Dir(segment)))
+}
+
+// readSegment calls use for each record, up to the first that is not whole.
+func (r rewriter) readSegment(path string, use func([]byte) error) error {
 	file, err := os.Open(path)
 	if err != nil {
-		return 0, false, err
+		return err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return 0, false, err
-	}
 	reader := wlog.NewReader(bufio.NewReaderSize(file, 1<<20))
 	for reader.Next() {
 		if err := use(reader.Record()); err != nil {
-			return 0, false, err
+			return err
 		}
-		end = reader.Offset()
 	}
 	if _, unreadable := errors.AsType[syscall.Errno](reader.Err()); unreadable {
-		return 0, false, reader.Err()
+		return reader.Err()
 	}
 	if reader.Err() != nil {
-		log.Warn("Dropping the end of a log segment, which a crash or a disk error left incomplete",
-			"segment", path, "bytes", info.Size()-end, "cause", reader.Err())
+		r.log.Warn("Dropping the end of a log segment, which a crash or a disk error left incomplete",
+			"segment", path, "from", reader.Offset(), "cause", reader.Err())
 	}
-	return end, info.Size() > end, nil
-}
-
-// cutTornTail truncates. The TSDB's own repair rewrites the segment, and loses it if interrupted.
-func cutTornTail(segment string, log *slog.Logger) error {
-	end, torn, err := readSegment(segment, log, func([]byte) error { return nil })
-	if err != nil || !torn {
-		return err
-	}
-	return errors.Join(os.Truncate(segment, end), durable.Sync(segment))
-}
-
-// dropChunkPointers replaces a segment of the out-of-order log by a copy that has only its samples.
-func dropChunkPointers(segment, scratch string, log *slog.Logger) error {
-	// One segment of this size holds any of the TSDB's, however well its records compress this time.
-	copied, err := wlog.NewSize(log, nil, scratch, 8*wlog.DefaultSegmentSize, compression.Snappy)
-	if err != nil {
-		return err
-	}
-	var decoder record.Decoder
-	_, _, err = readSegment(segment, log, func(r []byte) error {
-		if decoder.Type(r) == record.MmapMarkers {
-			return nil
-		}
-		return copied.Log(r)
-	})
-	name := wlog.SegmentName(scratch, 0)
-	if err := errors.Join(err, copied.Sync(), copied.Close(), durable.Sync(name)); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(name, segment), durable.Sync(filepath.Dir(segment)))
+	return nil
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -90,11 +89,7 @@ func checkFormat(dir string) error {
 func (s *store) run(ctx context.Context, started func()) (err error) {
 	defer func() { err = errors.Join(err, s.families.save(), s.lock.Release()) }()
 	for ctx.Err() == nil {
-		var db *database
-		err := s.proveRoom()
-		if err == nil {
-			db, err = s.openDatabase(ctx)
-		}
+		db, err := s.openDatabase(ctx)
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
 			s.log.Error("The raw store cannot start until its disk has room", "err", err)
 			started()
@@ -211,30 +206,6 @@ func (s *store) ready() error {
 	}
 	defer db.users.Done()
 	return errors.Join(s.hasRoom(1), db.logs.failure())
-}
-
-// Querier shows markers too.
-func (s *store) Querier(from, to int64) (storage.Querier, error) {
-	db, err := s.acquire()
-	if err != nil {
-		return nil, err
-	}
-	q, err := db.Querier(from, to)
-	if err != nil {
-		db.users.Done()
-		return nil, err
-	}
-	return heldQuerier{q, sync.OnceFunc(db.users.Done)}, nil
-}
-
-type heldQuerier struct {
-	storage.Querier
-	release func()
-}
-
-func (q heldQuerier) Close() error {
-	defer q.release()
-	return q.Querier.Close()
 }
 
 // tsdbMetrics collects from whichever database is open. It describes nothing, so it is not checked.

@@ -13,7 +13,7 @@ func (ignored) Observe(float64) {}
 
 // stopMeasuringLateness turns off the histogram in which the head records how late each out-of-order sample is.
 // All writers contend for it, and it took a third of the CPU time of loading history. The TSDB has no option
-// for this. If a later version lacks the field, the result is false and only speed is lost.
+// for this. Nothing but speed rests on it: if a later version lacks the field, the result is false.
 func stopMeasuringLateness(head *tsdb.Head) bool {
 	metrics := reflect.Indirect(reflect.ValueOf(head).Elem().FieldByName("metrics"))
 	if metrics.Kind() != reflect.Struct {
