@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -54,5 +55,36 @@ func TestAReadSeesAllOfAScrapeOrNone(t *testing.T) {
 		if len(seriesByLength) > 0 {
 			require.Equal(t, map[int]int{seen: buckets}, seriesByLength)
 		}
+	}
+}
+
+func TestTheSelectorsOfAQueryShareOneSnapshot(t *testing.T) {
+	store, first := start(t, t.TempDir()), time.Now().Add(-10*time.Minute).UnixMilli()
+	const scrapes = 300
+	var writer errgroup.Group
+	writer.Go(func() error {
+		for i := range int64(scrapes) {
+			sample := rawclient.Sample{T: first + 100*i, F: float64(i + 1)}
+			if _, err := store.Write(t.Context(), []rawclient.Series{storetest.Series("started", "h", sample), storetest.Series("finished", "h", sample)}, nil); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	defer func() { require.NoError(t, writer.Wait()) }()
+
+	engine := promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute})
+	for seen, deadline := 0.0, time.Now().Add(time.Minute); seen < scrapes; {
+		require.True(t, time.Now().Before(deadline), "the writes did not end")
+		// This is the last scrape seen if the two agree, and -1 if they do not.
+		q, err := engine.NewInstantQuery(t.Context(), store, nil, `(finished == started) or (0 * (finished != started) - 1)`, time.UnixMilli(first+100*scrapes))
+		require.NoError(t, err)
+		result, err := q.Exec(t.Context()).Vector()
+		require.NoError(t, err)
+		for _, sample := range result {
+			seen = sample.F
+			require.Positive(t, seen)
+		}
+		q.Close()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"runtime"
 	"slices"
@@ -56,6 +57,16 @@ type selection struct {
 	matchers []*labels.Matcher
 	// onlyLabels is set by the hint that Prometheus uses for its series API.
 	onlyLabels bool
+}
+
+// hull returns the range of one querier for all the queries of a request. They then share its snapshot,
+// so a write that ends while they are answered shows in none of them.
+func hull(selections []selection) (from, to int64) {
+	from, to = math.MaxInt64, math.MinInt64
+	for _, s := range selections {
+		from, to = min(from, s.from), max(to, s.to)
+	}
+	return from, to
 }
 
 func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -164,8 +175,13 @@ func (s *sender) flush() error {
 
 func (s *sender) stream(ctx context.Context, db *database, selections []selection) error {
 	s.w.Header().Set("Content-Type", "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse")
+	q, err := db.ChunkQuerier(hull(selections))
+	if err != nil {
+		return err
+	}
+	defer q.Close()
 	for i, selection := range selections {
-		if err := s.streamOne(ctx, db, int64(i), selection); err != nil {
+		if err := s.streamOne(ctx, q, int64(i), selection); err != nil {
 			return err
 		}
 		s.endFrame()
@@ -173,12 +189,7 @@ func (s *sender) stream(ctx context.Context, db *database, selections []selectio
 	return s.flush()
 }
 
-func (s *sender) streamOne(ctx context.Context, db *database, index int64, selection selection) error {
-	q, err := db.ChunkQuerier(selection.from, selection.to)
-	if err != nil {
-		return err
-	}
-	defer q.Close()
+func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, index int64, selection selection) error {
 	// Clients trim chunks to the range. Doing so here would encode the first and last of each series again.
 	hints := &storage.SelectHints{Start: selection.from, End: selection.to, DisableTrimming: true}
 	if selection.onlyLabels {
@@ -250,10 +261,15 @@ func (s *sender) sample(ctx context.Context, db *database, selections []selectio
 	if err := s.takeTurn(ctx); err != nil {
 		return err
 	}
+	q, err := db.Querier(hull(selections))
+	if err != nil {
+		return err
+	}
+	defer q.Close()
 	var response prompb.ReadResponse
 	room := maxUnstreamed
 	for _, selection := range selections {
-		result, err := sampleOne(ctx, db, selection, &room)
+		result, err := sampleOne(ctx, q, selection, &room)
 		if err != nil {
 			return err
 		}
@@ -269,15 +285,10 @@ func (s *sender) sample(ctx context.Context, db *database, selections []selectio
 	return s.flush()
 }
 
-func sampleOne(ctx context.Context, db *database, selection selection, room *int) (*prompb.QueryResult, error) {
-	q, err := db.Querier(selection.from, selection.to)
-	if err != nil {
-		return nil, err
-	}
-	defer q.Close()
+func sampleOne(ctx context.Context, q storage.Querier, selection selection, room *int) (*prompb.QueryResult, error) {
 	result := &prompb.QueryResult{}
 	var it chunkenc.Iterator
-	set := q.Select(ctx, true, nil, selection.matchers...)
+	set := q.Select(ctx, true, &storage.SelectHints{Start: selection.from, End: selection.to}, selection.matchers...)
 	for set.Next() {
 		series := &prompb.TimeSeries{Labels: prompb.FromLabels(set.At().Labels(), nil)}
 		it = set.At().Iterator(it)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -20,6 +21,10 @@ import (
 
 // maxLookUpBytes bounds an answer from the store's Prometheus API.
 const maxLookUpBytes = 256 << 20
+
+// lateReach is the age of the oldest late sample that a store's head may hold: what agents accept, and the hours
+// until the store has moved it to a block that can be found.
+const lateReach = 56 * time.Hour
 
 // Metadata returns the metadata of one metric family, or of all if metric is empty.
 func (r *Remote) Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error) {
@@ -47,7 +52,13 @@ func (q *remoteQuerier) strings(ctx context.Context, method, path string, hints 
 	if hints != nil {
 		limit = hints.Limit
 	}
-	found, err := lookUp[[]string](ctx, q.remote, method, path, parameters(q.from, q.to, limit, matchers))
+	// A TSDB lists the labels of late samples in its head only for a range that meets the samples that came in order.
+	// The embedded store mends that itself. Others are asked up to the present, and so also list labels that came since.
+	to := q.to
+	if q.remote.foreign != nil && to >= time.Now().Add(-lateReach).UnixMilli() {
+		to = EndOfTime
+	}
+	found, err := lookUp[[]string](ctx, q.remote, method, path, parameters(q.from, to, limit, matchers))
 	slices.Sort(found)
 	return found, nil, err
 }

@@ -34,7 +34,9 @@ type remoteQuerier struct {
 	from, to int64
 
 	mu      sync.Mutex
+	unsent  *jointRead
 	streams []io.Closer
+	closed  bool
 }
 
 // Select implements storage.Querier.
@@ -55,13 +57,19 @@ func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.
 		}
 		query.Hints = &prompb.ReadHints{StartMs: from, EndMs: to, Func: hints.Func}
 	}
-	u := route{pool: q.remote.base, path: "/api/v1/read"}
-	if !sorted && q.remote.foreign == nil {
-		u.query = AnyOrder
+	if q.remote.foreign == nil {
+		return q.selectJointly(ctx, sorted, query)
 	}
-	set := q.fetch(ctx, u, query)
+	// Other stores have no snapshot to share, and gather a whole answer in memory.
+	return q.fetch(ctx, "", query)
+}
+
+// fetch makes one request, with options as its URL's query, and makes it again if it is cut short.
+func (q *remoteQuerier) fetch(ctx context.Context, options string, queries ...*prompb.Query) storage.SeriesSet {
+	u := route{pool: q.remote.base, path: "/api/v1/read", query: options}
+	set := q.fetchOnce(ctx, u, queries)
 	if cutShort(set.Err()) {
-		set = q.fetch(ctx, u, query)
+		set = q.fetchOnce(ctx, u, queries)
 	}
 	return set
 }
@@ -75,17 +83,17 @@ func cutShort(err error) bool {
 	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
-// fetch makes one attempt. A set that already has an error has yielded nothing.
-func (q *remoteQuerier) fetch(ctx context.Context, u route, query *prompb.Query) storage.SeriesSet {
-	from, to := query.StartTimestampMs, query.EndTimestampMs
-	resp, err := q.remote.read(ctx, u, query)
+// fetchOnce makes one attempt. A set that already has an error has yielded nothing.
+func (q *remoteQuerier) fetchOnce(ctx context.Context, u route, queries []*prompb.Query) storage.SeriesSet {
+	from, to := queries[0].StartTimestampMs, queries[0].EndTimestampMs
+	resp, err := q.remote.read(ctx, u, queries...)
 	if err != nil {
 		return storage.ErrSeriesSet(asTooLarge(err))
 	}
 	if strings.HasPrefix(resp.Header.Get("Content-Type"), "application/x-streamed-protobuf") {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.streams = append(q.streams, resp.Body)
+		if err := q.closeLater(resp.Body); err != nil {
+			return storage.ErrSeriesSet(err)
+		}
 		return newStream(resp.Body, from, to)
 	}
 	defer resp.Body.Close()
@@ -107,10 +115,10 @@ func newQuery(from, to int64, matchers []*labels.Matcher) *prompb.Query {
 	return query
 }
 
-// read sends a Remote Read request of one query.
-func (r *Remote) read(ctx context.Context, u route, query *prompb.Query) (*http.Response, error) {
+// read sends a Remote Read request.
+func (r *Remote) read(ctx context.Context, u route, queries ...*prompb.Query) (*http.Response, error) {
 	request, err := (&prompb.ReadRequest{
-		Queries:               []*prompb.Query{query},
+		Queries:               queries,
 		AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},
 	}).Marshal()
 	if err != nil {
@@ -119,13 +127,24 @@ func (r *Remote) read(ctx context.Context, u route, query *prompb.Query) (*http.
 	return r.post(ctx, u, snappy.Encode(nil, request), "X-Prometheus-Remote-Read-Version")
 }
 
+// closeLater has a stream end with the querier.
+func (q *remoteQuerier) closeLater(stream io.Closer) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.closed {
+		return errors.Join(errors.New("the querier was closed before its series were read"), stream.Close())
+	}
+	q.streams = append(q.streams, stream)
+	return nil
+}
+
 func (q *remoteQuerier) Close() error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, stream := range q.streams {
 		_ = stream.Close()
 	}
-	q.streams = nil
+	q.streams, q.closed = nil, true
 	return nil
 }
 

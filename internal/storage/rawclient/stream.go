@@ -101,12 +101,18 @@ func (s *stream) readFrame() ([]byte, error) {
 
 // decode reads a prompb.ChunkedReadResponse. Chunks keep pointing into the frame.
 func (s *stream) decode(frame []byte) error {
+	query := 0
+	for response := protofield.Read(frame); response.Next(); {
+		if response.Number == 2 { // It follows the series that it is about.
+			query = int(response.Value)
+		}
+	}
 	response := protofield.Read(frame)
 	for response.Next() {
 		if response.Number != 1 {
 			continue
 		}
-		series := &chunkSeries{from: s.from, to: s.to}
+		series := &chunkSeries{from: s.from, to: s.to, query: query, bytes: len(response.Bytes)}
 		s.builder.Reset()
 		fields := protofield.Read(response.Bytes)
 		for fields.Next() {
@@ -120,8 +126,9 @@ func (s *stream) decode(frame []byte) error {
 		response.Check(fields.Err())
 		s.builder.Sort()
 		series.labels = s.builder.Labels()
-		if last := len(s.ahead) - 1; last >= 0 && labels.Equal(s.ahead[last].labels, series.labels) {
+		if last := len(s.ahead) - 1; last >= 0 && s.ahead[last].query == query && labels.Equal(s.ahead[last].labels, series.labels) {
 			s.ahead[last].chunks = append(s.ahead[last].chunks, series.chunks...)
+			s.ahead[last].bytes += series.bytes
 		} else {
 			s.ahead = append(s.ahead, series)
 		}
@@ -139,6 +146,8 @@ type chunkSeries struct {
 	labels   labels.Labels
 	chunks   []chunk
 	from, to int64
+	// query is the place in the request of the query that found it, and bytes its size as it arrived.
+	query, bytes int
 }
 
 func (s *chunkSeries) add(encoded []byte) error {

@@ -102,7 +102,8 @@ func Run(t *testing.T, store rawclient.Store) {
 		run  func(*testing.T, fixture)
 	}{
 		{"kinds of sample", kinds}, {"conflicts", conflicts}, {"markers", markers},
-		{"look-ups", lookUps}, {"ranges", ranges}, {"any order", anyOrder},
+		{"look-ups", lookUps}, {"look-ups of late samples", lateLookUps}, {"several selectors", severalSelectors},
+		{"ranges", ranges}, {"any order", anyOrder},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, fixture{store, "h" + rand.Text(), time.Now().UnixMilli()}) })
 	}

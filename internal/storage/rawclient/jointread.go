@@ -1,0 +1,154 @@
+package rawclient
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// maxEarlyBytes bounds the series that wait because their reader took a later set first.
+const maxEarlyBytes = 256 << 20
+
+// jointRead is several Selects that go to the embedded store as one request, which it answers from one snapshot.
+// Sent apart, the selectors of `finished - started` could fall on either side of a write that has both.
+//
+// The request leaves when any of its sets is first used. PromQL makes all of a query's Selects before that.
+type jointRead struct {
+	querier *remoteQuerier
+	ctx     context.Context
+
+	mu sync.Mutex
+	// sorted is set if any Select wants that.
+	sorted  bool
+	queries []*prompb.Query
+	sent    bool
+	// answer has the series of each query in turn. It has got as far as those of query reached.
+	answer  *stream
+	reached int
+	// early holds, by query, the series that were passed on the way to those of a later one. PromQL seldom reads out of turn.
+	early      map[int][]*chunkSeries
+	earlyBytes int
+	// apart takes the place of answer if the store does not stream.
+	apart []storage.SeriesSet
+	err   error
+}
+
+// selectJointly adds a query to the querier's request that has not left yet, or else begins a new one.
+func (q *remoteQuerier) selectJointly(ctx context.Context, sorted bool, query *prompb.Query) storage.SeriesSet {
+	q.mu.Lock()
+	r := q.unsent
+	q.mu.Unlock()
+	// A request has one context, so only Selects that end together can share it.
+	if r != nil && r.ctx.Done() == ctx.Done() {
+		if set := r.add(sorted, query); set != nil {
+			return set
+		}
+	}
+	r = &jointRead{querier: q, ctx: ctx, early: map[int][]*chunkSeries{}}
+	set := r.add(sorted, query)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.unsent = r
+	return set
+}
+
+// add returns nil if the request has left.
+func (r *jointRead) add(sorted bool, query *prompb.Query) storage.SeriesSet {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sent {
+		return nil
+	}
+	r.sorted, r.queries = r.sorted || sorted, append(r.queries, query)
+	return &jointSet{read: r, query: len(r.queries) - 1}
+}
+
+// send makes the request, unless that has been done. The caller holds mu.
+func (r *jointRead) send() {
+	if r.sent {
+		return
+	}
+	r.sent = true
+	options := AnyOrder
+	if r.sorted {
+		options = ""
+	}
+	first := r.querier.fetch(r.ctx, options, r.queries...)
+	if r.answer, _ = first.(*stream); r.answer != nil {
+		return
+	}
+	// Of an answer that is not streamed, fetch gives the first query's part.
+	r.apart, r.err = []storage.SeriesSet{first}, first.Err()
+	for i := 1; i < len(r.queries) && r.err == nil; i++ {
+		r.apart = append(r.apart, r.querier.fetch(r.ctx, options, r.queries[i]))
+		r.err = r.apart[i].Err()
+	}
+}
+
+// next returns a query's next series, or nil at its end or on an error.
+func (r *jointRead) next(query int) storage.Series {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.send(); r.apart != nil {
+		if r.err != nil || !r.apart[query].Next() {
+			return nil
+		}
+		return r.apart[query].At()
+	}
+	if len(r.early[query]) > 0 {
+		series := r.early[query][0]
+		r.early[query][0], r.early[query] = nil, r.early[query][1:]
+		r.earlyBytes -= series.bytes
+		return series
+	}
+	for r.err == nil && r.reached <= query {
+		if !r.answer.Next() {
+			r.err, r.reached = r.answer.Err(), len(r.queries)
+			break
+		}
+		series := r.answer.current
+		if series.query < r.reached || series.query >= len(r.queries) {
+			r.err = fmt.Errorf("the raw store answered query %d of %d out of turn", series.query, len(r.queries))
+			break
+		}
+		r.reached = series.query
+		series.from, series.to = r.queries[r.reached].StartTimestampMs, r.queries[r.reached].EndTimestampMs
+		if r.reached == query {
+			return series
+		}
+		r.early[r.reached] = append(r.early[r.reached], series)
+		// The reader's own limits count only the series that it has been handed.
+		if r.earlyBytes += series.bytes; r.earlyBytes > maxEarlyBytes {
+			r.err = wire.Errorf(wire.TooLarge, "over %d MiB arrived for one selector before its turn", maxEarlyBytes>>20)
+		}
+	}
+	return nil
+}
+
+// jointSet is the series of one query of a jointRead. If any part of the read fails, all its sets do.
+type jointSet struct {
+	read  *jointRead
+	query int
+	at    storage.Series
+}
+
+func (s *jointSet) Next() bool {
+	s.at = s.read.next(s.query)
+	return s.at != nil
+}
+
+func (s *jointSet) Err() error {
+	s.read.mu.Lock()
+	defer s.read.mu.Unlock()
+	s.read.send()
+	return s.read.err
+}
+
+func (s *jointSet) At() storage.Series              { return s.at }
+func (*jointSet) Warnings() annotations.Annotations { return nil }
