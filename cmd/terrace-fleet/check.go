@@ -56,7 +56,7 @@ func (f checkFlags) finish(ctx context.Context, r *report, record *fleet.Record,
 			return err
 		}
 		if fmt.Print(r.Queries); !r.Queries.AllRight() {
-			err = errors.New("not every query got a right answer")
+			err = errors.New("not every query got a right answer, or no value was compared")
 		}
 		fmt.Printf("Senders:  during the queries, %v\n", record.Progress(r.Queries.Began, r.Queries.Finished))
 		if len(logs) > 1 {
@@ -68,7 +68,7 @@ func (f checkFlags) finish(ctx context.Context, r *report, record *fleet.Record,
 			continue
 		}
 		if fmt.Print(audit); !audit.AllRight() {
-			err = errors.Join(err, errors.New("the raw store does not hold what was acknowledged"))
+			err = errors.Join(err, errors.New("the raw store does not hold what was acknowledged, or nothing was"))
 		}
 	}
 	if w := r.Writes; w != nil {

@@ -54,8 +54,8 @@ type AuditReport struct {
 	Problems []string `json:"problems"`
 }
 
-// AllRight reports whether the audit found nothing amiss.
-func (r *AuditReport) AllRight() bool { return r.Lost == 0 && r.Foreign == 0 }
+// AllRight reports whether the audit looked for some acknowledged sample, and found nothing amiss.
+func (r *AuditReport) AllRight() bool { return r.Samples > 0 && r.Lost == 0 && r.Foreign == 0 }
 
 func (r *AuditReport) String() string {
 	series := "all"

@@ -361,3 +361,22 @@ func TestAuditReadsEveryRing(t *testing.T) {
 	_, err := Survey(t.Context(), full.writer.Record(), full.url+";"+full.url)
 	require.ErrorContains(t, err, "two rings")
 }
+
+func TestAllRightNeedsAComparedValue(t *testing.T) {
+	p := newPrometheus(t, end)
+	for name, c := range map[string]struct {
+		expr  string
+		share float64
+	}{
+		"the answer is rightly empty": {`sum(rate(no_such_metric[5m]))`, 1},
+		"its data is not checked":     {rates, 0},
+	} {
+		report := checkAll(t, p.writer.Record(), Options{Target: 0.01, Share: c.share}, ask(t, p.db, load.Instant(c.expr, end)))
+		require.Equal(t, map[Verdict]int{Right: 1}, report.Verdicts, name)
+		require.False(t, report.AllRight(), name)
+	}
+
+	audit, err := Audit(t.Context(), p.writer.Record(), "", 0)
+	require.NoError(t, err)
+	require.False(t, audit.AllRight(), "no host was read")
+}

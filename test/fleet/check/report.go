@@ -210,7 +210,8 @@ func Summarize(results []*Result) *Report {
 	return r
 }
 
-// AllRight reports whether there were answers, all of them right, and none that the checker has no rule or no record for.
+// AllRight reports whether all answers were right, and the checker had a rule and a record for each.
+// Some value must have been compared: empty answers to an empty record, or answers whose data was skipped, show nothing.
 func (r *Report) AllRight() bool {
-	return r.Latency.Count > 0 && r.Verdicts[Right] == r.Latency.Count && r.Unsupported+r.Unrecorded == 0
+	return r.Points.Exact+r.Points.Interval > 0 && r.Verdicts[Right] == r.Latency.Count && r.Unsupported+r.Unrecorded == 0
 }
