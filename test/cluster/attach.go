@@ -1,11 +1,16 @@
 package cluster
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
+	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
@@ -24,6 +29,20 @@ func Attach(t testing.TB, binary, endpointsFile string) *Cluster {
 		return err == nil
 	}, Patience, 50*time.Millisecond, "%s was never written", endpointsFile)
 	return c
+}
+
+// Spawn runs terrace with some arguments until the test ends, which fails if the process has crashed.
+func Spawn(t testing.TB, args ...string) *rig.Child {
+	t.Helper()
+	log := filepath.Join(t.TempDir(), args[0]+".log")
+	child, err := rig.Spawn(exec.CommandContext(context.Background(), Binary(t, "terrace"), args...), log)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if assert.NoError(t, child.Stop(syscall.SIGKILL)); t.Failed() {
+			showLog(t, log)
+		}
+	})
+	return child
 }
 
 // LoopbackAddress returns an address on which a test can expect fixed ports to be free. Only Linux has them all.

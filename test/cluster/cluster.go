@@ -125,12 +125,16 @@ func Start(t testing.TB, config rig.Config) *Cluster {
 }
 
 func showLogs(t testing.TB, config rig.Config) {
-	const tail = 2000
 	paths, _ := fs.Glob(os.DirFS(config.Dir), "data/logs/*.log") // The pattern is valid.
 	for _, path := range append(paths, filepath.Base(config.LogFile())) {
-		if text, err := os.ReadFile(filepath.Join(config.Dir, path)); err == nil && len(text) > 0 {
-			t.Logf("end of %s:\n%s", path, text[max(0, len(text)-tail):])
-		}
+		showLog(t, filepath.Join(config.Dir, path))
+	}
+}
+
+func showLog(t testing.TB, path string) {
+	const tail = 2000
+	if text, err := os.ReadFile(path); err == nil && len(text) > 0 {
+		t.Logf("end of %s:\n%s", filepath.Base(path), text[max(0, len(text)-tail):])
 	}
 }
 

@@ -1,9 +1,6 @@
 package faults
 
 import (
-	"encoding/json"
-	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
@@ -53,22 +49,9 @@ func TestAddingAQueryLeavesTheOthersAlone(t *testing.T) {
 }
 
 // startAggregator runs one more aggregator beside those of terrace up.
-func (s *stage) startAggregator(id string) *os.Process {
-	text, err := os.ReadFile(s.Config.EndpointsFile())
-	require.NoError(s.t, err)
-	var endpoints launch.Endpoints
-	require.NoError(s.t, json.Unmarshal(text, &endpoints))
-	var controllers []string
-	for _, p := range endpoints.Processes {
-		if p.Role == "controller" {
-			controllers = append(controllers, p.URL)
-		}
-	}
-	command := exec.CommandContext(s.t.Context(), s.Config.Binary, "aggregator", "--id", id, "--data", s.t.TempDir(),
-		"--listen", "127.0.0.1:0", "--raw-url", s.RawQuery, "--controllers", strings.Join(controllers, ","))
-	require.NoError(s.t, command.Start())
-	s.t.Cleanup(func() { _ = command.Wait() }) // The test's end kills it.
-	return command.Process
+func (s *stage) startAggregator(id string) *rig.Child {
+	return cluster.Spawn(s.t, "aggregator", "--id", id, "--data", s.t.TempDir(), "--listen", "127.0.0.1:0",
+		"--raw-url", s.RawQuery, "--controllers", strings.Join(s.Nodes().Of("controller").URLs(), ","))
 }
 
 func TestAFifthAggregatorStallsHalfwayIn(t *testing.T) {

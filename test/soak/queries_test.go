@@ -19,7 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/cluster"
-	"github.com/pellucid-freight/terrace/test/faults/diary"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
@@ -37,7 +37,7 @@ var leaders = fleet.Panel{
 
 // rollOut installs a new generation, and waits until every engine serves it.
 func (s *soak) rollOut(random *rand.Rand) error {
-	text := diary.Plan(random) + fmt.Sprintf("  - name: %s\n    expr: %q\n    groups: 20000\n    groups_per_agent: 500\n", leaders.Name, leaders.Query(leaders.Windows[0], ""))
+	text := trial.Plan(random) + fmt.Sprintf("  - name: %s\n    expr: %q\n    groups: 20000\n    groups_per_agent: 500\n", leaders.Name, leaders.Query(leaders.Windows[0], ""))
 	file, err := importer.Parse("queries.yaml", []byte(text))
 	if err != nil {
 		return err
@@ -45,7 +45,7 @@ func (s *soak) rollOut(random *rand.Rand) error {
 	began, turn := time.Now(), 0
 	var planned admin.Planned
 	if err := cluster.Await("a plan is admitted", func() (err error) {
-		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+		ctx, cancel := context.WithTimeout(s.T.Context(), time.Minute)
 		defer cancel()
 		turn++
 		planned, err = admin.Client{URL: s.Query[turn%engines]}.Install(ctx, admin.PlanRequest{Queries: file.Queries})
@@ -66,35 +66,23 @@ func (s *soak) rollOut(random *rand.Rand) error {
 	if ranked == 0 {
 		return fmt.Errorf("no summary keeps only leaders:\n%s", planned.Text)
 	}
-	if err := s.awaitSummaries(began, planned.Generation); err != nil {
+	if err := s.AwaitSummaries(s.nodes.Of("engine"), began, planned.Generation); err != nil {
 		return err
 	}
 	s.note("rollout", "generation %d took %v", planned.Generation, time.Since(began).Round(time.Second))
 	return nil
 }
 
-// awaitSummaries waits until every engine answers from summaries of at least a generation, as of a moment after since.
-func (s *soak) awaitSummaries(since time.Time, generation uint64) error {
-	for _, engine := range s.Query {
-		if err := cluster.Await(engine+" serves fresh summaries", func() error {
-			return diary.Fresh(s.t.Context(), s.client, engine, since, generation)
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // query sends the dashboard's queries until ctx ends, and returns once all are judged.
 func (s *soak) query(ctx context.Context) {
-	mix := load.Mix{Panels: slices.Insert(fleet.Dashboard(), 3, leaders), Services: s.model.Services, Longest: 24 * time.Hour}
+	mix := load.Mix{Panels: slices.Insert(fleet.Dashboard(), 3, leaders), Services: s.Model.Services, Longest: 24 * time.Hour}
 	var periods sync.WaitGroup
 	defer periods.Wait()
 	for n, random, tick := 0, s.random("queries"), time.Tick(period); ; n++ {
-		config := load.Config{Engines: s.Query, PerSecond: queriesPerSecond, Duration: period, Seed: random.Uint64(), Draw: diary.Draw(mix)}
+		config := load.Config{Engines: s.Query, PerSecond: queriesPerSecond, Duration: period, Seed: random.Uint64(), Draw: trial.Draw(mix)}
 		periods.Go(func() {
-			if err := s.ask(ctx, config, filepath.Join(s.dir, fmt.Sprint("answers-", n))); err != nil {
-				s.t.Error(err)
+			if err := s.ask(ctx, config, filepath.Join(s.Dir, fmt.Sprint("answers-", n))); err != nil {
+				s.T.Error(err)
 			}
 		})
 		select {
@@ -125,10 +113,10 @@ func (s *soak) ask(ctx context.Context, config load.Config, dir string) error {
 	if err := load.Drive(ctx, config, answers); err != nil {
 		return err
 	}
-	record := s.record()
+	record := s.Record()
 	options := check.DefaultOptions()
 	options.Torn = true
-	report, err := check.Check(s.t.Context(), record, []*load.Log{answers}, options)
+	report, err := check.Check(s.T.Context(), record, []*load.Log{answers}, options)
 	if err != nil {
 		return err
 	}
@@ -140,8 +128,8 @@ func (s *soak) ask(ctx context.Context, config load.Config, dir string) error {
 	s.mu.Lock()
 	s.results = append(s.results, report.Results...)
 	s.mu.Unlock()
-	s.t.Logf("%s answers: %v, %d from summaries; checked in %.0fs", time.Now().Format(time.TimeOnly), report.Verdicts, report.FromSummaries, report.Seconds)
-	if broken := s.diary.Judge(s.t, report, record, answers); len(broken) > 0 {
+	s.T.Logf("%s answers: %v, %d from summaries; checked in %.0fs", time.Now().Format(time.TimeOnly), report.Verdicts, report.FromSummaries, report.Seconds)
+	if broken := s.Judge(s.T, report, record, answers); len(broken) > 0 {
 		return errors.Join(fmt.Errorf("%s: %v", dir, broken), answers.Save(), record.Save(filepath.Join(dir, "record")))
 	}
 	return os.RemoveAll(dir)

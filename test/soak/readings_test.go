@@ -19,8 +19,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // readEvery shares no factor with the rounds of 15 s and 20 s, so readings meet every phase of them.
@@ -34,8 +34,8 @@ var gauges = map[string]string{
 
 // read takes readings of every node until ctx ends. It also writes them to readings.csv as they come.
 func (s *soak) read(ctx context.Context) (readings []reading) {
-	file, err := os.Create(filepath.Join(s.dir, "readings.csv"))
-	if !assert.NoError(s.t, err) {
+	file, err := os.Create(filepath.Join(s.Dir, "readings.csv"))
+	if !assert.NoError(s.T, err) {
 		return nil
 	}
 	defer file.Close()
@@ -46,7 +46,11 @@ func (s *soak) read(ctx context.Context) (readings []reading) {
 	for tick := time.Tick(readEvery); ; {
 		at := time.Since(s.began)
 		samples, lag := s.duties()
-		for _, n := range append(s.processes(), launch.ProcessInfo{Role: "supervisor", ID: "supervisor", PID: s.PID()}) {
+		now, err := rig.ReadEndpoints(s.Config.EndpointsFile())
+		if !assert.NoError(s.T, err) {
+			now = s.Endpoints
+		}
+		for _, n := range append(now.Processes, rig.Process{Role: "supervisor", ID: "supervisor", PID: s.PID()}) {
 			pending.Go(func() {
 				values := s.measure(n)
 				if held, ok := samples[n.ID]; ok {
@@ -58,9 +62,9 @@ func (s *soak) read(ctx context.Context) (readings []reading) {
 				mu.Lock()
 				defer mu.Unlock()
 				for name, value := range values {
-					readings = append(readings, reading{at, string(n.Role), n.ID, n.PID, name, value})
+					readings = append(readings, reading{at, n.Role, n.ID, n.PID, name, value})
 					_, err := fmt.Fprintf(file, "%.0f,%s,%s,%d,%s,%g\n", at.Seconds(), n.Role, n.ID, n.PID, name, value)
-					assert.NoError(s.t, err)
+					assert.NoError(s.T, err)
 				}
 			})
 		}
@@ -74,7 +78,7 @@ func (s *soak) read(ctx context.Context) (readings []reading) {
 }
 
 // measure leaves out what a node that is down or paused cannot give.
-func (s *soak) measure(n launch.ProcessInfo) map[string]float64 {
+func (s *soak) measure(n rig.Process) map[string]float64 {
 	values := map[string]float64{}
 	if process, err := procfs.NewProc(n.PID); err == nil {
 		if status, err := process.NewStatus(); err == nil {
@@ -88,7 +92,7 @@ func (s *soak) measure(n launch.ProcessInfo) map[string]float64 {
 		return values
 	}
 	// Files come and go during the walk.
-	_ = filepath.WalkDir(s.disk(n.ID), func(path string, _ fs.DirEntry, _ error) error {
+	_ = filepath.WalkDir(string(s.Config.Disk(n.ID)), func(path string, _ fs.DirEntry, _ error) error {
 		// A controller that joins anew keeps the last data that it gave up, under one of three names.
 		if slices.Contains([]string{"etcd.replaced", "etcd.removed", "etcd.damaged"}, filepath.Base(path)) {
 			return fs.SkipDir
@@ -105,7 +109,7 @@ func (s *soak) measure(n launch.ProcessInfo) map[string]float64 {
 	}
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
-	assert.NoError(s.t, err, "the metrics of %s", n.ID)
+	assert.NoError(s.T, err, "the metrics of %s", n.ID)
 	for metric, name := range gauges {
 		if family := families[metric]; family != nil {
 			values[name] = family.GetMetric()[0].GetGauge().GetValue()

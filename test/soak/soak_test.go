@@ -7,8 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -19,11 +17,9 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/platform/launch"
 	"github.com/pellucid-freight/terrace/test/cluster"
-	"github.com/pellucid-freight/terrace/test/faults/diary"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
-	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
@@ -47,12 +43,8 @@ func TestMain(m *testing.M) { cluster.Main(m) }
 // soak is one cluster and its clients. Its activities run side by side, so they report with t.Error and never stop the test.
 type soak struct {
 	*cluster.Cluster
-	t      *testing.T
-	dir    string
-	model  fleet.Model
-	nodes  []launch.ProcessInfo
-	client *load.Client
-	diary  diary.Diary
+	*trial.Trial
+	nodes rig.Nodes
 	// began is when the faults began.
 	began time.Time
 
@@ -66,22 +58,12 @@ func TestSoak(t *testing.T) {
 	if *duration == 0 {
 		t.Skip("give -duration")
 	}
-	s := &soak{
-		t: t, client: load.NewClient(), events: map[string]int{},
-		model: fleet.Model{Seed: *seed, Series: 600, Services: 20, Late: 0.1, Even: true},
-	}
-	var err error
-	s.dir, err = os.MkdirTemp(*keep, "terrace-soak-")
-	require.NoError(t, err)
-	t.Logf("seed %d; disks, logs and readings are in %s", *seed, s.dir)
-	t.Cleanup(func() {
-		if s.client.Close(); !t.Failed() && *keep == "" {
-			require.NoError(t, os.RemoveAll(s.dir))
-		}
-	})
+	s := &soak{Trial: trial.New(t, fleet.Model{Seed: *seed, Series: 600, Services: 20, Late: 0.1, Even: true}, *keep), events: map[string]int{}}
+	t.Logf("seed %d; disks, logs and readings are in %s", *seed, s.Dir)
 	headFull := s.fillHead()
-	s.Cluster = cluster.Start(t, rig.Config{Dir: s.dir, Agents: agents, Aggregators: aggregators, Engines: engines, Args: budgets})
-	s.nodes = s.processes()
+	s.Cluster = cluster.Start(t, rig.Config{Dir: s.Dir, Agents: agents, Aggregators: aggregators, Engines: engines, Args: budgets})
+	s.nodes = s.Nodes()
+	s.Balance(s.nodes.Of("engine"))
 	s.startHosts()
 	require.NoError(t, s.rollOut(s.random("first plan")))
 	s.Wait()
@@ -100,7 +82,7 @@ func TestSoak(t *testing.T) {
 		readings           []reading
 	)
 	watchers.Go(func() { s.query(watched) })
-	watchers.Go(func() { s.diary.Watch(watched, t, func() []string { return s.Query }) })
+	watchers.Go(func() { s.Watch(watched) })
 	troubles.Go(func() { readings = s.read(troubled) })
 	troubles.Go(func() { s.repeat(troubled, "churn", 90*time.Second, s.replaceHost) })
 	troubles.Go(func() { s.repeat(troubled, "late data", time.Minute, s.sendLate) })
@@ -119,14 +101,14 @@ func TestSoak(t *testing.T) {
 	if _, err := s.Terrace("wait", "--timeout", "2m"); err != nil {
 		t.Error(err)
 	}
-	s.diary.Calm()
+	s.Calm()
 	time.Sleep(5 * time.Second)
 	stop()
-	s.stopHosts()
+	s.StopHosts()
 	runtime.GOMAXPROCS(cores)
-	audit, err := check.Audit(t.Context(), s.record(), s.RawQuery, 1)
-	if t.Log(audit); err != nil || !audit.AllRight() {
-		t.Error("the audit failed:", err)
+	audit, err := s.Audit(s.RawQuery)
+	if t.Log(audit); err != nil {
+		t.Error(err)
 	}
 	watchers.Wait()
 	s.requireNoCrash()
@@ -144,7 +126,7 @@ func (s *soak) random(activity string) *rand.Rand {
 func (s *soak) repeat(ctx context.Context, activity string, mean time.Duration, step func(*rand.Rand) error) {
 	for random := s.random(activity); await.Sleep(ctx, between(random, mean/2, mean*3/2)); {
 		if err := step(random); err != nil {
-			s.t.Errorf("%s: %v", activity, err)
+			s.T.Errorf("%s: %v", activity, err)
 		}
 	}
 }
@@ -157,14 +139,12 @@ func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(f
 
 // note logs an event, and counts it.
 func (s *soak) note(event, format string, args ...any) {
-	s.t.Helper()
-	s.t.Logf("%s %s: %s", time.Now().Format(time.TimeOnly), event, fmt.Sprintf(format, args...))
+	s.T.Helper()
+	s.T.Logf("%s %s: %s", time.Now().Format(time.TimeOnly), event, fmt.Sprintf(format, args...))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.events[event]++
 }
-
-func (s *soak) disk(id string) string { return filepath.Join(s.dir, "data", id) }
 
 func (s *soak) report() {
 	report := check.Summarize(s.results)
@@ -180,11 +160,11 @@ func (s *soak) report() {
 		}
 	}
 	plain := check.Summarize(right)
-	s.t.Logf("seed %d, %v\nevents: %v\nanswers: %v; %d from summaries of %d generations, %d of them from leaders; %d saw part of a write; %d points compared\n"+
+	s.T.Logf("seed %d, %v\nevents: %v\nanswers: %v; %d from summaries of %d generations, %d of them from leaders; %d saw part of a write; %d points compared\n"+
 		"right answers with default parameters: %d, %d from summaries; %v; in the last third %v\nstatuses read: %d",
 		*seed, *duration, s.events, report.Verdicts, report.FromSummaries, len(report.Generations), report.Panels[leaders.Name].FromSummaries,
 		report.Torn, report.Points.Exact+report.Points.Interval, len(right), plain.FromSummaries, plain.Latency, check.Summarize(late).Latency,
-		s.diary.Statuses())
-	require.LessOrEqual(s.t, report.Torn, 1+report.Checked/2000, "too many answers are right only if they saw part of a write")
-	require.Positive(s.t, report.Panels[leaders.Name].FromSummaries)
+		s.Statuses())
+	require.LessOrEqual(s.T, report.Torn, 1+report.Checked/2000, "too many answers are right only if they saw part of a write")
+	require.Positive(s.T, report.Panels[leaders.Name].FromSummaries)
 }

@@ -27,12 +27,12 @@ func TestCortex(t *testing.T) {
 	needCortex(t)
 	t.Parallel()
 	kill := func(w *world, n int) harm {
-		return replicasKilled(w.store.rings[0], w.random.Perm(cortextest.Replicas)[:n])
+		return replicasKilled(w.rings[0], w.Random.Perm(cortextest.Replicas)[:n])
 	}
 	checkHistories(t, storeKind{
-		start: func(w *world) store {
-			c := cortextest.Start(w.t)
-			return store{flags: []string{"--raw-url", c.Config.URL, "--raw-write-url", c.Config.WriteURL}, query: c.Config.URL, rings: []*cortextest.Cluster{c}}
+		start: func(w *world) {
+			c := cortextest.Start(w.T)
+			w.rings, w.StoreFlags, w.RawQuery = []*cortextest.Cluster{c}, []string{"--raw-url", c.Config.URL, "--raw-write-url", c.Config.WriteURL}, c.Config.URL
 		},
 		faults: []fault{
 			{name: "kill a Cortex replica", prepare: func(w *world) harm { return kill(w, 1) }},

@@ -9,7 +9,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // faults are those that do not depend on the kind of raw store.
@@ -17,12 +22,12 @@ func faults() (all []fault) {
 	for _, role := range []string{"agent", "aggregator", "engine", "controller"} {
 		for _, f := range []struct {
 			name string
-			harm func(*node) harm
+			harm func(*world, *rig.Node) harm
 		}{
 			{"kill", killed}, {"pause", paused}, {"wipe", wiped}, {"restore", restored}, {"corrupt", corrupted},
 			{"isolate", isolated}, {"deafen", deafened}, {"mute", muted},
 		} {
-			all = append(all, fault{name: f.name + " " + role, prepare: func(w *world) harm { return f.harm(w.victim(role)) }})
+			all = append(all, fault{name: f.name + " " + role, prepare: func(w *world) harm { return f.harm(w, w.victim(role)) }})
 		}
 		all = append(all, clockFault(role))
 	}
@@ -37,7 +42,7 @@ func faults() (all []fault) {
 			h.noSummaries = true
 			return h
 		}},
-		fault{name: "kill a region", prepare: func(w *world) harm { return killedTogether(w, w.region(west)) }},
+		fault{name: "kill a region", prepare: func(w *world) harm { return killedTogether(w, w.region(trial.West)) }},
 		fault{name: "cut off a region", prepare: regionCutOff},
 		fault{name: "replace a controller", prepare: controllerReplaced},
 		fault{name: "fill an agent's disk", prepare: agentDiskFull},
@@ -49,51 +54,22 @@ func faults() (all []fault) {
 		fault{name: "roll back", prepare: rolledBack},
 		fault{name: "hosts join and leave", prepare: hostsJoinAndLeave},
 		fault{name: "replace an agent's machine", prepare: machineReplaced},
-		fault{name: "deal a host to two agents", prepare: func(w *world) harm { return twoAgents(w.liveHost(), false) }},
-		fault{name: "copy a host to two agents", prepare: func(w *world) harm { return twoAgents(w.liveHost(), true) }},
+		fault{name: "deal a host to two agents", prepare: func(w *world) harm { return twoAgents(w, w.liveHost(), false) }},
+		fault{name: "copy a host to two agents", prepare: func(w *world) harm { return twoAgents(w, w.liveHost(), true) }},
 		fault{name: "contradict what a second agent took", prepare: contradictedElsewhere},
 	)
 }
 
 var embedded = storeKind{
-	start: func(w *world) store {
-		raw := w.add("raw", east)
-		w.restart(raw)
-		return store{flags: []string{"--raw-url", raw.url()}, query: raw.url()}
-	},
+	start: (*world).BootEmbeddedStore,
 	faults: []fault{
-		{name: "kill raw", prepare: func(w *world) harm { return outage(w, killed(w.one("raw"))) }},
-		{name: "pause raw", prepare: func(w *world) harm { return outage(w, paused(w.one("raw"))) }},
-		{name: "isolate raw", prepare: func(w *world) harm { return outage(w, isolated(w.one("raw"))) }},
-		{name: "mute raw", prepare: func(w *world) harm { return outage(w, muted(w.one("raw"))) }},
-		{name: "fill the raw store's disk", prepare: func(w *world) harm {
-			var undo func()
-			return outage(w, harm{begin: func() { undo = w.one("raw").fill() }, mend: func() { undo() }})
-		}},
+		{name: "kill raw", prepare: func(w *world) harm { return outage(w, killed(w, w.one("raw"))) }},
+		{name: "pause raw", prepare: func(w *world) harm { return outage(w, paused(w, w.one("raw"))) }},
+		{name: "isolate raw", prepare: func(w *world) harm { return outage(w, isolated(w, w.one("raw"))) }},
+		{name: "mute raw", prepare: func(w *world) harm { return outage(w, muted(w, w.one("raw"))) }},
+		{name: "fill the raw store's disk", prepare: func(w *world) harm { return outage(w, diskFull(w, w.one("raw"))) }},
 		clockFault("raw"),
 	},
-}
-
-// victim picks a node of a role: of the controllers the leader, and of the agents one that has a live host.
-func (w *world) victim(role string) *node {
-	switch role {
-	case "controller":
-		leader := w.status(w.nodes).Leader
-		return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.id == leader })]
-	case "agent":
-		return w.liveHost().route.Load().agents[0]
-	default:
-		return w.one(role)
-	}
-}
-
-func (w *world) liveHost() *host {
-	hosts := w.liveHosts()
-	return hosts[w.random.IntN(len(hosts))]
-}
-
-func (w *world) region(name string) []*node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.region != name })
 }
 
 func outage(w *world, h harm) harm {
@@ -101,117 +77,121 @@ func outage(w *world, h harm) harm {
 	return h
 }
 
-func killed(n *node) harm { return killedTogether(n.w, []*node{n}) }
+func killed(w *world, n *rig.Node) harm { return killedTogether(w, rig.Nodes{n}) }
 
-func killedTogether(w *world, nodes []*node) harm {
-	return harm{down: nodes, mend: func() { w.restart(nodes...) }, begin: func() {
-		for _, n := range nodes {
-			n.stop(syscall.SIGKILL)
-		}
-	}}
+func killedTogether(w *world, nodes rig.Nodes) harm {
+	return harm{down: nodes, begin: func() { w.Must(w.Stop(syscall.SIGKILL, nodes...)) }, mend: func() { w.Boot(nodes...) }}
 }
 
-func paused(n *node) harm {
-	return harm{down: []*node{n}, begin: func() { n.signal(syscall.SIGSTOP) }, mend: func() { n.signal(syscall.SIGCONT) }}
+func paused(w *world, n *rig.Node) harm {
+	return harm{down: rig.Nodes{n}, begin: func() { w.Must(n.Pause()) }, mend: func() { w.Must(n.Resume()) }}
 }
 
 // withDisk restarts a node at once on a changed disk.
-func withDisk(n *node, end syscall.Signal, change func()) harm {
-	return harm{down: []*node{n}, begin: func() {
-		n.stop(end)
-		change()
-		n.start()
-	}}
+func withDisk(w *world, n *rig.Node, end syscall.Signal, change func() error) harm {
+	return harm{down: rig.Nodes{n}, begin: func() { w.Must(n.Restart(w.T.Context(), end, change)) }}
 }
 
-func wiped(n *node) harm { return withDisk(n, syscall.SIGKILL, n.wipe) }
+func wiped(w *world, n *rig.Node) harm { return withDisk(w, n, syscall.SIGKILL, n.Disk.Wipe) }
 
 // corrupted stops cleanly, so that the disk has all that the node ever saves.
-func corrupted(n *node) harm { return withDisk(n, syscall.SIGTERM, n.corrupt) }
+func corrupted(w *world, n *rig.Node) harm {
+	return withDisk(w, n, syscall.SIGTERM, func() error { return n.Disk.Corrupt(w.Random) })
+}
 
 // restored takes a backup, lets the node work on, and then starts it from the backup.
-func restored(n *node) harm {
-	var restore func()
-	h := withDisk(n, syscall.SIGTERM, func() { restore = n.backUp() })
+func restored(w *world, n *rig.Node) harm {
+	h := withDisk(w, n, syscall.SIGTERM, n.Disk.BackUp)
 	h.during = func() {
-		n.awaitReady()
-		for _, host := range n.w.liveHosts() {
-			if host.uses(n) {
-				host.awaitWrite(time.Now())
+		w.AwaitReady(n)
+		for _, host := range w.LiveHosts() {
+			if host.Uses(n) {
+				w.Must(host.AwaitWrite(time.Now()))
 			}
 		}
 	}
-	h.mend = withDisk(n, syscall.SIGKILL, func() { restore() }).begin
+	h.mend = withDisk(w, n, syscall.SIGKILL, n.Disk.Restore).begin
 	return h
 }
 
+// diskFull excuses nothing by itself.
+func diskFull(w *world, n *rig.Node) harm {
+	var undo func() error
+	return harm{mend: func() { w.Must(undo()) }, begin: func() {
+		var err error
+		undo, err = n.Disk.Fill()
+		w.Must(err)
+	}}
+}
+
 // A partitioned node still hears from clients. An agent may fail their writes, and an engine may refuse their queries.
-func partitioned(n *node, cut func(these, others []*node)) harm {
-	h := harm{cut: []*node{n}, begin: func() { cut([]*node{n}, without(n.w.nodes, n)) }, mend: n.w.heal}
-	if n.role == "agent" {
+func partitioned(w *world, n *rig.Node, cut func(these, others rig.Nodes) error) harm {
+	h := harm{cut: rig.Nodes{n}, begin: func() { w.Must(cut(rig.Nodes{n}, w.Nodes.Without(n))) }, mend: w.heal}
+	if n.Role == "agent" {
 		h.down = h.cut
 	}
 	return h
 }
 
-func isolated(n *node) harm { return partitioned(n, n.w.part) }
-func muted(n *node) harm    { return partitioned(n, n.w.drop) }
+func isolated(w *world, n *rig.Node) harm { return partitioned(w, n, w.Network.Part) }
+func muted(w *world, n *rig.Node) harm    { return partitioned(w, n, w.Network.Drop) }
 
 // deafened leaves a node able to call out, so that it still reports itself up.
-func deafened(n *node) harm {
-	h := partitioned(n, func(these, others []*node) { n.w.bar(others, these) })
+func deafened(w *world, n *rig.Node) harm {
+	h := partitioned(w, n, func(these, others rig.Nodes) error { return w.Network.Bar(others, these) })
 	h.down = nil
 	// Engines call each other only for the summaries that they lack, and controllers over connections that they keep.
-	h.mend = func() { n.w.nft("flush chain TABLE cuts\n") }
+	h.mend = func() { w.Must(w.Network.Heal()) }
 	return h
 }
 
 func clockFault(role string) fault {
 	return fault{name: "step the clock of " + role, stepsClock: true, prepare: func(w *world) harm {
 		n, steps := w.victim(role), []syscall.Signal{syscall.SIGUSR1, syscall.SIGUSR2}
-		first := w.random.IntN(2)
-		return harm{begin: func() { n.signal(steps[first]) }, mend: func() { n.signal(steps[1-first]) }}
+		first := w.Random.IntN(2)
+		return harm{begin: func() { w.Must(n.Signal(steps[first])) }, mend: func() { w.Must(n.Signal(steps[1-first])) }}
 	}}
 }
 
 // regionCutOff leaves the region's agents the raw store, so they go on acknowledging.
 func regionCutOff(w *world) harm {
-	region := w.region(west)
-	return harm{cut: region, begin: func() { w.part(region, without(without(w.nodes, region...), w.all("raw")...)) }, mend: w.heal}
+	region := w.region(trial.West)
+	return harm{cut: region, begin: func() { w.Must(w.Network.Part(region, w.Nodes.Without(region...).Without(w.all("raw")...))) }, mend: w.heal}
 }
 
 // controllerReplaced gives the leader's place to a machine with an empty disk, at another address.
 func controllerReplaced(w *world) harm {
 	old := w.victim("controller")
-	return harm{down: []*node{old}, begin: func() { old.stop(syscall.SIGKILL) }, mend: func() {
-		w.forget(old)
-		others, successor := w.all("controller"), w.add("controller", old.region)
-		successor.id = old.id
-		w.restart(successor)
+	return harm{down: rig.Nodes{old}, begin: func() { w.Must(w.Stop(syscall.SIGKILL, old)) }, mend: func() {
+		w.Forget(old)
+		others, successor := w.all("controller"), w.Make("controller", old.Region)
+		successor.ID = old.ID
+		w.Boot(successor)
 		for _, n := range others {
-			n.stop(syscall.SIGTERM)
-			w.restart(n)
+			w.Must(w.Stop(syscall.SIGTERM, n))
+			w.Boot(n)
 		}
 	}}
 }
 
 func agentDiskFull(w *world) harm {
 	n := w.victim("agent")
-	var undo func()
-	return harm{down: []*node{n}, begin: func() { undo = n.fill() }, during: func() { w.awaitUnavailable(n) }, mend: func() { undo() }}
+	h := diskFull(w, n)
+	h.down, h.during = rig.Nodes{n}, func() { w.awaitUnavailable(n) }
+	return h
 }
 
 // backlog has a known host send the last 30 minutes at once, perhaps to an agent that reaches only the raw store.
 func backlog(w *world, cutOff bool) harm {
 	agent := w.one("agent")
-	host := w.enlist(agent, time.Now().Add(-30*time.Minute))
-	w.settle()
+	host := w.NewHost(agent, time.Now().Add(-30*time.Minute))
+	w.Settle()
 	h := harm{begin: func() {}, during: func() {
-		host.load(time.Now())
-		host.goLive()
+		w.Must(host.Load(time.Now(), cluster.Patience))
+		host.GoLive()
 	}}
 	if cutOff {
-		h.begin, h.mend = func() { w.part([]*node{agent}, without(w.nodes, append(w.all("raw"), agent)...)) }, w.heal
+		h.begin, h.mend = func() { w.Must(w.Network.Part(rig.Nodes{agent}, w.Nodes.Without(agent).Without(w.all("raw")...))) }, w.heal
 	}
 	return h
 }
@@ -219,27 +199,27 @@ func backlog(w *world, cutOff bool) harm {
 // succeeded adds a node, and drains, stops and removes another. No query may fail.
 func succeeded(w *world, role string) harm {
 	old := w.one(role)
-	var successor *node
+	var successor *rig.Node
 	return harm{
 		begin: func() {
-			successor = w.add(role, old.region)
-			w.restart(successor)
-			w.balanceQueries(without(w.all("engine"), old))
-			w.await("the drain is taken", func() error { return w.terrace(w.nodes, "node", "drain", old.id) })
+			successor = w.Make(role, old.Region)
+			w.Boot(successor)
+			w.Balance(w.all("engine").Without(old))
+			w.Await("the drain is taken", func() error { return w.Terrace(w.Nodes, "node", "drain", old.ID) })
 		},
 		during: func() {
-			w.await(old.id+" is drained", func() error {
-				nodes := w.status(w.nodes).Nodes
-				if n := nodes[slices.IndexFunc(nodes, func(n admin.Node) bool { return n.ID == old.id })]; n.Shards+n.Summaries > 0 {
+			w.Await(old.ID+" is drained", func() error {
+				nodes := w.Status(w.Nodes).Nodes
+				if n := nodes[slices.IndexFunc(nodes, func(n admin.Node) bool { return n.ID == old.ID })]; n.Shards+n.Summaries > 0 {
 					return fmt.Errorf("it has %d shards and %d summaries", n.Shards, n.Summaries)
 				}
 				return nil
 			})
 			// Queries that were dealt to it before it left the balancer have now been sent.
 			time.Sleep(2 * time.Second)
-			old.stop(syscall.SIGTERM)
-			w.forget(old)
-			w.await(old.id+" is removed", func() error { return w.terrace(w.nodes, "node", "remove", old.id) })
+			w.Must(w.Stop(syscall.SIGTERM, old))
+			w.Forget(old)
+			w.Await(old.ID+" is removed", func() error { return w.Terrace(w.Nodes, "node", "remove", old.ID) })
 		},
 	}
 }
@@ -247,27 +227,27 @@ func succeeded(w *world, role string) harm {
 // aborted gives up a generation while engines build it. A pause of the aggregators keeps them from finishing first.
 func aborted(w *world) harm {
 	return harm{begin: func() {}, during: func() {
-		w.await("a staged generation is aborted", func() error {
-			w.install(w.nodes)
+		w.Await("a staged generation is aborted", func() error {
+			w.Install(w.Nodes)
 			for _, n := range w.all("aggregator") {
-				n.signal(syscall.SIGSTOP)
-				defer n.signal(syscall.SIGCONT)
+				w.Must(n.Signal(syscall.SIGSTOP))
+				defer func() { w.Must(n.Resume()) }()
 			}
-			return w.terrace(w.nodes, "plan", "abort")
+			return w.Terrace(w.Nodes, "plan", "abort")
 		})
 		// An abort leaves the active generation, so a rollout under way has to be begun again.
-		w.install(w.nodes)
+		w.Install(w.Nodes)
 	}}
 }
 
 func rolledBack(w *world) harm {
-	w.install(w.nodes)
-	w.settle()
+	w.Install(w.Nodes)
+	w.Settle()
 	return harm{begin: func() {}, during: func() {
-		before := w.status(w.nodes)
-		w.await("the rollback is admitted", func() error { return w.terrace(w.nodes, "plan", "rollback") })
-		w.await("it is active", func() error {
-			if w.status(w.nodes).Active <= max(before.Active, before.Staged) {
+		before := w.Status(w.Nodes)
+		w.Await("the rollback is admitted", func() error { return w.Terrace(w.Nodes, "plan", "rollback") })
+		w.Await("it is active", func() error {
+			if w.Status(w.Nodes).Active <= max(before.Active, before.Staged) {
 				return errors.New("the active generation is not a new one")
 			}
 			return nil
@@ -276,38 +256,60 @@ func rolledBack(w *world) harm {
 }
 
 func hostsJoinAndLeave(w *world) harm {
-	return harm{begin: func() { w.liveHost().leave() }, during: func() {
-		agent := w.add("agent", east)
-		w.restart(agent)
-		w.join(agent, time.Now())
-		w.join(w.one("agent"), time.Now())
+	return harm{begin: func() { w.liveHost().Leave() }, during: func() {
+		agent := w.Make("agent", trial.East)
+		w.Boot(agent)
+		w.Join(agent)
+		w.Join(w.one("agent"))
 	}}
 }
 
 // machineReplaced moves an agent's hosts to a new agent, with another id and an empty disk.
 func machineReplaced(w *world) harm {
 	old := w.victim("agent")
-	return harm{begin: func() { old.stop(syscall.SIGKILL); w.forget(old) }, during: func() {
-		successor := w.add("agent", old.region)
-		w.restart(successor)
-		for _, h := range w.hosts {
-			if h.uses(old) {
-				h.sendTo(successor)
+	return harm{begin: func() { w.Must(w.Stop(syscall.SIGKILL, old)); w.Forget(old) }, during: func() {
+		successor := w.Make("agent", old.Region)
+		w.Boot(successor)
+		for _, h := range w.Hosts() {
+			if h.Uses(old) {
+				h.SendTo(successor)
 			}
 		}
 	}}
 }
 
-func twoAgents(host *host, both bool) harm {
-	first := host.route.Load().agents[0]
-	second := host.w.another(first)
+func twoAgents(w *world, host *trial.Host, both bool) harm {
+	first := host.Agents()[0]
+	second, route := w.another(first), host.SendTo
+	if both {
+		route = host.CopyTo
+	}
 	return harm{
-		begin: func() { host.route.Store(&route{[]*node{first, second}, both}) },
+		begin: func() { route(first, second) },
 		during: func() {
 			for range 2 {
-				host.awaitWrite(time.Now())
+				w.Must(host.AwaitWrite(time.Now()))
 			}
 		},
-		mend: func() { host.sendTo(second) },
+		mend: func() { host.SendTo(second) },
 	}
+}
+
+// contradictedElsewhere has a second agent take a host's backlog. The first, which has yet to hear of that, then gets other values for it.
+func contradictedElsewhere(w *world) harm {
+	first := w.one("agent")
+	host := w.NewHost(first, time.Now().Add(-30*time.Minute))
+	w.Settle()
+	second := w.another(first)
+	return harm{begin: func() { host.SendTo(second) }, during: func() {
+		_, known := host.Settled()
+		w.Must(host.Load(time.Now(), cluster.Patience))
+		_, last := host.Settled()
+		require.Greater(w.T, last, known)
+		for range 5 {
+			scrape := last - w.Random.Int64N(last-known)
+			w.Await("a second value is refused", func() error { return host.Contradict(w.T.Context(), first, scrape) })
+		}
+		host.GoLive()
+	}}
 }

@@ -3,7 +3,6 @@
 package history
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,25 +11,26 @@ import (
 	"regexp"
 	"slices"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
-
-const insideVariable = "TERRACE_TEST_IN_NAMESPACE"
 
 var (
 	seed     = flag.Uint64("seed", 1, "Seed of the data, the queries, the order of faults and their victims.")
 	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
 	clusters = flag.Int("clusters", 14, "Clusters that share out the faults, and run side by side.")
+	binary   = flag.String("terrace", "", "Check this binary, such as that of a release. The default is built from the source.")
 	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
 )
 
 func TestMain(m *testing.M) {
-	if os.Getenv("TERRACE_TEST_LONG") == "" || os.Getenv(insideVariable) != "" {
+	if os.Getenv("TERRACE_TEST_LONG") == "" || rig.Isolated() {
 		cluster.Main(m)
 		return
 	}
@@ -45,13 +45,8 @@ func TestMain(m *testing.M) {
 			os.Exit(1)
 		}
 	}
-	again := exec.Command("/proc/self/exe", os.Args[1:]...)
-	again.Stdout, again.Stderr, again.Env = os.Stdout, os.Stderr, append(os.Environ(), insideVariable+"=1")
-	again.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
-	if err := again.Run(); err != nil {
-		if _, ran := errors.AsType[*exec.ExitError](err); !ran {
-			fmt.Println("cannot make network and mount namespaces; run as root:", err)
-		}
+	if err := rig.Isolate(); err != nil {
+		fmt.Println(err)
 		os.Exit(1)
 	}
 }
@@ -76,10 +71,9 @@ func TestEmbeddedStore(t *testing.T) {
 
 // checkHistories makes each fault twice, once during a rollout.
 func checkHistories(t *testing.T, kind storeKind) {
-	if os.Getenv(insideVariable) == "" {
+	if !rig.Isolated() {
 		t.Skip("set TERRACE_TEST_LONG=1")
 	}
-	run(t, "", "ip", "link", "set", "lo", "up")
 	chosen, err := regexp.Compile(*only)
 	require.NoError(t, err)
 	var episodes []episode
@@ -98,8 +92,9 @@ func checkHistories(t *testing.T, kind storeKind) {
 	random.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
 
 	var (
-		total   totals
-		running sync.WaitGroup
+		total    trial.Totals
+		rollouts atomic.Int64
+		running  sync.WaitGroup
 	)
 	n := min(*clusters, len(episodes))
 	if kind.general != nil {
@@ -113,9 +108,17 @@ func checkHistories(t *testing.T, kind storeKind) {
 		clusterSeed := random.Uint64()
 		// The clusters mostly wait, so they are not held to the limit on parallel tests.
 		running.Go(func() {
-			t.Run(fmt.Sprint(i), func(t *testing.T) { newWorld(t, clusterSeed, kind, share).live(share, &total) })
+			t.Run(fmt.Sprint(i), func(t *testing.T) {
+				w := newWorld(t, clusterSeed, kind, share)
+				defer func() { rollouts.Add(int64(w.rollouts)) }()
+				w.Live(&total, func() {
+					for _, e := range share {
+						w.play(e)
+					}
+				})
+			})
 		})
 	}
 	running.Wait()
-	t.Logf("seed %d\n%s", *seed, &total)
+	t.Logf("seed %d\n%s\nfaults that met a staged generation: %d", *seed, &total, rollouts.Load())
 }

@@ -6,7 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pellucid-freight/terrace/test/faults/diary"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // fault is something that goes wrong.
@@ -24,7 +25,7 @@ type harm struct {
 	during func()
 	mend   func()
 	// down are the nodes that need not answer clients, and cut are those that need not take part in summaries.
-	down, cut []*node
+	down, cut rig.Nodes
 	// noRaw, noWrites, noSummaries and noController name what the whole cluster is without.
 	noRaw, noWrites, noSummaries, noController bool
 }
@@ -38,13 +39,13 @@ func call(step func()) {
 // play makes one fault, and keeps it up until all that it should spare has been seen to work.
 func (w *world) play(e episode) {
 	h := e.prepare(w)
-	well := without(w.nodes, slices.Concat(h.down, h.cut)...)
+	well := w.Nodes.Without(slices.Concat(h.down, h.cut)...)
 	// The victims either have the new plan and are building it, or never hear of it.
-	installFirst := h.noController || h.noRaw || h.noWrites || h.noSummaries || w.random.IntN(2) == 0
+	installFirst := h.noController || h.noRaw || h.noWrites || h.noSummaries || w.Random.IntN(2) == 0
 	var wanted uint64
 	install := func() {
-		w.install(well)
-		status := w.status(well)
+		w.Install(well)
+		status := w.Status(well)
 		wanted = max(status.Active, status.Staged)
 		if status.Staged != 0 {
 			w.rollouts++
@@ -55,46 +56,32 @@ func (w *world) play(e episode) {
 	}
 
 	began := time.Now()
-	w.t.Logf("%s %s", began.Format(time.TimeOnly), e)
-	over := w.diary.Begin(diary.Excuse{Fault: e.String(), Fail: urls(h.down), Refuse: urls(h.cut), AllEnginesRefuse: h.noRaw})
+	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
+	over := w.Begin(trial.Excuse{Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cut.URLs(), AllEnginesRefuse: h.noRaw})
 	h.begin()
 	if e.rollout && !installFirst {
 		install()
 	}
 	call(h.during)
 	// A fault lasts at least one round and one scrape, and sometimes outlasts max_lag.
-	least := time.After(time.Duration([]int{15, 15, 15, 15, 25, 25, 35, 70}[w.random.IntN(8)]) * time.Second)
+	least := time.After(time.Duration([]int{15, 15, 15, 15, 25, 25, 35, 70}[w.Random.IntN(8)]) * time.Second)
 	if !h.noRaw && !h.noWrites {
-		for _, host := range w.liveHosts() {
-			if !host.uses(h.down...) {
-				host.awaitWrite(began)
-			}
-		}
+		w.awaitWrites(began, notUsing(h.down...))
 	}
 	if !h.noRaw && !h.noSummaries {
 		if h.noController || h.noWrites {
 			wanted = 0
 		}
-		for _, engine := range without(w.all("engine"), slices.Concat(h.down, h.cut)...) {
-			w.awaitSummaries(engine, began, wanted)
-		}
+		w.Must(w.AwaitSummaries(w.all("engine").Without(slices.Concat(h.down, h.cut)...), began, wanted))
 	}
 	<-least
 
-	w.t.Logf("%s mending", time.Now().Format(time.TimeOnly))
+	w.T.Logf("%s mending", time.Now().Format(time.TimeOnly))
 	call(h.mend)
-	for _, n := range w.nodes {
-		n.awaitReady()
-	}
+	w.AwaitReady(w.Nodes...)
 	mended := time.Now()
-	for _, host := range w.liveHosts() {
-		host.awaitWrite(mended.Add(-15 * time.Second))
-	}
+	w.awaitWrites(mended.Add(-15*time.Second), everyHost)
 	over()
 	// An agent on an old disk needs the controller for its first write, so the next fault waits for that.
-	for _, host := range w.liveHosts() {
-		if host.uses(h.down...) {
-			host.awaitWrite(mended)
-		}
-	}
+	w.awaitWrites(mended, using(h.down...))
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 const ringCount = 3
@@ -22,15 +24,14 @@ const ringCount = 3
 func TestRings(t *testing.T) {
 	needCortex(t)
 	checkHistories(t, storeKind{
-		start: func(w *world) (s store) {
+		start: func(w *world) {
 			var reads, writes, queries []string
-			s.rings = cortextest.StartRings(w.t, ringCount)
-			for _, c := range s.rings {
+			w.rings = cortextest.StartRings(w.T, ringCount)
+			for _, c := range w.rings {
 				reads, writes, queries = append(reads, c.Direct.URL), append(writes, c.Direct.WriteURL), append(queries, c.Config.URL)
 			}
-			s.flags = []string{"--raw-url", strings.Join(reads, ";"), "--raw-write-url", strings.Join(writes, ";")}
-			s.query = strings.Join(queries, ";")
-			return s
+			w.StoreFlags = []string{"--raw-url", strings.Join(reads, ";"), "--raw-write-url", strings.Join(writes, ";")}
+			w.RawQuery = strings.Join(queries, ";")
 		},
 		// These make nodes read samples or markers from the store.
 		general: regexp.MustCompile(`^(kill|pause|wipe|restore|isolate) agent|all controllers|region|backlog|machine|two agents|second agent`),
@@ -44,32 +45,32 @@ func ringFaults() (all []fault) {
 		harm func(*cortextest.Cluster, []int) harm
 	}{{"kill", replicasKilled}, {"pause", replicasPaused}} {
 		one := func(w *world, ring int) harm {
-			return how.harm(w.store.rings[ring], w.random.Perm(cortextest.Replicas)[:1])
+			return how.harm(w.rings[ring], w.Random.Perm(cortextest.Replicas)[:1])
 		}
 		whole := func(w *world, ring int) harm {
-			return ringOutage(w, ring, how.harm(w.store.rings[ring], w.random.Perm(cortextest.Replicas)))
+			return ringOutage(w, ring, how.harm(w.rings[ring], w.Random.Perm(cortextest.Replicas)))
 		}
 		all = append(all,
-			fault{name: how.name + " a replica of a ring", prepare: func(w *world) harm { return one(w, w.liveHost().ring()) }},
-			fault{name: how.name + " a ring", prepare: func(w *world) harm { return whole(w, w.liveHost().ring()) }},
+			fault{name: how.name + " a replica of a ring", prepare: func(w *world) harm { return one(w, hostRing(w.liveHost())) }},
+			fault{name: how.name + " a ring", prepare: func(w *world) harm { return whole(w, hostRing(w.liveHost())) }},
 			fault{name: how.name + " a replica under a stand-in", prepare: func(w *world) harm {
 				host := w.liveHost()
-				return together(paused(host.route.Load().agents[0]), one(w, host.ring()))
+				return together(paused(w, host.Agents()[0]), one(w, hostRing(host)))
 			}},
 			fault{name: how.name + " a replica under two writers", prepare: func(w *world) harm {
 				host := w.liveHost()
-				return together(twoAgents(host, w.random.IntN(2) == 0), one(w, host.ring()))
+				return together(twoAgents(w, host, w.Random.IntN(2) == 0), one(w, hostRing(host)))
 			}},
 			fault{name: how.name + " a ring under two writers", prepare: func(w *world) harm {
 				host := w.liveHost()
-				two, lost := twoAgents(host, w.random.IntN(2) == 0), whole(w, host.ring())
+				two, lost := twoAgents(w, host, w.Random.IntN(2) == 0), whole(w, hostRing(host))
 				return afterwards(two, lost)
 			}},
 			fault{name: how.name + " the ring of a backlog's samples", prepare: func(w *world) harm {
-				return backlogWithout(w, func(h *host) harm { return whole(w, h.ring()) })
+				return backlogWithout(w, func(h *trial.Host) harm { return whole(w, hostRing(h)) })
 			}},
 			fault{name: how.name + " the ring of a backlog's markers", prepare: func(w *world) harm {
-				return backlogWithout(w, func(h *host) harm { return whole(w, ringOf(h.route.Load().agents[0].id)) })
+				return backlogWithout(w, func(h *trial.Host) harm { return whole(w, ringOf(h.Agents()[0].ID)) })
 			}},
 		)
 	}
@@ -79,7 +80,7 @@ func ringFaults() (all []fault) {
 // ringOf follows docs/formats/rings.md.
 func ringOf(origin string) int { return int(crc32.ChecksumIEEE([]byte(origin)) % ringCount) }
 
-func (h *host) ring() int { return ringOf(fleet.HostName(h.number)) }
+func hostRing(h *trial.Host) int { return ringOf(fleet.HostName(h.Number)) }
 
 func replicasPaused(ring *cortextest.Cluster, victims []int) harm {
 	return harm{begin: func() { ring.Signal(syscall.SIGSTOP, victims...) }, mend: func() { ring.Signal(syscall.SIGCONT, victims...) }}
@@ -87,19 +88,15 @@ func replicasPaused(ring *cortextest.Cluster, victims []int) harm {
 
 // ringOutage lets every engine refuse. Only the agents whose samples or markers are in the ring may fail writes.
 func ringOutage(w *world, ring int, h harm) harm {
-	needy := func() []*node {
-		return slices.DeleteFunc(w.all("agent"), func(agent *node) bool {
-			return ringOf(agent.id) != ring && !slices.ContainsFunc(w.liveHosts(), func(h *host) bool { return h.uses(agent) && h.ring() == ring })
+	needy := func() rig.Nodes {
+		return slices.DeleteFunc(w.all("agent"), func(agent *rig.Node) bool {
+			return ringOf(agent.ID) != ring && !slices.ContainsFunc(w.LiveHosts(), func(h *trial.Host) bool { return h.Uses(agent) && hostRing(h) == ring })
 		})
 	}
 	h.noRaw, h.during = true, func() {
 		lost, stalled := time.Now(), needy()
 		w.awaitUnavailable(stalled...)
-		for _, host := range w.liveHosts() {
-			if !host.uses(stalled...) {
-				host.awaitWrite(lost)
-			}
-		}
+		w.awaitWrites(lost, notUsing(stalled...))
 	}
 	return h
 }
@@ -119,13 +116,13 @@ func afterwards(a, b harm) harm {
 }
 
 // backlogWithout has a host start to send 30 minutes while a ring is lost. Its samples and its markers are in different rings.
-func backlogWithout(w *world, lose func(*host) harm) harm {
-	ring := ringOf(fleet.HostName(len(w.hosts)))
-	agents := slices.DeleteFunc(w.all("agent"), func(n *node) bool { return ringOf(n.id) == ring })
-	host := w.enlist(agents[w.random.IntN(len(agents))], time.Now().Add(-30*time.Minute))
-	w.settle()
+func backlogWithout(w *world, lose func(*trial.Host) harm) harm {
+	ring := ringOf(fleet.HostName(len(w.Hosts())))
+	agents := slices.DeleteFunc(w.all("agent"), func(n *rig.Node) bool { return ringOf(n.ID) == ring })
+	host := w.NewHost(agents[w.Random.IntN(len(agents))], time.Now().Add(-30*time.Minute))
+	w.Settle()
 	h := lose(host)
 	begin := h.begin
-	h.begin = func() { begin(); host.goLive() }
+	h.begin = func() { begin(); host.GoLive() }
 	return h
 }

@@ -1,5 +1,3 @@
-// Package rig runs a cluster as a user would, through the terrace command and its endpoints file.
-// It signals only the processes of a cluster that it started.
 package rig
 
 import (
@@ -17,10 +15,7 @@ import (
 	"time"
 )
 
-const (
-	pollEvery   = 50 * time.Millisecond
-	stopTimeout = time.Minute
-)
+const pollEvery = 50 * time.Millisecond
 
 // Endpoints is the file that terrace up writes.
 type Endpoints struct {
@@ -38,6 +33,7 @@ type Process struct {
 	Role string `json:"role"`
 	ID   string `json:"id"`
 	PID  int    `json:"pid"`
+	URL  string `json:"url,omitempty"`
 }
 
 // ReadEndpoints reads an endpoints file.
@@ -61,15 +57,6 @@ func (e *Endpoints) WriteURLs() (urls []string) {
 	return urls
 }
 
-// Command runs a command of a binary, and returns its standard output. An error holds all that it printed.
-func Command(ctx context.Context, binary string, args ...string) ([]byte, error) {
-	out, err := exec.CommandContext(ctx, binary, args...).Output()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		err = fmt.Errorf("%s %s: %w: %s%s", filepath.Base(binary), args[0], err, out, exit.Stderr)
-	}
-	return out, err
-}
-
 // Config describes a cluster to start.
 type Config struct {
 	Binary string
@@ -86,10 +73,7 @@ type Cluster struct {
 	*Endpoints
 	Config Config
 
-	up     *exec.Cmd
-	exited chan struct{}
-	// exit is set before exited is closed.
-	exit error
+	up *Child
 
 	mu     sync.Mutex
 	paused map[string]bool
@@ -101,6 +85,9 @@ func (c Config) EndpointsFile() string { return filepath.Join(c.Dir, "endpoints.
 // LogFile returns the path of the file that has the output of terrace up.
 func (c Config) LogFile() string { return filepath.Join(c.Dir, "up.log") }
 
+// Disk returns the data folder of a node.
+func (c Config) Disk(id string) Disk { return Disk(filepath.Join(c.Dir, "data", id)) }
+
 // Up starts or resumes a cluster, and returns once its endpoints file is there. ctx bounds only that wait.
 func Up(ctx context.Context, config Config) (*Cluster, error) {
 	if err := os.MkdirAll(config.Dir, 0o755); err != nil {
@@ -109,12 +96,6 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	if err := os.Remove(config.EndpointsFile()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	log, err := os.OpenFile(config.LogFile(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	defer log.Close()
-
 	args := []string{
 		"up", "--data", filepath.Join(config.Dir, "data"), "--endpoints-file", config.EndpointsFile(),
 		"--agents", strconv.Itoa(config.Agents), "--aggregators", strconv.Itoa(config.Aggregators), "--engines", strconv.Itoa(config.Engines),
@@ -122,16 +103,11 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	for _, path := range config.Queries {
 		args = append(args, "--queries", path)
 	}
-	c := &Cluster{Config: config, exited: make(chan struct{}), paused: map[string]bool{}}
-	c.up = exec.CommandContext(context.WithoutCancel(ctx), config.Binary, append(args, config.Args...)...)
-	c.up.Stdout, c.up.Stderr, c.up.SysProcAttr = log, log, DieWithParent()
-	if err := c.up.Start(); err != nil {
+	up, err := Spawn(exec.CommandContext(context.WithoutCancel(ctx), config.Binary, append(args, config.Args...)...), config.LogFile())
+	if err != nil {
 		return nil, err
 	}
-	go func() {
-		c.exit = c.up.Wait()
-		close(c.exited)
-	}()
+	c := &Cluster{Config: config, up: up, paused: map[string]bool{}}
 	if c.Endpoints, err = c.await(ctx, func(*Endpoints) bool { return true }); err != nil {
 		return nil, errors.Join(err, c.Stop())
 	}
@@ -147,7 +123,7 @@ func (c *Cluster) await(ctx context.Context, done func(*Endpoints) bool) (*Endpo
 		}
 		select {
 		case <-time.After(pollEvery):
-		case <-c.exited:
+		case <-c.up.exited:
 			return nil, fmt.Errorf("terrace up ended early: see %s", c.Config.LogFile())
 		case <-ctx.Done():
 			return nil, fmt.Errorf("waiting for terrace up: %w: see %s", ctx.Err(), c.Config.LogFile())
@@ -157,21 +133,14 @@ func (c *Cluster) await(ctx context.Context, done func(*Endpoints) bool) (*Endpo
 
 // Stop ends the cluster with SIGTERM, and reports an unclean exit. It may be called again.
 func (c *Cluster) Stop() error {
-	err := c.ResumeAll()
-	if signalErr := c.up.Process.Signal(syscall.SIGTERM); !errors.Is(signalErr, os.ErrProcessDone) {
-		err = errors.Join(err, signalErr)
+	if !c.up.Running() {
+		return c.up.exit
 	}
-	select {
-	case <-c.exited:
-	case <-time.After(stopTimeout):
-		err = errors.Join(err, fmt.Errorf("terrace up outlived SIGTERM by %v", stopTimeout), c.up.Process.Kill())
-		<-c.exited
-	}
-	return errors.Join(err, c.exit)
+	return errors.Join(c.ResumeAll(), c.up.Stop(syscall.SIGTERM))
 }
 
 // PID returns that of terrace up itself.
-func (c *Cluster) PID() int { return c.up.Process.Pid }
+func (c *Cluster) PID() int { return c.up.PID() }
 
 // IDs returns the ids of the nodes of a role.
 func (c *Cluster) IDs(role string) (ids []string) {
@@ -195,7 +164,7 @@ func (c *Cluster) Signal(id string, signal syscall.Signal) (int, error) {
 	}
 	// The pid of a node that died may by now be a stranger's.
 	pid := e.Processes[i].PID
-	if !childOf(pid, c.up.Process.Pid) {
+	if !childOf(pid, c.up.PID()) {
 		return 0, fmt.Errorf("%s is not running as pid %d", id, pid)
 	}
 	c.mu.Lock()
@@ -243,14 +212,37 @@ func (c *Cluster) End(ctx context.Context, id string, signal syscall.Signal) err
 }
 
 // Wipe kills a node and loses its disk, and returns once terrace up has started it again.
-func (c *Cluster) Wipe(ctx context.Context, id string) error {
-	dir := filepath.Join(c.Config.Dir, "data", id)
-	if _, err := os.Stat(dir); err != nil {
-		return fmt.Errorf("finding the disk of %s: %w", id, err)
+func (c *Cluster) Wipe(ctx context.Context, id string) error { return c.Node(id).Wipe(ctx) }
+
+// Node returns a node by its id. If there is none, its faults fail and say so.
+func (c *Cluster) Node(id string) *Node {
+	n := &Node{ID: id, Disk: c.Config.Disk(id), supervisor: c}
+	if i := slices.IndexFunc(c.Processes, func(p Process) bool { return p.ID == id }); i >= 0 {
+		n.Role, n.URL = c.Processes[i].Role, c.Processes[i].URL
 	}
-	// Stopped first, so that the node neither writes to its disk meanwhile nor is restarted on it.
-	if _, err := c.Signal(id, syscall.SIGSTOP); err != nil {
+	return n
+}
+
+// Nodes returns all nodes.
+func (c *Cluster) Nodes() (nodes Nodes) {
+	for _, p := range c.Processes {
+		nodes = append(nodes, c.Node(p.ID))
+	}
+	return nodes
+}
+
+func (c *Cluster) signal(n *Node, signal syscall.Signal) error {
+	_, err := c.Signal(n.ID, signal)
+	return err
+}
+
+// restart changes the disk of a paused node, since terrace up would start a dead one before the change is done.
+func (c *Cluster) restart(ctx context.Context, n *Node, end syscall.Signal, change func() error) error {
+	if change == nil {
+		return c.End(ctx, n.ID, end)
+	}
+	if err := n.Pause(); err != nil {
 		return err
 	}
-	return errors.Join(os.RemoveAll(dir), c.Kill(ctx, id))
+	return errors.Join(change(), c.Kill(ctx, n.ID))
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -100,21 +99,16 @@ func (c *Cluster) inject(ctx context.Context, f Fault, writer *fleet.Writer, hos
 		return nil
 	}
 	var g errgroup.Group
-	ids := c.IDs(f.Role)
-	for _, i := range f.victims(len(ids)) {
+	nodes := c.Nodes().Of(f.Role)
+	for _, i := range f.victims(len(nodes)) {
 		g.Go(func() error {
 			switch f.Action {
 			case "kill":
-				return c.Kill(finishing, ids[i])
+				return nodes[i].Kill(finishing)
 			case "wipe":
-				return c.Wipe(finishing, ids[i])
+				return nodes[i].Wipe(finishing)
 			}
-			if _, err := c.Signal(ids[i], syscall.SIGSTOP); err != nil {
-				return err
-			}
-			<-ctx.Done()
-			_, err := c.Signal(ids[i], syscall.SIGCONT)
-			return err
+			return nodes[i].Paused(func() error { <-ctx.Done(); return nil })
 		})
 	}
 	return g.Wait()

@@ -1,13 +1,10 @@
-//go:build linux
-
-package history
+package rig
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 )
@@ -44,9 +41,10 @@ func init() {
 `
 )
 
-// buildWithSteppedClock builds that terrace in a folder, and returns its path.
-func buildWithSteppedClock(dir string) (string, error) {
-	out, err := exec.Command("go", "list", "-f", "{{.Dir}}", "time", "../../../cmd/terrace").Output()
+// BuildWithSteppedClock builds a terrace whose clock goes five minutes ahead at each SIGUSR1, and back at each SIGUSR2.
+// It returns the binary's path in a folder. The working directory must be inside the repository.
+func BuildWithSteppedClock(ctx context.Context, dir string) (string, error) {
+	out, err := Command(ctx, "go", "list", "-f", "{{.Dir}}", "time", "github.com/pellucid-freight/terrace/cmd/terrace")
 	if err != nil {
 		return "", err
 	}
@@ -71,8 +69,6 @@ func buildWithSteppedClock(dir string) (string, error) {
 	if err = errors.Join(err, os.WriteFile(overlay, text, 0o600)); err != nil {
 		return "", err
 	}
-	if out, err := exec.Command("go", "build", "-overlay", overlay, "-o", binary, commandDir).CombinedOutput(); err != nil {
-		return "", fmt.Errorf("%w: %s", err, out)
-	}
-	return binary, nil
+	_, err = Command(ctx, "go", "build", "-overlay", overlay, "-o", binary, commandDir)
+	return binary, err
 }

@@ -1,6 +1,4 @@
-// Package diary notes what happens to a cluster under faults, and judges its answers in that light.
-// The history checker and the soak share it, and so hold answers to the same promises.
-package diary
+package trial
 
 import (
 	"context"
@@ -105,13 +103,13 @@ func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
 }
 
 // Watch notes a status each second until ctx ends, from the engines of the moment in turn.
-func (d *Diary) Watch(ctx context.Context, t testing.TB, engines func() []string) {
+func (tr *Trial) Watch(ctx context.Context) {
 	for i := 0; ctx.Err() == nil; i++ {
-		urls := engines()
+		urls := tr.Engines()
 		asking, cancel := context.WithTimeout(ctx, time.Second)
 		asked := time.Now()
 		if status, err := (admin.Client{URL: urls[i%len(urls)]}).Status(asking); err == nil {
-			d.NoteStatus(t, asked, status)
+			tr.NoteStatus(tr.T, asked, status)
 		}
 		<-asking.Done()
 		cancel()

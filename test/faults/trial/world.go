@@ -1,0 +1,280 @@
+package trial
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+// The regions of a World.
+const (
+	East, West, North = "east", "west", "north"
+)
+
+const (
+	// History is what each host of a World sends first.
+	History          = 45 * time.Minute
+	queriesPerSecond = 10
+)
+
+// World is a Trial on a Site. Only the test's goroutine may use it, and its methods end the test on any error.
+type World struct {
+	*Trial
+	*rig.Site
+	Random *rand.Rand
+	// RawQuery is the base of the raw store's own query API, with semicolons between rings.
+	RawQuery string
+	// Torn says that the store shows the series of one write at different moments, as Cortex does.
+	Torn bool
+
+	answers *load.Log
+}
+
+// NewWorld returns a world without nodes. They will run a binary.
+func NewWorld(tr *Trial, binary string) *World {
+	w := &World{Trial: tr, Random: rand.New(rand.NewPCG(tr.Model.Seed, 1))}
+	var err error
+	w.answers, err = load.CreateLog(filepath.Join(w.Dir, "answers"))
+	w.Must(err)
+	w.T.Cleanup(func() { w.Must(w.answers.Close()) })
+	w.Site, err = rig.NewSite(binary, w.Dir)
+	w.Must(err)
+	w.T.Cleanup(func() { w.Must(w.Close(w.T.Failed())) })
+	return w
+}
+
+// Must ends the test on an error.
+func (w *World) Must(err error) {
+	w.T.Helper()
+	if err != nil {
+		w.T.Fatal(err)
+	}
+}
+
+// Await ends the test unless a step succeeds within the usual patience.
+func (w *World) Await(what string, step func() error) {
+	w.T.Helper()
+	w.Must(cluster.Await(what, step))
+}
+
+// Make adds a node, and does not start it.
+func (w *World) Make(role, region string) *rig.Node {
+	n, err := w.Add(role, region)
+	w.Must(err)
+	return n
+}
+
+// Boot starts nodes that are down, and waits until they are ready.
+func (w *World) Boot(nodes ...*rig.Node) {
+	w.T.Helper()
+	w.Must(w.Start(nodes...))
+	w.AwaitReady(nodes...)
+}
+
+// AwaitReady waits until some nodes say that they are ready.
+func (w *World) AwaitReady(nodes ...*rig.Node) {
+	w.T.Helper()
+	for _, n := range nodes {
+		w.Await(n.ID+" is ready", func() error { return cluster.Ready(n.URL) })
+	}
+}
+
+// BootEmbeddedStore starts Terrace's own raw store, and points the nodes to come at it.
+func (w *World) BootEmbeddedStore() {
+	raw := w.Make("raw", East)
+	w.Boot(raw)
+	w.StoreFlags, w.RawQuery = []string{"--raw-url", raw.URL}, raw.URL
+}
+
+// BootCluster starts 3 controllers, 3 aggregators, 4 engines and 9 agents in 3 regions, and has 10 hosts write to them.
+// It returns once summaries serve the dashboard. The raw store must be up.
+func (w *World) BootCluster() {
+	for _, role := range []string{"controller", "aggregator", "engine", "agent"} {
+		// With fewer engines or shards than these, every engine would hold every summary.
+		regions := []string{East, West, North}
+		switch role {
+		case "agent":
+			regions = slices.Repeat(regions, 3)
+		case "engine":
+			regions = append(regions, East)
+		}
+		for _, region := range regions {
+			w.Make(role, region)
+		}
+		w.Boot(w.Nodes.Of(role)...)
+	}
+	w.Balance(w.Nodes.Of("engine"))
+	for i := range 10 {
+		w.Join(w.Nodes.Of("agent")[i%9])
+	}
+	w.Install(w.Nodes)
+	w.Settle()
+	w.requireSpreadSummaries()
+}
+
+func (w *World) requireSpreadSummaries() {
+	status, copies := w.Status(w.Nodes), 0
+	for _, n := range status.Nodes {
+		copies += n.Summaries
+	}
+	i := slices.IndexFunc(status.Generations, func(g admin.Generation) bool { return g.Number == status.Active })
+	if summaries := status.Generations[i].Summaries; status.Staged == 0 {
+		require.GreaterOrEqual(w.T, copies, 2*summaries, "each summary has two copies")
+		require.Less(w.T, copies, len(w.Nodes.Of("engine"))*summaries, "some queries must need another engine's copy")
+	}
+}
+
+// NewHost makes a host, and sends its history up to a time.
+func (w *World) NewHost(agent *rig.Node, until time.Time) *Host {
+	h := w.Enlist(time.Now().Add(-History), agent)
+	w.Must(h.Load(until, cluster.Patience))
+	return h
+}
+
+// Join makes a host that sends its history, and then goes on live.
+func (w *World) Join(agent *rig.Node) *Host {
+	h := w.NewHost(agent, time.Now())
+	h.GoLive()
+	return h
+}
+
+// Terrace runs a command against the first engine among some nodes, with that engine's binary.
+func (w *World) Terrace(among rig.Nodes, args ...string) error {
+	ctx, cancel := context.WithTimeout(w.T.Context(), cluster.Patience)
+	defer cancel()
+	engine := among.Of("engine")[0]
+	_, err := rig.Command(ctx, engine.Binary, append(args, "--url", engine.URL)...)
+	return err
+}
+
+// Status asks the first engine among some nodes for the cluster's status.
+func (w *World) Status(among rig.Nodes) (status admin.Status) {
+	asked := time.Now()
+	w.Await("the controller gives its status", func() (err error) {
+		ctx, cancel := context.WithTimeout(w.T.Context(), 10*time.Second)
+		defer cancel()
+		status, err = admin.Client{URL: among.Of("engine")[0].URL}.Status(ctx)
+		return err
+	})
+	w.NoteStatus(w.T, asked, status)
+	return status
+}
+
+// Install stages a new generation.
+func (w *World) Install(among rig.Nodes) {
+	file := cluster.File(w.T, "queries.yaml", Plan(w.Random))
+	w.Await("a plan is admitted", func() error { return w.Terrace(among, "plan", "install", file) })
+}
+
+// Settle waits until the newest generation serves everything.
+func (w *World) Settle() {
+	w.T.Helper()
+	w.Await("terrace wait returns", func() error { return w.Terrace(w.Nodes, "wait", "--timeout", "20s") })
+}
+
+// Live sends queries while some events happen, and until all is calm again. Then it stops the hosts, judges all that
+// the clients saw, and adds that to some totals. It does so even if an event ends the test.
+func (w *World) Live(total *Totals, events func()) {
+	ctx, stop := context.WithCancel(w.T.Context())
+	var clients sync.WaitGroup
+	seed := w.Random.Uint64()
+	clients.Go(func() { w.query(ctx, seed) })
+	clients.Go(func() { w.Watch(ctx) })
+	defer func() {
+		stop()
+		clients.Wait()
+		w.StopHosts()
+		w.judge(total)
+	}()
+	events()
+	w.Settle()
+	w.Calm()
+	time.Sleep(5 * time.Second)
+}
+
+// query sends dashboard queries to the engines of the moment.
+func (w *World) query(ctx context.Context, seed uint64) {
+	mix := load.Mix{Panels: fleet.Dashboard(), Services: w.Model.Services, Longest: time.Hour}
+	var seconds sync.WaitGroup
+	defer seconds.Wait()
+	for tick := time.Tick(time.Second); ; seed++ {
+		engines := w.Engines()
+		engines = append(engines, engines...)[seed%uint64(len(engines)):][:len(engines)]
+		config := load.Config{Engines: engines, PerSecond: queriesPerSecond, Duration: time.Second, Seed: seed, Draw: Draw(mix)}
+		seconds.Go(func() {
+			if err := load.Drive(ctx, config, w.answers); err != nil {
+				w.T.Error(err)
+			}
+		})
+		select {
+		case <-tick:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// judge checks the records against each promise.
+func (w *World) judge(total *Totals) {
+	record := w.Record()
+	w.Must(record.Save(filepath.Join(w.Dir, "record")))
+	w.Must(w.answers.Save())
+	options := check.DefaultOptions()
+	options.Torn = w.Torn
+	report, err := check.Check(context.WithoutCancel(w.T.Context()), record, []*load.Log{w.answers}, options)
+	w.Must(err)
+
+	counts := w.Judge(w.T, report, record, w.answers)
+	audit, err := w.Audit(w.RawQuery)
+	total.add(w.Trial, report, audit)
+	w.Must(err)
+	require.Empty(w.T, counts)
+	// Cortex shows part of a write for milliseconds. A fault in Terrace that looks like that lasts for whole rounds.
+	require.LessOrEqual(w.T, report.Torn, 1+report.Checked/200, "too many answers are right only if they saw part of a write")
+	require.Positive(w.T, report.FromSummaries)
+	require.Positive(w.T, report.Points.Exact)
+}
+
+// Totals add up the worlds of a run.
+type Totals struct {
+	mu                                               sync.Mutex
+	faults, generations, statuses, summary, torn     int
+	verdicts                                         map[check.Verdict]int
+	points, samples, lost, unavailable, contradicted int64
+}
+
+func (t *Totals) add(tr *Trial, report *check.Report, audit *check.AuditReport) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.verdicts == nil {
+		t.verdicts = map[check.Verdict]int{}
+	}
+	for verdict, n := range report.Verdicts {
+		t.verdicts[verdict] += n
+	}
+	for _, h := range tr.Hosts() {
+		t.unavailable, t.contradicted = t.unavailable+h.Unavailable.Load(), t.contradicted+h.Contradicted.Load()
+	}
+	t.faults, t.statuses = t.faults+len(tr.Faults()), t.statuses+tr.Statuses()
+	t.generations, t.summary, t.torn = t.generations+len(report.Generations), t.summary+report.FromSummaries, t.torn+report.Torn
+	t.points, t.samples, t.lost = t.points+report.Points.Exact+report.Points.Interval, t.samples+audit.Samples, t.lost+audit.Lost+audit.Foreign
+}
+
+func (t *Totals) String() string {
+	return fmt.Sprintf("faults: %d\nanswers: %v; %d from summaries of %d generations; %d saw part of a write; %d points compared\n"+
+		"writes: %d acknowledged samples read back, %d lost or changed; %d got 503; %d second values refused\nstatuses read: %d",
+		t.faults, t.verdicts, t.summary, t.generations, t.torn, t.points, t.samples, t.lost, t.unavailable, t.contradicted, t.statuses)
+}
