@@ -26,6 +26,8 @@ const (
 	VMAlert         Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/vmalert"
 	// Collector is an OpenTelemetry collector. The folder "collector" is its module.
 	Collector Program = "github.com/pellucid-freight/terrace/test/peers/collector"
+	// Released is Terrace itself at ReleaseCommit, from the repository's history.
+	Released Program = "github.com/pellucid-freight/terrace/cmd/terrace"
 )
 
 // Binary returns the path of a program. The first call builds it, which takes minutes, and keeps it in the
@@ -34,6 +36,9 @@ func Binary(p Program) (string, error) {
 	root, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
 	if err != nil {
 		return "", fmt.Errorf("finding the repository: %w; run this inside it, with Go installed", err)
+	}
+	if p == Released {
+		return released(strings.TrimSpace(string(root)))
 	}
 	module := filepath.Join(strings.TrimSpace(string(root)), "test", "peers", "pinned")
 	inputs := []string{"go.mod"}
@@ -48,6 +53,11 @@ func Binary(p Program) (string, error) {
 		}
 		pins = append(pins, text...)
 	}
+	return cached(p, pins, func() (string, error) { return module, nil })
+}
+
+// cached returns the binary of a program whose source is fixed by pins. If there is none yet, it builds one in the module that source returns.
+func cached(p Program, pins []byte, source func() (module string, err error)) (string, error) {
 	cache, err := os.UserCacheDir()
 	if err != nil {
 		return "", err
@@ -61,7 +71,9 @@ func Binary(p Program) (string, error) {
 	// The rename hides a half-written binary from other callers.
 	building := fmt.Sprintf("%s.%s", binary, rand.Text())
 	build := exec.Command("go", "build", "-buildvcs=false", "-o", building, string(p))
-	build.Dir = module
+	if build.Dir, err = source(); err != nil {
+		return "", err
+	}
 	if out, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building %s: %w\n%s", p, err, out)
 	}

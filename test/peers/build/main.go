@@ -2,6 +2,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -14,7 +15,7 @@ import (
 )
 
 func main() {
-	all := []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector}
+	all := []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector, peers.Released}
 	chosen := all
 	if len(os.Args) > 1 {
 		chosen = nil
@@ -30,6 +31,10 @@ func main() {
 	for _, p := range chosen {
 		builds.Go(func() error {
 			binary, err := peers.Binary(p)
+			if errors.Is(err, peers.ErrNoHistory) {
+				log.Printf("skipped: %v", err)
+				return nil
+			}
 			if err == nil {
 				fmt.Println(binary)
 			}
