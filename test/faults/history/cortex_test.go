@@ -27,13 +27,10 @@ func TestCortex(t *testing.T) {
 	needCortex(t)
 	t.Parallel()
 	kill := func(w *world, n int) harm {
-		return replicasKilled(w.rings[0], w.Random.Perm(cortextest.Replicas)[:n])
+		return replicasKilled(w.Rings[0], w.Random.Perm(cortextest.Replicas)[:n])
 	}
 	checkHistories(t, storeKind{
-		start: func(w *world) {
-			c := cortextest.Start(w.T)
-			w.rings, w.StoreFlags, w.RawQuery = []*cortextest.Cluster{c}, []string{"--raw-url", c.Config.URL, "--raw-write-url", c.Config.WriteURL}, c.Config.URL
-		},
+		start: (*world).BootCortex,
 		faults: []fault{
 			{name: "kill a Cortex replica", prepare: func(w *world) harm { return kill(w, 1) }},
 			{name: "kill two Cortex replicas", prepare: func(w *world) harm { return outage(w, kill(w, 2)) }},

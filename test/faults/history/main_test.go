@@ -25,7 +25,7 @@ var (
 	seed     = flag.Uint64("seed", 1, "Seed of the data, the queries, the order of faults and their victims.")
 	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
 	clusters = flag.Int("clusters", 14, "Clusters that share out the faults, and run side by side.")
-	binary   = flag.String("terrace", "", "Check this binary, such as that of a release. The default is built from the source.")
+	released = flag.Bool("released", false, "Check the last release, and not the present source. Build it first, with go run ./test/peers/build terrace.")
 	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
 )
 

@@ -6,7 +6,6 @@ import (
 	"hash/crc32"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -19,20 +18,11 @@ import (
 
 const ringCount = 3
 
-// TestRings gives nodes the address of every replica, so failing over is up to them.
-// It does not run beside the other stores: the aggregators' caches of all three would take over 100 GiB.
+// TestRings does not run beside the other stores: the aggregators' caches of all three would take over 100 GiB.
 func TestRings(t *testing.T) {
 	needCortex(t)
 	checkHistories(t, storeKind{
-		start: func(w *world) {
-			var reads, writes, queries []string
-			w.rings = cortextest.StartRings(w.T, ringCount)
-			for _, c := range w.rings {
-				reads, writes, queries = append(reads, c.Direct.URL), append(writes, c.Direct.WriteURL), append(queries, c.Config.URL)
-			}
-			w.StoreFlags = []string{"--raw-url", strings.Join(reads, ";"), "--raw-write-url", strings.Join(writes, ";")}
-			w.RawQuery = strings.Join(queries, ";")
-		},
+		start: func(w *world) { w.BootRings(ringCount) },
 		// These make nodes read samples or markers from the store.
 		general: regexp.MustCompile(`^(kill|pause|wipe|restore|isolate) agent|all controllers|region|backlog|machine|two agents|second agent`),
 		faults:  ringFaults(),
@@ -45,10 +35,10 @@ func ringFaults() (all []fault) {
 		harm func(*cortextest.Cluster, []int) harm
 	}{{"kill", replicasKilled}, {"pause", replicasPaused}} {
 		one := func(w *world, ring int) harm {
-			return how.harm(w.rings[ring], w.Random.Perm(cortextest.Replicas)[:1])
+			return how.harm(w.Rings[ring], w.Random.Perm(cortextest.Replicas)[:1])
 		}
 		whole := func(w *world, ring int) harm {
-			return ringOutage(w, ring, how.harm(w.rings[ring], w.Random.Perm(cortextest.Replicas)))
+			return ringOutage(w, ring, how.harm(w.Rings[ring], w.Random.Perm(cortextest.Replicas)))
 		}
 		all = append(all,
 			fault{name: how.name + " a replica of a ring", prepare: func(w *world) harm { return one(w, hostRing(w.liveHost())) }},

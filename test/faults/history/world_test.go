@@ -12,8 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
@@ -30,8 +31,6 @@ type storeKind struct {
 // world is one cluster and its clients, with ways to pick victims.
 type world struct {
 	*trial.World
-	// rings is empty for the embedded store.
-	rings []*cortextest.Cluster
 	// rollouts counts the faults that met a generation that was still staged.
 	rollouts int
 }
@@ -45,14 +44,16 @@ var stepped struct {
 func newWorld(t *testing.T, seed uint64, kind storeKind, episodes []episode) *world {
 	tr := trial.New(t, fleet.Model{Seed: seed, Series: 200, Services: 20, Late: 0.01}, *keep)
 	tr.Rivals = true
-	w := &world{World: trial.NewWorld(tr, *binary)}
-	if w.Binary == "" {
-		w.Binary = cluster.Binary(t, "terrace")
+	var binary string
+	if *released {
+		binary = trial.Released(t)
+		tr.OldEngines()
+	} else {
+		binary = cluster.Binary(t, "terrace")
 	}
+	w := &world{World: trial.NewWorld(tr, binary)}
 	if slices.ContainsFunc(episodes, func(e episode) bool { return e.stepsClock }) {
-		if *binary != "" {
-			t.Fatal("a fault that steps a clock needs its own build, so it cannot take -terrace")
-		}
+		require.False(t, *released, "a fault that steps a clock needs a build of the present source")
 		stepped.once.Do(func() {
 			stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), filepath.Dir(w.Binary))
 		})
@@ -60,7 +61,6 @@ func newWorld(t *testing.T, seed uint64, kind storeKind, episodes []episode) *wo
 		w.Binary = stepped.binary
 	}
 	kind.start(w)
-	w.Torn = len(w.rings) > 0
 	w.BootCluster()
 	return w
 }

@@ -16,7 +16,11 @@ type Diary struct {
 	mu      sync.Mutex
 	excuses []*Excuse
 	// calmSince is when the last fault was mended and terrace wait had returned.
-	calmSince   time.Time
+	calmSince time.Time
+	// oldUntil is when the last engine of the release was upgraded.
+	oldUntil time.Time
+	// unrecorded counts the sources that write outside the hosts' record.
+	unrecorded  int
 	generations map[uint64]*generation
 	statuses    int
 }
@@ -48,6 +52,30 @@ func (d *Diary) Begin(x Excuse) (mended func()) {
 		defer d.mu.Unlock()
 		x.to = time.Now().Add(time.Second)
 	}
+}
+
+// OldEngines notes that some engines run the release, which knows nothing of what the contract has gained since.
+func (d *Diary) OldEngines() (upgraded func()) {
+	until := func(t time.Time) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.oldUntil = t
+	}
+	until(time.Now().Add(24 * time.Hour))
+	return func() { until(time.Now()) }
+}
+
+func (d *Diary) hasOldEngines() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Now().Before(d.oldUntil)
+}
+
+// Unrecorded notes a source that is none of the hosts, and that an answer may count as behind.
+func (d *Diary) Unrecorded() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unrecorded++
 }
 
 // Calm notes that every planned query must from now on be served from summaries.

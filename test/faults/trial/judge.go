@@ -7,7 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
@@ -48,7 +52,11 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 		return "not checked"
 	}
 	t := r.Envelope.Terrace
-	if !d.calmSince.IsZero() && r.Sent > d.calmSince.UnixMicro() && r.Source == "" && r.MaxLag == "" && t.Source == "raw" {
+	if t.Source != "summary" && t.Via == "" && r.Sent > d.oldUntil.UnixMicro() {
+		return "no via"
+	}
+	future := r.End*1000 > r.Ended
+	if !d.calmSince.IsZero() && r.Sent > d.calmSince.UnixMicro() && r.Source == "" && r.MaxLag == "" && !future && t.Source == "raw" {
 		return "from raw after all was mended"
 	}
 	if t.Generation == nil {
@@ -57,7 +65,7 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 	if g := d.generations[*t.Generation]; g != nil && (g.aborted || r.Ended < g.stagedUntil.UnixMicro()) {
 		return "from a generation that was not active"
 	}
-	if least, most := behind(record, r); t.Source == "summary" && (t.SourcesBehind < least || t.SourcesBehind > most) {
+	if least, most := behind(record, r); t.Source == "summary" && !future && (t.SourcesBehind < least || t.SourcesBehind > most+d.unrecorded) {
 		r.Detail = fmt.Sprintf("want %d to %d", least, most)
 		return "sources_behind is off"
 	}
@@ -65,7 +73,7 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 }
 
 // behind bounds the hosts that an answer may count as behind. A host is surely behind if it has been silent for one to
-// four minutes, since its scrapes are at most 15 s apart and PromQL looks back five.
+// four minutes, since its scrapes are at most 15 s apart and PromQL looks back five. It must be counted if the query reads it.
 func behind(record *fleet.Record, r *check.Result) (least, most int) {
 	at, asOf := int64(*r.Envelope.Terrace.EvaluatedAt*1000), int64(*r.Envelope.Terrace.AsOf*1e6)-1000
 	for _, h := range record.Hosts {
@@ -80,7 +88,7 @@ func behind(record *fleet.Record, r *check.Result) (least, most int) {
 		if host.Time(acked) < at || endedUnmarked(host, acked, at) {
 			most++
 		}
-		if acked >= h.First && at-host.Time(acked) < 4*60_000 && at-host.Time(sent) > 60_000 {
+		if h.Host != fleet.Unlabelled && acked >= h.First && at-host.Time(acked) < 4*60_000 && at-host.Time(sent) > 60_000 && reads(r.Expr, host.Series(acked, acked)) {
 			least++
 		}
 	}
@@ -98,4 +106,15 @@ func endedUnmarked(host *fleet.Host, newest, at int64) bool {
 		}
 	}
 	return false
+}
+
+// reads reports whether a query selects any of some series.
+func reads(expr string, series []fleet.Series) bool {
+	parsed, err := dialect.Parse(expr)
+	if err != nil {
+		panic(err) // The checker has evaluated it.
+	}
+	return slices.ContainsFunc(parser.ExtractSelectors(parsed), func(matchers []*labels.Matcher) bool {
+		return slices.ContainsFunc(series, func(s fleet.Series) bool { return labels.Selector(matchers).Matches(s.Labels) })
+	})
 }

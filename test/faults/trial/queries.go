@@ -44,6 +44,19 @@ func Draw(mix load.Mix) func(*rand.Rand, time.Time) load.Request {
 	}
 }
 
+// drawRare draws the requests that dashboards seldom send: to the store alone, and ranges that end in the future.
+func drawRare(mix load.Mix) func(*rand.Rand, time.Time) load.Request {
+	return func(random *rand.Rand, now time.Time) load.Request {
+		r := mix.Draw(random, now)
+		if r.Step == 0 || random.IntN(4) == 0 {
+			r.Source = "store"
+		} else {
+			r.End += (3 * time.Minute).Milliseconds()
+		}
+		return r
+	}
+}
+
 // Balance sends the queries to some engines from now on.
 func (tr *Trial) Balance(engines rig.Nodes) { tr.engines.Store(&engines) }
 

@@ -2,21 +2,27 @@ package trial
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
+	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/peers"
 )
 
 // The regions of a World.
@@ -37,8 +43,8 @@ type World struct {
 	Random *rand.Rand
 	// RawQuery is the base of the raw store's own query API, with semicolons between rings.
 	RawQuery string
-	// Torn says that the store shows the series of one write at different moments, as Cortex does.
-	Torn bool
+	// Rings is empty for the embedded store.
+	Rings []*cortextest.Cluster
 
 	answers *load.Log
 }
@@ -54,6 +60,16 @@ func NewWorld(tr *Trial, binary string) *World {
 	w.Must(err)
 	w.T.Cleanup(func() { w.Must(w.Close(w.T.Failed())) })
 	return w
+}
+
+// Released returns the binary of the last release. It skips the test if the repository's history lacks that.
+func Released(t *testing.T) string {
+	binary, err := peers.Binary(peers.Released)
+	if errors.Is(err, peers.ErrNoHistory) {
+		t.Skip(err)
+	}
+	require.NoError(t, err)
+	return binary
 }
 
 // Must ends the test on an error.
@@ -97,6 +113,23 @@ func (w *World) BootEmbeddedStore() {
 	raw := w.Make("raw", East)
 	w.Boot(raw)
 	w.StoreFlags, w.RawQuery = []string{"--raw-url", raw.URL}, raw.URL
+}
+
+// BootCortex starts one ring of Cortex behind a balancer, and points the nodes to come at it.
+func (w *World) BootCortex() {
+	ring := cortextest.Start(w.T)
+	w.Rings, w.RawQuery = []*cortextest.Cluster{ring}, ring.Config.URL
+	w.StoreFlags = []string{"--raw-url", ring.Config.URL, "--raw-write-url", ring.Config.WriteURL}
+}
+
+// BootRings starts several rings of Cortex. The nodes to come get the address of every replica, so failing over is up to them.
+func (w *World) BootRings(count int) {
+	var reads, writes, queries []string
+	w.Rings = cortextest.StartRings(w.T, count)
+	for _, ring := range w.Rings {
+		reads, writes, queries = append(reads, ring.Direct.URL), append(writes, ring.Direct.WriteURL), append(queries, ring.Config.URL)
+	}
+	w.StoreFlags, w.RawQuery = []string{"--raw-url", strings.Join(reads, ";"), "--raw-write-url", strings.Join(writes, ";")}, strings.Join(queries, ";")
 }
 
 // BootCluster starts 3 controllers, 3 aggregators, 4 engines and 9 agents in 3 regions, and has 10 hosts write to them.
@@ -213,12 +246,14 @@ func (w *World) query(ctx context.Context, seed uint64) {
 	for tick := time.Tick(time.Second); ; seed++ {
 		engines := w.Engines()
 		engines = append(engines, engines...)[seed%uint64(len(engines)):][:len(engines)]
-		config := load.Config{Engines: engines, PerSecond: queriesPerSecond, Duration: time.Second, Seed: seed, Draw: Draw(mix)}
-		seconds.Go(func() {
-			if err := load.Drive(ctx, config, w.answers); err != nil {
-				w.T.Error(err)
-			}
-		})
+		drive := func(config load.Config) {
+			config.Engines, config.Duration = engines, time.Second
+			seconds.Go(func() { assert.NoError(w.T, load.Drive(ctx, config, w.answers)) })
+		}
+		drive(load.Config{PerSecond: queriesPerSecond, Seed: seed, Draw: Draw(mix)})
+		if !w.hasOldEngines() {
+			drive(load.Config{PerSecond: 1, Seed: ^seed, Draw: drawRare(mix)})
+		}
 		select {
 		case <-tick:
 		case <-ctx.Done():
@@ -233,7 +268,7 @@ func (w *World) judge(total *Totals) {
 	w.Must(record.Save(filepath.Join(w.Dir, "record")))
 	w.Must(w.answers.Save())
 	options := check.DefaultOptions()
-	options.Torn = w.Torn
+	options.Torn = len(w.Rings) > 0
 	report, err := check.Check(context.WithoutCancel(w.T.Context()), record, []*load.Log{w.answers}, options)
 	w.Must(err)
 

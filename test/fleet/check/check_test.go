@@ -139,6 +139,18 @@ func TestVerdicts(t *testing.T) {
 			earlier(time.Second)(x)
 			x.Terrace.Source, x.Terrace.Generation = "raw", nil
 		}},
+		{name: "lagging answer from agents", request: instant(total), want: Right, change: func(x *exchange) {
+			earlier(time.Second)(x)
+			x.Terrace.Source, x.Terrace.Generation, x.Terrace.Via = "raw", nil, "agents"
+		}},
+		{name: "summary with a via", request: instant(total), want: Wrong, detail: "via", change: func(x *exchange) { x.Terrace.Via = "store" }},
+		{name: "store alone", request: instant(total), want: Right, change: func(x *exchange) {
+			x.Source, x.Terrace.Source, x.Terrace.Generation, x.Terrace.Via = "store", "raw", nil, "store"
+		}},
+		{name: "store not alone", request: instant(total), want: Wrong, detail: "via", change: func(x *exchange) {
+			x.Source, x.Terrace.Source, x.Terrace.Generation, x.Terrace.Via = "store", "raw", nil, "both"
+		}},
+		{name: "future steps left out", request: graph(total), want: Wrong, detail: "future", change: func(x *exchange) { x.End = time.Now().Add(time.Hour).UnixMilli() }},
 		{name: "no generation", request: instant(total), want: Wrong, detail: "generation", change: func(x *exchange) { x.Terrace.Generation = nil }},
 		{name: "forbidden source", request: instant(total), want: Wrong, detail: "source", change: func(x *exchange) { x.Source = "raw" }},
 		{name: "refusal", request: instant(total), want: Refused, change: func(x *exchange) { x.Status = http.StatusServiceUnavailable }},

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,6 +30,7 @@ type Envelope struct {
 type Terrace struct {
 	Source        string   `json:"source"`
 	Generation    *uint64  `json:"generation"`
+	Via           string   `json:"via,omitempty"`
 	Error         bound    `json:"error"`
 	EvaluatedAt   *float64 `json:"evaluated_at"`
 	AsOf          *float64 `json:"as_of"`
@@ -109,7 +111,9 @@ func readClaim(a *load.Answer, e *Envelope, o Options) (claim, *fault) {
 	// as_of may have been rounded to a millisecond.
 	asOf, raw := int64(*t.AsOf*1e6), t.Source == "raw"
 	c.view.must = asOf - 1000
-	if raw {
+	// Only an answer that the plan serves from the agents may be raw and still lag.
+	current := raw && t.Via != "agents" && t.Via != "both"
+	if current {
 		c.view.must = max(c.view.must, a.Sent)
 	}
 
@@ -123,8 +127,10 @@ func readClaim(a *load.Answer, e *Envelope, o Options) (claim, *fault) {
 	maxLag, err := parseMaxLag(a.MaxLag)
 
 	switch {
-	case !raw && t.Source != "summary" && t.Source != "mixed", a.Source != "" && a.Source != t.Source:
+	case !raw && t.Source != "summary" && t.Source != "mixed", a.Source != "" && a.Source != t.Source && (a.Source != "store" || !raw):
 		return c, wrong("source is %q, and %q was asked for", t.Source, a.Source)
+	case !slices.Contains([]string{"", "agents", "store", "both"}, t.Via), t.Source == "summary" && t.Via != "", a.Source == "store" && t.Via != "store":
+		return c, wrong("via is %q in an answer from %s, and %q was asked for", t.Via, t.Source, a.Source)
 	case raw != (t.Generation == nil):
 		return c, wrong("an answer has a generation exactly if it is not from raw")
 	case c.last > asked || a.Step > 0 && ((c.last-a.Start)%a.Step != 0 || c.last < a.Start-a.Step):
@@ -133,12 +139,14 @@ func readClaim(a *load.Answer, e *Envelope, o Options) (claim, *fault) {
 		return c, wrong("as_of is %d us after the answer ended", asOf-a.Ended)
 	case !(t.Error.Relative >= 0 && t.Error.Absolute >= 0) || t.SourcesBehind < 0:
 		return c, wrong("a negative bound or count")
-	case raw && (t.Error != bound{} || c.last != asked):
+	case raw && t.Error != bound{}, current && c.last != asked:
 		return c, wrong("a raw answer has an error bound or lag")
 	case len(e.Infos) == 0 && (t.Error != bound{} || t.SourcesBehind > 0):
 		return c, wrong("infos is empty despite an error bound or sources behind")
 	case err != nil:
 		return c, wrong("an answer to a bad max_lag")
+	case a.Step > 0 && c.last != asked && time.UnixMilli(a.End).Sub(time.UnixMicro(a.Ended)) > maxLag+o.Skew:
+		return c, wrong("a range that ends in the future lacks its steps after %d", c.last)
 	case t.Error.Relative > o.Target*(1+roundoff):
 		return c, &fault{verdict: Loose, detail: fmt.Sprintf("a relative error of %v misses the target of %v", t.Error.Relative, o.Target)}
 	case c.lag > maxLag || maxLag == 0 && c.last != asked:
