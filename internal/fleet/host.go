@@ -136,7 +136,9 @@ func (h *Host) Series(first, last int64) []Series {
 		builder.Add("__name__", name)
 		for _, list := range [][]string{common, pairs} {
 			for i := 0; i < len(list); i += 2 {
-				builder.Add(list[i], list[i+1])
+				if list[i+1] != "" {
+					builder.Add(list[i], list[i+1])
+				}
 			}
 		}
 		builder.Sort()

@@ -38,8 +38,16 @@ func (m Model) Validate() error {
 // Regions are dealt to hosts in turn.
 var Regions = []string{"us-east", "eu-west", "us-west", "ap-south"}
 
+// Unlabelled is the number of the one host whose series have no host label, as those of a batch job or a ruler do not.
+const Unlabelled = 1 << 30
+
 // HostName returns the value of a host's host label.
-func HostName(host int) string { return fmt.Sprintf("host-%05d", host) }
+func HostName(host int) string {
+	if host == Unlabelled {
+		return ""
+	}
+	return fmt.Sprintf("host-%05d", host)
+}
 
 // ServiceName names the service of a rank. Rank 0 is the largest.
 func ServiceName(rank int) string {

@@ -9,7 +9,11 @@ import (
 
 // Await tries a step until it succeeds, and fails if that takes more than Patience.
 func Await(what string, step func() error) error {
-	deadline := time.Now().Add(Patience)
+	return AwaitUntil(time.Now().Add(Patience), what, step)
+}
+
+// AwaitUntil is Await for a step whose deadline is a promise.
+func AwaitUntil(deadline time.Time, what string, step func() error) error {
 	for err := step(); err != nil; err = step() {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%s: still waiting until %s: %w", time.Now().Format(time.TimeOnly), what, err)

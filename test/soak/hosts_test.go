@@ -64,10 +64,11 @@ func (s *soak) load(until time.Time, hosts ...*host) error {
 func (s *soak) fillHead() (full time.Time) {
 	number, err := port.Free()
 	require.NoError(s.T, err)
-	store := &rig.Node{Role: "raw", ID: "raw", URL: "http://" + port.Address(number)}
+	base := "http://" + port.Address(number)
+	store := &rig.Node{ID: "raw", WriteURL: base + "/api/v1/write" + rig.DirectWrite}
 	raw := cluster.Spawn(s.T, "raw", "--data", string(rig.Config{Dir: s.Dir}.Disk("raw")), "--listen", port.Address(number))
 	defer func() { require.NoError(s.T, raw.Stop(syscall.SIGTERM)) }()
-	require.NoError(s.T, cluster.Await("the raw store is ready", func() error { return cluster.Ready(store.URL) }))
+	require.NoError(s.T, cluster.Await("the raw store is ready", func() error { return cluster.Ready(base) }))
 
 	full = time.Now().Add(*duration / 4).Round(time.Second)
 	start := full.Add(-headSpan)

@@ -20,7 +20,7 @@ func needCortex(t *testing.T) {
 
 // replicasKilled ends some of a ring's three replicas with SIGKILL. Two are a quorum.
 func replicasKilled(ring *cortextest.Cluster, victims []int) harm {
-	return harm{begin: func() { ring.Kill(victims...) }, mend: func() { ring.Restart(victims...) }}
+	return harm{begin: func() { ring.Kill(victims...) }, mend: func() { ring.Restart(victims...) }, mayLose: len(victims) > 1}
 }
 
 func TestCortex(t *testing.T) {
@@ -31,10 +31,10 @@ func TestCortex(t *testing.T) {
 	}
 	checkHistories(t, storeKind{
 		start: (*world).BootCortex,
-		faults: []fault{
+		faults: append(rollbackFaults("cut the power of Cortex", allRingsLosePower), []fault{
 			{name: "kill a Cortex replica", prepare: func(w *world) harm { return kill(w, 1) }},
 			{name: "kill two Cortex replicas", prepare: func(w *world) harm { return outage(w, kill(w, 2)) }},
 			{name: "kill all Cortex replicas", prepare: func(w *world) harm { return outage(w, kill(w, 3)) }},
-		},
+		}...),
 	})
 }

@@ -31,7 +31,7 @@ func faults() (all []fault) {
 		}
 		all = append(all, clockFault(role))
 	}
-	return append(all,
+	return append(slices.Concat(all, lossFaults(), identityFaults()),
 		fault{name: "kill all controllers", prepare: func(w *world) harm {
 			h := killedTogether(w, w.all("controller"))
 			h.noController = true
@@ -62,14 +62,15 @@ func faults() (all []fault) {
 
 var embedded = storeKind{
 	start: (*world).BootEmbeddedStore,
-	faults: []fault{
-		{name: "kill raw", prepare: func(w *world) harm { return outage(w, killed(w, w.one("raw"))) }},
-		{name: "pause raw", prepare: func(w *world) harm { return outage(w, paused(w, w.one("raw"))) }},
-		{name: "isolate raw", prepare: func(w *world) harm { return outage(w, isolated(w, w.one("raw"))) }},
-		{name: "mute raw", prepare: func(w *world) harm { return outage(w, muted(w, w.one("raw"))) }},
-		{name: "fill the raw store's disk", prepare: func(w *world) harm { return outage(w, diskFull(w, w.one("raw"))) }},
-		clockFault("raw"),
-	},
+	faults: append(rollbackFaults("restore raw", rawRestored),
+		[]fault{
+			{name: "kill raw", prepare: func(w *world) harm { return outage(w, killed(w, w.one("raw"))) }},
+			{name: "pause raw", prepare: func(w *world) harm { return outage(w, paused(w, w.one("raw"))) }},
+			{name: "isolate raw", prepare: func(w *world) harm { return outage(w, isolated(w, w.one("raw"))) }},
+			{name: "mute raw", prepare: func(w *world) harm { return outage(w, muted(w, w.one("raw"))) }},
+			{name: "fill the raw store's disk", prepare: func(w *world) harm { return outage(w, diskFull(w, w.one("raw"))) }},
+			clockFault("raw"),
+		}...),
 }
 
 func outage(w *world, h harm) harm {

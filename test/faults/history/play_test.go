@@ -28,6 +28,8 @@ type harm struct {
 	down, cut rig.Nodes
 	// noRaw, noWrites, noSummaries and noController name what the whole cluster is without.
 	noRaw, noWrites, noSummaries, noController bool
+	// mayLose says that the raw store may have lost acknowledged samples. Until agents have sent them again, it may be taken for absent.
+	mayLose bool
 }
 
 func call(step func()) {
@@ -78,6 +80,9 @@ func (w *world) play(e episode) {
 
 	w.T.Logf("%s mending", time.Now().Format(time.TimeOnly))
 	call(h.mend)
+	if h.mayLose {
+		w.awaitWholeStore(time.Now())
+	}
 	w.AwaitReady(w.Nodes...)
 	mended := time.Now()
 	w.awaitWrites(mended.Add(-15*time.Second), everyHost)

@@ -24,7 +24,7 @@ func TestRings(t *testing.T) {
 	checkHistories(t, storeKind{
 		start: func(w *world) { w.BootRings(ringCount) },
 		// These make nodes read samples or markers from the store.
-		general: regexp.MustCompile(`^(kill|pause|wipe|restore|isolate) agent|all controllers|region|backlog|machine|two agents|second agent`),
+		general: regexp.MustCompile(`^(kill|pause|wipe|restore|isolate) agent|all controllers|region|backlog|machine|two agents|second agent|straight|source label|clone`),
 		faults:  ringFaults(),
 	})
 }
@@ -64,7 +64,8 @@ func ringFaults() (all []fault) {
 			}},
 		)
 	}
-	return all
+	return slices.Concat(all, rollbackFaults("cut the power of all rings", allRingsLosePower),
+		rollbackFaults("cut the power of a ring", func(w *world, h *trial.Host) rollback { return ringsLosePower(w, w.Rings[hostRing(h)]) }))
 }
 
 // ringOf follows docs/formats/rings.md.

@@ -1,7 +1,7 @@
 package trial
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -28,6 +28,8 @@ type Host struct {
 	trial *Trial
 	route atomic.Pointer[route]
 	turn  atomic.Int64
+	// optionalUntil is 0 unless the host writes past the agents. Its writes count as acknowledged no sooner, in Unix microseconds.
+	optionalUntil atomic.Int64
 	// leave ends the live writes. It is nil unless they are running.
 	leave atomic.Pointer[func()]
 }
@@ -40,22 +42,41 @@ type route struct {
 
 // Enlist makes the next host, whose first sample is at start. It has sent nothing yet.
 func (tr *Trial) Enlist(start time.Time, agents ...*rig.Node) *Host {
-	tr.hostsMu.Lock()
-	defer tr.hostsMu.Unlock()
-	return tr.enlist(len(tr.hosts), start, agents)
+	return tr.enlist(fleet.WriterConfig{Protocol: fleet.Mixed, Start: start}, agents)
 }
 
-func (tr *Trial) enlist(number int, start time.Time, agents rig.Nodes) *Host {
-	h := &Host{trial: tr, Number: number}
+// EnlistUnlabelled returns the one host whose series have no source label. It is made at the first call.
+func (tr *Trial) EnlistUnlabelled(start time.Time, agents ...*rig.Node) *Host {
+	for _, h := range tr.Hosts() {
+		if h.Number == fleet.Unlabelled {
+			h.SendTo(agents...)
+			return h
+		}
+	}
+	return tr.enlist(fleet.WriterConfig{From: fleet.Unlabelled, Protocol: fleet.Mixed, Start: start}, agents)
+}
+
+// EnlistDirect makes a host that writes straight to a raw store. No agent acknowledges its writes,
+// so answers may reflect them or not until takenIn is called.
+func (tr *Trial) EnlistDirect(start time.Time, store func(hostName string) *rig.Node) (h *Host, takenIn func()) {
+	h = tr.enlist(fleet.WriterConfig{Protocol: fleet.V1, Once: true, Start: start}, nil)
+	h.SendTo(store(fleet.HostName(h.Number)))
+	h.optionalUntil.Store(math.MaxInt64 - 1)
+	return h, func() { h.optionalUntil.Store(time.Now().UnixMicro()) }
+}
+
+// enlist makes a host with the next number, unless the configuration has one.
+func (tr *Trial) enlist(config fleet.WriterConfig, agents rig.Nodes) *Host {
+	tr.hostsMu.Lock()
+	defer tr.hostsMu.Unlock()
+	h := &Host{trial: tr, Number: cmp.Or(config.From, len(tr.hosts))}
 	h.SendTo(agents...)
 	balancer := httptest.NewServer(http.HandlerFunc(h.balance))
 	tr.T.Cleanup(balancer.Close)
 	tr.T.Cleanup(h.Leave)
 	var err error
-	h.Writer, err = fleet.NewWriter(fleet.WriterConfig{
-		Model: tr.Model, From: number, To: number + 1, URLs: []string{balancer.URL}, Protocol: fleet.Mixed, Start: start,
-	})
-	if err != nil {
+	config.Model, config.From, config.To, config.URLs = tr.Model, h.Number, h.Number+1, []string{balancer.URL}
+	if h.Writer, err = fleet.NewWriter(config); err != nil {
 		panic(err) // Only a model that no test could use gets here.
 	}
 	tr.hosts = append(tr.hosts, h)
@@ -88,7 +109,13 @@ func (tr *Trial) Record() *fleet.Record {
 		record.Until = time.Now().UnixMicro()
 	}
 	for _, h := range tr.Hosts() {
-		record.Hosts = append(record.Hosts, h.record())
+		own := h.record()
+		for i, batch := range own.Batches {
+			if batch.Acked != 0 {
+				own.Batches[i].Acked = max(batch.Acked, h.optionalUntil.Load())
+			}
+		}
+		record.Hosts = append(record.Hosts, own)
 	}
 	return record
 }
@@ -143,47 +170,6 @@ func (h *Host) forward(agent *rig.Node, header http.Header, body []byte) Reply {
 	return reply
 }
 
-// Reply is what a write got. Status is 0 if that was no response.
-type Reply struct {
-	Status           int
-	Text, RetryAfter string
-}
-
-// Taken reports whether the write was acknowledged.
-func (r Reply) Taken() bool { return r.Status/100 == 2 }
-
-// Undecided reports whether a sender would try again.
-func (r Reply) Undecided() bool { return r.Status == 0 || r.Status == http.StatusServiceUnavailable }
-
-func (r Reply) String() string { return fmt.Sprintf("%d: %s", r.Status, r.Text) }
-
-// postGood sends good data, far within the raw store's limit on series. So a 503 is the only refusal that it may get.
-func (tr *Trial) postGood(agent *rig.Node, header http.Header, body []byte) Reply {
-	reply := post(tr.T.Context(), agent, header, body)
-	if !reply.Taken() && !reply.Undecided() {
-		tr.refusal.CompareAndSwap(nil, new(fmt.Errorf("%s: %s answered a good write with %s", time.Now().Format(time.TimeOnly), agent.ID, reply)))
-	}
-	return reply
-}
-
-var poster = http.Client{Timeout: 30 * time.Second, Transport: &http.Transport{}}
-
-// post sends one request of Remote Write.
-func post(ctx context.Context, to *rig.Node, header http.Header, body []byte) Reply {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, to.WriteURL(), bytes.NewReader(body))
-	if err != nil {
-		return Reply{Text: err.Error()}
-	}
-	request.Header = header
-	response, err := poster.Do(request)
-	if err != nil {
-		return Reply{Text: err.Error()}
-	}
-	defer response.Body.Close()
-	text, _ := io.ReadAll(response.Body) // The status is the verdict.
-	return Reply{response.StatusCode, string(text), response.Header.Get("Retry-After")}
-}
-
 // Load sends all that is due by a time. The host must not be live.
 func (h *Host) Load(until time.Time, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(h.trial.T.Context(), patience)
@@ -200,7 +186,7 @@ func (h *Host) GoLive() {
 			h.trial.T.Error(err)
 		}
 	})
-	if h.trial.Rivals {
+	if h.trial.Rivals && h.optionalUntil.Load() == 0 {
 		running.Go(func() { h.rival(ctx) })
 	}
 	h.leave.Store(new(func() {

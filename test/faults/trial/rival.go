@@ -64,8 +64,3 @@ func (h *Host) Contradict(ctx context.Context, agent *rig.Node, scrape int64) er
 	}
 	return nil
 }
-
-// versionOne returns the header of a request in Remote Write 1.0.
-func versionOne() http.Header {
-	return http.Header{"Content-Type": {"application/x-protobuf"}, "Content-Encoding": {"snappy"}}
-}

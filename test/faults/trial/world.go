@@ -45,6 +45,8 @@ type World struct {
 	RawQuery string
 	// Rings is empty for the embedded store.
 	Rings []*cortextest.Cluster
+	// Planned are the expressions that each install adds to the dashboard's.
+	Planned []string
 
 	answers *load.Log
 }
@@ -208,7 +210,11 @@ func (w *World) Status(among rig.Nodes) (status admin.Status) {
 
 // Install stages a new generation.
 func (w *World) Install(among rig.Nodes) {
-	file := cluster.File(w.T, "queries.yaml", Plan(w.Random))
+	text := Plan(w.Random)
+	for i, expr := range w.Planned {
+		text += fmt.Sprintf("  - name: planned%d\n    expr: %q\n", i, expr)
+	}
+	file := cluster.File(w.T, "queries.yaml", text)
 	w.Await("a plan is admitted", func() error { return w.Terrace(among, "plan", "install", file) })
 }
 

@@ -180,7 +180,8 @@ func (a *auditor) span(ctx context.Context, from, to int64) error {
 		hosts = append(hosts, fleet.HostName(h.Host))
 		horizons[hosts[i]] = a.record.Model.Clock(h.Host).Time(h.SentBefore(math.MaxInt64))
 	}
-	selector := fmt.Sprintf("{host=%q}", hosts[0])
+	// The region tells the host that has no name from other series without one.
+	selector := fmt.Sprintf(`{host=%q,region!=""}`, hosts[0])
 	if a.names != nil {
 		selector = fmt.Sprintf("{__name__=~%q,host=~%q}", strings.Join(a.names, "|"), strings.Join(hosts, "|"))
 	}

@@ -218,7 +218,8 @@ func (c *Cluster) Wipe(ctx context.Context, id string) error { return c.Node(id)
 func (c *Cluster) Node(id string) *Node {
 	n := &Node{ID: id, Disk: c.Config.Disk(id), supervisor: c}
 	if i := slices.IndexFunc(c.Processes, func(p Process) bool { return p.ID == id }); i >= 0 {
-		n.Role, n.URL = c.Processes[i].Role, c.Processes[i].URL
+		n.Role = c.Processes[i].Role
+		n.setURL(c.Processes[i].URL)
 	}
 	return n
 }

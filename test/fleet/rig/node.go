@@ -8,12 +8,15 @@ import (
 	"time"
 )
 
+// DirectWrite is the query string with which the embedded raw store takes samples that pass no agent.
+const DirectWrite = "?direct=true"
+
 // Node is one process of Terrace, through all its restarts.
 type Node struct {
 	Role, ID, Region string
-	// URL is the base of the address for clients.
-	URL  string
-	Disk Disk
+	// URL is the base of the address for clients, and WriteURL is where an agent or a raw store takes Remote Write.
+	URL, WriteURL string
+	Disk          Disk
 	// Binary and Flags take effect when a Site next starts the node. The flags come after those that the Site gives.
 	Binary string
 	Flags  []string
@@ -30,12 +33,11 @@ type supervisor interface {
 	restart(ctx context.Context, n *Node, end syscall.Signal, change func() error) error
 }
 
-// WriteURL returns where the node takes Remote Write. For the embedded raw store, that is its door for samples that pass no agent.
-func (n *Node) WriteURL() string {
-	if n.Role == "raw" {
-		return n.URL + "/api/v1/write?direct=true"
+// setURL gives the node its addresses.
+func (n *Node) setURL(url string) {
+	if n.URL, n.WriteURL = url, url+"/api/v1/write"; n.Role == "raw" {
+		n.WriteURL += DirectWrite
 	}
-	return n.URL + "/api/v1/write"
 }
 
 // Signal sends a signal to the node.

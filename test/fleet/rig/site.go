@@ -49,7 +49,8 @@ func NewSite(binary, dir string) (s *Site, err error) {
 // Add makes a node, and does not start it.
 func (s *Site) Add(role, region string) (*Node, error) {
 	n := &Node{Role: role, Region: region, Binary: s.Binary, supervisor: s, number: len(s.added) + 1}
-	n.ID, n.URL = fmt.Sprintf("%s-%d", role, n.number), "http://"+s.address(n)+":9000"
+	n.ID = fmt.Sprintf("%s-%d", role, n.number)
+	n.setURL("http://" + s.address(n) + ":9000")
 	n.Disk = Disk(filepath.Join(s.dir, n.ID))
 	s.added, s.Nodes = append(s.added, n), append(s.Nodes, n)
 	if err := os.Mkdir(string(n.Disk), 0o700); err != nil || s.Network == nil {

@@ -1,0 +1,273 @@
+//go:build linux
+
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
+	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/faults/trial"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+// mendWithin is how long the raw store may lack what agents hold, and summaries may lack what only the raw store holds.
+const mendWithin = 5 * time.Minute
+
+// lossFaults are those in which acknowledged data could be lost, or the raw store and the agents could disagree, with any store.
+func lossFaults() []fault {
+	return []fault{
+		{name: "fill the leader's disk", prepare: func(w *world) harm { return controllersFull(w, w.victim("controller")) }},
+		{name: "fill all controllers' disks", prepare: func(w *world) harm { return controllersFull(w, w.all("controller")...) }},
+		{name: "a host writes straight to the store", prepare: func(w *world) harm { return straightToStore(w, true) }},
+		{name: "load a past straight into the store", prepare: func(w *world) harm { return straightToStore(w, false) }},
+		{name: "scrape through an outage", prepare: scrapesThroughOutage},
+	}
+}
+
+// rollback takes a raw store, or a part of it, back to an earlier state.
+type rollback struct {
+	// mark notes the state to go back to, lose ends the processes and goes back, and restart starts them again.
+	mark, lose, restart func()
+}
+
+// rawRestored takes the embedded store back to a snapshot of its disk.
+func rawRestored(w *world, _ *trial.Host) rollback {
+	raw := w.one("raw")
+	return rollback{
+		mark:    func() { w.Must(raw.Paused(raw.Disk.BackUp)) },
+		lose:    func() { w.Must(errors.Join(w.Stop(syscall.SIGKILL, raw), raw.Disk.Restore())) },
+		restart: func() { w.Boot(raw) },
+	}
+}
+
+// ringsLosePower loses what Cortex has acknowledged and the kernel has yet to write, which is about its last half minute.
+func ringsLosePower(w *world, rings ...*cortextest.Cluster) rollback {
+	replicas := []int{0, 1, 2}
+	each := func(do func(*cortextest.Cluster)) {
+		for _, ring := range rings {
+			do(ring)
+		}
+	}
+	eachDisk := func(do func(rig.Disk) error) {
+		each(func(ring *cortextest.Cluster) {
+			for _, i := range replicas {
+				w.Must(do(rig.Disk(ring.Disk(i))))
+			}
+		})
+	}
+	return rollback{
+		mark: func() {
+			each(func(ring *cortextest.Cluster) { ring.Signal(syscall.SIGSTOP, replicas...) })
+			time.Sleep(100 * time.Millisecond) // Writes that are under way still finish.
+			eachDisk(rig.Disk.BackUp)
+			each(func(ring *cortextest.Cluster) { ring.Signal(syscall.SIGCONT, replicas...) })
+		},
+		lose: func() {
+			each(func(ring *cortextest.Cluster) { ring.Kill(replicas...) })
+			eachDisk(rig.Disk.Restore)
+		},
+		restart: func() { each(func(ring *cortextest.Cluster) { ring.Restart(replicas...) }) },
+	}
+}
+
+func allRingsLosePower(w *world, _ *trial.Host) rollback { return ringsLosePower(w, w.Rings...) }
+
+// rollbackFaults lose the newest acknowledged writes of a host, and of others. An agent that is idle or paused meanwhile sees no outage.
+func rollbackFaults(name string, of func(*world, *trial.Host) rollback) (all []fault) {
+	for _, agent := range []struct {
+		state string
+		away  func(*world, *rig.Node) harm
+	}{{"", func(*world, *rig.Node) harm { return harm{} }}, {" under an idle agent", idle}, {" under a paused agent", paused}} {
+		all = append(all, fault{name: name + agent.state, prepare: func(w *world) harm {
+			host := w.liveHost()
+			return rolledBackStore(w, host, of(w, host), agent.away(w, host.Agents()[0]))
+		}})
+	}
+	return all
+}
+
+// idle has an agent's hosts send nothing until the raw store is whole again, so that no write can tell the agent of a loss.
+func idle(w *world, agent *rig.Node) harm {
+	hosts := slices.DeleteFunc(w.LiveHosts(), notUsing(agent))
+	return harm{
+		begin: func() {
+			for _, host := range hosts {
+				host.Leave()
+			}
+		},
+		mend: func() {
+			w.awaitWholeStore(time.Now().Add(-awayLonger))
+			for _, host := range hosts {
+				host.GoLive()
+			}
+		},
+	}
+}
+
+// awayLonger is how long an agent stays away once the raw store is back, while stand-ins could serve its hole.
+const awayLonger = 20 * time.Second
+
+func rolledBackStore(w *world, host *trial.Host, store rollback, away harm) harm {
+	store.mark()
+	// What is lost has live samples, and also a backlog, whose timestamps are far older than the loss.
+	w.Must(host.AwaitWrite(time.Now()))
+	w.NewHost(host.Agents()[0], time.Now())
+	w.Settle()
+	return harm{
+		down: away.down, noRaw: true, mayLose: true,
+		begin: func() {
+			call(away.begin)
+			store.lose()
+		},
+		mend: func() {
+			if store.restart(); away.mend != nil {
+				time.Sleep(awayLonger)
+				away.mend()
+			}
+		},
+	}
+}
+
+// awaitWholeStore waits until the raw store has every acknowledged sample, and every engine reads it again without a warning.
+func (w *world) awaitWholeStore(back time.Time) {
+	w.T.Helper()
+	w.Must(cluster.AwaitUntil(back.Add(mendWithin), "the raw store is whole", func() error {
+		if _, err := w.Audit(w.RawQuery); err != nil {
+			time.Sleep(3 * time.Second) // An audit is costly.
+			return err
+		}
+		r := load.Instant("sum(count_over_time(up[1h]))", time.Now())
+		r.Source = "raw"
+		for _, engine := range w.Engines() {
+			if answer, err := w.Ask(engine, r); err != nil {
+				return err
+			} else if len(answer.Warnings) > 0 {
+				return fmt.Errorf("%s warns: %v", engine, answer.Warnings)
+			}
+		}
+		return nil
+	}))
+	w.T.Logf("%s the raw store is whole, %v after it was back", time.Now().Format(time.TimeOnly), time.Since(back).Round(time.Second))
+}
+
+// controllersFull fills the disks of controllers while new hosts write, and restarts them on those. They may end for lack of room,
+// and are then started again, as by a supervisor. Once there is room, the catalog must be the one that they had.
+func controllersFull(w *world, controllers ...*rig.Node) harm {
+	before, agent := w.Status(w.Nodes).Active, w.one("agent")
+	var disks []harm
+	for _, n := range controllers {
+		disks = append(disks, diskFull(w, n))
+	}
+	restart := func(nodes ...*rig.Node) {
+		for _, n := range nodes {
+			if err := w.Stop(syscall.SIGKILL, n); !errors.Is(err, rig.ErrEnded) {
+				w.Must(err)
+			}
+			w.Must(w.Start(n))
+		}
+	}
+	ended := func() rig.Nodes { return rig.Nodes(controllers).Where(func(n *rig.Node) bool { return !w.Running(n) }) }
+	return harm{
+		// An agent needs the controller for a new host's first write.
+		down: append(rig.Nodes{agent}, controllers...), noController: len(controllers) > 1,
+		begin: func() {
+			for _, disk := range disks {
+				disk.begin()
+			}
+		},
+		during: func() {
+			for second := range 12 {
+				if second < 2 {
+					w.Enlist(time.Now().Add(-time.Minute), agent).GoLive()
+				} else if second == 4 {
+					restart(controllers...)
+				}
+				time.Sleep(time.Second)
+				restart(ended()...)
+			}
+		},
+		mend: func() {
+			for _, disk := range disks {
+				disk.mend()
+			}
+			w.Await("the controllers are ready", func() (err error) {
+				restart(ended()...)
+				for _, n := range controllers {
+					err = errors.Join(err, cluster.Ready(n.URL))
+				}
+				return err
+			})
+			status := w.Status(w.Nodes)
+			require.GreaterOrEqual(w.T, status.Active, before, "the catalog was lost")
+			require.True(w.T, slices.ContainsFunc(status.Generations, func(g admin.Generation) bool { return g.Number == status.Active && g.Queries > 0 }))
+		},
+	}
+}
+
+// straightToStore has a host that no agent knows write ten minutes to the raw store: up to now and onwards, or half an hour ago.
+func straightToStore(w *world, live bool) harm {
+	until := time.Now()
+	if !live {
+		until = until.Add(-30 * time.Minute)
+	}
+	host, takenIn := w.EnlistDirect(until.Add(-10*time.Minute), func(name string) *rig.Node {
+		switch len(w.Rings) {
+		case 0:
+			return w.one("raw")
+		case 1:
+			return &rig.Node{ID: "Cortex", WriteURL: w.Rings[0].Config.WriteURL}
+		default:
+			return &rig.Node{ID: "Cortex", WriteURL: w.Rings[ringOf(name)].Config.WriteURL}
+		}
+	})
+	require.Zero(w.T, w.Model.Delay(host.Number), "%s would hold back its samples", fleet.HostName(host.Number))
+	var began time.Time
+	return harm{
+		begin: func() {
+			began = time.Now()
+			if w.Must(host.Load(until, cluster.Patience)); live {
+				host.GoLive()
+			}
+		},
+		mend: func() {
+			host.Leave()
+			total := load.Instant("sum(increase(http_requests_total[1h]))", time.Now().Truncate(15*time.Second))
+			w.Must(cluster.AwaitUntil(began.Add(mendWithin), "every answer has the host", func() error { return w.agree(total) }))
+			w.T.Logf("%s the host is in, %v after its first write", time.Now().Format(time.TimeOnly), time.Since(began).Round(time.Second))
+			w.Settle()
+			takenIn()
+		},
+	}
+}
+
+// agree fails unless every engine gives the same one series for a request as it does from raw.
+func (w *world) agree(r load.Request) error {
+	fromRaw := r
+	fromRaw.Source = "raw"
+	for _, engine := range w.Engines() {
+		got, err := w.Ask(engine, r)
+		want, rawErr := w.Ask(engine, fromRaw)
+		if err = errors.Join(err, rawErr); err != nil {
+			return err
+		}
+		if len(got.Data.Result) != 1 || len(want.Data.Result) != 1 {
+			return fmt.Errorf("%s has %d series, and %d from raw", r.Expr, len(got.Data.Result), len(want.Data.Result))
+		}
+		a, b, bound := *got.Data.Result[0].Value, *want.Data.Result[0].Value, got.Terrace.Error
+		if a.T != b.T || !(math.Abs(a.V-b.V) <= (bound.Relative+1e-9)*math.Abs(b.V)+bound.Absolute) {
+			return fmt.Errorf("%s is %v from %s, and %v from raw", r.Expr, a, got.Terrace.Source, b)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,195 @@
+//go:build linux
+
+package history
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+// A pair is two Prometheus servers that scrape one host's counters, and differ in a replica label alone. Which of their samples
+// are kept is up to Terrace, so the fleet's checker cannot judge them. Like Prometheus, each sends a series through a queue of its own.
+const (
+	pairInterval = 5 * time.Second
+	pairSeries   = 4
+	// The second replica stamps its scrapes a second after the first does, with values that are a second older.
+	// So its sample would look like a reset if it were kept right after the first's.
+	secondPhase, secondDelay = 1000, 2000
+)
+
+type pair struct {
+	w      *world
+	host   string
+	agents atomic.Pointer[rig.Nodes]
+	// ends stop the replicas that are running.
+	ends [2]func()
+
+	mu sync.Mutex
+	// sent and acknowledged have the samples of each series, from both replicas.
+	sent, acknowledged [pairSeries][]rawclient.Sample
+}
+
+// newPair starts both replicas with five minutes of history, and plans a query of their counters.
+func newPair(w *world, agents ...*rig.Node) *pair {
+	p := &pair{w: w, host: fmt.Sprint("pair-", len(w.Planned))}
+	p.sendTo(agents...)
+	w.Unrecorded()
+	w.Planned = append(w.Planned, p.increase())
+	w.Install(w.Nodes)
+	for replica := range p.ends {
+		p.start(replica, time.Now().Add(-5*time.Minute))
+	}
+	p.awaitScrapes()
+	w.Settle()
+	return p
+}
+
+func (p *pair) increase() string {
+	return fmt.Sprintf("sum(increase(paired_total{host=%q}[5m]))", p.host)
+}
+
+func (p *pair) sendTo(agents ...*rig.Node) { p.agents.Store(new(rig.Nodes(agents))) }
+
+// start has a replica scrape from a time on.
+func (p *pair) start(replica int, from time.Time) {
+	ctx, cancel := context.WithCancel(p.w.T.Context())
+	var queues sync.WaitGroup
+	for series := range pairSeries {
+		queues.Go(func() { p.send(ctx, replica, series, from) })
+	}
+	p.ends[replica] = func() {
+		cancel()
+		queues.Wait()
+	}
+	p.w.T.Cleanup(p.ends[replica])
+}
+
+// send is one queue. It sends all that is due in one request, and tries the agents in turn until one takes it.
+func (p *pair) send(ctx context.Context, replica, series int, from time.Time) {
+	name := labels.FromStrings("__name__", "paired_total", "__replica__", fmt.Sprint(replica), "host", p.host, "series", fmt.Sprint(series))
+	next, turn := from.Truncate(pairInterval).Add(pairInterval).UnixMilli()+int64(replica*secondPhase), replica+series
+	// The queues' delays differ, so that each replica is ahead on some series.
+	delay := time.Duration((replica+series)%2) * 1500 * time.Millisecond
+	for await.Sleep(ctx, time.Until(time.UnixMilli(next))+delay) {
+		var samples []rawclient.Sample
+		for ; next <= time.Now().UnixMilli(); next += pairInterval.Milliseconds() {
+			samples = append(samples, rawclient.Sample{T: next, F: float64(next-int64(replica*secondDelay)) / 1000})
+		}
+		p.note(&p.sent[series], samples)
+		for taken := false; !taken; {
+			agents := *p.agents.Load()
+			turn++
+			if taken = p.w.Write(agents[turn%len(agents)], rawclient.Series{Labels: name, Samples: samples}).Taken(); taken {
+				p.note(&p.acknowledged[series], samples)
+			} else if !await.Sleep(ctx, 200*time.Millisecond) {
+				return
+			}
+		}
+	}
+}
+
+func (p *pair) note(list *[]rawclient.Sample, samples []rawclient.Sample) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	*list = append(*list, samples...)
+}
+
+// awaitScrapes waits until every series has had a sample acknowledged that is three intervals from now.
+func (p *pair) awaitScrapes() {
+	p.w.T.Helper()
+	wanted := time.Now().Add(3 * pairInterval).UnixMilli()
+	p.w.Await("the pair's writes are acknowledged", func() error {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for series, samples := range p.acknowledged {
+			if !slices.ContainsFunc(samples, func(s rawclient.Sample) bool { return s.T >= wanted }) {
+				return fmt.Errorf("series %d has had %d of %d samples acknowledged", series, len(samples), len(p.sent[series]))
+			}
+		}
+		return nil
+	})
+}
+
+// judge stops both replicas, and checks that they count once.
+func (p *pair) judge() {
+	for _, end := range p.ends {
+		end()
+	}
+	t, interval := p.w.T, pairInterval.Milliseconds()
+	p.w.Settle()
+	stored, err := p.w.fromRaw(fmt.Sprintf("paired_total{host=%q}", p.host))
+	p.w.Must(err)
+	require.Len(t, stored, pairSeries, "the replicas must count once")
+	for series := range pairSeries {
+		want := map[string]string{"__name__": "paired_total", "host": p.host, "series": fmt.Sprint(series)}
+		i := slices.IndexFunc(stored, func(s check.Series) bool { return assert.ObjectsAreEqual(want, s.Metric) })
+		require.GreaterOrEqual(t, i, 0, "no series is %v", want)
+		points := stored[i].Values
+		for j, point := range points {
+			require.Contains(t, p.sent[series], rawclient.Sample{T: point.T, F: point.V}, "%v has a sample that was never sent", want)
+			if j > 0 {
+				require.GreaterOrEqual(t, point.V, points[j-1].V, "%v has a false reset at %d", want, point.T)
+				require.LessOrEqual(t, point.T-points[j-1].T, 2*interval, "%v has a gap before %d", want, point.T)
+			}
+		}
+		for _, sample := range p.acknowledged[series] {
+			near := func(point check.Point) bool { return max(point.T-sample.T, sample.T-point.T) <= interval }
+			require.True(t, slices.ContainsFunc(points, near), "%v has nothing within an interval of the acknowledged sample at %d", want, sample.T)
+		}
+	}
+	for back := 15 * time.Second; back < 3*time.Minute; back += 15 * time.Second {
+		p.w.Must(p.w.agree(load.Instant(p.increase(), time.Now().Add(-back).Truncate(15*time.Second))))
+	}
+}
+
+// replicasDie kills each replica in turn, so one of them is the one that was chosen. It comes back without the scrapes that it missed.
+func replicasDie(w *world, agents int) harm {
+	p := newPair(w, w.all("agent")[:agents]...)
+	return harm{begin: func() {}, mend: p.judge, during: func() {
+		for replica := range p.ends {
+			p.ends[replica]()
+			p.awaitScrapes()
+			p.start(replica, time.Now())
+			p.awaitScrapes()
+		}
+	}}
+}
+
+// pairsAgentKilled has both replicas come back with a backlog, to an agent that has only its disk to tell which it had chosen.
+func pairsAgentKilled(w *world) harm {
+	agent := w.one("agent")
+	p, h := newPair(w, agent), killed(w, agent)
+	h.mend = func() {
+		w.Boot(agent)
+		p.awaitScrapes()
+		p.judge()
+	}
+	return h
+}
+
+// pairsAgentReplaced has another agent take over, which it must once the first has been gone for two minutes.
+func pairsAgentReplaced(w *world) harm {
+	old := w.Make("agent", w.one("agent").Region)
+	w.Boot(old)
+	p := newPair(w, old)
+	return harm{mend: p.judge, during: p.awaitScrapes, begin: func() {
+		w.Must(w.Stop(syscall.SIGKILL, old))
+		w.Forget(old)
+		p.sendTo(w.one("agent"))
+	}}
+}
