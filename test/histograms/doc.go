@@ -1,0 +1,3 @@
+// Package histograms sends seeded, random, valid native histograms through every tier of a cluster, and compares
+// the answers from summaries and from raw with those of the Prometheus engine.
+package histograms

@@ -1,0 +1,157 @@
+package histograms
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/cluster"
+)
+
+// answer has each number of a result under a name: a float, or the count, the sum or a bucket of a histogram.
+type answer struct {
+	numbers map[string]float64
+	notices []string
+	source  string
+}
+
+func (a *answer) add(series string, t int64, part string, v float64) {
+	a.numbers[fmt.Sprintf("%s at %d: %s", series, t, part)] = v
+}
+
+func bucketName(lower, upper float64) string { return fmt.Sprintf("bucket from %g to %g", lower, upper) }
+
+var engine = dialect.NewEngine(promql.EngineOpts{})
+
+// stored returns series as a Prometheus server has them after scraping: compacted, no finer than schema 8,
+// and without the senders' hints about resets.
+func stored(ctx context.Context, sent []prompb.TimeSeries) (storage.Queryable, error) {
+	var all []rawclient.Series
+	for _, s := range sent {
+		series := rawclient.Series{Labels: s.ToLabels(new(labels.ScratchBuilder), nil)}
+		for _, p := range s.Samples {
+			series.Samples = append(series.Samples, rawclient.Sample{T: p.Timestamp, F: p.Value})
+		}
+		for _, p := range s.Histograms {
+			h := p.ToFloatHistogram().Copy()
+			if h.Schema > histogram.ExponentialSchemaMax {
+				if err := h.ReduceResolution(histogram.ExponentialSchemaMax); err != nil {
+					return nil, err
+				}
+			}
+			if h.CounterResetHint != histogram.GaugeType {
+				h.CounterResetHint = histogram.UnknownCounterReset
+			}
+			series.Samples = append(series.Samples, rawclient.Sample{T: p.Timestamp, H: h.Compact(0)})
+		}
+		slices.SortFunc(series.Samples, func(a, b rawclient.Sample) int { return int(a.T - b.T) })
+		all = append(all, series)
+	}
+	store := rawclient.NewMemory()
+	_, err := store.Write(ctx, all, nil)
+	return store, err
+}
+
+func exact(ctx context.Context, store storage.Queryable, expr string, start, end int64) (*answer, error) {
+	q, err := engine.NewRangeQuery(ctx, store, nil, expr, time.UnixMilli(start), time.UnixMilli(end), step*time.Millisecond)
+	if err != nil {
+		return nil, err
+	}
+	defer q.Close()
+	result := q.Exec(ctx)
+	matrix, err := result.Matrix()
+	warnings, infos := result.Warnings.AsStrings(expr, 0, 0)
+	a := &answer{numbers: map[string]float64{}, notices: append(warnings, infos...)}
+	for _, s := range matrix {
+		name := s.Metric.String()
+		for _, p := range s.Floats {
+			a.add(name, p.T, "float", p.F)
+		}
+		for _, p := range s.Histograms {
+			a.add(name, p.T, "count", p.H.Count)
+			a.add(name, p.T, "sum", p.H.Sum)
+			for it := p.H.AllBucketIterator(); it.Next(); {
+				if b := it.At(); b.Count != 0 {
+					a.add(name, p.T, bucketName(b.Lower, b.Upper), b.Count)
+				}
+			}
+		}
+	}
+	return a, err
+}
+
+func ask(base, expr, source string, start, end int64) (*answer, error) {
+	body, err := cluster.Get(base + "/api/v1/query_range?" + url.Values{
+		"query": {expr}, "source": {source}, "start": {fmt.Sprint(start / 1000)}, "end": {fmt.Sprint(end / 1000)}, "step": {fmt.Sprint(step / 1000)},
+	}.Encode())
+	var response struct {
+		Data            struct{ Result model.Matrix }
+		Warnings, Infos []string
+		Terrace         struct{ Source string }
+	}
+	if err == nil {
+		err = json.Unmarshal(body, &response)
+	}
+	a := &answer{numbers: map[string]float64{}, notices: append(response.Warnings, response.Infos...), source: response.Terrace.Source}
+	for _, s := range response.Data.Result {
+		builder := labels.NewBuilder(labels.EmptyLabels())
+		for name, value := range s.Metric {
+			builder.Set(string(name), string(value))
+		}
+		name := builder.Labels().String()
+		for _, p := range s.Values {
+			a.add(name, int64(p.Timestamp), "float", float64(p.Value))
+		}
+		for _, p := range s.Histograms {
+			a.add(name, int64(p.Timestamp), "count", float64(p.Histogram.Count))
+			a.add(name, int64(p.Timestamp), "sum", float64(p.Histogram.Sum))
+			for _, b := range p.Histogram.Buckets {
+				a.add(name, int64(p.Timestamp), bucketName(float64(b.Lower), float64(b.Upper)), float64(b.Count))
+			}
+		}
+	}
+	return a, err
+}
+
+// told are the notices that every path must give exactly when Prometheus does.
+var told = []string{"mismatched custom buckets", "mix of histograms and floats", "mix of histograms with exponential and custom", "is not a counter", "is not a gauge"}
+
+// differs returns the first difference. The terms of all sums are under 1,000, which sets what rounding may leave of a zero.
+func (a *answer) differs(exact *answer) error {
+	all := maps.Clone(exact.numbers)
+	maps.Copy(all, a.numbers)
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		got, present := a.numbers[name]
+		want, wanted := exact.numbers[name]
+		slack := 1e-9 * math.Abs(want)
+		if !strings.HasSuffix(name, "float") || math.Abs(want) > 1e-20 || want == 0 {
+			slack += 1e-12
+		}
+		same := got == want || math.IsNaN(got) && math.IsNaN(want) || math.Abs(got-want) <= slack && !math.IsInf(want, 0)
+		if !same || present != wanted && !strings.Contains(name, "bucket") {
+			return fmt.Errorf("%s is %v (present: %t), and exactly %v (present: %t)", name, got, present, want, wanted)
+		}
+	}
+	for _, text := range told {
+		has := func(notice string) bool { return strings.Contains(notice, text) }
+		if slices.ContainsFunc(a.notices, has) != slices.ContainsFunc(exact.notices, has) {
+			return fmt.Errorf("the notices are %.300q, and exactly %.300q", a.notices, exact.notices)
+		}
+	}
+	return nil
+}
