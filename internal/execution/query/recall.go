@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 )
 
 // A dashboard asks the same again and again, and only its newest steps change. So a result is cut into parts
@@ -167,7 +168,7 @@ func (r *request) render(ctx context.Context, keys []partKey, parts []part) (boo
 			}
 			return nil
 		}
-		if len(rows)*(end-start) < partPoints || end == s.count() || !group.TryGo(fill) {
+		if len(rows)*(end-start) < partPoints || end == s.count() || !group.TryGo(func() error { return guard.Run(fill) }) {
 			_ = fill() // it cannot fail
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"os"
@@ -71,6 +72,7 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		Log:        cfg.logger().With("role", role, "id", cfg.ID),
 		Metrics:    metrics,
 	}
+	slog.SetDefault(n.Log) // for package guard, which runs where no logger reaches
 	wire.ServePing(n.Peers)
 	n.serveHealth(metrics)
 	n.serveSignposts(role)

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 )
 
 const (
@@ -101,9 +103,13 @@ func (c *crowd) race(ctx context.Context, quiet *silence, askAgent, standIn atte
 		}
 		s.tried, s.running = true, true
 		go func() {
-			if s.attempt(ctx) {
-				s = nil
-			}
+			// A side that panics has failed like any other, and guard has logged why.
+			_ = guard.Run(func() error {
+				if s.attempt(ctx) {
+					s = nil
+				}
+				return nil
+			})
 			ended <- s
 		}()
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 )
 
@@ -62,7 +63,7 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		if needed = time.Now(); time.Since(latest) < gap {
 			continue
 		}
-		err := c.replan(ctx, newest, reason, outgrown, crossed)
+		err := guard.Run(func() error { return c.replan(ctx, newest, reason, outgrown, crossed) })
 		if errors.Is(err, errNoBetter) {
 			for _, s := range crossed {
 				hopeless[s.Input] = true

@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -132,14 +133,14 @@ func (sh *shelf) put(parts [][]*summary.Block, dirty bool) error {
 		edited          []*tile
 		held, undecided []pane.Span
 	)
-	for from := 0; from < len(pieces[0]); {
+	for from := 0; from < len(pieces[0]) && err == nil; {
 		t := next.edit(sh.summary, ceil(pieces[0][from].time, sh.width))
 		edited = append(edited, t)
 		to := from
 		for to < len(pieces[0]) && pieces[0][to].time <= t.end {
 			to++
 		}
-		sh.fill(t, pieces, from, to)
+		err = guard.Run(func() error { sh.fill(t, pieces, from, to); return nil })
 		for _, p := range pieces[0][from:to] {
 			span := sh.summary.Grid.Snap(pane.Span{From: p.time, To: p.time})
 			held = append(held, span)
@@ -149,8 +150,11 @@ func (sh *shelf) put(parts [][]*summary.Block, dirty bool) error {
 		}
 		from = to
 	}
-	next.measure()
-	if err := sh.lender.settle(sh.summary, old.bytes, next.bytes); err != nil {
+	if err == nil {
+		next.measure()
+		err = sh.lender.settle(sh.summary, old.bytes, next.bytes)
+	}
+	if err != nil {
 		for _, t := range edited {
 			t.dictionary.rollBack()
 		}

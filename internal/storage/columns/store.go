@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -102,7 +103,9 @@ func lead(s *plan.Summary, parts [][]*summary.Block) (*summary.Block, error) {
 			times[i], panes[i] = p.time, append(panes[i], summary.Part{Block: p.block, Pane: p.pane})
 		}
 	}
-	return summary.Lead(s, times, panes), nil
+	var leaders *summary.Block
+	err = guard.Run(func() error { leaders = summary.Lead(s, times, panes); return nil })
+	return leaders, err
 }
 
 // Read returns the table of r at times, which are grid times in order. It fails with wire.NotReady if a pane
