@@ -33,7 +33,9 @@ func lookup(r *http.Request) (l query.Lookup, limit int, err error) {
 	}
 	l.Start, l.End = p.timeOr("start", minTime), p.timeOr("end", maxTime)
 	l.MaxLag, l.Origin = p.freshness()
-	l.Selectors, err = dialect.Parser().ParseMetricSelectors(r.Form["match[]"])
+	if err = dialect.CheckPatterns(r.Form["match[]"]...); err == nil {
+		l.Selectors, err = dialect.Parser().ParseMetricSelectors(r.Form["match[]"])
+	}
 	p.fail("match[]", err)
 	for _, matchers := range l.Selectors {
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m != nil && !m.Matches("") }) {

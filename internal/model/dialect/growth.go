@@ -1,0 +1,104 @@
+package dialect
+
+import (
+	"errors"
+	"fmt"
+	"regexp/syntax"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/util/strutil"
+)
+
+// A short query can ask for any amount of memory before a sample is counted, and Go cannot recover from running
+// out. The two known ways are refused from the text alone.
+
+// maxPatternSize bounds the compiled form of all the patterns of a request, in instructions of about 40 bytes. Go limits
+// only each pattern, to 128 MiB, and 3 kB of text can reach that. A list of values takes one for each byte.
+const maxPatternSize = 2 << 20
+
+// CheckPatterns refuses texts of PromQL whose regular expressions are too large together. It must come before
+// parsing, which compiles them.
+func CheckPatterns(texts ...string) error {
+	size := 0
+	for _, text := range texts {
+		lexer := parser.Lex(text)
+		for item := (parser.Item{Typ: parser.COMMENT}); item.Typ != parser.EOF && item.Typ != parser.ERROR; {
+			if lexer.NextItem(&item); item.Typ != parser.STRING {
+				continue
+			}
+			// Only repeats and Unicode classes are much larger than their text. The parser reports any error.
+			if pattern, _ := strutil.Unquote(item.Val); strings.Contains(pattern, "{") || strings.Contains(strings.ToLower(pattern), `\p`) {
+				if tree, err := syntax.Parse(pattern, syntax.Perl); err == nil {
+					size += patternSize(tree)
+				}
+			}
+			if size > maxPatternSize {
+				return errors.New("the regular expressions are too large together: use * or + in place of long repeats")
+			}
+		}
+	}
+	return nil
+}
+
+func patternSize(re *syntax.Regexp) int {
+	size := 1 + len(re.Rune)
+	if re.Op == syntax.OpCharClass {
+		size = 1 + len(re.Rune)/10 // its ranges take 4 bytes an end
+	}
+	for _, sub := range re.Sub {
+		size += patternSize(sub)
+	}
+	if re.Op == syntax.OpRepeat {
+		size *= max(re.Min, re.Max, 1)
+	}
+	return size
+}
+
+// A query may not turn labels of usualLabelBytes into one that is longer than all the labels of a written series.
+const usualLabelBytes, maxLabelBytes = 64, 64 << 10
+
+// labelSizes returns the most bytes of each label that label_join and label_replace make in a tree, if those
+// that they start from have usualLabelBytes. Each call can multiply a length by thousands.
+func labelSizes(node parser.Node) (map[string]int, error) {
+	var sizes map[string]int
+	for child := range parser.ChildrenIter(node) {
+		below, err := labelSizes(child)
+		if err != nil {
+			return nil, err
+		}
+		if len(below) > len(sizes) {
+			sizes, below = below, sizes
+		}
+		for name, size := range below {
+			sizes[name] = max(sizes[name], size)
+		}
+	}
+	call, ok := node.(*parser.Call)
+	if !ok || call.Func.Name != "label_join" && call.Func.Name != "label_replace" {
+		return sizes, nil
+	}
+	text := func(i int) string {
+		if literal, ok := Unparen(call.Args[i]).(*parser.StringLiteral); ok {
+			return literal.Val
+		}
+		return ""
+	}
+	sizeOf := func(i int) int { return max(sizes[text(i)], usualLabelBytes) }
+	size := 0
+	if call.Func.Name == "label_replace" {
+		size = len(text(2)) + strings.Count(text(2), "$")*sizeOf(3)
+	} else {
+		for i := 3; i < len(call.Args); i++ {
+			size += len(text(2)) + sizeOf(i)
+		}
+	}
+	if size > maxLabelBytes {
+		return nil, fmt.Errorf("%s could make the label %.100q longer than %d bytes: repeat fewer labels or groups in it", call.Func.Name, text(1), maxLabelBytes)
+	}
+	if sizes == nil {
+		sizes = map[string]int{}
+	}
+	sizes[text(1)] = max(sizes[text(1)], size)
+	return sizes, nil
+}
