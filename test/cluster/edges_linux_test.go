@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
@@ -92,10 +93,11 @@ func TestWritesAtTheEdge(t *testing.T) {
 		requireRefusedAlone(t, c, at, Steady(at, at, "__name__", "x", "__terrace_x", "y", "host", "a"), "__terrace")
 	})
 	atTheEdge(t, "histogram", func(t *testing.T, c *Cluster, at time.Time) {
-		const buckets = 1<<20 - 64
+		const buckets = native.MaxBuckets
 		c.Write(0, histogramOf(buckets, at, "h"))
 		require.InDelta(t, buckets, c.Value("histogram_count(h)", at, "raw"), 0)
 		requireRefusedAlone(t, c, at, histogramOf(1<<20, at, "larger"), "1048576 bytes")
+		requireRefusedAlone(t, c, at, histogramOf(buckets+1, at, "more"), "32768 buckets")
 	})
 	atTheEdge(t, "many histograms", func(t *testing.T, c *Cluster, at time.Time) {
 		var series []prompb.TimeSeries
@@ -106,8 +108,12 @@ func TestWritesAtTheEdge(t *testing.T) {
 			status, text := c.Send(0, series[:n]...)
 			require.Equal(t, http.StatusRequestEntityTooLarge, status, text)
 		}
-		c.Write(0, series[:5]...)
-		require.InDelta(t, 5*(1<<20-64), c.Value(`sum(histogram_count(label_replace({__name__=~"h.+"}, "i", "$1", "__name__", "(.*)")))`, at, "raw"), 0)
+		series = nil
+		for i := range 160 {
+			series = append(series, histogramOf(native.MaxBuckets, at, fmt.Sprint("h", i)))
+		}
+		c.Write(0, series...)
+		require.InDelta(t, 160*native.MaxBuckets, c.Value(`sum(histogram_count(label_replace({__name__=~"h.+"}, "i", "$1", "__name__", "(.*)")))`, at, "raw"), 0)
 	})
 	atTheEdge(t, "series", func(t *testing.T, c *Cluster, at time.Time) {
 		c.Write(0, several(500_000, at, "jobs")...)

@@ -1,0 +1,45 @@
+package query
+
+import (
+	"math"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+func TestAStoredHistogramThatCannotBeEvaluatedFailsOnlyItsOwnQuery(t *testing.T) {
+	series := func(kind string, threshold float64, spans ...histogram.Span) rawclient.Series {
+		s := rawclient.Series{Labels: labels.FromStrings("__name__", "h", "kind", kind)}
+		for i := range int64(2) {
+			n := float64(i + 1)
+			h := &histogram.FloatHistogram{ZeroThreshold: threshold, Count: n, PositiveSpans: spans, PositiveBuckets: []float64{n}}
+			s.Samples = append(s.Samples, rawclient.Sample{T: 15_000 * (i + 1), H: h})
+		}
+		return s
+	}
+	store := rawclient.NewMemory()
+	_, err := store.Write(t.Context(), []rawclient.Series{
+		series("empty span", 0, histogram.Span{Offset: 1}, histogram.Span{Offset: 9, Length: 1}), series("good", 0, histogram.Span{Offset: 1, Length: 1}),
+		series("nan", math.NaN(), histogram.Span{Length: 1}), series("far", 0, histogram.Span{Offset: math.MaxInt32, Length: 1}),
+	}, nil)
+	require.NoError(t, err)
+	answerer := New(nil, store, Limits{}, nil)
+	ask := func(text string) (*Answer, error) {
+		return answerer.Query(t.Context(), Request{Query: text, Start: 30_000, End: 30_000})
+	}
+
+	_, err = ask(`rate(h{kind="nan"}[1m])`)
+	require.ErrorContains(t, err, `kind="nan"`)
+	require.ErrorContains(t, err, "zero threshold is NaN")
+	_, err = ask(`sum(h{kind=~"far|good"})`)
+	require.ErrorContains(t, err, `kind="far"`)
+	answer, err := ask(`histogram_fraction(1, 2, sum(h{kind=~"empty span|good"}))`)
+	require.NoError(t, err)
+	defer answer.Close()
+	require.InDelta(t, 0.5, answer.Value.(promql.Vector)[0].F, 0)
+}
