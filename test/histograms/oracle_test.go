@@ -34,7 +34,9 @@ func (a *answer) add(series string, t int64, part string, v float64) {
 	a.numbers[fmt.Sprintf("%s at %d: %s", series, t, part)] = v
 }
 
-func bucketName(lower, upper float64) string { return fmt.Sprintf("bucket from %g to %g", lower, upper) }
+func bucketName(lower, upper float64) string {
+	return fmt.Sprintf("bucket from %g to %g", lower, upper)
+}
 
 var engine = dialect.NewEngine(promql.EngineOpts{})
 
