@@ -32,6 +32,8 @@ type Node struct {
 	Metrics    prometheus.Registerer
 
 	ready atomic.Pointer[func() error]
+	// started is closed when users' requests need wait no longer. See whenStarted.
+	started chan struct{}
 }
 
 // SetReady says that the role's handlers are registered, and how /-/ready learns whether it can work.

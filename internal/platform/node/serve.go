@@ -71,6 +71,7 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		Credential: credential,
 		Log:        cfg.logger().With("role", role, "id", cfg.ID),
 		Metrics:    metrics,
+		started:    make(chan struct{}),
 	}
 	slog.SetDefault(n.Log) // for package guard, which runs where no logger reaches
 	wire.ServePing(n.Peers)
@@ -98,6 +99,11 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		go stopWithSupervisor(func() { stop(nil) })
 		go n.tellSupervisor(ctx)
 	}
+	if role == wire.Engine {
+		go n.endHold(ctx)
+	} else {
+		close(n.started)
+	}
 	ports.serve(n, role, cfg.WebConfig, stop)
 
 	// Requests drain while the role still runs, so that a write under way is acknowledged or refused cleanly.
@@ -118,19 +124,6 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 	}
 	n.Log.Info("stopped", "err", err)
 	return err
-}
-
-// whenStarted answers 503 for a route that the role may not have registered yet. A 404 would make senders drop data.
-func (n *Node) whenStarted(mux *http.ServeMux) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.ready.Load() == nil {
-			if _, pattern := mux.Handler(r); pattern == "" {
-				http.Error(w, "starting; try again", http.StatusServiceUnavailable)
-				return
-			}
-		}
-		mux.ServeHTTP(w, r)
-	})
 }
 
 // serveSignposts tells a sender or a reader that was given the wrong node's address which one it wants.
