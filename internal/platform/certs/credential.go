@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	handshakeTimeout = 10 * time.Second
+	handshakeTimeout = 40 * time.Second
 	// sessions is how many peers a node can resume a session with.
 	sessions = 2048
 )

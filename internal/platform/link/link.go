@@ -1,4 +1,4 @@
-// Package link tells an HTTP handler about the connection that a request came on.
+// Package link tells a server what the kernel knows of a connection.
 package link
 
 import (
@@ -20,11 +20,25 @@ func WithConn(ctx context.Context, conn net.Conn) context.Context {
 
 // RoundTrip returns the shortest round trip that the kernel has seen on a request's connection, or 0 if it does
 // not say. Unlike the smoothed one, it does not grow with a busy client or with delayed acknowledgements.
-func RoundTrip(ctx context.Context) (shortest time.Duration) {
-	if conn, ok := ctx.Value(connKey{}).(*net.TCPConn); ok {
-		if raw, err := conn.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { shortest = roundTrip(fd) }) // It fails only on a closed connection.
+func RoundTrip(ctx context.Context) time.Duration {
+	conn, _ := ctx.Value(connKey{}).(net.Conn)
+	return stateOf(conn).roundTrip
+}
+
+// HungUp reports whether the other end has closed a connection, even if what it sent before is still unread.
+func HungUp(conn net.Conn) bool { return stateOf(conn).hungUp }
+
+// state is zero where the kernel does not say.
+type state struct {
+	roundTrip time.Duration
+	hungUp    bool
+}
+
+func stateOf(conn net.Conn) (s state) {
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { s = socketState(fd) }) // It fails only on a closed connection.
 		}
 	}
-	return shortest
+	return s
 }

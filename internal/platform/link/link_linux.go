@@ -6,11 +6,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func roundTrip(fd uintptr) time.Duration {
+func socketState(fd uintptr) (s state) {
 	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	// All ones means that nothing has been measured yet.
-	if err != nil || info.Min_rtt == ^uint32(0) {
-		return 0
+	if err != nil {
+		return s
 	}
-	return time.Duration(info.Min_rtt) * time.Microsecond
+	s.hungUp = info.State != unix.BPF_TCP_ESTABLISHED
+	// All ones means that nothing has been measured yet.
+	if info.Min_rtt != ^uint32(0) {
+		s.roundTrip = time.Duration(info.Min_rtt) * time.Microsecond
+	}
+	return s
 }

@@ -2,6 +2,4 @@
 
 package link
 
-import "time"
-
-func roundTrip(uintptr) time.Duration { return 0 }
+func socketState(uintptr) state { return state{} }

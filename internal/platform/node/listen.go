@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -115,7 +114,7 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 		if role == wire.Controller { // every agent may call it at once, and its store must still be able to open files
 			limitConnections(peers, maxConnections, n.Metrics)
 		}
-		go func() { stop(peers.Serve(tls.NewListener(l.peer, n.Credential.Server()))) }()
+		go func() { stop(peers.Serve(listenTLS(l.peer, n.Credential.Server(), maxHandshakes))) }()
 	}
 	// Such a port is private only because other machines cannot reach it. A browser on this one can.
 	unguarded := webConfig == "" && l.onLoopback()
@@ -159,37 +158,4 @@ func (l *listeners) drain(ctx context.Context) {
 		})
 	}
 	closing.Wait()
-}
-
-// Transport returns how a node of some role calls others. An agent calls only the controller, and seldom.
-// It hangs up soon, or a controller would hold a connection for each agent of a fleet that is starting.
-func Transport(role wire.Role, credential *certs.Credential) wire.Transport {
-	if role == wire.Agent {
-		return wire.HTTPTransport{Client: peerClient(credential, 2*time.Second)}
-	}
-	return wire.HTTPTransport{Client: PeerClient(credential)}
-}
-
-// PeerClient returns a client for calls between nodes. credential is nil in a cluster without certificates.
-func PeerClient(credential *certs.Credential) *http.Client {
-	return peerClient(credential, 90*time.Second)
-}
-
-func peerClient(credential *certs.Credential, idle time.Duration) *http.Client {
-	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 3 * time.Second, KeepAlive: time.Minute}).DialContext,
-		MaxIdleConnsPerHost: 32,
-		IdleConnTimeout:     idle,
-		DisableCompression:  true,
-	}
-	// An agent chooses its own replies, and must not be able to send its caller elsewhere.
-	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	if credential != nil {
-		// All calls to a peer share one connection. With one each, a slow call's ping needs a handshake, a cancelled call
-		// wastes one, and a busy aggregator soon does nothing else. Pings find a connection that has died silently.
-		transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
-		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 20 * time.Second, PingTimeout: 10 * time.Second, MaxReadFrameSize: maxFrameBytes}
-		client.Transport = credential.Secure(transport)
-	}
-	return client
 }

@@ -30,7 +30,7 @@ func patienceFor(method string) patience {
 	case method == Owns.Name:
 		return patience{hedge: time.Second, limit: 20 * time.Second}
 	case method == Enrol.Name:
-		return patience{hedge: enrolHedge, limit: 20 * time.Second}
+		return patience{hedge: enrolHedge, limit: 40 * time.Second}
 	case method == Catalog.Name, method == Plan.Name, method == Rosters.Name, method == Report.Name:
 		// A follower stops waiting sooner, but can use a late reply.
 		return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
@@ -49,6 +49,8 @@ type Client struct {
 	preferred atomic.Int64
 	// holdOff is nil unless the controller has seemed overloaded since the last call that succeeded.
 	holdOff atomic.Pointer[holdOff]
+	// enrolling is closed when the enrolment under way ends. It is nil if there is none.
+	enrolling atomic.Pointer[chan struct{}]
 }
 
 // Ask calls a method on the controller.
@@ -56,7 +58,7 @@ func Ask[Request, Reply any](ctx context.Context, c *Client, m wire.Method[Reque
 	return m.Call(ctx, c, wire.Peer{}, request)
 }
 
-// RoundTrip implements wire.Transport. While the controller seems overloaded, an agent's calls wait and are not hedged.
+// RoundTrip implements wire.Transport. While the controller seems overloaded, an agent's calls wait and are hedged late.
 func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, request []byte) ([]byte, error) {
 	wait, held := patienceFor(method), c.holdOff.Load()
 	if held != nil {
@@ -64,8 +66,54 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 		if pause := time.Until(held.until); !await.Sleep(ctx, pause) || pause > enrolHedge/4 {
 			return nil, held.cause
 		}
-		wait.hedge = wait.limit
+		wait.hedge = wait.limit / 3
 	}
+	call := func(ctx context.Context) ([]byte, error) { return c.askAndNote(ctx, method, request, wait, held) }
+	if method == Enrol.Name {
+		return c.seeThrough(ctx, call)
+	}
+	return call(ctx)
+}
+
+// seeThrough makes one call at a time, and lets it finish even if its caller gives up.
+//
+// When a fleet starts, a starved controller takes longer than an agent waits. If the agent hung up and tried again,
+// the controller would do nothing but begin handshakes. This way the first call commits the enrolment and leaves a
+// connection open, and the repeat costs little. The repeat is still sent, since the first reply may be out of date.
+func (c *Client) seeThrough(ctx context.Context, call func(context.Context) ([]byte, error)) ([]byte, error) {
+	gaveUp := func() error { return wire.Errorf(wire.Unavailable, "no controller replica answered: %v", ctx.Err()) }
+	done := make(chan struct{})
+	for !c.enrolling.CompareAndSwap(nil, &done) {
+		if earlier := c.enrolling.Load(); earlier != nil {
+			select {
+			case <-*earlier:
+			case <-ctx.Done():
+				return nil, gaveUp()
+			}
+			if held := c.holdOff.Load(); held != nil {
+				return nil, held.cause
+			}
+		}
+	}
+	var (
+		reply []byte
+		err   error
+	)
+	go func() {
+		reply, err = call(context.WithoutCancel(ctx))
+		c.enrolling.Store(nil)
+		close(done)
+	}()
+	select {
+	case <-done:
+		return reply, err
+	case <-ctx.Done():
+		return nil, gaveUp()
+	}
+}
+
+// askAndNote is ask, and begins, extends or ends the hold-off by the outcome.
+func (c *Client) askAndNote(ctx context.Context, method string, request []byte, wait patience, held *holdOff) ([]byte, error) {
 	began := time.Now()
 	reply, err := c.ask(ctx, method, request, wait)
 	if err == nil {
@@ -112,6 +160,9 @@ func (c *Client) ask(ctx context.Context, method string, request []byte, wait pa
 		replica := (first + asked) % len(c.URLs)
 		asked++
 		hedge.Reset(wait.hedge)
+		if method == Enrol.Name {
+			wait.hedge = wait.limit / 2 // Two slow replicas are a sign of overload, which a third call would add to.
+		}
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, wait.limit)
 			defer cancel()

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -19,6 +20,8 @@ import (
 type replicas struct {
 	mu    sync.Mutex
 	calls []string
+	// backlog is how long the first call that a starved replica finishes takes. Later ones reuse its connection.
+	backlog time.Duration
 }
 
 func (r *replicas) RoundTrip(ctx context.Context, to wire.Peer, method string, _ []byte) ([]byte, error) {
@@ -35,6 +38,11 @@ func (r *replicas) RoundTrip(ctx context.Context, to wire.Peer, method string, _
 		return nil, wire.Errorf(wire.NotReady, "the catalog is old")
 	case "busy":
 		return nil, wire.Errorf(wire.Busy, "too many")
+	case "starved":
+		if !await.Sleep(ctx, r.backlog) {
+			return nil, ctx.Err()
+		}
+		r.backlog = 0
 	case "strict":
 		return nil, wire.Errorf(wire.Invalid, "no")
 	}
@@ -128,6 +136,27 @@ func TestAgentsAskASilentControllerSeldomAndOnceAtATime(t *testing.T) {
 		r.calls = nil
 		r.mu.Unlock()
 		running.Wait()
-		require.InDelta(t, 4.5, float64(len(r.calls))/agents, 1, "calls in the second minute; with no pauses there would be 30")
+		r.mu.Lock()
+		calls := len(r.calls)
+		r.mu.Unlock()
+		require.InDelta(t, 2.5, float64(calls)/agents, 1, "calls in the second minute; with no pauses there would be 30")
+		time.Sleep(5 * time.Minute) // The last calls outlast their callers.
+	})
+}
+
+func TestAnAgentWhoseCallTimesOutKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &replicas{backlog: 18 * time.Second}
+		c := &Client{Transport: r, URLs: []string{"starved"}}
+		for began := time.Now(); ; {
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			_, err := Ask(ctx, c, Enrol, EnrolRequest{})
+			if cancel(); err == nil {
+				require.Equal(t, 18*time.Second, time.Since(began))
+				break
+			}
+			require.Less(t, time.Since(began), time.Minute, "it never gets in")
+		}
+		require.Len(t, r.calls, 2, "the first call, and one repeat for a current reply")
 	})
 }
