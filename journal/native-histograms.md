@@ -26,6 +26,8 @@ Only the last was built. The others fail by argument.
 | **Compact and check at the write, and at every read** | Chosen. One function, `native.Normalize`, serves Remote Write, scrapes, evaluation and raw queries. |
 
 The price is that an answer can differ from that of a Prometheus server whose chunk happens to be padded. That server does not agree with itself over time.
+It also costs raw queries some time. `sum(rate(h[5m]))` over 100 series of 500 histograms, each with 3 of 12 buckets empty, took 33 to 39 ms against 28 to 32.
+Over 200,000 floats it took 25 to 28 ms against 21 to 27. Those are three runs each, on one core of a busy machine, from a TSDB in the same process.
 
 Prometheus's `Compact` moves all later buckets for each gap, so `Normalize` has its own linear pass, which a test holds to `Compact`.
 Its addition is quadratic in the same way, and we did not replace that. A histogram may have 32,768 buckets in use instead, where a million were let in before.
@@ -43,7 +45,7 @@ Where the merge happens below `histogram_quantile` or a join on the agent, there
 
 ## What the property test found
 
-After the changes above, it found no further wrong answer of Terrace's. Its first run did fail, on `sum(h * 2.5)` and the like, from raw as well.
+After the changes above, 924 seeds of 40 queries found no further wrong answer of Terrace's, and three in five answers came from summaries alone. Its first run did fail, on `sum(h * 2.5)` and the like, from raw as well.
 After a binary operator, Prometheus's range evaluation hands a sum its terms in the order of a Go map. With different zero thresholds, or observations in a bucket
 that lies within the zero bucket, its sum depends on that order: it keeps such observations of the first term, and drops those of the others. So Prometheus has
 no one answer there. Summaries leave those panes undecided, and the test compares such queries on such seeds only where summaries answered.

@@ -48,9 +48,15 @@ func newParser() parser.Parser {
 // Parser returns the dialect's parser, which is safe for concurrent use.
 func Parser() parser.Parser { return shared }
 
-// Parse parses an expression.
+// Parse parses an expression. It refuses one that could exhaust memory whatever the samples are.
 func Parse(query string) (parser.Expr, error) {
+	if err := CheckPatterns(query); err != nil {
+		return nil, err
+	}
 	expr, err := shared.ParseExpr(query)
+	if err == nil {
+		_, err = labelSizes(expr)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,24 +17,35 @@ import (
 // only each pattern, to 128 MiB, and 3 kB of text can reach that. A list of values takes one for each byte.
 const maxPatternSize = 2 << 20
 
-// CheckPatterns refuses texts of PromQL whose regular expressions are too large together. It must come before
-// parsing, which compiles them.
+// Patterns adds up the regular expressions of one request, before they are compiled.
+type Patterns struct{ size int }
+
+// Add fails once the patterns are too large together. It leaves any other flaw to the compiler.
+func (p *Patterns) Add(pattern string) error {
+	// Only repeats and Unicode classes are much larger than their text.
+	if strings.Contains(pattern, "{") || strings.Contains(pattern, `\p`) || strings.Contains(pattern, `\P`) {
+		if tree, err := syntax.Parse(pattern, syntax.Perl); err == nil {
+			p.size += patternSize(tree)
+		}
+	}
+	if p.size > maxPatternSize {
+		return errors.New("the regular expressions are too large together: use * or + in place of long repeats")
+	}
+	return nil
+}
+
+// CheckPatterns takes every string in some texts of PromQL for a pattern. It must come before parsing, which compiles them.
 func CheckPatterns(texts ...string) error {
-	size := 0
+	var patterns Patterns
 	for _, text := range texts {
 		lexer := parser.Lex(text)
 		for item := (parser.Item{Typ: parser.COMMENT}); item.Typ != parser.EOF && item.Typ != parser.ERROR; {
 			if lexer.NextItem(&item); item.Typ != parser.STRING {
 				continue
 			}
-			// Only repeats and Unicode classes are much larger than their text. The parser reports any error.
-			if pattern, _ := strutil.Unquote(item.Val); strings.Contains(pattern, "{") || strings.Contains(strings.ToLower(pattern), `\p`) {
-				if tree, err := syntax.Parse(pattern, syntax.Perl); err == nil {
-					size += patternSize(tree)
-				}
-			}
-			if size > maxPatternSize {
-				return errors.New("the regular expressions are too large together: use * or + in place of long repeats")
+			pattern, _ := strutil.Unquote(item.Val) // the parser reports any error
+			if err := patterns.Add(pattern); err != nil {
+				return err
 			}
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -116,12 +117,16 @@ func decodeRead(body io.Reader) (selections []selection, streamed bool, err erro
 	if err := request.Unmarshal(message); err != nil {
 		return nil, false, err
 	}
+	var patterns dialect.Patterns
 	for _, q := range request.Queries {
 		s := selection{from: q.StartTimestampMs, to: q.EndTimestampMs, onlyLabels: q.Hints.GetFunc() == "series"}
 		forMarkers := false
 		for _, m := range q.Matchers {
 			if m.Type < prompb.LabelMatcher_EQ || m.Type > prompb.LabelMatcher_NRE {
 				return nil, false, fmt.Errorf("unknown matcher type %d", m.Type)
+			}
+			if err := patterns.Add(m.Value); err != nil {
+				return nil, false, err
 			}
 			matcher, err := labels.NewMatcher(labels.MatchType(m.Type), m.Name, m.Value)
 			if err != nil {
