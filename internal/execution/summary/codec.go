@@ -130,12 +130,7 @@ func (b *Block) readPane(r *varint.Reader) Pane {
 	cells, decided := r.Bytes(), true
 	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
 		c.UpTo(b.Len() - 1)
-		payload, valid, usable := c.Bytes(), false, true
-		if b.kind == plan.Sum || b.kind == plan.Series {
-			valid, usable = checkHistogram(payload)
-		} else {
-			valid = b.validCell(payload)
-		}
+		valid, usable := b.checkCell(c.Bytes())
 		if decided = decided && usable; c.Bad || !valid {
 			r.Fail()
 			return Pane{}
@@ -147,17 +142,20 @@ func (b *Block) readPane(r *varint.Reader) Pane {
 	return Pane{values: values, cells: append([]byte(nil), cells...)}
 }
 
-func (b *Block) validCell(payload []byte) bool {
+// checkCell says whether a payload is well formed, and whether a pane that holds it can be decided.
+func (b *Block) checkCell(payload []byte) (valid, usable bool) {
 	switch b.kind {
+	case plan.Sum, plan.Series:
+		return checkHistogram(payload)
 	case plan.TopK, plan.BottomK:
 		r := varint.Reader{Rest: payload}
 		readNumber(&r)
-		return r.Done()
+		return r.Done(), true
 	case plan.Quantile, plan.Pooled:
-		return validSketch(payload, b.scale)
+		return validSketch(payload, b.scale), true
 	case plan.Increase:
-		return validRises(payload)
+		return validRises(payload), true
 	default:
-		return false
+		return false, false
 	}
 }

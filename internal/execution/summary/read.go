@@ -60,20 +60,7 @@ type reading struct {
 // calls for, and its mappings have already applied r's filters and grouping.
 func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*table.Table, error) {
 	rd := reading{r, source, &table.Table{Times: times, Series: series, Values: make([][]float64, len(times))}, make([]bool, len(times)), make([]native.Merges, len(times))}
-	var err error
-	switch r.Summary.Kind {
-	case plan.TopK, plan.BottomK:
-		err = rd.ranked()
-	case plan.Quantile:
-		err = rd.bounded(rd.quantiles)
-	case plan.Pooled:
-		err = rd.bounded(rd.pooled)
-	case plan.Increase:
-		err = rd.bounded(rd.increases)
-	default:
-		err = rd.exact()
-	}
-	if err != nil {
+	if err := guard.Run(rd.fill); err != nil {
 		return nil, err
 	}
 	var undecided []pane.Span
@@ -86,6 +73,21 @@ func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*t
 	return rd.out, nil
 }
 
+func (rd *reading) fill() error {
+	switch rd.Summary.Kind {
+	case plan.TopK, plan.BottomK:
+		return rd.ranked()
+	case plan.Quantile:
+		return rd.bounded(rd.quantiles)
+	case plan.Pooled:
+		return rd.bounded(rd.pooled)
+	case plan.Increase:
+		return rd.bounded(rd.increases)
+	default:
+		return rd.exact()
+	}
+}
+
 func (rd *reading) checkBytes(bytes int) error {
 	if bytes <= maxReadBytes {
 		return nil
@@ -95,17 +97,22 @@ func (rd *reading) checkBytes(bytes int) error {
 }
 
 // inBatches splits steps among goroutines, given about how many values they must touch in all.
-func inBatches(steps, work int, read func(from, to int)) error {
+// A panic in one is raised again in the caller, where Read catches it.
+func inBatches(steps, work int, read func(from, to int)) {
 	batches := min(steps, work/batchWork, maxReaders, runtime.GOMAXPROCS(0))
-	batch := func(from, to int) error { return guard.Run(func() error { read(from, to); return nil }) }
 	if batches <= 1 {
-		return batch(0, steps)
+		read(0, steps)
+		return
 	}
 	var group errgroup.Group
 	for i := range batches {
-		group.Go(func() error { return batch(i*steps/batches, (i+1)*steps/batches) })
+		group.Go(func() error {
+			return guard.Run(func() error { read(i*steps/batches, (i+1)*steps/batches); return nil })
+		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		panic(err)
+	}
 }
 
 // exact reads the kinds that keep a column.
@@ -127,7 +134,8 @@ func (rd *reading) exact() error {
 	if err := rd.checkBytes(bytes); err != nil {
 		return err
 	}
-	return inBatches(len(rd.out.Times), work, rd.columns)
+	inBatches(len(rd.out.Times), work, rd.columns)
+	return nil
 }
 
 func (rd *reading) columns(from, to int) {
@@ -208,7 +216,8 @@ func (rd *reading) bounded(read func(from, to int)) error {
 		p, _ := rd.source.Pane(t)
 		work += len(p.cells)
 	}
-	return inBatches(len(rd.out.Times), work, read)
+	inBatches(len(rd.out.Times), work, read)
+	return nil
 }
 
 // setColumn fills step i with what estimateOf knows of each series.
