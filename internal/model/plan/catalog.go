@@ -33,6 +33,8 @@ type Catalog struct {
 	Forgotten int64 `json:"forgotten,omitempty"`
 	// Retention is how long the raw store keeps samples, in milliseconds, or 0 while that is unknown.
 	Retention int64 `json:"retention,omitempty"`
+	// Losses are those of the raw store that agents have not wholly mended, oldest first.
+	Losses []Loss `json:"losses,omitempty"`
 	// Generations are the recent ones, oldest first. At most one is active and at most one is staged.
 	Generations []Generation `json:"generations"`
 	Shards      []Shard      `json:"shards"`

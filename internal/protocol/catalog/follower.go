@@ -44,6 +44,8 @@ type Follower struct {
 	keeper     statefile.Keeper[State]
 	log        *slog.Logger
 	nudge      await.Signal
+	// losses is nil for a store in memory.
+	losses *lossGuard
 	// took is how long the last call to the controller took, or 0 if it failed.
 	took atomic.Int64
 
@@ -52,7 +54,7 @@ type Follower struct {
 	unsaved bool
 }
 
-// NewFollower starts from what keeper holds, however old.
+// NewFollower starts from what keeper holds, however old. From then on raw refuses the reads that may lack acknowledged samples.
 func NewFollower(controller *controlapi.Client, raw rawclient.Store, keeper statefile.Keeper[State], log *slog.Logger) *Follower {
 	state, err := keeper.Load()
 	if err != nil {
@@ -61,7 +63,14 @@ func NewFollower(controller *controlapi.Client, raw rawclient.Store, keeper stat
 		}
 		state = State{Catalog: &plan.Catalog{}}
 	}
-	return &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: await.NewSignal()}
+	f := &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: await.NewSignal()}
+	if store, ok := raw.(guardedStore); ok {
+		f.losses = newLossGuard(store, func() []plan.Loss { return f.Catalog().Losses },
+			func(ctx context.Context, request controlapi.CheckedRequest) (controlapi.CheckedReply, error) {
+				return controlapi.Ask(ctx, controller, controlapi.Checked, request)
+			})
+	}
+	return f
 }
 
 // State returns the newest copy.
@@ -240,6 +249,11 @@ func (f *Follower) Nudge() { f.nudge.Send() }
 
 // Run reports to the controller and polls it until ctx ends. It calls polled after each poll.
 func (f *Follower) Run(ctx context.Context, report func() controlapi.NodeReport, polled func(State)) {
+	if f.losses != nil {
+		var guard sync.WaitGroup
+		defer guard.Wait()
+		guard.Go(func() { f.losses.run(ctx) })
+	}
 	reachable, saved := true, true
 	for {
 		err := f.poll(ctx, report())

@@ -134,7 +134,7 @@ func callersOf(method string) []Role {
 		return NodeRoles
 	case "controller/enrol", "controller/lease", "controller/owns":
 		return []Role{Agent}
-	case "controller/catalog", "controller/plan", "controller/rosters", "controller/report":
+	case "controller/catalog", "controller/checked", "controller/plan", "controller/rosters", "controller/report":
 		return []Role{Aggregator, Engine}
 	case "controller/admit", "controller/grant", "controller/clock", "agent/count":
 		return []Role{Controller}

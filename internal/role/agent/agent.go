@@ -1,12 +1,13 @@
 // Package agent is the role that runs on each host. It takes writes, forwards them to the raw store,
 // keeps its own copy, and evaluates panes from that copy when its aggregator asks.
 //
-// Three goroutines do the work, and none is in the way of Changes:
+// Four goroutines do the work, and none is in the way of Changes:
 //
 //   - The writer recovers the disk, and then takes one batch at a time through the log, the raw store and
 //     the sample store. It alone issues and publishes positions.
 //   - The keeper refills the sample store from the raw store, checkpoints it and trims it.
 //   - The clerk announces the agent to the controller and releases idle claims.
+//   - The resender sends the raw store again what it may have lost.
 //
 // An Agent does no I/O of its own: it has a Disk, a rawclient.Store and a function that reaches the
 // controller. It holds no mutex across a call to any of them, so it runs under testing/synctest.
@@ -120,6 +121,7 @@ func (a *Agent) Run(ctx context.Context) error {
 			close(a.recovered)
 			background.Go(func() { a.runKeeper(ctx) })
 			background.Go(func() { a.runClerk(ctx) })
+			background.Go(func() { (&resender{Agent: a, exposure: w.raw.exposure(), confirmed: map[noticeID]bool{}}).run(ctx) })
 			w.run(ctx)
 		}
 	}

@@ -28,7 +28,9 @@ type request struct {
 	newest  int64
 	// mark has spans to store markers for, whatever the samples are.
 	mark []pane.Span
-	done chan outcome
+	// again says that the series come from the agent's own copy, because the raw store may have lost them.
+	again bool
+	done  chan outcome
 
 	// places has the index in the batch of each series. It is nil if that is the series' own.
 	places   []int
@@ -60,6 +62,8 @@ type batch struct {
 	unchecked []plan.Source
 	// epochs are those of the holdings that the batch was checked against. It is nil unless they were whole.
 	epochs []controlapi.Epoch
+	// again is set if it is for every request.
+	again bool
 	// stored is set once the raw store has decided on the samples, and only markers are owed.
 	stored bool
 	// conflicts were taken out before the batch was logged. They index the series as merged.
@@ -88,6 +92,10 @@ func (b *batch) place(series rawclient.Series) (int, bool) {
 
 // add merges a request into the batch. Of two values for one series and time, the first stays.
 func (b *batch) add(r *request) {
+	b.again = r.again && (b.again || len(b.requests) == 0)
+	if r.again {
+		b.spans = append(b.spans, clusters(r.series)...) // or they would pass for a sender's repeat, which needs no marker
+	}
 	if len(b.requests) == 0 && remotewrite.SurelyDistinct(r.series) {
 		b.series = r.series
 	} else {

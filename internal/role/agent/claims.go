@@ -83,6 +83,9 @@ type claims struct {
 
 func newClaims(disk Disk, wall wall, s state) *claims {
 	c := &claims{disk: disk, wall: wall, enrolling: await.NewGate(1), saving: await.NewGate(1), state: s, alive: time.Now()}
+	// The file may have been read from the page cache, after an earlier process failed to sync it. So it is written anew
+	// before any marker relies on it.
+	c.dirty = true
 	c.probes = map[plan.Source]probe{}
 	c.Claims = make(map[plan.Source]claim, len(s.Claims))
 	for source, cl := range s.Claims {

@@ -22,8 +22,7 @@ type ownCopy struct {
 	mu       sync.Mutex
 	sequence sequence
 	holdings holdings
-	// unaudited are the writes that a foreign raw store may yet lose, oldest first.
-	unaudited []acknowledged
+	arrivals arrivals
 	// unsynced is about how many samples were added since the last checkpoint.
 	unsynced int
 }

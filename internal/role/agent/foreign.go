@@ -69,12 +69,19 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 
 func (f *foreign) committed(b *batch)    { f.last = receiptFor(b) }
 func (f *foreign) repeats(b *batch) bool { return f.last.covers(b) }
-func (*foreign) exposure() time.Duration { return syncDelay }
+
+// exposure has looks a minute apart. Each is a read that the store fans out to all its nodes, and 40,000 agents make one each.
+func (*foreign) exposure() exposure {
+	return exposure{any: rawclient.SyncDelay, late: rawclient.LateSyncDelay, lookEvery: time.Minute}
+}
 
 // isChecked reports whether the check against the sample store has ruled out every conflict that reading a foreign
 // raw store is meant to find. That leaves a second writer of the source, of which an owner is not told. Live samples
 // run that risk. For old ones the controller is asked, which costs far less than a read of every replica.
 func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
+	if b.again {
+		return true // the store itself took these values once
+	}
 	if b.epochs == nil || len(b.unchecked) > 0 {
 		return false
 	}
@@ -152,7 +159,7 @@ func receiptFor(b *batch) receipt {
 	return receipt{sha256.Sum256(b.body), time.Now()}
 }
 
-// covers reports whether b repeats the batch, and so soon that the log still guards its samples.
+// covers reports whether b repeats the batch, and so soon that any loss of its samples is still looked for.
 func (r receipt) covers(b *batch) bool {
-	return time.Since(r.at) < syncDelay/2 && len(b.spans) == 0 && r.digest == sha256.Sum256(b.body)
+	return time.Since(r.at) < rawclient.SyncDelay/2 && len(b.spans) == 0 && r.digest == sha256.Sum256(b.body)
 }

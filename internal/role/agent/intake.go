@@ -23,6 +23,8 @@ type intake struct {
 	queue chan *request
 	// waiting tells a stalled writer that a sender is there.
 	waiting await.Signal
+	// resumed says that a stall has ended.
+	resumed await.Signal
 	stopped chan struct{}
 
 	troubled sync.Mutex
@@ -31,7 +33,7 @@ type intake struct {
 }
 
 func newIntake(p pacing, logger *slog.Logger) *intake {
-	return &intake{pacing: p, logger: logger, queue: make(chan *request), waiting: await.NewSignal(), stopped: make(chan struct{})}
+	return &intake{pacing: p, logger: logger, queue: make(chan *request), waiting: await.NewSignal(), resumed: await.NewSignal(), stopped: make(chan struct{})}
 }
 
 // submit hands a request to the writer and waits for its outcome.
@@ -88,6 +90,9 @@ func (in *intake) persist(ctx context.Context, samples int, attempt func(context
 // stall records why the writer takes no batches, and fails the requests that are waiting. nil ends a stall.
 func (in *intake) stall(err error) {
 	in.troubled.Lock()
+	if in.stalled != nil && err == nil {
+		in.resumed.Send()
+	}
 	in.stalled = err
 	in.troubled.Unlock()
 	for err != nil {

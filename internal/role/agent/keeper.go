@@ -76,13 +76,10 @@ func (a *Agent) checkpoint() {
 	_, diskFailure := a.troubles()
 	a.mu.Lock()
 	before := a.holdings.trim()
-	n := note{Member: a.member, Batch: a.sequence.applied, Position: a.sequence.published, Holdings: a.holdings}
+	n := note{Member: a.member, Batch: a.sequence.applied, Position: a.sequence.published, Holdings: a.holdings, Arrivals: a.arrivals}
 	file, err := seal(n)
 	a.unsynced = 0
-	full, through := diskFailure != nil, n.Batch
-	if len(a.unaudited) > 0 {
-		through = min(through, a.unaudited[0].batch-1)
-	}
+	full := diskFailure != nil
 	a.mu.Unlock()
 	if err == nil {
 		// The note makes markers known, so what was learnt from them must be durable before it is.
@@ -98,11 +95,12 @@ func (a *Agent) checkpoint() {
 		})
 	}
 	if err != nil && !full {
-		a.opts.Log.Warn("could not sync the sample store; a crash would cost a refill", "err", err)
+		a.opts.Log.Warn("could not sync the sample store, so the log is kept", "err", err)
+		return
 	}
-	// The log goes even if the sync failed, since that may be what frees a full disk. Its batches are in
-	// the raw store, and a restart would find their markers unknown and refill.
-	if err := a.log.truncate(through); err != nil {
+	// If the disk is full the log goes though the sync failed, since that may be what frees it. No write is taken meanwhile.
+	// The log's batches are in the raw store, and a restart would find their markers unknown and refill.
+	if err := a.log.truncate(n.Batch); err != nil {
 		a.opts.Log.Warn("could not truncate the log", "err", err)
 	}
 	if full && err == nil {

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	stored, refused, refilled prometheus.Counter
+	resent                    prometheus.Counter
 	failedWrites, inDoubt     prometheus.Counter
 	catchUps, wipes, replays  prometheus.Counter
 	commitSeconds             prometheus.Histogram
@@ -46,7 +47,8 @@ func newMetrics(a *Agent) metrics {
 		inDoubt:      counter("batches_in_doubt_total", "Batches that the raw store did not decide at the first attempt."),
 		catchUps:     counter("catch_ups_total", "Times that the raw store had markers that the disk did not know."),
 		wipes:        counter("sample_store_wipes_total", "Times that the sample store was found damaged and deleted."),
-		replays:      counter("log_replays_total", "Times that the log was sent again to a raw store that may have lost it."),
+		replays:      counter("log_replays_total", "Times that samples were sent again to a raw store that may have lost them."),
+		resent:       counter("samples_resent_total", "Samples sent again to a raw store that may have lost them."),
 		commitSeconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: prefix + "commit_duration_seconds", Help: "Time to take a batch from the queue to its acknowledgement.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 8),

@@ -29,6 +29,7 @@ type note struct {
 	Batch    uint64
 	Position plan.Position
 	Holdings holdings
+	Arrivals arrivals
 }
 
 // identify opens the disk. Only a disk that does not say who the agent is needs the controller.
@@ -62,7 +63,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	defer a.mu.Unlock()
 	if err == nil && n.Member == a.member {
 		a.holdings.Sources, a.holdings.Retention = n.Holdings.Sources, n.Holdings.Retention
-		a.holdings.Unsure = n.Holdings.Unsure
+		a.holdings.Unsure, a.arrivals = n.Holdings.Unsure, n.Arrivals
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
 	}
 	for source, cl := range s.Claims { // some may be newer than the note
@@ -112,15 +113,13 @@ func (w *writer) recover(ctx context.Context) error {
 	var inDoubt []*batch
 	damaged, _ := w.log.read(func(l logged) error { // only a visit can fail it
 		w.batches = max(w.batches, l.number)
-		if l.decided && len(l.markers) > 0 { // the raw store may have restarted while the agent was down
-			w.expect(l.number, l.markers[len(l.markers)-1:])
-		}
 		switch {
 		case l.number <= synced.applied:
 			return nil
 		case l.decided:
 			w.own.store(without(l.series, l.refusals))
 			w.raw.noteRefusals(l.refusals)
+			w.own.arrivals.add(clusters(l.series), l.markers) // no other goroutine uses them yet
 			decided = append(decided, l.markers...)
 		default:
 			b := new(batch)

@@ -93,13 +93,10 @@ func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, slice pane
 	err := scan(ctx, a.opts.Raw, evaluate.Select(a.sourceLabels, sources), storage.SelectHints{Start: slice.From, End: slice.To}, func(series storage.Series) error {
 		patience.Stop()
 		defer patience.Reset(refillPatience)
-		var run []rawclient.Sample
 		it = series.Iterator(it)
-		for kind := it.Seek(slice.From); kind != chunkenc.ValNone && it.AtT() <= slice.To; kind = it.Next() {
-			run = append(run, sampleAt(it, kind))
-		}
-		if it.Err() != nil || len(run) == 0 {
-			return it.Err()
+		run, err := samplesIn(it, slice)
+		if err != nil || len(run) == 0 {
+			return err
 		}
 		source, _ := a.sourceLabels.Of(series.Labels())
 		copied[source] = pane.Spans{copied[source].Union(pane.Spans{{From: run[0].T, To: run[len(run)-1].T}}).Hull()}

@@ -21,9 +21,11 @@ type upstream interface {
 	repeats(*batch) bool
 	// noteRefusals is told of the samples that the store refused.
 	noteRefusals([]rawclient.Refusal)
-	// exposure is how long a write that the store has acknowledged may still be in memory alone.
-	exposure() time.Duration
+	exposure() exposure
 }
+
+// exposure is how long a write that the store has acknowledged can still be lost with its power, and how often to check for a loss.
+type exposure struct{ any, late, lookEvery time.Duration }
 
 // embedded is Terrace's own store. It takes samples and a marker at once, syncs them, and names every sample that it refuses.
 type embedded struct{ rawclient.Store }
@@ -46,4 +48,4 @@ func (e embedded) send(ctx context.Context, b *batch, markers []rawclient.Marker
 func (embedded) committed(*batch)                 {}
 func (embedded) repeats(*batch) bool              { return false }
 func (embedded) noteRefusals([]rawclient.Refusal) {}
-func (embedded) exposure() time.Duration          { return 0 }
+func (embedded) exposure() exposure               { return exposure{lookEvery: 10 * time.Second} }

@@ -65,15 +65,10 @@ type writerEnv struct {
 
 // run commits batches until ctx ends.
 func (w *writer) run(ctx context.Context) {
-	audits := auditClock{writer: w}
-	defer audits.stop()
-	audits.start(ctx)
 	for ctx.Err() == nil {
 		select {
 		case r := <-w.intake.queue:
 			w.commit(ctx, w.gather(r))
-		case due := <-audits.due:
-			audits.ring(ctx, due)
 		case <-w.ahead:
 			w.catchUp(ctx)
 		case <-ctx.Done():
@@ -91,7 +86,7 @@ func (w *writer) gather(r *request) *batch {
 			w.raw.canonicalize(r.series)
 			b.add(r)
 		}
-		if size += countSamples(r.series); size >= groupSamples {
+		if size += countSamples(r.series); size >= groupSamples || b.again {
 			return b
 		}
 		select {
@@ -158,13 +153,16 @@ func (w *writer) apply(b *batch) {
 		w.logger.Warn("could not log the raw store's decision; a restart would forward the batch again", "err", err)
 	}
 	kept := without(b.series, b.refusals)
-	w.metrics.stored.Add(float64(countSamples(kept)))
-	w.own.store(kept)
+	if !b.again {
+		w.metrics.stored.Add(float64(countSamples(kept)))
+		w.own.store(kept)
+	}
 	w.raw.noteRefusals(b.refusals)
 	w.claims.announced(b.sources, changedBy(b.markers))
-	w.expect(b.number, b.latest)
+	times := clusters(kept)
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
+	w.own.arrivals.add(times, b.markers)
 	w.own.sequence.publish(b.markers)
 	w.own.sequence.applied = max(w.own.sequence.applied, b.number)
 }

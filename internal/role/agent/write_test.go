@@ -49,6 +49,7 @@ func TestStatusCodes(t *testing.T) {
 
 		w.setDown("raw", true)
 		require.Equal(t, http.StatusServiceUnavailable, h.post(point("z", "one", now(), 1)).Code)
+		pass(0) // or the agent's own retry could still meet the outage, and rightly fail the next write
 		w.setDown("raw", false)
 		require.Equal(t, http.StatusNoContent, h.post(point("z", "one", now(), 1)).Code)
 		h.requireLevel("one")

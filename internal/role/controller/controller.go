@@ -51,6 +51,7 @@ type controller struct {
 	edits    chan *edit
 	marks    marks
 	reports  reports
+	losses   *lossWatch
 	peers    atomic.Pointer[peers]
 	planning await.Gate // held while a plan is made
 	// agentCalls paces all that agents ask of this replica.
@@ -79,6 +80,7 @@ func newController(n *node.Node, raw rawclient.Store, options Options) *controll
 		planning:   await.NewGate(1),
 		reported:   await.NewSignal(),
 	}
+	c.losses = newLossWatch(c)
 	c.leader = leader{controller: c, handlers: map[string]wire.Handler{}}
 	c.peers.Store(&peers{at: time.Now()})
 	if store, ok := raw.(bindable); ok {
@@ -127,6 +129,7 @@ func (c *controller) handle() {
 	controlapi.Lease.Handle(local, c.lease)
 	admin.PlansMethod.Handle(local, c.plans)
 
+	controlapi.Checked.Handle(c.leader, c.losses.checked)
 	admitMethod.Handle(c.leader, c.admit)
 	grantMethod.Handle(c.leader, c.grant)
 	controlapi.Report.Handle(ownReports{c.leader}, c.report)

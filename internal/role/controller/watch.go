@@ -16,13 +16,15 @@ type storeCheck struct {
 	failure string
 	every   time.Duration
 	run     func(context.Context) error
+	// hurry cuts a pause short. It may be nil.
+	hurry await.Signal
 }
 
 func (c *controller) storeChecks() []storeCheck {
-	return []storeCheck{
-		{"The raw store is not known to be this cluster's", 2 * time.Second, c.keepBound()},
-		{"Cannot learn the raw store's retention", 5 * time.Second, c.recordRetention},
-	}
+	return append(c.losses.checks(), []storeCheck{
+		{"The raw store is not known to be this cluster's", 2 * time.Second, c.keepBound(), nil},
+		{"Cannot learn the raw store's retention", 5 * time.Second, c.recordRetention, nil},
+	}...)
 }
 
 // watchStore is the duty that runs the checks, while this replica leads an upgraded catalog.
@@ -31,7 +33,7 @@ func (c *controller) watchStore(ctx context.Context) {
 	var checks sync.WaitGroup
 	for _, check := range c.storeChecks() {
 		checks.Go(func() {
-			for await.Sleep(ctx, check.every) {
+			for await.SleepUnless(ctx, check.every, check.hurry) {
 				var upgraded bool
 				if !c.leads() || c.replica.trouble() != nil || c.replica.peek(func(s *rules.State) { upgraded = s.Upgraded() }) != nil || !upgraded {
 					c.storeFailures.Delete(check.failure)

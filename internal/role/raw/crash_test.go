@@ -185,9 +185,13 @@ func (w *writer) write(t *testing.T, store rawclient.Store, now int64) error {
 
 func (w *writer) check(t *testing.T, store rawclient.Store, now int64) {
 	t.Helper()
-	lost, err := rawclient.Lost(t.Context(), store, w.host, w.acknowledged)
+	markers, err := store.Markers(t.Context(), w.host, 0)
 	require.NoError(t, err)
-	require.False(t, lost)
+	held := make([]plan.Position, len(markers))
+	for i, m := range markers {
+		held[i] = m.Position
+	}
+	require.Subset(t, held, w.acknowledged)
 	require.NoError(t, w.write(t, store, now))
 	storetest.RequireSame(t, storetest.Read(t, w.model, w.host), storetest.Read(t, store, w.host))
 }

@@ -106,7 +106,8 @@ type guard struct {
 	// place tells the rings apart, so that a node which lists them in another order, or only one of them, is refused too.
 	place string
 	// era counts the events after which the store may be another.
-	era atomic.Int64
+	era   atomic.Int64
+	began atomic.Pointer[time.Time]
 
 	// checking is held while the stamp is looked for, so that calls share one read.
 	checking await.Gate
@@ -136,11 +137,19 @@ func (c check) limit(ctx context.Context, era int64) (context.Context, context.C
 
 func newGuard() *guard { return &guard{checking: await.NewGate(1), checks: map[string]check{}} }
 
+func (g *guard) newEra() {
+	g.began.Store(new(time.Now()))
+	g.era.Add(1)
+}
+
+// eraBegan needs an answer to have come, and so a connection to have been made.
+func (g *guard) eraBegan() time.Time { return *g.began.Load() }
+
 // dialing returns a dial function that starts an era with each connection.
 func (g *guard) dialing(dialer *net.Dialer) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dialer.DialContext(ctx, network, address)
-		g.era.Add(1)
+		g.newEra()
 		return conn, err
 	}
 }
@@ -167,7 +176,7 @@ func (g *guard) RoundTrip(req *http.Request) (*http.Response, error) {
 	switch {
 	case err != nil, resp.StatusCode == http.StatusInternalServerError:
 	case resp.StatusCode >= http.StatusBadGateway:
-		g.era.Add(1)
+		g.newEra()
 	default:
 		if err := g.verify(ctx, host); err != nil {
 			_ = resp.Body.Close()

@@ -19,10 +19,10 @@ const (
 
 var errSilent = errors.New("it answers nothing")
 
-// do returns a 2xx response, whose body the caller closes, or an error.
+// reach makes a call at whichever address can take it.
 //
 // An address that answers with a failure is left, but the call is not repeated: the whole store may be overloaded.
-func (r *Remote) do(ctx context.Context, method string, to route, body []byte, header http.Header) (resp *http.Response, err error) {
+func (r *Remote) reach(ctx context.Context, method string, to route, body []byte, header http.Header) (resp *http.Response, err error) {
 	if len(to.pool.urls) == 1 {
 		return r.exchange(ctx, method, to.at(0), body, header)
 	}

@@ -26,6 +26,8 @@ const maxLookUpBytes = 256 << 20
 // until the store has moved it to a block that can be found.
 const lateReach = 56 * time.Hour
 
+const metadataPath = "/api/v1/metadata"
+
 // Metadata returns the metadata of one metric family, or of all if metric is empty.
 func (r *Remote) Metadata(ctx context.Context, metric string) (map[string][]metadata.Metadata, error) {
 	if r.rings != nil {
@@ -35,7 +37,7 @@ func (r *Remote) Metadata(ctx context.Context, metric string) (map[string][]meta
 	if metric != "" {
 		query.Set("metric", metric)
 	}
-	return lookUp[map[string][]metadata.Metadata](ctx, r, http.MethodGet, "/api/v1/metadata", query)
+	return lookUp[map[string][]metadata.Metadata](ctx, r, http.MethodGet, metadataPath, query)
 }
 
 func (q *remoteQuerier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {

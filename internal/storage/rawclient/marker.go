@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -73,21 +72,26 @@ func readMarkers(ctx context.Context, store storage.Queryable, writer string, af
 
 // readWriters returns the markers of several writers, from one read. Its range is open-ended, so no clock is involved.
 func readWriters(ctx context.Context, store storage.Queryable, writers []string, after plan.Position) (map[string][]Marker, error) {
-	q, err := store.Querier(int64(after)+1, EndOfTime)
-	if err != nil {
-		return nil, err
-	}
-	defer q.Close()
 	wanted := equal(writerLabel, writers[0])
 	if len(writers) > 1 {
 		patterns := make([]string, len(writers))
 		for i, writer := range writers {
 			patterns[i] = regexp.QuoteMeta(writer)
 		}
+		var err error
 		if wanted, err = labels.NewMatcher(labels.MatchRegexp, writerLabel, strings.Join(patterns, "|")); err != nil {
 			return nil, err
 		}
 	}
+	return readMatching(ctx, store, wanted, after)
+}
+
+func readMatching(ctx context.Context, store storage.Queryable, wanted *labels.Matcher, after plan.Position) (map[string][]Marker, error) {
+	q, err := store.Querier(int64(after)+1, EndOfTime)
+	if err != nil {
+		return nil, err
+	}
+	defer q.Close()
 	markers := map[string][]Marker{}
 	set := q.Select(ctx, false, nil, equal(model.MetricNameLabel, MarkerName), wanted)
 	for set.Next() {
@@ -112,25 +116,6 @@ func readWriters(ctx context.Context, store storage.Queryable, writers []string,
 		return nil, err
 	}
 	return markers, nil
-}
-
-// Lost reports whether the store lacks any of the markers that it acknowledged to a writer, given their
-// positions in rising order. A store that acknowledges before it syncs has then lost recent writes, and the
-// writer should send its log again. It does not notice a loss that spared every one of those markers.
-func Lost(ctx context.Context, store Store, writer string, acknowledged []plan.Position) (bool, error) {
-	if len(acknowledged) == 0 {
-		return false, nil
-	}
-	held, err := store.Markers(ctx, writer, acknowledged[0]-1)
-	if err != nil {
-		return false, err
-	}
-	return slices.ContainsFunc(acknowledged, func(p plan.Position) bool {
-		for len(held) > 0 && held[0].Position < p {
-			held = held[1:]
-		}
-		return len(held) == 0 || held[0].Position != p
-	}), nil
 }
 
 func equal(name, value string) *labels.Matcher {

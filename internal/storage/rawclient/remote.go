@@ -42,6 +42,10 @@ type Remote struct {
 	foreign *foreign
 	markers markerReads
 	guard   *guard
+	// whole is nil unless CheckWhole was called.
+	whole func(context.Context) error
+	// machines has one for each address of a foreign store.
+	machines []*process
 	// rings is set, and nothing else is, for a store that is made of several.
 	rings rings
 }
@@ -87,6 +91,13 @@ func Dial(cfg Config) (*Remote, error) {
 		if err != nil {
 			return nil, err
 		}
+		for _, u := range base.urls {
+			own, err := config.NewClientFromConfig(*settings, "raw", config.WithDialContextFunc(dialer.DialContext))
+			if err != nil {
+				return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
+			}
+			r.machines = append(r.machines, &process{url: u, remote: &Remote{client: own, base: base, tenant: cfg.Tenant}})
+		}
 		r.foreign = newForeign(r.withMarkers(), func(ctx context.Context, series []Series) error {
 			resp, err := r.post(ctx, route{pool: write}, Encode(series), "X-Prometheus-Remote-Write-Version")
 			if err != nil {
@@ -105,8 +116,7 @@ func Dial(cfg Config) (*Remote, error) {
 	return r, nil
 }
 
-// Syncs reports whether the store syncs before it acknowledges. If not, a writer should keep
-// its log for a while after each write, and ask Lost before dropping it.
+// Syncs reports whether the store syncs before it acknowledges.
 func (r *Remote) Syncs() bool { return r.foreign == nil && r.rings == nil }
 
 // Querier implements Store. Closing it ends the reads that are still streaming.
@@ -139,7 +149,7 @@ func (r *Remote) Now(ctx context.Context) (time.Time, error) {
 	if r.rings != nil {
 		return r.rings.now(ctx)
 	}
-	u := route{r.base, "/api/v1/metadata", "metric=" + MarkerName}
+	u := route{r.base, metadataPath, "metric=" + MarkerName}
 	resp, err := r.do(ctx, http.MethodGet, u, nil, http.Header{"Cache-Control": {"no-store"}})
 	if err != nil {
 		return time.Time{}, err

@@ -6,10 +6,39 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
+
+func TestASegmentThatFailedToSyncIsNeverCalledDurable(t *testing.T) {
+	dir := t.TempDir()
+	s, err := Open(dir, plan.DefaultSourceLabels(), nil)
+	require.NoError(t, err)
+	require.NoError(t, s.Sync([]byte("before")))
+	require.NoError(t, s.Add([]rawclient.Series{{Labels: labels.FromStrings("__name__", "x", "host", "a"), Samples: []rawclient.Sample{{T: 1000, F: 1}}}}))
+	segments, err := s.flushed()
+	require.NoError(t, err)
+	defer release(segments)
+
+	// The first sync fails, and a second would succeed.
+	good := segments[0].file
+	segments[0].file, err = os.Open(good.Name())
+	require.NoError(t, err)
+	require.NoError(t, segments[0].file.Close())
+	require.Error(t, s.Sync([]byte("after")))
+	segments[0].file = good
+	require.ErrorIs(t, s.Sync([]byte("after")), ErrCorrupt)
+	require.NoError(t, s.Close())
+
+	s, err = Open(dir, plan.DefaultSourceLabels(), nil)
+	require.NoError(t, err)
+	defer s.Close()
+	require.Equal(t, "before", string(s.Note()))
+}
 
 func FuzzSegmentIndex(f *testing.F) {
 	f.Add([]byte{1, 'a', 10, 20, 30})

@@ -23,6 +23,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -92,6 +93,10 @@ func (s *Store) load(m manifest) error {
 		s.lastNumber, s.tails.floor = max(s.lastNumber, info.Number), max(s.tails.floor, info.Span.To)
 	}
 	s.pinned = slices.Clone(s.segments)
+	// The last process may have failed to sync the manifest's name. The files of the one before must stay until it is durable.
+	if err := durable.Sync(s.dir); err != nil {
+		return err
+	}
 	entries, err := os.ReadDir(s.dir)
 	if err != nil {
 		return err
@@ -221,7 +226,9 @@ func (s *Store) Sync(note []byte) error {
 		m.Segments = append(m.Segments, segment.segmentInfo)
 		if !segment.synced {
 			if err := segment.file.Sync(); err != nil {
-				return err
+				// Linux marks the pages that it could not write as clean. A second sync would succeed, and reads would
+				// be right until the pages were evicted or the power failed. So the segment must never be trusted.
+				return segment.corrupt("it could not be synced: " + err.Error())
 			}
 			segment.synced = true
 		}

@@ -2,6 +2,7 @@
 package memdisk
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -32,6 +33,8 @@ type Disk struct {
 type file struct {
 	data   []byte
 	synced int
+	// torn is set once a sync has failed. As on Linux, later syncs succeed and reads show the data, but it is never durable.
+	torn bool
 }
 
 // New returns an empty disk.
@@ -52,7 +55,7 @@ func (d *Disk) Crash(rng *rand.Rand) {
 	for _, name := range slices.Sorted(maps.Keys(d.files)) {
 		f := d.files[name]
 		size := []int{f.synced, len(f.data), f.synced + rng.IntN(len(f.data)-f.synced+1)}[rng.IntN(3)]
-		d.files[name] = file{f.data[:size], size}
+		d.files[name] = file{data: f.data[:size], synced: size}
 	}
 	if rng.IntN(2) == 0 {
 		d.held = seriesMap{}
@@ -131,21 +134,31 @@ func (m mount) Read(name string) (data []byte, err error) {
 
 func (m mount) Append(name string, data []byte) error {
 	return m.change("append", func() error {
-		m.files[name] = file{slices.Concat(m.files[name].data, data), m.files[name].synced}
+		f := m.files[name]
+		f.data = slices.Concat(f.data, data)
+		m.files[name] = f
 		return nil
 	})
 }
 
 func (m mount) Sync(name string) error {
-	return m.change("sync", func() error {
-		m.files[name] = file{m.files[name].data, len(m.files[name].data)}
+	var failure error
+	if m.before != nil {
+		failure = m.before("sync")
+	}
+	return cmp.Or(m.read(func() error {
+		f := m.files[name]
+		if f.torn = f.torn || failure != nil; !f.torn {
+			f.synced = len(f.data)
+		}
+		m.files[name] = f
 		return nil
-	})
+	}), failure)
 }
 
 func (m mount) Replace(name string, data []byte) error {
 	return m.change("replace", func() error {
-		m.files[name] = file{slices.Clone(data), len(data)}
+		m.files[name] = file{data: slices.Clone(data), synced: len(data)}
 		return nil
 	})
 }

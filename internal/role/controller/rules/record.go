@@ -51,6 +51,8 @@ type head struct {
 	Upgraded bool `cbor:",omitempty"`
 	// Binding is what only the controller needs to know of the raw store.
 	Binding Binding
+	// Rings is what was last seen of each ring of the raw store.
+	Rings map[int]Ring `cbor:",omitempty"`
 	// Expired is the part of Catalog.Forgotten that is for good, and Fence the part that is lifted again.
 	Expired, Fence int64
 }

@@ -194,11 +194,6 @@ func markers(t *testing.T, f fixture) {
 
 	_, err = f.Write(t.Context(), nil, &rawclient.Marker{Writer: writer, Position: sent[2].Position, Changed: want[0].Changed})
 	require.Error(t, err, "a position was given a second span")
-	for lost, positions := range map[bool][]plan.Position{false: {sent[0].Position, sent[2].Position}, true: {sent[1].Position, sent[1].Position + 1}} {
-		got, err := rawclient.Lost(t.Context(), f, writer, positions)
-		require.NoError(t, err)
-		require.Equal(t, lost, got)
-	}
 }
 
 func lookUps(t *testing.T, f fixture) {

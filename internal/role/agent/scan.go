@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -41,12 +42,16 @@ func scan(ctx context.Context, store storage.Queryable, selectors [][]*labels.Ma
 	return nil
 }
 
-// sampleAt returns the sample that an iterator has just moved to.
-func sampleAt(it chunkenc.Iterator, kind chunkenc.ValueType) (s rawclient.Sample) {
-	if kind == chunkenc.ValFloat {
-		s.T, s.F = it.At()
-	} else {
-		s.T, s.H = it.AtFloatHistogram(nil)
+// samplesIn returns those of a series' samples that lie in a span.
+func samplesIn(it chunkenc.Iterator, span pane.Span) (run []rawclient.Sample, _ error) {
+	for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
+		var s rawclient.Sample
+		if kind == chunkenc.ValFloat {
+			s.T, s.F = it.At()
+		} else {
+			s.T, s.H = it.AtFloatHistogram(nil)
+		}
+		run = append(run, s)
 	}
-	return s
+	return run, it.Err()
 }

@@ -1,0 +1,231 @@
+package agent_test
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// backUp returns a copy of the raw store as it is now.
+func (w *world) backUp() *rawclient.Memory {
+	backup := rawclient.NewMemory()
+	q, err := w.store().Querier(0, rawclient.EndOfTime)
+	require.NoError(w.t, err)
+	for set := q.Select(w.t.Context(), true, nil, labels.MustNewMatcher(labels.MatchNotEqual, "host", "")); set.Next(); {
+		series := rawclient.Series{Labels: set.At().Labels()}
+		for it := set.At().Iterator(nil); it.Next() != 0; {
+			t, v := it.At()
+			series.Samples = append(series.Samples, rawclient.Sample{T: t, F: v})
+		}
+		_, err := backup.Write(w.t.Context(), []rawclient.Series{series}, nil)
+		require.NoError(w.t, err)
+	}
+	w.copyMarkers(backup)
+	return backup
+}
+
+func (w *world) copyMarkers(to *rawclient.Memory) {
+	w.locked(func() {
+		for _, m := range w.markers {
+			_, err := to.Write(w.t.Context(), nil, &m)
+			require.NoError(w.t, err)
+		}
+	})
+}
+
+// restore takes the raw store back to a copy. The samples that this loses must be claimed and marked again.
+func (w *world) restore(backup *rawclient.Memory) {
+	w.locked(func() { w.raw, w.arrived = backup, map[sampleID]int{} })
+}
+
+// loseSamples is a restore that spares every marker, as when other machines hold those.
+func (w *world) loseSamples(backup *rawclient.Memory) {
+	w.copyMarkers(backup)
+	w.restore(backup)
+}
+
+// announce gives the controller's notice of a loss of what arrived since a time.
+func (w *world) announce(since int64) rawclient.Notice {
+	n := rawclient.Notice{Arrived: pane.Span{From: since / 1000 * 1000, To: now()/1000*1000 + 1000}}
+	_, err := w.store().Write(w.t.Context(), nil, &rawclient.Marker{Writer: "@loss-0", Position: plan.Position(now()), Changed: n.Arrived})
+	require.NoError(w.t, err)
+	return n
+}
+
+func (h *host) confirmed(n rawclient.Notice) bool {
+	confirmed, err := n.Confirmed(h.t.Context(), h.store(), h.id)
+	require.NoError(h.t, err)
+	return confirmed
+}
+
+// The log is long gone, one sample was late, and one source's claim has been released.
+func TestAStoreThatIsRestoredFromABackupIsMended(t *testing.T) {
+	for _, agent := range []string{"running", "stopped", "crashed"} {
+		t.Run(agent, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				h := w.host("a")
+				h.steady("one", 10*time.Minute)
+				backup := w.backUp()
+				h.write(point("late", "one", ago(20*time.Hour), 1), point("x", "gone", now(), 1))
+				h.steady("one", 3*time.Hour)
+				require.NotZero(t, w.enrolment("host=gone").Claims[0].Released)
+				want, before := slices.Concat(w.dump(w.raw, "one"), w.dump(w.raw, "gone")), h.changes(pull.Now).Position
+
+				switch agent {
+				case "stopped":
+					h.stop()
+				case "crashed":
+					h.crash()
+				}
+				w.restore(backup)
+				if agent != "running" {
+					h.boot()
+				}
+				pass(11 * time.Second)
+				require.Equal(t, want, slices.Concat(w.dump(w.store(), "one"), w.dump(w.store(), "gone")))
+				require.True(t, h.changes(before).Changed.Has(w.start+(10*time.Minute-20*time.Hour).Milliseconds()))
+				w.requireAllMarked()
+				h.requireLevel("one")
+			})
+		})
+	}
+}
+
+func TestAnIdleAgentWhoseMarkersSurviveActsOnANotice(t *testing.T) {
+	for _, skew := range []time.Duration{0, -5 * time.Minute, 5 * time.Minute} {
+		t.Run(skew.String(), func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign = true
+				w.skew.Store(int64(skew))
+				h := w.host("a")
+				h.write(point("x", "one", ago(-skew), 1))
+				backup := w.backUp()
+				h.write(point("late", "one", ago(9*time.Hour), 1)) // in the store's second log, which a torn first one hides
+				pass(time.Hour)
+				since := now()
+				h.write(point("x", "one", ago(-skew), 2))
+				want := w.dump(w.raw, "one")
+				pass(time.Second)
+
+				w.loseSamples(backup)
+				notice := w.announce(since)
+				pass(time.Minute)
+				require.Equal(t, want, w.dump(w.store(), "one"))
+				require.True(t, h.confirmed(notice))
+				w.requireAllMarked()
+
+				calls := w.count(nil)
+				h.reboot(nil)
+				pass(5 * time.Minute)
+				require.Zero(t, calls()["raw series"], "the receipt outlasts the process")
+			})
+		})
+	}
+}
+
+func TestNoReceiptUntilAllIsSentAgain(t *testing.T) {
+	for at, reached := int64(1), true; reached; at++ {
+		simulate(t, uint64(at), func(t *testing.T, w *world) {
+			w.foreign = true
+			h := w.host("a")
+			h.write(point("x", "one", now(), 1), point("y", "one", ago(time.Hour), 1), point("x", "two", now(), 1))
+			want := slices.Concat(w.dump(w.raw, "one"), w.dump(w.raw, "two"))
+			pass(time.Second)
+			w.loseSamples(rawclient.NewMemory())
+			notice := w.announce(w.start)
+			var steps atomic.Int64
+			w.setFault(func(h *host, _ string) error {
+				if steps.Add(1) == at {
+					h.kill()
+				}
+				return nil
+			})
+			pass(time.Minute)
+			w.setFault(nil)
+			if reached = h.alive.Err() != nil; reached && !h.confirmed(notice) {
+				h.reboot(nil)
+				pass(time.Minute)
+			}
+			require.True(t, h.confirmed(notice), "a crash at step %d", at)
+			require.Equal(t, want, slices.Concat(w.dump(w.store(), "one"), w.dump(w.store(), "two")), "a crash at step %d", at)
+		})
+	}
+}
+
+// The store takes a batch's samples, loses them, and later takes its marker.
+func TestABatchInDoubtAtALossIsSentAgain(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		h.write(point("x", "one", now(), 1))
+		pass(time.Second)
+		w.setFault(func(_ *host, step string) error {
+			if step == "raw marker" {
+				return errDown
+			}
+			return nil
+		})
+		h.refuse(point("x", "one", now(), 2))
+		want := w.dump(w.raw, "one")
+		require.Len(t, want, 2)
+		w.loseSamples(rawclient.NewMemory())
+		notice := w.announce(w.start)
+		pass(3 * time.Minute)
+		w.setFault(nil)
+		pass(time.Minute)
+		require.True(t, h.confirmed(notice))
+		require.Equal(t, want, w.dump(w.store(), "one"))
+	})
+}
+
+func TestAHealthyStoreIsReadOnceAMinute(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		calls := w.count(nil)
+		h.steady("one", time.Hour)
+		got := calls()
+		require.InDelta(t, 2*68, got["raw markers"], 12, "a store in memory takes two calls for the one read")
+		require.Equal(t, 240, got["raw series"])
+		require.Zero(t, got["raw read"])
+	})
+}
+
+// After a failed sync the file still reads well, and a second sync succeeds. The agent must not rely on either.
+func TestAFailedSyncOfTheLogLosesNothing(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			simulate(t, seed, func(t *testing.T, w *world) {
+				h := w.host("a")
+				h.steady("one", time.Minute)
+				var failed atomic.Bool
+				w.setFault(func(_ *host, step string) error {
+					if step == "disk sync" && !failed.Swap(true) {
+						return errDown
+					}
+					return nil
+				})
+				batch := point("x", "one", now(), 1)
+				h.refuse(batch)
+				h.write(batch)
+				want := w.dump(w.raw, "one")
+				h.crash()
+				w.restore(rawclient.NewMemory()) // so that only the agent's disk has the samples
+				h.boot()
+				pass(time.Minute)
+				require.Equal(t, want, w.dump(w.store(), "one"))
+			})
+		})
+	}
+}

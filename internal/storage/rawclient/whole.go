@@ -1,0 +1,44 @@
+package rawclient
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// Read describes a read that a ring has begun to answer.
+type Read struct {
+	Ring int
+	// Connected is when the client last had a sign that the store may have restarted, such as a new connection.
+	Connected time.Time
+}
+
+// WholeCheck decides whether a ring has all the samples that it has acknowledged. Its error fails the read.
+// Reads that it makes with the given context are not checked.
+type WholeCheck func(context.Context, Read) error
+
+type wholeCheckKey struct{}
+
+// CheckWhole has each read of samples, labels or markers wait for a check. It is called before the client is used.
+func (r *Remote) CheckWhole(check WholeCheck) {
+	for i, one := range r.stores() {
+		one.whole = func(ctx context.Context) error {
+			return check(context.WithValue(ctx, wholeCheckKey{}, true), Read{Ring: i, Connected: one.guard.eraBegan()})
+		}
+	}
+}
+
+// do returns a 2xx response, whose body the caller closes, or an error.
+func (r *Remote) do(ctx context.Context, method string, to route, body []byte, header http.Header) (*http.Response, error) {
+	resp, err := r.reach(ctx, method, to, body, header)
+	reads := to.pool == r.base && to.path != ForwardPath && to.path != metadataPath
+	if err != nil || r.whole == nil || !reads || ctx.Value(wholeCheckKey{}) != nil {
+		return resp, err
+	}
+	// The check follows the answer. If it came first, the store could lose samples and come back between the two.
+	if err := r.whole(ctx); err != nil {
+		_ = resp.Body.Close()
+		return nil, err
+	}
+	return resp, nil
+}
