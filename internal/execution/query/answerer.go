@@ -41,6 +41,8 @@ type View interface {
 type Answerer struct {
 	// CheckClock, if set, fails while Summaries.Now cannot be trusted. It is asked before a query reads the time.
 	CheckClock func() error
+	// Losses, if set, returns those of the raw store that the catalog lists.
+	Losses func() []plan.Loss
 
 	summaries                     Summaries
 	raw                           watcher
@@ -116,6 +118,7 @@ func (e *Answerer) Query(ctx context.Context, req Request) (*Answer, error) {
 	err := blame(ctx, r.run(ctx))
 	r.record(time.Since(began), err)
 	if err == nil {
+		r.warnOfLosses()
 		// Large answers that are still being sent would otherwise pile up behind the gate.
 		if m, ok := r.answer.Value.(promql.Matrix); ok && reader.entered && m.TotalSamples() > e.limits.Points/64 {
 			reader.entered, r.answer.cleanups = false, append(r.answer.cleanups, e.rawGate.leave)

@@ -38,3 +38,9 @@ func (l Loss) Is(other Loss) bool { return l.Ring == other.Ring && l.Arrived.To 
 
 // Awaited reports whether the agents still have time to mend the loss.
 func (l Loss) Awaited() bool { return l.State == Covered || l.State == Open }
+
+// Samples returns the times that the lost samples may have. Agents take them from 50 hours late to 10 minutes early.
+func (l Loss) Samples() pane.Span {
+	const minute = 60_000
+	return pane.Span{From: l.Arrived.From - 50*60*minute, To: l.Arrived.To + 10*minute}
+}

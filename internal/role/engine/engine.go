@@ -121,6 +121,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	cfg.Limits = cfg.Limits.Within(int64(cfg.Memory))
 	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check, e.pastRetention}, cfg.Limits, n.Metrics)
 	e.Queries.CheckClock = e.clock.check
+	e.Queries.Losses = func() []plan.Loss { return e.follower.Catalog().Losses }
 	e.restore(env.Checkpoint)
 	e.servePeers(n.Peers)
 	e.register(n.Metrics)
