@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
