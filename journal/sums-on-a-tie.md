@@ -12,7 +12,7 @@ events, and every host extrapolates them by the same factor, so ratios such as 7
 ## Options
 
 1. **Go to raw near a jump.** Not built. One tie among 500 services sends a step to raw, which on a large fleet is refused, and the table below shows how common ties are.
-2. **Carry each sum's compensation through the tiers,** as a float32 beside the float64. Built in LOSER, and taken back by the next commit.
+2. **Carry each sum's compensation through the tiers,** as a float32 beside the float64. Built in a2822c1, and taken back by the next commit.
 3. **One rule on every path:** an operator with a jump takes sums within 1e-11 to be equal. Chosen.
 
 `go test -v -run TestTiesFall ./internal/planning/planner` runs 8 hosts and 12 services, mostly quiet, through agents, two shards and an engine,
