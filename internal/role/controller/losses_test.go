@@ -1,0 +1,179 @@
+package controller
+
+import (
+	"context"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// lossyRaw is a raw store of one ring that can go back in time, and a reader's client of it.
+type lossyRaw struct {
+	rawclient.Store
+	check rawclient.WholeCheck
+
+	mu        sync.Mutex
+	pulses    []plan.Position
+	connected time.Time
+	announced time.Time
+	receipts  map[string]bool
+}
+
+func (r *lossyRaw) locked(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	f()
+}
+
+func (*lossyRaw) Rings() int                                              { return 1 }
+func (*lossyRaw) Syncs() bool                                             { return true }
+func (*lossyRaw) Machines(context.Context, int, bool) []rawclient.Machine { return nil }
+func (*lossyRaw) Restamp(context.Context, int, plan.Position) error       { return nil }
+func (r *lossyRaw) CheckWhole(check rawclient.WholeCheck)                 { r.check = check }
+
+func (r *lossyRaw) Pulse(_ context.Context, _ int, at plan.Position) error {
+	r.locked(func() { r.pulses = append(r.pulses, at) })
+	return nil
+}
+
+func (r *lossyRaw) LastPulse(_ context.Context, _ int, upTo plan.Position) (last plan.Position, _ error) {
+	r.locked(func() {
+		if i, _ := slices.BinarySearch(r.pulses, upTo+1); i > 0 {
+			last = r.pulses[i-1]
+		}
+	})
+	return last, nil
+}
+
+func (r *lossyRaw) Announce(context.Context, plan.Loss, plan.Position) error {
+	r.locked(func() { r.announced = time.Now() })
+	return nil
+}
+
+func (r *lossyRaw) Receipts(context.Context, plan.Loss) (receipts map[string]bool, _ error) {
+	r.locked(func() { receipts = maps.Clone(r.receipts) })
+	return receipts, nil
+}
+
+// restart loses the last writes, and comes back at once.
+func (r *lossyRaw) restart(lose time.Duration) {
+	time.Sleep(time.Millisecond)
+	r.locked(func() {
+		r.pulses = slices.DeleteFunc(r.pulses, func(p plan.Position) bool { return int64(p) > time.Now().Add(-lose).UnixMilli() })
+		r.connected, r.receipts = time.Now(), map[string]bool{}
+	})
+	time.Sleep(time.Millisecond)
+}
+
+func (r *lossyRaw) read(ctx context.Context) error {
+	var read rawclient.Read
+	r.locked(func() { read.Connected = r.connected })
+	return r.check(ctx, read)
+}
+
+type noDisk struct{}
+
+func (noDisk) Load() (catalog.State, error) { return catalog.State{}, fs.ErrNotExist }
+func (noDisk) Save(catalog.State) error     { return nil }
+
+// withLossyRaw runs the replicas, a reader and two enrolled agents for a minute.
+func withLossyRaw(t *testing.T, story func(c *cluster, raw *lossyRaw, start func())) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		raw, log := &lossyRaw{Store: c.raw}, slog.New(slog.DiscardHandler)
+		start := func() {
+			c.stop(replicas...)
+			for _, id := range replicas {
+				n := &node.Node{ID: id, URL: id, Peers: endpoint{c.net, id}, Transport: c.net, Log: log}
+				c.spawn(id, func(ctx context.Context) { assert.NoError(t, Serve(ctx, n, raw, c.store, Options{})) })
+			}
+			time.Sleep(3 * time.Second)
+		}
+		start()
+		for _, id := range []string{"a", "b"} {
+			_, err := controlapi.Ask(t.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: id, URL: id, Claim: []plan.Source{plan.Source("host=" + id)}})
+			require.NoError(t, err)
+		}
+		reader := catalog.NewFollower(c.client, raw, noDisk{}, log)
+		c.spawn("reader", func(ctx context.Context) {
+			reader.Run(ctx, func() controlapi.NodeReport {
+				return controlapi.NodeReport{Node: plan.Node{ID: "reader", URL: "reader", Tier: plan.Engine, Budget: 1 << 30}}
+			}, func(catalog.State) {})
+		})
+		time.Sleep(time.Minute)
+		began := time.Now()
+		require.NoError(t, raw.read(t.Context()))
+		require.Zero(t, time.Since(began), "a healthy read waits for nothing")
+		story(c, raw, start)
+	})
+}
+
+func TestReadsAreRefusedFromTheMomentOfALossUntilAllAgentsConfirm(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.restart(0)
+		require.NoError(c, raw.read(c.Context()), "a restart that loses nothing")
+
+		raw.restart(20 * time.Second)
+		require.ErrorContains(c, raw.read(c.Context()), "may have lost writes")
+		require.InDelta(c, time.Now().Add(-20*time.Second).UnixMilli(), c.state().Catalog().Losses[0].Arrived.From, 2000)
+		raw.locked(func() { raw.receipts["a"] = true })
+		time.Sleep(time.Minute)
+		require.Error(c, raw.read(c.Context()))
+		raw.locked(func() { raw.receipts["b"] = true })
+		time.Sleep(3 * time.Second)
+		require.NoError(c, raw.read(c.Context()))
+		require.Empty(c, c.state().Catalog().Losses)
+	})
+}
+
+func TestAnAgentThatDoesNotComeBackTurnsTheRefusalIntoAWarning(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.restart(20 * time.Second)
+		raw.locked(func() { raw.receipts["a"] = true })
+		time.Sleep(overdueAfter - time.Second)
+		require.Error(c, raw.read(c.Context()))
+		time.Sleep(10 * time.Second)
+		require.NoError(c, raw.read(c.Context()))
+		loss := c.state().Catalog().Losses[0]
+		require.Equal(c, plan.Overdue, loss.State)
+		require.Equal(c, 1, loss.Silent)
+
+		time.Sleep(20 * time.Minute)
+		raw.locked(func() {
+			require.LessOrEqual(c, time.Since(raw.announced), 2*overdueEvery, "it must still hear of the loss when it does")
+			raw.receipts["b"] = true
+		})
+		time.Sleep(2 * overdueEvery)
+		require.Empty(c, c.state().Catalog().Losses)
+	})
+}
+
+func TestALossWhileNoControllerRuns(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		c.stop(replicas...)
+		time.Sleep(10 * time.Second)
+		require.NoError(c, raw.read(c.Context()), "reads need no controller")
+		raw.restart(30 * time.Second)
+		require.ErrorContains(c, raw.read(c.Context()), "has lost its latest writes")
+		start()
+		require.ErrorContains(c, raw.read(c.Context()), "may have lost writes")
+		c.stop(replicas...)
+		time.Sleep(10 * time.Second)
+		require.Error(c, raw.read(c.Context()))
+	})
+}
