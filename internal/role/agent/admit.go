@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -68,39 +66,6 @@ func (a *Agent) unclaimable(series []rawclient.Series) (refusals []rawclient.Ref
 		}
 	}
 	return refusals
-}
-
-// writeScraped is Write for the agent's own scrapes. Every host may have a target called localhost:9100,
-// so only the first source label names another source here.
-func (a *Agent) writeScraped(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
-	if err := a.awaitRecovery(ctx); err != nil {
-		return nil, err
-	}
-	refusals, err := a.Write(ctx, a.adopt(series, a.sourceLabels[:1]))
-	// Scrapes wait in one queue, so waiting for the store to take one series would cost all the others.
-	for i := range refusals {
-		refusals[i].ForNow = false
-	}
-	return refusals, err
-}
-
-// adopt returns the series, with the agent as the source of those that have none of the given labels.
-func (a *Agent) adopt(series []rawclient.Series, names plan.SourceLabels) []rawclient.Series {
-	orphan := func(s rawclient.Series) bool {
-		return !isEmpty(s) && !slices.ContainsFunc(names, func(name string) bool { return s.Labels.Get(name) != "" })
-	}
-	if !slices.ContainsFunc(series, orphan) {
-		return series
-	}
-	series = slices.Clone(series)
-	builder := labels.NewBuilder(labels.EmptyLabels())
-	for i, s := range series {
-		if orphan(s) {
-			builder.Reset(s.Labels)
-			series[i].Labels = builder.Set(names[0], a.opts.ID).Labels()
-		}
-	}
-	return series
 }
 
 // awaitRecovery gives start-up a moment to finish. Before it has, the position to claim at is unknown.

@@ -2,23 +2,21 @@ package agent
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/alecthomas/units"
-	"github.com/prometheus/prometheus/config"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/role/agent/scraper"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // Config is an agent's flags.
 type Config struct {
 	Memory       units.Base2Bytes `default:"48MiB" help:"Summary memory. A plan that reserves more on this agent is refused."`
-	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes."`
+	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes. SIGHUP reads it again."`
+	ScrapeBuffer units.Base2Bytes `help:"Disk space in which scrapes wait while writes fail (default 256MiB). Past it the oldest are dropped."`
 }
 
 // Run is the agent role. It returns when ctx ends.
@@ -36,12 +34,11 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 		},
 		Log: n.Log, Metrics: n.Metrics,
 	})
-	var scrapes *config.Config
-	if cfg.ScrapeConfig != "" {
-		var err error
-		if scrapes, err = scraper.Load(cfg.ScrapeConfig, n.Log); err != nil {
-			return fmt.Errorf("--scrape-config: %w", err)
-		}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	if err := a.startScraping(ctx, group, n, cfg); err != nil {
+		return err
 	}
 	var limits remotewrite.Limits
 	if remote, ok := raw.(*rawclient.Remote); ok {
@@ -55,12 +52,6 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 	a.Serve(n.Peers)
 	n.SetReady(a.Ready)
 
-	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return a.Run(ctx) })
-	if scrapes != nil {
-		group.Go(func() error {
-			return scraper.Run(ctx, scrapes, remotewrite.Handler(a.writeScraped, remotewrite.Limits{}), n.Log, n.Metrics)
-		})
-	}
 	return group.Wait()
 }

@@ -3,8 +3,7 @@ package scraper
 import (
 	"context"
 	"fmt"
-	"maps"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -16,47 +15,42 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-const (
-	// describeEvery is how often a series carries its metadata.
-	describeEvery = 10 * time.Minute
-	// forgetAfter frees series that ended with no staleness marker.
-	forgetAfter = time.Hour
-)
-
 // collector is the storage that scrape loops append to. It makes each scrape one write.
 type collector struct {
-	external labels.Labels
-	put      func([]rawclient.Series)
-
-	mu sync.Mutex
-	// seen is shared by all loops, because a series can move from one to another.
-	seen  map[storage.SeriesRef]seen
-	swept time.Time
-}
-
-type seen struct{ newest, described int64 }
-
-func newCollector(external labels.Labels, put func([]rawclient.Series)) *collector {
-	return &collector{external: external, put: put, seen: map[storage.SeriesRef]seen{}, swept: time.Now()}
+	order       *order
+	sourceLabel func() string
+	put         func([]rawclient.Series)
+	external    atomic.Pointer[labels.Labels]
 }
 
 // AppenderV2 implements storage.AppendableV2.
-func (c *collector) AppenderV2(context.Context) storage.AppenderV2 { return &appender{collector: c} }
+func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
+	a := &appender{collector: c, began: time.Now()}
+	if name := c.sourceLabel(); !isChosen(ctx, name) {
+		a.reserved = name
+	}
+	return a
+}
 
 type appender struct {
 	*collector
-	scraped []scraped
+	began time.Time
+	// reserved is the label that the exporter may not set, if any.
+	reserved string
+	scraped  []scraped
 }
 
 type scraped struct {
 	rawclient.Series
 	ref storage.SeriesRef
-	// inOrder is set on staleness markers and on up. A loop whose target was removed sends its markers late,
-	// and they must not end a series that a new loop has taken up.
-	inOrder bool
 }
 
 func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
+	// A loop tracks staleness by reference, and only for one that is not zero.
+	ref := storage.SeriesRef(series.Hash() | 1)
+	if a.order.goesBack(ref, t, a.began) {
+		return 0, storage.ErrOutOfOrderSample // The loop counts it, logs it and goes on.
+	}
 	sample := rawclient.Sample{T: t, F: v}
 	if h != nil {
 		sample.H = h.ToFloat(nil)
@@ -72,9 +66,7 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 			return 0, fmt.Errorf("invalid native histogram %s: %w", series, err)
 		}
 	}
-	// A loop tracks staleness by reference, and only for one that is not zero.
-	ref := storage.SeriesRef(series.Hash() | 1)
-	a.scraped = append(a.scraped, scraped{rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}, Metadata: opts.Metadata}, ref, opts.RejectOutOfOrder})
+	a.scraped = append(a.scraped, scraped{rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}, Metadata: opts.Metadata}, ref})
 	return ref, nil
 }
 
@@ -83,42 +75,48 @@ func (a *appender) Rollback() error {
 	return nil
 }
 
+// Commit checks the order again. A page may have a series twice, and the loop of a target that was removed
+// sends its staleness markers late, when a new loop may have taken up its series.
 func (a *appender) Commit() error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	now := time.Now()
+	a.order.mu.Lock()
+	defer a.order.mu.Unlock()
 	batch := make([]rawclient.Series, 0, len(a.scraped))
-	builder := labels.NewBuilder(labels.EmptyLabels())
+	builder, ownTimes := labels.NewBuilder(labels.EmptyLabels()), false
 	for _, s := range a.scraped {
-		last, t := a.seen[s.ref], s.Samples[0].T
-		if s.inOrder && t <= last.newest {
+		taken, describe := a.order.advance(s.ref, s.Samples[0].T, a.began)
+		if !taken {
 			continue
 		}
-		if now.UnixMilli()-last.described < describeEvery.Milliseconds() {
+		if !describe {
 			s.Metadata = metadata.Metadata{}
-		} else {
-			last.described = now.UnixMilli()
 		}
-		if a.seen[s.ref] = (seen{max(t, last.newest), last.described}); s.Samples[0].Stale() {
-			delete(a.seen, s.ref)
-		}
-		if !a.external.IsEmpty() {
-			builder.Reset(s.Labels)
-			a.external.Range(func(l labels.Label) {
-				if !s.Labels.Has(l.Name) {
-					builder.Set(l.Name, l.Value)
-				}
-			})
-			s.Labels = builder.Labels()
-		}
+		// The loop's own series come last, at the time of the scrape.
+		ownTimes = ownTimes || s.Samples[0].T != a.scraped[len(a.scraped)-1].Samples[0].T
+		s.Labels = a.label(s.Labels, builder)
 		batch = append(batch, s.Series)
-	}
-	if now.Sub(a.swept) > forgetAfter {
-		a.swept = now
-		maps.DeleteFunc(a.seen, func(_ storage.SeriesRef, s seen) bool { return s.described < now.Add(-forgetAfter).UnixMilli() })
 	}
 	if a.scraped = nil; len(batch) > 0 {
 		a.put(batch)
 	}
+	if ownTimes {
+		a.order.unsaved.Send()
+	}
 	return nil
+}
+
+// label frees the reserved label, and adds the external ones.
+func (a *appender) label(series labels.Labels, builder *labels.Builder) labels.Labels {
+	external, clashes := *a.external.Load(), series.Has(a.reserved)
+	if external.IsEmpty() && !clashes {
+		return series
+	}
+	if builder.Reset(series); clashes {
+		moveAside(builder, a.reserved)
+	}
+	external.Range(func(l labels.Label) {
+		if builder.Get(l.Name) == "" {
+			builder.Set(l.Name, l.Value)
+		}
+	})
+	return builder.Labels()
 }

@@ -5,79 +5,65 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"sync"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
-	// maxWaiting bounds the compressed scrapes that wait while writes fail.
-	maxWaiting = 16 << 20
 	retryPause = 2 * time.Second
+	// maxJoined bounds a write of several scrapes, uncompressed. A backlog sent one scrape at a time would cost
+	// the raw store a marker and a sync for each, just as the whole fleet returns.
+	maxJoined = 2 << 20
 )
 
 // outbox does for scrapes what a sender does for its samples: it keeps them until they are acknowledged.
-// A scrape loop never waits for it.
+// A scrape loop never waits for a write.
 type outbox struct {
-	receiver          http.Handler
-	log               *slog.Logger
-	dropped, rejected prometheus.Counter
-	arrived           await.Signal
-
-	mu      sync.Mutex
-	waiting [][]byte
-	size    int
+	spool    *spool
+	receiver http.Handler
+	log      *slog.Logger
+	rejected prometheus.Counter
+	arrived  await.Signal
 }
 
-func newOutbox(receiver http.Handler, log *slog.Logger, metrics prometheus.Registerer) *outbox {
-	with := promauto.With(metrics)
+func newOutbox(opts Options) (*outbox, error) {
+	with := promauto.With(opts.Metrics)
+	dropped := with.NewCounter(prometheus.CounterOpts{
+		Name: "terrace_agent_scrapes_dropped_total", Help: "Scrapes lost because writes failed for longer than they could wait.",
+	})
+	complaints := rate.Sometimes{Interval: time.Minute}
+	spool, err := openSpool(opts.Dir, opts.BufferBytes, func(cause error) {
+		dropped.Inc()
+		complaints.Do(func() { opts.Log.Error("dropping a scrape that was never stored", "err", cause) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_agent_scrapes_waiting_bytes", Help: "The size of the scrapes that are not stored yet."}, spool.bytes)
 	return &outbox{
-		receiver: receiver, log: log, arrived: await.NewSignal(),
-		dropped: with.NewCounter(prometheus.CounterOpts{
-			Name: "terrace_agent_scrapes_dropped_total", Help: "Scrapes lost because writes failed for longer than they could wait.",
-		}),
+		spool: spool, receiver: opts.Receiver, log: opts.Log, arrived: await.NewSignal(),
 		rejected: with.NewCounter(prometheus.CounterOpts{
-			Name: "terrace_agent_scrapes_rejected_total", Help: "Scrapes of which some samples were refused for good.",
+			Name: "terrace_agent_scrapes_rejected_total", Help: "Writes of scrapes of which some samples were refused for good.",
 		}),
-	}
+	}, nil
 }
 
-// put queues a scrape, and drops the oldest if there is no room.
 func (o *outbox) put(series []rawclient.Series) {
-	body := rawclient.Encode(series)
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for len(o.waiting) > 0 && o.size+len(body) > maxWaiting {
-		o.pop()
-		o.dropped.Inc()
-	}
-	o.waiting, o.size = append(o.waiting, body), o.size+len(body)
+	o.spool.put(rawclient.Encode(series))
 	o.arrived.Send()
 }
 
-// pop returns the oldest scrape, or nil. The caller holds mu.
-func (o *outbox) pop() (body []byte) {
-	if len(o.waiting) > 0 {
-		body, o.waiting[0] = o.waiting[0], nil
-		o.waiting, o.size = o.waiting[1:], o.size-len(body)
-	}
-	return body
-}
-
 func (o *outbox) run(ctx context.Context) {
-	var body []byte
-	var complained time.Time
+	refusals, failures := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
 	for ctx.Err() == nil {
-		if body == nil {
-			o.mu.Lock()
-			body = o.pop()
-			o.mu.Unlock()
-		}
+		body, before := o.oldest()
 		if body == nil {
 			select {
 			case <-o.arrived:
@@ -86,18 +72,47 @@ func (o *outbox) run(ctx context.Context) {
 			continue
 		}
 		answer := o.send(ctx, body)
-		if answer.status >= http.StatusBadRequest && ctx.Err() == nil && time.Since(complained) >= time.Minute {
-			complained = time.Now()
-			o.log.Warn("a scrape was not stored whole", "status", answer.status, "err", answer.String())
+		if answer.status >= http.StatusBadRequest && ctx.Err() == nil {
+			refusals.Do(func() { o.log.Warn("a scrape was not stored whole", "status", answer.status, "err", answer.String()) })
 		}
-		if answer.status == http.StatusTooManyRequests || answer.status >= http.StatusInternalServerError {
+		if answer.status >= http.StatusInternalServerError {
+			if err := o.spool.sync(); err != nil {
+				failures.Do(func() { o.log.Warn("some scrapes wait only in memory", "err", err) })
+			}
 			await.Sleep(ctx, retryPause)
 			continue
 		}
-		if body = nil; answer.status >= http.StatusBadRequest {
+		if o.spool.done(before); answer.status >= http.StatusBadRequest {
 			o.rejected.Inc()
 		}
 	}
+}
+
+// oldest returns the body of the next write, which is nil if no scrape waits.
+func (o *outbox) oldest() (body []byte, before uint64) {
+	var bodies [][]byte
+	size := 0
+	before = o.spool.peek(func(body []byte) bool {
+		more, _ := snappy.DecodedLen(body) // Encode made it.
+		if size += more; len(bodies) > 0 && size > maxJoined {
+			return false
+		}
+		bodies = append(bodies, body)
+		return true
+	})
+	switch len(bodies) {
+	case 0:
+		return nil, 0
+	case 1:
+		return bodies[0], before
+	}
+	// Remote Write 1.0 messages in a row are one message with all their series.
+	var joined []byte
+	for _, body := range bodies {
+		message, _ := snappy.Decode(nil, body)
+		joined = append(joined, message...)
+	}
+	return snappy.Encode(nil, joined), before
 }
 
 func (o *outbox) send(ctx context.Context, body []byte) *response {

@@ -1,0 +1,224 @@
+package scraper
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+)
+
+const (
+	// spoolHeader begins each file. A CRC-32C of the body follows, and then the body.
+	spoolHeader = "TRSC\x01"
+	// diskBlock is what a file's size is rounded up to when it is counted.
+	diskBlock = 4 << 10
+	// diskReserve is the free space that the spool leaves. Without room for its log the agent could never empty the spool.
+	diskReserve = 64 << 20
+	// maxInMemory bounds the scrapes that the disk could not take.
+	maxInMemory = 16 << 20
+)
+
+var errNoRoom = errors.New("the agent's disk is nearly full")
+
+// spool is a queue of scrapes, each in a file named for its place. It is safe for concurrent use.
+//
+// A scrape is written at once, so it survives the end of the process. It is synced only if it has to wait:
+// nearly all are sent and deleted within milliseconds, and never reach the disk.
+type spool struct {
+	dir string
+	// limit bounds the bytes on disk. The oldest scrapes give way.
+	limit int64
+	// lost is told of each scrape that leaves the queue unsent.
+	lost func(cause error)
+	// free returns the free bytes of the disk.
+	free func() (int64, error)
+
+	mu               sync.Mutex
+	waiting          []spooled
+	next             uint64
+	onDisk, inMemory int64
+}
+
+type spooled struct {
+	number uint64
+	size   int64
+	// body is set while the scrape is in no file.
+	body   []byte
+	synced bool
+}
+
+// openSpool takes up the scrapes that an earlier process left.
+func openSpool(dir string, limit int64, lost func(error)) (*spool, error) {
+	s := &spool{dir: dir, limit: limit, lost: lost, free: func() (int64, error) {
+		var stat syscall.Statfs_t
+		err := syscall.Statfs(dir, &stat)
+		return int64(stat.Bavail) * int64(stat.Bsize), err
+	}}
+	_ = os.MkdirAll(dir, 0o750) // A full disk must not keep the agent from starting. Each write tries again.
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		number, err := strconv.ParseUint(entry.Name(), 16, 64)
+		if err != nil || filepath.Join(dir, entry.Name()) != s.path(number) {
+			continue
+		}
+		info, err := entry.Info()
+		if err != nil {
+			return nil, err
+		}
+		size := inBlocks(info.Size())
+		s.waiting, s.next, s.onDisk = append(s.waiting, spooled{number: number, size: size}), number+1, s.onDisk+size
+	}
+	return s, nil
+}
+
+func inBlocks(size int64) int64 { return (size + diskBlock - 1) / diskBlock * diskBlock }
+
+func (s *spool) path(number uint64) string { return filepath.Join(s.dir, fmt.Sprintf("%016x", number)) }
+
+func spoolPrefix(body []byte) []byte {
+	return binary.BigEndian.AppendUint32([]byte(spoolHeader), durable.Checksum(body))
+}
+
+var prefixBytes = len(spoolPrefix(nil))
+
+// put adds a scrape.
+func (s *spool) put(body []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	scrape := spooled{number: s.next, size: inBlocks(int64(prefixBytes + len(body))), body: body}
+	s.next++
+	s.inMemory += scrape.size
+	for s.onDisk > 0 && s.onDisk+scrape.size > s.limit {
+		s.drop(slices.IndexFunc(s.waiting, func(w spooled) bool { return w.body == nil }), errors.New("the scrapes that wait have filled --scrape-buffer"))
+	}
+	err := s.write(&scrape)
+	for s.inMemory > max(maxInMemory, scrape.size) {
+		s.drop(slices.IndexFunc(s.waiting, func(w spooled) bool { return w.body != nil }), err)
+	}
+	s.waiting = append(s.waiting, scrape)
+}
+
+// write moves a scrape from memory to its file. The caller holds mu.
+func (s *spool) write(scrape *spooled) error {
+	if err := os.MkdirAll(s.dir, 0o750); err != nil {
+		return err
+	}
+	if free, err := s.free(); err == nil && free < diskReserve+scrape.size {
+		return errNoRoom
+	}
+	path := s.path(scrape.number)
+	if err := os.WriteFile(path, append(spoolPrefix(scrape.body), scrape.body...), 0o600); err != nil {
+		_ = os.Remove(path) // What is left would be found damaged.
+		return err
+	}
+	scrape.body, s.inMemory, s.onDisk = nil, s.inMemory-scrape.size, s.onDisk+scrape.size
+	return nil
+}
+
+// drop gives up the scrape at a place in the queue. The caller holds mu.
+func (s *spool) drop(i int, cause error) {
+	s.release(s.waiting[i])
+	if s.lost(cause); i == 0 {
+		s.waiting[0], s.waiting = spooled{}, s.waiting[1:]
+	} else {
+		s.waiting = slices.Delete(s.waiting, i, i+1)
+	}
+}
+
+func (s *spool) release(scrape spooled) {
+	if scrape.body != nil {
+		s.inMemory -= scrape.size
+		return
+	}
+	s.onDisk -= scrape.size
+	_ = os.Remove(s.path(scrape.number)) // If it stays, the next process sends it again, which is harmless.
+}
+
+// peek shows the oldest scrapes to take until that returns false, and returns what to give done once those taken are sent.
+func (s *spool) peek(take func(body []byte) bool) (before uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := 0; i < len(s.waiting); {
+		body, err := s.read(s.waiting[i])
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			break // The file is sound, and can be read later.
+		} else if err != nil {
+			s.drop(i, err)
+			continue
+		}
+		if !take(body) {
+			break
+		}
+		before = s.waiting[i].number + 1
+		i++
+	}
+	return before
+}
+
+func (s *spool) read(scrape spooled) ([]byte, error) {
+	if scrape.body != nil {
+		return scrape.body, nil
+	}
+	data, err := os.ReadFile(s.path(scrape.number))
+	if err != nil {
+		return nil, err
+	}
+	if len(data) < prefixBytes || !bytes.HasPrefix(data, spoolPrefix(data[prefixBytes:])) {
+		return nil, fmt.Errorf("%s is damaged, or of an unknown version", s.path(scrape.number))
+	}
+	return data[prefixBytes:], nil
+}
+
+// done removes the scrapes that peek showed.
+func (s *spool) done(before uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.waiting) > 0 && s.waiting[0].number < before {
+		s.release(s.waiting[0])
+		s.waiting[0], s.waiting = spooled{}, s.waiting[1:]
+	}
+}
+
+// sync makes the waiting scrapes survive a loss of power. Those in memory get another try at the disk.
+func (s *spool) sync() (err error) {
+	var paths []string
+	s.mu.Lock()
+	for i := range s.waiting {
+		scrape := &s.waiting[i]
+		if scrape.body != nil && err == nil && s.onDisk+scrape.size <= s.limit {
+			err = s.write(scrape)
+		}
+		if scrape.body == nil && !scrape.synced {
+			scrape.synced, paths = true, append(paths, s.path(scrape.number))
+		}
+	}
+	s.mu.Unlock()
+	if len(paths) == 0 {
+		return err
+	}
+	for _, path := range append(paths, s.dir, filepath.Dir(s.dir)) {
+		if failure := durable.Sync(path); err == nil && !errors.Is(failure, fs.ErrNotExist) {
+			err = failure
+		}
+	}
+	return err
+}
+
+// bytes is the size of the waiting scrapes.
+func (s *spool) bytes() float64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return float64(s.onDisk + s.inMemory)
+}

@@ -1,0 +1,83 @@
+package scraper
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// testSpool holds scrapes that are one byte over and over, and counts those that it loses.
+type testSpool struct {
+	*spool
+	losses int
+}
+
+func openTestSpool(t *testing.T, dir string, limit int64) *testSpool {
+	s := &testSpool{}
+	var err error
+	s.spool, err = openSpool(dir, limit, func(error) { s.losses++ })
+	require.NoError(t, err)
+	s.free = func() (int64, error) { return 1 << 40, nil }
+	return s
+}
+
+func (s *testSpool) add(names string, size int) {
+	for _, name := range []byte(names) {
+		s.put(bytes.Repeat([]byte{name}, size))
+	}
+}
+
+func (s *testSpool) names() (names string, before uint64) {
+	before = s.peek(func(body []byte) bool { names += string(body[0]); return true })
+	return names, before
+}
+
+func (s *testSpool) expect(t *testing.T, names string, losses int) {
+	t.Helper()
+	got, _ := s.names()
+	require.Equal(t, names, got)
+	require.Equal(t, losses, s.losses)
+}
+
+func TestTheOldestScrapesGiveWay(t *testing.T) {
+	dir := t.TempDir()
+	s := openTestSpool(t, dir, 3*diskBlock)
+	s.add("abcde", 100)
+	s.expect(t, "cde", 2)
+
+	s = openTestSpool(t, dir, 3*diskBlock)
+	_, before := s.names()
+	s.add("f", 100) // It arrives during the write of the others.
+	s.done(before)
+	s.expect(t, "f", 1)
+	files, err := os.ReadDir(dir)
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+}
+
+func TestADamagedScrapeCostsNoOthers(t *testing.T) {
+	dir := t.TempDir()
+	s := openTestSpool(t, dir, 1<<20)
+	s.add("abcd", 100)
+	require.NoError(t, os.Truncate(s.path(1), 50))
+	require.NoError(t, os.Truncate(s.path(3), 0))
+	openTestSpool(t, dir, 1<<20).expect(t, "ac", 2)
+}
+
+func TestScrapesWaitInMemoryWhileTheDiskIsFull(t *testing.T) {
+	dir, free := t.TempDir(), int64(1<<40)
+	s := openTestSpool(t, dir, 1<<30)
+	s.free = func() (int64, error) { return free, nil }
+	s.add("a", 100)
+	free = diskReserve
+	s.add("bcd", maxInMemory/3)
+	s.expect(t, "acd", 1)
+	require.ErrorIs(t, s.sync(), errNoRoom)
+	openTestSpool(t, dir, 1<<30).expect(t, "a", 0)
+
+	free = 1 << 40
+	require.NoError(t, s.sync())
+	openTestSpool(t, dir, 1<<30).expect(t, "acd", 0)
+}
