@@ -170,7 +170,7 @@ func TestAQueryOutlastsTheCorrectionOfItsClock(t *testing.T) {
 
 // The holder's clock is ahead by too little to be corrected. The asker's is right, and so gets no slack.
 func TestAnEngineStatesAPeersFreshnessByItsOwnClock(t *testing.T) {
-	for name, lost := range map[string]string{"forwarded": "engine/read", "read": "engine/answer"} {
+	for name, lost := range map[string]string{"forwarded": "engine/read", "read": "engine/answer2"} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
 				asker, holder := s.twoEngines(true)

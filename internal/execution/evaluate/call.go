@@ -177,7 +177,11 @@ func (c *call) scan(ctx context.Context, querier storage.Querier) {
 	r := &scanner{call: c}
 	r.series.run.Histograms = &samples.Arena{Limit: maxRunBytes}
 	defer c.account.setScratch(0)
-	for _, scan := range planScans(c.tasks, local) {
+	scans, together := planScans(c.tasks, local), 0
+	if !local {
+		together = askTogether(ctx, querier, c.sources, scans)
+	}
+	for i, scan := range scans {
 		var err error
 		r.begin(scan)
 		switch {
@@ -186,6 +190,9 @@ func (c *call) scan(ctx context.Context, querier storage.Querier) {
 			err = guard.Run(func() error { return r.readLocal(ctx, snapshot) })
 		default:
 			err = guard.Run(func() error { return r.readAny(ctx, querier) })
+		}
+		if i+1 < together {
+			scan.discard()
 		}
 		for _, t := range r.scan.tasks {
 			if t.finish(); err != nil {

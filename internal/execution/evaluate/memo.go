@@ -10,6 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -76,6 +77,9 @@ type slot struct {
 	spoilt bool
 	calm   int
 }
+
+// MayRemember reports whether a stand-in may use a memo for a summary.
+func MayRemember(s *plan.Summary) bool { return s.Reach >= remoteWindow }
 
 // nameOf returns what a task's panes depend on, apart from times and samples.
 func nameOf(t *task, sources *sourceSet) string {

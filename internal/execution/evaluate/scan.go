@@ -2,9 +2,13 @@ package evaluate
 
 import (
 	"cmp"
+	"context"
+	"maps"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
@@ -20,6 +24,45 @@ type scan struct {
 	tasks  []*task
 	// shared are the matchers that all tasks have.
 	shared []*labels.Matcher
+	// sets are the series that have been asked of a remote store.
+	sets []storage.SeriesSet
+}
+
+// ask selects the scan's series, which are read later.
+func (s *scan) ask(ctx context.Context, querier storage.Querier, sources *sourceSet) {
+	matchers := s.shared
+	if s.byName[""] == nil {
+		// With more names than one matcher takes, the scanner does the choosing.
+		if names := oneOf(model.MetricNameLabel, slices.Collect(maps.Keys(s.byName))); len(names) == 1 {
+			matchers = slices.Concat(matchers, names)
+		}
+	}
+	s.sets = selectAll(ctx, querier, sources, s.span, matchers)
+}
+
+// discard passes over what is left of the scan's series, which a joint read would otherwise keep in memory.
+func (s *scan) discard() {
+	for _, set := range s.sets {
+		for more := true; more; {
+			more = set.Next()
+		}
+	}
+}
+
+// askTogether selects the series of all scans that feed a bundle before any is read, so that a store which
+// can answers them from one snapshot. It moves those scans to the front, and returns how many they are.
+func askTogether(ctx context.Context, querier storage.Querier, sources *sourceSet, scans []*scan) (n int) {
+	bundled := func(t *task) bool {
+		return slices.ContainsFunc(t.feeds, func(f *feed) bool { return f.job.summary.Bundle.Number != 0 })
+	}
+	for i, s := range scans {
+		if slices.ContainsFunc(s.tasks, bundled) {
+			s.ask(ctx, querier, sources)
+			scans[i], scans[n] = scans[n], s
+			n++
+		}
+	}
+	return n
 }
 
 // planScans groups tasks into few reads, none of which reads much that no task needs.

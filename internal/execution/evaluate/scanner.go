@@ -3,7 +3,6 @@ package evaluate
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -86,16 +85,12 @@ func (r *scanner) readLocal(ctx context.Context, snapshot *samples.Snapshot) err
 
 // readAny reads any querier, in one pass over each series.
 func (r *scanner) readAny(ctx context.Context, querier storage.Querier) error {
-	matchers := r.scan.shared
-	if r.scan.byName[""] == nil {
-		// With more names than one matcher takes, match does the choosing.
-		if names := oneOf(model.MetricNameLabel, slices.Collect(maps.Keys(r.scan.byName))); len(names) == 1 {
-			matchers = slices.Concat(matchers, names)
-		}
+	if r.scan.sets == nil {
+		r.scan.ask(ctx, querier, r.sources)
 	}
 	var it chunkenc.Iterator
 	var key samples.Key
-	return selectEach(ctx, querier, r.sources, r.scan.span, matchers, func(s storage.Series) error {
+	return visitAll(ctx, r.scan.sets, func(s storage.Series) error {
 		if key = samples.KeyOf(key, s.Labels()); !r.match(key) {
 			return nil
 		}

@@ -121,10 +121,17 @@ func (s *sourceSet) selectors() [][]*labels.Matcher {
 	return Select(s.labels, s.list)
 }
 
-// selectEach visits the series of some sources that satisfy the matchers, as a querier streams them.
-func selectEach(ctx context.Context, querier storage.Querier, sources *sourceSet, span pane.Span, matchers []*labels.Matcher, visit func(storage.Series) error) error {
+// selectAll asks for the series of some sources that satisfy the matchers.
+func selectAll(ctx context.Context, querier storage.Querier, sources *sourceSet, span pane.Span, matchers []*labels.Matcher) (sets []storage.SeriesSet) {
 	for _, selector := range sources.selectors() {
-		set := querier.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...)
+		sets = append(sets, querier.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...))
+	}
+	return sets
+}
+
+// visitAll visits the series of some sets, as a querier streams them.
+func visitAll(ctx context.Context, sets []storage.SeriesSet, visit func(storage.Series) error) error {
+	for _, set := range sets {
 		for set.Next() {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -162,7 +169,7 @@ func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, sp
 		return snapshot.Scan(ctx, "", span, func(s *samples.Series) error { return take(s.Key().Labels(&builder), s.Read(&run, nil)) })
 	}
 	var it chunkenc.Iterator
-	return selectEach(ctx, querier, sources, span, matchers, func(s storage.Series) error {
+	return visitAll(ctx, selectAll(ctx, querier, sources, span, matchers), func(s storage.Series) error {
 		it = s.Iterator(it)
 		_, err := run.Drain(it, span, maxRunBytes)
 		return take(s.Labels(), err)

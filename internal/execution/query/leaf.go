@@ -22,26 +22,26 @@ type leaf struct {
 	coverage pane.Coverage
 	since    int64
 	fresh    pane.Spans
+	// torn are the panes that fresh lacks because another leaf's may disagree with them.
+	torn pane.Spans
 }
 
 // open reaches the summaries of a binding's leaves. Only panes that reflect every write before since count.
 func (r *request) open(ctx context.Context, wanted []fragment.Leaf, since int64) error {
-	r.leaves = make([]leaf, 0, len(wanted))
-	for _, want := range wanted {
-		var l leaf
-		if i := slices.IndexFunc(r.leaves, func(l leaf) bool { return l.Summary == want.Summary }); i >= 0 {
-			l = r.leaves[i]
-		} else {
-			view, err := r.summaries.Open(ctx, want.Summary)
-			if err != nil {
-				return fmt.Errorf("%s cannot be reached: %w", describe(want.Summary), err)
-			}
-			l = leaf{view: view, coverage: view.Coverage(), since: since}
-			l.fresh = l.coverage.Since(since)
-		}
-		l.Leaf = want
-		r.leaves = append(r.leaves, l)
+	summaries, views, err := r.openAll(ctx, wanted)
+	if err != nil {
+		return fmt.Errorf("a summary cannot be reached: %w", err)
 	}
+	coverages := make([]pane.Coverage, len(views))
+	for i, view := range views {
+		coverages[i] = view.Coverage()
+	}
+	r.leaves = make([]leaf, len(wanted))
+	for n, want := range wanted {
+		i := slices.Index(summaries, want.Summary)
+		r.leaves[n] = leaf{Leaf: want, view: views[i], coverage: coverages[i], since: since, fresh: coverages[i].Since(since)}
+	}
+	passOverTorn(r.leaves)
 	return nil
 }
 
@@ -136,6 +136,9 @@ func (l *leaf) whyNot(t, now int64) string {
 		return fmt.Sprintf("%s is older than the %s of history that %s keeps; plan a longer history", at, duration(l.Summary.History), name)
 	case needed.To > now:
 		return at + " is in the future, for which there are no panes; ask for no later time than now, or check the caller's clock"
+	case len(l.torn.Intersect(pane.Spans{needed})) > 0:
+		return fmt.Sprintf("%s and another that the query reads were evaluated apart for %s, and one may have a late write that the other lacks; "+
+			"try again shortly, or install a plan that has this query", name, at)
 	case covers(l.coverage.Since(0), needed):
 		asOf, _ := l.coverage.AsOf(pane.Spans{needed})
 		why = fmt.Sprintf("%s is %s behind at %s, which is more than max_lag", name, duration(now-asOf), at)

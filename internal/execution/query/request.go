@@ -34,6 +34,8 @@ type request struct {
 	leaves   []leaf
 	// fixesLeaves is set if some leaf has an @.
 	fixesLeaves bool
+	// replaced is set if a read failed with ErrReplaced.
+	replaced bool
 }
 
 // unserved is why summaries give no part of an answer. It never leaves the package: raw is tried next.
@@ -44,8 +46,9 @@ func (u unserved) Error() string { return u.reason }
 func (r *request) run(ctx context.Context) error {
 	err := r.trySummaries(ctx)
 	why, ok := errors.AsType[unserved](err)
-	if ok && r.active != nil && r.summaries.Active() != r.active.plan {
-		// The generation was retired under the query. The answer starts afresh, so it still reads only one.
+	for n := 0; ok && n < mostRestarts && (r.replaced || r.active != nil && r.summaries.Active() != r.active.plan); n++ {
+		// The panes or the generation were replaced under the query. The answer starts afresh, so it mixes neither.
+		r.replaced = false
 		r.restart()
 		err = r.trySummaries(ctx)
 		why, ok = errors.AsType[unserved](err)

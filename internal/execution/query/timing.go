@@ -110,6 +110,7 @@ func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
 	}
 	t, err := l.view.Read(ctx, l.Read, times)
 	if err != nil {
+		ev.request.replaced = errors.Is(err, ErrReplaced)
 		return nil, cmp.Or[error](ctx.Err(), unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
 	}
 	if t.Merges != 0 {

@@ -5,6 +5,9 @@ package pane
 type Coverage struct {
 	// Runs are disjoint sets of snapped spans.
 	Runs []Run
+	// Landings are disjoint, and say when the newest panes were stored. All others were stored before Settled.
+	Landings []Landing
+	Settled  int64
 	// Problem says why panes are missing or not being refreshed, and what to do. It is empty when all is well.
 	Problem string
 }

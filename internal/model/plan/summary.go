@@ -74,10 +74,20 @@ type Summary struct {
 	Tier Tier `json:"tier"`
 	// Parts is the number of parts that the groups are hashed into, each pulled on its own. At least 1.
 	Parts int `json:"parts"`
+	// Bundle names the summaries that some query reads beside this one.
+	Bundle Bundle `json:"bundle,omitzero"`
 	// Reserved is what one node of each tier may hold for this summary.
 	Reserved map[Tier]Reservation `json:"reserved"`
 	// Engines are the ids of the engines that hold a copy.
 	Engines []string `json:"engines"`
+}
+
+// Bundle is summaries that are evaluated and published together, so that a query of several sees each write
+// in all of them or in none. The zero value is that of a summary which goes alone.
+type Bundle struct {
+	Number int `json:"number"`
+	// Reach is the longest of its summaries'.
+	Reach int64 `json:"reach"`
 }
 
 // Leaders are the groups with the largest and the smallest values in a pane. The zero value stands for all groups.

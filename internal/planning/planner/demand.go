@@ -35,7 +35,9 @@ const (
 
 // demand is one site of a query, as one kind of request asks for it. Exactly one of its options is taken.
 type demand struct {
-	query   int
+	query int
+	// form is the same for the demands of one expression, and nil for one that is read alone.
+	form    *request
 	options []option
 	chosen  int
 	// unfiltered is set if its requests add no matcher.
@@ -205,7 +207,7 @@ func (p *problem) demand(r *request, s fragment.Site) {
 	if first.optional() {
 		open = append(open, option{drawback: allRaw, instead: first})
 	}
-	p.demands = append(p.demands, &demand{query: r.index, options: open, unfiltered: len(r.query.Pinned) == 0})
+	p.demands = append(p.demands, &demand{query: r.index, form: r, options: open, unfiltered: len(r.query.Pinned) == 0})
 
 	if filtered := p.options(r, s, filters); filtered[0].uses[0].candidate != first {
 		finest := filtered[0].uses[0].candidate
@@ -219,7 +221,7 @@ func (p *problem) demand(r *request, s fragment.Site) {
 		if finest.optional() || finest.unknown() {
 			filtered = append(filtered, option{drawback: filterRaw, forgone: without(filters, r.query.Pinned), instead: finest})
 		}
-		p.demands = append(p.demands, &demand{query: r.index, options: filtered})
+		p.demands = append(p.demands, &demand{query: r.index, form: r, options: filtered})
 	}
 	if last := s.Ways[len(s.Ways)-1].Fragments[0]; r.query.AnyWindow && last.Kind == plan.Increase && r.target > 0 {
 		p.anyWindow(r, last)

@@ -52,6 +52,8 @@ type kept struct {
 	queries []int
 	// engines are indexes into the topology's.
 	engines []int
+	// bundle is shared by the summaries that are evaluated together. It is nil if this one cannot be.
+	bundle *[]*kept
 }
 
 // kept returns the open candidates in the order in which queries first use them.
@@ -70,6 +72,7 @@ func (s *search) kept() []*kept {
 			}
 		}
 	}
+	s.bundle(all)
 	return all
 }
 
@@ -79,7 +82,7 @@ func (s *search) pack(all []*kept) bool {
 	free := slices.Clone(s.room.engines)
 	// Whatever an engine does not set aside is its summaries' room to grow, so none is to be far fuller than the rest.
 	limit := s.room.engine * min(1, max(1.5*s.memory[engines]/max(s.room.bytes[engines], 1), 1.0/8))
-	for _, cluster := range clusters(all, limit) {
+	for _, cluster := range clusters(all, limit, s.room.engine) {
 		bytes := engineBytes(cluster)
 		chosen := s.emptiest(free, bytes)
 		for _, k := range cluster {
@@ -118,9 +121,10 @@ func engineBytes(cluster []*kept) (bytes float64) {
 	return bytes
 }
 
-// clusters joins the summaries of one query, so that one engine can answer it, and then those of one metric,
-// so that agents evaluate them in one scan. None is joined past limit bytes. The largest comes first.
-func clusters(all []*kept, limit float64) [][]*kept {
+// clusters joins each bundle, as far as one engine has room. Up to about limit bytes, it then joins the summaries
+// of one query, so that one engine can answer it, and those of one metric, so that agents evaluate them in one
+// scan. The largest comes first.
+func clusters(all []*kept, limit, engine float64) [][]*kept {
 	type cluster struct {
 		members []*kept
 		bytes   float64
@@ -137,6 +141,11 @@ func clusters(all []*kept, limit float64) [][]*kept {
 		a.members, a.bytes = append(a.members, b.members...), a.bytes+b.bytes
 		for _, member := range b.members {
 			of[member] = a
+		}
+	}
+	for _, k := range all {
+		if k.bundle != nil {
+			join((*k.bundle)[0], k, engine)
 		}
 	}
 	ofQuery, ofMetric := map[int]*kept{}, map[string]*kept{}
@@ -225,5 +234,6 @@ func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 		}
 		summaries[i] = out
 	}
+	nameBundles(all, summaries)
 	return summaries
 }

@@ -15,6 +15,7 @@ import (
 )
 
 // Fetch gets panes of one generation from one child. It returns one result for each want.
+// It keeps the rule of Bundles.
 type Fetch func(ctx context.Context, p *plan.Plan, wants []Want) []Result
 
 // entryOverhead is charged for each cached result, beside its blocks.
@@ -116,7 +117,11 @@ func (c *Cache) GetWith(ctx context.Context, p *plan.Plan, wants []Want, compani
 		}
 		return pieces
 	}
+	bundles := slices.DeleteFunc(Bundles(p, wants), func(bundle []int) bool { return len(bundle) < 2 })
 	c.pool.mu.Lock()
+	for _, bundle := range bundles {
+		c.align(p, wants, bundle)
+	}
 	for i, want := range wants {
 		uses[i] = claim(p.Summary(want.Key), want)
 	}

@@ -19,9 +19,9 @@ const (
 	Parted
 )
 
-// ClassOf returns a summary's class.
+// ClassOf returns a summary's class, which is that of its bundle.
 func ClassOf(s *plan.Summary) Class {
-	switch reach := time.Duration(s.Reach) * time.Millisecond; {
+	switch reach := time.Duration(max(s.Reach, s.Bundle.Reach)) * time.Millisecond; {
 	case s.Parts > 1 || s.Tier == plan.Aggregator:
 		return Parted
 	case reach > 2*time.Hour:

@@ -3,11 +3,13 @@ package aggregator
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
@@ -50,7 +52,7 @@ func (s *shard) fetchOf(c *contributor, agents *crowd) pull.Fetch {
 
 // evaluate gets each of wants from a contributor's owner or from a stand-in, whichever gives it first.
 func (s *shard) evaluate(ctx context.Context, c *contributor, agents *crowd, p *plan.Plan, wants []pull.Want) []pull.Result {
-	standIn := s.standIns.panes(c.sourceNames(), &c.editions)
+	standIn := s.standInFor(c)
 	if c.owner == nil {
 		return s.halving(ctx, p, wants, standIn)
 	}
@@ -63,30 +65,28 @@ func (s *shard) evaluate(ctx context.Context, c *contributor, agents *crowd, p *
 	}
 	var mu sync.Mutex
 	results := pull.Failed(wants, wire.Errorf(wire.Unavailable, "neither the agent of %s nor the raw store has answered", c.sources[0].Source))
-	// mend fetches what has failed so far.
+	// mend fetches the bundles of which some want has failed so far. It takes a bundle's results whole or not at all.
+	bundles := pull.Bundles(p, wants)
 	mend := func(fetch pull.Fetch) attempt {
 		return func(ctx context.Context) bool {
-			var rest []pull.Want
-			var at []int
 			mu.Lock()
-			for i, result := range results {
-				if mendable(result) {
-					rest, at = append(rest, wants[i]), append(at, i)
-				}
-			}
+			open := slices.DeleteFunc(slices.Clone(bundles), func(bundle []int) bool { return failures(pull.Pick(results, bundle)) == 0 })
 			mu.Unlock()
-			if len(rest) == 0 {
+			if len(open) == 0 {
 				return true
 			}
-			got := s.halving(ctx, p, rest, fetch)
+			got := s.halving(ctx, p, pull.Pick(wants, slices.Concat(open...)), fetch)
 			mu.Lock()
 			defer mu.Unlock()
-			for i, result := range got {
-				if mendable(results[at[i]]) {
-					results[at[i]] = result
+			for _, bundle := range open {
+				if held := failures(pull.Pick(results, bundle)); held > 0 && failures(got[:len(bundle)]) <= held {
+					for i, at := range bundle {
+						results[at] = got[i]
+					}
 				}
+				got = got[len(bundle):]
 			}
-			return !slices.ContainsFunc(results, mendable)
+			return failures(results) == 0
 		}
 	}
 	agents.race(ctx, c.owner.quiet, mend(func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
@@ -97,9 +97,43 @@ func (s *shard) evaluate(ctx context.Context, c *contributor, agents *crowd, p *
 	return slices.Clone(results)
 }
 
-// mendable reports whether another try could do better. A summary that outgrew its reservation would do so anywhere.
-func mendable(r pull.Result) bool {
-	return r.Err != nil && r.Err.Code != wire.OverBudget && r.Err.Code != wire.TooLarge
+// standInFor returns the pull.Fetch of a contributor's stand-in.
+//
+// A memo lacks a late write that no round has heard of yet, while a summary with no memo reads that write from
+// the raw store. So if the markers show one, the wants are evaluated again without memos.
+func (s *shard) standInFor(c *contributor) pull.Fetch {
+	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+		remembered := int64(math.MinInt64) // no memo of a bundle's summary holds a later sample
+		for _, want := range wants {
+			if of := p.Summary(want.Key); of.Bundle.Number != 0 && evaluate.MayRemember(of) {
+				remembered = max(remembered, want.Span.From)
+			}
+		}
+		s.mu.Lock()
+		known := make([]question, len(c.writers))
+		for i, w := range c.writers {
+			known[i] = question{member: w.Member, after: w.position}
+		}
+		s.mu.Unlock()
+		results := s.standIns.panes(c.sourceNames(), &c.editions)(ctx, p, wants)
+		for i := 0; i < len(known) && remembered != math.MinInt64; i++ {
+			reply, err := s.standIns.changes(ctx, known[i].member.Name, known[i].after)
+			if err != nil || len(reply.Changed.Intersect(pane.Spans{{From: 0, To: remembered}})) > 0 {
+				return s.standIns.panes(c.sourceNames(), nil)(ctx, p, wants)
+			}
+		}
+		return results
+	}
+}
+
+// failures counts the results that another try could mend. A summary that outgrew its reservation would do so anywhere.
+func failures(results []pull.Result) (n int) {
+	for _, r := range results {
+		if r.Err != nil && r.Err.Code != wire.OverBudget && r.Err.Code != wire.TooLarge {
+			n++
+		}
+	}
+	return n
 }
 
 func (s *shard) askOwner(ctx context.Context, c *contributor, p *plan.Plan, wants []pull.Want) []pull.Result {
@@ -131,36 +165,63 @@ func (s *shard) askOwner(ctx context.Context, c *contributor, p *plan.Plan, want
 	return pull.Results(wants, reply, nil)
 }
 
-// halving fetches wants, and asks again in halves for those that are too large at once.
-// It gives up on a want whose halves add up to more than this aggregator should hold of one contributor.
+// halving fetches wants, and asks again in halves for the bundles that are too large at once.
 func (s *shard) halving(ctx context.Context, p *plan.Plan, wants []pull.Want, fetch pull.Fetch) []pull.Result {
 	results := fetch(ctx, p, wants)
-	for i, result := range results {
-		if result.Err == nil || result.Err.Code != wire.TooLarge {
+	tooLarge := func(r pull.Result) bool { return r.Err != nil && r.Err.Code == wire.TooLarge }
+	if !slices.ContainsFunc(results, tooLarge) {
+		return results
+	}
+	for _, bundle := range pull.Bundles(p, wants) {
+		own, got := pull.Pick(wants, bundle), pull.Pick(results, bundle)
+		if !slices.ContainsFunc(got, tooLarge) {
 			continue
 		}
-		older, newer := wants[i], wants[i]
-		if times := p.Summary(older.Key).Grid.Times(older.Span); len(times) > 1 {
-			older.Span.To = times[len(times)/2-1]
-			newer.Span.From = older.Span.To + 1
-		} else if len(wants) > 1 {
-			results[i] = s.halving(ctx, p, wants[i:i+1], fetch)[0]
-			continue
-		} else {
-			results[i].Err = wire.Errorf(wire.OverBudget, "%v", result.Err)
-			continue
+		var times []int64
+		for _, want := range own {
+			times = append(times, p.Summary(want.Key).Grid.Times(want.Span)...)
 		}
-		results[i] = pull.Result{}
-		for _, half := range []pull.Want{older, newer} {
-			got := s.halving(ctx, p, []pull.Want{half}, fetch)[0]
-			results[i].Blank = results[i].Blank.Union(got.Blank)
-			if results[i].Blocks = append(results[i].Blocks, got.Blocks...); got.Err != nil {
-				results[i] = got
-				break
+		slices.Sort(times)
+		switch times = slices.Compact(times); {
+		case len(times) > 1:
+			got = s.halves(ctx, p, own, times[len(times)/2-1], fetch)
+		case len(own) < len(wants):
+			got = s.halving(ctx, p, own, fetch)
+		default:
+			for i := range got {
+				if tooLarge(got[i]) {
+					got[i].Err = wire.Errorf(wire.OverBudget, "%v", got[i].Err)
+				}
 			}
-			if results[i].Bytes() > s.self.Budget/contributorShare {
-				results[i] = pull.Result{Err: errTooMany}
-				break
+		}
+		for i, at := range bundle {
+			results[at] = got[i]
+		}
+	}
+	return results
+}
+
+// halves fetches the panes of wants up to a time, and then the rest. It gives up on a want whose halves add up
+// to more than this aggregator should hold of one contributor.
+func (s *shard) halves(ctx context.Context, p *plan.Plan, wants []pull.Want, middle int64, fetch pull.Fetch) []pull.Result {
+	results := make([]pull.Result, len(wants))
+	for _, half := range []pane.Span{{From: math.MinInt64, To: middle}, {From: middle + 1, To: math.MaxInt64}} {
+		var asked []pull.Want
+		var sums []*pull.Result
+		for i, want := range wants {
+			if want.Span = p.Summary(want.Key).Grid.Snap(want.Span.Intersect(half)); !want.Span.Empty() && results[i].Err == nil {
+				asked, sums = append(asked, want), append(sums, &results[i])
+			}
+		}
+		if len(asked) == 0 {
+			continue
+		}
+		for i, got := range s.halving(ctx, p, asked, fetch) {
+			sum := sums[i]
+			if sum.Blank, sum.Blocks = sum.Blank.Union(got.Blank), append(sum.Blocks, got.Blocks...); got.Err != nil {
+				*sum = got
+			} else if sum.Bytes() > s.self.Budget/contributorShare {
+				*sum = pull.Result{Err: errTooMany}
 			}
 		}
 	}

@@ -90,6 +90,7 @@ func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources
 }
 
 // panes returns a pull.Fetch for some sources. It needs no floor: the raw store has the samples of every marker.
+// Without editions it uses no memos.
 func (s *standIns) panes(sources []plan.Source, editions *samples.Editions) pull.Fetch {
 	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
 		queue := s.light
@@ -105,6 +106,9 @@ func (s *standIns) panes(sources []plan.Source, editions *samples.Editions) pull
 			return pull.Failed(wants, fmt.Errorf("standing in for %s: %w", sources[0], err))
 		}
 		s.runs.Inc()
+		if editions == nil {
+			return evaluator.Panes(ctx, s.raw, sources, wants)
+		}
 		return evaluator.Panes(ctx, evaluate.Followed{Queryable: s.raw, Edition: editions.Current()}, sources, wants)
 	}
 }

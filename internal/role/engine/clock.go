@@ -31,8 +31,11 @@ func newClock(wall func() time.Time) *clock {
 	return c
 }
 
-func (c *clock) now() time.Time {
-	return time.Unix(0, c.atOrigin.Load()).Add(time.Since(c.origin))
+func (c *clock) now() time.Time { return c.at(time.Now()) }
+
+// at returns what this clock, as it is set now, makes of a moment that time.Now gave.
+func (c *clock) at(moment time.Time) time.Time {
+	return time.Unix(0, c.atOrigin.Load()).Add(moment.Sub(c.origin))
 }
 
 // opinion returns the least correction that agrees with a peer's clock, read between sent and now.

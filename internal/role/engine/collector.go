@@ -14,11 +14,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
 )
 
 const (
@@ -34,8 +34,7 @@ const (
 // Store holds an engine's panes. It is a *columns.Store outside simulations.
 type Store interface {
 	Put(s *plan.Summary, parts [][]*summary.Block) error
-	Read(r plan.Read, times []int64) (*table.Table, error)
-	Revision(pane.Key, pane.Span) uint64
+	Pin(pane.Key) columns.Panes
 	CacheBytes() int64
 	Load(s *plan.Summary) pane.Spans
 	Flush() error
@@ -77,6 +76,8 @@ type collector struct {
 	through, sealEarly int64
 	// written is the newest sample time that a round has heard of.
 	written int64
+	// settled is a time before which every pane landed that no ledger has a landing for.
+	settled int64
 	// censuses are those of the last few rounds, oldest first.
 	censuses []census
 	problem  error
@@ -227,6 +228,7 @@ func (c *collector) round(ctx context.Context) error {
 	c.update(func() {
 		c.asOf, c.vouched, c.through = began.Add(shift).UnixMilli(), number, through
 		c.record(census{c.asOf, through, behind})
+		c.settle()
 		if !c.begun {
 			// What was written before the first cursors is unknown, and may be as new as this.
 			c.begun, c.written = true, max(c.written, c.asOf)
@@ -276,6 +278,7 @@ func (c *collector) adopt(ctx context.Context, state catalog.State) {
 		for i, s := range g.plan.Summaries {
 			if slices.Contains(s.Engines, c.id) {
 				g.ledgers[i] = &ledger{summary: s, forgotten: state.Catalog.Forgotten, fresh: c.store.Load(s).Intersect(c.restored[s.Key])}
+				g.ledgers[i].panes = c.store.Pin(s.Key)
 			}
 		}
 		var lanes context.Context
@@ -336,23 +339,36 @@ type holding struct {
 	Ready bool
 	// Clock is the holder's, by which the coverage is stated.
 	Clock int64
+	// panes are those that the coverage describes. They stay on the holder.
+	panes columns.Panes
 }
 
-func (c *collector) holding(key pane.Key) (holding, error) {
+// holdings is what an engine has of some summaries at one moment.
+type holdings []holding
+
+func (all holdings) ready() bool {
+	return !slices.ContainsFunc(all, func(h holding) bool { return !h.Ready })
+}
+
+// holdings fails unless this engine holds all the summaries.
+func (c *collector) holdings(keys []pane.Key) (holdings, error) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	l := c.ledger(key)
-	if l == nil {
-		return holding{}, errNotHeld
+	all := make(holdings, len(keys))
+	for i, key := range keys {
+		l := c.ledger(key)
+		if l == nil {
+			return nil, errNotHeld
+		}
+		all[i], _ = c.holdingOf(l)
+		all[i].Clock, all[i].panes = c.clock.now().UnixMilli(), l.panes
 	}
-	h, _ := c.holdingOf(l)
-	h.Clock = c.clock.now().UnixMilli()
-	return h, nil
+	return all, nil
 }
 
 // holdingOf also returns the share of the history that can be served. The caller holds the lock.
 func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
-	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through)}
+	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through), Landings: c.landingsOf(l), Settled: c.settled}
 	needed := l.history(c.through)
 	needed.To = l.summary.Grid.Floor(needed.To - readyTail.Milliseconds())
 	var missing int64

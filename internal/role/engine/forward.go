@@ -15,7 +15,7 @@ import (
 )
 
 // answerMethod is no wire.Method, because its reply has megabytes of text that CBOR would copy three times.
-const answerMethod = "engine/answer"
+const answerMethod = "engine/answer2"
 
 const (
 	// hedgeWorkAfter is how long one holder has for a query or a read before the next is asked as well.
@@ -43,19 +43,13 @@ type answerHeader struct {
 
 // Forward implements query.Forwarder.
 func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req query.Request) (*query.Answer, bool) {
-	request, haveAll, ready := answerRequest{Request: req}, true, true
-	for _, s := range summaries {
-		if !slices.Contains(request.Keys, s.Key) {
-			held, err := e.holding(s.Key)
-			request.Keys, haveAll, ready = append(request.Keys, s.Key), haveAll && err == nil, ready && held.Ready
-		}
-	}
-	if ready {
+	request := answerRequest{Keys: keysOf(summaries), Request: req}
+	held, err := e.holdings(request.Keys)
+	haveAll := err == nil
+	if haveAll && held.ready() {
 		return nil, false
 	}
-	holders := slices.DeleteFunc(e.otherHolders(summaries[0]), func(p wire.Peer) bool {
-		return slices.ContainsFunc(summaries, func(s *plan.Summary) bool { return !slices.Contains(s.Engines, p.ID) })
-	})
+	holders := e.otherHolders(summaries...)
 	body, err := cbor.Marshal(request)
 	if err != nil {
 		return nil, false
@@ -85,10 +79,9 @@ func (e *Engine) answer(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, wire.Errorf(wire.Invalid, "%s: %v", answerMethod, err)
 	}
 	active := e.Active()
-	for _, key := range request.Keys {
-		if held, _ := e.holding(key); !held.Ready || active == nil || active.Generation != key.Generation {
-			return nil, wire.Errorf(wire.NotReady, "engine %s does not serve summary %v", e.id, key)
-		}
+	retired := func(key pane.Key) bool { return active == nil || active.Generation != key.Generation }
+	if held, err := e.holdings(request.Keys); err != nil || !held.ready() || slices.ContainsFunc(request.Keys, retired) {
+		return nil, wire.Errorf(wire.NotReady, "engine %s does not serve the summaries %v", e.id, request.Keys)
 	}
 	a := e.Queries.AnswerPeer(ctx, request.Request)
 	if a == nil {

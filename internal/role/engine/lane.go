@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -40,7 +41,7 @@ const (
 type lane struct {
 	*collector
 	plan    *plan.Plan
-	ledgers []*ledger
+	bundles []*bundle
 	age     age
 	// rest holds, for each ledger whose last pull failed, when to try again.
 	rest map[*ledger]time.Time
@@ -54,15 +55,14 @@ type lane struct {
 }
 
 func (c *collector) startLanes(ctx context.Context, g *generation) {
-	classes := map[pull.Class][]*ledger{}
-	for _, l := range g.ledgers {
-		if l != nil {
-			classes[pull.ClassOf(l.summary)] = append(classes[pull.ClassOf(l.summary)], l)
-		}
+	classes := map[pull.Class][]*bundle{}
+	for _, b := range bundlesOf(g.ledgers) {
+		class := pull.ClassOf(b.ledgers[0].summary)
+		classes[class] = append(classes[class], b)
 	}
-	for _, ledgers := range classes {
+	for _, bundles := range classes {
 		for _, age := range []age{live, history} {
-			l := &lane{collector: c, plan: g.plan, ledgers: ledgers, age: age, rest: map[*ledger]time.Time{}}
+			l := &lane{collector: c, plan: g.plan, bundles: bundles, age: age, rest: map[*ledger]time.Time{}}
 			c.lanes.Go(func() { l.run(ctx) })
 		}
 	}
@@ -70,7 +70,7 @@ func (c *collector) startLanes(ctx context.Context, g *generation) {
 
 func (l *lane) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		var batch []*flight
+		var batch []convoy
 		waiting, cancel := ctx, func() {}
 		if len(l.rest) > 0 {
 			waiting, cancel = context.WithTimeout(ctx, retryAfter)
@@ -85,7 +85,7 @@ func (l *lane) run(ctx context.Context) {
 
 // pick begins the flights of the next batch: what the lane's summaries lack, and of history one tile.
 // The caller holds the lock.
-func (l *lane) pick() []*flight {
+func (l *lane) pick() []convoy {
 	// While a round is under way, changes are still arriving and as_of cannot move yet.
 	// Each complete round still gets its pick, for slow rounds follow one another without a gap.
 	if l.vouched == 0 || l.age == live && l.vouched < l.rounds && l.problem == nil && l.picked == l.vouched {
@@ -93,12 +93,16 @@ func (l *lane) pick() []*flight {
 	}
 	l.picked = l.vouched
 	maps.DeleteFunc(l.rest, func(_ *ledger, until time.Time) bool { return !time.Now().Before(until) })
-	needs := make([]pane.Spans, len(l.ledgers))
+	needs := map[*ledger]pane.Spans{}
 	var all, stale pane.Spans
-	for i, ledger := range l.ledgers {
-		if _, resting := l.rest[ledger]; !resting {
-			needs[i] = ledger.needed(l.share(ledger))
-			all, stale = all.Union(needs[i]), stale.Union(needs[i].Intersect(spansOf(ledger.stale)))
+	for _, b := range l.bundles {
+		for _, ledger := range b.ledgers {
+			if _, resting := l.rest[ledger]; resting {
+				continue
+			}
+			if lacks := ledger.needed(l.share(ledger)); len(lacks) > 0 {
+				needs[ledger], all, stale = lacks, all.Union(lacks), stale.Union(lacks.Intersect(spansOf(ledger.stale)))
+			}
 		}
 	}
 	if len(all) == 0 {
@@ -109,19 +113,52 @@ func (l *lane) pick() []*flight {
 		window = l.nextTile(all, stale, l.staged())
 	}
 
-	var batch []*flight
+	var batch []convoy
 	room := l.batchBytes
-	for i, ledger := range l.ledgers {
-		for _, span := range slices.Backward(needs[i].Intersect(pane.Set(ledger.summary.Grid.Snap(window)))) {
-			if room <= 0 && l.age == history {
-				return batch
+	for _, b := range l.bundles {
+		var lacks pane.Spans
+		for _, ledger := range b.ledgers {
+			lacks = lacks.Union(needs[ledger].Intersect(pane.Set(ledger.summary.Grid.Snap(window))))
+		}
+		c := convoy{bundle: b}
+		for _, span := range slices.Backward(lacks) {
+			if room > 0 || l.age == live {
+				flights, bytes := l.begin(b, span)
+				c.flights, room = append(c.flights, flights...), room-bytes
 			}
-			span, bytes := ledger.fit(span, l.batchBytes, l.age)
-			room -= bytes
-			batch = append(batch, ledger.begin(span))
+		}
+		if len(c.flights) > 0 {
+			batch = append(batch, c)
 		}
 	}
 	return batch
+}
+
+// begin begins flights for as many of a bundle's newest panes in span as fit in a batch, and returns their size.
+// A summary whose pull has just failed is left out, so that it does not hold up the others.
+func (l *lane) begin(b *bundle, span pane.Span) (flights []*flight, bytes int64) {
+	ledgers := slices.DeleteFunc(slices.Clone(b.ledgers), func(ledger *ledger) bool { _, resting := l.rest[ledger]; return resting })
+	own := func(ledger *ledger) pane.Span { return ledger.summary.Grid.Snap(span).Intersect(l.share(ledger)) }
+	var perPane int64
+	for _, ledger := range ledgers {
+		perPane += ledger.perPane()
+	}
+	for _, ledger := range ledgers {
+		// Earlier panes may be larger than those seen so far, which each tier's caps still bound.
+		most := int(max(1, l.batchBytes/perPane))
+		if ledger.longest[l.age] > 0 {
+			most = min(most, ledger.longest[l.age])
+		}
+		if times := ledger.summary.Grid.Times(own(ledger)); most < len(times) {
+			span.From = times[len(times)-most-1] + 1
+		}
+	}
+	for _, ledger := range ledgers {
+		for _, free := range ledger.grounded(own(ledger)) {
+			flights, bytes = append(flights, ledger.begin(free)), bytes+ledger.perPane()*int64(len(ledger.summary.Grid.Times(free)))
+		}
+	}
+	return flights, bytes
 }
 
 // nextTile chooses the history to pull, of all that is lacking. Stale panes come first, and then the newest.
@@ -161,27 +198,17 @@ func (l *lane) share(ledger *ledger) pane.Span {
 	return span
 }
 
-// fit cuts a span down to its newest panes that fit in a batch, and returns their size.
-// Until the size of a pane is known, that is as many as the reservation allows.
-func (l *ledger) fit(span pane.Span, batchBytes int64, age age) (pane.Span, int64) {
-	perPane := l.paneBytes
-	if perPane == 0 {
-		perPane = max(1, int64(l.summary.Reserved[plan.Engine].Groups)*8)
-	}
-	times := l.summary.Grid.Times(span)
-	// Earlier panes may be larger than those seen so far, which each tier's caps still bound.
-	most := int(max(1, batchBytes/perPane))
-	if l.longest[age] > 0 {
-		most = min(most, l.longest[age])
-	}
-	if most < len(times) {
-		span.From, times = times[len(times)-most-1]+1, times[len(times)-most:]
-	}
-	return span, perPane * int64(len(times))
+// perPane returns the size of a pane. Until that is known, it is what the reservation allows.
+func (l *ledger) perPane() int64 {
+	return cmp.Or(l.paneBytes, max(1, int64(l.summary.Reserved[plan.Engine].Groups)*8))
 }
 
 // pull brings a batch in, and ends its flights.
-func (l *lane) pull(ctx context.Context, batch []*flight) {
+func (l *lane) pull(ctx context.Context, convoys []convoy) {
+	var batch []*flight
+	for _, c := range convoys {
+		batch = append(batch, c.flights...)
+	}
 	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
 	defer cancel()
 	parts := make([][]pull.Result, len(batch))
@@ -199,40 +226,53 @@ func (l *lane) pull(ctx context.Context, batch []*flight) {
 		}
 	}
 
-	errs, sizes := make([]*wire.Error, len(batch)), make([]int64, len(batch))
-	barren := true
-	for i, f := range batch {
-		barren = barren && !slices.ContainsFunc(parts[i], func(r pull.Result) bool { return !r.Empty() })
-		sizes[i], errs[i] = l.put(f, parts[i])
-	}
 	if l.deep {
-		l.barren = barren
+		l.barren = !slices.ContainsFunc(slices.Concat(parts...), func(r pull.Result) bool { return !r.Empty() })
 	}
 	nudge := false
-	l.update(func() {
-		for i, f := range batch {
-			panes := len(f.ledger.summary.Grid.Times(f.span))
-			if errs[i] != nil {
-				if f.abandon(); errs[i].Code == wire.TooLarge && panes > 1 {
-					f.ledger.longest[l.age] = (panes + 3) / 4
-					continue
-				}
-				nudge = l.fail(f.ledger, errs[i]) || nudge
-				continue
-			}
-			f.land()
-			f.ledger.problem[l.age] = nil
-			f.ledger.paneBytes = max(1, sizes[i]/int64(panes))
-			if longest := &f.ledger.longest[l.age]; panes >= *longest && *longest > 0 {
-				*longest += *longest/8 + 1
-			}
-			nudge = nudge || l.age == history && len(f.ledger.needed(l.share(f.ledger))) == 0
-		}
-	})
+	for _, c := range convoys {
+		nudge = l.land(c, parts[:len(c.flights)]) || nudge
+		parts = parts[len(c.flights):]
+	}
+	l.update(func() {})
 	// The controller acts on a summary that is newly complete, or too large.
 	if nudge && l.staged() {
 		l.follower.Nudge()
 	}
+}
+
+// land stores what a convoy brought, and shows it to queries in one step. It reports whether a summary is newly
+// complete or has newly failed.
+func (l *lane) land(c convoy, parts [][]pull.Result) (news bool) {
+	c.bundle.storing.Lock()
+	defer c.bundle.storing.Unlock()
+	errs, sizes := make([]*wire.Error, len(parts)), make([]int64, len(parts))
+	for i, f := range c.flights {
+		sizes[i], errs[i] = l.put(f, parts[i])
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	landing := newLanding()
+	for i, f := range c.flights {
+		panes := len(f.ledger.summary.Grid.Times(f.span))
+		if errs[i] != nil {
+			if f.abandon(); errs[i].Code == wire.TooLarge && panes > 1 {
+				f.ledger.longest[l.age] = (panes + 3) / 4
+				continue
+			}
+			news = l.fail(f.ledger, errs[i]) || news
+			continue
+		}
+		f.land()
+		f.ledger.note(f.span, landing)
+		f.ledger.panes, f.ledger.problem[l.age] = l.store.Pin(f.ledger.summary.Key), nil
+		f.ledger.paneBytes = max(1, sizes[i]/int64(panes))
+		if longest := &f.ledger.longest[l.age]; panes >= *longest && *longest > 0 {
+			*longest += *longest/8 + 1
+		}
+		news = news || l.age == history && len(f.ledger.needed(l.share(f.ledger))) == 0
+	}
+	return news
 }
 
 func (l *lane) put(f *flight, parts []pull.Result) (bytes int64, _ *wire.Error) {

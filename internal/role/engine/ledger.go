@@ -6,6 +6,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
 )
 
 // ledger records which panes of one summary this engine holds, and how fresh each is.
@@ -19,6 +20,9 @@ type ledger struct {
 	// stale panes were touched by a later change. Each run keeps the as_of at which it was last fresh.
 	stale   []pane.Run
 	flights []*flight
+	// panes are what queries read. They change in one step with fresh, stale and landings.
+	panes    columns.Panes
+	landings []landing
 	// paneBytes is the size of one pane as last pulled, or 0.
 	paneBytes int64
 	// longest is the most panes that each lane asks for since it was refused more, or 0. It creeps back up.
@@ -55,12 +59,15 @@ func (l *ledger) touch(changed pane.Spans, asOf int64) {
 }
 
 // needed returns the panes in span that are neither fresh nor being pulled.
-func (l *ledger) needed(span pane.Span) pane.Spans {
-	needed := pane.Set(span).Subtract(l.fresh)
+func (l *ledger) needed(span pane.Span) pane.Spans { return l.grounded(span).Subtract(l.fresh) }
+
+// grounded returns the panes in span that are not being pulled.
+func (l *ledger) grounded(span pane.Span) pane.Spans {
+	free := pane.Set(span)
 	for _, f := range l.flights {
-		needed = needed.Subtract(pane.Spans{f.span})
+		free = free.Subtract(pane.Spans{f.span})
 	}
-	return needed
+	return free
 }
 
 func (l *ledger) begin(span pane.Span) *flight {

@@ -15,21 +15,22 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
 )
 
 // The methods that engines call on each other.
 var (
-	holdingMethod   = wire.Method[pane.Key, holding]{Name: "engine/holding"}
+	holdingsMethod  = wire.Method[[]pane.Key, holdings]{Name: "engine/holdings"}
 	readMethod      = wire.Method[readRequest, readReply]{Name: "engine/read"}
-	waitMethod      = wire.Method[wire.Empty, uint64]{Name: "engine/wait"}
+	waitMethod      = wire.Method[waitRequest, uint64]{Name: "engine/wait"}
 	fallbacksMethod = wire.Method[wire.Empty, []query.Fallback]{Name: "engine/fallbacks"}
 )
 
 func (e *Engine) servePeers(s wire.Server) {
-	holdingMethod.Handle(s, func(_ context.Context, key pane.Key) (holding, error) { return e.holding(key) })
+	holdingsMethod.Handle(s, func(_ context.Context, keys []pane.Key) (holdings, error) { return e.holdings(keys) })
 	readMethod.Handle(s, e.read)
 	s.Serve(answerMethod, e.answer)
-	waitMethod.Handle(s, func(ctx context.Context, _ wire.Empty) (uint64, error) { return e.waitHere(ctx) })
+	waitMethod.Handle(s, e.waitHere)
 	fallbacksMethod.Handle(s, func(context.Context, wire.Empty) ([]query.Fallback, error) { return e.Queries.Fallbacks(), nil })
 }
 
@@ -72,7 +73,15 @@ func (e *Engine) read(_ context.Context, request readRequest) (readReply, error)
 	e.mu.RLock()
 	l := e.ledger(request.Key)
 	var held pane.Coverage
+	var panes columns.Panes
+	landed := e.settled - 1
 	if l != nil {
+		panes = l.panes
+		for _, landing := range e.landingsOf(l) {
+			if len(landing.Spans.Intersect(spansOf(request.Promised))) > 0 {
+				landed = max(landed, landing.At)
+			}
+		}
 		held.Runs = append([]pane.Run{{Spans: l.fresh, AsOf: e.asOf}}, l.stale...)
 		for _, run := range request.Promised {
 			if len(run.Spans.Subtract(held.Since(run.AsOf))) > 0 {
@@ -96,11 +105,13 @@ func (e *Engine) read(_ context.Context, request readRequest) (readReply, error)
 		}
 		read.Matchers = append(read.Matchers, compiled)
 	}
-	t, err := e.store.Read(read, request.Times)
+	t, err := panes.Read(read, request.Times)
 	if err != nil {
 		return readReply{}, err
 	}
-	return newReadReply(t), nil
+	reply := newReadReply(t)
+	reply.Landed = landed
+	return reply, nil
 }
 
 // readReply is a table.Table on the wire. Columns travel as bytes, since CBOR would not keep the bits of Absent.
@@ -111,6 +122,8 @@ type readReply struct {
 	Histograms        [][]*histogram.FloatHistogram
 	Merges            native.Merges `cbor:",omitempty"`
 	Undecided         pane.Spans
+	// Landed is no earlier than the landing of any pane that was read, by the holder's clock.
+	Landed int64
 }
 
 func newReadReply(t *table.Table) readReply {

@@ -29,13 +29,13 @@ const (
 func (e *Engine) Wait(ctx context.Context) (uint64, error) {
 	for {
 		engines := e.otherEngines()
-		generations := make([]uint64, len(engines)+1)
-		group, ctx := errgroup.WithContext(ctx)
-		group.Go(func() (err error) { generations[len(engines)], err = e.waitHere(ctx); return err })
-		for i, id := range engines {
-			group.Go(func() (err error) { generations[i], err = e.waitThere(ctx, id); return err })
+		generations, err := e.waitOn(ctx, engines, waitRequest{})
+		if err == nil {
+			// Panes that were pulled apart can be read together only after a round has found them untouched.
+			await.Sleep(ctx, waitPoll)
+			_, err = e.waitOn(ctx, engines, waitRequest{RoundOnly: true})
 		}
-		if err := group.Wait(); err != nil {
+		if err != nil {
 			return 0, err
 		}
 		newest := generations[len(engines)]
@@ -43,6 +43,22 @@ func (e *Engine) Wait(ctx context.Context) (uint64, error) {
 			return newest, e.checkCopies(newest)
 		}
 	}
+}
+
+type waitRequest struct {
+	// RoundOnly asks for one round that begins after the call, and for no panes.
+	RoundOnly bool
+}
+
+// waitOn waits on other engines and on this one, and returns their generations in that order.
+func (e *Engine) waitOn(ctx context.Context, engines []string, request waitRequest) ([]uint64, error) {
+	generations := make([]uint64, len(engines)+1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) { generations[len(engines)], err = e.waitHere(ctx, request); return err })
+	for i, id := range engines {
+		group.Go(func() (err error) { generations[i], err = e.waitThere(ctx, id, request); return err })
+	}
+	return generations, group.Wait()
 }
 
 func (e *Engine) otherEngines() (ids []string) {
@@ -68,13 +84,13 @@ func (e *Engine) checkCopies(generation uint64) error {
 }
 
 // waitThere waits on another engine, for as long as the controller thinks that it is up.
-func (e *Engine) waitThere(ctx context.Context, id string) (uint64, error) {
+func (e *Engine) waitThere(ctx context.Context, id string, request waitRequest) (uint64, error) {
 	for {
 		n, known := e.follower.Catalog().Node(id)
 		if !known || n.Down {
 			return 0, nil
 		}
-		generation, err := waitMethod.Call(ctx, e.peers, wire.Peer{ID: id, URL: n.URL}, wire.Empty{})
+		generation, err := waitMethod.Call(ctx, e.peers, wire.Peer{ID: id, URL: n.URL}, request)
 		if err == nil {
 			return generation, nil
 		}
@@ -85,7 +101,7 @@ func (e *Engine) waitThere(ctx context.Context, id string) (uint64, error) {
 }
 
 // waitHere waits for this engine alone.
-func (e *Engine) waitHere(ctx context.Context) (uint64, error) {
+func (e *Engine) waitHere(ctx context.Context, request waitRequest) (uint64, error) {
 	e.mu.RLock()
 	before := e.rounds
 	e.mu.RUnlock()
@@ -102,7 +118,9 @@ func (e *Engine) waitHere(ctx context.Context) (uint64, error) {
 		if goal.asOf == 0 && e.vouched > before {
 			goal.asOf, goal.newest = e.asOf, min(e.written, e.asOf)
 		}
-		if goal.asOf != 0 {
+		if goal.asOf != 0 && request.RoundOnly {
+			pending = ""
+		} else if goal.asOf != 0 {
 			pending = e.pending(state.Catalog, goal, now)
 		}
 		e.mu.Unlock()

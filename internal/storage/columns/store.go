@@ -112,29 +112,42 @@ func lead(s *plan.Summary, parts [][]*summary.Block) (*summary.Block, error) {
 // that it needs is not held. While the keys of those panes stay the same, so does the slice Table.Series,
 // except for TopK, BottomK and leaders.
 func (st *Store) Read(r plan.Read, times []int64) (*table.Table, error) {
+	return st.Pin(r.Summary.Key).Read(r, times)
+}
+
+// Panes is one summary as it was at some moment. Later puts do not change it.
+type Panes struct {
+	store    *Store
+	snapshot *snapshot
+}
+
+// Pin returns the panes that a summary has now.
+func (st *Store) Pin(key pane.Key) Panes {
+	if sh := st.shelf(key); sh != nil {
+		return Panes{st, sh.snapshot.Load()}
+	}
+	return Panes{st, &snapshot{}}
+}
+
+// Read is Store.Read, for the summary that was pinned.
+func (p Panes) Read(r plan.Read, times []int64) (*table.Table, error) {
 	if r.Summary.Leaders.Only() && (len(r.Matchers) > 0 || regroups(r)) {
 		return nil, wire.Errorf(wire.Invalid, "summary %v keeps only its leaders, which cannot be filtered or regrouped", r.Summary.Key)
 	}
 	r.Summary = summary.Stored(r.Summary)
-	snap := &snapshot{}
-	if sh := st.shelf(r.Summary.Key); sh != nil {
-		snap = sh.snapshot.Load()
-	}
-	src, err := newSource(snap, r, times)
+	src, err := newSource(p.snapshot, r, times)
 	if err != nil {
 		return nil, err
 	}
-	return st.cache.read(r, times, src)
+	return p.store.cache.read(r, times, src)
 }
+
+// Revision is Store.Revision, for the summary that was pinned.
+func (p Panes) Revision(span pane.Span) uint64 { return p.snapshot.revision(span) }
 
 // Revision returns a number that rises whenever a pane in span is put, and that no other summary ever has.
 // It is 0 if the span has no panes.
-func (st *Store) Revision(key pane.Key, span pane.Span) uint64 {
-	if sh := st.shelf(key); sh != nil {
-		return sh.snapshot.Load().revision(span)
-	}
-	return 0
-}
+func (st *Store) Revision(key pane.Key, span pane.Span) uint64 { return st.Pin(key).Revision(span) }
 
 // Trim forgets the panes of s before a time.
 func (st *Store) Trim(s *plan.Summary, before int64) { st.loaded(s).trim(before) }

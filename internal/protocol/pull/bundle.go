@@ -1,0 +1,70 @@
+package pull
+
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// Bundles returns the indexes of wants, grouped by what must be evaluated together.
+//
+// Every Fetch keeps this rule: of the wants of one bundle that succeed, the panes at any one time reflect the
+// same writes of each source. An agent keeps it by reading one snapshot. The tiers above keep it by never
+// putting such panes together from two calls, whether to mend a failure or to spare a cache.
+func Bundles(p *plan.Plan, wants []Want) (bundles [][]int) {
+	places := map[int]int{}
+	for i, want := range wants {
+		number := p.Summary(want.Key).Bundle.Number
+		place, known := places[number]
+		if !known || number == 0 {
+			place, places[number], bundles = len(bundles), len(bundles), append(bundles, nil)
+		}
+		bundles[place] = append(bundles[place], i)
+	}
+	return bundles
+}
+
+// align forgets the panes of a bundle's wants at each time for which the cache does not have them all from one
+// fetch. One may have been evicted, failed, or been touched by a change that the others' windows do not reach.
+// The caller holds the lock.
+func (c *Cache) align(p *plan.Plan, wants []Want, bundle []int) {
+	fetches := map[int64]<-chan struct{}{}
+	var mixed []int64
+	for _, i := range bundle {
+		r := c.rows[slot{wants[i].Key, wants[i].Part}]
+		for _, t := range p.Summary(wants[i].Key).Grid.Times(wants[i].Span) {
+			var fetch <-chan struct{}
+			if r != nil {
+				if at := r.search(t); at < len(r.pieces) && r.pieces[at].span.Has(t) {
+					fetch = r.pieces[at].entry.done
+				}
+			}
+			if first, seen := fetches[t]; !seen {
+				fetches[t] = fetch
+			} else if first != fetch {
+				mixed = append(mixed, t)
+			}
+		}
+	}
+	for _, i := range bundle {
+		var panes []pane.Span
+		for _, t := range mixed {
+			if wants[i].Span.Has(t) {
+				panes = append(panes, p.Summary(wants[i].Key).Grid.Snap(pane.Span{From: t, To: t}))
+			}
+		}
+		for _, span := range pane.Set(panes...) {
+			c.cut(slot{wants[i].Key, wants[i].Part}, span, nil)
+		}
+	}
+}
+
+// Pick returns the elements of all at the given indexes.
+func Pick[T any](all []T, indexes []int) []T {
+	picked := slices.Grow([]T(nil), len(indexes))
+	for _, i := range indexes {
+		picked = append(picked, all[i])
+	}
+	return picked
+}

@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// keepLandings is how long after a pane has landed its ledger can say which pull brought it. By then it has
+// long been settled by a round, or is too stale for the default max_lag.
+const keepLandings = 2 * time.Minute
+
+// bundle is the summaries of one plan.Bundle that this engine holds, or one summary that is in none.
+// Whenever one of them lacks a pane, all are pulled at that time, and queries see the new panes together.
+type bundle struct {
+	ledgers []*ledger
+	// storing is held from a lane's first Put until its flights have landed. Otherwise the other lane, on landing
+	// its own flights, would publish some of these panes and not the rest.
+	storing sync.Mutex
+}
+
+func bundlesOf(ledgers []*ledger) (bundles []*bundle) {
+	numbered := map[int]*bundle{}
+	for _, l := range ledgers {
+		if l == nil {
+			continue
+		}
+		number := l.summary.Bundle.Number
+		if number == 0 || numbered[number] == nil {
+			numbered[number] = &bundle{}
+			bundles = append(bundles, numbered[number])
+		}
+		numbered[number].ledgers = append(numbered[number].ledgers, l)
+	}
+	return bundles
+}
+
+// convoy is the flights of one bundle in one batch.
+type convoy struct {
+	bundle  *bundle
+	flights []*flight
+}
+
+// landing is a pane.Landing on the monotonic clock, so that a correction of the engine's clock moves it too.
+type landing struct {
+	spans pane.Spans
+	at    time.Time
+	pull  uint64
+}
+
+// newLanding is for panes that have just been stored. Its number differs from those of other engines and lives.
+func newLanding() landing { return landing{at: time.Now(), pull: rand.Uint64()} }
+
+// note records that the panes in span came with a landing, and forgets where their forerunners came from.
+func (l *ledger) note(span pane.Span, newest landing) {
+	for i := range l.landings {
+		l.landings[i].spans = l.landings[i].spans.Subtract(pane.Spans{span})
+	}
+	newest.spans = pane.Spans{span}
+	l.landings = append(slices.DeleteFunc(l.landings, func(old landing) bool { return len(old.spans) == 0 }), newest)
+}
+
+// settle forgets old landings. The caller holds the lock.
+func (c *collector) settle() {
+	if c.settled == 0 {
+		c.settled = c.asOf // panes from the disk landed in an earlier life
+	}
+	c.settled = min(max(c.settled, c.asOf-keepLandings.Milliseconds()), c.asOf)
+	for l := range c.ledgers {
+		l.landings = slices.DeleteFunc(l.landings, func(old landing) bool { return c.clock.at(old.at).UnixMilli() < c.settled })
+	}
+}
+
+// landingsOf states a ledger's landings by the engine's clock. The caller holds the lock.
+func (c *collector) landingsOf(l *ledger) []pane.Landing {
+	landings := make([]pane.Landing, len(l.landings))
+	for i, own := range l.landings {
+		landings[i] = pane.Landing{Spans: own.spans, At: c.clock.at(own.at).UnixMilli(), Pull: own.pull}
+	}
+	return landings
+}
