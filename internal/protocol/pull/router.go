@@ -2,16 +2,31 @@ package pull
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
-// maxTries bounds the aggregators that one call is offered to.
-const maxTries = 6
+const (
+	// maxTries bounds the aggregators that one call is offered to.
+	maxTries = 6
+	// A shard has stalled once a call for its changes takes stalledAfter, and has recovered once one takes under promptWithin.
+	stalledAfter, promptWithin = 20 * time.Second, 5 * time.Second
+)
+
+var errRecovered = errors.New("the shard answers promptly again")
+
+// spell is the time from one recovery of a shard to the next.
+type spell struct {
+	ctx     context.Context
+	end     context.CancelFunc
+	stalled bool
+}
 
 // Router sends each call to the best aggregator that answers it. Any aggregator gives the same panes,
 // so failing over needs neither the controller nor the consent of the old one.
@@ -22,37 +37,71 @@ type Router struct {
 	mu sync.Mutex
 	// current is the aggregator that last reported each shard's changes, and so has its panes cached.
 	current map[int]string
+	spells  map[int]*spell
 }
 
 // NewRouter routes by the newest catalog.
 func NewRouter(t wire.Transport, catalog func() *plan.Catalog) *Router {
-	return &Router{transport: wire.NewWatcher(t), catalog: catalog, current: map[int]string{}}
+	return &Router{transport: wire.NewWatcher(t), catalog: catalog, current: map[int]string{}, spells: map[int]*spell{}}
 }
 
 // Changes asks what was written to a shard. It also returns the id of the aggregator that answered.
 func (r *Router) Changes(ctx context.Context, request ShardChangesRequest) (ShardChangesReply, string, error) {
+	began := time.Now()
 	reply, id, err := try(ctx, r, r.listed(request.Shard), ShardChanges, request)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s, took := r.spellOf(request.Shard), time.Since(began); took >= stalledAfter {
+		s.stalled = true
+	} else if s.stalled && err == nil && took < promptWithin {
+		s.end()
+		delete(r.spells, request.Shard)
+	}
 	if err != nil {
 		return reply, "", fmt.Errorf("no aggregator can complete shard %d: %w", request.Shard, err)
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
 	r.current[request.Shard] = id
 	return reply, id, nil
+}
+
+// spellOf needs mu.
+func (r *Router) spellOf(shard int) *spell {
+	if r.spells[shard] == nil {
+		ctx, end := context.WithCancel(context.Background())
+		r.spells[shard] = &spell{ctx: ctx, end: end}
+	}
+	return r.spells[shard]
+}
+
+// tryShard calls a shard's aggregators, and calls again if the shard recovers from a stall meanwhile. A call
+// that was caught in the stall may hang for minutes more, and its lane with it. No work is lost, since an
+// aggregator carries on without its caller, and the second call joins in.
+func tryShard[Reply any](ctx context.Context, r *Router, m wire.Method[ShardPanesRequest, Reply], request ShardPanesRequest) (Reply, error) {
+	for {
+		r.mu.Lock()
+		spell := r.spellOf(request.Shard).ctx
+		r.mu.Unlock()
+		call, cancel := context.WithCancelCause(ctx)
+		stop := context.AfterFunc(spell, func() { cancel(errRecovered) })
+		reply, _, err := try(call, r, r.warmest(request.Shard), m, request)
+		stop()
+		if cancel(nil); err == nil || !errors.Is(context.Cause(call), errRecovered) {
+			return reply, err
+		}
+	}
 }
 
 // Panes returns a Fetch of a shard's panes that reflect at least the cursor that floor then returns.
 func (r *Router) Panes(shard int, floor func() Cursor) Fetch {
 	return func(ctx context.Context, _ *plan.Plan, wants []Want) []Result {
-		reply, _, err := try(ctx, r, r.warmest(shard), ShardPanes, ShardPanesRequest{Shard: shard, Floor: floor(), Wants: wants})
+		reply, err := tryShard(ctx, r, ShardPanes, ShardPanesRequest{Shard: shard, Floor: floor(), Wants: wants})
 		return Results(wants, reply, err)
 	}
 }
 
 // Warm has a shard's panes made ready, and returns their size.
 func (r *Router) Warm(ctx context.Context, request ShardPanesRequest) (int64, error) {
-	bytes, _, err := try(ctx, r, r.warmest(request.Shard), ShardWarm, request)
-	return bytes, err
+	return tryShard(ctx, r, ShardWarm, request)
 }
 
 // warmest lists a shard's aggregators, beginning with the one that is serving it.
