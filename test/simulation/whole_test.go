@@ -51,7 +51,7 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 				write := func(n int64) {
 					var both []rawclient.Series
 					for _, metric := range []string{"started", "finished"} {
-						both = append(both, rawclient.Series{Labels: labels.FromStrings("__name__", metric, "host", "h0"), Samples: []rawclient.Sample{{T: at - 60_000 + n, F: float64(n)}}})
+						both = append(both, rawclient.Series{Labels: labels.FromStrings("__name__", metric, "host", "h0"), Samples: []rawclient.Sample{{T: at - 120_000 + n, F: float64(n)}}})
 					}
 					_, err := agent.Write(life.ctx, both)
 					require.NoError(s.t, err)

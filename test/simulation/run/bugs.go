@@ -76,4 +76,10 @@ var rareBugs = []bug{
 	{"TestAnEngineStatesAPeersFreshnessByItsOwnClock/read", []edit{{
 		"internal/role/engine/view.go", "coverage.Runs[i].AsOf -= v.ahead", "_ = i",
 	}}},
+	{"TestNoAnswerShowsHalfAWrite/planned_apart", []edit{{
+		"internal/execution/query/leaf.go", "	passOverTorn(r.leaves)\n", "",
+	}}},
+	{"TestNoAnswerShowsHalfAWrite/on_another_engine", []edit{{
+		"internal/role/engine/view.go", "if v.pinned && reply.Landed >= v.held.Clock {", "if false {",
+	}}},
 }
