@@ -53,31 +53,23 @@ func rawRestored(w *world, _ *trial.Host) rollback {
 
 // ringsLosePower loses what Cortex has acknowledged and the kernel has yet to write, which is about its last half minute.
 func ringsLosePower(w *world, rings ...*cortextest.Cluster) rollback {
-	replicas := []int{0, 1, 2}
-	each := func(do func(*cortextest.Cluster)) {
-		for _, ring := range rings {
-			do(ring)
-		}
-	}
-	eachDisk := func(do func(rig.Disk) error) {
-		each(func(ring *cortextest.Cluster) {
-			for _, i := range replicas {
-				w.Must(do(rig.Disk(ring.Disk(i))))
-			}
-		})
-	}
+	var cuts []func(replicas ...int)
 	return rollback{
 		mark: func() {
-			each(func(ring *cortextest.Cluster) { ring.Signal(syscall.SIGSTOP, replicas...) })
-			time.Sleep(100 * time.Millisecond) // Writes that are under way still finish.
-			eachDisk(rig.Disk.BackUp)
-			each(func(ring *cortextest.Cluster) { ring.Signal(syscall.SIGCONT, replicas...) })
+			for _, ring := range rings {
+				cuts = append(cuts, ring.Synced())
+			}
 		},
 		lose: func() {
-			each(func(ring *cortextest.Cluster) { ring.Kill(replicas...) })
-			eachDisk(rig.Disk.Restore)
+			for _, cutPower := range cuts {
+				cutPower(0, 1, 2)
+			}
 		},
-		restart: func() { each(func(ring *cortextest.Cluster) { ring.Restart(replicas...) }) },
+		restart: func() {
+			for _, ring := range rings {
+				ring.Restart(0, 1, 2)
+			}
+		},
 	}
 }
 

@@ -161,7 +161,7 @@ func (c *Cluster) start(i int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r, name := &c.replicas[i], fmt.Sprint("replica-", i)
-	require.NoError(c.t, os.MkdirAll(c.Disk(i), 0o755))
+	require.NoError(c.t, os.MkdirAll(filepath.Join(c.dir, name), 0o755))
 	log, err := os.OpenFile(c.logPath(i), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	require.NoError(c.t, err)
 	defer log.Close()
@@ -174,9 +174,6 @@ func (c *Cluster) start(i int) {
 	require.NoError(c.t, process.Start())
 	r.process = process
 }
-
-// Disk returns the folder that only one replica uses.
-func (c *Cluster) Disk(i int) string { return filepath.Join(c.dir, fmt.Sprint("replica-", i)) }
 
 func (c *Cluster) logPath(i int) string {
 	return filepath.Join(c.dir, fmt.Sprintf("replica-%d.log", i))
