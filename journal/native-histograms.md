@@ -49,6 +49,7 @@ After the changes above, 924 seeds of 40 queries found no further wrong answer o
 After a binary operator, Prometheus's range evaluation hands a sum its terms in the order of a Go map. With different zero thresholds, or observations in a bucket
 that lies within the zero bucket, its sum depends on that order: it keeps such observations of the first term, and drops those of the others. So Prometheus has
 no one answer there. Summaries leave those panes undecided, and the test compares such queries on such seeds only where summaries answered.
+A later failure was the test's own: a subquery at the start of one seed's slot of time reached the seed before, whose samples the oracle had not been given.
 
 ## Other ways to end a node
 

@@ -82,7 +82,8 @@ func trySeeds(t *testing.T, first, n uint64) {
 	group.SetLimit(2)
 	for i := range n {
 		group.Go(func() error {
-			store, err := stored(t.Context(), sent[i])
+			// At the start of a slot, a subquery looks back to the end of the seed before.
+			store, err := stored(t.Context(), slices.Concat(sent[max(i, 1)-1:i+1]...))
 			for k := 0; k < len(queries) && err == nil; k++ {
 				expr, start, end := queries[k], startOf(i), startOf(i)+dataSpan+step
 				var want *answer
@@ -95,7 +96,7 @@ func trySeeds(t *testing.T, first, n uint64) {
 					if err == nil && (got.source == "summary" || !orderMatters[i] || !slices.Contains(unordered, expr)) {
 						err = got.differs(want)
 					}
-					if assert.NoError(t, err, "-seed %d -seeds 1: %s from %s", first+i, expr, got.source); got.source == "summary" {
+					if assert.NoError(t, err, "-seed %d -seeds %d: %s from %s", first+max(i, 1)-1, min(i+1, 2), expr, got.source); got.source == "summary" {
 						fromSummaries.Add(1)
 						numbers.Add(int64(len(got.numbers)))
 					}
