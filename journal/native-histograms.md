@@ -45,7 +45,7 @@ Where the merge happens below `histogram_quantile` or a join on the agent, there
 
 ## What the property test found
 
-After the changes above, 924 seeds of 40 queries found no further wrong answer of Terrace's, and three in five answers came from summaries alone. Its first run did fail, on `sum(h * 2.5)` and the like, from raw as well.
+After the changes above, over 1,700 seeds of 40 queries found no further wrong answer of Terrace's, and three in five answers came from summaries alone. Its first run did fail, on `sum(h * 2.5)` and the like, from raw as well.
 After a binary operator, Prometheus's range evaluation hands a sum its terms in the order of a Go map. With different zero thresholds, or observations in a bucket
 that lies within the zero bucket, its sum depends on that order: it keeps such observations of the first term, and drops those of the others. So Prometheus has
 no one answer there. Summaries leave those panes undecided, and the test compares such queries on such seeds only where summaries answered.
