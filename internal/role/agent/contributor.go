@@ -28,6 +28,7 @@ func (a *Agent) Serve(s wire.Server) {
 	pull.AgentPanes.Handle(s, a.Panes)
 	pull.AgentPrepare.Handle(s, a.Prepare)
 	pull.AgentMeasure.Handle(s, a.Measure)
+	pull.AgentCount.Handle(s, a.Count)
 }
 
 // answersFor fails unless the agent is that member, and has issued every position up to the one given.

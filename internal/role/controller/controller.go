@@ -50,6 +50,7 @@ type controller struct {
 	leader   leader
 	edits    chan *edit
 	marks    marks
+	direct   direct
 	reports  reports
 	losses   *lossWatch
 	peers    atomic.Pointer[peers]
@@ -76,6 +77,7 @@ func newController(n *node.Node, raw rawclient.Store, options Options) *controll
 		replica:    replicaState{changed: make(chan struct{})},
 		edits:      make(chan *edit),
 		marks:      marks{writing: await.NewGate(1), wanted: await.NewSignal()},
+		direct:     direct{sweeping: await.NewGate(1), marking: await.NewGate(1)},
 		agentCalls: rate.NewLimiter(agentCallsPerSecond, agentCallsAtOnce),
 		planning:   await.NewGate(1),
 		reported:   await.NewSignal(),

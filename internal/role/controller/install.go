@@ -127,6 +127,9 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 		if err == nil {
 			err = c.stage(ctx, g, &d, token, r.reason)
 		}
+		if err == nil && d.Fits {
+			c.sweepForInstall(ctx)
+		}
 		if !errors.Is(err, rules.ErrOvertaken) {
 			return d.Planned, err
 		}

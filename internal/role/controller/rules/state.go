@@ -137,7 +137,11 @@ func (s *State) Roster(shard int) *plan.Roster {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(writers)) {
-		roster.Members = append(roster.Members, s.members[name].Member)
+		m := plan.Member{Name: name, Agent: name} // plan.DirectWriter has no record
+		if record := s.members[name]; record != nil {
+			m = record.Member
+		}
+		roster.Members = append(roster.Members, m)
 	}
 	return roster
 }

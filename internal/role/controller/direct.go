@@ -1,0 +1,317 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Summaries learn of a write from its agent. This file deals with the writes that had none: a sender that was pointed
+// at the raw store, or history that was there before the cluster. The leader lists the store's sources, claims the
+// strays for plan.DirectWriter, and writes that member's markers, so stand-ins evaluate them like any shared source.
+// If they are too many for that, it fences off the times that they have samples in. journal/direct-writes.md has the reasons.
+
+const (
+	// A sweep lists the sources of the last recentSpan, or those of all the time that plans reach.
+	recentSpan = 5 * time.Minute
+	// sweepBatch is how many sources one look-up asks about.
+	sweepBatch   = 200
+	sweepTimeout = 5 * time.Minute
+	// Markers of live strays cover the last minute in each round, and the last lateSpan each minute.
+	lateSpan = 15 * time.Minute
+	// remarkHistoryAfter is when a stray's history is marked once more. From then on the audit notices if it grows.
+	remarkHistoryAfter = 4 * time.Minute
+)
+
+// direct is the leader's memory of direct writes.
+type direct struct {
+	sweeping, marking await.Gate
+	// live is how many of the sources that plan.DirectWriter holds were in the last sweep of recent time.
+	live atomic.Int64
+	// remark is when history is next to be marked, or 0.
+	remark atomic.Int64
+}
+
+// onward returns the span from a time on. An end would hide late samples from some stores' look-ups.
+func onward(from int64) pane.Span { return pane.Span{From: from, To: rawclient.EndOfTime} }
+
+// paced returns a check that rests for some multiple of the time that it took, within bounds.
+// So a small store is swept often, and a large one spends a bounded share of its time on that.
+func paced(times, least, most time.Duration, run func(context.Context) error) func(context.Context) error {
+	var (
+		due time.Time
+		err error
+	)
+	return func(ctx context.Context) error {
+		if began := time.Now(); began.After(due) {
+			err = run(ctx)
+			if due = time.Now().Add(least); err == nil {
+				due = time.Now().Add(min(max(times*time.Since(began), least), most))
+			}
+		}
+		return err
+	}
+}
+
+// sweep is one comparison of the store's sources in a span with the rosters.
+type sweep struct {
+	*controller
+	labels plan.SourceLabels
+	// reach is the span that plans read, and span the part of it that is swept.
+	reach, span pane.Span
+	// strays are in the store's index and in no member's hands. The index may name some that have no samples in the span.
+	strays []plan.Source
+	// listed and unlisted divide the sources that plan.DirectWriter holds, by whether the index names them.
+	listed, unlisted []plan.Source
+}
+
+// sweep lists the sources since a time, and passes the result to f. It does nothing while there is no plan.
+func (c *controller) sweep(ctx context.Context, since int64, f func(context.Context, *sweep) error) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
+	defer cancel()
+	s, planned := &sweep{controller: c}, false
+	if err := c.lead(ctx, func(state *rules.State) {
+		var from int64
+		from, planned = state.Reach(c.now())
+		s.labels, s.reach, s.span = state.Catalog().SourceLabels, onward(from), onward(max(from, since))
+		planned = planned && state.Upgraded()
+	}); err != nil || !planned {
+		return err
+	}
+	querier, err := c.raw.Querier(s.span.From, s.span.To)
+	if err != nil {
+		return err
+	}
+	defer querier.Close()
+	sources, err := evaluate.Sources(ctx, querier, s.labels)
+	if err != nil {
+		return err
+	}
+	slices.Sort(sources)
+	if err := c.direct.sweeping.Enter(ctx); err != nil {
+		return err
+	}
+	defer c.direct.sweeping.Leave()
+	// An agent claims a source before it writes it, so rosters that are read after the store have all that agents wrote.
+	var held []plan.Source
+	if err := c.lead(ctx, func(state *rules.State) { s.strays, held = state.Strays(sources, s.span.From), state.Direct() }); err != nil {
+		return err
+	}
+	for _, source := range held {
+		_, listed := slices.BinarySearch(sources, source)
+		if source == plan.Unlabelled {
+			if listed, err = s.present(ctx, []plan.Source{source}, s.span); err != nil {
+				return err
+			}
+		}
+		if listed {
+			s.listed = append(s.listed, source)
+		} else {
+			s.unlisted = append(s.unlisted, source)
+		}
+	}
+	return f(ctx, s)
+}
+
+// sweepRecent finds the senders that are writing straight to the store now.
+func (c *controller) sweepRecent(ctx context.Context) error {
+	return c.sweep(ctx, c.now()-recentSpan.Milliseconds(), func(ctx context.Context, s *sweep) error {
+		taken, fits, err := s.takeStrays(ctx)
+		if err != nil {
+			return err
+		}
+		c.direct.live.Store(int64(len(s.listed) + taken))
+		if fits {
+			return nil
+		}
+		return c.do(ctx, func(ch *rules.Change) { ch.Fence(rawclient.EndOfTime) })
+	})
+}
+
+// sweepAll finds the history that no agent wrote. It alone sees enough to let go of sources, and to lower the fence.
+func (c *controller) sweepAll(ctx context.Context) error {
+	return c.sweep(ctx, 0, func(ctx context.Context, s *sweep) error {
+		var fence int64
+		_, fits, err := s.takeStrays(ctx)
+		if err == nil && !fits {
+			fence, err = s.newestStray(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		return c.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
+			ch.ReleaseDirect(s.unlisted)
+			ch.Fence(fence)
+			return nil
+		})
+	})
+}
+
+// sweepForInstall lets a new plan's first answers count the history that the store was loaded with.
+// A store too large for that is left to the next sweep.
+func (c *controller) sweepForInstall(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	c.warn(ctx, "Cannot list the raw store's sources yet", c.sweepAll(ctx))
+	c.warn(ctx, "Cannot list the raw store's recent sources yet", c.sweepRecent(ctx))
+}
+
+// takeStrays takes in all the strays that have samples, or none if there is no room for them.
+func (s *sweep) takeStrays(ctx context.Context) (taken int, fits bool, err error) {
+	var found []plan.Source
+	for batch := range s.batches {
+		if present, err := s.present(ctx, batch, s.span); err != nil {
+			return 0, false, err
+		} else if present {
+			found = append(found, batch...)
+		}
+		if err := s.replica.peek(func(state *rules.State) { fits = state.RoomForDirect(found) }); err != nil || !fits {
+			return 0, false, err
+		}
+	}
+	if len(found) == 0 {
+		return 0, true, nil
+	}
+	// Marking history has engines build it again, which a sender that has only just begun does not call for.
+	changed := pane.Span{From: s.reach.From, To: s.now() - lateSpan.Milliseconds()}
+	older, err := evaluate.Count(ctx, s.raw, s.labels, found, changed, 1)
+	if err != nil && !wire.Is(err, wire.TooLarge) {
+		return 0, false, err
+	} else if err == nil && older == 0 {
+		changed.From = changed.To
+	}
+	return len(found), true, s.takeIn(ctx, found, changed.From)
+}
+
+// batches yields the strays. The one that the index cannot vouch for goes alone, or it would be taken in with any other.
+func (s *sweep) batches(yield func([]plan.Source) bool) {
+	labelled := slices.DeleteFunc(slices.Clone(s.strays), func(source plan.Source) bool { return source == plan.Unlabelled })
+	if len(labelled) == len(s.strays) || yield([]plan.Source{plan.Unlabelled}) {
+		slices.Chunk(labelled, sweepBatch)(yield)
+	}
+}
+
+func (s *sweep) present(ctx context.Context, sources []plan.Source, span pane.Span) (bool, error) {
+	present, err := evaluate.Present(ctx, s.raw, s.labels, sources, span)
+	if wire.Is(err, wire.TooLarge) {
+		return true, nil
+	}
+	return present, err
+}
+
+// newestStray returns a time after which no stray has a sample.
+func (s *sweep) newestStray(ctx context.Context) (int64, error) {
+	var fence int64
+	if err := s.replica.peek(func(state *rules.State) { fence = state.Fenced() }); err != nil {
+		return 0, err
+	}
+	// The present fence is among the times tried, so that it stays put while it holds.
+	times := []int64{cmp.Or(fence, rawclient.EndOfTime), rawclient.EndOfTime}
+	for age := recentSpan.Milliseconds(); s.now()-age > s.span.From; age *= 2 {
+		times = append(times, s.now()-age)
+	}
+	slices.Sort(times)
+	for batch := range s.batches {
+		for times[0] < rawclient.EndOfTime {
+			if present, err := s.present(ctx, batch, onward(times[0]+1)); err != nil {
+				return 0, err
+			} else if !present {
+				break
+			}
+			times = times[1:]
+		}
+	}
+	return times[0], nil
+}
+
+// takeIn claims sources for plan.DirectWriter, and has the panes since a time built again.
+// The marker goes first: a claim without one, as after a crash between the two, would leave those panes as they were for good.
+func (c *controller) takeIn(ctx context.Context, sources []plan.Source, since int64) error {
+	marked, err := c.markDirect(ctx, since)
+	if err != nil {
+		return err
+	}
+	var position plan.Position
+	if err := c.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
+		ch.ClaimDirect(sources, marked)
+		position = ch.Catalog().Position
+		return nil
+	}); err != nil {
+		return err
+	}
+	c.log.Warn("Taking in sources that were written straight to the raw store", "count", len(sources), "first", sources[0])
+	if since < c.now()-2*lateSpan.Milliseconds() {
+		c.direct.remark.Store(c.now() + remarkHistoryAfter.Milliseconds()) // it may still be being loaded
+	}
+	return c.mark(ctx, position)
+}
+
+// markDirect writes a marker of plan.DirectWriter that covers a time and all since.
+func (c *controller) markDirect(ctx context.Context, since int64) (plan.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	if err := c.direct.marking.Enter(ctx); err != nil {
+		return 0, err
+	}
+	defer c.direct.marking.Leave()
+	// Readers would miss a marker that lay before one of another leader's.
+	now := c.now()
+	newest, err := c.newestMarker(ctx, plan.DirectWriter, plan.Position(now-1))
+	if err != nil {
+		return 0, err
+	}
+	marker := rawclient.Marker{Writer: plan.DirectWriter, Position: max(plan.Position(now), newest+1), Changed: pane.Span{From: since, To: now}}
+	_, err = c.raw.Write(ctx, nil, &marker)
+	return marker.Position, err
+}
+
+// keepMarkingDirect returns the check that writes the markers which live strays' senders do not.
+func (c *controller) keepMarkingDirect() func(context.Context) error {
+	var lateMarked time.Time
+	return func(ctx context.Context) (err error) {
+		now, due := c.now(), c.direct.remark.Load()
+		switch {
+		case due != 0 && due <= now:
+			var since int64
+			if err = c.replica.peek(func(s *rules.State) { since, _ = s.Reach(now) }); err == nil {
+				_, err = c.markDirect(ctx, since)
+			}
+			if err == nil {
+				c.direct.remark.CompareAndSwap(due, 0)
+			}
+		case c.direct.live.Load() == 0:
+		case time.Since(lateMarked) >= time.Minute:
+			if _, err = c.markDirect(ctx, now-lateSpan.Milliseconds()); err == nil {
+				lateMarked = time.Now()
+			}
+		default:
+			_, err = c.markDirect(ctx, now-time.Minute.Milliseconds())
+		}
+		return err
+	}
+}
+
+// describeDirect adds what direct writes are costing to a status.
+func (c *controller) describeDirect(status *admin.Status, s *rules.State) {
+	const remedy = "Point their senders at an agent. A source that an agent writes is summarised with its history."
+	if fence := s.Fenced(); fence != 0 {
+		times := "no time"
+		if fence < rawclient.EndOfTime {
+			times = "nothing up to " + time.UnixMilli(fence).UTC().Format(time.RFC3339)
+		}
+		problem(status, "direct_writes", remedy, "the raw store has over %d sources that no agent wrote, so %s is served from summaries", rules.MaxDirect, times)
+	} else if direct := s.Direct(); len(direct) > 0 && c.direct.live.Load() > 0 {
+		problem(status, "direct_writes", remedy, "%d sources were written straight to the raw store, such as %.80s, and are read from there", len(direct), direct[0])
+	}
+}
