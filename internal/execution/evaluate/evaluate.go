@@ -18,6 +18,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -32,6 +33,8 @@ const maxTime = 1 << 43
 type Evaluator struct {
 	plan   *plan.Plan
 	inputs []*input
+	// metrics are all that the inputs read.
+	metrics pane.Metrics
 	// engine is made when an input first needs it, since its metrics alone take 250 KiB.
 	engine func() *promql.Engine
 	budget budget
@@ -53,7 +56,12 @@ func Prepare(p *plan.Plan) (*Evaluator, error) {
 	e.SetCalls(defaultLiveCalls, defaultLongCalls)
 	e.memos.slots, e.rounds.byName = map[string]*slot{}, map[string]*round{}
 	e.SetMemoBytes(MemoBytes)
-	for _, s := range p.Summaries {
+	for i, s := range p.Summaries {
+		if own := pane.MetricsOf(s.Metrics...); i == 0 {
+			e.metrics = own
+		} else {
+			e.metrics = e.metrics.Union(own)
+		}
 		in, err := compile(s)
 		if err != nil {
 			return nil, wire.Errorf(wire.Invalid, "cannot summarise %s: %v", s.Input, err)

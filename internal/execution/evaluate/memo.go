@@ -90,9 +90,9 @@ func nameOf(t *task, sources *sourceSet) string {
 	return name.String() + sources.name()
 }
 
-// find returns a memo that is good for an edition at some times, or else whether to make one.
+// find returns a memo that is good for an edition of some metrics at some times, or else whether to make one.
 // The first call for a name makes none, since it may be the only one.
-func (m *memos) find(name string, edition samples.Edition, times pane.Span) (_ *memo, worthMaking bool) {
+func (m *memos) find(name string, edition samples.Edition, times pane.Span, metrics pane.Metrics) (_ *memo, worthMaking bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := m.slots[name]
@@ -107,7 +107,7 @@ func (m *memos) find(name string, edition samples.Edition, times pane.Span) (_ *
 	s.until = max(s.until, times.To+memoAhead)
 	switch {
 	case s.memo == nil && s.spoilt:
-		if s.calm++; !s.edition.Agrees(edition, pane.Span{From: math.MinInt64, To: times.From - memoBehind}) {
+		if s.calm++; !s.edition.Agrees(edition, pane.Span{From: math.MinInt64, To: times.From - memoBehind}, metrics) {
 			s.calm = 0
 		}
 		if s.edition = edition; s.calm >= calmCalls {
@@ -117,11 +117,11 @@ func (m *memos) find(name string, edition samples.Edition, times pane.Span) (_ *
 	case times.From < s.memo.panes.From && s.strays < maxStrays:
 		s.strays++
 		return nil, false
-	case s.memo.panes.Intersect(times) == times && s.edition.Agrees(edition, s.memo.past):
+	case s.memo.panes.Intersect(times) == times && s.edition.Agrees(edition, s.memo.past, metrics):
 		s.edition, s.uses, s.strays = edition, s.uses+1, 0
 		return s.memo, false
 	default:
-		s.spoilt, s.calm, s.edition = !s.edition.Agrees(edition, s.memo.past), 0, edition
+		s.spoilt, s.calm, s.edition = !s.edition.Agrees(edition, s.memo.past, metrics), 0, edition
 		m.sweep(times.From)
 		m.empty(s)
 	}

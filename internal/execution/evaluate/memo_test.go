@@ -102,7 +102,7 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 			plain := spy{store, func(*storage.SelectHints) error { return nil }}
 			add := func(batch ...rawclient.Series) {
 				require.NoError(t, store.Add(batch))
-				editions.Touch(rawclient.Hull(batch))
+				editions.Touch(pane.OfAll(rawclient.Hull(batch)))
 			}
 			var remembered int
 			for range 50 {
@@ -121,7 +121,7 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 					add(odd)
 				case 5:
 					require.NoError(t, store.Trim(now-2*hour))
-					editions.Touch(pane.Span{To: now - 2*hour})
+					editions.Touch(pane.OfAll(pane.Span{To: now - 2*hour}))
 				case 6, 7, 8, 9:
 					require.NoError(t, store.Sync(nil))
 				}
@@ -280,7 +280,7 @@ func TestAStandInReadsALongWindowOnceForManyPanes(t *testing.T) {
 	e, editions, long := prepare(t, s), new(samples.Editions), 0
 	raw := countingLongReads(t, &long)
 	for at := int64(3 * hour); at < 3*hour+10*minute; at += 15_000 {
-		editions.Touch(pane.Span{From: start + at, To: start + at})
+		editions.Touch(pane.OfAll(pane.Span{From: start + at, To: start + at}))
 		result := e.Panes(t.Context(), evaluate.Followed{Queryable: raw, Edition: editions.Current()}, hostA, []pull.Want{want(s, at, at)})[0]
 		require.InDelta(t, 3, read(t, s, result).Values[0][0], 1e-9)
 	}
@@ -296,7 +296,7 @@ func TestAMemoReturnsSoonAfterABacklog(t *testing.T) {
 	at := int64(3 * hour)
 	longReads := func(calls int, late int64) int {
 		for long = 0; calls > 0; calls, at = calls-1, at+15_000 {
-			editions.Touch(pane.Span{From: start + at - late, To: start + at - late})
+			editions.Touch(pane.OfAll(pane.Span{From: start + at - late, To: start + at - late}))
 			result := e.Panes(t.Context(), evaluate.Followed{Queryable: raw, Edition: editions.Current()}, hostA, []pull.Want{want(s, at, at)})[0]
 			require.InDelta(t, 3, read(t, s, result).Values[0][0], 1e-9)
 		}

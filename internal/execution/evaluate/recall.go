@@ -53,7 +53,7 @@ func (c *call) recall(ctx context.Context, querier storage.Querier, edition samp
 	for _, t := range c.tasks {
 		if t.suitsMemo(window) {
 			name := nameOf(t, c.sources)
-			if m, worthMaking := c.memos.find(name, edition, t.panes()); m != nil {
+			if m, worthMaking := c.memos.find(name, edition, t.panes(), pane.MetricsOf(t.feeds[0].job.summary.Metrics...)); m != nil {
 				t.use(name, m)
 			} else if worthMaking {
 				due = append(due, t)

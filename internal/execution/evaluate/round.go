@@ -72,7 +72,7 @@ func (e *Evaluator) fromRound(ctx context.Context, store *samples.Store, sources
 	}
 	// The edition is taken first. The evaluation may then see a later one, which only makes the next check stricter.
 	edition := store.Edition()
-	if r.edition.Agrees(edition, pane.Span{From: math.MinInt64, To: span.To}) && r.span.Intersect(span) == span {
+	if r.edition.Agrees(edition, pane.Span{From: math.MinInt64, To: span.To}, e.metrics) && r.span.Intersect(span) == span {
 		if results := r.answer(wants); results != nil {
 			return results
 		}

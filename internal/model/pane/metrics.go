@@ -32,3 +32,16 @@ func (m Metrics) Meets(o Metrics) bool {
 		return found
 	})
 }
+
+// MostMetrics is the most that a change names. One of more says that all may have changed.
+const MostMetrics = 256
+
+// Union returns the metrics in m or o, or all metrics if those are over MostMetrics.
+func (m Metrics) Union(o Metrics) Metrics {
+	both := slices.Concat(m, o)
+	slices.Sort(both)
+	if both = slices.Compact(both); len(m) == 0 || len(o) == 0 || len(both) > MostMetrics {
+		return nil
+	}
+	return both
+}

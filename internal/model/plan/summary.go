@@ -50,6 +50,8 @@ type Summary struct {
 	Kind Kind     `json:"kind"`
 	// Input is a PromQL instant vector that can be evaluated on each source alone.
 	Input string `json:"input"`
+	// Metrics are the names of all that Input reads, or nil if it may read any.
+	Metrics []string `json:"metrics,omitempty"`
 	// Local has the matching labels of each join or inner aggregation of Input that names its labels.
 	// Input is local to a source only if each list has the label that names that source. A pane with a
 	// series for which that is not so is undecided.
@@ -102,8 +104,9 @@ func (l Leaders) Only() bool { return l != Leaders{} }
 // Union returns the leaders that include both l and o.
 func (l Leaders) Union(o Leaders) Leaders { return Leaders{max(l.Top, o.Top), max(l.Bottom, o.Bottom)} }
 
-// Touched returns the panes that depend on samples in changed, as snapped spans.
-func (s *Summary) Touched(changed pane.Spans) pane.Spans {
+// Touched returns the panes that depend on changed samples, as snapped spans.
+func (s *Summary) Touched(changes pane.Changes) pane.Spans {
+	changed := changes.Of(pane.MetricsOf(s.Metrics...))
 	spans := make([]pane.Span, len(changed))
 	for i, c := range changed {
 		spans[i] = s.Grid.Snap(pane.Span{From: c.From, To: c.To + s.Reach})

@@ -57,6 +57,19 @@ func (in *Input) Metric() string {
 	return ""
 }
 
+// Metrics returns the sorted names of all metrics that the input reads, or nil if some selector names none.
+func (in *Input) Metrics() (names []string) {
+	for _, filters := range in.selectors {
+		i := slices.IndexFunc(filters, func(f filter) bool { return f.name == model.MetricNameLabel && f.op == labels.MatchEqual })
+		if i < 0 {
+			return nil
+		}
+		names = append(names, filters[i].value)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
 // Pins reports whether every selector requires one non-empty value of one of the given labels.
 func (in *Input) Pins(names []string) bool {
 	for _, filters := range in.selectors {

@@ -128,7 +128,7 @@ func (c *candidate) unknown() bool { return c.declared == cardinality{} && c.mea
 // summary returns c as a summary without reservations or engines.
 func (c *candidate) summary(s spec, at placement) *plan.Summary {
 	out := &plan.Summary{
-		Kind: c.Kind, Input: c.input, Local: c.Input.Local, Grouping: c.Grouping, K: s.k, Leaders: s.leaders,
+		Kind: c.Kind, Input: c.input, Metrics: c.Input.Metrics(), Local: c.Input.Local, Grouping: c.Grouping, K: s.k, Leaders: s.leaders,
 		Scale: s.scale, Target: s.target, Grid: s.grid, History: s.history, Reach: c.Input.Reach, Tier: at.tier, Parts: at.parts,
 	}
 	switch c.Kind {

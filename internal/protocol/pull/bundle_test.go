@@ -36,6 +36,6 @@ func TestCacheNeverMixesTwoFetchesOfABundle(t *testing.T) {
 	get(1)
 	require.Equal(t, [3][]int64{{20, 40, 60}, {20, 40, 60}}, get(0, 1, 2), "they were fetched apart")
 	require.Zero(t, get(0, 1, 2))
-	cache.Invalidate(pane.Spans{{From: 15, To: 15}})
+	cache.Invalidate(pane.OfAll(pane.Span{From: 15, To: 15}))
 	require.Equal(t, [3][]int64{{20, 40}, {20, 40}}, get(0, 1, 2), "only one window reaches the change")
 }

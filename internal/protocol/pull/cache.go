@@ -232,15 +232,16 @@ func assemble(ctx context.Context, uses []piece) Result {
 	return Result{Blocks: blocks, Blank: blank}
 }
 
-// Invalidate forgets the panes that depend on samples in changed.
-func (c *Cache) Invalidate(changed pane.Spans) {
-	if len(changed) == 0 {
+// Invalidate forgets the panes that depend on changed samples.
+func (c *Cache) Invalidate(changed pane.Changes) {
+	times := changed.Times()
+	if len(times) == 0 {
 		return
 	}
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
 	for at, r := range c.rows {
-		if r.pieces[len(r.pieces)-1].span.To < changed[0].From {
+		if r.pieces[len(r.pieces)-1].span.To < times[0].From {
 			continue // the usual case: only samples newer than every pane
 		}
 		for _, span := range r.summary.Touched(changed) {

@@ -65,8 +65,8 @@ type ChangesRequest struct {
 type ChangesReply struct {
 	// Position is the member's newest, and never less than After.
 	Position plan.Position
-	// Changed holds the timestamps of all samples marked in (After, Position]. It may hold more.
-	Changed pane.Spans
+	// Changed holds the timestamps and metrics of all samples marked in (After, Position]. It may hold more.
+	Changed pane.Changes
 	// Progress has that of each of Sources that sent lately and has not ended.
 	Progress []pane.Progress
 	// Memory is the summary memory in use, in bytes.

@@ -67,7 +67,7 @@ func (c *child) fetch(_ context.Context, p *plan.Plan, wants []Want) (results []
 func TestCacheFetchesOnlyWhatIsMissingOrTouched(t *testing.T) {
 	p, c, cache := testPlan(1), &child{t: t}, NewPool(1<<20, time.Hour).NewCache()
 	cache.Get(t.Context(), p, want(p, 30, 80), c.fetch)
-	cache.Invalidate(pane.Spans{{From: 45, To: 46}})
+	cache.Invalidate(pane.OfAll(pane.Span{From: 45, To: 46}))
 	got := cache.Get(t.Context(), p, want(p, 20, 90), c.fetch)
 	require.Equal(t, [][]int64{{30, 40, 50, 60, 70, 80}, {20}, {50, 60}, {90}}, c.asked)
 	require.True(t, covers(got[0].Blocks, []int64{20, 30, 40, 50, 60, 70, 80, 90}))
@@ -81,7 +81,7 @@ func TestCacheSharesAFetchButKeepsNothingThatAChangeOvertook(t *testing.T) {
 			gets.Go(func() { cache.Get(t.Context(), p, want(p, 10, 30), c.fetch) })
 			synctest.Wait()
 		}
-		cache.Invalidate(pane.Spans{{From: 30, To: 30}})
+		cache.Invalidate(pane.OfAll(pane.Span{From: 30, To: 30}))
 		close(c.hold)
 		gets.Wait()
 		cache.Get(t.Context(), p, want(p, 10, 30), c.fetch)

@@ -42,7 +42,7 @@ type ShardChangesRequest struct {
 // ShardChangesReply covers every write to the roster's sources acknowledged before the request was sent.
 type ShardChangesReply struct {
 	Cursor  Cursor
-	Changed pane.Spans
+	Changed pane.Changes
 	// Behind has the sources that are behind at some time up to Through.
 	Behind Behind
 	// Clock is the aggregator's wall clock, by which an engine notices that its own is wrong.

@@ -53,6 +53,8 @@ type batch struct {
 	body    []byte
 	sources []plan.Source
 	newest  int64
+	// onlyOwn means that the markers stand for the batch's samples alone, and not for others found in the raw store.
+	onlyOwn bool
 	// spans are what the markers must cover, and markers all that were ever issued for the batch.
 	spans   []pane.Span
 	markers []rawclient.Marker

@@ -79,7 +79,7 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 		if err != nil {
 			return pull.ChangesReply{}, err
 		}
-		reply.Changed = changedBy(markers)
+		reply.Changed = pane.OfAll(changedBy(markers)...)
 	}
 	err := a.local.use(func(store Samples) error {
 		reply.Progress = store.Progress(held)

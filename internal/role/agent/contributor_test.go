@@ -37,7 +37,7 @@ func TestCounterAcrossRestarts(t *testing.T) {
 				h.steady("one", 2*time.Minute)
 				h.requireIncrease("one", now(), 300)
 				h.requireIncrease("one", ago(time.Hour), 300)
-				changed := h.changes(before).Changed
+				changed := h.changes(before).Changed.Times()
 				require.True(t, changed.Has(now()))
 				require.False(t, changed.Has(ago(time.Hour)), "history was not dirtied")
 				h.requireLevel("one")
@@ -76,11 +76,11 @@ func TestChanges(t *testing.T) {
 			h.write(point("x", "one", w.start-i*10_000, 1))
 		}
 		for _, i := range []int{0, 500, 600, 1099} {
-			changed := h.changes(positions[i]).Changed
+			changed := h.changes(positions[i]).Changed.Times()
 			require.Len(t, changed, 1100-i)
 			require.Equal(t, w.start-int64(i)*10_000, changed.Hull().To)
 		}
-		require.Empty(t, h.changes(pull.Now).Changed)
+		require.Empty(t, h.changes(pull.Now).Changed.Times())
 
 		_, err := h.agent.Changes(t.Context(), pull.ChangesRequest{Member: "b"})
 		require.True(t, wire.Is(err, wire.Unavailable))

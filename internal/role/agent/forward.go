@@ -27,7 +27,9 @@ func (w *writer) logMarkers(b *batch, r record) error {
 	if err := w.claims.save(); err != nil {
 		return err
 	}
-	spans := coarsen(pane.Set(b.spans...).Union(w.claims.found(b.sources)))
+	found := w.claims.found(b.sources)
+	spans := coarsen(pane.Set(b.spans...).Union(found))
+	b.onlyOwn = b.onlyOwn && len(found) == 0
 	if len(spans) == 0 && len(b.spans) > 0 {
 		spans = pane.Spans{nothing}
 	}

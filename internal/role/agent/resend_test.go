@@ -93,7 +93,7 @@ func TestAStoreThatIsRestoredFromABackupIsMended(t *testing.T) {
 				}
 				pass(11 * time.Second)
 				require.Equal(t, want, slices.Concat(w.dump(w.store(), "one"), w.dump(w.store(), "gone")))
-				require.True(t, h.changes(before).Changed.Has(w.start+(10*time.Minute-20*time.Hour).Milliseconds()))
+				require.True(t, h.changes(before).Changed.Times().Has(w.start+(10*time.Minute-20*time.Hour).Milliseconds()))
 				w.requireAllMarked()
 				h.requireLevel("one")
 			})

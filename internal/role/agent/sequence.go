@@ -7,10 +7,21 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// maxRecent bounds the markers kept in memory. Readers further behind are answered from the raw store.
-const maxRecent = 1024
+const (
+	// maxRecent bounds the markers kept in memory. Readers further behind are answered from the raw store.
+	maxRecent = 1024
+	// punctual is the age, in milliseconds, up to which a sample is in time for its pane's first pull.
+	punctual = 5000
+)
+
+// published is a marker as its member remembers it. The raw store's copy names no metrics.
+type published struct {
+	position plan.Position
+	change   pane.Change
+}
 
 // sequence is a member's place in its markers.
 type sequence struct {
@@ -21,7 +32,7 @@ type sequence struct {
 	// applied is the last batch that published accounts for.
 	applied uint64
 	// recent has every marker in (recentAfter, published], oldest first.
-	recent      []rawclient.Marker
+	recent      []published
 	recentAfter plan.Position
 	// claimed is the latest position that a reader has named.
 	claimed plan.Position
@@ -38,26 +49,46 @@ func (s *sequence) issue(writer string, spans []pane.Span, clock int64) []rawcli
 }
 
 // publish takes markers in rising order, and ignores those that are published already.
-func (s *sequence) publish(markers []rawclient.Marker) {
+func (s *sequence) publish(markers []rawclient.Marker) { s.publishOf(markers, nil) }
+
+// publishOf is publish, given the metrics of some of the markers. The others may change any metric.
+func (s *sequence) publishOf(markers []rawclient.Marker, metrics map[plan.Position]pane.Metrics) {
 	for _, m := range markers {
 		if m.Position > s.published {
-			s.published, s.recent = m.Position, append(s.recent, m)
+			change := pane.Change{Spans: pane.Set(m.Changed), Metrics: metrics[m.Position]}
+			s.published, s.recent = m.Position, append(s.recent, published{m.Position, change})
 		}
 	}
 	s.issued = max(s.issued, s.published)
 	if len(s.recent) > maxRecent {
 		cut := len(s.recent) - maxRecent/2
-		s.recentAfter, s.recent = s.recent[cut-1].Position, slices.Clone(s.recent[cut:])
+		s.recentAfter, s.recent = s.recent[cut-1].position, slices.Clone(s.recent[cut:])
 	}
 }
 
-// changed returns the times marked in (after, published]. It reports false if it no longer knows them all.
-func (s *sequence) changed(after plan.Position) (pane.Spans, bool) {
+// changed returns what was marked in (after, published]. It reports false if it no longer knows them all.
+func (s *sequence) changed(after plan.Position) (pane.Changes, bool) {
 	if after < s.recentAfter {
 		return nil, false
 	}
-	first := sort.Search(len(s.recent), func(i int) bool { return s.recent[i].Position > after })
-	return changedBy(s.recent[first:]), true
+	first := sort.Search(len(s.recent), func(i int) bool { return s.recent[i].position > after })
+	var changes pane.Changes
+	for _, marker := range s.recent[first:] {
+		changes = append(changes, marker.change)
+	}
+	return changes.Merge(), true
+}
+
+// metrics returns what each marker of a batch was issued for, if that is no more than the batch's own samples.
+func (b *batch) metrics(now int64) map[plan.Position]pane.Metrics {
+	if !b.onlyOwn {
+		return nil
+	}
+	metrics := map[plan.Position]pane.Metrics{}
+	for _, m := range b.markers {
+		metrics[m.Position] = samples.ChangeIn(b.series, m.Changed, now-punctual).Metrics
+	}
+	return metrics
 }
 
 func changedBy(markers []rawclient.Marker) pane.Spans {

@@ -109,6 +109,7 @@ func (w *writer) commit(ctx context.Context, b *batch) {
 		b.reply(nil)
 		return
 	}
+	b.onlyOwn = len(b.spans) == 0
 	for _, span := range spans {
 		if !w.own.isResend(ctx, b, span) {
 			b.spans = append(b.spans, span)
@@ -159,10 +160,10 @@ func (w *writer) apply(b *batch) {
 	}
 	w.raw.noteRefusals(b.refusals)
 	w.claims.announced(b.sources, changedBy(b.markers))
-	times := clusters(kept)
+	times, metrics := clusters(kept), b.metrics(w.wall.now())
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
 	w.own.arrivals.add(times, b.markers)
-	w.own.sequence.publish(b.markers)
+	w.own.sequence.publishOf(b.markers, metrics)
 	w.own.sequence.applied = max(w.own.sequence.applied, b.number)
 }

@@ -145,7 +145,7 @@ func TestBatchInDoubtIsFinishedBeforeAnyOther(t *testing.T) {
 		w.setFault(nil)
 		pass(10 * time.Second)
 		require.NoError(t, h.agent.Ready())
-		require.Equal(t, pane.Spans{{From: w.start - 3_600_000, To: w.start - 3_600_000}}, h.changes(before).Changed)
+		require.Equal(t, pane.Spans{{From: w.start - 3_600_000, To: w.start - 3_600_000}}, h.changes(before).Changed.Times())
 		require.Len(t, w.dump(w.raw, "one"), 2, "no backlog was kept")
 		h.requireLevel("one")
 	})
@@ -237,7 +237,7 @@ func TestForeignStoreThatLosesAcknowledgedWrites(t *testing.T) {
 			}
 			pass(time.Minute)
 			require.Equal(t, want, w.dump(w.store(), "one"))
-			require.True(t, h.changes(before).Changed.Has(w.start+scrape.Milliseconds()))
+			require.True(t, h.changes(before).Changed.Times().Has(w.start+scrape.Milliseconds()))
 			_, n := w.marked(0)
 			pass(10 * time.Minute)
 			_, later := w.marked(0)

@@ -118,7 +118,7 @@ func (s *shard) standInFor(c *contributor) pull.Fetch {
 		results := s.standIns.panes(c.sourceNames(), &c.editions)(ctx, p, wants)
 		for i := 0; i < len(known) && remembered != math.MinInt64; i++ {
 			reply, err := s.standIns.changes(ctx, known[i].member.Name, known[i].after)
-			if err != nil || len(reply.Changed.Intersect(pane.Spans{{From: 0, To: remembered}})) > 0 {
+			if err != nil || len(reply.Changed.Times().Intersect(pane.Spans{{From: 0, To: remembered}})) > 0 {
 				return s.standIns.panes(c.sourceNames(), nil)(ctx, p, wants)
 			}
 		}

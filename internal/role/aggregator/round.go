@@ -83,7 +83,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.view, s.ended, s.endedAt = next, s.begun, time.Now()
-	var changed []pane.Span
+	var changed pane.Changes
 	for i, w := range next.writers {
 		if answers[i].late && !w.late {
 			s.log.Info("standing in", "agent", w.Name, "err", answers[i].why)
@@ -96,7 +96,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 		c.idle, c.behind, c.progressKnown = len(news[i].changed) == 0, news[i].behind, true
 		c.invalidate(news[i].changed)
 	}
-	s.cache.Invalidate(pane.Set(changed...))
+	s.cache.Invalidate(changed.Merge())
 	return nil
 }
 
@@ -161,13 +161,13 @@ func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
 
 // news is what a round learned of one contributor.
 type news struct {
-	changed pane.Spans
+	changed pane.Changes
 	behind  []pane.Progress
 }
 
 func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]answer) (n news, err error) {
 	for _, w := range c.writers {
-		n.changed = n.changed.Union(answers[w].Changed)
+		n.changed = n.changed.Merge(answers[w].Changed...)
 	}
 	switch {
 	case c.owner != nil && answers[c.owner].progress:

@@ -53,7 +53,7 @@ func (s *shard) changes(ctx context.Context, request pull.ShardChangesRequest) (
 	for _, c := range s.view.contributors {
 		reply.Behind.Add(pane.Through(c.behind, request.Through))
 	}
-	var changed []pane.Span
+	var changed pane.Changes
 	var unlogged []question
 	if request.After != nil {
 		after := rewind(s.view.roster, *request.After)
@@ -72,7 +72,7 @@ func (s *shard) changes(ctx context.Context, request pull.ShardChangesRequest) (
 	for _, answer := range answers {
 		changed = append(changed, answer.Changed...)
 	}
-	reply.Changed = pane.Set(changed...)
+	reply.Changed = changed.Merge()
 	return reply, err
 }
 

@@ -77,7 +77,7 @@ func (s *standIns) changes(ctx context.Context, member string, after plan.Positi
 			changed = append(changed, m.Changed)
 		}
 	}
-	reply.Changed = pane.Set(changed...)
+	reply.Changed = pane.OfAll(changed...)
 	return reply, err
 }
 

@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -40,7 +40,7 @@ type writer struct {
 
 type logged struct {
 	through plan.Position
-	changed pane.Spans
+	changed pane.Changes
 }
 
 // contributor is the sources that one member owns, or that the same members share.
@@ -103,17 +103,17 @@ func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
 	return v
 }
 
-// invalidate forgets all that depends on samples in changed.
-func (c *contributor) invalidate(changed pane.Spans) {
+// invalidate forgets all that depends on changed samples.
+func (c *contributor) invalidate(changed pane.Changes) {
 	if len(changed) > 0 {
-		c.editions.Touch(changed.Hull())
+		c.editions.Touch(changed)
 	}
 	c.cache.Invalidate(changed)
 }
 
 // clear forgets all that depends on any sample.
 func (c *contributor) clear() {
-	c.editions.Touch(pane.Span{From: math.MinInt64, To: math.MaxInt64})
+	c.editions.Touch(pane.OfAll(pane.Span{From: -rawclient.EndOfTime, To: rawclient.EndOfTime}))
 	c.cache.Clear()
 }
 
@@ -167,7 +167,7 @@ func peerOf(m plan.Member) wire.Peer { return wire.Peer{ID: m.Agent, URL: m.URL}
 func (w *writer) jump(position plan.Position) { w.position, w.base, w.log = position, position, nil }
 
 // record moves to a position, given at least the changes since the present one.
-func (w *writer) record(position plan.Position, changed pane.Spans) {
+func (w *writer) record(position plan.Position, changed pane.Changes) {
 	if w.position == pull.Now {
 		w.jump(position)
 	}
@@ -181,7 +181,7 @@ func (w *writer) record(position plan.Position, changed pane.Spans) {
 }
 
 // since returns at least the changes after a position. It reports false if the log does not go back that far.
-func (w *writer) since(after plan.Position) (changed []pane.Span, ok bool) {
+func (w *writer) since(after plan.Position) (changed pane.Changes, ok bool) {
 	for _, entry := range w.log {
 		if entry.through > after {
 			changed = append(changed, entry.changed...)

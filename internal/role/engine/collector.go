@@ -261,7 +261,7 @@ func (c *collector) apply(id int, reply pull.ShardChangesReply) {
 		return
 	}
 	c.shards[id].cache.Invalidate(reply.Changed)
-	c.written = max(c.written, reply.Changed.Hull().To)
+	c.written = max(c.written, reply.Changed.Times().Hull().To)
 	for l := range c.ledgers {
 		l.touch(reply.Changed, c.asOf)
 	}

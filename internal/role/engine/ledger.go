@@ -49,7 +49,7 @@ func (l *ledger) history(through int64) pane.Span {
 }
 
 // touch marks the panes that depend on changed samples as no fresher than asOf.
-func (l *ledger) touch(changed pane.Spans, asOf int64) {
+func (l *ledger) touch(changed pane.Changes, asOf int64) {
 	touched := l.summary.Touched(changed)
 	l.stale = addRun(l.stale, l.fresh.Intersect(touched), asOf)
 	l.fresh = l.fresh.Subtract(touched)

@@ -13,9 +13,9 @@ func TestLedgerKeepsTheAsOfOfEachInterval(t *testing.T) {
 	l := &ledger{summary: &plan.Summary{Grid: pane.Grid{10}, Reach: 15, History: 1000}}
 	l.begin(pane.Span{From: 1, To: 100}).land()
 
-	l.touch(pane.Spans{{From: 25, To: 25}}, 500)
+	l.touch(pane.OfAll(pane.Span{From: 25, To: 25}), 500)
 	require.Equal(t, pane.Spans{{From: 21, To: 40}}, l.needed(pane.Span{From: 1, To: 100}))
-	l.touch(pane.Spans{{From: 35, To: 35}}, 600)
+	l.touch(pane.OfAll(pane.Span{From: 35, To: 35}), 600)
 	require.Equal(t, []pane.Run{
 		{Spans: pane.Spans{{From: 1, To: 20}, {From: 51, To: 100}}, AsOf: 700},
 		{Spans: pane.Spans{{From: 21, To: 40}}, AsOf: 500},
@@ -25,7 +25,7 @@ func TestLedgerKeepsTheAsOfOfEachInterval(t *testing.T) {
 	// A change that overtakes the repair leaves its panes stale, though fresher than they were.
 	repair := l.begin(pane.Span{From: 21, To: 50})
 	require.Empty(t, l.needed(pane.Span{From: 1, To: 100}))
-	l.touch(pane.Spans{{From: 45, To: 45}}, 700)
+	l.touch(pane.OfAll(pane.Span{From: 45, To: 45}), 700)
 	repair.land()
 	require.Equal(t, []pane.Run{
 		{Spans: pane.Spans{{From: 1, To: 40}, {From: 61, To: 100}}, AsOf: 800},

@@ -19,23 +19,28 @@ type Edition struct {
 // make one edition, so a busy sender does not push the older ones out. The zero value is ready for use.
 type Editions struct {
 	mu sync.Mutex
-	// touched[n%keptEditions] holds the times at which edition n differs from the one before.
-	touched [keptEditions]pane.Span
+	// touched[n%keptEditions] holds the times and metrics in which edition n differs from the one before.
+	touched [keptEditions]pane.Changes
 	newest  uint64
 	// unseen is set while nobody has the newest edition.
 	unseen bool
 }
 
-// Touch records that samples in span have changed.
-func (e *Editions) Touch(span pane.Span) {
+// Touch records that samples have changed.
+func (e *Editions) Touch(changes pane.Changes) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.unseen {
-		span = hull(span, e.touched[e.newest%keptEditions])
+		changes = changes.Merge(e.touched[e.newest%keptEditions]...)
 	} else {
 		e.newest, e.unseen = e.newest+1, true
 	}
-	e.touched[e.newest%keptEditions] = span
+	// One span for each entry keeps an edition small, however long nobody asks for it.
+	hulls := make(pane.Changes, len(changes))
+	for i, c := range changes {
+		hulls[i] = pane.Change{Spans: pane.Set(c.Spans.Hull()), Metrics: c.Metrics}
+	}
+	e.touched[e.newest%keptEditions] = hulls
 }
 
 // Current returns the edition that has every change so far.
@@ -46,8 +51,8 @@ func (e *Editions) Current() Edition {
 	return Edition{e, e.newest}
 }
 
-// Agrees reports whether two editions are known to have the same samples in span.
-func (e Edition) Agrees(o Edition, span pane.Span) bool {
+// Agrees reports whether two editions are known to have the same samples of some metrics in span.
+func (e Edition) Agrees(o Edition, span pane.Span, metrics pane.Metrics) bool {
 	if e.of == nil || e.of != o.of {
 		return false
 	}
@@ -58,7 +63,7 @@ func (e Edition) Agrees(o Edition, span pane.Span) bool {
 		return false
 	}
 	for n := max(e.number, o.number); n > older; n-- {
-		if !e.of.touched[n%keptEditions].Intersect(span).Empty() {
+		if len(e.of.touched[n%keptEditions].Of(metrics).Intersect(pane.Spans{span})) > 0 {
 			return false
 		}
 	}

@@ -206,9 +206,12 @@ func (s *Store) Add(batch []rawclient.Series) error {
 	}
 	// Tails go first, so that Check never takes a held sample for a new one.
 	s.tails.Observe(batch...)
+	since := s.tails.punctual()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.editions.Touch(s.head.add(batch))
+	span := s.head.add(batch)
+	late, punctual := span.Intersect(pane.Span{From: span.From, To: since - 1}), span.Intersect(pane.Span{From: since, To: span.To})
+	s.editions.Touch(pane.OfAll(punctual).Merge(ChangeIn(batch, late, since)))
 	return nil
 }
 
@@ -289,7 +292,7 @@ func (s *Store) Trim(before int64) error {
 	trimmed := s.segments[:n]
 	s.mu.Lock()
 	if s.segments = slices.Clone(s.segments[n:]); n > 0 {
-		s.editions.Touch(pane.Span{From: math.MinInt64, To: partitionSpan(trimmed[n-1].partition()).To})
+		s.editions.Touch(pane.OfAll(pane.Span{From: -rawclient.EndOfTime, To: partitionSpan(trimmed[n-1].partition()).To}))
 	}
 	s.mu.Unlock()
 	discard(trimmed)

@@ -139,6 +139,13 @@ func (t *Tails) forget() {
 	}
 }
 
+// punctual returns the time from which a sample is about as new as the newest.
+func (t *Tails) punctual() int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return max(t.newest, 0) - Patience
+}
+
 func (t *Tails) len() int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()

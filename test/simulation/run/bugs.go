@@ -43,7 +43,7 @@ var bugs = []bug{
 	}}},
 	{"a late sample's repair is skipped", []edit{{
 		"internal/role/engine/collector.go", "l.touch(reply.Changed, c.asOf)",
-		"l.touch(reply.Changed.Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}}), c.asOf)",
+		"l.touch(pane.OfAll(reply.Changed.Times().Intersect(pane.Spans{{From: c.through - 200_000, To: math.MaxInt64 / 2}})...), c.asOf)",
 	}}},
 	{"a stand-in does not read a cut-off agent's markers", []edit{{
 		"internal/role/aggregator/standin.go", "if after != pull.Now {", "if false {",
