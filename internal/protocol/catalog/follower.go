@@ -48,6 +48,9 @@ type Follower struct {
 	losses *lossGuard
 	// took is how long the last call to the controller took, or 0 if it failed.
 	took atomic.Int64
+	// fetched is set once the plans are the controller's own. The saved ones may have been written by an
+	// older release, which left out the fields that it did not know, such as a summary's bundle.
+	fetched atomic.Bool
 
 	mu      sync.Mutex
 	state   State
@@ -125,8 +128,12 @@ func (f *Follower) Refresh(ctx context.Context) (clock int64, err error) {
 }
 
 func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
-	old := f.State()
-	reply, err := ask(ctx, f, controlapi.Catalog, controlapi.CatalogRequest{Have: old.Catalog.Revision})
+	trusted, old := f.fetched.Load(), f.State()
+	request := controlapi.CatalogRequest{Have: old.Catalog.Revision}
+	if !trusted {
+		request.Have, old.Plans = 0, nil
+	}
+	reply, err := ask(ctx, f, controlapi.Catalog, request)
 	if err != nil || reply.Catalog == nil {
 		return reply.Clock, err
 	}
@@ -145,6 +152,7 @@ func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 	defer f.mu.Unlock()
 	if f.state.Catalog == old.Catalog || f.state.Catalog.Revision < reply.Catalog.Revision {
 		f.state.Catalog, f.state.Plans, f.unsaved = reply.Catalog, plans, true
+		f.fetched.Store(true)
 	}
 	return reply.Clock, nil
 }
