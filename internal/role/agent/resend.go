@@ -256,6 +256,10 @@ func (r *resender) mark(ctx context.Context, times pane.Spans) error {
 }
 
 func (r *resender) sendAgain(ctx context.Context, series []rawclient.Series) error {
+	series, err := r.spareMixed(ctx, series)
+	if err != nil || len(series) == 0 {
+		return err
+	}
 	again := &request{series: series, again: true}
 	again.sources, again.newest = describe(r.sourceLabels, series)
 	if err := r.claim(ctx, again.sources, again.newest); err != nil {
@@ -273,6 +277,29 @@ func (r *resender) sendAgain(ctx context.Context, series []rawclient.Series) err
 	}
 	r.metrics.resent.Add(float64(countSamples(without(series, refusals))))
 	return nil
+}
+
+// spareMixed cuts each series that has both floats and histograms down to the samples that the store does not show.
+// Cortex 1.21 can corrupt such a series if it gets its samples late and repeatedly, and then fails to compact.
+func (r *resender) spareMixed(ctx context.Context, all []rawclient.Series) ([]rawclient.Series, error) {
+	isMixed := func(s rawclient.Series) bool {
+		return slices.ContainsFunc(s.Samples, func(s rawclient.Sample) bool { return s.H == nil && !s.Stale() }) &&
+			slices.ContainsFunc(s.Samples, func(s rawclient.Sample) bool { return s.H != nil && !s.Stale() })
+	}
+	mixed := slices.DeleteFunc(slices.Clone(all), func(s rawclient.Series) bool { return !isMixed(s) })
+	if len(mixed) == 0 {
+		return all, nil
+	}
+	ctx, cancel := r.attempt(ctx, attemptTimeout)
+	defer cancel()
+	held, err := rawclient.Compare(ctx, r.opts.Raw, mixed, rawclient.Hull(mixed), false)
+	if err != nil {
+		return nil, err
+	}
+	for i, h := range held {
+		mixed[i].Samples = h.Absent
+	}
+	return append(slices.DeleteFunc(slices.Clone(all), isMixed), occupied(mixed)...), nil
 }
 
 // insist calls attempt until it succeeds or ctx ends, since no sender will try again. Unlike persist, it holds up no other write.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -185,6 +186,29 @@ func TestABatchInDoubtAtALossIsSentAgain(t *testing.T) {
 		pass(time.Minute)
 		require.True(t, h.confirmed(notice))
 		require.Equal(t, want, w.dump(w.store(), "one"))
+	})
+}
+
+func TestASeriesOfFloatsAndHistogramsIsSentOnlyWhatItLacks(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		mixed := point("x", "one", ago(scrape), 1)
+		mixed.Samples = append(mixed.Samples, rawclient.Sample{T: now(), H: &histogram.FloatHistogram{Count: 1, ZeroCount: 1}})
+		h.write(mixed)
+		pass(time.Second)
+		calls := w.count(nil)
+		notice := w.announce(w.start)
+		pass(time.Minute)
+		require.True(t, h.confirmed(notice))
+		require.Zero(t, calls()["raw series"])
+
+		w.loseSamples(rawclient.NewMemory())
+		w.announce(w.start)
+		pass(time.Minute)
+		held, err := rawclient.Compare(t.Context(), w.store(), []rawclient.Series{mixed}, rawclient.Hull([]rawclient.Series{mixed}), false)
+		require.NoError(t, err)
+		require.Empty(t, held[0].Absent)
 	})
 }
 

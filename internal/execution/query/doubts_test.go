@@ -1,0 +1,29 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/prometheus/prometheus/promql/promqltest"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+func TestAnswersThatReachAnUnmendedLossWarnOfIt(t *testing.T) {
+	e := New(nil, promqltest.LoadedStorage(t, "load 1m\n  m 1x120\n"), Limits{}, nil)
+	loss := plan.Loss{Arrived: pane.Span{From: 600_000, To: 900_000}, State: plan.Overdue, Silent: 2}
+	e.Losses = func() []plan.Loss { return []plan.Loss{loss} }
+	warnings := func(query string) []string {
+		answer, err := e.Query(t.Context(), Request{Query: query, Start: 7_200_000, End: 7_200_000})
+		require.NoError(t, err)
+		defer answer.Close()
+		warnings, _ := answer.Annotations.AsStrings(query, 10, 10)
+		return warnings
+	}
+	require.Empty(t, warnings("m"))
+	require.Contains(t, warnings("sum_over_time(m[2h])")[0], "2 agents have not come back")
+	require.Len(t, warnings("m offset 110m"), 1)
+	loss.State = plan.Covered
+	require.Empty(t, warnings("sum_over_time(m[2h])"))
+}
