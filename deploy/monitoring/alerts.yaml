@@ -50,7 +50,7 @@ groups:
       - alert: TerraceRawStoreLostWrites
         expr: count by (job) (increase(terrace_agent_log_replays_total[30m]) > 0)
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} agents found that the raw store had lost acknowledged writes, and sent them again."}
+        annotations: {summary: "{{ $value }} agents have sent the raw store writes again that it may have lost."}
       - alert: TerraceRawDiskFilling
         expr: predict_linear(terrace_raw_disk_room_bytes[6h], 86400) < 0
         for: 1h

@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -289,6 +291,20 @@ func (r *ringWatch) awaitProbe(ctx context.Context, after time.Time) {
 		r.hurry.Send()
 		if !await.SleepUnless(ctx, controlapi.CheckedPatience/2, probed) {
 			return
+		}
+	}
+}
+
+// describeLosses reports those that reads are refused for, or that answers warn of.
+func describeLosses(status *admin.Status, losses []plan.Loss) {
+	for _, loss := range losses {
+		what := fmt.Sprintf("ring %d of the raw store may have lost writes that it took after %s", loss.Ring+1, time.UnixMilli(loss.Arrived.From).UTC().Format(time.RFC3339))
+		switch loss.State {
+		case plan.Open:
+			problem(status, "raw_loss", "Wait. Agents are sending them again.", "%s, and its reads are refused", what)
+		case plan.Overdue:
+			problem(status, "raw_loss", "Start them on their own disks. The controller's log names one.", "%s, and %d agents have not sent them again", what, loss.Silent)
+		case plan.Covered, plan.Lasting: // there is nothing to do
 		}
 	}
 }
