@@ -15,7 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -112,7 +111,7 @@ func TestScraping(t *testing.T) {
 		}
 	})
 	server := httptest.NewServer(mux)
-	defer server.Close()
+	t.Cleanup(server.Close)
 
 	dir, target := t.TempDir(), strings.TrimPrefix(server.URL, "http://")
 	for name, text := range map[string]string{
@@ -124,18 +123,8 @@ scrape_configs:
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
-	n := &node.Node{
-		ID: "a", Dir: t.TempDir(), Public: http.NewServeMux(), Peers: wire.HTTPServer{Mux: http.NewServeMux()},
-		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-	}
-	controller := &controlapi.Client{Transport: wire.HTTPTransport{Client: server.Client()}, URLs: []string{server.URL}}
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() {
-		assert.NoError(t, agent.Run(ctx, n, controller, raw, agent.Config{ScrapeConfig: filepath.Join(dir, "scrape.yml")}))
-	})
+	ctx := t.Context()
+	runScraping(t, server, raw, filepath.Join(dir, "scrape.yml"))
 
 	read := func(name string) (samples []rawclient.Sample) {
 		q, _ := raw.Querier(0, rawclient.EndOfTime)

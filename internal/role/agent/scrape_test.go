@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -26,6 +25,21 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
 
+// runScraping runs the agent role until the test ends. The server is its controller.
+func runScraping(t *testing.T, server *httptest.Server, raw rawclient.Store, scrapeConfig string) *node.Node {
+	n := &node.Node{
+		ID: "a", Dir: t.TempDir(), Public: http.NewServeMux(), Peers: wire.HTTPServer{Mux: http.NewServeMux()},
+		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+	}
+	controller := &controlapi.Client{Transport: wire.HTTPTransport{Client: server.Client()}, URLs: []string{server.URL}}
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		assert.NoError(t, agent.Run(t.Context(), n, controller, raw, agent.Config{ScrapeConfig: scrapeConfig}))
+	})
+	return n
+}
+
 func TestAHangUpOrARequestReloadsScraping(t *testing.T) {
 	mux := http.NewServeMux()
 	controlapi.Enrol.Handle(wire.HTTPServer{Mux: mux}, grantAll())
@@ -34,7 +48,7 @@ func TestAHangUpOrARequestReloadsScraping(t *testing.T) {
 		fmt.Fprintf(w, "%s{host=\"db\"} 1\n", r.PathValue("metric"))
 	})
 	server := httptest.NewServer(mux)
-	defer server.Close()
+	t.Cleanup(server.Close)
 	path := filepath.Join(t.TempDir(), "scrape.yml")
 	configure := func(metric string) {
 		text := fmt.Sprintf("scrape_configs: [{job_name: j, scrape_interval: 100ms, metrics_path: /page/%s, static_configs: [{targets: [%q]}]}]",
@@ -44,23 +58,14 @@ func TestAHangUpOrARequestReloadsScraping(t *testing.T) {
 	configure("first")
 
 	raw := rawclient.NewMemory()
-	n := &node.Node{
-		ID: "a", Dir: t.TempDir(), Public: http.NewServeMux(), Peers: wire.HTTPServer{Mux: http.NewServeMux()},
-		Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
-	}
-	controller := &controlapi.Client{Transport: wire.HTTPTransport{Client: server.Client()}, URLs: []string{server.URL}}
-	ctx, cancel := context.WithCancel(t.Context())
-	var running sync.WaitGroup
-	defer running.Wait()
-	defer cancel()
-	running.Go(func() { assert.NoError(t, agent.Run(ctx, n, controller, raw, agent.Config{ScrapeConfig: path})) })
+	n := runScraping(t, server, raw, path)
 	// The exporter's host must not take the place of the agent's.
 	await := func(metric string) {
 		require.Eventually(t, func() bool { return storetest.Read(t, raw, "a")[metric] != nil }, time.Minute, 10*time.Millisecond, metric)
 	}
 	reload := func(caller wire.Identity) *httptest.ResponseRecorder {
 		w := httptest.NewRecorder()
-		n.Public.ServeHTTP(w, httptest.NewRequestWithContext(wire.WithCaller(ctx, caller), http.MethodPost, "http://localhost/-/reload", nil))
+		n.Public.ServeHTTP(w, httptest.NewRequestWithContext(wire.WithCaller(t.Context(), caller), http.MethodPost, "http://localhost/-/reload", nil))
 		return w
 	}
 	await("first")

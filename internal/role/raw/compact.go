@@ -62,12 +62,12 @@ func (db *database) compact(ctx context.Context, late bool) error {
 		// A write in progress may lower the head's oldest time, and what lies before the block is deleted with it.
 		head.WaitForAppendersOverlapping(head.MinTime()/block*block + block - 1)
 		from := head.MinTime()
-		if err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(head, from, from/block*block+block-1)); err != nil {
-			return err
+		err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(head, from, from/block*block+block-1))
+		if failure := db.rewriter().secureCheckpoint(); failure != nil {
+			db.logs.fail(failure) // Opening the database again undoes the checkpoint.
+			return failure
 		}
-		// That may have replaced old segments of the log by a checkpoint, which now holds the only record of live series.
-		if err := (rewriter{db.Dir(), db.log, 1}).secureCheckpoint(); err != nil {
-			db.logs.fail(err)
+		if err != nil {
 			return err
 		}
 	}
@@ -78,6 +78,8 @@ func (db *database) compact(ctx context.Context, late bool) error {
 	}
 	return db.Compact(ctx)
 }
+
+func (db *database) rewriter() rewriter { return rewriter{db.Dir(), db.log, 1} }
 
 // moveLate moves out-of-order samples to blocks.
 //
@@ -110,12 +112,18 @@ func (db *database) newCompactor(ctx context.Context, r prometheus.Registerer, l
 	return compactor{inner, db}, err
 }
 
-// Write is first called by a move of late samples once its walk has ended.
+// Write is first called by a move of late samples once its walk has ended. A block from the head is followed by a checkpoint.
 func (c compactor) Write(dest string, b tsdb.BlockReader, from, to int64, base *tsdb.BlockMeta) ([]ulid.ULID, error) {
 	if admit := c.db.admitLate.Load(); admit != nil {
 		(*admit)()
 	}
-	return c.Compactor.Write(dest, b, from, to, base)
+	written, err := c.Compactor.Write(dest, b, from, to, base)
+	if _, fromHead := b.(*tsdb.RangeHead); fromHead && err == nil {
+		if err := c.db.rewriter().holdLog(); err != nil { // as on a file system without hard links
+			c.db.log.Warn("Cannot keep the log until its checkpoint is known to be on disk", "err", err)
+		}
+	}
+	return written, err
 }
 
 // Plan puts off a merge whose block would seem to hold samples that are still only in the head.

@@ -19,12 +19,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
-const (
-	// unsyncedBytes is more of the in-order log than the writes in progress can add between two syncs.
-	unsyncedBytes = 2 * wlog.DefaultSegmentSize
-	// syncedName is a file in a checkpoint's directory. It says that the segments beside it are known to be on disk.
-	syncedName = "synced"
-)
+// unsyncedBytes is more of the in-order log than the writes in progress can add between two syncs.
+const unsyncedBytes = 2 * wlog.DefaultSegmentSize
 
 // rewriter makes sure that what can be read from a TSDB's logs is on disk, by copying it to new files.
 //
@@ -48,7 +44,13 @@ func (r rewriter) repair() error {
 	if err := os.RemoveAll(filepath.Join(r.dir, "chunks_head")); err != nil {
 		return err
 	}
-	inOrder, err := newestSegments(filepath.Join(r.dir, "wal"), unsyncedBytes)
+	if err := r.undoDoubtfulCheckpoint(); err != nil {
+		return err
+	}
+	if err := r.secureCheckpoint(); err != nil {
+		return err
+	}
+	inOrder, err := newestSegments(r.wal(), unsyncedBytes)
 	if err != nil {
 		return err
 	}
@@ -56,32 +58,7 @@ func (r rewriter) repair() error {
 	if err != nil {
 		return err
 	}
-	if err := r.secureCheckpoint(); err != nil {
-		return err
-	}
 	return r.rewrite(append(inOrder, late...))
-}
-
-// secureCheckpoint rewrites the newest checkpoint, unless that has been done. The TSDB ignores a failure to sync one.
-func (r rewriter) secureCheckpoint() error {
-	dir, _, err := wlog.LastCheckpoint(filepath.Join(r.dir, "wal"))
-	if errors.Is(err, record.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	synced := filepath.Join(dir, syncedName)
-	if _, err := os.Stat(synced); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	segments, err := allSegments(dir)
-	if err != nil {
-		return err
-	}
-	if err := r.rewrite(segments); err != nil {
-		return err
-	}
-	return os.WriteFile(synced, nil, 0o644)
 }
 
 func allSegments(dir string) ([]string, error) { return newestSegments(dir, math.MaxInt64) }

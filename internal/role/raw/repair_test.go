@@ -71,11 +71,32 @@ func TestACheckpointIsWrittenAgain(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(filepath.Join(checkpoint, syncedName)), "a compaction secures its checkpoint")
 
-	// So does a start, if the process ended before it could.
+	// So does a start, for one that an older version made.
 	wipe := doubt(t, filepath.Join(checkpoint, "0*"))
 	open(t, dir).stop()
 	wipe()
 	storetest.RequireSame(t, want, storetest.Read(t, open(t, dir), "h"))
+}
+
+func TestACheckpointThatNeverReachedTheDiskIsUndone(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, dir)
+	want := map[string][]rawclient.Sample{"a": writeHourly(t, s, 14)}
+	// The process ends between the TSDB's checkpoint and its own rewriting of it.
+	wal, checkpoint := filepath.Join(dir, "tsdb", "wal"), ""
+	for secured := true; secured; {
+		from := s.db.Head().MinTime()
+		require.NoError(t, s.db.CompactHead(tsdb.NewRangeHead(s.db.Head(), from, from+1)))
+		var err error
+		checkpoint, _, err = wlog.LastCheckpoint(wal)
+		require.NoError(t, err)
+		_, err = os.Stat(filepath.Join(checkpoint, syncedName))
+		secured = err == nil
+	}
+	s.stop()
+	doubt(t, filepath.Join(checkpoint, "0*"))()
+	storetest.RequireSame(t, want, storetest.Read(t, open(t, dir), "h"))
+	require.NoDirExists(t, filepath.Join(dir, "tsdb", "held"))
 }
 
 func TestALowerRetentionFreesAFullDisk(t *testing.T) {

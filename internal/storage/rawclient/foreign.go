@@ -58,7 +58,7 @@ const tooLarge = "the raw store, or a proxy before it, takes no request as large
 // A body that could not be read gets a 400 too.
 var (
 	overloaded = regexp.MustCompile(`(?i)rate limit|too many (requests|inflight|HA replica)|unexpected EOF|i/o timeout|connection reset|deadline exceeded|context canceled`)
-	selective  = regexp.MustCompile(`(?i)series limit|max.series|too many series|too far in the future|timestamp too new`)
+	selective  = regexp.MustCompile(seriesLimit.String() + `|too far in the future|timestamp too new`)
 )
 
 func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {

@@ -40,7 +40,7 @@ type spool struct {
 	// lost is told of each scrape that leaves the queue unsent.
 	lost func(cause error)
 	// free returns the free bytes of the disk.
-	free func() (int64, error)
+	free func() (uint64, error)
 
 	mu               sync.Mutex
 	waiting          []spooled
@@ -58,10 +58,10 @@ type spooled struct {
 
 // openSpool takes up the scrapes that an earlier process left.
 func openSpool(dir string, limit int64, lost func(error)) (*spool, error) {
-	s := &spool{dir: dir, limit: limit, lost: lost, free: func() (int64, error) {
+	s := &spool{dir: dir, limit: limit, lost: lost, free: func() (uint64, error) {
 		var stat syscall.Statfs_t
 		err := syscall.Statfs(dir, &stat)
-		return int64(stat.Bavail) * int64(stat.Bsize), err
+		return stat.Bavail * uint64(stat.Bsize), err
 	}}
 	_ = os.MkdirAll(dir, 0o750) // A full disk must not keep the agent from starting. Each write tries again.
 	entries, err := os.ReadDir(dir)
@@ -115,7 +115,7 @@ func (s *spool) write(scrape *spooled) error {
 	if err := os.MkdirAll(s.dir, 0o750); err != nil {
 		return err
 	}
-	if free, err := s.free(); err == nil && free < diskReserve+scrape.size {
+	if free, err := s.free(); err == nil && free < uint64(diskReserve+scrape.size) {
 		return errNoRoom
 	}
 	path := s.path(scrape.number)

@@ -19,7 +19,7 @@ func openTestSpool(t *testing.T, dir string, limit int64) *testSpool {
 	var err error
 	s.spool, err = openSpool(dir, limit, func(error) { s.losses++ })
 	require.NoError(t, err)
-	s.free = func() (int64, error) { return 1 << 40, nil }
+	s.free = func() (uint64, error) { return 1 << 40, nil }
 	return s
 }
 
@@ -67,9 +67,9 @@ func TestADamagedScrapeCostsNoOthers(t *testing.T) {
 }
 
 func TestScrapesWaitInMemoryWhileTheDiskIsFull(t *testing.T) {
-	dir, free := t.TempDir(), int64(1<<40)
+	dir, free := t.TempDir(), uint64(1<<40)
 	s := openTestSpool(t, dir, 1<<30)
-	s.free = func() (int64, error) { return free, nil }
+	s.free = func() (uint64, error) { return free, nil }
 	s.add("a", 100)
 	free = diskReserve
 	s.add("bcd", maxInMemory/3)
