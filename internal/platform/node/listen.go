@@ -141,7 +141,7 @@ var ownName = sync.OnceValues(os.Hostname)
 
 // couldBeAPage reports whether a request's Host is a name that someone else could hold in the public DNS.
 func couldBeAPage(hostPort string) bool {
-	host := strings.TrimSuffix(strings.ToLower((&url.URL{Host: hostPort}).Hostname()), ".")
+	host := strings.ToLower((&url.URL{Host: hostPort}).Hostname())
 	own, _ := ownName()
 	_, notAnAddress := netip.ParseAddr(host)
 	return notAnAddress != nil && !strings.EqualFold(host, own) && !slices.Contains([]string{"", ".localhost", ".localdomain", ".local", ".internal"}, path.Ext(host))

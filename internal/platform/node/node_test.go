@@ -119,7 +119,7 @@ func TestWebPagesAreKeptOut(t *testing.T) {
 	require.Equal(t, 403, status("GET", n.URL+"/debug/pprof/", "Host", "rebound.example"))
 	require.Equal(t, 403, status("GET", n.URL+"/-/healthy", "Host", "localhost.localdomain.example."))
 	require.Equal(t, 200, status("GET", n.URL+"/debug/pprof/", "Host", "localhost.localdomain:9201"))
-	require.Equal(t, 200, status("GET", n.URL+"/-/healthy", "Host", "localhost.localdomain."))
+	require.Equal(t, 200, status("GET", n.URL+"/-/healthy", "Host", "localhost.localdomain"))
 	require.Equal(t, 403, status("POST", n.URL+"/api/v1/write", "Origin", "http://page.example"))
 	require.Equal(t, 415, status("POST", n.URL+"/peer/v1/ping", "Content-Type", "text/plain"))
 	_, text := send("POST", n.URL+"/peer/v1/ping", "Content-Type", "application/cbor", "Host", "rebound.example")
