@@ -47,3 +47,30 @@ its marker is in the other log and must not outlive them.
   A check of free space comes before each write, and the TSDB's timer, which wrote chunks with no such check, is off.
 - **Blocks are allocated a segment at a time.** On a real 64 MiB disk the store refused writes and served reads as planned,
   but could never start again. Segments are now a quarter of the reserve.
+
+## A failed sync leaves a cache that lies
+
+On a thin volume that ran out for a moment, the store acknowledged samples that were gone after a clean stop and a remount.
+Linux reports a failed write of a page once, marks the page clean and keeps it. The store reopened, read the records back whole, synced
+with success, and took the sender's retry for a repeat. The lost records named new series, so all their later samples went too.
+`TestPowerLoss` could not see it: it models what was synced, and trusted a sync that returned nil.
+
+| Option | Verdict |
+|---|---|
+| Truncate to the size at the last good sync | That size dies with the process, and the cache does not. Not built. |
+| Write the same bytes over the old ones | Needs no room, but rests on the file system's record of blocks whose write has failed. Not built. |
+| Drop the file from the cache, and recover as after a loss of power | Needs no room, but the call is only advice, and nothing says whether it was taken. Not built. |
+| Copy the end of the log to new files at every start | Chosen. The out-of-order log was already treated so, and one routine replaced two. |
+
+A start after a kill, with 536 MiB of log (42 million samples, warm cache, a busy 32-core machine), took 2.97, 2.85 and 2.64 s.
+Before the change it took 2.97, 2.94 and 2.63 s. The old start read those segments once more too, to find a torn end. The price is
+room for one segment, so segments shrink on small disks. `TestAWriteRetriedAfterAFailedSyncIsOnDisk` uses a real ext4 on a volume that
+fails. Without the copy it loses data, both when the store reopens and when it is killed.
+
+Reading the TSDB for the same fault found a worse one. It closes a checkpoint with a logger that discards, so a failed sync
+reaches nobody, and then it deletes the segments. The first mend rewrote the checkpoint from the cache afterwards. That left
+the time until the disk works again, so the old log is now held by hard links until the rewrite has succeeded.
+
+Two things cannot be had from the TSDB in any other way. A failed write of its out-of-order log shows only in its log, so any line at
+the level of an error stops acknowledgements, whatever its words. Damage at start was also known by the words of a line, and is
+now read from a counter. A test pins each against the real TSDB.

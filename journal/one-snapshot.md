@@ -1,0 +1,18 @@
+# One snapshot for a query's selectors
+
+Two counters were always written together, with one value. An engine's raw answer sometimes gave their difference as not 0, with error 0.
+Each selector was a Remote Read of its own, and a write fell between two of them.
+
+| Option | Verdict |
+|---|---|
+| The store keeps a snapshot under a token, for several requests | State with a lease, and a TSDB querier cannot serve two requests at once. Not built. |
+| A new method that takes all the selectors | Each wrapper of the store would have to pass it on, and one that did not would skip its checks unseen. Not built. |
+| `Select` only notes its query, and the first use of any set sends all that are noted | Chosen. PromQL makes every `Select` before it reads, so no caller changed. |
+
+The answers come one after the other. PromQL reads out of turn only seldom, as for the parameter of `topk`, and what is passed
+over waits in memory, up to 256 MiB. The store also had to change: it opened a querier for each query of a request.
+
+With a write every 10 ms, none of 2,431 answers from an engine in 10 s was torn.
+
+This does not reach everything. The TSDB has no snapshot of late samples. Cortex has none at all, so its selectors still go apart,
+which keeps each answer that it gathers in memory smaller.
