@@ -197,6 +197,10 @@ func TestWebConfigGuardsWritesAndQueries(t *testing.T) {
 	out, err := c.Terrace("wait", "--http-config", access)
 	require.NoError(t, err)
 	require.Contains(t, string(out), "Generation 1 serves")
+	// A resumed cluster keeps its guards without being told.
+	require.NoError(t, c.Stop())
+	c.Config.Args = nil
+	c.Resume()
 	for _, address := range []string{c.Query[0] + "/api/v1/query?query=1", c.Agents[0].Write} {
 		status, text := request(t, donor.Client(), http.MethodGet, address)
 		require.Equal(t, http.StatusUnauthorized, status, text)

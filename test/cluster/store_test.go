@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -121,15 +120,19 @@ func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
 	c.Config.Args = []string{flag}
 	c.Resume()
 	c.Write(0, one(at, at, "host", "a", "after", "wipe"))
+	require.NoError(t, Await("the agent has filled the new store", func() error {
+		if stored := c.Stored("m"); len(stored) != 2 {
+			return fmt.Errorf("it has %v", stored)
+		}
+		return nil
+	}))
 }
 
 func TestAResumedClusterKeepsItsSettings(t *testing.T) {
 	t.Parallel()
 	free, err := port.Free()
 	require.NoError(t, err)
-	store := exec.CommandContext(t.Context(), Binary(t, "terrace"), "raw", "--data", t.TempDir(), "--listen", port.Address(free), "--retention", "15d")
-	require.NoError(t, store.Start())
-	t.Cleanup(func() { _ = store.Wait() }) // the end of the test kills it
+	Spawn(t, "raw", "--data", t.TempDir(), "--listen", port.Address(free), "--retention", "15d")
 	storeURL, at := "http://"+port.Address(free), pastMinute()
 	c := Start(t, rig.Config{Args: []string{"--raw-url", storeURL, "--engine-memory", "777MiB", "--agent-memory", "50MiB"}})
 	c.Write(0, one(at, at, "host", "before"))

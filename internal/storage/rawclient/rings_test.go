@@ -27,6 +27,9 @@ type standard struct {
 	url      string
 	requests atomic.Int64
 	down     atomic.Bool
+	server   *httptest.Server
+	// hidesAfter, if set, is the age from which a read that ends then finds nothing.
+	hidesAfter atomic.Int64
 }
 
 func newStandard(t *testing.T) *standard {
@@ -54,13 +57,16 @@ func newStandard(t *testing.T) *standard {
 		assert.NoError(t, request.Unmarshal(body))
 		query := request.Queries[0]
 		matchers, _ := remote.FromLabelMatchers(query.Matchers)
+		if age := time.Duration(s.hidesAfter.Load()); age != 0 && query.EndTimestampMs < time.Now().Add(-age).UnixMilli() {
+			query.EndTimestampMs = 0
+		}
 		q, _ := s.querier(query.StartTimestampMs, query.EndTimestampMs)
 		result, _, err := remote.ToQueryResult(q.Select(r.Context(), true, nil, matchers...), 0)
 		assert.NoError(t, err)
 		assert.NoError(t, remote.EncodeReadResponse(&prompb.ReadResponse{Results: []*prompb.QueryResult{result}}, w))
 	}))
 	t.Cleanup(server.Close)
-	s.url = server.URL
+	s.url, s.server = server.URL, server
 	return s
 }
 

@@ -1,0 +1,94 @@
+package rawclient
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// bound returns a client of the cluster with an identity.
+func bound(r *Remote, id string) *Remote {
+	r.Bind(func(context.Context, bool) (string, error) { return id, nil })
+	return r
+}
+
+func stampedStore(t *testing.T, stores ...*standard) *Remote {
+	r := bound(dialStandard(t, stores...), "ours")
+	require.NoError(t, r.Stamp(t.Context(), "ours", plan.Position(time.Now().UnixMilli())))
+	return r
+}
+
+func writeAged(t *testing.T, r *Remote, age time.Duration, h *histogram.FloatHistogram) error {
+	_, err := r.Write(t.Context(), []Series{named("m", Sample{T: time.Now().Add(-age).UnixMilli(), H: h})}, nil)
+	return err
+}
+
+func TestOnlyTheStampedStoreIsWrittenOrRead(t *testing.T) {
+	a, b, empty := newStandard(t), newStandard(t), newStandard(t)
+	require.NoError(t, writeAged(t, stampedStore(t, a, b), 0, nil))
+	for name, r := range map[string]*Remote{
+		"an empty store":      bound(dialStandard(t, empty), "ours"),
+		"another cluster's":   bound(dialStandard(t, a, b), "theirs"),
+		"one ring of several": bound(dialStandard(t, a), "ours"),
+		"rings out of order":  bound(dialStandard(t, b, a), "ours"),
+	} {
+		require.ErrorIs(t, writeAged(t, r, 0, nil), ErrOtherStore, name)
+		_, err := r.Markers(t.Context(), "w", 0)
+		require.ErrorIs(t, err, ErrOtherStore, name)
+	}
+	require.Empty(t, empty.series, "nothing was sent to it")
+}
+
+func TestAStoreThatIsSwappedUnderAClientIsRefused(t *testing.T) {
+	s := newStandard(t)
+	r := stampedStore(t, s)
+	require.NoError(t, writeAged(t, r, 0, nil))
+	before := s.requests.Load()
+	_, err := r.Markers(t.Context(), "w", 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, s.requests.Load()-before, "a check holds while the connection does")
+
+	s.mu.Lock()
+	clear(s.series)
+	s.mu.Unlock()
+	s.server.CloseClientConnections()
+	_, err = r.Markers(t.Context(), "w", 0)
+	require.ErrorIs(t, err, ErrOtherStore)
+}
+
+func TestAnOldStampStillCounts(t *testing.T) {
+	r := bound(dialStandard(t, newStandard(t)), "ours")
+	require.NoError(t, r.Stamp(t.Context(), "ours", plan.Position(time.Now().Add(-30*24*time.Hour).UnixMilli())))
+	require.NoError(t, writeAged(t, r, 0, nil))
+}
+
+func TestWhatAStoreDoesNotShowIsNotAcknowledged(t *testing.T) {
+	// The standard store drops native histograms, as Cortex does by default.
+	s := newStandard(t)
+	r := stampedStore(t, s)
+	require.NoError(t, writeAged(t, r, 14*time.Hour, nil))
+	for _, err := range []error{r.Probe(t.Context()), writeAged(t, r, 0, &histogram.FloatHistogram{})} {
+		require.ErrorIs(t, err, ErrUnfit)
+		require.ErrorContains(t, err, "enable_native_histograms")
+	}
+
+	s.hidesAfter.Store(int64(13 * time.Hour))
+	s.server.CloseClientConnections() // as by the restart that a new setting takes
+	require.NoError(t, writeAged(t, r, time.Hour, nil))
+	err := writeAged(t, r, 14*time.Hour, nil)
+	require.ErrorIs(t, err, ErrUnfit)
+	require.ErrorContains(t, err, "query_ingesters_within")
+}
+
+func TestWritesThatGoToAnotherStoreThanReadsAreNotAcknowledged(t *testing.T) {
+	read, written := newStandard(t), newStandard(t)
+	stampedStore(t, read)
+	r, err := Dial(Config{URL: read.url, WriteURL: written.url + "/push"})
+	require.NoError(t, err)
+	require.ErrorContains(t, writeAged(t, bound(r, "ours"), 0, nil), "name one store")
+}
