@@ -70,8 +70,9 @@ type sweep struct {
 	labels plan.SourceLabels
 	// reach is the span that plans read, and span the part of it that is swept.
 	reach, span pane.Span
-	// strays are in the store's index and in no member's hands. The index may name some that have no samples in the span.
-	strays []plan.Source
+	// unknown and lapsed are the strays: sources in the store's index that no member can have written in reach, or in span.
+	// The index may name some that have no samples then. For a recent span it names some that have only late ones.
+	unknown, lapsed []plan.Source
 	// listed and unlisted divide the sources that plan.DirectWriter holds, by whether the index names them.
 	listed, unlisted []plan.Source
 }
@@ -105,9 +106,15 @@ func (c *controller) sweep(ctx context.Context, since int64, f func(context.Cont
 	defer c.direct.sweeping.Leave()
 	// An agent claims a source before it writes it, so rosters that are read after the store have all that agents wrote.
 	var held []plan.Source
-	if err := c.lead(ctx, func(state *rules.State) { s.strays, held = state.Strays(sources, s.span.From), state.Direct() }); err != nil {
+	if err := c.lead(ctx, func(state *rules.State) {
+		s.unknown, s.lapsed, held = state.Strays(sources, s.reach.From), state.Strays(sources, s.span.From), state.Direct()
+	}); err != nil {
 		return err
 	}
+	s.lapsed = slices.DeleteFunc(s.lapsed, func(source plan.Source) bool {
+		_, unknown := slices.BinarySearch(s.unknown, source)
+		return unknown && source != plan.Unlabelled
+	})
 	for _, source := range held {
 		_, listed := slices.BinarySearch(sources, source)
 		if source == plan.Unlabelled {
@@ -135,7 +142,11 @@ func (c *controller) sweepRecent(ctx context.Context) error {
 		if fits {
 			return nil
 		}
-		return c.do(ctx, func(ch *rules.Change) { ch.Fence(rawclient.EndOfTime) })
+		fence, err := s.newestStray(ctx)
+		if err != nil {
+			return err
+		}
+		return c.do(ctx, func(ch *rules.Change) { ch.Fence(max(fence, ch.Fenced())) })
 	})
 }
 
@@ -170,8 +181,8 @@ func (c *controller) sweepForInstall(ctx context.Context) {
 // takeStrays takes in all the strays that have samples, or none if there is no room for them.
 func (s *sweep) takeStrays(ctx context.Context) (taken int, fits bool, err error) {
 	var found []plan.Source
-	for batch := range s.batches {
-		if present, err := s.present(ctx, batch, s.span); err != nil {
+	for batch, span := range s.batches {
+		if present, err := s.present(ctx, batch, span); err != nil {
 			return 0, false, err
 		} else if present {
 			found = append(found, batch...)
@@ -194,12 +205,22 @@ func (s *sweep) takeStrays(ctx context.Context) (taken int, fits bool, err error
 	return len(found), true, s.takeIn(ctx, found, changed.From)
 }
 
-// batches yields the strays. The one that the index cannot vouch for goes alone, or it would be taken in with any other.
-func (s *sweep) batches(yield func([]plan.Source) bool) {
-	labelled := slices.DeleteFunc(slices.Clone(s.strays), func(source plan.Source) bool { return source == plan.Unlabelled })
-	if len(labelled) == len(s.strays) || yield([]plan.Source{plan.Unlabelled}) {
-		slices.Chunk(labelled, sweepBatch)(yield)
+// batches yields the strays, each with the span in which a sample would be news. A batch is taken in whole.
+// plan.Unlabelled goes alone, since it is listed whether or not it exists, and is dear to look for.
+func (s *sweep) batches(yield func([]plan.Source, pane.Span) bool) {
+	if slices.Contains(s.lapsed, plan.Unlabelled) && !yield([]plan.Source{plan.Unlabelled}, s.span) {
+		return
 	}
+	some := func(sources []plan.Source, span pane.Span) bool {
+		labelled := slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool { return source == plan.Unlabelled })
+		for batch := range slices.Chunk(labelled, sweepBatch) {
+			if !yield(batch, span) {
+				return false
+			}
+		}
+		return true
+	}
+	_ = some(s.lapsed, s.span) && some(s.unknown, s.reach)
 }
 
 func (s *sweep) present(ctx context.Context, sources []plan.Source, span pane.Span) (bool, error) {
@@ -218,7 +239,7 @@ func (s *sweep) newestStray(ctx context.Context) (int64, error) {
 	}
 	// The present fence is among the times tried, so that it stays put while it holds.
 	times := []int64{cmp.Or(fence, rawclient.EndOfTime), rawclient.EndOfTime}
-	for age := recentSpan.Milliseconds(); s.now()-age > s.span.From; age *= 2 {
+	for age := recentSpan.Milliseconds(); s.now()-age > s.reach.From; age *= 2 {
 		times = append(times, s.now()-age)
 	}
 	slices.Sort(times)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,14 +22,15 @@ type storeCheck struct {
 }
 
 func (c *controller) storeChecks() []storeCheck {
-	return append(c.losses.checks(), []storeCheck{
-		{"The raw store is not known to be this cluster's", 2 * time.Second, c.keepBound(), nil},
+	// Status shows the first that fails, and another store fails them all.
+	bound := storeCheck{"The raw store is not known to be this cluster's", 2 * time.Second, c.keepBound(), nil}
+	return slices.Concat([]storeCheck{bound}, c.losses.checks(), []storeCheck{
 		{"Cannot learn the raw store's retention", 5 * time.Second, c.recordRetention, nil},
-		{"Cannot list the raw store's recent sources", time.Second, paced(20, 15*time.Second, 3*time.Minute, c.sweepRecent), nil},
+		{"Cannot list the raw store's recent sources", time.Second, paced(60, 15*time.Second, 3*time.Minute, c.sweepRecent), nil},
 		{"Cannot list the raw store's sources", time.Second, paced(100, time.Minute, time.Hour, c.sweepAll), nil},
 		{"Cannot mark direct writes", 2 * time.Second, c.keepMarkingDirect(), nil},
 		{"Cannot audit the raw store", auditEvery, c.newAuditor().run, nil},
-	}...)
+	})
 }
 
 // watchStore is the duty that runs the checks, while this replica leads an upgraded catalog.

@@ -32,7 +32,8 @@ func (r *Remote) CheckWhole(check WholeCheck) {
 func (r *Remote) do(ctx context.Context, method string, to route, body []byte, header http.Header) (*http.Response, error) {
 	resp, err := r.reach(ctx, method, to, body, header)
 	reads := to.pool == r.base && to.path != ForwardPath && to.path != metadataPath
-	if err != nil || r.whole == nil || !reads || ctx.Value(wholeCheckKey{}) != nil {
+	// Which store this is comes first: another one would pass for one that has lost its writes.
+	if err != nil || r.whole == nil || !reads || ctx.Value(wholeCheckKey{}) != nil || ctx.Value(unguardedKey{}) != nil {
 		return resp, err
 	}
 	// The check follows the answer. If it came first, the store could lose samples and come back between the two.
