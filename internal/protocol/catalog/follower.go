@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -131,7 +132,7 @@ func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 	trusted, old := f.fetched.Load(), f.State()
 	request := controlapi.CatalogRequest{Have: old.Catalog.Revision}
 	if !trusted {
-		request.Have, old.Plans = 0, nil
+		request.Have = 0
 	}
 	reply, err := ask(ctx, f, controlapi.Catalog, request)
 	if err != nil || reply.Catalog == nil {
@@ -142,9 +143,14 @@ func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 		if g.State != plan.Active && g.State != plan.Staged {
 			continue
 		}
-		if plans[g.Number] = old.Plans[g.Number]; plans[g.Number] == nil {
-			if plans[g.Number], err = ask(ctx, f, controlapi.Plan, controlapi.PlanRequest{Generation: g.Number}); err != nil {
+		if plans[g.Number] = old.Plans[g.Number]; plans[g.Number] == nil || !trusted {
+			fetched, err := ask(ctx, f, controlapi.Plan, controlapi.PlanRequest{Generation: g.Number})
+			if err != nil {
 				return 0, err
+			}
+			// Queries take another pointer for another generation, and would start again.
+			if !reflect.DeepEqual(fetched, plans[g.Number]) {
+				plans[g.Number] = fetched
 			}
 		}
 	}

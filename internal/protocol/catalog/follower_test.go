@@ -305,3 +305,14 @@ func TestASaveThatFailedIsTriedAgain(t *testing.T) {
 		require.NoError(t, w.follower().Ready())
 	})
 }
+
+func TestASavedPlanGivesWayToTheControllers(t *testing.T) {
+	w := newWorld(plan.Catalog{Revision: 1, Generations: []plan.Generation{{Number: 1, State: plan.Active}, {Number: 2, State: plan.Staged}}})
+	differs, same := &plan.Plan{Generation: 1, SourceLabels: plan.SourceLabels{"as an older release saved it"}}, &plan.Plan{Generation: 2}
+	w.saved = &State{Catalog: new(w.catalog), Plans: map[uint64]*plan.Plan{1: differs, 2: same}}
+	f := w.follower()
+	_, err := f.Refresh(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, &plan.Plan{Generation: 1}, f.State().Plans[1])
+	require.Same(t, same, f.State().Plans[2])
+}
