@@ -47,7 +47,7 @@ func scrapesThroughOutage(w *world) harm {
 	w.T.Cleanup(server.Close)
 	agent.Flags = []string{"--scrape-config", cluster.File(w.T, "scrape.yml", fmt.Sprintf(
 		"scrape_configs: [{job_name: %s, scrape_interval: 1s, static_configs: [{targets: [%q]}]}]", agent.ID, server.Listener.Addr()))}
-	w.Unrecorded()
+	w.AllowScrapes()
 	w.Boot(agent)
 
 	var ends []time.Time

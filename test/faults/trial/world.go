@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,11 +50,14 @@ type World struct {
 	Planned []string
 
 	answers *load.Log
+	// panels are those that the queries are drawn from.
+	panels atomic.Pointer[[]fleet.Panel]
 }
 
 // NewWorld returns a world without nodes. They will run a binary.
 func NewWorld(tr *Trial, binary string) *World {
 	w := &World{Trial: tr, Random: rand.New(rand.NewPCG(tr.Model.Seed, 1))}
+	w.panels.Store(new(fleet.Dashboard()))
 	var err error
 	w.answers, err = load.CreateLog(filepath.Join(w.Dir, "answers"))
 	w.Must(err)
@@ -218,6 +222,20 @@ func (w *World) Install(among rig.Nodes) {
 	w.Await("a plan is admitted", func() error { return w.Terrace(among, "plan", "install", file) })
 }
 
+// AllowScrapes has the panels that count hosts leave out the targets that agents scrape, whose series named up are in no record.
+func (w *World) AllowScrapes() {
+	panels := fleet.Dashboard()
+	for i, p := range panels {
+		if panels[i].Expr = strings.Replace(p.Expr, "(up)", `(up{region!=""})`, 1); panels[i].Expr != p.Expr {
+			w.Planned = append(w.Planned, panels[i].Expr)
+		}
+	}
+	w.panels.Store(&panels)
+	w.Unrecorded()
+	w.Install(w.Nodes)
+	w.Settle()
+}
+
 // Settle waits until the newest generation serves everything.
 func (w *World) Settle() {
 	w.T.Helper()
@@ -246,11 +264,10 @@ func (w *World) Live(total *Totals, events func()) {
 
 // query sends dashboard queries to the engines of the moment.
 func (w *World) query(ctx context.Context, seed uint64) {
-	mix := load.Mix{Panels: fleet.Dashboard(), Services: w.Model.Services, Longest: time.Hour}
 	var seconds sync.WaitGroup
 	defer seconds.Wait()
 	for tick := time.Tick(time.Second); ; seed++ {
-		engines := w.Engines()
+		mix, engines := load.Mix{Panels: *w.panels.Load(), Services: w.Model.Services, Longest: time.Hour}, w.Engines()
 		engines = append(engines, engines...)[seed%uint64(len(engines)):][:len(engines)]
 		drive := func(config load.Config) {
 			config.Engines, config.Duration = engines, time.Second
