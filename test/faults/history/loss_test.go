@@ -75,15 +75,22 @@ func ringsLosePower(w *world, rings ...*cortextest.Cluster) rollback {
 
 func allRingsLosePower(w *world, _ *trial.Host) rollback { return ringsLosePower(w, w.Rings...) }
 
-// rollbackFaults lose the newest acknowledged writes of a host, and of others. An agent that is idle or paused meanwhile sees no outage.
+// rollbackFaults lose the newest acknowledged writes of a host, and of others. Meanwhile the host's agent, or whoever else
+// could notice the outage, may be away.
 func rollbackFaults(name string, of func(*world, *trial.Host) rollback) (all []fault) {
-	for _, agent := range []struct {
-		state string
-		away  func(*world, *rig.Node) harm
-	}{{"", func(*world, *rig.Node) harm { return harm{} }}, {" under an idle agent", idle}, {" under a paused agent", paused}} {
-		all = append(all, fault{name: name + agent.state, prepare: func(w *world) harm {
+	for _, away := range []struct {
+		name string
+		harm func(w *world, agent *rig.Node) harm
+	}{
+		{"", func(*world, *rig.Node) harm { return harm{} }},
+		{" under an idle agent", idle},
+		{" under a paused agent", paused},
+		{" under a killed agent", killed},
+		{" under killed controllers", func(w *world, _ *rig.Node) harm { return killedTogether(w, w.all("controller")) }},
+	} {
+		all = append(all, fault{name: name + away.name, prepare: func(w *world) harm {
 			host := w.liveHost()
-			return rolledBackStore(w, host, of(w, host), agent.away(w, host.Agents()[0]))
+			return rolledBackStore(w, host, of(w, host), away.harm(w, host.Agents()[0]))
 		}})
 	}
 	return all
@@ -107,7 +114,7 @@ func idle(w *world, agent *rig.Node) harm {
 	}
 }
 
-// awayLonger is how long an agent stays away once the raw store is back, while stand-ins could serve its hole.
+// awayLonger is how long nodes stay away once the raw store is back, and could serve its hole.
 const awayLonger = 20 * time.Second
 
 func rolledBackStore(w *world, host *trial.Host, store rollback, away harm) harm {
