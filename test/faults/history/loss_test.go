@@ -29,8 +29,9 @@ func lossFaults() []fault {
 	return []fault{
 		{name: "fill the leader's disk", prepare: func(w *world) harm { return controllersFull(w, w.victim("controller")) }},
 		{name: "fill all controllers' disks", prepare: func(w *world) harm { return controllersFull(w, w.all("controller")...) }},
-		{name: "a host writes straight to the store", prepare: func(w *world) harm { return straightToStore(w, true) }},
-		{name: "load a past straight into the store", prepare: func(w *world) harm { return straightToStore(w, false) }},
+		{name: "a host writes straight to the store", prepare: func(w *world) harm { return straightToStore(w, 0, nil) }},
+		{name: "a known host turns straight to the store", prepare: func(w *world) harm { return straightToStore(w, 0, w.one("agent")) }},
+		{name: "load a past straight into the store", prepare: func(w *world) harm { return straightToStore(w, 30*time.Minute, nil) }},
 		{name: "scrape through an outage", prepare: scrapesThroughOutage},
 	}
 }
@@ -214,12 +215,10 @@ func controllersFull(w *world, controllers ...*rig.Node) harm {
 	}
 }
 
-// straightToStore has a host that no agent knows write ten minutes to the raw store: up to now and onwards, or half an hour ago.
-func straightToStore(w *world, live bool) harm {
-	until := time.Now()
-	if !live {
-		until = until.Add(-30 * time.Minute)
-	}
+// straightToStore has a host write ten minutes to the raw store, which end some time ago. If that is now, it goes on live.
+// Given an agent, it first sends half of them there.
+func straightToStore(w *world, ago time.Duration, agent *rig.Node) harm {
+	until := time.Now().Add(-ago)
 	host, takenIn := w.EnlistDirect(until.Add(-10*time.Minute), func(name string) *rig.Node {
 		switch len(w.Rings) {
 		case 0:
@@ -231,11 +230,17 @@ func straightToStore(w *world, live bool) harm {
 		}
 	})
 	require.Zero(w.T, w.Model.Delay(host.Number), "%s would hold back its samples", fleet.HostName(host.Number))
+	if store := host.Agents(); agent != nil {
+		host.SendTo(agent)
+		w.Must(host.Load(until.Add(-5*time.Minute), cluster.Patience))
+		w.Settle()
+		host.SendTo(store...)
+	}
 	var began time.Time
 	return harm{
 		begin: func() {
 			began = time.Now()
-			if w.Must(host.Load(until, cluster.Patience)); live {
+			if w.Must(host.Load(until, cluster.Patience)); ago == 0 {
 				host.GoLive()
 			}
 		},
