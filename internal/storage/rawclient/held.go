@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
@@ -54,40 +55,75 @@ func Origin(series labels.Labels) string {
 // It fills in Newest only if asked, because that takes reading every sample.
 func Compare(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, newest bool) ([]Held, error) {
 	held := make([]Held, len(series))
-	groups := map[string][]int{}
 	for i, s := range series {
 		held[i] = Held{Absent: s.Samples, Before: span.From - 1, After: span.To + 1, Newest: span.From - 1}
-		groups[Origin(s.Labels)] = append(groups[Origin(s.Labels)], i)
 	}
-	q, err := store.Querier(span.From, span.To)
+	err := ReadEach(ctx, store, series, span, 1, func(i int, it chunkenc.Iterator) error {
+		return held[i].compare(it, series[i].Samples, newest)
+	})
 	if err != nil {
 		return nil, err
 	}
-	defer q.Close()
-	var it chunkenc.Iterator
-	var key []byte
-	// One selector for each origin reads a few series too many, and saves a call for each series.
-	for _, origin := range slices.Sorted(maps.Keys(groups)) {
-		wanted := make(map[string]int, len(groups[origin]))
-		for _, i := range groups[origin] {
-			key = series[i].Labels.Bytes(key)
-			wanted[string(key)] = i
+	return held, nil
+}
+
+// ReadEach visits, by its index, each of some distinct series that a store has in a span.
+// Up to atOnce reads run at the same time, and so do their visits.
+func ReadEach(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, atOnce int, visit func(int, chunkenc.Iterator) error) error {
+	groups := map[string][]int{}
+	for i, s := range series {
+		groups[Origin(s.Labels)] = append(groups[Origin(s.Labels)], i)
+	}
+	read := func(ctx context.Context, origins []string) error {
+		q, err := store.Querier(span.From, span.To)
+		if err != nil {
+			return err
 		}
-		set := q.Select(ctx, false, nil, covering(series, groups[origin])...)
-		for set.Next() {
-			key = set.At().Labels().Bytes(key)
-			if i, ok := wanted[string(key)]; ok {
-				it = set.At().Iterator(it)
-				if err := held[i].compare(it, series[i].Samples, newest); err != nil {
-					return nil, err
+		defer q.Close()
+		var it chunkenc.Iterator
+		var key []byte
+		// One selector for each origin reads a few series too many, and saves a call for each series.
+		for _, origin := range origins {
+			wanted := make(map[string]int, len(groups[origin]))
+			for _, i := range groups[origin] {
+				key = series[i].Labels.Bytes(key)
+				wanted[string(key)] = i
+			}
+			set := q.Select(ctx, false, nil, covering(series, groups[origin])...)
+			for set.Next() {
+				key = set.At().Labels().Bytes(key)
+				if i, ok := wanted[string(key)]; ok {
+					it = set.At().Iterator(it)
+					if err := visit(i, it); err != nil {
+						return err
+					}
 				}
 			}
+			if err := set.Err(); err != nil {
+				return err
+			}
 		}
-		if err := set.Err(); err != nil {
-			return nil, err
-		}
+		return nil
 	}
-	return held, nil
+	origins := slices.Sorted(maps.Keys(groups))
+	if atOnce == 1 || len(origins) < 2 {
+		return read(ctx, origins)
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	for some := range slices.Chunk(origins, (len(origins)+atOnce-1)/atOnce) {
+		reads.Go(func() error { return read(ctx, some) })
+	}
+	return reads.Wait()
+}
+
+// SampleAt returns the sample that an iterator has just moved to.
+func SampleAt(it chunkenc.Iterator, kind chunkenc.ValueType) (s Sample) {
+	if kind == chunkenc.ValFloat {
+		s.T, s.F = it.At()
+	} else {
+		s.T, s.H = it.AtFloatHistogram(nil)
+	}
+	return s
 }
 
 func (h *Held) compare(it chunkenc.Iterator, samples []Sample, newest bool) error {
@@ -107,12 +143,7 @@ func (h *Held) compare(it chunkenc.Iterator, samples []Sample, newest bool) erro
 				return nil
 			}
 		case samples[0].T == stored.T:
-			if kind == chunkenc.ValFloat {
-				_, stored.F = it.At()
-			} else {
-				_, stored.H = it.AtFloatHistogram(nil)
-			}
-			if !stored.Same(samples[0]) {
+			if !SampleAt(it, kind).Same(samples[0]) {
 				h.Conflicts = append(h.Conflicts, stored.T)
 			}
 			samples = samples[1:]
