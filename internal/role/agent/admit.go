@@ -5,13 +5,18 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // Write stores series. Without an error the raw store holds every sample but those refused, and a marker.
+// A replica's sample may have another replica's in its place.
 // With one, any of them may or may not come to be stored. The caller must not change series afterwards.
 func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals []rawclient.Refusal, err error) {
 	defer func() {
@@ -37,6 +42,14 @@ func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals 
 	if err := a.awaitRecovery(ctx); err != nil {
 		return nil, err
 	}
+	if err := a.checkPlace(); err != nil {
+		return nil, err
+	}
+	return a.replicas.Write(ctx, series)
+}
+
+// admit claims the sources of series whose labels are final, and hands them to the writer.
+func (a *Agent) admit(ctx context.Context, series []rawclient.Series) (refusals []rawclient.Refusal, err error) {
 	r := &request{series: series}
 	unfit := a.unclaimable(r.series)
 	r.series = without(r.series, unfit)
@@ -50,6 +63,27 @@ func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals 
 		return nil, err
 	}
 	return append(refusals, unfit...), nil
+}
+
+// newFilter needs the disk to be open.
+func (a *Agent) newFilter() *replicas.Filter {
+	return replicas.New(replicas.Env{
+		Labels: a.opts.Replicas, SourceLabels: a.sourceLabels, Raw: a.opts.Raw, Write: a.admit,
+		Settle: func(ctx context.Context) error {
+			_, err := a.submit(ctx, &request{mark: []pane.Span{nothing}}) // it waits its turn behind any batch in doubt
+			return err
+		},
+		Lease: func(ctx context.Context, request controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
+			request.Agent, request.Member = a.opts.ID, a.member
+			return a.opts.Lease(ctx, request)
+		},
+		Marked: func() time.Time {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			return time.UnixMilli(int64(a.sequence.published))
+		},
+		Clock: a.wall, Dropped: a.metrics.deduplicated, Log: a.opts.Log,
+	})
 }
 
 // unclaimable refuses the series whose source no controller would enrol. No retry could mend those,

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,6 +27,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -44,7 +46,12 @@ type Options struct {
 	Enrol func(context.Context, controlapi.EnrolRequest) (controlapi.EnrolReply, error)
 	// Owns calls controlapi.Owns. Without it, late samples are always compared with a foreign raw store.
 	Owns func(context.Context, controlapi.OwnsRequest) (bool, error)
-	Log  *slog.Logger
+	// Lease calls controlapi.Lease. It is needed only if Replicas names a label.
+	Lease    func(context.Context, controlapi.LeaseRequest) (controlapi.LeaseReply, error)
+	Replicas replicas.Labels
+	// Machine returns what tells this machine from its clones. nil means that only the URL does.
+	Machine func() plan.Machine
+	Log     *slog.Logger
 	// Clock is the wall clock. nil means time.Now.
 	Clock func() time.Time
 	// Metrics may be nil.
@@ -68,6 +75,10 @@ type Agent struct {
 	sourceLabels plan.SourceLabels
 	log          *writeLog
 	claims       *claims
+	replicas     *replicas.Filter
+
+	// placeChecked is when the agent last saw that it is where its name belongs, by the wall clock.
+	placeChecked atomic.Int64
 
 	*intake
 	ownCopy
@@ -108,7 +119,7 @@ func New(opts Options) *Agent {
 }
 
 // Run works until ctx ends, and then checkpoints. It outlasts any failure of the disk, the raw store or the
-// controller. Its only error is that the controller has given the agent a new identity, which takes a restart.
+// controller. Its only error is that the agent needs a new identity, which takes a restart.
 func (a *Agent) Run(ctx context.Context) error {
 	ctx, a.abort = context.WithCancelCause(ctx)
 	defer a.abort(nil)
@@ -118,7 +129,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	if identified {
 		defer a.local.close()
 		if w := a.newWriter(); w.recover(ctx) == nil {
+			a.replicas = a.newFilter()
 			close(a.recovered)
+			background.Go(func() { a.replicas.Run(ctx) })
 			background.Go(func() { a.runKeeper(ctx) })
 			background.Go(func() { a.runClerk(ctx) })
 			background.Go(func() { (&resender{Agent: a, exposure: w.raw.exposure(), confirmed: map[noticeID]bool{}}).run(ctx) })
@@ -129,6 +142,9 @@ func (a *Agent) Run(ctx context.Context) error {
 	background.Wait()
 	if errors.Is(context.Cause(ctx), errRenamed) {
 		return errors.Join(errRenamed, a.opts.Disk.Remove(stateFile))
+	}
+	if errors.Is(context.Cause(ctx), errMoved) {
+		return errMoved
 	}
 	if a.isRecovered() {
 		a.checkpoint()

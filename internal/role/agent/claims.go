@@ -52,6 +52,10 @@ type claim struct {
 type state struct {
 	Agent, Member string
 	SourceLabels  plan.SourceLabels
+	// Place is where the member's name is valid. A disk of the first release has none.
+	Place *place
+	// Cloned means that the disk came from another machine, which may still run under the agent's id.
+	Cloned bool
 	// Forgot is the newest marker that the disk was ever found not to know.
 	Forgot plan.Position
 	Claims map[plan.Source]claim

@@ -41,7 +41,10 @@ func (a *Agent) greet(ctx context.Context) error {
 		return err
 	}
 	defer a.claims.enrolling.Leave()
-	_, err := a.enrol(ctx, controlapi.EnrolRequest{})
+	reply, err := a.enrol(ctx, controlapi.EnrolRequest{})
+	if reply.Leased {
+		a.replicas.Resume()
+	}
 	return err
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"slices"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -32,7 +30,7 @@ type note struct {
 	Arrivals arrivals
 }
 
-// identify opens the disk. Only a disk that does not say who the agent is needs the controller.
+// identify opens the disk. Only a disk that does not say who the agent is, or that was written elsewhere, needs the controller.
 func (a *Agent) identify(ctx context.Context) (err error) {
 	disk := a.opts.Disk
 	if a.log, err = openLog(disk); err != nil {
@@ -44,7 +42,10 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	}
 	s, err := unseal[state](file)
 	if err != nil || s.Agent != a.opts.ID || len(s.SourceLabels) == 0 {
-		if s, err = a.startAfresh(ctx); err != nil {
+		s = state{}
+	}
+	if !a.isAt(s.Place) {
+		if s, err = a.takeName(ctx, s); err != nil {
 			return err
 		}
 	}
@@ -72,27 +73,6 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 		}
 	}
 	return nil
-}
-
-// startAfresh learns the member's name, and empties the disk. From there on it is an old disk like any other:
-// one that knows none of its markers.
-func (a *Agent) startAfresh(ctx context.Context) (state, error) {
-	reply, err := a.call(ctx, controlapi.EnrolRequest{})
-	if err != nil {
-		return state{}, fmt.Errorf("enrolling at the controller: %w", err)
-	}
-	if reply.Member == "" || len(reply.SourceLabels) == 0 {
-		return state{}, errors.New("the controller gave no member name or no source labels")
-	}
-	if err := errors.Join(a.opts.Disk.RemoveSamples(), a.log.truncate(math.MaxUint64)); err != nil {
-		return state{}, err
-	}
-	s := state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels}
-	file, err := seal(s)
-	if err != nil {
-		return s, err
-	}
-	return s, a.opts.Disk.Replace(stateFile, file)
 }
 
 func (a *Agent) wipeSamples(cause error) (Samples, error) {

@@ -2,13 +2,16 @@ package agent
 
 import (
 	"context"
+	"os"
 
 	"github.com/alecthomas/units"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -17,6 +20,7 @@ type Config struct {
 	Memory       units.Base2Bytes `default:"48MiB" help:"Summary memory. A plan that reserves more on this agent is refused."`
 	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes. SIGHUP reads it again."`
 	ScrapeBuffer units.Base2Bytes `help:"Disk space in which scrapes wait while writes fail (default 256MiB). Past it the oldest are dropped."`
+	Replicas     replicas.Labels  `embed:""`
 }
 
 // Run is the agent role. It returns when ctx ends.
@@ -32,6 +36,10 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 		Owns: func(ctx context.Context, request controlapi.OwnsRequest) (bool, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Owns, request)
 		},
+		Lease: func(ctx context.Context, request controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
+			return controlapi.Ask(ctx, controller, controlapi.Lease, request)
+		},
+		Replicas: cfg.Replicas, Machine: func() plan.Machine { return machineOf(os.DirFS("/sys/class/net")) },
 		Log: n.Log, Metrics: n.Metrics,
 	})
 	ctx, cancel := context.WithCancel(ctx)

@@ -1,0 +1,118 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path"
+	"strings"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+)
+
+const (
+	// placeTrusted is how long writes go on without another look at the machine. A clone of a running machine
+	// takes longer than that to get onto the network under its own address.
+	placeTrusted = int64(5 * time.Second / time.Millisecond)
+	maxCards     = 64
+)
+
+var errMoved = errors.New("this agent is no longer on the machine that it started on; it will enrol under a new name when restarted")
+
+// place is where a member runs. Its name is valid only there.
+//
+// A disk may have been moved, or it may have been copied while the original runs on, and nothing on it says which.
+// Two processes under one name would mix their markers, and readers would ask only one of them for both their sources.
+// So a disk that finds itself elsewhere gets a new name before it acknowledges anything.
+type place struct {
+	URL     string
+	Machine plan.Machine
+}
+
+// machineOf reads the network cards from Linux's /sys/class/net. It leaves out those that have no device, such as
+// a container's, and those with a random address: both change from one start to the next.
+func machineOf(cards fs.FS) (m plan.Machine) {
+	const random = "1"
+	read := func(device, name string) string {
+		text, _ := fs.ReadFile(cards, path.Join(path.Dir(device), name)) // a card that cannot be read is left out
+		return strings.TrimSpace(string(text))
+	}
+	devices, _ := fs.Glob(cards, "*/device") // only a bad pattern fails
+	for _, device := range devices[:min(len(devices), maxCards)] {
+		if address := read(device, "address"); address != "" && read(device, "addr_assign_type") != random {
+			m.Hardware = append(m.Hardware, address)
+		}
+	}
+	return m
+}
+
+func (a *Agent) machine() plan.Machine {
+	if a.opts.Machine == nil {
+		return plan.Machine{}
+	}
+	return a.opts.Machine()
+}
+
+func (a *Agent) isAt(p *place) bool {
+	return p != nil && p.URL == a.opts.URL && !p.Machine.Differs(new(a.machine()))
+}
+
+// checkPlace ends a process that was copied with its machine's memory, so that it starts again and gets its own name.
+func (a *Agent) checkPlace() error {
+	now, checked := a.wall.now(), a.placeChecked.Load()
+	if now >= checked && now-checked < placeTrusted {
+		return nil
+	}
+	if !a.isAt(a.claims.Place) {
+		a.abort(errMoved)
+		return errMoved
+	}
+	a.placeChecked.Store(now)
+	return nil
+}
+
+// takeName asks the controller who the agent is at this place, given what the disk says, which may be nothing.
+// If it is another member, the disk is emptied. From there on it is an old disk like any other: one that knows none of its markers.
+func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
+	var request controlapi.EnrolRequest
+	if s.Place == nil {
+		request.Member = s.Member // The controller knows where that member was.
+	}
+	reply, err := a.call(ctx, request)
+	if err != nil {
+		return s, fmt.Errorf("enrolling at the controller: %w", err)
+	}
+	if reply.Member == "" || len(reply.SourceLabels) == 0 {
+		return s, errors.New("the controller gave no member name or no source labels")
+	}
+	here := &place{URL: a.opts.URL, Machine: a.machine()}
+	if reply.Member != s.Member {
+		if s.Member != "" {
+			a.opts.Log.Warn("the data folder was written on another machine or at another address, so the agent is a new member", "was", s.Member, "is", reply.Member)
+		}
+		if err := errors.Join(a.opts.Disk.RemoveSamples(), a.log.truncate(math.MaxUint64)); err != nil {
+			return s, err
+		}
+		cloned := s.Cloned || s.Place != nil && s.Place.Machine.Differs(&here.Machine)
+		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels, Cloned: cloned}
+	}
+	s.Place = here
+	file, err := seal(s)
+	if err != nil {
+		return s, err
+	}
+	return s, a.opts.Disk.Replace(stateFile, file)
+}
+
+// ownSource is the value of the source label on what the agent scrapes. A clone has the id of its original, and
+// the same targets on localhost, so under that id their counters would be one series.
+func (a *Agent) ownSource() string {
+	if a.claims.Cloned {
+		return a.member
+	}
+	return a.opts.ID
+}
