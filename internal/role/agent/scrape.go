@@ -96,7 +96,7 @@ func (a *Agent) writeScraped(ctx context.Context, series []rawclient.Series) ([]
 	for i, s := range series {
 		if !isEmpty(s) && s.Labels.Get(name) == "" {
 			builder.Reset(s.Labels)
-			series[i].Labels = builder.Set(name, a.opts.ID).Labels()
+			series[i].Labels = builder.Set(name, a.ownSource()).Labels()
 		}
 	}
 	refusals, err := a.Write(ctx, series)
