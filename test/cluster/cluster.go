@@ -200,27 +200,32 @@ func Steady(start, end time.Time, labels ...string) prompb.TimeSeries {
 // Send sends series to an agent by Remote Write 1.0. It retries as a sender does, and returns the final response.
 func (c *Cluster) Send(agent int, series ...prompb.TimeSeries) (status int, text string) {
 	c.t.Helper()
-	data, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
-	require.NoError(c.t, err)
 	for ctx := c.Context(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Agents[agent].Write, bytes.NewReader(snappy.Encode(nil, data)))
-		require.NoError(c.t, err)
-		request.Header.Set("Content-Type", "application/x-protobuf")
-		request.Header.Set("Content-Encoding", "snappy")
-		request.Header.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
-		response, err := http.DefaultClient.Do(request)
-		if err != nil {
-			text = err.Error()
-			continue
-		}
-		body, _ := io.ReadAll(response.Body) // The status is the verdict.
-		_ = response.Body.Close()
-		if status, text = response.StatusCode, string(body); status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
+		if status, text = c.sendOnce(ctx, agent, series...); status != 0 && status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
 			return status, text
 		}
 	}
 	require.FailNow(c.t, "the write was never decided", text)
 	return 0, ""
+}
+
+// sendOnce returns the status 0 if no response came.
+func (c *Cluster) sendOnce(ctx context.Context, agent int, series ...prompb.TimeSeries) (status int, text string) {
+	c.t.Helper()
+	data, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
+	require.NoError(c.t, err)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.Agents[agent].Write, bytes.NewReader(snappy.Encode(nil, data)))
+	require.NoError(c.t, err)
+	request.Header.Set("Content-Type", "application/x-protobuf")
+	request.Header.Set("Content-Encoding", "snappy")
+	request.Header.Set("X-Prometheus-Remote-Write-Version", "0.1.0")
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body) // The status is the verdict.
+	return response.StatusCode, string(body)
 }
 
 // Write sends series to an agent, which must acknowledge them.

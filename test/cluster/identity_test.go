@@ -1,8 +1,11 @@
 package cluster
 
 import (
+	"fmt"
 	"maps"
+	"net/http"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,4 +46,56 @@ func TestSeriesWithNoSourceLabelCountOnce(t *testing.T) {
 	stored := c.Stored(`c{job="dealt"}`)
 	require.Len(t, stored, 1)
 	require.Equal(t, map[string]string{"__name__": "c", "job": "dealt"}, stored[0].Metric)
+}
+
+func TestACopyOfAnAgentsFolderIsAnotherMember(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, `count(c)`)}}), pastMinute()
+	steady := func(host, n string) prompb.TimeSeries {
+		return Steady(at.Add(-10*time.Minute), at, "__name__", "c", "host", host, "n", n)
+	}
+	c.Write(0, steady("east", "1"))
+	c.Wait()
+	original, copied, address := c.Node(c.Agents[0].ID), t.TempDir(), LoopbackAddress()+":9201"
+	require.NoError(t, original.Restart(c.Context(), syscall.SIGTERM, func() error { return original.Disk.CopyTo(rig.Disk(copied)) }))
+	Spawn(t, "agent", "--id", original.ID, "--data", copied, "--listen", address,
+		"--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", c.RawQuery)
+	require.NoError(t, Await("the copy starts", func() error { return Ready("http://" + address) }))
+	c.Agents = append(c.Agents, c.Agents[0])
+	c.Agents[1].Write = "http://" + address + "/api/v1/write"
+
+	for i, agent := range []int{1, 0, 1, 0} {
+		c.Write(agent, steady([]string{"east", "west"}[agent], fmt.Sprint(i+2)))
+		c.Wait()
+		require.InDelta(t, i+2, c.Value(`count(c)`, at, "summary"), 0)
+	}
+}
+
+func TestReplicasCountOnceAtOneAgent(t *testing.T) {
+	t.Parallel()
+	const rate = `sum(rate(c[5m]))`
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, rate)}, Agents: 2}), pastMinute()
+	// The second replica scrapes 7 s after the first.
+	scrapes := func(replica int, from, to time.Duration, labels ...string) prompb.TimeSeries {
+		phase := time.Duration(replica) * 7 * time.Second
+		return Series(at.Add(from+phase), at.Add(to+phase), func(d time.Duration) float64 { return (time.Hour + from + phase + d).Seconds() },
+			append([]string{"__name__", "c", "__replica__", fmt.Sprint(replica), "host", "h"}, labels...)...)
+	}
+	c.Write(0, scrapes(0, -10*time.Minute, -3*time.Minute))
+	status, text := c.sendOnce(c.Context(), 1, scrapes(1, -10*time.Minute, -4*time.Minute))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, text, c.Agents[0].ID)
+	c.Write(0, scrapes(1, -10*time.Minute, -4*time.Minute))
+
+	// The first replica has died, and the agent restarts.
+	require.NoError(t, c.Node(c.Agents[0].ID).Kill(c.Context()))
+	c.Write(0, scrapes(1, -4*time.Minute, 0))
+	// Another pair may write elsewhere.
+	c.Write(1, scrapes(0, -10*time.Minute, 0, "cluster", "other"))
+	c.Wait()
+	require.InDelta(t, 2, c.Value(rate, at, "summary"), 1e-9)
+	stored := c.Stored(`c{cluster=""}`)
+	require.Len(t, stored, 1)
+	require.Equal(t, map[string]string{"__name__": "c", "host": "h"}, stored[0].Metric)
+	require.Len(t, stored[0].Values, 41)
 }

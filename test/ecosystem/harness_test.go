@@ -50,11 +50,18 @@ func freeAddress(t *testing.T) string {
 // start runs a server until the test ends. It returns a function that reads what the server has logged.
 func start(t *testing.T, binary string, args ...string) (logged func() string) {
 	t.Helper()
+	_, logged = startProcess(t, binary, args...)
+	return logged
+}
+
+// startProcess is start for a server that the test may kill.
+func startProcess(t *testing.T, binary string, args ...string) (command *exec.Cmd, logged func() string) {
+	t.Helper()
 	dir := t.TempDir()
 	log, err := os.Create(filepath.Join(dir, "log"))
 	require.NoError(t, err)
 	defer log.Close()
-	command := exec.CommandContext(t.Context(), binary, args...)
+	command = exec.CommandContext(t.Context(), binary, args...)
 	command.Dir, command.Stdout, command.Stderr, command.SysProcAttr = dir, log, log, rig.DieWithParent()
 	require.NoError(t, command.Start())
 	logged = func() string {
@@ -68,7 +75,7 @@ func start(t *testing.T, binary string, args ...string) (logged func() string) {
 			t.Logf("end of the log of %s:\n%s", filepath.Base(binary), text[max(0, len(text)-3000):])
 		}
 	})
-	return logged
+	return command, logged
 }
 
 // nodeExporter starts a node exporter and returns its address.

@@ -28,3 +28,33 @@ func TestSeriesWithNoSourceLabelKeepTheirLabelsAndAreRefilled(t *testing.T) {
 		require.Empty(t, w.dump(store, "one"), "the refill took another source's series")
 	})
 }
+
+func (h *host) machine() (m plan.Machine) {
+	h.locked(func() { m.Hardware = []string{h.card} })
+	return m
+}
+
+func TestADiskOnAnotherMachineTakesNoWriteUnderItsOldName(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.write(point("x", "one", now(), 1))
+		w.setDown("controller", true)
+		h.reboot(nil)
+		pass(scrape)
+		h.write(point("x", "one", now(), 2))
+
+		// The machine is copied with its memory, and the copy runs on.
+		w.locked(func() { h.card, w.suffix = "other", "~2" })
+		pass(scrape)
+		h.refuse(point("x", "one", now(), 3))
+		<-h.done
+		require.ErrorContains(t, h.exit, "new name")
+		h.boot()
+		h.refuse(point("x", "one", now(), 3))
+
+		w.setDown("controller", false)
+		pass(scrape)
+		h.write(point("x", "one", now(), 3))
+		w.locked(func() { require.Equal(t, "a~2", w.markers[len(w.markers)-1].Writer) })
+	})
+}

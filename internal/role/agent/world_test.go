@@ -139,6 +139,8 @@ type host struct {
 	*world
 	id   string
 	disk *memdisk.Disk
+	// card is the address of its network card. It is guarded by mu.
+	card string
 	*life
 }
 
@@ -167,8 +169,9 @@ func (h *host) boot() {
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
 		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Log: slog.New(slog.DiscardHandler),
-		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
-		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
+		Machine: h.machine,
+		Clock:   func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
+		Disk:    h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
 	})
 	h.life = l
 	go func() {
