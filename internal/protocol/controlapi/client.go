@@ -49,8 +49,8 @@ type Client struct {
 	preferred atomic.Int64
 	// holdOff is nil unless the controller has seemed overloaded since the last call that succeeded.
 	holdOff atomic.Pointer[holdOff]
-	// enrolling is closed when the enrolment under way ends. It is nil if there is none.
-	enrolling atomic.Pointer[chan struct{}]
+	// abandoned is closed when the last enrolment whose caller gave up ends. It is nil once a caller has seen that.
+	abandoned atomic.Pointer[chan struct{}]
 }
 
 // Ask calls a method on the controller.
@@ -75,39 +75,38 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 	return call(ctx)
 }
 
-// seeThrough makes one call at a time, and lets it finish even if its caller gives up.
+// seeThrough lets a call finish even if its caller gives up, and has later calls wait for it.
 //
 // When a fleet starts, a starved controller takes longer than an agent waits. If the agent hung up and tried again,
 // the controller would do nothing but begin handshakes. This way the first call commits the enrolment and leaves a
 // connection open, and the repeat costs little. The repeat is still sent, since the first reply may be out of date.
 func (c *Client) seeThrough(ctx context.Context, call func(context.Context) ([]byte, error)) ([]byte, error) {
 	gaveUp := func() error { return wire.Errorf(wire.Unavailable, "no controller replica answered: %v", ctx.Err()) }
-	done := make(chan struct{})
-	for !c.enrolling.CompareAndSwap(nil, &done) {
-		if earlier := c.enrolling.Load(); earlier != nil {
-			select {
-			case <-*earlier:
-			case <-ctx.Done():
-				return nil, gaveUp()
-			}
-			if held := c.holdOff.Load(); held != nil {
-				return nil, held.cause
-			}
+	if earlier := c.abandoned.Load(); earlier != nil {
+		select {
+		case <-*earlier:
+			c.abandoned.CompareAndSwap(earlier, nil)
+		case <-ctx.Done():
+			return nil, gaveUp()
+		}
+		if held := c.holdOff.Load(); held != nil && time.Now().Before(held.until) {
+			return nil, held.cause
 		}
 	}
 	var (
+		done  = make(chan struct{})
 		reply []byte
 		err   error
 	)
 	go func() {
+		defer close(done)
 		reply, err = call(context.WithoutCancel(ctx))
-		c.enrolling.Store(nil)
-		close(done)
 	}()
 	select {
 	case <-done:
 		return reply, err
 	case <-ctx.Done():
+		c.abandoned.Store(&done)
 		return nil, gaveUp()
 	}
 }
