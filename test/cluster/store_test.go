@@ -93,6 +93,27 @@ func TestTimesWithTooManyStraysComeFromRaw(t *testing.T) {
 	c.Wait()
 	require.InDelta(t, 601, c.Value("sum(m)", earlier, ""), 0)
 	require.InDelta(t, 1, c.Value("sum(m)", at, "summary"), 0)
+
+	// While they are writing, summaries serve nothing.
+	at = time.Now().Truncate(15 * time.Second)
+	for i := range many {
+		many[i].Samples[0].Timestamp = at.UnixMilli()
+	}
+	status, text = postOnce(t, c.RawQuery+"/api/v1/write?direct=true", many...)
+	require.Equal(t, http.StatusNoContent, status, text)
+	c.Write(0, one(at, at, "host", "enrolled"))
+	_, err = c.Terrace("plan", "install", QueryFile(t, "sum(m)", "count(m)"))
+	require.NoError(t, err)
+	require.NoError(t, Await("the answer comes from raw", func() error {
+		if answer := c.Ask(load.Instant("sum(m)", at)); answer.Terrace.Source != "raw" {
+			return fmt.Errorf("it is from %s", answer.Terrace.Source)
+		}
+		return nil
+	}))
+	require.InDelta(t, 601, c.Value("sum(m)", at, ""), 0)
+	out, err := c.Terrace("status")
+	require.NoError(t, err)
+	require.Contains(t, string(out), "nothing is served from summaries")
 }
 
 func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {

@@ -48,7 +48,7 @@ func onward(from int64) pane.Span { return pane.Span{From: from, To: rawclient.E
 
 // paced returns a check that rests for some multiple of the time that it took, within bounds.
 // So a small store is swept often, and a large one spends a bounded share of its time on that.
-func paced(times, least, most time.Duration, run func(context.Context) error) func(context.Context) error {
+func paced(times int, least, most time.Duration, run func(context.Context) error) func(context.Context) error {
 	var (
 		due time.Time
 		err error
@@ -57,7 +57,7 @@ func paced(times, least, most time.Duration, run func(context.Context) error) fu
 		if began := time.Now(); began.After(due) {
 			err = run(ctx)
 			if due = time.Now().Add(least); err == nil {
-				due = time.Now().Add(min(max(times*time.Since(began), least), most))
+				due = time.Now().Add(min(max(time.Duration(times)*time.Since(began), least), most))
 			}
 		}
 		return err
@@ -327,7 +327,7 @@ func (c *controller) keepMarkingDirect() func(context.Context) error {
 func (c *controller) describeDirect(status *admin.Status, s *rules.State) {
 	const remedy = "Point their senders at an agent. A source that an agent writes is summarised with its history."
 	if fence := s.Fenced(); fence != 0 {
-		times := "no time"
+		times := "nothing"
 		if fence < rawclient.EndOfTime {
 			times = "nothing up to " + time.UnixMilli(fence).UTC().Format(time.RFC3339)
 		}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/launch"
+)
+
+func TestOnlyWhatIsGivenAnewChangesASetting(t *testing.T) {
+	var saved launch.Settings
+	up := func(args ...string) upCommand {
+		flags := new(cli)
+		parser, err := newParser(flags)
+		require.NoError(t, err)
+		command, err := parser.Parse(append([]string{"up", "--data", "d"}, args...))
+		require.NoError(t, err)
+		require.NoError(t, resume(command, saved))
+		saved, err = settings(command)
+		require.NoError(t, err)
+		return flags.Up
+	}
+	first := up("--raw-url", "http://a", "--raw-tenant", "t", "--http-config", "h", "--shared-log", "--stagger", "0s", "--retention", "15d", "--query-port", "9090")
+	require.Equal(t, 15*24*time.Hour, first.Retention)
+	require.Equal(t, first, up())
+
+	t.Setenv("TERRACE_RAW_URL", "http://b")
+	changed := first
+	changed.Raw.URL, changed.Raw.Tenant, changed.HTTPConfig, changed.SharedLog = "http://b", "", "", false
+	require.Equal(t, changed, up("--raw-tenant=", "--http-config=", "--shared-log=false"))
+	require.Equal(t, changed, up())
+
+	up("--demo", "--queries", "q", "--replace-store", "id")
+	require.Equal(t, changed, up(), "these act once")
+}
