@@ -58,3 +58,26 @@ func TestADiskOnAnotherMachineTakesNoWriteUnderItsOldName(t *testing.T) {
 		w.locked(func() { require.Equal(t, "a~2", w.markers[len(w.markers)-1].Writer) })
 	})
 }
+
+func TestADiskThatHasMovedStillMendsTheStore(t *testing.T) {
+	for seed := range uint64(10) {
+		simulate(t, seed, func(t *testing.T, w *world) {
+			h := w.host("a")
+			h.steady("one", time.Minute)
+			backup, since := w.backUp(), now()
+			h.write(point("late", "one", ago(9*time.Hour), 1))
+			h.steady("one", 7*time.Minute) // some are past a checkpoint, and some only in the log
+			h.write(point("late", "one", ago(20*time.Hour), 1))
+			want := w.dump(w.raw, "one")
+
+			h.crash()
+			w.loseSamples(backup)
+			w.announce(since)
+			w.locked(func() { h.card, w.suffix = "other", "~2" })
+			pass(time.Second)
+			h.boot()
+			pass(time.Minute)
+			require.Equal(t, want, w.dump(w.store(), "one"))
+		})
+	}
+}

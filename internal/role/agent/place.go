@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,7 +77,10 @@ func (a *Agent) checkPlace() error {
 }
 
 // takeName asks the controller who the agent is at this place, given what the disk says, which may be nothing.
-// If it is another member, the disk is emptied. From there on it is an old disk like any other: one that knows none of its markers.
+//
+// A disk that says nothing is emptied, and is then an old disk like any other: one that knows none of its markers.
+// One that was another member's keeps its samples and its log, which may be the only copy of writes that the raw
+// store has lost. The new member vouches for none of them, and holds the claims as released, so that it can send them again.
 func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
 	var request controlapi.EnrolRequest
 	if s.Place == nil {
@@ -90,15 +94,18 @@ func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
 		return s, errors.New("the controller gave no member name or no source labels")
 	}
 	here := &place{URL: a.opts.URL, Machine: a.machine()}
-	if reply.Member != s.Member {
-		if s.Member != "" {
-			a.opts.Log.Warn("the data folder was written on another machine or at another address, so the agent is a new member", "was", s.Member, "is", reply.Member)
-		}
+	switch {
+	case s.Member == "" || !slices.Equal(s.SourceLabels, reply.SourceLabels):
 		if err := errors.Join(a.opts.Disk.RemoveSamples(), a.log.truncate(math.MaxUint64)); err != nil {
 			return s, err
 		}
-		cloned := s.Cloned || s.Place != nil && s.Place.Machine.Differs(&here.Machine)
-		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels, Cloned: cloned}
+		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels}
+	case reply.Member != s.Member:
+		a.opts.Log.Warn("the data folder was written on another machine or at another address, so the agent is a new member", "was", s.Member, "is", reply.Member)
+		s.Member, s.Forgot, s.Cloned = reply.Member, 0, s.Cloned || s.Place != nil && s.Place.Machine.Differs(&here.Machine)
+		for source := range s.Claims {
+			s.Claims[source] = claim{Status: released, Released: a.wall.now()}
+		}
 	}
 	s.Place = here
 	file, err := seal(s)

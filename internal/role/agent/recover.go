@@ -66,6 +66,8 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 		a.holdings.Sources, a.holdings.Retention = n.Holdings.Sources, n.Holdings.Retention
 		a.holdings.Unsure, a.arrivals = n.Holdings.Unsure, n.Arrivals
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
+	} else if err == nil { // the note of the member that had this disk before; see takeName
+		a.arrivals.Late, a.sequence.applied = n.Arrivals.Late, n.Batch
 	}
 	for source, cl := range s.Claims { // some may be newer than the note
 		if cl.Status == confirmed && cl.Epoch > 0 {
@@ -93,8 +95,14 @@ func (w *writer) recover(ctx context.Context) error {
 	var inDoubt []*batch
 	damaged, _ := w.log.read(func(l logged) error { // only a visit can fail it
 		w.batches = max(w.batches, l.number)
+		// The markers of the member that had this disk before are no part of this one's sequence.
+		inherited := len(l.markers) > 0 && l.markers[len(l.markers)-1].Writer != w.member
 		switch {
 		case l.number <= synced.applied:
+			return nil
+		case l.decided && inherited:
+			w.own.store(without(l.series, l.refusals))
+			w.own.arrivals.addLate(int64(l.markers[0].Position)/latePeriod, clusters(l.series))
 			return nil
 		case l.decided:
 			w.own.store(without(l.series, l.refusals))
@@ -109,6 +117,7 @@ func (w *writer) recover(ctx context.Context) error {
 				r.mark = append(r.mark, m.Changed)
 			}
 			b.add(r)
+			l.markers = slices.DeleteFunc(l.markers, func(m rawclient.Marker) bool { return m.Writer != w.member })
 			b.number, b.markers, b.requests, b.unchecked = l.number, l.markers, nil, b.sources
 			inDoubt = append(inDoubt, b)
 		}

@@ -221,7 +221,7 @@ func (l *lease) call(ctx context.Context, groups []controlapi.Group) error {
 	if h := reply.Holder; h != nil {
 		err = fmt.Errorf("agent %s (%s) takes the writes of this group of replicas; point all of them at that agent. "+
 			"This one takes over once that one has been gone for 2 minutes. Senders that are not replicas of each other must differ in one of the labels %v",
-			h.Agent, h.URL, l.env.Group)
+			h.Name, h.URL, l.env.Group)
 		l.refusal, l.refusedAt, l.refused = err, time.Now(), take
 	}
 	l.mu.Unlock()

@@ -40,7 +40,7 @@ func (g *grantor) grant(_ context.Context, r controlapi.LeaseRequest) (reply con
 	}
 	g.listed = slices.DeleteFunc(g.listed, func(id controlapi.Group) bool { return slices.Contains(r.Drop, id) })
 	if slices.ContainsFunc(r.Take, func(id controlapi.Group) bool { return slices.Contains(g.rival, id) }) {
-		reply.Holder, reply.Yield = &plan.Member{Agent: "the-rival"}, g.yield
+		reply.Holder, reply.Yield = &plan.Member{Name: "the-rival"}, g.yield
 	} else {
 		g.listed = slices.Sorted(slices.Values(append(g.listed, r.Take...)))
 	}
