@@ -179,7 +179,7 @@ func (c *cluster) deal(series []rawclient.Series) []agent {
 		fleet[i].samples = rawclient.NewMemory()
 	}
 	for _, s := range series {
-		source, _ := c.plan.SourceLabels.Of(s.Labels)
+		source := c.plan.SourceLabels.Of(s.Labels)
 		owner, known := owners[source]
 		if !known {
 			owner = len(owners) % agents

@@ -109,7 +109,7 @@ func (s *sourceSet) has(i int, value []byte) bool {
 }
 
 func (s *sourceSet) hasSeries(series labels.Labels) bool {
-	source, _ := s.labels.Of(series)
+	source := s.labels.Of(series)
 	name, value := source.Label()
 	return s.has(slices.Index(s.labels, name), []byte(value))
 }

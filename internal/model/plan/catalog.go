@@ -121,7 +121,7 @@ type Roster struct {
 
 // Member is an agent as a writer of markers. One process at a time runs under a name.
 type Member struct {
-	// Name is the agent's id, with a suffix if another agent had that id at another address before.
+	// Name is the agent's id, with a suffix if another agent had that id at another address or on another machine before.
 	Name  string `json:"name"`
 	Agent string `json:"agent"`
 	URL   string `json:"url"`

@@ -32,12 +32,12 @@ type SourceLabels []string
 // DefaultSourceLabels returns host, then instance.
 func DefaultSourceLabels() SourceLabels { return SourceLabels{"host", "instance"} }
 
-// Of returns the source of a series. If the series has none of the labels, that is Unlabelled, and it reports false.
-func (l SourceLabels) Of(series labels.Labels) (Source, bool) {
+// Of returns the source of a series.
+func (l SourceLabels) Of(series labels.Labels) Source {
 	for _, name := range l {
 		if value := series.Get(name); value != "" {
-			return Source(name + "=" + value), true
+			return Source(name + "=" + value)
 		}
 	}
-	return Unlabelled, false
+	return Unlabelled
 }

@@ -163,7 +163,7 @@ func read(leaf Leaf, data []promql.Series, at int64) (promql.Vector, bool) {
 	s, at := leaf.Summary, at-leaf.Offset
 	bySource := map[plan.Source][]promql.Series{}
 	for _, series := range data {
-		source, _ := plan.DefaultSourceLabels().Of(series.Metric)
+		source := plan.DefaultSourceLabels().Of(series.Metric)
 		series.Floats = slices.DeleteFunc(slices.Clone(series.Floats), func(p promql.FPoint) bool { return p.T < at-s.Reach || p.T > at })
 		bySource[source] = append(bySource[source], series)
 	}

@@ -147,7 +147,7 @@ func newRig(t *testing.T, series []rawclient.Series, now int64) *rig {
 	_, err = c.raw.Write(t.Context(), series, nil)
 	require.NoError(t, err)
 	for _, s := range series {
-		if source, _ := plan.DefaultSourceLabels().Of(s.Labels); !slices.Contains(c.sources, source) {
+		if source := plan.DefaultSourceLabels().Of(s.Labels); !slices.Contains(c.sources, source) {
 			c.sources = append(c.sources, source)
 		}
 	}

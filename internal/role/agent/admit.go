@@ -93,7 +93,7 @@ func (a *Agent) unclaimable(series []rawclient.Series) (refusals []rawclient.Ref
 		if s.Labels.ByteSize() < plan.MaxSourceBytes || isEmpty(s) {
 			continue // A source is shorter than the labels that hold it.
 		}
-		if source, _ := a.sourceLabels.Of(s.Labels); len(source) > plan.MaxSourceBytes {
+		if source := a.sourceLabels.Of(s.Labels); len(source) > plan.MaxSourceBytes {
 			name, _ := source.Label()
 			cause := fmt.Sprintf("the label %s names its source, and may have at most %d bytes; shorten it", name, plan.MaxSourceBytes)
 			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: cause})

@@ -251,7 +251,7 @@ func describe(sourceLabels plan.SourceLabels, batch []rawclient.Series) (sources
 			continue
 		}
 		if len(sources) == 0 || !isNamed(series.Labels, sourceLabels[0], sources[len(sources)-1]) {
-			source, _ := sourceLabels.Of(series.Labels)
+			source := sourceLabels.Of(series.Labels)
 			sources = append(sources, source)
 		}
 		newest = max(newest, series.Samples[len(series.Samples)-1].T)

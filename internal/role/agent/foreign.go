@@ -113,7 +113,7 @@ func (f *foreign) readBack(ctx context.Context, b *batch) error {
 		if isEmpty(series) {
 			continue
 		}
-		source, _ := f.sourceLabels.Of(series.Labels)
+		source := f.sourceLabels.Of(series.Labels)
 		if _, unchecked := slices.BinarySearch(b.unchecked, source); unchecked || series.Samples[0].T <= f.wall.now()-oldAge {
 			doubtful, places = append(doubtful, series), append(places, i)
 		}

@@ -98,7 +98,7 @@ func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, slice pane
 		if err != nil || len(run) == 0 {
 			return err
 		}
-		source, _ := a.sourceLabels.Of(series.Labels())
+		source := a.sourceLabels.Of(series.Labels())
 		copied[source] = pane.Spans{copied[source].Union(pane.Spans{{From: run[0].T, To: run[len(run)-1].T}}).Hull()}
 		pending = append(pending, rawclient.Series{Labels: series.Labels().Copy(), Samples: run})
 		if size += len(run); size < refillSamples {

@@ -262,7 +262,7 @@ func (l *life) Write(ctx context.Context, batch []rawclient.Series, marker *rawc
 			return nil, err
 		}
 		w.locked(func() {
-			source, _ := plan.DefaultSourceLabels().Of(series.Labels)
+			source := plan.DefaultSourceLabels().Of(series.Labels)
 			if w.full.Load() {
 				refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(series.Samples), Cause: "series limit", ForNow: true})
 				return

@@ -68,7 +68,7 @@ func (t *Tails) Observe(batch ...rawclient.Series) {
 
 // familyOf takes in a new series. The caller holds mu.
 func (t *Tails) familyOf(series labels.Labels) uint32 {
-	name, _ := t.sourceLabels.Of(series)
+	name := t.sourceLabels.Of(series)
 	s := t.sources[name]
 	if s == nil {
 		s = newSource()

@@ -186,7 +186,7 @@ func (f *Filter) split(series []rawclient.Series) (shares []*share) {
 func (f *Filter) groupOf(series labels.Labels) controlapi.Group {
 	var hash xxhash.Digest
 	hash.Reset()
-	source, _ := f.env.SourceLabels.Of(series)
+	source := f.env.SourceLabels.Of(series)
 	_, _ = hash.WriteString(string(source)) // it cannot fail
 	for _, name := range f.env.Group {
 		_, _ = hash.WriteString("\xff" + series.Get(name))
