@@ -23,7 +23,7 @@ type certsCommand struct {
 	Fleet   string         `type:"path" placeholder:"FILE" help:"Make DIR/MACHINE for each machine of this fleet description."`
 	Machine []string       `placeholder:"NAME" help:"Only for these machines of the fleet."`
 	Valid   model.Duration `default:"2y" help:"How long a new certificate lasts."`
-	Renew   bool           `help:"Replace certificates that exist. Without it, only those with under a third of --valid left are."`
+	Renew   bool           `help:"Replace every certificate in DIR, or those of the machines and nodes that are named. Without it, only those with under a third of --valid left are."`
 	Nodes   []string       `arg:"" optional:"" name:"role:id" help:"Make DIR/ID for a node that is started by hand, such as agent:web-17."`
 }
 
@@ -67,9 +67,18 @@ func (c certsCommand) Run() error {
 	return nil
 }
 
-// folders returns who needs a certificate in each folder.
+// folders returns who needs a certificate in each folder. Unless some are named, that includes all who have one.
 func (c certsCommand) folders() (map[string][]wire.Identity, error) {
-	folders := map[string][]wire.Identity{certs.Admin.ID: {certs.Admin}}
+	folders := map[string][]wire.Identity{}
+	if len(c.Nodes) == 0 && len(c.Machine) == 0 {
+		folders = certs.Issued(c.Dir)
+	}
+	add := func(folder string, holder wire.Identity) {
+		if !slices.Contains(folders[folder], holder) {
+			folders[folder] = append(folders[folder], holder)
+		}
+	}
+	add(certs.Admin.ID, certs.Admin)
 	for _, text := range c.Nodes {
 		role, id, _ := strings.Cut(text, ":")
 		if !slices.Contains(wire.NodeRoles, wire.Role(role)) || id == certs.Admin.ID {
@@ -78,7 +87,7 @@ func (c certsCommand) folders() (map[string][]wire.Identity, error) {
 		if err := certs.CheckName(id); err != nil {
 			return nil, err
 		}
-		folders[id] = append(folders[id], wire.Identity{Role: wire.Role(role), ID: id})
+		add(id, wire.Identity{Role: wire.Role(role), ID: id})
 	}
 	if c.Fleet == "" {
 		if len(c.Machine) > 0 {
@@ -98,7 +107,7 @@ func (c certsCommand) folders() (map[string][]wire.Identity, error) {
 	for _, machine := range fleet.Machines {
 		if len(c.Machine) == 0 || slices.Contains(c.Machine, machine.Name) {
 			for _, member := range machine.Members {
-				folders[machine.Name] = append(folders[machine.Name], member.Identity)
+				add(machine.Name, member.Identity)
 			}
 		}
 	}

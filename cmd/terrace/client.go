@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/config"
 
@@ -64,6 +65,9 @@ func (f engineFlags) adminClient(ctx context.Context) (admin.Client, error) {
 	if err != nil {
 		return public, err
 	}
+	if len(credential.Endings()) > 0 {
+		progress("The admin's certificate ends at %s. Run terrace certs again to renew it.", credential.Expires().Format(time.RFC3339))
+	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(f.URL, "/")+node.PeerPath, nil)
 	if err != nil {
 		return public, err
@@ -78,12 +82,6 @@ func (f engineFlags) adminClient(ctx context.Context) (admin.Client, error) {
 	}
 	address, err := io.ReadAll(io.LimitReader(resp.Body, 1024))
 	client := node.PeerClient(credential)
-	client.Transport = toEngine{client.Transport}
+	client.Transport = certs.To(wire.Engine, client.Transport)
 	return admin.Client{URL: string(address), HTTP: client}, err
-}
-
-type toEngine struct{ next http.RoundTripper }
-
-func (t toEngine) RoundTrip(r *http.Request) (*http.Response, error) {
-	return t.next.RoundTrip(r.WithContext(wire.WithCallee(r.Context(), wire.Identity{Role: wire.Engine})))
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
-	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
@@ -39,12 +38,9 @@ func (f supervisorFlags) supervise(ctx context.Context, lay func() ([]*launch.Pr
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(f.Data, 0o750); err != nil {
-		return err
-	}
-	lock, _, err := fileutil.Flock(filepath.Join(f.Data, "cluster.lock"))
+	lock, err := launch.Lock(ctx, f.Data)
 	if err != nil {
-		return fmt.Errorf("cannot lock %s; is another terrace using it? %w", f.Data, err)
+		return err
 	}
 	defer func() { _ = lock.Release() }() // the lock also ends with the process
 	// The file's presence says that the nodes are up, so one from an earlier run must not linger.

@@ -60,7 +60,7 @@ func (f tierFlags) run(ctx context.Context, role wire.Role, run func(context.Con
 
 func dialRaw(n *node.Node, cfg rawclient.Config) (*rawclient.Remote, error) {
 	if n.Credential != nil {
-		cfg.TLS = n.Credential.Client(wire.Identity{Role: wire.Raw}, "raw")
+		cfg.Secure = n.Credential.SecureTo(wire.Raw)
 	}
 	return rawclient.Dial(cfg)
 }
@@ -121,7 +121,7 @@ func (c controllerCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if own := n.Credential; own != nil {
-			c.Config.TLS = replica.TLS{CertFile: own.File, KeyFile: own.File, CAFile: own.CAFile, Name: certs.HostName(wire.Controller)}
+			c.Config.TLS = replica.TLS{CertFile: own.File, KeyFile: own.File, CAFile: own.CAFile, Name: certs.HostName(wire.Controller), Authorities: own.Authorities}
 		}
 		return controller.Run(ctx, n, store, c.Config)
 	})

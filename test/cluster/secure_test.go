@@ -156,7 +156,7 @@ func TestEachCertificateDoesOnlyItsOwnJob(t *testing.T) {
 	require.ErrorContains(t, err, "is agent agent-0, not agent agent-1")
 
 	t.Log("The raw store takes only a writer's own markers.")
-	own, err := rawclient.Dial(rawclient.Config{URL: peer("raw").URL, TLS: agentsOwn.Client(wire.Identity{Role: wire.Raw}, "raw")})
+	own, err := rawclient.Dial(rawclient.Config{URL: peer("raw").URL, Secure: agentsOwn.SecureTo(wire.Raw)})
 	require.NoError(t, err)
 	stranger, err := rawclient.Dial(rawclient.Config{URL: public["raw"]})
 	require.NoError(t, err)
@@ -201,7 +201,7 @@ func TestWebConfigGuardsWritesAndQueries(t *testing.T) {
 	require.NoError(t, c.Stop())
 	c.Config.Args = nil
 	c.Resume()
-	for _, address := range []string{c.Query[0] + "/api/v1/query?query=1", c.Agents[0].Write} {
+	for _, address := range []string{c.Query[0] + "/api/v1/query?query=1", c.Agents[0].Write, c.RawQuery + "/api/v1/query?query=1"} {
 		status, text := request(t, donor.Client(), http.MethodGet, address)
 		require.Equal(t, http.StatusUnauthorized, status, text)
 		u, err := url.Parse(address)

@@ -173,7 +173,7 @@ func (s seat) client(credential *certs.Credential, controllers []string, receive
 }
 
 func (s *site) raw(of seat) rawclient.Store {
-	store, err := rawclient.Dial(rawclient.Config{URL: "https://" + s.address + ":8510", TLS: s.credential(of).Client(wire.Identity{Role: wire.Raw}, "raw")})
+	store, err := rawclient.Dial(rawclient.Config{URL: "https://" + s.address + ":8510", Secure: s.credential(of).SecureTo(wire.Raw)})
 	require.NoError(s, err)
 	return store
 }

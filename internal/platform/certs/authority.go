@@ -5,6 +5,7 @@
 package certs
 
 import (
+	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -18,6 +19,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
@@ -120,7 +123,7 @@ func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duratio
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return 0, err
 	}
-	if err := replace(filepath.Join(dir, caFile), encode("CERTIFICATE", a.pair.Leaf.Raw), 0o644); err != nil {
+	if err := a.beTrusted(filepath.Join(dir, caFile)); err != nil {
 		return 0, err
 	}
 	for _, who := range holders {
@@ -149,6 +152,38 @@ func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duratio
 		made++
 	}
 	return made, nil
+}
+
+// beTrusted adds the authority to a list of them. Others in the list stay, since a move to a new authority needs both.
+func (a *Authority) beTrusted(path string) error {
+	list, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var kept []byte
+	for block, rest := pem.Decode(list); block != nil; block, rest = pem.Decode(rest) {
+		if bytes.Equal(block.Bytes, a.pair.Leaf.Raw) {
+			return nil
+		}
+		kept = append(kept, pem.EncodeToMemory(block)...)
+	}
+	return replace(path, append(kept, encode("CERTIFICATE", a.pair.Leaf.Raw)...), 0o644)
+}
+
+// Issued returns the holders of the certificates in each folder beside an authority, by the folder's name.
+func Issued(dir string) map[string][]wire.Identity {
+	holders := map[string][]wire.Identity{}
+	files, _ := fs.Glob(os.DirFS(dir), "*/*.*.pem") // the pattern is valid
+	for _, file := range files {
+		folder, name := filepath.Dir(file), strings.TrimSuffix(filepath.Base(file), ".pem")
+		role := filepath.Ext(name)
+		who := wire.Identity{Role: wire.Role(role[1:]), ID: strings.TrimSuffix(name, role)}
+		// A copy from a Mac leaves a file ._NAME beside each, which is no valid name.
+		if (who == Admin || slices.Contains(wire.NodeRoles, who.Role)) && CheckName(who.ID) == nil {
+			holders[folder] = append(holders[folder], who)
+		}
+	}
+	return holders
 }
 
 // replace does not sync, which would take minutes for a fleet. A file that a crash damages is issued again.

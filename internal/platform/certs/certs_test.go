@@ -99,7 +99,7 @@ func TestOtherClustersAndTheAdminCannotStandInForNodes(t *testing.T) {
 	require.ErrorContains(t, err, "unknown authority")
 
 	intruder := load(t, theirs, aggregator)
-	intruder.roots = load(t, ours, agentA).roots
+	intruder.current().roots = load(t, ours, agentA).current().roots
 	_, _, err = get(t, client(intruder), serve(t, load(t, ours, agentA).Server()), agentA)
 	require.Error(t, err)
 
@@ -154,7 +154,7 @@ func BenchmarkCall(b *testing.B) {
 					caller.CloseIdleConnections()
 				}
 				if connection == "new" {
-					credential.sessions = tls.NewLRUClientSessionCache(1)
+					credential.current().sessions = tls.NewLRUClientSessionCache(1)
 				}
 				_, _, err := get(b, caller, url, agentA)
 				require.NoError(b, err)

@@ -1,68 +1,131 @@
 package certs
 
 import (
-	"context"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"net"
-	"net/http"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 const (
-	handshakeTimeout = 40 * time.Second
 	// sessions is how many peers a node can resume a session with.
 	sessions = 2048
+	// rereadAfter is how long a credential that is in use goes without looking at its files.
+	rereadAfter = 2 * time.Second
 )
 
 // Admin is the holder of the certificate for plan changes.
 var Admin = wire.Identity{Role: wire.Admin, ID: "admin"}
 
-// Credential is one holder's certificate and key, and the authority that it trusts.
+// Credential is one holder's certificate and key, and the authorities that it trusts. It follows its files,
+// so a renewal needs no restart. While they are unusable, as in the middle of a copy, it keeps what it had.
 type Credential struct {
-	// File has the certificate and the key, and CAFile the authority's certificate.
+	// File has the certificate and the key, and CAFile the authorities' certificates.
 	File, CAFile string
+
+	holder  wire.Identity
+	version atomic.Pointer[version]
+	callees endings
+
+	// rereading guards the fields below. Nobody waits for it, so a slow disk holds up only one call.
+	rereading sync.Mutex
+	read      time.Time
+	// complaint is the last one logged.
+	complaint string
+}
+
+// version is what the files held at one time. Each has its own TLS sessions, because a resumed
+// session shows the certificates of the handshake that began it.
+type version struct {
+	own, authorities string
 
 	pair     tls.Certificate
 	roots    *x509.CertPool
+	chain    []*x509.Certificate
 	sessions tls.ClientSessionCache
+	server   *tls.Config
 }
 
 // Load reads a holder's credential from a folder that Issue filled, and checks that peers would accept it.
 func Load(dir string, who wire.Identity) (*Credential, error) {
-	c := &Credential{File: fileOf(dir, who), CAFile: filepath.Join(dir, caFile), roots: x509.NewCertPool(), sessions: tls.NewLRUClientSessionCache(sessions)}
-	if err := c.load(who); err != nil {
+	c := &Credential{File: fileOf(dir, who), CAFile: filepath.Join(dir, caFile), holder: who, read: time.Now()}
+	if _, err := c.reread(); err != nil {
 		return nil, fmt.Errorf("no usable certificate for %s: %w; terrace certs makes a folder for each machine and one for the admin, and --certs takes one of those", who, err)
 	}
 	return c, nil
 }
 
-func (c *Credential) load(who wire.Identity) (err error) {
-	if c.pair, err = tls.LoadX509KeyPair(c.File, c.File); err != nil {
-		return err
+// current returns the newest usable version.
+func (c *Credential) current() *version {
+	if c.rereading.TryLock() {
+		defer c.rereading.Unlock()
+		if time.Since(c.read) >= rereadAfter {
+			c.read = time.Now()
+			c.log(c.reread())
+		}
 	}
+	return c.version.Load()
+}
+
+func (c *Credential) log(changed bool, err error) {
+	switch {
+	case err == nil:
+		if c.complaint = ""; changed {
+			slog.Info("Took up new certificates", "until", endOf(c.version.Load().chain))
+		}
+	case err.Error() != c.complaint:
+		c.complaint = err.Error()
+		slog.Warn("Keeping the certificates in use, because those on disk are not usable", "err", err)
+	}
+}
+
+func (c *Credential) reread() (changed bool, _ error) {
+	own, ownErr := os.ReadFile(c.File)
 	authorities, err := os.ReadFile(c.CAFile)
+	if err = cmp.Or(ownErr, err); err != nil {
+		return false, err
+	}
+	if old := c.version.Load(); old != nil && old.own == string(own) && old.authorities == string(authorities) {
+		return false, nil
+	}
+	v := &version{own: string(own), authorities: string(authorities), roots: x509.NewCertPool(), sessions: tls.NewLRUClientSessionCache(sessions)}
+	v.roots.AppendCertsFromPEM(authorities) // if there are none, verify fails
+	if v.pair, err = tls.X509KeyPair(own, own); err == nil {
+		v.chain, err = v.verify(v.pair.Leaf)
+	}
 	if err != nil {
-		return err
+		return false, fmt.Errorf("%s: %w", c.File, err)
 	}
-	c.roots.AppendCertsFromPEM(authorities) // if there are none, the next step fails
-	if _, err := c.pair.Leaf.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
-		return fmt.Errorf("%s: %w", c.File, err)
+	if holder := holderOf(v.pair.Leaf); holder != c.holder {
+		return false, fmt.Errorf("%s belongs to %s", c.File, holder)
 	}
-	if holder := holderOf(c.pair.Leaf); holder != who {
-		return fmt.Errorf("%s belongs to %s", c.File, holder)
+	v.server = v.serverConfig()
+	c.version.Store(v)
+	return true, nil
+}
+
+// verify returns the chain from a holder's certificate to its authority.
+func (v *version) verify(leaf *x509.Certificate) ([]*x509.Certificate, error) {
+	chains, err := leaf.Verify(x509.VerifyOptions{Roots: v.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return chains[0], nil
 }
 
 // Expires returns when the certificate ends.
-func (c *Credential) Expires() time.Time { return c.pair.Leaf.NotAfter }
+func (c *Credential) Expires() time.Time { return endOf(c.current().chain) }
+
+// Authorities returns the contents of CAFile that are in use.
+func (c *Credential) Authorities() string { return c.current().authorities }
 
 func holderOf(certificate *x509.Certificate) wire.Identity {
 	roles := certificate.Subject.OrganizationalUnit
@@ -78,78 +141,4 @@ func PeerOf(state *tls.ConnectionState) wire.Identity {
 		return wire.Stranger
 	}
 	return holderOf(state.VerifiedChains[0][0])
-}
-
-// Server returns the settings of a listener that only the cluster's certificates can connect to.
-func (c *Credential) Server() *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, ClientCAs: c.roots, ClientAuth: tls.RequireAndVerifyClientCert,
-		NextProtos: []string{"h2", "http/1.1"},
-	}
-}
-
-// Client returns the settings for connections to a callee at one address.
-func (c *Credential) Client(callee wire.Identity, address string) *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.pair}, RootCAs: c.roots, ServerName: HostName(callee.Role),
-		ClientSessionCache: sessionAt{c.sessions, address},
-		VerifyConnection:   func(state tls.ConnectionState) error { return checkCallee(callee, &state) },
-	}
-}
-
-func checkCallee(callee wire.Identity, state *tls.ConnectionState) error {
-	if peer := PeerOf(state); peer == wire.Stranger || !callee.Covers(peer) {
-		return fmt.Errorf("the node at this address is %s, not %s", peer, callee)
-	}
-	return nil
-}
-
-// sessionAt keys sessions by address. The library would use the host name, which all nodes of a role share.
-type sessionAt struct {
-	cache   tls.ClientSessionCache
-	address string
-}
-
-func (s sessionAt) Get(string) (*tls.ClientSessionState, bool)    { return s.cache.Get(s.address) }
-func (s sessionAt) Put(_ string, session *tls.ClientSessionState) { s.cache.Put(s.address, session) }
-
-// Secure takes over a transport that has a DialContext. The result talks only to the wire.Callee of each request.
-func (c *Credential) Secure(t *http.Transport) http.RoundTripper {
-	t.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		plain, err := t.DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-		defer cancel()
-		config := c.Client(wire.Callee(ctx), address)
-		if t.ForceAttemptHTTP2 {
-			config.NextProtos = []string{"h2"}
-		}
-		conn := tls.Client(plain, config)
-		if err := conn.HandshakeContext(ctx); err != nil {
-			_ = plain.Close() // the handshake's error says more
-			return nil, err
-		}
-		return conn, nil
-	}
-	return secured{t}
-}
-
-type secured struct{ *http.Transport }
-
-func (s secured) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Scheme != "https" {
-		return nil, errors.New("a node with a certificate calls only https addresses; give the peer port's")
-	}
-	resp, err := s.Transport.RoundTrip(r)
-	if err != nil {
-		return nil, err
-	}
-	// Connections are kept by address, so this one may have been made for another callee.
-	if err := checkCallee(wire.Callee(r.Context()), resp.TLS); err != nil {
-		_ = resp.Body.Close() // unread
-		return nil, err
-	}
-	return resp, nil
 }

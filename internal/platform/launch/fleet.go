@@ -173,6 +173,10 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		}
 		switch m.Role {
 		case wire.Raw:
+			// Its query API would be a way around the engines' passwords, and their file may not be on this machine.
+			if keys.WebConfig == "" && slices.ContainsFunc(f.WithRole(wire.Engine), func(e *Member) bool { return e.keys().WebConfig != "" }) {
+				p.flag("health-only", "true")
+			}
 		case wire.Controller:
 			host := machine.bind()
 			if host == "" {

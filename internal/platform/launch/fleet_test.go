@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,6 +58,20 @@ func TestAShortFileDescribesAWholeFleet(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, wire.Controller, core[0].Role)
 	require.Contains(t, core[0].Args, "--cluster=controller-core-a-0=https://10.0.0.1:8820,controller-core-b-0=https://10.0.0.2:8820,controller-core-c-0=https://10.0.0.3:8820")
+}
+
+func TestTheRawStoreIsNoWayAroundTheEnginesPasswords(t *testing.T) {
+	for roles, closed := range map[string]bool{
+		"{}":                             false,
+		"{engine: {web_config: w.yaml}}": true,
+		"{engine: {web_config: w.yaml}, raw: {web_config: w.yaml}}": false,
+	} {
+		fleet, err := parseFleet(strings.NewReader("roles: "+roles+"\nmachines: [{name: a, run: {raw: 1}}, {name: b, run: {controller: 1, aggregator: 1, engine: 1}}]"), "/")
+		require.NoError(t, err)
+		raw, err := fleet.Processes(fleet.Machines[0], t.TempDir(), "/certs")
+		require.NoError(t, err)
+		require.Equal(t, closed, slices.Contains(raw[0].Args, "--health-only=true"), roles)
+	}
 }
 
 func TestBadFleets(t *testing.T) {

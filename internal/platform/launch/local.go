@@ -2,6 +2,7 @@ package launch
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
@@ -28,7 +30,7 @@ type Local struct {
 	Raw rawclient.Config
 	// Memory has the budget of each role that does not take its default.
 	Memory map[wire.Role]string
-	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for engines and agents.
+	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for those that take writes or queries.
 	Certs, WebConfig string
 	// Retention, if set, is how long the raw store keeps samples. ReplaceStore is the controllers' flag.
 	Retention    time.Duration
@@ -88,7 +90,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	}
 	add := func(role wire.Role, id string, port int) (p *Process, peerURL string) {
 		address, webConfig := ports.reserve(id, port), ""
-		if role == wire.Engine || role == wire.Agent {
+		if role == wire.Engine || role == wire.Agent || role == wire.Raw {
 			webConfig = l.WebConfig
 		}
 		p = &Process{Role: role, ID: id, URL: known.of(webConfig) + address}
@@ -173,7 +175,9 @@ func readLayout(path string) (layout, error) {
 type ports struct {
 	byName map[string]int
 	given  []int
-	err    error
+	// since is when the first port was tried. All share one wait.
+	since time.Time
+	err   error
 }
 
 // reserve returns the address of a named listener: the given port, or else its last, or else any free one.
@@ -185,7 +189,9 @@ func (p *ports) reserve(name string, number int) string {
 	if slices.Contains(p.given, number) {
 		err = fmt.Errorf("another node has %s", port.Address(number))
 	} else if number != 0 {
-		err = port.Take(number)
+		// A process that is ending gives up its lock a moment before its ports.
+		p.since = cmp.Or(p.since, time.Now())
+		err = retry(context.Background(), exitTimeout-time.Since(p.since), syscall.EADDRINUSE, func() error { return port.Take(number) })
 	}
 	if number == 0 || err != nil && !fixed {
 		number, err = port.Free()

@@ -17,6 +17,7 @@ type Config struct {
 	PeerListen string     `help:"With --certs, the address for other nodes. Defaults to the role's peer port on loopback." placeholder:"HOST:PORT"`
 	Advertise  string     `help:"URL at which other nodes reach this one. Defaults to the address that it listens on for them." placeholder:"URL"`
 	WebConfig  string     `help:"TLS and authentication for --listen, in the form of Prometheus's web configuration." type:"path" placeholder:"FILE"`
+	HealthOnly bool       `help:"Serve only /metrics and health at --listen: no writes or queries."`
 	Region     string     `help:"Region. Agents are served by aggregators of their own region first."`
 	LogLevel   slog.Level `help:"Least level logged: debug, info, warn or error." default:"info"`
 	LogFormat  string     `help:"Form of the log: logfmt or json." enum:"logfmt,json" default:"logfmt"`

@@ -26,8 +26,9 @@ func PeerClient(credential *certs.Credential) *http.Client {
 }
 
 func peerClient(credential *certs.Credential, connect, idle time.Duration) *http.Client {
+	dialer := &net.Dialer{Timeout: connect, KeepAlive: time.Minute}
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: connect, KeepAlive: time.Minute}).DialContext,
+		DialContext:         dialer.DialContext,
 		MaxIdleConnsPerHost: 32,
 		IdleConnTimeout:     idle,
 		DisableCompression:  true,
@@ -39,6 +40,13 @@ func peerClient(credential *certs.Credential, connect, idle time.Duration) *http
 		// wastes one, and a busy aggregator soon does nothing else. Pings find a connection that has died silently.
 		transport.ForceAttemptHTTP2, transport.MaxConnsPerHost = true, 1
 		transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 20 * time.Second, PingTimeout: 10 * time.Second, MaxReadFrameSize: maxFrameBytes}
+		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dialer.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return wire.Watchable(conn), nil
+		}
 		client.Transport = credential.Secure(transport)
 		dial := transport.DialTLSContext
 		transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -31,7 +31,13 @@ type pacedListener struct {
 
 func listenTLS(plain net.Listener, config *tls.Config, limit int) net.Listener {
 	l := pacedListener{plain, await.NewGate(limit)}
-	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return nil, l.awaitTurn(hello) }
+	choose := config.GetConfigForClient
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		if err := l.awaitTurn(hello); err != nil || choose == nil {
+			return nil, err
+		}
+		return choose(hello)
+	}
 	return tls.NewListener(l, config)
 }
 

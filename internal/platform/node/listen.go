@@ -56,8 +56,8 @@ func listen(ctx context.Context, role wire.Role, cfg Config) (_ *listeners, err 
 		}
 		return listener, nil
 	}
-	if cfg.Certs == "" && (cfg.PeerListen != "" || cfg.WebConfig != "") {
-		return nil, errors.New("--peer-listen and --web-config need --certs, because without certificates nodes call each other at --listen; make them with terrace certs")
+	if cfg.Certs == "" && (cfg.PeerListen != "" || cfg.WebConfig != "" || cfg.HealthOnly) {
+		return nil, errors.New("--peer-listen, --web-config and --health-only need --certs, because without certificates nodes call each other at --listen; make them with terrace certs")
 	}
 	if err := web.Validate(cfg.WebConfig); err != nil {
 		return nil, fmt.Errorf("--web-config %s: %w", cfg.WebConfig, err)
@@ -88,7 +88,7 @@ func (l *listeners) onLoopback() bool {
 }
 
 // serve names the caller of every request. It calls stop if a listener fails.
-func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(error)) {
+func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error)) {
 	handler := n.whenStarted(n.Public)
 	server := func(handle http.HandlerFunc) *http.Server {
 		s := &http.Server{
@@ -111,17 +111,22 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 			handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), caller)))
 		})
 		peers.HTTP2 = &http.HTTP2Config{MaxConcurrentStreams: maxConnections, MaxReadFrameSize: maxFrameBytes}
+		n.Credential.RetireConnections(peers)
 		if role == wire.Controller { // every agent may call it at once, and its store must still be able to open files
 			limitConnections(peers, maxConnections, n.Metrics)
 		}
 		go func() { stop(peers.Serve(listenTLS(l.peer, n.Credential.Server(), maxHandshakes))) }()
 	}
 	// Such a port is private only because other machines cannot reach it. A browser on this one can.
-	unguarded := webConfig == "" && l.onLoopback()
+	unguarded := cfg.WebConfig == "" && l.onLoopback()
 	public := server(func(w http.ResponseWriter, r *http.Request) {
 		if unguarded && !wire.IsCall(r) && couldBeAPage(r.Host) {
 			http.Error(w, "a loopback port without --web-config does not answer to a public name, which a web page could point at it; "+
 				"use 127.0.0.1, or have your proxy send that as Host", http.StatusForbidden)
+			return
+		}
+		if cfg.HealthOnly && !slices.Contains([]string{"/metrics", "/-/healthy", "/-/ready"}, r.URL.Path) {
+			http.Error(w, "this port serves only /metrics and health; ask an engine, or give this node a web_config of its own", http.StatusForbidden)
 			return
 		}
 		if r.URL.Path == "/api/v1/write" && r.Header.Get("Origin") != "" {
@@ -134,7 +139,7 @@ func (l *listeners) serve(n *Node, role wire.Role, webConfig string, stop func(e
 	if role == wire.Engine || role == wire.Agent {
 		limitConnections(public, maxConnections, n.Metrics)
 	}
-	go func() { stop(web.Serve(l.public, public, &web.FlagConfig{WebConfigFile: &webConfig}, n.Log)) }()
+	go func() { stop(web.Serve(l.public, public, &web.FlagConfig{WebConfigFile: &cfg.WebConfig}, n.Log)) }()
 }
 
 var ownName = sync.OnceValues(os.Hostname)

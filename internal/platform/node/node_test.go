@@ -8,9 +8,12 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -124,4 +127,20 @@ func TestWebPagesAreKeptOut(t *testing.T) {
 	require.Equal(t, 415, status("POST", n.URL+"/peer/v1/ping", "Content-Type", "text/plain"))
 	_, text := send("POST", n.URL+"/peer/v1/ping", "Content-Type", "application/cbor", "Host", "rebound.example")
 	require.Contains(t, text, wire.Denied)
+}
+
+func TestAHealthOnlyPortServesNothingElse(t *testing.T) {
+	cfg := config(t)
+	free, err := port.Free()
+	require.NoError(t, err)
+	cfg.Listen, cfg.PeerListen, cfg.Certs, cfg.HealthOnly = port.Address(free), "127.0.0.1:0", t.TempDir(), true
+	authority, _, err := certs.OpenAuthority(t.TempDir())
+	require.NoError(t, err)
+	_, err = authority.Issue(cfg.Certs, []wire.Identity{{Role: wire.Agent, ID: cfg.ID}}, time.Hour, time.Now())
+	require.NoError(t, err)
+	_, stop := start(t, cfg)
+	for path, want := range map[string]int{"/metrics": 200, "/-/healthy": 200, "/api/v1/query": 403, "/api/v1/read": 403} {
+		require.Equal(t, want, status("GET", "http://"+cfg.Listen+path), path)
+	}
+	require.NoError(t, stop())
 }

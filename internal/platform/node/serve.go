@@ -23,6 +23,9 @@ import (
 
 const drainTimeout = 5 * time.Second
 
+// LockFile is the file in its data directory that a node holds locked while it runs.
+const LockFile = "node.lock"
+
 // PeerPath is where a node with a certificate gives the URL of its peer port, so that an admin can find it.
 const PeerPath = "/-/peer"
 
@@ -47,7 +50,7 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 	if err := os.MkdirAll(cfg.Data, 0o750); err != nil {
 		return err
 	}
-	lock, _, err := fileutil.Flock(filepath.Join(cfg.Data, "node.lock"))
+	lock, _, err := fileutil.Flock(filepath.Join(cfg.Data, LockFile))
 	if err != nil {
 		return fmt.Errorf("cannot lock %s; is another node using it? %w", cfg.Data, err)
 	}
@@ -104,7 +107,7 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 	} else {
 		close(n.started)
 	}
-	ports.serve(n, role, cfg.WebConfig, stop)
+	ports.serve(n, role, cfg, stop)
 
 	// Requests drain while the role still runs, so that a write under way is acknowledged or refused cleanly.
 	running, finish := context.WithCancel(context.WithoutCancel(ctx))

@@ -4,6 +4,7 @@ package controlapi
 import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -97,6 +98,8 @@ type NodeReport struct {
 	Shards []ShardReport `json:"shards,omitempty"`
 	// Lag is how far an engine's as_of is behind its clock, in milliseconds.
 	Lag int64 `json:"lag,omitempty"`
+	// Certificates are those near their end, among the node's own and those of the nodes that it calls.
+	Certificates []certs.Ending `json:"certificates,omitempty"`
 }
 
 // GenerationReport is a node's readiness for one generation.

@@ -27,7 +27,7 @@ const (
 )
 
 // Watcher is a Transport that tells a slow call from a silent peer. A call may take as long as its peer
-// keeps answering pings. A peer that does not is down: calls to it fail at once, until a ping gets through.
+// keeps answering pings, or sending anything else. A silent peer is down: calls to it fail at once, until a ping gets through.
 // This only decides whom to ask. No answer depends on it being right.
 type Watcher struct {
 	transport Transport
@@ -135,7 +135,8 @@ func (w *Watcher) send(ctx context.Context, to Peer, p *ping) {
 		p.cancel()
 	})
 	defer timeout.Stop()
-	if _, err := Ping.Call(ctx, w.transport, to, Empty{}); err == nil {
+	call, heard := listening(ctx)
+	if _, err := Ping.Call(call, w.transport, to, Empty{}); err == nil || ctx.Err() != nil && heard() {
 		w.heard(to)
 	}
 }

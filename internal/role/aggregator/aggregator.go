@@ -19,6 +19,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -56,13 +57,14 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 
 // Aggregator serves the aggregator's methods of package pull.
 type Aggregator struct {
-	self     plan.Node
-	follower *catalog.Follower
-	agents   wire.Transport
-	router   *pull.Router
-	standIns *standIns
-	clock    func() time.Time
-	log      *slog.Logger
+	self       plan.Node
+	follower   *catalog.Follower
+	credential *certs.Credential
+	agents     wire.Transport
+	router     *pull.Router
+	standIns   *standIns
+	clock      func() time.Time
+	log        *slog.Logger
 	// recent holds each contributor's own panes, and merged each shard's.
 	recent, merged *pull.Pool
 	room           *pull.Room
@@ -76,17 +78,18 @@ type Aggregator struct {
 func New(n *node.Node, follower *catalog.Follower, raw rawclient.Store, cfg Config, clock func() time.Time) *Aggregator {
 	budget := int64(cfg.Memory)
 	a := &Aggregator{
-		self:     plan.Node{ID: n.ID, Tier: plan.Aggregator, Region: n.Region, URL: n.URL, Budget: budget},
-		follower: follower,
-		agents:   wire.Paced{Transport: n.Transport, Limiter: rate.NewLimiter(callsPerSecond, callsAtOnce)},
-		router:   pull.NewRouter(n.Transport, follower.Catalog),
-		standIns: newStandIns(raw, budget/16, n.Metrics),
-		clock:    clock,
-		log:      n.Log,
-		recent:   pull.NewPool(budget/4, pull.Recent),
-		merged:   pull.NewPool(budget/4, keepMerged),
-		room:     pull.NewRoom(plan.Aggregator, budget/2),
-		shards:   map[int]*shard{},
+		self:       plan.Node{ID: n.ID, Tier: plan.Aggregator, Region: n.Region, URL: n.URL, Budget: budget},
+		follower:   follower,
+		credential: n.Credential,
+		agents:     wire.Paced{Transport: n.Transport, Limiter: rate.NewLimiter(callsPerSecond, callsAtOnce)},
+		router:     pull.NewRouter(n.Transport, follower.Catalog),
+		standIns:   newStandIns(raw, budget/16, n.Metrics),
+		clock:      clock,
+		log:        n.Log,
+		recent:     pull.NewPool(budget/4, pull.Recent),
+		merged:     pull.NewPool(budget/4, keepMerged),
+		room:       pull.NewRoom(plan.Aggregator, budget/2),
+		shards:     map[int]*shard{},
 	}
 	pull.ShardChanges.Handle(n.Peers, a.changes)
 	pull.ShardPanes.Handle(n.Peers, a.panes)
@@ -228,7 +231,7 @@ func mergeShard(s *plan.Summary, times []int64) *summary.Merger {
 }
 
 func (a *Aggregator) report() controlapi.NodeReport {
-	report := controlapi.NodeReport{Node: a.self, Memory: a.recent.Used() + a.merged.Used() + a.room.Used() + a.standIns.memory()}
+	report := controlapi.NodeReport{Node: a.self, Certificates: a.credential.Endings(), Memory: a.recent.Used() + a.merged.Used() + a.room.Used() + a.standIns.memory()}
 	for _, generation := range slices.Sorted(maps.Keys(a.follower.State().Plans)) {
 		report.Generations = append(report.Generations, controlapi.GenerationReport{Generation: generation})
 	}

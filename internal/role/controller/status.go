@@ -101,6 +101,7 @@ func (c *controller) status(ctx context.Context, _ wire.Empty) (admin.Status, er
 		status.Active, status.Staged = s.Basis().Active, s.Basis().Staged
 		s.describeFleet(&status)
 		s.describeNodes(&status)
+		c.describeCertificates(&status, s.reports)
 		describeLosses(&status, s.Catalog().Losses)
 		c.describeDirect(&status, s.State)
 		for _, g := range s.Catalog().Generations {

@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -85,6 +86,7 @@ type Engine struct {
 
 	*collector
 	self       plan.Node
+	credential *certs.Credential
 	peers      wire.Transport
 	checkpoint statefile.Keeper[Checkpoint]
 	raw        rawclient.Store
@@ -95,6 +97,7 @@ type Engine struct {
 func New(n *node.Node, env Env, cfg Config) *Engine {
 	e := &Engine{
 		self:       plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory)},
+		credential: n.Credential,
 		peers:      wire.NewWatcher(n.Transport),
 		checkpoint: env.Checkpoint,
 		raw:        env.Raw,
@@ -153,7 +156,7 @@ func (e *Engine) Active() *plan.Plan {
 func (e *Engine) Now() time.Time { return e.clock.now() }
 
 func (e *Engine) report() controlapi.NodeReport {
-	report := controlapi.NodeReport{Node: e.self, Memory: e.pool.Used() + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
+	report := controlapi.NodeReport{Node: e.self, Certificates: e.credential.Endings(), Memory: e.pool.Used() + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	if e.vouched > 0 {

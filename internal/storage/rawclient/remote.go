@@ -3,24 +3,18 @@ package rawclient
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
-	"github.com/prometheus/common/config"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
-
-const dialTimeout = 5 * time.Second
 
 // Config says where the raw store is.
 type Config struct {
@@ -28,8 +22,8 @@ type Config struct {
 	WriteURL   string `name:"raw-write-url" env:"TERRACE_RAW_WRITE_URL" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex. Separate addresses with commas, and rings with semicolons."`
 	Tenant     string `name:"raw-tenant" env:"TERRACE_RAW_TENANT" help:"Tenant to send as X-Scope-OrgID."`
 	HTTPConfig string `name:"raw-http-config" placeholder:"FILE" help:"Credentials, TLS and headers for the raw store, in the form of Prometheus's http_config."`
-	// TLS is how a node with a certificate reaches Terrace's own store.
-	TLS *tls.Config `kong:"-"`
+	// Secure is how a node with a certificate reaches Terrace's own store. It adds TLS to a transport.
+	Secure func(*http.Transport) http.RoundTripper `kong:"-"`
 }
 
 // Remote is a Store reached over HTTP. A call ends when its context does.
@@ -59,30 +53,10 @@ func Dial(cfg Config) (*Remote, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := &config.HTTPClientConfig{EnableHTTP2: true}
-	if cfg.HTTPConfig != "" {
-		if settings, _, err = config.LoadHTTPConfigFile(cfg.HTTPConfig); err != nil {
-			return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
-		}
-	}
-	// A redirect would turn a write into a GET, whose 200 would pass for an acknowledgement.
-	settings.FollowRedirects = false
-	dialer := &net.Dialer{Timeout: dialTimeout, KeepAliveConfig: net.KeepAliveConfig{
-		Enable: true, Idle: 10 * time.Second, Interval: 5 * time.Second, Count: 3,
-	}}
 	guard := newGuard()
-	options := []config.HTTPClientOption{config.WithDialContextFunc(guard.dialing(dialer)), config.WithIdleConnTimeout(time.Minute)}
-	if cfg.TLS != nil && cfg.WriteURL == "" {
-		if slices.ContainsFunc(base.urls, func(u *url.URL) bool { return u.Scheme != "https" }) {
-			return nil, errors.New("with --certs, --raw-url must be the https address of the raw node's peer port; for another store, set --raw-write-url")
-		}
-		options = append(options, config.WithNewTLSConfigFunc(func(context.Context, *config.TLSConfig, ...config.TLSConfigOption) (*tls.Config, error) {
-			return cfg.TLS.Clone(), nil
-		}))
-	}
-	client, err := config.NewClientFromConfig(*settings, "raw", options...)
+	client, err := cfg.client(base, guard.dialing(dialer))
 	if err != nil {
-		return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
+		return nil, err
 	}
 	r := &Remote{client: client, base: base, tenant: cfg.Tenant}
 	guard.protect(r, cfg)
@@ -92,9 +66,9 @@ func Dial(cfg Config) (*Remote, error) {
 			return nil, err
 		}
 		for _, u := range base.urls {
-			own, err := config.NewClientFromConfig(*settings, "raw", config.WithDialContextFunc(dialer.DialContext))
+			own, err := cfg.client(base, dialer.DialContext)
 			if err != nil {
-				return nil, fmt.Errorf("--raw-http-config %s: %w", cfg.HTTPConfig, err)
+				return nil, err
 			}
 			r.machines = append(r.machines, &process{url: u, remote: &Remote{client: own, base: base, tenant: cfg.Tenant}})
 		}

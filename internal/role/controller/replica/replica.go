@@ -48,6 +48,8 @@ type TLS struct {
 	CertFile, KeyFile, CAFile string
 	// Name, if set, is a host name that only the replicas' certificates have. It stands in for their addresses.
 	Name string
+	// Authorities, if set, returns the last usable contents of CAFile.
+	Authorities func() string
 }
 
 // Replica is one member. Its Store methods fail, or wait, while it is joining.
@@ -73,7 +75,7 @@ func New(cfg Config) (*Replica, error) {
 	}
 	r := &Replica{Config: cfg, started: make(chan struct{}), disk: unread}
 	scheme := "http"
-	if cfg.TLS != (TLS{}) {
+	if cfg.TLS.CertFile != "" {
 		scheme = "https"
 		r.tls = transport.TLSInfo{CertFile: cfg.TLS.CertFile, KeyFile: cfg.TLS.KeyFile, TrustedCAFile: cfg.TLS.CAFile, ClientCertAuth: true}
 		if name := cfg.TLS.Name; name != "" {
@@ -87,11 +89,13 @@ func New(cfg Config) (*Replica, error) {
 		}
 		return &urls[0], nil
 	}
-	ids := map[string]string{}
+	ids, hosts := map[string]string{}, []string{}
 	for id, raw := range cfg.Cluster {
-		if _, err := parse(raw); err != nil {
+		u, err := parse(raw)
+		if err != nil {
 			return nil, err
 		}
+		hosts = append(hosts, u.Host)
 		if other, taken := ids[raw]; taken {
 			return nil, fmt.Errorf("--cluster gives %s and %s the same URL", min(id, other), max(id, other))
 		}
@@ -104,20 +108,31 @@ func New(cfg Config) (*Replica, error) {
 	if scheme == "http" && !wire.IsLoopback(r.listen.Hostname()) {
 		return nil, fmt.Errorf("the replica URL %s is beyond loopback, which needs mutual TLS; make certificates with terrace certs, and give --certs", r.listen)
 	}
-	roundTripper, err := transport.NewTransport(r.tls, askTimeout)
-	if err != nil {
-		return nil, err
-	}
-	r.transport = wire.HTTPTransport{Client: &http.Client{Transport: roundTripper}}
-	return r, nil
+	return r, bypassProxy(hosts)
 }
 
 // Run keeps the replica a member until the context ends.
-func (r *Replica) Run(ctx context.Context) error {
+func (r *Replica) Run(ctx context.Context) (err error) {
+	for err == nil && ctx.Err() == nil {
+		trusting, cancel := r.whileTrustHolds(ctx)
+		err = r.serve(trusting)
+		cancel()
+	}
+	return err
+}
+
+// serve is Run for one set of trusted authorities.
+func (r *Replica) serve(ctx context.Context) error {
+	roundTripper, err := transport.NewTransport(r.tls, askTimeout)
+	if err != nil {
+		return err
+	}
+	r.transport = wire.HTTPTransport{Client: &http.Client{Transport: roundTripper}}
 	listener, err := transport.NewListener(r.listen.Host, r.listen.Scheme, &r.tls)
 	if err != nil {
 		return fmt.Errorf("cannot listen for the other replicas: %w", err)
 	}
+	defer listener.Close()
 	mux := http.NewServeMux()
 	standingMethod.Handle(wire.HTTPServer{Mux: mux}, r.standing)
 	replaceMethod.Handle(wire.HTTPServer{Mux: mux}, r.replace)

@@ -1,0 +1,82 @@
+package certs
+
+import (
+	"cmp"
+	"crypto/x509"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	// warnAhead is how long before its end a certificate is reported. One with a short life is reported in its last quarter,
+	// so a regular run of terrace certs, which renews in the last third, comes first.
+	warnAhead = 30 * 24 * time.Hour
+	// rememberFor is how long a callee's certificate is reported after the last call to it.
+	rememberFor = time.Minute
+	// MaxEndings is how many are reported. A fleet's certificates are made together, and so end together.
+	MaxEndings = 10
+)
+
+// Ending is a certificate that is near its end, or past it.
+type Ending struct {
+	Holder wire.Identity
+	// At is in Unix seconds.
+	At int64
+}
+
+// Endings returns those of this holder and of the nodes that it has lately called. Every node is called by an aggregator,
+// an engine or a controller, so their reports cover the cluster. A nil credential has none.
+func (c *Credential) Endings() []Ending {
+	if c == nil {
+		return nil
+	}
+	c.callees.note(c.current().chain)
+	c.callees.mu.Lock()
+	defer c.callees.mu.Unlock()
+	maps.DeleteFunc(c.callees.byHolder, func(_ wire.Identity, s sighting) bool { return time.Since(s.at) > rememberFor })
+	var all []Ending
+	for holder, s := range c.callees.byHolder {
+		all = append(all, Ending{holder, s.end.Unix()})
+	}
+	return Soonest(all)
+}
+
+// Soonest sorts endings, and returns the first MaxEndings that differ.
+func Soonest(all []Ending) []Ending {
+	slices.SortFunc(all, func(a, b Ending) int {
+		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Holder.Role, b.Holder.Role), cmp.Compare(a.Holder.ID, b.Holder.ID))
+	})
+	all = slices.Compact(all)
+	return all[:min(len(all), MaxEndings)]
+}
+
+// endings holds only the certificates that were near their end when last seen, so it is mostly empty.
+type endings struct {
+	mu       sync.Mutex
+	byHolder map[wire.Identity]sighting
+}
+
+type sighting struct{ at, end time.Time }
+
+func (e *endings) note(chain []*x509.Certificate) {
+	holder, end := holderOf(chain[0]), endOf(chain)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if time.Until(end) > min(warnAhead, end.Sub(chain[0].NotBefore)/4) {
+		delete(e.byHolder, holder)
+		return
+	}
+	if e.byHolder == nil {
+		e.byHolder = map[wire.Identity]sighting{}
+	}
+	e.byHolder[holder] = sighting{time.Now(), end}
+}
+
+// endOf returns when a certificate or its authority ends, whichever is first.
+func endOf(chain []*x509.Certificate) time.Time {
+	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
