@@ -10,10 +10,21 @@
 #   PEERS                              all three gossip addresses, separated by commas
 #   ADDRESS                            this machine's IP address; loopback by default
 #   DATA                               the same directory for all three
+#   TENANTS                            true keeps tenants apart, and then every request needs one: give --raw-tenant
+#
+# Cortex believes whoever reaches its ports. So with an ADDRESS beyond loopback, make certificates with
+#
+#   terrace certs --dir cortex-certs raw:cortex agent:terrace
+#
+# and set these too. The HTTP and gRPC ports then take only those certificates, and Terrace's nodes get theirs from client.yaml.
+# Gossip is then encrypted, but Cortex does not check who sends it: let only the ring's machines reach GOSSIP_PORT.
+#
+#   TLS                                true
+#   CERT, CA                           the paths of cortex/cortex.raw.pem and cortex/ca.pem
 
 # No query frontend: its cache would hide late samples.
 target: distributor,ingester,querier,store-gateway,compactor
-auth_enabled: false
+auth_enabled: ${TENANTS:false}
 name_validation_scheme: utf8
 
 server:
@@ -26,6 +37,9 @@ server:
   grpc_server_max_concurrent_streams: 1000
   http_server_write_timeout: 5m
   log_level: warn
+  http_tls_config: &server_tls
+    {cert_file: "${CERT}", key_file: "${CERT}", client_ca_file: "${CA}", client_auth_type: RequireAndVerifyClientCert}
+  grpc_tls_config: *server_tls
 
 memberlist:
   node_name: ${NAME}
@@ -37,6 +51,19 @@ memberlist:
   abort_if_cluster_join_fails: false
   pull_push_interval: 5s
   rejoin_interval: 10s
+  tls_enabled: ${TLS:false}
+  tls_cert_path: "${CERT}"
+  tls_key_path: "${CERT}"
+  tls_ca_path: "${CA}"
+  tls_server_name: raw.terrace.invalid
+
+ingester_client:
+  grpc_client_config:
+    tls_enabled: ${TLS:false}
+    tls_cert_path: "${CERT}"
+    tls_key_path: "${CERT}"
+    tls_ca_path: "${CA}"
+    tls_server_name: raw.terrace.invalid
 
 distributor:
   shard_by_all_labels: true
@@ -68,6 +95,12 @@ querier:
   max_concurrent: 100
   # Late samples are only in ingesters, however old their timestamps, so every read must ask them.
   query_ingesters_within: 0s
+  store_gateway_client:
+    tls_enabled: ${TLS:false}
+    tls_cert_path: "${CERT}"
+    tls_key_path: "${CERT}"
+    tls_ca_path: "${CA}"
+    tls_server_name: raw.terrace.invalid
 
 blocks_storage:
   backend: filesystem

@@ -23,6 +23,7 @@ type bindable interface {
 	Stamp(ctx context.Context, id string, at plan.Position) error
 	Stamped(ctx context.Context, id string) error
 	Probe(context.Context) error
+	CheckTenant(ctx context.Context, at plan.Position) error
 	Syncs() bool
 	Address() string
 }

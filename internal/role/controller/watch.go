@@ -29,6 +29,7 @@ func (c *controller) storeChecks() []storeCheck {
 		{"Cannot list the raw store's recent sources", time.Second, paced(60, 15*time.Second, 3*time.Minute, c.sweepRecent), nil},
 		{"Cannot list the raw store's sources", time.Second, paced(100, time.Minute, time.Hour, c.sweepAll), nil},
 		{"Cannot mark direct writes", 2 * time.Second, c.keepMarkingDirect(), nil},
+		{"The raw store is not known to keep tenants apart", time.Minute, c.checkTenant, nil},
 		{"Cannot audit the raw store", auditEvery, c.newAuditor().run, nil},
 	})
 }

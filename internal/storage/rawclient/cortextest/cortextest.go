@@ -36,7 +36,9 @@ type Cluster struct {
 	t           testing.TB
 	binary, dir string
 	peers       string
-	flags       []string
+	flags, env  []string
+	scheme      string
+	client      *http.Client
 	mu          sync.Mutex
 	replicas    [Replicas]replica
 }
@@ -58,6 +60,16 @@ func Start(t testing.TB, flags ...string) *Cluster {
 // StartRings starts n clusters that know nothing of each other.
 func StartRings(t testing.TB, n int, flags ...string) []*Cluster {
 	t.Helper()
+	binary, rings := build(t), make([]*Cluster, n)
+	for i := range rings {
+		rings[i] = newRing(t, binary, flags)
+		rings[i].run()
+	}
+	return rings
+}
+
+func build(t testing.TB) string {
+	t.Helper()
 	if os.Getenv("TERRACE_TEST_CORTEX") != "1" {
 		t.Skip("set TERRACE_TEST_CORTEX=1 to build and test against Cortex")
 	}
@@ -66,15 +78,16 @@ func StartRings(t testing.TB, n int, flags ...string) []*Cluster {
 	build.Dir = repository("test", "cortex")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	rings := make([]*Cluster, n)
-	for i := range rings {
-		rings[i] = startRing(t, binary, flags)
-	}
-	return rings
+	return binary
 }
 
-func startRing(t testing.TB, binary string, flags []string) *Cluster {
-	c := &Cluster{t: t, binary: binary, dir: t.TempDir(), flags: flags}
+func newRing(t testing.TB, binary string, flags []string) *Cluster {
+	return &Cluster{t: t, binary: binary, dir: t.TempDir(), flags: flags, scheme: "http://", client: http.DefaultClient}
+}
+
+// run chooses ports, and starts the replicas and their proxy.
+func (c *Cluster) run() {
+	t := c.t
 	free := func() int {
 		number, err := port.Free()
 		require.NoError(t, err)
@@ -84,7 +97,7 @@ func startRing(t testing.TB, binary string, flags []string) *Cluster {
 	for i := range c.replicas {
 		c.replicas[i] = replica{http: free(), grpc: free(), gossip: free()}
 		peers = append(peers, port.Address(c.replicas[i].gossip))
-		base := "http://" + port.Address(c.replicas[i].http)
+		base := c.scheme + port.Address(c.replicas[i].http)
 		reads, writes = append(reads, base+"/prometheus"), append(writes, base+"/api/v1/push")
 	}
 	c.Direct = rawclient.Config{URL: strings.Join(reads, ","), WriteURL: strings.Join(writes, ",")}
@@ -97,7 +110,6 @@ func startRing(t testing.TB, binary string, flags []string) *Cluster {
 	}})
 	t.Cleanup(proxy.Close)
 	c.Config = rawclient.Config{URL: proxy.URL + "/prometheus", WriteURL: proxy.URL + "/api/v1/push"}
-	return c
 }
 
 func repository(path ...string) string {
@@ -147,7 +159,7 @@ func (c *Cluster) Restart(replicas ...int) {
 		c.start(i)
 	}
 	for i := range c.replicas {
-		base := fmt.Sprintf("http://127.0.0.1:%d", c.replicas[i].http)
+		base := c.scheme + port.Address(c.replicas[i].http)
 		require.Eventually(c.t, func() bool {
 			return strings.TrimSpace(c.get(base+"/ready")) == "ready" && strings.Count(c.get(base+"/ingester/ring"), `"ACTIVE"`) == Replicas
 		}, 90*time.Second, 100*time.Millisecond, "replica %d did not become ready", i)
@@ -170,6 +182,7 @@ func (c *Cluster) start(i int) {
 	process.Dir, process.Stdout, process.Stderr = c.dir, log, log
 	process.Env = append(os.Environ(), "NAME="+name, "DATA="+c.dir, "PEERS="+c.peers,
 		fmt.Sprint("HTTP_PORT=", r.http), fmt.Sprint("GRPC_PORT=", r.grpc), fmt.Sprint("GOSSIP_PORT=", r.gossip))
+	process.Env = append(process.Env, c.env...)
 	process.SysProcAttr = dieWithParent()
 	require.NoError(c.t, process.Start())
 	r.process = process
@@ -186,7 +199,7 @@ func (c *Cluster) get(url string) string {
 		return ""
 	}
 	req.Header.Set("Accept", "application/json")
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := c.client.Do(req)
 	if err != nil {
 		return ""
 	}
