@@ -373,6 +373,28 @@ func TestEngines(t *testing.T) {
 	require.Contains(t, Plan(exprs(`sum(x)`), TopologyOf(&plan.Catalog{}, 1, 0), Measured{}, nil).Reason, "no engine")
 }
 
+func TestCopiesLieOnDifferentMachines(t *testing.T) {
+	for name, regions := range map[string][]string{"one region": {"eu", "eu", "eu"}, "two regions": {"eu", "eu", "us"}} {
+		catalog := &plan.Catalog{Nodes: likeEngines(6, DefaultEngineMemory)}
+		machineOf := map[string]int{}
+		for i := range catalog.Nodes {
+			n := &catalog.Nodes[i]
+			n.URL, n.Region, machineOf[n.ID] = fmt.Sprintf("https://10.0.0.%d:%d", 11+i/2, 8900+i%2), regions[i/2], i/2
+		}
+		var queries []plan.Query
+		for i := range 6 {
+			queries = append(queries, plan.Query{Expr: fmt.Sprintf("sum by (a) (m%d)", i), Groups: 10_000})
+		}
+		topology := TopologyOf(catalog, 1000, 0)
+		r := Plan(queries, topology, Measured{}, nil)
+		requireSound(t, r, topology, nil)
+		for _, s := range r.Plan.Summaries {
+			require.Len(t, s.Engines, 2, name)
+			require.NotEqual(t, machineOf[s.Engines[0]], machineOf[s.Engines[1]], name)
+		}
+	}
+}
+
 func TestMeasurementsRaiseSizesButNeverLowerThem(t *testing.T) {
 	queries := []plan.Query{{Expr: `sum by (a) (x)`, Groups: 500}}
 	candidates := Candidates(queries, nil)

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -171,12 +172,14 @@ func clusters(all []*kept, limit, engine float64) [][]*kept {
 }
 
 // emptiest returns the engines for the copies of so many bytes, or nil if too few have room. Engines that
-// are up come first, and then those of a region that has no copy yet.
+// are up come first, then those of a machine that has no copy yet, and then those of such a region.
 func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
 	nodes := s.topology.Engines
 	rank := func(e int) int {
 		switch {
 		case nodes[e].Down:
+			return 3
+		case len(chosen) > 0 && machineOf(nodes[e]) == machineOf(nodes[chosen[0]]):
 			return 2
 		case len(chosen) > 0 && nodes[e].Region == nodes[chosen[0]].Region:
 			return 1
@@ -197,6 +200,11 @@ func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
 	}
 	return chosen
 }
+
+var port = regexp.MustCompile(`:\d+/?$`)
+
+// machineOf names a node's machine: its address without the port. A node that has no address yet is on its own.
+func machineOf(n plan.Node) string { return port.ReplaceAllString(cmp.Or(n.URL, n.ID), "") }
 
 // own returns the bytes that are set aside for k on a tier. Half of what a guess was admitted with is left
 // to share, since some guesses will be too high and others too low.
