@@ -136,6 +136,11 @@ func (l *writeLog) truncate(through uint64) error {
 	l.gate.MustEnter()
 	defer l.gate.Leave()
 	var failed error
+	// No later batch will sync this segment's last decision. Without it a restart would forward that batch again,
+	// after later ones, and the raw store might then take samples that the sender was told it had refused.
+	if n := len(l.segments); l.open && l.segments[n-1].newest > through {
+		failed = l.disk.Sync(l.segments[n-1].name)
+	}
 	l.open = false
 	l.segments = slices.DeleteFunc(l.segments, func(s segment) bool {
 		if s.newest > through {
