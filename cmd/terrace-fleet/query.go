@@ -60,6 +60,7 @@ type queryCommand struct {
 	Refine     int           `help:"Steps to add halfway between the highest rate that held and the lowest that did not."`
 	Timeline   time.Duration `help:"Also print a line for each span of this length."`
 	Skew       time.Duration `help:"Largest difference between the clocks of this machine and the engines."`
+	Uncached   bool          `help:"In place of the panels, ask at even intervals for the widest graph, each time with a new quantile so that nothing is cached."`
 	Plain      bool          `help:"The answers are from another system, and have no terrace object."`
 }
 
@@ -74,6 +75,9 @@ func (c *queryCommand) Run(ctx context.Context) error {
 	if c.Silence <= 0 || c.Hold <= 0 || c.Keep < 0 || !slices.IsSorted(c.Steps) {
 		return errors.New("--silence and --hold must be above 0, --keep not below it, and --steps rising")
 	}
+	if c.Uncached {
+		config.Draw, config.Even = load.WidestGraph(c.Longest, true), true
+	}
 	if config.Engines = c.URL; c.Endpoints != "" {
 		e, err := rig.ReadEndpoints(c.Endpoints)
 		if err != nil {
@@ -84,7 +88,7 @@ func (c *queryCommand) Run(ctx context.Context) error {
 	// A collection takes a quarter of the cores, and its delay would be timed as the engines'.
 	debug.SetGCPercent(400)
 	load.Reserve(2*runtime.GOMAXPROCS(0), 2<<20)
-	config.Client = load.NewBalancedClient(config.Engines, c.Silence)
+	config.Client = load.NewClient().Balanced(config.Engines, c.Silence)
 	defer config.Client.Close()
 	if len(c.Steps) > 0 {
 		return c.climb(ctx, config)

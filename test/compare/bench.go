@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 // bench is one run of one row.
@@ -33,11 +34,16 @@ type bench struct {
 	cores    cores
 	figures  *figures
 
+	// client is the machine that loads come from. It is nil on loopback.
+	client *rig.Machine
+
 	// background ends with the row, and its failure ends the row.
 	background *errgroup.Group
 	mu         sync.Mutex
 	systems    []*system
 	phases     []*phase
+	// cleanups run once the systems have stopped.
+	cleanups []func() error
 }
 
 type draw = func(*rand.Rand, time.Time) load.Request
@@ -48,13 +54,17 @@ type phase struct {
 	rate     float64
 	duration time.Duration
 	draw     draw
+	// even and giveUp are those of load.Config.
+	even   bool
+	giveUp time.Duration
 	// during runs beside the load, until its context ends. If it returns first, the load ends too.
 	during func(context.Context) error
 
 	system     *system
 	log        *load.Log
 	began, end time.Time
-	cores      float64
+	// mbit is what the client received each second.
+	cores, mbit float64
 }
 
 func (b *bench) do(ctx context.Context, run func(*bench, context.Context) error) error {
@@ -69,6 +79,9 @@ func (b *bench) do(ctx context.Context, run func(*bench, context.Context) error)
 	err = errors.Join(err, b.background.Wait(), b.moveDriver(b.cores.all))
 	for _, s := range b.systems {
 		err = errors.Join(err, s.stop())
+	}
+	for _, undo := range slices.Backward(b.cleanups) {
+		err = errors.Join(err, undo())
 	}
 	if err = errors.Join(err, b.report(ctx)); err != nil {
 		return err
@@ -128,15 +141,24 @@ func (b *bench) drive(ctx context.Context, s *system, p *phase, seed uint64) err
 	if p.during != nil {
 		beside.Go(func() error { defer finished(); return p.during(ctx) })
 	}
+	c, engines := load.NewClientAt(b.client.Dial), []string{s.query}
+	defer c.Close()
+	if len(s.engines) > 0 {
+		for _, e := range s.engines[1:] {
+			engines = append(engines, e.Query[0])
+		}
+		c.Balanced(engines, silence)
+	}
 	before, _ := usage(s.serving...)
 	p.system, p.began = s, time.Now()
 	err := load.Drive(ctx, load.Config{
-		Engines: []string{s.query}, PerSecond: p.rate, Duration: p.duration, Seed: seed,
+		Engines: engines, Client: c, PerSecond: p.rate, Even: p.even, GiveUp: p.giveUp, Duration: p.duration, Seed: seed,
 		Draw: func(random *rand.Rand, now time.Time) load.Request { return s.rewrite(p.draw(random, now)) },
 	}, p.log)
 	after, _ := usage(s.serving...)
 	p.end = time.Now()
-	p.cores = (after - before) / p.end.Sub(p.began).Seconds()
+	seconds := p.end.Sub(p.began).Seconds()
+	p.cores, p.mbit = (after-before)/seconds, float64(c.Received())*8/1e6/seconds
 	finished()
 	return errors.Join(err, beside.Wait())
 }
@@ -204,7 +226,7 @@ func (p *phase) figures(answers []load.Answer, rejected map[*load.Answer]bool) s
 			bad++
 		}
 	}
-	return fmt.Sprintf("p50=%.1f p99=%.1f cores=%.2f n=%d bad=%d", percentile(latencies, 50), percentile(latencies, 99), p.cores, len(answers), bad)
+	return fmt.Sprintf("p50=%.1f p99=%.1f cores=%.2f mbit=%.0f n=%d bad=%d", percentile(latencies, 50), percentile(latencies, 99), p.cores, p.mbit, len(answers), bad)
 }
 
 // percentile sorts values, and takes the nearest rank.

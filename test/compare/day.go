@@ -7,7 +7,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -114,24 +113,12 @@ func hours(d time.Duration) string { return fmt.Sprintf("%.0fh", d.Hours()) }
 
 // graphs times the day's p99 graph of every service. The first system is Terrace.
 func (b *bench) graphs(ctx context.Context, systems []*system) error {
-	// A graph of a quantile that nobody has asked for shares nothing with an earlier answer.
-	graph := func(fresh bool) draw {
-		return func(random *rand.Rand, now time.Time) load.Request {
-			q := 0.99
-			if fresh {
-				q += random.Float64() / 1000
-			}
-			r := load.Range(fmt.Sprintf(`histogram_quantile(%g, sum by (service, le) (rate(http_request_duration_seconds_bucket[300s])))`, q), now, b.Day, time.Minute)
-			r.Panel = "p99_by_service"
-			return r
-		}
-	}
 	for round := range b.Rounds {
-		if err := b.time(ctx, systems[0], round, phase{name: "uncached", rate: 4, duration: b.Phase * 2 / 5, draw: graph(true)}); err != nil {
+		if err := b.time(ctx, systems[0], round, phase{name: "uncached", rate: 4, duration: b.Phase * 2 / 5, draw: load.WidestGraph(b.Day, true)}); err != nil {
 			return err
 		}
 		for _, s := range systems {
-			if err := b.time(ctx, s, round, phase{name: "graph", rate: 4, duration: b.Phase * 2 / 5, draw: graph(false)}); err != nil {
+			if err := b.time(ctx, s, round, phase{name: "graph", rate: 4, duration: b.Phase * 2 / 5, draw: load.WidestGraph(b.Day, false)}); err != nil {
 				return err
 			}
 		}
@@ -143,10 +130,7 @@ func (b *bench) troubles(s *system) []phase {
 	return []phase{
 		{name: "heavy", duration: b.Phase, during: func(ctx context.Context) error { return b.heavy(ctx, s) }},
 		{name: "faults", duration: b.Phase * 3 / 2, during: func(ctx context.Context) error {
-			return s.cluster.Inject(ctx, []rig.Fault{
-				{At: b.Phase / 10, Action: "stop", Role: "agent", Count: 1, Percent: true},
-				{At: b.Phase / 5, Action: "kill", Role: "aggregator", Count: 1},
-			}, s.writer, b.Hosts)
+			return b.faults(ctx, s)
 		}},
 		// The load lasts until the new generation has served for a while, or for twelve phases.
 		{name: "rollout", duration: 12 * b.Phase, during: func(ctx context.Context) error {
@@ -165,6 +149,14 @@ func (b *bench) troubles(s *system) []phase {
 			return nil
 		}},
 	}
+}
+
+// faults pauses 1% of the agents, and kills an aggregator.
+func (b *bench) faults(ctx context.Context, s *system) error {
+	return s.cluster.Inject(ctx, []rig.Fault{
+		{At: b.Phase / 10, Action: "stop", Role: "agent", Count: 1, Percent: true},
+		{At: b.Phase / 5, Action: "kill", Role: "aggregator", Count: 1},
+	}, s.writer, b.Hosts)
 }
 
 // heavy keeps more raw queries going than the engine will run at once. Each reads six hours of every bucket.

@@ -11,7 +11,6 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"runtime/debug"
@@ -20,10 +19,12 @@ import (
 	"time"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 type options struct {
-	Rows     []string      `arg:"" optional:"" enum:"day,raw,store,hosts,top,agent" help:"Rows to run: day, raw, store, hosts, top or agent. The default is all."`
+	Rows     []string      `arg:"" optional:"" enum:"day,raw,store,hosts,top,agent,links" help:"Rows to run: day, raw, store, hosts, top, agent or links. The default is all but links, which needs root."`
 	Hosts    int           `default:"250" help:"Hosts in the fleet."`
 	Day      time.Duration `default:"24h" help:"Longest range and window of the day and agent rows."`
 	Phase    time.Duration `default:"10s" help:"How long each load is timed."`
@@ -35,6 +36,8 @@ type options struct {
 	NoPeers  bool          `help:"Measure only Terrace."`
 	NoFaults bool          `help:"Leave the faults, heavy raw queries and rollout out of the day row."`
 	Terrace  string        `type:"existingfile" help:"The terrace binary. The default is to build it."`
+	Against  string        `type:"existingfile" help:"Another terrace binary, which the links row times in turn with the first."`
+	Loads    []string      `default:"uncached,faults,500,silent,10g" enum:"uncached,faults,500,silent,10g" help:"Loads of the links row."`
 	Profiles string        `type:"existingdir" help:"Folder for a CPU profile of the engine, and its latency by panel, in each timed load."`
 	Dir      string        `help:"Where to make the temporary folder. It is kept after a failure."`
 }
@@ -61,7 +64,7 @@ var rows = []struct {
 	run  func(*bench, context.Context) error
 }{
 	{"day", (*bench).day}, {"raw", (*bench).raw}, {"store", (*bench).store},
-	{"hosts", (*bench).hosts}, {"top", (*bench).top}, {"agent", (*bench).agent},
+	{"hosts", (*bench).hosts}, {"top", (*bench).top}, {"agent", (*bench).agent}, {linksRow, (*bench).links},
 }
 
 func (o options) Run(ctx context.Context) error {
@@ -70,6 +73,9 @@ func (o options) Run(ctx context.Context) error {
 	}
 	if o.Seed == 0 {
 		o.Seed = 1 + rand.Uint64N(1e6)
+	}
+	if slices.Contains(o.Rows, linksRow) && !rig.Isolated() {
+		return o.isolate(ctx)
 	}
 	cores, err := splitCores()
 	if err != nil {
@@ -81,8 +87,8 @@ func (o options) Run(ctx context.Context) error {
 	}
 	if o.Terrace == "" {
 		o.Terrace = filepath.Join(dir, "terrace")
-		if out, err := exec.CommandContext(ctx, "go", "build", "-o", o.Terrace, "github.com/pellucid-freight/terrace/cmd/terrace").CombinedOutput(); err != nil {
-			return fmt.Errorf("building terrace: %w\n%s", err, out)
+		if err := buildTerrace(ctx, o.Terrace); err != nil {
+			return err
 		}
 	}
 	// The driver's own collections would be timed as the servers'.
@@ -90,7 +96,7 @@ func (o options) Run(ctx context.Context) error {
 	figures := new(figures)
 	defer func() { fmt.Printf("# seed %d\n%s", o.Seed, figures) }()
 	for _, row := range rows {
-		if len(o.Rows) > 0 && !slices.Contains(o.Rows, row.name) {
+		if (len(o.Rows) > 0 || row.name == linksRow) && !slices.Contains(o.Rows, row.name) {
 			continue
 		}
 		for repeat := range uint64(o.Repeats) {
@@ -102,4 +108,9 @@ func (o options) Run(ctx context.Context) error {
 		}
 	}
 	return os.RemoveAll(dir)
+}
+
+func buildTerrace(ctx context.Context, path string) error {
+	_, err := rig.Command(ctx, "go", "build", "-o", path, "github.com/pellucid-freight/terrace/cmd/terrace")
+	return err
 }

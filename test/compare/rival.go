@@ -56,16 +56,22 @@ func (b *bench) rivals(ctx context.Context, hosts fleet.Model, start time.Time) 
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := b.feed(ctx, source, hosts, b.Hosts, start); err != nil {
-		return nil, nil, err
-	}
-	if _, err := get(ctx, source.query+"/internal/force_flush"); err != nil {
+	if err := b.feedSource(ctx, source, hosts, start); err != nil {
 		return nil, nil, err
 	}
 	return rules, streams, together(
 		func() error { return b.record(ctx, source, rules) },
 		func() error { return b.fillStreams(ctx, source, streams, live) },
 	)
+}
+
+// feedSource loads the raw samples that a rival's series are prepared from.
+func (b *bench) feedSource(ctx context.Context, source *system, hosts fleet.Model, start time.Time) error {
+	if err := b.feed(ctx, source, hosts, b.Hosts, start); err != nil {
+		return err
+	}
+	_, err := get(ctx, source.query+"/internal/force_flush")
+	return err
 }
 
 func ruleGroup(interval time.Duration) []byte {

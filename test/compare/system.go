@@ -39,6 +39,8 @@ type system struct {
 	check   func(context.Context, []*load.Log) (*check.Report, error)
 	cluster *rig.Cluster
 	writer  *fleet.Writer
+	// engines, if they have machines of their own, are not in cluster. The first is at query.
+	engines []*rig.Cluster
 }
 
 func (b *bench) add(s *system) (*system, error) {
@@ -60,12 +62,31 @@ func (b *bench) terrace(ctx context.Context, name string, agents, aggregators in
 			return nil, err
 		}
 	}
-	s := &system{name: name, rewrite: asIs, checked: true}
+	s := &system{name: name}
 	if err := startOn(b.cores.serving, func() (err error) { s.cluster, err = rig.Up(ctx, config); return err }); err != nil {
 		return nil, err
 	}
-	s.query, s.writes, s.serving, s.stop = s.cluster.Query[0], s.cluster.WriteURLs(), s.role("engine"), s.cluster.Stop
-	s.pids = func() []int { return append(s.role(""), s.cluster.PID()) }
+	return b.addTerrace(s, s.cluster)
+}
+
+// addTerrace adds a system whose clusters have started. Queries go to the first.
+func (b *bench) addTerrace(s *system, clusters ...*rig.Cluster) (*system, error) {
+	s.rewrite, s.checked, s.query, s.writes = asIs, true, clusters[0].Query[0], s.cluster.WriteURLs()
+	for _, c := range clusters {
+		s.serving = append(s.serving, pidsOf(c, "engine")...)
+	}
+	s.stop = func() (err error) {
+		for _, c := range clusters {
+			err = errors.Join(err, c.Stop())
+		}
+		return err
+	}
+	s.pids = func() (pids []int) {
+		for _, c := range clusters {
+			pids = append(append(pids, pidsOf(c, "")...), c.PID())
+		}
+		return pids
+	}
 	s.check = func(ctx context.Context, logs []*load.Log) (*check.Report, error) {
 		return check.Check(ctx, s.writer.Record(), logs, check.DefaultOptions())
 	}
@@ -73,10 +94,12 @@ func (b *bench) terrace(ctx context.Context, name string, agents, aggregators in
 }
 
 // role returns the pids that a cluster's nodes of one role, or of any, have now.
-func (s *system) role(role string) (pids []int) {
-	e, err := rig.ReadEndpoints(s.cluster.Config.EndpointsFile())
+func (s *system) role(role string) []int { return pidsOf(s.cluster, role) }
+
+func pidsOf(c *rig.Cluster, role string) (pids []int) {
+	e, err := rig.ReadEndpoints(c.Config.EndpointsFile())
 	if err != nil {
-		e = s.cluster.Endpoints
+		e = c.Endpoints
 	}
 	for _, p := range e.Processes {
 		if p.PID > 0 && (role == "" || p.Role == role) {
@@ -97,6 +120,11 @@ func (s *system) wait(ctx context.Context) error {
 
 // peer starts a server, with the address to listen on as the value of a flag.
 func (b *bench) peer(ctx context.Context, name string, program peers.Program, listen string, args ...string) (*system, error) {
+	return b.peerOn(ctx, nil, name, program, listen, args...)
+}
+
+// peerOn starts it on a machine of the LAN, or on loopback if that is nil.
+func (b *bench) peerOn(ctx context.Context, m *rig.Machine, name string, program peers.Program, listen string, args ...string) (*system, error) {
 	binary, err := peers.Binary(program)
 	if err != nil {
 		return nil, err
@@ -106,6 +134,9 @@ func (b *bench) peer(ctx context.Context, name string, program peers.Program, li
 		return nil, err
 	}
 	dir, address := filepath.Join(b.dir, name), port.Address(free)
+	if m != nil {
+		address = fmt.Sprint(m.Address, ":", free)
+	}
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -120,7 +151,7 @@ func (b *bench) peer(ctx context.Context, name string, program peers.Program, li
 		// An agent allows itself two processors, and more would cost vmagent memory and wake-ups too.
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
 	}
-	if err := startOn(b.cores.serving, cmd.Start); err != nil {
+	if err := startOn(b.cores.serving, func() error { return m.Inside(cmd.Start) }); err != nil {
 		return nil, err
 	}
 	s := &system{name: name, query: "http://" + address, serving: []int{cmd.Process.Pid}, rewrite: asIs}
@@ -153,8 +184,12 @@ func (b *bench) prometheus(ctx context.Context) (*system, error) {
 }
 
 func (b *bench) victoria(ctx context.Context, name string) (*system, error) {
+	return b.victoriaOn(ctx, nil, name)
+}
+
+func (b *bench) victoriaOn(ctx context.Context, m *rig.Machine, name string) (*system, error) {
 	// The limits are lifted so that it refuses nothing, and the offset so that it hides no fresh sample.
-	s, err := b.peer(ctx, name, peers.VictoriaMetrics, "-httpListenAddr",
+	s, err := b.peerOn(ctx, m, name, peers.VictoriaMetrics, "-httpListenAddr",
 		"-search.latencyOffset=1ms", "-search.maxUniqueTimeseries=10000000", "-search.maxQueueDuration=30s", "-maxInsertRequestSize=256MB")
 	if err == nil {
 		s.rewrite = func(r load.Request) load.Request { r.Expr = metricsQL(r.Expr); return r }

@@ -51,9 +51,9 @@ func (h *health) abandonCalls() {
 
 func ringOf(engines []string) []string { return slices.Concat(engines, engines) }
 
-// NewBalancedClient returns a client for which Drive leaves out engines that are not ready, or silent for that long.
-func NewBalancedClient(engines []string, silence time.Duration) *Client {
-	c, b := NewClient(), &balancer{engines: map[string]*health{}}
+// Balanced makes Drive leave out the engines that are not ready, or silent for that long. It returns c, which must be new.
+func (c *Client) Balanced(engines []string, silence time.Duration) *Client {
+	b := &balancer{engines: map[string]*health{}}
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	c.balancer, b.stop = b, func() { cancel(); running.Wait() }

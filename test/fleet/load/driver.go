@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -22,17 +23,45 @@ const (
 	maxReserved = 2_000_000
 )
 
-// Client sends queries as form-encoded POSTs, and asks for uncompressed answers.
+// Client sends queries as form-encoded POSTs. Like Grafana, it lets net/http ask for gzip and inflate it,
+// so an answer has not ended until it is inflated.
 type Client struct {
 	http     http.Client
 	balancer *balancer
+	received atomic.Int64
 }
 
 // NewClient returns a client that keeps its connections.
-func NewClient() *Client {
-	return &Client{http: http.Client{Transport: &http.Transport{
-		MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: time.Minute, DisableCompression: true, ReadBufferSize: 64 << 10,
-	}}}
+func NewClient() *Client { return NewClientAt(new(net.Dialer).DialContext) }
+
+// NewClientAt returns a client whose connections dial makes.
+func NewClientAt(dial func(ctx context.Context, network, address string) (net.Conn, error)) *Client {
+	c := new(Client)
+	c.http.Transport = &http.Transport{
+		MaxIdleConnsPerHost: maxInFlight, IdleConnTimeout: time.Minute, ReadBufferSize: 64 << 10,
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return counted{conn, &c.received}, nil
+		},
+	}
+	return c
+}
+
+// Received returns the bytes that the client has read from its connections.
+func (c *Client) Received() int64 { return c.received.Load() }
+
+type counted struct {
+	net.Conn
+	received *atomic.Int64
+}
+
+func (c counted) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.received.Add(int64(n))
+	return n, err
 }
 
 // Close ends the client's health checks, and drops its idle connections.
@@ -99,8 +128,10 @@ type Config struct {
 	Engines []string
 	// PerSecond is the mean rate of Poisson arrivals.
 	PerSecond float64
-	Duration  time.Duration
-	Seed      uint64
+	// Even spaces the arrivals evenly instead, to time one kind of request by itself.
+	Even     bool
+	Duration time.Duration
+	Seed     uint64
 	// Draw makes each request, as Mix.Draw does.
 	Draw func(random *rand.Rand, now time.Time) Request
 	// Client, if given, keeps its connections from one run to the next.
@@ -166,7 +197,11 @@ func Drive(ctx context.Context, c Config, log *Log) error {
 				return errors.Join(err, g.Wait())
 			}
 		}
-		due = due.Add(time.Duration(min(random.ExpFloat64()/c.PerSecond, c.Duration.Seconds()) * float64(time.Second)))
+		gap := 1.0
+		if !c.Even {
+			gap = random.ExpFloat64()
+		}
+		due = due.Add(time.Duration(min(gap/c.PerSecond, c.Duration.Seconds()) * float64(time.Second)))
 	}
 	return g.Wait()
 }

@@ -94,7 +94,7 @@ func TestSilentEngineLosesItsRequestsAndSlowOneKeepsThem(t *testing.T) {
 	defer slow.Close()
 
 	engines := []string{"http://" + lost.Addr().String(), "http://" + lost.Addr().String() + "/too", slow.URL}
-	client, log := NewBalancedClient(engines, silence), Timings()
+	client, log := NewClient().Balanced(engines, silence), Timings()
 	defer client.Close()
 	require.NoError(t, Drive(t.Context(), Config{
 		Engines: engines, Client: client, PerSecond: 50, Duration: 4 * silence, Draw: Mix{fleet.Dashboard(), 5, time.Hour}.Draw,

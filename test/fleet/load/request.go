@@ -3,6 +3,7 @@
 package load
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"net/url"
 	"strconv"
@@ -96,6 +97,20 @@ func (m Mix) Draw(random *rand.Rand, now time.Time) Request {
 	}
 	r.Panel, r.Total = p.Name, p.Total
 	return r
+}
+
+// WidestGraph draws the p99 graph of every service, in steps of a minute. If uncached, each request has a slightly
+// different quantile, and so shares nothing with an earlier answer.
+func WidestGraph(length time.Duration, uncached bool) func(*rand.Rand, time.Time) Request {
+	return func(random *rand.Rand, now time.Time) Request {
+		q := 0.99
+		if uncached {
+			q += random.Float64() / 1000
+		}
+		r := Range(fmt.Sprintf(`histogram_quantile(%g, sum by (service, le) (rate(http_request_duration_seconds_bucket[300s])))`, q), now, length, time.Minute)
+		r.Panel = "p99_by_service"
+		return r
+	}
 }
 
 func (m Mix) pick(random *rand.Rand, n int, length func(int) time.Duration) int {

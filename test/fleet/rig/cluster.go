@@ -64,7 +64,10 @@ type Config struct {
 	Dir                          string
 	Queries                      []string
 	Agents, Aggregators, Engines int
-	// Args are passed on to terrace up.
+	// Fleet, if set, is a fleet description. The cluster is then the part of it that terrace start runs on one machine,
+	// which Args name, and the description decides how many nodes there are.
+	Fleet string
+	// Args are passed on to terrace up, or terrace start.
 	Args []string
 }
 
@@ -96,10 +99,11 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 	if err := os.Remove(config.EndpointsFile()); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	args := []string{
-		"up", "--data", filepath.Join(config.Dir, "data"), "--endpoints-file", config.EndpointsFile(),
-		"--agents", strconv.Itoa(config.Agents), "--aggregators", strconv.Itoa(config.Aggregators), "--engines", strconv.Itoa(config.Engines),
+	args := []string{"start", "--fleet", config.Fleet}
+	if config.Fleet == "" {
+		args = []string{"up", "--agents", strconv.Itoa(config.Agents), "--aggregators", strconv.Itoa(config.Aggregators), "--engines", strconv.Itoa(config.Engines)}
 	}
+	args = append(args, "--data", filepath.Join(config.Dir, "data"), "--endpoints-file", config.EndpointsFile())
 	for _, path := range config.Queries {
 		args = append(args, "--queries", path)
 	}
