@@ -37,6 +37,8 @@ type Request struct {
 	Origin Origin
 	// Lookback is zero for the default.
 	Lookback time.Duration
+	// Limited says that the caller may show only some of the series. What is left may be too few points to be rounded.
+	Limited bool
 }
 
 // MaxSteps is the most steps that a range may have after its first, as in Prometheus.

@@ -56,6 +56,8 @@ type prepared struct {
 	current *prepared
 	// plainUntil is when a request may next try for a *render.Text.
 	plainUntil atomic.Int64
+	// points is how many the last rendered result had, or nil before the first.
+	points atomic.Pointer[int]
 }
 
 const minute = 60_000

@@ -13,7 +13,8 @@ import (
 type Forwarder interface {
 	// Forward returns what another engine's AnswerPeer gave. It returns false if it asked none, because the
 	// summaries are ready here or no one engine has them all, or if none replied.
-	Forward(context.Context, []*plan.Summary, Request) (answer *Answer, replied bool)
+	// The chunks of held, an earlier result or nil, need not be sent again.
+	Forward(ctx context.Context, summaries []*plan.Summary, req Request, held *render.Text) (answer *Answer, replied bool)
 }
 
 // forward reports whether another engine has filled in the answer.
@@ -26,9 +27,18 @@ func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
 	for i := range leaves {
 		summaries[i] = leaves[i].Summary
 	}
-	answer, replied := forwarder.Forward(ctx, summaries, r.Request)
+	// The holder makes each answer afresh and names its chunks by their content, so what is kept here cannot go stale.
+	key := r.slotOf(r.asked)
+	if key.fetched, key.head = true, r.End-r.Start; r.Step > 0 {
+		key.slot = 0
+	}
+	held, _ := r.active.parts.Get(key)
+	answer, replied := forwarder.Forward(ctx, summaries, r.Request, held.fetched)
 	if answer != nil {
 		*r.answer = *answer
+		if text := answer.Value.(*render.Text); text.Bytes() <= r.limits.partBytes()/4 {
+			r.active.parts.Put(key, part{fetched: text.Clone()}, 384+text.Bytes())
+		}
 		r.forwarded.Inc()
 	} else if replied {
 		r.prepared.plainUntil.Store(r.arrival + plainFor)

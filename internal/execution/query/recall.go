@@ -3,21 +3,19 @@ package query
 import (
 	"context"
 	"crypto/sha256"
-	"runtime"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-	"golang.org/x/sync/errgroup"
+	"github.com/prometheus/prometheus/util/annotations"
 
-	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/platform/guard"
 )
 
 // A dashboard asks the same again and again, and only its newest steps change. So a result is cut into parts
-// at fixed times, and each part is kept as finished JSON with the revisions of the panes that it came from.
+// at fixed times, and each part is kept as text with the revisions of the panes that it came from.
 //
 // A part holds no promise. Which steps are served, as_of and sources_behind come from each request's own
 // coverage, exactly as without parts. The order is coverage, revision, read: so a part whose revisions still
@@ -34,12 +32,10 @@ type Revised interface {
 const (
 	// partSteps trades the steps that a refresh renders again against the pieces that an answer joins.
 	partSteps = 60
-	// pointBytes is about the text of one point.
-	pointBytes = 32
+	// roundAbove is the most points that an answer may have and not be rounded.
+	roundAbove = 100_000
 	// plainFor is how long, in milliseconds, a query goes without parts after a result that had no such form.
 	plainFor = 10_000
-	// partPoints is about how many points are worth a goroutine of their own.
-	partPoints = 1 << 13
 )
 
 // partKey names a slot. The parts at the ends of a moving range take the place of those before them.
@@ -51,6 +47,10 @@ type partKey struct {
 	// head is the length of the request if the part is its first, and tail says that it is the last.
 	head int64
 	tail bool
+	// rounded is set for the parts of wide graphs. A shorter range with the same step has other parts.
+	rounded bool
+	// fetched is set for the one entry that holds a result from another engine. Its head is the length of the request.
+	fetched bool
 }
 
 type part struct {
@@ -60,6 +60,11 @@ type part struct {
 	chunk     *render.Chunk
 	// worst is the largest relative error.
 	worst float64
+	// notices are shared, and so never changed.
+	notices annotations.Annotations
+	bytes   int
+	// fetched is all that the entry of a fetched result has.
+	fetched *render.Text
 }
 
 // mayRender reports whether the answer is likely to be a *render.Text, if summaries hold all its steps.
@@ -68,35 +73,30 @@ func (r *request) mayRender() bool {
 	return !b.Raw && !b.pinned && r.arrival >= b.plainUntil.Load() && (r.Step > 0 || b.Expr.Type() == parser.ValueTypeVector)
 }
 
-// recall answers steps that every leaf holds, from parts. It reports false if the result has no such form:
-// some step is undecided, there are annotations or histograms, or it is too large to keep.
+// recall answers steps that every leaf holds, from parts. It reports false if the result has no such form.
 func (r *request) recall(ctx context.Context, s steps) (bool, error) {
 	if !r.mayRender() || slices.ContainsFunc(r.leaves, func(l leaf) bool { _, ok := l.view.(Revised); return !ok }) {
 		return false, nil
 	}
-	keys, parts := r.cut(s)
-	missing := make([]bool, len(parts))
-	for i, want := range parts {
-		if held, ok := r.active.parts.Get(keys[i]); ok && held.steps == want.steps && slices.Equal(held.revisions, want.revisions) {
-			parts[i] = held
-			r.recalled.Inc()
-		} else {
-			missing[i] = true
-			r.rendered.Inc()
-		}
+	// Whether parts are rounded depends on how many points they turn out to have. After a wrong guess they are made again.
+	wide := r.expectedPoints(ctx, s) > roundAbove
+	parts, points, err := r.partsOf(ctx, s, wide)
+	if err == nil && wide != (points > roundAbove) {
+		parts, points, err = r.partsOf(ctx, s, !wide)
 	}
-	for _, run := range runsOf(missing, true) {
-		if ok, err := r.render(ctx, keys[run.from:run.to], parts[run.from:run.to]); err != nil {
-			return false, err
-		} else if !ok {
-			r.prepared.plainUntil.Store(r.arrival + plainFor)
-			return false, nil
-		}
+	if errors.Is(err, errNoText) {
+		r.prepared.plainUntil.Store(r.arrival + plainFor)
+		return false, nil
+	} else if err != nil {
+		return false, err
 	}
+	r.prepared.points.Store(&points)
 
 	chunks, worst := make([]*render.Chunk, len(parts)), 0.0
-	for i := range parts {
-		chunks[i], worst = parts[i].chunk, max(worst, parts[i].worst)
+	for i, p := range parts {
+		if chunks[i], worst = p.chunk, max(worst, p.worst); len(p.notices) > 0 {
+			r.answer.Annotations.Merge(copyOf(p.notices))
+		}
 	}
 	text := render.Join(chunks, s.step == 0)
 	if text.Len()*s.count() > r.limits.Points {
@@ -107,13 +107,56 @@ func (r *request) recall(ctx context.Context, s steps) (bool, error) {
 	return true, nil
 }
 
+// expectedPoints guesses the size of a result from the one before, or else from its last step.
+func (r *request) expectedPoints(ctx context.Context, s steps) int {
+	if points := r.prepared.points.Load(); points != nil {
+		return *points
+	}
+	if s.count() <= partSteps {
+		return 0
+	}
+	probe := r.aside()
+	defer probe.answer.Close()
+	p, err := probe.evaluate(ctx, s.slice(s.count()-1, s.count()))
+	if err != nil {
+		return 0 // The whole evaluation will say why.
+	}
+	return len(p.run.Rows(p.table, false)) * s.count()
+}
+
+// partsOf returns the parts of s with their text, and how many points they have.
+func (r *request) partsOf(ctx context.Context, s steps, wide bool) (parts []part, points int, err error) {
+	keys, parts := r.cut(s)
+	for i, want := range parts {
+		keys[i].rounded = wide && !r.Limited
+		if held, ok := r.active.parts.Get(keys[i]); ok && held.steps == want.steps && slices.Equal(held.revisions, want.revisions) {
+			parts[i] = held
+			r.recalled.Inc()
+		} else {
+			r.rendered.Inc()
+		}
+	}
+	if err := r.renderMissing(ctx, keys, parts, wide); err != nil {
+		return nil, 0, err
+	}
+	for _, p := range parts {
+		points += p.chunk.Points()
+	}
+	return parts, points, nil
+}
+
+// slotOf returns the key of a result's only part if it is an instant, and otherwise what the keys of its parts share.
+func (r *request) slotOf(s steps) partKey {
+	return partKey{query: r.prepared.digest, step: s.step, slot: (r.arrival - s.start) / minute}
+}
+
 // cut returns the parts of s, with their revisions and no text.
 func (r *request) cut(s steps) (keys []partKey, parts []part) {
 	n := s.count()/partSteps + 2
 	keys, parts = make([]partKey, 0, n), make([]part, 0, n)
 	revisions := make([]uint64, 0, n*len(r.leaves))
 	for from, count := 0, s.count(); from < count; {
-		key, to := partKey{query: r.prepared.digest, step: s.step, slot: (r.arrival - s.start) / minute}, count
+		key, to := r.slotOf(s), count
 		if s.step > 0 {
 			// Parts end on round times, as the store's tiles do.
 			number := pane.Grid{s.step}.Next(s.at(from)-1) / s.step
@@ -133,44 +176,4 @@ func (r *request) cut(s steps) (keys []partKey, parts []part) {
 		keys, parts, from = append(keys, key), append(parts, p), to
 	}
 	return keys, parts
-}
-
-// render evaluates consecutive parts at once, gives each its text, and keeps them.
-func (r *request) render(ctx context.Context, keys []partKey, parts []part) (bool, error) {
-	// The tables are not needed beyond the text.
-	defer r.answer.Close()
-	s := steps{parts[0].steps.start, parts[len(parts)-1].steps.end, r.Step}
-	p, err := r.evaluate(ctx, s)
-	if err != nil {
-		return false, err
-	}
-	if p.run.Undecided != nil || len(p.run.Annotations)+len(r.answer.Annotations) > 0 || kernel.HasHistograms(p.table) {
-		return false, nil
-	}
-	rows := p.run.Rows(p.table, !p.ordered(r.prepared.Expr))
-	points := len(rows) * s.count()
-	if points > r.limits.partBytes()/4/pointBytes {
-		return false, nil
-	}
-
-	var group errgroup.Group
-	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
-	from := 0
-	for i := range parts {
-		part, start, end := &parts[i], from, from+parts[i].steps.count()
-		from = end
-		fill := func() error {
-			if part.chunk = render.NewChunk(p.table, rows, start, end); p.errors != nil {
-				part.worst = slices.Max(p.errors[start:end])
-			}
-			if part.revisions = slices.Clone(part.revisions); !slices.Contains(part.revisions, 0) {
-				r.active.parts.Put(keys[i], *part, 384+8*len(part.revisions)+part.chunk.Bytes())
-			}
-			return nil
-		}
-		if len(rows)*(end-start) < partPoints || end == s.count() || !group.TryGo(func() error { return guard.Run(fill) }) {
-			_ = fill() // it cannot fail
-		}
-	}
-	return true, group.Wait()
 }

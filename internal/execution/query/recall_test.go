@@ -24,7 +24,7 @@ type shifting struct {
 	revisions map[int64]uint64
 	newest    uint64
 	stepsRead int
-	// duringRead runs once, after a read has taken its values.
+	// duringRead runs once, after a read of several steps has taken its values.
 	duringRead func()
 }
 
@@ -70,7 +70,7 @@ func (s *shifting) Read(_ context.Context, _ plan.Read, times []int64) (*table.T
 		t.Values = append(t.Values, column)
 	}
 	s.stepsRead += len(times)
-	if f := s.duringRead; f != nil {
+	if f := s.duringRead; f != nil && len(times) > 1 {
 		s.duringRead = nil
 		f()
 	}
@@ -136,7 +136,7 @@ func TestARefreshReadsOnlyWhatChanged(t *testing.T) {
 	// A pane that is replaced under a read must not hide behind that read's text.
 	s.duringRead = func() { s.repair(s.now - 600*15_000) }
 	_, read := ask()
-	require.Equal(t, 1441, read)
+	require.Equal(t, 1441+1, read, "every step, after one that shows how wide the graph is")
 	_, read = ask()
 	require.Equal(t, partSteps, read)
 	_, read = ask()

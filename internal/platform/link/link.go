@@ -1,4 +1,4 @@
-// Package link tells a server what the kernel knows of a connection.
+// Package link tells a server what the kernel knows of a connection, and whether it is fast.
 package link
 
 import (
@@ -20,9 +20,11 @@ func WithConn(ctx context.Context, conn net.Conn) context.Context {
 
 // RoundTrip returns the shortest round trip that the kernel has seen on a request's connection, or 0 if it does
 // not say. Unlike the smoothed one, it does not grow with a busy client or with delayed acknowledgements.
-func RoundTrip(ctx context.Context) time.Duration {
+func RoundTrip(ctx context.Context) time.Duration { return stateOf(connOf(ctx)).roundTrip }
+
+func connOf(ctx context.Context) net.Conn {
 	conn, _ := ctx.Value(connKey{}).(net.Conn)
-	return stateOf(conn).roundTrip
+	return conn
 }
 
 // HungUp reports whether the other end has closed a connection, even if what it sent before is still unread.
@@ -35,10 +37,15 @@ type state struct {
 }
 
 func stateOf(conn net.Conn) (s state) {
+	control(conn, func(fd uintptr) { s = socketState(fd) })
+	return s
+}
+
+// control calls f with the socket of an open TCP connection, and otherwise does nothing.
+func control(conn net.Conn, f func(fd uintptr)) {
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { s = socketState(fd) }) // It fails only on a closed connection.
+			_ = raw.Control(f) // It fails only on a closed connection.
 		}
 	}
-	return s
 }

@@ -3,3 +3,7 @@
 package link
 
 func socketState(uintptr) state { return state{} }
+
+func limitUnsent(uintptr, int) {}
+
+func useBBR(uintptr) {}

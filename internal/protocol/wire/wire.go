@@ -101,7 +101,7 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode == http.StatusOK {
-		return readBody(resp.Body, resp.ContentLength, replyLimit(method), "the reply to "+method)
+		return readBody(progressReader{resp.Body, func() { Progress(ctx) }}, resp.ContentLength, replyLimit(method), "the reply to "+method)
 	}
 	var failure Error
 	body, err := readBody(resp.Body, resp.ContentLength, maxShortReply, "the error")

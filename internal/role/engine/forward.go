@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/execution/query/render"
@@ -14,8 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
-// answerMethod is no wire.Method, because its reply has megabytes of text that CBOR would copy three times.
-const answerMethod = "engine/answer2"
+var answerMethod = wire.Method[answerRequest, answerReply]{Name: "engine/answer2"}
 
 const (
 	// hedgeWorkAfter is how long one holder has for a query or a read before the next is asked as well.
@@ -28,11 +27,14 @@ type answerRequest struct {
 	// Keys are the summaries that the asker would read.
 	Keys    []pane.Key
 	Request query.Request
+	// Have names the chunks that the asker has from an earlier answer.
+	Have []render.Tag
 }
 
-// answerHeader starts a reply. If Answered, the rest of the reply is a render.Text.
-type answerHeader struct {
-	Answered          bool
+type answerReply struct {
+	// Result is nil if the asker must evaluate the query itself.
+	Result            *render.Parcel
+	Warnings, Infos   []string `cbor:",omitempty"`
 	Generation        uint64
 	RelativeError     float64
 	EvaluatedAt, AsOf int64
@@ -42,7 +44,11 @@ type answerHeader struct {
 }
 
 // Forward implements query.Forwarder.
-func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req query.Request) (*query.Answer, bool) {
+//
+// Nothing goes to the client until one holder's reply is whole. Two copies of a summary are seldom equally fresh, so a second
+// holder could not finish what the first began: the answer would show some series with a write and others without it.
+// The wait is short, since a reply has only the chunks that changed, and those without their times.
+func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req query.Request, earlier *render.Text) (*query.Answer, bool) {
 	request := answerRequest{Keys: keysOf(summaries), Request: req}
 	held, err := e.holdings(request.Keys)
 	haveAll := err == nil
@@ -50,65 +56,74 @@ func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req que
 		return nil, false
 	}
 	holders := e.otherHolders(summaries...)
-	body, err := cbor.Marshal(request)
-	if err != nil {
-		return nil, false
-	}
+	request.Have = earlier.Tags()
 	h := hedge{after: hedgeWorkAfter}
 	if haveAll || len(holders) < 2 && len(request.Keys) > 1 {
 		h.patience = forwardPatience
 	}
 	answer, err := ask(ctx, h, holders, func(ctx context.Context, peer wire.Peer) (*query.Answer, error) {
 		sent := e.clock.now().UnixMilli()
-		reply, err := e.peers.RoundTrip(ctx, peer, answerMethod, body)
+		reply, err := answerMethod.Call(ctx, e.peers, peer, request)
 		if err != nil {
 			return nil, err
 		}
-		return decodeAnswer(reply, req, sent)
+		return reply.answer(req, earlier, sent)
 	}, nil)
 	return answer, err == nil
 }
 
-func (e *Engine) answer(ctx context.Context, body []byte) ([]byte, error) {
+func (e *Engine) answer(ctx context.Context, request answerRequest) (reply answerReply, _ error) {
 	arrived := e.clock.now().UnixMilli()
-	var request answerRequest
-	if err := wire.Decoder.Unmarshal(body, &request); err != nil {
-		return nil, wire.Errorf(wire.Invalid, "%s: %v", answerMethod, err)
-	}
 	if err := request.Request.Validate(); err != nil {
-		return nil, wire.Errorf(wire.Invalid, "%s: %v", answerMethod, err)
+		return reply, wire.Errorf(wire.Invalid, "%s: %v", answerMethod.Name, err)
 	}
 	active := e.Active()
 	retired := func(key pane.Key) bool { return active == nil || active.Generation != key.Generation }
 	if held, err := e.holdings(request.Keys); err != nil || !held.ready() || slices.ContainsFunc(request.Keys, retired) {
-		return nil, wire.Errorf(wire.NotReady, "engine %s does not serve the summaries %v", e.id, request.Keys)
+		return reply, wire.Errorf(wire.NotReady, "engine %s does not serve the summaries %v", e.id, request.Keys)
 	}
 	a := e.Queries.AnswerPeer(ctx, request.Request)
 	if a == nil {
-		return cbor.Marshal(answerHeader{})
+		return reply, nil
 	}
 	defer a.Close()
-	reply, err := cbor.Marshal(answerHeader{true, a.Generation, a.RelativeError, a.EvaluatedAt, a.AsOf, a.SourcesBehind, arrived})
-	if err != nil {
-		return nil, err
+	parcel, err := a.Value.(*render.Text).Send(request.Have)
+	reply = answerReply{
+		Result: &parcel, Generation: a.Generation, RelativeError: a.RelativeError,
+		EvaluatedAt: a.EvaluatedAt, AsOf: a.AsOf, SourcesBehind: a.SourcesBehind, Clock: arrived,
 	}
-	return a.Value.(*render.Text).AppendBinary(reply)
+	reply.Warnings, reply.Infos = a.Annotations.AsStrings(request.Request.Query, 0, 0)
+	return reply, err
 }
 
-// decodeAnswer states as_of by the clock that sent was read from. It returns nil if there is no answer that is fresh enough.
-func decodeAnswer(reply []byte, req query.Request, sent int64) (*query.Answer, error) {
-	var h answerHeader
-	rest, err := wire.Decoder.UnmarshalFirst(reply, &h)
-	h.AsOf -= max(0, h.Clock-sent)
-	if err != nil || !h.Answered || h.AsOf < sent-req.MaxLag.Milliseconds() {
-		return nil, err
+// answer states as_of by the clock that sent was read from. It returns nil if there is no answer that is fresh enough.
+func (r answerReply) answer(req query.Request, earlier *render.Text, sent int64) (*query.Answer, error) {
+	asOf := r.AsOf - max(0, r.Clock-sent)
+	if r.Result == nil || asOf < sent-req.MaxLag.Milliseconds() {
+		return nil, nil
 	}
-	text, err := render.Decode(rest, req.Step == 0)
+	text, err := r.Result.Open(earlier, req.Step == 0)
 	if err != nil {
 		return nil, err
 	}
-	return &query.Answer{
-		Value: text, Origin: query.FromSummary, Generation: h.Generation, RelativeError: h.RelativeError,
-		EvaluatedAt: h.EvaluatedAt, AsOf: h.AsOf, SourcesBehind: h.SourcesBehind,
-	}, nil
+	a := &query.Answer{
+		Value: text, Origin: query.FromSummary, Generation: r.Generation, RelativeError: r.RelativeError,
+		EvaluatedAt: r.EvaluatedAt, AsOf: asOf, SourcesBehind: r.SourcesBehind,
+	}
+	for _, text := range r.Warnings {
+		a.Annotations.Add(notice{text, annotations.PromQLWarning})
+	}
+	for _, text := range r.Infos {
+		a.Annotations.Add(notice{text, annotations.PromQLInfo})
+	}
+	return a, nil
 }
+
+// notice is an annotation that another engine has put into words.
+type notice struct {
+	text string
+	kind error
+}
+
+func (n notice) Error() string { return n.text }
+func (n notice) Unwrap() error { return n.kind }

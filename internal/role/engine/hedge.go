@@ -11,12 +11,16 @@ import (
 // outlive is how long a call goes on once nobody waits for it, which is how a silent peer comes to be known as down.
 const outlive = 5 * time.Second
 
+// mostGrace is how long a reply that keeps arriving can put off the next call, or the end of patience.
+const mostGrace = time.Second
+
 // hedge says how to ask several holders for the same thing.
 type hedge struct {
 	// after is how long the first has to answer before the next is asked as well. It doubles with each,
 	// so that holders that are merely busy get little extra work.
 	after time.Duration
-	// patience caps the whole wait, unless it is 0.
+	// patience caps the whole wait, unless it is 0. Both count from the last bytes of a reply that is on its way, since
+	// a second copy of a long reply would only share the link with the first.
 	patience time.Duration
 }
 
@@ -30,9 +34,16 @@ func ask[Reply any](ctx context.Context, h hedge, peers []wire.Peer, call func(c
 		outcomes        = make(chan outcome, len(peers))
 		best            = outcome{err: errNoCopy}
 		asked, answered int
-		giveUp          <-chan time.Time
+		giveUp, next    <-chan time.Time
+		began, arriving = time.Now(), make(chan struct{}, 1)
 	)
 	calls, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	calls = wire.WithProgress(calls, func() {
+		select {
+		case arriving <- struct{}{}:
+		default:
+		}
+	})
 	defer func() {
 		if answered == asked {
 			cancel()
@@ -43,9 +54,8 @@ func ask[Reply any](ctx context.Context, h hedge, peers []wire.Peer, call func(c
 	if h.patience > 0 {
 		giveUp = time.After(h.patience)
 	}
-	for answered < len(peers) {
-		var next <-chan time.Time
-		if asked < len(peers) {
+	for due := true; answered < len(peers); {
+		if due && asked < len(peers) {
 			go func(peer wire.Peer) {
 				reply, err := call(calls, peer)
 				outcomes <- outcome{reply, err}
@@ -53,7 +63,14 @@ func ask[Reply any](ctx context.Context, h hedge, peers []wire.Peer, call func(c
 			asked++
 			next = time.After(h.after)
 		}
+		due = true
 		select {
+		case <-arriving:
+			if due = false; time.Since(began) < mostGrace {
+				if next = time.After(h.after); h.patience > 0 {
+					giveUp = time.After(h.patience)
+				}
+			}
 		case o := <-outcomes:
 			answered++
 			if o.err == nil && (good == nil || good(o.reply)) {

@@ -29,7 +29,7 @@ var (
 func (e *Engine) servePeers(s wire.Server) {
 	holdingsMethod.Handle(s, func(_ context.Context, keys []pane.Key) (holdings, error) { return e.holdings(keys) })
 	readMethod.Handle(s, e.read)
-	s.Serve(answerMethod, e.answer)
+	answerMethod.Handle(s, e.answer)
 	waitMethod.Handle(s, e.waitHere)
 	fallbacksMethod.Handle(s, func(context.Context, wire.Empty) ([]query.Fallback, error) { return e.Queries.Fallbacks(), nil })
 }

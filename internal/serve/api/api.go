@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/internal/platform/link"
 )
 
 // MetadataFunc returns the metadata of one metric, or of all if metric is empty.
@@ -45,8 +44,8 @@ func Register(mux *http.ServeMux, answerer *query.Answerer, metadata MetadataFun
 		"targets":          s.constant(`{"activeTargets":[],"droppedTargets":[],"droppedTargetCounts":{}}`),
 		"targets/metadata": s.constant(`[]`),
 	} {
-		mux.Handle("GET /api/v1/"+path, compressedIfFar(handle, link.RoundTrip))
-		mux.Handle("POST /api/v1/"+path, compressedIfFar(handle, link.RoundTrip))
+		mux.Handle("GET /api/v1/"+path, compressed(handle))
+		mux.Handle("POST /api/v1/"+path, compressed(handle))
 	}
 }
 

@@ -1,29 +1,97 @@
 package api
 
 import (
-	"context"
 	"net/http"
-	"time"
+	"strconv"
+	"strings"
 
-	"github.com/klauspost/compress/gzhttp"
-	"github.com/klauspost/compress/gzip"
+	"github.com/pellucid-freight/terrace/internal/platform/link"
+	"github.com/pellucid-freight/terrace/internal/serve/api/graphzip"
 )
 
-// farAway is the round trip from which compression saves time. Every Go client asks for gzip, Grafana too,
-// and within a data centre it takes longer than sending the bytes.
-const farAway = 20 * time.Millisecond
+// worthCompressing is about one packet.
+const worthCompressing = 1400
 
-// The options are valid.
-var compress, _ = gzhttp.NewWrapper(gzhttp.CompressionLevel(gzip.BestSpeed))
+// compressor is the response to a client that takes gzip. Each Write should be a large piece, or the whole.
+//
+// Every Go client asks for gzip, Grafana too, but over a fast link inflating takes longer than the bytes that it saves.
+// So pieces go into the gzip stream as they are for as long as the link keeps up, and are compressed from then on.
+type compressor struct {
+	http.ResponseWriter
+	request *http.Request
 
-// compressedIfFar compresses responses for clients that ask for it and are far away.
-func compressedIfFar(plain http.Handler, roundTrip func(context.Context) time.Duration) http.Handler {
-	compressed := compress(plain)
+	// These are set by WriteHeader. Without gzip the body goes as it is, and without a trial all is compressed.
+	gzip  *graphzip.Writer
+	trial *link.Trial
+}
+
+// compressed serves a handler, with gzip where the client takes it and gains by it.
+func compressed(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Accept-Encoding") != "" && roundTrip(r.Context()) >= farAway {
-			compressed(w, r)
-		} else {
-			plain.ServeHTTP(w, r)
+		link.KeepPace(r.Context())
+		if w.Header().Add("Vary", "Accept-Encoding"); !takesGzip(r) {
+			next.ServeHTTP(w, r)
+			return
+		}
+		c := &compressor{ResponseWriter: w, request: r}
+		next.ServeHTTP(c, r)
+		if c.trial != nil {
+			c.trial.End()
+		}
+		if c.gzip != nil && c.gzip.Close() != nil {
+			panic(http.ErrAbortHandler) // The status has gone, so only a broken connection can tell the client.
 		}
 	})
 }
+
+func takesGzip(r *http.Request) bool {
+	for _, line := range r.Header.Values("Accept-Encoding") {
+		for coding := range strings.SplitSeq(strings.ToLower(strings.ReplaceAll(line, " ", "")), ",") {
+			if name, weight, weighted := strings.Cut(coding, ";q="); name == "gzip" {
+				q, _ := strconv.ParseFloat(weight, 64) // A weight that is no number counts as 0.
+				return !weighted || q > 0
+			}
+		}
+	}
+	return false
+}
+
+// proxied reports whether the connection ends at a proxy, which may take a whole response at once however slow its client is.
+// Unless told otherwise nginx adds no header, but it speaks HTTP/1.0.
+func proxied(r *http.Request) bool {
+	for _, name := range []string{"Forwarded", "Via", "X-Forwarded-For", "X-Real-Ip"} {
+		if r.Header.Get(name) != "" {
+			return true
+		}
+	}
+	return !r.ProtoAtLeast(1, 1)
+}
+
+// WriteHeader chooses the encoding. A body whose length is not stated is a large one.
+func (c *compressor) WriteHeader(status int) {
+	ctx, header := c.request.Context(), c.Header()
+	slow := proxied(c.request) || link.Slow(ctx)
+	if size, err := strconv.Atoi(header.Get("Content-Length")); err == nil && (size < worthCompressing || !slow) {
+		c.ResponseWriter.WriteHeader(status)
+		return
+	}
+	header.Del("Content-Length")
+	header.Set("Content-Encoding", "gzip")
+	c.ResponseWriter.WriteHeader(status)
+	if c.gzip = graphzip.NewWriter(c.ResponseWriter); !slow {
+		c.trial = link.Try(ctx)
+	}
+}
+
+func (c *compressor) Write(text []byte) (int, error) {
+	switch {
+	case c.gzip == nil:
+		return c.ResponseWriter.Write(text)
+	case c.trial != nil && c.trial.KeepsUp():
+		return len(text), c.trial.Time(len(text), func() error { return c.gzip.Store(text) })
+	}
+	return len(text), c.gzip.Deflate(text)
+}
+
+// Unwrap is for http.ResponseController.
+func (c *compressor) Unwrap() http.ResponseWriter { return c.ResponseWriter }

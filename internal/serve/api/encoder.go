@@ -21,8 +21,6 @@ type encoder struct {
 	buf    []byte
 	sent   bool // the header has gone
 	gone   bool // the client has
-	// trailer ends the response.
-	trailer []byte
 
 	points render.Points
 }
@@ -31,7 +29,7 @@ var encoders = sync.Pool{New: func() any { return &encoder{buf: make([]byte, 0, 
 
 func newEncoder(w http.ResponseWriter, status int) *encoder {
 	e := encoders.Get().(*encoder)
-	*e = encoder{w: w, status: status, buf: e.buf[:0], trailer: e.trailer[:0], points: e.points}
+	*e = encoder{w: w, status: status, buf: e.buf[:0], points: e.points}
 	return e
 }
 
@@ -57,13 +55,7 @@ func (e *encoder) flush() {
 	e.buf = e.buf[:0]
 }
 
-// expect says that size more bytes come before the trailer. A known length spares both ends the framing of chunks.
-func (e *encoder) expect(size int) {
-	e.w.Header().Set("Content-Length", strconv.Itoa(len(e.buf)+size+len(e.trailer)))
-}
-
 func (e *encoder) close() {
-	e.buf = append(e.buf, e.trailer...)
 	if !e.sent {
 		e.w.Header().Set("Content-Length", strconv.Itoa(len(e.buf)))
 	}

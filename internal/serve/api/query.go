@@ -82,6 +82,7 @@ func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) err
 	if p.err != nil {
 		return p.err
 	}
+	req.Limited = limit > 0
 	ctx := p.request.Context()
 	if timeout > 0 {
 		var cancel context.CancelFunc
@@ -139,11 +140,9 @@ func respond(w http.ResponseWriter, a *query.Answer, text string, data func(*enc
 	}
 	out := newEncoder(w, http.StatusOK)
 	defer out.close()
-	// The trailer is written first, so that data can tell the whole length.
-	out.promises(a, text)
-	out.trailer, out.buf = append(out.trailer, out.buf...), out.buf[:0]
 	out.raw(`{"status":"success","data":`)
 	data(out)
+	out.promises(a, text)
 }
 
 // promises writes all that follows a response's data.

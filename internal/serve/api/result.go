@@ -130,7 +130,6 @@ func (e *encoder) columns(c *query.Columns) {
 }
 
 func (e *encoder) text(t *render.Text) {
-	e.expect(t.Size() + len(`}`))
 	e.raw(`[`)
 	for i := 0; i < t.Len() && e.spill(); i++ {
 		e.comma(i)

@@ -43,48 +43,59 @@ func Frame(instant bool) (opening, middle, closing string) {
 	return `{"metric":`, `,"values":[`, `]}`
 }
 
-// stepText is what comes before a value at one step: `[1799145600,"`. It is the same for every series.
-type stepText struct {
-	text [24]byte
+const stampRoom = 24
+
+// stamp is what comes before a value at one step: `[1799145600,"`. It is the same for every series.
+type stamp struct {
+	text [stampRoom]byte
 	size int
+}
+
+func appendStamp(stamps []stamp, t int64) []stamp {
+	stamps = append(stamps, stamp{})
+	s := &stamps[len(stamps)-1]
+	s.size = len(append(AppendTime(append(s.text[:0], '['), t), `,"`...))
+	return stamps
+}
+
+// gather appends a row's values. They lie far apart, and fetching them in a loop of their own lets the cache misses overlap.
+func gather(values []float64, columns [][]float64, row int32) []float64 {
+	for _, column := range columns {
+		v := table.Absent()
+		if int(row) < len(column) {
+			v = column[row]
+		}
+		values = append(values, v)
+	}
+	return values
 }
 
 // Points writes the rows of some columns. Its zero value is ready for Reset.
 type Points struct {
 	columns [][]float64
-	steps   []stepText
+	stamps  []stamp
 	row     []float64
 }
 
 // Reset makes p write columns, which are those of a table.Table at times.
 func (p *Points) Reset(times []int64, columns [][]float64) {
-	p.columns, p.steps = columns, p.steps[:0]
-	for i, t := range times {
-		p.steps = append(p.steps, stepText{})
-		step := &p.steps[i]
-		step.size = len(append(AppendTime(append(step.text[:0], '['), t), `,"`...))
+	p.columns, p.stamps = columns, p.stamps[:0]
+	for _, t := range times {
+		p.stamps = appendStamp(p.stamps, t)
 	}
 }
 
 // Append appends a row's points, with commas between them.
 func (p *Points) Append(buf []byte, row int32) []byte {
-	// A row's values lie far apart. Fetching them in a loop of their own lets the cache misses overlap.
-	p.row = p.row[:0]
-	for _, column := range p.columns {
-		v := table.Absent()
-		if int(row) < len(column) {
-			v = column[row]
-		}
-		p.row = append(p.row, v)
-	}
+	p.row = gather(p.row[:0], p.columns, row)
 	start := len(buf)
 	for i, v := range p.row {
-		if !table.IsAbsent(v) {
+		if isPresent(v) {
 			// A copy of fixed size needs no call.
-			step := &p.steps[i]
-			buf = slices.Grow(buf, len(step.text))
-			*(*[len(step.text)]byte)(buf[len(buf):cap(buf)]) = step.text
-			buf = append(AppendFloat(buf[:len(buf)+step.size], v), '"', ']', ',')
+			s := &p.stamps[i]
+			buf = slices.Grow(buf, stampRoom)
+			*(*[stampRoom]byte)(buf[len(buf):cap(buf)]) = s.text
+			buf = append(AppendFloat(buf[:len(buf)+s.size], v), '"', ']', ',')
 		}
 	}
 	return buf[:max(start, len(buf)-1)]

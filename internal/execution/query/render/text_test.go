@@ -3,23 +3,29 @@ package render
 import (
 	"bytes"
 	"encoding/json"
+	"math"
+	"math/rand/v2"
+	"strconv"
 	"testing"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
-func example() *Text {
+func example(last float64) *Text {
 	none := table.Absent()
 	t := &table.Table{
 		Times:  []int64{1000, 2000, 3500},
 		Series: []labels.Labels{labels.EmptyLabels(), labels.FromStrings("a", `"`), labels.FromStrings("a", "x", "b", "y"), labels.FromStrings("never", "x")},
-		Values: [][]float64{{none, 1, 2}, {none, 3}, {4, none, 0.5, none}},
+		Values: [][]float64{{none, 1, 2}, {none, 3}, {4, none, last, none}},
 	}
 	rows := []int32{0, 1, 2, 3}
-	return Join([]*Chunk{NewChunk(t, rows, 0, 1), NewChunk(t, rows, 1, 2), NewChunk(t, rows, 2, 3)}, false)
+	older, _ := NewChunk(t, rows, 0, 2, 0)
+	newer, _ := NewChunk(t, rows, 2, 3, 0)
+	return Join([]*Chunk{older, newer}, false)
 }
 
 func array(t *Text) []byte {
@@ -30,34 +36,111 @@ func array(t *Text) []byte {
 	return append(append([]byte("["), bytes.Join(series, []byte(","))...), ']')
 }
 
+func travel(t *testing.T, text, held *Text) (received *Text, chunksSent int) {
+	parcel, err := text.Send(held.Tags())
+	require.NoError(t, err)
+	for _, c := range parcel.Chunks {
+		chunksSent += min(1, len(c.Text))
+	}
+	received, err = parcel.Open(held, false)
+	require.NoError(t, err)
+	return received, chunksSent
+}
+
 func TestTextIsTheSameAfterTravel(t *testing.T) {
 	const want = `[{"metric":{},"values":[[3.500,"4"]]},{"metric":{"a":"\""},"values":[[1,"1"],[2,"3"]]},` +
 		`{"metric":{"a":"x","b":"y"},"values":[[1,"2"],[3.500,"0.5"]]}]`
-	sent, err := example().AppendBinary(nil)
-	require.NoError(t, err)
-	received, err := Decode(sent, false)
-	require.NoError(t, err)
-	for _, text := range []*Text{example(), received} {
+	earlier, sent := travel(t, example(7), nil)
+	require.Equal(t, 2, sent)
+	received, sent := travel(t, example(0.5), earlier)
+	require.Equal(t, 1, sent, "only what changed is sent again")
+	for _, text := range []*Text{example(0.5), received} {
 		require.Equal(t, want, string(array(text)))
 		for n := 3; n >= 0; n-- {
 			text.Truncate(n)
 			require.True(t, json.Valid(array(text)))
-			require.Len(t, array(text), text.Size())
 		}
 	}
 }
 
-func FuzzDecode(f *testing.F) {
-	sent, _ := example().AppendBinary(nil)
+// oneSeries renders values as a chunk, and parses them again.
+func oneSeries(t *testing.T, values []float64, tolerance float64) (back []float64, rounded float64) {
+	in := &table.Table{Series: []labels.Labels{labels.EmptyLabels()}}
+	for i, v := range values {
+		in.Times, in.Values = append(in.Times, int64(i)*1000), append(in.Values, []float64{v})
+	}
+	c, rounded := NewChunk(in, []int32{0}, 0, len(values), tolerance)
+	text, _ := travel(t, Join([]*Chunk{c}, false), nil)
+	for _, p := range text.Matrix()[0].Floats {
+		back = append(back, p.F)
+	}
+	return back, rounded
+}
+
+func TestRoundingKeepsItsBoundAndWholeNumbers(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	for range 400 {
+		tolerance, level, spread := math.Pow(10, -2-9*random.Float64()*random.Float64()), math.Exp(8*random.NormFloat64()), math.Exp(-8*random.Float64()+1)
+		values := []float64{0, math.Inf(1), math.Inf(-1), math.MaxFloat64, -1.2345678901234567e-6, 5e-324, 1<<52 - 0.5}[:random.IntN(8)*random.IntN(2)]
+		for range 400 {
+			v := level * (1 + spread*random.NormFloat64())
+			values = append(values, []float64{v, v, math.Round(v), math.Round(v*200) / 200}[random.IntN(4)])
+		}
+		back, rounded := oneSeries(t, values, tolerance)
+		require.LessOrEqual(t, rounded, tolerance)
+		for i, v := range values {
+			if back[i] != v && (v == math.Round(v) || math.Abs(back[i]-v) > min(0.5, rounded*math.Abs(v)*(1+1e-15))) {
+				t.Fatalf("%v became %v, with a stated error of %v", v, back[i], rounded)
+			}
+		}
+	}
+}
+
+func TestRoundingKeepsTheShapeOfASeries(t *testing.T) {
+	for _, c := range []struct{ values, want []float64 }{
+		{[]float64{0.81041, 1.48751, -0.23012, 1234.56}, []float64{0.81, 1.49, -0.23, 1235}},
+		{[]float64{0.999123, 0.999871, 0.999546}, []float64{0.99912, 0.99988, 0.99954}},
+		{[]float64{0.1 + 0.2, 1.0 / 3 * 0.9, 0.30000000000000004}, []float64{0.3, 0.3, 0.3}},
+	} {
+		back, _ := oneSeries(t, c.values, 0.005)
+		require.Equal(t, c.want, back)
+	}
+	back, rounded := oneSeries(t, []float64{math.NaN(), 123456789, 0.25}, 0.005)
+	require.Equal(t, "NaN 123456789 0.25", string(AppendFloat(nil, back[0]))+" "+strconv.Itoa(int(back[1]))+" "+string(AppendFloat(nil, back[2])))
+	require.Zero(t, rounded, "an answer in which nothing moved stays exact")
+}
+
+func FuzzParcel(f *testing.F) {
+	parcel, _ := example(1).Send(nil)
+	sent, _ := cbor.Marshal(parcel)
 	f.Add(sent)
-	f.Add(sent[:len(sent)-1])
-	f.Add(make([]byte, 8))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if text, err := Decode(bytes.Clone(data), false); err == nil {
-			require.Len(t, array(text), text.Size())
-			again, err := text.AppendBinary(nil)
-			require.NoError(t, err)
-			require.True(t, bytes.Equal(data, again))
+		var p Parcel
+		if cbor.Unmarshal(data, &p) != nil {
+			return
+		}
+		for i, c := range p.Chunks {
+			p.Chunks[i].Tag = (&Chunk{text: c.Text}).Tag()
+		}
+		if text, err := p.Open(example(2), false); err == nil {
+			again, _ := travel(t, text, nil)
+			require.Equal(t, array(text), array(again))
 		}
 	})
+}
+
+func TestADamagedParcelIsRefused(t *testing.T) {
+	for _, damage := range []func(*Parcel){
+		func(p *Parcel) { p.Chunks[0].Text = bytes.Replace(p.Chunks[0].Text, []byte("3"), []byte("4"), 1) },
+		func(p *Parcel) { p.Chunks[1].Text = nil },
+		func(p *Parcel) { p.Chunks = p.Chunks[:1] },
+		func(p *Parcel) { p.Series-- },
+		func(p *Parcel) { p.Lacking = []int{0, 1} },
+	} {
+		p, err := example(1).Send(nil)
+		require.NoError(t, err)
+		damage(&p)
+		_, err = p.Open(nil, false)
+		require.ErrorIs(t, err, errBadChunk)
+	}
 }

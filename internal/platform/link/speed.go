@@ -1,0 +1,110 @@
+package link
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/lru"
+)
+
+// A link is fast if it carries a graph's JSON sooner than a client could inflate it. Nothing but sending shows that,
+// so a large response starts uncompressed, as a trial. A client that keeps failing its trials gets them ever more rarely.
+const (
+	// fastKilobyte is the time of a thousand bytes on a link of 3.2 Gbit/s, which is about how fast Go's gzip inflates.
+	fastKilobyte = 2500 * time.Nanosecond
+	// grace is how far a trial may fall behind that pace, while the client's thread wakes.
+	grace = 2 * time.Millisecond
+	// far is a round trip over which the congestion window, and not the line, sets the pace.
+	far = 2 * time.Millisecond
+	// trialBuffer is what the kernel may hold unsent during a trial. By default it takes megabytes, however slow the link.
+	trialBuffer = 64 << 10
+	// restedBytes is how many bytes of a failed trial earn a second without one. A tunnel's buffers take megabytes before they fill.
+	restedBytes = 32 << 10
+)
+
+// record is what the trials of one address have shown.
+type record struct {
+	// failedAfter is how many bytes the last failed trial sent. A shorter one that passes may only have fitted in the buffers.
+	failedAfter int
+	rest        time.Duration
+	slowUntil   time.Time
+}
+
+// records holds so many addresses.
+var records = lru.New[netip.Addr, record](4096)
+
+func addressOf(conn net.Conn) (address netip.Addr) {
+	if conn != nil {
+		if tcp, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+			address = tcp.AddrPort().Addr()
+		}
+	}
+	return address
+}
+
+// Slow reports whether a request's client is far away, or has lately failed its trials.
+func Slow(ctx context.Context) bool {
+	r, _ := records.Get(addressOf(connOf(ctx)))
+	return time.Now().Before(r.slowUntil) || RoundTrip(ctx) >= far
+}
+
+// KeepPace spares a far connection the slow start that follows each pause, where the kernel allows.
+// A dashboard is idle between refreshes, so without this a wide graph takes several round trips more.
+func KeepPace(ctx context.Context) {
+	if RoundTrip(ctx) >= far {
+		control(connOf(ctx), useBBR)
+	}
+}
+
+// Trial times the writes of one response.
+type Trial struct {
+	conn net.Conn
+	sent int
+	// behind is how much longer they have taken than on a fast link.
+	behind time.Duration
+}
+
+// Try starts a trial of a request's connection. The caller must end it.
+func Try(ctx context.Context) *Trial {
+	t := &Trial{conn: connOf(ctx)}
+	control(t.conn, func(fd uintptr) { limitUnsent(fd, trialBuffer) })
+	return t
+}
+
+// KeepsUp reports whether the link has been fast so far.
+func (t *Trial) KeepsUp() bool { return t.behind <= grace }
+
+// Time times a write of so many bytes.
+func (t *Trial) Time(bytes int, write func() error) error {
+	began := time.Now()
+	err := write()
+	t.sent, t.behind = t.sent+bytes, t.behind+time.Since(began)-time.Duration(bytes)*fastKilobyte/1000
+	if !t.KeepsUp() {
+		t.fail()
+	}
+	return err
+}
+
+// fail does not hold one failure against a client, which may only have been busy.
+func (t *Trial) fail() {
+	control(t.conn, func(fd uintptr) { limitUnsent(fd, 0) })
+	address := addressOf(t.conn)
+	r, _ := records.Get(address)
+	r.failedAfter, r.slowUntil = t.sent, time.Now().Add(r.rest)
+	r.rest = min(2*r.rest+100*time.Millisecond, time.Duration(t.sent)*time.Second/restedBytes)
+	records.Put(address, r, 1)
+}
+
+// End ends the trial.
+func (t *Trial) End() {
+	if !t.KeepsUp() {
+		return
+	}
+	control(t.conn, func(fd uintptr) { limitUnsent(fd, 0) })
+	address := addressOf(t.conn)
+	if r, known := records.Get(address); known && t.sent > r.failedAfter {
+		records.Put(address, record{}, 1)
+	}
+}
