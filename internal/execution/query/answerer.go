@@ -112,10 +112,24 @@ func (e *Answerer) Query(ctx context.Context, req Request) (*Answer, error) {
 		}
 	}
 	began := time.Now()
+	answer, err := e.try(ctx, req, began, true)
+	if errors.Is(err, errRecovered) {
+		return e.try(ctx, req, began, false)
+	}
+	return answer, err
+}
+
+// try answers a request that arrived at began. Only the first try can end with errRecovered.
+func (e *Answerer) try(ctx context.Context, req Request, began time.Time, first bool) (*Answer, error) {
 	ctx, reader := e.begin(ctx, e.rawGate)
 	defer reader.close()
 	r := e.newRequest(req, reader)
+	r.mayStartAgain = first
 	err := blame(ctx, r.run(ctx))
+	if errors.Is(err, errRecovered) {
+		r.answer.Close()
+		return nil, err
+	}
 	r.record(time.Since(began), err)
 	if err == nil {
 		r.warnOfLosses()

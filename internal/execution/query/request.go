@@ -27,6 +27,8 @@ type request struct {
 	answer  *Answer
 	// fromPeer is set if another engine forwarded the request.
 	fromPeer bool
+	// mayStartAgain is set if the request may end with errRecovered.
+	mayStartAgain bool
 
 	// These are set once the query is bound to the active plan.
 	active   *generation

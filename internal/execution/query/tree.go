@@ -121,6 +121,7 @@ func pin(expr parser.Expr, whole steps) (parser.Expr, error) {
 
 // fromRaw evaluates a whole query, which it uses up, on raw samples.
 func (r *request) fromRaw(ctx context.Context, expr parser.Expr, s steps) (parser.Value, error) {
+	defer r.watchForRecovery(ctx)()
 	dialect.SettleTies(expr, nil)
 	return r.prometheus(ctx, expr, r.reader, s)
 }

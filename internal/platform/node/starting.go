@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"time"
@@ -12,6 +13,9 @@ import (
 // readyWait is how long requests are held for an engine that has read its disk and is still not ready.
 // One that is cut off may never be, and its own refusal says why.
 const readyWait = 10 * time.Second
+
+// ErrCatchingUp is in the readiness of a node that can answer requests already, with the help of others.
+var ErrCatchingUp = errors.New("this node is catching up")
 
 // whenStarted holds the API requests that a starting engine takes, since dashboards and rulers do not retry.
 // Senders and other nodes do, and have others to ask, so they get a 503 for a route that the role may not have
@@ -34,7 +38,7 @@ func (n *Node) whenStarted(mux *http.ServeMux) http.Handler {
 	})
 }
 
-// endHold lets the held requests go once the node is ready, has had readyWait to become so, or is stopping.
+// endHold lets the held requests go once the node can answer them, has had readyWait to get there, or is stopping.
 func (n *Node) endHold(ctx context.Context) {
 	const every = 5 * time.Millisecond
 	defer close(n.started)
@@ -42,6 +46,7 @@ func (n *Node) endHold(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readyWait)
 	defer cancel()
-	for n.readiness() != nil && await.Sleep(ctx, every) {
+	for err := n.readiness(); err != nil && !errors.Is(err, ErrCatchingUp) && await.Sleep(ctx, every); {
+		err = n.readiness()
 	}
 }

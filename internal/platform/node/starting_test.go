@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -14,9 +15,13 @@ import (
 
 func TestAStartingEngineHoldsQueries(t *testing.T) {
 	const readsItsDisk = time.Minute
-	for name, test := range map[string]struct{ readyAfter, answeredAfter time.Duration }{
-		"until it is ready":           {readyAfter: 3 * time.Second, answeredAfter: 3 * time.Second},
-		"but not for ever if cut off": {readyAfter: time.Hour, answeredAfter: readyWait},
+	for name, test := range map[string]struct {
+		why                       error
+		readyAfter, answeredAfter time.Duration
+	}{
+		"unless others can answer for it": {why: ErrCatchingUp, readyAfter: time.Hour},
+		"until it is ready":               {readyAfter: 3 * time.Second, answeredAfter: 3 * time.Second},
+		"but not for ever if cut off":     {readyAfter: time.Hour, answeredAfter: readyWait},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -32,7 +37,7 @@ func TestAStartingEngineHoldsQueries(t *testing.T) {
 					mux.HandleFunc("/api/v1/query", func(http.ResponseWriter, *http.Request) {})
 					n.SetReady(func() error {
 						if !ready.Load() {
-							return errors.New("no clock")
+							return cmp.Or(test.why, errors.New("no clock"))
 						}
 						return nil
 					})

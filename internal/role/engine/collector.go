@@ -337,6 +337,8 @@ type holding struct {
 	Coverage pane.Coverage
 	// Ready means that the whole history can be served.
 	Ready bool
+	// Starting means that the holder is not ready itself.
+	Starting bool `cbor:",omitempty"`
 	// Clock is the holder's, by which the coverage is stated.
 	Clock int64
 	// panes are those that the coverage describes. They stay on the holder.

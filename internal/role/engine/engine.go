@@ -2,7 +2,6 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/alecthomas/units"
@@ -62,7 +62,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *
 	admin.Register(n.Public, controller)
 	admin.RegisterEngine(n.Public, e)
 	console.Register(n.Public)
-	n.SetReady(func() error { return cmp.Or(e.follower.Ready(), e.clock.check()) })
+	n.SetReady(e.Started)
 	e.Run(ctx)
 	return store.Close()
 }
@@ -91,6 +91,9 @@ type Engine struct {
 	checkpoint statefile.Keeper[Checkpoint]
 	raw        rawclient.Store
 	rechecks   await.Gate
+	holders    holders
+	// lacking is why a starting engine has not caught up, and nil once it has.
+	lacking atomic.Pointer[error]
 }
 
 // New registers an engine's methods on n.
@@ -102,6 +105,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 		checkpoint: env.Checkpoint,
 		raw:        env.Raw,
 		rechecks:   await.NewGate(recheckAtOnce),
+		holders:    holders{byPeer: map[wire.Peer]*holder{}},
 		collector: &collector{
 			id:          n.ID,
 			follower:    env.Follower,
@@ -125,6 +129,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check, e.pastRetention}, cfg.Limits, n.Metrics)
 	e.Queries.CheckClock = e.clock.check
 	e.Queries.Losses = func() []plan.Loss { return e.follower.Catalog().Losses }
+	e.lacking.Store(&errFirstRound)
 	e.restore(env.Checkpoint)
 	e.servePeers(n.Peers)
 	e.register(n.Metrics)
@@ -136,6 +141,7 @@ func (e *Engine) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { e.run(ctx) })
 	loops.Go(func() { e.keepSaving(ctx, e.checkpoint) })
+	loops.Go(func() { e.catchUp(ctx) })
 	var known []uint64
 	e.follower.Run(ctx, e.report, func(state catalog.State) {
 		if numbers := slices.Sorted(maps.Keys(state.Plans)); !slices.Equal(numbers, known) {

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/util/annotations"
@@ -16,12 +15,8 @@ import (
 
 var answerMethod = wire.Method[answerRequest, answerReply]{Name: "engine/answer2"}
 
-const (
-	// hedgeWorkAfter is how long one holder has for a query or a read before the next is asked as well.
-	hedgeWorkAfter = 30 * time.Millisecond
-	// forwardPatience caps the wait for a holder that has no twin, or that this engine can do without.
-	forwardPatience = 100 * time.Millisecond
-)
+// hedgeWorkAfter is how long one holder has for a query or a read before the next is asked as well.
+const hedgeWorkAfter = 30 * time.Millisecond
 
 type answerRequest struct {
 	// Keys are the summaries that the asker would read.
@@ -29,6 +24,8 @@ type answerRequest struct {
 	Request query.Request
 	// Have names the chunks that the asker has from an earlier answer.
 	Have []render.Tag
+	// Floor is the time up to which some holder has panes.
+	Floor int64
 }
 
 type answerReply struct {
@@ -41,6 +38,8 @@ type answerReply struct {
 	SourcesBehind     int
 	// Clock is the holder's when the request arrived.
 	Clock int64
+	// Newest is the time up to which the holder had panes when it had answered.
+	Newest int64
 }
 
 // Forward implements query.Forwarder.
@@ -49,24 +48,21 @@ type answerReply struct {
 // holder could not finish what the first began: the answer would show some series with a write and others without it.
 // The wait is short, since a reply has only the chunks that changed, and those without their times.
 func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req query.Request, earlier *render.Text) (*query.Answer, bool) {
-	request := answerRequest{Keys: keysOf(summaries), Request: req}
-	held, err := e.holdings(request.Keys)
-	haveAll := err == nil
-	if haveAll && held.ready() {
+	c := e.choose(summaries)
+	if c.serves(c.own) {
 		return nil, false
 	}
-	holders := e.otherHolders(summaries...)
-	request.Have = earlier.Tags()
-	h := hedge{after: hedgeWorkAfter}
-	if haveAll || len(holders) < 2 && len(request.Keys) > 1 {
-		h.patience = forwardPatience
+	request, h := answerRequest{Keys: c.keys, Request: req, Have: earlier.Tags(), Floor: c.floor}, c.hedge(hedgeWorkAfter)
+	if !c.spare {
+		h.patience = 0 // However long the holder works, raw would take longer. One that falls silent fails its pings.
 	}
-	answer, err := ask(ctx, h, holders, func(ctx context.Context, peer wire.Peer) (*query.Answer, error) {
+	answer, err := ask(ctx, h, c.peers[:c.hopeful], func(ctx context.Context, peer wire.Peer) (*query.Answer, error) {
 		sent := e.clock.now().UnixMilli()
 		reply, err := answerMethod.Call(ctx, e.peers, peer, request)
 		if err != nil {
 			return nil, err
 		}
+		e.holders.served(peer, c.keys, reply.Newest)
 		return reply.answer(req, earlier, sent)
 	}, nil)
 	return answer, err == nil
@@ -77,9 +73,7 @@ func (e *Engine) answer(ctx context.Context, request answerRequest) (reply answe
 	if err := request.Request.Validate(); err != nil {
 		return reply, wire.Errorf(wire.Invalid, "%s: %v", answerMethod.Name, err)
 	}
-	active := e.Active()
-	retired := func(key pane.Key) bool { return active == nil || active.Generation != key.Generation }
-	if held, err := e.holdings(request.Keys); err != nil || !held.ready() || slices.ContainsFunc(request.Keys, retired) {
+	if !e.servesPeer(ctx, request.Keys, request.Floor) {
 		return reply, wire.Errorf(wire.NotReady, "engine %s does not serve the summaries %v", e.id, request.Keys)
 	}
 	a := e.Queries.AnswerPeer(ctx, request.Request)
@@ -88,9 +82,10 @@ func (e *Engine) answer(ctx context.Context, request answerRequest) (reply answe
 	}
 	defer a.Close()
 	parcel, err := a.Value.(*render.Text).Send(request.Have)
+	held, _ := e.holdings(request.Keys)
 	reply = answerReply{
 		Result: &parcel, Generation: a.Generation, RelativeError: a.RelativeError,
-		EvaluatedAt: a.EvaluatedAt, AsOf: a.AsOf, SourcesBehind: a.SourcesBehind, Clock: arrived,
+		EvaluatedAt: a.EvaluatedAt, AsOf: a.AsOf, SourcesBehind: a.SourcesBehind, Clock: arrived, Newest: held.newest(),
 	}
 	reply.Warnings, reply.Infos = a.Annotations.AsStrings(request.Request.Query, 0, 0)
 	return reply, err

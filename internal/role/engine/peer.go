@@ -27,7 +27,13 @@ var (
 )
 
 func (e *Engine) servePeers(s wire.Server) {
-	holdingsMethod.Handle(s, func(_ context.Context, keys []pane.Key) (holdings, error) { return e.holdings(keys) })
+	holdingsMethod.Handle(s, func(_ context.Context, keys []pane.Key) (holdings, error) {
+		all, err := e.holdings(keys)
+		for i := range all {
+			all[i].Starting = e.lacking.Load() != nil
+		}
+		return all, err
+	})
 	readMethod.Handle(s, e.read)
 	answerMethod.Handle(s, e.answer)
 	waitMethod.Handle(s, e.waitHere)

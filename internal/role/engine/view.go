@@ -55,18 +55,27 @@ func (e *Engine) OpenAll(ctx context.Context, summaries []*plan.Summary) ([]quer
 }
 
 // openTogether returns one engine's views of all the summaries, or nil. It prefers this engine's copies, unless
-// another's are ready and these are not.
+// another's are ready or further on and these are not.
 func (e *Engine) openTogether(ctx context.Context, summaries []*plan.Summary, pinned bool) (views []query.View) {
-	own, err := e.holdings(keysOf(summaries))
-	if err != nil || !own.ready() {
-		if remote := e.openRemote(ctx, summaries, err == nil); remote != nil && (remote.held.ready() || err != nil) {
+	c := e.choose(summaries)
+	if !c.serves(c.own) {
+		if c.own != nil {
+			c.peers = c.peers[:c.hopeful]
+		}
+		remote, _ := ask(ctx, c.hedge(hedgeAfter), c.peers, func(ctx context.Context, peer wire.Peer) (*remoteHoldings, error) {
+			return e.askHoldings(ctx, peer, summaries)
+		}, func(r *remoteHoldings) bool { return c.serves(r.held) })
+		if remote != nil && (c.own == nil || remote.held.ready() && (!c.own.ready() || remote.held.newest() > c.own.newest())) {
+			if remote.held.ready() {
+				e.holders.served(remote.peer, c.keys, remote.held.newest())
+			}
 			for _, held := range remote.held {
 				views = append(views, &remoteView{e, remote.peer, held, max(0, held.Clock-remote.sent), max(0, remote.received-held.Clock), pinned})
 			}
 			return views
 		}
 	}
-	for _, held := range own {
+	for _, held := range c.own {
 		views = append(views, localView{held})
 	}
 	return views
@@ -79,56 +88,6 @@ func keysOf(summaries []*plan.Summary) (keys []pane.Key) {
 		}
 	}
 	return keys
-}
-
-// remoteHoldings is another engine's holdings, taken between sent and received by this engine's clock.
-type remoteHoldings struct {
-	peer           wire.Peer
-	held           holdings
-	sent, received int64
-}
-
-// openRemote returns the first ready copies on another engine, or else any, or nil.
-// With copies of its own to fall back on, the engine waits only briefly.
-func (e *Engine) openRemote(ctx context.Context, summaries []*plan.Summary, haveOwn bool) *remoteHoldings {
-	h := hedge{after: hedgeAfter, patience: time.Second}
-	if haveOwn {
-		h.patience = 3 * hedgeAfter
-	}
-	remote, _ := ask(ctx, h, e.otherHolders(summaries...), func(ctx context.Context, peer wire.Peer) (*remoteHoldings, error) {
-		sent := e.clock.now().UnixMilli()
-		held, err := holdingsMethod.Call(ctx, e.peers, peer, keysOf(summaries))
-		if err != nil {
-			return nil, err
-		} else if len(held) != len(summaries) {
-			return nil, wire.Errorf(wire.Invalid, "got %d holdings for %d summaries", len(held), len(summaries))
-		}
-		return &remoteHoldings{peer, held, sent, e.clock.now().UnixMilli()}, nil
-	}, func(r *remoteHoldings) bool { return r.held.ready() })
-	return remote
-}
-
-// otherHolders lists the other engines with a copy of every summary: own region first, and those that seem down last.
-func (e *Engine) otherHolders(summaries ...*plan.Summary) []wire.Peer {
-	s := summaries[0]
-	catalog := e.follower.Catalog()
-	var ranked [3][]wire.Peer
-	// Engines start from different holders, which spreads their reads.
-	first, _ := slices.BinarySearch(s.Engines, e.id)
-	for _, id := range slices.Concat(s.Engines[first:], s.Engines[:first]) {
-		n, known := catalog.Node(id)
-		rank := 0
-		switch {
-		case !known || id == e.id || slices.ContainsFunc(summaries, func(s *plan.Summary) bool { return !slices.Contains(s.Engines, id) }):
-			continue
-		case n.Down:
-			rank = 2
-		case n.Region != e.self.Region:
-			rank = 1
-		}
-		ranked[rank] = append(ranked[rank], wire.Peer{ID: id, URL: n.URL})
-	}
-	return slices.Concat(ranked[:]...)
 }
 
 type localView struct{ held holding }
@@ -167,13 +126,19 @@ func (v *remoteView) Coverage() pane.Coverage {
 
 // Read asks the engine whose coverage was taken, and if that is slow or has just failed, the others.
 func (v *remoteView) Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error) {
-	request, h := newReadRequest(read, times, v.held.Coverage), hedge{after: hedgeWorkAfter}
+	roundTrip := time.Duration(v.ahead+v.behind) * time.Millisecond
+	request, h := newReadRequest(read, times, v.held.Coverage), hedge{after: hedgeWorkAfter + min(roundTrip, farthest)}
 	if v.pinned {
 		// Another holder's reply only shows that this one has stalled, and that the query should start again.
-		h.after = stalledAfter
+		h.after += stalledAfter - hedgeWorkAfter
 	}
-	others := slices.DeleteFunc(v.engine.otherHolders(read.Summary), func(p wire.Peer) bool { return p == v.peer })
-	reply, err := ask(ctx, h, slices.Insert(others, 0, v.peer), func(ctx context.Context, peer wire.Peer) (readReply, error) {
+	peers := []wire.Peer{v.peer}
+	for _, n := range v.engine.otherHolders([]*plan.Summary{read.Summary}) {
+		if n.ID != v.peer.ID {
+			peers = append(peers, peerOf(n))
+		}
+	}
+	reply, err := ask(ctx, h, peers, func(ctx context.Context, peer wire.Peer) (readReply, error) {
 		reply, err := readMethod.Call(ctx, v.engine.peers, peer, request)
 		if peer != v.peer {
 			reply.Landed = math.MaxInt64

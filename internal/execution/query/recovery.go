@@ -1,0 +1,48 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+)
+
+// While a summary is away, its queries fall to raw faster than raw can answer them. They would still be waiting long
+// after it is back, and keep the raw store from everyone else. So they watch for it, and start again from the panes.
+
+// Recoverer is Summaries that can be away for a while.
+type Recoverer interface {
+	// Ready reports, without waiting, whether some engine is thought to serve the summary's whole history.
+	Ready(*plan.Summary) bool
+}
+
+const recoveryPoll = 100 * time.Millisecond
+
+var errRecovered = failf(Unavailable, "the query's summaries came back while it read the raw store; try again")
+
+// watchForRecovery ends the request with errRecovered if its summaries are not ready now, and become so before stop is called.
+func (r *request) watchForRecovery(ctx context.Context) (stop func()) {
+	summaries, ok := r.summaries.(Recoverer)
+	if !ok || r.prepared == nil || r.prepared.Raw || !r.mayStartAgain {
+		return func() {}
+	}
+	leaves, giveUp := r.prepared.Leaves, r.reader.giveUp
+	away := func() bool {
+		return slices.ContainsFunc(leaves, func(l fragment.Leaf) bool { return !summaries.Ready(l.Summary) })
+	}
+	if !away() {
+		return func() {}
+	}
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for await.Sleep(ctx, recoveryPoll) {
+			if !away() && ctx.Err() == nil {
+				giveUp(errRecovered)
+			}
+		}
+	}()
+	return stop
+}

@@ -1,0 +1,300 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Every read of another engine begins with choose, which decides from what this engine last heard and waits for nothing.
+// It also has the holders probed in the background, so that one query's evidence spares the next. All of this only
+// decides whom to ask: each reply states its own freshness, and no answer depends on the choice being right.
+
+const (
+	// probeEvery is the least time between probes of one engine. Only queries cause them.
+	probeEvery = 50 * time.Millisecond
+	// A holder is asked last once its probe is slowAfter later than its round trip explains.
+	// Past silentAfter it is not asked, and the panes that it had no longer count against the other copy.
+	slowAfter, silentAfter = 10 * time.Millisecond, time.Second
+	// apartAfter takes the place of silentAfter for the one engine that has all of a query's summaries. Each has another copy.
+	apartAfter = 100 * time.Millisecond
+	// trustRefusal is how long a copy is passed over after it was found not ready.
+	trustRefusal = time.Second
+	// dueAfter is how long after its time every healthy holder has a pane. Before that, one copy is often a moment ahead of the other.
+	dueAfter = sealDelay + 3*time.Second
+	// farthest caps the estimate of a round trip, which a pause would otherwise inflate.
+	farthest = 500 * time.Millisecond
+)
+
+// holder is what this engine knows of another. The lock of holders guards it.
+type holder struct {
+	roundTrip time.Duration
+	// probed is when the last probe was sent, and probing says that it is still out.
+	probed  time.Time
+	probing bool
+	// wanted are the summaries that queries have needed since then, and copies what was last heard of each.
+	// Both are of one generation.
+	generation uint64
+	wanted     map[int]bool
+	copies     map[int]heard
+}
+
+// heard is the state of a copy on another engine.
+type heard struct {
+	at    time.Time
+	ready bool
+	// floor is the newest pane that a client may have seen from the copy, through this engine or by asking that one.
+	floor int64
+}
+
+// overdue returns how much longer than a round trip the holder's probe has been out.
+func (h *holder) overdue() time.Duration {
+	if !h.probing {
+		return 0
+	}
+	return time.Since(h.probed) - 2*h.roundTrip
+}
+
+// holders is what this engine knows of the others.
+type holders struct {
+	mu     sync.Mutex
+	byPeer map[wire.Peer]*holder
+}
+
+// of needs the lock.
+func (all *holders) of(peer wire.Peer, generation uint64) *holder {
+	h := all.byPeer[peer]
+	if h == nil {
+		h = &holder{}
+		all.byPeer[peer] = h
+	}
+	if h.generation != generation {
+		h.generation, h.wanted, h.copies = generation, map[int]bool{}, map[int]heard{}
+	}
+	return h
+}
+
+// served notes that a peer has answered from ready copies, whose panes go up to newest.
+func (all *holders) served(peer wire.Peer, keys []pane.Key, newest int64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	h := all.of(peer, keys[0].Generation)
+	for _, key := range keys {
+		h.copies[key.Summary] = heard{time.Now(), true, max(h.copies[key.Summary].floor, newest)}
+	}
+}
+
+// choice is where to read some summaries.
+type choice struct {
+	keys []pane.Key
+	// own are this engine's copies, or nil if it lacks one.
+	own holdings
+	// peers are the other engines with a copy of each, best first, less the silent. The first hopeful of them may have ready ones.
+	peers   []wire.Peer
+	hopeful int
+	// roundTrip is that to the first of the peers, and patience how much longer it takes for one to count as silent.
+	roundTrip, patience time.Duration
+	// spare says that the query can be answered from summaries without the peers.
+	spare bool
+	// floor is the newest pane that a client may have seen from a holder that still answers. With a copy that lacks it, a refresh would go back in time.
+	floor int64
+	// ready says that this engine's copies are, or that a holder's which still answers were when last heard of.
+	ready bool
+}
+
+// serves reports whether copies are as good as any.
+func (c choice) serves(held holdings) bool {
+	return held != nil && held.ready() && held.newest() >= c.floor
+}
+
+// hedge gives the first holder so much time for its work.
+func (c choice) hedge(work time.Duration) hedge {
+	return hedge{after: work + c.roundTrip, patience: c.patience + c.roundTrip}
+}
+
+// choose ranks the other holders: those that answer first, then those that are not behind, and then those of this region.
+func (e *Engine) choose(summaries []*plan.Summary) choice {
+	c := choice{keys: keysOf(summaries)}
+	c.own, _ = e.holdings(c.keys)
+	if c.ready = c.own != nil && c.own.ready(); c.ready && c.own.newest() >= e.due(summaries) {
+		return c
+	}
+	type candidate struct {
+		plan.Node
+		*holder
+		floor         int64
+		refused, slow bool
+	}
+	var candidates []candidate
+	others := e.otherHolders(summaries)
+	c.patience, c.spare = silentAfter, c.ready
+	if c.own == nil && len(c.keys) > 1 && len(others) == 1 {
+		c.patience, c.spare = apartAfter, true
+	}
+	e.holders.mu.Lock()
+	defer e.holders.mu.Unlock()
+	for _, n := range others {
+		k := candidate{Node: n, holder: e.holders.of(peerOf(n), c.keys[0].Generation), floor: math.MaxInt64}
+		ready := true
+		for _, key := range c.keys {
+			last := k.copies[key.Summary]
+			k.wanted[key.Summary], k.floor, ready = true, min(k.floor, last.floor), ready && last.ready
+			k.refused = k.refused || !last.ready && time.Since(last.at) < trustRefusal
+		}
+		e.probe(peerOf(n), k.holder)
+		if k.overdue() > c.patience {
+			continue
+		}
+		if !k.refused {
+			c.hopeful++
+		}
+		c.floor, c.ready, k.slow = max(c.floor, k.floor), c.ready || ready, k.overdue() > slowAfter
+		candidates = append(candidates, k)
+	}
+	rank := func(k candidate) int {
+		return slices.Index([]bool{k.refused, k.Down || k.slow, k.floor < c.floor, k.Region != e.self.Region, true}, true)
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(rank(b), rank(a)) })
+	for _, k := range candidates {
+		c.peers = append(c.peers, peerOf(k.Node))
+	}
+	if len(candidates) > 0 {
+		c.roundTrip = candidates[0].roundTrip
+	}
+	return c
+}
+
+// Ready implements query.Recoverer.
+func (e *Engine) Ready(s *plan.Summary) bool { return e.choose([]*plan.Summary{s}).ready }
+
+// due returns the newest pane that a healthy holder has of all the summaries.
+func (e *Engine) due(summaries []*plan.Summary) int64 {
+	due := e.clock.now().Add(-dueAfter).UnixMilli()
+	newest := due
+	for _, s := range summaries {
+		newest = min(newest, s.Grid.Floor(due))
+	}
+	return newest
+}
+
+// otherHolders lists the other engines with a copy of every summary.
+func (e *Engine) otherHolders(summaries []*plan.Summary) (nodes []plan.Node) {
+	ids, catalog := summaries[0].Engines, e.follower.Catalog()
+	// Engines start from different holders, which spreads their reads.
+	first, _ := slices.BinarySearch(ids, e.id)
+	for _, id := range slices.Concat(ids[first:], ids[:first]) {
+		lacks := func(s *plan.Summary) bool { return !slices.Contains(s.Engines, id) }
+		if n, known := catalog.Node(id); known && id != e.id && !slices.ContainsFunc(summaries, lacks) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func peerOf(n plan.Node) wire.Peer { return wire.Peer{ID: n.ID, URL: n.URL} }
+
+// probe asks a holder in the background about the summaries that queries have wanted of it, unless it was just asked.
+// The caller holds the lock of holders.
+func (e *Engine) probe(peer wire.Peer, h *holder) {
+	p := e.follower.State().Plans[h.generation]
+	if p == nil || h.probing || time.Since(h.probed) < probeEvery {
+		return
+	}
+	var summaries []*plan.Summary
+	for i, s := range p.Summaries {
+		if h.wanted[i] {
+			summaries = append(summaries, s)
+		}
+	}
+	clear(h.wanted)
+	h.probed, h.probing = time.Now(), true
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), outlive)
+		defer cancel()
+		_, _ = e.askHoldings(ctx, peer, summaries) // It notes the outcome.
+		e.holders.mu.Lock()
+		defer e.holders.mu.Unlock()
+		h.probing = false
+	}()
+}
+
+// remoteHoldings is another engine's holdings, taken between sent and received by this engine's clock.
+type remoteHoldings struct {
+	peer           wire.Peer
+	held           holdings
+	sent, received int64
+}
+
+// askHoldings asks a peer about its copies, and notes what it says. After a failure they count as not ready.
+func (e *Engine) askHoldings(ctx context.Context, peer wire.Peer, summaries []*plan.Summary) (*remoteHoldings, error) {
+	sent := time.Now()
+	held, err := holdingsMethod.Call(ctx, e.peers, peer, keysOf(summaries))
+	if err == nil && len(held) != len(summaries) {
+		err = wire.Errorf(wire.Invalid, "got %d holdings for %d summaries", len(held), len(summaries))
+	}
+	if err != nil && ctx.Err() != nil {
+		return nil, err
+	}
+	e.holders.mu.Lock()
+	defer e.holders.mu.Unlock()
+	h := e.holders.of(peer, summaries[0].Key.Generation)
+	for i, s := range summaries {
+		now := heard{at: time.Now(), ready: err == nil && held[i].Ready}
+		if now.ready {
+			now.floor = max(h.copies[s.Key.Summary].floor, min(held[i:i+1].newest(), e.due(summaries[i:i+1])))
+		}
+		h.copies[s.Key.Summary] = now
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The estimate falls at once and rises slowly, since a reply can be delayed and never hurried.
+	h.roundTrip = min(time.Since(sent), cmp.Or(h.roundTrip*5/4, farthest), farthest)
+	return &remoteHoldings{peer, held, e.clock.at(sent).UnixMilli(), e.clock.now().UnixMilli()}, nil
+}
+
+// newest returns the newest time for which all the copies have a pane, or 0.
+func (all holdings) newest() (newest int64) {
+	for i, h := range all {
+		var last int64
+		for _, run := range h.Coverage.Runs {
+			last = max(last, run.Spans.Hull().To)
+		}
+		if i == 0 || last < newest {
+			newest = last
+		}
+	}
+	return newest
+}
+
+// servesPeer reports whether this engine should answer a forwarded query. If the asker has seen newer panes, it first
+// waits to catch up, or for their holder to reply. It does not refuse then: that one may have died, and old panes are better than raw.
+func (e *Engine) servesPeer(ctx context.Context, keys []pane.Key, floor int64) bool {
+	active := e.Active()
+	if active == nil || len(keys) == 0 {
+		return false
+	}
+	summaries := make([]*plan.Summary, len(keys))
+	for i, key := range keys {
+		if summaries[i] = active.Summary(key); summaries[i] == nil {
+			return false
+		}
+	}
+	for began := time.Now(); ; {
+		c := e.choose(summaries)
+		if c.own == nil || !c.own.ready() {
+			return false
+		}
+		if c.own.newest() >= max(floor, c.floor) || time.Since(began) >= silentAfter || !await.Sleep(ctx, slowAfter) {
+			return c.serves(c.own)
+		}
+	}
+}

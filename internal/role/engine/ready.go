@@ -1,0 +1,84 @@
+package engine
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+)
+
+// A rolling restart stops the next engine once this one is ready. So a starting engine is not ready while another has
+// a copy that it still lacks. It answers queries meanwhile, from that copy.
+//
+// Only an engine that is itself ready is waited for. After a loss of power nobody has a copy to protect: all become
+// ready and answer from raw, where waiting for their panes would leave a load balancer with no engine.
+
+const (
+	// firstRoundWait is how long readiness waits for the first round, which reads the panes on disk, if no other engine has them.
+	firstRoundWait = 5 * time.Second
+	catchUpPoll    = 100 * time.Millisecond
+)
+
+var errFirstRound = fmt.Errorf("%w: it is reading its panes", node.ErrCatchingUp)
+
+// Started returns why the engine is not ready, or nil. Once it has caught up, it stays ready.
+func (e *Engine) Started() error {
+	var lacking error
+	if err := e.lacking.Load(); err != nil {
+		lacking = *err
+	}
+	return cmp.Or(e.follower.Ready(), e.clock.check(), lacking)
+}
+
+// catchUp returns once the engine has caught up, or ctx ends.
+func (e *Engine) catchUp(ctx context.Context) {
+	for began := time.Now(); await.Sleep(ctx, catchUpPoll); {
+		e.mu.RLock()
+		tried := e.vouched > 0 || e.problem != nil
+		e.mu.RUnlock()
+		if cmp.Or(e.follower.Ready(), e.clock.check()) != nil || !tried && time.Since(began) < firstRoundWait {
+			continue
+		}
+		err := e.lackedCopy(ctx)
+		if err == nil {
+			e.lacking.Store(nil)
+			return
+		}
+		e.lacking.Store(&err)
+	}
+}
+
+// lackedCopy names a summary that a ready engine can serve and this one cannot yet, or returns nil.
+func (e *Engine) lackedCopy(ctx context.Context) error {
+	active := e.Active()
+	if active == nil {
+		return nil
+	}
+	var lacked []*plan.Summary
+	for _, s := range active.Summaries {
+		if slices.Contains(s.Engines, e.id) {
+			if c := e.choose([]*plan.Summary{s}); !c.serves(c.own) {
+				lacked = append(lacked, s)
+			}
+		}
+	}
+	for _, n := range e.follower.Catalog().Nodes {
+		summaries := slices.DeleteFunc(slices.Clone(lacked), func(s *plan.Summary) bool { return !slices.Contains(s.Engines, n.ID) })
+		if n.ID == e.id || len(summaries) == 0 {
+			continue
+		}
+		remote, err := e.askHoldings(ctx, peerOf(n), summaries)
+		if err != nil {
+			continue
+		}
+		if i := slices.IndexFunc(remote.held, func(h holding) bool { return h.Ready && !h.Starting }); i >= 0 {
+			return fmt.Errorf("%w: %s has a whole copy of %s, and this one not yet; see terrace status", node.ErrCatchingUp, n.ID, summaries[i].Input)
+		}
+	}
+	return nil
+}

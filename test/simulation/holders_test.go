@@ -1,0 +1,189 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+)
+
+// ways names the two ways to read another engine by the call that must be lost to leave no other.
+var ways = map[string]string{"forwarded": "engine/read", "read": "engine/answer"}
+
+// threeEngines returns an engine without a copy, and the two holders of a summary that has a pane every 15 seconds.
+func (s *story) threeEngines() (asker, first, second *machine) {
+	s.add("engine", 3-len(s.all("engine")))
+	engines := s.all("engine")
+	for _, m := range engines {
+		s.start(m)
+	}
+	time.Sleep(10 * time.Second)
+	_, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.DrainMethod, admin.DrainRequest{Node: engines[0].id, Action: admin.Drain})
+	require.NoError(s.t, err)
+	s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: shapes[0].expr, History: time.Hour.Milliseconds()}})
+	s.burst(0, 0)
+	time.Sleep(time.Minute)
+	require.Equal(s.t, []string{engines[1].id, engines[2].id}, engines[0].engine.Active().Summaries[0].Engines)
+	return engines[0], engines[1], engines[2]
+}
+
+// refresh asks for the present, judges the answer, and returns its promises.
+func (s *story) refresh(m *machine) query.Answer {
+	asked := time.Now()
+	r := query.Request{Query: shapes[0].expr, Start: asked.UnixMilli(), End: asked.UnixMilli(), MaxLag: time.Minute}
+	a, err := m.engine.Queries.Query(s.ctx, r)
+	require.NoError(s.t, err)
+	defer a.Close()
+	require.NoError(s.t, s.sent.check(shapes[0], r, a, asked, m.slack.Load()))
+	return query.Answer{Origin: a.Origin, EvaluatedAt: a.EvaluatedAt, SourcesBehind: a.SourcesBehind}
+}
+
+func (s *story) wipe(m *machine) {
+	s.crash(m, s.rng)
+	m.disk = newDisk()
+	s.start(m)
+}
+
+func (s *story) pause(paused bool, machines ...*machine) {
+	s.net.change(func() {
+		for _, m := range machines {
+			s.net.paused[m.id] = paused
+		}
+	})
+}
+
+func TestARebuildingEngineIsNotReadyAndAnswersFromTheFarCopy(t *testing.T) {
+	for way, lost := range ways {
+		t.Run(way, func(t *testing.T) {
+			tell(t, func(s *story) {
+				_, rebuilding, far := s.threeEngines()
+				s.meddle(func(m message) fate {
+					if m.from == rebuilding.id && m.to == far.id {
+						return fate{delay: 150 * time.Millisecond, loseRequest: strings.HasPrefix(m.method, lost)}
+					}
+					return fate{loseRequest: m.from == rebuilding.id && m.method == pull.ShardPanes.Name}
+				})
+				s.wipe(rebuilding)
+				time.Sleep(2 * time.Second)
+				for range 30 {
+					require.ErrorIs(s.t, rebuilding.engine.Started(), node.ErrCatchingUp)
+					require.Equal(s.t, query.FromSummary, s.refresh(rebuilding).Origin)
+					time.Sleep(time.Second)
+				}
+
+				s.meddle(nil)
+				for deadline := time.Now().Add(10 * time.Second); rebuilding.engine.Started() != nil; time.Sleep(10 * time.Millisecond) {
+					require.True(s.t, time.Now().Before(deadline), rebuilding.engine.Started())
+				}
+				s.crash(far, s.rng)
+				require.Equal(s.t, query.FromSummary, s.refresh(rebuilding).Origin, "a rolling restart may go on")
+			})
+		})
+	}
+}
+
+func TestEnginesThatAllLackPanesAreReadyAndAnswerFromRaw(t *testing.T) {
+	tell(t, func(s *story) {
+		s.threeEngines()
+		s.pause(true, s.all("aggregator")...)
+		for _, m := range s.all("engine") {
+			s.wipe(m)
+		}
+		time.Sleep(6 * time.Second)
+		for _, m := range s.all("engine") {
+			require.NoError(s.t, m.engine.Started())
+			require.Equal(s.t, query.FromRaw, s.refresh(m).Origin)
+		}
+	})
+}
+
+// The holder that is asked first has stopped taking in panes, and is by far the quicker to answer.
+func TestARefreshDoesNotGoBackInTime(t *testing.T) {
+	for way, lost := range ways {
+		t.Run(way, func(t *testing.T) {
+			tell(t, func(s *story) {
+				asker, behind, healthy := s.threeEngines()
+				var stalled *machine
+				s.meddle(func(m message) fate {
+					f := fate{loseRequest: m.from == behind.id && m.method == pull.ShardChanges.Name || strings.HasPrefix(m.method, lost)}
+					if stalled != nil && m.to == stalled.id {
+						f.delay = 200 * time.Millisecond
+					}
+					return f
+				})
+				var newest int64
+				for i, began := 0, time.Now(); time.Since(began) < 30*time.Second; i++ {
+					s.net.change(func() { stalled = []*machine{behind, healthy}[i%2] })
+					a := s.refresh(asker)
+					require.Equal(s.t, query.FromSummary, a.Origin)
+					require.GreaterOrEqual(s.t, a.EvaluatedAt, newest)
+					newest = a.EvaluatedAt
+					s.refresh(behind)
+				}
+				due := time.Now().Add(-9 * time.Second).Truncate(15 * time.Second).UnixMilli()
+				require.GreaterOrEqual(s.t, s.refresh(behind).EvaluatedAt, due, "a holder that is behind answers from the other copy")
+
+				s.crash(healthy, s.rng)
+				require.Equal(s.t, query.FromSummary, s.refresh(asker).Origin, "old panes are better than raw")
+			})
+		})
+	}
+}
+
+func TestASilentHolderDelaysOnlyTheFirstQueries(t *testing.T) {
+	for way, lost := range ways {
+		t.Run(way, func(t *testing.T) {
+			tell(t, func(s *story) {
+				asker, first, second := s.threeEngines()
+				for _, silent := range []*machine{first, second} {
+					var waited int
+					s.meddle(func(m message) fate {
+						if m.to == silent.id && m.from == asker.id && strings.HasPrefix(m.method, "engine/") {
+							waited++
+						}
+						return fate{loseRequest: strings.HasPrefix(m.method, lost)}
+					})
+					s.pause(true, silent)
+					for range 100 {
+						require.Equal(s.t, query.FromSummary, s.refresh(asker).Origin)
+					}
+					s.meddle(nil)
+					s.t.Log("calls to the silent holder:", waited)
+					require.Less(s.t, waited, 10)
+					s.pause(false, silent)
+					time.Sleep(time.Minute)
+				}
+			})
+		})
+	}
+}
+
+func TestQueriesThatWaitForRawEndWhenTheirHoldersAreBack(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, first, second := s.threeEngines()
+		s.meddle(func(m message) fate {
+			if m.from == asker.id && strings.HasPrefix(m.method, "read") && !strings.Contains(m.method, "terrace_no_such_metric") {
+				return fate{delay: 25 * time.Second}
+			}
+			return fate{}
+		})
+		s.pause(true, first, second)
+		var back time.Time
+		s.clients.Go(func() {
+			require.Equal(s.t, query.FromSummary, s.refresh(asker).Origin)
+			require.Less(s.t, time.Since(back), 5*time.Second) // The network here takes up to two seconds each way to notice.
+		})
+		time.Sleep(10 * time.Second)
+		back = time.Now()
+		s.pause(false, first, second)
+		s.clients.Wait()
+	})
+}
