@@ -187,3 +187,23 @@ func TestQueriesThatWaitForRawEndWhenTheirHoldersAreBack(t *testing.T) {
 		s.clients.Wait()
 	})
 }
+
+func TestAnEngineWithoutRoundsCountsANewlyLateSource(t *testing.T) {
+	tell(t, func(s *story) {
+		engine, agent := s.all("engine")[0], s.all("agent")[0]
+		s.pause(true, s.all("aggregator")...)
+		send := func(hosts int) {
+			for range 8 {
+				time.Sleep(time.Until(time.Now().Truncate(interval * time.Millisecond).Add(interval * time.Millisecond)))
+				at := time.Now().UnixMilli()
+				for host := range hosts {
+					s.writeOne(agent, s.sent, sample{host, at})
+				}
+			}
+		}
+		send(3)
+		require.Zero(s.t, s.refresh(engine).SourcesBehind)
+		send(1)
+		require.Equal(s.t, query.Answer{Origin: query.FromRaw, EvaluatedAt: time.Now().UnixMilli(), SourcesBehind: 2}, s.refresh(engine))
+	})
+}

@@ -179,16 +179,25 @@ func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, sp
 // Progress returns that of each of the sources that sent lately and has not ended. If there are selectors,
 // it goes by their series alone.
 func Progress(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64, selectors ...pane.Selector) ([]pane.Progress, error) {
+	return progress(ctx, q, newSourceSet(sourceLabels, sources), now, selectors)
+}
+
+// ProgressOfAll is Progress for every source that has series of the selectors.
+func ProgressOfAll(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, now int64, selectors ...pane.Selector) ([]pane.Progress, error) {
+	return progress(ctx, q, &sourceSet{labels: sourceLabels, all: true}, now, selectors)
+}
+
+func progress(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64, selectors []pane.Selector) ([]pane.Progress, error) {
 	// Answers trail now by up to a minute. A series that is overdue in one has a sample in the five minutes
 	// before, and its interval shows in five more. Samples are accepted up to ten minutes ahead.
 	recent := pane.Span{From: now - 2*samples.Silence - samples.Patience, To: now + 2*samples.Silence}
 	if len(selectors) == 0 {
 		selectors = []pane.Selector{nil}
 	}
-	tails := samples.NewTails(sourceLabels)
+	tails := samples.NewTails(sources.labels)
 	var all []rawclient.Sample
 	for _, selector := range selectors {
-		err := eachSeries(ctx, q, newSourceSet(sourceLabels, sources), recent, selector, func(ls labels.Labels, run *samples.Run) {
+		err := eachSeries(ctx, q, sources, recent, selector, func(ls labels.Labels, run *samples.Run) {
 			all = slices.AppendSeq(all[:0], run.All())
 			tails.Observe(rawclient.Series{Labels: ls, Samples: all})
 		})
@@ -196,5 +205,8 @@ func Progress(ctx context.Context, q storage.Queryable, sourceLabels plan.Source
 			return nil, err
 		}
 	}
-	return tails.Progress(sources), nil
+	if sources.all {
+		return tails.Progress(tails.Sources()), nil
+	}
+	return tails.Progress(sources.list), nil
 }

@@ -57,26 +57,6 @@ func (s Selector) Metrics() Metrics {
 	return nil
 }
 
-// Behind returns the sources that have an overdue series at t which one of the selectors may read.
-func Behind(all []Progress, t int64, selectors ...Selector) (sources []string) {
-	if len(all) == 0 {
-		return nil
-	}
-	metrics := make([]Metrics, len(selectors))
-	for i, s := range selectors {
-		metrics[i] = s.Metrics()
-	}
-	for _, p := range all {
-		for i, s := range selectors {
-			if slices.ContainsFunc(p.Lags, func(lag Lag) bool { return lag.Spans.Has(t) && lag.Metrics.Meets(metrics[i]) }) && p.Labels.mayMatch(s) {
-				sources = append(sources, p.Source)
-				break
-			}
-		}
-	}
-	return sources
-}
-
 // Past these limits a label may have any value. They keep what a source reports each round to about a kilobyte.
 const (
 	mostLabelNames, mostLabelValues = 48, 8
@@ -128,14 +108,4 @@ func (v *LabelValues) Add(series labels.Labels) {
 			set(name, append(slices.Clip(values), strings.Clone(value)))
 		}
 	}
-}
-
-func (v LabelValues) mayMatch(s Selector) bool {
-	return !slices.ContainsFunc(s, func(m *labels.Matcher) bool {
-		values, listed := v.Values[m.Name]
-		if !listed {
-			return m.Name != model.MetricNameLabel && !v.Open && !m.Matches("")
-		}
-		return len(values) > 0 && !slices.ContainsFunc(values, m.Matches)
-	})
 }

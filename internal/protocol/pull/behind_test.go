@@ -3,6 +3,7 @@ package pull
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/prometheus/model/labels"
@@ -50,9 +51,16 @@ func BenchmarkBehind(b *testing.B) {
 			var all Behind
 			all.Add(lateHosts(hosts))
 			progress := all.Progress()
-			for b.Loop() {
-				require.Len(b, pane.Behind(progress, 1799145700_000, selector), hosts)
+			began := time.Now()
+			census := pane.NewCensus(progress)
+			require.Equal(b, hosts, census.Count(1799145700_000, selector))
+			first := time.Since(began)
+			for at := int64(0); b.Loop(); at++ {
+				// Each asks for another time and another service, so that neither is remembered.
+				service := labels.MustNewMatcher(labels.MatchEqual, "service", fmt.Sprint("service-", at%300))
+				require.Positive(b, census.Count(1799145700_000+at%100_000, append(selector, service)))
 			}
+			b.ReportMetric(float64(first.Microseconds()), "µs/round")
 			b.ReportMetric(float64(160*len(encoded)), "wire-B/round")
 		})
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -19,13 +20,24 @@ const (
 	// Past either, or while recheckAtOnce others ask, the last round's count stands.
 	mostRechecked, recheckAtOnce = 500, 4
 	recheckTimeout               = 500 * time.Millisecond
+	// Once no round has ended for censusLife, queries take a census of their own from the raw store.
+	// Each serves the same selectors for rawCensusLife, as a round's would.
+	censusLife, rawCensusLife = 25 * time.Second, 15 * time.Second
+	rawCensusBytes            = 16 << 20
 )
 
 // census is the sources that one round found behind at some time up to through.
 type census struct {
 	asOf, through int64
-	behind        []pane.Progress
+	*pane.Census
 }
+
+// outdated reports whether sources may have fallen behind since c, for an answer at some time that reflects the writes before asOf.
+func (c census) outdated(selectors []pane.Selector, at, asOf int64) bool {
+	return len(selectors) > 0 && at > c.through && asOf-c.asOf > censusLife.Milliseconds()
+}
+
+var nobody = pane.NewCensus(nil)
 
 // record keeps a round's census. The caller holds the lock.
 func (c *collector) record(newest census) {
@@ -34,6 +46,7 @@ func (c *collector) record(newest census) {
 
 // censusAt returns the last census taken by asOf, or else the oldest.
 func (c *collector) censusAt(asOf int64) (found census) {
+	found.Census = nobody
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for i, census := range c.censuses {
@@ -50,9 +63,14 @@ var _ query.Census = (*Engine)(nil)
 // its samples are repaired, so the census at the answer's as_of is asked as well as the newest.
 func (e *Engine) SourcesBehind(selectors []pane.Selector, at, asOf int64) int {
 	then, newest := e.censusAt(asOf), e.censusAt(math.MaxInt64)
-	n := len(pane.Behind(newest.behind, at, selectors...))
+	if newest.outdated(selectors, at, asOf) { // The panes are another engine's.
+		ctx, cancel := context.WithTimeout(context.Background(), recheckTimeout)
+		defer cancel()
+		return e.rawCensus(ctx, selectors, newest).Count(at, selectors...)
+	}
+	n := newest.Count(at, selectors...)
 	if then.asOf != newest.asOf {
-		n = max(n, len(pane.Behind(then.behind, at, selectors...)))
+		n = max(n, then.Count(at, selectors...))
 	}
 	return n
 }
@@ -61,16 +79,16 @@ func (e *Engine) SourcesBehind(selectors []pane.Selector, at, asOf int64) int {
 // which of them have caught up since.
 func (e *Engine) SourcesBehindInStore(ctx context.Context, selectors []pane.Selector, at int64) int {
 	last := e.censusAt(math.MaxInt64)
-	suspects := pane.Behind(last.behind, at, selectors...)
-	if len(suspects) == 0 || len(suspects) > mostRechecked {
-		return len(suspects)
-	}
 	ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
 	defer cancel()
-	if e.rechecks.Enter(ctx) != nil {
-		return len(suspects)
+	if last.outdated(selectors, at, e.clock.now().UnixMilli()) {
+		last = e.rawCensus(ctx, selectors, last)
+	}
+	if n := last.Count(at, selectors...); n == 0 || n > mostRechecked || e.rechecks.Enter(ctx) != nil {
+		return n
 	}
 	defer e.rechecks.Leave()
+	suspects := last.Sources(at, selectors...)
 	sources := make([]plan.Source, len(suspects))
 	for i, name := range suspects {
 		sources[i] = plan.Source(name)
@@ -79,5 +97,29 @@ func (e *Engine) SourcesBehindInStore(ctx context.Context, selectors []pane.Sele
 	if err != nil {
 		return len(suspects)
 	}
-	return len(pane.Behind(pane.Through(progress, last.through), at, nil))
+	return pane.NewCensus(pane.Through(progress, last.through)).Count(at, nil)
+}
+
+// rawCensus finds in the raw store which sources are behind for some selectors, or returns last if it cannot in time.
+// A read that failed is not soon repeated, since the store has all the queries while there are no rounds.
+func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last census) census {
+	key, now := fmt.Sprint(selectors), e.clock.now()
+	taken, ok := e.rawCensuses.Get(key)
+	if ok && taken.asOf > last.asOf {
+		last = taken
+	}
+	if now.UnixMilli()-last.asOf < rawCensusLife.Milliseconds() || e.rechecks.Enter(ctx) != nil {
+		return last
+	}
+	defer e.rechecks.Leave()
+	// Queries that come during the read go on with what there is.
+	last.asOf = now.UnixMilli()
+	e.rawCensuses.Put(key, last, len(key)+last.Bytes())
+	progress, err := evaluate.ProgressOfAll(ctx, e.raw, e.follower.Catalog().SourceLabels, last.asOf, selectors...)
+	if err == nil {
+		last.through = now.Add(-sealDelay).UnixMilli()
+		last.Census = pane.NewCensus(pane.Through(progress, last.through))
+		e.rawCensuses.Put(key, last, len(key)+last.Bytes())
+	}
+	return last
 }

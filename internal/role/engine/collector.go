@@ -225,9 +225,10 @@ func (c *collector) round(ctx context.Context) error {
 		return err
 	}
 
+	late := pane.NewCensus(behind)
 	c.update(func() {
 		c.asOf, c.vouched, c.through = began.Add(shift).UnixMilli(), number, through
-		c.record(census{c.asOf, through, behind})
+		c.record(census{c.asOf, through, late})
 		c.settle()
 		if !c.begun {
 			// What was written before the first cursors is unknown, and may be as new as this.

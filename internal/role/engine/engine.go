@@ -16,10 +16,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/lru"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -91,7 +91,9 @@ type Engine struct {
 	checkpoint statefile.Keeper[Checkpoint]
 	raw        rawclient.Store
 	rechecks   await.Gate
-	holders    holders
+	// rawCensuses are by selectors.
+	rawCensuses *lru.Cache[string, census]
+	holders     holders
 	// lacking is why a starting engine has not caught up, and nil once it has.
 	lacking atomic.Pointer[error]
 }
@@ -99,13 +101,14 @@ type Engine struct {
 // New registers an engine's methods on n.
 func New(n *node.Node, env Env, cfg Config) *Engine {
 	e := &Engine{
-		self:       plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory)},
-		credential: n.Credential,
-		peers:      wire.NewWatcher(n.Transport),
-		checkpoint: env.Checkpoint,
-		raw:        env.Raw,
-		rechecks:   await.NewGate(recheckAtOnce),
-		holders:    holders{byPeer: map[wire.Peer]*holder{}},
+		self:        plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory)},
+		credential:  n.Credential,
+		peers:       wire.NewWatcher(n.Transport),
+		checkpoint:  env.Checkpoint,
+		raw:         env.Raw,
+		rechecks:    await.NewGate(recheckAtOnce),
+		rawCensuses: lru.New[string, census](rawCensusBytes),
+		holders:     holders{byPeer: map[wire.Peer]*holder{}},
 		collector: &collector{
 			id:          n.ID,
 			follower:    env.Follower,
@@ -196,7 +199,7 @@ func (e *Engine) register(metrics prometheus.Registerer) {
 		node.Gauge("terrace_engine_lag_seconds", "How far as_of is behind.", func() float64 { return float64(e.report().Lag) / 1e3 }),
 		node.Gauge("terrace_engine_sources_behind", "Live sources that have not sent their data up to the last round.", func() float64 {
 			last := e.censusAt(math.MaxInt64)
-			return float64(len(pane.Behind(last.behind, last.through, nil)))
+			return float64(last.Count(last.through, nil))
 		}),
 		node.Gauge("terrace_engine_active_generation", "The generation that answers queries.", func() float64 {
 			return float64(e.follower.Catalog().Generation(plan.Active))

@@ -130,6 +130,13 @@ func (t *Tails) Progress(sources []plan.Source) (all []pane.Progress) {
 	return all
 }
 
+// Sources lists those that were observed, in order.
+func (t *Tails) Sources() []plan.Source {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.Sorted(maps.Keys(t.sources))
+}
+
 // lags groups the metrics by when they are overdue. Those of one scrape make one group.
 func (t *Tails) lags(s *source) (lags []pane.Lag) {
 	for _, metric := range slices.Sorted(maps.Keys(s.families)) {
