@@ -3,16 +3,20 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 	"github.com/pellucid-freight/terrace/test/cluster"
@@ -94,7 +98,10 @@ func rollbackFaults(name string, of func(*world, *trial.Host) rollback) (all []f
 			return rolledBackStore(w, host, of(w, host), away.harm(w, host.Agents()[0]))
 		}})
 	}
-	return all
+	return append(all, fault{name: name + " for a moment", prepare: func(w *world) harm {
+		host := w.liveHost()
+		return restartedAtOnce(w, host, of(w, host))
+	}})
 }
 
 // idle has an agent's hosts send nothing until the raw store is whole again, so that no write can tell the agent of a loss.
@@ -118,12 +125,44 @@ func idle(w *world, agent *rig.Node) harm {
 // awayLonger is how long nodes stay away once the raw store is back, and could serve its hole.
 const awayLonger = 20 * time.Second
 
-func rolledBackStore(w *world, host *trial.Host, store rollback, away harm) harm {
+// writeTail gives a store something to lose: live samples, and the backlog of a new host, whose timestamps are far older than the loss.
+func (w *world) writeTail(host *trial.Host, store rollback) (backlog *trial.Host) {
 	store.mark()
-	// What is lost has live samples, and also a backlog, whose timestamps are far older than the loss.
 	w.Must(host.AwaitWrite(time.Now()))
-	w.NewHost(host.Agents()[0], time.Now())
+	backlog = w.NewHost(host.Agents()[0], time.Now())
 	w.Settle()
+	return backlog
+}
+
+// restartedAtOnce leaves the least time to notice an outage. The dashboard's few raw queries could miss a short hole,
+// so each engine is also asked for the lost backlog without a pause.
+func restartedAtOnce(w *world, host *trial.Host, store rollback) harm {
+	r := load.Instant(fmt.Sprintf("sum(count_over_time(node_load1{host=%q}[1h]))", fleet.HostName(w.writeTail(host, store).Number)), time.Now())
+	r.Source = "raw"
+	whole, err := w.Ask(w.Engines()[0], r)
+	w.Must(err)
+	return harm{noRaw: true, begin: store.lose, during: func() {
+		ctx, stop := context.WithCancel(w.T.Context())
+		var askers sync.WaitGroup
+		defer askers.Wait()
+		defer stop()
+		for _, engine := range w.Engines() {
+			askers.Go(func() {
+				for await.Sleep(ctx, 20*time.Millisecond) {
+					answer, err := w.Ask(engine, r)
+					if err == nil && len(answer.Warnings) == 0 && !assert.Equal(w.T, whole.Data, answer.Data, "%s passed a hole off as whole", engine) {
+						return
+					}
+				}
+			})
+		}
+		store.restart()
+		w.awaitWholeStore(time.Now())
+	}}
+}
+
+func rolledBackStore(w *world, host *trial.Host, store rollback, away harm) harm {
+	w.writeTail(host, store)
 	return harm{
 		down: away.down, noRaw: true, mayLose: true,
 		begin: func() {
