@@ -28,7 +28,7 @@ func TestAStartingEngineHoldsQueries(t *testing.T) {
 				n, mux := &Node{started: make(chan struct{})}, http.NewServeMux()
 				get := func(path string) int {
 					w := httptest.NewRecorder()
-					n.whenStarted(mux).ServeHTTP(w, httptest.NewRequest("GET", path, nil))
+					n.whenStarted(mux).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 					return w.Code
 				}
 				go n.endHold(t.Context())

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/steady"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -106,7 +107,7 @@ func (w *writer) settle(ctx context.Context, b *batch) error {
 func (w *writer) markAgain(ctx context.Context, b *batch) (err error) {
 	for try := range 3 {
 		if try == 2 {
-			w.clockAhead = !w.clockAhead
+			w.clockAhead, w.steady = !w.clockAhead, steady.Clock{} // a step that is still in doubt may have been right
 		}
 		if clock := plan.Position(w.clock(b)); len(b.latest) == 0 || int64(max(b.latest[0].Position-clock, clock-b.latest[0].Position)) > markerLife {
 			if err := w.withdraw(ctx, b); err != nil {
@@ -125,13 +126,21 @@ func (w *writer) markAgain(ctx context.Context, b *batch) (err error) {
 	return err
 }
 
-// clock returns the time to issue a batch's positions at. A raw store refuses markers from its future,
-// so an agent whose clock seems to be ahead goes by the samples, which the store took.
+// clock returns the time to issue a batch's positions at.
+//
+// A step of the wall clock counts once it has lasted, and the samples agree with it. A store on the same machine would take
+// a position from the wrong time, and refuse the next ones once the clock is set right.
+// A raw store refuses markers from its future, so an agent whose clock seems to be ahead goes by the samples, which the store took.
 func (w *writer) clock(b *batch) int64 {
-	if w.clockAhead {
-		return min(w.wall.now(), b.newest)
+	wall, read := w.wall(), w.steady.Doubt
+	if wall.Sub(time.UnixMilli(b.newest)).Abs() <= steady.Tolerance {
+		read = w.steady.Read
 	}
-	return w.wall.now()
+	now := read(wall).UnixMilli()
+	if w.clockAhead {
+		return min(now, b.newest)
+	}
+	return now
 }
 
 // withdraw takes back positions that were issued while the clock was far ahead, if the raw store never took

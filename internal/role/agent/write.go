@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/steady"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
@@ -41,6 +42,7 @@ type writer struct {
 	batches uint64
 	// clockAhead means that positions go by the samples' times. See clock.
 	clockAhead bool
+	steady     steady.Clock
 }
 
 // writerEnv is all that a writer needs from outside.

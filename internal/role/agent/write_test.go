@@ -268,6 +268,19 @@ func TestStoreAtItsSeriesLimit(t *testing.T) {
 }
 
 // The store refuses markers from its future, and checks that positions rise.
+func TestAClockThatIsBrieflyFarAheadMovesNoPosition(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		w.skew.Store(int64(2 * time.Hour))
+		pass(scrape)
+		// A store on the same machine would take any position, so it must not be the store's refusal that holds them back.
+		_, err := h.try(w.counter("one", ago(scrape)+1, now()))
+		require.NoError(t, err)
+		h.requireLevel("one")
+	})
+}
+
 func TestClockSteps(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		h := w.host("a")

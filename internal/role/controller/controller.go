@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/platform/steady"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
@@ -54,6 +55,7 @@ type controller struct {
 	reports  reports
 	losses   *lossWatch
 	peers    atomic.Pointer[peers]
+	steady   steady.Clock
 	planning await.Gate // held while a plan is made
 	// agentCalls paces all that agents ask of this replica.
 	agentCalls *rate.Limiter

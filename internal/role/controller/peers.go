@@ -15,7 +15,7 @@ import (
 var clockMethod = wire.Method[wire.Empty, clockReply]{Name: "controller/clock"}
 
 type clockReply struct {
-	// Clock is the replica's own wall clock.
+	// Clock is the replica's own.
 	Clock   int64
 	Serving bool
 	// Format is the newest format of the catalog that it reads, or 0 for the first.
@@ -23,7 +23,7 @@ type clockReply struct {
 }
 
 func (c *controller) clock(context.Context, wire.Empty) (clockReply, error) {
-	return clockReply{time.Now().UnixMilli(), c.replica.trouble() == nil, rules.Format}, nil
+	return clockReply{c.steady.Read(time.Now()).UnixMilli(), c.replica.trouble() == nil, rules.Format}, nil
 }
 
 // peers is what a replica last heard from the others.
@@ -31,6 +31,8 @@ type peers struct {
 	// at is when, and skew corrects this replica's wall clock at that moment to the median of them all.
 	at   time.Time
 	skew int64
+	// bounded means that the time has been held against the raw store's.
+	bounded bool
 	// silent are the ids of those that did not answer, or cannot serve.
 	silent []string
 	// upgradable means that a majority read rules.Format, and that no replica which answered lacks it.
@@ -39,11 +41,10 @@ type peers struct {
 
 // now is the cluster's time. Positions follow it and never fall, and the raw store refuses a marker
 // from the future, so one replica's fast clock could otherwise stop enrolment until time caught up with it.
-func (c *controller) now() int64 {
-	heard := c.peers.Load()
-	// The monotonic clock carries it on, so a step of the wall clock counts only once the others have been asked.
-	return heard.at.Add(time.Since(heard.at)).UnixMilli() + heard.skew
-}
+func (c *controller) now() int64 { return c.peers.Load().now() }
+
+// now goes by the monotonic clock, so a step of the wall clock counts only once the others have been asked.
+func (p *peers) now() int64 { return p.at.Add(time.Since(p.at)).UnixMilli() + p.skew }
 
 func (c *controller) watchPeers(ctx context.Context) {
 	for await.Sleep(ctx, 2*time.Second) {
@@ -67,7 +68,7 @@ func (c *controller) askPeers(ctx context.Context) {
 	if c.replica.peek(func(s *rules.State) { urls = s.Replicas() }) != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var (
 		mu    sync.Mutex
@@ -76,19 +77,20 @@ func (c *controller) askPeers(ctx context.Context) {
 		skews = []int64{0}
 		older bool
 	)
+	heard.skew = c.steady.Read(heard.at).Sub(heard.at.Round(0)).Milliseconds()
 	for _, id := range slices.Sorted(maps.Keys(urls)) {
 		if id == c.node.ID {
 			continue
 		}
 		calls.Go(func() {
-			reply, err := clockMethod.Call(ctx, c.node.Transport, wire.Peer{ID: id, URL: urls[id]}, wire.Empty{})
+			reply, err := clockMethod.Call(asking, c.node.Transport, wire.Peer{ID: id, URL: urls[id]}, wire.Empty{})
 			mu.Lock()
 			defer mu.Unlock()
 			if !reply.Serving {
 				heard.silent = append(heard.silent, id)
 			}
 			if err == nil {
-				skews = append(skews, reply.Clock-heard.at.Add(time.Since(heard.at)).UnixMilli())
+				skews = append(skews, reply.Clock-heard.now())
 				older = older || reply.Format < rules.Format
 			}
 		})
@@ -99,7 +101,8 @@ func (c *controller) askPeers(ctx context.Context) {
 	slices.Sort(skews)
 	// Of two clocks the slower is taken: a position that is too low is only raised by one.
 	if skew := skews[(len(skews)-1)/2]; max(skew, -skew) > tolerance {
-		heard.skew = skew
+		heard.skew += skew
 	}
+	c.bound(ctx, &heard)
 	c.peers.Store(&heard)
 }

@@ -50,6 +50,8 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
 	})
 	n.Public.HandleFunc("POST "+rawclient.SizePath, s.serveSize)
-	api.Register(n.Public, query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics), s.families.get)
+	queries := http.NewServeMux()
+	api.Register(queries, query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics), s.families.get)
+	n.Public.Handle("/api/v1/", s.clock.dated(queries))
 	return s.run(ctx, func() { n.SetReady(s.ready) })
 }

@@ -40,6 +40,7 @@ type store struct {
 	lock        fileutil.Releaser
 	families    *families
 	syncSeconds prometheus.Histogram
+	clock       clock
 	// space returns the free and total bytes of the disk.
 	space func() (free, total uint64, err error)
 
@@ -56,7 +57,7 @@ func openStore(dir string, retention time.Duration, log *slog.Logger) (*store, e
 		return nil, errors.Join(err, lock.Release())
 	}
 	return &store{
-		dir: dir, retention: retention, log: log, lock: lock,
+		dir: dir, retention: retention, log: log, lock: lock, clock: clock{wall: time.Now},
 		families: openFamilies(filepath.Join(dir, "metadata.json"), log),
 		syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "terrace_raw_sync_seconds", Help: "Time taken by each group sync of the raw store's logs.",

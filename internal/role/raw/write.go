@@ -1,6 +1,7 @@
 package raw
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -82,10 +83,9 @@ func (s *store) write(ctx context.Context, series []rawclient.Series, marker *ra
 	if err := errors.Join(s.hasRoom(1), db.logs.failure()); err != nil {
 		return nil, err
 	}
-	// One sample far ahead would make all the others too old.
-	horizon := time.Now().Add(remotewrite.DefaultFuture).UnixMilli()
-	if marker != nil && int64(marker.Position) > horizon {
-		return nil, fmt.Errorf("marker %d of %q is %s; check both clocks", marker.Position, marker.Writer, tooNew)
+	horizon, err := s.clock.horizon(series)
+	if err = cmp.Or(err, checkMarker(marker, horizon, db.Head().MaxTime())); err != nil {
+		return nil, err
 	}
 	w := write{db: db, series: series, horizon: horizon}
 	if err := w.apply(ctx); err != nil {
@@ -99,7 +99,7 @@ func (s *store) write(ctx context.Context, series []rawclient.Series, marker *ra
 				return nil, err
 			}
 		}
-		m := write{db: db, series: []rawclient.Series{marker.Series()}, horizon: horizon}
+		m := write{db: db, series: []rawclient.Series{marker.Series()}, horizon: int64(marker.Position)}
 		if err := m.apply(context.WithoutCancel(ctx)); err != nil {
 			return nil, err
 		}

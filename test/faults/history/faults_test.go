@@ -29,9 +29,10 @@ func faults() (all []fault) {
 		} {
 			all = append(all, fault{name: f.name + " " + role, prepare: func(w *world) harm { return f.harm(w, w.victim(role)) }})
 		}
-		all = append(all, clockFault(role))
+		all = append(all, clockFault(role), oneHoursAhead(role))
 	}
 	return append(slices.Concat(all, lossFaults(), identityFaults()),
+		sharedClock("all controllers"),
 		fault{name: "kill all controllers", prepare: func(w *world) harm {
 			h := killedTogether(w, w.all("controller"))
 			h.noController = true
@@ -69,7 +70,7 @@ var embedded = storeKind{
 			{name: "isolate raw", prepare: func(w *world) harm { return outage(w, isolated(w, w.one("raw"))) }},
 			{name: "mute raw", prepare: func(w *world) harm { return outage(w, muted(w, w.one("raw"))) }},
 			{name: "fill the raw store's disk", prepare: func(w *world) harm { return outage(w, diskFull(w, w.one("raw"))) }},
-			clockFault("raw"),
+			clockFault("raw"), oneHoursAhead("raw"), sharedClock("the store, the controllers and an agent", "raw", "agent"),
 		}...),
 }
 

@@ -7,10 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // Linux has no namespace for the wall clock. So the clock faults use a build of terrace in which time.Now adds an
-// offset, and SIGUSR1 and SIGUSR2 step that by five minutes. The monotonic clock is left alone, as by a real step.
+// offset, and signals step that. The monotonic clock is left alone, as by a real step.
 const (
 	clockRead = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
 
@@ -30,16 +31,22 @@ import (
 )
 
 func init() {
+	steps := map[os.Signal]int64{syscall.SIGUSR1: 300, syscall.SIGUSR2: -300, syscall.Signal(40): 7200, syscall.Signal(41): -7200}
 	signals := make(chan os.Signal, 8)
-	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	for s := range steps {
+		signal.Notify(signals, s)
+	}
 	go func() {
 		for s := range signals {
-			time.OffsetSeconds.Add(map[os.Signal]int64{syscall.SIGUSR1: 300, syscall.SIGUSR2: -300}[s])
+			time.OffsetSeconds.Add(steps[s])
 		}
 	}()
 }
 `
 )
+
+// HoursAhead and HoursBack are the real-time signals that step such a clock by two hours.
+const HoursAhead, HoursBack = syscall.Signal(40), syscall.Signal(41)
 
 // BuildWithSteppedClock builds a terrace whose clock goes five minutes ahead at each SIGUSR1, and back at each SIGUSR2.
 // It returns the binary's path in a folder. The working directory must be inside the repository.

@@ -1,0 +1,67 @@
+package faults
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+// With all nodes on one machine no clock is there to overrule the wrong one.
+// The short step is never believed, and the long one is.
+func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
+	long(t)
+	t.Parallel()
+	binary, err := rig.BuildWithSteppedClock(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	for _, lasting := range []time.Duration{9 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint("for ", lasting), func(t *testing.T) {
+			t.Parallel()
+			c := cluster.Start(t, rig.Config{Binary: binary, Queries: []string{cluster.QueryFile(t, "sum(jobs)")}})
+			step := func(signal syscall.Signal) {
+				for _, id := range []string{"raw", "controller-0", "controller-1", "controller-2", "aggregator-0", "engine-0", "agent-0"} {
+					require.NoError(t, c.Node(id).Signal(signal))
+				}
+			}
+			c.Wait()
+			at, hosts := time.Now().Truncate(15*time.Second), 0
+			// A new host needs a position from the controller, and one from the agent.
+			write := func() {
+				hosts++
+				began := time.Now()
+				c.Write(0, cluster.Steady(at, at, "__name__", "jobs", "host", fmt.Sprint("h", hosts)))
+				require.Less(t, time.Since(began), time.Minute)
+			}
+			check := func() {
+				write()
+				c.Wait()
+				// The pane of the present was first built while the clock was ahead, before this host wrote.
+				for _, when := range []time.Time{at, time.Now().Truncate(15 * time.Second)} {
+					require.InDelta(t, 1000*hosts, c.Value("sum(jobs)", when, "store"), 0)
+					require.InDelta(t, 1000*hosts, c.Value("sum(jobs)", when, "summary"), 0)
+				}
+			}
+			write()
+			step(rig.HoursAhead)
+			for end := time.Now().Add(lasting); time.Now().Before(end); time.Sleep(time.Second) {
+				write()
+			}
+			step(rig.HoursBack)
+			write()
+			time.Sleep(20 * time.Second)
+			check()
+
+			t.Log("The positions outlast a restart, and an agent's disk.")
+			require.NoError(t, c.Stop())
+			c.Resume()
+			check()
+			require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
+			check()
+		})
+	}
+}
