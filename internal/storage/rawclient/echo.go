@@ -113,16 +113,17 @@ func (r *Remote) Probe(ctx context.Context) error {
 		}
 		now := time.Now()
 		counted := &histogram.FloatHistogram{Count: 1, Sum: 1, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{1}}
-		// The live sample goes first: to an empty store, no sample is late.
+		// The live sample goes first: to an empty store, no sample is late. The late one goes in the same series. In a series
+		// of its own, a store that restarted in its first hours would replay it as in order, and then spend minutes on days of empty blocks.
 		for _, probe := range []struct {
-			kind   string
+			series string
 			sample Sample
 		}{
 			{"live", Sample{T: now.UnixMilli()}},
 			{"histogram", Sample{T: now.UnixMilli(), H: counted}},
-			{"late", Sample{T: now.Add(-probeAge).UnixMilli()}},
+			{"live", Sample{T: now.Add(-probeAge).UnixMilli()}},
 		} {
-			series := Marker{Writer: "@probe/" + probe.kind}.Series()
+			series := Marker{Writer: "@probe/" + probe.series}.Series()
 			series.Samples[0] = probe.sample
 			err := one.foreign.send(ctx, []Series{series})
 			if status, ok := errors.AsType[*statusError](err); err != nil && (!ok || status.status != http.StatusBadRequest) {
