@@ -94,7 +94,7 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 		skew := r.wall.now() - int64(n.Position)
 		lost[n.Ring] = lost[n.Ring].Union(pane.Set(pane.Span{From: n.Arrived.From + min(skew, 0), To: n.Arrived.To + max(skew, 0)}))
 	}
-	missing := slices.IndexFunc(expected, func(p plan.Position) bool { return !hasMarker(held, p) })
+	missing := slices.IndexFunc(expected, func(p plan.Position) bool { return !rawclient.HasMarker(held, p) })
 	if missing >= 0 {
 		arrived, err := r.lostWith(limited, expected[missing])
 		if err != nil {
@@ -135,11 +135,6 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 		r.confirmed[idOf(n)] = true
 	}
 	return len(lost) > 0, nil
-}
-
-func hasMarker(markers []rawclient.Marker, position plan.Position) bool {
-	_, found := slices.BinarySearchFunc(markers, rawclient.Marker{Position: position}, byPosition)
-	return found
 }
 
 // unconfirmed returns the notices that still call for work.

@@ -18,6 +18,8 @@ import (
 
 const (
 	pulseEvery = time.Second
+	// recentPulses is how many are remembered, which is about an hour's.
+	recentPulses = 3600
 	// saveEvery bounds how far back a new leader's knowledge of the rings is. A restore that takes the store back by less
 	// than this, while no controller runs, is left to the agents' own markers.
 	saveEvery = 5 * time.Second
@@ -34,6 +36,7 @@ type pulsedStore interface {
 	Syncs() bool
 	Pulse(ctx context.Context, ring int, at plan.Position) error
 	LastPulse(ctx context.Context, ring int, upTo plan.Position) (plan.Position, error)
+	FirstMissing(ctx context.Context, ring int, pulses []plan.Position) plan.Position
 	Machines(ctx context.Context, ring int, afresh bool) []rawclient.Machine
 	Restamp(ctx context.Context, ring int, at plan.Position) error
 	Announce(ctx context.Context, loss plan.Loss, at plan.Position) error
@@ -60,6 +63,8 @@ type ringWatch struct {
 	saved  time.Time
 	tried  plan.Position
 	failed bool
+	// recent are the last pulses that the ring acknowledged to this leader, less those of the spans that agents send again anyway.
+	recent []plan.Position
 
 	mu    sync.Mutex
 	known rules.Ring
@@ -113,6 +118,11 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		return err
 	}
 	sighting, writeErr, readErr := w.look(ctx, ring, known.Pulse)
+	if slices.ContainsFunc(unmended, func(l plan.Loss) bool { return l.Ring == ring.index }) {
+		// A machine can lose more than rawclient.SyncDelay, as when its kernel writes back late or its log is damaged further up.
+		// The last pulse does not show how much if the read happens to ask the replica that lost least.
+		sighting.Missing = w.pulsed.FirstMissing(ctx, ring.index, ring.recent)
+	}
 	next, loss := known.Observe(sighting, unmended)
 	if loss != nil {
 		w.log.Warn("The raw store may have lost acknowledged writes; agents will send them again", "ring", ring.index+1,
@@ -128,6 +138,11 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 			return err // the next probe finds the same loss
 		}
 		ring.saved = time.Now()
+	}
+	if loss != nil {
+		ring.recent = slices.DeleteFunc(ring.recent, func(p plan.Position) bool { return loss.Arrived.Has(int64(p)) })
+	} else if sighting.Wrote > 0 {
+		ring.recent = append(ring.recent[max(0, len(ring.recent)-recentPulses):], sighting.Wrote)
 	}
 	ring.mu.Lock()
 	defer ring.mu.Unlock()

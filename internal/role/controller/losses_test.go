@@ -31,6 +31,8 @@ type lossyRaw struct {
 	connected time.Time
 	announced time.Time
 	receipts  map[string]bool
+	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
+	twoLackFrom, twoLackTo plan.Position
 }
 
 func (r *lossyRaw) locked(f func()) {
@@ -57,6 +59,15 @@ func (r *lossyRaw) LastPulse(_ context.Context, _ int, upTo plan.Position) (last
 		}
 	})
 	return last, nil
+}
+
+func (r *lossyRaw) FirstMissing(_ context.Context, _ int, pulses []plan.Position) (missing plan.Position) {
+	r.locked(func() {
+		if i := slices.IndexFunc(pulses, func(p plan.Position) bool { return r.twoLackFrom > 0 && p >= r.twoLackFrom && p <= r.twoLackTo }); i >= 0 {
+			missing = pulses[i]
+		}
+	})
+	return missing
 }
 
 func (r *lossyRaw) Announce(context.Context, plan.Loss, plan.Position) error {
@@ -160,6 +171,20 @@ func TestAnAgentThatDoesNotComeBackTurnsTheRefusalIntoAWarning(t *testing.T) {
 		})
 		time.Sleep(2 * overdueEvery)
 		require.Empty(c, c.state().Catalog().Losses)
+	})
+}
+
+func TestALossGrowsToWhatTheWorstReadLacks(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		time.Sleep(20 * time.Minute)
+		from := time.Now().Add(-10 * time.Minute).UnixMilli()
+		raw.locked(func() { raw.twoLackFrom, raw.twoLackTo = plan.Position(from), plan.Position(time.Now().UnixMilli()) })
+		raw.restart(20 * time.Second)
+		time.Sleep(time.Minute)
+		losses := c.state().Catalog().Losses
+		require.Len(c, losses, 2)
+		require.InDelta(c, from, losses[1].Arrived.From, 2000)
+		require.Equal(c, plan.Open, losses[1].State)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
@@ -21,6 +22,14 @@ func TestCortex(t *testing.T) {
 	t.Run("healthy", func(t *testing.T) { storetest.Run(t, store) })
 
 	now := time.Now().UnixMilli()
+	t.Run("pulses", func(t *testing.T) {
+		at := plan.Position(now)
+		require.NoError(t, store.Pulse(t.Context(), 0, at))
+		require.Zero(t, store.FirstMissing(t.Context(), 0, []plan.Position{at}))
+		require.Eventually(t, func() bool { // a busy machine may miss the deadline
+			return store.FirstMissing(t.Context(), 0, []plan.Position{at, at + 1, at + 2}) == at+1
+		}, time.Minute, 100*time.Millisecond)
+	})
 	t.Run("a second writer", func(t *testing.T) {
 		other, err := rawclient.Dial(cluster.Direct)
 		require.NoError(t, err)

@@ -6,11 +6,14 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 const (
@@ -74,6 +77,30 @@ func (r *Remote) Machines(ctx context.Context, ring int, afresh bool) []Machine 
 		found[i] = m.report(late)
 	}
 	return found
+}
+
+// FirstMissing returns the oldest of some pulses, given in rising order, that a read through any of a ring's addresses
+// does not show, or 0. Replicas lose different amounts, and each address asks the two that answer it first.
+func (r *Remote) FirstMissing(ctx context.Context, ring int, pulses []plan.Position) plan.Position {
+	if len(pulses) == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, rollCall)
+	defer cancel()
+	all := r.stores()[ring].machines
+	missing := make([]int, len(all))
+	var reads sync.WaitGroup
+	for i, m := range all {
+		reads.Go(func() {
+			held, err := readMarkers(ctx, m.remote.withMarkers(), pulseWriter, pulses[0]-1)
+			missing[i] = slices.IndexFunc(pulses, func(p plan.Position) bool { return err == nil && !HasMarker(held, p) })
+		})
+	}
+	reads.Wait()
+	if missing = slices.DeleteFunc(missing, func(i int) bool { return i < 0 }); len(missing) == 0 {
+		return 0
+	}
+	return pulses[slices.Min(missing)]
 }
 
 func count(flags []bool) (n int) {

@@ -1,10 +1,12 @@
 package rawclient
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/common/model"
@@ -116,6 +118,12 @@ func readMatching(ctx context.Context, store storage.Queryable, wanted *labels.M
 		return nil, err
 	}
 	return markers, nil
+}
+
+// HasMarker reports whether markers in rising order have one at a position.
+func HasMarker(markers []Marker, position plan.Position) bool {
+	_, found := slices.BinarySearchFunc(markers, position, func(m Marker, p plan.Position) int { return cmp.Compare(m.Position, p) })
+	return found
 }
 
 func equal(name, value string) *labels.Matcher {

@@ -70,7 +70,7 @@ func Dial(cfg Config) (*Remote, error) {
 			if err != nil {
 				return nil, err
 			}
-			r.machines = append(r.machines, &process{url: u, remote: &Remote{client: own, base: base, tenant: cfg.Tenant}})
+			r.machines = append(r.machines, &process{url: u, remote: &Remote{client: own, base: &pool{urls: []*url.URL{u}}, tenant: cfg.Tenant, foreign: new(foreign)}})
 		}
 		r.foreign = newForeign(r.withMarkers(), func(ctx context.Context, series []Series) error {
 			resp, err := r.post(ctx, route{pool: write}, Encode(series), "X-Prometheus-Remote-Write-Version")

@@ -43,7 +43,9 @@ type Sighting struct {
 	// Wrote is a pulse that the ring has just acknowledged, or 0.
 	Wrote plan.Position
 	// Kept is the newest pulse that it has up to Ring.Pulse, or 0. It is Ring.Pulse if the ring could not be read.
-	Kept     plan.Position
+	Kept plan.Position
+	// Missing is the oldest acknowledged pulse that some read did not show, and that no earlier loss accounts for, or 0.
+	Missing  plan.Position
 	Machines []rawclient.Machine
 	// SyncDelay is how long the ring may keep an acknowledged write in memory alone.
 	SyncDelay time.Duration
@@ -86,6 +88,9 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	if s.Kept < r.Pulse {
 		arrived = arrived.Union(pane.Set(pane.Span{From: int64(s.Kept), To: max(s.Now, int64(r.Pulse))}))
 	}
+	if s.Missing > 0 {
+		arrived = arrived.Union(pane.Set(pane.Span{From: int64(s.Missing), To: max(s.Now, int64(s.Missing))}))
+	}
 	if len(arrived) == 0 {
 		return next, nil
 	}
@@ -94,7 +99,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	hull.To = max(hull.To/second*second, r.LastLoss) + second
 	loss := &plan.Loss{Ring: s.Ring, Arrived: hull, Noticed: s.Now, State: plan.Open}
 	next.LastLoss = hull.To
-	if len(restarted) == 1 && silent == 0 && s.Kept == r.Pulse && len(s.Machines) >= rawclient.Replicated {
+	if len(restarted) == 1 && silent == 0 && s.Kept == r.Pulse && s.Missing == 0 && len(s.Machines) >= rawclient.Replicated {
 		// Every read asks a second replica, which has what this one lost unless it restarted at about the same time.
 		loss.Machine = restarted[0]
 		if !slices.ContainsFunc(earlier, func(e plan.Loss) bool {
