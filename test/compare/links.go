@@ -92,9 +92,18 @@ func (b *bench) links(ctx context.Context) error {
 }
 
 func (b *bench) linkedRounds(ctx context.Context, systems []*system, machines []*rig.Machine, mix load.Mix) error {
+	// An engine learns the speed of a client's link from its answers, and a real link does not change between loads.
+	speed := 0
 	limit := func(mbit int) (err error) {
+		if mbit == speed {
+			return nil
+		}
+		speed = mbit
 		for _, m := range machines {
 			err = errors.Join(err, m.Limit(mbit))
+		}
+		for _, s := range systems {
+			err = errors.Join(err, b.warm(ctx, s, calmRate*2, mix.Draw))
 		}
 		return err
 	}
@@ -104,8 +113,8 @@ func (b *bench) linkedRounds(ctx context.Context, systems []*system, machines []
 			return err
 		}
 	}
-	for round := range b.Rounds {
-		for _, name := range b.Loads {
+	for _, name := range b.Loads {
+		for round := range b.Rounds {
 			for _, s := range systems {
 				p, mbit := b.linkedLoad(name, s, round, mix)
 				if p.draw == nil {

@@ -12,10 +12,13 @@ import (
 // A link is fast if it carries a graph's JSON sooner than a client could inflate it. Nothing but sending shows that,
 // so a large response starts uncompressed, as a trial. A client that keeps failing its trials gets them ever more rarely.
 const (
-	// fastKilobyte is the time of a thousand bytes on a link of 3.2 Gbit/s, which is about how fast Go's gzip inflates.
-	fastKilobyte = 2500 * time.Nanosecond
-	// grace is how far a trial may fall behind that pace, while the client's thread wakes.
-	grace = 2 * time.Millisecond
+	// fastKilobyte is the time of a thousand bytes at 2.5 Gbit/s, which is about how fast Go's gzip gives out a graph.
+	fastKilobyte = 3200 * time.Nanosecond
+	// grace is how far a trial may fall behind that pace, while the client's thread wakes. A client that passed its
+	// last long trial gets trustedGrace, since one that is only busy for a moment would pay for it by inflating.
+	grace, trustedGrace = 2 * time.Millisecond, 15 * time.Millisecond
+	// longTrial is more than a slow link can take within grace, with its buffers.
+	longTrial = 1 << 20
 	// far is a round trip over which the congestion window, and not the line, sets the pace.
 	far = 2 * time.Millisecond
 	// trialBuffer is what the kernel may hold unsent during a trial. By default it takes megabytes, however slow the link.
@@ -28,6 +31,7 @@ const (
 type record struct {
 	// failedAfter is how many bytes the last failed trial sent. A shorter one that passes may only have fitted in the buffers.
 	failedAfter int
+	trusted     bool
 	rest        time.Duration
 	slowUntil   time.Time
 }
@@ -62,25 +66,28 @@ func KeepPace(ctx context.Context) {
 type Trial struct {
 	conn net.Conn
 	sent int
-	// behind is how much longer they have taken than on a fast link.
-	behind time.Duration
+	// spare is the grace, less how much longer the writes have taken than on a fast link.
+	spare time.Duration
 }
 
 // Try starts a trial of a request's connection. The caller must end it.
 func Try(ctx context.Context) *Trial {
-	t := &Trial{conn: connOf(ctx)}
+	t := &Trial{conn: connOf(ctx), spare: grace}
+	if r, _ := records.Get(addressOf(t.conn)); r.trusted {
+		t.spare = trustedGrace
+	}
 	control(t.conn, func(fd uintptr) { limitUnsent(fd, trialBuffer) })
 	return t
 }
 
 // KeepsUp reports whether the link has been fast so far.
-func (t *Trial) KeepsUp() bool { return t.behind <= grace }
+func (t *Trial) KeepsUp() bool { return t.spare >= 0 }
 
 // Time times a write of so many bytes.
 func (t *Trial) Time(bytes int, write func() error) error {
 	began := time.Now()
 	err := write()
-	t.sent, t.behind = t.sent+bytes, t.behind+time.Since(began)-time.Duration(bytes)*fastKilobyte/1000
+	t.sent, t.spare = t.sent+bytes, t.spare-time.Since(began)+time.Duration(bytes)*fastKilobyte/1000
 	if !t.KeepsUp() {
 		t.fail()
 	}
@@ -92,7 +99,7 @@ func (t *Trial) fail() {
 	control(t.conn, func(fd uintptr) { limitUnsent(fd, 0) })
 	address := addressOf(t.conn)
 	r, _ := records.Get(address)
-	r.failedAfter, r.slowUntil = t.sent, time.Now().Add(r.rest)
+	r.trusted, r.failedAfter, r.slowUntil = false, t.sent, time.Now().Add(r.rest)
 	r.rest = min(2*r.rest+100*time.Millisecond, time.Duration(t.sent)*time.Second/restedBytes)
 	records.Put(address, r, 1)
 }
@@ -104,7 +111,7 @@ func (t *Trial) End() {
 	}
 	control(t.conn, func(fd uintptr) { limitUnsent(fd, 0) })
 	address := addressOf(t.conn)
-	if r, known := records.Get(address); known && t.sent > r.failedAfter {
-		records.Put(address, record{}, 1)
+	if r, _ := records.Get(address); t.sent > max(r.failedAfter, longTrial) {
+		records.Put(address, record{trusted: true}, 1)
 	}
 }

@@ -41,8 +41,13 @@ func (r *Run) HistogramQuantile(q float64, in *table.Table, sums dialect.Sums, w
 	if err != nil {
 		return nil, err
 	}
-	var buckets promql.Buckets
-	for i, column := range in.Values {
+	var (
+		buckets promql.Buckets
+		column  []float64
+	)
+	for i := range in.Values {
+		// A histogram's buckets lie anywhere in a column. Copying it first brings it from memory in order, and not a miss at a time.
+		column = append(column[:0], in.Values[i]...)
 		for g := range l.histograms {
 			h := &l.histograms[g]
 			v, ok := h.quantile(q, column, ties)

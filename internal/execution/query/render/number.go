@@ -77,7 +77,6 @@ func shortest(v float64) (digits uint64, decimals int, ok bool) {
 
 // appendDecimal appends digits/10^decimals without trailing zeros. It is no integer, and has 16 or 17 digits.
 func appendDecimal(buf []byte, digits uint64, decimals int) []byte {
-	const zeros = 0x3030303030303030
 	first, middle, last := digits/1e16, eightDigits(digits/1e8%1e8), eightDigits(digits%1e8)
 	// The text is right-aligned in the first 24 bytes. The rest lets copies have a fixed size.
 	var text [48]byte
@@ -98,6 +97,9 @@ func appendDecimal(buf []byte, digits uint64, decimals int) []byte {
 	*(*[24]byte)(out[before+1:]) = [24]byte(text[point:])
 	return buf[:len(buf)+before+1+decimals-trailing]
 }
+
+// zeros turns the bytes of eightDigits into text.
+const zeros = 0x3030303030303030
 
 // eightDigits returns the digits of n, which is under 10^8, one to a byte with the first lowest.
 // It halves the number three times, dividing all the halves at once.

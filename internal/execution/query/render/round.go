@@ -1,8 +1,9 @@
 package render
 
 import (
+	"encoding/binary"
 	"math"
-	"slices"
+	"math/bits"
 )
 
 const (
@@ -64,10 +65,16 @@ func (r *rounder) fit(values []float64) {
 func (r *rounder) append(buf []byte, v float64) []byte {
 	size := math.Abs(v)
 	// Smaller values have an exponent, and larger ones are whole.
-	if r.tolerance < finest || !(size >= 1e-6 && size < 1<<52) || size == math.Trunc(size) {
+	if r.tolerance < finest || !(size >= 1e-6 && size < 1<<52) || size == float64(int64(size)) {
 		return AppendFloat(buf, v)
 	}
-	largest := min(2*r.tolerance*size, max(r.coarsest, finest*size))
+	// The built-in min and max take longer, as they allow for NaN.
+	largest := 2 * r.tolerance * size
+	if r.coarsest < largest {
+		if largest = r.coarsest; largest < finest*size {
+			largest = finest * size
+		}
+	}
 	for r.last < len(units)-1 && units[r.last].size > largest {
 		r.last++
 	}
@@ -75,29 +82,30 @@ func (r *rounder) append(buf []byte, v float64) []byte {
 		r.last--
 	}
 	u := &units[r.last]
-	digits := uint64(math.RoundToEven(size*u.perOne)) * u.digit
-	moved := math.Abs(float64(digits)/u.scale-size) / size
+	digits := uint64(int64(size*u.perOne+0.5)) * u.digit
+	rounded := float64(int64(digits)) / u.scale
+	moved := math.Abs(rounded-size) / size
 	if moved > r.tolerance {
 		return AppendFloat(buf, v) // by the last bit of a float
 	}
-	if r.worst = max(r.worst, moved); v < 0 {
+	if moved > r.worst {
+		r.worst = moved
+	}
+	if v < 0 {
 		buf = append(buf, '-')
+	}
+	if digits >= 1e8 || u.decimals >= 8 {
+		return AppendFloat(buf, rounded)
 	}
 	return appendFixed(buf, digits, u.decimals)
 }
 
-// appendFixed appends digits/10^decimals without trailing zeros.
+// appendFixed appends digits/10^decimals without trailing zeros. With a leading zero if it is below 1, it has at most 8 digits.
 func appendFixed(buf []byte, digits uint64, decimals int) []byte {
-	for decimals > 0 && digits%10 == 0 {
-		digits, decimals = digits/10, decimals-1
-	}
-	start := len(buf)
-	for place := 0; digits > 0 || place <= decimals; place++ {
-		if place == decimals && place > 0 {
-			buf = append(buf, '.')
-		}
-		buf, digits = append(buf, byte('0'+digits%10)), digits/10
-	}
-	slices.Reverse(buf[start:])
-	return buf
+	text, start := eightDigits(digits), len(buf)
+	skipped := min(bits.TrailingZeros64(text)/8, 7-decimals)
+	whole, fraction := 8-decimals-skipped, max(0, decimals-bits.LeadingZeros64(text)/8)
+	buf = binary.LittleEndian.AppendUint64(buf, (text|zeros)>>(8*skipped))
+	buf = binary.LittleEndian.AppendUint64(append(buf[:start+whole], '.'), (text|zeros)>>(8*(8-decimals)))
+	return buf[:start+whole+fraction+min(fraction, 1)]
 }
