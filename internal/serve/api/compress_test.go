@@ -73,7 +73,6 @@ func TestCompressionFollowsTheLink(t *testing.T) {
 		return func(r *http.Request) { r.Header.Set(name, value) }
 	}
 	synctest.Test(t, func(t *testing.T) {
-		assert.InDelta(t, 1, shareSent(t, large, fast, nil), 0.001, "inflating would take longer than it saves")
 		for _, proxy := range []func(*http.Request){header("X-Forwarded-For", "192.0.2.1"), header("Via", "1.1 edge"), func(r *http.Request) { r.ProtoMinor = 0 }} {
 			assert.Less(t, shareSent(t, large, fast, proxy), 0.2, "a proxy hides its client's link")
 			assert.Less(t, shareSent(t, small, fast, proxy), 0.2)
@@ -92,7 +91,8 @@ func TestCompressionFollowsTheLink(t *testing.T) {
 		assert.Less(t, shareSent(t, large, slow, nil), 0.2, "a link that is known to be slow gets no trial")
 		assert.Less(t, shareSent(t, small, slow, nil), 0.2)
 		time.Sleep(time.Minute)
-		assert.InDelta(t, 1, shareSent(t, large, fast, nil), 0.001, "and a link that has become fast is found out")
+		assert.InDelta(t, 1, shareSent(t, large, fast, nil), 0.001, "over a link that has become fast, inflating would take longer than it saves")
+		assert.InDelta(t, 1, shareSent(t, large, 1500, nil), 0.001, "and its client may then be slow for a moment")
 	})
 }
 
