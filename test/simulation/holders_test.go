@@ -207,3 +207,58 @@ func TestAnEngineWithoutRoundsCountsANewlyLateSource(t *testing.T) {
 		require.Equal(s.t, query.Answer{Origin: query.FromRaw, EvaluatedAt: time.Now().UnixMilli(), SourcesBehind: 2}, s.refresh(engine))
 	})
 }
+
+// A shard costs an aggregator most at first, when it calls every agent anew. The first one back must not be handed them all.
+func TestAggregatorsThatRestartTogetherShareTheShards(t *testing.T) {
+	const aggregators, shards = 12, 24
+	for _, outage := range []time.Duration{time.Second, 30 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			tell(t, func(s *story) {
+				s.add("aggregator", aggregators-len(s.all("aggregator")))
+				for _, m := range s.all("aggregator") {
+					s.start(m)
+				}
+				time.Sleep(5 * time.Second)
+				s.add("agent", shards-len(s.all("agent")))
+				for host, m := range s.all("agent") {
+					s.start(m)
+					s.writeOne(m, s.sent, sample{host, time.Now().Truncate(time.Minute).UnixMilli()})
+				}
+				// They return as a round begins.
+				time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(125*time.Second - outage)))
+				engine := s.all("engine")[0]
+
+				// Each agent has a shard to itself, so the agents that an aggregator calls count its shards.
+				called := map[string]map[string]bool{}
+				for _, m := range s.all("aggregator") {
+					s.crash(m, s.rng)
+					called[m.id] = map[string]bool{}
+				}
+				s.meddle(func(m message) fate {
+					if m.method == pull.AgentChanges.Name {
+						called[m.from][m.to] = true
+					}
+					return fate{}
+				})
+				time.Sleep(outage)
+				for _, m := range s.all("aggregator") {
+					s.start(m)
+					time.Sleep(700 * time.Millisecond)
+				}
+				time.Sleep(3 * time.Second)
+				s.meddle(nil)
+				most, all := 0, 0
+				for _, agents := range called {
+					most, all = max(most, len(agents)), all+len(agents)
+				}
+				s.t.Log("shards started on one aggregator:", most, "and on all:", all)
+				require.LessOrEqual(s.t, most, 2*shards/aggregators)
+				require.Less(s.t, all, 3*shards/2)
+				now := time.Now().Truncate(time.Minute).UnixMilli()
+				a, err := engine.engine.Queries.Query(s.ctx, query.Request{Query: shapes[0].expr, Start: now, End: now, MaxLag: 20 * time.Second, Origin: query.FromSummary})
+				require.NoError(s.t, err)
+				a.Close()
+			})
+		})
+	}
+}

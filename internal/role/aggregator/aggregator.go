@@ -34,9 +34,6 @@ const (
 	keepMerged = 2 * time.Hour
 	// Agents are called at this pace. A round over 250 of them takes half a second.
 	callsPerSecond, callsAtOnce = 2000, 32
-	// mostGuests bounds the shards served for which this aggregator is not listed. Each takes memory and time
-	// from its own, so after a wide outage the first one back must not be handed the whole fleet.
-	mostGuests = 8
 	// idleAfter is how long a shard is kept once no engine asks for it.
 	idleAfter = time.Minute
 	// workTimeout bounds work that goes on for other engines after the one that asked has gone.
@@ -70,6 +67,10 @@ type Aggregator struct {
 	room           *pull.Room
 	backlog        backlog
 
+	// restarted says that the process found a catalog on its disk when it started.
+	restarted bool
+	started   time.Time
+
 	mu     sync.Mutex
 	shards map[int]*shard
 }
@@ -89,6 +90,8 @@ func New(n *node.Node, follower *catalog.Follower, raw rawclient.Store, cfg Conf
 		recent:     pull.NewPool(budget/4, pull.Recent),
 		merged:     pull.NewPool(budget/4, keepMerged),
 		room:       pull.NewRoom(plan.Aggregator, budget/2),
+		restarted:  follower.Ready() == nil,
+		started:    time.Now(),
 		shards:     map[int]*shard{},
 	}
 	pull.ShardChanges.Handle(n.Peers, a.changes)
@@ -117,16 +120,8 @@ func (a *Aggregator) shard(id int) (*shard, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.shards[id] == nil {
-		guests, guest := 0, false
-		for _, s := range a.follower.Catalog().Shards {
-			if !slices.Contains(s.Aggregators, a.self.ID) {
-				if guest = guest || s.ID == id; a.shards[s.ID] != nil {
-					guests++
-				}
-			}
-		}
-		if guest && guests >= mostGuests {
-			return nil, wire.Errorf(wire.Unavailable, "%s already serves %d shards of aggregators that are down; restore those", a.self.ID, guests)
+		if err := a.mayTake(id); err != nil {
+			return nil, err
 		}
 		a.shards[id] = newShard(a, id)
 	}

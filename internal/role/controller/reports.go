@@ -53,7 +53,12 @@ func (r *reports) within(age time.Duration) rules.Reports {
 
 func (c *controller) report(ctx context.Context, r controlapi.NodeReport) (wire.Empty, error) {
 	var known, staged bool
-	err := c.replica.peek(func(s *rules.State) { known, staged = s.Knows(r.Node), s.Basis().Staged != 0 })
+	err := c.replica.peek(func(s *rules.State) {
+		known, staged = s.Knows(r.Node), s.Basis().Staged != 0
+		if n, _ := s.Catalog().Node(r.Node.ID); n.Down && !n.Draining && n.Tier == plan.Aggregator && n.URL == r.Node.URL {
+			_, known = downAggregators(s.Catalog()) // markReturned takes it from here
+		}
+	})
 	if err == nil && !known {
 		err = c.change(ctx, size{records: 1}, func(ch *rules.Change) error {
 			if err := ch.Register(r.Node); err != nil {
@@ -78,6 +83,7 @@ func (c *controller) watchNodes(ctx context.Context) {
 	const every, stall = 500 * time.Millisecond, 3 * time.Second
 	// Silence counts only while this replica has been leading without a break.
 	var listening, last time.Time
+	var back returning
 	for {
 		if !await.SleepUnless(ctx, every, c.reported) {
 			return
@@ -96,6 +102,7 @@ func (c *controller) watchNodes(ctx context.Context) {
 		if time.Since(listening) > rules.DownAfter {
 			c.warn(ctx, "Cannot mark nodes as down", c.markDown(ctx, catalog))
 		}
+		c.warn(ctx, "Cannot mark aggregators as up", c.markReturned(ctx, catalog, &back))
 		if staged != nil && rules.Assess(staged.Plan, catalog, c.reports.within(recent)).Ready() {
 			c.log.Info("Activating", "generation", staged.Plan.Generation)
 			c.warn(ctx, "Cannot activate", c.do(ctx, func(ch *rules.Change) { ch.Activate(staged.Plan.Generation) }))
