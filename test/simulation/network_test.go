@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -133,6 +135,8 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 			scripted = n.script(message{l.id, to, method, body})
 		}
 	})
+	stated := http.Header{}
+	schedule.Send(ctx, stated)
 	outcomes := make(chan outcome, 2)
 	hungUp, hangUp := context.WithCancel(context.Background())
 	defer hangUp()
@@ -152,6 +156,8 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 		if arrived && callee != nil {
 			serving, stop := context.WithCancel(callee.ctx)
 			defer stop()
+			serving, expire := schedule.Receive(serving, stated)
+			defer expire()
 			defer context.AfterFunc(hungUp, func() {
 				await.Sleep(serving, time.Millisecond)
 				stop()

@@ -5,31 +5,31 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
-// Memory is shared out in lanes, so that a call which has its share never waits for one that has not,
-// and history never makes a live pane wait.
+// The node's scheduler bounds the calls that run at once, and these bound the memory of each.
 const (
-	// livePanes is a number of panes that counts as live on any grid.
-	livePanes = 24
-	// LiveBytes is the share of a live call. One at a time may grow past it, to what its summaries have reserved.
+	// fewPanes is a number of panes below which asking for half of them is no remedy worth a round trip.
+	fewPanes = 24
+	// LiveBytes is the share of a live call, and LongBytes that of any other. A call that is live or has few
+	// panes may grow past its share, to what its summaries have reserved or to LongBytes.
 	LiveBytes = 2 << 20
-	// LongBytes is the share of any other call, and the least that a live one may grow to.
 	LongBytes = 6 << 20
-
-	defaultLiveCalls = 8
-	defaultLongCalls = 1
 )
 
 type budget struct {
-	live, long, growth *semaphore.Weighted
-	used               atomic.Int64
+	// growth bounds the calls that hold more than their share.
+	growth *semaphore.Weighted
+	used   atomic.Int64
 }
 
 // account is one call's part of a budget.
 type account struct {
 	budget *budget
-	lanes  []*semaphore.Weighted
+	turn   *schedule.Turn
+	grown  bool
 	// limit is the share that the call has, and ceiling the one that it can wait for.
 	limit, ceiling int64
 	// used is what the call holds, of which the budget has been told metered.
@@ -45,28 +45,26 @@ func (a *account) setScratch(bytes int64) {
 	}
 }
 
-// open waits for a share. Reserved is what the plan has set aside for one pane of each want.
-func (b *budget) open(ctx context.Context, live bool, reserved int64) (*account, error) {
-	a := &account{budget: b, limit: LongBytes, ceiling: LongBytes}
-	if !live {
-		return a, a.enter(ctx, b.long)
+// open returns the account of a call that may grow to so many bytes.
+func (b *budget) open(ctx context.Context, reserved int64) *account {
+	a := &account{budget: b, turn: schedule.TurnOf(ctx), limit: LongBytes, ceiling: max(LongBytes, reserved)}
+	if schedule.PriorityOf(ctx) == schedule.Live {
+		a.limit = LiveBytes
 	}
-	a.limit, a.ceiling = LiveBytes, max(LongBytes, reserved)
-	return a, a.enter(ctx, b.live)
+	return a
 }
 
-func (a *account) enter(ctx context.Context, lane *semaphore.Weighted) error {
-	err := lane.Acquire(ctx, 1)
-	if err == nil {
-		a.lanes = append(a.lanes, lane)
+// yield lets more urgent work run, unless that may be waiting to grow.
+func (a *account) yield() {
+	if !a.grown {
+		a.turn.Yield()
 	}
-	return err
 }
 
 // fits reports whether the call may hold what it does. It waits for a larger share if there is one.
 func (a *account) fits(ctx context.Context) bool {
-	if a.used > a.limit && a.limit < a.ceiling && a.enter(ctx, a.budget.growth) == nil {
-		a.limit = a.ceiling
+	if a.used > a.limit && a.limit < a.ceiling && a.budget.growth.Acquire(ctx, 1) == nil {
+		a.limit, a.grown = a.ceiling, true
 	}
 	const grain = 4 << 10
 	if a.used > a.metered || a.used < a.metered-2*grain {
@@ -78,7 +76,7 @@ func (a *account) fits(ctx context.Context) bool {
 
 func (a *account) close() {
 	a.budget.used.Add(-a.metered)
-	for _, lane := range a.lanes {
-		lane.Release(1)
+	if a.grown {
+		a.budget.growth.Release(1)
 	}
 }

@@ -108,7 +108,7 @@ func (c *call) timesOf(grid pane.Grid, span pane.Span) []int64 {
 func (in *input) expectedBytes(grid pane.Grid, span pane.Span) int64 {
 	n := countTimes(grid, span)
 	bytes := n * emptyPaneBytes
-	if n > 4*livePanes {
+	if n > 4*fewPanes {
 		bytes = max(bytes, n*in.paneBytes.Load())
 	}
 	for _, l := range in.leaves {
@@ -216,7 +216,7 @@ func (c *call) finish(ctx context.Context, j *job) {
 	if j.err != nil || len(j.times) == 0 {
 		return
 	}
-	if j.learn(); len(j.times) <= livePanes {
+	if j.learn(); len(j.times) <= fewPanes {
 		j.input.work.Store(j.work + 1)
 	}
 	if j.builder == nil {
@@ -237,7 +237,7 @@ func (c *call) finish(ctx context.Context, j *job) {
 
 // learn records what a pane of a long job has taken.
 func (j *job) learn() {
-	if len(j.times) > livePanes {
+	if len(j.times) > fewPanes {
 		j.input.paneBytes.Store(j.bytes / countTimes(j.summary.Grid, pane.Span{From: j.times[0], To: j.times[len(j.times)-1]}))
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
@@ -53,7 +54,7 @@ func Prepare(p *plan.Plan) (*Evaluator, error) {
 	e := &Evaluator{plan: p, engine: sync.OnceValue(func() *promql.Engine {
 		return dialect.NewEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour})
 	})}
-	e.SetCalls(defaultLiveCalls, defaultLongCalls)
+	e.SetGrowing(1)
 	e.memos.slots, e.rounds.byName = map[string]*slot{}, map[string]*round{}
 	e.SetMemoBytes(MemoBytes)
 	for i, s := range p.Summaries {
@@ -71,12 +72,9 @@ func Prepare(p *plan.Plan) (*Evaluator, error) {
 	return e, nil
 }
 
-// SetCalls sets how many live and long calls of Panes run at once, with LiveBytes and LongBytes each.
-// Others wait. The default suits an agent. It must be called before Panes.
-func (e *Evaluator) SetCalls(live, long int) {
-	e.budget.live, e.budget.long = semaphore.NewWeighted(int64(live)), semaphore.NewWeighted(int64(long))
-	e.budget.growth = semaphore.NewWeighted(int64(long))
-}
+// SetGrowing sets how many calls of Panes may hold more than their share at once. Others wait to grow.
+// The default of one suits an agent. It must be called before Panes.
+func (e *Evaluator) SetGrowing(calls int) { e.budget.growth = semaphore.NewWeighted(int64(calls)) }
 
 // Bytes returns the memory that memos and running evaluations hold.
 func (e *Evaluator) Bytes() int64 { return e.budget.used.Load() + e.memos.used.Load() }
@@ -95,15 +93,8 @@ func (e *Evaluator) Panes(ctx context.Context, q storage.Queryable, sources []pl
 
 func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sourceSet, wants []pull.Want) []pull.Result {
 	results := make([]pull.Result, len(wants))
-	live, reserved := e.classify(wants)
-	account, err := e.budget.open(ctx, live, reserved)
+	account := e.budget.open(ctx, e.reserved(schedule.PriorityOf(ctx), wants))
 	defer account.close()
-	if err != nil {
-		for i := range results {
-			results[i].Err = wire.ErrorOf(err)
-		}
-		return results
-	}
 	c := &call{Evaluator: e, sources: sources, account: account, watchAll: e.typed.Load()}
 	// A call runs again at most twice, since neither cause can come up a second time.
 	for c.run(ctx, q, wants); c.misled || c.sawTyped && !c.watchAll; c.run(ctx, q, wants) {
@@ -120,18 +111,19 @@ func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sou
 	return results
 }
 
-// classify reports whether wants make a live call, and what the plan reserves for one pane of each.
-func (e *Evaluator) classify(wants []pull.Want) (live bool, reserved int64) {
+// reserved returns what the plan sets aside for one pane of each want. A call for many older panes gets none of that:
+// it is asked again in halves.
+func (e *Evaluator) reserved(priority schedule.Priority, wants []pull.Want) (bytes int64) {
 	counted, shared := map[*plan.Summary]bool{}, int64(0)
-	for i, want := range wants {
+	for _, want := range wants {
 		if s := e.plan.Summary(want.Key); s != nil && !want.Span.Empty() {
-			if !pull.Live(wants[i:i+1]) && countTimes(s.Grid, want.Span) > livePanes {
-				return false, 0
+			if !priority.Newest() && countTimes(s.Grid, want.Span) > fewPanes {
+				return 0
 			}
 			if r := s.Reserved[plan.Agent]; !counted[s] {
-				counted[s], reserved, shared = true, reserved+r.Bytes, r.Shared
+				counted[s], bytes, shared = true, bytes+r.Bytes, r.Shared
 			}
 		}
 	}
-	return true, reserved + shared
+	return bytes + shared
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
@@ -275,7 +276,8 @@ func TestWhatDoesNotFitIsRefused(t *testing.T) {
 func TestConcurrentCallsShareTheBudget(t *testing.T) {
 	s := &plan.Summary{Kind: plan.Sum, Input: "x", Grouping: plan.Grouping{Labels: []string{"pod"}}}
 	e, store := prepare(t, s), openStore(t, pods(2000, hour)...)
-	e.SetCalls(2, 1)
+	lanes := []schedule.Lane{{Slots: 2, Serves: []schedule.Priority{schedule.Live}}, {Slots: 1, Serves: []schedule.Priority{schedule.History}}}
+	processor := schedule.New(schedule.Config{Processor: schedule.Resource{Lanes: lanes}}).Processor
 	var done atomic.Bool
 	var calls, watcher sync.WaitGroup
 	var peak int64
@@ -286,7 +288,9 @@ func TestConcurrentCallsShareTheBudget(t *testing.T) {
 	})
 	for i := range int64(16) {
 		calls.Go(func() {
-			assert.Nil(t, e.Panes(t.Context(), store, hostA, []pull.Want{want(s, 0, i%2*20*minute)})[0].Err)
+			assert.NoError(t, processor.Do(schedule.With(t.Context(), lanes[i%2].Serves[0]), schedule.Work{}, func(ctx context.Context) {
+				assert.Nil(t, e.Panes(ctx, store, hostA, []pull.Want{want(s, 0, i%2*20*minute)})[0].Err)
+			}))
 		})
 	}
 	calls.Wait()

@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 // Summaries is where a query finds panes.
@@ -43,13 +44,13 @@ type Answerer struct {
 	CheckClock func() error
 	// Losses, if set, returns those of the raw store that the catalog lists.
 	Losses func() []plan.Loss
+	// Scheduler is the node's. Its other work takes turns there too.
+	Scheduler *schedule.Scheduler
 
 	summaries                     Summaries
 	raw                           watcher
 	limits                        Limits
 	exact                         *promql.Engine
-	rawGate, lookupGate           *gate
-	plannedGate                   *gate
 	generation                    atomic.Pointer[generation]
 	layouts                       *kernel.Layouts
 	fallbacks                     fallbacks
@@ -63,15 +64,13 @@ func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer p
 	limits = limits.withDefaults()
 	metrics := promauto.With(registerer)
 	e := &Answerer{
-		summaries:   summaries,
-		raw:         watcher{store: raw},
-		limits:      limits,
-		exact:       dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
-		rawGate:     newGate(limits.RawConcurrency, limits.RawQueue),
-		lookupGate:  newGate(lookupConcurrency, limits.RawQueue),
-		plannedGate: newPlannedGate(),
-		layouts:     kernel.NewLayouts(limits.layoutBytes()),
-		fallbacks:   fallbacks{byQuery: lru.New[string, Fallback](fallbackBytes)},
+		summaries: summaries,
+		raw:       watcher{store: raw},
+		limits:    limits,
+		exact:     dialect.NewEngine(promql.EngineOpts{MaxSamples: limits.Points, Timeout: limits.Timeout}),
+		Scheduler: newScheduler(limits),
+		layouts:   kernel.NewLayouts(limits.layoutBytes()),
+		fallbacks: fallbacks{byQuery: lru.New[string, Fallback](fallbackBytes)},
 		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "terrace_query_duration_seconds",
 			Help:    "Time to compute an answer, by its source: summary, mixed, raw, or failed.",
@@ -90,9 +89,12 @@ func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer p
 	e.recalled, e.rendered = parts.WithLabelValues("recalled"), parts.WithLabelValues("rendered")
 	e.forwarded = metrics.NewCounter(prometheus.CounterOpts{Name: "terrace_query_forwarded_total", Help: "Queries that another engine answered."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_query_raw_running", Help: "Queries that are reading the raw store."},
-		func() float64 { return float64(len(e.rawGate.slots)) })
+		func() float64 { return float64(e.Scheduler.Store.Stats(schedule.Query).Running) })
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_query_raw_waiting", Help: "Queries that are waiting to read the raw store."},
-		func() float64 { return float64(e.rawGate.waiting.Load()) })
+		func() float64 { return float64(e.Scheduler.Store.Stats(schedule.Query).Waiting) })
+	if registerer != nil {
+		registerer.MustRegister(e.Scheduler)
+	}
 	return e
 }
 
@@ -121,11 +123,15 @@ func (e *Answerer) Query(ctx context.Context, req Request) (*Answer, error) {
 
 // try answers a request that arrived at began. Only the first try can end with errRecovered.
 func (e *Answerer) try(ctx context.Context, req Request, began time.Time, first bool) (*Answer, error) {
-	ctx, reader := e.begin(ctx, e.rawGate)
-	defer reader.close()
-	r := e.newRequest(req, reader)
-	r.mayStartAgain = first
-	err := blame(ctx, r.run(ctx))
+	var r *request
+	err := e.withReader(ctx, req.kind, func(ctx context.Context, reader *rawReader) error {
+		if r != nil {
+			r.answer.Close()
+		}
+		r = e.newRequest(req, reader)
+		r.mayStartAgain = first
+		return r.run(ctx)
+	})
 	if errors.Is(err, errRecovered) {
 		r.answer.Close()
 		return nil, err
@@ -133,10 +139,6 @@ func (e *Answerer) try(ctx context.Context, req Request, began time.Time, first 
 	r.record(time.Since(began), err)
 	if err == nil {
 		r.warnOfLosses()
-		// Large answers that are still being sent would otherwise pile up behind the gate.
-		if m, ok := r.answer.Value.(promql.Matrix); ok && reader.entered && m.TotalSamples() > e.limits.Points/64 {
-			reader.entered, r.answer.cleanups = false, append(r.answer.cleanups, e.rawGate.leave)
-		}
 		return r.answer, nil
 	}
 	r.answer.Close()

@@ -48,16 +48,18 @@ func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
 
 // AnswerPeer answers a forwarded request with a *render.Text. It never reads raw, so asking two engines
 // at once is cheap. It returns nil if the request needs anything more, and the asker then evaluates it.
-func (e *Answerer) AnswerPeer(ctx context.Context, req Request) *Answer {
-	ctx, reader := e.begin(ctx, e.rawGate)
-	defer reader.close()
+func (e *Answerer) AnswerPeer(ctx context.Context, req Request) (answer *Answer) {
 	req.Origin = FromSummary
-	r := e.newRequest(req, reader)
-	r.fromPeer = true
-	err := r.trySummaries(ctx)
-	if _, rendered := r.answer.Value.(*render.Text); err != nil || !rendered {
-		r.answer.Close()
-		return nil
-	}
-	return r.answer
+	_ = e.withReader(ctx, req.kind, func(ctx context.Context, reader *rawReader) error {
+		r := e.newRequest(req, reader)
+		r.fromPeer = true
+		err := r.trySummaries(ctx)
+		if _, rendered := r.answer.Value.(*render.Text); err == nil && rendered {
+			answer = r.answer
+		} else {
+			r.answer.Close()
+		}
+		return err
+	})
+	return answer
 }

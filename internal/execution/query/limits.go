@@ -2,10 +2,8 @@ package query
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"runtime"
-	"sync/atomic"
 	"time"
 )
 
@@ -13,10 +11,12 @@ import (
 type Limits struct {
 	Timeout        time.Duration `name:"query-timeout" help:"Longest that a query may wait and run (default 2m)."`
 	Points         int           `name:"query-max-points" help:"Points that one query may hold in memory (default 50 million, and on an engine with under 3 GiB of --memory fewer)."`
-	RawConcurrency int           `name:"query-raw-concurrency" help:"Raw queries that run at once (default: half the cores, at least 2, and no more than have room in --memory)."`
+	RawConcurrency int           `name:"query-raw-concurrency" help:"Long raw queries that run at once (default: half the cores, at least 2, and no more than have room in --memory)."`
 	RawQueue       int           `name:"query-raw-queue" help:"Raw queries that may wait for their turn (default 1024)."`
 	RawSeries      int64         `name:"query-raw-max-series" help:"Series that one query may fetch from the raw store (default 2 million, and on an engine with under 2 GiB of --memory fewer)."`
 	RawSamples     int64         `name:"query-raw-max-samples" help:"Samples that one query may fetch from the raw store (default 1 billion, and on an engine with under 12 GiB of --memory fewer)."`
+	// RawCores, if not 0, is how many cores of the raw store the reads that it charges for may use.
+	RawCores float64 `kong:"-"`
 	// CacheBytes is the share of the node's memory budget that may be kept to speed up later queries.
 	CacheBytes int `kong:"-"`
 }
@@ -44,9 +44,6 @@ func (l Limits) Within(budget int64) Limits {
 // A raw query uses one core, so the other half stays free: for planned queries on an engine, and for writes on the raw store.
 func halfTheCores() int { return max(2, runtime.GOMAXPROCS(0)/2) }
 
-// lookupConcurrency is how many label and series look-ups run at once. They mostly wait for the raw store.
-const lookupConcurrency = 16
-
 func (l Limits) withDefaults() Limits {
 	return Limits{
 		Timeout:        cmp.Or(l.Timeout, 2*time.Minute),
@@ -55,6 +52,7 @@ func (l Limits) withDefaults() Limits {
 		RawQueue:       cmp.Or(l.RawQueue, 1024),
 		RawSeries:      cmp.Or(l.RawSeries, defaultRawSeries),
 		RawSamples:     cmp.Or(l.RawSamples, defaultRawSamples),
+		RawCores:       l.RawCores,
 		CacheBytes:     cmp.Or(l.CacheBytes, 512<<20),
 	}
 }
@@ -63,47 +61,3 @@ func (l Limits) withDefaults() Limits {
 func (l Limits) bindingBytes() int { return l.CacheBytes / 16 }
 func (l Limits) layoutBytes() int  { return l.CacheBytes / 16 * 3 }
 func (l Limits) partBytes() int    { return l.CacheBytes / 16 * 12 }
-
-// gate lets a few callers in, queues some more in order of arrival, and refuses the rest at once.
-type gate struct {
-	// doing and remedy complete a refusal.
-	doing, remedy string
-	slots         chan struct{}
-	queue         int64
-	waiting       atomic.Int64
-}
-
-func newGate(concurrency, queue int) *gate {
-	return &gate{doing: "reading the raw store", remedy: "add the busiest queries to the plan", slots: make(chan struct{}, concurrency), queue: int64(queue)}
-}
-
-// plannedQueue is how many evaluations from summaries may wait: some seconds' worth.
-const plannedQueue = 4096
-
-// newPlannedGate bounds the tables that are in memory at once. Answers that are already rendered pass it by.
-func newPlannedGate() *gate {
-	g := newGate(max(8, 2*runtime.GOMAXPROCS(0)), plannedQueue)
-	g.doing, g.remedy = "being evaluated from summaries", "add engines"
-	return g
-}
-
-// enter takes a slot, which the caller must give back with leave.
-func (g *gate) enter(ctx context.Context) error {
-	select {
-	case g.slots <- struct{}{}:
-		return nil
-	default:
-	}
-	defer g.waiting.Add(-1)
-	if g.waiting.Add(1) > g.queue {
-		return failf(Unavailable, "%d requests are %s and %d more are waiting: try again shortly, or %s", cap(g.slots), g.doing, g.queue, g.remedy)
-	}
-	select {
-	case g.slots <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (g *gate) leave() { <-g.slots }

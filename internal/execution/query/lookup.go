@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -24,7 +25,7 @@ type Lookup struct {
 
 // LabelNames returns the sorted label names of the series.
 func (e *Answerer) LabelNames(ctx context.Context, l Lookup) ([]string, annotations.Annotations, error) {
-	return e.lookUpStrings(ctx, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+	return e.lookUpStrings(ctx, "names", l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
 		return q.LabelNames(ctx, &storage.LabelHints{Limit: l.Limit}, matchers...)
 	})
 }
@@ -41,17 +42,18 @@ func (e *Answerer) LabelValues(ctx context.Context, name string, l Lookup) ([]st
 		return nil, nil, r.forbidden(err.Error())
 	}
 	a := &Answer{Origin: FromRaw, EvaluatedAt: r.arrival, AsOf: r.arrival, Reason: err.Error()}
-	values, a.Annotations, err = e.lookUpStrings(ctx, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
+	values, a.Annotations, err = e.lookUpStrings(ctx, "values of "+name, l, func(ctx context.Context, q storage.Querier, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {
 		return q.LabelValues(ctx, name, &storage.LabelHints{Limit: l.Limit}, matchers...)
 	})
 	return values, a, err
 }
 
-func (e *Answerer) lookUpStrings(ctx context.Context, l Lookup, ask func(context.Context, storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) (all []string, notes annotations.Annotations, err error) {
+func (e *Answerer) lookUpStrings(ctx context.Context, what string, l Lookup, ask func(context.Context, storage.Querier, []*labels.Matcher) ([]string, annotations.Annotations, error)) (all []string, notes annotations.Annotations, err error) {
 	if len(l.Selectors) == 0 {
 		l.Selectors = [][]*labels.Matcher{nil}
 	}
-	err = e.lookUp(ctx, l, func(ctx context.Context, q storage.Querier) error {
+	err = e.lookUp(ctx, what, l, func(ctx context.Context, q storage.Querier) error {
+		all, notes = nil, nil
 		for _, matchers := range l.Selectors {
 			found, more, err := ask(ctx, q, matchers)
 			if err != nil {
@@ -70,7 +72,8 @@ func (e *Answerer) lookUpStrings(ctx context.Context, l Lookup, ask func(context
 
 // Series returns the label sets of the series. As in Prometheus, those of one selector are in the store's order.
 func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, notes annotations.Annotations, err error) {
-	err = e.lookUp(ctx, l, func(ctx context.Context, q storage.Querier) error {
+	err = e.lookUp(ctx, "series", l, func(ctx context.Context, q storage.Querier) error {
+		all, notes = nil, nil
 		for _, matchers := range l.Selectors {
 			set := q.Select(ctx, false, &storage.SelectHints{Start: l.Start, End: l.End, Func: "series", Limit: l.Limit}, matchers...)
 			for n := 0; (l.Limit == 0 || n < l.Limit) && set.Next(); n++ {
@@ -90,11 +93,12 @@ func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, n
 	return all, notes, err
 }
 
-// lookUp has a gate of its own, so that drop-downs do not queue behind heavy raw queries.
-func (e *Answerer) lookUp(ctx context.Context, l Lookup, use func(context.Context, storage.Querier) error) error {
-	ctx, reader := e.begin(ctx, e.lookupGate)
-	defer reader.close()
-	q := &rawQuerier{reader: reader, mint: l.Start, maxt: l.End}
-	defer func() { _ = q.Close() }() // what was read stands
-	return blame(ctx, use(ctx, q))
+// lookUp may call use more than once.
+func (e *Answerer) lookUp(ctx context.Context, what string, l Lookup, use func(context.Context, storage.Querier) error) error {
+	kind := func() string { return fmt.Sprint(what, l.End-l.Start, l.Selectors) }
+	return e.withReader(ctx, kind, func(ctx context.Context, reader *rawReader) error {
+		q := &rawQuerier{reader: reader, mint: l.Start, maxt: l.End}
+		defer func() { _ = q.Close() }() // what was read stands
+		return use(ctx, q)
+	})
 }

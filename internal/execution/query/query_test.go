@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 const (
@@ -298,7 +299,7 @@ type stuckStore struct {
 }
 
 func (s stuckStore) Select(ctx context.Context, _ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if !s.frozen && matchers[0] == probeMatcher {
+	if !s.frozen && matchers[0].Value == probeMatcher.Value {
 		return storage.EmptySeriesSet()
 	}
 	<-ctx.Done()
@@ -318,18 +319,20 @@ func TestBusyRawHoldsUpNothingElse(t *testing.T) {
 		for range 3 {
 			go func() { stuck <- ask("up") }()
 		}
-		synctest.Wait()
+		time.Sleep(2 * shortLimit) // They have shown themselves to be long.
+		full := time.Now()
 		require.Equal(t, Unavailable, FailureOf(ask("up")))
 		require.NoError(t, ask(rates))
 		require.NoError(t, ask("1+1"))
 		_, _, err := e.LabelNames(t.Context(), Lookup{})
 		require.NoError(t, err)
-		require.Zero(t, time.Since(began))
+		require.NoError(t, ask(probeMatcher.Value+" == 0"), "a cheap raw query")
+		require.Zero(t, time.Since(full))
 		for range 3 {
 			require.Error(t, <-stuck)
 		}
 		require.Equal(t, 2*time.Minute, time.Since(began))
-		require.Empty(t, e.rawGate.slots)
+		require.Zero(t, e.Scheduler.Store.Stats(schedule.Query).Running)
 	})
 }
 

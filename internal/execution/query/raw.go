@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // countEvery is how many series share one count of samples. Counting a few as they arrive refuses a query
@@ -21,37 +24,45 @@ const countEvery = 61
 // rawReader is one request's use of the raw store. It waits for its turn only when the store is first
 // read, meters what is fetched, and marks the store's errors as Unavailable. One goroutine uses it.
 type rawReader struct {
-	store  storage.Queryable
-	gate   *gate
+	*watcher
+	queue  *schedule.Queue
 	limits *Limits
-	// watch starts watching for a silent store, and end ends the request's context.
-	watch, end func()
-	giveUp     context.CancelCauseFunc
+	// kind and cost describe the request to the scheduler. An eviction raises the cost.
+	kind func() string
+	cost time.Duration
+	// attempt is the request's context, which giveUp ends.
+	attempt context.Context
+	giveUp  context.CancelCauseFunc
 
-	// used is set once the store is wanted, and entered while the request has its turn.
-	used, entered   bool
+	// used is set once the store is wanted. From then on unwatch may be set, and then turn.
+	used            bool
+	unwatch         func() bool
+	turn            *schedule.Turn
 	series, samples int64
 	// These add up the estimates of slow reads, which other goroutines make.
 	expectedSeries, expectedSamples atomic.Int64
 }
 
-// begin returns the context of a request and its reader, which the caller must close.
-func (e *Answerer) begin(ctx context.Context, g *gate) (context.Context, *rawReader) {
-	ctx, giveUp := context.WithCancelCause(ctx)
-	ctx, end := context.WithTimeout(ctx, e.limits.Timeout)
-	stop := func() bool { return false }
-	return ctx, &rawReader{
-		store: e.raw.store, gate: g, limits: &e.limits, giveUp: giveUp,
-		watch: func() { stop = e.raw.watch(ctx, giveUp) },
-		end:   func() { stop(); end(); giveUp(nil) },
+// enter waits for the request's turn at the store, unless it has it. Metered says that the store will charge for it.
+func (r *rawReader) enter(metered bool) (err error) {
+	if r.used = true; r.unwatch == nil {
+		r.unwatch = r.watch(r.attempt, r.giveUp)
 	}
+	if r.turn == nil {
+		r.turn, err = enter(r.attempt, r.queue, schedule.Work{Kind: r.kind(), Cost: r.cost, Metered: metered, Evict: func(cost time.Duration) {
+			r.cost = cost
+			r.giveUp(errEvicted)
+		}}, "add the busiest queries to the plan")
+	}
+	return err
 }
 
 // close ends the request and its turn.
 func (r *rawReader) close() {
-	if r.end(); r.entered {
-		r.gate.leave()
+	if r.turn.Leave(); r.unwatch != nil {
+		r.unwatch()
 	}
+	r.giveUp(nil)
 }
 
 // blame returns the reason for giving up in place of the cancellation that it caused.
@@ -78,19 +89,12 @@ type rawQuerier struct {
 	opened     storage.Querier
 }
 
-func (q *rawQuerier) open(ctx context.Context) error {
+func (q *rawQuerier) open(ctx context.Context, metered bool) error {
 	if q.opened != nil {
 		return nil
 	}
-	if !q.reader.used {
-		q.reader.used = true
-		q.reader.watch()
-	}
-	if !q.reader.entered {
-		if err := q.reader.gate.enter(ctx); err != nil {
-			return err
-		}
-		q.reader.entered = true
+	if err := q.reader.enter(metered); err != nil {
+		return err
 	}
 	opened, err := q.reader.store.Querier(q.mint, q.maxt)
 	if err == nil {
@@ -119,19 +123,19 @@ func (q *rawQuerier) Select(ctx context.Context, sorted bool, hints *storage.Sel
 			return storage.ErrSeriesSet(storeError(ctx, err))
 		}
 	}
-	if err := q.open(ctx); err != nil {
+	if err := q.open(ctx, !rawclient.Narrow(matchers)); err != nil {
 		return storage.ErrSeriesSet(err)
 	}
 	set := &meteredSet{ctx: ctx, reader: q.reader, labelsOnly: hints != nil && hints.Func == "series", stop: func() bool { return false }}
 	if hints != nil && hints.Limit == 0 { // With a limit, the read is cut short.
 		set.stop = q.reader.foresee(ctx, max(q.mint, hints.Start), min(q.maxt, hints.End), set.labelsOnly, matchers)
 	}
-	set.SeriesSet = q.opened.Select(ctx, sorted, hints, matchers...)
+	set.SeriesSet = q.opened.Select(q.reader.turn.In(ctx), sorted, hints, matchers...)
 	return set
 }
 
 func (q *rawQuerier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	if err := q.open(ctx); err != nil {
+	if err := q.open(ctx, false); err != nil {
 		return nil, nil, err
 	}
 	values, notes, err := q.opened.LabelValues(ctx, name, hints, matchers...)
@@ -139,7 +143,7 @@ func (q *rawQuerier) LabelValues(ctx context.Context, name string, hints *storag
 }
 
 func (q *rawQuerier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	if err := q.open(ctx); err != nil {
+	if err := q.open(ctx, false); err != nil {
 		return nil, nil, err
 	}
 	names, notes, err := q.opened.LabelNames(ctx, hints, matchers...)

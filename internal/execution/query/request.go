@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 // request is the state of one query while it is answered.
@@ -197,10 +198,11 @@ type piece struct {
 func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 	// A query that may wait for raw takes no place from those that never do.
 	if !r.prepared.Raw {
-		if err := r.plannedGate.enter(ctx); err != nil {
+		turn, err := enter(ctx, r.Scheduler.Processor, schedule.Work{}, "add engines")
+		if err != nil {
 			return nil, err
 		}
-		defer r.plannedGate.leave()
+		defer turn.Leave()
 	}
 	run := kernel.NewRun(r.layouts, s.times(0), r.limits.Points)
 	r.answer.cleanups = append(r.answer.cleanups, run.Release)

@@ -29,15 +29,15 @@ func Bundles(p *plan.Plan, wants []Want) (bundles [][]int) {
 // fetch. One may have been evicted, failed, or been touched by a change that the others' windows do not reach.
 // The caller holds the lock.
 func (c *Cache) align(p *plan.Plan, wants []Want, bundle []int) {
-	fetches := map[int64]<-chan struct{}{}
+	fetches := map[int64]*flight{}
 	var mixed []int64
 	for _, i := range bundle {
 		r := c.rows[slot{wants[i].Key, wants[i].Part}]
 		for _, t := range p.Summary(wants[i].Key).Grid.Times(wants[i].Span) {
-			var fetch <-chan struct{}
+			var fetch *flight
 			if r != nil {
 				if at := r.search(t); at < len(r.pieces) && r.pieces[at].span.Has(t) {
-					fetch = r.pieces[at].entry.done
+					fetch = r.pieces[at].entry.flight
 				}
 			}
 			if first, seen := fetches[t]; !seen {

@@ -85,8 +85,8 @@ type entry struct {
 	cache *Cache
 	slot  slot
 	span  pane.Span
-	// done is closed once result is set.
-	done   <-chan struct{}
+	// result is set once the flight is done.
+	flight *flight
 	result Result
 
 	pieces int
@@ -100,18 +100,28 @@ func (p *Pool) NewCache() *Cache { return &Cache{pool: p, rows: map[slot]*row{}}
 
 // Get returns the wanted panes, calling fetch for those that are neither held nor being fetched.
 func (c *Cache) Get(ctx context.Context, p *plan.Plan, wants []Want, fetch Fetch) []Result {
-	return c.GetWith(ctx, p, wants, nil, fetch)
+	return c.get(ctx, p, wants, nil, newFlight(ctx), fetch)
 }
 
-// GetWith is Get. If it has to fetch, it also brings what it lacks of the companions at those times.
-func (c *Cache) GetWith(ctx context.Context, p *plan.Plan, wants []Want, companions []*plan.Summary, fetch Fetch) []Result {
-	done := make(chan struct{})
+// Share is Get for callers that come and go. A fetch goes on while any caller waits for it, and for a moment more.
+// If it has to fetch, it also brings what it lacks of the companions at those times.
+func (c *Cache) Share(ctx context.Context, p *plan.Plan, wants []Want, companions []*plan.Summary, fetch Fetch) []Result {
+	own, end := newSharedFlight(ctx)
+	defer end()
+	return c.get(ctx, p, wants, companions, own, fetch)
+}
+
+func (c *Cache) get(ctx context.Context, p *plan.Plan, wants []Want, companions []*plan.Summary, own *flight, fetch Fetch) []Result {
+	var awaited []*flight
 	uses := make([][]piece, len(wants))
 	var missing []*entry
 	claim := func(s *plan.Summary, want Want) []piece {
-		pieces := c.claim(s, want, done)
+		pieces := c.claim(s, want, own)
 		for _, use := range pieces {
-			if use.entry.done == done && !slices.Contains(missing, use.entry) {
+			if f := use.entry.flight; f.shared != nil && use.entry.queued == nil && !slices.Contains(awaited, f) {
+				awaited = append(awaited, f)
+			}
+			if use.entry.flight == own && !slices.Contains(missing, use.entry) {
 				missing = append(missing, use.entry)
 			}
 		}
@@ -141,10 +151,13 @@ func (c *Cache) GetWith(ctx context.Context, p *plan.Plan, wants []Want, compani
 	}
 	c.pool.mu.Unlock()
 
-	if len(missing) > 0 {
-		c.fill(ctx, p, missing, fetch)
+	for _, f := range awaited {
+		defer f.shared.await(ctx)()
 	}
-	close(done)
+	if len(missing) > 0 {
+		c.fill(own.ctx, p, missing, fetch)
+	}
+	own.land()
 
 	results := make([]Result, len(wants))
 	for i := range wants {
@@ -154,7 +167,7 @@ func (c *Cache) GetWith(ctx context.Context, p *plan.Plan, wants []Want, compani
 }
 
 // claim returns the pieces that cover want, entering new ones for the gaps.
-func (c *Cache) claim(s *plan.Summary, want Want, done chan struct{}) []piece {
+func (c *Cache) claim(s *plan.Summary, want Want, own *flight) []piece {
 	at := slot{want.Key, want.Part}
 	r := c.rows[at]
 	if r == nil {
@@ -168,7 +181,7 @@ func (c *Cache) claim(s *plan.Summary, want Want, done chan struct{}) []piece {
 			if i < len(r.pieces) {
 				gap.To = min(gap.To, r.pieces[i].span.From-1)
 			}
-			r.pieces = slices.Insert(r.pieces, i, piece{gap, &entry{cache: c, slot: at, span: gap, done: done, pieces: 1}})
+			r.pieces = slices.Insert(r.pieces, i, piece{gap, &entry{cache: c, slot: at, span: gap, flight: own, pieces: 1}})
 		}
 		uses = append(uses, piece{r.pieces[i].span.Intersect(rest), r.pieces[i].entry})
 		rest.From = r.pieces[i].span.To + 1
@@ -210,7 +223,7 @@ func assemble(ctx context.Context, uses []piece) Result {
 	var blank pane.Spans
 	for _, use := range uses {
 		select {
-		case <-use.entry.done:
+		case <-use.entry.flight.done:
 		case <-ctx.Done():
 			return Result{Err: wire.ErrorOf(ctx.Err())}
 		}

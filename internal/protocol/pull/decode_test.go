@@ -39,7 +39,7 @@ func TestAPanicInAMergeFailsOnlyItsOwnWant(t *testing.T) {
 	child := func(context.Context, *plan.Plan, []Want) []Result {
 		return []Result{{Blocks: []*summary.Block{block(t, p, wants[0].Span)}}, {Blocks: []*summary.Block{block(t, p, wants[1].Span)}}}
 	}
-	results := NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, []Fetch{child}, 1, func(s *plan.Summary, times []int64) *summary.Merger {
+	results := NewRoom(plan.Engine, 1<<20, oneCore()).Gather(t.Context(), p, wants, []Fetch{child}, 1, func(s *plan.Summary, times []int64) *summary.Merger {
 		if times[0] == 10 {
 			return new(summary.Merger) // panics when it is used
 		}

@@ -2,7 +2,6 @@ package pull
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -30,20 +30,11 @@ const (
 const PartsAtOnce = 4
 
 // FanOut returns how many children to ask at once for wants of unknown size.
-func FanOut(wants []Want) int {
-	if Live(wants) {
+func FanOut(p schedule.Priority) int {
+	if p.Newest() {
 		return LiveFanOut
 	}
 	return HistoryFanOut
-}
-
-// merging admits merges to half of the process's cores. Hundreds of replies arrive together, and on an
-// engine a query would otherwise queue behind them all.
-var merging = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
-
-// Live reports whether wants are short enough to be for recent panes, rather than for history.
-func Live(wants []Want) bool {
-	return !slices.ContainsFunc(wants, func(w Want) bool { return w.Span.To-w.Span.From > 2*Recent.Milliseconds() })
 }
 
 // Failed returns the same failure for each of wants.
@@ -109,7 +100,7 @@ func (r *Room) Gather(ctx context.Context, p *plan.Plan, wants []Want, children 
 	merges := make([]merge, len(wants))
 	for i, want := range wants {
 		s := p.Summary(want.Key)
-		merges[i].room, merges[i].summary, merges[i].times, merges[i].live = r, s, s.Grid.Times(want.Span), Live(wants[i:i+1])
+		merges[i].room, merges[i].summary, merges[i].times, merges[i].live = r, s, s.Grid.Times(want.Span), schedule.PriorityOf(ctx).Newest()
 		merges[i].merger = newMerger(s, merges[i].times)
 	}
 	var group errgroup.Group
@@ -125,7 +116,7 @@ func (r *Room) Gather(ctx context.Context, p *plan.Plan, wants []Want, children 
 			}
 			if len(asked) > 0 {
 				for i, result := range child(ctx, p, asked) {
-					open[i].add(result)
+					open[i].add(ctx, result)
 				}
 			}
 			return nil
@@ -158,7 +149,7 @@ func (m *merge) failed() bool {
 	return m.err != nil
 }
 
-func (m *merge) add(child Result) {
+func (m *merge) add(ctx context.Context, child Result) {
 	if child.Err == nil && !covers(child.Blocks, outside(m.times, child.Blank)) {
 		child.Err = wire.Errorf(wire.Invalid, "a contributor did not send each pane exactly once")
 	}
@@ -167,8 +158,12 @@ func (m *merge) add(child Result) {
 	if m.err == nil {
 		m.err = child.Err
 	}
-	merging <- struct{}{}
-	defer func() { <-merging }()
+	// One child's blocks are one slice of the work, so live panes get in between those of history.
+	if m.err == nil && len(child.Blocks) > 0 {
+		turn, err := m.room.processor.Enter(ctx, schedule.Work{})
+		defer turn.Leave()
+		m.err = wire.ErrorOf(err)
+	}
 	for _, b := range child.Blocks {
 		if m.err == nil {
 			m.err = wire.ErrorOf(guard.Run(func() error { return m.merger.Add(b) }))

@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -113,7 +114,7 @@ func TestPoolStaysWithinItsBytesAndAge(t *testing.T) {
 
 func TestAMergeThatFindsNoRoomFailsAndGivesItBack(t *testing.T) {
 	s := &plan.Summary{Kind: plan.Sum, Input: "x", Grouping: plan.Grouping{Labels: []string{"id"}}, Grid: pane.Grid{1000}}
-	p, room := &plan.Plan{Summaries: []*plan.Summary{s}}, NewRoom(plan.Aggregator, 300<<10)
+	p, room := &plan.Plan{Summaries: []*plan.Summary{s}}, NewRoom(plan.Aggregator, 300<<10, oneCore())
 	gather := func(groups int, panes int64) *wire.Error {
 		want := Want{Span: pane.Span{From: 1, To: 1000 * panes}}
 		b := summary.NewBuilder(s, s.Grid.Times(want.Span), 0)
@@ -125,7 +126,7 @@ func TestAMergeThatFindsNoRoomFailsAndGivesItBack(t *testing.T) {
 		require.NoError(t, err)
 		child := func(context.Context, *plan.Plan, []Want) []Result { return []Result{{Blocks: []*summary.Block{block}}} }
 		defer func() { require.Zero(t, room.Used()) }()
-		return room.Gather(t.Context(), p, []Want{want}, []Fetch{child}, 1, MergeAt(plan.Aggregator))[0].Err
+		return room.Gather(schedule.With(t.Context(), schedule.Live), p, []Want{want}, []Fetch{child}, 1, MergeAt(plan.Aggregator))[0].Err
 	}
 	require.Nil(t, gather(1000, 1))
 	require.Equal(t, wire.TooLarge, gather(1000, 100).Code, "fewer panes would fit")
@@ -139,7 +140,7 @@ func TestGatherRefusesAnythingButEachPaneOnceFromEachChild(t *testing.T) {
 		return func(context.Context, *plan.Plan, []Want) []Result { return []Result{{Blocks: blocks}} }
 	}
 	whole := block(t, p, wants[0].Span)
-	require.Nil(t, NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, []Fetch{gives(whole), gives(whole)}, LiveFanOut, MergeAt(plan.Engine))[0].Err)
+	require.Nil(t, NewRoom(plan.Engine, 1<<20, oneCore()).Gather(t.Context(), p, wants, []Fetch{gives(whole), gives(whole)}, LiveFanOut, MergeAt(plan.Engine))[0].Err)
 	for name, bad := range map[string]Fetch{
 		"nothing":            gives(),
 		"a gap":              gives(block(t, p, pane.Span{From: 10, To: 20})),
@@ -147,7 +148,7 @@ func TestGatherRefusesAnythingButEachPaneOnceFromEachChild(t *testing.T) {
 		"another generation": gives(block(t, testPlan(7), wants[0].Span)),
 		"a failure":          (&child{t: t, err: errors.New("down")}).fetch,
 	} {
-		require.NotNil(t, NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, []Fetch{gives(whole), bad}, LiveFanOut, MergeAt(plan.Engine))[0].Err, name)
+		require.NotNil(t, NewRoom(plan.Engine, 1<<20, oneCore()).Gather(t.Context(), p, wants, []Fetch{gives(whole), bad}, LiveFanOut, MergeAt(plan.Engine))[0].Err, name)
 	}
 }
 
@@ -163,7 +164,7 @@ func TestBlankPanesCountAsGivenAndAddNothing(t *testing.T) {
 				return cache.Get(ctx, p, wants, func(context.Context, *plan.Plan, []Want) []Result { return []Result{r} })
 			})
 		}
-		return NewRoom(plan.Engine, 1<<20).Gather(t.Context(), p, wants, children, 1, MergeAt(plan.Engine))[0]
+		return NewRoom(plan.Engine, 1<<20, oneCore()).Gather(t.Context(), p, wants, children, 1, MergeAt(plan.Engine))[0]
 	}
 	blank := func(w Want) Result { return Result{Blank: pane.Spans{w.Span}} }
 	half := Result{Blank: blank(older).Blank, Blocks: []*summary.Block{block(t, p, newer.Span)}}
@@ -180,4 +181,8 @@ func TestBlankPanesCountAsGivenAndAddNothing(t *testing.T) {
 	require.Equal(t, merged.Blocks[0].Times, gather(trimmed).Blocks[0].Times)
 	require.NotNil(t, gather(blank(older)).Err, "a gap")
 	require.NotNil(t, gather(Result{Blank: blank(wants[0]).Blank, Blocks: half.Blocks}).Err, "a pane both blank and given")
+}
+
+func oneCore() *schedule.Queue {
+	return schedule.New(schedule.Config{Processor: schedule.Resource{Lanes: []schedule.Lane{{Slots: 1}}}}).Processor
 }

@@ -5,21 +5,25 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // Room is the memory that all of a node's merges share. A merge may always have its summary's own bytes, and
 // borrows the rest by the rule of plan.Reservation. One that is refused fails, and none ever waits.
 type Room struct {
-	tier  plan.Tier
-	limit int64
+	tier      plan.Tier
+	limit     int64
+	processor *schedule.Queue
 
 	mu   sync.Mutex
 	used int64
 }
 
-// NewRoom returns a room of limit bytes on a node of the tier.
-func NewRoom(tier plan.Tier, limit int64) *Room { return &Room{tier: tier, limit: limit} }
+// NewRoom returns a room of limit bytes on a node of the tier. Its merges take turns at the processor.
+func NewRoom(tier plan.Tier, limit int64, processor *schedule.Queue) *Room {
+	return &Room{tier: tier, limit: limit, processor: processor}
+}
 
 // Used returns the bytes held.
 func (r *Room) Used() int64 {

@@ -2,6 +2,7 @@
 //
 // A call is POST /peer/v1/METHOD with a CBOR body. The reply is 200 with a CBOR body, or 500 with a CBOR
 // Error. The v1 is the version of this format and of every message; fields may be added within it.
+// Headers carry the priority, deadline and client of the caller's context: see schedule.Send.
 package wire
 
 import (
@@ -15,6 +16,8 @@ import (
 	"strings"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 const (
@@ -95,6 +98,7 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 		return nil, err
 	}
 	req.Header.Set("Content-Type", contentType)
+	schedule.Send(ctx, req.Header)
 	resp, err := t.Client.Do(req)
 	if err != nil {
 		return nil, err
@@ -147,13 +151,15 @@ func (s HTTPServer) Serve(method string, handler Handler) {
 			http.Error(w, "want "+contentType, http.StatusUnsupportedMediaType)
 			return
 		}
+		ctx, cancel := schedule.Receive(r.Context(), r.Header)
+		defer cancel()
 		var body []byte
 		err := Permit(r, callers...)
 		if err == nil {
 			body, err = readBody(r.Body, r.ContentLength, maxRequest, "the request")
 		}
 		if err == nil {
-			body, err = handler(r.Context(), body)
+			body, err = handler(ctx, body)
 		}
 		status := http.StatusOK
 		if err != nil {

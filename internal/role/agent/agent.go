@@ -25,6 +25,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
@@ -60,12 +61,11 @@ type Options struct {
 
 // Agent is one life of an agent process. It implements pull.Contributor.
 type Agent struct {
-	opts    Options
-	wall    wall
-	metrics metrics
-	plans   *plans
-	// live and backfill admit evaluations, so that neither kind waits for the other.
-	live, backfill await.Gate
+	opts      Options
+	wall      wall
+	metrics   metrics
+	plans     *plans
+	scheduler *schedule.Scheduler
 
 	// recovered is closed once the disk has been compared with the raw store.
 	// The fields that follow are set before that, and never change.
@@ -109,8 +109,7 @@ func New(opts Options) *Agent {
 		wall:      opts.Clock,
 		opts:      opts,
 		plans:     newPlans(opts.Budget),
-		live:      await.NewGate(liveEvaluations),
-		backfill:  await.NewGate(1),
+		scheduler: newScheduler(),
 		recovered: make(chan struct{}),
 		ahead:     await.NewSignal(),
 	}

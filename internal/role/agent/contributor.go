@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -9,15 +10,10 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
-)
-
-const (
-	// A request is live if no want spans more than livePanes.
-	livePanes       = int64(3 * time.Minute / time.Millisecond)
-	liveEvaluations = 2
 )
 
 var _ pull.Contributor = (*Agent)(nil)
@@ -107,30 +103,22 @@ func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pul
 	if err != nil {
 		return reply, err
 	}
-	lane := a.live
 	var needs []pane.Span
 	for _, want := range request.Wants {
 		if s := g.plan.Summary(want.Key); s != nil && !want.Span.Empty() {
 			first := s.Grid.Next(want.Span.From - 1)
 			needs = append(needs, pane.Span{From: first - s.Reach, To: want.Span.To})
-			if want.Span.To-first > livePanes {
-				lane = a.backfill
-			}
 		}
 	}
 	// Asked before the wait, to refuse at once, and after it, since the holdings may have changed.
 	if err := a.vouch(request, needs); err != nil {
 		return reply, err
 	}
-	if err := lane.Enter(ctx); err != nil {
-		return reply, err
-	}
-	defer lane.Leave()
 	sources := make([]plan.Source, len(request.Sources))
 	for i, owned := range request.Sources {
 		sources[i] = owned.Source
 	}
-	err = a.local.use(func(store Samples) error {
+	err = a.inTurn(ctx, kindOf(request.Wants), func(ctx context.Context, store Samples) error {
 		if err := a.vouch(request, needs); err != nil {
 			return err
 		}
@@ -141,10 +129,18 @@ func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pul
 	if err != nil {
 		return pull.PanesReply{}, err
 	}
-	if lane == a.live {
+	if schedule.PriorityOf(ctx).Newest() {
 		a.plans.meter(g, request.Wants, reply.Results)
 	}
 	return reply, nil
+}
+
+// inTurn reads the sample store once the scheduler lets it. The read may be stopped and run again.
+func (a *Agent) inTurn(ctx context.Context, kind string, read func(context.Context, Samples) error) (err error) {
+	refusal := a.scheduler.Processor.Do(ctx, schedule.Work{Kind: kind}, func(ctx context.Context) {
+		err = a.local.use(func(store Samples) error { return read(ctx, store) })
+	})
+	return cmp.Or(refusal, err)
 }
 
 // panesOf evaluates wants from the store's oldest sample on. The panes before it are blank.
@@ -221,11 +217,7 @@ func (a *Agent) Measure(ctx context.Context, request pull.MeasureRequest) (reply
 	if partial { // too small a size would admit a plan that does not fit
 		return reply, wire.Errorf(wire.NotReady, "the agent is refilling its samples from the raw store")
 	}
-	if err := a.backfill.Enter(ctx); err != nil {
-		return reply, err
-	}
-	defer a.backfill.Leave()
-	err = a.local.use(func(store Samples) (err error) {
+	err = a.inTurn(ctx, "", func(ctx context.Context, store Samples) (err error) {
 		reply.Sizes, err = evaluate.Measure(ctx, store, a.sourceLabels, sources, request.Summaries, lastLive(store.Progress(measured), a.wall.now()))
 		return err
 	})

@@ -15,6 +15,9 @@ type metrics struct {
 
 func newMetrics(a *Agent) metrics {
 	const prefix = "terrace_agent_"
+	if a.opts.Metrics != nil {
+		a.opts.Metrics.MustRegister(a.scheduler)
+	}
 	with := promauto.With(a.opts.Metrics)
 	counter := func(name, help string) prometheus.Counter {
 		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})

@@ -3,12 +3,11 @@ package aggregator
 import (
 	"context"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -48,10 +47,6 @@ func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareReque
 	})
 }
 
-// measuringAtOnce is how many agents of a shard measure together. Each works for tens of milliseconds, so where
-// hundreds share a machine, asking them all at once would hold up their live panes.
-const measuringAtOnce = 8
-
 // measure merges the sizes of the contributors that can be measured in time, and counts the rest. One that is
 // left out can only make a reservation too small, which run-time caps then catch.
 func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
@@ -74,9 +69,9 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 	if err != nil {
 		return pull.MeasureReply{}, err
 	}
-	total, turns, agents := pull.NewMeasurement(len(summaries)), await.NewGate(measuringAtOnce), &crowd{patience: measurePatience}
+	total, agents := pull.NewMeasurement(len(summaries)), &crowd{patience: measurePatience}
 	err = each(ctx, len(contributors), func(ctx context.Context, i int) error {
-		sizes, err := a.measureOne(ctx, contributors[i], turns, agents, summaries)
+		sizes, err := a.measureOne(ctx, contributors[i], agents, summaries)
 		if err == nil && len(sizes) != len(summaries) {
 			err = fmt.Errorf("it gave %d sizes for %d summaries", len(sizes), len(summaries))
 		}
@@ -92,20 +87,20 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 
 const vetoTimeout = 4 * time.Second
 
-func (a *Aggregator) measureOne(ctx context.Context, c *contributor, turns await.Gate, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
+func (a *Aggregator) measureOne(ctx context.Context, c *contributor, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
 	standIn := func(ctx context.Context) ([]summary.Size, error) {
 		return a.standIns.measure(ctx, a.follower.Catalog().SourceLabels, c.sourceNames(), summaries, a.clock())
 	}
 	if c.owner == nil {
 		return standIn(ctx)
 	}
-	if err := turns.Enter(ctx); err != nil {
+	turn, err := a.scheduler.Calls.Enter(ctx, schedule.Work{})
+	if err != nil {
 		return nil, err
 	}
 	// An agent that is slow or silent gives up its turn, so a few cannot keep the rest from being asked.
-	leave := sync.OnceFunc(turns.Leave)
-	defer leave()
-	defer time.AfterFunc(time.Second/2, leave).Stop()
+	defer turn.Leave()
+	defer time.AfterFunc(time.Second/2, turn.Leave).Stop()
 	sizes, v := firstOf(ctx, agents, c.owner.quiet, func(ctx context.Context) ([]summary.Size, error) {
 		reply, err := pull.AgentMeasure.Call(ctx, a.agents, peerOf(c.owner.Member), pull.MeasureRequest{Summaries: summaries, Sources: c.sourceNames()})
 		return reply.Sizes, err

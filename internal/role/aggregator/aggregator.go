@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
@@ -36,8 +37,6 @@ const (
 	callsPerSecond, callsAtOnce = 2000, 32
 	// idleAfter is how long a shard is kept once no engine asks for it.
 	idleAfter = time.Minute
-	// workTimeout bounds work that goes on for other engines after the one that asked has gone.
-	workTimeout = 3 * time.Minute
 )
 
 // Config is an aggregator's settings.
@@ -65,7 +64,7 @@ type Aggregator struct {
 	// recent holds each contributor's own panes, and merged each shard's.
 	recent, merged *pull.Pool
 	room           *pull.Room
-	backlog        backlog
+	scheduler      *schedule.Scheduler
 
 	// restarted says that the process found a catalog on its disk when it started.
 	restarted bool
@@ -77,21 +76,22 @@ type Aggregator struct {
 
 // New registers an aggregator on n. The clock is its wall clock.
 func New(n *node.Node, follower *catalog.Follower, raw rawclient.Store, cfg Config, clock func() time.Time) *Aggregator {
-	budget := int64(cfg.Memory)
+	budget, scheduler := int64(cfg.Memory), newScheduler()
 	a := &Aggregator{
 		self:       plan.Node{ID: n.ID, Tier: plan.Aggregator, Region: n.Region, URL: n.URL, Budget: budget},
 		follower:   follower,
 		credential: n.Credential,
 		agents:     wire.Paced{Transport: n.Transport, Limiter: rate.NewLimiter(callsPerSecond, callsAtOnce)},
 		router:     pull.NewRouter(n.Transport, follower.Catalog),
-		standIns:   newStandIns(raw, budget/16, n.Metrics),
+		standIns:   newStandIns(raw, scheduler.Store, budget/16, n.Metrics),
 		clock:      clock,
 		log:        n.Log,
 		recent:     pull.NewPool(budget/4, pull.Recent),
 		merged:     pull.NewPool(budget/4, keepMerged),
-		room:       pull.NewRoom(plan.Aggregator, budget/2),
 		restarted:  follower.Ready() == nil,
 		started:    time.Now(),
+		room:       pull.NewRoom(plan.Aggregator, budget/2, scheduler.Processor),
+		scheduler:  scheduler,
 		shards:     map[int]*shard{},
 	}
 	pull.ShardChanges.Handle(n.Peers, a.changes)
@@ -140,11 +140,6 @@ func (a *Aggregator) dropIdle() {
 	}
 }
 
-// detach lets work outlive the request that began it, since other engines may be waiting for the same.
-func detach(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(context.WithoutCancel(ctx), workTimeout)
-}
-
 func (a *Aggregator) changes(ctx context.Context, request pull.ShardChangesRequest) (pull.ShardChangesReply, error) {
 	s, err := a.shard(request.Shard)
 	if err != nil {
@@ -160,8 +155,6 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	if err != nil {
 		return pull.PanesReply{}, err
 	}
-	ctx, cancel := detach(ctx)
-	defer cancel()
 	s, err := a.shard(request.Shard)
 	if err != nil {
 		return pull.PanesReply{}, err
@@ -169,7 +162,7 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	if err := s.reach(ctx, request.Floor); err != nil {
 		return pull.PanesReply{}, err
 	}
-	results := s.cache.GetWith(ctx, p, request.Wants, companions(p, request.Wants), s.gather)
+	results := s.cache.Share(ctx, p, request.Wants, companions(schedule.PriorityOf(ctx), p, request.Wants), s.gather)
 	for i, want := range request.Wants {
 		results[i] = results[i].Trim(want)
 	}
@@ -194,7 +187,7 @@ func (a *Aggregator) part(ctx context.Context, request pull.PartPanesRequest) (p
 	for _, id := range slices.Sorted(maps.Keys(request.Floors)) {
 		shards = append(shards, a.router.Panes(id, func() pull.Cursor { return request.Floors[id] }))
 	}
-	return pull.PanesReply{Results: a.room.Gather(ctx, p, wants, shards, pull.FanOut(wants), pull.MergeAt(plan.Aggregator))}, nil
+	return pull.PanesReply{Results: a.room.Gather(ctx, p, wants, shards, pull.FanOut(schedule.PriorityOf(ctx)), pull.MergeAt(plan.Aggregator))}, nil
 }
 
 // planOf returns the one plan that wants belong to.
@@ -240,6 +233,7 @@ func (a *Aggregator) report() controlapi.NodeReport {
 
 func (a *Aggregator) register(metrics prometheus.Registerer) {
 	metrics.MustRegister(
+		a.scheduler,
 		node.Gauge("terrace_summary_memory_bytes", "Summary memory in use.", func() float64 { return float64(a.report().Memory) }),
 		node.Gauge("terrace_summary_memory_budget_bytes", "Summary memory budget.", func() float64 { return float64(a.self.Budget) }),
 		node.Gauge("terrace_aggregator_late_agents", "Agents that this aggregator stands in for.", func() float64 {

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -33,7 +34,7 @@ func (s *shard) fetchOf(c *contributor, agents *crowd) pull.Fetch {
 		return s.evaluate(ctx, c, agents, p, wants)
 	}
 	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-		if !pull.Live(wants) {
+		if !schedule.PriorityOf(ctx).Newest() {
 			return fetch(ctx, p, wants)
 		}
 		if !ahead {
@@ -57,11 +58,12 @@ func (s *shard) evaluate(ctx context.Context, c *contributor, agents *crowd, p *
 		return s.halving(ctx, p, wants, standIn)
 	}
 	// The stand-in of a silent agent has a queue of its own.
-	if agents.background && !c.owner.quiet.lasted(0) {
-		if err := s.backlog.enter(ctx, agents.began); err != nil {
+	if schedule.PriorityOf(ctx) != schedule.Live && !c.owner.quiet.lasted(0) {
+		turn, err := s.scheduler.Calls.Enter(ctx, schedule.Work{})
+		if err != nil {
 			return pull.Failed(wants, err)
 		}
-		defer s.backlog.leave()
+		defer turn.Leave()
 	}
 	var mu sync.Mutex
 	results := pull.Failed(wants, wire.Errorf(wire.Unavailable, "neither the agent of %s nor the raw store has answered", c.sources[0].Source))

@@ -36,9 +36,6 @@ var (
 // crowd is the agents that were asked one question together.
 type crowd struct {
 	patience patience
-	// background means that the question is not about panes that are being served.
-	background bool
-	began      time.Time
 
 	mu      sync.Mutex
 	waiting int

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
@@ -49,7 +50,13 @@ type answer struct {
 
 // round asks every member what changed, and then moves the view in one step. The caller holds the turn.
 func (s *shard) round(ctx context.Context, least plan.Position) error {
-	defer s.backlog.hurry()()
+	// Whoever began the round, every engine waits for it.
+	ctx = schedule.With(ctx, schedule.Urgent)
+	turn, err := s.scheduler.Calls.Enter(ctx, schedule.Work{})
+	if err != nil {
+		return err
+	}
+	defer turn.Leave()
 	time.Sleep(muster)
 	roster, err := s.follower.Roster(ctx, s.id, least)
 	if err != nil {

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
@@ -123,9 +125,9 @@ func (s *shard) advance(ctx context.Context, floor pull.Cursor) error {
 
 // companions returns the summaries that other engines will want at the same times as wants: the rest of their class.
 // Each agent is then called once for the class, however the engines share it. History is too large for that.
-func companions(p *plan.Plan, wants []pull.Want) (more []*plan.Summary) {
+func companions(priority schedule.Priority, p *plan.Plan, wants []pull.Want) (more []*plan.Summary) {
 	class := pull.ClassOf(p.Summary(wants[0].Key))
-	if class == pull.Parted || !pull.Live(wants) {
+	if class == pull.Parted || !priority.Newest() {
 		return nil
 	}
 	for _, s := range p.Summaries {
@@ -138,12 +140,20 @@ func companions(p *plan.Plan, wants []pull.Want) (more []*plan.Summary) {
 
 // gather is the shard's pull.Fetch.
 func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-	agents := &crowd{patience: historyPatience, background: true, began: time.Now()}
-	if pull.Live(wants) {
-		agents.patience, agents.background = livePatience, p.Generation == s.follower.Catalog().Generation(plan.Staged)
+	priority, agents := schedule.PriorityOf(ctx), &crowd{patience: historyPatience}
+	if priority.Newest() {
+		agents.patience = livePatience
 	}
-	if !agents.background {
-		defer s.backlog.hurry()()
+	if priority == schedule.Live {
+		// One turn stands for the calls to all agents. Any other work takes one for each.
+		turn, err := s.scheduler.Calls.Enter(ctx, schedule.Work{})
+		if err != nil {
+			return pull.Failed(wants, err)
+		}
+		defer turn.Leave()
+	} else if schedule.ClientOf(ctx) == (schedule.Client{}) {
+		// Batches of different summaries take turns as clients do, so a slow one cannot hold every slot.
+		ctx = schedule.For(ctx, schedule.Client{User: fmt.Sprintf("%d-%d", p.Generation, wants[0].Key.Summary)})
 	}
 	s.mu.Lock()
 	children := make([]pull.Fetch, len(s.view.contributors))
@@ -151,7 +161,7 @@ func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []p
 		children[i] = s.fetchOf(c, agents)
 	}
 	s.mu.Unlock()
-	return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)
+	return s.room.Gather(ctx, p, wants, children, pull.FanOut(priority), mergeShard)
 }
 
 func (s *shard) report() controlapi.ShardReport {

@@ -4,34 +4,28 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// Stand-ins queue apart by how much they read, so that a lost region's short windows come back first.
-const (
-	lightAtOnce, heavyAtOnce = 8, 4
-	markersAtOnce            = 32
-	markersTimeout           = 10 * time.Second
-)
+const markersTimeout = 10 * time.Second
 
 // standIns answer for agents from the raw store, with the code that agents run.
 type standIns struct {
-	raw                             rawclient.Store
-	light, heavy, markers, progress *semaphore.Weighted
-	runs                            prometheus.Counter
+	raw   rawclient.Store
+	queue *schedule.Queue
+	runs  prometheus.Counter
 	// memoBytes caps what each generation's evaluator keeps of long windows.
 	memoBytes int64
 
@@ -39,14 +33,11 @@ type standIns struct {
 	evaluators map[uint64]*evaluate.Evaluator
 }
 
-func newStandIns(raw rawclient.Store, memoBytes int64, metrics prometheus.Registerer) *standIns {
+func newStandIns(raw rawclient.Store, queue *schedule.Queue, memoBytes int64, metrics prometheus.Registerer) *standIns {
 	s := &standIns{
 		raw:        raw,
 		memoBytes:  memoBytes,
-		light:      semaphore.NewWeighted(lightAtOnce),
-		heavy:      semaphore.NewWeighted(heavyAtOnce),
-		markers:    semaphore.NewWeighted(markersAtOnce),
-		progress:   semaphore.NewWeighted(lightAtOnce),
+		queue:      queue,
 		runs:       prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_aggregator_stand_ins_total", Help: "Evaluations from the raw store in an agent's place."}),
 		evaluators: map[uint64]*evaluate.Evaluator{},
 	}
@@ -55,16 +46,17 @@ func newStandIns(raw rawclient.Store, memoBytes int64, metrics prometheus.Regist
 }
 
 // inTurn runs f once the queue lets it.
-func inTurn[T any](ctx context.Context, queue *semaphore.Weighted, f func() (T, error)) (result T, err error) {
-	if err := queue.Acquire(ctx, 1); err != nil {
+func inTurn[T any](ctx context.Context, queue *schedule.Queue, cost time.Duration, f func() (T, error)) (result T, err error) {
+	turn, err := queue.Enter(ctx, schedule.Work{Cost: cost})
+	if err != nil {
 		return result, err
 	}
-	defer queue.Release(1)
+	defer turn.Leave()
 	return f()
 }
 
 func (s *standIns) changes(ctx context.Context, member string, after plan.Position) (pull.ChangesReply, error) {
-	markers, err := inTurn(ctx, s.markers, func() ([]rawclient.Marker, error) {
+	markers, err := inTurn(ctx, s.queue, 0, func() ([]rawclient.Marker, error) {
 		ctx, cancel := context.WithTimeout(ctx, markersTimeout)
 		defer cancel()
 		return s.raw.Markers(ctx, member, max(after, 0))
@@ -82,7 +74,7 @@ func (s *standIns) changes(ctx context.Context, member string, after plan.Positi
 }
 
 func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, now time.Time) ([]pane.Progress, error) {
-	return inTurn(ctx, s.progress, func() ([]pane.Progress, error) {
+	return inTurn(ctx, s.queue, progressRead, func() ([]pane.Progress, error) {
 		ctx, cancel := context.WithTimeout(ctx, markersTimeout)
 		defer cancel()
 		return evaluate.Progress(ctx, s.raw, labels, sources, now.UnixMilli())
@@ -93,14 +85,11 @@ func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources
 // Without editions it uses no memos.
 func (s *standIns) panes(sources []plan.Source, editions *samples.Editions) pull.Fetch {
 	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-		queue := s.light
-		if !pull.Live(wants) || slices.ContainsFunc(wants, func(w pull.Want) bool { return pull.ClassOf(p.Summary(w.Key)) > pull.Hours }) {
-			queue = s.heavy
-		}
-		if err := queue.Acquire(ctx, 1); err != nil {
+		turn, err := s.queue.Enter(ctx, schedule.Work{Cost: readCost(p, wants)})
+		if err != nil {
 			return pull.Failed(wants, fmt.Errorf("too many agents are late, and their stand-ins are queued (%w); restore the agents, or add aggregators", err))
 		}
-		defer queue.Release(1)
+		defer turn.Leave()
 		evaluator, err := s.evaluator(p)
 		if err != nil {
 			return pull.Failed(wants, fmt.Errorf("standing in for %s: %w", sources[0], err))
@@ -114,7 +103,7 @@ func (s *standIns) panes(sources []plan.Source, editions *samples.Editions) pull
 }
 
 func (s *standIns) measure(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, summaries []*plan.Summary, now time.Time) ([]summary.Size, error) {
-	return inTurn(ctx, s.heavy, func() ([]summary.Size, error) {
+	return inTurn(ctx, s.queue, hostDay, func() ([]summary.Size, error) {
 		return evaluate.Measure(ctx, s.raw, labels, sources, summaries, now.UnixMilli())
 	})
 }
@@ -124,7 +113,7 @@ func (s *standIns) evaluator(p *plan.Plan) (e *evaluate.Evaluator, err error) {
 	defer s.mu.Unlock()
 	if e = s.evaluators[p.Generation]; e == nil {
 		if e, err = evaluate.Prepare(p); err == nil {
-			e.SetCalls(lightAtOnce+heavyAtOnce, heavyAtOnce)
+			e.SetGrowing(heavyStandIns)
 			e.SetMemoBytes(s.memoBytes)
 			s.evaluators[p.Generation] = e
 		}

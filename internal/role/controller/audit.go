@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
@@ -179,7 +180,7 @@ func (a audit) count(ctx context.Context, span pane.Span) (counted, error) {
 func (a audit) ask(ctx context.Context, span pane.Span) (pull.CountReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	return pull.AgentCount.Call(ctx, a.node.Transport, wire.Peer{ID: a.copy.Agent, URL: a.copy.URL},
+	return pull.AgentCount.Call(schedule.With(ctx, schedule.Background), a.node.Transport, wire.Peer{ID: a.copy.Agent, URL: a.copy.URL},
 		pull.CountRequest{Member: a.copy.Name, Source: pull.Owned{Source: a.source, Epoch: a.copy.Epoch}, Span: span})
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -29,6 +30,7 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	if len(candidates) == 0 {
 		return nil, nil
 	}
+	ctx = schedule.With(ctx, schedule.Query) // Someone is waiting for the install.
 	var failure error
 	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {

@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -178,7 +179,7 @@ func (c *collector) round(ctx context.Context) error {
 	began := c.clock.now()
 	through := max(c.clock.now().Add(-sealDelay).UnixMilli(), sealEarly)
 
-	bounded, cancel := context.WithTimeout(ctx, roundTimeout)
+	bounded, cancel := context.WithTimeout(schedule.With(ctx, schedule.Urgent), roundTimeout)
 	defer cancel()
 	state, controllerClock, err := c.follower.Vouch(bounded)
 	if err != nil {

@@ -52,7 +52,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *
 	store.LimitCache(int64(cfg.Memory) / 64)
 	e := New(n, Env{
 		Follower:   catalog.NewFollower(controller, raw, statefile.File[catalog.State](filepath.Join(n.Dir, "catalog")), n.Log),
-		Raw:        raw.Pace(cfg.RawCores),
+		Raw:        raw.Metered(),
 		Store:      store,
 		Checkpoint: statefile.File[Checkpoint](filepath.Join(n.Dir, "checkpoint")),
 		Clock:      time.Now,
@@ -117,7 +117,6 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			pool:        pull.NewPool(int64(cfg.Memory)/16, pull.Recent),
 			clock:       newClock(env.Clock),
 			rawClock:    env.RawClock,
-			room:        pull.NewRoom(plan.Engine, int64(cfg.Memory)/16),
 			batchBytes:  min(int64(cfg.Memory)/256, mostBatchBytes),
 			log:         n.Log,
 			hurry:       await.NewSignal(),
@@ -128,8 +127,10 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	}
 	// With the store's cache, that is a sixteenth of the budget.
 	cfg.Limits.CacheBytes = int(cfg.Memory) / 64 * 3
+	cfg.Limits.RawCores = cfg.RawCores
 	cfg.Limits = cfg.Limits.Within(int64(cfg.Memory))
 	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check, e.pastRetention}, cfg.Limits, n.Metrics)
+	e.room = pull.NewRoom(plan.Engine, int64(cfg.Memory)/16, e.Queries.Scheduler.Processor)
 	e.Queries.CheckClock = e.clock.check
 	e.Queries.Losses = func() []plan.Loss { return e.follower.Catalog().Losses }
 	e.lacking.Store(&errFirstRound)

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -186,6 +187,19 @@ func (l *lane) staged() bool {
 	return l.follower.Catalog().Generation(plan.Staged) == l.plan.Generation
 }
 
+// priority returns that of the lane's pulls. Older panes of a generation that serves are missed by queries now.
+func (l *lane) priority() schedule.Priority {
+	switch staged := l.staged(); {
+	case l.age == live && staged:
+		return schedule.Staged
+	case l.age == live:
+		return schedule.Live
+	case staged:
+		return schedule.History
+	}
+	return schedule.Repair
+}
+
 // share returns the part of a summary's history that is this lane's.
 func (l *lane) share(ledger *ledger) pane.Span {
 	span := ledger.history(l.through)
@@ -209,7 +223,7 @@ func (l *lane) pull(ctx context.Context, convoys []convoy) {
 	for _, c := range convoys {
 		batch = append(batch, c.flights...)
 	}
-	ctx, cancel := context.WithTimeout(ctx, pullTimeout)
+	ctx, cancel := context.WithTimeout(schedule.With(ctx, l.priority()), pullTimeout)
 	defer cancel()
 	parts := make([][]pull.Result, len(batch))
 	if pull.ClassOf(batch[0].ledger.summary) == pull.Parted {
@@ -320,7 +334,7 @@ func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
 		})
 	}
 	l.mu.RUnlock()
-	fanOut := pull.FanOut(wants)
+	fanOut := pull.FanOut(schedule.PriorityOf(ctx))
 	if l.age == history && len(children) > pull.HistoryFanOut {
 		fanOut = int(min(max(inFlightBytes/max(1, l.warm(ctx, wants)), pull.HistoryFanOut), pull.LiveFanOut))
 	}

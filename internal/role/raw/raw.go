@@ -45,13 +45,14 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		"Free space less the reserve. At 0 the store refuses writes.", s.room))
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(receiver), wire.Admin))
 	n.Public.Handle(rawclient.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.write)), wire.Agent, wire.Controller))
-	n.Public.Handle("POST /api/v1/read", newReadHandler(s, n.Log))
+	answerer := query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics)
+	n.Public.Handle("POST /api/v1/read", newReadHandler(s, answerer.Scheduler.Processor, n.Log))
 	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
 	})
 	n.Public.HandleFunc("POST "+rawclient.SizePath, s.serveSize)
 	queries := http.NewServeMux()
-	api.Register(queries, query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics), s.families.get)
+	api.Register(queries, answerer, s.families.get)
 	n.Public.Handle("/api/v1/", s.clock.dated(queries))
 	return s.run(ctx, func() { n.SetReady(s.ready) })
 }

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -19,9 +18,9 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -37,19 +36,19 @@ const (
 	maxStall = 5 * time.Minute
 )
 
-// readHandler serves Remote Read. Heavy reads take turns on half of the cores, which leaves the rest
+// readHandler serves Remote Read. Heavy reads take turns by priority on half of the cores, which leaves the rest
 // to writes and light reads. A turn lasts one buffer and is never held while the client is awaited,
 // so a client that opens many reads and drains them one by one cannot deadlock.
 type readHandler struct {
 	store *store
 	log   *slog.Logger
-	turns *semaphore.Weighted
+	turns *schedule.Queue
 	// spare is one more core, for one read at a time.
 	spare sync.Mutex
 }
 
-func newReadHandler(s *store, log *slog.Logger) *readHandler {
-	return &readHandler{store: s, log: log, turns: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/2, 1)))}
+func newReadHandler(s *store, turns *schedule.Queue, log *slog.Logger) *readHandler {
+	return &readHandler{store: s, log: log, turns: turns}
 }
 
 // selection is one query of a request.
@@ -84,10 +83,12 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer db.users.Done()
 	out := &sender{w: w, turns: h.turns, spare: &h.spare, sorted: !r.URL.Query().Has(rawclient.AnyOrder)}
 	defer out.endTurn()
+	ctx, cancel := schedule.Receive(r.Context(), r.Header)
+	defer cancel()
 	if streamed {
-		err = out.stream(r.Context(), db, selections)
+		err = out.stream(ctx, db, selections)
 	} else {
-		err = out.sample(r.Context(), db, selections)
+		err = out.sample(ctx, db, selections)
 	}
 	switch {
 	case err == nil:
@@ -147,27 +148,21 @@ func decodeRead(body io.Reader) (selections []selection, streamed bool, err erro
 // sender writes one response.
 type sender struct {
 	w       http.ResponseWriter
-	turns   *semaphore.Weighted
+	turns   *schedule.Queue
 	spare   *sync.Mutex
 	sorted  bool
-	hasTurn bool
+	turn    *schedule.Turn
 	sent    int
 	buffer  []byte
 	message []byte
 }
 
-func (s *sender) takeTurn(ctx context.Context) error {
-	err := s.turns.Acquire(ctx, 1)
-	s.hasTurn = err == nil
+func (s *sender) takeTurn(ctx context.Context) (err error) {
+	s.turn, err = s.turns.Enter(ctx, schedule.Work{Cost: time.Millisecond})
 	return err
 }
 
-func (s *sender) endTurn() {
-	if s.hasTurn {
-		s.turns.Release(1)
-		s.hasTurn = false
-	}
-}
+func (s *sender) endTurn() { s.turn.Leave() }
 
 func (s *sender) flush() error {
 	s.endTurn()

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 // MetadataFunc returns the metadata of one metric, or of all if metric is empty.
@@ -52,7 +53,7 @@ func Register(mux *http.ServeMux, answerer *query.Answerer, metadata MetadataFun
 func (handle handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	err := parseForm(w, r)
 	if err == nil {
-		err = handle(w, r)
+		err = handle(w, r.WithContext(schedule.For(r.Context(), clientOf(r))))
 	}
 	if err == nil {
 		return

@@ -98,7 +98,7 @@ func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) err
 	}
 	defer answer.Close()
 	if answer.Origin != query.FromSummary {
-		// It may hold a turn at the raw store, which a client that has stopped reading must not keep.
+		// It may hold much memory, which a client that has stopped reading must not keep.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout)) // A test's recorder has none.
 	}
 	value, cut := truncate(answer.Value, limit)

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 // Config says where the raw store is.
@@ -179,6 +180,9 @@ func (r *Remote) exchange(ctx context.Context, method string, u *url.URL, body [
 	}
 	req.Header = header
 	req.Header.Set("User-Agent", "terrace")
+	if r.Syncs() { // Only Terrace's own store has a scheduler.
+		schedule.Send(ctx, req.Header)
+	}
 	// Every call can be repeated. This unsent header lets net/http do so when an idle connection turns out closed.
 	req.Header["Idempotency-Key"] = nil
 	if r.tenant != "" {

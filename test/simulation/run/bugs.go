@@ -32,11 +32,11 @@ var bugs = []bug{
 		"internal/execution/query/recall.go", " && slices.Equal(held.revisions, want.revisions) {", " {",
 	}}},
 	{"a late agent is left out", []edit{{
-		"internal/role/aggregator/shard.go", "	return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)",
+		"internal/role/aggregator/shard.go", "	return s.room.Gather(ctx, p, wants, children, pull.FanOut(priority), mergeShard)",
 		`if i := slices.IndexFunc(s.view.contributors, func(c *contributor) bool { return c.owner != nil && c.owner.late }); i >= 0 {
 			children = slices.Delete(children, i, i+1)
 		}
-		return s.room.Gather(ctx, p, wants, children, pull.FanOut(wants), mergeShard)`,
+		return s.room.Gather(ctx, p, wants, children, pull.FanOut(priority), mergeShard)`,
 	}}},
 	{"a write is acknowledged before the raw store has it", []edit{{
 		"internal/role/agent/write.go", "	if err := w.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := w.forward(ctx, b); err != nil {",

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -22,8 +22,6 @@ const (
 	seriesCost  = 50 * time.Microsecond
 	byteCost    = 10 * time.Nanosecond
 	refusalCost = 100_000 * seriesCost
-	// paceSlack is how long a node's unused share is kept for it, and the longest that one read waits for it.
-	paceSlack = 10 * time.Second
 	// A refusal is repeated for refusalLife, without asking the store. At most maxRefusals are remembered.
 	refusalLife = 5 * time.Minute
 	maxRefusals = 1000
@@ -40,15 +38,12 @@ func asTooLarge(err error) error {
 	return err
 }
 
-// Paced is a Remote as users' queries read it. A foreign store gives a read all that it asks for at the expense of
-// writes, so reads that are not confined to a few origins get a share of its processors, and wait when that is spent.
-type Paced struct {
+// Metered is a Remote as users' queries read it. A foreign store gives a read all that it asks for at the expense of
+// writes, so reads that are not Narrow are charged to their schedule.Turn. Terrace's own store needs no such care.
+type Metered struct {
 	*Remote
-	cores float64
 
 	mu sync.Mutex
-	// paid is when the reads so far will have been paid for.
-	paid time.Time
 	// refused is by selector.
 	refused map[string]refusedRead
 }
@@ -59,42 +54,36 @@ type refusedRead struct {
 	err      error
 }
 
-// Pace returns a view of the store whose wide reads use about so many of its cores. Terrace's own store needs none.
-func (r *Remote) Pace(cores float64) *Paced {
-	return &Paced{Remote: r, cores: cores, refused: map[string]refusedRead{}}
+// Metered returns the view of the store that users' queries have.
+func (r *Remote) Metered() *Metered { return &Metered{Remote: r, refused: map[string]refusedRead{}} }
+
+// Narrow reports whether a selector is confined to one origin, which makes it cheap for any store.
+func Narrow(matchers []*labels.Matcher) bool {
+	return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+		return m.Type == labels.MatchEqual && m.Value != "" && slices.Contains(originLabels[:], m.Name)
+	})
 }
 
 // Querier implements Store.
-func (p *Paced) Querier(from, to int64) (storage.Querier, error) {
+func (p *Metered) Querier(from, to int64) (storage.Querier, error) {
 	q, err := p.Remote.Querier(from, to)
 	if err != nil || p.Syncs() {
 		return q, err
 	}
-	return pacedQuerier{q, p, from, to}, nil
+	return meteredQuerier{q, p, from, to}, nil
 }
 
-type pacedQuerier struct {
+type meteredQuerier struct {
 	storage.Querier
-	pace     *Paced
+	store    *Metered
 	from, to int64
 }
 
-func (q pacedQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	p := q.pace
+func (q meteredQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	p := q.store
 	key, read := describeRead(q.from, q.to, hints, matchers)
 	if err := p.recall(key, read); err != nil {
 		return storage.ErrSeriesSet(err)
-	}
-	wide := !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
-		return m.Type == labels.MatchEqual && m.Value != "" && slices.Contains(originLabels[:], m.Name)
-	})
-	if wait := p.wait(); wide && wait > 0 {
-		if !await.Sleep(ctx, wait) {
-			return storage.ErrSeriesSet(ctx.Err())
-		}
-		if err := p.recall(key, read); err != nil {
-			return storage.ErrSeriesSet(err)
-		}
 	}
 	ctx, room := withRoom(ctx)
 	set := q.Querier.Select(ctx, sorted, hints, matchers...)
@@ -109,15 +98,14 @@ func (q pacedQuerier) Select(ctx context.Context, sorted bool, hints *storage.Se
 			p.refused[key] = read
 		}
 	}
-	if wide {
-		owed := max(p.paid.Sub(now), -paceSlack) + time.Duration(min(float64(cost)/p.cores, float64(2*paceSlack)))
-		p.paid = now.Add(min(owed, paceSlack))
+	if !Narrow(matchers) {
+		schedule.TurnOf(ctx).Charge(cost)
 	}
 	return set
 }
 
 // Refused returns the refusal that a Select would repeat, or nil. It does not ask the store.
-func (p *Paced) Refused(from, to int64, hints *storage.SelectHints, matchers []*labels.Matcher) error {
+func (p *Metered) Refused(from, to int64, hints *storage.SelectHints, matchers []*labels.Matcher) error {
 	if p.Syncs() {
 		return nil
 	}
@@ -131,14 +119,8 @@ func describeRead(from, to int64, hints *storage.SelectHints, matchers []*labels
 	return fmt.Sprint(matchers, hints.Func == "series", hints.Limit), refusedRead{from: max(from, hints.Start), to: min(to, hints.End)}
 }
 
-func (p *Paced) wait() time.Duration {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return time.Until(p.paid)
-}
-
 // recall returns the refusal of a read that was no longer than this one, and of about the same time: a dashboard's last refresh.
-func (p *Paced) recall(key string, read refusedRead) error {
+func (p *Metered) recall(key string, read refusedRead) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r, ok := p.refused[key]

@@ -1,6 +1,7 @@
 package rawclient
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -32,14 +34,17 @@ func TestCostlyReadsAreRememberedAndPaced(t *testing.T) {
 			r.remote.client = &http.Client{Transport: store}
 			r.verified.Store(new(time.Now()))
 		}
-		paced := client.Pace(2)
+		paced := client.Metered()
+		queue := schedule.New(schedule.Config{Store: schedule.Resource{Cores: 2, Lanes: []schedule.Lane{{Slots: 1, Limit: time.Second}, {Slots: 1}}}}).Store
 		// read returns how many requests it made, and how long it waited.
 		read := func(length time.Duration, m *labels.Matcher) (int, time.Duration) {
 			before, start := store.requests, time.Now()
 			q, err := paced.Querier(start.Add(-length).UnixMilli(), start.UnixMilli())
 			require.NoError(t, err)
 			defer q.Close()
-			require.True(t, wire.Is(q.Select(t.Context(), false, nil, m).Err(), wire.TooLarge))
+			require.NoError(t, queue.Do(t.Context(), schedule.Work{Cost: time.Second, Metered: !Narrow([]*labels.Matcher{m})}, func(ctx context.Context) {
+				require.True(t, wire.Is(q.Select(ctx, false, nil, m).Err(), wire.TooLarge))
+			}))
 			return store.requests - before, time.Since(start)
 		}
 		requests := func(length time.Duration) int {

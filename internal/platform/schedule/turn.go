@@ -1,0 +1,85 @@
+package schedule
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// Turn is one slot of a queue, or a wait for one. A nil Turn does nothing.
+type Turn struct {
+	queue        *Queue
+	ctx          context.Context
+	priority     Priority
+	kind         kind
+	metered      bool
+	evict        func(time.Duration)
+	origin, user *share
+	// least is Work.Cost.
+	least   time.Duration
+	arrived time.Time
+	// decided is closed when a turn that had to wait gets a lane or a refusal.
+	decided chan struct{}
+
+	// These are guarded by the queue's lock. cost is how long the work is expected to take.
+	cost, charged time.Duration
+	refusal       error
+	lane          *lane
+	began         time.Time
+	timer         *time.Timer
+	evicted       bool
+
+	// sliced is when the current slice began. Only the goroutine that yields uses it.
+	sliced time.Time
+}
+
+// due orders turns. Cheap work passes costly work that came a little earlier, but not for ever.
+func (t *Turn) due() time.Time { return t.arrived.Add(handicaps[t.priority] + t.cost) }
+
+// Leave ends the turn. Further calls do nothing.
+func (t *Turn) Leave() {
+	if t == nil {
+		return
+	}
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	if t.lane != nil {
+		t.queue.finish(t)
+	}
+}
+
+type turnKey struct{}
+
+// In returns a context from which TurnOf gets t.
+func (t *Turn) In(ctx context.Context) context.Context { return context.WithValue(ctx, turnKey{}, t) }
+
+// TurnOf returns the turn that a context's work runs in, or nil.
+func TurnOf(ctx context.Context) *Turn {
+	t, _ := ctx.Value(turnKey{}).(*Turn)
+	return t
+}
+
+const (
+	// slice is how long work runs between pauses.
+	slice = 5 * time.Millisecond
+	// longestPause, in slices, leaves paused work a fifth of its speed. So it may pause while it holds a lock.
+	longestPause = 4
+)
+
+// Yield cuts long work into slices. After each, it pauses while work of a higher priority has a turn in the queue.
+// Go's own scheduler would share a core evenly between them. One goroutine calls it, as often as it likes.
+func (t *Turn) Yield() {
+	if t == nil || t.priority <= Live || time.Since(t.sliced) < slice {
+		return
+	}
+	for n := 0; n < longestPause && t.outranked(); n++ {
+		time.Sleep(slice)
+	}
+	t.sliced = time.Now()
+}
+
+func (t *Turn) outranked() bool {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	return slices.ContainsFunc(t.queue.stats[:t.priority], func(s Stats) bool { return s.Running > 0 })
+}

@@ -1,0 +1,57 @@
+package aggregator
+
+import (
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+const (
+	// hostDay is about what a stand-in costs the raw store for a day of one host.
+	hostDay = 190 * time.Millisecond
+	// lightRead is the cost of two and a half hours. Below it are the windows that most dashboards use.
+	lightRead = 20 * time.Millisecond
+	// progressRead is the cost of finding a source's newest samples, which is more than that of reading its markers.
+	progressRead = 5 * time.Millisecond
+	// heavyStandIns is how many stand-ins of any size run at once.
+	heavyStandIns = 4
+)
+
+func newScheduler() *schedule.Scheduler {
+	type only = []schedule.Priority
+	return schedule.New(schedule.Config{
+		// Rounds and live panes call all agents at once. Other calls get what time is left, so where
+		// cores are short a rollout is slow, and answers stay fresh.
+		Calls: schedule.Resource{Lanes: []schedule.Lane{
+			{Slots: math.MaxInt, Serves: only{schedule.Urgent, schedule.Live}},
+			{Slots: 16, Serves: only{schedule.Query}},
+			{Slots: 16, WhileLive: 8, Serves: only{schedule.Repair}},
+			{Slots: 24, WhileLive: 2},
+		}},
+		// Light stand-ins have a lane of their own, so a lost region's short windows come back first.
+		Store: schedule.Resource{Lanes: []schedule.Lane{
+			{Slots: 32, Serves: only{schedule.Urgent}, Limit: progressRead},
+			{Slots: 8, Serves: only{schedule.Urgent}},
+			{Slots: 8, Serves: only{schedule.Live, schedule.Repair, schedule.Staged}, Limit: lightRead},
+			{Slots: heavyStandIns, Serves: only{schedule.Live, schedule.Query, schedule.Repair, schedule.Staged, schedule.History, schedule.Background}},
+		}},
+		// Hundreds of replies arrive together. Merging them on half the cores leaves the rest to receive and send.
+		Processor: schedule.Resource{Lanes: []schedule.Lane{{Slots: max(1, runtime.GOMAXPROCS(0)/2)}}},
+	})
+}
+
+// readCost estimates what a stand-in for wants costs the raw store.
+func readCost(p *plan.Plan, wants []pull.Want) (cost time.Duration) {
+	for _, w := range wants {
+		s := p.Summary(w.Key)
+		days := float64(w.Span.To-w.Span.From+max(s.Reach, s.Bundle.Reach)) / float64(24*time.Hour.Milliseconds())
+		if cost = max(cost, time.Duration(days*float64(hostDay))); pull.ClassOf(s) == pull.Parted {
+			cost = max(cost, lightRead) // It has far more series than the usual host.
+		}
+	}
+	return cost
+}
