@@ -27,9 +27,9 @@ type budget struct {
 
 // account is one call's part of a budget.
 type account struct {
-	budget *budget
-	turn   *schedule.Turn
-	grown  bool
+	budget       *budget
+	turn         *schedule.Turn
+	timed, grown bool
 	// limit is the share that the call has, and ceiling the one that it can wait for.
 	limit, ceiling int64
 	// used is what the call holds, of which the budget has been told metered.
@@ -48,7 +48,8 @@ func (a *account) setScratch(bytes int64) {
 // open returns the account of a call that may grow to so many bytes.
 func (b *budget) open(ctx context.Context, reserved int64) *account {
 	a := &account{budget: b, turn: schedule.TurnOf(ctx), limit: LongBytes, ceiling: max(LongBytes, reserved)}
-	if schedule.PriorityOf(ctx) == schedule.Live {
+	priority := schedule.PriorityOf(ctx)
+	if a.timed = !priority.Newest(); priority == schedule.Live {
 		a.limit = LiveBytes
 	}
 	return a

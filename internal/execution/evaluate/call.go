@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/storage"
 
@@ -56,10 +57,19 @@ func (c *call) run(ctx context.Context, q storage.Queryable, wants []pull.Want) 
 		}
 	}
 	for _, j := range c.jobs {
-		if err := guard.Run(func() error { c.finish(ctx, j); return nil }); err != nil {
+		if err := c.guarded(&j.took, func() { c.finish(ctx, j) }); err != nil {
 			j.fail(err)
 		}
 	}
+}
+
+// guarded runs one summary's share of the work, and turns a panic into an error. It adds the time to took,
+// unless the call is for the newest panes, where reading the clock would cost as much as a series does.
+func (c *call) guarded(took *time.Duration, f func()) error {
+	if c.account.timed {
+		defer func(began time.Time) { *took += time.Since(began) }(time.Now())
+	}
+	return guard.Run(func() error { f(); return nil })
 }
 
 // start gives a job its times and its tasks, unless it has no panes or clearly cannot fit.
@@ -200,7 +210,7 @@ func (c *call) scan(ctx context.Context, querier storage.Querier) {
 			}
 			c.finishRecall(t)
 			for _, f := range t.feeds {
-				f.job.work += t.work
+				f.job.work, f.job.took = f.job.work+t.work, f.job.took+t.took
 			}
 		}
 	}

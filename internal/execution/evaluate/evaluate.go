@@ -104,7 +104,7 @@ func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sou
 		c, account.used = &call{Evaluator: e, sources: sources, account: account, watchAll: c.watchAll || c.sawTyped, forgetful: true}, 0
 	}
 	for i, j := range c.jobs {
-		if results[i].Err = wire.ErrorOf(j.err); j.block != nil {
+		if results[i].Err, results[i].Took = wire.ErrorOf(j.err), j.took; j.block != nil {
 			results[i].Blocks = []*summary.Block{j.block}
 		}
 	}

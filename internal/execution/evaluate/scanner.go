@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
-	"github.com/pellucid-freight/terrace/internal/platform/guard"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -141,7 +140,7 @@ func (r *scanner) take(ctx context.Context) error {
 	s.span = s.run.Span()
 	for _, t := range r.matched {
 		if !s.span.Intersect(t.span).Empty() {
-			if err := guard.Run(func() error { t.take(s, &r.machine); return nil }); err != nil {
+			if err := r.guarded(&t.took, func() { t.take(s, &r.machine) }); err != nil {
 				t.fail(err)
 			}
 			r.settle(ctx)

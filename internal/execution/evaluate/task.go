@@ -3,6 +3,7 @@ package evaluate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
@@ -23,6 +24,7 @@ type task struct {
 	recall    *recall
 	recording *recording
 	work      int64
+	took      time.Duration
 	cadence   cadence
 
 	// watch is set if two series may have the same labels once their names are dropped, which is an

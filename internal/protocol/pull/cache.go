@@ -221,6 +221,7 @@ func (c *Cache) fill(ctx context.Context, p *plan.Plan, missing []*entry, fetch 
 func assemble(ctx context.Context, uses []piece) Result {
 	var blocks []*summary.Block
 	var blank pane.Spans
+	var took time.Duration
 	for _, use := range uses {
 		select {
 		case <-use.entry.flight.done:
@@ -230,6 +231,7 @@ func assemble(ctx context.Context, uses []piece) Result {
 		if use.entry.result.Err != nil {
 			return use.entry.result
 		}
+		took += use.entry.result.Took
 		if len(use.entry.result.Blank) > 0 {
 			blank = blank.Union(use.entry.result.Blank.Intersect(pane.Spans{use.span}))
 		}
@@ -242,7 +244,7 @@ func assemble(ctx context.Context, uses []piece) Result {
 			}
 		}
 	}
-	return Result{Blocks: blocks, Blank: blank}
+	return Result{Blocks: blocks, Blank: blank, Took: took}
 }
 
 // Invalidate forgets the panes that depend on changed samples.

@@ -85,13 +85,13 @@ func (r Result) Trim(want Want) Result {
 				return r
 			}
 			blocks := append([]*summary.Block{b.Slice(pane.Span{From: t, To: want.Span.To})}, r.Blocks[n+1:]...)
-			return Result{Blocks: blocks, Blank: r.Blank.Union(pane.Spans{{From: want.Span.From, To: t - 1}})}
+			return Result{Blocks: blocks, Blank: r.Blank.Union(pane.Spans{{From: want.Span.From, To: t - 1}}), Took: r.Took}
 		}
 	}
 	if r.Err != nil {
 		return r
 	}
-	return Result{Blank: pane.Spans{want.Span}}
+	return Result{Blank: pane.Spans{want.Span}, Took: r.Took}
 }
 
 // Gather merges each wanted pane over all children, whose sources must be disjoint.
@@ -141,6 +141,7 @@ type merge struct {
 	merger *summary.Merger
 	held   int64
 	err    *wire.Error
+	took   time.Duration
 }
 
 func (m *merge) failed() bool {
@@ -155,7 +156,7 @@ func (m *merge) add(ctx context.Context, child Result) {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.err == nil {
+	if m.took = max(m.took, child.Took); m.err == nil {
 		m.err = child.Err
 	}
 	// One child's blocks are one slice of the work, so live panes get in between those of history.
@@ -191,7 +192,7 @@ func (m *merge) result() Result {
 	if err := guard.Run(func() (err error) { block, err = m.merger.Block(); return err }); err != nil {
 		return Result{Err: wire.ErrorOf(err)}
 	}
-	return Result{Blocks: []*summary.Block{block}}
+	return Result{Blocks: []*summary.Block{block}, Took: m.took}
 }
 
 // outside returns the times that are not in blank.

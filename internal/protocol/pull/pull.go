@@ -8,6 +8,7 @@ package pull
 
 import (
 	"context"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -28,6 +29,8 @@ type Result struct {
 	// Blank holds empty panes, which Blocks leaves out. A day of them then costs no more than one.
 	Blank pane.Spans `cbor:",omitempty"`
 	Err   *wire.Error
+	// Took is how long the slowest contributor spent on this want alone. It is not measured for the newest panes.
+	Took time.Duration `cbor:",omitempty"`
 }
 
 // Contributor is an agent, or a stand-in that answers for one from the raw store.

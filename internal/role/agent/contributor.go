@@ -159,7 +159,8 @@ func panesOf(ctx context.Context, g *generation, store Samples, sources []plan.S
 	}
 	if len(rest) > 0 {
 		for i, result := range g.evaluator.Panes(ctx, store, sources, rest) {
-			results[at[i]].Blocks, results[at[i]].Err = result.Blocks, result.Err
+			result.Blank = results[at[i]].Blank
+			results[at[i]] = result
 		}
 	}
 	return results

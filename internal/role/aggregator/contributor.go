@@ -220,6 +220,7 @@ func (s *shard) halves(ctx context.Context, p *plan.Plan, wants []pull.Want, mid
 		}
 		for i, got := range s.halving(ctx, p, asked, fetch) {
 			sum := sums[i]
+			sum.Took += got.Took
 			if sum.Blank, sum.Blocks = sum.Blank.Union(got.Blank), append(sum.Blocks, got.Blocks...); got.Err != nil {
 				*sum = got
 			} else if sum.Bytes() > s.self.Budget/contributorShare {

@@ -17,6 +17,8 @@ const keepLandings = 2 * time.Minute
 // Whenever one of them lacks a pane, all are pulled at that time, and queries see the new panes together.
 type bundle struct {
 	ledgers []*ledger
+	// pace says which lane pulls its history. The collector's lock guards it.
+	pace pace
 	// storing is held from a lane's first Put until its flights have landed. Otherwise the other lane, on landing
 	// its own flights, would publish some of these panes and not the rest.
 	storing sync.Mutex

@@ -44,6 +44,8 @@ type lane struct {
 	plan    *plan.Plan
 	bundles []*bundle
 	age     age
+	// pace is that of the bundles that a lane of history pulls.
+	pace pace
 	// rest holds, for each ledger whose last pull failed, when to try again.
 	rest map[*ledger]time.Time
 	// picked is the round after which the lane last picked.
@@ -62,9 +64,13 @@ func (c *collector) startLanes(ctx context.Context, g *generation) {
 		classes[class] = append(classes[class], b)
 	}
 	for _, bundles := range classes {
-		for _, age := range []age{live, history} {
-			l := &lane{collector: c, plan: g.plan, bundles: bundles, age: age, rest: map[*ledger]time.Time{}}
+		start := func(age age, pace pace) {
+			l := &lane{collector: c, plan: g.plan, bundles: bundles, age: age, pace: pace, rest: map[*ledger]time.Time{}}
 			c.lanes.Go(func() { l.run(ctx) })
+		}
+		start(live, 0)
+		for pace := range paces {
+			start(history, pace)
 		}
 	}
 }
@@ -98,7 +104,7 @@ func (l *lane) pick() []convoy {
 	var all, stale pane.Spans
 	for _, b := range l.bundles {
 		for _, ledger := range b.ledgers {
-			if _, resting := l.rest[ledger]; resting {
+			if _, resting := l.rest[ledger]; resting || l.age == history && b.pace != l.pace {
 				continue
 			}
 			if lacks := ledger.needed(l.share(ledger)); len(lacks) > 0 {
@@ -266,6 +272,9 @@ func (l *lane) land(c convoy, parts [][]pull.Result) (news bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.age == history {
+		c.bundle.pace = c.bundle.pace.after(parts, l.deep)
+	}
 	landing := newLanding()
 	for i, f := range c.flights {
 		panes := len(f.ledger.summary.Grid.Times(f.span))
