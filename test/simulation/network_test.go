@@ -63,6 +63,8 @@ type fate struct {
 	loseRequest, loseReply bool
 	// holdReply keeps the reply until it is closed.
 	holdReply <-chan struct{}
+	// midReply runs once the caller has the start of a reply that is sent in parts.
+	midReply func()
 }
 
 // life is one run of one node, from its start to its crash.
@@ -173,7 +175,17 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 				outcomes <- out
 				return
 			}
-			reply, err := serve(serving, callee)
+			var start []byte
+			reply, err := serve(wire.WithAhead(serving, func(part []byte) error { start = append(start, part...); return nil }), callee)
+			if start != nil {
+				if reply = append(start, reply...); n.travel(hungUp, dice, to, l.id) {
+					wire.Progress(ctx)
+				}
+				if scripted.midReply != nil {
+					scripted.midReply()
+				}
+				await.Sleep(serving, time.Millisecond)
+			}
 			if await.Sleep(serving, after); scripted.holdReply != nil {
 				select {
 				case <-scripted.holdReply:

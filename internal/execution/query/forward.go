@@ -48,11 +48,13 @@ func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
 
 // AnswerPeer answers a forwarded request with a *render.Text. It never reads raw, so asking two engines
 // at once is cheap. It returns nil if the request needs anything more, and the asker then evaluates it.
-func (e *Answerer) AnswerPeer(ctx context.Context, req Request) (answer *Answer) {
+//
+// Offer gets each chunk as soon as it is rendered, on any goroutine, so that it can travel while the rest is evaluated.
+func (e *Answerer) AnswerPeer(ctx context.Context, req Request, offer func(*render.Chunk)) (answer *Answer) {
 	req.Origin = FromSummary
 	_ = e.withReader(ctx, req.kind, func(ctx context.Context, reader *rawReader) error {
 		r := e.newRequest(req, reader)
-		r.fromPeer = true
+		r.fromPeer, r.offer = true, offer
 		err := r.trySummaries(ctx)
 		if _, rendered := r.answer.Value.(*render.Text); err == nil && rendered {
 			answer = r.answer

@@ -126,6 +126,9 @@ func (rd *renderer) render(ctx context.Context, which run) error {
 		if rd.room.Add(-int64(part.bytes)) < 0 {
 			return errNoText
 		}
+		if r.offer != nil {
+			r.offer(part.chunk)
+		}
 		if from = to; !slices.Contains(part.revisions, 0) {
 			r.active.parts.Put(key, *part, part.bytes)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
@@ -26,8 +27,9 @@ type request struct {
 	arrival int64
 	reader  *rawReader
 	answer  *Answer
-	// fromPeer is set if another engine forwarded the request.
+	// fromPeer and offer are set if another engine forwarded the request.
 	fromPeer bool
+	offer    func(*render.Chunk)
 	// mayStartAgain is set if the request may end with errRecovered.
 	mayStartAgain bool
 

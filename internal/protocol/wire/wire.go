@@ -71,16 +71,22 @@ func (m Method[Request, Reply]) Call(ctx context.Context, t Transport, to Peer, 
 
 // Handle serves m with f.
 func (m Method[Request, Reply]) Handle(s Server, f func(context.Context, Request) (Reply, error)) {
-	s.Serve(m.Name, func(ctx context.Context, body []byte) ([]byte, error) {
-		var request Request
-		if err := Decoder.Unmarshal(body, &request); err != nil {
-			return nil, Errorf(Invalid, "%s: %v", m.Name, err)
-		}
+	serveDecoded(s, m.Name, func(ctx context.Context, request Request) ([]byte, error) {
 		reply, err := f(ctx, request)
 		if err != nil {
 			return nil, err
 		}
 		return cbor.Marshal(reply)
+	})
+}
+
+func serveDecoded[Request any](s Server, method string, f func(context.Context, Request) ([]byte, error)) {
+	s.Serve(method, func(ctx context.Context, body []byte) ([]byte, error) {
+		var request Request
+		if err := Decoder.Unmarshal(body, &request); err != nil {
+			return nil, Errorf(Invalid, "%s: %v", method, err)
+		}
+		return f(ctx, request)
 	})
 }
 
@@ -159,7 +165,11 @@ func (s HTTPServer) Serve(method string, handler Handler) {
 			body, err = readBody(r.Body, r.ContentLength, maxRequest, "the request")
 		}
 		if err == nil {
-			body, err = handler(ctx, body)
+			early := &earlyReply{w: w}
+			if body, err = handler(WithAhead(ctx, early.send), body); early.begun {
+				early.finish(body, err)
+				return
+			}
 		}
 		status := http.StatusOK
 		if err != nil {

@@ -13,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
-var answerMethod = wire.Method[answerRequest, answerReply]{Name: "engine/answer2"}
+var answerMethod = wire.Stream[answerRequest, render.Parcel, answerReply]{Name: "engine/answer2"}
 
 // hedgeWorkAfter is how long one holder has for a query or a read before the next is asked as well.
 const hedgeWorkAfter = 30 * time.Millisecond
@@ -30,7 +30,7 @@ type answerRequest struct {
 
 type answerReply struct {
 	// Result is nil if the asker must evaluate the query itself.
-	Result            *render.Parcel
+	Result            *render.Outline
 	Warnings, Infos   []string `cbor:",omitempty"`
 	Generation        uint64
 	RelativeError     float64
@@ -46,7 +46,7 @@ type answerReply struct {
 //
 // Nothing goes to the client until one holder's reply is whole. Two copies of a summary are seldom equally fresh, so a second
 // holder could not finish what the first began: the answer would show some series with a write and others without it.
-// The wait is short, since a reply has only the chunks that changed, and those without their times.
+// The wait is short: a reply has only the chunks that changed, without their times, and each leaves as soon as it is rendered.
 func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req query.Request, earlier *render.Text) (*query.Answer, bool) {
 	c := e.choose(summaries)
 	if c.serves(c.own) {
@@ -58,17 +58,17 @@ func (e *Engine) Forward(ctx context.Context, summaries []*plan.Summary, req que
 	}
 	answer, err := ask(ctx, h, c.peers[:c.hopeful], func(ctx context.Context, peer wire.Peer) (*query.Answer, error) {
 		sent := e.clock.now().UnixMilli()
-		reply, err := answerMethod.Call(ctx, e.peers, peer, request)
+		parcels, reply, err := answerMethod.Call(ctx, e.peers, peer, request)
 		if err != nil {
 			return nil, err
 		}
 		e.holders.served(peer, c.keys, reply.Newest)
-		return reply.answer(req, earlier, sent)
+		return reply.answer(req, parcels, earlier, sent)
 	}, nil)
 	return answer, err == nil
 }
 
-func (e *Engine) answer(ctx context.Context, request answerRequest) (reply answerReply, _ error) {
+func (e *Engine) answer(ctx context.Context, request answerRequest, send func(render.Parcel) error) (reply answerReply, _ error) {
 	arrived := e.clock.now().UnixMilli()
 	if err := request.Request.Validate(); err != nil {
 		return reply, wire.Errorf(wire.Invalid, "%s: %v", answerMethod.Name, err)
@@ -76,15 +76,17 @@ func (e *Engine) answer(ctx context.Context, request answerRequest) (reply answe
 	if !e.servesPeer(ctx, request.Keys, request.Floor) {
 		return reply, wire.Errorf(wire.NotReady, "engine %s does not serve the summaries %v", e.id, request.Keys)
 	}
-	a := e.Queries.AnswerPeer(ctx, request.Request)
+	sender := render.NewSender(request.Have, send)
+	defer sender.Close()
+	a := e.Queries.AnswerPeer(ctx, request.Request, sender.Offer)
 	if a == nil {
 		return reply, nil
 	}
 	defer a.Close()
-	parcel, err := a.Value.(*render.Text).Send(request.Have)
+	outline, err := sender.Finish(a.Value.(*render.Text))
 	held, _ := e.holdings(request.Keys)
 	reply = answerReply{
-		Result: &parcel, Generation: a.Generation, RelativeError: a.RelativeError,
+		Result: outline, Generation: a.Generation, RelativeError: a.RelativeError,
 		EvaluatedAt: a.EvaluatedAt, AsOf: a.AsOf, SourcesBehind: a.SourcesBehind, Clock: arrived, Newest: held.newest(),
 	}
 	reply.Warnings, reply.Infos = a.Annotations.AsStrings(request.Request.Query, 0, 0)
@@ -92,12 +94,12 @@ func (e *Engine) answer(ctx context.Context, request answerRequest) (reply answe
 }
 
 // answer states as_of by the clock that sent was read from. It returns nil if there is no answer that is fresh enough.
-func (r answerReply) answer(req query.Request, earlier *render.Text, sent int64) (*query.Answer, error) {
+func (r answerReply) answer(req query.Request, parcels []render.Parcel, earlier *render.Text, sent int64) (*query.Answer, error) {
 	asOf := r.AsOf - max(0, r.Clock-sent)
 	if r.Result == nil || asOf < sent-req.MaxLag.Milliseconds() {
 		return nil, nil
 	}
-	text, err := r.Result.Open(earlier, req.Step == 0)
+	text, err := r.Result.Fill(parcels, earlier, req.Step == 0)
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,8 @@ type program struct {
 	// cut is a topk or bottomk above root. It is judged rather than evaluated, as its members may swap.
 	cut *parser.AggregateExpr
 	k   int
+	// estimated says that summaries may give an estimate.
+	estimated bool
 
 	series dictionary
 	// contest gives each series' group of cut.
@@ -80,6 +82,7 @@ func (c *compiler) program(text string) *program {
 		p.err = err
 		return p
 	}
+	p.estimated = mayEstimate(expr)
 	if a, ok := dialect.Unparen(expr).(*parser.AggregateExpr); ok && (a.Op == parser.TOPK || a.Op == parser.BOTTOMK) {
 		if k, ok := number(a.Param); ok {
 			p.cut, p.k, expr = a, int(k), a.Expr

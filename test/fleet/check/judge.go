@@ -39,6 +39,8 @@ type Points struct {
 	Exact int64 `json:"exact"`
 	// Interval points depended on a write in flight, so a range of values was accepted.
 	Interval int64 `json:"interval"`
+	// Rounded points are those of either kind in answers that were rounded.
+	Rounded int64 `json:"rounded"`
 	// sharp is the newest step that had points, all of them exact and without an error bound, or 0.
 	sharp int64
 }
@@ -52,6 +54,9 @@ type returned struct {
 func (p *program) judge(r *Response, c claim, times []int64, target float64) (Points, *fault) {
 	var points Points
 	steps, largest, f := p.sort(r, c, times)
+	if f == nil && p.rounded(c) {
+		f = judgeRounding(r)
+	}
 	if f != nil {
 		return points, f
 	}
@@ -78,8 +83,14 @@ func (p *program) judgeStep(t int64, step []returned, c claim, shown []bool, poi
 	clear(shown)
 	for _, got := range step {
 		want := values[got.series]
-		if !want.within(c.bound).holds(got.value) {
-			return wrong("%s at %d is %v, want %v within %+v", p.series.labels[got.series], t, got.value, want, c.bound)
+		allowed := c.bound
+		if p.rounded(c) {
+			if points.Rounded++; want.whole() {
+				allowed = bound{}
+			}
+		}
+		if !want.within(allowed).holds(got.value) {
+			return wrong("%s at %d is %v, want %v within %+v", p.series.labels[got.series], t, got.value, want, allowed)
 		}
 		shown[got.series] = true
 		if want.doubt {

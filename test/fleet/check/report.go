@@ -164,7 +164,7 @@ func Summarize(results []*Result) *Report {
 		r.Verdicts[a.Verdict]++
 		r.Bytes += a.Body.Length + int64(len(a.Tail))
 		r.Warnings += min(1, len(a.Envelope.Warnings))
-		r.Points = Points{Exact: r.Points.Exact + a.Points.Exact, Interval: r.Points.Interval + a.Points.Interval}
+		r.Points = Points{Exact: r.Points.Exact + a.Points.Exact, Interval: r.Points.Interval + a.Points.Interval, Rounded: r.Points.Rounded + a.Points.Rounded}
 		if r.Totals.add(a); a.newest {
 			r.Newest++
 		}

@@ -71,10 +71,19 @@ var rareBugs = []bug{
 		"internal/execution/query/answerer.go", "if e.CheckClock != nil {", "if false {",
 	}}},
 	{"TestAnEngineStatesAPeersFreshnessByItsOwnClock/forwarded", []edit{{
-		"internal/role/engine/forward.go", "h.AsOf -= max(0, h.Clock-sent)", "",
+		"internal/role/engine/forward.go", "r.AsOf - max(0, r.Clock-sent)", "r.AsOf",
 	}}},
 	{"TestAnEngineStatesAPeersFreshnessByItsOwnClock/read", []edit{{
 		"internal/role/engine/view.go", "coverage.Runs[i].AsOf -= v.ahead", "_ = i",
+	}}},
+	{"TestAHolderIsLostInMidAnswer/crash", []edit{{
+		"internal/execution/query/parts.go", "part.worst += rounded * (1 + part.worst)", "_ = rounded",
+	}}},
+	{"TestAHolderIsLostInMidAnswer/pause", []edit{{
+		"internal/role/engine/hedge.go", "if next = time.After(h.after); h.patience > 0 {", "if next = nil; h.patience > 0 {",
+	}}},
+	{"TestAHolderIsLostInMidAnswer/neither", []edit{{
+		"internal/execution/query/render/chunk.go", "sha256.Sum256(c.text)", "sha256.Sum256(c.text[:min(len(c.text), 20)])",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/planned_apart", []edit{{
 		"internal/execution/query/leaf.go", "	passOverTorn(r.leaves)\n", "",

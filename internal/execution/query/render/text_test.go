@@ -6,9 +6,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"testing"
 
-	"github.com/fxamacker/cbor/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -36,15 +36,23 @@ func array(t *Text) []byte {
 	return append(append([]byte("["), bytes.Join(series, []byte(","))...), ']')
 }
 
+func send(t testing.TB, text, held *Text) (outline *Outline, parcels []Parcel) {
+	var mu sync.Mutex
+	outline, err := NewSender(held.Tags(), func(p Parcel) error {
+		mu.Lock()
+		defer mu.Unlock()
+		parcels = append(parcels, p)
+		return nil
+	}).Finish(text)
+	require.NoError(t, err)
+	return outline, parcels
+}
+
 func travel(t *testing.T, text, held *Text) (received *Text, chunksSent int) {
-	parcel, err := text.Send(held.Tags())
+	outline, parcels := send(t, text, held)
+	received, err := outline.Fill(parcels, held, false)
 	require.NoError(t, err)
-	for _, c := range parcel.Chunks {
-		chunksSent += min(1, len(c.Text))
-	}
-	received, err = parcel.Open(held, false)
-	require.NoError(t, err)
-	return received, chunksSent
+	return received, len(parcels)
 }
 
 func TestTextIsTheSameAfterTravel(t *testing.T) {
@@ -111,36 +119,34 @@ func TestRoundingKeepsTheShapeOfASeries(t *testing.T) {
 }
 
 func FuzzParcel(f *testing.F) {
-	parcel, _ := example(1).Send(nil)
-	sent, _ := cbor.Marshal(parcel)
-	f.Add(sent)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var p Parcel
-		if cbor.Unmarshal(data, &p) != nil {
-			return
+	for _, c := range example(1).chunks {
+		f.Add(c.text, 3, []byte{0, 3})
+	}
+	f.Fuzz(func(t *testing.T, text []byte, series int, lacking []byte) {
+		held := example(2)
+		o := Outline{Series: series, Chunks: []Tag{held.Tags()[0], (&Chunk{text: text}).Tag()}}
+		for _, i := range lacking {
+			o.Lacking = append(o.Lacking, int(i))
 		}
-		for i, c := range p.Chunks {
-			p.Chunks[i].Tag = (&Chunk{text: c.Text}).Tag()
-		}
-		if text, err := p.Open(example(2), false); err == nil {
+		if text, err := o.Fill([]Parcel{{Text: text}}, held, false); err == nil {
 			again, _ := travel(t, text, nil)
 			require.Equal(t, array(text), array(again))
 		}
 	})
 }
 
-func TestADamagedParcelIsRefused(t *testing.T) {
-	for _, damage := range []func(*Parcel){
-		func(p *Parcel) { p.Chunks[0].Text = bytes.Replace(p.Chunks[0].Text, []byte("3"), []byte("4"), 1) },
-		func(p *Parcel) { p.Chunks[1].Text = nil },
-		func(p *Parcel) { p.Chunks = p.Chunks[:1] },
-		func(p *Parcel) { p.Series-- },
-		func(p *Parcel) { p.Lacking = []int{0, 1} },
+func TestADamagedTextIsRefused(t *testing.T) {
+	for _, damage := range []func(*Outline, []Parcel){
+		func(_ *Outline, p []Parcel) { p[0].Text = bytes.Replace(p[0].Text, []byte("x"), []byte("z"), 1) },
+		func(_ *Outline, p []Parcel) { p[1] = p[0] },
+		func(_ *Outline, p []Parcel) { p[1].Text = p[1].Text[:len(p[1].Text)-1] },
+		func(o *Outline, _ []Parcel) { o.Chunks = o.Chunks[:1] },
+		func(o *Outline, _ []Parcel) { o.Series-- },
+		func(o *Outline, _ []Parcel) { o.Lacking = []int{0, 1} },
 	} {
-		p, err := example(1).Send(nil)
-		require.NoError(t, err)
-		damage(&p)
-		_, err = p.Open(nil, false)
+		outline, parcels := send(t, example(1), nil)
+		damage(outline, parcels)
+		_, err := outline.Fill(parcels, nil, false)
 		require.ErrorIs(t, err, errBadChunk)
 	}
 }

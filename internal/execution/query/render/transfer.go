@@ -1,7 +1,10 @@
 package render
 
 import (
+	"bytes"
+	"errors"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
@@ -16,27 +19,27 @@ const (
 	largestChunk = 1 << 30
 )
 
-// The options are valid. Both are safe for concurrent use.
+// The options are valid.
 var (
-	packer, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(packers))
-	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(largestChunk), zstd.WithDecoderConcurrency(packers))
+	packers = sync.Pool{New: func() any {
+		packer, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(128<<10), zstd.WithEncoderConcurrency(1))
+		return packer
+	}}
+	unpacker, _ = zstd.NewReader(nil, zstd.WithDecoderMaxMemory(largestChunk))
 )
 
-const packers = 8
-
-// Parcel is a Text on its way to another engine, without the chunks that that engine has.
-type Parcel struct {
+// Outline is a Text without its chunks, which travel before it or are at the receiver already.
+type Outline struct {
 	_      struct{} `cbor:",toarray"`
 	Series int
 	// Lacking lists, in order, each series that a chunk has no point of, as series*len(Chunks)+chunk.
 	Lacking []int
-	Chunks  []ParcelChunk
+	Chunks  []Tag
 }
 
-// ParcelChunk has no text if the receiver has a chunk with that tag.
-type ParcelChunk struct {
+// Parcel is a chunk on its way.
+type Parcel struct {
 	_      struct{} `cbor:",toarray"`
-	Tag    Tag
 	Text   []byte
 	Packed bool
 }
@@ -49,57 +52,113 @@ func (t *Text) Tags() (tags []Tag) {
 	return tags
 }
 
-// Send returns t for an engine that has the chunks with some tags.
-func (t *Text) Send(have []Tag) (Parcel, error) {
-	p := Parcel{Series: t.count, Chunks: make([]ParcelChunk, len(t.chunks))}
-	for i, place := range t.places {
-		if place < 0 {
-			p.Lacking = append(p.Lacking, i)
-		}
-	}
-	var group errgroup.Group
-	for i, c := range t.chunks {
-		out := &p.Chunks[i]
-		if out.Tag = c.Tag(); slices.Contains(have, out.Tag) {
-			continue
-		}
-		if out.Text, out.Packed = c.text, len(c.text) > packAbove; out.Packed {
-			group.Go(func() error { return guard.Run(func() error { out.Text = packer.EncodeAll(c.text, nil); return nil }) })
-		}
-	}
-	return p, group.Wait()
+// Sender sends one text to another engine.
+type Sender struct {
+	send    func(Parcel) error
+	packing errgroup.Group
+
+	mu sync.Mutex
+	// has names the chunks that the receiver has, or that are on their way.
+	has map[Tag]bool
 }
 
-// Open returns the text. Its sender was given the tags of held.
-func (p Parcel) Open(held *Text, instant bool) (*Text, error) {
-	t, have := &Text{instant: instant, count: p.Series, chunks: make([]*Chunk, len(p.Chunks))}, held.Tags()
-	var group errgroup.Group
-	for i, in := range p.Chunks {
-		if n := slices.Index(have, in.Tag); n >= 0 {
-			t.chunks[i] = held.chunks[n]
-			continue
+// NewSender returns a sender to an engine that has the chunks with some tags. The caller must close it.
+func NewSender(have []Tag, send func(Parcel) error) *Sender {
+	s := &Sender{send: send, has: make(map[Tag]bool, len(have))}
+	for _, tag := range have {
+		s.has[tag] = true
+	}
+	return s
+}
+
+// Offer sends a chunk that the receiver lacks, without waiting. It need not end up in the text. Any goroutine may call it.
+func (s *Sender) Offer(c *Chunk) {
+	tag := c.Tag()
+	s.mu.Lock()
+	had := s.has[tag]
+	s.has[tag] = true
+	s.mu.Unlock()
+	if had {
+		return
+	}
+	s.packing.Go(func() error {
+		return guard.Run(func() error {
+			p, err := pack(c)
+			if err != nil {
+				return err
+			}
+			return s.send(p)
+		})
+	})
+}
+
+func pack(c *Chunk) (Parcel, error) {
+	if len(c.text) <= packAbove {
+		return Parcel{Text: c.text}, nil
+	}
+	var out bytes.Buffer
+	packer := packers.Get().(*zstd.Encoder)
+	defer packers.Put(packer)
+	packer.ResetContentSize(&out, int64(len(c.text)))
+	_, err := packer.Write(c.text)
+	err = errors.Join(err, packer.Close())
+	return Parcel{Text: out.Bytes(), Packed: true}, err
+}
+
+// Finish returns the outline of t, once all its chunks are sent.
+func (s *Sender) Finish(t *Text) (*Outline, error) {
+	for _, c := range t.chunks {
+		s.Offer(c)
+	}
+	o := &Outline{Series: t.count, Chunks: t.Tags()}
+	for i, place := range t.places {
+		if place < 0 {
+			o.Lacking = append(o.Lacking, i)
 		}
-		group.Go(func() error { return guard.Run(func() (err error) { t.chunks[i], err = in.open(); return err }) })
+	}
+	return o, s.packing.Wait()
+}
+
+// Close returns once nothing is being sent.
+func (s *Sender) Close() { _ = s.packing.Wait() } // Finish reports any error that matters.
+
+// Fill returns the text, from the parcels that came before the outline, and the text whose tags the sender was given.
+func (o *Outline) Fill(parcels []Parcel, held *Text, instant bool) (*Text, error) {
+	var group errgroup.Group
+	chunks := make([]*Chunk, len(parcels))
+	for i, p := range parcels {
+		group.Go(func() error { return guard.Run(func() (err error) { chunks[i], err = p.open(); return err }) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	if !t.place(p.Lacking) {
+	if held != nil {
+		chunks = append(chunks, held.chunks...)
+	}
+	t := &Text{instant: instant, count: o.Series}
+	for _, tag := range o.Chunks {
+		i := slices.IndexFunc(chunks, func(c *Chunk) bool { return c.Tag() == tag })
+		if i < 0 {
+			return nil, errBadChunk
+		}
+		t.chunks = append(t.chunks, chunks[i])
+	}
+	if !t.place(o.Lacking) {
 		return nil, errBadChunk
 	}
 	return t, nil
 }
 
-func (in ParcelChunk) open() (c *Chunk, err error) {
-	text := in.Text
-	if in.Packed {
+func (p Parcel) open() (c *Chunk, err error) {
+	text := p.Text
+	if p.Packed {
 		text, err = unpacker.DecodeAll(text, nil)
 	}
 	if err == nil {
 		c, err = parseChunk(text)
 	}
-	if err == nil && c.Tag() != in.Tag {
-		err = errBadChunk
+	if err == nil {
+		c.Tag() // while this goroutine has the text at hand
 	}
 	return c, err
 }
