@@ -269,7 +269,7 @@ func hostsJoinAndLeave(w *world) harm {
 // machineReplaced moves an agent's hosts to a new agent, with another id and an empty disk.
 func machineReplaced(w *world) harm {
 	old := w.victim("agent")
-	return harm{begin: func() { w.Must(w.Stop(syscall.SIGKILL, old)); w.Forget(old) }, during: func() {
+	return harm{begin: func() { w.destroy(old) }, during: func() {
 		successor := w.Make("agent", old.Region)
 		w.Boot(successor)
 		for _, h := range w.Hosts() {

@@ -78,8 +78,7 @@ func cloned(w *world, snapshot func(n *rig.Node, copyDisk func() error) error) h
 			old.GoLive()
 		},
 		mend: func() {
-			w.Must(w.Stop(syscall.SIGKILL, clone))
-			w.Forget(clone)
+			w.destroy(clone)
 			young.SendTo(w.another(original))
 			young.GoLive()
 		},

@@ -186,12 +186,21 @@ func (w *world) awaitWholeStore(back time.Time) {
 			time.Sleep(3 * time.Second) // An audit is costly.
 			return err
 		}
+		return nil
+	}))
+	// An agent that was destroyed just before may have had writes among those lost, and nobody can say that it had none.
+	// Terrace waits for it as for any other, and must then answer again, with a warning.
+	deadline, inDoubt := back.Add(mendWithin), w.faultBegan.Sub(w.agentDestroyed) < mendWithin
+	if inDoubt {
+		deadline = deadline.Add(time.Minute)
+	}
+	w.Must(cluster.AwaitUntil(deadline, "every engine reads the raw store", func() error {
 		r := load.Instant("sum(count_over_time(up[1h]))", time.Now())
 		r.Source = "raw"
 		for _, engine := range w.Engines() {
 			if answer, err := w.Ask(engine, r); err != nil {
 				return err
-			} else if len(answer.Warnings) > 0 {
+			} else if len(answer.Warnings) > 0 && !inDoubt {
 				return fmt.Errorf("%s warns: %v", engine, answer.Warnings)
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -188,8 +187,7 @@ func pairsAgentReplaced(w *world) harm {
 	w.Boot(old)
 	p := newPair(w, old)
 	return harm{mend: p.judge, during: p.awaitScrapes, begin: func() {
-		w.Must(w.Stop(syscall.SIGKILL, old))
-		w.Forget(old)
+		w.destroy(old)
 		p.sendTo(w.one("agent"))
 	}}
 }

@@ -58,6 +58,7 @@ func (w *world) play(e episode) {
 	}
 
 	began := time.Now()
+	w.faultBegan = began
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
 	over := w.Begin(trial.Excuse{Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cut.URLs(), AllEnginesRefuse: h.noRaw})
 	h.begin()

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -33,6 +34,8 @@ type world struct {
 	*trial.World
 	// rollouts counts the faults that met a generation that was still staged.
 	rollouts int
+	// faultBegan is when the present fault did, and agentDestroyed when an agent last went for good, with its disk.
+	faultBegan, agentDestroyed time.Time
 }
 
 var stepped struct {
@@ -94,6 +97,13 @@ func (w *world) liveHost() *trial.Host {
 
 func (w *world) region(name string) rig.Nodes {
 	return w.Nodes.Where(func(n *rig.Node) bool { return n.Region == name })
+}
+
+// destroy kills an agent that never comes back.
+func (w *world) destroy(agent *rig.Node) {
+	w.Must(w.Stop(syscall.SIGKILL, agent))
+	w.Forget(agent)
+	w.agentDestroyed = time.Now()
 }
 
 // awaitWrites waits until each live host that passes a test has had a batch acknowledged that it first sent after a time.
