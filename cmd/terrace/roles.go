@@ -2,12 +2,9 @@ package main
 
 import (
 	"context"
-	"os"
 	"path/filepath"
-	"runtime/debug"
 
 	"github.com/alecthomas/kong"
-	"github.com/alecthomas/units"
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
@@ -65,20 +62,16 @@ func dialRaw(n *node.Node, cfg rawclient.Config) (*rawclient.Remote, error) {
 	return rawclient.Dial(cfg)
 }
 
-// limitMemory has the collector keep garbage from taking a process far past what it is meant to hold.
-func limitMemory(limit units.Base2Bytes) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(limit))
-	}
-}
-
 type agentCommand struct {
 	tierFlags
 	Config agent.Config `embed:""`
 }
 
 func (c agentCommand) Run(ctx context.Context) error {
-	agent.TuneRuntime(ctx, int64(c.Config.Memory))
+	if err := setCeiling(&c.Node, c.Config.Memory, agentHeadroom); err != nil {
+		return err
+	}
+	agent.TuneRuntime(ctx, int64(c.Config.Memory), int64(c.Node.MaxMemory))
 	return c.run(ctx, wire.Agent, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
 		return agent.Run(ctx, n, controller, raw, c.Config)
 	})
@@ -90,7 +83,9 @@ type aggregatorCommand struct {
 }
 
 func (c aggregatorCommand) Run(ctx context.Context) error {
-	limitMemory(c.Config.Memory + 32*units.MiB)
+	if err := setCeiling(&c.Node, c.Config.Memory, aggregatorHeadroom); err != nil {
+		return err
+	}
 	return c.run(ctx, wire.Aggregator, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
 		return aggregator.Run(ctx, n, controller, raw, c.Config)
 	})
@@ -102,7 +97,9 @@ type engineCommand struct {
 }
 
 func (c engineCommand) Run(ctx context.Context) error {
-	limitMemory(c.Config.Memory + 256*units.MiB)
+	if err := setCeiling(&c.Node, c.Config.Memory, engineHeadroom); err != nil {
+		return err
+	}
 	return c.run(ctx, wire.Engine, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
 		return engine.Run(ctx, n, controller, raw, c.Config)
 	})
@@ -115,6 +112,9 @@ type controllerCommand struct {
 }
 
 func (c controllerCommand) Run(ctx context.Context) error {
+	if err := setCeiling(&c.Node, 0, controllerCeiling); err != nil {
+		return err
+	}
 	return node.Run(ctx, wire.Controller, c.Node, func(ctx context.Context, n *node.Node) error {
 		store, err := dialRaw(n, c.Raw)
 		if err != nil {
@@ -133,5 +133,8 @@ type rawCommand struct {
 }
 
 func (c rawCommand) Run(ctx context.Context) error {
+	if err := setCeiling(&c.Node, 0, rawCeiling()); err != nil {
+		return err
+	}
 	return node.Run(ctx, wire.Raw, c.Node, func(ctx context.Context, n *node.Node) error { return raw.Run(ctx, n, c.Config) })
 }

@@ -8,6 +8,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -44,6 +46,7 @@ type upCommand struct {
 	AgentMemory      string           `placeholder:"48MiB" help:"Summary memory of each agent."`
 	AggregatorMemory string           `placeholder:"2GiB" help:"Summary memory of each aggregator."`
 	EngineMemory     string           `placeholder:"12GiB" help:"Summary memory of each engine."`
+	MaxMemory        []string         `placeholder:"ROLE=SIZE" help:"Ceiling of each whole process of a role, such as raw=4GiB."`
 	Raw              rawclient.Config `embed:""`
 	Retention        time.Duration    `placeholder:"35d" help:"How long the embedded store keeps samples, or how long the one at --raw-url is set to."`
 	ReplaceStore     string           `once:"" placeholder:"IDENTITY" help:"Carry on with another raw store. A controller that needs this says so, and gives the identity."`
@@ -66,7 +69,14 @@ func (c *upCommand) Validate() error {
 	if err := web.Validate(c.WebConfig); err != nil {
 		return fmt.Errorf("--web-config %s: %w", c.WebConfig, err)
 	}
-	for _, size := range []string{c.AgentMemory, c.AggregatorMemory, c.EngineMemory} {
+	sizes := []string{c.AgentMemory, c.AggregatorMemory, c.EngineMemory}
+	for role, size := range c.ceilings() {
+		if !slices.Contains(wire.NodeRoles, role) {
+			return fmt.Errorf("--max-memory takes ROLE=SIZE, and %q is none of the roles %v", role, wire.NodeRoles)
+		}
+		sizes = append(sizes, size)
+	}
+	for _, size := range sizes {
 		if _, err := units.ParseBase2Bytes(size); size != "" && err != nil {
 			return fmt.Errorf("%w; give a size such as 48MiB", err)
 		}
@@ -161,11 +171,20 @@ func (c *upCommand) queries() (queries []plan.Query, err error) {
 	return queries, nil
 }
 
+func (c *upCommand) ceilings() map[wire.Role]string {
+	sizes := map[wire.Role]string{}
+	for _, pair := range c.MaxMemory {
+		role, size, _ := strings.Cut(pair, "=")
+		sizes[wire.Role(role)] = size
+	}
+	return sizes
+}
+
 func (c *upCommand) local(settings launch.Settings) launch.Local {
 	return launch.Local{
 		Dir: c.Data, Agents: c.Agents, Aggregators: c.Aggregators, Engines: c.Engines,
 		QueryPort: c.QueryPort, WritePort: c.WritePort, Raw: c.Raw, Certs: c.certs("nodes"), WebConfig: c.WebConfig,
-		Retention: c.Retention, ReplaceStore: c.ReplaceStore, Settings: settings,
+		Retention: c.Retention, ReplaceStore: c.ReplaceStore, Settings: settings, MaxMemory: c.ceilings(),
 		Memory: map[wire.Role]string{wire.Agent: c.AgentMemory, wire.Aggregator: c.AggregatorMemory, wire.Engine: c.EngineMemory},
 	}
 }

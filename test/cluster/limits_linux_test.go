@@ -170,7 +170,7 @@ func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 }
 
 func startCapped(t *testing.T) *Cluster {
-	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}, Args: []string{"--engine-memory=512MiB"}})
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}, Args: []string{"--engine-memory=512MiB", "--max-memory=raw=1GiB,controller=1GiB"}})
 	for _, p := range c.Processes {
 		require.NoError(t, unix.Prlimit(p.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCap, Max: memoryCap}, nil))
 	}

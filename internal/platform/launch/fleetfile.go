@@ -209,7 +209,7 @@ func (f *Fleet) add(keys *machineKeys) error {
 	}
 	for _, role := range []wire.Role{wire.Controller, wire.Raw} {
 		if keys.Settings.Roles.of(role).Memory != 0 {
-			return fmt.Errorf("roles.%s has no memory budget; remove the key", role)
+			return fmt.Errorf("roles.%s has no memory budget; remove the key, and give a ceiling as flags: {max-memory: SIZE}", role)
 		}
 	}
 	return nil

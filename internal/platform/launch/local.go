@@ -28,8 +28,8 @@ type Local struct {
 	QueryPort, WritePort int
 	// Raw names a raw store to use in place of the embedded one, if it has a URL.
 	Raw rawclient.Config
-	// Memory has the budget of each role that does not take its default.
-	Memory map[wire.Role]string
+	// Memory has the budget, and MaxMemory the ceiling, of each role that does not take its default.
+	Memory, MaxMemory map[wire.Role]string
 	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for those that take writes or queries.
 	Certs, WebConfig string
 	// Retention, if set, is how long the raw store keeps samples. ReplaceStore is the controllers' flag.
@@ -96,6 +96,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		p = &Process{Role: role, ID: id, URL: known.of(webConfig) + address}
 		p.lay(l.Dir, address)
 		p.flag("memory", l.Memory[role])
+		p.flag("max-memory", l.MaxMemory[role])
 		p.flag("web-config", webConfig)
 		if l.Certs != "" {
 			address = ports.reserve(id+"/peer", 0)

@@ -5,22 +5,25 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/alecthomas/units"
+
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // Config is the settings that all roles share.
 type Config struct {
-	ID         string     `help:"Name of this node, unique in the cluster. Defaults to the host's name for an agent, and to ROLE-HOST for the others."`
-	Data       string     `help:"Directory for this node's data." required:"" type:"path" placeholder:"DIR"`
-	Listen     string     `help:"Address for writes, queries, metrics and health. Defaults to the role's port on loopback." placeholder:"HOST:PORT"`
-	Certs      string     `help:"Folder with this node's certificate, from terrace certs. Needed to listen beyond loopback." type:"path" placeholder:"DIR"`
-	PeerListen string     `help:"With --certs, the address for other nodes. Defaults to the role's peer port on loopback." placeholder:"HOST:PORT"`
-	Advertise  string     `help:"URL at which other nodes reach this one. Defaults to the address that it listens on for them." placeholder:"URL"`
-	WebConfig  string     `help:"TLS and authentication for --listen, in the form of Prometheus's web configuration." type:"path" placeholder:"FILE"`
-	HealthOnly bool       `help:"Serve only /metrics and health at --listen: no writes or queries."`
-	Region     string     `help:"Region. Agents are served by aggregators of their own region first."`
-	LogLevel   slog.Level `help:"Least level logged: debug, info, warn or error." default:"info"`
-	LogFormat  string     `help:"Form of the log: logfmt or json." enum:"logfmt,json" default:"logfmt"`
+	ID         string           `help:"Name of this node, unique in the cluster. Defaults to the host's name for an agent, and to ROLE-HOST for the others."`
+	Data       string           `help:"Directory for this node's data." required:"" type:"path" placeholder:"DIR"`
+	Listen     string           `help:"Address for writes, queries, metrics and health. Defaults to the role's port on loopback." placeholder:"HOST:PORT"`
+	Certs      string           `help:"Folder with this node's certificate, from terrace certs. Needed to listen beyond loopback." type:"path" placeholder:"DIR"`
+	PeerListen string           `help:"With --certs, the address for other nodes. Defaults to the role's peer port on loopback." placeholder:"HOST:PORT"`
+	Advertise  string           `help:"URL at which other nodes reach this one. Defaults to the address that it listens on for them." placeholder:"URL"`
+	WebConfig  string           `help:"TLS and authentication for --listen, in the form of Prometheus's web configuration." type:"path" placeholder:"FILE"`
+	HealthOnly bool             `help:"Serve only /metrics and health at --listen: no writes or queries."`
+	Region     string           `help:"Region. Agents are served by aggregators of their own region first."`
+	MaxMemory  units.Base2Bytes `placeholder:"SIZE" help:"Ceiling of the whole process, past which it refuses work. Defaults to --memory plus 976MiB for an agent, 64MiB for an aggregator and 320MiB for an engine; to 4GiB for a controller; and to 80% of the machine or container for the raw store."`
+	LogLevel   slog.Level       `help:"Least level logged: debug, info, warn or error." default:"info"`
+	LogFormat  string           `help:"Form of the log: logfmt or json." enum:"logfmt,json" default:"logfmt"`
 	// Supervised is set by terrace up and terrace start. See supervised.go.
 	Supervised bool `hidden:""`
 }

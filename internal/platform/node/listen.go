@@ -89,7 +89,7 @@ func (l *listeners) onLoopback() bool {
 
 // serve names the caller of every request. It calls stop if a listener fails.
 func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error)) {
-	handler := n.whenStarted(n.Public)
+	handler := charged(n.Memory, n.whenStarted(n.Public))
 	server := func(handle http.HandlerFunc) *http.Server {
 		s := &http.Server{
 			Handler: handle, ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
@@ -125,7 +125,7 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 				"use 127.0.0.1, or have your proxy send that as Host", http.StatusForbidden)
 			return
 		}
-		if cfg.HealthOnly && !slices.Contains([]string{"/metrics", "/-/healthy", "/-/ready"}, r.URL.Path) {
+		if cfg.HealthOnly && !slices.Contains(healthPaths, r.URL.Path) {
 			http.Error(w, "this port serves only /metrics and health; ask an engine, or give this node a web_config of its own", http.StatusForbidden)
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -28,8 +29,10 @@ type Node struct {
 	Transport wire.Transport
 	// Credential is nil in a cluster without certificates.
 	Credential *certs.Credential
-	Log        *slog.Logger
-	Metrics    prometheus.Registerer
+	// Memory is nil in a process that has no ceiling, such as a test.
+	Memory  *memory.Account
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 
 	ready atomic.Pointer[func() error]
 	// started is closed when users' requests need wait no longer. See whenStarted.

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -75,6 +76,12 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		Log:        cfg.logger().With("role", role, "id", cfg.ID),
 		Metrics:    metrics,
 		started:    make(chan struct{}),
+	}
+	if cfg.MaxMemory > 0 {
+		measuring, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		n.Memory = memory.ForProcess(measuring, int64(cfg.MaxMemory))
+		registerMemory(metrics, n.Memory)
 	}
 	slog.SetDefault(n.Log) // for package guard, which runs where no logger reaches
 	wire.ServePing(n.Peers)

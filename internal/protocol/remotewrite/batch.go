@@ -36,6 +36,8 @@ type problem struct {
 	series string
 	times  []int64
 	cause  string
+	// forNow is that of the store's refusal.
+	forNow bool
 }
 
 // maxNamed is how many problems an answer spells out.
@@ -59,11 +61,15 @@ func (b *batch) refuse(p problem) {
 }
 
 func (b *batch) refuseTimes(i int, times []int64, cause string) {
+	b.refuseSamples(rawclient.Refusal{Series: i, Times: times, Cause: cause})
+}
+
+func (b *batch) refuseSamples(r rawclient.Refusal) {
 	var pairs []labels.Label
 	if len(b.problems) < maxNamed {
-		b.series[i].Labels.Range(func(l labels.Label) { pairs = append(pairs, l) })
+		b.series[r.Series].Labels.Range(func(l labels.Label) { pairs = append(pairs, l) })
 	}
-	b.refuse(problem{b.origin[i], describe(pairs), times, cause})
+	b.refuse(problem{b.origin[r.Series], describe(pairs), r.Times, r.Cause, r.ForNow})
 }
 
 // describe names a series in one line of bounded length, however bad its labels are.
@@ -223,7 +229,7 @@ func (b *batch) settle(refusals []rawclient.Refusal) (written tally) {
 				b.count(&written, r.Series, samples[at], -1)
 			}
 		}
-		b.refuseTimes(r.Series, r.Times, r.Cause)
+		b.refuseSamples(r)
 	}
 	return written
 }

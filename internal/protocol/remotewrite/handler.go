@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -42,7 +43,6 @@ func recycle(buf *bytes.Buffer) {
 type Receiver struct {
 	write    func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
 	limits   Limits
-	bodies   bodies
 	inFlight *semaphore.Weighted
 	requests *prometheus.CounterVec
 	samples  *prometheus.CounterVec
@@ -142,7 +142,7 @@ func (r *Receiver) Forwarded(write func(context.Context, []rawclient.Series, *ra
 			r.settle(b, refusals)
 			for _, p := range b.problems {
 				if len(p.times) > 0 {
-					reply.Refusals = append(reply.Refusals, rawclient.Refusal{Series: p.origin, Times: p.times, Cause: p.cause})
+					reply.Refusals = append(reply.Refusals, rawclient.Refusal{Series: p.origin, Times: p.times, Cause: p.cause, ForNow: p.forNow})
 				}
 			}
 			return nil
@@ -195,13 +195,11 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 	}
 	body := buffers.Get().(*bytes.Buffer)
 	defer recycle(body)
-	held := &heldBody{all: &r.bodies, limit: int64(max(r.limits.InFlightBytes, r.limits.BodyBytes))}
-	defer held.release()
-	size, err := r.readBody(w, req, body, held)
+	size, err := r.readBody(w, req, body)
 	if err != nil {
 		return err
 	}
-	room := &share{all: r.inFlight, most: r.limits.InFlightBytes}
+	room := &share{all: r.inFlight, most: r.limits.InFlightBytes, charged: memory.Share{Hold: memory.HoldOf(req.Context())}}
 	defer room.release()
 	var b *batch
 	// A request that outgrows the room that is free starts again, once it has waited its turn for more.
@@ -209,9 +207,15 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 		if !room.await(req.Context(), need) {
 			return errBusy
 		}
-		if b, err = r.decodeBody(body.Bytes(), size, v, room.hold); errors.Is(err, errBusy) {
+		if room.hold(size) {
+			b, err = r.decodeBody(body.Bytes(), size, v, room.hold)
+		}
+		switch {
+		case room.refusal != nil:
+			return noRoom(room.refusal)
+		case errors.Is(err, errBusy):
 			b = nil
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 	}
@@ -220,7 +224,7 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 }
 
 // readBody returns the size that the body decompresses to.
-func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *bytes.Buffer, held *heldBody) (int, error) {
+func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *bytes.Buffer) (int, error) {
 	if req.ContentLength > int64(r.limits.BodyBytes) {
 		return 0, tooLarge("bytes", r.limits.BodyBytes)
 	}
@@ -229,12 +233,12 @@ func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *byte
 	if most < 0 {
 		most = int64(r.limits.BodyBytes)
 	}
-	if err := held.readAll(body, http.MaxBytesReader(w, req.Body, int64(r.limits.BodyBytes)), most); err != nil {
+	if err := readAll(body, http.MaxBytesReader(w, req.Body, int64(r.limits.BodyBytes)), most, memory.HoldOf(req.Context())); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {
 			return 0, tooLarge("bytes", r.limits.BodyBytes)
 		}
-		if errors.Is(err, errBusy) {
-			return 0, errBusy
+		if errors.Is(err, memory.ErrShort) {
+			return 0, noRoom(err)
 		}
 		return 0, failf(http.StatusServiceUnavailable, "the body did not arrive whole: %v", err)
 	}

@@ -3,11 +3,13 @@ package remotewrite
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
-	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 var errBusy = failf(http.StatusServiceUnavailable, "too many writes are in progress: try again")
@@ -15,56 +17,51 @@ var errBusy = failf(http.StatusServiceUnavailable, "too many writes are in progr
 // smallBody is far above what senders put in a request by default.
 const smallBody = 1 << 20
 
-// bodies counts the bytes, as sent, of the requests in progress. The first smallBody bytes of each count as they
-// arrive, and the rest is reserved at once and apart. So large bodies that stall keep no ordinary write out.
-type bodies struct{ small, large atomic.Int64 }
+// writeCopies is how many times over a decoded request is in memory while it is written: beside its own message,
+// in the batch for the log and the raw store, and in the store that takes it.
+const writeCopies = 3
 
-// heldBody is one request's share of them.
-type heldBody struct {
-	all          *bodies
-	limit        int64
-	from         io.Reader
-	small, large int64
-}
-
-// readAll reads a body that has at most size bytes.
-func (h *heldBody) readAll(into *bytes.Buffer, from io.Reader, size int64) error {
-	h.from = io.LimitReader(from, smallBody)
-	if n, err := into.ReadFrom(h); err != nil || n < smallBody {
+// readAll reads a body that has at most size bytes. The node charges it as it arrives. A large one's buffer is made
+// at once, since growing by steps would leave as much again as garbage, so the request is charged in advance.
+func readAll(into *bytes.Buffer, from io.Reader, size int64, hold *memory.Hold) error {
+	if n, err := into.ReadFrom(io.LimitReader(from, smallBody)); err != nil || n < smallBody {
 		return err
 	}
-	if h.large = max(0, size-smallBody); h.all.large.Add(h.large) > h.limit {
-		return errBusy
+	if err := hold.Add(writeCopies * size); err != nil {
+		return err
 	}
-	into.Grow(int(h.large) + bytes.MinRead) // once: growing by steps would leave as much again as garbage
+	defer hold.Add(-writeCopies * size) //nolint:errcheck // Giving back never fails.
+	into.Grow(int(max(0, size-smallBody)) + bytes.MinRead)
 	_, err := into.ReadFrom(from)
 	return err
 }
 
-func (h *heldBody) Read(p []byte) (int, error) {
-	n, err := h.from.Read(p)
-	if h.small += int64(n); h.all.small.Add(int64(n)) > h.limit {
-		return n, errBusy
+// noRoom is the answer to a request that the node has no memory for. A sender would retry a 503 for ever.
+func noRoom(err error) error {
+	if errors.Is(err, memory.ErrTooLarge) {
+		return failf(http.StatusRequestEntityTooLarge, "%v", err)
 	}
-	return n, err
+	return failf(http.StatusServiceUnavailable, "%v", err)
 }
 
-func (h *heldBody) release() {
-	h.all.small.Add(-h.small)
-	h.all.large.Add(-h.large)
-}
-
-// share is one request's part of the memory for decoded requests. That can be far more than its size, since
-// series of version 2.0 share their symbols, and buckets are packed. A request that needs more than most runs alone.
+// share is one request's place among those that are being written. They take turns by their size in memory, which can be
+// far more than their size as sent, since series of version 2.0 share their symbols, and buckets are packed.
+// A request that needs more than most runs alone.
 type share struct {
 	all        *semaphore.Weighted
 	most, held int
 	// asked is the last size that hold was given.
 	asked int
+	// charged is the request's part of the node's memory, and refusal why that could not grow.
+	charged memory.Share
+	refusal error
 }
 
 // hold makes the share cover so many bytes, if it can without waiting. Two that waited would wait for each other.
 func (s *share) hold(bytes int) bool {
+	if s.refusal = s.charged.Cover(writeCopies * int64(bytes)); s.refusal != nil {
+		return false
+	}
 	if s.asked = bytes; min(bytes, s.most) <= s.held {
 		return true
 	}
@@ -93,4 +90,5 @@ func (s *share) await(ctx context.Context, bytes int) bool {
 func (s *share) release() {
 	s.all.Release(int64(s.held))
 	s.held = 0
+	s.charged.Release()
 }

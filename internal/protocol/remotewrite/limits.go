@@ -32,7 +32,7 @@ type Limits struct {
 	Series, Samples int
 	// Labels and LabelBytes bound a series: 256 and 64 KiB.
 	Labels, LabelBytes int
-	// InFlightBytes bounds the requests in progress, both as sent and decoded: 128 MiB. A larger one runs alone.
+	// InFlightBytes bounds the decoded requests that are written at once: 128 MiB. Others wait, and a larger one runs alone.
 	InFlightBytes int
 
 	// verbatim takes native histograms as they are. A log must open whole, whatever was let into it.

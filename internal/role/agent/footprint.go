@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 const (
@@ -25,13 +26,13 @@ const (
 )
 
 // TuneRuntime makes the process a modest guest on its host, until ctx ends. The Go runtime's own variables override it.
-func TuneRuntime(ctx context.Context, budget int64) {
+func TuneRuntime(ctx context.Context, budget, ceiling int64) {
 	setProcessors(1)
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate") { // the heap profile's tables only grow
 		runtime.MemProfileRate = 0
 	}
-	paceCollector(budget, readHeap().live)
-	go followLoad(ctx, budget)
+	paceCollector(budget, ceiling, readHeap().live)
+	go followLoad(ctx, budget, ceiling)
 }
 
 // heap has the bytes that were live at the last collection, that have been allocated since, and that ever were.
@@ -45,13 +46,14 @@ func readHeap() heap {
 }
 
 // paceCollector leaves a small heap restRoom, and has the collector work harder near the budget. An agent with very
-// many series holds more than that for good and would collect without end, so the limit stays above what is live.
-func paceCollector(budget, live int64) {
+// many series holds more than that for good and would collect without end, so the limit stays above what is live,
+// as far as the ceiling allows.
+func paceCollector(budget, ceiling, live int64) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(int(max(gcPercent, 100*restRoom/max(live, restRoom))))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(max(budget+besidesBudget, live/4*5+16<<20))
+		debug.SetMemoryLimit(min(max(budget+besidesBudget, live/4*5+16<<20), memory.CollectorLimit(ceiling)))
 	}
 }
 
@@ -64,7 +66,7 @@ func setProcessors(n int) {
 // followLoad gives a busy agent a second processor, which at rest would only cost memory and wake-ups.
 // Once start-up, a backlog or a backfill is over, it returns memory to the system: an agent at rest collects
 // so seldom that the runtime would keep it for many minutes.
-func followLoad(ctx context.Context, budget int64) {
+func followLoad(ctx context.Context, budget, ceiling int64) {
 	var before heap
 	for wasBusy := true; await.Sleep(ctx, settleInterval); {
 		now := readHeap()
@@ -82,7 +84,7 @@ func followLoad(ctx context.Context, budget int64) {
 			now = readHeap()
 		}
 		if now.live != before.live {
-			paceCollector(budget, now.live)
+			paceCollector(budget, ceiling, now.live)
 		}
 		before, wasBusy = now, busy
 	}
