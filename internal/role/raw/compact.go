@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// Out-of-order samples move to blocks once there are lateHigh, or lateLow and a pause.
+	// Out-of-order samples move to blocks once there are lateHigh, or lateLow and a pause, or sooner if memory is short.
 	// That bounds their index in memory, and the log that a restart reads.
 	lateHigh, lateLow = 25_000_000, 1_000_000
 
@@ -22,7 +22,7 @@ const (
 )
 
 // compactLoop stands in for the TSDB's own, which moves out-of-order samples to blocks only every two hours.
-func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
+func (db *database) compactLoop(ctx context.Context, hasRoom, crowded func() bool) {
 	tick := time.NewTicker(compactTick)
 	defer tick.Stop()
 	var before int64
@@ -34,7 +34,7 @@ func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
 		case <-tick.C:
 		}
 		late := db.late.Load()
-		flush := late >= lateHigh || late >= lateLow && late-before < lateLow/10
+		flush := late >= lateHigh || late >= lateLow && late-before < lateLow/10 || late >= lateLow/10 && crowded()
 		before = late
 		if now := time.Now(); now.Before(notBefore) || !flush && now.Before(due) || db.logs.failure() != nil || !hasRoom() {
 			continue

@@ -20,6 +20,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 const (
@@ -40,6 +41,7 @@ type store struct {
 	lock        fileutil.Releaser
 	families    *families
 	syncSeconds prometheus.Histogram
+	account     *memory.Account
 	clock       clock
 	// space returns the free and total bytes of the disk.
 	space func() (free, total uint64, err error)
@@ -123,7 +125,7 @@ func (s *store) tend(ctx context.Context, db *database) {
 	defer compactor.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	compactor.Go(func() { db.compactLoop(ctx, func() bool { return s.hasRoom(4) == nil }) })
+	compactor.Go(func() { db.compactLoop(ctx, func() bool { return s.hasRoom(4) == nil }, s.account.Crowded) })
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {

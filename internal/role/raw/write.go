@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -87,7 +88,7 @@ func (s *store) write(ctx context.Context, series []rawclient.Series, marker *ra
 	if err = cmp.Or(err, checkMarker(marker, horizon, db.Head().MaxTime())); err != nil {
 		return nil, err
 	}
-	w := write{db: db, series: series, horizon: horizon}
+	w := write{db: db, series: series, horizon: horizon, account: s.account}
 	if err := w.apply(ctx); err != nil {
 		return nil, err
 	}
@@ -119,6 +120,8 @@ type write struct {
 	db      *database
 	series  []rawclient.Series
 	horizon int64
+	// account admits new series. A marker has none, since no write can be acknowledged without it.
+	account *memory.Account
 
 	refusals []rawclient.Refusal
 	// late is set if any series was not in order.
@@ -181,7 +184,11 @@ func (w *write) addInOrder(ctx context.Context) (late []pending, err error) {
 			}
 			s.Samples = s.Samples[:ahead]
 		}
-		var ref storage.SeriesRef
+		ref, admitted := w.admit(app, s)
+		if !admitted {
+			w.refusals = append(w.refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: full, ForNow: true})
+			continue
+		}
 		for j, sample := range s.Samples {
 			inOrder := sample.T > w.db.doubtful
 			if inOrder {
