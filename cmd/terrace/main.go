@@ -27,7 +27,7 @@ type cli struct {
 	Plan      planCommands     `cmd:"" help:"Check, install and undo plans."`
 	Wait      waitCommand      `cmd:"" help:"Wait until the newest generation serves, and reflects every write acknowledged so far."`
 	Status    statusCommand    `cmd:"" help:"Show generations, readiness, lag, late agents and memory."`
-	Node      nodeCommands     `cmd:"" help:"Drain or remove an aggregator or an engine."`
+	Node      nodeCommands     `cmd:"" help:"Drain an aggregator or an engine, or remove a node."`
 
 	Agent      agentCommand      `cmd:"" group:"Roles" help:"Take Remote Write on one host, and summarise it."`
 	Aggregator aggregatorCommand `cmd:"" group:"Roles" help:"Merge the panes of a region's agents."`

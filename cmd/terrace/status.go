@@ -93,7 +93,7 @@ type nodeCommands struct {
 
 type nodeCommand struct {
 	engineFlags
-	ID string `arg:"" help:"Id of an aggregator or an engine."`
+	ID string `arg:"" help:"Id of an aggregator or an engine, or of an agent to remove."`
 }
 
 func (c nodeCommand) Run(ctx context.Context, command *kong.Context) error {

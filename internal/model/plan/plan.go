@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -28,6 +29,12 @@ func (p *Plan) Summary(key pane.Key) *Summary {
 
 // Reserved returns the most that p holds on one agent or aggregator, or on the given engine. A nil p holds nothing.
 func (p *Plan) Reserved(tier Tier, engine string) int64 {
+	return p.ReservedWithin(tier, engine, math.MaxInt64)
+}
+
+// ReservedWithin is Reserved on a node that gives one generation only so many bytes, which may be fewer than the plan was
+// made for. The room that its summaries share shrinks to fit. What is set aside for each of them does not.
+func (p *Plan) ReservedWithin(tier Tier, engine string, share int64) int64 {
 	if p == nil {
 		return 0
 	}
@@ -37,7 +44,7 @@ func (p *Plan) Reserved(tier Tier, engine string) int64 {
 			own, shared = own+r.Bytes, max(shared, r.Shared)
 		}
 	}
-	return own + shared
+	return max(own, min(own+shared, share))
 }
 
 // SetGeneration numbers a plan that is not yet published.

@@ -345,14 +345,47 @@ func TestAGuessNeitherRefusesAPlanNorDropsItsFilters(t *testing.T) {
 }
 
 func TestTheRunningGenerationCounts(t *testing.T) {
+	queries, smaller := []plan.Query{{Expr: `sum by (a) (x)`, Groups: 5000}}, laptop()
+	running := Plan(queries, laptop(), Measured{}, nil).Plan
+	for i := range smaller.Engines {
+		smaller.Engines[i].Budget = running.Summaries[0].Reserved[plan.Engine].Bytes * 4 / 3
+	}
+	small := exprs(`sum(x)`)
+	requireSound(t, Plan(small, smaller, Measured{}, nil), smaller, nil)
+	r := Plan(small, smaller, Measured{}, running)
+	require.False(t, r.Fits)
+	require.Equal(t, plan.Engine, r.Refusal.Tier)
+	require.Zero(t, r.Refusal.Free)
+	require.Contains(t, r.Reason, "first install a plan with no queries")
+}
+
+func TestALoweredBudgetLeavesASmallPlanReplaceable(t *testing.T) {
 	queries, smaller := exprs(`sum by (a) (x)`), laptop()
 	running := Plan(queries, laptop(), Measured{}, nil).Plan
-	smaller.Agents.Memory = running.Reserved(plan.Agent, "")
-	requireSound(t, Plan(queries, smaller, Measured{}, nil), smaller, nil)
-	r := Plan(queries, smaller, Measured{}, running)
-	require.False(t, r.Fits)
-	require.Equal(t, plan.Agent, r.Refusal.Tier)
-	require.Zero(t, r.Refusal.Free)
+	smaller.Agents.Memory, smaller.Aggregators.Memory = smaller.Agents.Memory/4, smaller.Aggregators.Memory/4
+	for i := range smaller.Engines {
+		smaller.Engines[i].Budget /= 4
+	}
+	requireSound(t, Plan(queries, smaller, Measured{}, running), smaller, nil)
+}
+
+func TestASubquerysWorkingMemoryIsPlanned(t *testing.T) {
+	queries := exprs(`max by (svc) (max_over_time(rate(a[5m])[24h:1m]))`)
+	planFor := func(series, agentMemory int64) *Report {
+		topology := laptop()
+		topology.Agents.Memory = agentMemory
+		candidates := Candidates(queries, plan.DefaultSourceLabels())
+		sizes := slices.Repeat([]summary.Size{{Series: series, AgentSeries: series, AgentGroups: 10, Samples: 4 * series}}, len(candidates))
+		return Plan(queries, topology, NewMeasured(candidates, sizes), nil)
+	}
+	onAgents := func(r *Report) bool {
+		return r.Fits && slices.ContainsFunc(r.Plan.Summaries, func(s *plan.Summary) bool { return strings.Contains(s.Input, "max_over_time") })
+	}
+	require.True(t, onAgents(planFor(50, DefaultAgentMemory)))
+	require.False(t, onAgents(planFor(750, DefaultAgentMemory)), "it holds 1,440 values of each series")
+	roomy := planFor(750, 256<<20)
+	require.True(t, onAgents(roomy))
+	require.Greater(t, roomy.Plan.Summaries[0].Reserved[plan.Agent].Bytes, int64(750*1440*16))
 }
 
 func TestEngines(t *testing.T) {

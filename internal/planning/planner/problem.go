@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
@@ -66,6 +67,8 @@ type candidate struct {
 	// first is the spec of the use that proposed it.
 	first     spec
 	perSource bool
+	// working is what an agent holds of its input while it makes a pane.
+	working evaluate.Working
 	// whole is set if engines keep only the leaders of that candidate's groups.
 	whole *candidate
 
@@ -188,6 +191,7 @@ func (p *problem) candidate(f fragment.Fragment, s spec, native bool) *candidate
 			f.K = fragment.MaxK // It keeps as many as its uses turn out to need.
 		}
 		c = &candidate{Fragment: f, input: input, first: s, perSource: p.topology.perSource(&f), measured: p.measured.sizes[id]}
+		c.working = evaluate.WorkingOf(c.summary(s, onAgents))
 		c.firm = !f.Without && slices.ContainsFunc(f.Labels, func(l string) bool { return p.topology.Labels[l] > 0 })
 		p.identities[id], p.candidates = c, append(p.candidates, c)
 	}

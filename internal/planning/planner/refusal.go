@@ -150,6 +150,11 @@ func remedies(s *search, worst *kept, tier int, running *plan.Plan) []string {
 	if text, ok := largerBudgets(s, running); ok {
 		changes = append(changes, text)
 	}
+	if running != nil && tier == engines {
+		if _, _, fits := newProblem(s.queries, s.topology, s.measured).place(nil); fits {
+			changes = append(changes, "first install a plan with no queries, which frees what the running one holds")
+		}
+	}
 	if alone && !edited {
 		changes = append(changes, "remove "+whom)
 	}
@@ -169,7 +174,7 @@ func largerBudgets(s *search, running *plan.Plan) (string, bool) {
 			}
 			bytes := need[tier]
 			for _, e := range t.Engines {
-				bytes = max(bytes, (need[tier]+float64(running.Reserved(tiers[tier], e.ID)))/2)
+				bytes = max(bytes, (need[tier]+float64(heldBy(running, tier, 0, e.ID)))/2)
 			}
 			budgets[tier] = max(roundUp(1.001*bytes/generationShare[tier]), roundUp(1.1*float64(budgets[tier])))
 		}

@@ -30,10 +30,21 @@ type room struct {
 	engine  float64
 }
 
+// heldBy returns what the running plan keeps from a new one on a node. Only engines store panes. A lower tier with no
+// room for both plans gives up the old one, so there it never takes more than its own share.
+func heldBy(running *plan.Plan, tier int, budget int64, engine string) int64 {
+	share := int64(generationShare[tier] * float64(budget))
+	held := running.ReservedWithin(tiers[tier], engine, share)
+	if tier != engines {
+		return min(held, share)
+	}
+	return held
+}
+
 func roomOf(t *Topology, running *plan.Plan) room {
 	free := func(tier int, budget int64, engine string) float64 {
 		share := generationShare[tier] * float64(budget)
-		return math.Floor(max(0, min(share, 2*share-float64(running.Reserved(tiers[tier], engine)))))
+		return math.Floor(max(0, min(share, 2*share-float64(heldBy(running, tier, budget, engine)))))
 	}
 	r := room{bytes: perTier{free(agents, t.Agents.Memory, ""), free(aggregators, t.Aggregators.Memory, "")}}
 	for _, e := range t.Engines {

@@ -67,15 +67,24 @@ func likeEngines(count int, memory int64) []plan.Node {
 // so the caller gives their number and the smallest of their budgets, or 0 for the default.
 func TopologyOf(c *plan.Catalog, agents int, agentBudget int64) Topology {
 	t := Topology{Agents: Nodes{agents, agentBudget}, Shards: len(c.Shards), SourceLabels: c.SourceLabels}
+	var aggregators []plan.Node
 	for _, n := range c.Nodes {
 		switch {
 		case n.Draining:
 		case n.Tier == plan.Engine:
 			t.Engines = append(t.Engines, n)
 		case n.Tier == plan.Aggregator:
-			if t.Aggregators.Count++; t.Aggregators.Count == 1 || n.Budget < t.Aggregators.Memory {
-				t.Aggregators.Memory = n.Budget
-			}
+			aggregators = append(aggregators, n)
+		}
+	}
+	// One that is down still counts, since plans allow for a failure, but its budget limits nothing while another is up.
+	t.Aggregators.Count = len(aggregators)
+	if slices.ContainsFunc(aggregators, func(n plan.Node) bool { return !n.Down }) {
+		aggregators = slices.DeleteFunc(aggregators, func(n plan.Node) bool { return n.Down })
+	}
+	for i, n := range aggregators {
+		if i == 0 || n.Budget < t.Aggregators.Memory {
+			t.Aggregators.Memory = n.Budget
 		}
 	}
 	return t.complete()

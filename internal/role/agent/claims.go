@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -136,7 +135,14 @@ func (c *claims) update(sources []plan.Source, change func(*claim)) {
 
 // where returns the sources whose claims pass a test, sorted. The caller holds mu.
 func (c *claims) where(test func(plan.Source, claim) bool) []plan.Source {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.Claims)), func(s plan.Source) bool { return !test(s, c.Claims[s]) })
+	var sources []plan.Source
+	for source, cl := range c.Claims {
+		if test(source, cl) {
+			sources = append(sources, source)
+		}
+	}
+	slices.Sort(sources)
+	return sources
 }
 
 // takeUp notes claims that only the controller knew of, so that they are released if they stay idle.

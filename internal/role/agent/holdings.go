@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -148,10 +149,11 @@ type gap struct {
 func (h *holdings) missing() []gap {
 	var gaps []gap
 	wanted := pane.Set(h.wanted())
-	for _, source := range slices.Sorted(maps.Keys(h.Sources)) {
-		if lacks := wanted.Subtract(h.Sources[source].Have); len(lacks) > 0 {
-			gaps = append(gaps, gap{source, h.Sources[source].round, lacks[len(lacks)-1]})
+	for source, held := range h.Sources {
+		if lacks := wanted.Subtract(held.Have); len(lacks) > 0 {
+			gaps = append(gaps, gap{source, held.round, lacks[len(lacks)-1]})
 		}
 	}
+	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(a.source, b.source) })
 	return gaps
 }

@@ -44,7 +44,7 @@ func (p *plans) prepare(request pull.PrepareRequest) error {
 	if err != nil {
 		return wire.Errorf(wire.Invalid, "generation %d: %v", number, err)
 	}
-	added := &generation{plan: request.Plan, evaluator: evaluator, reserved: request.Plan.Reserved(plan.Agent, ""), used: map[pane.Key]int64{}}
+	added := &generation{plan: request.Plan, evaluator: evaluator, reserved: request.Plan.ReservedWithin(plan.Agent, "", p.budget/2), used: map[pane.Key]int64{}}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -55,6 +55,11 @@ func (p *plans) prepare(request pull.PrepareRequest) error {
 	if reservedBy(next) > p.budget {
 		// A newer one may have been aborted. If it was not, its aggregator will hand it over again.
 		maps.DeleteFunc(next, func(n uint64, _ *generation) bool { return unlisted(n) })
+	}
+	if reservedBy(next) > p.budget && added.reserved <= p.budget/4 {
+		// The planner gives a generation a quarter, so the older ones were made for larger agents. They must not keep out
+		// a plan that allows for this one. A stand-in answers for them until they are replaced.
+		maps.DeleteFunc(next, func(n uint64, _ *generation) bool { return n < number })
 	}
 	if total := reservedBy(next); total > p.budget {
 		return wire.Errorf(wire.OverBudget, "the plan needs %s of summary memory on an agent that has %s free of %s; shrink the plan, or raise the agent's --memory",

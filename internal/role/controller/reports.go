@@ -135,6 +135,9 @@ func (c *controller) drain(ctx context.Context, r admin.DrainRequest) (wire.Empt
 		case "", admin.Drain, admin.Undrain:
 			return ch.Drain(r.Node, r.Action != admin.Undrain)
 		case admin.Remove:
+			if _, listed := ch.Catalog().Node(r.Node); !listed {
+				return ch.RemoveAgent(r.Node, c.reports.within(recent).Late())
+			}
 			return ch.Remove(r.Node)
 		}
 		return wire.Errorf(wire.Invalid, "the action %.20q is none of drain, undrain and remove", r.Action)

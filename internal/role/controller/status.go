@@ -136,7 +136,7 @@ func (s survey) describeFleet(status *admin.Status) {
 	}
 	status.Fleet.Late, agents.Down = len(late), len(late)
 	status.LateAgents = slices.Sorted(maps.Keys(late))[:min(len(late), examples)]
-	agents.Nodes, agents.Budget = s.Agents()
+	agents.Nodes, agents.Budget = s.Agents(s.reports.Late())
 	status.Tiers = append(status.Tiers, agents)
 }
 

@@ -170,16 +170,6 @@ func (s *State) Sources() (count int) {
 	return count
 }
 
-// Agents counts the agents, and returns the smallest budget that any of them states, or 0.
-func (s *State) Agents() (count int, budget int64) {
-	for _, m := range s.members {
-		if m.Budget > 0 && (budget == 0 || m.Budget < budget) {
-			budget = m.Budget
-		}
-	}
-	return len(s.membersOfAgent), budget
-}
-
 func set[K comparable, V any](records map[K]*V, key K, record *V) {
 	if record == nil {
 		delete(records, key)

@@ -1,0 +1,75 @@
+package rules
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// removed is the budget of a member that an operator has removed. Its record stays, since stand-ins need its claims for
+// the history that it wrote, and its name must not be given to another. If it enrols again, it counts again.
+const removed = -1
+
+// Late returns the members that some aggregator stands in for.
+func (r Reports) Late() map[string]bool {
+	late := map[string]bool{}
+	for _, node := range r {
+		for _, shard := range node.Shards {
+			for _, name := range shard.Late {
+				late[name] = true
+			}
+		}
+	}
+	return late
+}
+
+// working reports whether a member has sources, and answers for them. Agents send no heartbeat, so one without
+// sources cannot be told from one that is gone. It evaluates nothing either way.
+func (s *State) working(name string, late map[string]bool) bool {
+	for source := range s.sourcesOfMember[name] {
+		if _, ok := s.sources[source].held(name); ok {
+			return !late[name]
+		}
+	}
+	return false
+}
+
+// Agents counts the agents, and returns the budget that a plan must fit: the smallest among those that are working.
+// If none is, as in a new cluster, it is the smallest that any states, or 0.
+func (s *State) Agents(late map[string]bool) (count int, budget int64) {
+	var ofAny int64
+	lower := func(least *int64, to int64) {
+		if to > 0 && (*least == 0 || to < *least) {
+			*least = to
+		}
+	}
+	for _, names := range s.membersOfAgent {
+		counted := false
+		for name := range names {
+			m := s.members[name]
+			counted = counted || m.Budget != removed
+			if lower(&ofAny, m.Budget); s.working(name, late) {
+				lower(&budget, m.Budget)
+			}
+		}
+		if counted {
+			count++
+		}
+	}
+	return count, cmp.Or(budget, ofAny)
+}
+
+// RemoveAgent has an agent that has stopped count no more. An unknown id is already removed.
+func (c *Change) RemoveAgent(id string, late map[string]bool) error {
+	names := c.membersOfAgent.sorted(id)
+	if slices.ContainsFunc(names, func(name string) bool { return c.members[name].Budget != removed && c.working(name, late) }) {
+		return wire.Errorf(wire.Invalid, "the agent %s still answers for its sources; stop it, and remove it once terrace status lists it as late", id)
+	}
+	for _, name := range names {
+		m := *c.members[name]
+		m.Budget = removed
+		c.putMember(name, &m)
+	}
+	return nil
+}
