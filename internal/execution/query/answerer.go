@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -130,7 +131,14 @@ func (e *Answerer) try(ctx context.Context, req Request, began time.Time, first 
 		}
 		r = e.newRequest(req, reader)
 		r.mayStartAgain = first
-		return r.run(ctx)
+		if err := r.run(ctx); err != nil {
+			return err
+		}
+		// The cache may drop a text's parts while a slow client keeps them alive.
+		if text, ok := r.answer.Value.(*render.Text); ok {
+			return noRoom(r.newShare(ctx).Grow(int64(text.Bytes())))
+		}
+		return nil
 	})
 	if errors.Is(err, errRecovered) {
 		r.answer.Close()
@@ -164,6 +172,15 @@ func (e *Answerer) CacheBytes() int64 {
 		bytes += g.bindings.Bytes() + g.parts.Bytes()
 	}
 	return int64(bytes)
+}
+
+// ClearCaches frees what CacheBytes counts.
+func (e *Answerer) ClearCaches() {
+	e.layouts.Clear()
+	if g := e.generation.Load(); g != nil {
+		g.bindings.Clear()
+		g.parts.Clear()
+	}
 }
 
 func (r *request) record(took time.Duration, err error) {

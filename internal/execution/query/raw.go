@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -39,6 +40,8 @@ type rawReader struct {
 	unwatch         func() bool
 	turn            *schedule.Turn
 	series, samples int64
+	// fetched is the memory of what has been read.
+	fetched memory.Share
 	// These add up the estimates of slow reads, which other goroutines make.
 	expectedSeries, expectedSamples atomic.Int64
 }
@@ -181,7 +184,9 @@ func (s *meteredSet) Next() bool {
 			r.samples += countEvery
 		}
 	}
-	s.refusal = r.limits.refuse(r.series, r.samples)
+	if s.refusal = r.limits.refuse(r.series, r.samples); s.refusal == nil {
+		s.refusal = noRoom(r.fetched.Grow(fetchedBytes(s.current)))
+	}
 	return s.refusal == nil
 }
 

@@ -208,6 +208,8 @@ func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 	}
 	run := kernel.NewRun(r.layouts, s.times(0), r.limits.Points)
 	r.answer.cleanups = append(r.answer.cleanups, run.Release)
+	tables := r.newShare(ctx)
+	run.Charge = func(bytes int64) error { return noRoom(tables.Grow(bytes)) }
 	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves))}}
 	// These are read first, so that what they leave undecided is known whichever operand fails.
 	for n := range r.leaves {

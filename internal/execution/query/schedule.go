@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
@@ -59,11 +60,16 @@ func (e *Answerer) withReader(ctx context.Context, kind func() string, f func(co
 	for cost := time.Duration(0); ; {
 		attempt, giveUp := context.WithCancelCause(ctx)
 		reader := &rawReader{watcher: &e.raw, queue: e.Scheduler.Store, kind: kind, cost: cost, limits: &e.limits, attempt: attempt, giveUp: giveUp}
+		reader.fetched.Hold = memory.HoldOf(ctx)
 		err := func() error {
 			defer reader.close()
 			return blame(attempt, f(attempt, reader))
 		}()
-		if !errors.Is(context.Cause(attempt), errEvicted) {
+		evicted := errors.Is(context.Cause(attempt), errEvicted)
+		if err != nil || evicted {
+			reader.fetched.Release()
+		}
+		if !evicted {
 			return err
 		}
 		cost = reader.cost

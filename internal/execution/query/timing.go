@@ -113,6 +113,9 @@ func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
 		ev.request.replaced = errors.Is(err, ErrReplaced)
 		return nil, cmp.Or[error](ctx.Err(), unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
 	}
+	if err := run.Charge(int64(8 * len(t.Series) * (len(t.Values) + len(t.Low) + len(t.High)))); err != nil {
+		return nil, err
+	}
 	if t.Merges != 0 {
 		tellMerges(&run.Annotations, ev.request.prepared.Expr, n, t.Merges)
 	}

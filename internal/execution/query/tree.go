@@ -136,6 +136,9 @@ func (r *request) prometheus(ctx context.Context, expr parser.Expr, over storage
 	if err := dialect.CheckSubqueries(expr, s.end-s.start); err != nil {
 		return nil, failure{Invalid, err}
 	}
+	if over, err = r.metered(ctx, expr, over, s); err != nil {
+		return nil, err
+	}
 	// The engine takes only text. Giving it the tree in place of a stand-in's saves printing and parsing,
 	// and keeps annotations pointing into what the user wrote.
 	const standIn = "0"

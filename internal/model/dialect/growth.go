@@ -11,7 +11,7 @@ import (
 )
 
 // A short query can ask for any amount of memory before a sample is counted, and Go cannot recover from running
-// out. The two known ways are refused from the text alone.
+// out. The two ways that need no series are refused from the text alone.
 
 // maxPatternSize bounds the compiled form of all the patterns of a request, in instructions of about 40 bytes. Go limits
 // only each pattern, to 128 MiB, and 3 kB of text can reach that. A list of values takes one for each byte.
@@ -89,12 +89,7 @@ func labelSizes(node parser.Node) (map[string]int, error) {
 	if !ok || call.Func.Name != "label_join" && call.Func.Name != "label_replace" {
 		return sizes, nil
 	}
-	text := func(i int) string {
-		if literal, ok := Unparen(call.Args[i]).(*parser.StringLiteral); ok {
-			return literal.Val
-		}
-		return ""
-	}
+	text := func(i int) string { return stringArg(call, i) }
 	sizeOf := func(i int) int { return max(sizes[text(i)], usualLabelBytes) }
 	size := 0
 	if call.Func.Name == "label_replace" {
@@ -112,4 +107,25 @@ func labelSizes(node parser.Node) (map[string]int, error) {
 	}
 	sizes[text(1)] = max(sizes[text(1)], size)
 	return sizes, nil
+}
+
+// LabelGrowth bounds the label that a label_join or label_replace makes: so many bytes of its own text, and copies of other labels.
+func LabelGrowth(call *parser.Call) (text, copies int) {
+	if call.Func.Name == "label_replace" {
+		return len(stringArg(call, 1)) + len(stringArg(call, 2)), strings.Count(stringArg(call, 2), "$")
+	}
+	// Different labels make at most one copy of all of them.
+	repeats := map[string]int{}
+	for i := 3; i < len(call.Args); i++ {
+		repeats[stringArg(call, i)]++
+		copies = max(copies, repeats[stringArg(call, i)])
+	}
+	return len(stringArg(call, 1)) + len(stringArg(call, 2))*len(call.Args[3:]), copies
+}
+
+func stringArg(call *parser.Call, i int) string {
+	if literal, ok := Unparen(call.Args[i]).(*parser.StringLiteral); ok {
+		return literal.Val
+	}
+	return ""
 }

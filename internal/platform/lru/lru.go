@@ -105,6 +105,9 @@ func (c *Cache[K, V]) DeleteFunc(test func(K) bool) {
 	}
 }
 
+// Clear drops everything.
+func (c *Cache[K, V]) Clear() { c.DeleteFunc(func(K) bool { return true }) }
+
 // SetBudget changes the budget, and drops what no longer fits.
 func (c *Cache[K, V]) SetBudget(budget int) {
 	c.mu.Lock()

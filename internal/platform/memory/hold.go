@@ -81,31 +81,34 @@ func (h *Hold) end(cause error) {
 	h.stop(cause)
 }
 
-// Share is a part of a hold that is resized as a whole, such as a buffer. One goroutine at a time uses it.
+// Share is a part of a hold that grows, and is given back as a whole. One goroutine at a time uses it.
 type Share struct {
-	Hold  *Hold
-	bytes int64
+	Hold *Hold
+	// charged is rounded up from needed, so that steady growth seldom takes the account's lock.
+	needed, charged int64
 }
 
-// Resize makes the share so many bytes. If it fails, the share stays as it was.
-func (s *Share) Resize(bytes int64) error {
-	err := s.Hold.Add(bytes - s.bytes)
-	if err == nil {
-		s.bytes = bytes
-	}
-	return err
-}
-
-// Cover makes the share at least so many bytes. It rounds up, so that steady growth seldom takes the account's lock.
+// Cover makes the share at least so many bytes. If it fails, the share stays as it was.
 func (s *Share) Cover(bytes int64) error {
-	if bytes <= s.bytes {
-		return nil
+	if bytes > s.charged {
+		ahead := bytes + min(bytes/8+4<<10, 1<<20)
+		if err := s.Hold.Add(ahead - s.charged); err != nil {
+			return err
+		}
+		s.charged = ahead
 	}
-	return s.Resize(bytes + min(bytes/8, 1<<20))
+	s.needed = max(s.needed, bytes)
+	return nil
 }
+
+// Grow adds to the share.
+func (s *Share) Grow(bytes int64) error { return s.Cover(s.needed + bytes) }
 
 // Release gives the share back.
-func (s *Share) Release() { _ = s.Resize(0) } // Only growth is refused.
+func (s *Share) Release() {
+	_ = s.Hold.Add(-s.charged) // Only growth is refused.
+	s.needed, s.charged = 0, 0
+}
 
 type holdKey struct{}
 

@@ -5,6 +5,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -92,6 +93,8 @@ type NodeReport struct {
 	Node plan.Node `json:"node"`
 	// Memory is the summary memory in use, in bytes.
 	Memory int64 `json:"memory"`
+	// Process is the memory of the whole process.
+	Process memory.Figure `json:"process"`
 	// Generations are those the node has prepared.
 	Generations []GenerationReport `json:"generations,omitempty"`
 	// Shards are those an aggregator is being asked for.
@@ -135,6 +138,8 @@ type ShardReport struct {
 	Prepared map[uint64]int `json:"prepared,omitempty"`
 	// AgentMemory is the summary memory in use on the worst agent.
 	AgentMemory int64 `json:"agent_memory"`
+	// AgentProcess is the memory of the agent that is nearest to its ceiling.
+	AgentProcess memory.Figure `json:"agent_process"`
 	// Lag is the time since the last complete round, in milliseconds.
 	Lag int64 `json:"lag"`
 }

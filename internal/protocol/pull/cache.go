@@ -43,11 +43,20 @@ func (p *Pool) Used() int64 {
 	return p.used
 }
 
-func (p *Pool) evict() {
+// Clear forgets everything.
+func (p *Pool) Clear() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.evictTo(0)
+}
+
+func (p *Pool) evict() { p.evictTo(p.limit) }
+
+func (p *Pool) evictTo(limit int64) {
 	expired := time.Now().Add(-p.ttl)
 	for p.queue.Len() > 0 {
 		oldest := p.queue.Front().Value.(*entry)
-		if p.used <= p.limit && oldest.stored.After(expired) {
+		if p.used <= limit && oldest.stored.After(expired) {
 			return
 		}
 		oldest.cache.cut(oldest.slot, oldest.span, oldest)

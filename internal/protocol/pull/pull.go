@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -74,6 +75,8 @@ type ChangesReply struct {
 	Progress []pane.Progress
 	// Memory is the summary memory in use, in bytes.
 	Memory int64
+	// Process is the memory of the whole process.
+	Process memory.Figure
 }
 
 // PanesRequest asks for panes over exactly the given sources.

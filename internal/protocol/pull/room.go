@@ -5,6 +5,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -18,11 +19,18 @@ type Room struct {
 
 	mu   sync.Mutex
 	used int64
+	// hold charges used to the node.
+	hold *memory.Hold
 }
 
 // NewRoom returns a room of limit bytes on a node of the tier. Its merges take turns at the processor.
 func NewRoom(tier plan.Tier, limit int64, processor *schedule.Queue) *Room {
 	return &Room{tier: tier, limit: limit, processor: processor}
+}
+
+// ChargeTo has merges compete with the node's other work for its memory. It is called before the first merge.
+func (r *Room) ChargeTo(account *memory.Account) {
+	r.hold = account.Open(memory.Upkeep, func(error) {}) // The account stops only queries, and requests that wait for a client.
 }
 
 // Used returns the bytes held.
@@ -43,8 +51,10 @@ func (r *Room) resize(m *merge, bytes int64) *wire.Error {
 	own := m.summary.Reserved[r.tier].Bytes
 	switch {
 	case bytes <= max(m.held, own, room.Cap(r.used-m.held)):
-		r.used, m.held = r.used-m.held+bytes, bytes
-		return nil
+		if r.hold.Add(bytes-m.held) == nil {
+			r.used, m.held = r.used-m.held+bytes, bytes
+			return nil
+		}
 	case len(m.times) == 1 && bytes > room.Cap(0):
 		return wire.ErrorOf(summary.OverBytes(m.summary, r.tier, max(own, room.Cap(0))))
 	}

@@ -53,7 +53,12 @@ func (a *Agent) admit(ctx context.Context, series []rawclient.Series) (refusals 
 	r := &request{series: series}
 	unfit := a.unclaimable(r.series)
 	r.series = without(r.series, unfit)
-	if r.sources, r.newest = describe(a.sourceLabels, r.series); len(r.sources) == 0 {
+	r.sources, r.newest = describe(a.sourceLabels, r.series)
+	if crowded := a.crowdedOut(r.series, r.sources); len(crowded) > 0 {
+		r.series, unfit = without(r.series, crowded), append(unfit, crowded...)
+		r.sources, r.newest = describe(a.sourceLabels, r.series)
+	}
+	if len(r.sources) == 0 {
 		return unfit, nil
 	}
 	if err := a.claim(ctx, r.sources, r.newest); err != nil {
@@ -97,6 +102,33 @@ func (a *Agent) unclaimable(series []rawclient.Series) (refusals []rawclient.Ref
 			name, _ := source.Label()
 			cause := fmt.Sprintf("the label %s names its source, and may have at most %d bytes; shorten it", name, plan.MaxSourceBytes)
 			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: cause})
+		}
+	}
+	return refusals
+}
+
+const (
+	// sourceBytes is what a source takes besides its name: its claim, its holding, and its place in the sample store.
+	sourceBytes = 1200
+	// tooManySources is worded so that Refusal.AtSeriesLimit knows it.
+	tooManySources = "the agent is at its series limit: the sources of the last two days take half of its memory ceiling; " +
+		"keep ids out of the label that names the source, send to more agents, or raise --max-memory"
+)
+
+// crowdedOut refuses the series of new sources if there is no memory to remember them. A source must be remembered for as
+// long as its samples can be asked for. Those that the agent knows go on.
+func (a *Agent) crowdedOut(series []rawclient.Series, sources []plan.Source) (refusals []rawclient.Refusal) {
+	unknown := a.claims.unknown(sources)
+	var bytes int
+	for _, source := range unknown {
+		bytes += sourceBytes + 4*len(source)
+	}
+	if bytes == 0 || a.opts.Account.Keep(int64(bytes)) {
+		return nil
+	}
+	for i, s := range series {
+		if _, found := slices.BinarySearch(unknown, a.sourceLabels.Of(s.Labels)); found && !isEmpty(s) {
+			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: tooManySources, ForNow: true})
 		}
 	}
 	return refusals

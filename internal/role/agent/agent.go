@@ -25,6 +25,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -39,8 +40,10 @@ type Options struct {
 	URL string
 	// Budget is the summary memory in bytes.
 	Budget int64
-	Disk   Disk
-	Raw    rawclient.Store
+	// Account is the memory of the process. It may be nil.
+	Account *memory.Account
+	Disk    Disk
+	Raw     rawclient.Store
 	// Foreign says that Raw may acknowledge before it syncs, and may accept a conflicting value without keeping it.
 	Foreign bool
 	// Enrol calls controlapi.Enrol.

@@ -145,6 +145,18 @@ func (c *claims) where(test func(plan.Source, claim) bool) []plan.Source {
 	return sources
 }
 
+// unknown returns the sources that have no claim of any status, in their order.
+func (c *claims) unknown(sources []plan.Source) (unknown []plan.Source) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, source := range sources {
+		if _, known := c.Claims[source]; !known {
+			unknown = append(unknown, source)
+		}
+	}
+	return unknown
+}
+
 // takeUp notes claims that only the controller knew of, so that they are released if they stay idle.
 // The caller holds mu.
 func (c *claims) takeUp(held []plan.Source) {

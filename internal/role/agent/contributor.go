@@ -53,7 +53,7 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 	if err := a.answersFor(request.Member, request.After); err != nil {
 		return pull.ChangesReply{}, err
 	}
-	reply, remembered := pull.ChangesReply{Memory: a.plans.used()}, true
+	reply, remembered := pull.ChangesReply{Memory: a.plans.used(), Process: a.opts.Account.Figure()}, true
 	var held, lacking []plan.Source
 	a.mu.Lock()
 	reply.Position = max(a.sequence.published, request.After)

@@ -27,7 +27,7 @@ type Config struct {
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	syncer, ok := raw.(interface{ Syncs() bool })
 	a := New(Options{
-		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory),
+		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), Account: n.Memory,
 		Disk: Folder{Path: n.Dir, Log: n.Log},
 		Raw:  raw, Foreign: ok && !syncer.Syncs(),
 		Enrol: func(ctx context.Context, request controlapi.EnrolRequest) (controlapi.EnrolReply, error) {

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
@@ -56,6 +57,7 @@ type Aggregator struct {
 	self       plan.Node
 	follower   *catalog.Follower
 	credential *certs.Credential
+	account    *memory.Account
 	agents     wire.Transport
 	router     *pull.Router
 	standIns   *standIns
@@ -81,19 +83,23 @@ func New(n *node.Node, follower *catalog.Follower, raw rawclient.Store, cfg Conf
 		self:       plan.Node{ID: n.ID, Tier: plan.Aggregator, Region: n.Region, URL: n.URL, Budget: budget},
 		follower:   follower,
 		credential: n.Credential,
+		account:    n.Memory,
 		agents:     wire.Paced{Transport: n.Transport, Limiter: rate.NewLimiter(callsPerSecond, callsAtOnce)},
 		router:     pull.NewRouter(n.Transport, follower.Catalog),
 		standIns:   newStandIns(raw, scheduler.Store, budget/16, n.Metrics),
 		clock:      clock,
 		log:        n.Log,
 		recent:     pull.NewPool(budget/4, pull.Recent),
-		merged:     pull.NewPool(budget/4, keepMerged),
+		merged:     pull.NewPool(budget/16*3, keepMerged),
 		restarted:  follower.Ready() == nil,
 		started:    time.Now(),
 		room:       pull.NewRoom(plan.Aggregator, budget/2, scheduler.Processor),
 		scheduler:  scheduler,
 		shards:     map[int]*shard{},
 	}
+	a.room.ChargeTo(n.Memory)
+	n.Memory.AddCache(memory.Cache{Bytes: a.recent.Used, Clear: a.recent.Clear})
+	n.Memory.AddCache(memory.Cache{Bytes: a.merged.Used, Clear: a.merged.Clear})
 	pull.ShardChanges.Handle(n.Peers, a.changes)
 	pull.ShardPanes.Handle(n.Peers, a.panes)
 	pull.ShardWarm.Handle(n.Peers, a.warm)
@@ -219,7 +225,7 @@ func mergeShard(s *plan.Summary, times []int64) *summary.Merger {
 }
 
 func (a *Aggregator) report() controlapi.NodeReport {
-	report := controlapi.NodeReport{Node: a.self, Certificates: a.credential.Endings(), Memory: a.recent.Used() + a.merged.Used() + a.room.Used() + a.standIns.memory()}
+	report := controlapi.NodeReport{Node: a.self, Certificates: a.credential.Endings(), Process: a.account.Figure(), Memory: a.recent.Used() + a.merged.Used() + a.room.Used() + a.standIns.memory()}
 	for _, generation := range slices.Sorted(maps.Keys(a.follower.State().Plans)) {
 		report.Generations = append(report.Generations, controlapi.GenerationReport{Generation: generation})
 	}

@@ -95,7 +95,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 		if answers[i].late && !w.late {
 			s.log.Info("standing in", "agent", w.Name, "err", answers[i].why)
 		}
-		w.Member, w.late, w.memory = roster.Members[i], answers[i].late, answers[i].Memory
+		w.Member, w.late, w.memory, w.process = roster.Members[i], answers[i].late, answers[i].Memory, answers[i].Process
 		w.record(answers[i].Position, answers[i].Changed)
 		changed = append(changed, answers[i].Changed...)
 	}

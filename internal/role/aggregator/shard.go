@@ -175,6 +175,7 @@ func (s *shard) report() controlapi.ShardReport {
 		}
 		report.Agents++
 		report.AgentMemory = max(report.AgentMemory, c.owner.memory)
+		report.AgentProcess = report.AgentProcess.Fuller(c.owner.process)
 		if c.owner.late {
 			report.Late = append(report.Late, c.owner.Name)
 		}

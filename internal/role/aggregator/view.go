@@ -8,6 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -33,9 +34,10 @@ type writer struct {
 	base plan.Position
 	log  []logged
 	// late means that the member did not answer the last round itself.
-	late   bool
-	quiet  *silence
-	memory int64
+	late    bool
+	quiet   *silence
+	memory  int64
+	process memory.Figure
 }
 
 type logged struct {

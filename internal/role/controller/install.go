@@ -11,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
@@ -138,12 +139,27 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 
 // groundworkAsked is groundwork for a plan that a user asks for.
 func (c *controller) groundworkAsked(ctx context.Context, queries []plan.Query) (*groundwork, error) {
+	if err := memory.HoldOf(ctx).Add(planningBytes(queries)); err != nil {
+		return nil, wire.Errorf(wire.Unavailable, "%v", err)
+	}
 	_ = c.recordRetention(ctx) // if the store does not answer, what it last said will do
 	g, err := c.groundwork(ctx, queries)
 	if err == nil {
 		g.retention = cmp.Or(g.catalog.Retention, plan.DefaultRetention)
 	}
 	return g, err
+}
+
+// planningBytes is about what it takes to plan queries. Those past the planner's limits are refused before they take more than the most.
+func planningBytes(queries []plan.Query) (bytes int64) {
+	const formBytes, textCopies, most = 12 << 10, 64, 640 << 20
+	for _, q := range queries {
+		bytes += formBytes + textCopies*int64(len(q.Expr))
+		for _, form := range q.Forms {
+			bytes += formBytes + textCopies*int64(len(form.Expr))
+		}
+	}
+	return min(bytes, most)
 }
 
 // groundwork reads the cluster, and measures what the queries might need.

@@ -130,6 +130,7 @@ func (s survey) describeFleet(status *admin.Status) {
 		status.Shards++
 		status.Fleet = tally(status.Fleet, shard.Tally)
 		agents.Memory = max(agents.Memory, s.serving[shard.Shard].AgentMemory)
+		agents.Process = agents.Process.Fuller(s.serving[shard.Shard].AgentProcess)
 		for _, name := range shard.LateAgents {
 			late[name] = true
 		}
@@ -165,7 +166,8 @@ func (s survey) describeNodes(status *admin.Status) {
 			}
 			node := admin.Node{Node: n, Shards: firstFor[n.ID], Summaries: holds[n.ID]}
 			if r := s.reports[n.ID]; r != nil {
-				node.Memory, node.Lag = r.Memory, r.Lag
+				node.Memory, node.Process, node.Lag = r.Memory, r.Process, r.Lag
+				tier.Process = tier.Process.Fuller(r.Process)
 			}
 			if kind == plan.Engine {
 				status.Lag = max(status.Lag, node.Lag)

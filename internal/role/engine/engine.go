@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -87,6 +88,7 @@ type Engine struct {
 	*collector
 	self       plan.Node
 	credential *certs.Credential
+	account    *memory.Account
 	peers      wire.Transport
 	checkpoint statefile.Keeper[Checkpoint]
 	raw        rawclient.Store
@@ -103,6 +105,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	e := &Engine{
 		self:        plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory)},
 		credential:  n.Credential,
+		account:     n.Memory,
 		peers:       wire.NewWatcher(n.Transport),
 		checkpoint:  env.Checkpoint,
 		raw:         env.Raw,
@@ -131,6 +134,9 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	cfg.Limits = cfg.Limits.Within(int64(cfg.Memory))
 	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check, e.pastRetention}, cfg.Limits, n.Metrics)
 	e.room = pull.NewRoom(plan.Engine, int64(cfg.Memory)/16, e.Queries.Scheduler.Processor)
+	e.room.ChargeTo(n.Memory)
+	n.Memory.AddCache(memory.Cache{Bytes: e.pool.Used, Clear: e.pool.Clear})
+	n.Memory.AddCache(memory.Cache{Bytes: e.Queries.CacheBytes, Clear: e.Queries.ClearCaches})
 	e.Queries.CheckClock = e.clock.check
 	e.Queries.Losses = func() []plan.Loss { return e.follower.Catalog().Losses }
 	e.lacking.Store(&errFirstRound)
@@ -166,7 +172,7 @@ func (e *Engine) Active() *plan.Plan {
 func (e *Engine) Now() time.Time { return e.clock.now() }
 
 func (e *Engine) report() controlapi.NodeReport {
-	report := controlapi.NodeReport{Node: e.self, Certificates: e.credential.Endings(), Memory: e.pool.Used() + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
+	report := controlapi.NodeReport{Node: e.self, Certificates: e.credential.Endings(), Process: e.account.Figure(), Memory: e.pool.Used() + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	if e.vouched > 0 {

@@ -38,6 +38,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	s.account = n.Memory
 	receiver := remotewrite.Handler(func(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
 		return s.write(ctx, series, nil)
 	}, remotewrite.Limits{})

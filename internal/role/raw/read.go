@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -32,8 +33,9 @@ const (
 	sendBytes     = 64 << 10
 	// A read is heavy once it has sent lightBytes, which is more than an hour of one host.
 	lightBytes = 4 << 20
-	// maxStall is how long a client may leave an answer unread, and so hold up compaction.
-	maxStall = 5 * time.Minute
+	// streamBytes is for the buffers of a streamed answer. One that is built whole takes unstreamedBytes a sample:
+	// as it is, marshalled and compressed.
+	streamBytes, unstreamedBytes = 512 << 10, 64
 )
 
 // readHandler serves Remote Read. Heavy reads take turns by priority on half of the cores, which leaves the rest
@@ -94,6 +96,8 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err == nil:
 	case errors.Is(err, errTooManySamples):
 		http.Error(w, err.Error(), http.StatusBadRequest)
+	case out.sent == 0 && errors.Is(err, memory.ErrShort):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	case out.sent == 0:
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 	default:
@@ -166,7 +170,6 @@ func (s *sender) endTurn() { s.turn.Leave() }
 
 func (s *sender) flush() error {
 	s.endTurn()
-	_ = http.NewResponseController(s.w).SetWriteDeadline(time.Now().Add(maxStall)) // Not every writer has deadlines.
 	s.sent += len(s.buffer)
 	_, err := s.w.Write(s.buffer)
 	s.buffer = s.buffer[:0]
@@ -174,6 +177,9 @@ func (s *sender) flush() error {
 }
 
 func (s *sender) stream(ctx context.Context, db *database, selections []selection) error {
+	if err := memory.HoldOf(ctx).Add(streamBytes); err != nil {
+		return err
+	}
 	s.w.Header().Set("Content-Type", "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse")
 	q, err := db.ChunkQuerier(hull(selections))
 	if err != nil {
@@ -288,10 +294,12 @@ func (s *sender) sample(ctx context.Context, db *database, selections []selectio
 func sampleOne(ctx context.Context, q storage.Querier, selection selection, room *int) (*prompb.QueryResult, error) {
 	result := &prompb.QueryResult{}
 	var it chunkenc.Iterator
+	charged := memory.Share{Hold: memory.HoldOf(ctx)} // until the request ends
 	set := q.Select(ctx, true, &storage.SelectHints{Start: selection.from, End: selection.to}, selection.matchers...)
 	for set.Next() {
 		series := &prompb.TimeSeries{Labels: prompb.FromLabels(set.At().Labels(), nil)}
 		it = set.At().Iterator(it)
+		before := *room
 		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 			if kind == chunkenc.ValFloat {
 				t, v := it.At()
@@ -307,6 +315,9 @@ func sampleOne(ctx context.Context, q storage.Querier, selection selection, room
 			}
 		}
 		if err := it.Err(); err != nil {
+			return nil, err
+		}
+		if err := charged.Grow(unstreamedBytes*int64(before-*room+len(series.Labels)) + 3*int64(set.At().Labels().ByteSize())); err != nil {
 			return nil, err
 		}
 		result.Timeseries = append(result.Timeseries, series)

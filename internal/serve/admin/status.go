@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // Status is the state of the cluster. Its size does not grow with the number of agents.
@@ -65,13 +66,17 @@ type Tier struct {
 	// For agents they are the largest use and the smallest budget.
 	Memory int64 `json:"memory"`
 	Budget int64 `json:"budget"`
+	// Process is the whole memory of the node that is nearest to its ceiling.
+	Process memory.Figure `json:"process"`
 }
 
 // Node is the state of an aggregator or an engine.
 type Node struct {
 	plan.Node
-	Memory int64 `json:"memory"`
-	Lag    int64 `json:"lag"`
+	// Memory is its summary memory, and Process all of it.
+	Memory  int64         `json:"memory"`
+	Process memory.Figure `json:"process"`
+	Lag     int64         `json:"lag"`
 	// Shards counts those for which an aggregator is first choice.
 	Shards int `json:"shards,omitempty"`
 	// Summaries counts those that the generations in use place on an engine.
@@ -99,8 +104,8 @@ func (s *Status) WriteText(w io.Writer) error {
 	} else {
 		table("GENERATION\tSTATE\tINSTALLED\tQUERIES\tREADY\tREASON", rowsOf(s.Generations, s.generationRow))
 	}
-	table("TIER\tNODES\tDOWN\tMEMORY (FULLEST NODE)", rowsOf(s.Tiers, func(t Tier) string {
-		return fmt.Sprintf("%s\t%d\t%d\t%s of %s", t.Tier, t.Nodes, t.Down, size(t.Memory), size(t.Budget))
+	table("TIER\tNODES\tDOWN\tMEMORY (FULLEST NODE)\tSUMMARY MEMORY", rowsOf(s.Tiers, func(t Tier) string {
+		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s of %s", t.Tier, t.Nodes, t.Down, t.Process, size(t.Memory), size(t.Budget))
 	}))
 	fmt.Fprintf(&text, "Lag:         %s\n", (time.Duration(s.Lag) * time.Millisecond).Round(100*time.Millisecond))
 	fmt.Fprintf(&text, "Sources:     %d in %d shards, %d with several writers\n", s.Fleet.Sources, s.Shards, s.Fleet.Shared)

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// sendTimeout is how long a client gets to read an answer from the raw store.
-	sendTimeout = 2 * time.Minute
 	// maxEvalTime is the furthest time from 1970, in milliseconds, that the Prometheus engine can hold.
 	maxEvalTime = math.MaxInt64 / int64(time.Millisecond)
 )
@@ -97,10 +95,6 @@ func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) err
 		return err
 	}
 	defer answer.Close()
-	if answer.Origin != query.FromSummary {
-		// It may hold much memory, which a client that has stopped reading must not keep.
-		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout)) // A test's recorder has none.
-	}
 	value, cut := truncate(answer.Value, limit)
 	if cut {
 		answer.Annotations.Add(errTruncated)

@@ -197,6 +197,9 @@ func (m merged) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	return storage.ChainSampleIteratorFromIterables(reuse, m)
 }
 
+// Bytes returns the size of the series as it arrived, all of which it keeps.
+func (s *chunkSeries) Bytes() int { return s.bytes }
+
 func (s *chunkSeries) Labels() labels.Labels { return s.labels }
 
 func (s *chunkSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {

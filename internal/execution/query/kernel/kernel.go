@@ -30,6 +30,9 @@ type Run struct {
 	Why         string
 	Annotations annotations.Annotations
 
+	// Charge is asked for the bytes of each table before it is made.
+	Charge func(bytes int64) error
+
 	layouts *Layouts
 	room    int
 	slabs   []*[]float64
@@ -37,7 +40,7 @@ type Run struct {
 
 // NewRun returns a run whose tables may hold so many points in all.
 func NewRun(layouts *Layouts, times []int64, points int) *Run {
-	return &Run{Times: times, layouts: layouts, room: points}
+	return &Run{Times: times, layouts: layouts, room: points, Charge: func(int64) error { return nil }}
 }
 
 // Undecide marks Times[i] as one whose result cannot be vouched for.
@@ -69,6 +72,9 @@ func (r *Run) NewTable(series []labels.Labels, bounded bool) (*table.Table, erro
 		return nil, promql.ErrTooManySamples("query execution")
 	}
 	class := bits.Len(uint(max(points, 1) - 1))
+	if err := r.Charge(8 << class); err != nil {
+		return nil, err
+	}
 	slab, ok := slabs[class].Get().(*[]float64)
 	if !ok {
 		slab = new(make([]float64, 1<<class))

@@ -26,6 +26,9 @@ func NewLayouts(bytes int) *Layouts { return &Layouts{lru.New[layoutKey, *layout
 // Bytes returns about how much the cache holds.
 func (l *Layouts) Bytes() int { return l.cache.Bytes() }
 
+// Clear empties the cache.
+func (l *Layouts) Clear() { l.cache.Clear() }
+
 // layout is how a result's series come from its operands'. Each kernel says what the indexes mean.
 type layout struct {
 	series      []labels.Labels

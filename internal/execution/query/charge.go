@@ -1,0 +1,169 @@
+package query
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+)
+
+// newShare returns a part of the request's memory that is given back when the answer is closed.
+func (r *request) newShare(ctx context.Context) *memory.Share {
+	share := &memory.Share{Hold: memory.HoldOf(ctx)}
+	r.answer.cleanups = append(r.answer.cleanups, share.Release)
+	return share
+}
+
+// noRoom makes a refusal of memory the failure of a query.
+func noRoom(err error) error {
+	if err == nil {
+		return nil
+	}
+	return failure{Unavailable, err}
+}
+
+// fetchedBytes returns what a series from the raw store holds. One that a local TSDB has yet to read holds no samples.
+func fetchedBytes(series storage.Series) int64 {
+	const overhead = 400
+	if arrived, ok := series.(interface{ Bytes() int }); ok {
+		return overhead + int64(series.Labels().ByteSize()) + int64(arrived.Bytes())
+	}
+	return overhead + int64(series.Labels().ByteSize())
+}
+
+// meter charges one run of the Prometheus engine for its footprint, as the series become known.
+type meter struct {
+	estimate
+	storage.Queryable
+	root  parser.Expr
+	steps steps
+	share *memory.Share
+	// selectors finds a selector by the address of its matchers, which is all that a Select is told of it.
+	selectors map[**labels.Matcher]*shape
+	// size adds up all the series met, and estimated is what it was at the last estimate.
+	size, estimated int
+}
+
+// metered returns over with a meter for expr, which it may change. It fails if expr has no room even without series.
+func (r *request) metered(ctx context.Context, expr parser.Expr, over storage.Queryable, s steps) (storage.Queryable, error) {
+	m := &meter{
+		estimate:  estimate{met: map[parser.Expr]*shape{}, mostPoints: float64(r.limits.Points)},
+		Queryable: over, root: expr, steps: s, share: r.newShare(ctx), selectors: map[**labels.Matcher]*shape{},
+	}
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if e, ok := node.(*parser.VectorSelector); ok && len(e.LabelMatchers) > 0 {
+			m.met[e] = new(shape)
+			m.selectors[&e.LabelMatchers[0]] = m.met[e]
+		} else if e, ok := node.(*parser.AggregateExpr); ok && e.Op == parser.COUNT_VALUES {
+			m.met[e] = new(shape)
+			e.Expr = dialect.Observe(e.Expr, m.countValues(e))
+		}
+		return nil
+	})
+	return m, m.charge()
+}
+
+func (m *meter) meet(s *shape, labelBytes int) {
+	s.add(labelBytes)
+	m.size += seriesBytes + labelBytes
+}
+
+func (m *meter) charge() error {
+	// Walking a tree of thousands of selectors after each of them would take longer than evaluating it.
+	const manySelectors = 64
+	if len(m.selectors) > manySelectors && m.size <= m.estimated/8*9 {
+		return nil
+	}
+	m.estimated = m.size
+	peak := m.of(m.root, m.steps.end-m.steps.start, m.steps.step).peak
+	return noRoom(m.share.Cover(int64(min(peak, 1<<60))))
+}
+
+// countValues returns what sees each step's operand of a count_values, and counts the series that it is about to make.
+func (m *meter) countValues(e *parser.AggregateExpr) func(promql.Vector) error {
+	type output struct{ group, value uint64 }
+	made, grouping, seen := m.met[e], slices.Sorted(slices.Values(e.Grouping)), map[output]struct{}{}
+	name := len(e.Param.String())
+	var buf []byte
+	return func(in promql.Vector) error {
+		before := made.series
+		for _, sample := range in {
+			o, text := output{value: math.Float64bits(sample.F)}, 32
+			if sample.H != nil {
+				o.value, text = math.Float64bits(sample.H.Sum+sample.H.Count), 8*sample.H.Size()
+			}
+			if e.Without {
+				o.group, buf = sample.Metric.HashWithoutLabels(buf, grouping...)
+			} else {
+				o.group, buf = sample.Metric.HashForLabels(buf, grouping...)
+			}
+			if _, known := seen[o]; !known {
+				seen[o] = struct{}{}
+				m.meet(made, int(sample.Metric.ByteSize())+name+text)
+			}
+		}
+		if made.series == before {
+			return nil
+		}
+		return m.charge()
+	}
+}
+
+func (m *meter) Querier(mint, maxt int64) (storage.Querier, error) {
+	q, err := m.Queryable.Querier(mint, maxt)
+	return meterQuerier{q, m}, err
+}
+
+type meterQuerier struct {
+	storage.Querier
+	meter *meter
+}
+
+func (q meterQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	set := q.Querier.Select(ctx, sorted, hints, matchers...)
+	if len(matchers) == 0 || q.meter.selectors[&matchers[0]] == nil { // info() makes reads of its own
+		return set
+	}
+	return &shapedSet{set: set, meter: q.meter, shape: q.meter.selectors[&matchers[0]]}
+}
+
+// shapedSet notes the series of a selector, and charges for them once the last has come. The engine evaluates none before.
+type shapedSet struct {
+	set     storage.SeriesSet
+	meter   *meter
+	shape   *shape
+	current storage.Series
+	refusal error
+}
+
+func (s *shapedSet) Next() bool {
+	if !s.set.Next() {
+		s.refusal = s.meter.charge()
+		return false
+	}
+	s.current = s.set.At()
+	if s.meter.meet(s.shape, int(s.current.Labels().ByteSize())); s.shape.series == 1 {
+		kind := s.current.Iterator(nil).Next()
+		s.shape.histograms = kind == chunkenc.ValHistogram || kind == chunkenc.ValFloatHistogram
+	}
+	return true
+}
+
+func (s *shapedSet) At() storage.Series                { return s.current }
+func (s *shapedSet) Warnings() annotations.Annotations { return s.set.Warnings() }
+
+func (s *shapedSet) Err() error {
+	if err := s.set.Err(); err != nil {
+		return err
+	}
+	return s.refusal
+}
