@@ -34,12 +34,21 @@ never hear of. So that path sends the stored sample again in place of the droppe
 |---|---|---|---|
 | The interval is the lower quartile of the stored gaps | 16 | 31 | 87, nearly all from a check that took real outages for gaps |
 | A sample that closes a gap is dropped if it would show a reset | 16 | 1 | 1 |
-| **After a restart, trust only a gap that is seen twice** | 4 | 2 | 4 |
+| After a restart, trust only a gap that is seen twice | 4 | 2 | 4 |
 | Only one that is seen three times, the replica's own counting double | 4 | 8 | 0, but a plain restart after three samples kept both replicas |
 
 The first guess was that one gap shows the interval. It may be an outage, or the step from one replica to the other, and then a replica's own last sample passes for another's.
-The ten seeds that remain were not all traced. The one that was had a restart where the stored samples had no regular spacing. Ending that kind takes the replica's name on disk with each sample,
-and would still not help an agent that takes over. The test runs the first 500 seeds, which pass.
+Tracing the six seeds that broke a promise found three causes. Each row adds to the one before.
+
+| Change | Lost a sample | False reset | Crowded |
+|---|---|---|---|
+| Remember the widest gap of the chosen replica's run, and not the verdict that it was short enough. The first gap after a restart can be an outage, and it had passed for the interval. | 1 | 2 | 4 |
+| Tried and dropped: distrust a recurring gap whenever a shorter one is stored | 0 | 2 | 28 |
+| **The step from the last stored sample to the first sent one counts as a gap. With no interval known, a counter that goes back within 15 s is dropped, even to close a gap.** | 0 | 0 | 5 |
+
+Crowding breaks no promise: over five samples of two replicas lie within an interval of each other, and none goes back. The last rule is a guess where the
+samples cannot decide, and it drops the first sample after a true reset if the agent restarts just then and the series has no regular past. Only the replica's name
+beside each sample in the raw store would end that. The test's series was named `c` for the earlier rows, and is `c_total` for the last. It runs the first 500 seeds and those six.
 
 Two real Prometheus servers at a 1 s interval, each killed in turn, left a widest gap of 1,935 ms in 600 series (one run).
 

@@ -304,7 +304,7 @@ func (f *Filter) decide(ctx context.Context, s *share, tracks []*track) (kept []
 	}
 	for _, i := range slices.Concat(near, far) {
 		var n int
-		kept[i].Samples, n = tracks[i].compare(s.replica, kept[i].Samples, intervals[i], stored[i])
+		kept[i].Samples, n = tracks[i].compare(s.replica, kept[i].Samples, intervals[i], stored[i], isCounter(kept[i]))
 		dropped += n
 	}
 	return kept, dropped, ctx.Err()

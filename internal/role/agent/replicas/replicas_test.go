@@ -91,7 +91,7 @@ func (b *bench) restart() {
 	})
 }
 
-var seriesC = labels.FromStrings("__name__", "c", "host", "h")
+var seriesC = labels.FromStrings("__name__", "c_total", "host", "h")
 
 func from(replica string, run ...rawclient.Sample) rawclient.Series {
 	return rawclient.Series{Labels: labels.NewBuilder(seriesC).Set("__replica__", replica).Labels(), Samples: run}
@@ -260,7 +260,11 @@ func TestStories(t *testing.T) {
 // Two or three replicas scrape one counter. They die and return, send in bursts, fall behind and repeat themselves, while
 // the agent restarts and its writes fail with either outcome. Their clocks differ by up to a third of an interval.
 func TestRandomPairsKeepThePromises(t *testing.T) {
+	seeds := []uint64{539, 5240, 15339, 15882, 16228, 16644} // These once lost a sample, or showed a false reset.
 	for seed := range uint64(500) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		rng, b := rand.New(rand.NewPCG(seed, 0)), newBench(t)
 		interval := []int64{1000, 15_000, 60_000}[rng.IntN(3)]
 		queues, sender := make([][]rawclient.Sample, 2+rng.IntN(2)), map[rawclient.Sample]int{}

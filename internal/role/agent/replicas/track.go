@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -63,8 +65,9 @@ type stored struct {
 	chosen   replica
 	interval int64
 	since    int64
-	// Each time from covered to newest is within an interval of a sample of chosen.
-	covered int64
+	// From covered to newest, no two samples of chosen are further apart than widest. The gap is kept, and not a verdict
+	// on it, because the interval may turn out shorter: the first gap seen after a restart may be an outage.
+	covered, widest int64
 }
 
 func (t *track) forget() { t.stored = stored{} }
@@ -115,6 +118,10 @@ func (t *track) recurringGap(r replica, sent, stored []rawclient.Sample) int64 {
 			gaps = append(gaps, gap(run[i-1].T, run[i].T))
 		}
 	}
+	// A replica that has shown no gap yet may be carrying on from the stored samples.
+	if last := len(stored) - 1; gaps[0] == 0 && last >= 0 {
+		gaps = append(gaps, gap(stored[last].T, sent[0].T))
+	}
 	slices.Sort(gaps)
 	for i := 1; i < len(gaps); i++ {
 		if g := gaps[i-1]; g > 0 && gaps[i]-g <= g/50 {
@@ -129,7 +136,7 @@ func (t *track) recall(r replica, sent []rawclient.Sample, interval int64) (kept
 	switch first := sent[0].T; {
 	case t.chosen == r && first >= t.since:
 		kept = sent
-	case t.chosen != r && t.chosen != nobody && interval > 0 && !t.ended && first >= t.covered:
+	case t.chosen != r && t.chosen != nobody && interval > 0 && !t.ended && first >= t.covered && t.widest <= 2*interval:
 		beyond, _ := rawclient.Find(sent, t.newest+interval+1)
 		kept = sent[beyond:]
 	default:
@@ -152,9 +159,13 @@ func (t *track) keep(r replica, s rawclient.Sample, interval int64) {
 	follows := !t.ended && s.T-t.newest <= 2*interval
 	switch {
 	case !follows:
-		t.covered = s.T
+		t.covered, t.widest = s.T, 0
 	case r != t.chosen:
-		t.covered = s.T - interval
+		t.covered, t.widest = s.T-interval, 2*interval-interval/10
+	case t.widest > 2*interval:
+		t.covered, t.widest = t.newest, s.T-t.newest
+	default:
+		t.widest = max(t.widest, s.T-t.newest)
 	}
 	if r != t.chosen {
 		t.chosen, t.since, t.interval = r, s.T, interval
@@ -193,7 +204,7 @@ func (n *neighbours) read(it chunkenc.Iterator, span pane.Span) error {
 //
 // In place of a dropped sample it returns the stored one that stands for it. That may be left from a write that never
 // finished, on an agent that died: then it has no marker, and may be on too few of the store's machines.
-func (t *track) compare(r replica, sent []rawclient.Sample, interval int64, n neighbours) (out []rawclient.Sample, dropped int) {
+func (t *track) compare(r replica, sent []rawclient.Sample, interval int64, n neighbours, counter bool) (out []rawclient.Sample, dropped int) {
 	t.learn(r, around(sent).From, slices.Concat(n.near, n.later))
 	recurring := t.recurringGap(r, sent, n.near)
 	interval = least(interval, recurring)
@@ -211,7 +222,8 @@ func (t *track) compare(r replica, sent []rawclient.Sample, interval int64, n ne
 		case remembered:
 			return distance <= leastAssumed || distance <= mostAssumed && goesBack(other, s)
 		default:
-			return distance < leastAssumed && goesBack(other, s)
+			// Nothing tells a second replica from a short interval. A false reset would add a counter's whole value to its rate.
+			return (distance < leastAssumed || counter && distance < mostAssumed) && goesBack(other, s)
 		}
 	}
 	previous := int64(math.MinInt64) // the last sample that is kept
@@ -227,7 +239,7 @@ func (t *track) compare(r replica, sent []rawclient.Sample, interval int64, n ne
 			out, dropped = append(out, n.near[i]), dropped+1
 		case i > 0 && covers(n.near[i-1], s):
 			out, dropped = append(out, n.near[i-1]), dropped+1
-		case i < len(n.near) && covers(n.near[i], s) && !closesGap(previous, s, n.near[i], cmp.Or(interval, mostAssumed)):
+		case i < len(n.near) && covers(n.near[i], s) && !closesGap(previous, s, n.near[i], interval):
 			out, dropped = append(out, n.near[i]), dropped+1
 		default:
 			out, previous = append(out, s), s.T
@@ -241,7 +253,8 @@ func (t *track) compare(r replica, sent []rawclient.Sample, interval int64, n ne
 // closesGap reports whether a sample is needed between two others that are over two intervals apart. It is not worth a
 // false reset, which a sample that comes just before another replica's shows if the replicas' clocks differ.
 func closesGap(previous int64, s, next rawclient.Sample, interval int64) bool {
-	return previous > s.T-maxInterval && next.T-previous > 2*interval && (next.T-s.T >= interval/2 || !goesBack(s, next))
+	safe := interval > 0 && next.T-s.T >= interval/2 || !goesBack(s, next)
+	return safe && previous > s.T-maxInterval && next.T-previous > 2*cmp.Or(interval, mostAssumed)
 }
 
 // learn takes in what a read found from a time on.
@@ -266,4 +279,10 @@ func goesBack(a, b rawclient.Sample) bool {
 		return b.H.Count < a.H.Count
 	}
 	return b.F < a.F
+}
+
+// isCounter goes by the conventions for names, since senders seldom give the type.
+func isCounter(s rawclient.Series) bool {
+	name := s.Labels.Get(model.MetricNameLabel)
+	return s.Samples[0].H != nil || slices.Contains([]string{"_total", "_count", "_sum", "_bucket"}, name[max(strings.LastIndexByte(name, '_'), 0):])
 }
