@@ -2,11 +2,13 @@ package raw
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -86,5 +88,24 @@ func TestTheSelectorsOfAQueryShareOneSnapshot(t *testing.T) {
 			require.Positive(t, seen)
 		}
 		q.Close()
+	}
+}
+
+// A stand-in for an agent with very long source names has more selectors than one request may hold.
+func TestSelectorsPastTheLimitOfOneRequestAreAllRead(t *testing.T) {
+	store, now := start(t, t.TempDir()), time.Now().UnixMilli()
+	_, err := store.Write(t.Context(), []rawclient.Series{storetest.Series("up", "h", rawclient.Sample{T: now, F: 1})}, nil)
+	require.NoError(t, err)
+	querier, err := store.Querier(now, now)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, querier.Close()) }()
+	var sets []storage.SeriesSet
+	for range 20 {
+		sets = append(sets, querier.Select(t.Context(), false, nil,
+			labels.MustNewMatcher(labels.MatchEqual, "__name__", "up"), labels.MustNewMatcher(labels.MatchNotEqual, "host", strings.Repeat("x", 1<<20))))
+	}
+	for _, set := range sets {
+		require.True(t, set.Next(), "%v", set.Err())
+		require.False(t, set.Next())
 	}
 }

@@ -15,6 +15,10 @@ import (
 // maxEarlyBytes bounds the series that wait because their reader took a later set first.
 const maxEarlyBytes = 256 << 20
 
+// maxJointBytes keeps a request well within what the store takes. Only a stand-in's list of very long names passes it,
+// and its selectors for different sources need not share a snapshot.
+const maxJointBytes = 8 << 20
+
 // jointRead is several Selects that go to the embedded store as one request, which it answers from one snapshot.
 // Sent apart, the selectors of `finished - started` could fall on either side of a write that has both.
 //
@@ -27,6 +31,7 @@ type jointRead struct {
 	// sorted is set if any Select wants that.
 	sorted  bool
 	queries []*prompb.Query
+	bytes   int
 	sent    bool
 	// answer has the series of each query in turn. It has got as far as those of query reached.
 	answer  *stream
@@ -58,13 +63,15 @@ func (q *remoteQuerier) selectJointly(ctx context.Context, sorted bool, query *p
 	return set
 }
 
-// add returns nil if the request has left.
+// add returns nil if the request has left, or is full.
 func (r *jointRead) add(sorted bool, query *prompb.Query) storage.SeriesSet {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.sent {
+	size := query.Size()
+	if r.sent || r.bytes > 0 && r.bytes+size > maxJointBytes {
 		return nil
 	}
+	r.bytes += size
 	r.sorted, r.queries = r.sorted || sorted, append(r.queries, query)
 	return &jointSet{read: r, query: len(r.queries) - 1}
 }
