@@ -18,9 +18,11 @@ import (
 // Every file of an agent is a header and then frames. docs/formats/agent-disk.md describes them.
 const (
 	magic       = "TRAG"
-	version     = 1
+	version     = 2
 	header      = magic + string(rune(version))
 	frameHeader = 8
+	// firstHeader is that of version 1, which lacks only optional fields.
+	firstHeader = magic + "\x01"
 )
 
 var errDamaged = errors.New("damaged")
@@ -40,9 +42,12 @@ func appendFrame[T any](file []byte, value T) ([]byte, error) {
 }
 
 // readFrames returns the values of a file. With errDamaged it returns those before the damage.
-// A file of another version counts as damaged: all that it held can be had again.
+// A file of a later version counts as damaged: all that it held can be had again.
 func readFrames[T any](file []byte) ([]T, error) {
 	rest, ok := bytes.CutPrefix(file, []byte(header))
+	if !ok {
+		rest, ok = bytes.CutPrefix(file, []byte(firstHeader))
+	}
 	if !ok {
 		return nil, errDamaged
 	}

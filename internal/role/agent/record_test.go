@@ -46,3 +46,14 @@ func FuzzReadFrames(f *testing.F) {
 		require.LessOrEqual(t, len(records)*(frameHeader+1), len(file))
 	})
 }
+
+func TestFilesOfVersion1OpenAndLaterOnesDoNot(t *testing.T) {
+	file, err := appendFrame([]byte("TRAG\x01"), record{Batch: 7})
+	require.NoError(t, err)
+	got, err := unseal[record](file)
+	require.NoError(t, err)
+	require.EqualValues(t, 7, got.Batch)
+	file[len(magic)] = version + 1
+	_, err = unseal[record](file)
+	require.ErrorIs(t, err, errDamaged)
+}
