@@ -157,7 +157,7 @@ func TestASilentHolderDelaysOnlyTheFirstQueries(t *testing.T) {
 					}
 					s.meddle(nil)
 					s.t.Log("calls to the silent holder:", waited)
-					require.Less(s.t, waited, 10)
+					require.LessOrEqual(s.t, waited, 3)
 					s.pause(false, silent)
 					time.Sleep(time.Minute)
 				}
