@@ -97,7 +97,7 @@ func TestEnginesThatAllLackPanesAreReadyAndAnswerFromRaw(t *testing.T) {
 		for _, m := range s.all("engine") {
 			s.wipe(m)
 		}
-		time.Sleep(6 * time.Second)
+		time.Sleep(2 * time.Second)
 		for _, m := range s.all("engine") {
 			require.NoError(s.t, m.engine.Started())
 			require.Equal(s.t, query.FromRaw, s.refresh(m).Origin)

@@ -19,9 +19,9 @@ import (
 // ready and answer from raw, where waiting for their panes would leave a load balancer with no engine.
 
 const (
-	// firstRoundWait is how long readiness waits for the first round, which reads the panes on disk, if no other engine has them.
-	firstRoundWait = 5 * time.Second
-	catchUpPoll    = 100 * time.Millisecond
+	// catalogWait lets the first round replace the saved catalog, whose generation the others may no longer have.
+	catalogWait = time.Second
+	catchUpPoll = 100 * time.Millisecond
 )
 
 var errFirstRound = fmt.Errorf("%w: it is reading its panes", node.ErrCatchingUp)
@@ -41,7 +41,7 @@ func (e *Engine) catchUp(ctx context.Context) {
 		e.mu.RLock()
 		tried := e.vouched > 0 || e.problem != nil
 		e.mu.RUnlock()
-		if cmp.Or(e.follower.Ready(), e.clock.check()) != nil || !tried && time.Since(began) < firstRoundWait {
+		if cmp.Or(e.follower.Ready(), e.clock.check()) != nil || !tried && time.Since(began) < catalogWait {
 			continue
 		}
 		err := e.lackedCopy(ctx)
