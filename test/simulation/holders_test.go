@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
@@ -261,4 +263,35 @@ func TestAggregatorsThatRestartTogetherShareTheShards(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWithNoHolderAQueryIsAnsweredOrSoonRefused(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, first, second := s.threeEngines()
+		s.meddle(func(m message) fate {
+			if m.from == asker.id && strings.HasPrefix(m.method, "read") && !strings.Contains(m.method, "terrace_no_such_metric") {
+				return fate{delay: 3 * time.Second}
+			}
+			return fate{}
+		})
+		s.pause(true, first, second)
+		var answered, refused atomic.Int64
+		for range 600 {
+			s.clients.Go(func() {
+				asked := time.Now()
+				a, err := asker.engine.Queries.Query(s.ctx, query.Request{Query: shapes[0].expr, Start: asked.UnixMilli(), End: asked.UnixMilli(), MaxLag: time.Minute})
+				assert.Less(s.t, time.Since(asked), 25*time.Second)
+				if err == nil {
+					a.Close()
+					answered.Add(1)
+				} else if assert.Equal(s.t, query.Unavailable, query.FailureOf(err), err) {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.clients.Wait()
+		require.Positive(s.t, answered.Load())
+		require.Positive(s.t, refused.Load())
+	})
 }

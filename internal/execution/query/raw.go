@@ -31,6 +31,8 @@ type rawReader struct {
 	// kind and cost describe the request to the scheduler. An eviction raises the cost.
 	kind func() string
 	cost time.Duration
+	// patience, unless 0, is the longest wait for a turn. A request that expects a longer one is refused at once.
+	patience time.Duration
 	// attempt is the request's context, which giveUp ends.
 	attempt context.Context
 	giveUp  context.CancelCauseFunc
@@ -51,11 +53,21 @@ func (r *rawReader) enter(metered bool) (err error) {
 	if r.used = true; r.unwatch == nil {
 		r.unwatch = r.watch(r.attempt, r.giveUp)
 	}
-	if r.turn == nil {
-		r.turn, err = enter(r.attempt, r.queue, schedule.Work{Kind: r.kind(), Cost: r.cost, Metered: metered, Evict: func(cost time.Duration) {
-			r.cost = cost
-			r.giveUp(errEvicted)
-		}}, "add the busiest queries to the plan")
+	if r.turn != nil {
+		return nil
+	}
+	waiting := r.attempt
+	if r.patience > 0 {
+		var cancel context.CancelFunc
+		waiting, cancel = context.WithTimeout(waiting, r.patience)
+		context.AfterFunc(r.attempt, cancel) // The queue needs it until the turn ends.
+	}
+	r.turn, err = enter(waiting, r.queue, schedule.Work{Kind: r.kind(), Cost: r.cost, Metered: metered, Evict: func(cost time.Duration) {
+		r.cost = cost
+		r.giveUp(errEvicted)
+	}}, "add the busiest queries to the plan")
+	if errors.Is(err, context.DeadlineExceeded) && r.attempt.Err() == nil {
+		return failf(Unavailable, "other queries have kept the raw store busy for %v: try again shortly", r.patience)
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 // While a summary is away, its queries fall to raw faster than raw can answer them. They would still be waiting long
 // after it is back, and keep the raw store from everyone else. So they watch for it, and start again from the panes.
+// Nor do they queue for long: a dashboard gives up after 30 seconds without telling its deadline, and then shows no reason.
 
 // Recoverer is Summaries that can be away for a while.
 type Recoverer interface {
@@ -19,14 +20,18 @@ type Recoverer interface {
 	Ready(*plan.Summary) bool
 }
 
-const recoveryPoll = 100 * time.Millisecond
+const (
+	recoveryPoll = 100 * time.Millisecond
+	awayPatience = 5 * time.Second
+)
 
 var errRecovered = failf(Unavailable, "the query's summaries came back while it read the raw store; try again")
 
-// watchForRecovery ends the request with errRecovered if its summaries are not ready now, and become so before stop is called.
+// watchForRecovery does nothing if the request's summaries are ready. Otherwise it shortens the wait for raw, and ends
+// the request with errRecovered if they become ready before stop is called.
 func (r *request) watchForRecovery(ctx context.Context) (stop func()) {
 	summaries, ok := r.summaries.(Recoverer)
-	if !ok || r.prepared == nil || r.prepared.Raw || !r.mayStartAgain {
+	if !ok || r.prepared == nil || r.prepared.Raw {
 		return func() {}
 	}
 	leaves, giveUp := r.prepared.Leaves, r.reader.giveUp
@@ -34,6 +39,9 @@ func (r *request) watchForRecovery(ctx context.Context) (stop func()) {
 		return slices.ContainsFunc(leaves, func(l fragment.Leaf) bool { return !summaries.Ready(l.Summary) })
 	}
 	if !away() {
+		return func() {}
+	}
+	if r.reader.patience = awayPatience; !r.mayStartAgain {
 		return func() {}
 	}
 	ctx, stop = context.WithCancel(ctx)
