@@ -9,6 +9,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
 
+// slowBatch is less than the time between the two counts that the controller makes before it believes in a surplus.
+const slowBatch = 5000
+
 // Count serves pull.AgentCount.
 func (a *Agent) Count(ctx context.Context, request pull.CountRequest) (reply pull.CountReply, err error) {
 	if err := a.answersFor(request.Member, 0); err != nil {
@@ -16,8 +19,14 @@ func (a *Agent) Count(ctx context.Context, request pull.CountRequest) (reply pul
 	}
 	source := request.Source.Source
 	whole := func() bool {
+		stalled, _ := a.troubles()
 		a.mu.Lock()
 		defer a.mu.Unlock()
+		// While the store is slow or down, it may have a batch's samples for minutes before the agent's copy does.
+		// They must not pass for samples that were written straight to it.
+		if s := a.sequence; s.issued > s.published && a.wall.now()-int64(s.issued) > slowBatch || stalled != nil {
+			return false
+		}
 		return a.holdings.Sources[source].Epoch >= request.Source.Epoch && a.holdings.has(source, request.Span)
 	}
 	err = a.inTurn(ctx, "", func(ctx context.Context, store Samples) (err error) {

@@ -189,6 +189,37 @@ func TestABatchInDoubtAtALossIsSentAgain(t *testing.T) {
 	})
 }
 
+// The controller takes a source for one that is written straight to the store if a whole copy has fewer samples.
+func TestACopyIsNotWholeWhileABatchIsInDoubt(t *testing.T) {
+	for name, fault := range map[string]func() error{"down": func() error { return errDown }, "slow": func() error { time.Sleep(15 * time.Second); return nil }} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign = true
+				h := w.host("a")
+				h.steady("one", time.Minute)
+				whole := func() bool {
+					reply, err := h.agent.Count(t.Context(), pull.CountRequest{Member: "a", Source: pull.Owned{Source: "host=one"}, Span: pane.Span{From: ago(time.Hour), To: now()}})
+					require.NoError(t, err)
+					return reply.Whole
+				}
+				require.True(t, whole())
+				w.setFault(func(_ *host, step string) error {
+					if step == "raw marker" {
+						return fault()
+					}
+					return nil
+				})
+				go func() { _, _ = h.try(point("late", "one", ago(time.Minute), 1)) }()
+				pass(10 * time.Second)
+				require.False(t, whole())
+				w.setFault(nil)
+				pass(time.Minute)
+				require.True(t, whole())
+			})
+		})
+	}
+}
+
 func TestASeriesOfFloatsAndHistogramsIsSentOnlyWhatItLacks(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		w.foreign = true
