@@ -41,13 +41,29 @@ waits for one pulse.
 An agent that is gone would block reads for ever. After 5 minutes the refusal becomes a warning. A fleet that always has a dead
 agent with a claim will always wait those 5 minutes: its silence before the loss proves nothing, since its markers may be what was lost.
 
+## Runs
+
+docs/guarantees.md describes the machines. Each run cut one ring, and then both. The times are from the ring's return to the last receipt.
+
+| Run | Agents | One ring | Both | Samples audited | Lost | Planned queries served from summaries |
+|---|---|---|---|---|---|---|
+| One busy machine, logs cut back by 10 to 22 s (5aa831e) | 200 | 60 s | 36 s | 4,471,918 | 0 | 100% of 1,731 |
+| Machines (ddefa34) | 2,000 | 2 min 4 s | 2 min 47 s, after a start of 4 minutes | 9,720,512 | 0 | 93% of 8,324, up to 3 minutes after the second cut |
+| Machines (aa1169a) | 2,000 | 2 min 1 s | 2 min 55 s | 46,381,933 | 0 | 36% of 9,495 |
+
+At 2,000 agents the rings' processors set the time, with 83 hosts for each core. A fuller ring would take longer, and may pass 5 minutes.
+
+In the last run the rosters gained the writer for direct writes, though there were none. Its stand-in needs the store, so summaries stopped with each outage, and
+history was built again. The likely cause is the controller's count of a source's samples, which saw a batch in doubt in the store and not yet on its agent.
+An agent now says that its copy is not whole while a batch is slow or in doubt. That has a test, and has not been run on machines.
+
 ## What went wrong
 
 - **Two minutes is not a bound.** Linux writes back within 35 s by default, but the test machines were set to 10 minutes. Two replicas came back
   with an empty log after 3 minutes of writes, and another cut its log at a damaged record two segments up. The pulse found the true
   extent only because the third replica was still starting. While a loss is open, the leader now reads its last hour of pulses through each address.
 - **A ring took 4 minutes to start.** Its ingesters were compacting before they served. The probe of the store's settings had left a late
-  sample alone in its series, which a young TSDB replays as in order, so the head seemed days long. It now shares the live sample's series.
+  sample alone in its series, which a young TSDB replays as in order, so the head seemed days long. It now shares the live sample's series, and the next run's starts took 31 to 77 s.
 - **A batch in doubt was left out.** The store took its samples and lost them, and the batch reached the agent's copy only after that had been
   read. The resend now waits its turn behind it.
 - **Sending again makes live samples late ones.** Driving Cortex's TSDB (0.308) directly, a series that had both floats and histograms failed to compact
