@@ -51,6 +51,7 @@ func faults() (all []fault) {
 		fault{name: "backlog of 30 minutes", prepare: func(w *world) harm { return backlog(w, false) }},
 		fault{name: "add and drain an aggregator", prepare: func(w *world) harm { return succeeded(w, "aggregator") }},
 		fault{name: "add and drain an engine", prepare: func(w *world) harm { return succeeded(w, "engine") }},
+		fault{name: "lose a holder in mid-answer", prepare: holderLostInMidAnswer},
 		fault{name: "abort", prepare: aborted},
 		fault{name: "roll back", prepare: rolledBack},
 		fault{name: "hosts join and leave", prepare: hostsJoinAndLeave},

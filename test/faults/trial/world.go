@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type World struct {
 	Rings []*cortextest.Cluster
 	// Planned are the expressions that each install adds to the dashboard's.
 	Planned []string
+	// Rounds says that some answer must have been rounded.
+	Rounds bool
 
 	answers *load.Log
 	// panels are those that the queries are drawn from.
@@ -285,6 +288,13 @@ func (w *World) query(ctx context.Context, seed uint64) {
 	}
 }
 
+// Send asks an engine one query, for the record. Any goroutine may call it.
+func (w *World) Send(engine *rig.Node, r load.Request) {
+	var body bytes.Buffer
+	a := w.Client.Ask(w.T.Context(), []string{engine.URL}, r, &body)
+	assert.NoError(w.T, w.answers.Add(a, body.Bytes()))
+}
+
 // judge checks the records against each promise.
 func (w *World) judge(total *Totals) {
 	record := w.Record()
@@ -304,6 +314,7 @@ func (w *World) judge(total *Totals) {
 	require.LessOrEqual(w.T, report.Torn, 1+report.Checked/200, "too many answers are right only if they saw part of a write")
 	require.Positive(w.T, report.FromSummaries)
 	require.Positive(w.T, report.Points.Exact)
+	require.True(w.T, !w.Rounds || report.Points.Rounded > 0, "no answer was rounded")
 }
 
 // Totals add up the worlds of a run.

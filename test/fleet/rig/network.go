@@ -63,23 +63,29 @@ func (net *Network) connect(n *Node) error {
 	return net.apply(fmt.Sprintf("add rule TABLE callers ct direction original meta skgid %[1]d ct mark set %[1]d\n", net.group(n)))
 }
 
-// cut drops one direction of the connections that callers open to some nodes. match is how a packet of that direction names such a node.
-func (net *Network) cut(callers, called Nodes, direction, match string) error {
+// cut drops one direction of the connections that callers open to some nodes. match is how a packet of that direction names such a node,
+// and only is any further condition.
+func (net *Network) cut(callers, called Nodes, direction, match, only string) error {
 	var rules strings.Builder
 	for _, a := range callers {
 		for _, b := range called {
-			fmt.Fprintf(&rules, "add rule TABLE cuts ct direction %s ct mark %d ip %s %s counter drop\n", direction, net.group(a), match, net.site.address(b))
+			fmt.Fprintf(&rules, "add rule TABLE cuts ct direction %s ct mark %d ip %s %s %s counter drop\n", direction, net.group(a), match, net.site.address(b), only)
 		}
 	}
 	return net.apply(rules.String())
 }
 
 // Bar loses the calls that one of from makes to one of to. Calls the other way still work.
-func (net *Network) Bar(from, to Nodes) error { return net.cut(from, to, "original", "daddr") }
+func (net *Network) Bar(from, to Nodes) error { return net.cut(from, to, "original", "daddr", "") }
 
 // Drop loses every packet that one of from sends to one of to, whichever of them opened the connection.
 func (net *Network) Drop(from, to Nodes) error {
-	return errors.Join(net.Bar(from, to), net.cut(to, from, "reply", "saddr"))
+	return errors.Join(net.Bar(from, to), net.cut(to, from, "reply", "saddr", ""))
+}
+
+// Stall stops the long replies of from to each of to, once so many bytes of them have passed. Short ones still arrive.
+func (net *Network) Stall(from, to Nodes, bytes int) error {
+	return net.cut(to, from, "reply", "saddr", fmt.Sprintf("meta length > 8000 quota over %d bytes", bytes))
 }
 
 // Part loses every packet between two sets of nodes.
