@@ -57,9 +57,7 @@ func (z *Writer) Deflate(text []byte) error {
 	z.queue = append(z.queue, p)
 	go func() {
 		p.done <- guard.Run(func() error {
-			d := deflaters.Get().(*deflater)
-			p.out = d.appendBlock(p.out[:0], p.text)
-			deflaters.Put(d)
+			p.out = appendCachedParts(p.out[:0], p.text)
 			return nil
 		})
 	}()
