@@ -57,7 +57,9 @@ func (z *Writer) Deflate(text []byte) error {
 	z.queue = append(z.queue, p)
 	go func() {
 		p.done <- guard.Run(func() error {
-			p.out = appendCachedParts(p.out[:0], p.text)
+			d := deflaters.Get().(*deflater)
+			p.out = d.appendBlock(p.out[:0], p.text)
+			deflaters.Put(d)
 			return nil
 		})
 	}()
