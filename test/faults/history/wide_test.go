@@ -16,7 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-// wideGraph has over 100,000 points in a world's history, so it is rounded, and a holder sends it while it renders it.
+// wideGraph has over 100,000 points in the history of 16 hosts, so it is rounded, and a holder sends it while it renders it.
 const wideGraph = `sum by (host, service, route, le) (rate(http_request_duration_seconds_bucket[2m]))`
 
 // holderLostInMidAnswer has an engine fall silent in the middle of the wide graphs that it sends to others, and then die.
@@ -24,6 +24,9 @@ const wideGraph = `sum by (host, service, route, le) (rate(http_request_duration
 func holderLostInMidAnswer(w *world) harm {
 	if !slices.Contains(w.Planned, wideGraph) {
 		w.Planned = append(w.Planned, wideGraph)
+		for _, agent := range w.all("agent")[:6] {
+			w.Join(agent)
+		}
 	}
 	w.Install(w.Nodes)
 	w.Settle()
