@@ -38,8 +38,8 @@ func compressed(next http.Handler) http.Handler {
 		if c.trial != nil {
 			c.trial.End()
 		}
-		if c.gzip != nil && c.gzip.Close() != nil {
-			panic(http.ErrAbortHandler) // The status has gone, so only a broken connection can tell the client.
+		if c.gzip != nil {
+			_ = c.gzip.Close() // After any error the stream lacks its end, so no client takes it for whole.
 		}
 	})
 }
