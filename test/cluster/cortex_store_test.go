@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/port"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 func TestNoClusterFormsOnACortexThatDropsHistograms(t *testing.T) {

@@ -131,7 +131,7 @@ func TestTheAgentNeedsNothingOfTheUpperTiers(t *testing.T) {
 }
 
 func TestTheBinaryHoldsNoTestCode(t *testing.T) {
-	forbid(t, "cmd/terrace", []string{"test", "role/agent/memdisk", "storage/rawclient/storetest", "storage/rawclient/cortextest"}, "testing", "github.com/stretchr/testify")
+	forbid(t, "cmd/terrace", []string{"test", "role/agent/memdisk", "storage/rawclient/storetest"}, "testing", "github.com/stretchr/testify")
 }
 
 // What these packages decide must follow from their arguments alone. A topology file is read before planning begins.

@@ -26,6 +26,8 @@ const (
 	VMAlert         Program = "github.com/VictoriaMetrics/VictoriaMetrics/app/vmalert"
 	// Collector is an OpenTelemetry collector. The folder "collector" is its module.
 	Collector Program = "github.com/pellucid-freight/terrace/test/peers/collector"
+	// Cortex has its own module too, in test/cortex.
+	Cortex Program = "github.com/cortexproject/cortex/cmd/cortex"
 	// Released is Terrace itself at ReleaseCommit, from the repository's history.
 	Released Program = "github.com/pellucid-freight/terrace/cmd/terrace"
 )
@@ -42,7 +44,10 @@ func Binary(p Program) (string, error) {
 	}
 	module := filepath.Join(strings.TrimSpace(string(root)), "test", "peers", "pinned")
 	inputs := []string{"go.mod"}
-	if p == Collector {
+	switch p {
+	case Cortex:
+		module = filepath.Join(module, "..", "..", "cortex")
+	case Collector:
 		module, inputs = filepath.Join(module, "..", "collector"), append(inputs, "main.go")
 	}
 	var pins []byte
@@ -70,7 +75,11 @@ func cached(p Program, pins []byte, source func() (module string, err error)) (s
 
 	// The rename hides a half-written binary from other callers.
 	building := fmt.Sprintf("%s.%s", binary, rand.Text())
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", building, string(p))
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", building)
+	if p == Cortex {
+		build.Args = append(build.Args, "-tags", "slicelabels")
+	}
+	build.Args = append(build.Args, string(p))
 	if build.Dir, err = source(); err != nil {
 		return "", err
 	}

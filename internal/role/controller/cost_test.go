@@ -19,7 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
+	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 // BenchmarkChecksOnCortex reports the processor time that each check of the raw store takes of a ring of three.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
+	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 func TestCortex(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
+	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 func checkTenant(t *testing.T, cfg rawclient.Config) error {

@@ -8,7 +8,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient/cortextest"
+	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 func needCortex(t *testing.T) {

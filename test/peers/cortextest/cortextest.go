@@ -1,4 +1,4 @@
-// Package cortextest builds Cortex and runs three replicas of it on loopback, as deploy/cortex configures them.
+// Package cortextest runs three replicas of Cortex on loopback, as deploy/cortex configures them.
 package cortextest
 
 import (
@@ -21,6 +21,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/peers"
 )
 
 // Replicas is how many are started. Any one of them can be lost.
@@ -73,11 +74,8 @@ func build(t testing.TB) string {
 	if os.Getenv("TERRACE_TEST_CORTEX") != "1" {
 		t.Skip("set TERRACE_TEST_CORTEX=1 to build and test against Cortex")
 	}
-	binary := filepath.Join(t.TempDir(), "cortex")
-	build := exec.CommandContext(t.Context(), "go", "build", "-tags", "slicelabels", "-o", binary, "github.com/cortexproject/cortex/cmd/cortex")
-	build.Dir = repository("test", "cortex")
-	output, err := build.CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	binary, err := peers.Binary(peers.Cortex)
+	require.NoError(t, err)
 	return binary
 }
 
@@ -114,7 +112,7 @@ func (c *Cluster) run() {
 
 func repository(path ...string) string {
 	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..", "..", "..", filepath.Join(path...))
+	return filepath.Join(filepath.Dir(file), "..", "..", "..", filepath.Join(path...))
 }
 
 func (c *Cluster) firstReady() string {
