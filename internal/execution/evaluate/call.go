@@ -46,7 +46,7 @@ type call struct {
 
 func (c *call) run(ctx context.Context, q storage.Queryable, wants []pull.Want) {
 	for _, want := range wants {
-		c.jobs = append(c.jobs, &job{summary: c.plan.Summary(want.Key), account: c.account, spill: c.spill})
+		c.jobs = append(c.jobs, &job{summary: want.Summary(c.plan), account: c.account, spill: c.spill})
 	}
 	for i, j := range c.jobs {
 		j.err = c.start(j, wants[i])

@@ -114,14 +114,14 @@ func (e *Evaluator) panes(ctx context.Context, q storage.Queryable, sources *sou
 // reserved returns what the plan sets aside for one pane of each want. A call for many older panes gets none of that:
 // it is asked again in halves.
 func (e *Evaluator) reserved(priority schedule.Priority, wants []pull.Want) (bytes int64) {
-	counted, shared := map[*plan.Summary]bool{}, int64(0)
+	counted, shared := map[pane.Key]bool{}, int64(0)
 	for _, want := range wants {
-		if s := e.plan.Summary(want.Key); s != nil && !want.Span.Empty() {
+		if s := want.Summary(e.plan); s != nil && !want.Span.Empty() {
 			if !priority.Newest() && countTimes(s.Grid, want.Span) > fewPanes {
 				return 0
 			}
-			if r := s.Reserved[plan.Agent]; !counted[s] {
-				counted[s], bytes, shared = true, bytes+r.Bytes, r.Shared
+			if r := s.Reserved[plan.Agent]; !counted[s.Key] {
+				counted[s.Key], bytes, shared = true, bytes+r.Bytes, r.Shared
 			}
 		}
 	}

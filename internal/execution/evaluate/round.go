@@ -51,7 +51,7 @@ type rounds struct {
 func (e *Evaluator) fromRound(ctx context.Context, store *samples.Store, sources *sourceSet, wants []pull.Want) []pull.Result {
 	span := pane.Span{From: math.MaxInt64, To: math.MinInt64}
 	for _, want := range wants {
-		if s := e.plan.Summary(want.Key); s == nil || want.Part != 0 || want.Span.Empty() || !e.isLight(want.Key.Summary) {
+		if s := e.plan.Summary(want.Key); s == nil || want.Part != 0 || want.Coarse || want.Span.Empty() || !e.isLight(want.Key.Summary) {
 			return nil
 		}
 		span = hull(span, want.Span)

@@ -52,7 +52,7 @@ type Answerer struct {
 	raw                           watcher
 	limits                        Limits
 	exact                         *promql.Engine
-	generation                    atomic.Pointer[generation]
+	generations                   atomic.Pointer[[]*generation]
 	layouts                       *kernel.Layouts
 	fallbacks                     fallbacks
 	durations                     *prometheus.HistogramVec
@@ -168,7 +168,7 @@ func (e *Answerer) newRequest(req Request, reader *rawReader) *request {
 // CacheBytes returns the memory that is held to speed up later queries. Limits.CacheBytes caps it.
 func (e *Answerer) CacheBytes() int64 {
 	bytes := e.layouts.Bytes()
-	if g := e.generation.Load(); g != nil {
+	for _, g := range e.kept() {
 		bytes += g.bindings.Bytes() + g.parts.Bytes()
 	}
 	return int64(bytes)
@@ -177,7 +177,7 @@ func (e *Answerer) CacheBytes() int64 {
 // ClearCaches frees what CacheBytes counts.
 func (e *Answerer) ClearCaches() {
 	e.layouts.Clear()
-	if g := e.generation.Load(); g != nil {
+	for _, g := range e.kept() {
 		g.bindings.Clear()
 		g.parts.Clear()
 	}

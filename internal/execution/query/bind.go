@@ -2,6 +2,7 @@ package query
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -12,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 )
 
-// generation is what is kept about the active plan. It goes when another becomes active.
+// generation is what is kept about a plan that serves. It goes when the plan no longer does.
 type generation struct {
 	plan     *plan.Plan
 	index    *fragment.Index
@@ -22,12 +23,35 @@ type generation struct {
 
 // generationOf returns the state for p, which may be nil. Two requests may both make it, and either's will do.
 func (e *Answerer) generationOf(p *plan.Plan) *generation {
-	g := e.generation.Load()
-	if g == nil || g.plan != p {
-		g = &generation{p, fragment.NewIndex(p), lru.New[bindingKey, *prepared](e.limits.bindingBytes()), lru.New[partKey, part](e.limits.partBytes())}
-		e.generation.Store(g)
+	kept, serving := e.kept(), e.serving()
+	retired := func(g *generation) bool {
+		return g.plan != p && (g.plan == nil || !slices.Contains(serving[:], g.plan))
 	}
+	at := slices.IndexFunc(kept, func(g *generation) bool { return g.plan == p })
+	if at >= 0 && !slices.ContainsFunc(kept, retired) {
+		return kept[at]
+	}
+	var g *generation
+	if next := slices.DeleteFunc(slices.Clone(kept), retired); at >= 0 {
+		g, kept = kept[at], next
+	} else {
+		g = &generation{p, fragment.NewIndex(p), lru.New[bindingKey, *prepared](e.limits.bindingBytes()), lru.New[partKey, part](e.limits.partBytes())}
+		kept = append(next, g)
+	}
+	// During a handover the two share what one may have.
+	for _, each := range kept {
+		each.bindings.SetBudget(e.limits.bindingBytes() / len(kept))
+		each.parts.SetBudget(e.limits.partBytes() / len(kept))
+	}
+	e.generations.Store(&kept)
 	return g
+}
+
+func (e *Answerer) kept() []*generation {
+	if kept := e.generations.Load(); kept != nil {
+		return *kept
+	}
+	return nil
 }
 
 // bindingKey holds what the choice of summaries depends on, and is the same each time a dashboard refreshes.

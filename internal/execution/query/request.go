@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
@@ -33,7 +34,9 @@ type request struct {
 	// mayStartAgain is set if the request may end with errRecovered.
 	mayStartAgain bool
 
-	// These are set once the query is bound to the active plan.
+	// tried are the generations that served when the query was last bound.
+	tried [2]*plan.Plan
+	// These are set once the query is bound to a plan.
 	active   *generation
 	prepared *prepared
 	leaves   []leaf
@@ -51,7 +54,7 @@ func (u unserved) Error() string { return u.reason }
 func (r *request) run(ctx context.Context) error {
 	err := r.trySummaries(ctx)
 	why, ok := errors.AsType[unserved](err)
-	for n := 0; ok && n < mostRestarts && (r.replaced || r.active != nil && r.summaries.Active() != r.active.plan); n++ {
+	for n := 0; ok && n < mostRestarts && (r.replaced || r.active != nil && r.serving() != r.tried); n++ {
 		// The panes or the generation were replaced under the query. The answer starts afresh, so it mixes neither.
 		r.replaced = false
 		r.restart()
@@ -104,8 +107,12 @@ func (r *request) trySummaries(ctx context.Context) error {
 	case r.Lookback > 0 && r.Lookback != dialect.Lookback:
 		return unserved{"summaries are made with a lookback_delta of 5m"}
 	}
+	return r.tryGenerations(ctx)
+}
+
+// tryGeneration is trySummaries for one generation, which is nil if there is none.
+func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 	r.active, r.prepared, r.leaves = nil, nil, nil
-	active := r.summaries.Active()
 	r.active = r.generationOf(active)
 	var err error
 	if r.prepared, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {

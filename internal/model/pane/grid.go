@@ -9,6 +9,9 @@ type Grid []int64
 // DefaultGrid serves steps of 15s, 20s and their multiples, with six panes a minute.
 func DefaultGrid() Grid { return Grid{15_000, 20_000} }
 
+// CoarseStep is the step of a day's graph. A new generation builds the panes at its multiples before the others.
+const CoarseStep = 60_000
+
 // Floor returns the newest grid time at or before t.
 func (g Grid) Floor(t int64) int64 {
 	floor := int64(math.MinInt64)
@@ -47,6 +50,17 @@ func (g Grid) Snap(s Span) Span {
 		return s
 	}
 	return Span{g.Floor(s.From-1) + 1, g.Floor(s.To)}
+}
+
+// Coarse returns the panes within snapped spans whose times are multiples of CoarseStep.
+func (g Grid) Coarse(spans Spans) Spans {
+	var panes []Span
+	for _, span := range spans {
+		for _, t := range (Grid{CoarseStep}).Times(span) {
+			panes = append(panes, g.Snap(Span{t, t}))
+		}
+	}
+	return Set(panes...)
 }
 
 func mod(t, step int64) int64 { return (t%step + step) % step }

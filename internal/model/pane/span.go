@@ -54,6 +54,9 @@ func (s Spans) Union(o Spans) Spans {
 	if len(o) == 0 {
 		return s
 	}
+	if len(s) == 0 {
+		return o
+	}
 	return Set(slices.Concat(s, o)...)
 }
 
@@ -115,4 +118,12 @@ func (s Spans) Hull() Span {
 		return Span{0, -1}
 	}
 	return Span{s[0].From, s[len(s)-1].To}
+}
+
+// Length returns the number of milliseconds in s.
+func (s Spans) Length() (length int64) {
+	for _, span := range s {
+		length += span.To - span.From + 1
+	}
+	return length
 }

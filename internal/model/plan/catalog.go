@@ -1,5 +1,7 @@
 package plan
 
+import "cmp"
+
 // Position is a place in one writer's sequence of markers: the timestamp of a marker in the raw store.
 // A writer's positions only rise, across restarts, lost disks and clock steps. Zero is before them all.
 type Position int64
@@ -44,13 +46,28 @@ type Catalog struct {
 
 // Generation returns the number of the newest generation in the given state, or 0.
 func (c *Catalog) Generation(state State) uint64 {
-	var number uint64
+	return c.marked(func(g Generation) bool { return g.State == state })
+}
+
+func (c *Catalog) marked(is func(Generation) bool) (number uint64) {
 	for _, g := range c.Generations {
-		if g.State == state {
+		if is(g) {
 			number = g.Number
 		}
 	}
 	return number
+}
+
+// Partial returns the number of the generation that is marked so, or 0.
+func (c *Catalog) Partial() uint64 { return c.marked(func(g Generation) bool { return g.Partial }) }
+
+// Outgoing returns the number of the generation that is marked so, or 0.
+func (c *Catalog) Outgoing() uint64 { return c.marked(func(g Generation) bool { return g.Outgoing }) }
+
+// InUse returns the numbers of the generations that nodes hold, with 0 for none. Plans are admitted for two at a time,
+// so a staged one waits for the outgoing one to go.
+func (c *Catalog) InUse() [2]uint64 {
+	return [...]uint64{c.Generation(Active), cmp.Or(c.Outgoing(), c.Generation(Staged))}
 }
 
 // Node returns the aggregator or engine with the given id.
@@ -82,6 +99,10 @@ type Generation struct {
 	Reason    string `json:"reason"`
 	Installed int64  `json:"installed"`
 	Activated int64  `json:"activated,omitempty"`
+	// Partial marks an active generation that may still lack older panes between its coarse steps.
+	Partial bool `json:"partial,omitempty"`
+	// Outgoing marks the retired generation that answers for those panes until they are built.
+	Outgoing bool `json:"outgoing,omitempty"`
 }
 
 // Node is an aggregator or an engine.

@@ -104,6 +104,11 @@ func (l Leaders) Only() bool { return l != Leaders{} }
 // Union returns the leaders that include both l and o.
 func (l Leaders) Union(o Leaders) Leaders { return Leaders{max(l.Top, o.Top), max(l.Bottom, o.Bottom)} }
 
+// HasCoarse reports whether the panes at multiples of pane.CoarseStep are on the grid, and of use without the others.
+func (s *Summary) HasCoarse() bool {
+	return !s.Kind.AcrossTime() && slices.ContainsFunc(s.Grid, func(step int64) bool { return pane.CoarseStep%step == 0 })
+}
+
 // Touched returns the panes that depend on changed samples, as snapped spans.
 func (s *Summary) Touched(changes pane.Changes) pane.Spans {
 	changed := changes.Of(pane.MetricsOf(s.Metrics...))

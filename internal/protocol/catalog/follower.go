@@ -139,8 +139,9 @@ func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 		return reply.Clock, err
 	}
 	plans := map[uint64]*plan.Plan{}
+	inUse := reply.Catalog.InUse()
 	for _, g := range reply.Catalog.Generations {
-		if g.State != plan.Active && g.State != plan.Staged {
+		if !slices.Contains(inUse[:], g.Number) {
 			continue
 		}
 		if plans[g.Number] = old.Plans[g.Number]; plans[g.Number] == nil || !trusted {
@@ -281,7 +282,7 @@ func (f *Follower) Run(ctx context.Context, report func() controlapi.NodeReport,
 		}
 		saved = err == nil
 		pause := pollEvery
-		if c := f.Catalog(); c.Generation(plan.Staged) != 0 || c.Revision == 0 {
+		if c := f.Catalog(); c.Generation(plan.Staged) != 0 || c.Partial() != 0 || c.Revision == 0 {
 			pause = stagedPollEvery
 		}
 		if !await.SleepUnless(ctx, pause, f.nudge) {

@@ -117,6 +117,8 @@ type SummaryReport struct {
 	Key pane.Key `json:"key"`
 	// Ready means that every pane of the history is complete and fresh enough to serve.
 	Ready bool `json:"ready"`
+	// Coarse means that those at the coarse steps are, and all the newest. Ready implies it, whether or not it is set.
+	Coarse bool `json:"coarse,omitempty"`
 	// Progress is the share of the history that is held, from 0 to 1.
 	Progress float64 `json:"progress"`
 	Bytes    int64   `json:"bytes"`

@@ -32,8 +32,8 @@ func (c *Cache) align(p *plan.Plan, wants []Want, bundle []int) {
 	fetches := map[int64]*flight{}
 	var mixed []int64
 	for _, i := range bundle {
-		r := c.rows[slot{wants[i].Key, wants[i].Part}]
-		for _, t := range p.Summary(wants[i].Key).Grid.Times(wants[i].Span) {
+		r := c.rows[wants[i].slot()]
+		for _, t := range wants[i].Times(p) {
 			var fetch *flight
 			if r != nil {
 				if at := r.search(t); at < len(r.pieces) && r.pieces[at].span.Has(t) {
@@ -51,11 +51,11 @@ func (c *Cache) align(p *plan.Plan, wants []Want, bundle []int) {
 		var panes []pane.Span
 		for _, t := range mixed {
 			if wants[i].Span.Has(t) {
-				panes = append(panes, p.Summary(wants[i].Key).Grid.Snap(pane.Span{From: t, To: t}))
+				panes = append(panes, wants[i].Summary(p).Grid.Snap(pane.Span{From: t, To: t}).Intersect(wants[i].Span))
 			}
 		}
 		for _, span := range pane.Set(panes...) {
-			c.cut(slot{wants[i].Key, wants[i].Part}, span, nil)
+			c.cut(wants[i].slot(), span, nil)
 		}
 	}
 }

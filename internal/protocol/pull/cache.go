@@ -74,9 +74,12 @@ type Cache struct {
 }
 
 type slot struct {
-	key  pane.Key
-	part int
+	key    pane.Key
+	part   int
+	coarse bool
 }
+
+func (w Want) slot() slot { return slot{w.Key, w.Part, w.Coarse} }
 
 // row is the cached panes of one slot.
 type row struct {
@@ -177,7 +180,7 @@ func (c *Cache) get(ctx context.Context, p *plan.Plan, wants []Want, companions 
 
 // claim returns the pieces that cover want, entering new ones for the gaps.
 func (c *Cache) claim(s *plan.Summary, want Want, own *flight) []piece {
-	at := slot{want.Key, want.Part}
+	at := want.slot()
 	r := c.rows[at]
 	if r == nil {
 		r = &row{summary: s}
@@ -207,7 +210,7 @@ func (r *row) search(t int64) int {
 func (c *Cache) fill(ctx context.Context, p *plan.Plan, missing []*entry, fetch Fetch) {
 	wants := make([]Want, len(missing))
 	for i, e := range missing {
-		wants[i] = Want{Key: e.slot.key, Part: e.slot.part, Span: e.span}
+		wants[i] = Want{Key: e.slot.key, Part: e.slot.part, Span: e.span, Coarse: e.slot.coarse}
 	}
 	results := fetch(ctx, p, wants)
 

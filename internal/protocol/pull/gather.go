@@ -100,7 +100,7 @@ func (r *Room) Gather(ctx context.Context, p *plan.Plan, wants []Want, children 
 	merges := make([]merge, len(wants))
 	for i, want := range wants {
 		s := p.Summary(want.Key)
-		merges[i].room, merges[i].summary, merges[i].times, merges[i].live = r, s, s.Grid.Times(want.Span), schedule.PriorityOf(ctx).Newest()
+		merges[i].room, merges[i].summary, merges[i].times, merges[i].live = r, s, want.Times(p), schedule.PriorityOf(ctx).Newest()
 		merges[i].merger = newMerger(s, merges[i].times)
 	}
 	var group errgroup.Group

@@ -22,7 +22,26 @@ type Want struct {
 	Key  pane.Key
 	Part int
 	Span pane.Span
+	// Coarse asks only for the panes at multiples of pane.CoarseStep, of a summary that HasCoarse.
+	Coarse bool `cbor:",omitempty"`
 }
+
+// Summary returns the summary that w names, with the grid of the panes that it asks for. It is nil if p has none such.
+func (w Want) Summary(p *plan.Plan) *plan.Summary {
+	s := p.Summary(w.Key)
+	if s == nil || !w.Coarse {
+		return s
+	}
+	if !s.HasCoarse() {
+		return nil
+	}
+	coarse := *s
+	coarse.Grid = pane.Grid{pane.CoarseStep}
+	return &coarse
+}
+
+// Times returns the times of the panes that w asks for.
+func (w Want) Times(p *plan.Plan) []int64 { return w.Summary(p).Grid.Times(w.Span) }
 
 // Result answers a Want: each of its panes once, or an error. A contributor with nothing to say returns empty panes.
 type Result struct {
@@ -48,7 +67,7 @@ type Contributor interface {
 // The methods of an agent.
 var (
 	AgentChanges = wire.Method[ChangesRequest, ChangesReply]{Name: "agent/changes2"}
-	AgentPanes   = wire.Method[PanesRequest, PanesReply]{Name: "agent/panes"}
+	AgentPanes   = wire.Method[PanesRequest, PanesReply]{Name: "agent/panes2"}
 	AgentPrepare = wire.Method[PrepareRequest, wire.Empty]{Name: "agent/prepare"}
 	AgentMeasure = wire.Method[MeasureRequest, MeasureReply]{Name: "agent/measure"}
 )

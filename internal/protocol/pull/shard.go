@@ -13,8 +13,8 @@ var (
 	ShardChanges = wire.Method[ShardChangesRequest, ShardChangesReply]{Name: "aggregator/changes2"}
 	ShardPanes   = wire.Method[ShardPanesRequest, PanesReply]{Name: "aggregator/panes2"}
 	// ShardWarm has the panes merged into the aggregator's cache, and returns only their size.
-	ShardWarm = wire.Method[ShardPanesRequest, int64]{Name: "aggregator/warm"}
-	PartPanes = wire.Method[PartPanesRequest, PanesReply]{Name: "aggregator/part"}
+	ShardWarm = wire.Method[ShardPanesRequest, int64]{Name: "aggregator/warm2"}
+	PartPanes = wire.Method[PartPanesRequest, PanesReply]{Name: "aggregator/part2"}
 	// ShardPrepare asks the aggregator and the reachable agents of the shards whether a plan fits.
 	ShardPrepare = wire.Method[ShardPrepareRequest, wire.Empty]{Name: "aggregator/prepare"}
 	// ShardMeasure merges the sizes that the contributors of the shards report.

@@ -206,7 +206,7 @@ func (a *Aggregator) planOf(ctx context.Context, wants []pull.Want) (*plan.Plan,
 		return nil, err
 	}
 	for _, want := range wants {
-		if s := p.Summary(want.Key); s == nil || want.Span.Empty() || s.Grid.Snap(want.Span) != want.Span {
+		if s := p.Summary(want.Key); want.Summary(p) == nil || want.Span.Empty() || s.Grid.Snap(want.Span) != want.Span {
 			return nil, wire.Errorf(wire.Invalid, "%+v names no panes of generation %d", want, p.Generation)
 		}
 	}

@@ -181,7 +181,7 @@ func (s *shard) halving(ctx context.Context, p *plan.Plan, wants []pull.Want, fe
 		}
 		var times []int64
 		for _, want := range own {
-			times = append(times, p.Summary(want.Key).Grid.Times(want.Span)...)
+			times = append(times, want.Times(p)...)
 		}
 		slices.Sort(times)
 		switch times = slices.Compact(times); {

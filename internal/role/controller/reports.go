@@ -54,7 +54,7 @@ func (r *reports) within(age time.Duration) rules.Reports {
 func (c *controller) report(ctx context.Context, r controlapi.NodeReport) (wire.Empty, error) {
 	var known, staged bool
 	err := c.replica.peek(func(s *rules.State) {
-		known, staged = s.Knows(r.Node), s.Basis().Staged != 0
+		known, staged = s.Knows(r.Node), s.Basis().Staged != 0 || s.Catalog().Partial() != 0
 		if n, _ := s.Catalog().Node(r.Node.ID); n.Down && !n.Draining && n.Tier == plan.Aggregator && n.URL == r.Node.URL {
 			_, known = downAggregators(s.Catalog()) // markReturned takes it from here
 		}
@@ -90,9 +90,14 @@ func (c *controller) watchNodes(ctx context.Context) {
 		}
 		var (
 			catalog *plan.Catalog
-			staged  *rules.Installed
+			plans   = map[uint64]*rules.Installed{}
 		)
-		if c.lead(ctx, func(s *rules.State) { catalog, staged = s.Catalog(), s.Installed(s.Basis().Staged) }) != nil {
+		if c.lead(ctx, func(s *rules.State) {
+			catalog = s.Catalog()
+			for _, number := range catalog.InUse() {
+				plans[number] = s.Installed(number)
+			}
+		}) != nil {
 			continue
 		}
 		if time.Since(last) > stall {
@@ -103,9 +108,12 @@ func (c *controller) watchNodes(ctx context.Context) {
 			c.warn(ctx, "Cannot mark nodes as down", c.markDown(ctx, catalog))
 		}
 		c.warn(ctx, "Cannot mark aggregators as up", c.markReturned(ctx, catalog, &back))
-		if staged != nil && rules.Assess(staged.Plan, catalog, c.reports.within(recent)).Ready() {
-			c.log.Info("Activating", "generation", staged.Plan.Generation)
-			c.warn(ctx, "Cannot activate", c.do(ctx, func(ch *rules.Change) { ch.Activate(staged.Plan.Generation) }))
+		assess := func(number uint64) rules.Assessment {
+			return rules.Assess(plans[number].Plan, catalog, c.reports.within(recent))
+		}
+		if step := rules.Step(catalog, assess); step != nil {
+			c.log.Info("Advancing the rollout", "staged", catalog.Generation(plan.Staged), "partial", catalog.Partial())
+			c.warn(ctx, "Cannot advance the rollout", c.do(ctx, step))
 		}
 	}
 }

@@ -337,7 +337,8 @@ const (
 // holding is what an engine has of one summary.
 type holding struct {
 	Coverage pane.Coverage
-	// Ready means that the whole history can be served.
+	// Ready means that the copy serves all that is asked of its generation: the whole history, or while that
+	// generation is partial, the coarse steps.
 	Ready bool
 	// Starting means that the holder is not ready itself.
 	Starting bool `cbor:",omitempty"`
@@ -345,6 +346,8 @@ type holding struct {
 	Clock int64
 	// panes are those that the coverage describes. They stay on the holder.
 	panes columns.Panes
+	// whole and coarse say which steps of the history can be served.
+	whole, coarse bool
 }
 
 // holdings is what an engine has of some summaries at one moment.
@@ -373,13 +376,20 @@ func (c *collector) holdings(keys []pane.Key) (holdings, error) {
 // holdingOf also returns the share of the history that can be served. The caller holds the lock.
 func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 	h.Coverage = pane.Coverage{Runs: l.runs(c.asOf, c.through), Landings: c.landingsOf(l), Settled: c.settled}
-	needed := l.history(c.through)
-	needed.To = l.summary.Grid.Floor(needed.To - readyTail.Milliseconds())
-	var missing int64
-	for _, span := range pane.Set(needed).Subtract(h.Coverage.Since(c.clock.now().Add(-readyLag).UnixMilli())) {
-		missing += span.To - span.From + 1
+	needed, since := l.history(c.through), c.clock.now().Add(-readyLag).UnixMilli()
+	if held := l.coarse.Intersect(pane.Set(needed)); len(held) > 0 {
+		h.Coverage.Coarse = pane.Run{Spans: held, AsOf: c.asOf}
 	}
-	h.Ready = c.vouched > 0 && missing == 0
+	needed.To = l.summary.Grid.Floor(needed.To - readyTail.Milliseconds())
+	lacking := pane.Set(needed).Subtract(h.Coverage.Since(since))
+	missing := lacking.Length()
+	h.whole = c.vouched > 0 && missing == 0
+	if h.coarse = h.whole; len(l.coarse) > 0 && c.asOf >= since {
+		// The first pass counts for its sixth of the panes. Between stale coarse panes are gaps with no coarse step.
+		missing -= lacking.Intersect(l.coarse).Length() / 6
+		h.coarse = !slices.ContainsFunc(lacking.Subtract(l.coarse), func(s pane.Span) bool { return pane.Grid{pane.CoarseStep}.Floor(s.To) >= s.From })
+	}
+	h.Ready = h.whole || h.coarse && c.follower.Catalog().Partial() == l.summary.Key.Generation
 	if c.vouched > 0 {
 		progress = 1 - float64(missing)/float64(max(1, needed.To-needed.From+1))
 	}
@@ -390,7 +400,7 @@ func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 		h.Coverage.Problem = problem.Message + "; a larger plan is being made, see terrace status"
 	case problem != nil:
 		h.Coverage.Problem = problem.Message
-	case !h.Ready:
+	case !h.whole:
 		h.Coverage.Problem = fmt.Sprintf("the summary is being built (%.0f%% done)", 100*progress) + adviceToWait
 	}
 	return h, progress

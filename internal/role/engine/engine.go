@@ -168,6 +168,12 @@ func (e *Engine) Active() *plan.Plan {
 	return state.Plans[state.Catalog.Generation(plan.Active)]
 }
 
+// Outgoing implements query.Handover.
+func (e *Engine) Outgoing() *plan.Plan {
+	state := e.follower.State()
+	return state.Plans[state.Catalog.Outgoing()]
+}
+
 // Now implements query.Summaries.
 func (e *Engine) Now() time.Time { return e.clock.now() }
 
@@ -185,9 +191,11 @@ func (e *Engine) report() controlapi.NodeReport {
 				continue
 			}
 			held, progress := e.holdingOf(l)
-			summary := controlapi.SummaryReport{Key: l.summary.Key, Ready: held.Ready, Progress: progress, Bytes: e.store.Bytes(l.summary.Key), Problem: l.lastProblem()}
+			summary := controlapi.SummaryReport{Key: l.summary.Key, Ready: held.whole, Coarse: held.coarse, Progress: progress, Bytes: e.store.Bytes(l.summary.Key), Problem: l.lastProblem()}
 			summary.Crossed = l.summary.Local != nil && e.store.EndsUndecided(l.summary.Key)
-			summary.Ready = summary.Ready && (summary.Problem == nil || summary.Problem.Code != wire.OverBudget)
+			if summary.Problem != nil && summary.Problem.Code == wire.OverBudget {
+				summary.Ready, summary.Coarse = false, false
+			}
 			if summary.Problem == nil {
 				summary.Problem = wire.ErrorOf(e.problem)
 			}

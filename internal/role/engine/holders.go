@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -41,10 +42,8 @@ type holder struct {
 	probed  time.Time
 	probing bool
 	// wanted are the summaries that queries have needed since then, and copies what was last heard of each.
-	// Both are of one generation.
-	generation uint64
-	wanted     map[int]bool
-	copies     map[int]heard
+	wanted map[pane.Key]bool
+	copies map[pane.Key]heard
 }
 
 // heard is the state of a copy on another engine.
@@ -70,14 +69,11 @@ type holders struct {
 }
 
 // of needs the lock.
-func (all *holders) of(peer wire.Peer, generation uint64) *holder {
+func (all *holders) of(peer wire.Peer) *holder {
 	h := all.byPeer[peer]
 	if h == nil {
-		h = &holder{}
+		h = &holder{wanted: map[pane.Key]bool{}, copies: map[pane.Key]heard{}}
 		all.byPeer[peer] = h
-	}
-	if h.generation != generation {
-		h.generation, h.wanted, h.copies = generation, map[int]bool{}, map[int]heard{}
 	}
 	return h
 }
@@ -86,9 +82,9 @@ func (all *holders) of(peer wire.Peer, generation uint64) *holder {
 func (all *holders) served(peer wire.Peer, keys []pane.Key, newest int64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	h := all.of(peer, keys[0].Generation)
+	h := all.of(peer)
 	for _, key := range keys {
-		h.copies[key.Summary] = heard{time.Now(), true, max(h.copies[key.Summary].floor, newest)}
+		h.copies[key] = heard{time.Now(), true, max(h.copies[key].floor, newest)}
 	}
 }
 
@@ -142,11 +138,11 @@ func (e *Engine) choose(summaries []*plan.Summary) choice {
 	e.holders.mu.Lock()
 	defer e.holders.mu.Unlock()
 	for _, n := range others {
-		k := candidate{Node: n, holder: e.holders.of(peerOf(n), c.keys[0].Generation), floor: math.MaxInt64}
+		k := candidate{Node: n, holder: e.holders.of(peerOf(n)), floor: math.MaxInt64}
 		ready := true
 		for _, key := range c.keys {
-			last := k.copies[key.Summary]
-			k.wanted[key.Summary], k.floor, ready = true, min(k.floor, last.floor), ready && last.ready
+			last := k.copies[key]
+			k.wanted[key], k.floor, ready = true, min(k.floor, last.floor), ready && last.ready
 			k.refused = k.refused || !last.ready && time.Since(last.at) < trustRefusal
 		}
 		e.probe(peerOf(n), k.holder)
@@ -204,17 +200,23 @@ func peerOf(n plan.Node) wire.Peer { return wire.Peer{ID: n.ID, URL: n.URL} }
 // probe asks a holder in the background about the summaries that queries have wanted of it, unless it was just asked.
 // The caller holds the lock of holders.
 func (e *Engine) probe(peer wire.Peer, h *holder) {
-	p := e.follower.State().Plans[h.generation]
-	if p == nil || h.probing || time.Since(h.probed) < probeEvery {
+	if h.probing || time.Since(h.probed) < probeEvery {
 		return
 	}
+	plans := e.follower.State().Plans
 	var summaries []*plan.Summary
-	for i, s := range p.Summaries {
-		if h.wanted[i] {
-			summaries = append(summaries, s)
+	for _, number := range slices.Sorted(maps.Keys(plans)) {
+		for _, s := range plans[number].Summaries {
+			if h.wanted[s.Key] {
+				summaries = append(summaries, s)
+			}
 		}
 	}
 	clear(h.wanted)
+	maps.DeleteFunc(h.copies, func(key pane.Key, _ heard) bool { return plans[key.Generation] == nil })
+	if len(summaries) == 0 {
+		return
+	}
 	h.probed, h.probing = time.Now(), true
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), outlive)
@@ -245,13 +247,13 @@ func (e *Engine) askHoldings(ctx context.Context, peer wire.Peer, summaries []*p
 	}
 	e.holders.mu.Lock()
 	defer e.holders.mu.Unlock()
-	h := e.holders.of(peer, summaries[0].Key.Generation)
+	h := e.holders.of(peer)
 	for i, s := range summaries {
 		now := heard{at: time.Now(), ready: err == nil && held[i].Ready}
 		if now.ready {
-			now.floor = max(h.copies[s.Key.Summary].floor, min(held[i:i+1].newest(), e.due(summaries[i:i+1])))
+			now.floor = max(h.copies[s.Key].floor, min(held[i:i+1].newest(), e.due(summaries[i:i+1])))
 		}
-		h.copies[s.Key.Summary] = now
+		h.copies[s.Key] = now
 	}
 	if err != nil {
 		return nil, err
@@ -278,13 +280,19 @@ func (all holdings) newest() (newest int64) {
 // servesPeer reports whether this engine should answer a forwarded query. If the asker has seen newer panes, it first
 // waits to catch up, or for their holder to reply. It does not refuse then: that one may have died, and old panes are better than raw.
 func (e *Engine) servesPeer(ctx context.Context, keys []pane.Key, floor int64) bool {
-	active := e.Active()
-	if active == nil || len(keys) == 0 {
+	if len(keys) == 0 {
+		return false
+	}
+	serving := e.Active()
+	if outgoing := e.Outgoing(); outgoing != nil && outgoing.Generation == keys[0].Generation {
+		serving = outgoing
+	}
+	if serving == nil {
 		return false
 	}
 	summaries := make([]*plan.Summary, len(keys))
 	for i, key := range keys {
-		if summaries[i] = active.Summary(key); summaries[i] == nil {
+		if summaries[i] = serving.Summary(key); summaries[i] == nil {
 			return false
 		}
 	}

@@ -22,16 +22,21 @@ type age int
 
 const (
 	live    age = iota // the last few minutes
-	history            // everything older, newest first
+	history            // everything older that the next two leave, newest first
+	coarse             // a new generation's history, at the coarse steps alone
+	fine               // that history again, whole
+	ages
 )
 
 const (
 	// tile is the most history pulled at once. Engines cut at the same times, so aggregators' caches serve all copies.
 	tile = time.Hour
+	// coarseTile has as many coarse panes as a tile has panes on the default grid.
+	coarseTile = 6 * tile
 	// mostBatchBytes is about the most that one pull brings from one shard, on an engine with room for that.
 	mostBatchBytes = 32 << 20
 	// inFlightBytes is about the most history that one lane has on its way from all shards.
-	inFlightBytes = 256 << 20
+	inFlightBytes = 128 << 20
 	pullTimeout   = 3 * time.Minute
 	// overBudgetPause spares agents from evaluating, over and over, a summary that cannot fit.
 	overBudgetPause = 10 * time.Second
@@ -70,7 +75,9 @@ func (c *collector) startLanes(ctx context.Context, g *generation) {
 		}
 		start(live, 0)
 		for pace := range paces {
-			start(history, pace)
+			for _, age := range []age{history, coarse, coarse, fine, fine} { // One is evaluated while the other is merged.
+				start(age, pace)
+			}
 		}
 	}
 }
@@ -99,25 +106,28 @@ func (l *lane) pick() []convoy {
 		return nil
 	}
 	l.picked = l.vouched
+	stage := l.stage()
 	maps.DeleteFunc(l.rest, func(_ *ledger, until time.Time) bool { return !time.Now().Before(until) })
 	needs := map[*ledger]pane.Spans{}
 	var all, stale pane.Spans
 	for _, b := range l.bundles {
 		for _, ledger := range b.ledgers {
-			if _, resting := l.rest[ledger]; resting || l.age == history && b.pace != l.pace {
+			if _, resting := l.rest[ledger]; resting || l.age != live && b.pace != l.pace {
 				continue
 			}
-			if lacks := ledger.needed(l.share(ledger)); len(lacks) > 0 {
+			if lacks := l.lacks(b, ledger, stage); len(lacks) > 0 {
 				needs[ledger], all, stale = lacks, all.Union(lacks), stale.Union(lacks.Intersect(spansOf(ledger.stale)))
+			} else if l.age >= coarse {
+				ledger.problem[l.age] = nil // Another lane has brought the panes, and this one may never pull again.
 			}
 		}
 	}
-	if len(all) == 0 {
+	if len(all) == 0 || l.age == fine && stage == staged && l.lacksCoarse() {
 		return nil
 	}
 	window := all.Hull()
-	if l.age == history {
-		window = l.nextTile(all, stale, l.staged())
+	if l.age != live {
+		window = l.nextTile(all, stale, stage == staged || l.age != history)
 	}
 
 	var batch []convoy
@@ -156,29 +166,43 @@ func (l *lane) begin(b *bundle, span pane.Span) (flights []*flight, bytes int64)
 		if ledger.longest[l.age] > 0 {
 			most = min(most, ledger.longest[l.age])
 		}
-		if times := ledger.summary.Grid.Times(own(ledger)); most < len(times) {
+		if times := l.gridOf(ledger).Times(own(ledger)); most < len(times) {
 			span.From = times[len(times)-most-1] + 1
 		}
 	}
 	for _, ledger := range ledgers {
 		for _, free := range ledger.grounded(own(ledger)) {
-			flights, bytes = append(flights, ledger.begin(free)), bytes+ledger.perPane()*int64(len(ledger.summary.Grid.Times(free)))
+			f := ledger.begin(free)
+			f.coarse = l.age == coarse
+			flights, bytes = append(flights, f), bytes+ledger.perPane()*int64(len(l.gridOf(ledger).Times(free)))
 		}
 	}
 	return flights, bytes
 }
 
+// gridOf returns the times at which the lane pulls a summary.
+func (l *lane) gridOf(ledger *ledger) pane.Grid {
+	if l.age == coarse {
+		return pane.Grid{pane.CoarseStep}
+	}
+	return ledger.summary.Grid
+}
+
 // nextTile chooses the history to pull, of all that is lacking. Stale panes come first, and then the newest.
 //
 // But time and late samples keep adding to those, and on a large fleet faster than one batch goes round.
-// So every other batch is from further back. A staged generation serves nothing, and goes back until it is done.
-func (l *lane) nextTile(all, stale pane.Spans, staged bool) pane.Span {
+// So every other batch is from further back. A new generation's history does not grow, and is pulled straight back.
+func (l *lane) nextTile(all, stale pane.Spans, straight bool) pane.Span {
+	width := tile
+	if l.age == coarse {
+		width = coarseTile
+	}
 	tileOf := func(span pane.Span) pane.Span {
-		return pane.Span{From: pane.Grid{tile.Milliseconds()}.Floor(span.To-1) + 1, To: span.To}
+		return pane.Span{From: pane.Grid{width.Milliseconds()}.Floor(span.To-1) + 1, To: span.To}
 	}
 	newest := tileOf(pane.Span{To: l.through - pull.Recent.Milliseconds()})
 	older := all.Intersect(pane.Set(pane.Span{From: all[0].From, To: newest.From - 1}))
-	switch l.deep = len(older) > 0 && (staged || !l.deep || all.Hull().To < newest.From && len(stale) == 0); {
+	switch l.deep = len(older) > 0 && (straight || !l.deep || all.Hull().To < newest.From && len(stale) == 0); {
 	case l.deep && l.barren:
 		return older.Hull()
 	case l.deep:
@@ -189,18 +213,16 @@ func (l *lane) nextTile(all, stale pane.Spans, staged bool) pane.Span {
 	return tileOf(all.Hull())
 }
 
-func (l *lane) staged() bool {
-	return l.follower.Catalog().Generation(plan.Staged) == l.plan.Generation
-}
-
 // priority returns that of the lane's pulls. Older panes of a generation that serves are missed by queries now.
 func (l *lane) priority() schedule.Priority {
-	switch staged := l.staged(); {
-	case l.age == live && staged:
+	switch stage := l.stage(); {
+	case l.age == live && stage == staged:
 		return schedule.Staged
 	case l.age == live:
 		return schedule.Live
-	case staged:
+	case l.age == fine:
+		return schedule.Background
+	case stage == staged:
 		return schedule.History
 	}
 	return schedule.Repair
@@ -239,7 +261,7 @@ func (l *lane) pull(ctx context.Context, convoys []convoy) {
 	} else {
 		wants := make([]pull.Want, len(batch))
 		for i, f := range batch {
-			wants[i] = pull.Want{Key: f.ledger.summary.Key, Span: f.span}
+			wants[i] = f.want()
 		}
 		for i, result := range l.gather(ctx, wants) {
 			parts[i] = []pull.Result{result}
@@ -256,7 +278,7 @@ func (l *lane) pull(ctx context.Context, convoys []convoy) {
 	}
 	l.update(func() {})
 	// The controller acts on a summary that is newly complete, or too large.
-	if nudge && l.staged() {
+	if nudge && l.stage() != whole {
 		l.follower.Nudge()
 	}
 }
@@ -272,12 +294,12 @@ func (l *lane) land(c convoy, parts [][]pull.Result) (news bool) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.age == history {
+	if l.age != live {
 		c.bundle.pace = c.bundle.pace.after(parts, l.deep)
 	}
 	landing := newLanding()
 	for i, f := range c.flights {
-		panes := len(f.ledger.summary.Grid.Times(f.span))
+		panes := len(l.gridOf(f.ledger).Times(f.span))
 		if errs[i] != nil {
 			if f.abandon(); errs[i].Code == wire.TooLarge && panes > 1 {
 				f.ledger.longest[l.age] = (panes + 3) / 4
@@ -289,11 +311,13 @@ func (l *lane) land(c convoy, parts [][]pull.Result) (news bool) {
 		f.land()
 		f.ledger.note(f.span, landing)
 		f.ledger.panes, f.ledger.problem[l.age] = l.store.Pin(f.ledger.summary.Key), nil
-		f.ledger.paneBytes = max(1, sizes[i]/int64(panes))
+		if panes > 0 {
+			f.ledger.paneBytes = max(1, sizes[i]/int64(panes))
+		}
 		if longest := &f.ledger.longest[l.age]; panes >= *longest && *longest > 0 {
 			*longest += *longest/8 + 1
 		}
-		news = news || l.age == history && len(f.ledger.needed(l.share(f.ledger))) == 0
+		news = news || l.age != live && len(l.lacks(c.bundle, f.ledger, l.stage())) == 0
 	}
 	return news
 }
@@ -334,7 +358,7 @@ func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
 			defer l.mu.RUnlock()
 			return s.cursor
 		})
-		if l.age == history {
+		if l.age != live {
 			children = append(children, fetch)
 			continue
 		}
@@ -344,7 +368,7 @@ func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
 	}
 	l.mu.RUnlock()
 	fanOut := pull.FanOut(schedule.PriorityOf(ctx))
-	if l.age == history && len(children) > pull.HistoryFanOut {
+	if l.age != live && len(children) > pull.HistoryFanOut {
 		fanOut = int(min(max(inFlightBytes/max(1, l.warm(ctx, wants)), pull.HistoryFanOut), pull.LiveFanOut))
 	}
 	return l.room.Gather(ctx, l.plan, wants, children, fanOut, pull.MergeAt(plan.Engine))
@@ -388,7 +412,8 @@ func (l *lane) pullParts(ctx context.Context, f *flight) []pull.Result {
 		turns.MustEnter()
 		pulled.Go(func() {
 			defer turns.Leave()
-			want := pull.Want{Key: s.Key, Part: part, Span: f.span}
+			want := f.want()
+			want.Part = part
 			if s.Tier == plan.Aggregator {
 				results[part] = l.router.Part(ctx, pull.PartPanesRequest{Floors: floors, Want: want})
 			} else {

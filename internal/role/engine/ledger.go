@@ -1,22 +1,26 @@
 package engine
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
 )
 
 // ledger records which panes of one summary this engine holds, and how fresh each is.
-// All its spans are snapped, and fresh and stale are disjoint.
+// All its spans are snapped, and fresh, coarse and stale are disjoint.
 type ledger struct {
 	summary *plan.Summary
 	// forgotten is the catalog's: a pane that reaches back to it could lack a source.
 	forgotten int64
 	// fresh panes reflect the engine's cursors, and so everything acknowledged before its as_of.
 	fresh pane.Spans
+	// coarse is like fresh, but of its spans only the panes at the coarse steps are held.
+	coarse pane.Spans
 	// stale panes were touched by a later change. Each run keeps the as_of at which it was last fresh.
 	stale   []pane.Run
 	flights []*flight
@@ -26,15 +30,17 @@ type ledger struct {
 	// paneBytes is the size of one pane as last pulled, or 0.
 	paneBytes int64
 	// longest is the most panes that each lane asks for since it was refused more, or 0. It creeps back up.
-	longest [2]int
+	longest [ages]int
 	// problem is the last failure of each lane, until that lane next succeeds.
-	problem [2]*wire.Error
+	problem [ages]*wire.Error
 }
 
 // flight is a span being pulled. No two flights of a ledger overlap, so a pane never replaces a fresher one.
 type flight struct {
 	ledger *ledger
 	span   pane.Span
+	// coarse flights bring only the coarse steps, of a span in which no other pane is held.
+	coarse bool
 	// overtaken are the panes that changes touched after the flight began.
 	overtaken []pane.Run
 }
@@ -51,8 +57,8 @@ func (l *ledger) history(through int64) pane.Span {
 // touch marks the panes that depend on changed samples as no fresher than asOf.
 func (l *ledger) touch(changed pane.Changes, asOf int64) {
 	touched := l.summary.Touched(changed)
-	l.stale = addRun(l.stale, l.fresh.Intersect(touched), asOf)
-	l.fresh = l.fresh.Subtract(touched)
+	l.stale = addRun(l.stale, l.fresh.Intersect(touched).Union(l.summary.Grid.Coarse(l.coarse.Intersect(touched))), asOf)
+	l.fresh, l.coarse = l.fresh.Subtract(touched), l.coarse.Subtract(touched)
 	for _, f := range l.flights {
 		f.overtaken = addRun(f.overtaken, touched.Intersect(pane.Spans{f.span}).Subtract(spansOf(f.overtaken)), asOf)
 	}
@@ -76,6 +82,10 @@ func (l *ledger) begin(span pane.Span) *flight {
 	return f
 }
 
+func (f *flight) want() pull.Want {
+	return pull.Want{Key: f.ledger.summary.Key, Span: f.span, Coarse: f.coarse}
+}
+
 // abandon ends a flight that stored nothing.
 func (f *flight) abandon() {
 	f.ledger.flights = slices.DeleteFunc(f.ledger.flights, func(other *flight) bool { return other == f })
@@ -86,15 +96,22 @@ func (f *flight) land() {
 	f.abandon()
 	l := f.ledger
 	l.forget(f.span)
-	l.fresh = l.fresh.Union(pane.Spans{f.span}.Subtract(spansOf(f.overtaken)))
+	held := &l.fresh
+	if f.coarse {
+		held = &l.coarse
+	}
+	*held = held.Union(pane.Spans{f.span}.Subtract(spansOf(f.overtaken)))
 	for _, run := range f.overtaken {
+		if f.coarse {
+			run.Spans = l.summary.Grid.Coarse(run.Spans)
+		}
 		l.stale = addRun(l.stale, run.Spans, run.AsOf)
 	}
 }
 
 // forget marks the panes in span as not held.
 func (l *ledger) forget(span pane.Span) {
-	l.fresh = l.fresh.Subtract(pane.Spans{span})
+	l.fresh, l.coarse = l.fresh.Subtract(pane.Spans{span}), l.coarse.Subtract(pane.Spans{span})
 	var stale []pane.Run
 	for _, run := range l.stale {
 		stale = addRun(stale, run.Spans.Subtract(pane.Spans{span}), run.AsOf)
@@ -102,7 +119,7 @@ func (l *ledger) forget(span pane.Span) {
 	l.stale = stale
 }
 
-// runs returns all held panes up to through, given the engine's as_of.
+// runs returns the fresh and stale panes up to through, given the engine's as_of.
 func (l *ledger) runs(asOf, through int64) []pane.Run {
 	sealed := pane.Set(l.history(through))
 	runs := addRun(make([]pane.Run, 0, 1+len(l.stale)), l.fresh.Intersect(sealed), asOf)
@@ -112,12 +129,7 @@ func (l *ledger) runs(asOf, through int64) []pane.Run {
 	return runs
 }
 
-func (l *ledger) lastProblem() *wire.Error {
-	if l.problem[live] != nil {
-		return l.problem[live]
-	}
-	return l.problem[history]
-}
+func (l *ledger) lastProblem() *wire.Error { return cmp.Or(l.problem[:]...) }
 
 func addRun(runs []pane.Run, spans pane.Spans, asOf int64) []pane.Run {
 	if len(spans) == 0 {

@@ -89,6 +89,8 @@ func (e *Engine) read(_ context.Context, request readRequest) (readReply, error)
 			}
 		}
 		held.Runs = append([]pane.Run{{Spans: l.fresh, AsOf: e.asOf}}, l.stale...)
+		held.Coarse = pane.Run{Spans: l.coarse, AsOf: e.asOf}
+		held = held.Listed(l.summary.Grid)
 		for _, run := range request.Promised {
 			if len(run.Spans.Subtract(held.Since(run.AsOf))) > 0 {
 				l = nil

@@ -69,13 +69,15 @@ func (e *Engine) openTogether(ctx context.Context, summaries []*plan.Summary, pi
 			if remote.held.ready() {
 				e.holders.served(remote.peer, c.keys, remote.held.newest())
 			}
-			for _, held := range remote.held {
+			for i, held := range remote.held {
+				held.Coverage = held.Coverage.Listed(summaries[i].Grid)
 				views = append(views, &remoteView{e, remote.peer, held, max(0, held.Clock-remote.sent), max(0, remote.received-held.Clock), pinned})
 			}
 			return views
 		}
 	}
-	for _, held := range c.own {
+	for i, held := range c.own {
+		held.Coverage = held.Coverage.Listed(summaries[i].Grid)
 		views = append(views, localView{held})
 	}
 	return views

@@ -172,6 +172,9 @@ func (c *collector) pending(catalog *plan.Catalog, goal goal, now int64) string 
 	if catalog.Generation(plan.Active) != number {
 		return fmt.Sprintf("generation %d is not active yet; see terrace status", number)
 	}
+	if catalog.Partial() == number {
+		return fmt.Sprintf("generation %d does not serve every step yet; see terrace status", number)
+	}
 	return ""
 }
 

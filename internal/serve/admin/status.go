@@ -136,6 +136,9 @@ func (s *Status) generationRow(g Generation) string {
 			ready += fmt.Sprintf(", %d/%d %ss", r.Ready, r.Total, r.Tier)
 		}
 	}
+	if g.Outgoing {
+		ready = "answers at steps under a minute, until the active one has built them"
+	}
 	installed := humanize.RelTime(time.UnixMilli(g.Installed), time.UnixMilli(s.Time), "ago", "ahead")
 	return fmt.Sprintf("%d\t%s\t%s\t%d\t%s\t%s", g.Number, g.State, installed, g.Queries, ready, g.Reason)
 }

@@ -24,8 +24,8 @@ const (
 // horizon is how far back any generation in use can look.
 func (s *State) horizon() Age {
 	horizon := minHorizon
-	for _, state := range []plan.State{plan.Active, plan.Staged} {
-		if g := s.generations[s.head.Catalog.Generation(state)]; g != nil {
+	for _, number := range []uint64{s.Basis().Active, s.Basis().Staged, s.head.Catalog.Outgoing()} {
+		if g := s.generations[number]; g != nil {
 			for _, summary := range g.Plan.Summaries {
 				horizon = max(horizon, Age(summary.History+summary.Reach))
 			}

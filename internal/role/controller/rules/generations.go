@@ -40,7 +40,7 @@ func (c *Change) Stage(basis Basis, g *Installed, reason string) error {
 	// A run of automatic plans must not push out the one that a rollback would return to.
 	previous := c.Previous()
 	for len(catalog.Generations) > keptGenerations {
-		i := slices.IndexFunc(catalog.Generations, func(g plan.Generation) bool { return g.State != plan.Active && g.Number != previous })
+		i := slices.IndexFunc(catalog.Generations, func(g plan.Generation) bool { return g.State != plan.Active && !g.Outgoing && g.Number != previous })
 		c.putGeneration(catalog.Generations[i].Number, nil)
 		catalog.Generations = slices.Delete(catalog.Generations, i, i+1)
 	}
@@ -49,11 +49,49 @@ func (c *Change) Stage(basis Basis, g *Installed, reason string) error {
 	return nil
 }
 
-// Activate makes a generation active, if it is still staged.
+// Activate makes a generation active, if it is still staged. It is partial, and the one before it outgoing, until Complete.
 func (c *Change) Activate(number uint64) {
 	if basis := c.Basis(); basis.Staged == number {
 		c.setState(basis.Active, plan.Retired)
 		c.setState(number, plan.Active)
+		c.markPartial(number, basis.Active)
+	}
+}
+
+// Complete lets the outgoing generation go, if the given one is still partial.
+func (c *Change) Complete(number uint64) {
+	if c.Catalog().Partial() == number {
+		c.markPartial(0, 0)
+	}
+}
+
+func (c *Change) markPartial(partial, outgoing uint64) {
+	for i := range c.head.Catalog.Generations {
+		g := &c.head.Catalog.Generations[i]
+		g.Partial, g.Outgoing = g.Number == partial, g.Number == outgoing
+	}
+}
+
+// Step is what is due in a rollout, given the state of the partial generation and of the staged one. It is nil if nothing is.
+func Step(catalog *plan.Catalog, assess func(number uint64) Assessment) func(*Change) {
+	partial, staged := catalog.Partial(), catalog.Generation(plan.Staged)
+	if partial != 0 {
+		// A generation that is stuck must not keep the one that mends it from being built.
+		if a := assess(partial); a.Ready() || staged != 0 && a.Stuck() {
+			return func(c *Change) { c.Complete(partial) }
+		}
+	}
+	if staged == 0 || catalog.Outgoing() != 0 {
+		return nil
+	}
+	a := assess(staged)
+	if !a.Coarse() {
+		return nil
+	}
+	return func(c *Change) {
+		if c.Activate(staged); a.Ready() {
+			c.Complete(staged)
+		}
 	}
 }
 
@@ -124,6 +162,7 @@ func (c *Change) Abandon(marked plan.Position) {
 	basis := c.Basis()
 	c.setState(basis.Staged, plan.Aborted)
 	c.setState(basis.Active, plan.Retired)
+	c.markPartial(0, 0)
 	// No cluster has installed a generation for each second since 1970.
 	c.head.LastGeneration = max(c.head.LastGeneration, uint64(c.position/1000))
 	c.forget(int64(c.position) + maxAhead)

@@ -36,6 +36,8 @@ type Assessment struct {
 // SummaryState is the state of a summary over its holders that are up.
 type SummaryState struct {
 	Holders, ReadyHolders int
+	// CoarseHolders have at least the coarse steps.
+	CoarseHolders int
 	// Progress is that of the slowest.
 	Progress float64
 	// Bytes is the most that any holds.
@@ -52,7 +54,17 @@ func (s SummaryState) Ready() bool { return s.Holders > 0 && s.ReadyHolders == s
 // Outgrown reports whether the summary is over its reservation.
 func (s SummaryState) Outgrown() bool { return s.Problem != nil && s.Problem.Code == wire.OverBudget }
 
-// Ready reports whether the plan may become active.
+// Coarse reports whether the plan may become active: each summary has its coarse steps on every holder that is up, and on at least one.
+func (a Assessment) Coarse() bool {
+	return !slices.ContainsFunc(a.Summaries, func(s SummaryState) bool { return s.Holders == 0 || s.CoarseHolders < s.Holders })
+}
+
+// Stuck reports whether some summary cannot become ready without a new plan.
+func (a Assessment) Stuck() bool {
+	return slices.ContainsFunc(a.Summaries, func(s SummaryState) bool { return s.Holders == 0 || s.Outgrown() })
+}
+
+// Ready reports whether the plan serves its whole history at every step.
 func (a Assessment) Ready() bool {
 	return !slices.ContainsFunc(a.Summaries, func(s SummaryState) bool { return !s.Ready() })
 }
@@ -81,6 +93,9 @@ func Assess(p *plan.Plan, catalog *plan.Catalog, reports Reports) Assessment {
 		a.Engines[id] = true
 		for _, i := range held[id] {
 			state, report := &a.Summaries[i], said[i]
+			if report.Ready || report.Coarse {
+				state.CoarseHolders++
+			}
 			if report.Ready {
 				state.ReadyHolders++
 				report.Progress = 1

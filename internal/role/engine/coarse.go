@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// A day's graph reads one pane in six. So a new generation builds its history twice: first at the coarse steps, on
+// which it becomes active, and then whole. The second pass brings the coarse panes again, which costs a sixth more,
+// and leaves every run of panes from one pull.
+
+// stage says how far the rollout of a lane's generation has come.
+type stage int
+
+const (
+	staged stage = iota
+	partial
+	whole
+)
+
+func (l *lane) stage() stage {
+	switch catalog := l.follower.Catalog(); l.plan.Generation {
+	case catalog.Generation(plan.Staged):
+		return staged
+	case catalog.Partial():
+		return partial
+	}
+	return whole
+}
+
+// hasCoarse reports whether the bundle's coarse steps can go first, and are fewer than its panes.
+func (b *bundle) hasCoarse() bool {
+	finer := false
+	for _, l := range b.ledgers {
+		if !l.summary.HasCoarse() {
+			return false
+		}
+		finer = finer || slices.Min(l.summary.Grid) < pane.CoarseStep
+	}
+	return finer
+}
+
+// bare returns the part of span that the first pass is for: where no summary of the bundle has more than coarse panes,
+// or is being pulled whole. Anywhere else, that pass would replace some of a summary's panes and not the others.
+func (b *bundle) bare(span pane.Span, stage stage) pane.Spans {
+	if stage == whole || !b.hasCoarse() {
+		return nil
+	}
+	bare := pane.Set(span)
+	for _, l := range b.ledgers {
+		bare = bare.Subtract(l.fresh)
+		for _, run := range l.stale {
+			bare = bare.Subtract(pane.Spans{run.Spans.Hull()})
+		}
+		for _, f := range l.flights {
+			if !f.coarse {
+				bare = bare.Subtract(pane.Spans{f.span})
+			}
+		}
+	}
+	// Whole minutes are snapped spans on every grid of the bundle.
+	minutes := pane.Grid{pane.CoarseStep}
+	var trimmed []pane.Span
+	for _, s := range bare {
+		trimmed = append(trimmed, pane.Span{From: minutes.Next(s.From-2) + 1, To: minutes.Floor(s.To)})
+	}
+	return pane.Set(trimmed...)
+}
+
+// lacks returns the panes of one of a bundle's summaries that are this lane's to pull. The caller holds the lock.
+func (l *lane) lacks(b *bundle, ledger *ledger, stage stage) pane.Spans {
+	share := l.share(ledger)
+	needed := ledger.needed(share)
+	switch {
+	case l.age == live || len(needed) == 0:
+		return needed
+	case l.age == fine:
+		return needed.Intersect(ledger.coarse)
+	case l.age == coarse:
+		return needed.Subtract(ledger.coarse).Intersect(b.bare(share, stage))
+	}
+	return needed.Subtract(ledger.coarse).Subtract(b.bare(share, stage))
+}
+
+// lacksCoarse reports whether this engine's part of the lane's generation is still short of what activation needs.
+// The caller holds the lock.
+func (l *lane) lacksCoarse() bool {
+	g := l.generations[l.plan.Generation]
+	return g == nil || slices.ContainsFunc(g.ledgers, func(ledger *ledger) bool {
+		return ledger != nil && len(pane.Set(l.share(ledger)).Subtract(ledger.fresh).Subtract(ledger.coarse).Subtract(spansOf(ledger.stale))) > 0
+	})
+}
