@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	// A raw query is quick if it ends within quickLimit, and long if it outlasts shortLimit.
-	quickLimit, shortLimit = 100 * time.Millisecond, 2 * time.Second
-	// quickSlots is more than the cores of a small node, since quick queries mostly wait for the raw store.
-	quickSlots = 8
+	// A raw query that has not been seen before gets trialLimit to show that it is quick. One that ended within
+	// quickLimit last time gets that. One that outlasts shortLimit is long.
+	trialLimit, quickLimit, shortLimit = 50 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
 	// plannedQueue is how many evaluations from summaries may wait: some seconds' worth.
 	plannedQueue = 4096
 )
@@ -24,8 +23,10 @@ const (
 func newScheduler(l Limits) *schedule.Scheduler {
 	cores := runtime.GOMAXPROCS(0)
 	return schedule.New(schedule.Config{
+		// A heavy query uses a whole core in any lane, so the lanes that it passes through are narrow.
 		Store: schedule.Resource{Backlog: l.RawQueue, Cores: l.RawCores, Lanes: []schedule.Lane{
-			{Slots: max(quickSlots, l.RawConcurrency), Limit: quickLimit},
+			{Slots: max(4, l.RawConcurrency), Limit: quickLimit, Known: true},
+			{Slots: max(1, l.RawConcurrency/4), Limit: trialLimit},
 			{Slots: max(1, l.RawConcurrency/4), Limit: shortLimit},
 			{Slots: l.RawConcurrency},
 		}},

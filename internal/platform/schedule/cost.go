@@ -30,18 +30,31 @@ type costs map[kind]measured
 type measured struct {
 	cost time.Duration
 	at   time.Time
+	// whole means that the work ran to its end. Otherwise the cost is only a lower bound.
+	whole bool
+	// charged means that the work was charged, though its caller may not have foreseen that.
+	charged bool
 }
 
-func (c costs) of(k kind, now time.Time) time.Duration {
-	if m, ok := c[k]; ok && now.Sub(m.at) < costLife {
+// costAt returns the cost, or 0 once it is too old to believe.
+func (m measured) costAt(now time.Time) time.Duration {
+	if now.Sub(m.at) < costLife {
 		return m.cost
 	}
 	return 0
 }
 
+// expect tells a turn what its kind last took, if anything.
+func (t *Turn) expect(m measured, now time.Time) {
+	t.cost, t.metered = max(t.least, m.costAt(now)), t.metered || m.charged
+	// A kind that was slow, and has been forgiven, must prove itself again.
+	t.known = m.whole && (t.cost >= m.cost || m.cost < t.queue.lanes[0].Limit)
+}
+
 // learn records the cost of a kind, and expects the same of those that are waiting. So of a hundred copies of
 // a heavy query, only the first few pass through the lanes for cheap work.
-func (q *Queue) learn(k kind, cost time.Duration) {
+func (q *Queue) learn(from *Turn, cost time.Duration, whole bool) {
+	k := from.kind
 	if k == 0 {
 		return
 	}
@@ -52,11 +65,14 @@ func (q *Queue) learn(k kind, cost time.Duration) {
 			clear(q.costs)
 		}
 	}
-	q.costs[k] = measured{cost, now}
+	if !whole && cost <= q.costs[k].costAt(now) {
+		return
+	}
+	q.costs[k] = measured{cost, now, whole, from.charged > 0}
 	for _, waiting := range q.waiting {
 		for _, t := range waiting {
 			if t.kind == k {
-				t.cost = max(t.least, cost)
+				t.expect(q.costs[k], now)
 			}
 		}
 	}

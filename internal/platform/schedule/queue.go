@@ -50,7 +50,9 @@ type lane struct {
 
 func (l *lane) serves(p Priority) bool { return l.Serves == nil || slices.Contains(l.Serves, p) }
 
-func (l *lane) fits(t *Turn) bool { return l.serves(t.priority) && (l.Limit == 0 || t.cost < l.Limit) }
+func (l *lane) fits(t *Turn) bool {
+	return l.serves(t.priority) && (l.Limit == 0 || t.cost < l.Limit) && (t.known || !l.Known)
+}
 
 func newQueue(name string, r Resource) *Queue {
 	q := &Queue{name: name, backlog: r.Backlog, shares: map[shareKey]*share{}, costs: costs{}, meter: meter{cores: r.Cores}}
@@ -67,7 +69,7 @@ func (q *Queue) Enter(ctx context.Context, w Work) (*Turn, error) {
 	}
 	t := &Turn{queue: q, ctx: ctx, priority: PriorityOf(ctx), kind: kindOf(w.Kind), metered: w.Metered, evict: w.Evict, least: w.Cost, arrived: time.Now()}
 	q.mu.Lock()
-	t.cost = max(w.Cost, q.costs.of(t.kind, t.arrived))
+	t.expect(q.costs[t.kind], t.arrived)
 	q.join(t, ClientOf(ctx))
 	if l := q.laneFor(t); l != nil {
 		q.start(t, l)
@@ -134,8 +136,8 @@ func (q *Queue) free(l *lane) bool {
 
 // laneFor returns the lane that t can have now, or nil.
 func (q *Queue) laneFor(t *Turn) *lane {
-	for i, l := range q.lanes {
-		if l.fits(t) && q.free(l) && (!t.metered || !q.meter.owing() || i == 0 && !slices.ContainsFunc(l.running, isMetered)) {
+	for _, l := range q.lanes {
+		if l.fits(t) && q.free(l) && (!t.metered || !q.meter.owing() || l.Limit > 0 && l.Limit <= q.lanes[0].Limit && !slices.ContainsFunc(l.running, isMetered)) {
 			return l
 		}
 	}
@@ -166,7 +168,7 @@ func (q *Queue) first(p Priority) (first *Turn) {
 		return nil
 	}
 	for _, t := range q.waiting[p] {
-		if (first == nil || cmp.Or(t.origin.compare(first.origin), t.user.compare(first.user), t.due().Compare(first.due())) < 0) && q.laneFor(t) != nil {
+		if (first == nil || cmp.Or(t.origin.compare(first.origin), t.user.compare(first.user), t.compare(first)) < 0) && q.laneFor(t) != nil {
 			first = t
 		}
 	}
@@ -213,7 +215,7 @@ func (q *Queue) outrun(t *Turn) {
 	} else {
 		q.evict(t)
 	}
-	q.learn(t.kind, max(t.cost, q.costs.of(t.kind, time.Now())))
+	q.learn(t, t.cost, false)
 	q.dispatch()
 }
 
@@ -236,12 +238,6 @@ func (q *Queue) finish(t *Turn) {
 	if q.ceding == t {
 		q.ceding = nil
 	}
-	if t.kind != 0 {
-		now := time.Now()
-		// Work that was cut short shows only that its kind takes at least so long.
-		if took := max(now.Sub(t.began), t.charged); !t.evicted && t.ctx.Err() == nil || took > q.costs.of(t.kind, now) {
-			q.learn(t.kind, took)
-		}
-	}
+	q.learn(t, max(time.Since(t.began), t.charged), !t.evicted && t.ctx.Err() == nil)
 	q.dispatch()
 }

@@ -29,6 +29,8 @@ type Lane struct {
 	Serves []Priority
 	// Limit, if not 0, keeps out work that is expected to take longer, and moves on work that does.
 	Limit time.Duration
+	// Known keeps out work unless some of its kind has run to its end. A burst of new kinds then cannot fill the lane.
+	Known bool
 	// WhileLive, if not 0, replaces Slots while Urgent or Live work has a turn in the queue.
 	WhileLive int
 }
@@ -39,7 +41,7 @@ type Resource struct {
 	// Backlog, if not 0, is how many queries may wait. Other work is bounded by the nodes that send it.
 	Backlog int
 	// Cores, if not 0, is the rate at which Turn.Charge is paid off. While some is owed, metered work waits,
-	// but for one at a time that fits the first lane.
+	// but for one at a time in each lane whose Limit is no more than the first lane's.
 	Cores float64
 }
 

@@ -67,6 +67,20 @@ func TestCheapWorkDoesNotWaitForCostlyWork(t *testing.T) {
 	})
 }
 
+func TestABurstOfNewKindsHoldsUpNoCheapWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue("", Resource{Lanes: append([]Lane{{Slots: 1, Limit: 100 * ms, Known: true}}, byCost.Lanes...)})
+		ctx := query(t, "a", "")
+		begin(ctx, q, Work{Kind: "alert"}, 5*ms).wait()
+		time.Sleep(time.Hour)
+		for i := range 50 {
+			begin(ctx, q, Work{Kind: fmt.Sprint(i)}, time.Minute)
+		}
+		require.Equal(t, 5*ms, begin(ctx, q, Work{Kind: "alert"}, 5*ms).wait().took)
+		require.Equal(t, 100*ms, begin(ctx, q, Work{Kind: "new"}, 5*ms).wait().took, "it waits for one limit at most")
+	})
+}
+
 func TestWorkIsNotRepeatedWhileThereIsRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		j := begin(t.Context(), newQueue("", byCost), Work{}, time.Minute).wait()
@@ -201,6 +215,7 @@ func TestChargesHoldBackOnlyCostlyMeteredWork(t *testing.T) {
 		require.Equal(t, 5*ms, begin(t.Context(), q, Work{Metered: true}, 5*ms).wait().took)
 		require.Equal(t, 995*ms, begin(t.Context(), q, Work{}, 995*ms).wait().took)
 		require.Equal(t, 2*time.Second, charge(time.Hour))
+		wide.Metered = false // Its kind is known to be charged.
 		require.Equal(t, meterSlack, charge(0))
 	})
 }

@@ -22,12 +22,12 @@ type Turn struct {
 	decided chan struct{}
 
 	// These are guarded by the queue's lock. cost is how long the work is expected to take.
-	cost, charged time.Duration
-	refusal       error
-	lane          *lane
-	began         time.Time
-	timer         *time.Timer
-	evicted       bool
+	cost, charged  time.Duration
+	refusal        error
+	lane           *lane
+	began          time.Time
+	timer          *time.Timer
+	evicted, known bool
 
 	// sliced is when the current slice began. Only the goroutine that yields uses it.
 	sliced time.Time
@@ -35,6 +35,22 @@ type Turn struct {
 
 // due orders turns. Cheap work passes costly work that came a little earlier, but not for ever.
 func (t *Turn) due() time.Time { return t.arrived.Add(handicaps[t.priority] + t.cost) }
+
+// compare orders the turns of one client. Work of a new kind is tried first, and the newest of it first:
+// a burst of heavy queries takes a while to sort out, and a cheap one that follows should not wait for that.
+func (t *Turn) compare(other *Turn) int {
+	switch ours, theirs := t.untried(), other.untried(); {
+	case ours && theirs:
+		return other.arrived.Compare(t.arrived)
+	case ours:
+		return -1
+	case theirs:
+		return 1
+	}
+	return t.due().Compare(other.due())
+}
+
+func (t *Turn) untried() bool { return t.kind != 0 && !t.known && t.cost == 0 }
 
 // Leave ends the turn. Further calls do nothing.
 func (t *Turn) Leave() {

@@ -1,6 +1,8 @@
 package pull
 
 import (
+	"time"
+
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
@@ -14,11 +16,12 @@ func (r *Result) UnmarshalCBOR(data []byte) error {
 		Blocks []sentBlock
 		Blank  pane.Spans
 		Err    *wire.Error
+		Took   time.Duration
 	}
 	if err := wire.Decoder.Unmarshal(data, &sent); err != nil {
 		return err
 	}
-	*r = Result{Blank: sent.Blank, Err: sent.Err}
+	*r = Result{Blank: sent.Blank, Err: sent.Err, Took: sent.Took}
 	for _, b := range sent.Blocks {
 		if b.err != nil {
 			*r = Result{Err: wire.ErrorOf(b.err)}

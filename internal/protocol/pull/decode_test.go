@@ -17,7 +17,7 @@ func TestABadBlockFailsOnlyItsOwnResult(t *testing.T) {
 	good := Result{Blocks: []*summary.Block{block(t, testPlan(1), pane.Span{From: 10, To: 30})}, Blank: pane.Spans{{From: 0, To: 9}}}
 	data, err := good.Blocks[0].MarshalBinary()
 	require.NoError(t, err)
-	failed := Result{Err: wire.Errorf(wire.TooLarge, "too large")}
+	failed := Result{Err: wire.Errorf(wire.TooLarge, "too large"), Took: 7}
 	body, err := cbor.Marshal(map[string][]any{"Results": {good, map[string][][]byte{"Blocks": {data, data[:len(data)-1]}}, failed}})
 	require.NoError(t, err)
 

@@ -1,0 +1,42 @@
+package aggregator
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+)
+
+func TestBackgroundCallsYieldButNeverStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls, turns := newScheduler().Calls, make(chan *schedule.Turn, 100)
+		live, err := calls.Enter(schedule.With(t.Context(), schedule.Live), schedule.Work{})
+		require.NoError(t, err)
+		ask := func(ctx context.Context, summary string) {
+			if turn, err := calls.Enter(schedule.For(schedule.With(ctx, schedule.History), schedule.Client{User: summary}), schedule.Work{}); err == nil {
+				turns <- turn
+			}
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		for range 100 {
+			go ask(ctx, "slow")
+		}
+		stats := func() schedule.Stats { synctest.Wait(); return calls.Stats(schedule.History) }
+		require.Equal(t, 2, stats().Turns)
+		(<-turns).Leave()
+		require.Equal(t, 3, stats().Turns)
+		live.Leave()
+		require.Equal(t, 24, stats().Running)
+
+		go ask(t.Context(), "quick")
+		synctest.Wait()
+		(<-turns).Leave()
+		synctest.Wait()
+		cancel()
+		require.Zero(t, stats().Waiting, "another summary's call passes the queue, and callers that leave are dropped")
+		require.Equal(t, 24, stats().Running)
+	})
+}
