@@ -5,7 +5,10 @@ import (
 	"encoding/json"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,7 +29,7 @@ import (
 
 const mebibyte = 1 << 20
 
-// overhead is the memory that a process may have besides its budget. docs/planning.md states these.
+// overhead is the memory that a process has besides its budget under a heavy plan. docs/planning.md states these.
 var overhead = map[string]uint64{"agent": 64 * mebibyte, "aggregator": 64 * mebibyte, "engine": 320 * mebibyte}
 
 func TestMain(m *testing.M) { cluster.Main(m) }
@@ -47,11 +50,21 @@ type watched struct {
 	mu sync.Mutex
 	// private and metered have each role's peak: of anonymous resident memory, and of what its nodes report.
 	private, metered, budget map[string]uint64
+	// ceiling is what each role states of itself. The kernel holds it to that.
+	ceiling map[string]uint64
 }
 
+// start returns a cluster whose nodes the kernel holds to their ceilings. Unless the config sets those, they must also keep to their overheads.
 func start(t *testing.T, config rig.Config) *watched {
 	t.Helper()
+	shrinkThreadStacks(t)
 	c := &watched{Cluster: cluster.Start(t, config), t: t, private: map[string]uint64{}, metered: map[string]uint64{}, budget: map[string]uint64{}}
+	c.ceiling = map[string]uint64{}
+	for _, p := range c.Processes {
+		c.ceiling[p.Role] = ceilingOf(t, p)
+		capAt(t, p.PID, c.ceiling[p.Role])
+	}
+	ownCeilings := slices.ContainsFunc(config.Args, func(arg string) bool { return strings.HasPrefix(arg, "--max-memory") })
 	ctx, stop := context.WithCancel(context.Background())
 	var watchers sync.WaitGroup
 	every := func(pause time.Duration, sample func(context.Context)) {
@@ -73,10 +86,26 @@ func start(t *testing.T, config rig.Config) *watched {
 		for _, role := range slices.Sorted(maps.Keys(overhead)) {
 			t.Logf("%-10s budget %s, meter %s, private memory %s", role, humanize.IBytes(c.budget[role]), humanize.IBytes(c.metered[role]), humanize.IBytes(c.private[role]))
 			assert.LessOrEqual(t, c.metered[role], c.budget[role], role)
-			assert.LessOrEqual(t, c.private[role], c.budget[role]+overhead[role], role)
+			if !ownCeilings {
+				assert.LessOrEqual(t, c.private[role], c.budget[role]+overhead[role], role)
+			}
+		}
+		for _, role := range slices.Sorted(maps.Keys(c.ceiling)) {
+			t.Logf("%-10s ceiling %s, private memory %s", role, humanize.IBytes(c.ceiling[role]), humanize.IBytes(c.private[role]))
+			assert.LessOrEqual(t, c.private[role], c.ceiling[role], role)
 		}
 	})
 	return c
+}
+
+func ceilingOf(t *testing.T, p rig.Process) uint64 {
+	text, err := cluster.Get(p.URL + "/metrics")
+	require.NoError(t, err)
+	stated := regexp.MustCompile(`(?m)^terrace_memory_ceiling_bytes (.+)$`).FindSubmatch(text)
+	require.NotNil(t, stated, "%s states no ceiling", p.ID)
+	ceiling, err := strconv.ParseFloat(string(stated[1]), 64)
+	require.NoError(t, err)
+	return uint64(ceiling)
 }
 
 func (c *watched) sampleKernel(context.Context) {

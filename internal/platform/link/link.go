@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"syscall"
 	"time"
 )
 
@@ -43,7 +44,7 @@ func stateOf(conn net.Conn) (s state) {
 
 // control calls f with the socket of an open TCP connection, and otherwise does nothing.
 func control(conn net.Conn, f func(fd uintptr)) {
-	if tcp, ok := conn.(*net.TCPConn); ok {
+	if tcp, ok := conn.(syscall.Conn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {
 			_ = raw.Control(f) // It fails only on a closed connection.
 		}

@@ -38,11 +38,14 @@ const (
 	Upkeep
 )
 
+// usable leaves room for what the collector does not count: gaps between large objects, threads, and its own overshoot.
+func usable(ceiling int64) int64 { return ceiling - min(ceiling/8, 64<<20) }
+
 func (a *Account) level(use Use) int64 {
 	if use == Query {
-		return a.ceiling / 5 * 4
+		return usable(a.ceiling) / 5 * 4
 	}
-	return a.ceiling / 8 * 7
+	return usable(a.ceiling) / 8 * 7
 }
 
 // Account is the memory of one process. It is safe for concurrent use.

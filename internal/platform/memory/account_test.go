@@ -11,7 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const mib = 1 << 20
+// Of this ceiling, queries may fill 800 MiB and upkeep 875.
+const (
+	mib     = 1 << 20
+	ceiling = 1064 * mib
+)
 
 // request is a hold, and why the account stopped it.
 type request struct {
@@ -28,7 +32,7 @@ func open(t *testing.T, a *Account, use Use, bytes int64) *request {
 }
 
 func TestChargesNeverPassTheirLevel(t *testing.T) {
-	random, a := rand.New(rand.NewPCG(1, 2)), New(1000*mib)
+	random, a := rand.New(rand.NewPCG(1, 2)), New(ceiling)
 	var requests []*request
 	for range 10_000 {
 		switch i := random.IntN(len(requests) + 1); {
@@ -49,7 +53,7 @@ func TestChargesNeverPassTheirLevel(t *testing.T) {
 }
 
 func TestHeavyQueriesLeaveRoomForLightOnesAndForWrites(t *testing.T) {
-	a := New(1000 * mib)
+	a := New(ceiling)
 	first, second := open(t, a, Query, 400*mib), open(t, a, Query, 0)
 	for second.Add(mib) == nil {
 		require.Less(t, second.Bytes(), int64(400*mib))
@@ -64,7 +68,7 @@ func TestHeavyQueriesLeaveRoomForLightOnesAndForWrites(t *testing.T) {
 
 func TestAStalledClientLosesItsMemoryOnlyWhenAnotherNeedsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a, done := New(1000*mib), make(chan struct{})
+		a, done := New(ceiling), make(chan struct{})
 		defer close(done)
 		small, large, working := open(t, a, Query, 100*mib), open(t, a, Query, 300*mib), open(t, a, Query, 310*mib)
 		for _, r := range []*request{small, large} {
@@ -83,7 +87,7 @@ func TestAStalledClientLosesItsMemoryOnlyWhenAnotherNeedsIt(t *testing.T) {
 }
 
 func TestCachesAreClearedOnlyIfThatMakesRoom(t *testing.T) {
-	a, cached := New(1000*mib), int64(200*mib)
+	a, cached := New(ceiling), int64(200*mib)
 	a.AddCache(Cache{Bytes: func() int64 { return cached }, Clear: func() { cached = 0 }})
 	a.measured(700 * mib)
 	require.ErrorIs(t, open(t, a, Query, 0).Add(400*mib), ErrShort)
@@ -93,7 +97,7 @@ func TestCachesAreClearedOnlyIfThatMakesRoom(t *testing.T) {
 }
 
 func TestAChargeThatIsNotYetAllocatedHidesNoData(t *testing.T) {
-	a := New(1000 * mib)
+	a := New(ceiling)
 	a.measured(400 * mib)
 	open(t, a, Query, 300*mib)
 	a.measured(400 * mib)
@@ -103,7 +107,7 @@ func TestAChargeThatIsNotYetAllocatedHidesNoData(t *testing.T) {
 }
 
 func TestAHeapThatOutgrowsItsChargesEndsHeavyQueries(t *testing.T) {
-	a := New(1000 * mib)
+	a := New(ceiling)
 	heavy, light, write := open(t, a, Query, 10*mib), open(t, a, Query, 1000), open(t, a, Upkeep, 10*mib)
 	a.measured(850 * mib)
 	require.NoError(t, heavy.stopped)
@@ -115,13 +119,13 @@ func TestAHeapThatOutgrowsItsChargesEndsHeavyQueries(t *testing.T) {
 
 func TestDataMayFillHalfAndGarbageIsNotData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a, data := New(1000*mib), int64(100*mib)
+		a, data := New(ceiling), int64(100*mib)
 		a.collect = func() int64 { return data }
 		a.measured(700 * mib) // A pool still has the buffers of a query that has ended.
 		for ; a.Keep(mib); data += mib {
 			time.Sleep(100 * time.Millisecond)
 		}
-		require.EqualValues(t, 500*mib, data)
+		require.EqualValues(t, ceiling/2, data)
 		open(t, a, Upkeep, 300*mib)
 	})
 }

@@ -23,8 +23,8 @@ func ForProcess(ctx context.Context, ceiling int64) *Account {
 	return a
 }
 
-// CollectorLimit is how far garbage may fill a process. The collector can overshoot it, and does not count all that the kernel does.
-func CollectorLimit(ceiling int64) int64 { return ceiling - max(ceiling/16, 8<<20) }
+// CollectorLimit is how far garbage may fill a process.
+func CollectorLimit(ceiling int64) int64 { return usable(ceiling) / 16 * 15 }
 
 // afterEachCollection leaves a piece of garbage whose cleanup calls f and leaves another. An idle process is never woken.
 func afterEachCollection(ctx context.Context, f func()) {

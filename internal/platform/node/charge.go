@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// requestBytes is what any request takes: a stack, its headers and the connection's buffers.
-	requestBytes = 32 << 10
+	// requestBytes is what any request takes besides its connection.
+	requestBytes = 16 << 10
 	// bodyCopies allows for a buffer that doubles as a body arrives, and for what is parsed from it.
 	bodyCopies = 3
 	// A client must take each piece of a response within sendTimeout.

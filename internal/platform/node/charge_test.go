@@ -13,9 +13,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
-// chargedServer has a ceiling of 100 MiB. It reads each body, and answers /large with 50 MiB that it has been charged for.
+// chargedServer has room for 80 MiB of queries. It reads each body, and answers /large with 50 MiB that it has been charged for.
 func chargedServer(t *testing.T, http2 bool) (*httptest.Server, *memory.Account) {
-	account := memory.New(100 << 20)
+	account := memory.New(115 << 20)
 	s := httptest.NewUnstartedServer(charged(account, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if _, err := io.Copy(io.Discard, r.Body); err != nil {
 			http.Error(w, "bad body", http.StatusBadRequest)

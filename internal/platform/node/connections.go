@@ -16,13 +16,12 @@ const maxConnections = 10_000
 type surplusKey struct{}
 
 // limitConnections answers 503 on a connection that s accepts while limit others are open. A tenth more may wait for
-// that answer, and the rest are closed at once. A limiting listener would leave clients waiting, and hide the socket
-// from package link.
+// that answer, and the rest are closed at once. A limiting listener would leave clients waiting.
 func limitConnections(s *http.Server, limit int64, metrics prometheus.Registerer) {
 	refused := prometheus.NewCounter(prometheus.CounterOpts{Name: "terrace_connections_refused_total", Help: "Connections past a port's limit."})
 	metrics.MustRegister(refused)
 	var open atomic.Int64
-	handler, connContext := s.Handler, s.ConnContext
+	handler, connContext, connState := s.Handler, s.ConnContext, s.ConnState
 	s.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if others := open.Add(1) - 1; others >= limit {
 			refused.Inc()
@@ -33,7 +32,10 @@ func limitConnections(s *http.Server, limit int64, metrics prometheus.Registerer
 		}
 		return connContext(ctx, conn)
 	}
-	s.ConnState = func(_ net.Conn, state http.ConnState) {
+	s.ConnState = func(conn net.Conn, state http.ConnState) {
+		if connState != nil {
+			connState(conn, state)
+		}
 		if state == http.StateClosed || state == http.StateHijacked {
 			open.Add(-1)
 		}

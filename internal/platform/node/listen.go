@@ -34,14 +34,14 @@ const (
 
 // listeners are a node's open ports. Without a certificate, peer is nil and public serves nodes too.
 type listeners struct {
-	public, peer net.Listener
+	public, peer *net.TCPListener
 	// url is where other nodes reach this one.
 	url     string
 	servers []*http.Server
 }
 
 func listen(ctx context.Context, role wire.Role, cfg Config) (_ *listeners, err error) {
-	open := func(flag, address string, port int) (net.Listener, error) {
+	open := func(flag, address string, port int) (*net.TCPListener, error) {
 		address = cmp.Or(address, net.JoinHostPort("127.0.0.1", strconv.Itoa(port)))
 		resolved, err := net.ResolveTCPAddr("tcp", address)
 		if err != nil {
@@ -54,7 +54,7 @@ func listen(ctx context.Context, role wire.Role, cfg Config) (_ *listeners, err 
 		if err != nil {
 			return nil, fmt.Errorf("%w; choose another address with %s", err, flag)
 		}
-		return listener, nil
+		return listener.(*net.TCPListener), nil
 	}
 	if cfg.Certs == "" && (cfg.PeerListen != "" || cfg.WebConfig != "" || cfg.HealthOnly) {
 		return nil, errors.New("--peer-listen, --web-config and --health-only need --certs, because without certificates nodes call each other at --listen; make them with terrace certs")
@@ -93,7 +93,7 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 	server := func(handle http.HandlerFunc) *http.Server {
 		s := &http.Server{
 			Handler: handle, ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
-			ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn), ConnContext: link.WithConn,
+			ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn), ConnContext: link.WithConn, ConnState: noteState,
 		}
 		l.servers = append(l.servers, s)
 		return s
@@ -115,7 +115,9 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 		if role == wire.Controller { // every agent may call it at once, and its store must still be able to open files
 			limitConnections(peers, maxConnections, n.Metrics)
 		}
-		go func() { stop(peers.Serve(listenTLS(l.peer, n.Credential.Server(), maxHandshakes))) }()
+		go func() {
+			stop(peers.Serve(listenTLS(chargedListener{l.peer, n.Memory}, n.Credential.Server(), maxHandshakes)))
+		}()
 	}
 	// Such a port is private only because other machines cannot reach it. A browser on this one can.
 	unguarded := cfg.WebConfig == "" && l.onLoopback()
@@ -139,7 +141,9 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 	if role == wire.Engine || role == wire.Agent {
 		limitConnections(public, maxConnections, n.Metrics)
 	}
-	go func() { stop(web.Serve(l.public, public, &web.FlagConfig{WebConfigFile: &cfg.WebConfig}, n.Log)) }()
+	go func() {
+		stop(web.Serve(chargedListener{l.public, n.Memory}, public, &web.FlagConfig{WebConfigFile: &cfg.WebConfig}, n.Log))
+	}()
 }
 
 var ownName = sync.OnceValues(os.Hostname)

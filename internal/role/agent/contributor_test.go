@@ -183,6 +183,19 @@ func TestPrepareKeepsToTheBudget(t *testing.T) {
 	})
 }
 
+func TestAPlanForLargerAgentsDoesNotKeepOutItsReplacement(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		prepare := func(p *plan.Plan, keep ...uint64) error {
+			_, err := h.agent.Prepare(t.Context(), pull.PrepareRequest{Plan: p, Keep: keep})
+			return err
+		}
+		require.NoError(t, prepare(increases(1, time.Hour, 950<<10)))
+		require.NoError(t, prepare(increases(2, time.Hour, 200<<10), 1))
+		require.True(t, wire.Is(prepare(increases(1, time.Hour, 950<<10), 1, 2), wire.OverBudget), "a stand-in answers for it")
+	})
+}
+
 func TestBehindAndMeasureWhileRefilling(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		h := w.host("a")

@@ -1,0 +1,74 @@
+package query
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// untidy has 50 series of m with a new value at each of 200 steps, and 2,000 of pods with one sample each.
+func untidy(t testing.TB) (*Answerer, Request) {
+	const steps, step = 200, 60_000
+	var series []rawclient.Series
+	for i := range 50 {
+		s := rawclient.Series{Labels: labels.FromStrings("__name__", "m", "i", fmt.Sprint(i))}
+		for n := range int64(steps) {
+			s.Samples = append(s.Samples, rawclient.Sample{T: n * step, F: float64(n*50) + float64(i)})
+		}
+		series = append(series, s)
+	}
+	for i := range int64(2000) {
+		series = append(series, rawclient.Series{Labels: labels.FromStrings("__name__", "pods", "pod", fmt.Sprint(i)), Samples: []rawclient.Sample{{T: i % steps * step, F: 1}}})
+	}
+	store := rawclient.NewMemory()
+	_, err := store.Write(t.Context(), series, nil)
+	require.NoError(t, err)
+	return New(nil, store, Limits{}, nil), Request{End: (steps - 1) * step, Step: step}
+}
+
+func liveBytes() int64 {
+	runtime.GC()
+	runtime.GC() // The second empties the engine's pools.
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+func TestAQueryIsChargedForWhatItCreates(t *testing.T) {
+	e, req := untidy(t)
+	long := strings.Repeat("x", 10_000)
+	for name, query := range map[string]string{
+		"a series for each value":     `count_values("v", m)`,
+		"an operator above those":     `count_values("v", m) * 2`,
+		"a long label":                `label_replace(pods, "a", "` + long + `", "", "")`,
+		"a label that a join copies":  `pods * on () group_left (a) label_replace(vector(1), "a", "` + long + `", "", "")`,
+		"room for steps that are few": `abs(pods)`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			req.Query = query
+			hold := memory.New(1<<30).Open(memory.Query, func(error) {})
+			before := liveBytes()
+			answer, err := e.Query(memory.With(t.Context(), hold), req)
+			require.NoError(t, err)
+			held := liveBytes() - before
+			require.Greater(t, held, int64(4<<20))
+			require.GreaterOrEqual(t, hold.Bytes(), held)
+			require.Less(t, hold.Bytes(), 4*held)
+			answer.Close()
+			require.Less(t, hold.Bytes(), int64(2<<20), "only what was fetched is left")
+
+			hold = memory.New(4<<20).Open(memory.Query, func(error) {})
+			_, err = e.Query(memory.With(t.Context(), hold), req)
+			require.ErrorIs(t, err, memory.ErrShort)
+			require.Equal(t, Unavailable, FailureOf(err))
+			require.Zero(t, hold.Bytes())
+		})
+	}
+}

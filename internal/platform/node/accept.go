@@ -1,0 +1,79 @@
+package node
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+)
+
+const (
+	// connectionBytes is a stack and two buffers.
+	connectionBytes = 20 << 10
+	// usualHeaderBytes arrive without a further charge.
+	usualHeaderBytes = 8 << 10
+	// headerCopies allows for the garbage of a line's buffer, which the server grows by a quarter at a time.
+	headerCopies = 8
+)
+
+// chargedListener charges for connections, and for headers as they arrive: until those are whole there is no request
+// to charge. It closes a connection that finds no room. The server's ConnState must be noteState.
+type chargedListener struct {
+	*net.TCPListener
+	account *memory.Account
+}
+
+func (l chargedListener) Accept() (net.Conn, error) {
+	for {
+		tcp, err := l.AcceptTCP()
+		if err != nil {
+			return nil, err
+		}
+		c := &chargedConn{TCPConn: tcp}
+		c.hold = l.account.Open(memory.Upkeep, func(error) { _ = tcp.Close() })
+		if c.hold.Add(connectionBytes) == nil {
+			return c, nil
+		}
+		_ = c.Close() // Nothing was sent on it.
+	}
+}
+
+type chargedConn struct {
+	*net.TCPConn
+	hold *memory.Hold
+	// serving is set while the connection has a request. arrived counts the bytes that were read since it last had one.
+	serving atomic.Bool
+	arrived atomic.Int64
+}
+
+func (c *chargedConn) Read(into []byte) (n int, err error) {
+	if c.arrived.Load() <= usualHeaderBytes {
+		n, err = c.TCPConn.Read(into)
+	} else {
+		n, err = c.hold.AwaitClient(func() (int, error) { return c.TCPConn.Read(into) })
+	}
+	if !c.serving.Load() && c.arrived.Add(int64(n)) > usualHeaderBytes {
+		if refusal := c.hold.Add(headerCopies * int64(n)); refusal != nil {
+			return 0, refusal
+		}
+	}
+	return n, err
+}
+
+func (c *chargedConn) Close() error {
+	c.hold.Close()
+	return c.TCPConn.Close()
+}
+
+func noteState(conn net.Conn, state http.ConnState) {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	if c, ok := conn.(*chargedConn); ok {
+		if c.serving.Store(state == http.StateActive); c.arrived.Swap(0) > usualHeaderBytes {
+			_ = c.hold.Add(connectionBytes - c.hold.Bytes()) // The request's own charge takes over.
+		}
+	}
+}
