@@ -202,7 +202,20 @@ func (s *meteredSet) Next() bool {
 	return s.refusal == nil
 }
 
-func (s *meteredSet) At() storage.Series { return normalSeries{s.current} }
+func (s *meteredSet) At() storage.Series {
+	return yieldingSeries{normalSeries{s.current}, s.reader.turn}
+}
+
+// yieldingSeries cuts a long query into slices. The Prometheus engine asks for an iterator as it begins on each series.
+type yieldingSeries struct {
+	normalSeries
+	turn *schedule.Turn
+}
+
+func (s yieldingSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	s.turn.Yield()
+	return s.normalSeries.Iterator(reuse)
+}
 
 func (s *meteredSet) Err() error {
 	if s.refusal != nil {

@@ -201,6 +201,21 @@ func TestLongWorkPausesForUrgentWork(t *testing.T) {
 	})
 }
 
+func TestLongWorkLendsItsCoreToShortWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue("", byCost)
+		enter := func(cost time.Duration) *Turn {
+			turn, err := q.Enter(t.Context(), Work{Cost: cost})
+			require.NoError(t, err)
+			return turn
+		}
+		older, newer := enter(time.Hour), enter(time.Hour)
+		require.False(t, newer.outranked())
+		short := enter(0)
+		require.Equal(t, []bool{false, true, false}, []bool{older.outranked(), newer.outranked(), short.outranked()})
+	})
+}
+
 func TestChargesHoldBackOnlyCostlyMeteredWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		metered := byCost

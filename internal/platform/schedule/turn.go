@@ -82,8 +82,9 @@ const (
 	longestPause = 4
 )
 
-// Yield cuts long work into slices. After each, it pauses while work of a higher priority has a turn in the queue.
-// Go's own scheduler would share a core evenly between them. One goroutine calls it, as often as it likes.
+// Yield cuts long work into slices. After each, it pauses while work of a higher priority has a turn in the queue,
+// or shorter work needs its core. Go's own scheduler would share the cores evenly among all.
+// One goroutine calls it, as often as it likes.
 func (t *Turn) Yield() {
 	if t == nil || t.priority <= Live || time.Since(t.sliced) < slice {
 		return
@@ -95,7 +96,21 @@ func (t *Turn) Yield() {
 }
 
 func (t *Turn) outranked() bool {
-	t.queue.mu.Lock()
-	defer t.queue.mu.Unlock()
-	return slices.ContainsFunc(t.queue.stats[:t.priority], func(s Stats) bool { return s.Running > 0 })
+	q := t.queue
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if t.lane == nil {
+		return false
+	}
+	if slices.ContainsFunc(q.stats[:t.priority], func(s Stats) bool { return s.Running > 0 }) {
+		return true
+	}
+	// Work that may yet turn out long borrows the slots of the newest long work, so together they use no more cores.
+	busy := slices.Index(t.lane.running, t)
+	for _, l := range q.lanes {
+		if l.Limit > 0 && !l.Known {
+			busy += len(l.running)
+		}
+	}
+	return t.lane.Limit == 0 && busy >= t.lane.Slots
 }
