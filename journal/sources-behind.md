@@ -39,7 +39,13 @@ A host has 1,500 series in 150 metrics. A round comes about every 10 s.
 | An agent's round | 54 µs for one host, 10 ms for 100 |
 | Agent to aggregator | 1,066 bytes a host, for about 25 before |
 | Aggregators to one engine | Nothing for a punctual host. 234 kB a round with 400 of 40,000 behind, and 9.8 MB with all. |
-| One query | 75 µs with 400 behind, and 51 ms with all. Twice that while its panes are being repaired. |
+| One query, by a scan of the sources | 75 µs with 400 behind, and 51 ms with all. Twice that while its panes are being repaired. |
+| One query, by an index of metrics and labels (beca046) | 5 µs and 0.12 to 0.15 ms, for a time and a service that were not asked before. The index takes 37 to 74 ms a round with all behind. |
+
+Remembering counts by selector was not tried: with 500 services and a new time every 15 s, most queries would be the first of their kind.
+
+An engine that completes no rounds has no suspects. Another engine's census would not help when all aggregators are down, so it reads the
+raw store for the query's selectors, at most every 15 s for each. A read of over half a second is given up, and the old count then stands.
 
 ## What failed, and what is left
 
