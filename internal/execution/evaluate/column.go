@@ -2,6 +2,7 @@ package evaluate
 
 import (
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -60,6 +61,8 @@ type machine struct {
 	window window
 	// floats and histograms are the series as Prometheus's functions take it.
 	points promql.Series
+	// unsure is set if a window needed floats that a memo has left out.
+	unsure bool
 	matrix [1]promql.Series
 	helper promql.EvalNodeHelper
 }
@@ -76,11 +79,11 @@ func (m *machine) evaluate(p *pipeline, run *samples.Run, span pane.Span, times 
 		m.histograms, m.merges = resize(m.histograms, len(times)), resize(m.merges, len(times))
 	}
 	clear(m.states[m.from:m.to])
-	m.tame, m.constant = !run.Wild && len(p.steps) == 0 && (p.call == nil || p.kernel != nil), false
+	m.tame, m.constant = !run.Wild && len(p.steps) == 0 && (p.call == nil || p.kernel != nil && !p.kernel.unbounded), false
 	switch {
 	case p.call == nil:
 		m.instant(p, run, times)
-	case p.kernel != nil && !run.Wild:
+	case p.kernel != nil && run.Summable():
 		m.slide(p, run, times, c)
 	default:
 		m.delegate(p, run, times)
@@ -124,18 +127,62 @@ func (m *machine) instant(p *pipeline, run *samples.Run, times []int64) {
 func (m *machine) slide(p *pipeline, run *samples.Run, times []int64, c *cadence) {
 	w, t := &m.window, run.T
 	span := p.reads(times[m.from], times[m.to-1])
-	w.reset(p, run, search(t, span.From), search(t, span.To+1))
+	w.reset(p, run, times[m.from:m.to], search(t, span.From), search(t, span.To+1))
+	m.points.Floats = m.points.Floats[:0]
 	switch {
 	case m.to-m.from == len(times) && len(times) > 2 && m.hold(p, times):
 	case p.extrapolation.per > 0 && len(times) >= minCadence && max(m.to-m.from, w.hi-w.lo) <= maxCadence:
 		m.extrapolateAll(p, times, c)
 	default:
 		for i := range m.windows(p, times) {
-			if v, present := p.kernel.at(w); present {
+			if v, present := p.kernel.at(w); (w.declined || w.slack > 0) && m.doubts(p, v) {
+				m.redo(p, times[i], i)
+			} else if present {
 				m.states[i], m.floats[i] = isFloat, v
 			}
 		}
 	}
+}
+
+// doubts reports whether the kernel's last result will not do, and clears what the kernel said of it.
+// One that may be nothing but rounding error will never do, since any tier may compare it with zero.
+func (m *machine) doubts(p *pipeline, v float64) bool {
+	w := &m.window
+	doubt := w.declined || w.slack > 0 && (math.Abs(v) <= w.slack || p.mayTip(v, w.slack))
+	w.declined, w.slack = false, 0
+	return doubt
+}
+
+// redo has Prometheus's function evaluate the window, which is that of the time with index i.
+func (m *machine) redo(p *pipeline, time int64, i int) {
+	w := &m.window
+	if len(w.outlines) > 0 {
+		m.unsure = true
+		return
+	}
+	if len(m.points.Floats) == 0 {
+		m.setPoints(w.run)
+	}
+	m.matrix[0], m.helper.Ts = promql.Series{Floats: m.points.Floats[w.lo:w.hi]}, time
+	m.call(p, i)
+}
+
+func (m *machine) setPoints(run *samples.Run) {
+	floats, histograms := resize(m.points.Floats, len(run.T)), m.points.Histograms[:0]
+	for i, t := range run.T {
+		floats[i] = promql.FPoint{T: t, F: run.V[i]}
+	}
+	for _, s := range run.Others {
+		if !samples.IsStale(s) {
+			histograms = append(histograms, promql.HPoint{T: s.T, H: s.H})
+		}
+	}
+	m.points.Floats, m.points.Histograms = floats, histograms
+}
+
+// bytes returns about how much memory m keeps for reuse.
+func (m *machine) bytes() int64 {
+	return int64(9*cap(m.floats) + 8*cap(m.histograms) + 16*cap(m.points.Floats) + m.window.bytes())
 }
 
 // windows moves two cursors over the floats. It takes a window that was just reset to each time at which
@@ -173,8 +220,11 @@ func (m *machine) hold(p *pipeline, times []int64) bool {
 	// No window has a nearer edge than the core does.
 	w.start, w.end, w.nearEdge = core.From-1, core.To, false
 	v, present := p.kernel.at(w)
-	if w.nearEdge || !present {
-		return !w.nearEdge
+	if m.doubts(p, v) || w.nearEdge {
+		return false
+	}
+	if !present {
+		return true
 	}
 	m.states[0], m.floats[0], m.constant = isFloat, v, true
 	for n := 1; n < len(times); n *= 2 {
@@ -187,16 +237,8 @@ func (m *machine) hold(p *pipeline, times []int64) bool {
 // delegate calls Prometheus's function on each window, as its engine would.
 func (m *machine) delegate(p *pipeline, run *samples.Run, times []int64) {
 	within := run.Within(p.reads(times[m.from], times[m.to-1]))
-	floats, histograms := resize(m.points.Floats, len(within.T)), m.points.Histograms[:0]
-	for i, t := range within.T {
-		floats[i] = promql.FPoint{T: t, F: within.V[i]}
-	}
-	for _, s := range within.Others {
-		if !samples.IsStale(s) {
-			histograms = append(histograms, promql.HPoint{T: s.T, H: s.H})
-		}
-	}
-	m.points.Floats, m.points.Histograms = floats, histograms
+	m.setPoints(&within)
+	floats, histograms := m.points.Floats, m.points.Histograms
 	var f, h int // how many of each are in the window
 	for i := m.from; i < m.to; i++ {
 		end := times[i] - p.offset

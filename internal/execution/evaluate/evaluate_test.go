@@ -36,7 +36,7 @@ const (
 
 var hostA = []plan.Source{"host=a"}
 
-func prepare(t *testing.T, summaries ...*plan.Summary) *evaluate.Evaluator {
+func prepare(t testing.TB, summaries ...*plan.Summary) *evaluate.Evaluator {
 	p := &plan.Plan{SourceLabels: plan.DefaultSourceLabels(), Summaries: summaries}
 	for _, s := range summaries {
 		s.Grid, s.Parts, s.Tier, s.History = pane.DefaultGrid(), max(s.Parts, 1), plan.Agent, 24*hour
@@ -47,7 +47,7 @@ func prepare(t *testing.T, summaries ...*plan.Summary) *evaluate.Evaluator {
 	return e
 }
 
-func openStore(t *testing.T, series ...rawclient.Series) *samples.Store {
+func openStore(t testing.TB, series ...rawclient.Series) *samples.Store {
 	store, err := samples.Open(t.TempDir(), plan.DefaultSourceLabels(), nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })

@@ -67,6 +67,8 @@ func compile(s *plan.Summary) (*input, error) {
 	in := &input{}
 	if rest := c.cut(expr, nil); !isLeaf(rest) {
 		in.rest, in.showsBuckets = rest.String(), native.ShowsBuckets(rest)
+	} else {
+		c.leaves[0].pipeline.whole = true
 	}
 	in.leaves = c.leaves
 	return in, nil

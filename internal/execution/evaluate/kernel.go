@@ -3,15 +3,16 @@ package evaluate
 import (
 	"math"
 
-	"github.com/prometheus/prometheus/util/kahansum"
-
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
-// kernel is a function of a sliding window of floats, at a cost for each step that does not grow with
-// the window. It never meets a wild run: NaN, infinities and histograms are left to Prometheus's own function.
+// rounding is far more than the share of the magnitudes summed by which two orders of a sum can differ.
+const rounding = 1e-12
+
+// kernel is a function of a sliding window of floats, at a cost for each step that does not grow with the window.
+// Histograms, and floats so large that a sum may overflow, are left to Prometheus's own function.
 // Kernels do Prometheus's arithmetic in Prometheus's order, and so agree with it to the last bit,
-// except for sums over a long window in a pipeline that is not strict.
+// except for those that sum over a long window. These say how far off they may be, in window.slack.
 type kernel struct {
 	// prepare, if set, is called for each series with the window over all its steps.
 	prepare func(w *window)
@@ -19,30 +20,70 @@ type kernel struct {
 	at func(w *window) (v float64, present bool)
 	// need is what the kernel needs of the samples that lie inside every window.
 	need samples.Need
+	// condense, if set, returns the gist of a window of two floats or more, without outlines.
+	condense func(w *window) gist
+	// unbounded is set if the result may be far larger than the floats.
+	unbounded bool
 }
 
-var kernels = map[string]*kernel{
-	"rate":     {markFalls, (*window).extrapolate, samples.NeedFalls},
-	"increase": {markFalls, (*window).extrapolate, samples.NeedFalls},
-	"delta":    {nil, (*window).extrapolate, samples.NeedEnds},
-	"irate":    {nil, (*window).irate, samples.NeedSamples},
-	"idelta":   {nil, (*window).idelta, samples.NeedSamples},
-	"resets":   {markFalls, (*window).countMarks, samples.NeedFalls},
-	"changes":  {markChanges, (*window).countMarks, samples.NeedSamples},
+// gist is what one kernel needs of some floats, beyond their outline. A memo keeps it in their place,
+// so that a live pane need not read them again. Each kernel has its own type.
+type gist interface{ bytes() int64 }
 
-	"count_over_time":   {nil, func(w *window) (float64, bool) { return float64(w.count()), true }, samples.NeedEnds},
-	"present_over_time": {nil, func(*window) (float64, bool) { return 1, true }, samples.NeedEnds},
-	"first_over_time":   {nil, func(w *window) (float64, bool) { return w.run.V[w.lo], true }, samples.NeedEnds},
-	"last_over_time":    {nil, func(w *window) (float64, bool) { return w.run.V[w.hi-1], true }, samples.NeedEnds},
-	"min_over_time":     {nil, func(w *window) (float64, bool) { return w.fold(least).v, true }, samples.NeedTotals},
-	"max_over_time":     {nil, func(w *window) (float64, bool) { return w.fold(most).v, true }, samples.NeedTotals},
-	"sum_over_time":     {checkOrder, (*window).sum, samples.NeedTotals},
-	"avg_over_time":     {checkOrder, (*window).mean, samples.NeedTotals},
+func (b band) bytes() int64      { return 56 + 8*int64(cap(b.values)) }
+func (changeCount) bytes() int64 { return 8 }
+func (magnitude) bytes() int64   { return 16 }
+func (moments) bytes() int64     { return 80 }
+func (point) bytes() int64       { return 16 }
+func (smoothed) bytes() int64    { return 80 }
+
+var kernels = map[string]*kernel{
+	"rate":     {prepare: markFalls, at: (*window).extrapolate, need: samples.NeedFalls},
+	"increase": {prepare: markFalls, at: (*window).extrapolate, need: samples.NeedFalls},
+	"delta":    {at: (*window).extrapolate, need: samples.NeedEnds},
+	"irate":    {at: (*window).irate, need: samples.NeedSamples, condense: condensePrevious},
+	"idelta":   {at: (*window).idelta, need: samples.NeedSamples, condense: condensePrevious},
+	"resets":   {prepare: markFalls, at: (*window).countMarks, need: samples.NeedFalls},
+	"changes":  {prepare: markChanges, at: (*window).countMarks, need: samples.NeedSamples, condense: condenseChanges},
+
+	"count_over_time":       {at: func(w *window) (float64, bool) { return float64(w.count()), true }, need: samples.NeedEnds},
+	"present_over_time":     {at: func(*window) (float64, bool) { return 1, true }, need: samples.NeedEnds},
+	"first_over_time":       {at: func(w *window) (float64, bool) { return w.run.V[w.lo], true }, need: samples.NeedEnds},
+	"last_over_time":        {at: func(w *window) (float64, bool) { return w.run.V[w.hi-1], true }, need: samples.NeedEnds},
+	"ts_of_first_over_time": {at: func(w *window) (float64, bool) { return seconds(w.run.T[w.lo]), true }, need: samples.NeedEnds},
+	"ts_of_last_over_time":  {at: func(w *window) (float64, bool) { return seconds(w.run.T[w.hi-1]), true }, need: samples.NeedEnds},
+	"ts_of_min_over_time":   peak(-1).kernel(),
+	"ts_of_max_over_time":   peak(1).kernel(),
+
+	"min_over_time": {at: func(w *window) (float64, bool) { return w.extremes.at(w, least{}), true }, need: samples.NeedTotals},
+	"max_over_time": {at: func(w *window) (float64, bool) { return w.extremes.at(w, most{}), true }, need: samples.NeedTotals},
+	"sum_over_time": {prepare: weigh, at: (*window).sum, need: samples.NeedTotals, condense: condenseMagnitude},
+	"avg_over_time": {prepare: weigh, at: (*window).mean, need: samples.NeedTotals, condense: condenseMagnitude},
+
+	"quantile_over_time": {prepare: rankQuantile, at: (*window).quantile, need: samples.NeedSamples, condense: condenseBand},
+	"mad_over_time":      {prepare: rankAll, at: (*window).medianDeviation, need: samples.NeedSamples},
+
+	"stddev_over_time":             {at: (*window).deviation, need: samples.NeedSamples, condense: condenseMoments},
+	"stdvar_over_time":             {at: (*window).variance, need: samples.NeedSamples, condense: condenseMoments, unbounded: true},
+	"deriv":                        {at: (*window).derivative, need: samples.NeedSamples, condense: condenseMoments},
+	"predict_linear":               {at: (*window).prediction, need: samples.NeedSamples, condense: condenseMoments, unbounded: true},
+	"double_exponential_smoothing": {at: (*window).smooth, need: samples.NeedSamples, condense: condenseSmoothed},
+}
+
+// kernelOf returns the kernel of a function, or nil if it has none, or if PromQL fails or warns about the parameters.
+func kernelOf(function string, parameters []float64) *kernel {
+	for _, x := range parameters {
+		if function == "quantile_over_time" && !(0 <= x && x <= 1) || function == "double_exponential_smoothing" && !(0 < x && x < 1) {
+			return nil
+		}
+	}
+	return kernels[function]
 }
 
 // coreNeed returns what p needs of the samples that lie inside every window.
+// A strict sum needs them all, since it may have to add them up in order.
 func (p *pipeline) coreNeed() samples.Need {
-	if p == nil || p.kernel == nil || p.strict && (p.kernel == kernels["sum_over_time"] || p.kernel == kernels["avg_over_time"]) {
+	if p == nil || p.kernel == nil || p.strict && p.kernel.condense != nil {
 		return samples.NeedSamples
 	}
 	return p.kernel.need
@@ -54,31 +95,50 @@ type window struct {
 	// The window is the times in (start, end], which hold the floats from lo up to hi.
 	start, end int64
 	lo, hi     int
+	// ends are the times of all the steps. Each has a window of this length, which ends offset before it.
+	ends           []int64
+	offset, length int64
+	parameters     []float64
 	extrapolation
+	strict bool
 	// outlines are those inside the window, which are the same at every step. They omit so many floats.
 	outlines []samples.Outline
 	omitted  int
-	// inOrder is set if a sum has to be made from left to right.
-	inOrder bool
+	// gist belongs to the one outline, if the run is from a memo.
+	gist gist
+
 	// nearEdge is set by a kernel whose result depended on start or end.
 	nearEdge bool
+	// slack is the most by which a kernel's result may differ from Prometheus's. It is declined if there is no result.
+	slack    float64
+	declined bool
 
 	// marks are the indexes of the floats that stand out from the one before. Those from markLo up to
 	// markHi are in the window, with the one before.
 	marks          []int
 	markLo, markHi int
 
-	// A fold's window is cut at middle. suffixes[i-base] folds the floats from i up to middle,
-	// and front those from middle up to folded.
-	suffixes             []partial
-	base, middle, folded int
-	front                partial
+	// folding is set once one of the stacks has been started for the series.
+	folding  bool
+	extremes stacks[float64]
+	peaks    stacks[point]
+	sums     stacks[compensated]
+	moments  stacks[moments]
+	smoothed stacks[smoothed]
+	ranks    ranks
+	sumSlack float64
 }
 
-// reset readies w for the steps of p whose windows hold the floats from lo up to hi.
-func (w *window) reset(p *pipeline, run *samples.Run, lo, hi int) {
-	w.run, w.lo, w.hi, w.extrapolation, w.inOrder = run, lo, hi, p.extrapolation, p.strict
-	w.marks, w.markLo, w.markHi, w.middle, w.omitted = w.marks[:0], 0, 0, 0, 0
+// bytes returns about how much memory w keeps for reuse.
+func (w *window) bytes() int {
+	return 8*cap(w.marks) + w.ranks.bytes() + 24*(cap(w.extremes.older)+cap(w.peaks.older)+cap(w.sums.older)) + 88*(cap(w.moments.older)+cap(w.smoothed.older))
+}
+
+// reset readies w for the steps of p at some times, whose windows hold the floats from lo up to hi.
+func (w *window) reset(p *pipeline, run *samples.Run, times []int64, lo, hi int) {
+	w.run, w.lo, w.hi, w.extrapolation, w.strict = run, lo, hi, p.extrapolation, p.strict
+	w.ends, w.offset, w.length, w.parameters = times, p.offset, p.window, p.parameters
+	w.marks, w.markLo, w.markHi, w.folding, w.omitted, w.slack, w.declined = w.marks[:0], 0, 0, false, 0, 0, false
 	w.outlines = run.Outlines
 	for len(w.outlines) > 0 && w.outlines[0].At < lo {
 		w.outlines = w.outlines[1:]
@@ -97,6 +157,17 @@ func (w *window) reset(p *pipeline, run *samples.Run, lo, hi int) {
 
 func (w *window) count() int { return w.hi - w.lo + w.omitted }
 
+// short reports whether the window has so few floats that going through them all is quicker than a fold.
+func (w *window) short() bool { return w.hi-w.lo <= 32 && len(w.outlines) == 0 }
+
+// decline leaves the window to Prometheus's own function.
+func (w *window) decline() (float64, bool) {
+	w.declined = true
+	return 0, false
+}
+
+func seconds(milliseconds int64) float64 { return float64(milliseconds) / 1000 }
+
 func markFalls(w *window) {
 	v := w.run.V[w.lo:w.hi]
 	for i := 1; i < len(v); i++ {
@@ -109,7 +180,7 @@ func markFalls(w *window) {
 func markChanges(w *window) {
 	v := w.run.V[w.lo:w.hi]
 	for i := 1; i < len(v); i++ {
-		if v[i] != v[i-1] {
+		if v[i] != v[i-1] && !(math.IsNaN(v[i]) && math.IsNaN(v[i-1])) {
 			w.marks = append(w.marks, w.lo+i)
 		}
 	}
@@ -125,13 +196,37 @@ func (w *window) marked() []int {
 	return w.marks[w.markLo:w.markHi]
 }
 
-func (w *window) countMarks() (float64, bool) { return float64(len(w.marked())), true }
+// changeCount is how many more changes some floats have than the two ends of their outline show.
+type changeCount int
+
+func condenseChanges(w *window) gist {
+	w.marks = w.marks[:0]
+	if markChanges(w); w.run.V[w.lo] != w.run.V[w.hi-1] {
+		return changeCount(len(w.marks) - 1)
+	}
+	return changeCount(len(w.marks))
+}
+
+func (w *window) countMarks() (float64, bool) {
+	hidden, _ := w.gist.(changeCount)
+	return float64(len(w.marked()) + int(hidden)), true
+}
+
+// previous returns the float before the last.
+func (w *window) previous() point {
+	if len(w.outlines) > 0 && w.outlines[0].At == w.hi-2 {
+		return w.gist.(point)
+	}
+	return point{w.run.T[w.hi-2], w.run.V[w.hi-2]}
+}
+
+func condensePrevious(w *window) gist { return w.previous() }
 
 func (w *window) idelta() (float64, bool) {
 	if w.hi-w.lo < 2 {
 		return 0, false
 	}
-	return w.run.V[w.hi-1] - w.run.V[w.hi-2], true
+	return w.run.V[w.hi-1] - w.previous().v, true
 }
 
 func (w *window) irate() (float64, bool) {
@@ -139,99 +234,11 @@ func (w *window) irate() (float64, bool) {
 	if !ok {
 		return 0, false
 	}
-	if last := w.run.V[w.hi-1]; last < w.run.V[w.hi-2] {
+	previous := w.previous()
+	if last := w.run.V[w.hi-1]; last < previous.v {
 		change = last
 	}
-	return change / (float64(w.run.T[w.hi-1]-w.run.T[w.hi-2]) / 1000), true
-}
-
-// checkOrder lifts inOrder if the floats are small integers, whose sum is the same in any order.
-func checkOrder(w *window) {
-	if !w.inOrder {
-		return
-	}
-	var total float64
-	for _, v := range w.run.V[w.lo:w.hi] {
-		if total += math.Abs(v); v != math.Trunc(v) || total >= 1<<53 {
-			return
-		}
-	}
-	w.inOrder = false
-}
-
-func (w *window) total() (sum partial) {
-	const short = 32 // floats, which are quicker to add up than to fold
-	if !w.inOrder && w.count() > short || len(w.outlines) > 0 {
-		return w.fold(adding)
-	}
-	for _, v := range w.run.V[w.lo:w.hi] {
-		sum.v, sum.carry = kahansum.Inc(v, sum.v, sum.carry)
-	}
-	return sum
-}
-
-func (w *window) sum() (float64, bool) {
-	sum := w.total()
-	return sum.v + sum.carry, true
-}
-
-func (w *window) mean() (float64, bool) {
-	sum, n := w.total(), float64(w.count())
-	return sum.v/n + sum.carry/n, true
-}
-
-// partial is a minimum, a maximum or a compensated sum of some neighbouring floats.
-type partial struct{ v, carry float64 }
-
-// folding is an associative way to join partials.
-type folding uint8
-
-const (
-	adding folding = iota
-	least
-	most
-)
-
-func (f folding) empty() partial {
-	return partial{v: [...]float64{adding: 0, least: math.Inf(1), most: math.Inf(-1)}[f]}
-}
-
-func (f folding) of(d *samples.Totals) partial {
-	return [...]partial{adding: {d.Sum, d.Carry}, least: {v: d.Min}, most: {v: d.Max}}[f]
-}
-
-// join keeps the older of two equals, as PromQL does, which shows in the sign of a zero.
-func (f folding) join(older, newer partial) partial {
-	switch {
-	case f == adding:
-		older.v, older.carry = kahansum.Inc(newer.v, older.v, older.carry+newer.carry)
-	case f == least && newer.v < older.v, f == most && newer.v > older.v:
-		return newer
-	}
-	return older
-}
-
-// fold is the two-stack sliding window: each float is joined twice in all. Nothing is ever subtracted,
-// so a huge value that has left the window leaves no trace in a sum.
-func (w *window) fold(f folding) partial {
-	if w.lo >= w.middle {
-		w.base, w.middle, w.folded, w.front = w.lo, w.hi, w.hi, f.empty()
-		w.suffixes = resize(w.suffixes, w.hi-w.lo)
-		// Outlines are inside every window, so they are met only here, and only at the first step.
-		suffix, outlines := f.empty(), w.outlines
-		for i := w.hi - 1; i >= w.lo; i-- {
-			next := partial{v: w.run.V[i]}
-			if last := len(outlines) - 1; last >= 0 && outlines[last].At == i-1 {
-				next, outlines, i = f.of(&outlines[last].Totals), outlines[:last], i-1
-			}
-			suffix = f.join(next, suffix)
-			w.suffixes[i-w.base] = suffix
-		}
-	}
-	for ; w.folded < w.hi; w.folded++ {
-		w.front = f.join(w.front, partial{v: w.run.V[w.folded]})
-	}
-	return f.join(w.suffixes[w.lo-w.base], w.front)
+	return change / seconds(w.run.T[w.hi-1]-previous.t), true
 }
 
 // resize returns a slice of n elements with any contents, in the memory of s if they fit.

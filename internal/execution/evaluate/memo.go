@@ -45,10 +45,13 @@ type memo struct {
 	endedKeys []uint32
 	// active has the past of all the other series.
 	active samples.Excerpts
+	// gists has an entry for each active series, which may be nil, if the kernel needs more than outlines.
+	gists     []gist
+	gistBytes int64
 }
 
 func (m *memo) bytes() int64 {
-	bytes := 4*int64(cap(m.endedKeys)) + m.active.Bytes()
+	bytes := 4*int64(cap(m.endedKeys)) + m.active.Bytes() + m.gistBytes
 	for _, block := range m.ended {
 		bytes += block.Bytes()
 	}

@@ -98,8 +98,8 @@ func oracleInputs() (exact, rounded []string) {
 	exact = []string{
 		`x`, `x offset 7m`, `x{kind=~"[015]"}`, `{__name__=~"x|y"}`, `-x`, `+x`, `x > 100`, `100 < bool x`, `2 ^ 3 * x`, `x / 0`, `1 / x`, `x % 7`, `x != x`,
 		`(x > 10) * 8 < 4000`, `x atan2 2`, `x - 1 == bool 0`, `rate(x[5m]) > 0.6`, `rate({__name__=~"x|y"}[1m])`, `-{__name__=~"x|y"} > 0`, `({__name__=~"x|y"} > 3000) + 1`,
-		`avg_over_time(x[3h]) > 0.1`, `avg_over_time(x[20m]) - 0.1`, `sum_over_time(x[3h]) % 2`, `sum_over_time(x[1m])`, `avg_over_time(x[5m])`,
-		`quantile_over_time(0.9, x[10m])`, `quantile_over_time(2, x[1m])`, `stddev_over_time(x[2h])`, `deriv(x[10m])`, `predict_linear(x[30m], 4 * 3600)`,
+		`avg_over_time(x[3h]) > bool 0.1`, `abs(avg_over_time(x[3h])) > 0.1`, `avg_over_time(x[20m]) - 0.1`, `sum_over_time(x[3h]) % 2`, `sum_over_time(x[1m])`, `avg_over_time(x[5m])`,
+		`quantile_over_time(0.9, x[10m])`, `quantile_over_time(2, x[1m])`, `stddev_over_time(x[2h]) - 0`, `deriv(x[10m]) - 0`, `predict_linear(x[30m], 4 * 3600) - 0`,
 		`predict_linear(x[10m] offset 1m, time() % 100)`, `double_exponential_smoothing(x[5m], 2, 0.5)`, `ts_of_last_over_time(x[5m])`,
 		`timestamp(x)`, `timestamp(x offset 1m)`, `timestamp(x + 1)`, `time() - timestamp((x))`, `abs(x)`, `clamp_min(x, 5)`,
 		`rate(x[5m]) / rate(y[3h])`, `x and y > 50`, `x unless y`, `x or y`, `x * on (host) group_left () y{kind="0"}`, `x + on (host) y`,
@@ -115,7 +115,7 @@ func oracleInputs() (exact, rounded []string) {
 		}
 		exact = append(exact, f+"(x[5m])")
 	}
-	return exact, []string{`sum_over_time(x{kind!="6"}[3h])`, `avg_over_time(x{kind!="6"}[3h] offset 1m)`, `avg_over_time(x[20m]) * 3`}
+	return exact, []string{`sum_over_time(x{kind!="6"}[3h])`, `avg_over_time(x{kind!="6"}[3h] offset 1m)`, `avg_over_time(x[20m]) * 3`, `avg_over_time(x[3h]) > 0.1`}
 }
 
 func TestInputsEqualThePrometheusEngine(t *testing.T) {

@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -41,9 +42,10 @@ func (s *selector) reads(first, last int64) pane.Span {
 type pipeline struct {
 	selector
 	text string
-	// call is nil for an instant selector. Its other arguments are in args.
+	// call is nil for an instant selector. Its other arguments are in args, and again in parameters.
 	call          *parser.Call
 	args          []promql.Vector
+	parameters    []float64
 	extrapolation extrapolation
 	// kernel is the faster form of the call, if it has one.
 	kernel    *kernel
@@ -53,6 +55,31 @@ type pipeline struct {
 	named int
 	// strict is set if a result that differs from Prometheus's in its last bit could change an answer by more.
 	strict bool
+	// whole is set if the pipeline is all of its input, so that only its own steps can make that change.
+	whole bool
+}
+
+// mayTip reports whether the answer could change by more than rounding if the call's result were within slack of v.
+// A disk forecast far above zero passes "< 0" in any order of summing, and only one close to it needs Prometheus's.
+func (p *pipeline) mayTip(v, slack float64) bool {
+	if !p.strict || !p.whole {
+		return p.strict
+	}
+	for _, s := range p.steps {
+		switch {
+		case s.op.IsComparisonOperator():
+			if near := !(math.Abs(v-s.constant) > slack); near || s.asBool {
+				return near
+			}
+		case s.op == parser.MUL:
+			v, slack = v*s.constant, slack*math.Abs(s.constant)
+		case s.op == parser.DIV && !s.swapped:
+			v, slack = v/s.constant, slack/math.Abs(s.constant)
+		default:
+			return true
+		}
+	}
+	return false
 }
 
 // asPipeline returns expr as a pipeline, or nil if it is none.
@@ -97,14 +124,14 @@ func windowPipeline(call *parser.Call) *pipeline {
 	if promql.FunctionCalls[name] == nil || name == "absent_over_time" {
 		return nil
 	}
-	p := &pipeline{call: call, kernel: kernels[name], dropsName: name != "last_over_time" && name != "first_over_time"}
+	p := &pipeline{call: call, dropsName: name != "last_over_time" && name != "first_over_time"}
 	for i, arg := range call.Args {
 		if m, ok := dialect.Unparen(arg).(*parser.MatrixSelector); ok {
 			v := m.VectorSelector.(*parser.VectorSelector)
 			v.Offset = v.OriginalOffset // the engine sets it so, and the functions read it
 			call.Args[i], p.selector, p.extrapolation = m, newSelector(v, m.Range.Milliseconds()), extrapolationOf(name, m.Range)
 		} else if c, ok := dialect.Constant(arg); ok {
-			p.args = append(p.args, promql.Vector{{F: c}})
+			p.args, p.parameters = append(p.args, promql.Vector{{F: c}}), append(p.parameters, c)
 		} else {
 			return nil
 		}
@@ -112,6 +139,7 @@ func windowPipeline(call *parser.Call) *pipeline {
 	if len(p.args) == len(call.Args) {
 		return nil
 	}
+	p.kernel = kernelOf(name, p.parameters)
 	return p
 }
 

@@ -20,6 +20,9 @@ type Followed struct {
 	Edition samples.Edition
 }
 
+// gistHeaderBytes is an entry of memo.gists, in a slice that has grown.
+const gistHeaderBytes = 24
+
 // recall is a task's use of a memo. The task then scans only the memo's fresh times.
 type recall struct {
 	*memo
@@ -28,6 +31,8 @@ type recall struct {
 	excerpts samples.Excerpts
 	needs    samples.Needs
 	run      samples.Run
+	// met counts the active series so far.
+	met int
 	// stale is set once the fresh samples have shown that the memo does not hold.
 	stale bool
 }
@@ -41,7 +46,8 @@ type recording struct {
 
 // suitsMemo reports whether a task has a longer window, a few times, and series that add up in any order.
 func (t *task) suitsMemo(window int64) bool {
-	return t.pipeline.coreNeed() != samples.NeedSamples && t.window > window && !t.watch && t.panes().To-t.panes().From <= memoAhead/2 &&
+	p := t.pipeline
+	return p != nil && p.kernel != nil && (p.kernel.need != samples.NeedSamples || p.kernel.condense != nil) && t.window > window && !t.watch && t.panes().To-t.panes().From <= memoAhead/2 &&
 		!slices.ContainsFunc(t.feeds, func(f *feed) bool { return f.job.input.rest != "" })
 }
 
@@ -123,20 +129,26 @@ func (c *call) addRecorder(t *task) *task {
 	span, core := recorder.span, recorder.core
 	recorder.recording = &recording{
 		memo:     memo{panes: recorder.panes(), past: pane.Span{From: span.From, To: core.To}, fresh: pane.Span{From: core.To + 1, To: span.To}},
-		excerpts: samples.ExcerptWriter{Edge: pane.Span{From: span.From, To: core.From - 1}, Core: core, Need: t.pipeline.coreNeed()},
+		excerpts: samples.ExcerptWriter{Edge: pane.Span{From: span.From, To: core.From - 1}, Core: core, Need: t.pipeline.kernel.need &^ samples.NeedSamples},
 		room:     min(c.memos.limit.Load(), MemoBytes),
 	}
 	return recorder
 }
 
 // take notes a series, and reports whether it has ended.
-func (r *recording) take(s *series, t *task) (ended bool) {
-	if fresh := s.run.Within(r.fresh); fresh.Span().Empty() {
-		r.endedKeys, ended = append(r.endedKeys, hashOf(s.key)), true
-	} else {
-		r.excerpts.Add(s.key, &s.run)
+func (r *recording) take(key samples.Key, run *samples.Run, t *task, w *window) (ended bool) {
+	if fresh := run.Within(r.fresh); fresh.Span().Empty() {
+		r.endedKeys, ended = append(r.endedKeys, hashOf(key)), true
+	} else if r.excerpts.Add(key, run); t.pipeline.coreNeed() == samples.NeedSamples {
+		var g gist
+		w.run, w.outlines, w.parameters = run, nil, t.pipeline.parameters
+		if w.lo, w.hi = search(run.T, r.excerpts.Core.From), search(run.T, r.excerpts.Core.To+1); w.hi-w.lo > 1 && !run.Wild {
+			g = t.pipeline.kernel.condense(w)
+			r.gistBytes += g.bytes()
+		}
+		r.gists, r.gistBytes = append(r.gists, g), r.gistBytes+gistHeaderBytes
 	}
-	if r.excerpts.Bytes()+4*int64(len(r.endedKeys)) > r.room {
+	if r.excerpts.Bytes()+r.gistBytes+4*int64(len(r.endedKeys)) > r.room {
 		t.fail(errUnwanted)
 	}
 	return ended
@@ -158,28 +170,31 @@ func (r *recording) finish(feeds []*feed) *memo {
 }
 
 // join returns the fresh samples of a series after its past, or nil if there is nothing to evaluate.
-func (r *recall) join(s *series) *samples.Run {
-	fresh := s.run.Within(r.fresh)
+func (r *recall) join(key samples.Key, read *samples.Run) (_ *samples.Run, g gist) {
+	fresh := read.Within(r.fresh)
 	if r.stale || fresh.Span().Empty() {
-		return nil
+		return nil, nil
 	}
-	if bytes.Equal(s.key, r.excerpts.Key()) {
+	if bytes.Equal(key, r.excerpts.Key()) {
+		if r.met++; r.gists != nil {
+			g = r.gists[r.met-1]
+		}
 		r.excerpts.Read(&r.run, r.needs)
 		r.excerpts.Next()
 		r.stale = fresh.Wild && !r.run.Wild // outlines will no longer do
 	} else { // it is new, unless it has come back
 		r.run.Reset()
-		_, r.stale = slices.BinarySearch(r.endedKeys, hashOf(s.key))
+		_, r.stale = slices.BinarySearch(r.endedKeys, hashOf(key))
 	}
 	if r.stale {
-		return nil
+		return nil, nil
 	}
 	run := &r.run
 	run.T, run.V, run.Others = append(run.T, fresh.T...), append(run.V, fresh.V...), append(run.Others, fresh.Others...)
 	if run.Wild = run.Wild || fresh.Wild; run.Wild {
 		setHints(run)
 	}
-	return run
+	return run, g
 }
 
 // finishRecall adds the ended series to a task's jobs, or has the call start again if its memo did not hold.

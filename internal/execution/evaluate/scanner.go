@@ -147,8 +147,7 @@ func (r *scanner) take(ctx context.Context) error {
 		}
 	}
 	r.account.yield()
-	m := &r.machine
-	r.account.setScratch(s.run.Capacity() + int64(9*cap(m.floats)+8*cap(m.histograms)+16*(cap(m.points.Floats)+cap(m.window.suffixes))))
+	r.account.setScratch(s.run.Capacity() + r.machine.bytes())
 	return r.carryOn()
 }
 

@@ -96,16 +96,19 @@ func (t *task) take(s *series, m *machine) {
 		return
 	}
 	run, span := &s.run, s.span
-	if t.recall != nil {
-		if run = t.recall.join(s); run == nil {
+	if m.window.gist, m.unsure = nil, false; t.recall != nil {
+		if run, m.window.gist = t.recall.join(s.key, run); run == nil {
 			return
 		}
 		span = run.Span()
-	} else if t.recording != nil && !t.recording.take(s, t) {
+	} else if t.recording != nil && !t.recording.take(s.key, run, t, &m.window) {
 		return
 	}
 	t.undecideUnusable(run)
-	if m.evaluate(p, run, span, t.times, &t.cadence); !m.narrow() {
+	if m.evaluate(p, run, span, t.times, &t.cadence); m.unsure {
+		t.recall.stale = true
+	}
+	if !m.narrow() {
 		return
 	}
 	for _, step := range p.steps[:p.named] {

@@ -54,7 +54,7 @@ func (s *settler) walk(node parser.Node) (sums Sums) {
 		}
 	case *parser.Call:
 		switch e.Func.Name {
-		case "rate", "increase", "sum_over_time", "avg_over_time":
+		case "rate", "increase", "sum_over_time", "avg_over_time", "stddev_over_time", "stdvar_over_time", "deriv", "predict_linear", "double_exponential_smoothing":
 			return max(sums, OverTime)
 		}
 		if !s.dry && sums == OverSeries {

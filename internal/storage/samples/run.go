@@ -56,7 +56,16 @@ func (r *Run) Append(s rawclient.Sample) {
 }
 
 func isWild(s rawclient.Sample) bool {
-	return s.H != nil || !(math.Abs(s.F) < 1e150) && !value.IsStaleNaN(s.F)
+	return s.H != nil || !(math.Abs(s.F) < huge) && !value.IsStaleNaN(s.F)
+}
+
+// huge is the magnitude from which a sum of floats, or of their squares, may overflow.
+const huge = 1e150
+
+// Summable reports whether r has only floats, and no sum of its finite ones can overflow.
+func (r *Run) Summable() bool {
+	return !r.Wild || !slices.ContainsFunc(r.Others, func(s rawclient.Sample) bool { return !IsStale(s) }) &&
+		!slices.ContainsFunc(r.V, func(v float64) bool { return math.Abs(v) >= huge && !math.IsInf(v, 0) })
 }
 
 // Span returns the times from the first sample to the last. It is empty if r is.
