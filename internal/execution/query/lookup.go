@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // Lookup asks about the series that match any of Selectors between two times, in Unix milliseconds.
@@ -52,8 +54,11 @@ func (e *Answerer) lookUpStrings(ctx context.Context, what string, l Lookup, ask
 	if len(l.Selectors) == 0 {
 		l.Selectors = [][]*labels.Matcher{nil}
 	}
+	const stringBytes = 32
+	charged := memory.Share{Hold: memory.HoldOf(ctx)}
 	err = e.lookUp(ctx, what, l, func(ctx context.Context, q storage.Querier) error {
 		all, notes = nil, nil
+		charged.Release()
 		for _, matchers := range l.Selectors {
 			found, more, err := ask(ctx, q, matchers)
 			if err != nil {
@@ -61,6 +66,9 @@ func (e *Answerer) lookUpStrings(ctx context.Context, what string, l Lookup, ask
 			}
 			notes.Merge(more)
 			for _, s := range found {
+				if err := charged.Grow(2 * int64(stringBytes+len(s))); err != nil {
+					return noRoom(err)
+				}
 				all = append(all, strings.Clone(s)) // a TSDB's strings die with its querier
 			}
 		}

@@ -89,3 +89,19 @@ func TestABodyThatFindsNoRoomIsNotBlamed(t *testing.T) {
 type zeros struct{}
 
 func (zeros) Read(p []byte) (int, error) { clear(p); return len(p), nil }
+
+// BenchmarkCharged is what the account adds to a dashboard's request: a hold, 30 shares and a response.
+func BenchmarkCharged(b *testing.B) {
+	handler := charged(memory.New(1<<30), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for range 30 {
+			share := memory.Share{Hold: memory.HoldOf(r.Context())}
+			_ = share.Grow(1 << 20)
+			share.Release()
+		}
+		_, _ = w.Write(nil)
+	}))
+	r := httptest.NewRequestWithContext(b.Context(), http.MethodGet, "/api/v1/query?query=up", http.NoBody)
+	for w := httptest.NewRecorder(); b.Loop(); {
+		handler.ServeHTTP(w, r)
+	}
+}

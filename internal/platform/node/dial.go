@@ -7,17 +7,18 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // Transport returns how a node of some role calls others. An agent calls only the controller, and seldom.
 // It hangs up soon, or a controller would hold a connection for each agent of a fleet that is starting.
 // It is patient in connecting, since a controller that is behind leaves new connections to wait.
-func Transport(role wire.Role, credential *certs.Credential) wire.Transport {
+func Transport(role wire.Role, credential *certs.Credential, account *memory.Account) wire.Transport {
 	if role == wire.Agent {
-		return dialsEndWithCalls{wire.HTTPTransport{Client: peerClient(credential, 10*time.Second, 5*time.Second)}}
+		return dialsEndWithCalls{wire.HTTPTransport{Client: peerClient(credential, 10*time.Second, 5*time.Second), Account: account}}
 	}
-	return wire.HTTPTransport{Client: PeerClient(credential)}
+	return wire.HTTPTransport{Client: PeerClient(credential), Account: account}
 }
 
 // PeerClient returns a client for calls between nodes. credential is nil in a cluster without certificates.

@@ -71,7 +71,6 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		URL:        ports.url,
 		Public:     mux,
 		Peers:      wire.HTTPServer{Mux: mux},
-		Transport:  Transport(role, credential),
 		Credential: credential,
 		Log:        cfg.logger().With("role", role, "id", cfg.ID),
 		Metrics:    metrics,
@@ -83,6 +82,7 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		n.Memory = memory.ForProcess(measuring, int64(cfg.MaxMemory))
 		registerMemory(metrics, n.Memory)
 	}
+	n.Transport = Transport(role, credential, n.Memory)
 	slog.SetDefault(n.Log) // for package guard, which runs where no logger reaches
 	wire.ServePing(n.Peers)
 	n.serveHealth(metrics)

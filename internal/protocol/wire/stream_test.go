@@ -28,7 +28,7 @@ func TestAStreamBeginsEarlyAndIsWholeOrFails(t *testing.T) {
 		}))
 		t.Cleanup(server.Close)
 		ctx := WithProgress(t.Context(), sync.OnceFunc(func() { close(arriving) }))
-		items, reply, err := method.Call(ctx, HTTPTransport{server.Client()}, Peer{URL: server.URL}, fails)
+		items, reply, err := method.Call(ctx, HTTPTransport{Client: server.Client()}, Peer{URL: server.URL}, fails)
 		if require.Equal(t, fails, err != nil, err); !fails {
 			require.Equal(t, [][]byte{item, {8}}, items)
 			require.Equal(t, "done", reply)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
@@ -29,6 +30,8 @@ const (
 	maxAgentReply, maxReply = 256 << 20, 2<<30 - 1
 	// maxShortReply bounds a ping's reply, and an error.
 	maxShortReply = 64 << 10
+	// replyCopies allows for a reply's pieces, the whole, and what is decoded from it.
+	replyCopies = 3
 )
 
 // Empty is a message with nothing to say.
@@ -94,7 +97,11 @@ func serveDecoded[Request any](s Server, method string, f func(context.Context, 
 var Decoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 
 // HTTPTransport is the Transport of a real node.
-type HTTPTransport struct{ Client *http.Client }
+type HTTPTransport struct {
+	Client *http.Client
+	// Account, if set, is charged for large replies while they arrive.
+	Account *memory.Account
+}
 
 // RoundTrip implements Transport.
 func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error) {
@@ -110,6 +117,13 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if resp.ContentLength > maxShortReply {
+		hold := t.Account.Open(memory.Upkeep, func(error) {}) // The account stops only queries, and requests that wait for a client.
+		defer hold.Close()
+		if err := hold.Add(replyCopies * min(resp.ContentLength, replyLimit(method))); err != nil {
+			return nil, Errorf(TooLarge, "the reply to %s: %v", method, err)
+		}
+	}
 	if resp.StatusCode == http.StatusOK {
 		return readBody(progressReader{resp.Body, func() { Progress(ctx) }}, resp.ContentLength, replyLimit(method), "the reply to "+method)
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -39,6 +40,7 @@ type jointRead struct {
 	// early holds, by query, the series that were passed on the way to those of a later one. PromQL seldom reads out of turn.
 	early      map[int][]*chunkSeries
 	earlyBytes int
+	charged    memory.Share
 	// apart takes the place of answer if the store does not stream.
 	apart []storage.SeriesSet
 	err   error
@@ -55,7 +57,7 @@ func (q *remoteQuerier) selectJointly(ctx context.Context, sorted bool, query *p
 			return set
 		}
 	}
-	r = &jointRead{querier: q, ctx: ctx, early: map[int][]*chunkSeries{}}
+	r = &jointRead{querier: q, ctx: ctx, early: map[int][]*chunkSeries{}, charged: memory.Share{Hold: memory.HoldOf(ctx)}}
 	set := r.add(sorted, query)
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -133,6 +135,8 @@ func (r *jointRead) next(query int) storage.Series {
 		// The reader's own limits count only the series that it has been handed.
 		if r.earlyBytes += series.bytes; r.earlyBytes > maxEarlyBytes {
 			r.err = wire.Errorf(wire.TooLarge, "over %d MiB arrived for one selector before its turn", maxEarlyBytes>>20)
+		} else if err := r.charged.Cover(int64(r.earlyBytes)); err != nil {
+			r.err = wire.Errorf(wire.TooLarge, "%v", err)
 		}
 	}
 	return nil

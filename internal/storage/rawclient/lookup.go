@@ -17,6 +17,8 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // maxLookUpBytes bounds an answer from the store's Prometheus API.
@@ -120,7 +122,9 @@ func lookUp[T any](ctx context.Context, r *Remote, method, path string, query ur
 		return reply.Data, asTooLarge(err)
 	}
 	defer discard(resp)
-	if err := json.NewDecoder(io.LimitReader(resp.Body, maxLookUpBytes)).Decode(&reply); err != nil {
+	arriving := arriving{memory.Share{Hold: memory.HoldOf(ctx)}}
+	defer arriving.Release()
+	if err := json.NewDecoder(io.TeeReader(io.LimitReader(resp.Body, maxLookUpBytes), &arriving)).Decode(&reply); err != nil {
 		return reply.Data, fmt.Errorf("reading the raw store's answer to %s (at most %d MiB): %w", path, maxLookUpBytes>>20, err)
 	}
 	return reply.Data, nil

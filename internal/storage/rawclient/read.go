@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/protofield"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -98,7 +99,9 @@ func (q *remoteQuerier) fetchOnce(ctx context.Context, u route, queries []*promp
 	}
 	defer resp.Body.Close()
 	_, room := withRoom(ctx)
-	series, err := readSampled(resp, from, to, room)
+	arriving := arriving{memory.Share{Hold: memory.HoldOf(ctx)}}
+	defer arriving.Release()
+	series, err := readSampled(resp, from, to, room, &arriving)
 	room.series.Add(int64(len(series)))
 	if err != nil {
 		return storage.ErrSeriesSet(fmt.Errorf("reading from the raw store: %w", err))
@@ -173,14 +176,39 @@ func (r *room) take(n int) error {
 
 func (r *room) Write(p []byte) (int, error) { return len(p), r.take(len(p)) }
 
+// arriving charges a request for an answer that must be read whole, until its reader can charge for what it keeps.
+type arriving struct{ memory.Share }
+
+func (a *arriving) take(n int) error {
+	const copies = 2 // the bytes, and the buffer that they outgrew or what is decoded from them
+	if err := a.Grow(copies * int64(n)); err != nil {
+		return wire.Errorf(wire.TooLarge, "%v", err)
+	}
+	return nil
+}
+
+func (a *arriving) Write(p []byte) (int, error) { return len(p), a.take(len(p)) }
+
+// sampledSeries keeps its part of an answer.
+type sampledSeries struct {
+	listSeries
+	bytes int
+}
+
+// Bytes returns the size of the series as it arrived.
+func (s sampledSeries) Bytes() int { return s.bytes }
+
 // readSampled reads a prompb.ReadResponse. Samples stay encoded until their series is iterated.
-func readSampled(resp *http.Response, from, to int64, room *room) ([]storage.Series, error) {
-	compressed, err := io.ReadAll(io.TeeReader(resp.Body, room))
+func readSampled(resp *http.Response, from, to int64, room *room, arriving *arriving) ([]storage.Series, error) {
+	compressed, err := io.ReadAll(io.TeeReader(resp.Body, io.MultiWriter(room, arriving)))
 	if err != nil {
 		return nil, err
 	}
 	size, _ := snappy.DecodedLen(compressed) // Decode reports damage.
 	if err := room.take(max(size-len(compressed), 0)); err != nil {
+		return nil, err
+	}
+	if err := arriving.take(size); err != nil {
 		return nil, err
 	}
 	body, err := snappy.Decode(nil, compressed)
@@ -212,10 +240,10 @@ func decodeSampled(body []byte, from, to int64) ([]storage.Series, error) {
 		}
 		result.Check(fields.Err())
 		builder.Sort()
-		series = append(series, listSeries{builder.Labels(), func() ([]Sample, error) {
+		series = append(series, sampledSeries{listSeries{builder.Labels(), func() ([]Sample, error) {
 			samples, err := decodeSamples(encoded)
 			return between(samples, from, to), err
-		}})
+		}}, len(encoded)})
 	}
 	return series, result.Err()
 }
