@@ -122,7 +122,8 @@ func (in *input) expectedBytes(grid pane.Grid, span pane.Span) int64 {
 		bytes = max(bytes, n*in.paneBytes.Load())
 	}
 	for _, l := range in.leaves {
-		bytes += 17 * countTimes(l.grid(grid, span)) // its times, and a column
+		grid, span := l.grid(grid, span)
+		bytes += 17*countTimes(grid, span) + 33*l.pipeline.subqueryPoints(span) // times and a column, and for a subquery a run
 	}
 	return bytes
 }
@@ -136,8 +137,8 @@ func (c *call) addTask(f *feed) {
 			return
 		}
 	}
-	first, last := times[0], times[len(times)-1]
-	t := &task{selector: l.selector, pipeline: l.pipeline, times: times, span: l.reads(first, last), core: l.reads(last, first), feeds: []*feed{f}}
+	t, first := newTask(l.selector, l.pipeline, times), times[0]
+	t.feeds = []*feed{f}
 	switch p := l.pipeline; {
 	case s.Kind == plan.Pooled: // with no window, these two have no core
 		t.span.From = s.Grid.Floor(first-1) + 1
@@ -205,6 +206,9 @@ func (c *call) scan(ctx context.Context, querier storage.Querier) {
 			scan.discard()
 		}
 		for _, t := range r.scan.tasks {
+			if t.recall != nil && err == nil {
+				err = guard.Run(func() error { r.recallIdle(ctx, t); return nil })
+			}
 			if t.finish(); err != nil {
 				t.fail(fmt.Errorf("reading samples: %w", err))
 			}

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -61,16 +60,20 @@ type machine struct {
 	window window
 	// floats and histograms are the series as Prometheus's functions take it.
 	points promql.Series
+	shown  []promql.HPoint
 	// unsure is set if a window needed floats that a memo has left out.
 	unsure bool
 	matrix [1]promql.Series
 	helper promql.EvalNodeHelper
 }
 
-// evaluate fills the column with the selector or the call of p, before its steps. Span is that of the run.
-func (m *machine) evaluate(p *pipeline, run *samples.Run, span pane.Span, times []int64, c *cadence) {
+// evaluate fills the column with the selector or the call of p, before its steps. The gist is nil unless the run is from a memo.
+func (m *machine) evaluate(p *pipeline, run *samples.Run, g gist, times []int64, c *cadence) {
+	m.from, m.to, m.window.gist, m.unsure = 0, 0, g, false
 	// Only the times that can see the series cost anything, however many short series there are.
-	m.from, m.to = search(times, span.From+p.offset), search(times, span.To+p.offset+p.window)
+	if span := run.Span(); !span.Empty() {
+		m.from, m.to = search(times, span.From+p.offset), search(times, span.To+p.offset+p.window)
+	}
 	if m.from == m.to {
 		return
 	}
@@ -164,7 +167,7 @@ func (m *machine) redo(p *pipeline, time int64, i int) {
 		m.setPoints(w.run)
 	}
 	m.matrix[0], m.helper.Ts = promql.Series{Floats: m.points.Floats[w.lo:w.hi]}, time
-	m.call(p, i)
+	m.call(p, p.call.Func.Name, i)
 }
 
 func (m *machine) setPoints(run *samples.Run) {
@@ -239,6 +242,7 @@ func (m *machine) delegate(p *pipeline, run *samples.Run, times []int64) {
 	within := run.Within(p.reads(times[m.from], times[m.to-1]))
 	m.setPoints(&within)
 	floats, histograms := m.points.Floats, m.points.Histograms
+	m.markHistograms(p)
 	var f, h int // how many of each are in the window
 	for i := m.from; i < m.to; i++ {
 		end := times[i] - p.offset
@@ -254,21 +258,25 @@ func (m *machine) delegate(p *pipeline, run *samples.Run, times []int64) {
 		for h > 0 && histograms[0].T <= end-p.window {
 			histograms, h = histograms[1:], h-1
 		}
-		if f+h > 0 {
-			m.matrix[0], m.helper.Ts = promql.Series{Floats: floats[:f], Histograms: histograms[:h]}, times[i]
-			m.call(p, i)
+		if m.helper.Ts = times[i]; f == 0 && h > 2 && p.extrapolation.per > 0 {
+			w, lo := &m.window, len(m.points.Histograms)-len(histograms)
+			w.start, w.end, w.lo, w.hi = end-p.window, end, lo, lo+h
+			m.extrapolateHistograms(p, i)
+		} else if f+h > 0 {
+			m.matrix[0] = promql.Series{Floats: floats[:f], Histograms: histograms[:h]}
+			m.call(p, p.call.Func.Name, i)
 		}
 	}
 }
 
-func (m *machine) call(p *pipeline, i int) {
+func (m *machine) call(p *pipeline, function string, i int) {
 	// These functions report an error by panicking, and Prometheus's engine recovers likewise.
 	defer func() {
 		if recover() != nil {
 			m.states[i] = isUndecided
 		}
 	}()
-	out, notes := promql.FunctionCalls[p.call.Func.Name](p.args, m.matrix[:], p.call.Args, &m.helper)
+	out, notes := promql.FunctionCalls[function](p.args, m.matrix[:], p.call.Args, &m.helper)
 	switch m.helper.Out = out[:0]; {
 	case warns(notes):
 		m.states[i] = isUndecided

@@ -3,6 +3,9 @@ package evaluate
 import (
 	"slices"
 	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/promql"
 )
 
 // A cadence pays from minCadence times on. MaxCadence bounds its floats and times, and so its memory to about 100 KiB.
@@ -39,15 +42,17 @@ func (w *window) extrapolate() (float64, bool) {
 	if w.count() < 2 {
 		return 0, false
 	}
-	s := w.stretch()
-	return s.of(w.run.V[w.lo], w.change(), w.extrapolation), true
+	s, change := w.stretch(), w.change()
+	return change * s.of(w.run.V[w.lo], change, w.extrapolation), true
 }
 
 // stretch needs two floats or more.
-func (w *window) stretch() stretch {
-	t := w.run.T
-	s := stretch{before: float64(t[w.lo]-w.start) / 1000, sampled: float64(t[w.hi-1]-t[w.lo]) / 1000, after: float64(w.end-t[w.hi-1]) / 1000}
-	interval := s.sampled / float64(w.count()-1)
+func (w *window) stretch() stretch { return w.stretchOf(w.run.T[w.lo], w.run.T[w.hi-1], w.count()) }
+
+// stretchOf is for n samples in the window, of which first and last are the times of the outermost.
+func (w *window) stretchOf(first, last int64, n int) stretch {
+	s := stretch{before: seconds(first - w.start), sampled: seconds(last - first), after: seconds(w.end - last)}
+	interval := s.sampled / float64(n-1)
 	// An edge further off than this means that the series starts or ends inside the window.
 	threshold := interval * 1.1
 	w.nearEdge = s.before < threshold || s.after < threshold
@@ -71,20 +76,55 @@ func (w *window) change() float64 {
 	return change
 }
 
-// of returns the result for a window with that first float and change.
+// of returns what to multiply the change by, for a window with that first float.
 func (s *stretch) of(first, change float64, e extrapolation) float64 {
 	// Before is under 1.1 times sampled, so the first test spares the division wherever it could not matter.
 	if first < 2*change && e.counter && first >= 0 {
 		return s.fromZero(first, change, e.per)
 	}
-	return change * s.factor
+	return s.factor
 }
 
 func (s *stretch) fromZero(first, change, per float64) float64 {
 	if toZero := s.sampled * (first / change); toZero < s.before {
-		return change * ((s.sampled + toZero + s.after) / s.sampled / per)
+		return (s.sampled + toZero + s.after) / s.sampled / per
 	}
-	return change * s.factor
+	return s.factor
+}
+
+// markHistograms marks those at which a counter's rate has to look, since it may have been reset or changed its schema.
+func (m *machine) markHistograms(p *pipeline) {
+	w, all := &m.window, m.points.Histograms
+	w.marks, w.markLo, w.markHi, w.extrapolation = w.marks[:0], 0, 0, p.extrapolation
+	for i := 1; i < len(all) && w.counter; i++ {
+		if all[i].H.CounterResetHint != histogram.NotCounterReset || all[i].H.Schema != all[i-1].H.Schema {
+			w.marks = append(w.marks, i)
+		}
+	}
+}
+
+// extrapolateHistograms is extrapolate for a window of three histograms or more, at the time with index i. Prometheus's
+// function is shown only the first two, the last, and the marked with their neighbours. The outermost are moved to the
+// window's edges, so that it returns the bare change.
+func (m *machine) extrapolateHistograms(p *pipeline, i int) {
+	w, all := &m.window, m.points.Histograms
+	shown, next := m.shown[:0], w.lo
+	show := func(from, to int) { shown, next = append(shown, all[max(from, next):to]...), to }
+	show(w.lo, w.lo+2)
+	for _, mark := range w.marked() {
+		show(mark-1, mark+1)
+	}
+	show(w.hi-1, w.hi)
+	shown[0].T, shown[len(shown)-1].T = w.start, w.end
+	m.shown, m.matrix[0] = shown, promql.Series{Histograms: shown}
+	function := "delta"
+	if w.counter {
+		function = "increase"
+	}
+	if m.call(p, function, i); m.states[i] == isHistogram {
+		s, h := w.stretchOf(all[w.lo].T, all[w.hi-1].T, w.hi-w.lo), m.histograms[i]
+		h.Mul(s.of(all[w.lo].H.Count, h.Count, w.extrapolation))
+	}
 }
 
 // cadence holds a task's stretches for the last series that it took. The series of one scrape have their floats
@@ -121,6 +161,6 @@ func (m *machine) extrapolateAll(p *pipeline, times []int64, c *cadence) {
 			w.lo, w.hi = base+int(b.lo), base+int(b.hi)
 			change = w.change()
 		}
-		states[b.at], floats[b.at] = isFloat, b.of(v[b.lo], change, e)
+		states[b.at], floats[b.at] = isFloat, change*b.of(v[b.lo], change, e)
 	}
 }

@@ -1,6 +1,8 @@
 package evaluate
 
 import (
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -34,10 +36,23 @@ func normalize(run *samples.Run) {
 // undecideUnusable leaves to the raw store the panes that may read a histogram that cannot be evaluated.
 // A query of those times then fails with the series' name, and all others are served as before.
 func (t *task) undecideUnusable(run *samples.Run) {
-	for _, s := range run.Others {
-		if s.H != nil && s.H.Count == unusableCount {
-			for _, f := range t.feeds {
-				f.job.undecide(f.leaf, pane.Span{From: s.T + t.offset, To: s.T + t.offset + t.window - 1})
+	for span := range t.spoilt(run) {
+		for _, f := range t.feeds {
+			f.job.undecide(f.leaf, span)
+		}
+	}
+}
+
+// spoilt yields the times whose windows hold a histogram that cannot be evaluated.
+func (t *task) spoilt(run *samples.Run) iter.Seq[pane.Span] {
+	return func(yield func(pane.Span) bool) {
+		from := int64(math.MinInt64)
+		for _, s := range run.Others {
+			if s.H != nil && s.H.Count == unusableCount {
+				span := pane.Span{From: max(from, s.T+t.offset), To: s.T + t.offset + t.window - 1}
+				if from = span.To + 1; !yield(span) {
+					return
+				}
 			}
 		}
 	}

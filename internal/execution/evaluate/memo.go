@@ -43,15 +43,28 @@ type memo struct {
 	// that is so, and endedKeys has the hashes of those series' keys, sorted, to tell.
 	ended     []*summary.Block
 	endedKeys []uint32
-	// active has the past of all the other series.
-	active samples.Excerpts
-	// gists has an entry for each active series, which may be nil, if the kernel needs more than outlines.
+	// A memo for a join has the past of those series in idle, and no panes. active has that of all the others.
+	joins        bool
+	active, idle pasts
+}
+
+// pasts lists what a kernel needs of the past of some series, in the order of their keys.
+type pasts struct {
+	samples.Excerpts
+	// gists has an entry for each series, which may be nil, if the kernel needs more than outlines.
 	gists     []gist
 	gistBytes int64
 }
 
+func (l *pasts) gist(n int) gist {
+	if l.gists == nil {
+		return nil
+	}
+	return l.gists[n]
+}
+
 func (m *memo) bytes() int64 {
-	bytes := 4*int64(cap(m.endedKeys)) + m.active.Bytes() + m.gistBytes
+	bytes := 4*int64(cap(m.endedKeys)) + m.active.Bytes() + m.active.gistBytes + m.idle.Bytes() + m.idle.gistBytes
 	for _, block := range m.ended {
 		bytes += block.Bytes()
 	}
@@ -88,7 +101,7 @@ func MayRemember(s *plan.Summary) bool { return s.Reach >= remoteWindow }
 func nameOf(t *task, sources *sourceSet) string {
 	var name strings.Builder
 	for _, f := range t.feeds {
-		fmt.Fprint(&name, f.job.summary.Key.Summary, f.job.part, "")
+		fmt.Fprint(&name, f.job.summary.Key.Summary, f.job.part, f.leaf, " ")
 	}
 	return name.String() + sources.name()
 }

@@ -107,6 +107,8 @@ func oracleInputs() (exact, rounded []string) {
 		`histogram_quantile(0.5, rate(x{kind="5"}[5m]))`, `histogram_count(increase(x[10m]))`, `x{kind="5"} * 2`, `rate(x{kind=~"[01]"}[1h]) + sum_over_time(x{kind=~"[01]"}[2h] offset 17m) > delta(x[150m])`, `rate(x{kind="5"}[2h]) / 2`,
 		`max_over_time(rate(x{kind=~"[0-4]"}[2m])[30m:5m] offset 3m)`, `last_over_time(x[10m:])`, `count_over_time(timestamp(x)[7m:100s])`,
 		`min_over_time(max_over_time(x[5m:1m])[20m:7m])`, `count_over_time(x[10s:1h])`,
+		`rate(x[20m:1m])`, `sum_over_time(rate(x[5m])[10m:1m])`, `max_over_time(quantile_over_time(2, x{kind="0"}[1m])[5m:1m])`, `delta(x{kind="6"}[3m:20s])`,
+		`count_over_time(rate({__name__=~"x|y"}[1m])[5m:1m])`, `max_over_time((x * y)[20m:1m])`, `first_over_time(last_over_time(rate(x[2m])[3m:1m])[10m:2m])`,
 	}
 	for _, f := range []string{"rate", "increase", "delta", "irate", "idelta", "resets", "changes",
 		"count_over_time", "present_over_time", "first_over_time", "last_over_time", "min_over_time", "max_over_time"} {

@@ -38,10 +38,13 @@ func (s *selector) reads(first, last int64) pane.Span {
 }
 
 // pipeline is an expression that maps each series on its own: a selector, perhaps a function of its
-// window, and then arithmetic and comparisons with constants. It streams, and needs no engine.
+// window or of a subquery's, and then arithmetic and comparisons with constants. It streams, and needs no engine.
 type pipeline struct {
 	selector
 	text string
+	// inner is set if the window is that of a subquery, which has a value at each multiple of step.
+	inner *pipeline
+	step  int64
 	// call is nil for an instant selector. Its other arguments are in args, and again in parameters.
 	call          *parser.Call
 	args          []promql.Vector
@@ -124,12 +127,17 @@ func windowPipeline(call *parser.Call) *pipeline {
 	if promql.FunctionCalls[name] == nil || name == "absent_over_time" {
 		return nil
 	}
-	p := &pipeline{call: call, dropsName: name != "last_over_time" && name != "first_over_time"}
+	p := &pipeline{call: &parser.Call{Func: call.Func, Args: slices.Clone(call.Args)}, dropsName: name != "last_over_time" && name != "first_over_time"}
 	for i, arg := range call.Args {
 		if m, ok := dialect.Unparen(arg).(*parser.MatrixSelector); ok {
 			v := m.VectorSelector.(*parser.VectorSelector)
 			v.Offset = v.OriginalOffset // the engine sets it so, and the functions read it
-			call.Args[i], p.selector, p.extrapolation = m, newSelector(v, m.Range.Milliseconds()), extrapolationOf(name, m.Range)
+			p.call.Args[i], p.selector, p.extrapolation = m, newSelector(v, m.Range.Milliseconds()), extrapolationOf(name, m.Range)
+		} else if q, ok := dialect.Unparen(arg).(*parser.SubqueryExpr); ok {
+			if m = p.over(q); m == nil {
+				return nil
+			}
+			p.call.Args[i], p.extrapolation = m, extrapolationOf(name, q.Range)
 		} else if c, ok := dialect.Constant(arg); ok {
 			p.args, p.parameters = append(p.args, promql.Vector{{F: c}}), append(p.parameters, c)
 		} else {

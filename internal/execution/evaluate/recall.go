@@ -20,7 +20,7 @@ type Followed struct {
 	Edition samples.Edition
 }
 
-// gistHeaderBytes is an entry of memo.gists, in a slice that has grown.
+// gistHeaderBytes is an entry of pasts.gists, in a slice that has grown.
 const gistHeaderBytes = 24
 
 // recall is a task's use of a memo. The task then scans only the memo's fresh times.
@@ -37,18 +37,31 @@ type recall struct {
 	stale bool
 }
 
-// recording is a task's making of a memo. Its feeds get only the series that have ended.
+// recording is a task's making of a memo. Its feeds get only the series that have ended, and none if it is for a join.
 type recording struct {
 	memo
-	excerpts samples.ExcerptWriter
-	room     int64
+	// activeList and endedList become the excerpts of the memo's two lists.
+	activeList, endedList samples.ExcerptWriter
+	room                  int64
 }
 
-// suitsMemo reports whether a task has a longer window, a few times, and series that add up in any order.
+// suitsMemo reports whether a task has a longer window and a few times. The memo of a join lists even the series that
+// have ended, which is worth its memory only if each pane would otherwise read all the samples.
 func (t *task) suitsMemo(window int64) bool {
 	p := t.pipeline
-	return p != nil && p.kernel != nil && (p.kernel.need != samples.NeedSamples || p.kernel.condense != nil) && t.window > window && !t.watch && t.panes().To-t.panes().From <= memoAhead/2 &&
-		!slices.ContainsFunc(t.feeds, func(f *feed) bool { return f.job.input.rest != "" })
+	if p == nil || p.kernel == nil || t.window <= window || t.watch || t.panes().To-t.panes().From > memoAhead/2 {
+		return false
+	}
+	if t.joins() && p.inner == nil && p.coreNeed() != samples.NeedSamples {
+		return false
+	}
+	return (p.kernel.need != samples.NeedSamples || p.kernel.condense != nil) &&
+		!slices.ContainsFunc(t.feeds, func(f *feed) bool { return len(f.job.input.leaves[f.leaf].within) > 0 })
+}
+
+// joins reports whether any of the task's values go on to the Prometheus engine, so that no panes can stand for its series.
+func (t *task) joins() bool {
+	return slices.ContainsFunc(t.feeds, func(f *feed) bool { return f.job.input.rest != "" })
 }
 
 func (t *task) panes() pane.Span { return pane.Span{From: t.times[0], To: t.times[len(t.times)-1]} }
@@ -78,9 +91,9 @@ func (c *call) recall(ctx context.Context, querier storage.Querier, edition samp
 }
 
 func (t *task) use(name string, m *memo) {
-	t.recall = &recall{memo: m, name: name, excerpts: m.active, needs: t.addNeeds(samples.NoNeeds(nil))}
+	t.recall = &recall{memo: m, name: name, excerpts: m.active.Excerpts, needs: t.addWindows(samples.NoNeeds(nil))}
 	t.recall.excerpts.Next()
-	t.span, t.core = m.fresh, pane.Span{To: -1}
+	t.aim(m.fresh, pane.Span{To: -1})
 }
 
 // record makes a memo for each task in one reading of the store. It gives nil for one that fails or is too large.
@@ -112,7 +125,30 @@ func (c *call) record(ctx context.Context, querier storage.Querier, tasks []*tas
 // addRecorder adds the jobs and the task that make a memo for t.
 func (c *call) addRecorder(t *task) *task {
 	panes := pane.Span{From: t.times[0] - memoBehind, To: t.times[0] + memoAhead}
-	others := c.tasks
+	recorder := c.recorderOf(t, panes)
+	if recorder == nil {
+		return nil
+	}
+	c.tasks = append(c.tasks, recorder)
+	windows, core := recorder.windows, recorder.core
+	list := samples.ExcerptWriter{Edge: pane.Span{From: windows.From, To: core.From - 1}, Core: core, Need: t.pipeline.kernel.need &^ samples.NeedSamples}
+	recorder.recording = &recording{
+		memo:       memo{panes: recorder.panes(), past: pane.Span{From: recorder.span.From, To: core.To}, fresh: pane.Span{From: core.To + 1, To: windows.To}, joins: t.joins()},
+		activeList: list, endedList: list, room: min(c.memos.limit.Load(), MemoBytes),
+	}
+	return recorder
+}
+
+// recorderOf returns a task like t for other panes, with jobs of its own, or nil if there is none.
+func (c *call) recorderOf(t *task, panes pane.Span) *task {
+	if t.joins() {
+		// The job has no times, so it only tells whether the recording has failed.
+		j := &job{summary: t.feeds[0].job.summary, input: t.feeds[0].job.input, account: c.account}
+		recorder := newTask(t.selector, t.pipeline, []int64{panes.From, panes.To})
+		recorder.feeds = []*feed{{job: j}}
+		return recorder
+	}
+	defer func(others []*task) { c.tasks = others }(c.tasks)
 	c.tasks = nil
 	failed := false
 	for _, f := range t.feeds {
@@ -121,37 +157,42 @@ func (c *call) addRecorder(t *task) *task {
 		c.jobs, failed = append(c.jobs, j), failed || j.err != nil
 	}
 	if failed || len(c.tasks) != 1 { // feeds on two grids can share a pane, but not a memo
-		c.tasks = others
 		return nil
 	}
-	recorder := c.tasks[0]
-	c.tasks = append(others, recorder)
-	span, core := recorder.span, recorder.core
-	recorder.recording = &recording{
-		memo:     memo{panes: recorder.panes(), past: pane.Span{From: span.From, To: core.To}, fresh: pane.Span{From: core.To + 1, To: span.To}},
-		excerpts: samples.ExcerptWriter{Edge: pane.Span{From: span.From, To: core.From - 1}, Core: core, Need: t.pipeline.kernel.need &^ samples.NeedSamples},
-		room:     min(c.memos.limit.Load(), MemoBytes),
-	}
-	return recorder
+	return c.tasks[0]
 }
 
-// take notes a series, and reports whether it has ended.
-func (r *recording) take(key samples.Key, run *samples.Run, t *task, w *window) (ended bool) {
-	if fresh := run.Within(r.fresh); fresh.Span().Empty() {
-		r.endedKeys, ended = append(r.endedKeys, hashOf(key)), true
-	} else if r.excerpts.Add(key, run); t.pipeline.coreNeed() == samples.NeedSamples {
-		var g gist
-		w.run, w.outlines, w.parameters = run, nil, t.pipeline.parameters
-		if w.lo, w.hi = search(run.T, r.excerpts.Core.From), search(run.T, r.excerpts.Core.To+1); w.hi-w.lo > 1 && !run.Wild {
-			g = t.pipeline.kernel.condense(w)
-			r.gistBytes += g.bytes()
-		}
-		r.gists, r.gistBytes = append(r.gists, g), r.gistBytes+gistHeaderBytes
+// take notes a series, and reports whether it is for the recorder's feeds.
+func (r *recording) take(key samples.Key, run *samples.Run, t *task, w *window) (feed bool) {
+	fresh := run.Within(r.fresh)
+	ended := fresh.Span().Empty()
+	if ended {
+		r.endedKeys = append(r.endedKeys, hashOf(key))
 	}
-	if r.excerpts.Bytes()+r.gistBytes+4*int64(len(r.endedKeys)) > r.room {
+	switch {
+	case !ended:
+		r.active.add(&r.activeList, key, run, t.pipeline, w)
+	case r.joins:
+		r.idle.add(&r.endedList, key, run, t.pipeline, w)
+	}
+	if r.activeList.Bytes()+r.endedList.Bytes()+r.bytes() > r.room {
 		t.fail(errUnwanted)
 	}
-	return ended
+	return ended && !r.joins
+}
+
+// add notes the gist of a series, and has list note its excerpt.
+func (l *pasts) add(list *samples.ExcerptWriter, key samples.Key, run *samples.Run, p *pipeline, w *window) {
+	if list.Add(key, run); p.coreNeed() != samples.NeedSamples {
+		return
+	}
+	var g gist
+	w.run, w.outlines, w.parameters = run, nil, p.parameters
+	if w.lo, w.hi = search(run.T, list.Core.From), search(run.T, list.Core.To+1); w.hi-w.lo > 1 && !run.Wild {
+		g = p.kernel.condense(w)
+		l.gistBytes += g.bytes()
+	}
+	l.gists, l.gistBytes = append(l.gists, g), l.gistBytes+gistHeaderBytes
 }
 
 func hashOf(key samples.Key) uint32 { return uint32(xxhash.Sum64(key) >> 32) }
@@ -162,9 +203,11 @@ func (r *recording) finish(feeds []*feed) *memo {
 		if f.job.err != nil {
 			return nil
 		}
-		m.ended = append(m.ended, f.job.block)
+		if !m.joins {
+			m.ended = append(m.ended, f.job.block)
+		}
 	}
-	m.endedKeys, m.active = slices.Clone(m.endedKeys), r.excerpts.Finish()
+	m.endedKeys, m.active.Excerpts, m.idle.Excerpts = slices.Clone(m.endedKeys), r.activeList.Finish(), r.endedList.Finish()
 	slices.Sort(m.endedKeys)
 	return &m
 }
@@ -176,9 +219,7 @@ func (r *recall) join(key samples.Key, read *samples.Run) (_ *samples.Run, g gis
 		return nil, nil
 	}
 	if bytes.Equal(key, r.excerpts.Key()) {
-		if r.met++; r.gists != nil {
-			g = r.gists[r.met-1]
-		}
+		g, r.met = r.active.gist(r.met), r.met+1
 		r.excerpts.Read(&r.run, r.needs)
 		r.excerpts.Next()
 		r.stale = fresh.Wild && !r.run.Wild // outlines will no longer do
@@ -197,6 +238,22 @@ func (r *recall) join(key samples.Key, read *samples.Run) (_ *samples.Run, g gis
 	return run, g
 }
 
+// recallIdle hands a join the series that have ended, which its scan has not met.
+func (r *scanner) recallIdle(ctx context.Context, t *task) {
+	list := t.recall.idle
+	list.Next()
+	for n := 0; len(list.Key()) > 0 && t.wanted(); n++ {
+		r.moveTo(list.Key())
+		if list.Read(&t.recall.run, t.recall.needs); t.recall.run.Wild {
+			setHints(&t.recall.run)
+		}
+		t.evaluate(&r.series, &r.machine, &t.recall.run, list.gist(n))
+		r.settle(ctx)
+		r.account.yield()
+		list.Next()
+	}
+}
+
 // finishRecall adds the ended series to a task's jobs, or has the call start again if its memo did not hold.
 func (c *call) finishRecall(t *task) {
 	r := t.recall
@@ -209,9 +266,9 @@ func (c *call) finishRecall(t *task) {
 		c.misled = true
 		return
 	}
-	for i, f := range t.feeds {
-		if j := f.job; j.err == nil {
-			if err := j.build().Merge(r.ended[i].Slice(t.panes())); err != nil {
+	for i, ended := range r.ended {
+		if j := t.feeds[i].job; j.err == nil {
+			if err := j.build().Merge(ended.Slice(t.panes())); err != nil {
 				j.fail(err)
 			}
 			j.meter()

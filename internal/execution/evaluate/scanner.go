@@ -106,8 +106,8 @@ func (r *scanner) readAny(ctx context.Context, querier storage.Querier) error {
 	})
 }
 
-// match moves to a series, and reports whether any task wants it.
-func (r *scanner) match(key samples.Key) bool {
+// moveTo moves to a series, and reports whether it is of one of the call's sources.
+func (r *scanner) moveTo(key samples.Key) bool {
 	s := &r.series
 	s.moveTo(key)
 	i := slices.IndexFunc(r.sourceSlots, func(slot int) bool { return len(s.values[slot]) > 0 })
@@ -115,7 +115,13 @@ func (r *scanner) match(key samples.Key) bool {
 	if s.sourceLabel = ""; i >= 0 {
 		s.sourceLabel, source = r.sources.labels[i], s.values[r.sourceSlots[i]]
 	}
-	if !r.sources.has(i, source) {
+	return r.sources.has(i, source)
+}
+
+// match moves to a series, and reports whether any task wants it.
+func (r *scanner) match(key samples.Key) bool {
+	s := &r.series
+	if !r.moveTo(key) {
 		return false
 	}
 	r.matched = r.matched[:0]

@@ -15,9 +15,12 @@ type task struct {
 	// pipeline is nil if the feeds take the samples themselves.
 	pipeline *pipeline
 	times    []int64
-	// span is the samples that the task needs, and core those of them that are in every window.
-	span, core pane.Span
-	feeds      []*feed
+	// windows is the times in any window, core those in every window, and span those of the samples that the task needs.
+	windows, core, span pane.Span
+	// inner evaluates the pipeline's subquery into values, unless no step of it lies in a window.
+	inner  *task
+	values samples.Run
+	feeds  []*feed
 	// slots are where a series has the label of each matcher of the selector.
 	slots []int
 	// A task may use a memo, or make one.
@@ -48,6 +51,22 @@ type feed struct {
 	refs   []knownRef
 }
 
+func newTask(s *selector, p *pipeline, times []int64) *task {
+	t, first, last := &task{selector: s, pipeline: p, times: times}, times[0], times[len(times)-1]
+	t.aim(s.reads(first, last), s.reads(last, first))
+	return t
+}
+
+// aim sets which times the task reads.
+func (t *task) aim(windows, core pane.Span) {
+	p := t.pipeline
+	if t.windows, t.core, t.span, t.inner = windows, core, p.stored(windows), nil; p != nil && p.inner != nil {
+		if times := (pane.Grid{p.step}).Times(windows); len(times) > 0 {
+			t.inner = newTask(&p.inner.selector, p.inner, times)
+		}
+	}
+}
+
 // wanted reports whether any job still waits for the task.
 func (t *task) wanted() bool {
 	for _, f := range t.feeds {
@@ -64,13 +83,24 @@ func (t *task) fail(err error) {
 	}
 }
 
-// addNeeds adds what the task needs of a series. Every edge of a window lies outside the core.
+// addNeeds adds what the task needs of a series' stored samples.
 func (t *task) addNeeds(needs samples.Needs) samples.Needs {
-	if t.core.Empty() {
+	switch {
+	case t.pipeline == nil:
 		return needs.Add(t.span, samples.NeedSamples)
+	case t.inner != nil:
+		return t.inner.addNeeds(needs)
 	}
-	needs = needs.Add(pane.Span{From: t.span.From, To: t.core.From - 1}, samples.NeedSamples)
-	return needs.Add(t.core, t.pipeline.coreNeed()).Add(pane.Span{From: t.core.To + 1, To: t.span.To}, samples.NeedSamples)
+	return t.addWindows(needs)
+}
+
+// addWindows adds what the task needs of the points in its windows. Every edge of a window lies outside the core.
+func (t *task) addWindows(needs samples.Needs) samples.Needs {
+	if t.core.Empty() {
+		return needs.Add(t.windows, samples.NeedSamples)
+	}
+	needs = needs.Add(pane.Span{From: t.windows.From, To: t.core.From - 1}, samples.NeedSamples)
+	return needs.Add(t.core, t.pipeline.coreNeed()).Add(pane.Span{From: t.core.To + 1, To: t.windows.To}, samples.NeedSamples)
 }
 
 func (t *task) matches(s *series) bool {
@@ -95,17 +125,27 @@ func (t *task) take(s *series, m *machine) {
 		}
 		return
 	}
-	run, span := &s.run, s.span
-	if m.window.gist, m.unsure = nil, false; t.recall != nil {
-		if run, m.window.gist = t.recall.join(s.key, run); run == nil {
+	if t.watch && p.inner != nil {
+		// Two series with the same labels are one in a subquery. Wherever both may be in the window is left undecided.
+		from, to := search(t.times, s.span.From), search(t.times, s.span.To-p.stored(p.reads(0, 0)).From+1)
+		t.outputs = append(t.outputs, output{s.labels(true).Hash(), int32(from), int32(to)})
+	}
+	run, g := t.points(s, m), gist(nil)
+	if t.work += int64(len(t.values.T)); t.recall != nil {
+		if run, g = t.recall.join(s.key, run); run == nil {
 			return
 		}
-		span = run.Span()
 	} else if t.recording != nil && !t.recording.take(s.key, run, t, &m.window) {
 		return
 	}
+	t.evaluate(s, m, run, g)
+}
+
+// evaluate slides the pipeline over the points of a series, and feeds its values on.
+func (t *task) evaluate(s *series, m *machine, run *samples.Run, g gist) {
+	p := t.pipeline
 	t.undecideUnusable(run)
-	if m.evaluate(p, run, span, t.times, &t.cadence); m.unsure {
+	if m.evaluate(p, run, g, t.times, &t.cadence); m.unsure {
 		t.recall.stale = true
 	}
 	if !m.narrow() {
@@ -114,7 +154,7 @@ func (t *task) take(s *series, m *machine) {
 	for _, step := range p.steps[:p.named] {
 		step.apply(&m.column)
 	}
-	if t.watch {
+	if t.watch && p.inner == nil {
 		t.record(s.labels(true).Hash(), &m.column)
 	}
 	for _, step := range p.steps[p.named:] {
@@ -156,5 +196,5 @@ func (t *task) finish() {
 		}
 		before.to = max(before.to, o.to)
 	}
-	t.outputs, t.cadence = nil, cadence{}
+	t.outputs, t.cadence, t.inner, t.values = nil, cadence{}, nil, samples.Run{}
 }

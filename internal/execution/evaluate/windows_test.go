@@ -72,6 +72,7 @@ var slidingQueries = []slidingQuery{
 	{"sum_over_time(%s)", 1}, {"avg_over_time(%s)", 1}, {"stddev_over_time(%s)", 1}, {"stdvar_over_time(%s)", 1},
 	{"deriv(%s)", 0.01}, {"predict_linear(%s, 3600)", 1000}, {"double_exponential_smoothing(%s, 0.1, 0.3)", 100},
 	{"avg_over_time(%s) >= 0.1", 1}, {"sum_over_time(%s) > bool 0", 0}, {"stddev_over_time(%s) == 0", 0},
+	{"quantile_over_time(0.9, %s) / ignoring (pod) group_left () x{pod=\"1\", kind=\"awkward\"}", 0}, {"x > changes(%s)", 0}, {"x > 2 * stddev_over_time(%s)", 0},
 	{"deriv(%s) * 2 >= bool 2", 0}, {"predict_linear(%s, 3600) < 0.1", 1000},
 }
 
@@ -105,7 +106,8 @@ func TestSlidingWindowsEqualThePrometheusEngine(t *testing.T) {
 			r := rand.New(rand.NewPCG(seed, 4))
 			all := append(churn(r)[:7], awkward(r)...)
 			for _, q := range slidingQueries {
-				window := []string{`x[2h]`, `x{kind!="6"}[70m] offset 90s`, `x{kind="awkward"}[2h]`, `x{kind!="6"}[20m]`}[r.IntN(4)]
+				window := []string{`x[2h]`, `x{kind!="6"}[70m] offset 90s`, `x{kind="awkward"}[2h]`, `x{kind!="6"}[20m]`,
+					`x[2h:1m]`, `rate(x{kind!="6"}[5m])[70m:30s] offset 90s`, `(last_over_time(x[3m] offset 1m) > 0.2)[90m:100s]`, `max_over_time(x[10m:1m])[100m:1m]`}[r.IntN(8)]
 				s := &plan.Summary{Kind: plan.Series, Input: fmt.Sprintf(q.format, window)}
 				now := int64(start + 4*hour)
 				e, store := prepare(t, s), openStore(t, part(all, 0, now)...)
@@ -142,7 +144,7 @@ func TestALivePaneDoesNotReadItsLongWindowAgain(t *testing.T) {
 	}
 	store := memoryOf(t, series)
 	for _, q := range slidingQueries {
-		if q.format == "mad_over_time(%s)" || q.format == "deriv(%s) * 2 >= bool 2" { // one has no gist, and the other is on a tie
+		if q.format == "mad_over_time(%s)" || q.format == "deriv(%s) * 2 >= bool 2" || q.format == "x > 2 * stddev_over_time(%s)" { // these need every sample
 			continue
 		}
 		s := &plan.Summary{Kind: plan.Series, Input: fmt.Sprintf(q.format, "x[24h]")}

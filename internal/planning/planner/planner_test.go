@@ -370,7 +370,7 @@ func TestALoweredBudgetLeavesASmallPlanReplaceable(t *testing.T) {
 }
 
 func TestASubquerysWorkingMemoryIsPlanned(t *testing.T) {
-	queries := exprs(`max by (svc) (max_over_time(rate(a[5m])[24h:1m]))`)
+	queries := exprs(`max by (svc) (max_over_time(abs(rate(a[5m]))[24h:1m]))`)
 	planFor := func(series, agentMemory int64) *Report {
 		topology := laptop()
 		topology.Agents.Memory = agentMemory
