@@ -4,6 +4,4 @@ package budgets
 
 import "testing"
 
-func shrinkThreadStacks(*testing.T) {}
-
 func capAt(*testing.T, int, uint64) {}

@@ -57,7 +57,7 @@ type watched struct {
 // start returns a cluster whose nodes the kernel holds to their ceilings. Unless the config sets those, they must also keep to their overheads.
 func start(t *testing.T, config rig.Config) *watched {
 	t.Helper()
-	shrinkThreadStacks(t)
+	cluster.ShrinkThreadStacks(t)
 	c := &watched{Cluster: cluster.Start(t, config), t: t, private: map[string]uint64{}, metered: map[string]uint64{}, budget: map[string]uint64{}}
 	c.ceiling = map[string]uint64{}
 	for _, p := range c.Processes {

@@ -33,6 +33,7 @@ func atTheEdge(t *testing.T, name string, test func(*testing.T, *Cluster, time.T
 		t.Skip("takes minutes; pass -edges")
 	}
 	t.Run(name, func(t *testing.T) {
+		ShrinkThreadStacks(t)
 		c := startCapped(t)
 		defer requireWell(t, c)
 		test(t, c, time.Now().Add(-2*time.Minute).Truncate(time.Minute))
