@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-
 )
 
 // capAt has the kernel refuse a process any memory past a ceiling, which kills it. The limit is on writable address space,

@@ -38,7 +38,7 @@ func charged(account *memory.Account, next http.Handler) http.Handler {
 		}
 		ctx, cancel := context.WithCancelCause(r.Context())
 		defer cancel(nil)
-		c := &client{ResponseWriter: w, conn: http.NewResponseController(w), ctx: ctx, cancel: cancel}
+		c := &client{ResponseWriter: w, conn: http.NewResponseController(w), ctx: ctx, cancel: cancel, multiplexed: r.ProtoMajor > 1}
 		c.hold = account.Open(useOf(r), c.stop)
 		defer c.finish()
 		if err := c.hold.Add(requestBytes + bodyCopies*headerBytes(r)); err != nil {
@@ -98,6 +98,9 @@ type client struct {
 	cancel context.CancelCauseFunc
 	// answering is set once the handler's own answer has begun.
 	answering bool
+	// multiplexed is set for HTTP/2. extended is when the write deadline was last set.
+	multiplexed bool
+	extended    time.Time
 
 	// mu keeps stop from touching a connection that has gone on to another request.
 	mu               sync.Mutex
@@ -132,7 +135,15 @@ func (c *client) await(waiting *bool, transfer func() (int, error)) (int, error)
 // finish leaves a deadline for what the server still has in its buffer.
 func (c *client) finish() {
 	c.hold.Close()
-	_ = c.conn.SetWriteDeadline(time.Now().Add(sendTimeout))
+	c.extend()
+}
+
+// extend moves the write deadline on. Setting one can wake another thread, so a quick answer does it only once.
+func (c *client) extend() {
+	if now := time.Now(); c.multiplexed || now.Sub(c.extended) > time.Second {
+		c.extended = now
+		_ = c.conn.SetWriteDeadline(now.Add(sendTimeout))
+	}
 }
 
 // refused reports whether the request was ended for lack of memory before its answer began. The handler's answer
@@ -152,10 +163,11 @@ func (c *client) Write(data []byte) (sent int, err error) {
 	if c.refused() {
 		return len(data), nil
 	}
-	// The deadline is lifted between writes, since HTTP/2 would enforce it while the handler is working.
-	defer func() { _ = c.conn.SetWriteDeadline(time.Time{}) }()
+	if c.multiplexed { // HTTP/2 would enforce the deadline while the handler is working.
+		defer func() { _ = c.conn.SetWriteDeadline(time.Time{}) }()
+	}
 	for first := true; err == nil && (first || sent < len(data)); first = false {
-		_ = c.conn.SetWriteDeadline(time.Now().Add(sendTimeout))
+		c.extend()
 		var n int
 		n, err = c.await(&c.writing, func() (int, error) { return c.ResponseWriter.Write(data[sent:min(sent+piece, len(data))]) })
 		sent += n
