@@ -41,7 +41,7 @@ func newOracle(sent []prompb.TimeSeries) *oracle {
 		}
 		all = append(all, promql.NewStorageSeries(series))
 	}
-	o := &oracle{engine: dialect.NewEngine(promql.EngineOpts{})}
+	o := &oracle{engine: dialect.NewPlainEngine(promql.EngineOpts{})}
 	o.SelectMockFunction = func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 		return &seriesList{rest: slices.DeleteFunc(slices.Clone(all), func(s storage.Series) bool {
 			return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(s.Labels().Get(m.Name)) })

@@ -38,7 +38,7 @@ func bucketName(lower, upper float64) string {
 	return fmt.Sprintf("bucket from %g to %g", lower, upper)
 }
 
-var engine = dialect.NewEngine(promql.EngineOpts{})
+var engine = dialect.NewPlainEngine(promql.EngineOpts{})
 
 // stored returns series as a Prometheus server has them after scraping: compacted, no finer than schema 8,
 // and without the senders' hints about resets.

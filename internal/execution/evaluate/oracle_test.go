@@ -169,7 +169,7 @@ func TestInputsEqualThePrometheusEngine(t *testing.T) {
 // answers has, for each time, the series and their values, or nil if PromQL fails or warns.
 type answers []map[string]promql.Sample
 
-var engine = dialect.NewEngine(promql.EngineOpts{})
+var engine = dialect.NewPlainEngine(promql.EngineOpts{})
 
 func askPrometheus(t *testing.T, q storage.Queryable, input string, times []int64) answers {
 	all := make(answers, len(times))

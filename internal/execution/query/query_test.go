@@ -31,7 +31,7 @@ const (
 	median    = `quantile_over_time_by(0.5, g[5m], "service")`
 )
 
-var defaultEngine = dialect.NewEngine(promql.EngineOpts{})
+var defaultEngine = dialect.NewPlainEngine(promql.EngineOpts{})
 
 // world is an engine's summaries, each computed from the raw samples when it is read.
 type world struct {

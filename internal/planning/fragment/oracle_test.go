@@ -223,7 +223,7 @@ func matches(matchers []*labels.Matcher, series labels.Labels) bool {
 
 const leafTag = "leaf"
 
-var engine = dialect.NewEngine(promql.EngineOpts{})
+var engine = dialect.NewPlainEngine(promql.EngineOpts{})
 
 func evaluate(query string, data []promql.Series, at int64) (promql.Vector, error) {
 	selectFrom := func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {

@@ -156,7 +156,7 @@ func feed(b *summary.Builder, s *plan.Summary, series promql.Series, times []int
 }
 
 // The lookback is short, so that a series is present only at the grid times where it has a sample.
-var oracle = dialect.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Minute})
+var oracle = dialect.NewPlainEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Minute})
 
 type seriesSet struct {
 	storage.SeriesSet

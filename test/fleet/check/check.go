@@ -99,7 +99,7 @@ func Check(ctx context.Context, record *fleet.Record, logs []*load.Log, o Option
 		return nil, err
 	}
 	recorded := slices.DeleteFunc(slices.Clone(results), func(r *Result) bool { return record.Until != 0 && r.claim.view.may > record.Until })
-	engine := dialect.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour})
+	engine := dialect.NewPlainEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour})
 	b, validated := budget{}, 0
 	if o.Within > 0 {
 		if b, validated, err = fitBudget(ctx, engine, record, recorded, o, started); err != nil {

@@ -205,7 +205,7 @@ func benchmarkExactAnswers(b *testing.B, record *fleet.Record, o Options, phases
 		}
 	}
 
-	engine := dialect.NewEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour})
+	engine := dialect.NewPlainEngine(promql.EngineOpts{MaxSamples: math.MaxInt32, Timeout: time.Hour})
 	for b.Loop() {
 		var (
 			fitted  budget

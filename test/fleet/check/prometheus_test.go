@@ -24,7 +24,7 @@ import (
 // The fixture's data ends at end, three minutes into an incident.
 var (
 	end    = time.Unix(1_700_001_000+180, 0)
-	engine = dialect.NewEngine(promql.EngineOpts{})
+	engine = dialect.NewPlainEngine(promql.EngineOpts{})
 )
 
 // prometheus is Prometheus's own receiver, TSDB and engine, fed by a small fleet over HTTP.
