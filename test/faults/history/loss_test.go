@@ -193,6 +193,7 @@ func (w *world) awaitWholeStore(back time.Time) {
 	deadline, inDoubt := back.Add(mendWithin), w.faultBegan.Sub(w.agentDestroyed) < mendWithin
 	if inDoubt {
 		deadline = deadline.Add(time.Minute)
+		w.MayWarn()
 	}
 	w.Must(cluster.AwaitUntil(deadline, "every engine reads the raw store", func() error {
 		r := load.Instant("sum(count_over_time(up[1h]))", time.Now())

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,10 +25,14 @@ import (
 var (
 	seed     = flag.Uint64("seed", 1, "Seed of the data, the queries, the order of faults and their victims.")
 	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
-	clusters = flag.Int("clusters", 14, "Clusters that share out the faults, and run side by side.")
+	clusters = flag.Int("clusters", 10, "Clusters of one store that run side by side. Rings get two thirds as many. Each takes about 3.5 GiB.")
+	until    = flag.Duration("until", 0, "Begin no fault later than this after a store's first cluster. Each is made once before any is made twice.")
 	released = flag.Bool("released", false, "Check the last release, and not the present source. Build it first, with go run ./test/peers/build terrace.")
 	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
 )
+
+// faultsPerCluster is when a cluster is judged, and makes way for a new one. Its caches grow with each rollout.
+const faultsPerCluster = 9
 
 func TestMain(m *testing.M) {
 	if os.Getenv("TERRACE_TEST_LONG") == "" || rig.Isolated() {
@@ -76,49 +81,83 @@ func checkHistories(t *testing.T, kind storeKind) {
 	}
 	chosen, err := regexp.Compile(*only)
 	require.NoError(t, err)
-	var episodes []episode
+	random := rand.New(rand.NewPCG(*seed, 0))
 	general := slices.DeleteFunc(faults(), func(f fault) bool { return kind.general != nil && !kind.general.MatchString(f.name) })
-	for _, f := range append(general, kind.faults...) {
-		for _, e := range []episode{{f, false}, {f, true}} {
-			if chosen.MatchString(e.String()) {
-				episodes = append(episodes, e)
-			}
-		}
-	}
-	if len(episodes) == 0 {
+	todo := newAgenda(append(general, kind.faults...), chosen, random)
+	if len(todo.episodes) == 0 {
 		t.Skip("no fault matches -faults")
 	}
-	random := rand.New(rand.NewPCG(*seed, 0))
-	random.Shuffle(len(episodes), func(i, j int) { episodes[i], episodes[j] = episodes[j], episodes[i] })
 
 	var (
 		total    trial.Totals
 		rollouts atomic.Int64
 		running  sync.WaitGroup
 	)
-	n := min(*clusters, len(episodes))
+	n, anyStep := min(*clusters, len(todo.episodes)), slices.ContainsFunc(todo.episodes, func(e episode) bool { return e.stepsClock })
 	if kind.general != nil {
 		n = min(n, (2**clusters+2)/3) // for fewer faults
 	}
 	for i := range n {
-		var share []episode
-		for j := i; j < len(episodes); j += n {
-			share = append(share, episodes[j])
-		}
-		clusterSeed := random.Uint64()
+		// Every other cluster runs the binary as it is shipped, whose clock cannot be stepped.
+		seeds, steps := rand.New(rand.NewPCG(random.Uint64(), 0)), anyStep && i%2 == 0
 		// The clusters mostly wait, so they are not held to the limit on parallel tests.
 		running.Go(func() {
-			t.Run(fmt.Sprint(i), func(t *testing.T) {
-				w := newWorld(t, clusterSeed, kind, share)
-				defer func() { rollouts.Add(int64(w.rollouts)) }()
-				w.Live(&total, func() {
-					for _, e := range share {
-						w.play(e)
-					}
+			for turn := 0; ; turn++ {
+				first, ok := todo.next(steps)
+				if !ok {
+					return
+				}
+				t.Run(fmt.Sprintf("%d.%d", i, turn), func(t *testing.T) {
+					w := newWorld(t, seeds.Uint64(), kind, steps)
+					defer func() { rollouts.Add(int64(w.rollouts)) }()
+					w.Live(&total, func() {
+						w.play(first)
+						for range faultsPerCluster - 1 {
+							if e, ok := todo.next(steps); ok {
+								w.play(e)
+							}
+						}
+					})
 				})
-			})
+			}
 		})
 	}
 	running.Wait()
-	t.Logf("seed %d\n%s\nfaults that met a staged generation: %d", *seed, &total, rollouts.Load())
+	t.Logf("seed %d\n%s\nfaults that met a staged generation: %d\nleft out: %q", *seed, &total, rollouts.Load(), todo.episodes)
+}
+
+// agenda has the episodes that no cluster has begun. They last from 15 seconds to 6 minutes, so a cluster takes one whenever it is free.
+type agenda struct {
+	mu       sync.Mutex
+	began    time.Time
+	episodes []episode
+}
+
+// newAgenda has each fault once, with or without a rollout, and then each in the other way.
+func newAgenda(all []fault, chosen *regexp.Regexp, random *rand.Rand) *agenda {
+	var rounds [2][]episode
+	for _, f := range all {
+		first := random.IntN(2)
+		for i := range rounds {
+			if e := (episode{f, i == first}); chosen.MatchString(e.String()) {
+				rounds[i] = append(rounds[i], e)
+			}
+		}
+	}
+	for _, round := range rounds {
+		random.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
+	}
+	return &agenda{began: time.Now(), episodes: slices.Concat(rounds[:]...)}
+}
+
+// next takes the first episode that a cluster can play.
+func (a *agenda) next(canStepClock bool) (e episode, ok bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	i := slices.IndexFunc(a.episodes, func(e episode) bool { return canStepClock || !e.stepsClock })
+	if i < 0 || *until > 0 && time.Since(a.began) > *until {
+		return e, false
+	}
+	e, a.episodes = a.episodes[i], slices.Delete(slices.Clone(a.episodes), i, i+1)
+	return e, true
 }

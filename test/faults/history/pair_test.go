@@ -47,7 +47,6 @@ type pair struct {
 func newPair(w *world, agents ...*rig.Node) *pair {
 	p := &pair{w: w, host: fmt.Sprint("pair-", len(w.Planned))}
 	p.sendTo(agents...)
-	w.Unrecorded()
 	w.Planned = append(w.Planned, p.increase())
 	w.Install(w.Nodes)
 	for replica := range p.ends {

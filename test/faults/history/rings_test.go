@@ -18,9 +18,9 @@ import (
 
 const ringCount = 3
 
-// TestRings does not run beside the other stores: the aggregators' caches of all three would take over 100 GiB.
 func TestRings(t *testing.T) {
 	needCortex(t)
+	t.Parallel()
 	checkHistories(t, storeKind{
 		start: func(w *world) { w.BootRings(ringCount) },
 		// These make nodes read samples or markers from the store.

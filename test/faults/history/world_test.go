@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -44,7 +43,7 @@ var stepped struct {
 	err    error
 }
 
-func newWorld(t *testing.T, seed uint64, kind storeKind, episodes []episode) *world {
+func newWorld(t *testing.T, seed uint64, kind storeKind, stepsClock bool) *world {
 	tr := trial.New(t, fleet.Model{Seed: seed, Series: 200, Services: 20, Late: 0.01}, *keep)
 	tr.Rivals = true
 	var binary string
@@ -55,7 +54,7 @@ func newWorld(t *testing.T, seed uint64, kind storeKind, episodes []episode) *wo
 		binary = cluster.Binary(t, "terrace")
 	}
 	w := &world{World: trial.NewWorld(tr, binary)}
-	if slices.ContainsFunc(episodes, func(e episode) bool { return e.stepsClock }) {
+	if stepsClock {
 		require.False(t, *released, "a fault that steps a clock needs a build of the present source")
 		stepped.once.Do(func() {
 			stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), filepath.Dir(w.Binary))

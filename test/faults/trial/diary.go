@@ -19,8 +19,10 @@ type Diary struct {
 	calmSince time.Time
 	// oldUntil is when the last engine of the release was upgraded.
 	oldUntil time.Time
-	// unrecorded counts the sources that write outside the hosts' record.
-	unrecorded  int
+	// agentsOnly says that no sender has written past the agents so far.
+	agentsOnly bool
+	// mayWarn says that the raw store may lack samples for good, with nobody left to say so.
+	mayWarn     bool
 	generations map[uint64]*generation
 	statuses    int
 }
@@ -71,11 +73,17 @@ func (d *Diary) hasOldEngines() bool {
 	return time.Now().Before(d.oldUntil)
 }
 
-// Unrecorded notes a source that is none of the hosts, and that an answer may count as behind.
-func (d *Diary) Unrecorded() {
+// MayWarn notes that answers may carry a warning to the end, because the raw store may have lost the writes of an agent that is gone.
+func (d *Diary) MayWarn() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.unrecorded++
+	d.mayWarn = true
+}
+
+func (d *Diary) setAgentsOnly(only bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.agentsOnly = only
 }
 
 // Calm notes that every planned query must from now on be served from summaries.
@@ -106,7 +114,8 @@ func (d *Diary) Statuses() int {
 	return d.statuses
 }
 
-// NoteStatus takes a status that was asked for at a time, and fails the test if a node is over its budget.
+// NoteStatus takes a status that was asked for at a time, and fails the test if a node is over its budget or its ceiling,
+// or if an agent's writes pass for direct ones.
 func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -126,6 +135,15 @@ func (d *Diary) NoteStatus(t testing.TB, asked time.Time, status admin.Status) {
 	for _, tier := range status.Tiers {
 		if tier.Budget > 0 && tier.Memory > tier.Budget {
 			t.Errorf("a node is over its budget: %+v", tier)
+		}
+		if tier.Process.Ceiling > 0 && tier.Process.Used > tier.Process.Ceiling {
+			t.Errorf("a node is over its ceiling: %+v", tier)
+		}
+	}
+	for _, p := range status.Problems {
+		if p.Code == "direct_writes" && d.agentsOnly {
+			t.Errorf("%s: all writes went through agents, and yet %s", asked.Format(time.TimeOnly), p.Message)
+			d.agentsOnly = false // Every later status would repeat it.
 		}
 	}
 }

@@ -59,6 +59,7 @@ func (tr *Trial) EnlistUnlabelled(start time.Time, agents ...*rig.Node) *Host {
 // EnlistDirect makes a host that writes straight to a raw store. No agent acknowledges its writes,
 // so answers may reflect them or not until takenIn is called.
 func (tr *Trial) EnlistDirect(start time.Time, store func(hostName string) *rig.Node) (h *Host, takenIn func()) {
+	tr.setAgentsOnly(false)
 	h = tr.enlist(fleet.WriterConfig{Protocol: fleet.V1, Once: true, Start: start}, nil)
 	h.SendTo(store(fleet.HostName(h.Number)))
 	h.optionalUntil.Store(math.MaxInt64 - 1)

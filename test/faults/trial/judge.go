@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
@@ -21,11 +23,7 @@ func (d *Diary) Judge(t testing.TB, report *check.Report, record *fleet.Record, 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	counts := map[string]int{}
-	for _, r := range report.Results {
-		promise := d.broken(r, record)
-		if promise == "" {
-			continue
-		}
+	fail := func(r *check.Result, promise string) {
 		kind := fmt.Sprint(promise, " during ", names(d.during(r.Sent, r.Ended)))
 		if counts[kind]++; counts[kind] <= 2 {
 			body, _ := answers.Body(r.Body) // The check has read it already.
@@ -33,8 +31,27 @@ func (d *Diary) Judge(t testing.TB, report *check.Report, record *fleet.Record, 
 				time.UnixMicro(r.Sent).Format("15:04:05.000"), r.Engine, (r.Ended-r.Sent)/1000, body[max(0, len(body)-250):])
 		}
 	}
+	for _, r := range report.Results {
+		if promise := d.broken(r, record); promise != "" {
+			fail(r, promise)
+		}
+	}
+	for _, r := range d.refreshesLocked(report) {
+		if before, after := *r.before.Envelope.Terrace.EvaluatedAt, *r.after.Envelope.Terrace.EvaluatedAt; after < before {
+			r.after.Detail = fmt.Sprintf("%.0f came after %.0f, which was answered at %s", after, before, time.UnixMicro(r.before.Ended).Format("15:04:05.000"))
+			fail(r.after, "a refresh went back in time")
+		}
+	}
 	return counts
 }
+
+// shortOfMemory reports whether a refusal blames a node's memory. No fault excuses that: the load is far too small.
+func shortOfMemory(refusal string) bool { return strings.Contains(refusal, memory.ErrShort.Error()) }
+
+// planned reports whether the plan has summaries for a request, and the request lets it use them.
+func planned(r *check.Result) bool { return r.Source == "" && r.MaxLag == "" && !future(r) }
+
+func future(r *check.Result) bool { return r.End*1000 > r.Ended }
 
 // broken returns the promise that an answer breaks, or nothing.
 func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
@@ -44,19 +61,25 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 		mayRefuse = mayRefuse || x.AllEnginesRefuse || slices.Contains(x.Refuse, r.Engine)
 	}
 	switch clear := r.Status == http.StatusServiceUnavailable && r.Envelope.ErrorType == "unavailable" && r.Envelope.Error != ""; {
+	case shortOfMemory(r.Envelope.Error):
+		return "short of memory"
 	case r.Verdict == check.Failed && mayFail, r.Verdict == check.Refused && (mayFail && r.Status == http.StatusServiceUnavailable || mayRefuse && clear):
 		return ""
 	case r.Verdict != check.Right:
 		return string(r.Verdict)
 	case !r.Checked:
 		return "not checked"
+	case len(r.Envelope.Warnings) > 0 && !mayRefuse && !d.mayWarn:
+		return "a warning"
 	}
 	t := r.Envelope.Terrace
 	if t.Source != "summary" && t.Via == "" && r.Sent > d.oldUntil.UnixMicro() {
 		return "no via"
 	}
-	future := r.End*1000 > r.Ended
-	if !d.calmSince.IsZero() && r.Sent > d.calmSince.UnixMicro() && r.Source == "" && r.MaxLag == "" && !future && t.Source == "raw" {
+	if t.Source == "summary" && t.Reason != "" || t.Source != "summary" && planned(r) && t.Reason == "" {
+		return "a reason for raw that is missing or out of place"
+	}
+	if !d.calmSince.IsZero() && r.Sent > d.calmSince.UnixMicro() && planned(r) && t.Source != "summary" {
 		return "from raw after all was mended"
 	}
 	if t.Generation == nil {
@@ -65,7 +88,7 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 	if g := d.generations[*t.Generation]; g != nil && (g.aborted || r.Ended < g.stagedUntil.UnixMicro()) {
 		return "from a generation that was not active"
 	}
-	if least, most := behind(record, r); t.Source == "summary" && !future && (t.SourcesBehind < least || t.SourcesBehind > most+d.unrecorded) {
+	if least, most := behind(record, r); t.Source == "summary" && !future(r) && (t.SourcesBehind < least || t.SourcesBehind > most) {
 		r.Detail = fmt.Sprintf("want %d to %d", least, most)
 		return "sources_behind is off"
 	}

@@ -61,6 +61,7 @@ type World struct {
 func NewWorld(tr *Trial, binary string) *World {
 	w := &World{Trial: tr, Random: rand.New(rand.NewPCG(tr.Model.Seed, 1))}
 	w.panels.Store(new(fleet.Dashboard()))
+	w.setAgentsOnly(true)
 	var err error
 	w.answers, err = load.CreateLog(filepath.Join(w.Dir, "answers"))
 	w.Must(err)
@@ -234,7 +235,6 @@ func (w *World) AllowScrapes() {
 		}
 	}
 	w.panels.Store(&panels)
-	w.Unrecorded()
 	w.Install(w.Nodes)
 	w.Settle()
 }
@@ -319,9 +319,12 @@ func (w *World) judge(total *Totals) {
 
 // Totals add up the worlds of a run.
 type Totals struct {
-	mu                                               sync.Mutex
-	faults, generations, statuses, summary, torn     int
-	verdicts                                         map[check.Verdict]int
+	mu                                           sync.Mutex
+	faults, generations, statuses, summary, torn int
+	verdicts                                     map[check.Verdict]int
+	// fallbacks counts the planned requests that needed raw, by their reasons.
+	fallbacks                                        map[string]int
+	refreshes                                        int
 	points, samples, lost, unavailable, contradicted int64
 }
 
@@ -329,8 +332,14 @@ func (t *Totals) add(tr *Trial, report *check.Report, audit *check.AuditReport) 
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.verdicts == nil {
-		t.verdicts = map[check.Verdict]int{}
+		t.verdicts, t.fallbacks = map[check.Verdict]int{}, map[string]int{}
 	}
+	for _, r := range report.Results {
+		if r.Verdict == check.Right && planned(r) && r.Envelope.Terrace.Source != "summary" {
+			t.fallbacks[kindOfReason(r.Envelope.Terrace.Reason)]++
+		}
+	}
+	t.refreshes += len(tr.refreshes(report))
 	for verdict, n := range report.Verdicts {
 		t.verdicts[verdict] += n
 	}
@@ -344,6 +353,17 @@ func (t *Totals) add(tr *Trial, report *check.Report, audit *check.AuditReport) 
 
 func (t *Totals) String() string {
 	return fmt.Sprintf("faults: %d\nanswers: %v; %d from summaries of %d generations; %d saw part of a write; %d points compared\n"+
-		"writes: %d acknowledged samples read back, %d lost or changed; %d got 503; %d second values refused\nstatuses read: %d",
-		t.faults, t.verdicts, t.summary, t.generations, t.torn, t.points, t.samples, t.lost, t.unavailable, t.contradicted, t.statuses)
+		"writes: %d acknowledged samples read back, %d lost or changed; %d got 503; %d second values refused\nstatuses read: %d\n"+
+		"refreshes compared: %d\nplanned requests that needed raw: %v",
+		t.faults, t.verdicts, t.summary, t.generations, t.torn, t.points, t.samples, t.lost, t.unavailable, t.contradicted, t.statuses, t.refreshes, t.fallbacks)
+}
+
+// kindOfReason leaves out the summary and the time that a reason names.
+func kindOfReason(reason string) string {
+	for _, kind := range []string{"evaluated apart", "more than max_lag", "lacks complete panes", "no pane as new", "bound"} {
+		if strings.Contains(reason, kind) {
+			return kind
+		}
+	}
+	return fmt.Sprintf("%.60s", reason)
 }

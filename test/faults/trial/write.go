@@ -26,10 +26,11 @@ func (r Reply) Undecided() bool { return r.Status == 0 || r.Status == http.Statu
 
 func (r Reply) String() string { return fmt.Sprintf("%d: %s", r.Status, r.Text) }
 
-// postGood sends good data, far within the raw store's limit on series. So a 503 is the only refusal that it may get.
+// postGood sends good data, far within the raw store's limit on series. So a 503 is the only refusal that it may get,
+// and not one for lack of memory.
 func (tr *Trial) postGood(agent *rig.Node, header http.Header, body []byte) Reply {
 	reply := post(tr.T.Context(), agent, header, body)
-	if !reply.Taken() && !reply.Undecided() {
+	if !reply.Taken() && !reply.Undecided() || shortOfMemory(reply.Text) {
 		tr.refusal.CompareAndSwap(nil, new(fmt.Errorf("%s: %s answered a good write with %s", time.Now().Format(time.TimeOnly), agent.ID, reply)))
 	}
 	return reply
