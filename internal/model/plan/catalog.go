@@ -154,9 +154,15 @@ type Enrolment struct {
 	// Owner is the member whose own disk holds all of the source's samples. It is empty while several
 	// members write the source, and a stand-in then evaluates it from the raw store.
 	Owner string `json:"owner,omitempty"`
-	// Epoch rises whenever the source gets an owner that may lack samples that others wrote.
+	// Deputy is the one writer left of a shared source whose other writers are all dormant. It can answer
+	// as an owner would, but only while none of them has a marker after its Claim.Dormant.
+	Deputy string `json:"deputy,omitempty"`
+	// Epoch rises whenever the source gets an owner or a deputy that may lack samples that others wrote.
 	Epoch  uint64  `json:"epoch"`
 	Claims []Claim `json:"claims"`
+	// Ended is when the newest claim that is no longer listed was released, or 0. A source with no claims is retired.
+	// It stays in its roster while the raw store has its samples, since a later plan may reach back to them.
+	Ended Position `json:"ended,omitempty"`
 }
 
 // Claim is one member's right to write a source. A released claim stays listed for as long as
@@ -169,4 +175,6 @@ type Claim struct {
 	Added Position `json:"added"`
 	// Released is when the member promised not to write the source without claiming again, or 0.
 	Released int64 `json:"released,omitempty"`
+	// Dormant is the newest marker of a member that seems to have stopped, or 0. The claim is still good.
+	Dormant Position `json:"dormant,omitempty"`
 }

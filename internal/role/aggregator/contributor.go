@@ -33,7 +33,7 @@ func (s *shard) fetchOf(c *contributor, agents *crowd) pull.Fetch {
 	fetch := func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
 		return s.evaluate(ctx, c, agents, p, wants)
 	}
-	return func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+	return c.end.skipping(func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
 		if !schedule.PriorityOf(ctx).Newest() {
 			return fetch(ctx, p, wants)
 		}
@@ -48,7 +48,7 @@ func (s *shard) fetchOf(c *contributor, agents *crowd) pull.Fetch {
 		}
 		c.cache.Get(ctx, p, further, fetch)
 		return c.cache.Get(ctx, p, wants, fetch)
-	}
+	})
 }
 
 // evaluate gets each of wants from a contributor's owner or from a stand-in, whichever gives it first.
@@ -140,8 +140,11 @@ func failures(results []pull.Result) (n int) {
 
 func (s *shard) askOwner(ctx context.Context, c *contributor, p *plan.Plan, wants []pull.Want) []pull.Result {
 	s.mu.Lock()
-	owner := *c.owner
+	owner, woken := *c.owner, c.woken(func(w *writer) plan.Position { return w.position })
 	s.mu.Unlock()
+	if woken {
+		return pull.Failed(wants, wire.Errorf(wire.Unavailable, "agent %s lacks what an earlier agent of its sources has written since", owner.Name))
+	}
 	peer := peerOf(owner.Member)
 	request := pull.PanesRequest{Member: owner.Name, Floor: owner.position, Sources: c.sources, Wants: wants}
 	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)

@@ -29,6 +29,9 @@ type question struct {
 	sources []plan.Source
 	// progressKnown means that a stand-in need not read the sources' progress unless they changed.
 	progressKnown bool
+	// released is when the member gave up the last of its claims in the roster, or 0 if it holds any.
+	released int64
+	effort   effort
 }
 
 func (q question) check(reply pull.ChangesReply) error {
@@ -46,6 +49,8 @@ type answer struct {
 	progress bool
 	// why is the reason that the member itself gave no answer.
 	why error
+	// spared means that the member was not called.
+	spared bool
 }
 
 // round asks every member what changed, and then moves the view in one step. The caller holds the turn.
@@ -70,7 +75,8 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 	if roster != next.roster {
 		next = newView(roster, s.view, s.recent)
 	}
-	answers, err := s.askAll(ctx, s.questions(next))
+	questions := s.questions(next)
+	answers, err := s.askAll(ctx, questions)
 	if err != nil {
 		return err
 	}
@@ -89,19 +95,28 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.view, s.ended, s.endedAt = next, s.begun, time.Now()
 	var changed pane.Changes
+	if s.view.roster != nil {
+		if changed = unheard(roster, s.view.roster.Position); len(changed) > 0 {
+			for _, c := range next.contributors {
+				c.clear()
+			}
+		}
+	}
+	s.view, s.ended, s.endedAt = next, s.begun, time.Now()
 	for i, w := range next.writers {
 		if answers[i].late && !w.late {
 			s.log.Info("standing in", "agent", w.Name, "err", answers[i].why)
 		}
 		w.Member, w.late, w.memory, w.process = roster.Members[i], answers[i].late, answers[i].Memory, answers[i].Process
+		w.rest.note(questions[i], answers[i])
 		w.record(answers[i].Position, answers[i].Changed)
 		changed = append(changed, answers[i].Changed...)
 	}
 	for i, c := range next.contributors {
 		c.idle, c.behind, c.progressKnown = len(news[i].changed) == 0, news[i].behind, true
 		c.invalidate(news[i].changed)
+		c.end = cmp.Or(news[i].end, c.end)
 	}
 	s.cache.Invalidate(changed.Merge())
 	return nil
@@ -117,15 +132,16 @@ func (s *shard) questions(next view) []question {
 	for _, c := range next.contributors {
 		owned[c.owner] = c
 	}
-	questions := make([]question, len(next.writers))
+	questions, released := make([]question, len(next.writers)), releases(next.roster)
 	for i, w := range next.writers {
-		questions[i] = question{member: next.roster.Members[i], quiet: w.quiet, after: pull.Now, through: w.position}
+		questions[i] = question{member: next.roster.Members[i], quiet: w.quiet, after: pull.Now, through: w.position, released: released[w.Name]}
 		if c := owned[w]; c != nil {
 			questions[i].sources, questions[i].progressKnown = c.sourceNames(), c.progressKnown
 		}
 		if position, ok := after[w.Name]; ok {
 			questions[i].after = position
 		}
+		questions[i].effort = w.effortFor(questions[i])
 	}
 	return questions
 }
@@ -135,6 +151,10 @@ func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, err
 	answers, agents := make([]answer, len(questions)), &crowd{patience: changesPatience}
 	return answers, each(ctx, len(questions), func(ctx context.Context, i int) error {
 		q := questions[i]
+		if a, ok := s.askResting(ctx, q); ok {
+			answers[i] = a
+			return nil
+		}
 		first, v := firstOf(ctx, agents, q.quiet,
 			func(ctx context.Context) (answer, error) { return s.askMember(ctx, q) },
 			func(ctx context.Context) (answer, error) { return s.askMarkers(ctx, q) })
@@ -170,14 +190,19 @@ func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
 type news struct {
 	changed pane.Changes
 	behind  []pane.Progress
+	// end is the zero value unless the round looked for it.
+	end end
 }
 
 func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]answer) (n news, err error) {
 	for _, w := range c.writers {
 		n.changed = n.changed.Merge(answers[w].Changed...)
 	}
+	if len(n.changed) == 0 {
+		n.end = s.seekEnd(ctx, c)
+	}
 	switch {
-	case c.owner != nil && answers[c.owner].progress:
+	case c.owner != nil && answers[c.owner].progress && !c.woken(func(w *writer) plan.Position { return answers[w].Position }):
 		n.behind = answers[c.owner].Progress
 	case c.progressKnown && len(n.changed) == 0:
 		n.behind = c.behind

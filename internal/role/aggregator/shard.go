@@ -58,6 +58,7 @@ func (s *shard) changes(ctx context.Context, request pull.ShardChangesRequest) (
 	var changed pane.Changes
 	var unlogged []question
 	if request.After != nil {
+		changed = unheard(s.view.roster, request.After.Roster)
 		after := rewind(s.view.roster, *request.After)
 		for _, w := range s.view.writers {
 			if spans, logged := w.since(after[w.Name]); logged {
@@ -159,6 +160,12 @@ func (s *shard) gather(ctx context.Context, p *plan.Plan, wants []pull.Want) []p
 	children := make([]pull.Fetch, len(s.view.contributors))
 	for i, c := range s.view.contributors {
 		children[i] = s.fetchOf(c, agents)
+	}
+	for _, c := range s.view.retired {
+		// A merge needs one child.
+		if len(children) == 0 || c.end.reachedBy(p, wants) {
+			children = append(children, s.fetchOf(c, agents))
+		}
 	}
 	s.mu.Unlock()
 	return s.room.Gather(ctx, p, wants, children, pull.FanOut(priority), mergeShard)

@@ -55,12 +55,14 @@ func inTurn[T any](ctx context.Context, queue *schedule.Queue, cost time.Duratio
 	return f()
 }
 
+func (s *standIns) markers(ctx context.Context, member string, after plan.Position) ([]rawclient.Marker, error) {
+	ctx, cancel := context.WithTimeout(ctx, markersTimeout)
+	defer cancel()
+	return s.raw.Markers(ctx, member, max(after, 0))
+}
+
 func (s *standIns) changes(ctx context.Context, member string, after plan.Position) (pull.ChangesReply, error) {
-	markers, err := inTurn(ctx, s.queue, 0, func() ([]rawclient.Marker, error) {
-		ctx, cancel := context.WithTimeout(ctx, markersTimeout)
-		defer cancel()
-		return s.raw.Markers(ctx, member, max(after, 0))
-	})
+	markers, err := inTurn(ctx, s.queue, 0, func() ([]rawclient.Marker, error) { return s.markers(ctx, member, after) })
 	reply := pull.ChangesReply{Position: max(after, 0)}
 	var changed []pane.Span
 	for _, m := range markers {

@@ -1,6 +1,9 @@
 package aggregator
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -18,11 +21,13 @@ import (
 // logLength is how many rounds of changes are remembered for each writer. Older ones are asked for again.
 const logLength = 32
 
-// view is a roster, cut into contributors. Each source of the roster is in exactly one.
+// view is a roster, cut into contributors. Each source of the roster is in exactly one, which may be retired.
 type view struct {
 	roster       *plan.Roster
 	writers      []*writer
 	contributors []*contributor
+	// retired are the contributors of sources that have no claims. No round concerns them.
+	retired []*contributor
 }
 
 // writer follows one member's markers.
@@ -38,6 +43,7 @@ type writer struct {
 	quiet   *silence
 	memory  int64
 	process memory.Figure
+	rest
 }
 
 type logged struct {
@@ -53,6 +59,9 @@ type contributor struct {
 	// writers are all who have ever claimed one of the sources.
 	writers []*writer
 	sources []pull.Owned
+	// dormant has the writers that the owner deputises for, and the position up to which it has their samples.
+	dormant map[*writer]plan.Position
+	end     end
 	// cache and editions learn of every change together. The stand-in's memos go by editions.
 	cache    *pull.Cache
 	editions samples.Editions
@@ -87,28 +96,61 @@ func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
 		name := contributorName(e)
 		c := byName[name]
 		if c == nil {
-			c = &contributor{name: name, owner: writers[e.Owner], cache: pool.NewCache(), prepared: map[uint64]bool{}}
-			byName[name], v.contributors = c, append(v.contributors, c)
+			c = &contributor{name: name, owner: writers[cmp.Or(e.Owner, e.Deputy)], cache: pool.NewCache(), prepared: map[uint64]bool{}}
+			if byName[name] = c; len(e.Claims) > 0 {
+				v.contributors = append(v.contributors, c)
+			} else {
+				c.idle, c.end, v.retired = true, end{known: true, after: lastSample(e)}, append(v.retired, c)
+			}
 		}
 		c.sources = append(c.sources, pull.Owned{Source: e.Source, Epoch: e.Epoch})
 		for _, claim := range e.Claims {
-			if w := writers[claim.Member]; !slices.Contains(c.writers, w) {
+			w := writers[claim.Member]
+			if !slices.Contains(c.writers, w) {
 				c.writers = append(c.writers, w)
+			}
+			if e.Deputy != "" && claim.Dormant != 0 {
+				c.deputise(w, claim.Dormant)
 			}
 		}
 	}
-	for _, was := range old.contributors {
-		if c := byName[was.name]; c != nil && slices.Equal(c.sources, was.sources) && slices.Equal(c.writers, was.writers) {
-			v.contributors[slices.Index(v.contributors, c)] = was
+	for _, was := range old.all() {
+		if c := byName[was.name]; c != nil && slices.Equal(c.sources, was.sources) && slices.Equal(c.writers, was.writers) && maps.Equal(c.dormant, was.dormant) {
+			byName[was.name] = was
+		}
+	}
+	for _, list := range [][]*contributor{v.contributors, v.retired} {
+		for i, c := range list {
+			list[i] = byName[c.name]
 		}
 	}
 	return v
+}
+
+func (v view) all() []*contributor { return slices.Concat(v.contributors, v.retired) }
+
+func (c *contributor) deputise(w *writer, through plan.Position) {
+	if c.dormant == nil {
+		c.dormant = map[*writer]plan.Position{}
+	}
+	c.dormant[w] = min(through, cmp.Or(c.dormant[w], through))
+}
+
+// woken reports whether a dormant writer has written again, so that the owner's copy lacks some samples.
+func (c *contributor) woken(position func(*writer) plan.Position) bool {
+	for w, through := range c.dormant {
+		if position(w) > through {
+			return true
+		}
+	}
+	return false
 }
 
 // invalidate forgets all that depends on changed samples.
 func (c *contributor) invalidate(changed pane.Changes) {
 	if len(changed) > 0 {
 		c.editions.Touch(changed)
+		c.end = end{}
 	}
 	c.cache.Invalidate(changed)
 }
@@ -117,11 +159,16 @@ func (c *contributor) invalidate(changed pane.Changes) {
 func (c *contributor) clear() {
 	c.editions.Touch(pane.OfAll(pane.Span{From: -rawclient.EndOfTime, To: rawclient.EndOfTime}))
 	c.cache.Clear()
+	c.end = end{}
 }
 
 func contributorName(e plan.Enrolment) string {
-	if e.Owner != "" {
-		return e.Owner
+	if holder := cmp.Or(e.Owner, e.Deputy); holder != "" {
+		return holder
+	}
+	if len(e.Claims) == 0 {
+		// One release is of one member's sources, so these are no more than a stand-in usually reads at once.
+		return fmt.Sprint("\x00\x00", e.Ended)
 	}
 	names := []string{""}
 	for _, claim := range e.Claims {

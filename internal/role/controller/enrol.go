@@ -84,6 +84,22 @@ func take(sources []plan.Source, s *size) (taken, rest []plan.Source) {
 	return sources[:n], sources[n:]
 }
 
+// changeEach edits some sources, in as many commits as they take.
+func (c *controller) changeEach(ctx context.Context, sources []plan.Source, edit func(*rules.Change, []plan.Source)) (err error) {
+	for err == nil && len(sources) > 0 {
+		var (
+			s    size
+			some []plan.Source
+		)
+		some, sources = take(sources, &s)
+		err = c.change(ctx, s, func(ch *rules.Change) error {
+			edit(ch, some)
+			return nil
+		})
+	}
+	return err
+}
+
 // expire is the duty that ages the cluster, and takes silent members and their sources out of the rosters.
 func (c *controller) expire(ctx context.Context) {
 	const every = 10 * time.Minute
@@ -106,16 +122,8 @@ func (c *controller) expire(ctx context.Context) {
 		if err == nil {
 			err = c.lead(ctx, func(s *rules.State) { age, since, probes, expired = s.Age(), time.Now(), s.Probes(), s.Expired() })
 		}
-		for err == nil && len(expired) > 0 {
-			var (
-				s    size
-				some []plan.Source
-			)
-			some, expired = take(expired, &s)
-			err = c.change(ctx, s, func(ch *rules.Change) error {
-				ch.Expire(some)
-				return nil
-			})
+		if err == nil {
+			err = c.changeEach(ctx, expired, (*rules.Change).Expire)
 		}
 		if err == nil {
 			err = c.probe(ctx, probes)

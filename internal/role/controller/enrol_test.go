@@ -147,8 +147,10 @@ func TestOnlySilentMembersLoseTheirSources(t *testing.T) {
 		source := func() plan.Enrolment {
 			return ask(c, controlapi.Rosters, controlapi.RostersRequest{Shards: []int{0}}).Rosters[0].Sources[0]
 		}
+		var shared uint64 // each of them is dormant at times, and a deputy has an epoch of its own
 		for day := range 3 {
 			require.Empty(t, source().Owner, "day %d", day)
+			shared = source().Epoch
 			// The writer's clock is decades slow, and that must not count as silence.
 			_, err := c.raw.Write(t.Context(), nil, &rawclient.Marker{Writer: "writer", Position: plan.Position(day + 1)})
 			require.NoError(t, err)
@@ -157,7 +159,7 @@ func TestOnlySilentMembersLoseTheirSources(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.Equal(t, "writer", source().Owner)
-		require.EqualValues(t, 2, source().Epoch)
+		require.Greater(t, source().Epoch, shared)
 		require.Equal(t, c.catalog().Position, c.markers()[len(c.markers())-1].Position)
 	})
 }

@@ -202,3 +202,28 @@ func TestALossWhileNoControllerRuns(t *testing.T) {
 		require.Error(c, raw.read(c.Context()))
 	})
 }
+
+func TestALossWaitsForNoAgentThatWasGoneLongBefore(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		c.spawn("aggregator", func(ctx context.Context) {
+			catalog.NewFollower(c.client, c.raw, noDisk{}, slog.New(slog.DiscardHandler)).Run(ctx, func() controlapi.NodeReport {
+				return controlapi.NodeReport{Node: plan.Node{ID: "g", URL: "g", Tier: plan.Aggregator, Budget: 1 << 30}, Shards: []controlapi.ShardReport{{Late: []string{"b"}}}}
+			}, func(catalog.State) {})
+		})
+		refuses := func() bool {
+			raw.restart(20 * time.Second)
+			raw.locked(func() { raw.receipts["a"] = true })
+			time.Sleep(5 * time.Second)
+			return raw.read(c.Context()) != nil
+		}
+		time.Sleep(95 * time.Minute)
+		start() // the next leader knows too
+		time.Sleep(time.Minute)
+		require.False(c, refuses())
+		require.Empty(c, c.state().Catalog().Losses)
+
+		_, err := controlapi.Ask(c.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: "b", URL: "b"})
+		require.NoError(c, err)
+		require.True(c, refuses(), "it is back")
+	})
+}

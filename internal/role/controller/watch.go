@@ -30,6 +30,8 @@ func (c *controller) storeChecks() []storeCheck {
 		{"Cannot list the raw store's sources", time.Second, paced(100, time.Minute, time.Hour, c.sweepAll), nil},
 		{"Cannot mark direct writes", 2 * time.Second, c.keepMarkingDirect(), nil},
 		{"The raw store is not known to keep tenants apart", time.Minute, c.checkTenant, nil},
+		{"Cannot look for dormant agents", dormantEvery, c.watchSilences((*rules.State).Sharers, c.lull), nil},
+		{"Cannot look for agents that are gone", lapseEvery, c.watchSilences(c.lapsing, c.lapse), nil},
 		{"Cannot audit the raw store", auditEvery, c.newAuditor().run, nil},
 	})
 }

@@ -113,10 +113,7 @@ func (r *Remote) Markers(ctx context.Context, writer string, after plan.Position
 	if r.rings != nil {
 		return r.rings.markers(ctx, writer, after)
 	}
-	if r.foreign != nil {
-		return r.markers.read(ctx, r.withMarkers(), writer, after)
-	}
-	return readMarkers(ctx, r.withMarkers(), writer, after)
+	return r.markers.read(ctx, r.withMarkers(), writer, after)
 }
 
 // Now reads the store's clock, to the second, from the Date of a small answer.

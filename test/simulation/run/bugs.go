@@ -58,6 +58,15 @@ var bugs = []bug{
 
 // rareBugs took thousands of seeds to show. Each is named for the scripted test that must catch it.
 var rareBugs = []bug{
+	{"TestADormantWriterWakes", []edit{{
+		"internal/role/aggregator/view.go", "if position(w) > through {", "if position(w) > through && false {",
+	}}},
+	{"TestASilentHostCostsNoReadsOfSamplesUntilItWrites", []edit{{
+		"internal/role/aggregator/view.go", "c.editions.Touch(changed)\n		c.end = end{}", "c.editions.Touch(changed)",
+	}}},
+	{"TestALongerPlanServesARetiredSourcesTime", []edit{{
+		"internal/role/aggregator/shard.go", "len(children) == 0 || c.end.reachedBy(p, wants)", "len(children) == 0",
+	}}},
 	{"TestAnAgentsAnswerFallsShortOfItsMarker", []edit{{
 		"internal/role/aggregator/round.go", "if reply.Position < q.through {", "if false {",
 	}}},

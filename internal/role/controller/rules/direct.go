@@ -29,7 +29,7 @@ func (s *State) Strays(sources []plan.Source, since int64) []plan.Source {
 	explains := func(c claim) bool { return c.Released == 0 || c.Released >= since && c.Member != plan.DirectWriter }
 	return slices.DeleteFunc(slices.Clone(sources), func(name plan.Source) bool {
 		src := s.sources[name]
-		return src != nil && slices.ContainsFunc(src.Claims, explains)
+		return src != nil && (slices.ContainsFunc(src.Claims, explains) || src.Ended != 0 && int64(src.Ended) >= since)
 	})
 }
 
@@ -44,8 +44,10 @@ func (s *State) Direct() []plan.Source {
 // OnceDirect is Direct, with the sources that it has released in the last two days.
 func (s *State) OnceDirect() []plan.Source { return s.sourcesOfMember.sorted(plan.DirectWriter) }
 
-// AllSources returns every source on record, sorted.
-func (s *State) AllSources() []plan.Source { return slices.Sorted(maps.Keys(s.sources)) }
+// AllSources returns every source that has a claim, sorted.
+func (s *State) AllSources() []plan.Source {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.sources)), func(name plan.Source) bool { return len(s.sources[name].Claims) == 0 })
+}
 
 // Copy says who should have all that agents have written of a source.
 type Copy struct {

@@ -119,7 +119,7 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 	}
 	m.Member = plan.Member{Name: name, Agent: r.Agent, URL: r.URL}
 	m.Region, m.Budget, m.Machine = r.Region, r.Budget, cmp.Or(r.Machine, m.Machine)
-	m.Heard, m.Checked = c.head.Age, c.head.Age
+	m.Heard, m.Checked, m.Lapsed = c.head.Age, c.head.Age, 0
 	c.putMember(name, &m)
 	return name
 }
@@ -161,13 +161,14 @@ func (c *Change) claim(name string, s plan.Source, at plan.Position) {
 		src = &source{Shard: c.members[name].Home}
 	}
 	i, found := src.find(name)
-	if !found || src.Claims[i].Released != 0 {
+	if !found || src.Claims[i].Released != 0 || src.Claims[i].Dormant != 0 {
 		c.touch(src.Shard)
 	}
 	if found {
 		// A release that was sent at this position may still be on its way.
 		held := &src.Claims[i]
 		held.Released, held.ReleasedAt, held.Fence = 0, 0, max(held.Fence, at)
+		held.wake()
 	} else {
 		src.Claims = slices.Insert(src.Claims, i, claim{Claim: plan.Claim{Member: name, Since: at, Added: c.position}, Fence: at - 1})
 	}
@@ -181,19 +182,31 @@ func (c *Change) release(name string, s plan.Source) {
 	src := c.sources[s].clone()
 	i, _ := src.find(name)
 	src.Claims[i].Released, src.Claims[i].ReleasedAt = int64(c.position), c.head.Age
+	// Readers no longer check the member against its last marker, and it may have written since. So any deputy refills.
+	src.Claims[i].Dormant, src.Deputy = 0, ""
 	src.settle()
 	c.touch(src.Shard)
 	c.putSource(s, src)
 }
 
-// settle decides the owner. Owner stays one member for exactly as long as no other can have written,
+// settle decides the owner and the deputy. Owner stays one member for exactly as long as no other can have written,
 // so any other way of becoming the owner starts an epoch.
 func (s *source) settle() {
-	var writers []string
+	var writers, awake []string
 	for _, c := range s.Claims {
 		if c.Released == 0 {
 			writers = append(writers, c.Member)
 		}
+		if c.Released == 0 && c.Dormant == 0 {
+			awake = append(awake, c.Member)
+		}
+	}
+	switch {
+	case len(writers) < 2, len(awake) != 1, awake[0] == plan.DirectWriter:
+		s.Deputy = ""
+	case s.Deputy != awake[0]:
+		s.Deputy = awake[0]
+		s.Epoch++
 	}
 	switch {
 	case len(writers) > 1, slices.Contains(writers, plan.DirectWriter):

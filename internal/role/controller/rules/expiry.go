@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	pinned = 24 * hour
 	// nameKept is how long a silent member without claims keeps its name from being used again.
 	nameKept = 30 * 24 * hour
+	// maxRetired bounds a shard's retired sources that no plan reaches. Replacing 5% of its hosts a day leaves about 220.
+	maxRetired = 1000
 )
 
 // horizon is how far back any generation in use can look.
@@ -76,7 +79,7 @@ func (c *Change) Probed(p Probe) {
 	m := *c.members[p.Member]
 	m.Checked = c.head.Age
 	if p.Newest != 0 {
-		m.Heard, m.Marker = c.head.Age, max(m.Marker, p.Newest)
+		m.Heard, m.Marker, m.Lapsed = c.head.Age, max(m.Marker, p.Newest), 0
 	}
 	silent, claimed := c.head.Age-m.Heard, c.sourcesOfMember.sorted(p.Member)
 	if silent > nameKept && len(claimed) == 0 {
@@ -105,34 +108,73 @@ func (s *State) Expired() []plan.Source {
 			names = append(names, name)
 		}
 	}
+	for shard := range s.retiredOfShard {
+		names = append(names, s.leaving(shard)...)
+	}
 	slices.Sort(names)
 	return names
 }
 
-// Expire removes the claims that no reader needs any more, and then the sources that have long had none.
+// leaving returns the retired sources of a shard whose samples the raw store has deleted, and the oldest of any
+// past maxRetired. It spares those that a plan in use reaches.
+func (s *State) leaving(shard int) []plan.Source {
+	retired := s.retiredOfShard.sorted(shard)
+	slices.SortStableFunc(retired, func(a, b plan.Source) int { return cmp.Compare(s.sources[a].Removed, s.sources[b].Removed) })
+	horizon, retention := s.horizon(), Age(cmp.Or(s.head.Catalog.Retention, plan.DefaultRetention))+slack
+	for i, name := range retired {
+		if age := s.head.Age - s.sources[name].Removed; age <= horizon || age <= retention && len(retired)-i <= maxRetired {
+			return retired[:i]
+		}
+	}
+	return retired
+}
+
+// Expire takes sources one step towards their end. It removes the claims that no reader needs any more, which retires
+// a source that has no others. It takes retired sources out of their rosters, and deletes those that have long been in none.
 func (c *Change) Expire(names []plan.Source) {
-	expired := c.claimExpired()
+	expired, leaving := c.claimExpired(), map[int][]plan.Source{}
 	for _, name := range names {
 		src := c.sources[name].clone()
-		if src == nil || c.unpinned(src) {
+		switch {
+		case src == nil || c.unpinned(src):
 			c.putSource(name, nil)
 			continue
-		}
-		if !slices.ContainsFunc(src.Claims, expired) {
+		case src.retired():
+			if _, known := leaving[src.Shard]; !known {
+				leaving[src.Shard] = c.leaving(src.Shard)
+			}
+			if !slices.Contains(leaving[src.Shard], name) {
+				continue
+			}
+			c.leave(src)
+		case slices.ContainsFunc(src.Claims, expired):
+			var releasedAt Age
+			for _, held := range src.Claims {
+				if expired(held) {
+					src.Ended, releasedAt = max(src.Ended, plan.Position(held.Released)), max(releasedAt, held.ReleasedAt)
+				}
+			}
+			if src.Claims = slices.DeleteFunc(src.Claims, expired); src.retired() {
+				src.Owner, src.Removed = "", releasedAt
+			}
+			if src.retired() && !c.Upgraded() { // an older replica would leave it out of the roster
+				c.leave(src)
+			}
+		default:
 			continue
-		}
-		var released int64
-		for _, held := range src.Claims {
-			released = max(released, held.Released)
-		}
-		if src.Claims = slices.DeleteFunc(src.Claims, expired); len(src.Claims) == 0 {
-			src.Owner, src.Removed = "", c.head.Age
-			c.forget(released + maxAhead)
 		}
 		c.touch(src.Shard)
 		c.putSource(name, src)
 	}
 }
+
+// leave takes a retired source out of its roster, and its time out of all summaries.
+func (c *Change) leave(src *source) {
+	c.forget(int64(src.Ended) + maxAhead)
+	src.Ended, src.Removed = 0, c.head.Age
+}
+
+func (s *source) retired() bool { return len(s.Claims) == 0 && s.Ended != 0 }
 
 // maxAhead is how far ahead of the clock a sample may be stamped, in milliseconds.
 const maxAhead = int64(10 * time.Minute / time.Millisecond)
@@ -143,5 +185,5 @@ func (s *State) claimExpired() func(claim) bool {
 }
 
 func (s *State) unpinned(src *source) bool {
-	return len(src.Claims) == 0 && s.head.Age-src.Removed > pinned+slack
+	return len(src.Claims) == 0 && !src.retired() && s.head.Age-src.Removed > pinned+slack
 }

@@ -68,15 +68,19 @@ type member struct {
 	// Heard is when it last enrolled, or was found to have a marker after Marker. Checked is when that was looked for.
 	Heard, Checked Age
 	Marker         plan.Position
+	// Lapsed is when it was found to have been silent for so long that it must enrol before it writes again, or 0.
+	Lapsed int64 `cbor:",omitempty"`
 }
 
-// source is the record of a source. With no claims it is in no roster, and only pins the shard and the epoch.
+// source is the record of a source. With neither claims nor an end it is in no roster, and only pins the shard and the epoch.
 type source struct {
 	Shard  int
 	Owner  string
 	Epoch  uint64
 	Claims []claim
-	// Removed is when the last claim was removed.
+	Deputy string        `cbor:",omitempty"`
+	Ended  plan.Position `cbor:",omitempty"`
+	// Removed is when it left its roster. While it is retired there, it is Ended as an Age.
 	Removed Age
 }
 
@@ -86,6 +90,8 @@ type claim struct {
 	Fence plan.Position
 	// ReleasedAt is Released, as an Age.
 	ReleasedAt Age
+	// Woke is set once the member has come back from being dormant.
+	Woke bool `cbor:",omitempty"`
 }
 
 // Installed is the record of a generation. It is immutable.

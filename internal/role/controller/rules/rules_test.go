@@ -123,8 +123,14 @@ func TestExpiry(t *testing.T) {
 	w.idle(1)
 	require.Empty(t, w.Enrolled("a", nil).Held)
 	released := w.now
+	w.do(func(c *Change) { c.RegisterReplica("c", "c", nil) })
 	w.idle(51)
-	require.Len(t, w.Roster(0).Sources, 1)
+	require.Len(t, w.Roster(0).Members, 1)
+	w.idle(1)
+	require.Empty(t, w.Roster(0).Members)
+	require.EqualValues(t, w.now, w.Roster(0).Position)
+	w.idle(35*24 + 1 - 52)
+	require.Equal(t, []plan.Enrolment{{Source: "host=s", Epoch: 1, Ended: plan.Position(released)}}, w.Roster(0).Sources)
 	require.Zero(t, w.Catalog().Forgotten)
 	w.idle(1)
 	require.Empty(t, w.Roster(0).Sources)
@@ -135,9 +141,67 @@ func TestExpiry(t *testing.T) {
 	w.claim("b", 1, "host=s")
 	require.Len(t, w.Roster(0).Sources, 1, "it is still pinned")
 	require.Equal(t, "b/2", w.owner("host=s"))
-	w.idle(31 * 24)
+	w.idle(39 * 24)
 	require.Empty(t, w.members)
 	require.Empty(t, w.sources)
+}
+
+func TestTheOldestRetiredSourcesLeaveAFullRoster(t *testing.T) {
+	w := newWorld(t)
+	w.do(func(c *Change) { c.RegisterReplica("c", "c", nil) })
+	var newer []plan.Source
+	for i := range maxRetired {
+		newer = append(newer, plan.Source(fmt.Sprint("host=", i)))
+	}
+	w.claim("a", 1, append(newer, "host=oldest")...)
+	w.release("a", 2, "host=oldest")
+	released := w.Catalog().Position
+	w.idle(1)
+	w.release("a", 3, newer...)
+	w.idle(54)
+	require.Len(t, w.Roster(0).Sources, maxRetired)
+	require.EqualValues(t, int64(released)+maxAhead, w.Catalog().Forgotten)
+}
+
+func TestAnOlderCatalogKeepsNoRetiredSource(t *testing.T) {
+	w := newWorld(t)
+	w.claim("a", 1, "host=s")
+	w.release("a", 2, "host=s")
+	w.idle(52)
+	require.Empty(t, w.Roster(0).Sources)
+	require.NotZero(t, w.Catalog().Forgotten)
+}
+
+func TestADeputyRefillsWheneverAnotherMayHaveWritten(t *testing.T) {
+	const s = "host=s"
+	w := newWorld(t)
+	deputy := func() string { return fmt.Sprintf("%s/%d", w.enrolment(s).Deputy, w.enrolment(s).Epoch) }
+	silent := func(newest plan.Position, d time.Duration) {
+		silence := Silence{Member: "old", Newest: newest, For: d}
+		w.do(func(c *Change) { c.Lull(silence, c.Unsettled(silence)) })
+	}
+	w.claim("old", 1, s)
+	silent(10, time.Hour)
+	require.Equal(t, "old/1", w.owner(s), "alone, it stays the owner")
+	w.claim("new", 1, s)
+	silent(10, time.Minute)
+	require.Equal(t, "/1", deputy())
+	silent(10, DormantAfter)
+	require.Equal(t, "new/2", deputy())
+	require.Equal(t, "/2", w.owner(s), "an older aggregator sees a shared source")
+	require.Len(t, w.Enrolled("old", nil).Held, 1)
+
+	silent(11, 0)
+	silent(11, DormantAfter)
+	require.Equal(t, "/2", deputy(), "it has come back once")
+	silent(11, dormantAgainAfter)
+	require.Equal(t, "new/3", deputy())
+	w.claim("old", 11, s)
+	require.Equal(t, "/3", deputy())
+	silent(12, dormantAgainAfter)
+	w.release("old", 13, s)
+	require.Equal(t, "/5", deputy())
+	require.Equal(t, "new/5", w.owner(s))
 }
 
 func TestALongHistoryKeepsClaimsLonger(t *testing.T) {

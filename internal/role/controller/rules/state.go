@@ -25,6 +25,7 @@ type State struct {
 	membersOfAgent  index[string, string]
 	sourcesOfMember index[string, plan.Source] // by any claim, released or not
 	sourcesOfShard  index[int, plan.Source]    // those with claims
+	retiredOfShard  index[int, plan.Source]
 }
 
 // NewState returns the state of an empty store.
@@ -38,6 +39,7 @@ func NewState() *State {
 		membersOfAgent:  index[string, string]{},
 		sourcesOfMember: index[string, plan.Source]{},
 		sourcesOfShard:  index[int, plan.Source]{},
+		retiredOfShard:  index[int, plan.Source]{},
 	}
 }
 
@@ -98,11 +100,15 @@ func (s *State) setMember(name string, m *member) {
 func (s *State) setSource(name plan.Source, src *source) {
 	if old := s.sources[name]; old != nil {
 		s.sourcesOfShard.remove(old.Shard, name)
+		s.retiredOfShard.remove(old.Shard, name)
 		for _, c := range old.Claims {
 			s.sourcesOfMember.remove(c.Member, name)
 		}
 	}
 	if src != nil {
+		if src.retired() {
+			s.retiredOfShard.add(src.Shard, name)
+		}
 		for _, c := range src.Claims {
 			s.sourcesOfShard.add(src.Shard, name)
 			s.sourcesOfMember.add(c.Member, name)
@@ -130,7 +136,7 @@ func (s *State) Installed(generation uint64) *Installed { return s.generations[g
 func (s *State) Roster(shard int) *plan.Roster {
 	roster := &plan.Roster{Shard: shard, Position: s.head.Catalog.Shards[shard].Position}
 	writers := map[string]bool{}
-	for _, name := range s.sourcesOfShard.sorted(shard) {
+	for _, name := range slices.Sorted(slices.Values(append(s.sourcesOfShard.sorted(shard), s.retiredOfShard.sorted(shard)...))) {
 		roster.Sources = append(roster.Sources, s.enrolment(name))
 		for _, c := range s.sources[name].Claims {
 			writers[c.Member] = true
@@ -149,7 +155,7 @@ func (s *State) Roster(shard int) *plan.Roster {
 func (s *State) enrolment(name plan.Source) plan.Enrolment {
 	e := plan.Enrolment{Source: name}
 	if src := s.sources[name]; src != nil {
-		e.Owner, e.Epoch = src.Owner, src.Epoch
+		e.Owner, e.Deputy, e.Epoch, e.Ended = src.Owner, src.Deputy, src.Epoch, src.Ended
 		for _, c := range src.Claims {
 			e.Claims = append(e.Claims, c.Claim)
 		}
@@ -162,7 +168,7 @@ func (s *State) ShardSize(shard int) (members, sources int) {
 	return s.head.Homes[shard], len(s.sourcesOfShard[shard])
 }
 
-// Sources counts the sources in all rosters.
+// Sources counts the sources in all rosters, less those that are retired.
 func (s *State) Sources() (count int) {
 	for _, sources := range s.sourcesOfShard {
 		count += len(sources)

@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+// count returns how many of the calls during f pass a test.
+func (s *story) count(test func(message) bool, f func()) int64 {
+	var n atomic.Int64
+	s.meddle(func(m message) fate {
+		if test(m) {
+			n.Add(1)
+		}
+		return fate{}
+	})
+	defer s.meddle(nil)
+	f()
+	return n.Load()
+}
+
+func standInRead(m message) bool {
+	return strings.HasPrefix(m.from, "aggregator") && strings.HasPrefix(m.method, "read")
+}
+
+// isolate lets an agent reach the raw store alone. It goes on acknowledging writes.
+func (s *story) isolate(agent *machine) {
+	s.net.change(func() {
+		for _, m := range s.machines {
+			s.net.cut[[2]string{agent.id, m.id}], s.net.cut[[2]string{m.id, agent.id}] = m.role != "raw", m.role != "raw"
+		}
+	})
+}
+
+// requireServed judges the summaries at the time of a burst.
+func (s *story) requireServed(burst int64) {
+	r := query.Request{Query: shapes[0].expr, Start: burst - 2*60_000, End: burst - 60_000, Step: 60_000, MaxLag: time.Minute, Origin: query.FromSummary}
+	require.NoError(s.t, s.answer(s.all("engine")[0], shapes[0], r, s.sent))
+}
+
+func TestALongerPlanServesARetiredSourcesTime(t *testing.T) {
+	tell(t, func(s *story) {
+		s.burst(0, 0)
+		s.crash(s.all("agent")[0], s.rng)
+		for range 2 { // its claim is released, and then removed
+			s.lull(s.rng, 59*time.Hour, nil)
+			s.burst(1, 1)
+		}
+		s.rebuild(200 * time.Hour)
+		s.requireServed(s.bursts[0])
+	})
+}
+
+func TestASilentHostCostsNoReadsOfSamplesUntilItWrites(t *testing.T) {
+	tell(t, func(s *story) {
+		silent := s.all("agent")[0]
+		s.burst(0, 0)
+		s.isolate(silent)
+		time.Sleep(20 * time.Minute)
+		wait := func() { time.Sleep(10 * time.Minute) }
+		require.Zero(s.t, s.count(standInRead, wait))
+		require.LessOrEqual(s.t, s.count(func(m message) bool { return m.to == silent.id && m.method == pull.AgentChanges.Name }, wait), int64(2))
+		s.burst(0, 0)
+	})
+}
+
+func TestASilentHostWithNoClaimsIsLeftAlone(t *testing.T) {
+	tell(t, func(s *story) {
+		gone := s.all("agent")[0]
+		s.burst(0, 0)
+		time.Sleep(17 * time.Minute)
+		s.crash(gone, s.rng)
+		time.Sleep(10 * time.Minute)
+		require.Zero(s.t, s.count(func(m message) bool {
+			return strings.HasPrefix(m.from, "aggregator") && (m.to == gone.id || m.to == "raw")
+		}, func() { time.Sleep(10 * time.Minute) }))
+		s.start(gone)
+		s.burst(0, 0)
+	})
+}
+
+func TestAMovedHostIsSummarisedByItsNewAgent(t *testing.T) {
+	tell(t, func(s *story) {
+		moved := s.all("agent")[0]
+		s.burst(0, 0)
+		s.crash(moved, s.rng)
+		moved.moves++
+		s.start(moved)
+		write := func() {
+			for range 4 {
+				time.Sleep(time.Minute)
+				s.burst(0, 0)
+			}
+		}
+		write()
+		require.Zero(s.t, s.count(standInRead, func() {
+			write()
+			s.rebuild(30 * time.Hour)
+		}))
+	})
+}
+
+func TestADormantWriterWakes(t *testing.T) {
+	tell(t, func(s *story) {
+		s.burst(0, 0)
+		s.isolate(s.all("agent")[0])
+		for range 5 {
+			time.Sleep(time.Minute)
+			s.burst(1, 0)
+		}
+		require.Zero(s.t, s.count(standInRead, func() { s.rebuild(30 * time.Hour) }), "the second agent deputises")
+
+		// The controller does not hear of its write either.
+		s.meddle(func(m message) fate {
+			return fate{loseRequest: strings.HasPrefix(m.from, "controller") && strings.HasPrefix(m.method, "markers")}
+		})
+		s.writeOne(s.all("agent")[0], s.sent, sample{0, s.bursts[0] - 70_000})
+		s.reviewBursts(s.sent, s.bursts)
+		s.meddle(nil)
+		time.Sleep(time.Minute)
+		s.rebuild(30 * time.Hour)
+	})
+}
