@@ -9,7 +9,7 @@ Guessing from series × time would refuse short-lived pods unfairly. So every 61
 stands for the 60 before it. A query with fewer series pays nothing.
 
 **Turns.** A request takes its turn when it first reads the store, not when it arrives. So `1+1`, and every planned query,
-passes a full queue. Label look-ups have a queue of their own. They have no cache: any cache could hide a series from a
+passes a full queue. The order of turns is in [scheduler.md](scheduler.md). Label look-ups have no cache: any cache could hide a series from a
 caller who has just waited for its write.
 
 **A frozen store.** The first version waited out the 2-minute time-out, since the kernel of a stopped process still accepts

@@ -193,17 +193,14 @@ func BenchmarkBesideHistory(b *testing.B) {
 	building, built := context.WithTimeout(b.Context(), time.Minute)
 	go func() {
 		defer built()
-		for ready := 0; await.Sleep(building, 250*time.Millisecond); {
+		for ready, percent := 0, 0; percent < 100 && await.Sleep(building, 250*time.Millisecond); {
 			var status admin.Status
 			_ = json.Unmarshal(succeed(b, http.MethodGet, c.Query[0]+admin.Prefix+"status", nil), &status) // It is asked again.
 			for _, g := range status.Generations {
-				if g.Number > 1 && g.ReadySummaries > ready {
-					ready = g.ReadySummaries
-					fmt.Printf("%d of %d summaries ready after %v\n", ready, g.Summaries, time.Since(began).Round(100*time.Millisecond))
+				if g.Number > 1 && (g.ReadySummaries > ready || int(100*g.Progress) >= min(percent+20, 100)) {
+					ready, percent = g.ReadySummaries, int(100*g.Progress)
+					fmt.Printf("%d of %d summaries ready, and %d%% of history, after %v\n", ready, g.Summaries, percent, time.Since(began).Round(100*time.Millisecond))
 				}
-			}
-			if status.Active > 1 {
-				return
 			}
 		}
 	}()
