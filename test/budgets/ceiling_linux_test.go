@@ -123,6 +123,9 @@ func TestWhatAQueryCreatesCannotPassACeiling(t *testing.T) {
 		`count(label_replace(pods, "a", "` + long + `", "", ""))`,
 		`count(pods * on () group_left (a) label_replace(vector(1), "a", "` + long + `", "", ""))`,
 		`count(pods * 2)`,
+		`count(pods > 0)`,
+		`count(sum by (pod) (pods))`,
+		`count(topk by (pod) (1, pods))`,
 		`count(max_over_time((pods * 2)[1h:5s]))`,
 	}
 	for _, base := range []string{c.Query[0], c.RawQuery} {

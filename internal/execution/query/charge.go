@@ -48,23 +48,74 @@ type meter struct {
 	steps steps
 	share *memory.Share
 	// selectors finds a selector by the address of its matchers, which is all that a Select is told of it.
-	selectors map[**labels.Matcher]*shape
+	selectors map[**labels.Matcher]selection
 	// size adds up all the series met, and estimated is what it was at the last estimate.
 	size, estimated int
+}
+
+// selection is where a selector's series are counted. groups may be nil.
+type selection struct {
+	series *shape
+	groups *distinct
+}
+
+// distinct counts the series that an aggregation makes.
+type distinct struct {
+	*shape
+	grouping []string
+	without  bool
+	seen     map[[2]uint64]struct{}
+	buf      []byte
+}
+
+func (m *meter) newDistinct(e *parser.AggregateExpr) *distinct {
+	m.met[e] = new(shape)
+	return &distinct{shape: m.met[e], grouping: slices.Sorted(slices.Values(e.Grouping)), without: e.Without, seen: map[[2]uint64]struct{}{}}
+}
+
+// isNew reports whether this is the first series of its group, or for a count_values the first with that value.
+func (d *distinct) isNew(series labels.Labels, value uint64) bool {
+	key, before := [2]uint64{1: value}, len(d.seen)
+	if d.without {
+		key[0], d.buf = series.HashWithoutLabels(d.buf, d.grouping...)
+	} else {
+		key[0], d.buf = series.HashForLabels(d.buf, d.grouping...)
+	}
+	d.seen[key] = struct{}{}
+	return len(d.seen) > before
+}
+
+// groupsAbove returns a count for the aggregation above a selector, if that selector's labels alone decide its groups.
+func (m *meter) groupsAbove(path []parser.Node) *distinct {
+	for _, node := range slices.Backward(path) {
+		switch e := node.(type) {
+		case *parser.AggregateExpr:
+			if e.Op != parser.COUNT_VALUES && (e.Without || len(e.Grouping) > 0) {
+				return m.newDistinct(e)
+			}
+			return nil
+		case *parser.BinaryExpr:
+			return nil
+		case *parser.Call:
+			if len(e.Args) > 1 { // such as label_replace
+				return nil
+			}
+		}
+	}
+	return nil
 }
 
 // metered returns over with a meter for expr, which it may change. It fails if expr has no room even without series.
 func (r *request) metered(ctx context.Context, expr parser.Expr, over storage.Queryable, s steps) (storage.Queryable, error) {
 	m := &meter{
 		estimate:  estimate{met: map[parser.Expr]*shape{}, mostPoints: float64(r.limits.Points)},
-		Queryable: over, root: expr, steps: s, share: r.newShare(ctx), selectors: map[**labels.Matcher]*shape{},
+		Queryable: over, root: expr, steps: s, share: r.newShare(ctx), selectors: map[**labels.Matcher]selection{},
 	}
-	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if e, ok := node.(*parser.VectorSelector); ok && len(e.LabelMatchers) > 0 {
 			m.met[e] = new(shape)
-			m.selectors[&e.LabelMatchers[0]] = m.met[e]
+			m.selectors[&e.LabelMatchers[0]] = selection{m.met[e], m.groupsAbove(path)}
 		} else if e, ok := node.(*parser.AggregateExpr); ok && e.Op == parser.COUNT_VALUES {
-			m.met[e] = new(shape)
 			e.Expr = dialect.Observe(e.Expr, m.countValues(e))
 		}
 		return nil
@@ -90,25 +141,16 @@ func (m *meter) charge() error {
 
 // countValues returns what sees each step's operand of a count_values, and counts the series that it is about to make.
 func (m *meter) countValues(e *parser.AggregateExpr) func(promql.Vector) error {
-	type output struct{ group, value uint64 }
-	made, grouping, seen := m.met[e], slices.Sorted(slices.Values(e.Grouping)), map[output]struct{}{}
-	name := len(e.Param.String())
-	var buf []byte
+	made, name := m.newDistinct(e), len(e.Param.String())
 	return func(in promql.Vector) error {
 		before := made.series
 		for _, sample := range in {
-			o, text := output{value: math.Float64bits(sample.F)}, 32
+			value, text := sample.F, 32
 			if sample.H != nil {
-				o.value, text = math.Float64bits(sample.H.Sum+sample.H.Count), 8*sample.H.Size()
+				value, text = sample.H.Sum+sample.H.Count, 8*sample.H.Size()
 			}
-			if e.Without {
-				o.group, buf = sample.Metric.HashWithoutLabels(buf, grouping...)
-			} else {
-				o.group, buf = sample.Metric.HashForLabels(buf, grouping...)
-			}
-			if _, known := seen[o]; !known {
-				seen[o] = struct{}{}
-				m.meet(made, int(sample.Metric.ByteSize())+name+text)
+			if made.isNew(sample.Metric, math.Float64bits(value)) {
+				m.meet(made.shape, int(sample.Metric.ByteSize())+name+text)
 			}
 		}
 		if made.series == before {
@@ -130,17 +172,17 @@ type meterQuerier struct {
 
 func (q meterQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	set := q.Querier.Select(ctx, sorted, hints, matchers...)
-	if len(matchers) == 0 || q.meter.selectors[&matchers[0]] == nil { // info() makes reads of its own
+	if len(matchers) == 0 || q.meter.selectors[&matchers[0]].series == nil { // info() makes reads of its own
 		return set
 	}
-	return &shapedSet{set: set, meter: q.meter, shape: q.meter.selectors[&matchers[0]]}
+	return &shapedSet{set: set, meter: q.meter, selection: q.meter.selectors[&matchers[0]]}
 }
 
 // shapedSet notes the series of a selector, and charges for them once the last has come. The engine evaluates none before.
 type shapedSet struct {
-	set     storage.SeriesSet
-	meter   *meter
-	shape   *shape
+	set   storage.SeriesSet
+	meter *meter
+	selection
 	current storage.Series
 	refusal error
 }
@@ -151,9 +193,12 @@ func (s *shapedSet) Next() bool {
 		return false
 	}
 	s.current = s.set.At()
-	if s.meter.meet(s.shape, int(s.current.Labels().ByteSize())); s.shape.series == 1 {
+	if s.groups != nil && s.groups.isNew(s.current.Labels(), 0) {
+		s.groups.add(0)
+	}
+	if s.meter.meet(s.series, int(s.current.Labels().ByteSize())); s.series.series == 1 {
 		kind := s.current.Iterator(nil).Next()
-		s.shape.histograms = kind == chunkenc.ValHistogram || kind == chunkenc.ValFloatHistogram
+		s.series.histograms = kind == chunkenc.ValHistogram || kind == chunkenc.ValFloatHistogram
 	}
 	return true
 }

@@ -50,6 +50,8 @@ func TestAQueryIsChargedForWhatItCreates(t *testing.T) {
 		"a long label":                `label_replace(pods, "a", "` + long + `", "", "")`,
 		"a label that a join copies":  `pods * on () group_left (a) label_replace(vector(1), "a", "` + long + `", "", "")`,
 		"room for steps that are few": `abs(pods)`,
+		"a filter of those":           `pods > 0`,
+		"groups of those":             `sum by (pod) (pods)`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			req.Query = query
@@ -71,4 +73,17 @@ func TestAQueryIsChargedForWhatItCreates(t *testing.T) {
 			require.Zero(t, hold.Bytes())
 		})
 	}
+}
+
+func TestAFewGroupsOfManySeriesAreChargedAsFew(t *testing.T) {
+	e, req := untidy(t)
+	charge := func(query string) int64 {
+		hold := memory.New(1<<30).Open(memory.Query, func(error) {})
+		req.Query = query
+		answer, err := e.Query(memory.With(t.Context(), hold), req)
+		require.NoError(t, err)
+		defer answer.Close()
+		return hold.Bytes()
+	}
+	require.Less(t, charge(`sum by (job) (pods) / count by (job) (pods)`), charge(`pods`)*5/4)
 }

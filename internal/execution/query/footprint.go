@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -31,7 +32,8 @@ type shape struct {
 	// labels is the mean bytes of a series' labels, and widest the most.
 	labels, widest     float64
 	histograms, scalar bool
-	// atMost is set if there may be far fewer series, as after an aggregation or a filter.
+	// atMost is set if there may be far fewer series, as after an aggregation whose groups were not counted.
+	// A filter is taken to pass all.
 	atMost bool
 }
 
@@ -49,7 +51,7 @@ type footprint struct {
 
 // estimate sizes a tree that is ready for the engine.
 type estimate struct {
-	// met has the series that each selector and each count_values has had so far.
+	// met has the series that each selector and each count_values has had so far, and the groups of aggregations over one selector.
 	met map[parser.Expr]*shape
 	// mostPoints is the limit that the engine enforces by itself.
 	mostPoints float64
@@ -78,7 +80,7 @@ func (e *estimate) of(expr parser.Expr, span, step int64) footprint {
 		if n.Op == parser.COUNT_VALUES {
 			return e.made(e.seen(n), steps, true, in)
 		}
-		return e.made(grouped(n, in.shape), steps, false, e.of(n.Param, span, step), in)
+		return e.made(e.grouped(n, in.shape), steps, true, e.of(n.Param, span, step), in)
 	case *parser.BinaryExpr:
 		left, right := e.of(n.LHS, span, step), e.of(n.RHS, span, step)
 		return e.made(joined(n, left.shape, right.shape), steps, true, left, right)
@@ -151,12 +153,24 @@ func (f footprint) beside(operand footprint) footprint {
 	return f
 }
 
-func grouped(n *parser.AggregateExpr, in shape) shape {
-	picks := n.Op == parser.TOPK || n.Op == parser.BOTTOMK || n.Op == parser.LIMITK || n.Op == parser.LIMIT_RATIO
-	if in.atMost = true; !picks && !n.Without && len(n.Grouping) == 0 {
+func (e *estimate) grouped(n *parser.AggregateExpr, in shape) shape {
+	switch groups := e.met[n]; {
+	case !merges(n):
+		// A topk gives at least one series for each group. With a group for each series it is a filter that passes all.
+		in.atMost = in.atMost || groups == nil || groups.series < in.series/2
+	case !n.Without && len(n.Grouping) == 0:
 		return shape{series: 1, histograms: in.histograms}
+	case groups != nil:
+		in.series = groups.series
+	default:
+		in.atMost = true
 	}
 	return in
+}
+
+// merges reports whether an aggregation gives one series for each group.
+func merges(n *parser.AggregateExpr) bool {
+	return !slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO}, n.Op)
 }
 
 func joined(n *parser.BinaryExpr, left, right shape) shape {
@@ -176,6 +190,5 @@ func joined(n *parser.BinaryExpr, left, right shape) shape {
 		out.labels, out.widest = out.labels+other.widest, out.widest+other.widest
 	}
 	out.histograms = left.histograms || right.histograms
-	out.atMost = out.atMost || n.Op.IsComparisonOperator() && !n.ReturnBool || n.Op == parser.LAND || n.Op == parser.LUNLESS
 	return out
 }

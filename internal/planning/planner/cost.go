@@ -190,7 +190,9 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 		return float64(summary.PaneBytes(out, tier, part)), summary.WireBytes(out, tier, size.shape(groups, series, children))
 	}
 	agent, agentSent := build(plan.Agent, size.agentGroups, size.agentSeries, 0, 0)
-	agent += c.working.Reserve(size.agentSeries, size.rate) // Each part reads the whole input.
+	if !c.unknown() { // A guess must not keep a join off the agents. If it turns out too large, it is measured and planned again.
+		agent += c.working.Reserve(size.agentSeries, size.rate) // Each part reads the whole input.
+	}
 	shard, shardSent := build(plan.Aggregator, shardGroups, shardSeries, m.shardAgents, size.agentGroups)
 	fleet, fleetSent := build(plan.Engine, size.groups, size.series, float64(m.Shards), shardGroups)
 

@@ -56,7 +56,7 @@ func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
 		"The plan needs %s (%d bytes) on %s, and %s (%d bytes) is free for one generation.",
 		f.Query, f.Tier, worst.describe(), count(worst.size.groups), count(worst.size.agentGroups), size(float64(f.QueryBytes)), f.Tier,
 		size(float64(f.Needed)), f.Needed, where, size(float64(f.Free)), f.Free)
-	if held := worst.working.Reserve(worst.size.agentSeries*growth, worst.size.rate); held > 0 && tier != engines {
+	if held := worst.working.Reserve(worst.size.agentSeries*growth, worst.size.rate); held > 0 && !worst.unknown() && tier != engines {
 		r.Reason += fmt.Sprintf(" Its subquery or join holds %s of the %s series on that agent while it makes one pane.", size(held), count(worst.size.agentSeries))
 	}
 	if len(f.Changes) > 0 {
