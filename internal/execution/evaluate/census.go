@@ -14,15 +14,15 @@ import (
 
 var errFound = errors.New("found")
 
-// Count returns how many samples some sources have in a span. It stops soon after it has counted limit.
-func Count(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span, limit int) (count int, err error) {
+// Count returns how many samples some sources have in a span, in series that satisfy the matchers. It stops soon after it has counted limit.
+func Count(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span, limit int, matchers ...*labels.Matcher) (count int, err error) {
 	querier, err := q.Querier(span.From, span.To)
 	if err != nil {
 		return 0, err
 	}
 	defer querier.Close()
 	var it chunkenc.Iterator
-	err = visitAll(ctx, selectAll(ctx, querier, newSourceSet(sourceLabels, sources), span, nil), func(s storage.Series) error {
+	err = visitAll(ctx, selectAll(ctx, querier, newSourceSet(sourceLabels, sources), span, matchers), func(s storage.Series) error {
 		it = s.Iterator(it)
 		for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
 			count++

@@ -13,6 +13,8 @@ type CountRequest struct {
 	Member string
 	Source Owned
 	Span   pane.Span
+	// Metrics, unless empty, are all that is counted.
+	Metrics []string `cbor:",omitempty"`
 }
 
 // CountReply answers a CountRequest.

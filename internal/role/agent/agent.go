@@ -40,6 +40,8 @@ type Options struct {
 	URL string
 	// Budget is the summary memory in bytes.
 	Budget int64
+	// DiskBudget is the most that a plan may have the agent keep past its two days, in bytes. 0 sets no limit.
+	DiskBudget int64
 	// Account is the memory of the process. It may be nil.
 	Account *memory.Account
 	Disk    Disk

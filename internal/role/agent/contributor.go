@@ -103,11 +103,11 @@ func (a *Agent) Panes(ctx context.Context, request pull.PanesRequest) (reply pul
 	if err != nil {
 		return reply, err
 	}
-	var needs []pane.Span
+	var needs []need
 	for _, want := range request.Wants {
 		if s := g.plan.Summary(want.Key); s != nil && !want.Span.Empty() {
 			first := s.Grid.Next(want.Span.From - 1)
-			needs = append(needs, pane.Span{From: first - s.Reach, To: want.Span.To})
+			needs = append(needs, need{pane.Span{From: first - s.Reach, To: want.Span.To}, s.Metrics})
 		}
 	}
 	// Asked before the wait, to refuse at once, and after it, since the holdings may have changed.
@@ -166,14 +166,20 @@ func panesOf(ctx context.Context, g *generation, store Samples, sources []plan.S
 	return results
 }
 
+// need is the samples that one want depends on. No metrics stand for all.
+type need struct {
+	span    pane.Span
+	metrics []string
+}
+
 // vouch fails unless the sample store reflects the request's floor and epochs at the needed times.
 // It starts a refill of what is lacking.
-func (a *Agent) vouch(request pull.PanesRequest, needs []pane.Span) (err error) {
-	needs = pane.Set(needs...)
+func (a *Agent) vouch(request pull.PanesRequest, needs []need) (err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, owned := range request.Sources {
-		if a.holdings.use(owned.Source, owned.Epoch); err == nil && !a.holdings.has(owned.Source, needs...) {
+		lacks := func(n need) bool { return !a.holdings.hasMetrics(owned.Source, n.metrics, n.span) }
+		if a.holdings.use(owned.Source, owned.Epoch); err == nil && slices.ContainsFunc(needs, lacks) {
 			a.chores.Send()
 			err = wire.Errorf(wire.NotReady, "the agent lacks samples of %s that these panes depend on", owned.Source)
 		}
@@ -185,19 +191,24 @@ func (a *Agent) vouch(request pull.PanesRequest, needs []pane.Span) (err error) 
 }
 
 // Prepare implements pull.Contributor. A plan that looks further back than the agent holds starts a refill.
-func (a *Agent) Prepare(_ context.Context, request pull.PrepareRequest) (wire.Empty, error) {
+func (a *Agent) Prepare(ctx context.Context, request pull.PrepareRequest) (wire.Empty, error) {
 	if !a.isRecovered() && !request.DryRun {
 		return wire.Empty{}, errStarting
 	}
-	if err := a.plans.prepare(request); err != nil || request.DryRun {
+	if err := a.plans.prepare(request); err != nil {
 		return wire.Empty{}, err
+	}
+	if request.DryRun {
+		return wire.Empty{}, a.checkDisk(ctx, request.Plan)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	// After a restart the generations come one by one, and those still to come may need the longer history.
-	if retention := a.plans.retention(); retention > a.holdings.Retention || !slices.ContainsFunc(request.Keep, a.plans.lacks) {
-		a.holdings.Retention = retention
+	keep := a.plans.keep()
+	if slices.ContainsFunc(request.Keep, a.plans.lacks) {
+		keep = keep.Union(a.holdings.kept())
 	}
+	a.holdings.keep(keep)
 	a.chores.Send()
 	return wire.Empty{}, nil
 }

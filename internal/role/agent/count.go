@@ -27,12 +27,12 @@ func (a *Agent) Count(ctx context.Context, request pull.CountRequest) (reply pul
 		if s := a.sequence; s.issued > s.published && a.wall.now()-int64(s.issued) > slowBatch || stalled != nil {
 			return false
 		}
-		return a.holdings.Sources[source].Epoch >= request.Source.Epoch && a.holdings.has(source, request.Span)
+		return a.holdings.Sources[source].Epoch >= request.Source.Epoch && a.holdings.hasMetrics(source, request.Metrics, request.Span)
 	}
 	err = a.inTurn(ctx, "", func(ctx context.Context, store Samples) (err error) {
 		// A refill may end during the count, and a trim may begin.
 		before := whole()
-		reply.Samples, err = evaluate.Count(ctx, store, a.sourceLabels, []plan.Source{source}, request.Span, math.MaxInt)
+		reply.Samples, err = evaluate.Count(ctx, store, a.sourceLabels, []plan.Source{source}, request.Span, math.MaxInt, plan.MatchMetrics(request.Metrics)...)
 		reply.Whole = before && whole()
 		return err
 	})

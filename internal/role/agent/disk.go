@@ -47,6 +47,8 @@ type Samples interface {
 	Sync(note []byte) error
 	Note() []byte
 	Trim(before int64) error
+	// Thin may delete all but some metrics before a time. Their names are sorted.
+	Thin(before int64, metrics []string) error
 	// Err returns samples.ErrCorrupt once any read has met damage.
 	Err() error
 	Bytes() (memory, disk int64)

@@ -39,8 +39,10 @@ type holding struct {
 // append all come down to times that a holding lacks, and the keeper's refill mends them all.
 type holdings struct {
 	Sources map[plan.Source]holding
-	// Retention is how much history the plans call for. It is kept on disk, because plans are not.
+	// Retention is how much history of all metrics the plans call for, and Older the rest.
+	// They are kept on disk, because plans are not.
 	Retention int64
+	Older     older
 	// Unsure is the times at which a foreign raw store may show samples that no write was acknowledged for,
 	// and that the sample store lacks whatever Have says. One that it refused may be on some of its replicas.
 	Unsure pane.Spans
@@ -51,6 +53,13 @@ type holdings struct {
 
 // wanted returns the times that every holding should have.
 func (h *holdings) wanted() pane.Span {
+	span := h.whole()
+	span.From = min(span.From, h.wall.now()-h.Older.Age-retentionMargin)
+	return span
+}
+
+// whole returns the times at which a holding should have every metric.
+func (h *holdings) whole() pane.Span {
 	return pane.Span{From: h.wall.now() - max(accepted, h.Retention) - retentionMargin, To: rawclient.EndOfTime}
 }
 
@@ -86,7 +95,16 @@ func (h *holdings) current(source plan.Source) bool {
 
 // has reports whether the sample store has all of a source's samples in spans.
 func (h *holdings) has(source plan.Source, spans ...pane.Span) bool {
-	return len(pane.Set(spans...).Subtract(h.Sources[source].Have)) == 0
+	return h.hasMetrics(source, nil, spans...)
+}
+
+// hasMetrics is has for the samples of some metrics, or of all if there are none.
+func (h *holdings) hasMetrics(source plan.Source, metrics []string, spans ...pane.Span) bool {
+	set := pane.Set(spans...)
+	if len(set) > 0 && len(h.Older.Metrics) > 0 && set[0].From < h.Older.Before && !h.Older.covers(metrics) {
+		return false
+	}
+	return len(set.Subtract(h.Sources[source].Have)) == 0
 }
 
 // gain records that a span was read from the raw store during a round, and where it had samples.
@@ -128,6 +146,7 @@ func (h *holdings) epochs(sources []plan.Source, spans pane.Spans) []controlapi.
 // trim gives up the times before those wanted, and sources that nobody has used for as long.
 // It returns the oldest time that is still held.
 func (h *holdings) trim() int64 {
+	h.moveOlder()
 	wanted := h.wanted()
 	h.Unsure = h.Unsure.Intersect(pane.Set(wanted))
 	maps.DeleteFunc(h.Sources, func(_ plan.Source, held holding) bool { return held.Used < wanted.From })

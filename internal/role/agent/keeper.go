@@ -91,7 +91,10 @@ func (a *Agent) checkpoint() {
 			if err := store.Sync(file); err != nil {
 				return err
 			}
-			return store.Trim(before)
+			if err := store.Trim(before); err != nil || len(n.Holdings.Older.Metrics) == 0 {
+				return err
+			}
+			return store.Thin(n.Holdings.Older.Before, n.Holdings.Older.Metrics)
 		})
 	}
 	if err != nil && !full {

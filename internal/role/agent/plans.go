@@ -98,16 +98,15 @@ func (p *plans) get(number uint64) (*generation, error) {
 	return nil, wire.Errorf(wire.UnknownPlan, "the agent does not have generation %d", number)
 }
 
-// retention returns the age of the oldest sample that any pane of a prepared plan depends on.
-func (p *plans) retention() (age int64) {
+// keep returns the history that the prepared plans depend on.
+func (p *plans) keep() plan.Keep {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	var prepared []*plan.Plan
 	for _, g := range p.generations {
-		for _, s := range g.plan.Summaries {
-			age = max(age, s.History+s.Reach)
-		}
+		prepared = append(prepared, g.plan)
 	}
-	return age
+	return plan.KeepFor(prepared...)
 }
 
 // meter records the size of some live panes.

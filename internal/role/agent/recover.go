@@ -64,7 +64,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	defer a.mu.Unlock()
 	if err == nil && n.Member == a.member {
 		a.holdings.Sources, a.holdings.Retention = n.Holdings.Sources, n.Holdings.Retention
-		a.holdings.Unsure, a.arrivals = n.Holdings.Unsure, n.Arrivals
+		a.holdings.Unsure, a.holdings.Older, a.arrivals = n.Holdings.Unsure, n.Holdings.Older, n.Arrivals
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
 	} else if err == nil { // the note of the member that had this disk before; see takeName
 		a.arrivals.Late, a.sequence.applied = n.Arrivals.Late, n.Batch

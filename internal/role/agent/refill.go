@@ -35,7 +35,7 @@ const (
 // It runs beside the writer. Both add only what the raw store holds, so their order does not matter.
 func (a *Agent) refill(ctx context.Context) (bool, error) {
 	a.mu.Lock()
-	gaps := a.holdings.missing()
+	gaps, older := a.holdings.missing(), a.holdings.Older
 	a.mu.Unlock()
 	gaps = slices.DeleteFunc(gaps, func(g gap) bool { return a.claims.awaitsBlank(g.source) })
 	if len(gaps) == 0 {
@@ -45,12 +45,16 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 	slice := slices.MaxFunc(gaps, func(a, b gap) int { return cmp.Compare(a.span.To, b.span.To) }).span
 	end := min(slice.To, a.wall.now())
 	slice.From = max(slice.From, end-min(max(a.wall.now()-end, minSlice), maxSlice)>>max(0, a.refillCuts-sourceCuts))
+	var metrics []string
+	if slice.To < older.Before {
+		metrics = older.Metrics
+	}
 	gaps = slices.DeleteFunc(gaps, func(g gap) bool { return g.span.Intersect(slice).Empty() })
 	// Those that set the slice go first, so that each pass makes progress on the newest gap.
 	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(b.span.To, a.span.To) })
 	gaps = gaps[:min(len(gaps), max(1, refillSources>>a.refillCuts))]
 
-	copied, err := a.copySlice(ctx, sourcesOf(gaps), slice)
+	copied, err := a.copySlice(ctx, sourcesOf(gaps), metrics, slice)
 	if wire.Is(err, wire.TooLarge) && a.refillCuts < maxCuts {
 		if a.refillCuts++; len(gaps) == 1 {
 			a.refillCuts = max(a.refillCuts, sourceCuts+1)
@@ -69,7 +73,8 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 }
 
 // copySlice streams the samples of sources in a span into the sample store, and returns where each had some.
-func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, slice pane.Span) (map[plan.Source]pane.Spans, error) {
+// Unless metrics is empty, it copies only those.
+func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, metrics []string, slice pane.Span) (map[plan.Source]pane.Spans, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	patience := time.AfterFunc(refillPatience, cancel)
@@ -90,7 +95,11 @@ func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, slice pane
 	}
 	copied := map[plan.Source]pane.Spans{}
 	var it chunkenc.Iterator
-	err := scan(ctx, a.opts.Raw, evaluate.Select(a.sourceLabels, sources), storage.SelectHints{Start: slice.From, End: slice.To}, func(series storage.Series) error {
+	selectors := evaluate.Select(a.sourceLabels, sources)
+	for i := range selectors {
+		selectors[i] = slices.Concat(plan.MatchMetrics(metrics), selectors[i])
+	}
+	err := scan(ctx, a.opts.Raw, selectors, storage.SelectHints{Start: slice.From, End: slice.To}, func(series storage.Series) error {
 		patience.Stop()
 		defer patience.Reset(refillPatience)
 		it = series.Iterator(it)

@@ -18,6 +18,7 @@ import (
 // Config is an agent's flags.
 type Config struct {
 	Memory       units.Base2Bytes `default:"48MiB" help:"Summary memory. A plan that reserves more on this agent is refused."`
+	Disk         units.Base2Bytes `default:"4GiB" help:"Disk space for samples past the two days that every agent keeps. A plan that needs more on this agent is refused."`
 	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes. SIGHUP reads it again."`
 	ScrapeBuffer units.Base2Bytes `help:"Disk space in which scrapes wait while writes fail (default 256MiB). Past it the oldest are dropped."`
 	Replicas     replicas.Labels  `embed:""`
@@ -27,7 +28,7 @@ type Config struct {
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	syncer, ok := raw.(interface{ Syncs() bool })
 	a := New(Options{
-		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), Account: n.Memory,
+		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), DiskBudget: int64(cfg.Disk), Account: n.Memory,
 		Disk: Folder{Path: n.Dir, Log: n.Log},
 		Raw:  raw, Foreign: ok && !syncer.Syncs(),
 		Enrol: func(ctx context.Context, request controlapi.EnrolRequest) (controlapi.EnrolReply, error) {

@@ -168,7 +168,7 @@ func (h *host) boot() {
 	ctx, cancel := context.WithCancel(l.alive)
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
-		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Log: slog.New(slog.DiscardHandler),
+		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Log: slog.New(slog.DiscardHandler),
 		Machine: h.machine,
 		Clock:   func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:    h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),

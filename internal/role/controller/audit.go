@@ -42,7 +42,9 @@ type auditor struct {
 }
 
 type counted struct {
-	span    pane.Span
+	span pane.Span
+	// metrics, unless empty, are all that was counted.
+	metrics []string
 	samples int
 }
 
@@ -85,6 +87,7 @@ type audit struct {
 	copy   rules.Copy
 	// reach is the oldest time that plans read.
 	reach int64
+	keep  plan.Keep
 }
 
 // run audits one source. A source that cannot be audited waits for its next turn: other checks report what is down.
@@ -96,7 +99,7 @@ func (a *auditor) run(ctx context.Context) error {
 		var planned bool
 		if one.reach, planned = s.Reach(a.now()); planned {
 			one.labels, one.source = s.Catalog().SourceLabels, a.next(s)
-			one.copy = s.CopyOf(one.source)
+			one.copy, one.keep = s.CopyOf(one.source), s.Keep()
 		}
 	})
 	if !one.copy.Direct {
@@ -113,7 +116,7 @@ func (a *auditor) run(ctx context.Context) error {
 func (a audit) check(ctx context.Context) error {
 	// A span that was still filling could hide a surplus behind the samples that reach the agent between the two counts.
 	end := a.now() - 3*inFlight.Milliseconds()
-	recent, err := a.count(ctx, pane.Span{From: end - auditSpan, To: end})
+	recent, err := a.count(ctx, counted{span: pane.Span{From: end - auditSpan, To: end}})
 	if err != nil {
 		return err
 	}
@@ -138,7 +141,7 @@ func (a audit) check(ctx context.Context) error {
 // checkDirect gives a source back to its agent if only that has written it lately, and notices if its history grows.
 func (a audit) checkDirect(ctx context.Context, recent counted) error {
 	if was, ok := a.counted[a.source]; ok {
-		now, err := a.count(ctx, was.span)
+		now, err := a.count(ctx, was)
 		if err == nil && now.samples > was.samples {
 			a.direct.remark.CompareAndSwap(0, a.now())
 		} else if err != nil && !wire.Is(err, wire.TooLarge) {
@@ -147,7 +150,7 @@ func (a audit) checkDirect(ctx context.Context, recent counted) error {
 		delete(a.counted, a.source)
 	}
 	if a.copy.Name != "" {
-		if held, err := a.ask(ctx, recent.span); err == nil && held.Samples >= recent.samples {
+		if held, err := a.ask(ctx, recent); err == nil && held.Samples >= recent.samples {
 			return a.do(ctx, func(ch *rules.Change) { ch.ReleaseDirect([]plan.Source{a.source}) })
 		}
 	}
@@ -159,8 +162,14 @@ func (a audit) checkDirect(ctx context.Context, recent counted) error {
 }
 
 // olderThan picks a span before a recent one, at random. For a source of few series it is all that plans read.
-func (a audit) olderThan(recent counted) pane.Span {
+func (a audit) olderThan(recent counted) (older counted) {
 	span := pane.Span{From: a.reach + time.Hour.Milliseconds(), To: recent.span.From} // agents keep a margin of their own
+	// Agents keep only some metrics for a long plan, so half the audits are of those, and half of the time that has all.
+	if len(a.keep.Metrics) > 0 && a.random.IntN(2) == 0 {
+		older.metrics = a.keep.Metrics
+	} else {
+		span.From = max(span.From, a.now()-a.keep.All)
+	}
 	length := auditSpan
 	if recent.samples > 0 { // a source that has ended may have had any number of series
 		length = max(length, auditSpan*auditSamples/int64(recent.samples))
@@ -169,25 +178,26 @@ func (a audit) olderThan(recent counted) pane.Span {
 		span.From += a.random.Int64N(spare)
 		span.To = span.From + length
 	}
-	return span
+	older.span = span
+	return older
 }
 
-func (a audit) count(ctx context.Context, span pane.Span) (counted, error) {
-	samples, err := evaluate.Count(ctx, a.raw, a.labels, []plan.Source{a.source}, span, math.MaxInt)
-	return counted{span, samples}, err
+func (a audit) count(ctx context.Context, of counted) (_ counted, err error) {
+	of.samples, err = evaluate.Count(ctx, a.raw, a.labels, []plan.Source{a.source}, of.span, math.MaxInt, plan.MatchMetrics(of.metrics)...)
+	return of, err
 }
 
-func (a audit) ask(ctx context.Context, span pane.Span) (pull.CountReply, error) {
+func (a audit) ask(ctx context.Context, of counted) (pull.CountReply, error) {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
 	return pull.AgentCount.Call(schedule.With(ctx, schedule.Background), a.node.Transport, wire.Peer{ID: a.copy.Agent, URL: a.copy.URL},
-		pull.CountRequest{Member: a.copy.Name, Source: pull.Owned{Source: a.source, Epoch: a.copy.Epoch}, Span: span})
+		pull.CountRequest{Member: a.copy.Name, Source: pull.Owned{Source: a.source, Epoch: a.copy.Epoch}, Span: of.span, Metrics: of.metrics})
 }
 
 // surplus reports whether the store had samples that the agent lacks without knowing it, even some time later.
 func (a audit) surplus(ctx context.Context, stored counted) (bool, error) {
 	lacks := func() (bool, error) {
-		held, err := a.ask(ctx, stored.span)
+		held, err := a.ask(ctx, stored)
 		return err == nil && held.Whole && held.Samples < stored.samples, err
 	}
 	if stored.samples == 0 {

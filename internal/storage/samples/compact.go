@@ -43,14 +43,14 @@ func (s *Store) compact(ctx context.Context, c *compaction, w *segmentWriter) {
 	defer close(c.done)
 	defer c.cancel()
 	defer release(c.inputs)
-	merged, err := rewrite(ctx, w, c.inputs[0].partition(), c.inputs, newHead())
+	merged, err := rewrite(ctx, w, c.inputs[0].partition(), c.inputs, newHead(), nil)
 
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	if s.compaction = nil; err != nil {
 		return
 	}
-	if at := slices.Index(s.segments, c.inputs[0]); at < 0 { // trimmed, or the store is closed
+	if at := slices.Index(s.segments, c.inputs[0]); at < 0 { // trimmed or thinned, or the store is closed
 		discard([]*segment{merged})
 	} else {
 		s.mu.Lock()

@@ -41,7 +41,7 @@ func (s *Store) flush() error {
 		var segment *segment
 		w, err := s.createSegment(out)
 		if err == nil {
-			segment, err = rewrite(context.Background(), w, partition, inputs, s.head)
+			segment, err = rewrite(context.Background(), w, partition, inputs, s.head, nil)
 		}
 		if err != nil {
 			discard(written)
@@ -93,12 +93,16 @@ func mergeable(all []*segment, size, limit int64) []*segment {
 }
 
 // rewrite writes one segment that holds the inputs and the head's samples in the partition.
-func rewrite(ctx context.Context, w *segmentWriter, partition int64, inputs []*segment, head *head) (*segment, error) {
+// Unless keep is nil, it has only the series that pass it.
+func rewrite(ctx context.Context, w *segmentWriter, partition int64, inputs []*segment, head *head, keep func(Key) bool) (*segment, error) {
 	span := partitionSpan(partition)
 	view := Snapshot{span: span, segments: inputs, head: head, batches: head.batches}
 	var run Run
 	var encoder chunkEncoder
 	err := view.Scan(ctx, "", span, func(series *Series) error {
+		if keep != nil && !keep(series.key) {
+			return nil
+		}
 		if len(series.pieces) == 1 && len(series.recent) == 0 {
 			chunk, err := series.pieces[0].bytes()
 			if err == nil {

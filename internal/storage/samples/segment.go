@@ -55,6 +55,8 @@ type segment struct {
 	refs atomic.Int32
 	// pinned is set, under Store.writing, once a manifest may name the segment. Only a later Sync deletes it.
 	pinned bool
+	// only is set, under Store.writing, once the segment is known to have no other metrics.
+	only []string
 	// synced is set under Store.syncing.
 	synced bool
 }

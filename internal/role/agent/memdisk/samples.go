@@ -115,9 +115,14 @@ func (s store) Note() (note []byte) {
 	return note
 }
 
-func (s store) Trim(before int64) error {
+func (s store) Trim(before int64) error { return s.Thin(before, nil) }
+
+func (s store) Thin(before int64, metrics []string) error {
 	return s.disk.change("trim samples", s.whole(func() {
 		for key, series := range s.disk.held {
+			if slices.Contains(metrics, series.Labels.Get("__name__")) {
+				continue
+			}
 			from, _ := rawclient.Find(series.Samples, before)
 			s.disk.held[key] = rawclient.Series{Labels: series.Labels, Samples: series.Samples[from:]}
 		}

@@ -10,8 +10,6 @@ import (
 
 const (
 	hour = Age(time.Hour / time.Millisecond)
-	// minHorizon covers a day of history under a day-long window.
-	minHorizon = 50 * hour
 	// slack covers the steps in which Age advances, and samples stamped ahead of the clock.
 	slack = hour
 	// checkEvery is how often a member's markers are looked for.
@@ -24,18 +22,19 @@ const (
 	maxRetired = 1000
 )
 
-// horizon is how far back any generation in use can look.
-func (s *State) horizon() Age {
-	horizon := minHorizon
+// Keep returns the history that the generations in use depend on.
+func (s *State) Keep() plan.Keep {
+	var plans []*plan.Plan
 	for _, number := range []uint64{s.Basis().Active, s.Basis().Staged, s.head.Catalog.Outgoing()} {
 		if g := s.generations[number]; g != nil {
-			for _, summary := range g.Plan.Summaries {
-				horizon = max(horizon, Age(summary.History+summary.Reach))
-			}
+			plans = append(plans, g.Plan)
 		}
 	}
-	return horizon + slack
+	return plan.KeepFor(plans...)
 }
+
+// horizon is how far back any generation in use can look. It is at least a day of history under a day-long window.
+func (s *State) horizon() Age { return Age(s.Keep().Longest) + slack }
 
 // Grow adds to the cluster's age, unless another leader has done so since it was from.
 func (c *Change) Grow(from Age, elapsed time.Duration) {

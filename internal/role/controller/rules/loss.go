@@ -14,8 +14,6 @@ const (
 	second = int64(time.Second / time.Millisecond)
 	// lastGasp is how long after it stopped answering the controller a machine may still have taken writes.
 	lastGasp = 600 * second
-	// agentsKeep is how much of their samples all agents hold.
-	agentsKeep = 50 * 3600 * second
 	// maxWarnings bounds the losses that are only warned of. The oldest go first.
 	maxWarnings = 32
 )
@@ -153,7 +151,7 @@ func (s *State) Debtors(loss plan.Loss) (members []string) {
 func (c *Change) Settle(loss plan.Loss, silent int) {
 	losses := slices.Clone(c.head.Catalog.Losses)
 	i := slices.IndexFunc(losses, loss.Is)
-	switch oldest := loss.Noticed - agentsKeep; {
+	switch oldest := loss.Noticed - plan.AgentsKeep; {
 	case i < 0:
 		return
 	case silent > 0 && loss.State != plan.Covered:
