@@ -400,6 +400,9 @@ func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 		h.Coverage.Problem = problem.Message + "; a larger plan is being made, see terrace status"
 	case problem != nil:
 		h.Coverage.Problem = problem.Message
+	case l.forgotten != 0 && l.history(c.through).Empty():
+		h.Coverage.Problem = fmt.Sprintf("the catalog does not know every source with samples up to %s, so a window that reaches back there is read from raw",
+			time.UnixMilli(min(l.forgotten, c.through)).UTC().Format(time.RFC3339))
 	case !h.whole:
 		h.Coverage.Problem = fmt.Sprintf("the summary is being built (%.0f%% done)", 100*progress) + adviceToWait
 	}
