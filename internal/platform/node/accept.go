@@ -14,8 +14,9 @@ const (
 	connectionBytes = 20 << 10
 	// usualHeaderBytes arrive without a further charge.
 	usualHeaderBytes = 8 << 10
-	// headerCopies allows for the garbage of a line's buffer, which the server grows by a quarter at a time.
-	headerCopies = 8
+	// headerCopies lets in only a few very long headers at once. The server grows a line's buffer by a quarter at a time,
+	// which leaves five times its size in garbage, in pieces that are too large for the gaps in a full heap.
+	headerCopies = 32
 )
 
 // chargedListener charges for connections, and for headers as they arrive: until those are whole there is no request
