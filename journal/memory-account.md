@@ -56,7 +56,7 @@ On a shared 32-core AMD EPYC, with other work running.
 
 | Case | Before | After |
 |---|---|---|
-| 400 stalled readers, engine with a ceiling of 832 MiB | 2,462 MiB | STALLED |
+| 400 stalled readers, engine with a ceiling of 832 MiB | 2,462 MiB | 709 MiB, with 684 in status |
 | That `count_values` | Over 8 GiB | A 503 within a second, at 16 MiB |
 | 1,000 new source names a request, one agent | 503s from 183,000 | No 503 up to 240,000, where the run ended: 1.1 s a request, and a peak of 566 MiB |
 | 500 series over 6 hours, one wide graph in 55 requests, 2,750 requests in turn to each build: median of three rounds, ms | 0.95, 0.79, 0.81 | 1.02, 0.87, 0.87 |
