@@ -87,7 +87,8 @@ func (c *queryCommand) Run(ctx context.Context) error {
 	}
 	// A collection takes a quarter of the cores, and its delay would be timed as the engines'.
 	debug.SetGCPercent(400)
-	load.Reserve(2*runtime.GOMAXPROCS(0), 2<<20)
+	// A graph of every service takes about 1 MiB for each hour, up to 24.
+	load.Reserve(2*runtime.GOMAXPROCS(0), (2+int(min(c.Longest.Hours(), 24)))<<20)
 	config.Client = load.NewClient().Balanced(config.Engines, c.Silence)
 	defer config.Client.Close()
 	if len(c.Steps) > 0 {

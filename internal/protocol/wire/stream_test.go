@@ -13,7 +13,7 @@ import (
 )
 
 func TestAStreamBeginsEarlyAndIsWholeOrFails(t *testing.T) {
-	method, item := Stream[bool, []byte, string]{Name: Ping.Name}, bytes.Repeat([]byte{7}, worthSending)
+	method, item := Stream[bool, []byte, string](Ping), bytes.Repeat([]byte{7}, worthSending)
 	for _, fails := range []bool{false, true} {
 		mux, arriving := http.NewServeMux(), make(chan struct{})
 		method.Handle(HTTPServer{mux}, func(_ context.Context, fails bool, send func([]byte) error) (string, error) {
