@@ -4,6 +4,4 @@ package link
 
 func socketState(uintptr) state { return state{} }
 
-func limitUnsent(uintptr, int) {}
-
 func useBBR(uintptr) {}

@@ -21,8 +21,9 @@ const (
 	longTrial = 1 << 20
 	// far is a round trip over which the congestion window, and not the line, sets the pace.
 	far = 2 * time.Millisecond
-	// trialBuffer is what the kernel may hold unsent during a trial. By default it takes megabytes, however slow the link.
-	trialBuffer = 64 << 10
+	// trialBuffer is asked for as the send buffer, and Linux doubles it. That fills any near link. By default the kernel and
+	// the queues on the way take megabytes before a write waits, and a slow link would have to carry them all.
+	trialBuffer = 192 << 10
 	// restedBytes is how many bytes of a failed trial earn a second without one. A tunnel's buffers take megabytes before they fill.
 	restedBytes = 32 << 10
 )
@@ -76,7 +77,9 @@ func Try(ctx context.Context) *Trial {
 	if r, _ := records.Get(addressOf(t.conn)); r.trusted {
 		t.spare = trustedGrace
 	}
-	control(t.conn, func(fd uintptr) { limitUnsent(fd, trialBuffer) })
+	if tcp, ok := t.conn.(*net.TCPConn); ok {
+		_ = tcp.SetWriteBuffer(trialBuffer) // Without it, a trial only takes longer to fail.
+	}
 	return t
 }
 
@@ -96,22 +99,17 @@ func (t *Trial) Time(bytes int, write func() error) error {
 
 // fail does not hold one failure against a client, which may only have been busy.
 func (t *Trial) fail() {
-	control(t.conn, func(fd uintptr) { limitUnsent(fd, 0) })
 	address := addressOf(t.conn)
 	r, _ := records.Get(address)
 	r.trusted, r.failedAfter, r.slowUntil = false, t.sent, time.Now().Add(r.rest)
-	r.rest = min(2*r.rest+100*time.Millisecond, time.Duration(t.sent)*time.Second/restedBytes)
+	r.rest = min(4*r.rest+500*time.Millisecond, time.Duration(t.sent)*time.Second/restedBytes)
 	records.Put(address, r, 1)
 }
 
 // End ends the trial.
 func (t *Trial) End() {
-	if !t.KeepsUp() {
-		return
-	}
-	control(t.conn, func(fd uintptr) { limitUnsent(fd, 0) })
 	address := addressOf(t.conn)
-	if r, _ := records.Get(address); t.sent > max(r.failedAfter, longTrial) {
+	if r, _ := records.Get(address); t.KeepsUp() && t.sent > max(r.failedAfter, longTrial) {
 		records.Put(address, record{trusted: true}, 1)
 	}
 }
