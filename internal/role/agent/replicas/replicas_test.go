@@ -320,7 +320,7 @@ func TestRandomPairsKeepThePromises(t *testing.T) {
 			}
 			// A gap of over two intervals is allowed only if no replica scraped in the middle of it.
 			require.False(t, s.T-before.T > 2*interval && slices.ContainsFunc(all, func(o rawclient.Sample) bool {
-				return o.T > before.T+interval && o.T <= before.T+2*interval && o.T < s.T-interval/2
+				return o.T > before.T+interval && o.T <= before.T+2*interval
 			}), "seed %d: a gap from %v to %v", seed, before, s)
 		}
 		require.LessOrEqual(t, crowded, 5, "seed %d: samples of two replicas lie side by side", seed)
