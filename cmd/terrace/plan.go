@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 
@@ -24,8 +25,16 @@ type planCommands struct {
 	Suggest  suggestCommand  `cmd:"" help:"Print a query file of the queries that fell to raw and that summaries could serve."`
 }
 
-func readQueries(paths []string) ([]plan.Query, error) {
-	read, err := importer.Read(paths...)
+// importFlags say how dashboards are read.
+type importFlags struct {
+	ScrapeInterval time.Duration `placeholder:"DURATION" help:"The scrape interval that Grafana's data source is set to, if no provisioning file among the paths gives it (default: 15s)."`
+}
+
+func (f importFlags) readQueries(paths []string) ([]plan.Query, error) {
+	if f.ScrapeInterval < 0 || f.ScrapeInterval%time.Second != 0 {
+		return nil, fmt.Errorf("--scrape-interval is %v; give whole seconds, such as 30s or 1m", f.ScrapeInterval)
+	}
+	read, err := importer.Options{ScrapeInterval: f.ScrapeInterval}.Read(paths...)
 	for _, note := range read.Notes {
 		progress("note: %s", note)
 	}
@@ -36,12 +45,13 @@ type checkCommand struct {
 	URL      string `placeholder:"URL" help:"Plan for the running cluster that this engine belongs to, unless --topology is given."`
 	Topology string `placeholder:"FILE" help:"Plan for the fleet that this topology file or fleet description describes. With neither flag: 40,000 agents, 160 aggregators and 12 engines."`
 	accessFlags
+	importFlags
 	JSON  bool     `help:"Print JSON."`
 	Paths []string `arg:"" name:"path" help:"Query files, Grafana dashboards, rule files or folders of them."`
 }
 
 func (c checkCommand) Run(ctx context.Context) error {
-	queries, err := readQueries(c.Paths)
+	queries, err := c.readQueries(c.Paths)
 	if err != nil {
 		return err
 	}
@@ -113,11 +123,12 @@ func sayHowServed(planned admin.Planned) error {
 
 type installCommand struct {
 	engineFlags
+	importFlags
 	Paths []string `arg:"" name:"path" help:"Query files, Grafana dashboards, rule files or folders of them."`
 }
 
 func (c installCommand) Run(ctx context.Context) error {
-	queries, err := readQueries(c.Paths)
+	queries, err := c.readQueries(c.Paths)
 	if err != nil {
 		return err
 	}

@@ -35,6 +35,7 @@ const (
 // upCommand keeps each flag for the next run in the same directory, unless it is tagged once.
 type upCommand struct {
 	supervisorFlags
+	importFlags
 	Queries     []string `once:"" sep:"none" placeholder:"PATH" help:"Query file, Grafana dashboard, rule file or folder of them. May be repeated."`
 	Agents      int      `placeholder:"N" help:"Number of agents (default: 3)."`
 	Aggregators int      `placeholder:"N" help:"Number of aggregators (default: 2)."`
@@ -160,7 +161,7 @@ func (c *upCommand) certify(processes []*launch.Process) error {
 
 func (c *upCommand) queries() (queries []plan.Query, err error) {
 	if len(c.Queries) > 0 {
-		if queries, err = readQueries(c.Queries); err != nil {
+		if queries, err = c.readQueries(c.Queries); err != nil {
 			return nil, err
 		}
 	}

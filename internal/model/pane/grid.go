@@ -12,6 +12,9 @@ func DefaultGrid() Grid { return Grid{15_000, 20_000} }
 // CoarseStep is the step of a day's graph. A new generation builds the panes at its multiples before the others.
 const CoarseStep = 60_000
 
+// StartSlack is how much further back than its history a summary is kept, because a range's start is aligned down to its step.
+func StartSlack(history int64) int64 { return min(max(history/12, 5*60_000), 60*60_000) }
+
 // Floor returns the newest grid time at or before t.
 func (g Grid) Floor(t int64) int64 {
 	floor := int64(math.MinInt64)
@@ -64,3 +67,11 @@ func (g Grid) Coarse(spans Spans) Spans {
 }
 
 func mod(t, step int64) int64 { return (t%step + step) % step }
+
+// CommonStep returns the longest step that divides both a and b.
+func CommonStep(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}

@@ -87,6 +87,8 @@ type Query struct {
 	Records string `json:"records,omitempty"`
 	// GraphOnly marks a dashboard's target that is never sent as an instant query.
 	GraphOnly bool `json:"graph_only,omitempty"`
+	// Unplanned says which of its requests have no form. Such a query is never reported as served from summaries alone.
+	Unplanned string `json:"unplanned,omitempty"`
 	// Skipped says why the expression could not be read. Such a query is reported, and served from raw.
 	Skipped string `json:"skipped,omitempty"`
 }

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -10,6 +11,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
+// maxFactor is the coarsest "Resolution" that Grafana offered.
+const maxFactor = 10
+
 // dashboard reads one Grafana dashboard. It is lenient: these files come from many versions and generators.
 type dashboard struct {
 	*reader
@@ -17,17 +21,40 @@ type dashboard struct {
 	vars  variables
 	// plugins maps the variables and import inputs that choose a data source to the type they choose from.
 	plugins map[string]string
+	// chosen maps such variables to the data source that they were saved with.
+	chosen map[string]string
 	// adHoc are the labels of the dashboard's saved ad hoc filters.
 	adHoc []string
 	// queried are the variables whose options come from a data source.
-	queried []value
+	queried []queried
+	// groupings are the choices of a "Group by" variable, with the saved one first.
+	groupings [][]string
+	// library has the library panels that were exported with the dashboard, by uid.
+	library map[string]value
+	// time has what the dashboard's time settings mean for all of its queries.
+	time timing
+}
+
+// queried is a query variable, and the variables that its query may use.
+type queried struct {
+	spec value
+	vars variables
+}
+
+func (r *reader) newDashboard(title string) *dashboard {
+	return &dashboard{reader: r, title: cmp.Or(title, "dashboard"), vars: variables{}, plugins: map[string]string{}, chosen: map[string]string{}, library: map[string]value{}}
 }
 
 func (r *reader) readDashboard(root value) {
-	if r.panels == nil {
-		r.panels = map[string]asking{}
+	d := r.newDashboard(root.get("title").text())
+	if settings := root.get("timeSettings"); settings.isMap() {
+		d.readTime(settings.get("timezone").text(), slices.Concat([]value{settings}, settings.get("quickRanges").items()))
+	} else {
+		d.readTime(root.get("timezone").text(), slices.Concat([]value{root.get("time")}, root.get("timepicker", "quick_ranges").items()))
 	}
-	d := &dashboard{reader: r, title: cmp.Or(root.get("title").text(), "dashboard"), vars: variables{}, plugins: map[string]string{}}
+	for _, element := range slices.Concat(root.get("__elements").values(), root.get("__elements").items()) {
+		d.library[element.get("uid").text()] = element.get("model")
+	}
 	for _, input := range root.get("__inputs").items() {
 		if name := input.get("name").text(); input.get("type").text() == "constant" {
 			d.vars[name] = variable{options: []string{input.get("value").text()}, fixed: true}
@@ -38,16 +65,44 @@ func (r *reader) readDashboard(root value) {
 	for _, v := range root.get("templating", "list").items() {
 		d.readVariable(v.get("type").text(), v)
 	}
-	for _, v := range root.get("variables").items() {
+	d.readVariablesV2(root.get("variables"))
+	d.readPanels(root)
+	outer, scopes := d.vars, map[string]variables{}
+	d.readLayout(root.get("layout"), scopes)
+	for _, element := range root.get("elements").entries() {
+		if d.vars = scopes[element.key.text()]; d.vars == nil {
+			d.vars = outer
+		}
+		d.readElement(element.value)
+	}
+	for _, q := range d.queried {
+		d.vars = q.vars
+		d.readDropDown(q.spec)
+	}
+}
+
+func (d *dashboard) readVariablesV2(list value) {
+	for _, v := range list.items() {
 		d.readVariable(strings.ToLower(strings.TrimSuffix(v.get("kind").text(), "Variable")), v.get("spec"))
 	}
-	d.readPanels(root)
-	for _, element := range root.get("elements").values() {
-		d.readElement(element)
+}
+
+// readLayout finds the variables that each element of schema v2 sees: a row or a tab may have its own.
+func (d *dashboard) readLayout(layout value, scopes map[string]variables) {
+	outer, spec := d.vars, layout.get("spec")
+	if own := spec.get("variables"); own.isList() {
+		d.vars = maps.Clone(outer)
+		d.readVariablesV2(own)
 	}
-	for _, spec := range d.queried {
-		d.readDropDown(spec)
+	if spec.has("element") {
+		scopes[spec.get("element", "name").text()] = d.vars
 	}
+	for _, key := range []string{"layout", "rows", "tabs", "items", "elements"} {
+		for _, inner := range spec.get(key).list() {
+			d.readLayout(inner, scopes)
+		}
+	}
+	d.vars = outer
 }
 
 var (
@@ -61,11 +116,21 @@ func (d *dashboard) readVariable(kind string, spec value) {
 	name, query := spec.get("name").text(), spec.get("query").text()
 	v := variable{multi: spec.get("multi").isTrue() || spec.get("includeAll").isTrue()}
 	for _, current := range spec.get("current", "value").list() {
-		v.options = append(v.options, current.text())
+		// A variable that has never been given a value is saved with an empty one.
+		if current.text() != "" {
+			v.options = append(v.options, current.text())
+		}
 	}
 	switch kind {
 	case "datasource":
 		d.plugins[name] = cmp.Or(spec.get("pluginId").text(), query)
+		d.chosen[name] = spec.get("current", "value").text()
+		return
+	case "groupby":
+		d.groupings = append(d.groupings, v.options)
+		for _, option := range spec.get("options").items() {
+			d.groupings = append(d.groupings, []string{option.get("value").text()})
+		}
 		return
 	case "adhoc":
 		for _, filter := range slices.Concat(spec.get("filters").items(), spec.get("baseFilters").items()) {
@@ -73,10 +138,12 @@ func (d *dashboard) readVariable(kind string, spec value) {
 		}
 		return
 	case "query":
-		d.queried = append(d.queried, spec)
+		d.queried = append(d.queried, queried{spec, d.vars})
 	case "constant":
 		// An exported constant takes its value on import, so the file's is only a suggestion.
-		v.fixed, v.options = !reference.MatchString(query), append([]string{query}, v.options...)
+		if v.fixed = !reference.MatchString(query); query != "" || len(v.options) == 0 {
+			v.options = append([]string{query}, v.options...)
+		}
 	case "textbox", "text":
 		v.free, v.options = true, append(v.options, query)
 	case "custom", "interval":
@@ -94,12 +161,12 @@ func (d *dashboard) readVariable(kind string, spec value) {
 	var options []string
 	for i, option := range v.options {
 		if strings.HasPrefix(option, "$__auto") || kind == "interval" && option == "auto" {
-			if option = ""; i == 0 {
-				steps, _ := strconv.Atoi(spec.get("auto_count").text())
-				option = autoInterval(steps, spec.get("auto_min").text())
+			if i > 0 {
+				continue
 			}
+			option = autoInterval(int(spec.get("auto_count").number()), spec.get("auto_min").text())
 		}
-		if option != "" && option != "$__all" && len(options) <= maxChoices && !slices.Contains(options, option) {
+		if (option != "" || kind == "custom" || kind == "constant") && option != "$__all" && len(options) <= maxChoices && !slices.Contains(options, option) {
 			options = append(options, option)
 		}
 	}
@@ -114,7 +181,11 @@ func (d *dashboard) readPanels(parent value) {
 	for _, panel := range slices.Concat(parent.get("rows").items(), parent.get("panels").items()) {
 		d.readPanels(panel)
 		if panel.get("libraryPanel").isMap() && !panel.has("targets") {
-			d.skipLibraryPanel(panel)
+			if model := d.library[panel.get("libraryPanel", "uid").text()]; model.isMap() {
+				panel = model
+			} else {
+				d.skipLibraryPanel(panel)
+			}
 		}
 		for _, target := range panel.get("targets").items() {
 			source := target.get("datasource")
@@ -122,7 +193,7 @@ func (d *dashboard) readPanels(parent value) {
 			if outer := panel.get("datasource"); source.isNull() || d.plugin(source) == "" && d.plugin(outer) != "datasource" {
 				source = outer
 			}
-			d.readTarget(panel, panel, target, target.get("refId").text(), d.plugin(source))
+			d.readTarget(panel, panel, target, target.get("refId").text(), d.plugin(source), source)
 		}
 	}
 }
@@ -139,12 +210,13 @@ func (d *dashboard) readElement(element value) {
 		if kind := query.get("kind").text(); kind != "DataQuery" {
 			plugin = kind
 		}
-		d.readTarget(panel, panel.get("data", "spec", "queryOptions"), query.get("spec"), item.get("spec", "refId").text(), plugin)
+		source := cmp.Or(query.get("datasource", "name"), item.get("spec", "datasource"))
+		d.readTarget(panel, panel.get("data", "spec", "queryOptions"), query.get("spec"), item.get("spec", "refId").text(), plugin, source)
 	}
 }
 
 func (d *dashboard) skipLibraryPanel(panel value) {
-	d.note(panel, "skipped library panel %q: its queries are not in this file; export the dashboard with it unlinked",
+	d.note(panel, "skipped library panel %q: its queries are not in this file; export the dashboard for another instance, or unlink the panel",
 		cmp.Or(panel.get("libraryPanel", "name").text(), panel.get("title").text()))
 }
 
@@ -163,7 +235,7 @@ func (d *dashboard) plugin(source value) string {
 	return ""
 }
 
-func (d *dashboard) readTarget(panel, options, target value, refID, plugin string) {
+func (d *dashboard) readTarget(panel, options, target value, refID, plugin string, source value) {
 	title := cmp.Or(strings.TrimSpace(panel.get("title").text()), strings.TrimSpace("panel "+panel.get("id").text()))
 	q := plan.Query{Name: d.title + " / " + title, Expr: strings.TrimSpace(target.get("expr").text()), Filters: slices.Clone(d.adHoc)}
 	if refID != "" {
@@ -176,31 +248,28 @@ func (d *dashboard) readTarget(panel, options, target value, refID, plugin strin
 		}
 		return
 	}
-	t := timing{
-		panelMin: d.interval(options.get("interval").text()),
-		stepMin:  d.interval(target.get("interval").text()),
-		instant:  target.get("instant").isTrue(),
-	}
-	t.stepIsRate = strings.Contains(target.get("interval").text(), "__rate_interval")
-	t.points, _ = strconv.ParseInt(options.get("maxDataPoints").text(), 10, 32)
-	t.factor, _ = strconv.ParseInt(target.get("intervalFactor").text(), 10, 8)
-	q.GraphOnly = !t.instant
-	dropped, err := expand(&q, d.vars, t)
-	if err != nil {
-		q = plan.Query{Name: q.Name, Expr: q.Expr, Skipped: err.Error()}
-	} else if dropped != nil {
-		d.note(target, "%q is planned for only some values of its variables: %v", q.Name, dropped)
-	}
-	d.add(q, target.get("expr"))
-	d.panels[d.Queries[len(d.Queries)-1].Name] = asking{d.vars, t}
+	t, minStep := d.time, target.get("interval").text()
+	t.panelMin, t.stepMin = d.interval(options.get("interval").text()), d.interval(minStep)
+	t.stepIsRate, t.stepIsInterval = strings.Contains(minStep, "__rate_interval"), strings.Contains(minStep, "__interval")
+	t.points, t.factor = options.get("maxDataPoints").number(), min(target.get("intervalFactor").number(), maxFactor)
+	t.instant = target.get("instant").isTrue()
+	q.Unplanned = t.override(d.saved(options.get("timeFrom").text()), d.saved(options.get("timeShift").text()))
+	d.addTarget(q, target.get("expr"), t, source)
 }
 
-// interval reads a minimum interval, with a variable at its saved value. It returns 0 if there is none.
+// saved returns a setting with its variables at their saved values.
+func (d *dashboard) saved(text string) string {
+	return substitute(text, func(name string) (string, bool) {
+		if options := d.vars[name].options; len(options) > 0 {
+			return options[0], true
+		}
+		return "", false
+	})
+}
+
+// interval reads a minimum interval. It returns 0 if there is none.
 func (d *dashboard) interval(text string) int64 {
-	if match := reference.FindStringSubmatch(text); match != nil && len(d.vars[nameOf(match)].options) > 0 {
-		text = d.vars[nameOf(match)].options[0]
-	}
-	text = strings.Trim(text, "<> ")
+	text = strings.Trim(d.saved(text), "<> ")
 	if _, err := strconv.Atoi(text); err == nil {
 		text += "s"
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
+	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -124,6 +126,14 @@ func (v value) text() string {
 		return ""
 	}
 	return v.node.Value
+}
+
+// number returns the whole part of a count, which generators also write as 500.0 or 5e2. It is 0 for anything else.
+func (v value) number() int64 {
+	if n, err := strconv.ParseFloat(strings.TrimSpace(v.text()), 64); err == nil && n >= 1 && n <= math.MaxInt32 {
+		return int64(n)
+	}
+	return 0
 }
 
 func (v value) items() []value {

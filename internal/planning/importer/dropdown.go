@@ -22,6 +22,9 @@ const narrowHistory = fragment.WidePresence + 5*minute
 // reads the answer straight from its index.
 var labelValues = regexp.MustCompile(`(?s)^label_values\((.+),\s*([^,{}]+)\)$`)
 
+// queryResult matches the variable query that lists the series of an instant query, such as the busiest ten.
+var queryResult = regexp.MustCompile(`(?s)^query_result\((.+)\)$`)
+
 // expandDropDown is expand for a query that matches labelValues.
 func expandDropDown(q *plan.Query, vars variables) (dropped, err error) {
 	match := labelValues.FindStringSubmatch(q.Expr)
@@ -51,13 +54,22 @@ func expandDropDown(q *plan.Query, vars variables) (dropped, err error) {
 	return dropped, nil
 }
 
-// readDropDown plans a query variable of either schema, if it lists a label's values. All variables must be read.
+// readDropDown plans a query variable of either schema, if it lists a label's values or a query's result. All variables must be read.
 func (d *dashboard) readDropDown(spec value) {
 	query := spec.get("query")
 	text := cmp.Or(query.text(), query.get("query").text(), query.get("spec", "query").text(), query.get("spec", "__legacyStringValue").text())
 	plugin := cmp.Or(query.get("group").text(), d.plugin(spec.get("datasource")))
 	q := plan.Query{Name: d.title + " / $" + spec.get("name").text(), Expr: strings.TrimSpace(text)}
-	if !labelValues.MatchString(q.Expr) || plugin != "" && !promQLPlugin.MatchString(plugin) {
+	if plugin != "" && !promQLPlugin.MatchString(plugin) {
+		return
+	}
+	if match := queryResult.FindStringSubmatch(q.Expr); match != nil {
+		t := d.time
+		t.instant, q.Expr, q.DropDown = true, strings.TrimSpace(match[1]), true
+		d.addTarget(q, query, t, spec.get("datasource"))
+		return
+	}
+	if !labelValues.MatchString(q.Expr) {
 		return
 	}
 	if _, err := expandDropDown(&q, d.vars); err != nil {

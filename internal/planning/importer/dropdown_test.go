@@ -15,7 +15,7 @@ func TestDropDownsOfADashboard(t *testing.T) {
 		{"name": "bare", "type": "query", "query": "label_values(job)"},
 		{"name": "logs", "type": "query", "datasource": {"type": "loki"}, "query": "label_values({a=\"b\"}, c)"},
 		{"name": "top", "type": "query", "query": "query_result(topk(3, c))"}]}}`)
-	require.Equal(t, []string{"D / $service", "D / $job", "D / $disk", "D / $by"}, names(result))
+	require.Equal(t, []string{"D / $service", "D / $job", "D / $disk", "D / $by", "D / $top"}, names(result))
 	service := result.Queries[0]
 	require.True(t, service.DropDown)
 	require.Equal(t, []string{"job"}, service.Filters)

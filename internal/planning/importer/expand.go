@@ -19,6 +19,8 @@ const (
 	maxChoices = 32
 	// maxSubstitutions ends a chain of variables whose values name each other.
 	maxSubstitutions = 32
+	// unlistedK is planned for where a variable with no listed values says how many series to rank. It serves any lesser k.
+	unlistedK = "100"
 )
 
 // variable is what a file says about one. The zero value is one with a single, unknown value.
@@ -29,6 +31,8 @@ type variable struct {
 	multi, free bool
 	// fixed is set for a constant, and declared for a query file's variable.
 	fixed, declared bool
+	// verbatim is set if values are filled in without Grafana's escaping.
+	verbatim bool
 }
 
 type variables map[string]variable
@@ -48,7 +52,7 @@ var (
 	oneValue   = regexp.MustCompile(`^\^?\(?(?:` + references + `)\)?(?:\(?:[^|]*)?\$?$`)
 	inGrouping = regexp.MustCompile(`(?i)\b(by|without|on|ignoring|group_left|group_right)\s*\([^()]*$`)
 	inWindow   = regexp.MustCompile(`\[\s*$`)
-	parameter  = regexp.MustCompile(`(topk|bottomk|quantile\w*)\s*(?:by\s*\([^()]*\)\s*)?\(\s*$`)
+	parameter  = regexp.MustCompile(`(?:(topk|bottomk)|quantile\w*)\s*(?:(?:by|without)\s*\([^()]*\)\s*)?\(\s*$`)
 	arithmetic = regexp.MustCompile(`(?:[-+*/<>=]|bool)\s*$`)
 	selecting  = regexp.MustCompile(`^(?:\w|\s*[{\[(])`)
 )
@@ -62,6 +66,25 @@ func substitute(text string, lookUp func(name string) (string, bool)) string {
 			return value
 		}
 		return ref
+	})
+}
+
+// fill replaces the references to one variable as Grafana does. Unless a reference names a format, backslashes are
+// doubled, so that a pattern such as \d+ is still valid within a PromQL string.
+func (vars variables) fill(text, name, value string) string {
+	return reference.ReplaceAllStringFunc(text, func(ref string) string {
+		_, format, _ := strings.Cut(strings.TrimRight(ref, "}]"), ":")
+		switch {
+		case nameOf(reference.FindStringSubmatch(ref)) != name:
+			return ref
+		case format == "doublequote":
+			return `"` + strings.ReplaceAll(value, `"`, `\"`) + `"`
+		case format == "singlequote":
+			return `'` + strings.ReplaceAll(value, `'`, `\'`) + `'`
+		case format != "" || vars[name].verbatim:
+			return value
+		}
+		return strings.ReplaceAll(value, `\`, `\\`)
 	})
 }
 
@@ -85,6 +108,9 @@ func expand(q *plan.Query, vars variables, t timing) (dropped, err error) {
 	for _, c := range e.choices {
 		forms := t.forms(c.text)
 		selectors, err := countSelectors(forms)
+		if err == nil && t.summarisesRangeEnds(c.text) {
+			err = errors.New("$__from or $__to is inside an aggregation, so that no two requests need the same summary")
+		}
 		if err != nil {
 			if len(c.filters) > 0 && strings.Contains(err.Error(), "non-empty matcher") {
 				err = errors.New("a selector has only matchers with variables, so it could select any series")
@@ -100,7 +126,7 @@ func expand(q *plan.Query, vars variables, t timing) (dropped, err error) {
 		q.Filters = append(q.Filters, c.filters...)
 		q.AnyWindow = q.AnyWindow || len(t.windows) == 0 && rangeMacro.MatchString(c.text)
 		for _, f := range forms {
-			if !slices.ContainsFunc(q.Forms, func(o plan.Form) bool { return o.Expr == f.Expr && slices.Equal(o.Steps, f.Steps) }) {
+			if !slices.ContainsFunc(q.Forms, sameForm(f)) {
 				q.Forms = append(q.Forms, f)
 			}
 		}
@@ -113,6 +139,10 @@ func expand(q *plan.Query, vars variables, t timing) (dropped, err error) {
 		q.Forms = nil
 	}
 	return e.dropped, nil
+}
+
+func sameForm(f plan.Form) func(plan.Form) bool {
+	return func(o plan.Form) bool { return o.Expr == f.Expr && slices.Equal(o.Steps, f.Steps) }
 }
 
 func countSelectors(forms []plan.Form) (selectors int, err error) {
@@ -173,7 +203,7 @@ func (e *expander) choose(text string, depth int) {
 		e.dropped = cmp.Or(e.dropped, fmt.Errorf("the file gives no values for the variable $%s, which is not in the value of a label matcher", u.name))
 	}
 	for _, value := range values {
-		e.choose(substitute(text, func(name string) (string, bool) { return value, name == u.name }), depth+1)
+		e.choose(e.vars.fill(text, u.name, value), depth+1)
 	}
 }
 
@@ -194,6 +224,8 @@ func (e *expander) values(u use, before, after string) []string {
 		return []string{""} // Extra matchers, of which there are none yet.
 	case selecting.MatchString(after):
 		return nil
+	case parameter.MatchString(before) && parameter.FindStringSubmatch(before)[1] != "":
+		return []string{unlistedK}
 	case parameter.MatchString(before), !u.nested && arithmetic.MatchString(before):
 		return []string{"1"} // A number above the aggregation, so that any value needs the same summaries.
 	}
@@ -212,12 +244,16 @@ func (e *expander) scan(text string) (choice, *use) {
 			op := operator.FindString(left)
 			label := strings.Trim(strings.TrimSuffix(left, op), "\"'` \t\r\n")
 			isFilter := braces > 0 && op != "" && label != "__name__"
+			if match := reference.FindStringSubmatch(label); match != nil && !isMacro(nameOf(match)) {
+				return c, &use{name: nameOf(match), start: at[2], end: at[2] + 1, nested: true}
+			}
+			namesMetric := label == "__name__" || braces > 0 && op == ""
 			var names []string
 			for _, match := range reference.FindAllStringSubmatch(literal, -1) {
 				name := nameOf(match)
 				v, known := e.vars[name]
 				// In other strings, an unknown $name may be a group of label_replace's pattern.
-				if len(v.options) > 0 && (v.fixed || !isFilter) || label == "__name__" && (known || !isMacro(name)) {
+				if len(v.options) > 0 && (v.fixed || !isFilter) || namesMetric && (known || !isMacro(name)) {
 					return c, &use{name: name, start: at[4], end: at[4] + 1, nested: true}
 				}
 				names = append(names, name)

@@ -9,8 +9,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
@@ -35,8 +37,23 @@ type Result struct {
 // errUnrelated marks a file of no kind that holds queries. In a folder it is passed over.
 var errUnrelated = errors.New(`not a query file (which starts with "queries:"), a Grafana dashboard or a Prometheus rule file`)
 
+// exprKey matches the text of a file that may hold queries, even if it cannot be parsed.
+var exprKey = regexp.MustCompile(`\bexpr["']?\s*:|PrometheusTimeSeriesQuery`)
+
+// Options are what files may leave unsaid.
+type Options struct {
+	// ScrapeInterval is that of a data source which no provisioning file gives one for. The default is Grafana's, 15s.
+	ScrapeInterval time.Duration
+}
+
 type reader struct {
 	Result
+	options Options
+	// targets are expanded last, because the file that describes their data source may come after them.
+	targets []target
+	sources []dataSource
+	// unpacked counts the bytes of files that were encoded within others.
+	unpacked int
 	// seen has the real paths of the files and folders that are read.
 	seen  map[string]bool
 	names map[string]int
@@ -55,21 +72,25 @@ func Parse(name string, data []byte) (Result, error) {
 	if err := r.readContents(name, bytes.NewReader(data)); err != nil {
 		return Result{}, fmt.Errorf("%s: %w", name, err)
 	}
-	return r.Result, nil
+	return r.finish(), nil
 }
 
+// Read reads files and folders with the default options.
+func Read(paths ...string) (Result, error) { return Options{}.Read(paths...) }
+
 // Read reads files, and folders at any depth. A file that is reached twice is read once.
-func Read(paths ...string) (Result, error) {
+func (o Options) Read(paths ...string) (Result, error) {
 	r := newReader()
+	r.options = o
 	for _, path := range paths {
 		if err := r.readPath(path, true); err != nil {
 			return Result{}, err
 		}
 	}
-	if len(paths) > 0 && r.files == 0 {
+	if len(paths) > 0 && r.files == 0 || len(r.sources) > 0 && len(r.Queries) == 0 {
 		return Result{}, fmt.Errorf("%s: found no query file, Grafana dashboard or Prometheus rule file (*.yaml, *.yml, *.json or *.rules)", strings.Join(paths, ", "))
 	}
-	return r.Result, nil
+	return r.finish(), nil
 }
 
 // readPath follows links, as a mounted Kubernetes ConfigMap needs. named is set for a path that the user gave.
@@ -135,7 +156,7 @@ func (r *reader) readContents(name string, contents io.Reader) error {
 		err = r.readDocuments(text)
 	}
 	// A broken file that may hold queries must not be dropped from a plan with only a note.
-	if _, broken := errors.AsType[syntaxError](err); broken && !strings.Contains(text, "expr") {
+	if _, broken := errors.AsType[syntaxError](err); broken && !exprKey.MatchString(text) {
 		return fmt.Errorf("%w: %w", errUnrelated, err)
 	}
 	if len(r.Queries) > maxQueries {
@@ -174,12 +195,22 @@ func (r *reader) readDocument(d value) error {
 	case d.get("panels").isList(), d.get("rows").isList(), d.has("elements") && d.has("layout"):
 		r.readDashboard(d)
 		return nil
+	case d.get("spec", "panels").isMap():
+		r.readPerses(d.get("metadata", "name").text(), d.get("spec"))
+		return nil
+	case d.get("spec", "config", "panels").isMap():
+		r.readPerses(d.get("metadata", "name").text(), d.get("spec", "config"))
+		return nil
+	case d.get("datasources").isList():
+		return r.readDataSources(d.get("datasources").items())
+	case kind == "GrafanaDatasource":
+		return r.readDataSources(d.get("spec", "datasource").list())
 	case d.get("dashboard").isMap():
 		return r.readDocument(d.get("dashboard"))
 	case kind == "ConfigMap":
-		return r.readEmbedded(d.get("data").values())
+		return r.readEmbedded(d.get("data").values(), d.get("binaryData").values())
 	case kind == "GrafanaDashboard":
-		return r.readEmbedded([]value{d.get("spec", "json")})
+		return r.readOperatorDashboard(d)
 	case strings.HasSuffix(kind, "List"):
 		return r.readEach(d.get("items").items())
 	case d.get("spec").isMap():
@@ -188,24 +219,6 @@ func (r *reader) readDocument(d value) error {
 		return r.readEach(d.items())
 	}
 	return errUnrelated
-}
-
-// readEmbedded reads files that are strings in a Kubernetes object.
-func (r *reader) readEmbedded(files []value) error {
-	result, outer := errUnrelated, r.file
-	defer func() { r.file = outer }()
-	for _, file := range files {
-		if !strings.Contains(file.text(), "expr") {
-			continue
-		}
-		r.file = fmt.Sprintf("%s:%d", outer, file.line())
-		if err := r.readDocuments(file.text()); err == nil {
-			result = nil
-		} else if !errors.Is(err, errUnrelated) {
-			return fmt.Errorf("the text that starts at line %d: %w", file.line(), err)
-		}
-	}
-	return result
 }
 
 func (r *reader) add(q plan.Query, at value) {

@@ -121,7 +121,7 @@ queries:
   - {name: steps, expr: 'rate(x[$__rate_interval])', steps: [1m], scrape_interval: 1m, history: 7d}
   - {name: range, expr: 'increase(x[$__range]) / $__range_s', history: 15m}
 `).Queries
-	require.Equal(t, []string{"rate(x[1m])", "rate(x[1m15s]) step 1m", "rate(x[2m15s]) step 2m for 12h", "rate(x[5m15s]) step 5m"}, forms(t, queries[0]))
+	require.Equal(t, []string{"rate(x[1m])", "rate(x[1m15s]) step 1m", "rate(x[2m15s]) step 2m", "rate(x[5m15s]) step 5m"}, forms(t, queries[0]))
 	require.Equal(t, []string{"service"}, queries[0].Filters)
 	require.Empty(t, queries[0].Pinned)
 	require.Equal(t, []string{"sum by (service) (increase(x[1h]))", "sum by (route) (increase(x[1h]))"}, forms(t, queries[1]))
@@ -189,7 +189,7 @@ func TestPanelTiming(t *testing.T) {
 		{rate, `"interval": ">5m",`, "", []string{"rate(x[5m15s]) step 5m"}},
 		{rate, `"maxDataPoints": 1000,`, `"interval": "$window",`, []string{"rate(x[4m]) step 1m"}},
 		{rate, `"maxDataPoints": 1000,`, `"instant": true,`, []string{"rate(x[1m]) for 12h", "rate(x[1m15s])"}},
-		{"max_over_time(x[$__interval])", `"interval": "1h",`, `"intervalFactor": 2,`, []string{"max_over_time(x[2h]) step 2h"}},
+		{"max_over_time(x[$__interval])", `"interval": "1h",`, `"intervalFactor": 2,`, []string{"max_over_time(x[2h]) step 30m for 1d2h"}},
 		{"x", `"maxDataPoints": 1000,`, `"interval": "10s",`, []string{"x step 10s for 3h", "x"}},
 	} {
 		require.Equal(t, c.forms, forms(t, read(t, panel(c.expr, c.inPanel, c.inTarget)).Queries[0]))

@@ -79,7 +79,7 @@ func (r *reader) readQuery(item value, shared variables) (plan.Query, error) {
 	case q.Name == "" || q.Expr == "":
 		return q, item.errorf(`a query needs a "name" and an "expr"`)
 	}
-	var t timing
+	t := timing{scrape: r.options.ScrapeInterval.Milliseconds()}
 	for _, e := range item.entries() {
 		if e.value.isNull() {
 			continue
@@ -158,7 +158,7 @@ func readVariables(v value, outer variables) (variables, error) {
 		if len(options) == 0 || slices.Contains(options, "") {
 			return nil, e.key.errorf("variable %q needs a value or a list of values", e.key.text())
 		}
-		vars[strings.TrimPrefix(e.key.text(), "$")] = variable{options: options, free: true, declared: true}
+		vars[strings.TrimPrefix(e.key.text(), "$")] = variable{options: options, free: true, declared: true, verbatim: true}
 	}
 	return vars, nil
 }

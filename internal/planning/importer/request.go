@@ -10,6 +10,8 @@ import (
 type asking struct {
 	vars   variables
 	timing timing
+	// groupings are what a "Group by" variable may add to every aggregation, with the saved one first.
+	groupings [][]string
 }
 
 // Request is one way in which a query is sent. Step is 0 for an instant query.
@@ -44,7 +46,7 @@ func (r Result) Requests(q plan.Query, choose func(multi bool) string) (all []Re
 			break
 		}
 		values := e.values(*u, text[:u.start], text[u.end:])
-		text = substitute(text, func(name string) (string, bool) { return slices.Concat(values, []string{""})[0], name == u.name })
+		text = a.vars.fill(text, u.name, slices.Concat(values, []string{""})[0])
 	}
 	text = substitute(text, func(name string) (string, bool) {
 		v, known := a.vars[name]
@@ -53,6 +55,9 @@ func (r Result) Requests(q plan.Query, choose func(multi bool) string) (all []Re
 	// Of the requests that differ in their range alone, the longest is kept.
 	for _, asked := range slices.Backward(a.timing.requests()) {
 		request := Request{Expr: substitute(text, asked.macro)}
+		if len(a.groupings) > 0 {
+			request.Expr = grouped(request.Expr, a.groupings[0])
+		}
 		if !a.timing.instant {
 			request.Range, request.Step = asked.span, asked.step
 		}

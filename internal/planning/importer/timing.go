@@ -23,13 +23,13 @@ const (
 	defaultScrape = 15 * second
 	// finestStep is the shortest of Grafana's steps that is worth panes. Finer ones show only minutes.
 	finestStep = 5 * second
+	// A panel asks for as many points as it is pixels wide.
+	narrowestPanel, widestPanel = 200, 2500
 )
 
 var (
 	// pickerRanges are those that Grafana's time picker offers.
 	pickerRanges = []int64{5 * minute, 15 * minute, 30 * minute, hour, 3 * hour, 6 * hour, 12 * hour, day, 2 * day, 7 * day, 30 * day}
-	// panelWidths are in pixels, which is how many points a panel asks for.
-	panelWidths = []int64{2000, 1000, 400}
 	// roundSteps are those that Grafana rounds to.
 	roundSteps = []int64{
 		second, 2 * second, 5 * second, 10 * second, 15 * second, 20 * second, 30 * second, minute, 2 * minute, 5 * minute,
@@ -44,24 +44,45 @@ type timing struct {
 	// panelMin is a panel's "Min interval", and stepMin a query's "Min step", which may be $__rate_interval.
 	panelMin, stepMin int64
 	stepIsRate        bool
+	// stepIsInterval is set if the "Min step" is $__interval.
+	stepIsInterval bool
 	// points is a panel's "Max data points", and factor the divisor of an old query's "Resolution".
 	points, factor int64
 	instant        bool
+	// scrape is the data source's scrape interval.
+	scrape int64
+	// ranges are asked for beside the picker's, and shift is how far a panel moves every range back.
+	ranges []int64
+	shift  int64
+	// zone divides the viewers' offsets from UTC. It is 0 if they all use UTC.
+	zone int64
 
 	// The rest come from query files.
-	scrape, history int64
-	steps, windows  []int64
+	history        int64
+	steps, windows []int64
 }
 
 // request is one way that a query is asked: what the macros stand for, with what step, how far back.
 type request struct {
 	span, interval, rateInterval int64
-	step, history                int64
+	// intervalMs is $__interval_ms, which keeps what $__interval rounds off.
+	intervalMs    int64
+	step, history int64
+}
+
+// largestUnit drops all but the largest unit of a duration, as Grafana does when it writes an interval: 90s is "1m".
+func largestUnit(d int64) int64 {
+	for _, unit := range []int64{day, hour, minute, second} {
+		if d >= unit {
+			return d / unit * unit
+		}
+	}
+	return d
 }
 
 func roundStep(d int64) int64 {
 	for i, step := range roundSteps[:len(roundSteps)-1] {
-		if 2*d <= step+roundSteps[i+1] {
+		if 2*d <= step+roundSteps[i+1] || roundSteps[i+1] == day && d <= day {
 			return step
 		}
 	}
@@ -73,42 +94,54 @@ func (t timing) requests() []request {
 	history := cmp.Or(t.history, day)
 	var all []request
 	for _, window := range t.windows {
-		all = append(all, request{span: window, interval: window, rateInterval: window, history: history})
+		all = append(all, request{span: window, interval: window, intervalMs: window, rateInterval: window, history: history})
 	}
 	if len(all) > 0 {
 		return all
 	}
-	scrape := cmp.Or(t.stepMin, t.scrape, defaultScrape)
-	rate := func(interval int64) int64 { return max(interval+scrape, 4*scrape) }
-	widths := panelWidths
-	if t.points > 0 {
-		widths = []int64{t.points}
-	}
 	shorter := slices.DeleteFunc(slices.Clone(pickerRanges), func(span int64) bool { return span >= history })
-	for _, span := range append(shorter, history) {
+	for _, span := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(shorter, t.ranges, []int64{history})))) {
 		for _, step := range t.steps {
-			all = append(all, request{span, step, rate(step), step, span})
+			all = append(all, t.request(span, step, rateInterval(step, cmp.Or(t.scrape, defaultScrape))))
 		}
-		if len(t.steps) > 0 {
-			continue
-		}
-		for _, width := range widths {
-			atLeast := func(least int64) int64 {
-				if span/width < least {
-					return least
-				}
-				return roundStep(span / width)
+		switch {
+		case len(t.steps) > 0:
+		case t.points > 0:
+			all = append(all, t.inPanel(span, t.points))
+		default:
+			// Each round step holds for widths that differ by far more than a twentieth, so none is missed.
+			for width := int64(widestPanel); width > narrowestPanel; width -= width / 20 {
+				all = append(all, t.inPanel(span, width))
 			}
-			panelMin := cmp.Or(t.panelMin, t.scrape, defaultScrape)
-			step := atLeast(cmp.Or(t.stepMin, panelMin)) * max(t.factor, 1)
-			rateInterval := rate(atLeast(panelMin))
-			if t.stepIsRate {
-				step = rateInterval
-			}
-			all = append(all, request{span, step, rateInterval, step, span})
+			all = append(all, t.inPanel(span, narrowestPanel))
 		}
 	}
-	return all
+	return slices.Compact(all)
+}
+
+func rateInterval(interval, scrape int64) int64 { return max(interval+scrape, 4*scrape) }
+
+func (t timing) request(span, step, rateInterval int64) request {
+	return request{span: span, interval: largestUnit(step), intervalMs: step, rateInterval: rateInterval, step: step, history: span + t.shift}
+}
+
+// inPanel returns the request of a panel of so many points. The browser works out an interval, and the server
+// then works out the step, with that interval or the query's "Min step" as the least.
+func (t timing) inPanel(span, points int64) request {
+	scrape := cmp.Or(t.scrape, defaultScrape)
+	step := roundStep(span / points)
+	interval := max(step, cmp.Or(t.panelMin, scrape))
+	if least := cmp.Or(t.stepMin, interval); span/points < least {
+		step = least
+	}
+	if t.stepIsRate {
+		step = rateInterval(step, scrape)
+		return t.request(span, step, step)
+	}
+	if step *= max(t.factor, 1); t.stepIsInterval {
+		scrape = step
+	}
+	return t.request(span, step, rateInterval(interval, cmp.Or(t.stepMin, scrape)))
 }
 
 // autoInterval returns a macro of this package's own for the "auto" option of an interval variable.
@@ -128,18 +161,20 @@ func (r request) macro(name string) (string, bool) {
 	case "__range":
 		return text(r.span), true
 	case "__interval_ms":
-		return strconv.FormatInt(r.interval, 10), true
+		return strconv.FormatInt(r.intervalMs, 10), true
 	case "__rate_interval_ms":
 		return strconv.FormatInt(r.rateInterval, 10), true
 	case "__range_ms":
 		return strconv.FormatInt(r.span, 10), true
 	case "__range_s":
 		return strconv.FormatInt(r.span/second, 10), true
+	case "__from", "__to":
+		return rangeEnds[0][name], true
 	}
 	var steps, least int64
 	if strings.HasPrefix(name, "__auto_") {
 		if _, err := fmt.Sscanf(name, "__auto_%d_%d", &steps, &least); err == nil && steps > 0 {
-			return text(max(roundStep(r.span/steps), least)), true
+			return text(largestUnit(max(roundStep(r.span/steps), least))), true
 		}
 	}
 	return "", false
@@ -178,8 +213,11 @@ func (t timing) forms(text string) []plan.Form {
 	for i := range forms {
 		f := &forms[i]
 		coarsest := slices.Max(f.Steps)
-		// A start is aligned down to its step. A plan allows for an hour of that, or for a step that it is told of.
-		if f.Steps = reduce(f.Steps); coarsest > max(hour, slices.Max(f.Steps)) {
+		for j, step := range f.Steps {
+			f.Steps[j] = t.localStep(step)
+		}
+		// A start is aligned down to its step. A plan allows for some of that, or for a step that it is told of.
+		if f.Steps = reduce(f.Steps); coarsest > max(pane.StartSlack(f.History), slices.Max(f.Steps)) {
 			f.History += coarsest
 		}
 		if slices.Equal(f.Steps, pane.DefaultGrid()) {

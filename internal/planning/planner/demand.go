@@ -313,8 +313,7 @@ func (p *problem) drawbackOf(f, direct *fragment.Fragment) drawback {
 
 // use returns the read of f's own summary, or false if no summary of f can serve r.
 func (p *problem) use(r *request, f fragment.Fragment, finest bool) (use, bool) {
-	// A range's start is aligned down to its step, and so lies a little further back than its length.
-	slack := max(min(max(r.history/12, 5*minute), hour), slices.Max(r.grid))
+	slack := max(pane.StartSlack(r.history), slices.Max(r.grid))
 	s := spec{grid: r.grid, history: r.history + slack + f.Timing.Reach() + f.Offset + f.Window, k: f.K}
 	// The request's own grid stays, so that an instant query finds a recent pane.
 	if step := f.Timing.Step(); !slices.ContainsFunc(s.grid, func(planned int64) bool { return step%planned == 0 }) {
@@ -337,7 +336,7 @@ func (p *problem) use(r *request, f fragment.Fragment, finest bool) (use, bool) 
 	case plan.Pooled:
 		steps := make([]int64, len(s.grid))
 		for i, step := range s.grid {
-			if steps[i] = gcd(step, f.Window); steps[i] < min(step, finestPooledStep) {
+			if steps[i] = pane.CommonStep(step, f.Window); steps[i] < min(step, finestPooledStep) {
 				return use{}, false
 			}
 		}
@@ -386,11 +385,4 @@ func obstacle(r *request, f *fragment.Fragment) string {
 	default:
 		return fmt.Sprintf("its window or offset does not fit its steps; use a multiple of %s", duration(minute))
 	}
-}
-
-func gcd(a, b int64) int64 {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
 }

@@ -1,0 +1,79 @@
+package importer
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+)
+
+// maxUnpackedBytes bounds what all the encoded files within others may grow to.
+const maxUnpackedBytes = 8 * maxFileBytes
+
+// listKey matches the keys that queries are listed under. Other programs' settings have an "expr" too.
+var listKey = regexp.MustCompile(`\b(groups|panels|rows|elements|queries)["']?\s*:`)
+
+// readOperatorDashboard reads a GrafanaDashboard of the Grafana operator.
+func (r *reader) readOperatorDashboard(d value) error {
+	spec := d.get("spec")
+	if !spec.has("json") && !spec.has("gzipJson") {
+		r.note(d, "skipped GrafanaDashboard %q: its queries are not in this file", d.get("metadata", "name").text())
+	}
+	return r.readEmbedded(spec.get("json").list(), spec.get("gzipJson").list())
+}
+
+// readEmbedded reads files that are strings in a Kubernetes object, as they are or in base64.
+// Most such strings are other programs' settings, and are passed over.
+func (r *reader) readEmbedded(plain, encoded []value) error {
+	result, outer := errUnrelated, r.file
+	defer func() { r.file = outer }()
+	for i, file := range append(plain, encoded...) {
+		text, err := file.text(), error(nil)
+		if i >= len(plain) {
+			text, err = r.unpack(text)
+		}
+		hasQueries := exprKey.MatchString(text) && listKey.MatchString(text)
+		if err == nil {
+			if !hasQueries && !strings.Contains(text, "datasources") {
+				continue
+			}
+			r.file = fmt.Sprintf("%s:%d", outer, file.line())
+			if err = r.readDocuments(text); err != nil && !hasQueries {
+				continue
+			}
+		}
+		if err == nil {
+			result = nil
+		} else if !errors.Is(err, errUnrelated) {
+			return fmt.Errorf("the text that starts at line %d: %w", file.line(), err)
+		}
+	}
+	return result
+}
+
+// unpack decodes base64, and then gzip if that is what it holds.
+func (r *reader) unpack(encoded string) (string, error) {
+	data, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(encoded), ""))
+	if err == nil && bytes.HasPrefix(data, []byte("\x1f\x8b")) {
+		var packed io.Reader
+		if packed, err = gzip.NewReader(bytes.NewReader(data)); err == nil {
+			data, err = io.ReadAll(io.LimitReader(packed, maxFileBytes+1))
+		}
+	}
+	if err != nil {
+		return "", fmt.Errorf("it cannot be unpacked: %w", err)
+	}
+	if r.unpacked += len(data); len(data) > maxFileBytes || r.unpacked > maxUnpackedBytes {
+		return "", fmt.Errorf("unpacked, it is larger than %d MiB, or all such texts are larger than %d MiB", maxFileBytes>>20, maxUnpackedBytes>>20)
+	}
+	// What is not text, such as a key store, holds no queries.
+	text, err := readText(bytes.NewReader(data))
+	if err != nil && !exprKey.MatchString(text) {
+		return "", nil
+	}
+	return text, err
+}

@@ -1,0 +1,121 @@
+package importer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+// target is a dashboard's query that has yet to be expanded.
+type target struct {
+	asking
+	// query is an index into the result's queries.
+	query int
+	// source is the name or uid of its data source, as far as the dashboard tells.
+	source string
+}
+
+// dataSource is a Prometheus data source in one of Grafana's provisioning files.
+type dataSource struct {
+	name, uid string
+	isDefault bool
+	scrape    int64
+}
+
+func (r *reader) readDataSources(list []value) error {
+	result := errUnrelated
+	for _, s := range list {
+		if promQLPlugin.MatchString(s.get("type").text()) {
+			scrape, _ := duration(s.get("jsonData", "timeInterval").text())
+			r.sources = append(r.sources, dataSource{s.get("name").text(), s.get("uid").text(), s.get("isDefault").isTrue(), scrape})
+			result = nil
+		}
+	}
+	return result
+}
+
+// scrapeInterval returns that of the data source with this name or uid, or else of the default one, or else of the first.
+func (r *reader) scrapeInterval(source string) int64 {
+	i := slices.IndexFunc(r.sources, func(s dataSource) bool { return source != "" && (s.uid == source || s.name == source) })
+	if i < 0 {
+		i = max(slices.IndexFunc(r.sources, func(s dataSource) bool { return s.isDefault }), 0)
+	}
+	if i < len(r.sources) && r.sources[i].scrape > 0 {
+		return r.sources[i].scrape
+	}
+	return r.options.ScrapeInterval.Milliseconds()
+}
+
+func (d *dashboard) addTarget(q plan.Query, at value, t timing, source value) {
+	name := cmp.Or(source.get("uid").text(), source.get("name").text(), source.text())
+	name = substitute(name, func(variable string) (string, bool) { return d.chosen[variable], true })
+	a := asking{vars: d.vars, timing: t}
+	if !q.DropDown {
+		q.GraphOnly, a.groupings = !t.instant, d.groupings
+	}
+	d.targets = append(d.targets, target{a, len(d.Queries), name})
+	d.add(q, at)
+}
+
+// finish expands the targets, once all files are read.
+func (r *reader) finish() Result {
+	for _, t := range r.targets {
+		q := &r.Queries[t.query]
+		t.timing.scrape = r.scrapeInterval(t.source)
+		dropped, err := expand(q, t.vars, t.timing)
+		if err != nil {
+			*q = plan.Query{Name: q.Name, Expr: q.Expr, Origin: q.Origin, DropDown: q.DropDown, Skipped: err.Error()}
+		} else {
+			addGroupings(q, t.groupings)
+		}
+		if dropped != nil {
+			q.Unplanned = fmt.Sprintf("it is planned for only some values of its variables: %v", dropped)
+		}
+		if r.panels == nil {
+			r.panels = map[string]asking{}
+		}
+		r.panels[q.Name] = t.asking
+	}
+	return r.Result
+}
+
+// addGroupings adds the forms that a "Group by" variable makes. The plain ones stay, since a viewer may clear it.
+func addGroupings(q *plan.Query, groupings [][]string) {
+	plain := fragment.Forms(*q)
+	for _, labels := range groupings[:min(len(groupings), maxChoices)] {
+		for _, form := range plain {
+			form.Expr = grouped(form.Expr, labels)
+			if forms := fragment.Forms(*q); !slices.ContainsFunc(forms, sameForm(form)) {
+				q.Forms = append(forms, form)
+			}
+		}
+	}
+}
+
+// grouped adds labels to the list of every aggregation. Grafana does so even to a list that follows "without".
+func grouped(text string, labels []string) string {
+	expr, err := parse(text)
+	if err != nil {
+		return text
+	}
+	changed := false
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		if a, ok := node.(*parser.AggregateExpr); ok {
+			for _, label := range labels {
+				if label != "" && !slices.Contains(a.Grouping, label) {
+					a.Grouping, changed = append(a.Grouping, label), true
+				}
+			}
+		}
+		return nil
+	})
+	if !changed {
+		return text
+	}
+	return expr.String()
+}
