@@ -19,7 +19,7 @@ import (
 
 type planCommands struct {
 	Check    checkCommand    `cmd:"" help:"Plan without installing, and explain the placement."`
-	Install  installCommand  `cmd:"" help:"Install the queries as a new generation, in place of the present ones."`
+	Install  installCommand  `cmd:"" help:"Install the queries in place of the present ones. Unchanged queries are left as they are."`
 	Abort    abortCommand    `cmd:"" help:"Give up the generation that is being rolled out."`
 	Rollback rollbackCommand `cmd:"" help:"Install an earlier generation's queries as a new generation."`
 	Suggest  suggestCommand  `cmd:"" help:"Print a query file of the queries that fell to raw and that summaries could serve."`
@@ -89,68 +89,15 @@ func verdict(planned admin.Planned) error {
 	for _, note := range planned.Notes {
 		progress("note: %s", note)
 	}
+	if n := len(planned.Unseen); n > 0 {
+		const named = 20 // on a new cluster all are unseen
+		progress("note: found no recent series for %s (%q); check the spelling and the matchers",
+			english.Plural(n, "metric", ""), planned.Unseen[:min(n, named)])
+	}
 	if !planned.Fits {
 		return fmt.Errorf("the plan does not fit: %s", planned.Reason)
 	}
 	return nil
-}
-
-func admitted(planned admin.Planned, err error) error {
-	if err = cmp.Or(err, verdict(planned)); err != nil {
-		return err
-	}
-	fmt.Printf("Generation %d is admitted. It serves once its history is built; terrace wait returns then.\n", planned.Generation)
-	return sayHowServed(planned)
-}
-
-// sayHowServed keeps a plan that leaves queries to raw from passing for one that serves them all.
-func sayHowServed(planned admin.Planned) error {
-	var report planner.Report
-	if err := json.Unmarshal(planned.Report, &report); err != nil {
-		return fmt.Errorf("the plan is admitted, but its report cannot be read: %w", err)
-	}
-	served := map[planner.Served]int{}
-	for _, q := range report.Queries {
-		served[q.Served]++
-	}
-	line := fmt.Sprintf("Queries: %d from summaries, %d mixed, %d raw.", served[planner.FromSummary], served[planner.Mixed], served[planner.FromRaw])
-	if served[planner.FromSummary] < len(report.Queries) {
-		line += " The console's Plan page, or terrace plan check, gives the reasons."
-	}
-	progress("%s", line)
-	return nil
-}
-
-type installCommand struct {
-	engineFlags
-	importFlags
-	Paths []string `arg:"" name:"path" help:"Query files, Grafana dashboards, rule files or folders of them."`
-}
-
-func (c installCommand) Run(ctx context.Context) error {
-	queries, err := c.readQueries(c.Paths)
-	if err != nil {
-		return err
-	}
-	client, err := c.adminClient(ctx)
-	if err != nil {
-		return err
-	}
-	progress("Measuring the fleet and planning %s.", english.Plural(len(queries), "query", ""))
-	return admitted(client.Install(ctx, admin.PlanRequest{Queries: queries}))
-}
-
-type rollbackCommand struct {
-	engineFlags
-	Generation uint64 `arg:"" optional:"" help:"Generation to go back to (default: the last with other queries)."`
-}
-
-func (c rollbackCommand) Run(ctx context.Context) error {
-	client, err := c.adminClient(ctx)
-	if err != nil {
-		return err
-	}
-	return admitted(client.Rollback(ctx, admin.RollbackRequest{Generation: c.Generation}))
 }
 
 type abortCommand struct{ engineFlags }

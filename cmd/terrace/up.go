@@ -190,7 +190,7 @@ func (c *upCommand) local(settings launch.Settings) launch.Local {
 	}
 }
 
-// open waits for the nodes, and installs the queries.
+// open waits for the nodes, and installs the queries. The demo's alone never replace a plan.
 func (c *upCommand) open(ctx context.Context, cluster *launch.Cluster, engine string, queries []plan.Query) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -201,6 +201,14 @@ func (c *upCommand) open(ctx context.Context, cluster *launch.Cluster, engine st
 	if err != nil {
 		return err
 	}
+	before, err := newestPlan(ctx, client)
+	if err != nil {
+		return err
+	}
+	if before.Generation > 0 && len(c.Queries) == 0 {
+		progress("Generation %d stays installed.", before.Generation)
+		return nil
+	}
 	planned, err := client.Install(ctx, admin.PlanRequest{Queries: queries, IfChanged: true})
 	if err != nil {
 		return err
@@ -209,6 +217,12 @@ func (c *upCommand) open(ctx context.Context, cluster *launch.Cluster, engine st
 		return fmt.Errorf("the queries were rejected: %s", planned.Reason)
 	}
 	progress("Generation %d is installed.", planned.Generation)
+	// The first plan of a new cluster replaces nothing, and its list would bury the addresses that follow.
+	if before.Generation > 0 && before.Generation != planned.Generation {
+		if err := sayChanges(os.Stderr, before, planned); err != nil {
+			return err
+		}
+	}
 	return sayHowServed(planned)
 }
 

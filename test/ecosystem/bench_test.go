@@ -37,7 +37,7 @@ func BenchmarkDropDown(b *testing.B) {
 			c.Write(host%agents, batch...)
 		}
 		written = perPod
-		_, err := c.Terrace("plan", "install", queries)
+		_, err := c.Terrace("plan", "install", "--rebuild", queries)
 		require.NoError(b, err)
 		c.Wait()
 		for _, lookup := range [][2]string{{"service", `c{region="3"}`}, {"pod", `c`}} {

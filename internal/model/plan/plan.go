@@ -68,6 +68,8 @@ type Query struct {
 	Forms []Form `json:"forms,omitempty"`
 	// Filters are labels that requests may add matchers on.
 	Filters []string `json:"filters,omitempty"`
+	// Filtered is its first form with the matchers that hold variables left in, each with a made-up value. Only reports use it.
+	Filtered string `json:"filtered,omitempty"`
 	// Pinned are those of Filters that every request pins to a single value.
 	Pinned []string `json:"pinned,omitempty"`
 	// AnyWindow asks that long windows other than those of Forms be served too, as $__range needs.

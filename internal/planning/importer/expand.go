@@ -120,7 +120,9 @@ func expand(q *plan.Query, vars variables, t timing) (dropped, err error) {
 		}
 		// A label is pinned only if every selector of every form pins it.
 		if len(q.Forms) == 0 {
-			pinned = slices.Clone(c.filters)
+			if pinned = slices.Clone(c.filters); len(c.filters) > 0 && len(forms) > 0 {
+				q.Filtered = t.forms(c.filtered)[0].Expr
+			}
 		}
 		pinned = slices.DeleteFunc(pinned, func(label string) bool { return c.pins[label] < selectors })
 		q.Filters = append(q.Filters, c.filters...)
@@ -164,6 +166,8 @@ func sortedSet(names []string) []string {
 type choice struct {
 	text    string
 	filters []string
+	// filtered is text with those matchers left in, each with a made-up value.
+	filtered string
 	// pins counts the matchers that hold each label to one value.
 	pins map[string]int
 }
@@ -235,7 +239,7 @@ func (e *expander) values(u use, before, after string) []string {
 // scan returns the first use in text. If there is none, it returns text as a choice.
 func (e *expander) scan(text string) (choice, *use) {
 	c := choice{pins: map[string]int{}}
-	var kept strings.Builder
+	var kept, filtered strings.Builder
 	braces, parentheses, copied := 0, 0, 0
 	for _, at := range token.FindAllStringSubmatchIndex(text, -1) {
 		switch whole := text[at[0]:at[1]]; {
@@ -260,6 +264,7 @@ func (e *expander) scan(text string) (choice, *use) {
 			}
 			if isFilter && len(names) > 0 {
 				kept.WriteString(text[copied:at[0]])
+				filtered.WriteString(text[copied:at[4]] + `"chosen"` + text[at[5]:at[1]])
 				copied = at[1]
 				if c.filters = append(c.filters, label); e.pins(strings.TrimSpace(op), literal, names) {
 					c.pins[label]++
@@ -279,7 +284,7 @@ func (e *expander) scan(text string) (choice, *use) {
 			}
 		}
 	}
-	c.text = kept.String() + text[copied:]
+	c.text, c.filtered = kept.String()+text[copied:], filtered.String()+text[copied:]
 	return c, nil
 }
 

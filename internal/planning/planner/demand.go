@@ -200,7 +200,7 @@ func (p *problem) demand(r *request, s fragment.Site) {
 	}
 	for _, l := range filters {
 		if !direct.Input.Lifts(l) {
-			p.notes[r.index].add(fmt.Sprintf("requests that filter on %s are raw: the expression rewrites or drops that label", l))
+			p.notes[r.index].leaveRaw(fmt.Sprintf("requests that filter on %s are raw: the expression rewrites or drops that label", l))
 		}
 	}
 	first := open[0].uses[0].candidate

@@ -110,6 +110,9 @@ func validateQuery(q plan.Query) error {
 	if min(q.Groups, q.GroupsPerAgent) < 0 || max(q.Groups, q.GroupsPerAgent) > maxCardinality {
 		return fmt.Errorf("its declared groups must be from 0 to %d", maxCardinality)
 	}
+	if dialect.Tokens(q.Filtered) > dialect.MaxTokens {
+		return fmt.Errorf("with its filters it has more than %d tokens; split it into several", dialect.MaxTokens)
+	}
 	if len(q.Filters) > maxFilters || slices.Contains(q.Filters, "") {
 		return fmt.Errorf("it may have up to %d filter labels, none of them empty", maxFilters)
 	}

@@ -136,7 +136,7 @@ func TestPlans(t *testing.T) {
 		},
 		"a fleet has no room to filter by host": {
 			queries: []plan.Query{{Expr: `sum by (a) (x)`, Filters: []string{"b", "host"}}}, fleet: true,
-			want: []string{"sum by (a) (x)" + daily, "sum by (a, b) (x)" + daily, "summary"},
+			want: []string{"sum by (a) (x)" + daily, "sum by (a, b) (x)" + daily, "mixed"},
 		},
 		"a pinned label needs no roll-up": {
 			queries: []plan.Query{{Expr: `sum(x)`, Filters: []string{"cluster"}, Pinned: []string{"cluster"}}},

@@ -41,14 +41,22 @@ type problem struct {
 type notes struct {
 	// settled says why the whole query is raw, and raw why a part of it was given no demand.
 	settled, raw string
-	remarks      []string
-	anyWindow    []*candidate
+	// leftRaw names the first of its declared requests that are raw although its forms are not.
+	leftRaw   string
+	remarks   []string
+	anyWindow []*candidate
 }
 
 func (n *notes) add(remark string) {
 	if !slices.Contains(n.remarks, remark) {
 		n.remarks = append(n.remarks, remark)
 	}
+}
+
+// leaveRaw notes that some requests which the query declares are raw.
+func (n *notes) leaveRaw(remark string) {
+	n.leftRaw = cmp.Or(n.leftRaw, remark)
+	n.add(remark)
 }
 
 // firstAnyWindow reports whether c is new to the query, whose forms all ask for the same.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
@@ -32,7 +33,7 @@ type Report struct {
 // Served says where a query's answers come from.
 type Served string
 
-// A query is mixed if some of its operands or forms are raw.
+// A query is mixed if any request that it declares is raw, in whole or in part: some form, operand, filter or window.
 const (
 	FromSummary Served = "summary"
 	Mixed       Served = "mixed"
@@ -50,7 +51,7 @@ type QueryReport struct {
 	Step   int64  `json:"step,omitempty"`
 	Served Served `json:"served"`
 	Reason string `json:"reason,omitempty"`
-	// Notes name the requests that go to raw although the query itself does not.
+	// Notes say what its being served from summaries rests on, and name further requests that go to raw.
 	Notes []string `json:"notes,omitempty"`
 	// Bound is the largest relative error of any summary that it reads, and Target what its answers may have.
 	Bound  float64 `json:"bound"`
@@ -177,7 +178,9 @@ func newReport(s *search, all []*kept, running *plan.Plan, fits bool) *Report {
 		}
 		if o.drawback == allRaw {
 			gaps[d.query] = s.unaffordable(o.instead)
-		} else if remark := s.remark(o); remark != "" {
+		} else if remark, declared := s.remark(d); declared {
+			s.notes[d.query].leaveRaw(remark)
+		} else if remark != "" {
 			s.notes[d.query].add(remark)
 		}
 	}
@@ -191,6 +194,8 @@ func newReport(s *search, all []*kept, running *plan.Plan, fits bool) *Report {
 		read := append(reads[i], s.serve(index, i, row)...)
 		if row.Served != FromSummary {
 			row.Reason = cmp.Or(gaps[i], s.notes[i].raw, row.Reason)
+		} else if row.Reason = cmp.Or(s.notes[i].leftRaw, s.queries[i].Unplanned, s.unservedFilter(index, i)); row.Reason != "" {
+			row.Served = Mixed
 		}
 		slices.Sort(read)
 		for _, n := range slices.Compact(read) {
@@ -231,33 +236,49 @@ func (s *search) serve(index *fragment.Index, query int, row *QueryReport) (read
 	return read
 }
 
+// unservedFilter binds a query with a value in each of its variables' matchers, and says why if any of it is then raw.
+// Its filter labels do not tell that: a matcher on one side of an "or" cannot be applied to the result.
+func (s *search) unservedFilter(index *fragment.Index, query int) string {
+	q := &s.queries[query]
+	expr, err := dialect.Parse(q.Filtered)
+	if err != nil { // There is none.
+		return ""
+	}
+	step := slices.Min(gridOf(fragment.Forms(*q)[0]))
+	if b := index.Bind(expr, fragment.Steps{Start: step, End: 2 * step, Step: step}); b.Raw {
+		return "requests that set its variables are raw: " + b.Reason
+	}
+	return ""
+}
+
 func (s *search) unaffordable(c *candidate) string {
 	l := s.model.load(c, c.first, onAgents, growth)
 	return fmt.Sprintf("the budgets have no room for %s, whose %s groups (%s) need %s on an agent and %s on an engine",
 		c.describe(), count(c.size.groups), c.basis(), size(l.memory[agents]), size(l.memory[engines]))
 }
 
-// remark says which requests an option leaves to raw.
-func (s *search) remark(o *option) string {
+// remark says which requests a demand's chosen option leaves to raw, and whether its query declares them.
+func (s *search) remark(d *demand) (remark string, declared bool) {
+	o := &d.options[d.chosen]
 	switch o.drawback {
 	case narrowRaw, filterRaw:
-		return fmt.Sprintf("requests that filter on %s are raw: %s", strings.Join(o.forgone, " or "), s.unaffordable(o.instead))
+		return fmt.Sprintf("requests that filter on %s are raw: %s", strings.Join(o.forgone, " or "), s.unaffordable(o.instead)), true
 	case dropDownRaw:
-		return "some or all of its look-ups are raw: " + s.unaffordable(o.instead)
+		return "some or all of its look-ups are raw: " + s.unaffordable(o.instead), true
 	case windowRaw:
-		return "windows that are not planned are raw: " + s.unaffordable(o.instead)
+		return "windows that are not planned are raw: " + s.unaffordable(o.instead), true
 	default:
 	}
 	for _, u := range o.uses {
 		if c := u.candidate; c.whole != nil {
 			return fmt.Sprintf("engines keep only %s of each pane, so its answers are exact, but requests that filter it or rank more are raw: %s",
-				describeLeaders(c.spec.leaders), s.unaffordable(c.whole))
+				describeLeaders(c.spec.leaders), s.unaffordable(c.whole)), len(s.queries[d.query].Filters) > 0
 		}
 		if local := u.candidate.Input.Local; local != nil {
-			return fmt.Sprintf("it is raw for series whose source is not named by one of the labels (%s)", strings.Join(local[0], ", "))
+			return fmt.Sprintf("it is raw for series whose source is not named by one of the labels (%s)", strings.Join(local[0], ", ")), false
 		}
 	}
-	return ""
+	return "", false
 }
 
 // operators describes a summary tier by tier.

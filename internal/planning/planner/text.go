@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -65,7 +66,7 @@ func (r *Report) writeQuery(out *bytes.Buffer, q *QueryReport) {
 		fmt.Fprintf(out, ", %s, scans %s", bound, size(float64(q.Scanned)))
 	}
 	fmt.Fprintf(out, "\n  %s\n", oneLine(q.Expr))
-	if q.Reason != "" {
+	if q.Reason != "" && !slices.Contains(q.Notes, q.Reason) {
 		fmt.Fprintf(out, "  raw because %s\n", oneLine(q.Reason))
 	}
 	for _, note := range q.Notes {

@@ -217,6 +217,9 @@ func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Inte
 		return draft{}, err
 	}
 	outcome.Notes = notes
+	if len(g.notes) == 0 { // otherwise the series may be on a node that did not answer
+		outcome.Unseen = planner.Unseen(g.candidates, g.sizes)
+	}
 	d := draft{Planned: outcome, bytes: map[int]int64{}}
 	readers := make([][]int, len(report.Summaries))
 	for i, q := range report.Queries {

@@ -57,6 +57,8 @@ type Planned struct {
 	Text   string          `json:"text"`
 	// Notes name the nodes that could not be measured or asked.
 	Notes []string `json:"notes,omitempty"`
+	// Unseen are the metrics of which no agent has a recent series that the queries select.
+	Unseen []string `json:"unseen,omitempty"`
 }
 
 // PlannedOf returns the outcome that a planner's report describes.

@@ -88,7 +88,12 @@ func (c *Cluster) inject(ctx context.Context, f Fault, writer *fleet.Writer, hos
 	defer cancel()
 	switch f.Action {
 	case "install":
-		_, err := Command(finishing, c.Config.Binary, append([]string{"plan", "install", "--url", c.Query[0]}, c.Config.Queries...)...)
+		args := []string{"plan", "install", "--url", c.Query[0]}
+		// A release that has no such flag rebuilds on every install.
+		if help, _ := Command(finishing, c.Config.Binary, "help", "plan", "install"); strings.Contains(string(help), "--rebuild") {
+			args = append(args, "--rebuild")
+		}
+		_, err := Command(finishing, c.Config.Binary, append(args, c.Config.Queries...)...)
 		return err
 	case "hold":
 		for _, host := range f.victims(hosts) {

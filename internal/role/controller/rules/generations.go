@@ -133,9 +133,12 @@ func (s *State) Previous() uint64 {
 	return 0
 }
 
-// Serves reports whether g was made from exactly these queries. g may be nil.
+// Serves reports whether g was made from exactly these queries, wherever their files lay. g may be nil.
 func (g *Installed) Serves(queries []plan.Query) bool {
-	return g != nil && slices.EqualFunc(g.Queries, queries, func(a, b plan.Query) bool { return reflect.DeepEqual(a, b) })
+	return g != nil && slices.EqualFunc(g.Queries, queries, func(a, b plan.Query) bool {
+		a.Origin = b.Origin
+		return reflect.DeepEqual(a, b)
+	})
 }
 
 // InstalledBy returns the generation that a request with the given token installed, or nil.

@@ -1,0 +1,51 @@
+package cluster
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+func TestAnInstallSaysWhatItChanges(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, totalRate, "max(c)")}})
+	install := func(args ...string) string {
+		out, err := c.Terrace(append([]string{"plan", "install"}, args...)...)
+		require.NoError(t, err)
+		return string(out)
+	}
+	moved := QueryFile(t, totalRate, "max(c)")
+	require.Contains(t, install(moved), "Generation 1 has these queries already")
+	require.Contains(t, install("--rebuild", moved), "is admitted")
+	require.Contains(t, install(QueryFile(t, "min(c)")), "  ~ \"q0\"\n  - \"q1\"\nIt adds 0 queries, rewrites 1 and removes 1.")
+}
+
+func TestAMisspeltMetricIsNoted(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now()
+	c.Write(0, Steady(at.Add(-5*time.Minute), at, "__name__", "jobs", "host", "a"))
+	planned, err := admin.Client{URL: c.Query[0]}.Check(t.Context(), admin.PlanRequest{Queries: []plan.Query{{Expr: "sum(jobs) / sum(jbos)"}}})
+	require.NoError(t, err)
+	require.Equal(t, []string{"jbos"}, planned.Unseen)
+}
+
+func TestRestartingTheDemoKeepsThePlan(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Agents: 1, Args: []string{"--demo"}})
+	_, err := c.Terrace("plan", "install", QueryFile(t, totalRate))
+	require.NoError(t, err)
+	require.NoError(t, c.Stop())
+	c.Resume()
+	c.Wait()
+	plans, err := admin.Client{URL: c.Query[0]}.Plans(t.Context())
+	require.NoError(t, err)
+	var report struct{ Queries []struct{ Expr string } }
+	require.NoError(t, json.Unmarshal(plans.Active.Report, &report))
+	require.Equal(t, []struct{ Expr string }{{totalRate}}, report.Queries)
+}
