@@ -238,7 +238,6 @@ func (c *call) finish(ctx context.Context, j *job) {
 		j.block = summary.NewBlock(j.summary, j.times, nil, c.noPanes)
 		return
 	}
-	j.subtotals.flush(j.builder, len(j.times))
 	block, err := j.builder.Block()
 	if err != nil {
 		j.fail(err)

@@ -36,7 +36,6 @@ type job struct {
 	// held has the series of each leaf, if the input has a rest.
 	held      [][]storage.Series
 	heldBytes int64
-	subtotals subtotals
 	// bytes is what the job has been charged.
 	bytes int64
 	// work counts what the job has read, in floats.
@@ -51,7 +50,7 @@ func (j *job) charge(bytes int64) {
 }
 
 func (j *job) meter() {
-	bytes := j.heldBytes + j.subtotals.bytes
+	bytes := j.heldBytes
 	if j.builder != nil {
 		bytes += j.builder.Bytes()
 	}
@@ -68,7 +67,7 @@ func (j *job) build() *summary.Builder {
 
 func (j *job) fail(err error) {
 	if j.err == nil {
-		j.builder, j.block, j.held, j.subtotals, j.err = nil, nil, nil, subtotals{}, err
+		j.builder, j.block, j.held, j.err = nil, nil, nil, err
 		j.charge(0)
 	}
 }
@@ -117,13 +116,15 @@ func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *co
 	}
 	if j.input.rest != "" {
 		j.hold(f.leaf, s.labels(nameless), runOf(times, c))
-	} else if ref, ok := f.ref(s, nameless); ok && c.tame && j.summary.Kind == plan.Sum && len(times) >= subtotalTimes {
-		j.subtotals.add(ref, c, len(times))
-	} else if ok {
+	} else if ref, ok := f.ref(s, nameless); ok {
 		for i := c.from; i < c.to; i++ {
 			switch c.states[i] {
 			case isFloat:
-				j.builder.Add(ref, i, c.floats[i])
+				from := i
+				for i+1 < c.to && c.states[i+1] == isFloat {
+					i++
+				}
+				j.builder.AddRun(ref, from, c.floats[from:i+1])
 			case isHistogram:
 				j.builder.AddHistogram(ref, i, c.histograms[i], c.merges[i])
 			case isAbsent, isUndecided:

@@ -87,14 +87,13 @@ func sizeOf(result pull.Result) (summary.Size, error) {
 // makeRoom hands a large builder's panes to the job's spill, if it has one, and starts another.
 // So a summary of any size is measured in one scan.
 func (j *job) makeRoom(f *feed) {
-	if j.spill == nil || j.builder == nil || j.builder.Bytes()+j.subtotals.bytes < spillBytes {
+	if j.spill == nil || j.builder == nil || j.builder.Bytes() < spillBytes {
 		return
 	}
-	j.subtotals.flush(j.builder, len(j.times))
 	if block, err := j.builder.Block(); err == nil { // It has no cap to outgrow.
 		j.spill(block)
 	}
-	j.builder, j.subtotals, f.refs = nil, subtotals{}, nil
+	j.builder, f.refs = nil, nil
 }
 
 // traffic is what a summary's selectors take in: the series seen lately, and their samples a minute.

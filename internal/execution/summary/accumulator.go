@@ -34,7 +34,7 @@ func dense(kind plan.Kind) bool {
 func newAccumulator(s *plan.Summary, tier plan.Tier, m *meter) accumulator {
 	switch s.Kind {
 	case plan.Sum, plan.Count:
-		return &sums{meter: m, counting: s.Kind == plan.Count}
+		return &sumsAt{sums: newSums(m, s.Kind == plan.Count, 1)}
 	case plan.Min, plan.Max:
 		return &extremes{meter: m, largest: s.Kind == plan.Max}
 	case plan.Quantile, plan.Pooled:
@@ -50,16 +50,20 @@ func newAccumulator(s *plan.Summary, tier plan.Tier, m *meter) accumulator {
 type meter struct{ bytes int64 }
 
 // extend returns s with length n, or longer if it already was. New elements are set to fill.
-// Capacity grows by a quarter, so that the byte formulas can be close without being under.
 func extend[T any](m *meter, s []T, n int, fill T) []T {
-	if n > cap(s) {
-		grown := make([]T, len(s), max(n, cap(s)+cap(s)/4+1))
-		copy(grown, s)
-		m.bytes += int64(cap(grown)-cap(s)) * int64(unsafe.Sizeof(fill))
-		s = grown
-	}
-	for len(s) < n {
+	for s = grow(m, s, n); len(s) < n; {
 		s = append(s, fill)
 	}
 	return s
+}
+
+// grow returns s with room for n. Capacity grows by a quarter, so that the byte formulas can be close without being under.
+func grow[T any](m *meter, s []T, n int) []T {
+	if n <= cap(s) {
+		return s
+	}
+	grown := make([]T, len(s), max(n, cap(s)+cap(s)/4+1))
+	copy(grown, s)
+	m.bytes += int64(cap(grown)-cap(s)) * int64(unsafe.Sizeof(s[0]))
+	return grown
 }

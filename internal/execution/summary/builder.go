@@ -75,6 +75,21 @@ func (b *Builder) Add(ref Ref, i int, v float64) {
 	}
 }
 
+// AddRun is Add for a series' values at the times from times[from] on.
+func (b *Builder) AddRun(ref Ref, from int, values []float64) {
+	for b.totals != nil && len(values) > 0 {
+		taken := b.totals.addRun(int(ref), from, values)
+		if taken == len(values) {
+			return
+		}
+		b.Undecided(from + taken)
+		from, values = from+taken+1, values[taken+1:]
+	}
+	for i, v := range values {
+		b.Add(ref, from+i, v)
+	}
+}
+
 // AddHistogram is Add for a native histogram, and the merges that went into it. It keeps no reference to h.
 func (b *Builder) AddHistogram(ref Ref, i int, h *histogram.FloatHistogram, merges native.Merges) {
 	if a := b.panes[i]; a != nil {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
@@ -12,9 +14,9 @@ import (
 
 // The format is described in docs/formats/block.md.
 const (
-	blockVersion = 2
-	// oldestVersion is the first that can be read. Its blocks are valid in every later one.
-	oldestVersion = 1
+	blockVersion = 3
+	// oldestVersion is the first that can be read. Before columnVersion, values were a list of numbers.
+	oldestVersion, columnVersion = 1, 3
 	// maxShared caps the prefix that a key takes from the one before, and so how far input can expand.
 	maxShared = 512
 	// maxTime keeps arithmetic on decoded times from overflowing.
@@ -28,27 +30,56 @@ var kinds = []plan.Kind{
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (b *Block) MarshalBinary() ([]byte, error) {
-	size := 32 + b.keys.bytes()/2
-	for _, p := range b.panes {
-		size += 12 + 9*len(p.values) + len(p.cells)
-	}
-	return b.AppendBinary(make([]byte, 0, size))
-}
+func (b *Block) MarshalBinary() ([]byte, error) { return b.AppendBinary(nil) }
 
 // AppendBinary implements encoding.BinaryAppender.
-func (b *Block) AppendBinary(out []byte) ([]byte, error) {
+func (b *Block) AppendBinary(out []byte) ([]byte, error) { return b.appendTo(out, nil) }
+
+// appendTo appends the block, or with a patcher a patch.
+func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	kind := slices.Index(kinds, b.kind)
 	if kind < 0 {
 		return nil, invalid("cannot encode a block of kind %q", b.kind)
 	}
-	out = append(out, blockVersion, byte(kind), byte(b.scale))
-	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary), uint64(b.Len())} {
+	size := 32 + b.keys.bytes()
+	for _, p := range b.panes {
+		size += 12 + mostColumnBytes(len(p.values)) + len(p.cells)
+	}
+	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
+	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary)} {
 		out = binary.AppendUvarint(out, n)
 	}
+	if patch != nil {
+		out = patch.appendKeys(out, b.keys)
+	} else {
+		out = appendKeys(out, b.keys, 0, b.Len())
+	}
+	out = binary.AppendUvarint(out, uint64(len(b.Times)))
+	var before int64
+	var reference Pane
+	for i, p := range b.panes {
+		out, before = binary.AppendVarint(out, b.Times[i]-before), b.Times[i]
+		if p.undecided {
+			out = append(out, 1)
+			continue
+		}
+		cells := p.cells
+		if patch != nil {
+			reference = patch.reference(b.Times[i], reference)
+			cells = patch.elide(cells, reference)
+		}
+		out = appendColumn(append(out, 0), p.values, reference.values)
+		out, reference = append(binary.AppendUvarint(out, uint64(len(cells))), cells...), p
+	}
+	return out, nil
+}
+
+// appendKeys appends the keys from one index up to another.
+func appendKeys(out []byte, keys keyList, from, to int) []byte {
+	out = binary.AppendUvarint(out, uint64(to-from))
 	var last GroupKey
-	for i := range b.Len() {
-		key, shared := b.keys.at(i), 0
+	for i := from; i < to; i++ {
+		key, shared := keys.at(i), 0
 		for shared < min(len(key), len(last), maxShared) && key[shared] == last[shared] {
 			shared++
 		}
@@ -56,34 +87,44 @@ func (b *Block) AppendBinary(out []byte) ([]byte, error) {
 		out = append(binary.AppendUvarint(out, uint64(len(key)-shared)), key[shared:]...)
 		last = key
 	}
-	out = binary.AppendUvarint(out, uint64(len(b.Times)))
-	var before int64
-	for i, p := range b.panes {
-		out, before = binary.AppendVarint(out, b.Times[i]-before), b.Times[i]
-		if p.undecided {
-			out = append(out, 1)
-			continue
-		}
-		out = binary.AppendUvarint(append(out, 0), uint64(len(p.values)))
-		for _, v := range p.values {
-			out = appendNumber(out, v)
-		}
-		out = append(binary.AppendUvarint(out, uint64(len(p.cells))), p.cells...)
-	}
-	return out, nil
+	return out
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. It checks all that later code relies on.
-func (b *Block) UnmarshalBinary(data []byte) error {
-	r := varint.Reader{Rest: data}
-	if version := r.Uint(); version < oldestVersion || version > blockVersion {
-		return invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", version, oldestVersion, blockVersion)
+func (b *Block) UnmarshalBinary(data []byte) error { return b.read(data, nil) }
+
+// decoder reads the panes of one block.
+type decoder struct {
+	varint.Reader
+	block   *Block
+	version uint64
+	// patch is nil unless the input is one.
+	patch *patcher
+	room  slab
+	// reference is the last pane that was sent as decided.
+	reference Pane
+	// spoiled is set once a pane that was sent as decided has proved not to be.
+	spoiled   bool
+	histogram histogram.FloatHistogram
+}
+
+func (b *Block) read(data []byte, patch *patcher) error {
+	r := decoder{Reader: varint.Reader{Rest: data}, patch: patch}
+	if r.version = r.Uint(); r.version < oldestVersion || r.version > blockVersion {
+		return invalid("block has format version %d, and this build reads %d to %d: run the same version on all nodes", r.version, oldestVersion, blockVersion)
 	}
 	out := Block{kind: kinds[r.UpTo(len(kinds)-1)], scale: r.UpTo(MaxScale)}
 	out.Key = pane.Key{Generation: r.Uint(), Summary: r.UpTo(math.MaxInt32)}
-	out.keys = readKeys(&r)
+	if patch != nil {
+		out.keys = patch.readKeys(&r.Reader)
+	} else {
+		keys := newKeyListBuilder()
+		keys.read(&r.Reader)
+		out.keys = keys.finish()
+	}
 	out.Times = make([]int64, r.Count())
 	out.panes = make([]Pane, len(out.Times))
+	r.block, r.room.columns = &out, len(out.Times)
 	var before int64
 	for i := 0; i < len(out.Times) && !r.Bad; i++ {
 		t := before + r.Int()
@@ -91,7 +132,7 @@ func (b *Block) UnmarshalBinary(data []byte) error {
 			r.Fail()
 		}
 		out.Times[i], before = t, t
-		out.panes[i] = out.readPane(&r)
+		out.panes[i] = r.pane(t)
 	}
 	if !r.Done() {
 		return invalid("block of %d bytes is malformed", len(data))
@@ -100,59 +141,75 @@ func (b *Block) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
-func readKeys(r *varint.Reader) keyList {
-	b := newKeyListBuilder()
-	last := 0 // where the key before starts
+// read adds the keys that appendKeys wrote.
+func (b *keyListBuilder) read(r *varint.Reader) {
+	last := len(b.data) // where the key before starts
 	for range r.Count() {
 		start := len(b.data)
 		b.data = append(b.data, b.data[last:][:r.UpTo(min(start-last, maxShared))]...)
 		if b.data = append(b.data, r.Bytes()...); r.Bad || len(b.data) > math.MaxInt32 || !validKey(b.data[start:]) {
 			r.Fail()
-			return keyList{}
+			return
 		}
 		b.endKey()
 		last = start
 	}
-	return b.finish()
 }
 
-func (b *Block) readPane(r *varint.Reader) Pane {
+func (r *decoder) pane(t int64) Pane {
 	if r.UpTo(1) == 1 {
 		return Pane{undecided: true}
 	}
-	values := make([]float64, r.Count())
-	if len(values) > b.Len() || len(values) > 0 && !dense(b.kind) {
-		r.Fail()
+	if r.patch != nil {
+		r.reference = r.patch.reference(t, r.reference)
 	}
-	for i := range values {
-		values[i] = readNumber(r)
+	var p Pane
+	most := r.block.Len()
+	if !dense(r.block.kind) {
+		most = 0
+	}
+	if r.version >= columnVersion {
+		p.values = readColumn(&r.Reader, most, r.reference.values, &r.room)
+	} else {
+		p.values = r.room.take(r.UpTo(min(most, len(r.Rest))))
+		for i := range p.values {
+			p.values[i] = readNumber(&r.Reader)
+		}
 	}
 	cells, decided := r.Bytes(), true
 	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
-		c.UpTo(b.Len() - 1)
-		valid, usable := b.checkCell(c.Bytes())
+		c.UpTo(r.block.Len() - 1)
+		valid, usable := true, true
+		if payload := c.Bytes(); len(payload) > 0 || r.patch == nil {
+			valid, usable = r.checkCell(payload)
+		}
 		if decided = decided && usable; c.Bad || !valid {
 			r.Fail()
 			return Pane{}
 		}
 	}
-	if !decided {
+	if r.patch != nil {
+		cells = r.patch.restore(&r.Reader, cells, r.reference)
+	}
+	p.cells = append([]byte(nil), cells...)
+	// A patch could repeat, without its check, the cell that made an earlier pane undecided.
+	if r.reference, r.spoiled = p, r.spoiled || !decided; !decided || r.spoiled && r.patch != nil {
 		return Pane{undecided: true}
 	}
-	return Pane{values: values, cells: append([]byte(nil), cells...)}
+	return p
 }
 
 // checkCell says whether a payload is well formed, and whether a pane that holds it can be decided.
-func (b *Block) checkCell(payload []byte) (valid, usable bool) {
-	switch b.kind {
+func (r *decoder) checkCell(payload []byte) (valid, usable bool) {
+	switch r.block.kind {
 	case plan.Sum, plan.Series:
-		return checkHistogram(payload)
+		return checkHistogram(payload, &r.histogram)
 	case plan.TopK, plan.BottomK:
 		r := varint.Reader{Rest: payload}
 		readNumber(&r)
 		return r.Done(), true
 	case plan.Quantile, plan.Pooled:
-		return validSketch(payload, b.scale), true
+		return validSketch(payload, r.block.scale), true
 	case plan.Increase:
 		return validRises(payload), true
 	default:

@@ -155,15 +155,15 @@ func PaneBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 	var arrays, rest float64
 	switch s.Kind {
 	case plan.Sum, plan.Count:
-		arrays = keys * float64(unsafe.Sizeof(total{}))
+		pages := math.Ceil(keys / pageTotals)
+		arrays, rest = pages*float64(unsafe.Sizeof([]total{})), pages*float64(unsafe.Sizeof([pageTotals]total{}))
 		if sh.HistogramBytes > 0 && s.Kind == plan.Sum {
-			// A sum and its compensation. Merging brings in buckets that no one contributor has.
+			// Merging brings in buckets that no one contributor has.
 			buckets := float64(cmp.Or(sh.HistogramBuckets, sh.HistogramBytes))
 			if tier != plan.Agent {
 				buckets *= max(sh.CellBytes/float64(sh.HistogramBytes), 1)
 			}
-			arrays += keys * float64(unsafe.Sizeof(histogramTotal{}))
-			rest = keys * 2 * (176 + 8*buckets)
+			arrays += keys * (float64(unsafe.Sizeof([]histogramTotal{})+unsafe.Sizeof(histogramTotal{})) + buckets*float64(unsafe.Sizeof(bucketTotal{})))
 		}
 	case plan.TopK, plan.BottomK:
 		candidates := max(sh.Series, sh.Groups)
@@ -209,7 +209,7 @@ func (sh Shape) memoBytes(s *plan.Summary) float64 {
 }
 
 // BlockBytes returns the memory of a one-pane block as the tier sends it. It is no larger on the wire,
-// but for a byte a float.
+// but for half a byte a float.
 func BlockBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 	keys := float64(sh.Keys(s)) * (sh.keyBytes() + 4)
 	return int64(float64(unsafe.Sizeof(Block{})+unsafe.Sizeof(Pane{})+32) + keys + ContentBytes(s, tier, sh, slices.Min(s.Grid)))
@@ -219,7 +219,7 @@ func BlockBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 func WireBytes(s *plan.Summary, tier plan.Tier, sh Shape) float64 {
 	content := sh.contentBytes(s, tier, slices.Min(s.Grid))
 	if dense(s.Kind) && sh.HistogramBytes == 0 {
-		content *= 9.0 / 8
+		content *= 8.5 / 8
 	}
 	return 32 + float64(sh.Keys(s))*(sh.keyBytes()+4)/4 + content
 }

@@ -27,6 +27,18 @@ func appendNumber(b []byte, v float64) []byte {
 	}
 }
 
+func appendNumbers(b []byte, list []float64) []byte {
+	for _, v := range list {
+		// Most rates use their last bits, and no whole number below 2^48 does.
+		if raw := math.Float64bits(v); raw&31 != 0 && !table.IsAbsent(v) {
+			b = binary.LittleEndian.AppendUint64(append(b, floatTag), raw)
+		} else {
+			b = appendNumber(b, v)
+		}
+	}
+	return b
+}
+
 func uvarintLen(n int) int { return (bits.Len64(uint64(n)|1) + 6) / 7 }
 
 // uvarintAt reads checked input. It is small enough to inline, which binary.Uvarint's checks prevent.

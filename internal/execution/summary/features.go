@@ -4,6 +4,8 @@ import (
 	"iter"
 	"math"
 
+	"github.com/prometheus/prometheus/model/histogram"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
@@ -48,7 +50,8 @@ func features(kind plan.Kind, scale int, payload []byte) iter.Seq2[int64, int] {
 			}
 		default:
 			frame += len(payload)
-			h, _ := readHistogram(&varint.Reader{Rest: payload})
+			var h histogram.FloatHistogram
+			readHistogram(&varint.Reader{Rest: payload}, &h)
 			for buckets := h.AllBucketIterator(); buckets.Next(); {
 				b := buckets.At()
 				length := len(appendNumber(scratch[:0], b.Count))

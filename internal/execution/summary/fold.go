@@ -32,6 +32,8 @@ type fold struct {
 	index map[GroupKey]int32
 	// panes has nil at the times that are undecided.
 	panes []accumulator
+	// totals is what those of a Sum or a Count share.
+	totals *sums
 
 	// For TopK and BottomK, groupOf numbers the group of each key.
 	groups  map[GroupKey]int32
@@ -50,10 +52,18 @@ func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
 	if ranked(s.Kind) {
 		f.groups, f.sums = map[GroupKey]int32{}, sumsOf(s)
 	}
+	var views []sumsAt
+	if s.Kind == plan.Sum || s.Kind == plan.Count {
+		f.totals, views = newSums(&f.meter, s.Kind == plan.Count, len(times)), make([]sumsAt, len(times))
+	}
 	for i := range f.panes {
-		if ranked(s.Kind) {
+		switch {
+		case f.totals != nil:
+			views[i] = sumsAt{f.totals, i}
+			f.panes[i] = &views[i]
+		case ranked(s.Kind):
 			f.panes[i] = &ranking{meter: &f.meter, of: f}
-		} else {
+		default:
 			f.panes[i] = newAccumulator(s, tier, &f.meter)
 		}
 	}
@@ -66,7 +76,7 @@ func newFold(s *plan.Summary, times []int64, tier plan.Tier) *fold {
 
 func (f *fold) fail(err error) {
 	f.err = err
-	f.keys, f.index, f.groups, f.groupOf, f.bytes = nil, nil, nil, nil, 0
+	f.keys, f.index, f.groups, f.groupOf, f.totals, f.bytes = nil, nil, nil, nil, nil, 0
 	clear(f.panes)
 }
 
@@ -83,6 +93,10 @@ func (f *fold) insert(key GroupKey) int32 {
 	i := int32(len(f.keys))
 	f.index[key], f.keys = i, append(f.keys, key)
 	f.bytes += keyOverhead + int64(len(key))
+	// Rows are checked as they come, since one block may bring very many, and each has all the times.
+	if f.totals != nil && f.bytes <= f.limit {
+		f.totals.resize(len(f.keys))
+	}
 	if f.groups != nil {
 		name := GroupKey(key.Regroup(nil, f.summary.Grouping))
 		group, ok := f.groups[name]
@@ -104,13 +118,17 @@ func (f *fold) block() (*Block, error) {
 	}
 	panes, used := make([]Pane, len(f.panes)), make([]bool, len(f.keys))
 	for i, a := range f.panes {
-		if a == nil {
-			panes[i].undecided = true
+		if panes[i].undecided = a == nil; a == nil || f.totals != nil {
 			continue
 		}
 		panes[i] = a.pane()
 		for key := range panes[i].Present() {
 			used[key] = true
+		}
+	}
+	for key := 0; key < len(used) && f.totals != nil; key++ {
+		for i := 0; i < len(panes) && !used[key]; i++ {
+			used[key] = !panes[i].undecided && f.totals.has(key, i)
 		}
 	}
 	order := make([]int32, 0, len(f.keys))
@@ -124,8 +142,12 @@ func (f *fold) block() (*Block, error) {
 	for i, key := range order {
 		keys[i], to[key] = f.keys[key], int32(i)
 	}
-	for i := range panes {
-		panes[i] = Join(panes[i:i+1], [][]int32{to})
+	if f.totals != nil {
+		f.totals.fill(panes, order)
+	} else {
+		for i := range panes {
+			panes[i] = Join(panes[i:i+1], [][]int32{to})
+		}
 	}
 	return NewBlock(f.summary, f.times, keys, panes), nil
 }

@@ -119,6 +119,8 @@ func (b *keyListBuilder) endKey() {
 	b.ends = binary.LittleEndian.AppendUint32(b.ends, uint32(len(b.data)))
 }
 
+func (b *keyListBuilder) len() int { return len(b.ends) / 4 }
+
 // finish uses up b.
 func (b *keyListBuilder) finish() keyList {
 	defer keyListBuilders.Put(b)
@@ -126,7 +128,7 @@ func (b *keyListBuilder) finish() keyList {
 		return keyList{}
 	}
 	b.data = append(b.data, b.ends...)
-	return keyList{unique.Make(string(b.data)), len(b.ends) / 4}
+	return keyList{unique.Make(string(b.data)), b.len()}
 }
 
 func newKeyList(keys []GroupKey) keyList {
@@ -138,12 +140,14 @@ func newKeyList(keys []GroupKey) keyList {
 	return b.finish()
 }
 
-func (l keyList) bytes() int {
+func (l keyList) text() string {
 	if l.n == 0 {
-		return 0
+		return ""
 	}
-	return len(l.handle.Value())
+	return l.handle.Value()
 }
+
+func (l keyList) bytes() int { return len(l.text()) }
 
 func (l keyList) at(i int) GroupKey {
 	data := l.handle.Value()

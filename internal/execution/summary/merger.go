@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -19,6 +18,9 @@ type Merger struct {
 	// memo has the mappings of key lists seen before. Hosts that run the same services send the same list.
 	memo     map[keyList][]int32
 	memoSize int
+	// at and columns are scratch: the floats of a block of sums, which are added together.
+	at      []int
+	columns [][]float64
 }
 
 // NewMerger returns a merger of the panes at times, which are grid times in order, on a node of the tier.
@@ -32,15 +34,26 @@ func (m *Merger) Add(b *Block) error {
 		return err
 	}
 	var to []int32
+	m.at, m.columns = m.at[:0], m.columns[:0]
+	i := 0
 	for j, t := range b.Times {
-		i, shared := slices.BinarySearch(m.times, t)
-		if !shared || m.panes[i] == nil {
+		for i < len(m.times) && m.times[i] < t {
+			i++
+		}
+		if i == len(m.times) || m.times[i] != t || m.panes[i] == nil || b.panes[j].Empty() {
 			continue
 		}
 		if to == nil {
-			to = m.mapping(b.keys)
+			if to = m.mapping(b.keys); !m.checkBytes() {
+				break
+			}
 		}
 		a, p := m.panes[i], b.panes[j]
+		if m.totals != nil && len(p.values) > 0 {
+			if m.at, m.columns, p.values = append(m.at, i), append(m.columns, p.values), nil; len(p.cells) == 0 {
+				continue
+			}
+		}
 		if a.resize(len(m.keys)); p.undecided || !a.merge(p, Mapping{To: to}) {
 			m.panes[i] = nil
 		}
@@ -48,6 +61,10 @@ func (m *Merger) Add(b *Block) error {
 			break
 		}
 	}
+	if m.totals != nil {
+		m.totals.mergeColumns(m.at, m.columns, to)
+	}
+	clear(m.columns)
 	return m.err
 }
 

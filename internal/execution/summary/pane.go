@@ -51,6 +51,15 @@ func (p Pane) Present() iter.Seq[int] {
 	}
 }
 
+// HasFloats reports whether p has room for any float.
+func (p Pane) HasFloats() bool { return len(p.values) > 0 }
+
+// Has reports whether key i has a float in p.
+func (p Pane) Has(i int) bool { return i < len(p.values) && !table.IsAbsent(p.values[i]) }
+
+// Cells returns p without its floats.
+func (p Pane) Cells() Pane { return Pane{cells: p.cells} }
+
 // Join returns the pane that holds all of parts, which have no key in common.
 // Key i of parts[p] becomes key to[p][i].
 func Join(parts []Pane, to [][]int32) Pane {
@@ -59,9 +68,9 @@ func Join(parts []Pane, to [][]int32) Pane {
 		if part.undecided {
 			return Pane{undecided: true}
 		}
-		for i, v := range part.values {
-			if !table.IsAbsent(v) {
-				width = max(width, int(to[p][i])+1)
+		for i, key := range to[p][:len(part.values)] {
+			if int(key) >= width && !table.IsAbsent(part.values[i]) {
+				width = int(key) + 1
 			}
 		}
 		for rest := part.cells; len(rest) > 0; {
@@ -73,9 +82,9 @@ func Join(parts []Pane, to [][]int32) Pane {
 	// Grow rounds a capacity up to what the allocator really hands out, which keeps Bytes honest.
 	out := Pane{values: absentColumn(width), cells: slices.Grow([]byte(nil), size)}
 	for p, part := range parts {
-		for i, v := range part.values {
-			if !table.IsAbsent(v) {
-				out.values[to[p][i]] = v
+		for i, key := range to[p][:len(part.values)] {
+			if v := part.values[i]; !table.IsAbsent(v) {
+				out.values[key] = v
 			}
 		}
 		for rest := part.cells; len(rest) > 0; {
@@ -95,10 +104,12 @@ func OverBytes(s *plan.Summary, tier plan.Tier, bytes int64) error {
 
 func invalid(format string, args ...any) error { return wire.Errorf(wire.Invalid, format, args...) }
 
+var absentValues = slices.Repeat([]float64{table.Absent()}, 64)
+
 func absentColumn(n int) []float64 {
 	column := slices.Grow([]float64(nil), n)[:n]
-	for i := range column {
-		column[i] = table.Absent()
+	for done := copy(column, absentValues); done < n; {
+		done += copy(column[done:], column[:done])
 	}
 	return column
 }

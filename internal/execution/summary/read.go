@@ -168,7 +168,8 @@ func (rd *reading) columns(from, to int) {
 			if rd.out.Histograms[i] == nil {
 				rd.out.Histograms[i] = make([]*histogram.FloatHistogram, n)
 			}
-			h, merges := readHistogram(&varint.Reader{Rest: payload})
+			h := new(histogram.FloatHistogram)
+			merges := readHistogram(&varint.Reader{Rest: payload}, h)
 			rd.out.Histograms[i][group], rd.merges[i] = h, rd.merges[i]|merges
 		}
 		// The two columns of a time have one length.

@@ -2,9 +2,11 @@ package summary
 
 import (
 	"math"
+	"math/bits"
+	"slices"
+	"unsafe"
 
 	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/util/kahansum"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/table"
@@ -17,81 +19,238 @@ const huge = 1e289
 
 func isHuge(v float64) bool { return math.Abs(v) >= huge && !math.IsInf(v, 0) }
 
-// sums accumulates Sum and Count.
-type sums struct {
-	*meter
-	counting bool
-	totals   []total
-	// histograms is nil until a group has one.
-	histograms []histogramTotal
-}
-
-// total is a compensated sum, which is Absent until it has a term.
+// total is a compensated sum.
 type total struct{ sum, compensation float64 }
 
+// add finds the same rounding error as Prometheus's kahansum.Inc, without a branch.
 func (t *total) add(v float64) {
+	sum := t.sum + v
+	taken := sum - t.sum
+	t.compensation += (t.sum - (sum - taken)) + (v - taken)
+	t.sum = sum
+}
+
+// take is add for a total that is Absent until it has a term.
+func (t *total) take(v float64) {
 	if table.IsAbsent(t.sum) {
 		t.sum = v
 	} else {
-		t.sum, t.compensation = kahansum.Inc(v, t.sum, t.compensation)
+		t.add(v)
 	}
 }
 
-func (a *sums) resize(n int) { a.totals = extend(a.meter, a.totals, n, total{sum: table.Absent()}) }
-
-func (a *sums) reset() { a.totals, a.histograms = a.totals[:0], a.histograms[:0] }
-
-func (a *sums) add(group int, v float64) bool {
-	if a.counting {
-		v = 1
+func (t total) value() float64 {
+	if t.sum-t.sum != 0 {
+		return t.sum // The compensation of an infinite sum is NaN, and arithmetic would change the bits of Absent.
 	}
-	a.totals[group].add(v)
-	return !isHuge(v)
+	return t.sum + t.compensation
 }
 
-func (a *sums) addHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool {
+const (
+	// pageTotals is the least size of a page.
+	pageTotals = 16
+	// stripeRows is how many rows are turned to or from columns at once. Each is then read in order, and each cache
+	// line of a column is used up in one visit. Columns are often aligned alike, and would push each other out.
+	stripeRows = 16
+)
+
+// sums accumulates Sum and Count, at all the times of a fold.
+//
+// Each group has a row, with a total for each time. So a new group is one allocation that moves no other, and a
+// series or a contributor, which has few of the groups and all of the times, touches a few runs of memory.
+type sums struct {
+	*meter
+	counting bool
+	times    int
+	// pages have 1<<shift rows each.
+	pages  [][]total
+	shift  uint
+	groups int
+	// histograms has a row for each group that has had one.
+	histograms [][]histogramTotal
+	term       histogram.FloatHistogram
+	adder      histogramAdder
+}
+
+func newSums(m *meter, counting bool, times int) *sums {
+	return &sums{meter: m, counting: counting, times: times, shift: uint(bits.Len(uint((pageTotals - 1) / max(times, 1)))), adder: histogramAdder{meter: m}}
+}
+
+func (a *sums) row(group int) []total {
+	return a.pages[group>>(a.shift&63)][group&(1<<(a.shift&63)-1)*a.times:][:a.times]
+}
+
+func (a *sums) resize(n int) {
+	for a.groups = max(a.groups, n); len(a.pages)<<a.shift < n; {
+		page := slices.Repeat([]total{{sum: table.Absent()}}, a.times<<a.shift)
+		a.pages, a.bytes = extend(a.meter, a.pages, len(a.pages)+1, page), a.bytes+int64(len(page))*int64(unsafe.Sizeof(total{}))
+	}
+}
+
+func (a *sums) reset() {
+	for _, page := range a.pages {
+		for i := range page {
+			page[i] = total{sum: table.Absent()}
+		}
+	}
+	for _, row := range a.histograms {
+		for i := range row {
+			row[i].reset()
+		}
+	}
+}
+
+// addRun adds one series' values from a time on. It returns how many it took before one that leaves its pane undecided.
+func (a *sums) addRun(group, from int, values []float64) int {
+	row := a.row(group)[from:][:len(values)]
+	for i, v := range values {
+		switch {
+		case a.counting:
+			v = 1
+		case math.Abs(v) < huge:
+		case math.IsNaN(v):
+			v = math.NaN() // never the one that means absent
+		case isHuge(v):
+			return i
+		}
+		row[i].take(v)
+	}
+	return len(values)
+}
+
+// mergeColumns adds columns[j] at the time at[j]. Their key i is the group to[i].
+func (a *sums) mergeColumns(at []int, columns [][]float64, to []int32) {
+	var room [stripeRows][]total
+	for from := 0; from < len(to) && len(at) > 0; from += stripeRows {
+		rows := a.stripe(&room, to[from:])
+		for j, column := range columns {
+			if from < len(column) {
+				addAcross(rows, at[j], column[from:])
+			}
+		}
+	}
+}
+
+func addAcross(rows [][]total, at int, values []float64) {
+	for i := range min(len(rows), len(values)) {
+		if v := values[i]; !table.IsAbsent(v) {
+			rows[i][at].take(v)
+		}
+	}
+}
+
+// stripe returns the rows of the first few of groups.
+func (a *sums) stripe(room *[stripeRows][]total, groups []int32) [][]total {
+	rows := room[:min(len(room), len(groups))]
+	for i := range rows {
+		rows[i] = a.row(int(groups[i]))
+	}
+	return rows
+}
+
+func (a *sums) histogramAt(group, at int) *histogramTotal {
+	if a.histograms = extend(a.meter, a.histograms, group+1, nil); a.histograms[group] == nil {
+		a.histograms[group] = extend(a.meter, nil, a.times, histogramTotal{})
+	}
+	return &a.histograms[group][at]
+}
+
+// has reports whether a group has a value at a time.
+func (a *sums) has(group, at int) bool {
+	return group < a.groups && !table.IsAbsent(a.row(group)[at].sum) || a.hasHistogram(group, at)
+}
+
+func (a *sums) hasHistogram(group, at int) bool {
+	return group < len(a.histograms) && a.histograms[group] != nil && a.histograms[group][at].begun
+}
+
+// fill sets the decided panes, one for each time. Their key i is the group order[i].
+func (a *sums) fill(panes []Pane, order []int32) {
+	// A summary of histograms has no use for columns.
+	width := len(order)
+	for width > 0 && !slices.ContainsFunc(a.row(int(order[width-1])), func(t total) bool { return !table.IsAbsent(t.sum) }) {
+		width--
+	}
+	room := slab{columns: len(panes)}
+	for at := range panes {
+		panes[at].values = room.take(width)
+	}
+	var stripe [stripeRows][]total
+	for from := 0; from < width; from += stripeRows {
+		rows := a.stripe(&stripe, order[from:width])
+		for at := range panes {
+			values := panes[at].values[from:][:len(rows)]
+			for i, row := range rows {
+				values[i] = row[at].value()
+			}
+		}
+	}
+	var cells, payload []byte
+	for at := range panes {
+		p := &panes[at]
+		p.values, cells = trimAbsent(p.values), cells[:0]
+		for key := 0; key < len(order) && len(a.histograms) > 0; key++ {
+			if group := int(order[key]); a.hasHistogram(group, at) {
+				// Prometheus drops a group of both floats and histograms, and warns.
+				p.undecided = p.undecided || key < len(p.values) && !table.IsAbsent(p.values[key])
+				payload = a.adder.appendTotal(payload[:0], &a.histograms[group][at])
+				cells = appendCell(cells, key, payload)
+			}
+		}
+		if p.undecided {
+			*p = Pane{undecided: true}
+		} else if len(cells) > 0 {
+			p.cells = slices.Clone(cells)
+		}
+	}
+}
+
+// trimAbsent cuts the absent values off the end of a column.
+func trimAbsent(column []float64) []float64 {
+	for len(column) > 0 && table.IsAbsent(column[len(column)-1]) {
+		column = column[:len(column)-1]
+	}
+	if len(column) == 0 {
+		return nil
+	}
+	return column
+}
+
+// sumsAt is the accumulator of one of those times.
+type sumsAt struct {
+	*sums
+	at int
+}
+
+func (a *sumsAt) add(group int, v float64) bool { return a.addRun(group, a.at, []float64{v}) == 1 }
+
+func (a *sumsAt) addHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool {
 	if a.counting {
 		return a.add(group, 1)
 	}
-	return summable(h) && a.sumHistogram(group, h, merges)
+	return summable(h) && a.adder.add(a.histogramAt(group, a.at), h, merges)
 }
 
-func (a *sums) sumHistogram(group int, h *histogram.FloatHistogram, merges native.Merges) bool {
-	a.histograms = extend(a.meter, a.histograms, group+1, histogramTotal{})
-	return a.histograms[group].add(h, merges, a.meter)
-}
-
-func (a *sums) merge(p Pane, m Mapping) bool {
+func (a *sumsAt) merge(p Pane, m Mapping) bool {
 	for group, v := range m.values(p.values) {
 		if !table.IsAbsent(v) {
-			a.totals[group].add(v)
+			a.row(int(group))[a.at].take(v)
 		}
 	}
 	for group, payload := range m.cells(p.cells) {
-		if h, merges := readHistogram(&varint.Reader{Rest: payload}); !a.sumHistogram(group, h, merges) {
+		if merges := readHistogram(&varint.Reader{Rest: payload}, &a.term); !a.adder.add(a.histogramAt(group, a.at), &a.term, merges) {
 			return false
 		}
 	}
 	return true
 }
 
-func (a *sums) pane() Pane {
-	p := Pane{values: make([]float64, len(a.totals))}
-	for group, t := range a.totals {
-		if p.values[group] = t.sum; !table.IsAbsent(t.sum) {
-			p.values[group] += t.compensation
-		}
+// pane is for sums of one time. A fold of many calls fill.
+func (a *sumsAt) pane() Pane {
+	panes, order := make([]Pane, a.times), make([]int32, a.groups)
+	for group := range order {
+		order[group] = int32(group)
 	}
-	var payload []byte
-	for group, t := range a.histograms {
-		if t.sum == nil {
-			continue
-		}
-		if !table.IsAbsent(p.values[group]) {
-			return Pane{undecided: true} // Prometheus drops a group of both floats and histograms, and warns
-		}
-		payload = appendHistogram(payload[:0], t.result(), t.merges)
-		p.cells = appendCell(p.cells, group, payload)
-	}
-	return p
+	a.fill(panes, order)
+	return panes[a.at]
 }

@@ -29,6 +29,10 @@ func Check(h *histogram.FloatHistogram) error {
 	lowest, highest := indexRange(h)
 	used := 0
 	for _, side := range sides(h) {
+		// Mostly even the empty buckets are within both limits.
+		if first, last := side.extent(); first >= lowest && last <= highest && len(h.PositiveBuckets)+len(h.NegativeBuckets) <= MaxBuckets {
+			continue
+		}
 		for index := range side.inUse {
 			if index < lowest || index > highest {
 				return fmt.Errorf("it has observations in bucket %d, and under schema %d only those from %d to %d can hold a number", index, h.Schema, lowest, highest)
@@ -98,6 +102,16 @@ func (s side) inUse(yield func(index int64, count float64) bool) {
 	}
 }
 
+// extent returns the indexes of the first bucket and of the last.
+func (s side) extent() (first, last int64) {
+	for i, span := range *s.spans {
+		if last += int64(span.Offset) + int64(span.Length); i == 0 {
+			first = int64(span.Offset)
+		}
+	}
+	return first, last - 1
+}
+
 func (s side) isNormal() bool {
 	for i, span := range *s.spans {
 		if span.Length == 0 || i > 0 && span.Offset == 0 {
@@ -125,10 +139,13 @@ func (s side) compact() {
 // OverlapsZero reports whether h has observations in a bucket that lies wholly within its zero bucket. Prometheus
 // keeps those of a sum's first term, and drops those of the others.
 func OverlapsZero(h *histogram.FloatHistogram) bool {
-	if h.UsesCustomBuckets() {
+	// Each side starts nearest to zero, and mostly so far from it that the power of two below its first bucket settles the matter.
+	far := func(spans []histogram.Span) bool {
+		return len(spans) == 0 || math.Ldexp(1, int(min(int64(spans[0].Offset)<<max(-h.Schema, 0)>>max(h.Schema, 0), 1000))) > h.ZeroThreshold
+	}
+	if h.UsesCustomBuckets() || far(h.PositiveSpans) && far(h.NegativeSpans) {
 		return false
 	}
-	// Each side starts nearest to zero.
 	if it := h.PositiveBucketIterator(); it.Next() && it.At().Upper <= h.ZeroThreshold {
 		return true
 	}

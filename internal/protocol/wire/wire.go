@@ -125,7 +125,14 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 		}
 	}
 	if resp.StatusCode == http.StatusOK {
-		return readBody(progressReader{resp.Body, func() { Progress(ctx) }}, resp.ContentLength, replyLimit(method), "the reply to "+method)
+		body := progressReader{resp.Body, func() { Progress(ctx) }}
+		if resp.ContentLength < 0 || resp.ContentLength > replyLimit(method) {
+			return readBody(body, resp.ContentLength, replyLimit(method), "the reply to "+method)
+		}
+		// The account has allowed for this length, so the reply can be read in place.
+		reply := make([]byte, resp.ContentLength)
+		_, err := io.ReadFull(body, reply)
+		return reply, err
 	}
 	var failure Error
 	body, err := readBody(resp.Body, resp.ContentLength, maxShortReply, "the error")

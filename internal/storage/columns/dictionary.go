@@ -46,24 +46,44 @@ func newDictionary() *dictionary {
 
 func entryBytes(key summary.GroupKey) int64 { return entryOverhead + 2*int64(len(key)) }
 
-// numbering is the numbers of a block's keys in one dictionary, or -1 for those not yet looked up.
-type numbering []int32
+// numbering is the numbers of a block's keys in one dictionary.
+type numbering struct {
+	// to has -1 for the keys that are not yet looked up. Pending lists at least those: after a block's first pane, few.
+	to, pending []int32
+}
 
-func newNumbering(n int) numbering { return slices.Repeat(numbering{-1}, n) }
+func newNumbering(n int) *numbering {
+	pending := make([]int32, n)
+	for i := range pending {
+		pending[i] = int32(i)
+	}
+	return &numbering{slices.Repeat([]int32{-1}, n), pending}
+}
 
-// number fills in the keys of b that are present in p, and adds those that are new.
-// Readers see them after publish.
-func (d *dictionary) number(b *summary.Block, p summary.Pane, to numbering) {
-	for i := range p.Present() {
-		if to[i] >= 0 {
-			continue
-		}
+// number looks up the keys of b that p is the first to have, adds those that are new, and calls found with the number
+// of each. Readers see them after publish.
+func (d *dictionary) number(b *summary.Block, p summary.Pane, numbers *numbering, found func(int32)) {
+	lookUp := func(i int) {
 		key := b.GroupKey(i)
 		n, ok := d.index[key]
 		if !ok {
 			n = d.add(summary.GroupKey(strings.Clone(string(key))))
 		}
-		to[i] = n
+		numbers.to[i] = n
+		found(n)
+	}
+	if p.HasFloats() {
+		numbers.pending = slices.DeleteFunc(numbers.pending, func(i int32) bool {
+			if p.Has(int(i)) {
+				lookUp(int(i))
+			}
+			return numbers.to[i] >= 0
+		})
+	}
+	for i := range p.Cells().Present() {
+		if numbers.to[i] < 0 {
+			lookUp(i)
+		}
 	}
 }
 

@@ -54,6 +54,9 @@ func (s *snapshot) prune() {
 		t.dictionary, t.used = d, nil
 		for _, e := range slices.Clone(t.panes) {
 			t.set(e.time, renumber(*e.pane, to))
+			for key := range e.pane.Present() {
+				t.use(to[key])
+			}
 		}
 		t.measure()
 		s.tiles[i] = t

@@ -174,7 +174,7 @@ func (sh *shelf) put(parts [][]*summary.Block, dirty bool) error {
 
 // fill sets the panes pieces[*][from:to] in t.
 func (sh *shelf) fill(t *tile, pieces [][]piece, from, to int) {
-	numberings := map[summary.KeySet]numbering{}
+	numberings := map[summary.KeySet]*numbering{}
 	parts, numbers := make([]summary.Pane, len(pieces)), make([][]int32, len(pieces))
 	var times []int64
 	for i := from; i < to; i++ {
@@ -184,8 +184,8 @@ func (sh *shelf) fill(t *tile, pieces [][]piece, from, to int) {
 			if numberings[keys] == nil {
 				numberings[keys] = newNumbering(piece.block.Len())
 			}
-			t.dictionary.number(piece.block, piece.pane, numberings[keys])
-			parts[p], numbers[p] = piece.pane, numberings[keys]
+			t.dictionary.number(piece.block, piece.pane, numberings[keys], t.use)
+			parts[p], numbers[p] = piece.pane, numberings[keys].to
 		}
 		t.set(pieces[0][i].time, summary.Join(parts, numbers))
 		times = append(times, pieces[0][i].time)

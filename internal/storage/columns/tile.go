@@ -109,12 +109,14 @@ func (t *tile) clone() *tile {
 	return &c
 }
 
-func (t *tile) set(time int64, p summary.Pane) {
-	t.panes = t.panes.set(time, &p, t.version)
-	t.used = append(t.used, make([]uint64, len(t.dictionary.keys)/64+1-len(t.used))...)
-	for key := range p.Present() {
-		t.used[key/64] |= 1 << (key % 64)
+func (t *tile) set(time int64, p summary.Pane) { t.panes = t.panes.set(time, &p, t.version) }
+
+// use notes that a pane has a key.
+func (t *tile) use(key int32) {
+	if words := int(key)/64 + 1; words > len(t.used) {
+		t.used = append(t.used, make([]uint64, max(words, len(t.dictionary.keys)/64+1)-len(t.used))...)
 	}
+	t.used[key/64] |= 1 << (key % 64)
 }
 
 // revision returns 0 if no pane is in span, and otherwise a version that rises whenever one of them is set.

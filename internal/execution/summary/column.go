@@ -1,0 +1,136 @@
+package summary
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+)
+
+// A column is coded against a reference, which is mostly the pane before. Each value has a tag of four bits, and all
+// the tags come first, so that neither end has a branch that depends on the values.
+//
+// A tag up to wholeXOR counts the low bytes of the value XOR its reference: neighbours in time share their sign,
+// exponent and first digits. A higher one counts the high bytes of the value itself, as suits zero and whole numbers.
+const (
+	wholeXOR  = 8
+	firstHigh = wholeXOR + 1
+)
+
+// tagging says how to read the bytes that a tag stands for. Scale moves them to their place.
+type tagging struct {
+	mask, scale, reference uint64
+	length                 int
+}
+
+var taggings = func() (all [16]tagging) {
+	for tag := range all {
+		t := tagging{length: tag, scale: 1, reference: math.MaxUint64}
+		if tag >= firstHigh {
+			t = tagging{length: tag - firstHigh, scale: 1 << (64 - 8*(tag-firstHigh))}
+		}
+		t.mask = 1<<(8*t.length) - 1
+		all[tag] = t
+	}
+	return all
+}()
+
+func (t *tagging) value(payload []byte, reference float64) float64 {
+	return math.Float64frombits(binary.LittleEndian.Uint64(payload)&t.mask*t.scale ^ math.Float64bits(reference)&t.reference)
+}
+
+// tagOf returns the shorter way to send a value.
+func tagOf(v, reference float64) (tag, length int, payload uint64) {
+	own := math.Float64bits(v)
+	payload = own ^ math.Float64bits(reference)
+	length = (bits.Len64(payload) + 7) >> 3
+	// Seven high bytes have no tag.
+	if high := 8 - bits.TrailingZeros64(own)>>3; high < length && high < 7 {
+		return firstHigh + high, high, own >> (-8 * high & 63)
+	}
+	return length, length, payload
+}
+
+// widened returns a reference with n values. As in any column, those past its end are absent.
+func widened(reference []float64, n int) []float64 {
+	if len(reference) >= n {
+		return reference[:n]
+	}
+	wide := absentColumn(n)
+	copy(wide, reference)
+	return wide
+}
+
+// mostColumnBytes is the room that appendColumn needs.
+func mostColumnBytes(values int) int { return binary.MaxVarintLen32 + (values+1)/2 + 8*values }
+
+// appendColumn, like readColumn, takes two values at a time: one byte of tags, and at most 16 of payload.
+func appendColumn(out []byte, values, reference []float64) []byte {
+	n := len(values)
+	out, reference = binary.AppendUvarint(slices.Grow(out, mostColumnBytes(n)), uint64(n)), widened(reference, n)
+	tags := out[len(out) : len(out)+(n+1)/2]
+	out, at := out[:cap(out)], len(out)+len(tags)
+	for i := 1; i < n; i += 2 {
+		pair := out[at : at+16]
+		tag, length, payload := tagOf(values[i-1], reference[i-1])
+		binary.LittleEndian.PutUint64(pair, payload)
+		second, more, payload := tagOf(values[i], reference[i])
+		binary.LittleEndian.PutUint64(pair[length:], payload)
+		tags[i>>1], at = byte(tag|second<<4), at+length+more
+	}
+	if n%2 == 1 {
+		tag, length, payload := tagOf(values[n-1], reference[n-1])
+		binary.LittleEndian.PutUint64(out[at:], payload)
+		tags[n/2], at = byte(tag), at+length
+	}
+	return out[:at]
+}
+
+// readColumn reads a column of at most so many values.
+func readColumn(r *varint.Reader, most int, reference []float64, room *slab) []float64 {
+	n := r.UpTo(most)
+	tags := r.Take((n + 1) / 2)
+	if r.Bad || n == 0 {
+		return room.take(0)
+	}
+	values, data := room.take(n)[:n], r.Rest
+	reference = widened(reference, n)[:n]
+	i, at := 0, 0
+	for ; i < n-1 && at+16 <= len(data); i += 2 {
+		pair, first, second := data[at:at+16:at+16], &taggings[tags[i>>1]&15], &taggings[tags[i>>1]>>4]
+		values[i], values[i+1] = first.value(pair, reference[i]), second.value(pair[first.length:], reference[i+1])
+		at += first.length + second.length
+	}
+	for ; i < n; i++ {
+		var last [8]byte
+		copy(last[:], data[min(at, len(data)):])
+		t := &taggings[tags[i>>1]>>(i&1*4)&15]
+		values[i], at = t.value(last[:], reference[i]), at+t.length
+	}
+	r.Take(at)
+	return values
+}
+
+// slabValues caps a slab, and so what one pane that is kept can keep of its neighbours.
+const slabValues = 1024
+
+// slab allocates the columns of a block's panes several at a time. One host's are too short to be worth an allocation each.
+type slab struct {
+	// columns is how many are still to come.
+	columns int
+	free    []float64
+}
+
+func (s *slab) take(n int) []float64 {
+	if s.columns--; n == 0 {
+		return nil
+	}
+	if n > len(s.free) {
+		s.free = make([]float64, n*max(1, min(s.columns+1, slabValues/n)))
+	}
+	column := s.free[:n:n]
+	s.free = s.free[n:]
+	return column
+}
