@@ -117,6 +117,8 @@ type Owned struct {
 // PanesReply has one result for each want, in order.
 type PanesReply struct {
 	Results []Result
+	// Patches takes the place of Results, for a ShardPanesRequest that has Known.
+	Patches []byte `cbor:",omitempty"`
 }
 
 // PrepareRequest hands a plan to a node.

@@ -56,6 +56,9 @@ type ShardPanesRequest struct {
 	Floor Cursor
 	// Wants all name one generation.
 	Wants []Want
+	// Known, if set, has for each want the digest of the panes that the engine of this id remembers.
+	Engine string   `cbor:",omitempty"`
+	Known  []uint64 `cbor:",omitempty"`
 }
 
 // PartPanesRequest asks an aggregator to gather one part of a summary from every shard and fold it.

@@ -65,6 +65,7 @@ type Aggregator struct {
 	log        *slog.Logger
 	// recent holds each contributor's own panes, and merged each shard's.
 	recent, merged *pull.Pool
+	sent           pull.Remembered
 	room           *pull.Room
 	scheduler      *schedule.Scheduler
 
@@ -89,7 +90,8 @@ func New(n *node.Node, follower *catalog.Follower, raw rawclient.Store, cfg Conf
 		standIns:   newStandIns(raw, scheduler.Store, budget/16, n.Metrics),
 		clock:      clock,
 		log:        n.Log,
-		recent:     pull.NewPool(budget/4, pull.Recent),
+		recent:     pull.NewPool(budget/16*3, pull.Recent),
+sent: pull.NewRemembered(budget/16),
 		merged:     pull.NewPool(budget/16*3, keepMerged),
 		restarted:  follower.Ready() == nil,
 		started:    time.Now(),
@@ -100,6 +102,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawclient.Store, cfg Conf
 	a.room.ChargeTo(n.Memory)
 	n.Memory.AddCache(memory.Cache{Bytes: a.recent.Used, Clear: a.recent.Clear})
 	n.Memory.AddCache(memory.Cache{Bytes: a.merged.Used, Clear: a.merged.Clear})
+	n.Memory.AddCache(memory.Cache{Bytes: a.sent.Used, Clear: a.sent.Clear})
 	pull.ShardChanges.Handle(n.Peers, a.changes)
 	pull.ShardPanes.Handle(n.Peers, a.panes)
 	pull.ShardWarm.Handle(n.Peers, a.warm)
@@ -118,6 +121,7 @@ func (a *Aggregator) Run(ctx context.Context) {
 			a.log.Debug("cannot fetch rosters ahead", "err", err)
 		}
 		a.standIns.keep(state.Plans, a.clock())
+		a.sent.Keep(state.Plans)
 		a.dropIdle()
 	})
 }
@@ -172,7 +176,7 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	for i, want := range request.Wants {
 		results[i] = results[i].Trim(want)
 	}
-	return pull.PanesReply{Results: results}, nil
+	return a.sent.Reply(request, results)
 }
 
 func (a *Aggregator) warm(ctx context.Context, request pull.ShardPanesRequest) (bytes int64, _ error) {
@@ -225,7 +229,7 @@ func mergeShard(s *plan.Summary, times []int64) *summary.Merger {
 }
 
 func (a *Aggregator) report() controlapi.NodeReport {
-	report := controlapi.NodeReport{Node: a.self, Certificates: a.credential.Endings(), Process: a.account.Figure(), Memory: a.recent.Used() + a.merged.Used() + a.room.Used() + a.standIns.memory()}
+	report := controlapi.NodeReport{Node: a.self, Certificates: a.credential.Endings(), Process: a.account.Figure(), Memory: a.recent.Used() + a.merged.Used() + a.sent.Used() + a.room.Used() + a.standIns.memory()}
 	for _, generation := range slices.Sorted(maps.Keys(a.follower.State().Plans)) {
 		report.Generations = append(report.Generations, controlapi.GenerationReport{Generation: generation})
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -10,6 +11,9 @@ import (
 // A day's graph reads one pane in six. So a new generation builds its history twice: first at the coarse steps, on
 // which it becomes active, and then whole. The second pass brings the coarse panes again, which costs a sixth more,
 // and leaves every run of panes from one pull.
+
+// firstPassStalled is how long after its last batch the first pass counts as held up by something other than the links.
+const firstPassStalled = 3 * time.Second
 
 // stage says how far the rollout of a lane's generation has come.
 type stage int
@@ -69,6 +73,15 @@ func (b *bundle) bare(span pane.Span, stage stage) pane.Spans {
 	return pane.Set(trimmed...)
 }
 
+// coarseMinutes returns the spans that the coarse panes among some panes stand for.
+func coarseMinutes(panes pane.Spans) pane.Spans {
+	minutes := make([]pane.Span, len(panes))
+	for i, span := range panes {
+		minutes[i] = pane.Grid{pane.CoarseStep}.Snap(span)
+	}
+	return pane.Set(minutes...)
+}
+
 // lacks returns the panes of one of a bundle's summaries that are this lane's to pull. The caller holds the lock.
 func (l *lane) lacks(b *bundle, ledger *ledger, stage stage) pane.Spans {
 	share := l.share(ledger)
@@ -84,11 +97,12 @@ func (l *lane) lacks(b *bundle, ledger *ledger, stage stage) pane.Spans {
 	return needed.Subtract(ledger.coarse).Subtract(b.bare(share, stage))
 }
 
-// lacksCoarse reports whether this engine's part of the lane's generation is still short of what activation needs.
-// The caller holds the lock.
-func (l *lane) lacksCoarse() bool {
+// yields reports whether the second pass should wait for the first, of all this engine's summaries. Priorities order
+// the work of each node, but not the bytes on the links. It waits only while batches keep landing, so that one slow summary
+// does not hold up the others. The caller holds the lock.
+func (l *lane) yields() bool {
 	g := l.generations[l.plan.Generation]
-	return g == nil || slices.ContainsFunc(g.ledgers, func(ledger *ledger) bool {
+	return g != nil && time.Since(g.firstPassMoved) < firstPassStalled && slices.ContainsFunc(g.ledgers, func(ledger *ledger) bool {
 		return ledger != nil && len(pane.Set(l.share(ledger)).Subtract(ledger.fresh).Subtract(ledger.coarse).Subtract(spansOf(ledger.stale))) > 0
 	})
 }

@@ -53,6 +53,8 @@ type collector struct {
 	router   *pull.Router
 	store    Store
 	pool     *pull.Pool
+	// received has mostly the same panes as the pool, and shares their memory.
+	received pull.Remembered
 	room     *pull.Room
 	clock    *clock
 	rawClock func(context.Context) (time.Time, error)
@@ -92,6 +94,8 @@ type generation struct {
 	ledgers []*ledger
 	stop    context.CancelFunc
 	retired time.Time
+	// firstPassMoved is when a batch last landed that activation needs.
+	firstPassMoved time.Time
 }
 
 type shard struct {
@@ -303,6 +307,7 @@ func (c *collector) adopt(ctx context.Context, state catalog.State) {
 			}
 		}
 	})
+	c.received.Keep(state.Plans)
 	c.store.Drop(func(number uint64) bool { return c.generations[number] != nil })
 }
 

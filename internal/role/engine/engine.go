@@ -118,6 +118,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			router:      pull.NewRouter(n.Transport, env.Follower.Catalog),
 			store:       env.Store,
 			pool:        pull.NewPool(int64(cfg.Memory)/16, pull.Recent),
+			received:    pull.NewRemembered(int64(cfg.Memory) / 16),
 			clock:       newClock(env.Clock),
 			rawClock:    env.RawClock,
 			batchBytes:  min(int64(cfg.Memory)/256, mostBatchBytes),
@@ -136,6 +137,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	e.room = pull.NewRoom(plan.Engine, int64(cfg.Memory)/16, e.Queries.Scheduler.Processor)
 	e.room.ChargeTo(n.Memory)
 	n.Memory.AddCache(memory.Cache{Bytes: e.pool.Used, Clear: e.pool.Clear})
+	n.Memory.AddCache(memory.Cache{Bytes: e.received.Used, Clear: e.received.Clear})
 	n.Memory.AddCache(memory.Cache{Bytes: e.Queries.CacheBytes, Clear: e.Queries.ClearCaches})
 	e.Queries.CheckClock = e.clock.check
 	e.Queries.Losses = func() []plan.Loss { return e.follower.Catalog().Losses }
@@ -178,7 +180,7 @@ func (e *Engine) Outgoing() *plan.Plan {
 func (e *Engine) Now() time.Time { return e.clock.now() }
 
 func (e *Engine) report() controlapi.NodeReport {
-	report := controlapi.NodeReport{Node: e.self, Certificates: e.credential.Endings(), Process: e.account.Figure(), Memory: e.pool.Used() + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
+	report := controlapi.NodeReport{Node: e.self, Certificates: e.credential.Endings(), Process: e.account.Figure(), Memory: max(e.pool.Used(), e.received.Used()) + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	if e.vouched > 0 {

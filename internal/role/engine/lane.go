@@ -86,7 +86,7 @@ func (l *lane) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		var batch []convoy
 		waiting, cancel := ctx, func() {}
-		if len(l.rest) > 0 {
+		if len(l.rest) > 0 || l.age == fine && l.stage() == staged {
 			waiting, cancel = context.WithTimeout(ctx, retryAfter)
 		}
 		err := l.await(waiting, func() bool { batch = l.pick(); return len(batch) > 0 })
@@ -122,7 +122,7 @@ func (l *lane) pick() []convoy {
 			}
 		}
 	}
-	if len(all) == 0 || l.age == fine && stage == staged && l.lacksCoarse() {
+	if len(all) == 0 || l.age == fine && stage == staged && l.yields() {
 		return nil
 	}
 	window := all.Hull()
@@ -297,6 +297,9 @@ func (l *lane) land(c convoy, parts [][]pull.Result) (news bool) {
 	if l.age != live {
 		c.bundle.pace = c.bundle.pace.after(parts, l.deep)
 	}
+	if g := l.generations[l.plan.Generation]; g != nil && (l.age == coarse || l.age == history) {
+		g.firstPassMoved = time.Now()
+	}
 	landing := newLanding()
 	for i, f := range c.flights {
 		panes := len(l.gridOf(f.ledger).Times(f.span))
@@ -353,17 +356,17 @@ func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
 	var children []pull.Fetch
 	for _, id := range slices.Sorted(maps.Keys(l.shards)) {
 		s := l.shards[id]
-		fetch := l.router.Panes(id, func() pull.Cursor {
+		floor := func() pull.Cursor {
 			l.mu.RLock()
 			defer l.mu.RUnlock()
 			return s.cursor
-		})
+		}
 		if l.age != live {
-			children = append(children, fetch)
+			children = append(children, l.router.Panes(id, floor))
 			continue
 		}
 		children = append(children, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
-			return s.cache.Get(ctx, p, wants, fetch)
+			return s.cache.Get(ctx, p, wants, l.router.RecentPanes(id, floor, l.id, l.received))
 		})
 	}
 	l.mu.RUnlock()

@@ -57,9 +57,14 @@ func (l *ledger) history(through int64) pane.Span {
 // touch marks the panes that depend on changed samples as no fresher than asOf.
 func (l *ledger) touch(changed pane.Changes, asOf int64) {
 	touched := l.summary.Touched(changed)
-	l.stale = addRun(l.stale, l.fresh.Intersect(touched).Union(l.summary.Grid.Coarse(l.coarse.Intersect(touched))), asOf)
-	l.fresh, l.coarse = l.fresh.Subtract(touched), l.coarse.Subtract(touched)
+	minutes := coarseMinutes(touched)
+	l.stale = addRun(l.stale, l.fresh.Intersect(touched).Union(l.summary.Grid.Coarse(l.coarse.Intersect(minutes))), asOf)
+	l.fresh, l.coarse = l.fresh.Subtract(touched), l.coarse.Subtract(minutes)
 	for _, f := range l.flights {
+		touched := touched
+		if f.coarse {
+			touched = minutes
+		}
 		f.overtaken = addRun(f.overtaken, touched.Intersect(pane.Spans{f.span}).Subtract(spansOf(f.overtaken)), asOf)
 	}
 }
