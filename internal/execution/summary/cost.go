@@ -163,7 +163,9 @@ func PaneBytes(s *plan.Summary, tier plan.Tier, sh Shape) int64 {
 			if tier != plan.Agent {
 				buckets *= max(sh.CellBytes/float64(sh.HistogramBytes), 1)
 			}
-			arrays += keys * (float64(unsafe.Sizeof([]histogramTotal{})+unsafe.Sizeof(histogramTotal{})) + buckets*float64(unsafe.Sizeof(bucketTotal{})))
+			arrays += keys * float64(unsafe.Sizeof([]histogramTotal{}))
+			// A total begins with exactly the buckets of its first term, so it has half the usual room to grow.
+			rest += keys * (float64(unsafe.Sizeof(histogramTotal{})) + (1+growth)/2*buckets*float64(unsafe.Sizeof(bucketTotal{})))
 		}
 	case plan.TopK, plan.BottomK:
 		candidates := max(sh.Series, sh.Groups)

@@ -91,7 +91,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawclient.Store, cfg Conf
 		clock:      clock,
 		log:        n.Log,
 		recent:     pull.NewPool(budget/16*3, pull.Recent),
-sent: pull.NewRemembered(budget/16),
+		sent:       pull.NewRemembered(budget / 16),
 		merged:     pull.NewPool(budget/16*3, keepMerged),
 		restarted:  follower.Ready() == nil,
 		started:    time.Now(),
