@@ -79,6 +79,19 @@ func dashboardPlan(tb testing.TB) *plan.Plan {
 	return report.Plan
 }
 
+// askInHalves halves what is too large, as an aggregator does.
+func askInHalves(b *testing.B, e *evaluate.Evaluator, store *samples.Store, sources []plan.Source, wants []pull.Want) {
+	for i, result := range e.Panes(b.Context(), store, sources, wants) {
+		if older, newer := wants[i], wants[i]; result.Err != nil {
+			require.Equal(b, wire.TooLarge, result.Err.Code, result.Err.Message)
+			older.Span.To = (older.Span.From + older.Span.To) / 2
+			newer.Span.From = older.Span.To + 1
+			askInHalves(b, e, store, sources, []pull.Want{older})
+			askInHalves(b, e, store, sources, []pull.Want{newer})
+		}
+	}
+}
+
 func liveHeap() float64 {
 	runtime.GC()
 	runtime.GC() // the second empties pools
@@ -118,19 +131,7 @@ func BenchmarkAgent(b *testing.B) {
 
 	e, err := evaluate.Prepare(p)
 	require.NoError(b, err)
-	// ask halves what is too large, as an aggregator does.
-	var ask func(b *testing.B, wants []pull.Want)
-	ask = func(b *testing.B, wants []pull.Want) {
-		for i, result := range e.Panes(b.Context(), store, sources, wants) {
-			if older, newer := wants[i], wants[i]; result.Err != nil {
-				require.Equal(b, wire.TooLarge, result.Err.Code, result.Err.Message)
-				older.Span.To = (older.Span.From + older.Span.To) / 2
-				newer.Span.From = older.Span.To + 1
-				ask(b, []pull.Want{older})
-				ask(b, []pull.Want{newer})
-			}
-		}
-	}
+	ask := func(b *testing.B, wants []pull.Want) { askInHalves(b, e, store, sources, wants) }
 	all := func(from, to int64) (wants []pull.Want) {
 		for _, s := range p.Summaries {
 			for part := range s.Parts {
