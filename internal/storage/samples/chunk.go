@@ -131,7 +131,7 @@ func decodeFloats(r *Run, d *varint.Reader, n int, needs Needs) {
 			r.Outlines = append(r.Outlines, Outline{At: len(r.T), Count: hi - lo})
 			r.T, r.V = append(r.T, times.at(lo), times.at(hi-1)), values.appendTo(values.appendTo(r.V, lo, lo+1), hi-1, hi)
 		default:
-			r.T, r.V = times.appendTo(r.T, lo, hi), values.appendTo(r.V, lo, hi)
+			r.T, r.V = unpack(r.T, &times, lo, hi), values.appendTo(r.V, lo, hi)
 		}
 		lo = hi
 	}

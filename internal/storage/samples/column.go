@@ -114,12 +114,21 @@ func (c *intColumn) after(v int64, lo, hi int) int {
 	return lo
 }
 
-func (c *intColumn) appendTo(dst []int64, lo, hi int) []int64 {
+// unpack appends the values from lo up to hi. Each load of 8 bytes gives as many of them as it holds.
+func unpack[N int64 | float64](dst []N, c *intColumn, lo, hi int) []N {
 	dst = slices.Grow(dst, hi-lo)
-	for i := lo; i < hi; i++ {
-		dst = append(dst, c.at(i))
+	out := dst[len(dst):][:hi-lo]
+	packed, width, slope, line := c.packed, c.width&63, c.slope, c.base+int64(lo)*c.slope
+	mask, bit, perLoad := uint64(1)<<width-1, uint(lo)*width, int(maxWidth/max(width, 1))
+	for len(out) > 0 {
+		word, some := binary.LittleEndian.Uint64(packed[bit>>3:])>>(bit&7), out[:min(perLoad, len(out))]
+		for i := range some {
+			some[i] = N(line + int64(word&mask))
+			word, line = word>>width, line+slope
+		}
+		out, bit = out[len(some):], bit+uint(len(some))*width
 	}
-	return dst
+	return dst[:len(dst)+hi-lo]
 }
 
 // floatColumn is an encoded column of floats: raw, or else ints divided by scale.
@@ -142,19 +151,17 @@ func readFloats(d *varint.Reader, n int) floatColumn {
 }
 
 func (c *floatColumn) appendTo(dst []float64, lo, hi int) []float64 {
-	dst = slices.Grow(dst, hi-lo)
-	switch {
-	case c.raw != nil:
+	if c.raw != nil {
+		dst = slices.Grow(dst, hi-lo)
 		for i := lo; i < hi; i++ {
 			dst = append(dst, math.Float64frombits(binary.LittleEndian.Uint64(c.raw[8*i:])))
 		}
-	case c.scale == 1:
-		for i := lo; i < hi; i++ {
-			dst = append(dst, float64(c.ints.at(i)))
-		}
-	default:
-		for i := lo; i < hi; i++ {
-			dst = append(dst, float64(c.ints.at(i))/c.scale)
+		return dst
+	}
+	dst = unpack(dst, &c.ints, lo, hi)
+	if scale := c.scale; scale != 1 {
+		for i := len(dst) - (hi - lo); i < len(dst); i++ {
+			dst[i] /= scale
 		}
 	}
 	return dst
