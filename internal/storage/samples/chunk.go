@@ -110,7 +110,7 @@ func appendFalls(dst []byte, floats []float64) []byte {
 }
 
 // decodeFloats appends to r what needs asks of a chunk's n floats. A listed fall ends an outline.
-func decodeFloats(r *Run, d *varint.Reader, n int, needs Needs) {
+func decodeFloats(r *Run, d *varint.Reader, n int, needs Needs, last *scrapeTimes) {
 	times, values, count := readInts(d, n), readFloats(d, n), d.UpTo(maxFalls+1)
 	falls := make([]int, 0, maxFalls)
 	for count <= maxFalls && len(falls) < count {
@@ -131,7 +131,7 @@ func decodeFloats(r *Run, d *varint.Reader, n int, needs Needs) {
 			r.Outlines = append(r.Outlines, Outline{At: len(r.T), Count: hi - lo})
 			r.T, r.V = append(r.T, times.at(lo), times.at(hi-1)), values.appendTo(values.appendTo(r.V, lo, lo+1), hi-1, hi)
 		default:
-			r.T, r.V = unpack(r.T, &times, lo, hi), values.appendTo(r.V, lo, hi)
+			r.T, r.V = last.appendTo(r.T, &times, n, lo, hi), values.appendTo(r.V, lo, hi)
 		}
 		lo = hi
 	}
@@ -139,10 +139,10 @@ func decodeFloats(r *Run, d *varint.Reader, n int, needs Needs) {
 
 // decodeChunk appends to r what needs asks of a chunk, and reports false if the chunk is malformed.
 // It outlines nothing if r is wild, and does not set r.Wild.
-func decodeChunk(r *Run, chunk []byte, needs Needs) bool {
+func decodeChunk(r *Run, chunk []byte, needs Needs, last *scrapeTimes) bool {
 	d := varint.Reader{Rest: chunk}
 	if n := d.UpTo(partitionLength); n > 0 {
-		decodeFloats(r, &d, n, needs)
+		decodeFloats(r, &d, n, needs, last)
 	}
 	for range d.Count() {
 		s := rawclient.Sample{T: d.Int()}

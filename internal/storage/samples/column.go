@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -129,6 +130,28 @@ func unpack[N int64 | float64](dst []N, c *intColumn, lo, hi int) []N {
 		out, bit = out[len(some):], bit+uint(len(some))*width
 	}
 	return dst[:len(dst)+hi-lo]
+}
+
+// scrapeTimes is the last whole column of times that a cursor decoded. The series of one scrape are neighbours
+// in a segment and have the same column, so most copy it.
+type scrapeTimes struct {
+	column intColumn
+	times  []int64
+}
+
+// maxScrapeTimes bounds the memory of a cursor. It is an hour of one sample a second.
+const maxScrapeTimes = 3600
+
+// appendTo is unpack for a column of n times. The receiver may be nil.
+func (s *scrapeTimes) appendTo(dst []int64, c *intColumn, n, lo, hi int) []int64 {
+	if s == nil || n > maxScrapeTimes || hi-lo < n/4 {
+		return unpack(dst, c, lo, hi)
+	}
+	last, packed := &s.column, c.packed[:(n*int(c.width)+7)/8]
+	if n != len(s.times) || c.base != last.base || c.slope != last.slope || c.width != last.width || !bytes.Equal(packed, last.packed) {
+		s.column, s.times = intColumn{c.base, c.slope, c.width, append(last.packed[:0], packed...)}, unpack(s.times[:0], c, 0, n)
+	}
+	return append(dst, s.times[lo:hi]...)
 }
 
 // floatColumn is an encoded column of floats: raw, or else ints divided by scale.

@@ -58,6 +58,7 @@ type cursor struct {
 	nextOffset int64
 	ahead      []byte // chunks read ahead, from aheadAt on
 	aheadAt    int64
+	times      scrapeTimes
 }
 
 // seek moves to the first entry of s whose key is at least key.

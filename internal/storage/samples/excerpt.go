@@ -131,7 +131,7 @@ func (e *Excerpts) Read(r *Run, needs Needs) {
 	d := varint.Reader{Rest: e.body}
 	r.Wild = d.Byte() == flagWild
 	if chunk := d.Bytes(); len(chunk) > 0 {
-		decodeChunk(r, chunk, needs) // it has not left this process, so it is well formed
+		decodeChunk(r, chunk, needs, nil) // it has not left this process, so it is well formed
 	}
 	for len(d.Rest) > 0 {
 		o := Outline{At: len(r.T), Count: d.UpTo(math.MaxInt)}

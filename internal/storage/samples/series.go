@@ -93,7 +93,11 @@ func (p *piece) read(r *Run, needs Needs) error {
 		}
 	}
 	chunk, err := p.bytes()
-	if err == nil && !decodeChunk(r, chunk, needs) {
+	var last *scrapeTimes
+	if p.cursor != nil {
+		last = &p.cursor.times
+	}
+	if err == nil && !decodeChunk(r, chunk, needs, last) {
 		return p.segment.corrupt("malformed chunk")
 	}
 	return err
