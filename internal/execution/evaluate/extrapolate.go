@@ -128,7 +128,7 @@ func (m *machine) extrapolateHistograms(p *pipeline, i int) {
 }
 
 // cadence holds a task's stretches for the last series that it took. The series of one scrape have their floats
-// at the same times, and are neighbours in a scan, so most find the searches and divisions done.
+// at the same times, or at a part of them, and are neighbours in a scan. So most find the searches and divisions done.
 type cadence struct {
 	// times are those of the floats in any window, and omitted counts the floats that outlines stand for.
 	times   []int64
@@ -142,25 +142,68 @@ type beat struct {
 	at, lo, hi int32
 }
 
+// find returns where the times of a window that was just reset begin among those of c, or false if they are not a part of them.
+func (c *cadence) find(w *window) (int, bool) {
+	t := w.run.T[w.lo:w.hi]
+	if len(t) == 0 || w.omitted > 0 || c.omitted > 0 {
+		return 0, w.omitted == c.omitted && slices.Equal(t, c.times)
+	}
+	first := search(c.times, t[0])
+	return first, slices.Equal(t, c.times[first:min(first+len(t), len(c.times))])
+}
+
 // extrapolateAll is extrapolate for all the times of a window that was just reset.
 func (m *machine) extrapolateAll(p *pipeline, times []int64, c *cadence) {
 	w, base := &m.window, m.window.lo
-	if t := w.run.T[w.lo:w.hi]; w.omitted != c.omitted || !slices.Equal(t, c.times) {
-		c.times, c.omitted, c.beats = append(c.times[:0], t...), w.omitted, c.beats[:0]
+	v := w.run.V[base:w.hi]
+	first, found := c.find(w)
+	if !found {
+		first, c.times, c.omitted, c.beats = 0, append(c.times[:0], w.run.T[base:w.hi]...), w.omitted, c.beats[:0]
 		for i := range m.windows(p, times) {
 			if w.count() >= 2 {
 				c.beats = append(c.beats, beat{w.stretch(), int32(i), int32(w.lo - base), int32(w.hi - base)})
 			}
 		}
 	}
-	v, states, floats, e := w.run.V[base:], m.states, m.floats, w.extrapolation
-	for i := range c.beats {
-		b := &c.beats[i]
-		change := v[b.hi-1] - v[b.lo]
-		if len(w.marks) > 0 {
-			w.lo, w.hi = base+int(b.lo), base+int(b.hi)
-			change = w.change()
+	for beats := c.beats; len(beats) > 0; beats = beats[1:] {
+		// Most windows lie between two falls, with all their floats.
+		to := len(v)
+		if w.markLo < len(w.marks) {
+			to = w.marks[w.markLo] - base
 		}
-		states[b.at], floats[b.at] = isFloat, change*b.of(v[b.lo], change, e)
+		if beats = m.extrapolateRising(beats, v[:to], first); len(beats) == 0 {
+			return
+		}
+		b := &beats[0]
+		lo, hi := int(b.lo)-first, int(b.hi)-first
+		if lo >= len(v) {
+			return
+		}
+		if w.lo, w.hi = base+max(lo, 0), base+min(hi, len(v)); w.count() < 2 {
+			continue
+		}
+		s, change := b.stretch, w.change()
+		if lo < 0 || hi > len(v) { // the series starts or ends here, as a pod's does, and the scrape goes on
+			w.end = times[b.at] - p.offset
+			w.start = w.end - p.window
+			s = w.stretch()
+		}
+		m.states[b.at], m.floats[b.at] = isFloat, change*s.of(w.run.V[w.lo], change, w.extrapolation)
 	}
+}
+
+// extrapolateRising evaluates beats for as long as their floats are all in v, which lacks those of the cadence before
+// first. It returns the rest.
+func (m *machine) extrapolateRising(beats []beat, v []float64, first int) []beat {
+	states, floats, e := m.states, m.floats[:len(m.states)], m.window.extrapolation
+	for i := range beats {
+		b := &beats[i]
+		lo, last := uint(int(b.lo)-first), uint(int(b.hi)-1-first)
+		if lo >= uint(len(v)) || last >= uint(len(v)) {
+			return beats[i:]
+		}
+		change := v[last] - v[lo]
+		states[b.at], floats[b.at] = isFloat, change*b.of(v[lo], change, e)
+	}
+	return nil
 }

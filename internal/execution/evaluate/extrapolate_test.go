@@ -30,6 +30,9 @@ func scraped(r *rand.Rand) (all []rawclient.Series) {
 			run = slices.Delete(run, odd, odd+1)
 		case 2:
 			run[odd].T += 1000
+		case 3: // a pod that starts or ends in the windows
+			cut, _ := rawclient.Find(run, start+5*hour+r.Int64N(20*minute)-10*minute)
+			run = [][]rawclient.Sample{run[:cut], run[cut:]}[r.IntN(2)]
 		}
 		all = append(all, rawclient.Series{Labels: labels.FromStrings("__name__", "x", "host", "a", "n", fmt.Sprintf("%02d", i)), Samples: run})
 	}
