@@ -6,6 +6,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/promql"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // A cadence pays from minCadence times on. MaxCadence bounds its floats and times, and so its memory to about 100 KiB.
@@ -92,12 +95,33 @@ func (s *stretch) fromZero(first, change, per float64) float64 {
 	return s.factor
 }
 
-// markHistograms marks those at which a counter's rate has to look, since it may have been reset or changed its schema.
+// standsOut reports whether a counter's rate has to look at a histogram, since it may have been reset or changed its schema.
+func standsOut(previous, h *histogram.FloatHistogram) bool {
+	return h.CounterResetHint != histogram.NotCounterReset || h.Schema != previous.Schema
+}
+
+// thinned is how many histograms a memo has left out.
+type thinned int
+
+// thinHistograms returns a counter's histograms, less those in core at which no rate over all of core would look.
+func thinHistograms(run *samples.Run, core pane.Span) (*samples.Run, gist) {
+	all := slices.DeleteFunc(slices.Clone(run.Others), samples.IsStale)
+	kept := &samples.Run{Wild: true}
+	for i, s := range all {
+		inside := i >= 2 && i+1 < len(all) && core.Has(all[i-2].T) && core.Has(all[i+1].T)
+		if !inside || standsOut(all[i-1].H, s.H) || standsOut(s.H, all[i+1].H) {
+			kept.Others = append(kept.Others, s)
+		}
+	}
+	return kept, thinned(len(all) - len(kept.Others))
+}
+
+// markHistograms marks those that stand out.
 func (m *machine) markHistograms(p *pipeline) {
 	w, all := &m.window, m.points.Histograms
 	w.marks, w.markLo, w.markHi, w.extrapolation = w.marks[:0], 0, 0, p.extrapolation
 	for i := 1; i < len(all) && w.counter; i++ {
-		if all[i].H.CounterResetHint != histogram.NotCounterReset || all[i].H.Schema != all[i-1].H.Schema {
+		if standsOut(all[i-1].H, all[i].H) {
 			w.marks = append(w.marks, i)
 		}
 	}
@@ -122,7 +146,8 @@ func (m *machine) extrapolateHistograms(p *pipeline, i int) {
 		function = "increase"
 	}
 	if m.call(p, function, i); m.states[i] == isHistogram {
-		s, h := w.stretchOf(all[w.lo].T, all[w.hi-1].T, w.hi-w.lo), m.histograms[i]
+		omitted, _ := w.gist.(thinned)
+		s, h := w.stretchOf(all[w.lo].T, all[w.hi-1].T, w.hi-w.lo+int(omitted)), m.histograms[i]
 		h.Mul(s.of(all[w.lo].H.Count, h.Count, w.extrapolation))
 	}
 }

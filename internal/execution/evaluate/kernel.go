@@ -30,6 +30,7 @@ type kernel struct {
 // so that a live pane need not read them again. Each kernel has its own type.
 type gist interface{ bytes() int64 }
 
+func (thinned) bytes() int64     { return 8 }
 func (b band) bytes() int64      { return 56 + 8*int64(cap(b.values)) }
 func (changeCount) bytes() int64 { return 8 }
 func (magnitude) bytes() int64   { return 16 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,16 +52,24 @@ type memo struct {
 // pasts lists what a kernel needs of the past of some series, in the order of their keys.
 type pasts struct {
 	samples.Excerpts
-	// gists has an entry for each series, which may be nil, if the kernel needs more than outlines.
-	gists     []gist
+	series int
+	// gists are those of the series of which the kernel needs more than outlines.
+	gists     []placedGist
 	gistBytes int64
 }
 
+// placedGist is that of the series with index n.
+type placedGist struct {
+	n int
+	gist
+}
+
+// gist returns that of the series with index n, or nil.
 func (l *pasts) gist(n int) gist {
-	if l.gists == nil {
-		return nil
+	if i, found := slices.BinarySearchFunc(l.gists, n, func(g placedGist, n int) int { return g.n - n }); found {
+		return l.gists[i].gist
 	}
-	return l.gists[n]
+	return nil
 }
 
 func (m *memo) bytes() int64 {

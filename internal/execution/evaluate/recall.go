@@ -21,7 +21,7 @@ type Followed struct {
 }
 
 // gistHeaderBytes is an entry of pasts.gists, in a slice that has grown.
-const gistHeaderBytes = 24
+const gistHeaderBytes = 32
 
 // recall is a task's use of a memo. The task then scans only the memo's fresh times.
 type recall struct {
@@ -183,16 +183,18 @@ func (r *recording) take(key samples.Key, run *samples.Run, t *task, w *window) 
 
 // add notes the gist of a series, and has list note its excerpt.
 func (l *pasts) add(list *samples.ExcerptWriter, key samples.Key, run *samples.Run, p *pipeline, w *window) {
-	if list.Add(key, run); p.coreNeed() != samples.NeedSamples {
-		return
-	}
 	var g gist
 	w.run, w.outlines, w.parameters = run, nil, p.parameters
-	if w.lo, w.hi = search(run.T, list.Core.From), search(run.T, list.Core.To+1); w.hi-w.lo > 1 && !run.Wild {
+	switch w.lo, w.hi = search(run.T, list.Core.From), search(run.T, list.Core.To+1); {
+	case w.hi-w.lo > 1 && !run.Wild && p.coreNeed() == samples.NeedSamples:
 		g = p.kernel.condense(w)
-		l.gistBytes += g.bytes()
+	case len(run.T) == 0 && run.Wild && p.extrapolation.counter:
+		run, g = thinHistograms(run, list.Core)
 	}
-	l.gists, l.gistBytes = append(l.gists, g), l.gistBytes+gistHeaderBytes
+	if list.Add(key, run); g != nil {
+		l.gists, l.gistBytes = append(l.gists, placedGist{l.series, g}), l.gistBytes+gistHeaderBytes+g.bytes()
+	}
+	l.series++
 }
 
 func hashOf(key samples.Key) uint32 { return uint32(xxhash.Sum64(key) >> 32) }

@@ -66,7 +66,7 @@ type slidingQuery struct {
 
 var slidingQueries = []slidingQuery{
 	{"quantile_over_time(0.95, %s)", 0}, {"quantile_over_time(0.5, %s) > 1", 0}, {"quantile_over_time(0, %s)", 0}, {"quantile_over_time(1, %s)", 0},
-	{"mad_over_time(%s)", 0}, {"changes(%s)", 0}, {"irate(%s)", 0}, {"idelta(%s)", 0}, {"rate(%s)", 0}, {"delta(%s)", 0}, {"resets(%s)", 0},
+	{"mad_over_time(%s)", 0}, {"changes(%s)", 0}, {"irate(%s)", 0}, {"idelta(%s)", 0}, {"rate(%s)", 0}, {"increase(%s)", 0}, {"delta(%s)", 0}, {"resets(%s)", 0},
 	{"ts_of_min_over_time(%s)", 0}, {"ts_of_max_over_time(%s)", 0}, {"ts_of_first_over_time(%s)", 0}, {"ts_of_last_over_time(%s)", 0},
 	{"min_over_time(%s)", 0}, {"max_over_time(%s)", 0}, {"last_over_time(%s)", 0},
 	{"sum_over_time(%s)", 1}, {"avg_over_time(%s)", 1}, {"stddev_over_time(%s)", 1}, {"stdvar_over_time(%s)", 1},
