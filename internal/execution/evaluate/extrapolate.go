@@ -190,7 +190,8 @@ func (m *machine) extrapolateAll(p *pipeline, times []int64, c *cadence) {
 			}
 		}
 	}
-	for beats := c.beats; len(beats) > 0; beats = beats[1:] {
+	before, _ := slices.BinarySearchFunc(c.beats, m.from, func(b beat, from int) int { return int(b.at) - from })
+	for beats := c.beats[before:]; len(beats) > 0; beats = beats[1:] {
 		// Most windows lie between two falls, with all their floats.
 		to := len(v)
 		if w.markLo < len(w.marks) {

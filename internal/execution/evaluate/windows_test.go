@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -133,6 +134,28 @@ func TestSlidingWindowsEqualThePrometheusEngine(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAMemoOfHistogramsIsSmallAndRight(t *testing.T) {
+	for seed := range *oracleSeeds {
+		r := rand.New(rand.NewPCG(seed, 5))
+		all := []rawclient.Series{randomSeries(r, labels.FromStrings("__name__", "x", "host", "a"), 5)}
+		all[0].Samples = slices.DeleteFunc(all[0].Samples, func(s rawclient.Sample) bool { return s.H == nil && !samples.IsStale(s) })
+		for i, s := range all[0].Samples {
+			if s.H != nil && r.IntN(300) == 0 {
+				all[0].Samples[i].H.Schema = -1
+			}
+		}
+		s, now := &plan.Summary{Kind: plan.Series, Input: "rate(x[3h])"}, int64(5*hour)
+		e, store := prepare(t, s), openStore(t, part(all, 0, start+now)...)
+		for range 30 {
+			require.NoError(t, store.Add(part(all, start+now+1, start+now+minute)))
+			now += minute
+			got := read(t, s, e.Panes(t.Context(), store, hostA, []pull.Want{want(s, now, now)})[0])
+			compare(t, s.Input, askPrometheus(t, store, s.Input, got.Times), got, false)
+			require.Less(t, e.Bytes(), int64(16<<10), "all 720 histograms would take twice that")
+		}
 	}
 }
 

@@ -395,7 +395,7 @@ func FuzzDecodeChunk(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, chunk []byte) {
 		var run Run
-		if decodeChunk(&run, chunk, Needs{{2, NeedEnds}, {4, 0}, {40, NeedFalls}, {math.MaxInt64, NeedSamples}}) {
+		if decodeChunk(&run, chunk, Needs{{2, NeedEnds}, {4, 0}, {40, NeedFalls}, {math.MaxInt64, NeedSamples}}, new(scrapeTimes)) {
 			require.Len(t, run.V, len(run.T))
 		}
 	})
