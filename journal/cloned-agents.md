@@ -16,7 +16,7 @@ their sources: a sum of 4,321 read 301, with an error of 0.
 The cards matter when the URL has a host name that was cloned too. Virtual interfaces are left out, because a container's address changes at each start. One card in common is enough,
 because clouds attach cards to running machines.
 
-**Cost.** A move looks like a clone. Its sources have two writers, and are evaluated from the raw store, until the old member's claims expire after 51 hours. Cutting that to two
+**Cost.** A move looks like a clone. Its sources have two writers until the old member's claims expire after 51 hours, though the new one soon [deputises](retired-hosts.md). Cutting that to two
 hours looked safe, since an agent doubts its claims after one. It is not: a machine that was suspended for longer, and wakes with its clock unchanged, would write under a claim that
 is gone. After 51 hours the raw store refuses such samples.
 

@@ -132,15 +132,6 @@ func TestASharedSourceGetsAnOwnerAgain(t *testing.T) {
 	})
 }
 
-func TestALongerPlanDoesNotServeARetiredSourcesTime(t *testing.T) {
-	tell(t, func(s *story) {
-		s.burst(0, 0)
-		s.lull(s.rng, 59*time.Hour, nil)
-		s.burst(0, 1)
-		s.rebuild(100 * time.Hour)
-	})
-}
-
 func (w *world) writeOne(m *machine, h *history, s sample) {
 	h.sent(s.host, []int64{s.t})
 	for try := 0; ; try++ {

@@ -48,12 +48,9 @@ func (s *story) requireServed(burst int64) {
 func TestALongerPlanServesARetiredSourcesTime(t *testing.T) {
 	tell(t, func(s *story) {
 		s.burst(0, 0)
-		s.crash(s.all("agent")[0], s.rng)
-		for range 2 { // its claim is released, and then removed
-			s.lull(s.rng, 59*time.Hour, nil)
-			s.burst(1, 1)
-		}
-		s.rebuild(200 * time.Hour)
+		s.lull(s.rng, 59*time.Hour, nil) // its claim is released, and then removed
+		s.burst(0, 1)
+		s.rebuild(100 * time.Hour)
 		s.requireServed(s.bursts[0])
 	})
 }

@@ -224,16 +224,23 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 		c.confirmed[member] = true
 	}
 	var silent []string
-	if err := w.replica.peek(func(s *rules.State) { silent = s.Debtors(loss) }); err != nil {
+	// An agent that was gone before the loss is not waited for. It is still warned of, if the loss can reach its last late samples.
+	allGone, exposed := false, loss.Arrived.From
+	if !w.pulsed.Syncs() {
+		exposed -= rawclient.LateSyncDelay.Milliseconds()
+	}
+	if err := w.replica.peek(func(s *rules.State) {
+		silent = slices.DeleteFunc(s.Debtors(loss), func(member string) bool { return c.confirmed[member] || s.LapsedBy(member, exposed) })
+		allGone = !slices.ContainsFunc(silent, func(member string) bool { return !s.LapsedBy(member, loss.Arrived.From) })
+	}); err != nil {
 		return err
 	}
-	silent = slices.DeleteFunc(silent, func(member string) bool { return c.confirmed[member] })
 	switch {
 	case c.told.IsZero():
 		return errors.Join(append(errs, err)...)
 	case len(silent) == 0:
 		w.log.Info("All agents have sent the raw store again what it may have lost", "ring", loss.Ring+1, "took", time.Duration(w.now()-loss.Noticed)*time.Millisecond)
-	case loss.Awaited() && time.Since(c.told) >= overdueAfter:
+	case loss.Awaited() && (allGone || time.Since(c.told) >= overdueAfter):
 		w.log.Warn("Some agents have not sent the raw store again what it may have lost; they will if they come back",
 			"ring", loss.Ring+1, "agents", len(silent), "such_as", slices.Min(silent))
 	case loss.Awaited() || len(silent) == loss.Silent:

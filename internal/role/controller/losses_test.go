@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,6 +31,7 @@ type lossyRaw struct {
 	pulses    []plan.Position
 	connected time.Time
 	announced time.Time
+	unsynced  atomic.Bool
 	receipts  map[string]bool
 	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
 	twoLackFrom, twoLackTo plan.Position
@@ -42,7 +44,7 @@ func (r *lossyRaw) locked(f func()) {
 }
 
 func (*lossyRaw) Rings() int                                              { return 1 }
-func (*lossyRaw) Syncs() bool                                             { return true }
+func (r *lossyRaw) Syncs() bool                                           { return !r.unsynced.Load() }
 func (*lossyRaw) Machines(context.Context, int, bool) []rawclient.Machine { return nil }
 func (*lossyRaw) Restamp(context.Context, int, plan.Position) error       { return nil }
 func (r *lossyRaw) CheckWhole(check rawclient.WholeCheck)                 { r.check = check }
@@ -221,6 +223,11 @@ func TestALossWaitsForNoAgentThatWasGoneLongBefore(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.False(c, refuses())
 		require.Empty(c, c.state().Catalog().Losses)
+
+		time.Sleep(5 * time.Minute)
+		raw.unsynced.Store(true)
+		require.False(c, refuses())
+		require.Equal(c, plan.Overdue, c.state().Catalog().Losses[0].State, "such a store can lose the late samples of hours before")
 
 		_, err := controlapi.Ask(c.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: "b", URL: "b"})
 		require.NoError(c, err)

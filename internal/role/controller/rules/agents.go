@@ -28,7 +28,7 @@ func (r Reports) Late() map[string]bool {
 // sources cannot be told from one that is gone. It evaluates nothing either way.
 func (s *State) working(name string, late map[string]bool) bool {
 	for source := range s.sourcesOfMember[name] {
-		if _, ok := s.sources[source].held(name); ok {
+		if held, ok := s.sources[source].held(name); ok && held.Dormant == 0 {
 			return !late[name]
 		}
 	}

@@ -65,7 +65,7 @@ func (s *State) CopyOf(name plan.Source) (c Copy) {
 	for _, claim := range e.Claims {
 		if claim.Released == 0 && claim.Member == plan.DirectWriter {
 			c.Direct = true
-		} else if claim.Released == 0 || claim.Member == e.Owner {
+		} else if claim.Released == 0 && claim.Dormant == 0 || claim.Member == e.Owner {
 			agents = append(agents, claim.Member)
 		}
 	}

@@ -66,10 +66,16 @@ func (c *Change) Lapse(silence Silence) {
 	}
 }
 
+// LapsedBy reports whether a member is known to have acknowledged nothing since a time.
+func (s *State) LapsedBy(member string, t int64) bool {
+	m := s.members[member]
+	return m != nil && m.Lapsed != 0 && m.Lapsed < t
+}
+
 func (s *source) shared() bool {
 	writers := 0
 	for _, c := range s.Claims {
-		if c.Released == 0 {
+		if c.Released == 0 && c.Member != plan.DirectWriter {
 			writers++
 		}
 	}

@@ -128,13 +128,10 @@ func (c *Change) RecordLoss(loss plan.Loss) {
 }
 
 // Debtors returns the members that may have written what a loss took: all that held a claim around that time.
-// One without markers counts too, since they may be among what was lost, unless its claims had lapsed before.
+// One without markers counts too, since they may be among what was lost. LapsedBy tells which were surely gone.
 // The minute is for positions, which may run ahead of the clock. If they run further ahead, so do the pulses, and so the loss's end.
 func (s *State) Debtors(loss plan.Loss) (members []string) {
-	for name, m := range s.members {
-		if m.Lapsed != 0 && m.Lapsed < loss.Arrived.From {
-			continue
-		}
+	for name := range s.members {
 		if name != plan.DirectWriter && slices.ContainsFunc(s.sourcesOfMember.sorted(name), func(source plan.Source) bool {
 			return slices.ContainsFunc(s.sources[source].Claims, func(c claim) bool {
 				return c.Member == name && int64(c.Added) <= max(loss.Noticed, loss.Arrived.To)+60*second &&

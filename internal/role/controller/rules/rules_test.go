@@ -190,6 +190,7 @@ func TestADeputyRefillsWheneverAnotherMayHaveWritten(t *testing.T) {
 	require.Equal(t, "new/2", deputy())
 	require.Equal(t, "/2", w.owner(s), "an older aggregator sees a shared source")
 	require.Len(t, w.Enrolled("old", nil).Held, 1)
+	require.Equal(t, "new", w.CopyOf(s).Name, "the deputy's copy is audited")
 
 	silent(11, 0)
 	silent(11, DormantAfter)
