@@ -168,6 +168,9 @@ func (p *panes) Load(s *plan.Summary) (held pane.Spans) {
 	for _, saved := range p.files.puts {
 		if saved.key == s.Key && p.Store.Put(s, saved.parts) == nil {
 			for _, b := range saved.parts[0] {
+				if len(b.Times) == 0 {
+					continue
+				}
 				held = held.Union(pane.Set(s.Grid.Snap(pane.Span{From: b.Times[0], To: b.Times[len(b.Times)-1]})))
 			}
 		}
