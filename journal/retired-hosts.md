@@ -49,7 +49,7 @@ Forty hosts were stopped beside one live one, on loopback with the embedded stor
 Three cases are still read from raw: sources that 786a945 forgot, those past 1,000 in a shard, and an abandoned catalog. Listing the store's sources would find the last again,
 but the new catalog uses epochs a second time, so an agent could vouch for a copy that lacks another's writes. The answer's reason now says so, in place of "try again shortly".
 
-One gap is known. Samples that are written straight to the store under a retired source's name, at times after its end that no plan reaches yet, are not noticed when a longer plan is installed.
+Samples may be written straight to the store under a retired source's name, at times after its end that no plan reaches yet. The audit finds those once a longer plan is installed, as it does for an owned source.
 
 ## Losses
 

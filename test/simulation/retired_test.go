@@ -52,6 +52,16 @@ func TestALongerPlanServesARetiredSourcesTime(t *testing.T) {
 		s.burst(0, 1)
 		s.rebuild(100 * time.Hour)
 		s.requireServed(s.bursts[0])
+
+		// It turns out to have a sample from after its end, which no agent wrote.
+		later := s.bursts[0] + 2*time.Hour.Milliseconds()
+		s.sent.sent(0, []int64{later - 60_000})
+		_, err := s.raw.Write(s.ctx, seriesOf(0, []int64{later - 60_000}), nil)
+		require.NoError(s.t, err)
+		time.Sleep(3 * time.Minute)
+		s.sent.acknowledged(0, []int64{later - 60_000})
+		time.Sleep(time.Minute)
+		s.requireServed(later)
 	})
 }
 

@@ -165,6 +165,10 @@ type Enrolment struct {
 	Ended Position `json:"ended,omitempty"`
 }
 
+// LastSample returns a time after which the claims that are no longer listed have written nothing.
+// A sample may be 10 minutes ahead, and the rest of the hour is for clocks that differ.
+func (e Enrolment) LastSample() int64 { return int64(e.Ended) + 60*60*1000 }
+
 // Claim is one member's right to write a source. A released claim stays listed for as long as
 // a reader may still need the member's markers.
 type Claim struct {

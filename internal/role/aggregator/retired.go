@@ -27,8 +27,6 @@ const (
 	seekAgain = 5 * time.Minute
 	// furthestEnd is how far back an end is looked for, in milliseconds.
 	furthestEnd = plan.DefaultRetention
-	// pastRelease is how far after the release of its claim a source may have samples: 10 minutes, and the rest for clocks.
-	pastRelease = int64(time.Hour / time.Millisecond)
 )
 
 // effort is what a round does about a member.
@@ -98,16 +96,13 @@ func releases(roster *plan.Roster) map[string]int64 {
 	return last
 }
 
-// lastSample returns a time after which the claims that an enrolment no longer lists have written nothing.
-func lastSample(e plan.Enrolment) int64 { return int64(e.Ended) + pastRelease }
-
 // unheard returns what a reader at an earlier roster may have missed of claims that have been removed since.
 // That takes a reader that was away for days.
 func unheard(roster *plan.Roster, since plan.Position) pane.Changes {
 	var spans []pane.Span
 	for _, e := range roster.Sources {
 		if e.Ended > since {
-			spans = append(spans, pane.Span{From: -rawclient.EndOfTime, To: lastSample(e)})
+			spans = append(spans, pane.Span{From: -rawclient.EndOfTime, To: e.LastSample()})
 		}
 	}
 	return pane.OfAll(spans...)

@@ -100,7 +100,7 @@ func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
 			if byName[name] = c; len(e.Claims) > 0 {
 				v.contributors = append(v.contributors, c)
 			} else {
-				c.idle, c.end, v.retired = true, end{known: true, after: lastSample(e)}, append(v.retired, c)
+				c.idle, c.end, v.retired = true, end{known: true, after: e.LastSample()}, append(v.retired, c)
 			}
 		}
 		c.sources = append(c.sources, pull.Owned{Source: e.Source, Epoch: e.Epoch})

@@ -105,7 +105,7 @@ func (a *auditor) run(ctx context.Context) error {
 	if !one.copy.Direct {
 		delete(a.counted, one.source)
 	}
-	if one.copy.Direct || one.copy.Name != "" {
+	if one.copy.Direct || one.copy.Name != "" || one.copy.Last != 0 {
 		if err := one.check(ctx); err != nil {
 			a.log.Debug("Cannot audit a source", "source", one.source, "err", err)
 		}
@@ -114,6 +114,9 @@ func (a *auditor) run(ctx context.Context) error {
 }
 
 func (a audit) check(ctx context.Context) error {
+	if a.copy.Last != 0 {
+		return a.checkRetired(ctx)
+	}
 	// A span that was still filling could hide a surplus behind the samples that reach the agent between the two counts.
 	end := a.now() - 3*inFlight.Milliseconds()
 	recent, err := a.count(ctx, counted{span: pane.Span{From: end - auditSpan, To: end}})
@@ -136,6 +139,16 @@ func (a audit) check(ctx context.Context) error {
 	// There is always room for this one. A fence would not last, since no sweep can see what it is for.
 	a.direct.live.Add(1)
 	return a.takeIn(ctx, []plan.Source{a.source}, a.reach)
+}
+
+// checkRetired takes in a retired source that has samples after its end. They may have been written while no plan reached them.
+func (a audit) checkRetired(ctx context.Context) error {
+	sources := []plan.Source{a.source}
+	later, err := evaluate.Count(ctx, a.raw, a.labels, sources, onward(a.copy.Last+1), 1)
+	if err == nil && later > 0 || wire.Is(err, wire.TooLarge) {
+		return a.takeIn(ctx, sources, a.reach)
+	}
+	return err
 }
 
 // checkDirect gives a source back to its agent if only that has written it lately, and notices if its history grows.

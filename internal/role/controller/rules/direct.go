@@ -44,9 +44,13 @@ func (s *State) Direct() []plan.Source {
 // OnceDirect is Direct, with the sources that it has released in the last two days.
 func (s *State) OnceDirect() []plan.Source { return s.sourcesOfMember.sorted(plan.DirectWriter) }
 
-// AllSources returns every source that has a claim, sorted.
+// AllSources returns every source that has a claim, and the retired ones that a plan reaches, sorted.
 func (s *State) AllSources() []plan.Source {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.sources)), func(name plan.Source) bool { return len(s.sources[name].Claims) == 0 })
+	horizon := s.horizon()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.sources)), func(name plan.Source) bool {
+		src := s.sources[name]
+		return len(src.Claims) == 0 && (!src.retired() || s.head.Age-src.Removed > horizon)
+	})
 }
 
 // Copy says who should have all that agents have written of a source.
@@ -56,11 +60,16 @@ type Copy struct {
 	Epoch uint64
 	// Direct is set if plan.DirectWriter holds the source too.
 	Direct bool
+	// Last is 0 unless the source is retired. Readers then take it to have no later sample.
+	Last int64
 }
 
 // CopyOf returns the copy that a source can be audited against.
 func (s *State) CopyOf(name plan.Source) (c Copy) {
 	e := s.enrolment(name)
+	if len(e.Claims) == 0 && e.Ended != 0 {
+		c.Last = e.LastSample()
+	}
 	var agents []string
 	for _, claim := range e.Claims {
 		if claim.Released == 0 && claim.Member == plan.DirectWriter {
