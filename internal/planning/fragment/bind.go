@@ -230,15 +230,27 @@ func (b *binder) finalTarget() float64 {
 func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 	found, reason := ways(expr, b.index.sources)
 	if found != nil {
+		// A way whose summaries are too short is taken only if no other has the history.
+		var short parser.Expr
+		var shortLeaves []Leaf
+		first := len(b.leaves)
 		for w := range found {
 			b.under.mark(expr, w)
-			bound, miss := b.take(w, expr)
-			if miss == nil {
+			switch bound, miss := b.take(w, expr); {
+			case miss != nil:
+				if reason == nil || miss.offGrid {
+					reason = miss
+				}
+			case !slices.ContainsFunc(b.leaves[first:], b.tooShort):
 				return bound, nil
+			case short == nil:
+				short, shortLeaves = bound, slices.Clone(b.leaves[first:])
 			}
-			if reason == nil || miss.offGrid {
-				reason = miss
-			}
+			b.leaves = b.leaves[:first]
+		}
+		if short != nil {
+			b.leaves = append(b.leaves, shortLeaves...)
+			return short, nil
 		}
 	}
 	var inner error
@@ -286,6 +298,15 @@ func (b *binder) take(w Way, expr parser.Expr) (parser.Expr, *missing) {
 	return w.above(selectors), nil
 }
 
+// back is how much history it takes to read this much before each time asked for.
+func (b *binder) back(timing Timing, before int64) int64 {
+	return max(b.steps.Now, b.steps.End) - timing.Span(pane.Span{From: b.steps.Start, To: b.steps.End}).From + before
+}
+
+func (b *binder) tooShort(leaf Leaf) bool {
+	return leaf.Summary.History < b.back(leaf.Timing, leaf.Offset+leaf.Window)
+}
+
 // find returns the cheapest summary that has all the times asked for, or else the one that goes back furthest.
 func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	var best Leaf
@@ -297,7 +318,7 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	if b.steps.RawRecorded && b.index.ReadsRecorded(need.Input.expr) {
 		return best, &missing{need: need, cause: ErrRecorded}
 	}
-	back := max(b.steps.Now, b.steps.End) - timing.Span(pane.Span{From: b.steps.Start, To: b.steps.End}).From + need.Offset + need.Window
+	back := b.back(timing, need.Offset+need.Window)
 	entries := b.index.shapes[need.Input.Shape]
 	for i := range entries {
 		s := entries[i].summary

@@ -6,6 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 )
 
@@ -22,5 +25,19 @@ func TestAQueryIsMixedIfAnyRequestThatItDeclaresIsRaw(t *testing.T) {
 		requireSound(t, r, laptop(), nil)
 		require.Contains(t, r.Queries[0].Reason, c.reason)
 		require.Equal(t, map[bool]Served{true: FromSummary, false: Mixed}[c.reason == ""], r.Queries[0].Served, c.expr)
+	}
+}
+
+func TestTheSummaryThatHasTheHistoryIsRead(t *testing.T) {
+	const asked = `sum(increase(x[15m]))`
+	p := Plan([]plan.Query{{Expr: asked, History: 20 * minute}}, laptop(), Measured{}, nil).Plan
+	long := Plan([]plan.Query{{Expr: `sum(rate(x[15m]))`}}, laptop(), Measured{}, nil).Plan
+	p.Summaries = append(p.Summaries, long.Summaries...)
+	expr, err := dialect.Parse(asked)
+	require.NoError(t, err)
+	for span, input := range map[int64]string{5 * minute: "increase(x[15m])", 6 * hour: "rate(x[15m])", 9 * day: "increase(x[15m])"} {
+		b := fragment.NewIndex(p).Bind(expr, fragment.Steps{Start: 10*day - span, End: 10 * day, Step: minute})
+		require.Len(t, b.Leaves, 1)
+		require.Equal(t, input, b.Leaves[0].Summary.Input, duration(span))
 	}
 }
