@@ -21,8 +21,8 @@ import (
 // DefaultTarget is the relative error allowed to a query that names no target.
 const DefaultTarget = 0.01
 
-// freshStep is the coarsest grid step that leaves an instant query well within the default lag.
-const freshStep = 30_000
+// FreshStep is the coarsest grid step that leaves an instant query well within the default lag.
+const FreshStep = 30_000
 
 // Steps are the times at which a query is evaluated. Step is 0 for an instant query,
 // which may be moved back to any grid time.
@@ -334,7 +334,7 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 			continue
 		}
 		leaf := Leaf{Read: plan.Read{Summary: s, Matchers: matchers, Grouping: need.Grouping, Quantile: need.Quantile, Window: need.Window}, Offset: need.Offset, Timing: timing}
-		if s.History >= back && (b.steps.Step > 0 || slices.Min(s.Grid) <= freshStep) {
+		if s.History >= back && (b.steps.Step > 0 || slices.Min(s.Grid) <= FreshStep) {
 			return leaf, nil
 		}
 		if best.Summary == nil || min(s.History, back) > best.Summary.History {

@@ -47,6 +47,17 @@ func (in *Input) Lifts(label string) bool {
 	return !plan.NamesMetric(label) && l.effect(in.expr) == filtered
 }
 
+// Chosen is the made-up value that a query's variables have in plan.Query.Filtered.
+const Chosen = "<chosen>"
+
+// LiftsChosen is Lifts for matchers that are added only where the input has the value Chosen.
+func (in *Input) LiftsChosen(label string) bool {
+	l := lift{label: label, added: func(i int) bool {
+		return slices.ContainsFunc(in.selectors[i], func(f filter) bool { return f.name == label && f.value == Chosen })
+	}}
+	return l.effect(in.expr) != changed
+}
+
 // effect is what adding a matcher to some selectors does to the value of an expression.
 type effect int
 

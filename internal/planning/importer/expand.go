@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 const (
@@ -264,7 +266,7 @@ func (e *expander) scan(text string) (choice, *use) {
 			}
 			if isFilter && len(names) > 0 {
 				kept.WriteString(text[copied:at[0]])
-				filtered.WriteString(text[copied:at[4]] + `"chosen"` + text[at[5]:at[1]])
+				filtered.WriteString(text[copied:at[4]] + strconv.Quote(fragment.Chosen) + text[at[5]:at[1]])
 				copied = at[1]
 				if c.filters = append(c.filters, label); e.pins(strings.TrimSpace(op), literal, names) {
 					c.pins[label]++

@@ -147,6 +147,10 @@ func (p *problem) read(index int) string {
 		p.forms[index] = append(p.forms[index], expr)
 	}
 	first := len(p.demands)
+	var filtered []fragment.Site
+	if expr, err := dialect.Parse(q.Filtered); err == nil {
+		p.notes[index].filtered, filtered = expr, fragment.Cut(expr, p.topology.SourceLabels)
+	}
 	for i, form := range fragment.Forms(*q) {
 		r := request{index: index, query: q, target: fragment.Target(*q), native: strings.Contains(form.Expr, "histogram_")}
 		r.grid, r.history = gridOf(form), cmp.Or(form.History, q.History, defaultHistory)
@@ -156,15 +160,15 @@ func (p *problem) read(index int) string {
 				r.sketches++
 			}
 		}
-		for _, s := range sites {
-			p.demand(&r, s)
-		}
+		p.demandEach(&r, sites, filtered)
 		if p.overgrown = len(p.candidates) > maxCandidates; p.overgrown {
 			return ""
 		}
 	}
 	if q.DropDown {
 		allowRaw(p.demands[first:])
+	} else if !q.GraphOnly && !slices.ContainsFunc(fragment.Forms(*q), func(f plan.Form) bool { return slices.Min(gridOf(f)) <= fragment.FreshStep }) {
+		p.notes[index].add("instant queries are raw whenever its newest step is older than their max_lag; add a step of 30s to serve them")
 	}
 	return ""
 }
@@ -176,22 +180,32 @@ func gridOf(form plan.Form) pane.Grid {
 	return simplest(slices.Clone(form.Steps))
 }
 
+// demandEach adds the demands of sites. twins are the same sites with the query's variables set, if it has any.
+func (p *problem) demandEach(r *request, sites, twins []fragment.Site) {
+	if len(twins) != len(sites) {
+		twins = sites
+	}
+	for i, s := range sites {
+		p.demand(r, s, twins[i])
+	}
+}
+
 // demand adds what a site needs: for requests that leave the filters open, for those that set them,
 // and for those with other windows.
-func (p *problem) demand(r *request, s fragment.Site) {
+func (p *problem) demand(r *request, s, twin fragment.Site) {
 	direct := &s.Ways[0].Fragments[0]
 	if direct.Input.Pins(p.topology.narrow()) {
 		p.notes[r.index].raw = "it selects one host or pod, whose raw series are few"
 		return
 	}
 	filters := r.query.Filters
-	stuck := slices.ContainsFunc(filters, func(l string) bool { return !direct.Input.Lifts(l) })
+	stuck := slices.ContainsFunc(filters, func(l string) bool {
+		return !direct.Input.Lifts(l) || !twin.Ways[0].Fragments[0].Input.LiftsChosen(l)
+	})
 	open := p.options(r, s, r.query.Pinned)
 	// Where a filter cannot be applied to the result, it may still be applied to the operands.
 	if len(s.Inner) > 0 && !s.InnerRaw && (len(open) == 0 || stuck && deep(direct.Input)) {
-		for _, inner := range s.Inner {
-			p.demand(r, inner)
-		}
+		p.demandEach(r, s.Inner, twin.Inner)
 		return
 	}
 	if len(open) == 0 {

@@ -41,6 +41,8 @@ type problem struct {
 type notes struct {
 	// settled says why the whole query is raw, and raw why a part of it was given no demand.
 	settled, raw string
+	// filtered is the query with its variables set, or nil.
+	filtered parser.Expr
 	// leftRaw names the first of its declared requests that are raw although its forms are not.
 	leftRaw   string
 	remarks   []string

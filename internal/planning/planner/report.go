@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
@@ -240,8 +239,8 @@ func (s *search) serve(index *fragment.Index, query int, row *QueryReport) (read
 // Its filter labels do not tell that: a matcher on one side of an "or" cannot be applied to the result.
 func (s *search) unservedFilter(index *fragment.Index, query int) string {
 	q := &s.queries[query]
-	expr, err := dialect.Parse(q.Filtered)
-	if err != nil { // There is none.
+	expr := s.notes[query].filtered
+	if expr == nil {
 		return ""
 	}
 	step := slices.Min(gridOf(fragment.Forms(*q)[0]))

@@ -15,7 +15,8 @@ import (
 func TestAQueryIsMixedIfAnyRequestThatItDeclaresIsRaw(t *testing.T) {
 	for _, c := range []struct{ expr, inPanel, reason string }{
 		{`sum(rate(x{a=~"$v"}[$__rate_interval])) / sum(rate(x[$__rate_interval]))`, "", ""},
-		{`sum(x{a=~"$v"} or x * 0)`, "", "requests that set its variables are raw"},
+		{`sum(x{a=~"$v"} or x * 0)`, "", ""},
+		{`sum(x{a=~"$v"} unless x{b="c"}) / sum(x unless x{a=~"$v"})`, "", ""},
 		{`sum by (a) (label_replace(x{a=~"$v"}, "a", "$1", "b", "(.*)"))`, "", "rewrites or drops that label"},
 		{`sum(x)`, `"timeShift": "1y",`, "reaches back more than"},
 	} {
@@ -25,6 +26,13 @@ func TestAQueryIsMixedIfAnyRequestThatItDeclaresIsRaw(t *testing.T) {
 		requireSound(t, r, laptop(), nil)
 		require.Contains(t, r.Queries[0].Reason, c.reason)
 		require.Equal(t, map[bool]Served{true: FromSummary, false: Mixed}[c.reason == ""], r.Queries[0].Served, c.expr)
+	}
+}
+
+func TestCoarseStepsAreNotedForInstantQueries(t *testing.T) {
+	for step, notes := range map[int64]int{30 * second: 0, minute: 1} {
+		q := plan.Query{Expr: "sum(x)", Forms: []plan.Form{{Expr: "sum(x)", Steps: []int64{step}}}}
+		require.Len(t, Plan([]plan.Query{q}, laptop(), Measured{}, nil).Queries[0].Notes, notes)
 	}
 }
 
