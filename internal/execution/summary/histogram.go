@@ -75,17 +75,30 @@ func readNumbers(r *varint.Reader, list []float64) []float64 {
 func checkHistogram(payload []byte, h *histogram.FloatHistogram) (wellFormed, usable bool) {
 	r := varint.Reader{Rest: payload}
 	readHistogram(&r, h)
-	// Only the layout counts, since PromQL can make any count negative or NaN.
-	h.Count, h.ZeroCount = 0, 0
-	for _, buckets := range [][]float64{h.PositiveBuckets, h.NegativeBuckets} {
-		for i, count := range buckets {
-			buckets[i] = math.Abs(count)
-		}
-	}
-	return r.Done(), r.Done() && h.Validate() == nil && native.Check(h) == nil && !hasEmptySpan(h)
+	return r.Done(), r.Done() && hasLayout(h) && native.Check(h) == nil
 }
 
-func hasEmptySpan(h *histogram.FloatHistogram) bool {
-	isEmpty := func(span histogram.Span) bool { return span.Length == 0 }
-	return slices.ContainsFunc(h.PositiveSpans, isEmpty) || slices.ContainsFunc(h.NegativeSpans, isEmpty)
+// hasLayout is Prometheus's Validate without its look at the counts, since PromQL can make any of them negative or NaN.
+// It refuses empty spans too.
+func hasLayout(h *histogram.FloatHistogram) bool {
+	if !spansFit(h.PositiveSpans, len(h.PositiveBuckets)) || !spansFit(h.NegativeSpans, len(h.NegativeBuckets)) {
+		return false
+	}
+	if histogram.IsExponentialSchema(h.Schema) {
+		return h.CustomValues == nil
+	}
+	h.Count, h.ZeroCount = 0, 0
+	for i, count := range h.PositiveBuckets {
+		h.PositiveBuckets[i] = math.Abs(count)
+	}
+	return h.Validate() == nil
+}
+
+func spansFit(spans []histogram.Span, buckets int) bool {
+	for i, span := range spans {
+		if buckets -= int(span.Length); span.Length == 0 || i > 0 && span.Offset < 0 {
+			return false
+		}
+	}
+	return buckets == 0
 }

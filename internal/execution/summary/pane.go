@@ -68,7 +68,8 @@ func Join(parts []Pane, to [][]int32) Pane {
 		if part.undecided {
 			return Pane{undecided: true}
 		}
-		for i, key := range to[p][:len(part.values)] {
+		// From the end, since keys mostly keep their order, and the first then settles it.
+		for i, key := range slices.Backward(to[p][:len(part.values)]) {
 			if int(key) >= width && !table.IsAbsent(part.values[i]) {
 				width = int(key) + 1
 			}
@@ -82,11 +83,7 @@ func Join(parts []Pane, to [][]int32) Pane {
 	// Grow rounds a capacity up to what the allocator really hands out, which keeps Bytes honest.
 	out := Pane{values: absentColumn(width), cells: slices.Grow([]byte(nil), size)}
 	for p, part := range parts {
-		for i, key := range to[p][:len(part.values)] {
-			if v := part.values[i]; !table.IsAbsent(v) {
-				out.values[key] = v
-			}
-		}
+		scatter(out.values, part.values, to[p])
 		for rest := part.cells; len(rest) > 0; {
 			i, payload, next := nextCell(rest)
 			out.cells = appendCell(out.cells, int(to[p][i]), payload)
@@ -94,6 +91,15 @@ func Join(parts []Pane, to [][]int32) Pane {
 		}
 	}
 	return out
+}
+
+// scatter copies each value that is present to its place, unless that is -1.
+func scatter(column, values []float64, places []int32) {
+	for i, place := range places[:len(values)] {
+		if v := values[i]; uint(place) < uint(len(column)) && !table.IsAbsent(v) {
+			column[place] = v
+		}
+	}
 }
 
 // OverBytes returns the error for a summary that needs more than the bytes that a node of the tier has for it.

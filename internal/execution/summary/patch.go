@@ -186,11 +186,7 @@ func (p *patcher) reference(t int64, before Pane) Pane {
 	if len(known.pane.values) > 0 {
 		moved.values = absentColumn(p.keys.n)
 	}
-	for i, v := range known.pane.values {
-		if places[i] >= 0 {
-			moved.values[places[i]] = v
-		}
-	}
+	scatter(moved.values, known.pane.values, places)
 	for key, payload := range (&Mapping{To: places}).cells(known.pane.cells) {
 		moved.cells = appendCell(moved.cells, key, payload)
 	}

@@ -103,6 +103,10 @@ const nearBuckets = 64
 
 // addBins adds encoded bins, or subtracts them if sign is -1.
 func (s *sketch) addBins(m *meter, encoded []byte, sign int64) {
+	if cap(*s) == 0 {
+		// A bin takes two bytes or more, and the first mostly four.
+		*s = grow(m, *s, len(encoded)/2-1)
+	}
 	bins, at, bucket := *s, 0, int32(0)
 	for i := 0; i < len(encoded); {
 		var delta, count uint64

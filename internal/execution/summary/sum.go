@@ -49,9 +49,9 @@ func (t total) value() float64 {
 const (
 	// pageTotals is the least size of a page.
 	pageTotals = 16
-	// stripeRows is how many rows are turned to or from columns at once. Each is then read in order, and each cache
-	// line of a column is used up in one visit. Columns are often aligned alike, and would push each other out.
-	stripeRows = 16
+	// Rows are turned to and from columns through a stripe of this size, which stays in the cache. Each of the two
+	// loops then walks memory in runs, and is short enough for the processor to have many misses under way.
+	stripeRows, stripeTimes = 16, 192
 )
 
 // sums accumulates Sum and Count, at all the times of a fold.
@@ -68,6 +68,7 @@ type sums struct {
 	groups int
 	// histograms has a row for each group that has had one.
 	histograms [][]histogramTotal
+	stripe     [][stripeRows]float64
 	term       histogram.FloatHistogram
 	adder      histogramAdder
 }
@@ -120,32 +121,55 @@ func (a *sums) addRun(group, from int, values []float64) int {
 
 // mergeColumns adds columns[j] at the time at[j]. Their key i is the group to[i].
 func (a *sums) mergeColumns(at []int, columns [][]float64, to []int32) {
-	var room [stripeRows][]total
-	for from := 0; from < len(to) && len(at) > 0; from += stripeRows {
-		rows := a.stripe(&room, to[from:])
-		for j, column := range columns {
-			if from < len(column) {
-				addAcross(rows, at[j], column[from:])
+	for first := 0; first < len(at); first += stripeTimes {
+		at := at[first:min(first+stripeTimes, len(at))]
+		stripe := a.stripeOf(len(at))
+		for from := 0; from < len(to); from += stripeRows {
+			for j, column := range columns[first:][:len(at)] {
+				if n := copy(stripe[j][:], column[min(from, len(column)):]); n < stripeRows {
+					copy(stripe[j][n:], absentValues)
+				}
+			}
+			for i, group := range to[from:min(from+stripeRows, len(to))] {
+				addDown(a.row(int(group)), at, stripe, i)
 			}
 		}
 	}
 }
 
-func addAcross(rows [][]total, at int, values []float64) {
-	for i := range min(len(rows), len(values)) {
-		if v := values[i]; !table.IsAbsent(v) {
-			rows[i][at].take(v)
+func addDown(row []total, at []int, stripe [][stripeRows]float64, i int) {
+	for j, at := range at[:len(stripe)] {
+		if v := stripe[j][i%stripeRows]; !table.IsAbsent(v) {
+			row[at].take(v)
 		}
 	}
 }
 
-// stripe returns the rows of the first few of groups.
-func (a *sums) stripe(room *[stripeRows][]total, groups []int32) [][]total {
-	rows := room[:min(len(room), len(groups))]
-	for i := range rows {
-		rows[i] = a.row(int(groups[i]))
+func (a *sums) stripeOf(times int) [][stripeRows]float64 {
+	a.stripe = slices.Grow(a.stripe[:0], times)[:times]
+	return a.stripe
+}
+
+// fillColumns sets the values of panes from the rows of some groups.
+func (a *sums) fillColumns(panes []Pane, groups []int32) {
+	room := slab{columns: len(panes)}
+	for first := 0; first < len(panes); first += stripeTimes {
+		panes := panes[first:min(first+stripeTimes, len(panes))]
+		stripe := a.stripeOf(len(panes))
+		for j := range panes {
+			panes[j].values = room.take(len(groups))
+		}
+		for from := 0; from < len(groups); from += stripeRows {
+			for i, group := range groups[from:min(from+stripeRows, len(groups))] {
+				for j, t := range a.row(int(group))[first:][:len(stripe)] {
+					stripe[j][i%stripeRows] = t.value()
+				}
+			}
+			for j := range stripe {
+				copy(panes[j].values[from:], stripe[j][:])
+			}
+		}
 	}
-	return rows
 }
 
 func (a *sums) histogramAt(group, at int) *histogramTotal {
@@ -171,20 +195,7 @@ func (a *sums) fill(panes []Pane, order []int32) {
 	for width > 0 && !slices.ContainsFunc(a.row(int(order[width-1])), func(t total) bool { return !table.IsAbsent(t.sum) }) {
 		width--
 	}
-	room := slab{columns: len(panes)}
-	for at := range panes {
-		panes[at].values = room.take(width)
-	}
-	var stripe [stripeRows][]total
-	for from := 0; from < width; from += stripeRows {
-		rows := a.stripe(&stripe, order[from:width])
-		for at := range panes {
-			values := panes[at].values[from:][:len(rows)]
-			for i, row := range rows {
-				values[i] = row[at].value()
-			}
-		}
-	}
+	a.fillColumns(panes, order[:width])
 	var cells, payload []byte
 	for at := range panes {
 		p := &panes[at]
