@@ -24,3 +24,16 @@ the query to raw instead of refusing. A plan that is already installed is never 
 An engine stores panes merged over all shards. To repair one it needs every shard's part again, and a shard's part is cached for at most two hours. Subtracting the late host's old
 part would lose bits, and cannot undo a minimum. So a late sample costs only its shard while the caches are warm, and every agent otherwise. Mending that means keeping each shard's panes on disk, which was not built.
 
+Measured on loopback with 200 hosts of 20 series on 8 agents, 25 hours of history and six queries with windows up to 24h. Both aggregators were killed before each event,
+and each query was then asked as an instant and as a day graph for 35 s. One run each, on a busy machine.
+
+| Event | Build | Answers not from summaries | Worst lag of `as_of` | Processor time of each agent |
+|---|---|---|---|---|
+| 2 hosts return with 30 minutes | 786a945 | 0 of 708 | 15 s | 0.09 to 0.13 s |
+| | Now | 0 of 732 | 10 s | 0.14 to 0.25 s |
+| One sample 23 hours late | 786a945 | 0 of 744 | 11 s | 0.19 to 0.27 s |
+| | Now | 0 of 744 | 10 s | 0.27 to 0.33 s |
+| Nothing, with no kill | 786a945 | 0 of 732 | 15 s | 0.02 to 0.03 s |
+| | Now | 0 of 720 | 15 s | 0.04 to 0.09 s |
+
+Every agent pays for the one sample, in both builds. The fleet is too small to say whether 1% of 40,000 hosts would keep within 30 s. Why the agents used more in all three rows was not found out.

@@ -31,6 +31,10 @@ Forty hosts were stopped beside one live one, on loopback with the embedded stor
 |---|---|---|---|
 | 5m, 1h and 24h, which have not passed | 786a945 | 6.0 | 2.0 |
 | | Now | 0.2 | 2.0 |
+| 1m and 2m, which have | 786a945 | 6.0 | 0.5 |
+| | Now | 0.1 | 0.0 |
+
+The first pair was counted for 4 minutes and the second for 2. One host then returned at another port with an empty disk. After 200 s its agent summarised it, and at 786a945 it was still on a stand-in.
 
 - **Markers** must be read in every round while a claim is held. Reads that come together were already joined for Cortex, but the aggregator's queue let only 32 through at a time.
   A joined read has one start, so it takes writers that stopped in the same hour. With churn spread over 51 hours an aggregator makes up to 51 reads a round, however many hosts it has lost. That was not measured.
