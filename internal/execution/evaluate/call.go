@@ -238,12 +238,13 @@ func (c *call) finish(ctx context.Context, j *job) {
 		j.block = summary.NewBlock(j.summary, j.times, nil, c.noPanes)
 		return
 	}
+	j.constants.flush(j.builder, len(j.times))
 	block, err := j.builder.Block()
 	if err != nil {
 		j.fail(err)
 		return
 	}
-	j.builder, j.held, j.block = nil, nil, block
+	j.builder, j.held, j.constants, j.block = nil, nil, nil, block
 	j.charge(block.Bytes())
 	c.settle(ctx)
 }

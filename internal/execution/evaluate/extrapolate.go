@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -153,7 +154,7 @@ func (m *machine) extrapolateHistograms(p *pipeline, i int) {
 }
 
 // cadence holds a task's stretches for the last series that it took. The series of one scrape have their floats
-// at the same times, or at a part of them, and are neighbours in a scan. So most find the searches and divisions done.
+// at the same times, and are neighbours in a scan, so most find the searches and divisions done.
 type cadence struct {
 	// times are those of the floats in any window, and omitted counts the floats that outlines stand for.
 	times   []int64
@@ -167,69 +168,46 @@ type beat struct {
 	at, lo, hi int32
 }
 
-// find returns where the times of a window that was just reset begin among those of c, or false if they are not a part of them.
-func (c *cadence) find(w *window) (int, bool) {
-	t := w.run.T[w.lo:w.hi]
-	if len(t) == 0 || w.omitted > 0 || c.omitted > 0 {
-		return 0, w.omitted == c.omitted && slices.Equal(t, c.times)
-	}
-	first := search(c.times, t[0])
-	return first, slices.Equal(t, c.times[first:min(first+len(t), len(c.times))])
-}
-
 // extrapolateAll is extrapolate for all the times of a window that was just reset.
 func (m *machine) extrapolateAll(p *pipeline, times []int64, c *cadence) {
 	w, base := &m.window, m.window.lo
-	v := w.run.V[base:w.hi]
-	first, found := c.find(w)
-	if !found {
-		first, c.times, c.omitted, c.beats = 0, append(c.times[:0], w.run.T[base:w.hi]...), w.omitted, c.beats[:0]
+	if t := w.run.T[w.lo:w.hi]; w.omitted != c.omitted || !slices.Equal(t, c.times) {
+		c.times, c.omitted, c.beats = append(c.times[:0], t...), w.omitted, c.beats[:0]
 		for i := range m.windows(p, times) {
 			if w.count() >= 2 {
 				c.beats = append(c.beats, beat{w.stretch(), int32(i), int32(w.lo - base), int32(w.hi - base)})
 			}
 		}
 	}
-	before, _ := slices.BinarySearchFunc(c.beats, m.from, func(b beat, from int) int { return int(b.at) - from })
-	for beats := c.beats[before:]; len(beats) > 0; beats = beats[1:] {
-		// Most windows lie between two falls, with all their floats.
-		to := len(v)
-		if w.markLo < len(w.marks) {
-			to = w.marks[w.markLo] - base
-		}
-		if beats = m.extrapolateRising(beats, v[:to], first); len(beats) == 0 {
-			return
-		}
-		b := &beats[0]
-		lo, hi := int(b.lo)-first, int(b.hi)-first
-		if lo >= len(v) {
-			return
-		}
-		if w.lo, w.hi = base+max(lo, 0), base+min(hi, len(v)); w.count() < 2 {
-			continue
-		}
-		s, change := b.stretch, w.change()
-		if lo < 0 || hi > len(v) { // the series starts or ends here, as a pod's does, and the scrape goes on
-			w.end = times[b.at] - p.offset
-			w.start = w.end - p.window
-			s = w.stretch()
-		}
-		m.states[b.at], m.floats[b.at] = isFloat, change*s.of(w.run.V[w.lo], change, w.extrapolation)
+	for beats := c.beats; len(beats) > 0; {
+		w.lo, w.hi = base+int(beats[0].lo), base+int(beats[0].hi)
+		beats = m.extrapolateAlike(beats, base)
 	}
 }
 
-// extrapolateRising evaluates beats for as long as their floats are all in v, which lacks those of the cadence before
-// first. It returns the rest.
-func (m *machine) extrapolateRising(beats []beat, v []float64, first int) []beat {
-	states, floats, e := m.states, m.floats[:len(m.states)], m.window.extrapolation
+// extrapolateAlike evaluates beats for as long as they have the falls that the window has, and returns the rest.
+// Their indexes count from base.
+func (m *machine) extrapolateAlike(beats []beat, base int) []beat {
+	w := &m.window
+	falls, all := w.marked(), w.run.V
+	leaves, enters := int32(math.MaxInt32), int32(math.MaxInt32)
+	if len(falls) > 0 {
+		leaves = int32(falls[0] - base)
+	}
+	if w.markHi < len(w.marks) {
+		enters = int32(w.marks[w.markHi] - base)
+	}
+	v, states, floats, e := all[base:], m.states, m.floats[:len(m.states)], w.extrapolation
 	for i := range beats {
 		b := &beats[i]
-		lo, last := uint(int(b.lo)-first), uint(int(b.hi)-1-first)
-		if lo >= uint(len(v)) || last >= uint(len(v)) {
+		if b.lo >= leaves || b.hi > enters {
 			return beats[i:]
 		}
-		change := v[last] - v[lo]
-		states[b.at], floats[b.at] = isFloat, change*b.of(v[lo], change, e)
+		change := v[b.hi-1] - v[b.lo]
+		for _, fall := range falls {
+			change += all[fall-1]
+		}
+		states[b.at], floats[b.at] = isFloat, change*b.of(v[b.lo], change, e)
 	}
 	return nil
 }

@@ -36,6 +36,7 @@ type job struct {
 	// held has the series of each leaf, if the input has a rest.
 	held      [][]storage.Series
 	heldBytes int64
+	constants constants
 	// bytes is what the job has been charged.
 	bytes int64
 	// work counts what the job has read, in floats.
@@ -50,7 +51,7 @@ func (j *job) charge(bytes int64) {
 }
 
 func (j *job) meter() {
-	bytes := j.heldBytes
+	bytes := j.heldBytes + j.constants.bytes()
 	if j.builder != nil {
 		bytes += j.builder.Bytes()
 	}
@@ -67,7 +68,7 @@ func (j *job) build() *summary.Builder {
 
 func (j *job) fail(err error) {
 	if j.err == nil {
-		j.builder, j.block, j.held, j.err = nil, nil, nil, err
+		j.builder, j.block, j.held, j.constants, j.err = nil, nil, nil, nil, err
 		j.charge(0)
 	}
 }
@@ -116,7 +117,9 @@ func (j *job) takeColumn(f *feed, s *series, nameless bool, times []int64, c *co
 	}
 	if j.input.rest != "" {
 		j.hold(f.leaf, s.labels(nameless), runOf(times, c))
-	} else if ref, ok := f.ref(s, nameless); ok {
+	} else if ref, ok := f.ref(s, nameless); ok && c.tame && c.constant && j.summary.Kind == plan.Sum && j.spill == nil {
+		j.constants.add(ref, c.floats[0])
+	} else if ok {
 		for i := c.from; i < c.to; i++ {
 			switch c.states[i] {
 			case isFloat:

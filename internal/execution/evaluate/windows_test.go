@@ -159,6 +159,45 @@ func TestAMemoOfHistogramsIsSmallAndRight(t *testing.T) {
 	}
 }
 
+func TestAQuantileOutgrowsItsMemo(t *testing.T) {
+	const now = 4 * hour
+	for _, burst := range []float64{-1, 1e9} {
+		s, series := &plan.Summary{Kind: plan.Series, Input: "quantile_over_time(0.5, x[3h])"}, steady(0, now, "x", "host", "a")
+		e, store := prepare(t, s), openStore(t, series)
+		for at := int64(now); at < now+10*minute; at += minute {
+			got := read(t, s, e.Panes(t.Context(), store, hostA, []pull.Want{want(s, at, at)})[0])
+			compare(t, s.Input, askPrometheus(t, store, s.Input, got.Times), got, false)
+			series.Samples = nil
+			for i := int64(1); i <= 60; i++ {
+				series.Samples = append(series.Samples, rawclient.Sample{T: start + at + 1000*i, F: burst})
+			}
+			if at < now+2*minute { // the memo is made at the usual pace
+				series.Samples = series.Samples[:1]
+			}
+			require.NoError(t, store.Add([]rawclient.Series{series}))
+		}
+	}
+}
+
+func TestATrendOfAShortBurstLongAgoEqualsThePrometheusEngine(t *testing.T) {
+	series, r := steady(0, -1, "x", "host", "a"), rand.New(rand.NewPCG(1, 6))
+	for i := range int64(50) {
+		series.Samples = append(series.Samples, rawclient.Sample{T: start + 37*i, F: r.Float64()})
+	}
+	s, store := &plan.Summary{Kind: plan.Series, Input: "predict_linear(x[24h], 60)"}, openStore(t, series)
+	got := read(t, s, prepare(t, s).Panes(t.Context(), store, hostA, []pull.Want{want(s, 20*hour, 20*hour+minute)})[0])
+	compare(t, s.Input, askPrometheus(t, store, s.Input, got.Times), got, false)
+}
+
+func TestSeriesThatBecomeOneInASubqueryAreLeftUndecided(t *testing.T) {
+	store := openStore(t, steady(0, 10*minute, "x", "host", "a"), steady(20*minute, hour, "x", "host", "a", "__unit__", "s"))
+	s := &plan.Summary{Kind: plan.Sum, Input: "max_over_time(rate(x[1m])[20m:1m])"}
+	got := read(t, s, prepare(t, s).Panes(t.Context(), store, hostA, []pull.Want{want(s, 0, hour)})[0])
+	for at, undecided := range map[int64]bool{15 * minute: false, 21 * minute: true, 29 * minute: true, 35 * minute: false} {
+		require.Equal(t, undecided, got.Undecided.Has(start+at), at)
+	}
+}
+
 func TestALivePaneDoesNotReadItsLongWindowAgain(t *testing.T) {
 	const now = 25 * hour
 	series := steady(0, now, "x", "host", "a")
