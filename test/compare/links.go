@@ -63,6 +63,9 @@ func (b *bench) links(ctx context.Context) error {
 	}
 	b.client = machines[0]
 	model, start := b.thin(), time.Now().Add(-b.Day-30*time.Minute)
+	if b.Full {
+		model = b.full()
+	}
 	var (
 		systems = make([]*system, 3)
 		steps   []func() error
@@ -137,6 +140,13 @@ func (b *bench) linkedLoad(name string, s *system, round int, mix load.Mix) (p p
 		p.during = func(ctx context.Context) error { return b.faults(ctx, s) }
 	}
 	switch name {
+	case "calm":
+		p.during = nil
+	case "steady":
+		// The load only has to outlast the measurement, and sends next to nothing.
+		p.rate, p.duration, p.even, p.during = 0.001, time.Hour, true, func(ctx context.Context) error { return b.steady(ctx, s) }
+	case "rollout":
+		p.duration, p.during = time.Hour, func(ctx context.Context) error { return b.rollout(ctx, s) }
 	case "uncached":
 		p.rate, p.duration, p.even, p.draw, p.during = 1, b.Phase, true, load.WidestGraph(b.Day, true), nil
 	case "silent":
@@ -153,7 +163,7 @@ func (b *bench) linkedLoad(name string, s *system, round int, mix load.Mix) (p p
 	case "500":
 		p.rate, p.duration, p.giveUp = busyRate, b.Phase*3/2, overloaded
 	}
-	if rival && (name == "uncached" || name == "silent") {
+	if rival && slices.Contains([]string{"uncached", "silent", "steady", "rollout"}, name) {
 		p.draw = nil
 	}
 	return p, mbit
@@ -177,7 +187,7 @@ func (b *bench) machines(n int) ([]*rig.Machine, error) {
 
 // linked starts the nth Terrace as an operator would, with mutual TLS. Each engine has a machine, and all else is on the switch.
 func (b *bench) linked(ctx context.Context, n int, binary string, machines []*rig.Machine) (*system, error) {
-	s := &system{name: [...]string{"terrace", "against"}[n]}
+	s := &system{name: [...]string{"terrace", "against"}[n], machines: machines}
 	dir := filepath.Join(b.dir, s.name)
 	description, queries, certs := dir+"-fleet.yaml", dir+".yaml", dir+"-certs"
 	// Two fleets share the switch's address, so each has its own ports.

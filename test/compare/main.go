@@ -37,7 +37,8 @@ type options struct {
 	NoFaults bool          `help:"Leave the faults, heavy raw queries and rollout out of the day row."`
 	Terrace  string        `type:"existingfile" help:"The terrace binary. The default is to build it."`
 	Against  string        `type:"existingfile" help:"Another terrace binary, which the links row times in turn with the first."`
-	Loads    []string      `default:"10g,faults,uncached,500,silent" enum:"uncached,faults,500,silent,10g" help:"Loads of the links row."`
+	Loads    []string      `default:"10g,faults,uncached,500,silent" enum:"uncached,faults,500,silent,10g,calm,steady,rollout" help:"Loads of the links row."`
+	Full     bool          `help:"Give the links row full hosts, and not thin ones."`
 	Profiles string        `type:"existingdir" help:"Folder for a CPU profile of the engine, and its latency by panel, in each timed load."`
 	Dir      string        `help:"Where to make the temporary folder. It is kept after a failure."`
 }

@@ -40,7 +40,8 @@ type system struct {
 	cluster *rig.Cluster
 	writer  *fleet.Writer
 	// engines, if they have machines of their own, are not in cluster. The first is at query.
-	engines []*rig.Cluster
+	engines  []*rig.Cluster
+	machines []*rig.Machine
 }
 
 func (b *bench) add(s *system) (*system, error) {

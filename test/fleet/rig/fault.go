@@ -88,13 +88,7 @@ func (c *Cluster) inject(ctx context.Context, f Fault, writer *fleet.Writer, hos
 	defer cancel()
 	switch f.Action {
 	case "install":
-		args := []string{"plan", "install", "--url", c.Query[0]}
-		// A release that has no such flag rebuilds on every install.
-		if help, _ := Command(finishing, c.Config.Binary, "help", "plan", "install"); strings.Contains(string(help), "--rebuild") {
-			args = append(args, "--rebuild")
-		}
-		_, err := Command(finishing, c.Config.Binary, append(args, c.Config.Queries...)...)
-		return err
+		return c.Rebuild(finishing, c.Config.Queries...)
 	case "hold":
 		for _, host := range f.victims(hosts) {
 			writer.Hold(host, time.UnixMilli(math.MaxInt64))
@@ -117,4 +111,14 @@ func (c *Cluster) inject(ctx context.Context, f Fault, writer *fleet.Writer, hos
 		})
 	}
 	return g.Wait()
+}
+
+// Rebuild installs queries as a new generation, even if they are the active one's. The arguments are those of plan install.
+func (c *Cluster) Rebuild(ctx context.Context, args ...string) error {
+	// A release that has no such flag rebuilds on every install.
+	if help, _ := Command(ctx, c.Config.Binary, "help", "plan", "install"); strings.Contains(string(help), "--rebuild") {
+		args = append([]string{"--rebuild"}, args...)
+	}
+	_, err := Command(ctx, c.Config.Binary, append([]string{"plan", "install", "--url", c.Query[0]}, args...)...)
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"strconv"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -73,6 +74,16 @@ func (m *Machine) Limit(mbit int) error {
 			"burst", strconv.Itoa(max(72<<10, mbit*125)), "latency", "50ms")
 	}
 	return errors.Join(shape(m.port), m.Inside(func() error { return shape("eth0") }))
+}
+
+// Received returns the bytes that have reached the machine over its link.
+func (m *Machine) Received() (int64, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return 0, err
+	}
+	links, err := self.NetDev()
+	return int64(links[m.port].TxBytes), err
 }
 
 // Inside calls f on the machine. The sockets and processes that its goroutine makes stay there.
