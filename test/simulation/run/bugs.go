@@ -100,4 +100,7 @@ var rareBugs = []bug{
 	{"TestNoAnswerShowsHalfAWrite/on_another_engine", []edit{{
 		"internal/role/engine/view.go", "if v.pinned && reply.Landed >= v.held.Clock {", "if false {",
 	}}},
+	{"TestDayGraphsServeBeforeTheFinerStepsAreBuilt", []edit{{
+		"internal/role/engine/ledger.go", "minutes := coarseMinutes(touched)", "minutes := coarseMinutes(nil)",
+	}}},
 }
