@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/cluster"
@@ -25,7 +26,7 @@ import (
 var (
 	seed     = flag.Uint64("seed", 1, "Seed of the data, the queries, the order of faults and their victims.")
 	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
-	clusters = flag.Int("clusters", 10, "Clusters of one store that run side by side. Rings get two thirds as many. Each takes about 3.5 GiB.")
+	clusters = flag.Int("clusters", 10, "Clusters of one store that run side by side. Rings get two thirds as many. Each takes up to 5 GiB.")
 	until    = flag.Duration("until", 0, "Begin no fault later than this after a store's first cluster. Each is made once before any is made twice.")
 	released = flag.Bool("released", false, "Check the last release, and not the present source. Build it first, with go run ./test/peers/build terrace.")
 	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
@@ -103,6 +104,11 @@ func checkHistories(t *testing.T, kind storeKind) {
 		// The clusters mostly wait, so they are not held to the limit on parallel tests.
 		running.Go(func() {
 			for turn := 0; ; turn++ {
+				// The first place stays, so that a small machine gets through the faults too.
+				if i > 0 && turn > 0 && shortOfMemory(t) {
+					t.Logf("%s memory is short, so one cluster fewer runs", time.Now().Format(time.TimeOnly))
+					return
+				}
 				first, ok := todo.next(steps)
 				if !ok {
 					return
@@ -112,7 +118,7 @@ func checkHistories(t *testing.T, kind storeKind) {
 					defer func() { rollouts.Add(int64(w.rollouts)) }()
 					w.Live(&total, func() {
 						w.play(first)
-						for range faultsPerCluster - 1 {
+						for played := 1; played < faultsPerCluster && !shortOfMemory(t); played++ {
 							if e, ok := todo.next(steps); ok {
 								w.play(e)
 							}
@@ -124,6 +130,15 @@ func checkHistories(t *testing.T, kind storeKind) {
 	}
 	running.Wait()
 	t.Logf("seed %d\n%s\nfaults that met a staged generation: %d\nleft out: %q", *seed, &total, rollouts.Load(), todo.episodes)
+}
+
+// shortOfMemory reports whether the machine is near to running out, which would fail queries with no fault to excuse it.
+func shortOfMemory(t *testing.T) bool {
+	proc, err := procfs.NewDefaultFS()
+	require.NoError(t, err)
+	info, err := proc.Meminfo()
+	require.NoError(t, err)
+	return *info.MemAvailable < *info.MemTotal/12
 }
 
 // agenda has the episodes that no cluster has begun. They last from 15 seconds to 6 minutes, so a cluster takes one whenever it is free.
