@@ -9,9 +9,15 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
+// Version rises when plans made before should be made again, and their panes with them. Plans of version 0 have no
+// bundles, may have both copies of a summary on one machine, and may have saved native histograms in the wrong bucket.
+const Version = 1
+
 // Plan is one generation: the summaries that every tier computes, and the queries they are for.
 type Plan struct {
 	Generation uint64 `json:"generation"`
+	// Version is that of the planner that made it.
+	Version int `json:"version,omitempty"`
 	// SourceLabels are the labels that name a series' source, in order of preference.
 	SourceLabels SourceLabels `json:"source_labels"`
 	Queries      []Query      `json:"queries"`

@@ -155,7 +155,7 @@ func newReport(s *search, all []*kept, running *plan.Plan, fits bool) *Report {
 			k.size, k.placements[k.placed].guess = k.guessed(g), usual
 		}
 	}
-	p := &plan.Plan{SourceLabels: s.topology.SourceLabels, Queries: s.queries, Summaries: s.summaries(all, fits)}
+	p := &plan.Plan{Version: plan.Version, SourceLabels: s.topology.SourceLabels, Queries: s.queries, Summaries: s.summaries(all, fits)}
 	p.SetGeneration(0)
 	r := &Report{Fits: fits, Queries: unplanned(s.queries), Cost: s.cost}
 	if fits {

@@ -271,7 +271,9 @@ func (f *Follower) Run(ctx context.Context, report func() controlapi.NodeReport,
 	}
 	reachable, saved := true, true
 	for {
-		err := f.poll(ctx, report())
+		said := report()
+		said.PlanVersion = plan.Version
+		err := f.poll(ctx, said)
 		if (err == nil) != reachable && ctx.Err() == nil {
 			reachable = err == nil
 			f.log.Info("controller", "reachable", reachable, "err", err)

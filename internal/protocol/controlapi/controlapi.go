@@ -91,6 +91,8 @@ type EnrolReply struct {
 // NodeReport is what an aggregator or engine says of itself every few seconds.
 type NodeReport struct {
 	Node plan.Node `json:"node"`
+	// PlanVersion is the node's plan.Version.
+	PlanVersion int `json:"plan_version,omitempty"`
 	// Memory is the summary memory in use, in bytes.
 	Memory int64 `json:"memory"`
 	// Process is the memory of the whole process.

@@ -47,6 +47,9 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		}
 		reports := c.reports.within(recent)
 		reason, outgrown := unsuited(newest, catalog, reports, time.Since(changed))
+		if reason == "" && newest.Plan.Version < plan.Version && reports.Upgraded(catalog) {
+			reason = fmt.Sprintf("generation %d was planned by an earlier release", newest.Plan.Generation)
+		}
 		var crossed []*plan.Summary
 		if reason == "" {
 			if crossed = crossedJoins(newest.Plan, catalog, reports, hopeless); len(crossed) > 0 {
