@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
@@ -113,6 +114,11 @@ func (e *Answerer) Query(ctx context.Context, req Request) (*Answer, error) {
 		if err := e.CheckClock(); err != nil {
 			return nil, failure{Unavailable, err}
 		}
+	}
+	parsed := memory.Share{Hold: memory.HoldOf(ctx)}
+	defer parsed.Release()
+	if err := parsed.Grow(parsedBytes * int64(len(req.Query))); err != nil {
+		return nil, noRoom(err)
 	}
 	began := time.Now()
 	answer, err := e.try(ctx, req, began, true)

@@ -87,3 +87,12 @@ func TestAFewGroupsOfManySeriesAreChargedAsFew(t *testing.T) {
 	}
 	require.Less(t, charge(`sum by (job) (pods) / count by (job) (pods)`), charge(`pods`)*5/4)
 }
+
+func TestALongListOfValuesIsChargedBeforeItIsParsed(t *testing.T) {
+	e, req := untidy(t)
+	req.Query = `nothing{host=~"` + strings.Repeat("web-1|", 20_000) + `"}`
+	hold := memory.New(4<<20).Open(memory.Query, func(error) {})
+	_, err := e.Query(memory.With(t.Context(), hold), req)
+	require.ErrorIs(t, err, memory.ErrShort)
+	require.Zero(t, hold.Bytes())
+}

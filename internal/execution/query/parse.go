@@ -9,6 +9,9 @@ import (
 // A query's bytes are mostly the values of variables, and cost little beside its tokens.
 const maxQueryBytes = 1 << 20
 
+// parsedBytes is what a byte of a query takes while it is parsed. A list of hosts keeps 33 as a regular expression, and makes more garbage.
+const parsedBytes = 64
+
 // Parse parses a query that a user sent, and refuses one that is too large.
 func Parse(text string) (parser.Expr, error) {
 	if len(text) > maxQueryBytes {
