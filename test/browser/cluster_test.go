@@ -92,6 +92,7 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	t.Log("A raw answer says why, and a refusal is shown.")
 	b.visit(queryLink(`max(requests_total)`, "&view=table"+past))
 	b.expect(fact("Source"), "raw")
+	b.expect(fact("Via"), "raw store")
 	b.expect(".notice", "Why raw:")
 	b.expect(section("Table")+"td", "2740")
 	b.screenshot("raw")
@@ -109,8 +110,7 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	b.expect(section("Planned queries"), "p99")
 	b.press("/quantile_over_time_b")
 	b.expect(".cm-completionLabel", "quantile_over_time_by")
-	b.do(chromedp.KeyEvent("a", chromedp.KeyModifiers(chromedp.ModifierCtrl)))
-	b.press("requests_t")
+	b.fill(".cm-content", "requests_t")
 	b.expect(".cm-completionLabel", "requests_total")
 	b.press(`otal{service="`)
 	b.expect(".cm-completionLabel", "checkout", hostile)
@@ -124,7 +124,8 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	b.expect(".placement", hostile, "Why raw:")
 	require.Equal(t, 3, b.count(".placement:first-of-type .operator"))
 	b.expect(fact("Budget"), "48 MiB")
-	b.expect(section("Lately answered from raw"), "max(requests_total)")
+	b.expect(fact("Whole process"), "iB of ")
+	b.expect(section("Lately answered from raw"), "max(requests_total)", "terrace plan suggest")
 	b.requireTextStayedText()
 	b.screenshot("plan")
 
@@ -142,6 +143,7 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	b.expect(section("Late agents"), "No agent is reported late")
 	c.Pause("agent-1")
 	b.expect(section("Late agents")+"td", "agent-1", "aggregator-0")
+	b.expect(`[data-column="Process memory"]`, "iB of ")
 	b.screenshot("fleet-small")
 	require.NoError(t, c.ResumeAll())
 
@@ -157,6 +159,10 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	}
 	defer func() { require.NoError(t, c.ResumeAll()) }()
 	b.expect(".top", "Status unknown")
+	b.visit("#/rollout")
+	b.expect("[role=alert]", "Not updated since")
+	b.screenshot("no-controller")
+	require.NotContains(t, evaluate[string](b, "document.body.innerText"), "context deadline")
 	b.visit(queryLink(rates, past))
 	b.expect(section("Graph"), "2 series")
 }

@@ -14,9 +14,9 @@ const maxElements = 2500
 func openMock(t *testing.T) (*tab, *mock) {
 	t.Helper()
 	t.Parallel()
-	report, err := largeReport()
+	plans, err := largePlans()
 	require.NoError(t, err)
-	m := newMock(report)
+	m := newMock(plans)
 	return open(t, m), m
 }
 
@@ -56,13 +56,52 @@ func TestFortyThousandAgents(t *testing.T) {
 
 	t.Log("When the controller is lost, the last state stays and is marked as old.")
 	m.down.Store(true)
-	b.expect("[role=alert]", "Not updated since", hostile)
+	b.expect("[role=alert]", "Not updated since", "No controller answers", hostile)
 	b.expect(".top", "Status unknown")
 	b.expect(".stale", "40,000")
 	b.requireTextStayedText()
 	b.screenshot("stale")
 	m.down.Store(false)
 	b.until(`!document.querySelector(".stale, [role=alert]")`)
+}
+
+func TestWhatARolloutChangesAndWhatToPlanNext(t *testing.T) {
+	b, _ := openMock(t)
+	b.visit("#/rollout")
+	b.expect(section("Generation 8")+".choice", "all 12", "added 10", "changed 1", "removed 1")
+	b.activate("button[value=changed]")
+	b.expect("tr:only-child [data-column=Queries]", "panel_0, panel_10, panel_20", "and 27 more")
+	b.activate("button[value=all]")
+	b.fill("[type=search]", "dropped")
+	b.expect("tr:only-child [data-column=Summary]", "queue_length")
+	b.do(chromedp.Reload())
+	b.expect("tr:only-child [data-column=Queries]", "dropped")
+
+	t.Log("A query that went to raw is listed once, and apart if it is planned by now.")
+	b.visit("#/plan")
+	raw := section("Lately answered from raw")
+	b.expect(raw+"tbody tr:only-child", "sum(slow)", "the latest reason", "42", "10 s")
+	b.activate(raw + "button[value=planned]")
+	b.expect(raw+"tbody tr:only-child", "sum(planned_since)")
+}
+
+func TestNothingIsCutOffOnAPhone(t *testing.T) {
+	b, _ := openMock(t)
+	b.do(chromedp.EmulateViewport(360, 740))
+	for _, page := range []struct{ name, link, shows string }{
+		{"start", "#/query", "panel_0"},
+		{"graph", queryLink("many", "&range=5m&end=2025-01-01+12:00"), "pod-49"},
+		{"plan", "#/plan?generation=staged&filter=panel_299", "sum(slow)"},
+		{"rollout", "#/rollout", "panel_1"},
+		{"fleet", "#/fleet?agent=script&shard=script&node=engine-1", "engine-11"},
+	} {
+		b.visit(page.link)
+		b.expect("td", page.shows)
+		b.screenshot("phone-" + page.name)
+		cut := evaluate[[]string](b, `[...document.querySelectorAll("html, main :not(input, select, .cm-editor *)")]
+			.filter(e => e.scrollWidth > e.clientWidth + 1 && e.clientWidth > 0).map(e => e.outerHTML.slice(0, 100))`)
+		require.Empty(t, cut, page.name)
+	}
 }
 
 func TestThousandsOfSeries(t *testing.T) {

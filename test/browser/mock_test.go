@@ -2,16 +2,20 @@ package browser
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/serve/console"
 )
@@ -31,15 +35,13 @@ type mock struct {
 	down, empty atomic.Bool
 }
 
-func newMock(report json.RawMessage) *mock {
+func newMock(plans admin.Plans) *mock {
 	m := &mock{ServeMux: http.NewServeMux()}
 	console.Register(m.ServeMux)
 	fleet := largeFleet()
 	serve(m, "status", admin.Status{Generations: []admin.Generation{}, Tiers: []admin.Tier{}, Nodes: []admin.Node{}, Problems: []admin.Problem{}}, largeStatus)
-	serve(m, "fallbacks", nil, func(*http.Request) []struct{} { return nil })
-	serve(m, "plan", admin.Plans{}, func(*http.Request) admin.Plans {
-		return admin.Plans{Active: &admin.Planned{Generation: 7, Report: report}, Staged: &admin.Planned{Generation: 8, Report: report}}
-	})
+	serve(m, "fallbacks", nil, fallbacks)
+	serve(m, "plan", admin.Plans{}, func(*http.Request) admin.Plans { return plans })
 	serve(m, "fleet", admin.Fleet{Regions: []admin.Region{}, Shards: []admin.Shard{}}, func(r *http.Request) admin.Fleet {
 		page, offset := fleet, int(number(r, "offset"))
 		page.Shards = page.Shards[offset:min(offset+int(number(r, "limit")), mockShards)]
@@ -67,6 +69,16 @@ func serve[Reply any](m *mock, route string, empty Reply, full func(*http.Reques
 func number(r *http.Request, name string) float64 {
 	n, _ := strconv.ParseFloat(r.FormValue(name), 64) // An absent one is 0.
 	return n
+}
+
+// fallbacks has a query that two engines answered from raw, and one that has been planned since.
+func fallbacks(*http.Request) []query.Fallback {
+	now := time.Now()
+	return []query.Fallback{
+		{Query: "sum(slow)", Reason: "the latest reason", Unplanned: true, Count: 40, Seconds: 9, Last: now},
+		{Query: "sum(planned_since)", Count: 1, Seconds: 5, Last: now},
+		{Query: "sum(slow)", Reason: "an older reason", Unplanned: true, Count: 2, Seconds: 1, Last: now.Add(-time.Minute)},
+	}
 }
 
 func largeFleet() admin.Fleet {
@@ -120,21 +132,26 @@ func largeStatus(*http.Request) admin.Status {
 	for _, tier := range s.Tiers[1:] {
 		for i := range tier.Nodes {
 			node := plan.Node{ID: fmt.Sprintf("%s-%d", tier.Tier, i), Tier: tier.Tier, Region: mockRegions[i%4], Budget: tier.Budget, Down: i < tier.Down}
-			s.Nodes = append(s.Nodes, admin.Node{Node: node, Memory: tier.Memory / int64(1+i%3), Lag: 4200, Shards: 4, Summaries: 7})
+			s.Nodes = append(s.Nodes, admin.Node{Node: node, Memory: tier.Memory / int64(1+i%3), Process: memory.Figure{Used: tier.Memory + 1<<28, Ceiling: 2 * tier.Budget}, Lag: 4200, Shards: 4, Summaries: 7})
 		}
 	}
 	return s
 }
 
-// largeReport is what the planner says of 300 queries on its default fleet.
-func largeReport() (json.RawMessage, error) {
+// largePlans is what the planner says, on its default fleet, of 300 queries that replace two.
+func largePlans() (admin.Plans, error) {
 	queries := make([]plan.Query, 300)
 	for i := range queries {
 		queries[i] = plan.Query{Name: fmt.Sprint("panel_", i), Expr: fmt.Sprintf("topk(%d, sum by (service) (rate(metric_%d_total[5m])))", 1+i/10, i%10)}
 	}
-	report := planner.Plan(queries, planner.DefaultTopology(), planner.Measured{}, nil)
-	report.Difference = &planner.Difference{Generation: 7, Added: []string{hostile}, Same: 39}
-	return json.Marshal(report)
+	before := planner.Plan(slices.Concat(queries[:1], []plan.Query{{Name: "dropped", Expr: "topk(3, queue_length)"}}), planner.DefaultTopology(), planner.Measured{}, nil)
+	before.Plan.SetGeneration(7)
+	queries[0].History = 48 * time.Hour.Milliseconds()
+	report := planner.Plan(queries, planner.DefaultTopology(), planner.Measured{}, before.Plan)
+	report.Difference.Added = append([]string{hostile}, report.Difference.Added...)
+	active, err1 := json.Marshal(before)
+	staged, err2 := json.Marshal(report)
+	return admin.Plans{Active: &admin.Planned{Generation: 7, Report: active}, Staged: &admin.Planned{Generation: 8, Report: staged}}, errors.Join(err1, err2)
 }
 
 // manySeries refuses steps that Grafana would not send. Each series ends at its number, and has a gap and a NaN.

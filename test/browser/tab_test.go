@@ -155,6 +155,14 @@ func (b *tab) press(keys string) {
 	}
 }
 
+// fill selects all the text of a field or the editor, and types over it.
+func (b *tab) fill(selector, keys string) {
+	b.t.Helper()
+	b.focus(selector)
+	b.do(chromedp.KeyEvent("a", chromedp.KeyModifiers(chromedp.ModifierCtrl)))
+	b.press(keys)
+}
+
 // activate uses a link or a button by keyboard.
 func (b *tab) activate(selector string) {
 	b.t.Helper()

@@ -10,7 +10,9 @@ const toward = (roundingMode: "floor" | "ceil") =>
 const [down, up] = [toward("floor"), toward("ceil")];
 
 export const count = numbers({ maximumFractionDigits: 0 });
-export const compact = numbers({ notation: "compact", maximumSignificantDigits: 6 });
+const inWords = numbers({ notation: "compact", maximumSignificantDigits: 6 });
+/** With SI prefixes, since the B of "390B", for billion, reads as bytes. */
+export const compact = (v: number) => inWords(v).replace("K", "k").replace("B", "G");
 /** Rounds up, so that a bound is never shown tighter than it is. */
 export const percentUp = numbers({ style: "percent", maximumSignificantDigits: 3, roundingMode: "expand" });
 /** Rounds down, so that 100% means all. */

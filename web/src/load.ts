@@ -5,10 +5,15 @@ export interface Loaded<T> {
   /** The last success, and when it came. It outlives a later failure. */
   data?: T;
   at?: number;
-  /** Set if the last try failed. */
+  /** Set if the last try failed, with the engine's own words if the error puts them another way. */
   error?: string;
+  detail?: string;
   busy: boolean;
+  /** The try under way has taken so long that the data is no longer current. */
+  overdue?: boolean;
 }
+
+const overdueAfter = 5000;
 
 /**
  * Loads whenever keys change, and then again `every` milliseconds after each try while the tab is visible.
@@ -30,13 +35,16 @@ export function useLoad<T>(
       document.addEventListener("visibilitychange", whenVisible, { once: true, signal });
     };
     const run = async () => {
+      timer = setTimeout(() => setState((s) => ({ ...s, overdue: true })), overdueAfter);
       try {
         const data = await load(signal);
         if (!signal.aborted) setState({ data, at: now(), busy: false });
       } catch (cause) {
         const error = cause instanceof Error ? cause.message : String(cause);
-        if (!signal.aborted) setState((s) => ({ ...s, error, busy: false }));
+        const detail = cause instanceof Error && typeof cause.cause === "string" ? cause.cause : undefined;
+        if (!signal.aborted) setState((s) => ({ ...s, error, detail, busy: false, overdue: false }));
       }
+      clearTimeout(timer);
       if (every > 0 && !signal.aborted) timer = setTimeout(whenVisible, every);
     };
     setState((s) => ({ ...s, busy: true }));

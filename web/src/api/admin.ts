@@ -32,12 +32,19 @@ export interface Generation {
   readiness?: { tier: Tier; ready: number; total: number }[];
 }
 
+/** All the memory of a process. The ceiling is 0 if the node has not reported one. */
+export interface ProcessMemory {
+  used: number;
+  ceiling: number;
+}
+
 export interface TierStatus {
   tier: Tier;
   nodes: number;
   down: number;
   memory: number;
   budget: number;
+  process?: ProcessMemory;
 }
 
 export interface ClusterNode {
@@ -48,6 +55,7 @@ export interface ClusterNode {
   draining?: boolean;
   down?: boolean;
   memory: number;
+  process?: ProcessMemory;
   lag: number;
   shards?: number;
   summaries?: number;
@@ -94,6 +102,7 @@ export interface Fallback {
   query: string;
   reason: string;
   last: string;
+  /** The active plan lacks a summary for it. */
   unplanned: boolean;
   count: number;
   failed: number;

@@ -15,20 +15,27 @@ function readClock(response: Response): void {
 
 /** A failure in the form of either API. */
 interface Refusal {
-  error?: string | { message: string };
+  error?: string | { code: string; message: string };
 }
 
-async function explain(response: Response): Promise<string> {
-  if (response.status === 401) return "The engine wants a user name and password. Reload the page to give them.";
+const noController =
+  "No controller answers. Queries, and writes from known sources, go on. " +
+  "Bring back a majority of the controllers: see TerraceNoController in the runbook.";
+
+async function explain(response: Response): Promise<Error> {
+  if (response.status === 401)
+    return new Error("The engine wants a user name and password. Reload the page to give them.");
   const text = await response.text();
   if (response.headers.get("Content-Type")?.startsWith("application/json")) {
     const { error } = JSON.parse(text) as Refusal;
-    if (error) return typeof error === "string" ? error : error.message;
+    if (typeof error === "string") return new Error(error);
+    if (error?.code === "unavailable") return new Error(noController, { cause: error.message });
+    if (error) return new Error(error.message);
   }
-  return `HTTP ${response.status}: ${text.slice(0, 300)}`;
+  return new Error(`HTTP ${response.status}: ${text.slice(0, 300)}`);
 }
 
-/** Calls a route of the engine. It rejects with a message that is fit to show. */
+/** Calls a route of the engine. It rejects with a message that is fit to show, and any technical detail as its cause. */
 export async function call<Reply>(path: string, init: RequestInit): Promise<Reply> {
   let response: Response;
   try {
@@ -40,6 +47,6 @@ export async function call<Reply>(path: string, init: RequestInit): Promise<Repl
     );
   }
   readClock(response);
-  if (!response.ok) throw new Error(await explain(response));
+  if (!response.ok) throw await explain(response);
   return (await response.json()) as Reply;
 }

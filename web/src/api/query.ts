@@ -29,6 +29,8 @@ interface Reply {
   terrace: {
     source: Source;
     generation?: number;
+    /** Where raw samples were read, if any were. */
+    via?: string;
     error: Bound;
     evaluated_at: number;
     as_of: number;

@@ -26,7 +26,7 @@ export function LateAgents({ shards }: { shards: Shard[] }) {
     () => shards.flatMap((shard) => (shard.late_agents ?? []).map((name) => ({ name, shard }))),
     [shards],
   );
-  const [matches, filter] = useFilter(late, (a) => `${a.name} ${a.shard.served_by}`, "Find a late agent");
+  const [matches, filter] = useFilter(late, (a) => `${a.name} ${a.shard.served_by}`, "Find a late agent", "agent");
   const tools = late.length > 0 && (
     <>
       <span class="muted">A stand-in reads their samples from the raw store, so answers stay complete.</span>
@@ -74,6 +74,7 @@ export function Shards({ shards }: { shards: Shard[] }) {
     worstFirst,
     (s) => `${s.shard} ${s.region} ${s.served_by ?? "unreported"}`,
     "Filter shards",
+    "shard",
   );
   return (
     <Section title="Shards, worst first" tools={filter}>
@@ -103,12 +104,17 @@ const nodeColumns: Column<ClusterNode>[] = [
     key: (n) => n.lag,
     cell: (n) => (n.tier === "engine" && !n.down ? <Lag ms={n.lag} /> : "–"),
   },
+  {
+    name: "Process memory",
+    key: (n) => (n.process ? n.process.used / n.process.ceiling : NaN),
+    cell: (n) => (n.down || !n.process?.ceiling ? "–" : <Memory used={n.process.used} budget={n.process.ceiling} />),
+  },
   { name: "Summary memory", key: fullness, cell: (n) => (n.down ? "–" : <Memory used={n.memory} budget={n.budget} />) },
 ];
 
 export function Nodes({ nodes }: { nodes: ClusterNode[] }) {
   const worstFirst = nodes.toSorted((a, b) => stateOf(a).localeCompare(stateOf(b)) || b.tier.localeCompare(a.tier));
-  const [matches, filter] = useFilter(worstFirst, (n) => `${n.id} ${n.tier} ${stateOf(n)}`, "Filter nodes");
+  const [matches, filter] = useFilter(worstFirst, (n) => `${n.id} ${n.tier} ${stateOf(n)}`, "Filter nodes", "node");
   return (
     <Section title="Aggregators and engines" tools={filter}>
       <Table columns={nodeColumns} rows={matches} pageSize={pageSize} />

@@ -36,7 +36,8 @@ const Totals = ({ status: s }: { status: Status }) => (
 const within = <T extends { region?: string }>(all: T[], region?: string) =>
   all.filter((item) => !region || regionName(item.region) === region);
 
-function Overview({ fleet, status, region }: { fleet: Fleet; status?: Status; region?: string }) {
+function Overview({ fleet, status, params }: { fleet: Fleet; status?: Status; params: Params }) {
+  const { region } = params;
   const shards = useMemo(() => within(fleet.shards, region), [fleet, region]);
   return (
     <>
@@ -47,10 +48,10 @@ function Overview({ fleet, status, region }: { fleet: Fleet; status?: Status; re
         </Empty>
       ) : (
         <>
-          <Regions fleet={fleet} chosen={region} />
+          <Regions fleet={fleet} params={params} />
           {region && (
             <Notice tone="info" title={`Below: only ${region}.`}>
-              <a href={href("fleet")}>Show all regions</a>
+              <a href={href("fleet", { ...params, region: "" })}>Show all regions</a>
             </Notice>
           )}
           <LateAgents shards={shards} />
@@ -65,6 +66,7 @@ function Overview({ fleet, status, region }: { fleet: Fleet; status?: Status; re
 export function FleetPage({ params, status }: { params: Params; status: Loaded<Status> }) {
   const fleet = useLoad(getFleet, [], 5000);
   // The page is as old as the older of its two sources.
-  const both = status.error && !fleet.error ? { ...fleet, error: status.error, at: status.at } : fleet;
-  return <Live of={both}>{(f) => <Overview fleet={f} status={status.data} region={params.region} />}</Live>;
+  const both =
+    status.error && !fleet.error ? { ...fleet, error: status.error, detail: status.detail, at: status.at } : fleet;
+  return <Live of={both}>{(f) => <Overview fleet={f} status={status.data} params={params} />}</Live>;
 }

@@ -1,7 +1,7 @@
 import type { Fleet, Region, Shard } from "../api/admin";
 import { duration, plural } from "../format";
 import { lagTone, type Tone } from "../health";
-import { href } from "../route";
+import { href, type Params } from "../route";
 import { Section } from "../ui/parts";
 import { Table, type Column } from "../ui/table";
 import { regionName, tallyColumns } from "./tally";
@@ -24,14 +24,17 @@ const ShardMap = ({ shards }: { shards: Shard[] }) => (
   </span>
 );
 
-export function Regions({ fleet, chosen }: { fleet: Fleet; chosen?: string }) {
+export function Regions({ fleet, params }: { fleet: Fleet; params: Params }) {
   const shardsOf = (r: Region) => fleet.shards.filter((s) => s.region === r.region);
   const columns: Column<Region>[] = [
     {
       name: "Region",
       key: (r) => r.region,
       cell: (r) => (
-        <a href={href("fleet", { region: regionName(r.region) })} aria-current={regionName(r.region) === chosen}>
+        <a
+          href={href("fleet", { ...params, region: regionName(r.region) })}
+          aria-current={regionName(r.region) === params.region}
+        >
           {regionName(r.region)}
         </a>
       ),

@@ -22,6 +22,9 @@ function Budget({ planned, live }: { planned: TierReport; live?: TierStatus }) {
           {bytes(planned.reserved_bytes)}
         </Fact>
         <Fact name="Budget">{bytes(budget)}</Fact>
+        <Fact name="Whole process" hint="All the memory of the node that is nearest to its ceiling, and that ceiling">
+          {live?.process?.ceiling ? `${bytes(live.process.used)} of ${bytes(live.process.ceiling)}` : "unknown"}
+        </Fact>
       </dl>
     </div>
   );

@@ -1,9 +1,9 @@
-import { useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
 import { tiers, type Plans, type Status } from "../api/admin";
 import type { Report } from "../api/report";
 import { count } from "../format";
 import type { Loaded } from "../load";
-import { go, type Params } from "../route";
+import { go, useChoice, type Params } from "../route";
 import { useFilter } from "../ui/filter";
 import { usePage } from "../ui/pager";
 import { Choice, Live, NoPlan, Section } from "../ui/parts";
@@ -11,15 +11,15 @@ import { Budgets } from "./budgets";
 import { Fallbacks } from "./fallbacks";
 import { Placement } from "./placement";
 
+const servings = ["all", "summary", "mixed", "raw"] as const;
+
 function Queries({ report }: { report: Report }) {
-  const [served, setServed] = useState("all");
+  const [served, setServed] = useChoice("served", servings);
   const having = (kind: string) => (report.queries ?? []).filter((q) => kind === "all" || q.served === kind);
   const queries = useMemo(() => having(served), [report, served]);
   const [matches, filter] = useFilter(queries, (q) => `${q.name} ${q.expr} ${q.origin ?? ""}`, "Filter queries");
   const [shown, pager] = usePage(matches, 10);
-  const kinds = ["all", "summary", "mixed", "raw"].map(
-    (kind) => [kind, `${kind} ${count(having(kind).length)}`] as const,
-  );
+  const kinds = servings.map((kind) => [kind, `${kind} ${count(having(kind).length)}`] as const);
   const tools = (
     <>
       <Choice label="Served from" options={kinds} value={served} onChange={setServed} />
@@ -49,7 +49,12 @@ function Generation({ plans, params, status }: { plans: Plans; params: Params; s
   if (!planned) return <NoPlan />;
   const options = states.map((s) => [s, `Generation ${plans[s]?.generation}, ${s}`] as const);
   const picker = (
-    <Choice label="Generation" options={options} value={state} onChange={(generation) => go("plan", { generation })} />
+    <Choice
+      label="Generation"
+      options={options}
+      value={state}
+      onChange={(generation) => go("plan", { ...params, generation })}
+    />
   );
   return (
     <>

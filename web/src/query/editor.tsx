@@ -4,6 +4,8 @@ import {
   closeBrackets,
   closeBracketsKeymap,
   closeCompletion,
+  moveCompletionSelection,
+  selectedCompletion,
 } from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap, insertNewlineAndIndent } from "@codemirror/commands";
 import { bracketMatching, syntaxHighlighting } from "@codemirror/language";
@@ -19,6 +21,12 @@ const colours = tagHighlighter([
   { tag: tags.labelName, class: "tok-label" },
   { tag: tags.comment, class: "tok-comment" },
 ]);
+
+/** Takes the chosen completion, or else the first. */
+function takeCompletion(editor: EditorView): boolean {
+  if (!selectedCompletion(editor.state)) moveCompletionSelection(true)(editor);
+  return acceptCompletion(editor);
+}
 
 interface Props {
   /** Replaces the text whenever it changes. */
@@ -52,13 +60,14 @@ export function Editor(props: Props) {
         history(),
         closeBrackets(),
         bracketMatching(),
-        autocompletion({ icons: false }),
+        // Completions open while one types, so Enter may take only one that was chosen with the arrow keys.
+        autocompletion({ icons: false, selectOnOpen: false, interactionDelay: 0 }),
         syntaxHighlighting(colours),
         promql,
         keymap.of([
           { key: "Enter", run, shift: insertNewlineAndIndent },
           { key: "Mod-Enter", run },
-          { key: "Tab", run: acceptCompletion },
+          { key: "Tab", run: takeCompletion },
           { key: "Escape", run: (v) => (v.contentDOM.blur(), true) },
           ...closeBracketsKeymap,
           ...defaultKeymap,

@@ -1,6 +1,7 @@
 import { useMemo, useState } from "preact/hooks";
 import type { Bound, RangeSeries, Steps } from "../api/query";
 import { count, plural, timestamp, value } from "../format";
+import { useChoice, useParam } from "../route";
 import { useFilter } from "../ui/filter";
 import { Choice, Notice, Section } from "../ui/parts";
 import { numberColumn, Table, type Column } from "../ui/table";
@@ -15,17 +16,19 @@ const Swatch = ({ colour }: { colour?: string }) => <span class="swatch" style={
 interface Props {
   series: RangeSeries[];
   steps: Steps;
+  /** The last step that was evaluated, which lag can put before the last that was asked for. */
+  lastStep: number;
   bound: Bound;
   onZoom: (start: number, end: number) => void;
 }
 
-export function Graph({ series, steps, bound, onZoom }: Props) {
+export function Graph({ series, steps, lastStep, bound, onZoom }: Props) {
   const times = useMemo(() => timesOf(steps), [steps]);
-  const lines = useMemo(() => linesOf(series, steps), [series, steps]);
+  const lines = useMemo(() => linesOf(series, steps, lastStep), [series, steps, lastStep]);
   const histograms = useMemo(() => series.filter((s) => s.histograms).length, [series]);
   const [matches, filter] = useFilter(lines, (line) => line.name, "Filter series");
-  const [cap, setCap] = useState<(typeof caps)[number]>("10");
-  const [alone, setAlone] = useState<string>();
+  const [cap, setCap] = useChoice("draw", caps);
+  const [alone, setAlone] = useParam("alone");
   const [cursor, setCursor] = useState<Cursor>();
 
   const drawn = useMemo(() => {
@@ -36,7 +39,7 @@ export function Graph({ series, steps, bound, onZoom }: Props) {
   }, [matches, cap, alone]);
 
   const pointed = cursor && times[cursor.step];
-  const toggle = (name: string) => setAlone(name === alone ? undefined : name);
+  const toggle = (name: string) => setAlone(name === alone ? "" : name);
   const columns: Column<Line>[] = [
     {
       name: "Series",
@@ -51,7 +54,11 @@ export function Graph({ series, steps, bound, onZoom }: Props) {
     },
     numberColumn("Min", (line) => line.min, value),
     numberColumn("Max", (line) => line.max, value),
-    numberColumn("Last", (line) => line.last, value),
+    {
+      ...numberColumn<Line>("Last", (line) => line.last, value),
+      cell: ({ last, ended }) =>
+        ended === undefined ? value(last) : <span class="muted">ended {timestamp(ended)}</span>,
+    },
   ];
   if (!isExact(bound)) columns.push({ name: "Bounds on last", kind: "number", cell: (l) => interval(l.last, bound) });
   const pointedValue = cursor?.line?.values[cursor.step] ?? undefined;

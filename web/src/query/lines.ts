@@ -8,14 +8,16 @@ export interface Line {
   values: (number | null)[];
   min: number;
   max: number;
+  /** The value at the last step. If the series is absent there, it is NaN, and ended is the time of its last value. */
   last: number;
+  ended?: number;
 }
 
 export const timesOf = ({ start, end, step }: Steps) =>
   Array.from({ length: (end - start) / step + 1 }, (_, i) => start + i * step);
 
 /** Returns the series that have floats, highest peak first. */
-export function linesOf(all: RangeSeries[], steps: Steps): Line[] {
+export function linesOf(all: RangeSeries[], steps: Steps, lastStep: number): Line[] {
   const length = timesOf(steps).length;
   const lines = all.flatMap(({ metric, values: points }) => {
     if (!points) return [];
@@ -27,7 +29,8 @@ export function linesOf(all: RangeSeries[], steps: Steps): Line[] {
       if (v < line.min || Number.isNaN(line.min)) line.min = v;
       if (v > line.max || Number.isNaN(line.max)) line.max = v;
     }
-    return [line];
+    const lastSeen = Math.round((points.at(-1)?.[0] ?? 0) * 1000);
+    return [lastSeen < lastStep ? { ...line, last: NaN, ended: lastSeen } : line];
   });
   const peak = (line: Line) => (Number.isNaN(line.max) ? -Infinity : line.max);
   return lines.sort((a, b) => peak(b) - peak(a) || 0);

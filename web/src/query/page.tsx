@@ -2,20 +2,32 @@ import { useRef, useState } from "preact/hooks";
 import type { Plans } from "../api/admin";
 import { now } from "../api/http";
 import { ask, type Answer } from "../api/query";
-import { timestamp } from "../format";
+import { clock, duration, timestamp } from "../format";
 import { useLoad, type Loaded } from "../load";
 import { go, href, type Params } from "../route";
 import { Empty, Live, Notice } from "../ui/parts";
-import { Controls, defaultRange, refreshes } from "./controls";
+import { Controls, defaultRange, fillFields, refreshes } from "./controls";
 import { Editor } from "./editor";
 import { Graph } from "./graph";
 import { PlannedQueries } from "./planned";
 import { Provenance } from "./provenance";
-import { alignedSteps, formatDuration, parseDuration, parseTime } from "./range";
+import { alignedSteps, formatDuration, parseDuration, parseTime, unless } from "./range";
 import { Values } from "./values";
 
+/** What is asked and how, without the filters on the answer. */
+const settingsOf = ({ expr, view, range, end, step, source, refresh }: Params): Params => ({
+  expr,
+  view,
+  range,
+  end,
+  step,
+  source,
+  refresh,
+});
+
 async function answerTo(params: Params, signal: AbortSignal): Promise<Answer> {
-  const { expr = "", view, range = defaultRange, end, step, source = "" } = params;
+  const { expr = "", view, range = defaultRange, source = "" } = params;
+  const [end, step] = [unless("now", params.end), unless("auto", params.step)];
   const time = end ? parseTime(end) : undefined;
   if (view === "table") return ask(expr, time, source, signal);
   return ask(
@@ -26,14 +38,23 @@ async function answerTo(params: Params, signal: AbortSignal): Promise<Answer> {
   );
 }
 
-function Result({ params, runs }: { params: Params; runs: number }) {
+/** The engine's clock is known only to within a few seconds. */
+const clockSlack = 5000;
+
+function Future({ answer }: { answer: Answer }) {
+  const ahead = (answer.steps?.end ?? answer.terrace.evaluated_at * 1000) - answer.asked;
+  return ahead <= clockSlack ? null : (
+    <Notice tone="warn" title={`This reaches ${duration(ahead)} into the future.`}>
+      Samples after {timestamp(answer.asked)} UTC have not been written yet, so from then on rates fall and series end.
+    </Notice>
+  );
+}
+
+function Result({ params, runs, onChange }: { params: Params; runs: number; onChange: (change: Params) => void }) {
   const { refresh } = params;
   const every = refresh && Object.hasOwn(refreshes, refresh) ? parseDuration(refresh) : 0;
-  const {
-    data: answer,
-    error,
-    busy,
-  } = useLoad((signal) => answerTo(params, signal), [href("query", params), runs], every);
+  const loaded = useLoad((signal) => answerTo(params, signal), [href("query", params), runs], every);
+  const { data: answer, error, busy, overdue } = loaded;
   // An earlier answer is never left on show beside an error, where it could pass for this query's.
   if (error && !busy)
     return (
@@ -46,27 +67,48 @@ function Result({ params, runs }: { params: Params; runs: number }) {
   const { data, steps, terrace } = answer;
   const zoom = (start: number, end: number) => {
     const minutes = Math.max(1, Math.round((end - start) / 60_000));
-    go("query", { ...params, range: formatDuration(minutes * 60_000), end: timestamp(end) });
+    onChange({ range: formatDuration(minutes * 60_000), end: timestamp(end) });
   };
+  const current = !busy && !overdue;
   return (
-    <div class={busy ? "stack stale" : "stack"} aria-busy={busy}>
-      <Provenance answer={answer} />
-      {data.result.length === 0 ? (
-        <Empty title="No series">The query is valid, and nothing matched. Check its labels, or try another time.</Empty>
-      ) : steps && data.resultType === "matrix" ? (
-        <Graph series={data.result} steps={steps} bound={terrace.error} onZoom={zoom} />
-      ) : (
-        <Values data={data} bound={terrace.error} />
+    <>
+      {overdue && (
+        <Notice tone="warn" title={`Not updated since ${clock(answer.asked)} UTC.`}>
+          The engine has not answered the latest request yet.
+        </Notice>
       )}
-    </div>
+      <div class={current ? "stack" : "stack stale"} aria-busy={!current}>
+        {unless("now", params.end) && <Future answer={answer} />}
+        <Provenance answer={answer} current={!overdue} />
+        {data.result.length === 0 ? (
+          <Empty title="No series">
+            The query is valid, and nothing matched. Check its labels, or try another time.
+          </Empty>
+        ) : steps && data.resultType === "matrix" ? (
+          <Graph
+            series={data.result}
+            steps={steps}
+            lastStep={Math.round(terrace.evaluated_at * 1000)}
+            bound={terrace.error}
+            onZoom={zoom}
+          />
+        ) : (
+          <Values data={data} bound={terrace.error} />
+        )}
+      </div>
+    </>
   );
 }
 
 export function QueryPage({ params, plans }: { params: Params; plans: Loaded<Plans> }) {
   const draft = useRef("");
   const [runs, setRuns] = useState(0);
+  const settings = settingsOf(params);
+  // Every control asks what the editor and the fields show, so that the answer is always to the text above it.
   const run = (change: Params = {}) => {
-    const next = { ...params, ...change, expr: draft.current.trim() };
+    const expr = draft.current.trim();
+    // Filters on one query's series would hide those of the next.
+    const next = { ...(expr === params.expr ? params : settings), ...change, ...fillFields(change), expr };
     if (href("query", next) === href("query", params)) setRuns(runs + 1);
     else go("query", next);
   };
@@ -77,13 +119,13 @@ export function QueryPage({ params, plans }: { params: Params; plans: Loaded<Pla
         <button type="button" class="primary" onClick={() => run()}>
           Run
         </button>
-        {params.expr && <a href={href("query", { ...params, expr: "" })}>Planned queries</a>}
+        {params.expr && <a href={href("query", { ...settings, expr: "" })}>Planned queries</a>}
       </div>
       <Controls params={params} onChange={run} />
       {params.expr ? (
-        <Result key={params.expr} params={params} runs={runs} />
+        <Result key={params.expr} params={settings} runs={runs} onChange={run} />
       ) : (
-        <Live of={plans}>{(p) => <PlannedQueries plans={p} params={params} />}</Live>
+        <Live of={plans}>{(p) => <PlannedQueries plans={p} params={settings} />}</Live>
       )}
     </>
   );

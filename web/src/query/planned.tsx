@@ -20,7 +20,7 @@ export function PlannedQueries({ plans, params }: { plans: Plans; params: Params
   const queries = [...((plans.active ?? plans.staged)?.report.queries ?? [])].sort(
     (a, b) => rank[a.served] - rank[b.served],
   );
-  const [matches, filter] = useFilter(queries, (q) => `${q.name} ${q.expr}`, "Filter planned queries");
+  const [matches, filter] = useFilter(queries, (q) => `${q.name} ${q.expr}`, "Filter planned queries", "planned");
   const columns: Column<QueryReport>[] = [
     {
       name: "Name",

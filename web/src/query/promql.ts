@@ -40,8 +40,10 @@ const pooledCompletion: Completion = {
 
 async function complete(context: CompletionContext): Promise<CompletionResult | null> {
   const result = await support.getComplete().promQL(context);
-  const offersFunctions = result?.options.some((option) => option.label === sibling);
-  return result && offersFunctions ? { ...result, options: [...result.options, pooledCompletion] } : result;
+  // After the closing bracket of `by (region)`, the library offers to replace a range that ends before it starts.
+  if (!result || (result.to ?? context.pos) < context.pos) return null;
+  const offersFunctions = result.options.some((option) => option.label === sibling);
+  return offersFunctions ? { ...result, options: [...result.options, pooledCompletion] } : result;
 }
 
 /** The sibling takes no label names, so a complaint of too many arguments does not hold for the added function. */

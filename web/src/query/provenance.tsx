@@ -7,9 +7,9 @@ import { formatDuration } from "./range";
 
 const truncated = "results truncated due to limit";
 
-/** Where an answer came from, and what it promises. */
-export function Provenance({ answer }: { answer: Answer }) {
-  const { source, generation, error, evaluated_at, as_of, sources_behind, reason } = answer.terrace;
+/** Where an answer came from, and what it promises. Its lag is known only while it is current. */
+export function Provenance({ answer, current }: { answer: Answer; current: boolean }) {
+  const { source, via, generation, error, evaluated_at, as_of, sources_behind, reason } = answer.terrace;
   const lag = Math.max(0, answer.asked - as_of * 1000);
   const absolute = error.absolute > 0 ? ` + ${value(error.absolute)}` : "";
   // Terrace's own infos repeat the facts, for clients that cannot show those.
@@ -20,6 +20,11 @@ export function Provenance({ answer }: { answer: Answer }) {
         <Fact name="Source">
           <Badge tone={sourceTone[source]}>{source}</Badge>
         </Fact>
+        {via && (
+          <Fact name="Via" hint="Where raw samples were read">
+            {via === "store" ? "raw store" : via}
+          </Fact>
+        )}
         <Fact name="Generation" hint="The one generation whose panes were read">
           {generation ?? "–"}
         </Fact>
@@ -27,7 +32,7 @@ export function Provenance({ answer }: { answer: Answer }) {
           {isExact(error) ? "exact" : `±${percentUp(error.relative)}${absolute}`}
         </Fact>
         <Fact name="Lag" hint={`Reflects every write acknowledged before ${clock(as_of * 1000)} UTC`}>
-          <Toned tone={lagTone(lag)}>{source === "raw" ? "none" : duration(lag)}</Toned>
+          {current ? <Toned tone={lagTone(lag)}>{source === "raw" ? "none" : duration(lag)}</Toned> : "unknown"}
         </Fact>
         <Fact name="Sources behind" hint="Live sources that have not yet sent their newest samples">
           <Toned tone={sources_behind > 0 ? "warn" : "plain"}>{count(sources_behind)}</Toned>

@@ -1,5 +1,6 @@
 // Times and durations are milliseconds.
 import type { Steps } from "../api/query";
+import { timestamp } from "../format";
 
 const units = { d: 86_400_000, h: 3_600_000, m: 60_000, s: 1000 };
 
@@ -20,9 +21,14 @@ export function formatDuration(ms: number): string {
 export function parseTime(text: string): number {
   const match = /^(\d{4}-\d\d-\d\d)[ T](\d\d:\d\d(?::\d\d)?)Z?$/.exec(text.trim());
   const ms = match ? Date.parse(`${match[1]}T${match[2]}Z`) : NaN;
-  if (Number.isNaN(ms)) throw new Error(`“${text}” is not a time. Write one in UTC, such as 2027-01-05 14:30.`);
+  // Date.parse carries a day that does not exist, such as 31 February, into the next month.
+  if (Number.isNaN(ms) || timestamp(ms).slice(0, 10) !== match?.[1])
+    throw new Error(`“${text}” is not a time. Write one in UTC, such as 2027-01-05 14:30.`);
   return ms;
 }
+
+/** A field's text, unless it is empty or spells out its default, such as "now". */
+export const unless = (placeholder: string, text = "") => (text.toLowerCase() === placeholder ? "" : text);
 
 /** The steps that Grafana rounds to, from its default least one. A plan serves them all by default. */
 const grafanaSteps = "15s 20s 30s 1m 2m 5m 10m 15m 20m 30m 1h 2h 3h 6h 12h 1d".split(" ").map(parseDuration);

@@ -1,37 +1,15 @@
 import type { Generation, Plans, Status } from "../api/admin";
-import type { Difference } from "../api/report";
 import { clock, count, duration, percentDown, plural, timestamp } from "../format";
 import { href } from "../route";
 import { Badge, Bar, Fact, NoPlan, Notice, Section } from "../ui/parts";
 import { numberColumn, Table, type Column } from "../ui/table";
+import { Changes } from "./changes";
 
 const stateTone = { active: "good", staged: "info", retired: "plain", aborted: "warn" } as const;
 
 const State = ({ of }: { of: Generation }) => <Badge tone={stateTone[of.state]}>{of.state}</Badge>;
 
-function Changes({ difference: d }: { difference: Difference }) {
-  const rows = (["added", "changed", "removed"] as const).flatMap((how) =>
-    (d[how] ?? []).map((text) => ({ how, text })),
-  );
-  const columns: Column<(typeof rows)[number]>[] = [
-    { name: "Change", cell: (row) => row.how },
-    {
-      name: `Summary, against generation ${d.generation} (${count(d.same)} unchanged)`,
-      kind: "wide",
-      cell: (row) => <code>{row.text}</code>,
-    },
-  ];
-  return (
-    <Table
-      columns={columns}
-      rows={rows}
-      pageSize={10}
-      empty={`It has the same summaries as generation ${d.generation}.`}
-    />
-  );
-}
-
-function InUse({ generation: g, time, difference }: { generation: Generation; time: number; difference?: Difference }) {
+function InUse({ generation: g, time, plans }: { generation: Generation; time: number; plans?: Plans }) {
   const tone = (done: boolean) => (done ? "good" : g.state === "staged" ? "info" : "warn");
   const tools = (
     <>
@@ -66,7 +44,9 @@ function InUse({ generation: g, time, difference }: { generation: Generation; ti
           </div>
         ))}
       </div>
-      {g.state === "staged" && difference && <Changes difference={difference} />}
+      {g.state === "staged" && plans?.staged?.generation === g.number && (
+        <Changes staged={plans.staged.report} active={plans.active} />
+      )}
     </Section>
   );
 }
@@ -84,8 +64,6 @@ const history: Column<Generation>[] = [
 export function RolloutPage({ status, plans }: { status: Status; plans?: Plans }) {
   const generations = status.generations.toReversed();
   const inUse = generations.filter((g) => g.state === "staged" || g.state === "active");
-  const differenceOf = (g: Generation) =>
-    plans?.staged?.generation === g.number ? plans.staged.report.difference : undefined;
   const source = (
     <span class="muted">
       From {status.leader} at {clock(status.time)}
@@ -104,7 +82,7 @@ export function RolloutPage({ status, plans }: { status: Status; plans?: Plans }
       )}
       {inUse.length === 0 && <NoPlan />}
       {inUse.map((g) => (
-        <InUse key={g.number} generation={g} time={status.time} difference={differenceOf(g)} />
+        <InUse key={g.number} generation={g} time={status.time} plans={plans} />
       ))}
       <Section title="Recent generations" tools={source}>
         <Table columns={history} rows={generations} empty="None yet." />

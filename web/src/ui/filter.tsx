@@ -1,8 +1,9 @@
-import { useMemo, useState } from "preact/hooks";
+import { useMemo } from "preact/hooks";
+import { useParam } from "../route";
 
-/** Returns the rows whose text has every word typed, and the box to type them in. */
-export function useFilter<Row>(rows: readonly Row[], text: (row: Row) => string, label: string) {
-  const [typed, setTyped] = useState("");
+/** Returns the rows whose text has every word typed, and the box to type them in. The URL keeps the words in param. */
+export function useFilter<Row>(rows: readonly Row[], text: (row: Row) => string, label: string, param = "filter") {
+  const [typed, setTyped] = useParam(param);
   const matches = useMemo(() => {
     const words = typed.toLowerCase().split(/\s+/).filter(Boolean);
     if (words.length === 0) return rows;

@@ -30,9 +30,9 @@ export const Section = ({ title, tools, children }: Parent & { title: string; to
 );
 
 export const Notice = ({ tone, title, children }: Parent & { tone: Tone; title: string }) => (
-  <p class={`notice ${tone}`} role={tone === "bad" ? "alert" : "status"}>
+  <div class={`notice ${tone}`} role={tone === "bad" ? "alert" : "status"}>
     <strong>{title}</strong> <span>{children}</span>
-  </p>
+  </div>
 );
 
 export const Empty = ({ title, children }: Parent & { title: string }) => (
@@ -55,6 +55,12 @@ export function Live<T>({ of, children }: { of: Loaded<T>; children: (data: T) =
       {of.error && (
         <Notice tone="bad" title={of.at ? `Not updated since ${clock(of.at)} UTC.` : "Cannot load this."}>
           {of.error} (The page keeps trying.)
+          {of.detail && (
+            <details>
+              <summary>Details</summary>
+              {of.detail}
+            </details>
+          )}
         </Notice>
       )}
       {of.data !== undefined ? (

@@ -77,7 +77,9 @@ export function Table<Row>({ columns, rows, pageSize = 20, empty = "Nothing matc
             {shown.map((row) => (
               <tr>
                 {columns.map((c) => (
-                  <td class={c.kind}>{c.cell(row)}</td>
+                  <td class={c.kind} data-column={c.name}>
+                    {c.cell(row)}
+                  </td>
                 ))}
               </tr>
             ))}
