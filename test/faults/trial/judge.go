@@ -79,7 +79,7 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 	if t.Source == "summary" && t.Reason != "" || t.Source != "summary" && planned(r) && t.Reason == "" {
 		return "a reason for raw that is missing or out of place"
 	}
-	if !d.calmSince.IsZero() && r.Sent > d.calmSince.UnixMicro() && planned(r) && t.Source != "summary" {
+	if !d.calmSince.IsZero() && r.Sent > d.calmSince.UnixMicro() && planned(r) && t.Source != "summary" && !onlyLoose(t) {
 		return "from raw after all was mended"
 	}
 	if t.Generation == nil {
@@ -140,4 +140,9 @@ func reads(expr string, series []fleet.Series) bool {
 	return slices.ContainsFunc(parser.ExtractSelectors(parsed), func(matchers []*labels.Matcher) bool {
 		return slices.ContainsFunc(series, func(s fleet.Series) bool { return labels.Selector(matchers).Matches(s.Labels) })
 	})
+}
+
+// onlyLoose reports whether an answer took some points from raw because their bound missed the target, as the data may demand at any time.
+func onlyLoose(t *check.Terrace) bool {
+	return t.Source == "mixed" && strings.Contains(t.Reason, "bound")
 }
