@@ -57,5 +57,5 @@ and every stage of native histograms are not.
 
 ## Wrong guess
 
-We expected the stages to be most of a rollout. They are not, on thin hosts: with all of this, a rollout on 100 of them took aggregators and engines about the same processor time as the release's, for a sixth more
-panes. Half of all the time is the agents' reading and evaluating, and much of the rest is first touches of new memory, which a benchmark on a warm heap does not pay.
+We expected the stages to be most of a rollout. They are not, on thin hosts: with all of this, a rollout on 100 of them took aggregators and engines about the same processor time as before either change, for a sixth more
+panes (one run each, on a busy machine). Half of all the time is the agents' reading and evaluating, and much of the rest is first touches of new memory, which a benchmark on a warm heap does not pay.

@@ -120,10 +120,14 @@ func (b *bench) linkedRounds(ctx context.Context, systems []*system, machines []
 		for round := range b.Rounds {
 			for _, s := range systems {
 				p, mbit := b.linkedLoad(name, s, round, mix)
-				if p.draw == nil {
-					continue
+				var err error
+				switch {
+				case name == "steady" && s.cluster != nil:
+					err = errors.Join(limit(mbit), b.steady(ctx, s))
+				case name != "steady" && p.draw != nil:
+					err = errors.Join(limit(mbit), b.time(ctx, s, round, p))
 				}
-				if err := errors.Join(limit(mbit), b.time(ctx, s, round, p)); err != nil {
+				if err != nil {
 					return err
 				}
 			}
@@ -142,9 +146,6 @@ func (b *bench) linkedLoad(name string, s *system, round int, mix load.Mix) (p p
 	switch name {
 	case "calm":
 		p.during = nil
-	case "steady":
-		// The load only has to outlast the measurement, and sends next to nothing.
-		p.rate, p.duration, p.even, p.during = 0.001, time.Hour, true, func(ctx context.Context) error { return b.steady(ctx, s) }
 	case "rollout":
 		p.duration, p.during = time.Hour, func(ctx context.Context) error { return b.rollout(ctx, s) }
 	case "uncached":
@@ -163,7 +164,7 @@ func (b *bench) linkedLoad(name string, s *system, round int, mix load.Mix) (p p
 	case "500":
 		p.rate, p.duration, p.giveUp = busyRate, b.Phase*3/2, overloaded
 	}
-	if rival && slices.Contains([]string{"uncached", "silent", "steady", "rollout"}, name) {
+	if rival && slices.Contains([]string{"uncached", "silent", "rollout"}, name) {
 		p.draw = nil
 	}
 	return p, mbit
