@@ -42,6 +42,8 @@ and `rate(x[1h]) > 0.5` can flip on that. Long sums are the one exception. They 
 that a huge value leaves no trace once it is out of the window. Under a comparison they are added in order instead,
 unless they are all small integers.
 
+The other functions, NaN, subqueries and sums under a comparison came later: see `sliding-windows.md`.
+
 ## Wrong guesses
 
 - **"Decoding will dominate."** In the first profile, making labels, matching and grouping took a third of a pane, as much as

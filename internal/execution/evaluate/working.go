@@ -9,7 +9,7 @@ import (
 const pointBytes = 16
 
 // Working describes what the evaluation of one pane holds of each input series, besides the pane. An input that streams
-// holds nothing. One with a join or a subquery holds all the values of its leaves until the last series has been read.
+// holds nothing. One with a join, or a subquery that is no pipeline, holds all the values of its leaves until the last series has been read.
 type Working struct {
 	// fixed is in bytes. window is the milliseconds of samples that are held as they are.
 	fixed, window float64
