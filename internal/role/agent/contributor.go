@@ -77,19 +77,24 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 		}
 		reply.Changed = pane.OfAll(changedBy(markers)...)
 	}
+	if len(lacking) > 0 {
+		var err error
+		if reply.Progress, err = evaluate.Progress(ctx, a.opts.Raw, a.sourceLabels, lacking, a.wall.now()); err != nil {
+			return pull.ChangesReply{}, err
+		}
+		// The raw store may have lost a source that this agent has yet to send again. What the agent has of it must then do.
+		shown := map[plan.Source]bool{}
+		for _, p := range reply.Progress {
+			shown[plan.Source(p.Source)] = true
+		}
+		held = append(held, slices.DeleteFunc(lacking, func(source plan.Source) bool { return shown[source] })...)
+	}
 	err := a.local.use(func(store Samples) error {
-		reply.Progress = store.Progress(held)
+		reply.Progress = append(store.Progress(held), reply.Progress...)
 		return nil
 	})
 	if err != nil {
 		return pull.ChangesReply{}, err
-	}
-	if len(lacking) > 0 {
-		progress, err := evaluate.Progress(ctx, a.opts.Raw, a.sourceLabels, lacking, a.wall.now())
-		if err != nil {
-			return pull.ChangesReply{}, err
-		}
-		reply.Progress = append(reply.Progress, progress...)
 	}
 	return reply, nil
 }
