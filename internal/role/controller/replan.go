@@ -36,18 +36,22 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 	)
 	for await.Sleep(ctx, 500*time.Millisecond) {
 		var (
-			catalog *plan.Catalog
-			newest  *rules.Installed
+			catalog  *plan.Catalog
+			newest   *rules.Installed
+			outdated bool
 		)
-		if c.lead(ctx, func(s *rules.State) { catalog, newest = s.Catalog(), s.Installed(s.Basis().Newest()) }) != nil || newest == nil {
+		reports := c.reports.within(recent)
+		if c.lead(ctx, func(s *rules.State) {
+			catalog, newest = s.Catalog(), s.Installed(s.Basis().Newest())
+			outdated = newest != nil && newest.Plan.Version < plan.Version && s.FleetUpgraded(reports)
+		}) != nil || newest == nil {
 			continue
 		}
 		if now := rules.Engines(catalog); !slices.Equal(now, engines) {
 			engines, changed, gap = now, time.Now(), min(gap, minGap)
 		}
-		reports := c.reports.within(recent)
 		reason, outgrown := unsuited(newest, catalog, reports, time.Since(changed))
-		if reason == "" && newest.Plan.Version < plan.Version && reports.Upgraded(catalog) {
+		if reason == "" && outdated {
 			reason = fmt.Sprintf("generation %d was planned by an earlier release", newest.Plan.Generation)
 		}
 		var crossed []*plan.Summary

@@ -24,25 +24,6 @@ func (r Reports) Generation(id string, generation uint64) *controlapi.Generation
 	return nil
 }
 
-// Upgraded reports whether the cluster is far enough into an upgrade to build a plan of this version: every engine and
-// aggregator that is up runs it, and three agents in four answer. An agent of an earlier release counts as late,
-// and its history would be read from the raw store.
-func (r Reports) Upgraded(catalog *plan.Catalog) bool {
-	agents := 0
-	for _, n := range catalog.Nodes {
-		if n.Down {
-			continue
-		}
-		if r[n.ID] == nil || r[n.ID].PlanVersion < plan.Version {
-			return false
-		}
-		for _, shard := range r[n.ID].Shards {
-			agents += shard.Agents
-		}
-	}
-	return agents > 0 && len(r.Late()) <= agents/4
-}
-
 // Assessment is how far the engines are with a plan. An engine's panes are complete only if every tier
 // below it has delivered, so its readiness is theirs too.
 type Assessment struct {
