@@ -10,6 +10,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 var errFound = errors.New("found")
@@ -22,7 +23,7 @@ func Count(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLab
 	}
 	defer querier.Close()
 	var it chunkenc.Iterator
-	err = visitAll(ctx, selectAll(ctx, querier, newSourceSet(sourceLabels, sources), span, matchers), func(s storage.Series) error {
+	add := func(s storage.Series) error {
 		it = s.Iterator(it)
 		for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
 			count++
@@ -31,7 +32,19 @@ func Count(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLab
 			return errFound
 		}
 		return it.Err()
-	})
+	}
+	set := newSourceSet(sourceLabels, sources)
+	if snapshot, ok := querier.(*samples.Snapshot); ok {
+		// An agent's Select holds all the series at once, which for 250,000 is more than its whole budget.
+		err = snapshot.Each(ctx, matchers, func(s storage.Series) error {
+			if !set.hasSeries(s.Labels()) {
+				return nil
+			}
+			return add(s)
+		})
+	} else {
+		err = visitAll(ctx, selectAll(ctx, querier, set, span, matchers), add)
+	}
 	if errors.Is(err, errFound) {
 		err = nil
 	}

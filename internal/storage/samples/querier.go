@@ -35,13 +35,20 @@ func Matches(matchers []*labels.Matcher, series labels.Labels) bool {
 	return true
 }
 
-func (s *Snapshot) matching(ctx context.Context, span pane.Span, matchers []*labels.Matcher, visit func(labels.Labels, *Series)) error {
+func (s *Snapshot) matching(ctx context.Context, span pane.Span, matchers []*labels.Matcher, visit func(labels.Labels, *Series) error) error {
 	var builder labels.ScratchBuilder
 	return s.Scan(ctx, MetricName(matchers), span, func(series *Series) error {
 		if ls := series.key.Labels(&builder); Matches(matchers, ls) {
-			visit(ls, series)
+			return visit(ls, series)
 		}
 		return nil
+	})
+}
+
+// Each visits the series that satisfy the matchers, one in memory at a time. A series is valid only during its visit.
+func (s *Snapshot) Each(ctx context.Context, matchers []*labels.Matcher, visit func(storage.Series) error) error {
+	return s.matching(ctx, s.span, matchers, func(ls labels.Labels, series *Series) error {
+		return visit(&storage.SeriesEntry{Lset: ls, SampleIteratorFn: series.iterator})
 	})
 }
 
@@ -52,12 +59,13 @@ func (s *Snapshot) Select(ctx context.Context, _ bool, hints *storage.SelectHint
 		span = pane.Span{From: hints.Start, To: hints.End}
 	}
 	var found []storage.Series
-	err := s.matching(ctx, span, matchers, func(ls labels.Labels, series *Series) {
+	err := s.matching(ctx, span, matchers, func(ls labels.Labels, series *Series) error {
 		kept := &Series{span: series.span, pieces: slices.Clone(series.pieces), recent: slices.Clone(series.recent)}
 		for i := range kept.pieces {
 			kept.pieces[i].cursor = nil
 		}
 		found = append(found, &storage.SeriesEntry{Lset: ls, SampleIteratorFn: kept.iterator})
+		return nil
 	})
 	if err != nil {
 		return storage.ErrSeriesSet(err)
@@ -86,12 +94,13 @@ func (s *Snapshot) LabelNames(ctx context.Context, hints *storage.LabelHints, ma
 
 func (s *Snapshot) distinct(ctx context.Context, hints *storage.LabelHints, matchers []*labels.Matcher, pick func(labels.Label) (string, bool)) ([]string, annotations.Annotations, error) {
 	seen := map[string]struct{}{}
-	err := s.matching(ctx, s.span, matchers, func(ls labels.Labels, _ *Series) {
+	err := s.matching(ctx, s.span, matchers, func(ls labels.Labels, _ *Series) error {
 		ls.Range(func(l labels.Label) {
 			if text, ok := pick(l); ok {
 				seen[text] = struct{}{}
 			}
 		})
+		return nil
 	})
 	if err != nil {
 		return nil, nil, err
