@@ -50,3 +50,9 @@ An index answers for whole blocks, so it names sources that left the rosters day
 
 The audit is a sample. At 40,000 hosts a direct write to a source that an agent also writes is found in about 6 hours if it goes on, and may be missed if it was brief.
 Closing that needs digests from the store, which Cortex does not compute. Firewall the store's write path to the agents and controllers.
+
+## The audit took an agent past its memory
+
+The agent's half of the audit first counted through `Select`, which holds every series of the source. With 250,000 series that was 76 to 78 MB of live heap, and two tests
+of the budget failed with agents at 130 to 152 MiB, where 112 are allowed. They failed only when an audit fell within the test, so it first looked like noise from the new scheduler's
+extra slots. A heap profile at the peak named it. Counting one series at a time brought the same tests to 67 and 79 MiB.

@@ -83,23 +83,41 @@ func (o options) simulate(dir string) error {
 
 const totals = "simulated %d seeds: %d faults, %d samples, %d answers, %d from summaries, %d points, %d refusals"
 
-func (o options) plant(dir string) error {
-	var missed error
-	binary := filepath.Join(dir, "planted")
-	for _, bug := range rareBugs {
-		if err := build(dir, binary, bug.edits); err != nil {
-			return fmt.Errorf("%s: %w", bug.name, err)
-		}
-		output, _ := steadily(context.Background(), binary, "-test.run", bug.name)
-		if o.Verbose {
-			fmt.Print(output)
-		}
-		if !strings.Contains(output, "--- FAIL: "+bug.name) {
-			missed = errors.Join(missed, fmt.Errorf("%s did not catch its bug: %s", bug.name, output))
-			continue
-		}
-		fmt.Printf("caught by %s\n", bug.name)
+// plantRare plants each rare bug, several at a time, and runs the test that must catch it.
+func (o options) plantRare(dir string) error {
+	var group errgroup.Group
+	group.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
+	missed := make([]error, len(rareBugs))
+	for i, bug := range rareBugs {
+		group.Go(func() error {
+			own, err := os.MkdirTemp(dir, "")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(own)
+			binary := filepath.Join(own, "planted")
+			if err := build(own, binary, bug.edits); err != nil {
+				return fmt.Errorf("%s: %w", bug.name, err)
+			}
+			output, _ := steadily(context.Background(), binary, "-test.run", bug.name)
+			if o.Verbose {
+				fmt.Print(output)
+			}
+			if strings.Contains(output, "--- FAIL: "+bug.name) {
+				fmt.Printf("caught by %s\n", bug.name)
+			} else {
+				missed[i] = fmt.Errorf("%s did not catch its bug: %s", bug.name, output)
+			}
+			return nil
+		})
 	}
+	err := group.Wait()
+	return errors.Join(append(missed, err)...)
+}
+
+func (o options) plant(dir string) error {
+	missed := o.plantRare(dir)
+	binary := filepath.Join(dir, "planted")
 	for _, bug := range bugs {
 		if err := build(dir, binary, bug.edits); err != nil {
 			return fmt.Errorf("%s: %w", bug.name, err)
