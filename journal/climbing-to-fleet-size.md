@@ -95,7 +95,7 @@ The guess was that the hop between engines was wasteful. Four designs are in 365
 | Either, with TLS records joined into writes of 240 kB | 53 and 55 ms |
 
 So the guess was wrong. The slowest links carry 65 MB/s whatever the protocol, and the plain hop to the client alone takes 33 ms on them.
-Only fewer bytes would help. Not built: the forwarding engine could keep the [rendered parts](rendered-parts.md), and fetch only those that changed.
+Only fewer bytes would help. [Wide graphs](wide-graphs.md) has how they were cut.
 
 ## Wrong guesses
 

@@ -20,7 +20,10 @@ A part is valid while the revisions of its panes hold. Tiles had versions alread
 would have voided every part of the newest hour. So each pane now carries the version that set it. The revision is read before
 the panes, so a part that races with a repair is filed where nobody looks. Nothing about freshness is cached.
 
-Results with annotations, histograms or undecided steps take the old path, and the query stays on it for 10 s so as not to be evaluated twice.
+Results with histograms or undecided steps take the old path, and the query stays on it for 10 s so as not to be evaluated twice.
+At first those with annotations did too, so one mended histogram 20 hours back had every refresh evaluate the whole day. Now a part keeps its own notices.
+A notice does not say which steps it is about, so parts that were evaluated together and raised one are evaluated again singly.
+[Wide graphs](wide-graphs.md) has what changed once the network counted.
 
 ## Where the time went next
 
