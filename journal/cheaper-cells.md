@@ -20,7 +20,7 @@ cells as an engine's hour has, so that they come from memory and not from a cach
 
 | Option | Result |
 |---|---|
-| One row for each group, with a total for each time (84b8f79) | Kept. A new group is one allocation and moves nothing. An aggregator's merge allocates 10 bytes a cell for 51. It also replaced the evaluator's subtotals, which existed to get that layout for one series. |
+| One row for each group, with a total for each time (84b8f79) | Kept. A new group is one allocation and moves nothing. An aggregator's merge allocates 10 bytes a cell for 51. It also replaced the evaluator's subtotals, which existed to get that layout for one series. Dropping their other half, which adds a long window's ended series once, was a mistake: a full host's day became slower than the release's, and 2c9572f put it back. |
 | Turning rows into columns 32 panes at a time, a group after another (not committed) | Slower than the release on an engine: 23 ns for 15. Wide columns are page-aligned, so 32 of them share one set of the cache, and each group began with a miss. |
 | 16 groups at a time, straight from the columns (84b8f79) | 16 ns. The loop was too long for the processor to overlap its misses. |
 | Through a small stripe, with one short loop in and one out (a42df37) | Kept: 13 ns. |
