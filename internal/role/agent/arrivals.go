@@ -48,6 +48,14 @@ func (a *arrivals) add(times pane.Spans, markers []rawclient.Marker) {
 	}
 }
 
+// addResent notes that all of a batch was late, however young. Samples that are sent again arrive behind newer ones of
+// their series, so Cortex keeps them in its log of late samples, and a second power cut can take that whole log.
+func (a *arrivals) addResent(times pane.Spans, markers []rawclient.Marker) {
+	if len(markers) > 0 && len(times) > 0 {
+		a.addLate(int64(markers[len(markers)-1].Position)/latePeriod, times)
+	}
+}
+
 func (a *arrivals) addLate(period int64, times pane.Spans) {
 	if n := len(a.Late); n > 0 && a.Late[n-1].Period == period {
 		a.Late[n-1].Times = coarsen(a.Late[n-1].Times.Union(times))

@@ -108,6 +108,8 @@ func (w *writer) recover(ctx context.Context) error {
 			w.own.store(without(l.series, l.refusals))
 			w.raw.noteRefusals(l.refusals)
 			w.own.arrivals.add(clusters(l.series), l.markers) // no other goroutine uses them yet
+			// The log does not say whether the batch was sent again.
+			w.own.arrivals.addResent(clusters(l.series), l.markers)
 			decided = append(decided, l.markers...)
 		default:
 			b := new(batch)

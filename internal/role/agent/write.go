@@ -166,6 +166,9 @@ func (w *writer) apply(b *batch) {
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
 	w.own.arrivals.add(times, b.markers)
+	if b.again {
+		w.own.arrivals.addResent(times, b.markers)
+	}
 	w.own.sequence.publishOf(b.markers, metrics)
 	w.own.sequence.applied = max(w.own.sequence.applied, b.number)
 }
