@@ -59,6 +59,8 @@ type ringCheck struct {
 	// at is when the last check began, or earlier.
 	at    time.Time
 	pulse plan.Position
+	// mended is the last time at which the ring may still have had an open loss, once that is no longer known as open.
+	mended time.Time
 }
 
 func newLossGuard(store guardedStore, saved func() []plan.Loss, ask func(context.Context, controlapi.CheckedRequest) (controlapi.CheckedReply, error)) *lossGuard {
@@ -91,6 +93,15 @@ func (g *lossGuard) consult(ctx context.Context, request controlapi.CheckedReque
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	before := g.open
+	if g.heard.IsZero() {
+		before = g.saved()
+	}
+	for _, l := range before {
+		if l.State == plan.Open && l.Ring < len(g.rings) {
+			g.rings[l.Ring].mended = time.Now()
+		}
+	}
 	// Of two replies that cross, either may know of the newer loss. One that is mended goes at the next poll.
 	if crossed := asked.Before(g.heard); !crossed {
 		g.open = nil
@@ -119,7 +130,7 @@ func (g *lossGuard) check(ctx context.Context, read rawclient.Read) error {
 		}
 	}
 	g.mu.Lock()
-	losses, heard := g.open, !g.heard.IsZero()
+	losses, heard, mended := g.open, !g.heard.IsZero(), g.rings[read.Ring].mended
 	g.mu.Unlock()
 	if !heard {
 		losses = g.saved()
@@ -127,6 +138,10 @@ func (g *lossGuard) check(ctx context.Context, read rawclient.Read) error {
 	if i := slices.IndexFunc(losses, func(l plan.Loss) bool { return l.State == plan.Open && l.Ring == read.Ring }); i >= 0 {
 		return wire.Errorf(wire.Unavailable, "the raw store may have lost writes that it took after %s, and agents are sending them again; "+
 			"retry in a minute. The controller waits 5 minutes for agents that do not answer", time.UnixMilli(losses[i].Arrived.From).UTC().Format(time.RFC3339))
+	}
+	// A slow read may have met the hole, though the hole is gone by the time that the read is answered.
+	if read.Began.Before(mended) {
+		return wire.Errorf(wire.Unavailable, "the raw store may have lost writes, which agents were still sending again when this read began; retry")
 	}
 	return nil
 }

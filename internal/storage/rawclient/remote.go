@@ -38,7 +38,7 @@ type Remote struct {
 	markers markerReads
 	guard   *guard
 	// whole is nil unless CheckWhole was called.
-	whole func(context.Context) error
+	whole func(context.Context, time.Time) error
 	// machines has one for each address of a foreign store.
 	machines []*process
 	// rings is set, and nothing else is, for a store that is made of several.

@@ -9,6 +9,8 @@ import (
 // Read describes a read that a ring has begun to answer.
 type Read struct {
 	Ring int
+	// Began is when the read was sent.
+	Began time.Time
 	// Connected is when the client last had a sign that the store may have restarted, such as a new connection.
 	Connected time.Time
 }
@@ -22,14 +24,15 @@ type wholeCheckKey struct{}
 // CheckWhole has each read of samples, labels or markers wait for a check. It is called before the client is used.
 func (r *Remote) CheckWhole(check WholeCheck) {
 	for i, one := range r.stores() {
-		one.whole = func(ctx context.Context) error {
-			return check(context.WithValue(ctx, wholeCheckKey{}, true), Read{Ring: i, Connected: one.guard.eraBegan()})
+		one.whole = func(ctx context.Context, began time.Time) error {
+			return check(context.WithValue(ctx, wholeCheckKey{}, true), Read{Ring: i, Began: began, Connected: one.guard.eraBegan()})
 		}
 	}
 }
 
 // do returns a 2xx response, whose body the caller closes, or an error.
 func (r *Remote) do(ctx context.Context, method string, to route, body []byte, header http.Header) (*http.Response, error) {
+	began := time.Now()
 	resp, err := r.reach(ctx, method, to, body, header)
 	reads := to.pool == r.base && to.path != ForwardPath && to.path != metadataPath
 	// Which store this is comes first: another one would pass for one that has lost its writes.
@@ -37,7 +40,7 @@ func (r *Remote) do(ctx context.Context, method string, to route, body []byte, h
 		return resp, err
 	}
 	// The check follows the answer. If it came first, the store could lose samples and come back between the two.
-	if err := r.whole(ctx); err != nil {
+	if err := r.whole(ctx, began); err != nil {
 		_ = resp.Body.Close()
 		return nil, err
 	}
