@@ -77,3 +77,15 @@ An agent now says that its copy is not whole while a batch is slow or in doubt. 
 | The log | Right: the write failed, and the next went to a new file. | The same. The test disk now models a file that reads well and is never durable. |
 | A segment of the sample store | Synced again at the next checkpoint, which succeeds, and the log was then deleted. | The store counts as damaged. The log outlives a failed checkpoint. |
 | State files and manifests | Right within a process: each try writes a new file. The next process trusted a name that was never synced. | An agent writes its state anew, and syncs the sample store's folder, before it relies on them. |
+
+## Two faults that the history checker found afterwards
+
+Both showed only with several power cuts in one cluster under load (seed 60173). The run on machines, with two cuts, had shown neither.
+
+- **A second cut lost what the first repair had sent:** 591 and 788 samples in two clusters. They had been sent again 45 to 58 s after their time, so the agent
+  noted them as live. But they arrived behind newer samples, so Cortex had them in its log of late samples, which a later cut takes whole. The wrong guess was that
+  age tells which log a sample is in; order does. All that is sent again is now noted as late (`TestWhatWasSentAgainSurvivesASecondLoss`).
+  A sender's own sample that is out of order and under a minute old has the same hole still. Noting every sample that is older than the agent's newest would close it,
+  but a sender's queues overtake each other all the time, so each repair would send four hours of everything. It needs the order of each series, which the sample store knows.
+- **A slow read passed the hole off as whole,** with a p99 4% off. The guard asked only after the answer, and the repair had ended 0.5 s before that.
+  It now also refuses a read that began while the ring was known to lack samples.

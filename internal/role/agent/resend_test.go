@@ -284,3 +284,29 @@ func TestAFailedSyncOfTheLogLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+// What was sent again is late for Cortex, however young, so a second power cut can take it long after it arrived.
+func TestWhatWasSentAgainSurvivesASecondLoss(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		h.write(point("x", "one", now(), 1))
+		pass(10 * time.Minute)
+		backup, since := w.backUp(), now()
+		h.write(point("x", "one", now(), 2))
+		want := w.dump(w.raw, "one")
+		pass(time.Second)
+		w.loseSamples(backup)
+		lacking := w.backUp()
+		first := w.announce(since)
+		pass(time.Minute) // The agent looks at least this often, so the sample is still young when it is sent again.
+		require.True(t, h.confirmed(first))
+		require.Equal(t, want, w.dump(w.store(), "one"))
+
+		pass(time.Hour)
+		w.loseSamples(lacking)
+		w.announce(now() - 1000)
+		pass(time.Minute)
+		require.Equal(t, want, w.dump(w.store(), "one"))
+	})
+}
