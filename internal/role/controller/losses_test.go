@@ -93,7 +93,7 @@ func (r *lossyRaw) restart(lose time.Duration) {
 }
 
 func (r *lossyRaw) read(ctx context.Context) error {
-	var read rawclient.Read
+	read := rawclient.Read{Began: time.Now()}
 	r.locked(func() { read.Connected = r.connected })
 	return r.check(ctx, read)
 }
