@@ -104,6 +104,23 @@ func rollbackFaults(name string, of func(*world, *trial.Host) rollback) (all []f
 	}})
 }
 
+// powerCutTwice has an agent send lost samples again behind newer ones, so that Cortex takes them out of order.
+// The second cut comes when they are too old to be sent for their time alone, and a torn log takes all such samples with it.
+func powerCutTwice(w *world) harm {
+	host := w.liveHost()
+	first := rolledBackStore(w, host, allRingsLosePower(w, host), killed(w, host.Agents()[0]))
+	w.faultBegan = time.Now()
+	over := w.Begin(trial.Excuse{Fault: "the first cut", AllEnginesRefuse: true})
+	first.begin()
+	time.Sleep(10 * time.Second)
+	first.mend()
+	w.awaitWholeStore(time.Now())
+	w.awaitWrites(time.Now(), everyHost)
+	over()
+	time.Sleep(150 * time.Second)
+	return rolledBackStore(w, host, allRingsLosePower(w, host), harm{})
+}
+
 // idle has an agent's hosts send nothing until the raw store is whole again, so that no write can tell the agent of a loss.
 func idle(w *world, agent *rig.Node) harm {
 	hosts := slices.DeleteFunc(w.LiveHosts(), notUsing(agent))

@@ -64,6 +64,7 @@ func ringFaults() (all []fault) {
 			}},
 		)
 	}
+	all = append(all, fault{name: "cut the power of all rings twice", prepare: powerCutTwice})
 	return slices.Concat(all, rollbackFaults("cut the power of all rings", allRingsLosePower),
 		rollbackFaults("cut the power of a ring", func(w *world, h *trial.Host) rollback { return ringsLosePower(w, w.Rings[hostRing(h)]) }))
 }
