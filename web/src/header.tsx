@@ -1,6 +1,6 @@
 import type { Status } from "./api/admin";
-import { count, duration, plural } from "./format";
-import { lagTone } from "./health";
+import { EngineLag, Late } from "./fleet/tally";
+import { plural } from "./format";
 import type { Loaded } from "./load";
 import { href, resume } from "./route";
 import { ThemePicker } from "./theme";
@@ -20,10 +20,10 @@ const Vitals = ({ status: s }: { status: Status }) => (
       {s.staged > 0 && <Toned tone="info"> → {s.staged} staged</Toned>}
     </a>
     <a href={href("fleet")} title="How far the worst engine is behind">
-      <Toned tone={lagTone(s.lag)}>Lag {duration(s.lag)}</Toned>
+      Lag <EngineLag status={s} />
     </a>
     <a href={href("fleet")}>
-      <Toned tone={s.fleet.late > 0 ? "warn" : "plain"}>{count(s.fleet.late)} late</Toned>
+      <Late of={s.fleet} /> late
     </a>
     <a href={href("rollout")}>
       <Badge tone={s.problems.length > 0 ? "bad" : "plain"}>{plural(s.problems.length, "problem")}</Badge>

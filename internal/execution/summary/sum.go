@@ -71,6 +71,8 @@ type sums struct {
 	stripe     [][stripeRows]float64
 	term       histogram.FloatHistogram
 	adder      histogramAdder
+	// spoil, if set, is told of a group that is undecided at a time. Otherwise the whole pane is.
+	spoil func(group, at int)
 }
 
 func newSums(m *meter, counting bool, times int) *sums {
@@ -101,7 +103,7 @@ func (a *sums) reset() {
 	}
 }
 
-// addRun adds one series' values from a time on. It returns how many it took before one that leaves its pane undecided.
+// addRun adds one series' values from a time on. It returns how many it took before one that leaves its group undecided.
 func (a *sums) addRun(group, from int, values []float64) int {
 	row := a.row(group)[from:][:len(values)]
 	for i, v := range values {
@@ -203,7 +205,9 @@ func (a *sums) fill(panes []Pane, order []int32) {
 		for key := 0; key < len(order) && len(a.histograms) > 0; key++ {
 			if group := int(order[key]); a.hasHistogram(group, at) {
 				// Prometheus drops a group of both floats and histograms, and warns.
-				p.undecided = p.undecided || key < len(p.values) && !table.IsAbsent(p.values[key])
+				if key < len(p.values) && !table.IsAbsent(p.values[key]) && !a.confine(group, at) {
+					p.undecided = true
+				}
 				payload = a.adder.appendTotal(payload[:0], &a.histograms[group][at])
 				cells = appendCell(cells, key, payload)
 			}
@@ -214,6 +218,14 @@ func (a *sums) fill(panes []Pane, order []int32) {
 			p.cells = slices.Clone(cells)
 		}
 	}
+}
+
+// confine reports whether a group that is undecided leaves the rest of its pane decided.
+func (a *sums) confine(group, at int) bool {
+	if a.spoil != nil {
+		a.spoil(group, at)
+	}
+	return a.spoil != nil
 }
 
 // trimAbsent cuts the absent values off the end of a column.
@@ -249,7 +261,7 @@ func (a *sumsAt) merge(p Pane, m Mapping) bool {
 		}
 	}
 	for group, payload := range m.cells(p.cells) {
-		if merges := readHistogram(&varint.Reader{Rest: payload}, &a.term); !a.adder.add(a.histogramAt(group, a.at), &a.term, merges) {
+		if merges := readHistogram(&varint.Reader{Rest: payload}, &a.term); !a.adder.add(a.histogramAt(group, a.at), &a.term, merges) && !a.confine(group, a.at) {
 			return false
 		}
 	}

@@ -55,13 +55,18 @@ func (*foreign) canonicalize(series []rawclient.Series) {
 
 // send stores no marker, since one could arrive before its samples. It reads the store only if a conflict could be hiding there.
 func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker) (_ []rawclient.Marker, err error) {
-	checked := f.isChecked(ctx, b)
-	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
+	if b.again {
+		b.overtaken = clusters(b.series)
+	} else {
+		// A marker's position, by which arrivals tells what was live, can be that far behind the clock.
+		b.overtaken = b.overtaken.Union(f.own.overtaken(b, min(f.wall.now(), b.newest)-oldAge-markerLife))
+	}
+	if remote, ok := f.Store.(*rawclient.Remote); ok && b.checked {
 		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
 	} else {
-		b.refusals, err = f.Write(ctx, b.series, nil)
+		b.refusals, err = f.Write(rawclient.ConfirmingReads(ctx, b.confirm), b.series, nil)
 	}
-	if err == nil && !checked {
+	if err == nil && !b.checked {
 		err = f.readBack(ctx, b)
 	}
 	return markers, err
@@ -106,6 +111,8 @@ func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
 // Old samples are read back even if the holdings are whole, because a second member may be writing their
 // source. The store's client reads before it writes, so it misses a value that
 // the other member stores in between.
+//
+// The same read shows which live samples came behind newer ones that the sample store lacks.
 func (f *foreign) readBack(ctx context.Context, b *batch) error {
 	var doubtful []rawclient.Series
 	var places []int
@@ -121,8 +128,16 @@ func (f *foreign) readBack(ctx context.Context, b *batch) error {
 	if len(doubtful) == 0 {
 		return nil
 	}
-	held, err := rawclient.Compare(ctx, f.Store, doubtful, rawclient.Hull(doubtful), false)
+	span := rawclient.Hull(doubtful)
+	live := span.To > f.wall.now()-oldAge
+	if live {
+		span.To = rawclient.EndOfTime
+	}
+	held, err := rawclient.Compare(ctx, f.Store, doubtful, span, live)
 	for i, h := range held {
+		if live && h.Newest > doubtful[i].Samples[0].T {
+			b.overtaken = coarsen(b.overtaken.Union(clusters(doubtful[i : i+1])))
+		}
 		if len(h.Conflicts) > 0 {
 			b.refusals = append(b.refusals, rawclient.Refusal{Series: places[i], Times: h.Conflicts, Cause: rawclient.Conflict})
 		}

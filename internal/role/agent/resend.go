@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -39,6 +40,11 @@ type resender struct {
 	exposure exposure
 	// confirmed has the notices for which the store has a receipt.
 	confirmed map[noticeID]bool
+	// quiet is set while it sends in the hope that no reader has seen the hole, and untold has the times that it sent so. See breakSilence.
+	quiet  bool
+	untold pane.Spans
+	// askedWriters is when the controller was last asked about other writers.
+	askedWriters time.Time
 }
 
 type noticeID struct {
@@ -88,6 +94,7 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 	if notices, err = r.unconfirmed(limited, notices); err != nil {
 		return false, err
 	}
+	r.quiet = r.exposure.late > 0 && r.watchWriters(ctx, len(notices) > 0) && len(notices) > 0
 	lost := map[int]pane.Spans{} // by ring, when the writes arrived
 	for _, n := range notices {
 		// The notice is by the controller's clock, and was given a short while ago by that clock.
@@ -101,19 +108,23 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 			return false, err
 		}
 		ring := rawclient.RingOf(r.opts.Raw, r.member)
+		r.quiet = r.quiet && lost[ring].Has(int64(expected[missing])) // or readers know nothing of this loss
 		lost[ring] = lost[ring].Union(pane.Set(arrived))
 	}
 	if len(lost) > 0 {
 		// The store may have taken the samples of the batch under way, and lost them. They reach the agent's copy only when
 		// that batch ends, and a request that waits its turn behind it shows that it has.
-		if err := r.mark(ctx, nil); err != nil {
+		if err := r.mark(ctx, nil, false); err != nil {
 			return false, err
 		}
 	}
 	for _, ring := range slices.Sorted(maps.Keys(lost)) {
-		if err := r.resend(ctx, ring, lost[ring]); err != nil {
-			return false, err
+		if err = r.resend(ctx, ring, lost[ring]); err != nil {
+			break
 		}
+	}
+	if err = errors.Join(err, r.breakSilence(ctx, notices, after)); err != nil {
+		return false, err
 	}
 	if len(expected) > 0 {
 		settled := expected[len(expected)-1] - plan.Position(r.exposure.any.Milliseconds())
@@ -239,13 +250,16 @@ func (r *resender) resend(ctx context.Context, ring int, arrived pane.Spans) err
 		return nil
 	}
 	// The markers of samples in other rings are gone too, and a stand-in would not learn of those writes.
-	return r.mark(ctx, marks)
+	if r.quiet {
+		r.untold = coarsen(r.untold.Union(marks))
+	}
+	return r.mark(ctx, marks, r.quiet)
 }
 
 // mark has the writer store markers for some times, or for none.
-func (r *resender) mark(ctx context.Context, times pane.Spans) error {
+func (r *resender) mark(ctx context.Context, times pane.Spans, quiet bool) error {
 	return r.insist(ctx, func(ctx context.Context) error {
-		_, err := r.submit(ctx, &request{mark: append(slices.Clone(times), nothing)})
+		_, err := r.submit(ctx, &request{mark: append(slices.Clone(times), nothing), quiet: quiet})
 		return err
 	})
 }
@@ -257,6 +271,10 @@ func (r *resender) sendAgain(ctx context.Context, series []rawclient.Series) err
 	}
 	again := &request{series: series, again: true}
 	again.sources, again.newest = describe(r.sourceLabels, series)
+	// Another agent's copy of a shared source may have been filled from the hole, for which the controller does not vouch.
+	if again.quiet = r.quiet && r.claims.owns(again.sources); again.quiet {
+		r.untold = coarsen(r.untold.Union(clusters(series)))
+	}
 	if err := r.claim(ctx, again.sources, again.newest); err != nil {
 		return err
 	}
@@ -298,7 +316,7 @@ func (r *resender) spareMixed(ctx context.Context, all []rawclient.Series) ([]ra
 }
 
 // insist calls attempt until it succeeds or ctx ends, since no sender will try again. Unlike persist, it holds up no other write.
-func (r *resender) insist(ctx context.Context, attempt func(context.Context) error) error {
+func (a *Agent) insist(ctx context.Context, attempt func(context.Context) error) error {
 	var complained time.Time
 	for failures := 1; ; failures++ {
 		err := attempt(ctx)
@@ -307,8 +325,8 @@ func (r *resender) insist(ctx context.Context, attempt func(context.Context) err
 		}
 		if time.Since(complained) >= time.Minute {
 			complained = time.Now()
-			r.opts.Log.Warn("could not send lost writes to the raw store again, and will keep trying", "err", err)
+			a.opts.Log.Warn("could not send lost writes to the raw store again, and will keep trying", "err", err)
 		}
-		r.pause(ctx, failures, nil)
+		a.pause(ctx, failures, nil)
 	}
 }

@@ -310,3 +310,88 @@ func TestWhatWasSentAgainSurvivesASecondLoss(t *testing.T) {
 		require.Equal(t, want, w.dump(w.store(), "one"))
 	})
 }
+
+// Order, and not age, puts a sample in Cortex's log of late samples. The newer sample may have gone through another agent.
+func TestAYoungSampleThatWasOutOfOrderIsSentAgainAnHourLater(t *testing.T) {
+	for _, c := range []struct {
+		name, newer, older string
+		shared             time.Duration
+	}{
+		{name: "one agent", newer: "a", older: "a"},
+		{name: "through the second agent", newer: "a", older: "b"},
+		{name: "through an owner that has yet to hear of the second", newer: "b", older: "a"},
+		{name: "through an owner that has heard", newer: "b", older: "a", shared: 30 * time.Minute},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign = true
+				hosts := map[string]*host{"a": w.host("a"), "b": w.host("b")}
+				hosts["a"].steady("one", 20*time.Minute)
+				hosts[c.newer].write(point("y", "one", now(), 1))
+				hosts["a"].steady("one", c.shared)
+				pass(time.Second)
+				hosts[c.newer].write(point("y", "one", now(), 3))
+				lacking := w.backUp()
+				hosts[c.older].write(point("y", "one", now()-500, 2))
+				want := w.dump(w.raw, "one")
+
+				pass(time.Hour)
+				w.loseSamples(lacking)
+				w.announce(now() - 1000)
+				pass(time.Minute)
+				require.Equal(t, want, w.dump(w.store(), "one"))
+			})
+		})
+	}
+}
+
+// A sender's queues overtake each other all the time, while each series stays in order.
+func TestSeriesThatOvertakeEachOtherAreNotSentAgain(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		for range 240 {
+			h.write(point("fast", "one", now(), 1))
+			h.write(point("slow", "one", ago(20*time.Second), 1))
+			pass(scrape)
+		}
+		pass(5 * time.Minute)
+		calls := w.count(nil)
+		notice := w.announce(now() - 1000)
+		pass(time.Minute)
+		require.True(t, h.confirmed(notice))
+		require.Zero(t, calls()["raw series"])
+	})
+}
+
+func TestWhatIsSentAgainIsAChangeUnlessTheControllerVouchesAfterwards(t *testing.T) {
+	for _, vouches := range []string{"throughout", "never", "only before"} {
+		t.Run(vouches, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign = true
+				h := w.host("a")
+				h.steady("one", time.Minute)
+				backup, since := w.backUp(), now()
+				h.steady("one", time.Minute)
+				want, before := w.dump(w.raw, "one"), h.changes(pull.Now).Position
+				w.restore(backup)
+				notice := w.announce(since)
+				for i := 0; !h.confirmed(notice); i++ {
+					require.Less(t, i, 30)
+					writers := []string{"@guarded-0", "@loss-0"}
+					if vouches == "never" || vouches == "only before" && len(w.dump(w.store(), "one")) == len(want) {
+						writers = writers[1:]
+					}
+					for _, writer := range writers {
+						_, err := w.store().Write(t.Context(), nil, &rawclient.Marker{Writer: writer, Position: plan.Position(now()), Changed: notice.Arrived})
+						require.NoError(t, err)
+					}
+					pass(5 * time.Second)
+				}
+				require.Equal(t, want, w.dump(w.store(), "one"))
+				require.Equal(t, vouches != "throughout", h.changes(before).Changed.Times().Has(since+30_000))
+				w.requireAllMarked()
+			})
+		})
+	}
+}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 const (
@@ -73,6 +75,10 @@ func (p *pool) goHome() {
 type route struct {
 	pool        *pool
 	path, query string
+	// selectors returns what a read asks for. If it is nil, that may be anything.
+	selectors func() [][]*labels.Matcher
+	// optional means that a healthy address may lack the path.
+	optional bool
 }
 
 func (r route) at(i int) *url.URL {

@@ -17,7 +17,11 @@ export interface QueryReport {
   /** The least step that form is planned for. */
   step?: number;
   origin?: string;
-  served: Source;
+  served: Source | "agents";
+  /** The query that it differs from only in matchers' values, whose row has the operators. */
+  copy_of?: string;
+  /** The label by which it finds the agents to ask. */
+  asks?: string;
   reason?: string;
   notes?: string[];
   bound: number;
@@ -32,6 +36,7 @@ export interface Operator {
   bytes: number;
   reserved_bytes: number;
   network_bytes_per_second: number;
+  disk_bytes?: number;
 }
 
 export interface SummaryReport {
@@ -39,7 +44,6 @@ export interface SummaryReport {
   groups: number;
   basis: string;
   queries: number;
-  engines: string[] | null;
 }
 
 export interface TierReport {

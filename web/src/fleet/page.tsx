@@ -4,9 +4,10 @@ import { count } from "../format";
 import { useLoad, type Loaded } from "../load";
 import { href, type Params } from "../route";
 import { Empty, Fact, Live, Notice, Toned } from "../ui/parts";
-import { LateAgents, Nodes, Shards } from "./lists";
+import { FindHost } from "./host";
+import { LateAgents, Nodes, Services, Shards } from "./lists";
 import { Regions } from "./regions";
-import { Lag, Late, regionName } from "./tally";
+import { EngineLag, Late, regionName, ShardLag, Shared } from "./tally";
 
 const Totals = ({ status: s }: { status: Status }) => (
   <section class="card" aria-label="Totals">
@@ -18,16 +19,16 @@ const Totals = ({ status: s }: { status: Status }) => (
       ))}
       <Fact name="Sources">{count(s.fleet.sources)}</Fact>
       <Fact name="Late agents" hint="Agents that a stand-in answers for">
-        <Late n={s.fleet.late} />
+        <Late of={s.fleet} />
       </Fact>
       <Fact name="Shared sources" hint="Sources with several writers, which a stand-in evaluates too">
-        {count(s.fleet.shared)}
+        <Shared of={s.fleet} />
       </Fact>
       <Fact name="Worst shard lag" hint="The longest time since a shard's last complete round">
-        <Lag ms={s.fleet.lag} />
+        <ShardLag of={s.fleet} />
       </Fact>
       <Fact name="Worst engine lag" hint="How far as_of is behind">
-        <Lag ms={s.lag} />
+        <EngineLag status={s} />
       </Fact>
     </dl>
   </section>
@@ -48,6 +49,7 @@ function Overview({ fleet, status, params }: { fleet: Fleet; status?: Status; pa
         </Empty>
       ) : (
         <>
+          <FindHost />
           <Regions fleet={fleet} params={params} />
           {region && (
             <Notice tone="info" title={`Below: only ${region}.`}>
@@ -59,6 +61,7 @@ function Overview({ fleet, status, params }: { fleet: Fleet; status?: Status; pa
         </>
       )}
       {status && <Nodes nodes={within(status.nodes, region)} />}
+      {status && <Services status={status} />}
     </>
   );
 }

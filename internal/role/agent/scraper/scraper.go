@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	commonconfig "github.com/prometheus/common/config"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
@@ -22,6 +23,8 @@ import (
 	"github.com/prometheus/prometheus/scrape"
 	"github.com/prometheus/prometheus/util/logging"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // targetDelay is the longest that a change of targets takes to be acted on, at each of two steps.
@@ -37,6 +40,7 @@ type Options struct {
 	// SourceLabel returns the label that Receiver sets to the agent's id on each series that lacks it.
 	SourceLabel func() string
 	Receiver    http.Handler
+	Account     *memory.Account
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 }
@@ -46,6 +50,7 @@ type Scraper struct {
 	opts      Options
 	outbox    *outbox
 	collector *collector
+	relay     relay
 	targets   *discovery.Manager
 	scrapes   *scrape.Manager
 	reloaded  prometheus.Gauge
@@ -67,7 +72,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	if s.outbox, err = newOutbox(opts); err != nil {
 		return nil, err
 	}
-	s.collector = &collector{order: openOrder(filepath.Join(opts.Dir, "newest"), opts.Log), sourceLabel: opts.SourceLabel, put: s.outbox.put}
+	s.collector = &collector{order: openOrder(filepath.Join(opts.Dir, "newest"), opts.Log), sourceLabel: opts.SourceLabel, put: s.outbox.put, account: opts.Account}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
 		return nil, err
@@ -78,6 +83,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	options := &scrape.Options{
 		AppendMetadata: true, PassMetadataInContext: true, // The context then has the target.
 		DiscoveryReloadInterval: model.Duration(targetDelay), DiscoveryReloadOnStartup: true,
+		HTTPClientOptions: []commonconfig.HTTPClientOption{commonconfig.WithDialContextFunc(chargedDialer(&s.relay, opts.Account))},
 	}
 	if s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics); err != nil {
 		return nil, err
@@ -111,8 +117,10 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 func (s *Scraper) apply(cfg *config.Config) error {
 	sources := make(map[string]discovery.Configs, len(cfg.ScrapeConfigs))
 	for _, job := range cfg.ScrapeConfigs {
+		limitPages(job, s.opts.Account)
 		sources[job.JobName] = job.ServiceDiscoveryConfigs
 	}
+	s.relay.takeOver(cfg.ScrapeConfigs)
 	s.collector.external.Store(new(cfg.GlobalConfig.ExternalLabels))
 	err := errors.Join(s.scrapes.ApplyConfig(cfg), s.targets.ApplyConfig(sources))
 	if err == nil {
@@ -153,6 +161,7 @@ func (s *Scraper) Run(ctx context.Context) error {
 	s.stopped = true
 	s.mu.Unlock()
 	s.scrapes.Stop()
+	s.relay.takeOver(nil)
 	err := group.Wait()
 	if err := s.outbox.spool.sync(); err != nil {
 		s.opts.Log.Error("some scrapes that were waiting may be lost", "err", err)

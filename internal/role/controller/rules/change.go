@@ -21,6 +21,8 @@ type Change struct {
 	position plan.Position
 	// reassign is set when shards or aggregators have changed.
 	reassign bool
+	// expected is how many aggregators each region is known to be getting.
+	expected map[string]int
 
 	// These hold the record that each edited key had before.
 	oldMembers     map[string]*member
@@ -52,6 +54,7 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 	if c.reassign {
 		assign(draft.Catalog.Shards, draft.Catalog.Nodes)
 	}
+	c.prunePlacements()
 	if !reflect.DeepEqual(before.Catalog, draft.Catalog) {
 		// Following the clock keeps a restored catalog from reusing a revision that some node holds.
 		draft.Catalog.Revision = max(before.Catalog.Revision+1, now)
@@ -136,14 +139,21 @@ func (c *Change) RegisterReplica(id, url string, labels plan.SourceLabels) {
 	if c.head.Replicas == nil {
 		c.head.Replicas = map[string]string{}
 		c.head.Catalog.SourceLabels = labels
-		c.Upgrade()
+		c.Upgrade(Format)
 	}
 	c.head.Replicas[id] = url
 }
 
-// Upgraded reports whether fields that are new in Format may be written. Until then a replica of the release
+// Upgraded reports whether fields that are new in format 2 may be written. Until then a replica of the release
 // before may lead, and would drop them when it next rewrote their record.
 func (s *State) Upgraded() bool { return s.head.Upgraded }
 
-// Upgrade moves the catalog to Format. A replica that cannot read it stops, and asks to be upgraded.
-func (c *Change) Upgrade() { c.head.Upgraded = true }
+// StoredFormat returns the format of the head.
+func (s *State) StoredFormat() int { return s.head.format() }
+
+// Upgrade moves the catalog to a later format. A replica that cannot read it stops, and asks to be upgraded.
+func (c *Change) Upgrade(format int) {
+	if format > c.head.format() {
+		c.head.Upgraded, c.head.Format = true, format
+	}
+}

@@ -11,7 +11,12 @@ func (s *State) FleetUpgraded(reports Reports) bool {
 			return false
 		}
 	}
-	working, old := 0, 0
+	old, working := s.OldAgents()
+	return old <= working/4
+}
+
+// OldAgents counts the working agents, and those of them that are from before agents stated their machines.
+func (s *State) OldAgents() (old, working int) {
 	for name, m := range s.members {
 		if s.working(name, nil) {
 			// An upgraded agent states its machine when it starts, long before its aggregator calls it again.
@@ -20,5 +25,5 @@ func (s *State) FleetUpgraded(reports Reports) bool {
 			}
 		}
 	}
-	return old <= working/4
+	return old, working
 }
