@@ -73,16 +73,3 @@ in milliseconds. The simulation showed a cause: 12 aggregators with 24 shards re
 The first two rows are one run each. The last two give the range of 16 runs, over both outages.
 The limit of 8 guests did not help after the longer outage: the controller listed the first one back for every shard, so none was a guest.
 How much of the 40 s this removes has not been measured.
-
-## Quick refusals
-
-Refusals with both holders paused were slow for three reasons, which the simulation showed one after the other. It sends 1,000 graphs in 10 s, and each read of raw takes 3 s.
-
-| Build | p99 of refusals, in the worse of two stories: raw from the agents, and from the store | The slowest |
-|---|---|---|
-| 5 s of patience for each turn | 3.5 s | 5.5 s |
-| 2 s from the request's arrival, for all its turns | 3.5 s | 3.9 s |
-| And the wait for a holder ends when none answers its probes, not when its pings fail | 3.1 s | 4.2 s |
-| And a query that has already worked for 2 s is not turned away (0e01881) | 2.2 s | 2.6 s |
-
-The median refusal took 0.5 s throughout. These are simulated times. The run at 400 queries a second has not been repeated.

@@ -42,13 +42,3 @@ survivor to carry on when both others report empty disks.
 Rebuilding the rosters from the raw store was considered and dropped. Markers name writers but not their sources, and
 agents that still run would go on acknowledging under claims that the rebuilt catalog might lack. So the controller
 refuses, and the way out is a flag that names the lost position.
-
-## A replica at a new address
-
-The history checker found one that had not joined after 3 minutes. The others had added it at the URL in their own `--cluster`, the old
-one. That worked in short tests, because a follower dials its leader and the log flows back over that stream. A snapshot is the one thing
-that the leader posts to the member's URL, and a new member needs one as soon as the log has been compacted.
-
-The joiner now names its URL. Adding it at the old URL and updating it afterwards was rejected: after a salvage, the cluster of two has
-no majority for the update until the new member runs. A move is refused while the member still runs at its present URL, or a replaced
-machine that came back would take turns with its successor at removing each other.

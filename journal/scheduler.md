@@ -40,21 +40,6 @@ The cost falls on heavy queries: another user's took 17 and 23 s in that storm, 
 With six heavy queries, 786a945 answered 46 of 237 `up == 0`, in 29 s, and the rest timed out. Its planned p99 was 9.0 ms, and is now 4.6 to 6.6.
 With four stalled readers, a query of one series timed out after 10 s, and now takes 7 ms.
 
-## Refusing before the cost is known
-
-With 300 heavy queries, the slowest 503 took 11 s. The queue refused what could not finish in time, but knew a query's cost only as a lower bound:
-50 ms, then 2 s, and the truth when the first had ended. Each step refused another batch.
-
-| Option | Result |
-|---|---|
-| Never refuse after the first second | Not built. The same queries would time out after 30 s. |
-| Take every unmeasured query for 10 s | Not built. A dashboard of 100 panels of 200 ms would lose most of them on its first load. |
-| Take it for ten times what the client's newest long query has had | The slowest of 882 still took 7.7 to 9.5 s, in three runs: queries that were running in the short lanes came back to a queue that had not counted them. |
-| And count the client's running work | 1.0 s. Chosen. |
-
-The price is that a storm's own user gets fewer answers: in a simulated storm of 7 s queries with 30 s each, 4 or 5 are served where 8 could be.
-In one run on a machine with a load of 45, one of 119 cheap new queries of that same user was refused with the storm, and `up == 0` had a p99 of 511 ms, which four later runs did not show.
-
 ## Clients
 
 An address is the one thing that a caller cannot choose, but behind Grafana it is everyone's. Headers tell users apart, and can be forged.

@@ -12,8 +12,7 @@ import (
 
 // What a role's process may take by default, besides its summary memory. docs/limits.md states these.
 const (
-	// An agent at rest takes a few tens of MiB. The rest lets it take the largest write that the limits allow:
-	// a sender drops one that gets a 413.
+	// An agent at rest takes a few tens of MiB. The rest lets it take the largest write that the limits allow.
 	agentHeadroom      = 976 * units.MiB
 	aggregatorHeadroom = 64 * units.MiB
 	engineHeadroom     = 320 * units.MiB

@@ -27,10 +27,7 @@ type cli struct {
 	Plan      planCommands     `cmd:"" help:"Check, install and undo plans."`
 	Wait      waitCommand      `cmd:"" help:"Wait until the newest generation serves, and reflects every write acknowledged so far."`
 	Status    statusCommand    `cmd:"" help:"Show generations, readiness, lag, late agents and memory."`
-	Host      hostCommand      `cmd:"" help:"Find a host: whether it reports, when it last did, its agent, and who stands in for it."`
 	Node      nodeCommands     `cmd:"" help:"Drain an aggregator or an engine, or remove a node."`
-	Backup    backupCommand    `cmd:"" help:"Back up the catalog and the embedded raw store while they run."`
-	Restore   restoreCommand   `cmd:"" help:"Make a data folder from a backup."`
 
 	Agent      agentCommand      `cmd:"" group:"Roles" help:"Take Remote Write on one host, and summarise it."`
 	Aggregator aggregatorCommand `cmd:"" group:"Roles" help:"Merge the panes of a region's agents."`

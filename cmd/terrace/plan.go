@@ -38,7 +38,7 @@ func (f importFlags) readQueries(paths []string) ([]plan.Query, error) {
 	for _, note := range read.Notes {
 		progress("note: %s", note)
 	}
-	return planner.FoldCopies(read.Queries), err
+	return read.Queries, err
 }
 
 type checkCommand struct {
@@ -125,14 +125,7 @@ func (c suggestCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return suggest.Write(os.Stdout, fallbacks, func(queries []plan.Query) (*planner.Report, error) {
-		planned, err := client.Check(ctx, admin.PlanRequest{Queries: queries, Beside: true})
-		report := new(planner.Report)
-		if err == nil {
-			err = json.Unmarshal(planned.Report, report)
-		}
-		return report, err
-	})
+	return suggest.Write(os.Stdout, fallbacks)
 }
 
 func printJSON[T any](value T) error {

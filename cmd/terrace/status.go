@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -60,31 +59,10 @@ func awaitServing(ctx context.Context, client admin.Client, timeout time.Duratio
 
 func showProgress(ctx context.Context, client admin.Client) {
 	for await.Sleep(ctx, progressEvery) {
-		if lacking := whatIsLacking(ctx, client); lacking != "" && ctx.Err() == nil {
-			progress("Waiting: %s", lacking)
+		if _, err := client.Wait(ctx, time.Second); err != nil && ctx.Err() == nil {
+			progress("Waiting: %v", err)
 		}
 	}
-}
-
-// whatIsLacking gives the progress of a rollout, and any problems. Without either, it asks the engine.
-func whatIsLacking(ctx context.Context, client admin.Client) string {
-	var lines []string
-	if status, err := client.Status(ctx); err == nil {
-		for _, g := range status.Generations {
-			if g.Number == max(status.Active, status.Staged) && (g.Number == status.Staged || g.ReadySummaries < g.Summaries) {
-				lines = append(lines, fmt.Sprintf("generation %d has %s", g.Number, g.ReadyText()))
-			}
-		}
-		for _, p := range status.Problems {
-			lines = append(lines, p.Message)
-		}
-	}
-	if len(lines) == 0 {
-		if _, err := client.Wait(ctx, time.Second); err != nil {
-			return err.Error()
-		}
-	}
-	return strings.Join(lines, "; ")
 }
 
 type statusCommand struct {
@@ -98,39 +76,13 @@ func (c statusCommand) Run(ctx context.Context) error {
 		return err
 	}
 	status, err := client.Status(ctx)
-	if wire.Is(err, wire.Unavailable) {
-		return fmt.Errorf("%s\nDetails: %w", admin.NoController, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	if c.JSON {
 		return printJSON(status)
 	}
 	return status.WriteText(os.Stdout)
-}
-
-type hostCommand struct {
-	engineFlags
-	JSON bool   `help:"Print JSON."`
-	Name string `arg:"" help:"The value of its host or instance label, a part of that, or its agent's id."`
-}
-
-func (c hostCommand) Run(ctx context.Context) error {
-	client, err := c.client()
-	if err != nil {
-		return err
-	}
-	hosts, err := client.Hosts(ctx, c.Name)
-	switch {
-	case err != nil:
-		return err
-	case hosts.Total == 0:
-		return fmt.Errorf("no host or agent matches %q; a host is known from its first write on", c.Name)
-	case c.JSON:
-		return printJSON(hosts)
-	}
-	fmt.Print(hosts)
-	return nil
 }
 
 type nodeCommands struct {

@@ -10,9 +10,7 @@
 #   PEERS                              all three gossip addresses, separated by commas
 #   ADDRESS                            this machine's IP address; loopback by default
 #   DATA                               the same directory for all three
-#   TENANTS                            false lets every tenant read every other's samples, and requests name none
-#
-# A cluster without --raw-tenant is the tenant "fake". Your own requests to Cortex need the header X-Scope-OrgID.
+#   TENANTS                            true keeps tenants apart, and then every request needs one: give --raw-tenant
 #
 # Cortex believes whoever reaches its ports. So with an ADDRESS beyond loopback, make certificates with
 #
@@ -21,16 +19,13 @@
 # and set these too. The HTTP and gRPC ports then take only those certificates, and Terrace's nodes get theirs from client.yaml.
 # Gossip is then encrypted, but Cortex does not check who sends it: let only the ring's machines reach GOSSIP_PORT.
 #
-#   TLS                                true. With an ADDRESS it must be set: false leaves the ports open.
+#   TLS                                true
 #   CERT, CA                           the paths of cortex/cortex.raw.pem and cortex/ca.pem
 
 # No query frontend: its cache would hide late samples.
 target: distributor,ingester,querier,store-gateway,compactor
-auth_enabled: ${TENANTS:true}
+auth_enabled: ${TENANTS:false}
 name_validation_scheme: utf8
-# Terrace's nodes find /terrace/push by themselves, and write there. Cortex counts requests by path, so the controller
-# then sees at once when anything else writes. Give that path to no sender. It replaces the old prefix /api/prom.
-http_prefix: /terrace
 
 server:
   http_listen_address: ${ADDRESS:127.0.0.1}
@@ -100,8 +95,6 @@ querier:
   max_concurrent: 100
   # Late samples are only in ingesters, however old their timestamps, so every read must ask them.
   query_ingesters_within: 0s
-  # An agent must find its last marker, even one from a clock that was ahead. By default reads end in 10 minutes.
-  max_query_into_future: 8760h
   store_gateway_client:
     tls_enabled: ${TLS:false}
     tls_cert_path: "${CERT}"
@@ -166,13 +159,3 @@ limits:
   max_fetched_chunks_per_query: 1000000
   max_fetched_chunk_bytes_per_query: 134217728
   max_fetched_data_bytes_per_query: 268435456
-
-# Cortex's expansion has no conditions, so this uses a list of the ruler, which does not run. Without an address the rest
-# of the line is a comment. With one, and nothing said of TLS, the file fails to load with the name of a missing anchor.
-ruler:
-  ring:
-    kvstore:
-      etcd:
-        endpoints: [
-          "${ADDRESS:" #}", ${TLS:*with_an_ADDRESS_set_TLS_to_true_or_to_false_for_open_ports}
-        ]

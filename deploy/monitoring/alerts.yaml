@@ -99,11 +99,6 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its summary memory."}
-      - alert: TerraceSummaryDiskHigh
-        expr: terrace_summary_disk_bytes / terrace_summary_disk_budget_bytes > 0.85
-        for: 30m
-        labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its disk budget."}
       - alert: TerraceRolloutStuck
         expr: max by (job) (terrace_controller_staged_generation) > 0
         for: 1h

@@ -59,8 +59,6 @@ tests:
       - {series: 'terrace_aggregator_late_agents{job="terrace", instance="g"}', values: 2x120}
       - {series: 'terrace_aggregator_late_agents{job="terrace", instance="h"}', values: 3x120}
       - {series: 'terrace_summary_memory_bytes{job="terrace", instance="e"}', values: 95x120}
-      - {series: 'terrace_summary_disk_bytes{job="terrace", instance="e"}', values: 90x120}
-      - {series: 'terrace_summary_disk_budget_bytes{job="terrace", instance="e"}', values: 100x120}
       - {series: 'terrace_summary_memory_budget_bytes{job="terrace", instance="e"}', values: 100x120}
     alert_rule_test:
       - alertname: TerraceAgentsLate
@@ -89,5 +87,4 @@ tests:
           - {labels: '{alertname="TerraceSummariesNotReady"}', value: 1}
           - {labels: '{alertname="TerraceAgentsLate"}', value: 1}
           - {labels: '{alertname="TerraceSummaryMemoryHigh"}', value: 1}
-          - {labels: '{alertname="TerraceSummaryDiskHigh"}', value: 1}
           - {labels: '{alertname="TerraceRolloutStuck"}', value: 1}

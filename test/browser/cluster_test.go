@@ -92,7 +92,7 @@ func TestConsoleOfARealCluster(t *testing.T) {
 	t.Log("A raw answer says why, and a refusal is shown.")
 	b.visit(queryLink(`max(requests_total)`, "&view=table"+past))
 	b.expect(fact("Source"), "raw")
-	b.until(fmt.Sprintf(`document.querySelector(%q).textContent === "agents"`, fact("Via")))
+	b.expect(fact("Via"), "raw store")
 	b.expect(".notice", "Why raw:")
 	b.expect(section("Table")+"td", "2740")
 	b.screenshot("raw")

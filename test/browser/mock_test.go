@@ -91,7 +91,7 @@ func largeFleet() admin.Fleet {
 		s := admin.Shard{Shard: i, Region: region.Region, Aggregators: []string{id}, ServedBy: id}
 		s.Agents, s.Sources, s.Lag = 62+i%2, 62+i%2, int64(900+i*37%9000)
 		if i < 2 {
-			s.ServedBy, s.Lag, s.Unknown = "", 0, 1
+			s.ServedBy, s.Lag = "", 0
 		} else if s.Region == "eu-west" {
 			for agent := range s.Agents {
 				s.LateAgents = append(s.LateAgents, fmt.Sprintf("host-%d-%d", i, agent))
@@ -100,7 +100,7 @@ func largeFleet() admin.Fleet {
 			s.LateAgents = []string{hostile}
 		}
 		s.Late = len(s.LateAgents)
-		region.Tally = admin.Tally{Agents: region.Agents + s.Agents, Sources: region.Sources + s.Sources, Late: region.Late + s.Late, Unknown: region.Unknown + s.Unknown, Lag: max(region.Lag, s.Lag)}
+		region.Tally = admin.Tally{Agents: region.Agents + s.Agents, Sources: region.Sources + s.Sources, Late: region.Late + s.Late, Lag: max(region.Lag, s.Lag)}
 		fleet.Shards = append(fleet.Shards, s)
 	}
 	return fleet

@@ -87,16 +87,14 @@ func TestClientsThatStallCannotPassACeiling(t *testing.T) {
 		expr := fmt.Sprintf(`sum by (svc) (m{svc!="s%d"})`, i)
 		stall(t, c.Query[0], "GET /api/v1/query_range?"+graph(expr, end)+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
 		if i%3 == 0 {
-			stall(t, c.Query[0], "GET /api/v1/query_range?source=raw&"+graph(expr, end)+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
 			for _, base := range []string{c.Query[0], c.RawQuery} {
-				stall(t, base, "GET /api/v1/query_range?source=store&"+graph(expr, end)+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
+				stall(t, base, "GET /api/v1/query_range?source=raw&"+graph(expr, end)+" HTTP/1.1\r\nHost: localhost\r\n\r\n")
 			}
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
 	requireServed(t, c.Query[0], graph("sum by (svc) (m)", end)+"&source=summary")
 	requireServed(t, c.Query[0], graph("sum by (svc) (m)", end)+"&source=raw")
-	requireServed(t, c.Query[0], graph("sum by (svc) (m)", end)+"&source=store")
 	requireServed(t, c.RawQuery, graph("m", end))
 
 	unfinished := "GET /-/healthy HTTP/1.1\r\nHost: localhost\r\nX: " + strings.Repeat("a", 900<<10)
@@ -131,33 +129,21 @@ func TestWhatAQueryCreatesCannotPassACeiling(t *testing.T) {
 		`count(max_over_time((pods * 2)[1h:5s]))`,
 	}
 	for _, base := range []string{c.Query[0], c.RawQuery} {
-		ask := func(expr, source string) (int, string) {
-			return post(t, base+"/api/v1/query_range", "application/x-www-form-urlencoded", graph(expr, end)+"&source="+source)
+		ask := func(expr string) (int, string) {
+			return post(t, base+"/api/v1/query_range", "application/x-www-form-urlencoded", graph(expr, end))
 		}
-		var asked sync.WaitGroup
 		for _, expr := range greedy {
-			status, text := ask(expr, "store")
+			status, text := ask(expr)
 			assert.Equal(t, http.StatusServiceUnavailable, status, "%.80s", expr)
 			assert.Contains(t, text, "--max-memory", "%.80s", expr)
 		}
-		for _, expr := range greedy {
-			// Agents hold one series at a time, so they can answer some of these.
-			asked.Go(func() {
-				if status, text := ask(expr, ""); status != http.StatusOK || base == c.RawQuery {
-					assert.Equal(t, http.StatusServiceUnavailable, status, "%.80s: %s", expr, text)
-				}
-			})
-		}
-		asked.Wait()
 		// Each of these fits alone, and all together do not.
 		const modest = `max(max_over_time((m * 2)[1h:15s]) + m)`
 		var storm sync.WaitGroup
 		for range 64 {
 			storm.Go(func() {
-				for _, source := range []string{"store", ""} {
-					status, text := ask(modest, source)
-					assert.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, status, text)
-				}
+				status, text := ask(modest)
+				assert.Contains(t, []int{http.StatusOK, http.StatusServiceUnavailable}, status, text)
 			})
 		}
 		storm.Wait()
@@ -225,59 +211,6 @@ func TestNewSourcesCannotPassAnAgentsCeiling(t *testing.T) {
 	requireKnownSeriesGoOn(t, c, at)
 }
 
-// Each series has a metric of its own, which is the most that an agent remembers of one.
-func TestNewSeriesCannotPassAnAgentsCeiling(t *testing.T) {
-	t.Parallel()
-	c := start(t, rig.Config{Queries: []string{cluster.QueryFile(t, "sum(up)")}, Args: []string{"--agent-memory=16MiB", "--max-memory=agent=80MiB"}})
-	at := justNow()
-	c.Write(0, gauge(at.Add(-time.Minute), 1, "__name__", "up", "host", "h"))
-	require.Contains(t, fillUp(t, c, func(i int) prompb.TimeSeries {
-		return gauge(at, 1, "__name__", fmt.Sprint("flood_", i), "host", "h")
-	}), "its active series and sources take half")
-	requireKnownSeriesGoOn(t, c, at)
-}
-
-// docs/limits.md states these sizes.
-func TestASmallAgentTakesLargeWrites(t *testing.T) {
-	t.Parallel()
-	c, at := start(t, rig.Config{Args: []string{"--max-memory=raw=1GiB", "--max-memory=agent=256MiB"}}), justNow()
-	require.EqualValues(t, 256*mebibyte, c.ceiling["agent"])
-	var history, scrape []prompb.TimeSeries
-	for i := range 550 {
-		history = append(history, cluster.Steady(at.Add(-sixHours), at, "__name__", "m", "host", "h", "i", fmt.Sprint(i)))
-	}
-	for i := range 50_000 {
-		scrape = append(scrape, gauge(at, 1, "__name__", "n", "host", "h", "i", fmt.Sprintf("%0150d", i)))
-	}
-	c.Write(0, history...)
-	c.Write(0, scrape...)
-}
-
-// A sender drops what gets a 413, so the default ceiling must have room for all that the limits let in.
-func TestADefaultAgentTakesLargeBackfills(t *testing.T) {
-	t.Parallel()
-	c, at := start(t, rig.Config{Args: []string{"--max-memory=raw=1GiB"}}), justNow()
-	const series, each, buckets = 2000, 30, 35
-	var histograms, floats []prompb.TimeSeries
-	for i := range series {
-		h := prompb.Histogram{
-			Count: &prompb.Histogram_CountInt{CountInt: buckets}, PositiveSpans: []prompb.BucketSpan{{Length: buckets}},
-			PositiveDeltas: append([]int64{1}, make([]int64, buckets-1)...),
-		}
-		s := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "h"}, {Name: "host", Value: "h"}, {Name: "i", Value: fmt.Sprint(i)}}}
-		for n := range each {
-			h.Timestamp = at.Add(time.Duration(n-each) * time.Minute).UnixMilli()
-			s.Histograms = append(s.Histograms, h)
-		}
-		histograms = append(histograms, s)
-		floats = append(floats, cluster.Steady(at.Add(-999*15*time.Second), at, "__name__", "m", "host", "h", "i", fmt.Sprint(i)))
-	}
-	c.Write(0, histograms...)
-	c.Write(0, floats...)
-	require.InDelta(t, series*each, c.Value("sum(count_over_time(h[1h]))", at, "store"), 0)
-	require.InDelta(t, series*1000, c.Value("sum(count_over_time(m[1d]))", at, "store"), 0)
-}
-
 func TestLargeWritesAndPlansCannotPassACeiling(t *testing.T) {
 	c, at := startSmall(t, "sum(up)"), justNow()
 	history := func(series int) (batch []prompb.TimeSeries) {
@@ -310,13 +243,4 @@ func TestLargeWritesAndPlansCannotPassACeiling(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status, text)
 	require.Contains(t, text, "--max-memory")
 	requireKnownSeriesGoOn(t, c, at)
-}
-
-func TestStatusShowsTheControllersAndTheStoreAgainstTheirCeilings(t *testing.T) {
-	c := startSmall(t, "sum(up)")
-	status := c.await(func(s admin.Status) bool { return len(s.Services) == 2 && s.Services[1].Process.Used > 0 })
-	for _, service := range status.Services {
-		require.EqualValues(t, c.ceiling[string(service.Tier)], service.Process.Ceiling, service.Tier)
-		require.Positive(t, service.Process.Used, service.Tier)
-	}
 }

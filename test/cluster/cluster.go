@@ -201,7 +201,7 @@ func Steady(start, end time.Time, labels ...string) prompb.TimeSeries {
 func (c *Cluster) Send(agent int, series ...prompb.TimeSeries) (status int, text string) {
 	c.t.Helper()
 	for ctx := c.Context(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if status, text = c.SendOnce(ctx, agent, series...); status != 0 && status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
+		if status, text = c.sendOnce(ctx, agent, series...); status != 0 && status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
 			return status, text
 		}
 	}
@@ -209,8 +209,8 @@ func (c *Cluster) Send(agent int, series ...prompb.TimeSeries) (status int, text
 	return 0, ""
 }
 
-// SendOnce is Send without retries. It returns the status 0 if no response came.
-func (c *Cluster) SendOnce(ctx context.Context, agent int, series ...prompb.TimeSeries) (status int, text string) {
+// sendOnce returns the status 0 if no response came.
+func (c *Cluster) sendOnce(ctx context.Context, agent int, series ...prompb.TimeSeries) (status int, text string) {
 	c.t.Helper()
 	data, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()
 	require.NoError(c.t, err)

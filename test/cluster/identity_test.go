@@ -82,7 +82,7 @@ func TestReplicasCountOnceAtOneAgent(t *testing.T) {
 			append([]string{"__name__", "c", "__replica__", fmt.Sprint(replica), "host", "h"}, labels...)...)
 	}
 	c.Write(0, scrapes(0, -10*time.Minute, -3*time.Minute))
-	status, text := c.SendOnce(c.Context(), 1, scrapes(1, -10*time.Minute, -4*time.Minute))
+	status, text := c.sendOnce(c.Context(), 1, scrapes(1, -10*time.Minute, -4*time.Minute))
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, text, c.Agents[0].ID)
 	c.Write(0, scrapes(1, -10*time.Minute, -4*time.Minute))

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/port"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -30,7 +29,6 @@ func postOnce(t *testing.T, url string, series ...prompb.TimeSeries) (status int
 	require.NoError(t, err)
 	post.Header.Set("Content-Type", "application/x-protobuf")
 	post.Header.Set("Content-Encoding", "snappy")
-	post.Header.Set("X-Scope-OrgID", rawclient.DefaultTenant)
 	response, err := http.DefaultClient.Do(post)
 	if err != nil {
 		return 0, err.Error()
@@ -77,25 +75,6 @@ func TestSummariesCountWhatNoAgentWrote(t *testing.T) {
 	direct(one(at, at, "instance", "live", "more", "series"))
 	sumIs(4)
 	require.InDelta(t, 4, c.Value("sum(m)", earlier, "summary"), 0)
-
-	// The store tells of a write to a source that an agent owns, however old its samples are.
-	at = earlier
-	direct(one(at, at, "host", "enrolled", "via", "store"))
-	sumIs(5)
-}
-
-func TestWithNoPlanQueriesCountWhatNoAgentWrote(t *testing.T) {
-	t.Parallel()
-	c, at := Start(t, rig.Config{}), time.Now()
-	c.Write(0, one(at, at, "host", "enrolled"))
-	status, text := postOnce(t, c.RawQuery+"/api/v1/write?direct=true", one(at, at, "host", "stray"))
-	require.Equal(t, http.StatusNoContent, status, text)
-	require.NoError(t, Await("the agents' answer has the stray", func() error {
-		if got := c.Value("sum(m)", at, "raw"); got != 2 {
-			return fmt.Errorf("the sum is %v", got)
-		}
-		return nil
-	}))
 }
 
 func TestTimesWithTooManyStraysComeFromRaw(t *testing.T) {
@@ -146,10 +125,7 @@ func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
 
 	status, text := postOnce(t, c.Agents[0].Write, one(at, at, "host", "a", "after", "wipe"))
 	require.Equal(t, http.StatusServiceUnavailable, status, text)
-	r := load.Instant("m", at)
-	require.Len(t, c.Ask(r).Data.Result, 1, "the agent still has what it acknowledged")
-	r.Source = "store"
-	status, response := c.Try(c.Query[0], r)
+	status, response := c.Try(c.Query[0], load.Instant("m", at))
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Contains(t, response.Error, "not this cluster's raw store")
 
@@ -187,7 +163,7 @@ func TestAResumedClusterKeepsItsSettings(t *testing.T) {
 
 	require.Equal(t, storeURL, c.RawQuery)
 	c.Write(0, one(at, at, "host", "after"))
-	require.InDelta(t, 2, c.Value("sum(m)", at, "store"), 0)
+	require.InDelta(t, 2, c.Value("sum(m)", at, "raw"), 0)
 	out, err := c.Terrace("status", "--json")
 	require.NoError(t, err)
 	var status struct{ Tiers []struct{ Budget int64 } }

@@ -64,7 +64,7 @@ remote_write:
 		t.Helper()
 		await(t, "scrapes", func() bool {
 			query := load.Instant(fmt.Sprintf("min(timestamp(requests_total)) > %d", since.Add(4*interval).Unix()), time.Now())
-			query.Source = "store"
+			query.Source = "raw"
 			return len(c.Ask(query).Data.Result) > 0
 		})
 	}

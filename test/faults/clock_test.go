@@ -2,18 +2,14 @@ package faults
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 // With all nodes on one machine no clock is there to overrule the wrong one.
@@ -66,52 +62,6 @@ func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
 			check()
 			require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
 			check()
-		})
-	}
-}
-
-// Cortex's clock cannot be set, so while the agent's is ahead it is allowed to take what it would take on the same machine.
-func TestWritesResumeAfterCortexTookMarkersFromTheFuture(t *testing.T) {
-	long(t)
-	t.Parallel()
-	binary, err := rig.BuildWithSteppedClock(t.Context(), t.TempDir())
-	require.NoError(t, err)
-	for _, disk := range []string{"kept", "wiped"} {
-		t.Run("its disk is "+disk, func(t *testing.T) {
-			t.Parallel()
-			limits := filepath.Join(t.TempDir(), "limits.yaml")
-			allowAhead := func(d string) {
-				require.NoError(t, os.WriteFile(limits, []byte("overrides: {fake: {creation_grace_period: "+d+"}}\n"), 0o600))
-				time.Sleep(time.Second)
-			}
-			allowAhead("3h")
-			store := cortextest.Start(t, "-runtime-config.file="+limits, "-runtime-config.reload-period=200ms").Direct
-			c := cluster.Start(t, rig.Config{
-				Binary: binary, Queries: []string{cluster.QueryFile(t, "sum(jobs)")}, Args: []string{"--raw-url", store.URL, "--raw-write-url", store.WriteURL},
-			})
-			agent, at := c.Node("agent-0"), time.Now().Truncate(15*time.Second)
-			require.NoError(t, agent.Signal(rig.HoursAhead)) // An agent believes the clock of its first write.
-			time.Sleep(time.Second)
-			c.Write(0, cluster.Steady(at, at, "__name__", "jobs", "host", "h"))
-			c.Wait()
-			require.NoError(t, agent.Signal(rig.HoursBack))
-			if allowAhead("10m"); disk == "wiped" {
-				require.NoError(t, agent.Wipe(c.Context()))
-			}
-
-			began := time.Now()
-			c.Write(0, cluster.Steady(at, at, "__name__", "jobs", "host", "h", "sent", "late"))
-			t.Log("writes resumed after", time.Since(began))
-			require.Less(t, time.Since(began), time.Minute)
-			time.Sleep(20 * time.Second)
-			c.Write(0, cluster.Steady(at, at, "__name__", "jobs", "host", "h", "sent", "later"))
-			c.Wait()
-			require.InDelta(t, 3000, c.Value("sum(jobs)", at, "summary"), 0)
-			client, err := rawclient.Dial(store)
-			require.NoError(t, err)
-			markers, err := client.Markers(t.Context(), "agent-0~2", 0)
-			require.NoError(t, err)
-			require.NotEmpty(t, markers)
 		})
 	}
 }

@@ -41,7 +41,7 @@ func wholeOrRefused(t *testing.T, c *cluster.Cluster, source string, at time.Tim
 func requireMended(t *testing.T, c *cluster.Cluster, at time.Time, want int) {
 	t.Helper()
 	require.NoError(t, cluster.Await("reads are refused for the loss", func() error {
-		err := wholeOrRefused(t, c, "store", at, want)
+		err := wholeOrRefused(t, c, "raw", at, want)
 		require.Error(t, err, "the paused agent's samples cannot be back")
 		if !strings.Contains(err.Error(), "may have lost writes") {
 			return err
@@ -50,12 +50,11 @@ func requireMended(t *testing.T, c *cluster.Cluster, at time.Time, want int) {
 	}))
 	for range 10 {
 		_ = wholeOrRefused(t, c, "summary", at, want) // either will do
-		_ = wholeOrRefused(t, c, "raw", at, want)
-		require.Error(t, wholeOrRefused(t, c, "store", at, want))
+		require.Error(t, wholeOrRefused(t, c, "raw", at, want))
 		time.Sleep(200 * time.Millisecond)
 	}
 	require.NoError(t, c.ResumeAll())
-	require.NoError(t, cluster.Await("the store is whole", func() error { return wholeOrRefused(t, c, "store", at, want) }))
+	require.NoError(t, cluster.Await("the store is whole", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
 	c.Wait()
 	require.NoError(t, wholeOrRefused(t, c, "summary", at, want))
 }
@@ -83,7 +82,7 @@ func TestTheEmbeddedStoreIsRestoredFromABackup(t *testing.T) {
 
 	want += writeHosts(c, "after", at) + writeHosts(c, "late", at.Add(-20*time.Minute))
 	c.Wait()
-	require.NoError(t, wholeOrRefused(t, c, "store", at, want))
+	require.NoError(t, wholeOrRefused(t, c, "raw", at, want))
 	// The backup must be older than a pulse, which comes every second.
 	time.Sleep(3 * time.Second)
 
@@ -103,7 +102,7 @@ func TestTheEmbeddedStoreRestartsWhileAnAgentIsAway(t *testing.T) {
 	want := writeHosts(c, "before", at)
 	c.Pause(c.Agents[1].ID)
 	require.NoError(t, c.Kill(c.Context(), c.IDs("raw")[0]))
-	require.NoError(t, cluster.Await("the store is back", func() error { return wholeOrRefused(t, c, "store", at, want) }))
+	require.NoError(t, cluster.Await("the store is back", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
 }
 
 func TestRingsLosePower(t *testing.T) {
@@ -143,48 +142,7 @@ func TestRingsLosePower(t *testing.T) {
 	rings[1].Synced()(2)
 	rings[1].Restart(2)
 	for range 20 {
-		require.NoError(t, wholeOrRefused(t, c, "store", at, want))
+		require.NoError(t, wholeOrRefused(t, c, "raw", at, want))
 		time.Sleep(200 * time.Millisecond)
 	}
-}
-
-// A host moves from one agent to another, and the store then loses what the first one wrote.
-func TestALostSampleIsNotReplacedThroughAnotherAgent(t *testing.T) {
-	t.Parallel()
-	ring := cortextest.StartRings(t, 1)[0]
-	c := cluster.Start(t, rig.Config{Agents: 2, Args: []string{"--raw-url", ring.Direct.URL, "--raw-write-url", ring.Direct.WriteURL}})
-	at := time.Now().Add(-2 * time.Minute).Truncate(time.Minute)
-	want := writeHosts(c, "synced", at)
-	cutPower := ring.Synced()
-	lost := cluster.Steady(at.Add(-time.Minute), at, "__name__", "c", "host", "moved", "n", "first")
-	kept := cluster.Steady(at.Add(-time.Minute), at, "__name__", "c", "host", "moved", "n", "second")
-	c.Write(1, lost)
-	c.Write(0, kept)
-	want += len(lost.Samples) + len(kept.Samples)
-	c.Pause(c.Agents[1].ID)
-	cutPower(0, 1, 2)
-	ring.Restart(0, 1, 2)
-
-	lost.Samples[0].Value = -1
-	contradict := func() error {
-		status, text := c.SendOnce(c.Context(), 0, lost)
-		if status == http.StatusBadRequest {
-			return nil
-		}
-		require.Equal(t, http.StatusServiceUnavailable, status, text)
-		return errors.New(text)
-	}
-	require.NoError(t, cluster.Await("the write is refused for the loss", func() error {
-		err := contradict()
-		require.Error(t, err, "the paused agent's samples cannot be back")
-		if !strings.Contains(err.Error(), "another agent") {
-			return err
-		}
-		return nil
-	}))
-	want += len(kept.Samples)
-	c.Write(0, cluster.Steady(at.Add(-time.Minute), at, "__name__", "c", "host", "h0", "n", "a host with one agent does not wait"))
-	require.NoError(t, c.ResumeAll())
-	require.NoError(t, cluster.Await("the conflict is found", contradict))
-	require.NoError(t, cluster.Await("the store is whole", func() error { return wholeOrRefused(t, c, "store", at, want) }))
 }

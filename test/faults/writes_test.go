@@ -14,7 +14,6 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -82,14 +81,7 @@ func TestWrites(t *testing.T) {
 		require.Equal(t, http.StatusBadRequest, status)
 		require.Contains(t, text, "conflict")
 		require.Equal(t, http.StatusNoContent, s.postOnce(s.Agents[0].Write, s.series("conflict", "a", 15, 15, flat(3))))
-		require.InDelta(t, 4, s.Value(`sum_over_time(conflict[1m])`, s.at(15), "store"), 0)
-		// No agent acknowledged the first value, so the agents have it only once the direct write has been found.
-		require.NoError(t, cluster.Await("the agents' answer has the direct write", func() error {
-			if got := s.Value(`sum_over_time(conflict[1m])`, s.at(15), "raw"); got != 4 {
-				return fmt.Errorf("it is %v", got)
-			}
-			return nil
-		}))
+		require.InDelta(t, 4, s.Value(`sum_over_time(conflict[1m])`, s.at(15), ""), 0)
 	})
 
 	s.run("one host's clock is a day ahead", func(t *testing.T, s *stage) {
@@ -139,7 +131,7 @@ func TestHalfAnAnswerIsNeverGiven(t *testing.T) {
 	s.writeHosts("c", 1, 100, now-900, now+570)
 
 	s.Wait()
-	healthy := s.requireSummary(s.Value(p90, s.at(now), "store"), p90, now)
+	healthy := s.requireSummary(s.Value(p90, s.at(now), "raw"), p90, now)
 	require.Positive(t, healthy.Terrace.Error.Relative)
 	require.NotEmpty(t, healthy.Infos)
 

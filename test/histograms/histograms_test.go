@@ -90,7 +90,7 @@ func trySeeds(t *testing.T, first, n uint64) {
 				if want, err = exact(t.Context(), store, expr, start, end); err != nil {
 					break
 				}
-				for _, source := range []string{"", "raw", "store"} {
+				for _, source := range []string{"", "raw"} {
 					got, err := ask(c.Query[k%len(c.Query)], expr, source, start, end)
 					// Where Prometheus itself gives several answers, only raw may give one.
 					if err == nil && (got.source == "summary" || !orderMatters[i] || !slices.Contains(unordered, expr)) {

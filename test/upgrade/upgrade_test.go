@@ -42,17 +42,6 @@ func TestPlansAreInstalledInEachMix(t *testing.T) {
 	u.run(func() { u.Install(u.Nodes) })
 }
 
-func TestAnEngineIsDrainedInEachMix(t *testing.T) {
-	u := start(t, (*trial.World).BootEmbeddedStore)
-	engines, turn := u.Nodes.Of("engine"), 0
-	u.run(func() {
-		for _, step := range [][]string{{"undrain", engines[turn].ID}, {"drain", engines[(turn+1)%len(engines)].ID}} {
-			u.Await("the engine is told to "+step[0], func() error { return u.Terrace(u.Nodes, "node", step[0], step[1]) })
-		}
-		turn = (turn + 1) % len(engines)
-	})
-}
-
 func TestOnCortex(t *testing.T) {
 	start(t, (*trial.World).BootCortex).run(func() {})
 }

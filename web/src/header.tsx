@@ -1,6 +1,6 @@
 import type { Status } from "./api/admin";
-import { EngineLag, Late } from "./fleet/tally";
-import { plural } from "./format";
+import { count, duration, plural } from "./format";
+import { lagTone } from "./health";
 import type { Loaded } from "./load";
 import { href, resume } from "./route";
 import { ThemePicker } from "./theme";
@@ -20,10 +20,10 @@ const Vitals = ({ status: s }: { status: Status }) => (
       {s.staged > 0 && <Toned tone="info"> → {s.staged} staged</Toned>}
     </a>
     <a href={href("fleet")} title="How far the worst engine is behind">
-      Lag <EngineLag status={s} />
+      <Toned tone={lagTone(s.lag)}>Lag {duration(s.lag)}</Toned>
     </a>
     <a href={href("fleet")}>
-      <Late of={s.fleet} /> late
+      <Toned tone={s.fleet.late > 0 ? "warn" : "plain"}>{count(s.fleet.late)} late</Toned>
     </a>
     <a href={href("rollout")}>
       <Badge tone={s.problems.length > 0 ? "bad" : "plain"}>{plural(s.problems.length, "problem")}</Badge>

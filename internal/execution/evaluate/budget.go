@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
@@ -37,8 +36,6 @@ type account struct {
 	used, metered int64
 	// scratch is the buffers for one series. They are metered, but maxRunBytes is their cap, not the share.
 	scratch int64
-	// charged is the call's part of the node's memory.
-	charged memory.Share
 }
 
 func (a *account) setScratch(bytes int64) {
@@ -50,10 +47,9 @@ func (a *account) setScratch(bytes int64) {
 
 // open returns the account of a call that may grow to so many bytes.
 func (b *budget) open(ctx context.Context, reserved int64) *account {
-	a := &account{budget: b, turn: schedule.TurnOf(ctx), limit: LongBytes, ceiling: max(LongBytes, reserved), charged: memory.Share{Hold: memory.HoldOf(ctx)}}
+	a := &account{budget: b, turn: schedule.TurnOf(ctx), limit: LongBytes, ceiling: max(LongBytes, reserved)}
 	priority := schedule.PriorityOf(ctx)
-	// Engines pace history by the time that it took. Nobody reads that of a query.
-	if a.timed = !priority.Newest() && priority != schedule.Query; priority == schedule.Live {
+	if a.timed = !priority.Newest(); priority == schedule.Live {
 		a.limit = LiveBytes
 	}
 	return a
@@ -79,13 +75,7 @@ func (a *account) fits(ctx context.Context) bool {
 	return a.used <= a.limit
 }
 
-// charge fails if the node has no room for what the call holds, and for encoding that, which takes it twice more a summary at a time.
-func (a *account) charge() error {
-	return a.charged.Cover(a.used + a.scratch + 2*min(a.used, LongBytes))
-}
-
 func (a *account) close() {
-	a.charged.Release()
 	a.budget.used.Add(-a.metered)
 	if a.grown {
 		a.budget.growth.Release(1)

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strconv"
 	"sync/atomic"
-	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
-	"github.com/prometheus/prometheus/promql/parser/posrange"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/native"
@@ -16,19 +16,18 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
+// leafLabel is the label by which a selector in input.rest names a leaf.
+const leafLabel = "__terrace_leaf__"
+
 // input is a summary's Input, cut into leaves that stream and the rest, which the Prometheus engine evaluates.
 type input struct {
 	leaves []leaf
 	// rest is empty if the one leaf is the whole input.
 	rest string
-	// tree is the rest before it was printed. Nothing changes it.
-	tree parser.Expr
 	// showsBuckets is set if the rest may depend on the buckets of native histograms.
 	showsBuckets bool
 	// paneBytes is what a pane took in the last long evaluation. It lets a span that cannot fit be refused at once.
 	paneBytes atomic.Int64
-	// partitionBytes is what the last partition took before it was made a block, for a few panes and for many.
-	partitionBytes [2]atomic.Int64
 	// work is that of the last short evaluation that succeeded, or 0 if it is not known.
 	work atomic.Int64
 }
@@ -44,8 +43,6 @@ type leaf struct {
 	pipeline *pipeline
 	// within are the subqueries around the leaf, outermost first.
 	within []*parser.SubqueryExpr
-	// sum is set if the leaf is a pipeline, and the operand of that sum by some labels.
-	sum *parser.AggregateExpr
 }
 
 func compile(s *plan.Summary) (*input, error) {
@@ -55,9 +52,6 @@ func compile(s *plan.Summary) (*input, error) {
 	}
 	if len(s.Grid) == 0 || slices.Min(s.Grid) <= 0 {
 		return nil, errors.New("its grid needs steps above zero")
-	}
-	if s.Shift < 0 || s.Shift >= slices.Min(s.Grid) || s.Shift > 0 && s.Kind == plan.Increase {
-		return nil, errors.New("its shift must be less than its step")
 	}
 	if err := checkExpr(expr); err != nil {
 		return nil, err
@@ -71,8 +65,8 @@ func compile(s *plan.Summary) (*input, error) {
 	}
 	c := cutter{strict: isStrict(expr)}
 	in := &input{}
-	if rest := c.cut(expr, nil); !dialect.IsLeaf(rest) {
-		in.rest, in.tree, in.showsBuckets = rest.String(), rest, native.ShowsBuckets(rest)
+	if rest := c.cut(expr, nil); !isLeaf(rest) {
+		in.rest, in.showsBuckets = rest.String(), native.ShowsBuckets(rest)
 	} else {
 		c.leaves[0].pipeline.whole = true
 	}
@@ -127,44 +121,52 @@ type cutter struct {
 	leaves []leaf
 }
 
-// cut returns expr with a dialect.Leaf in place of each leaf. It may change expr.
+// cut returns expr with a selector in place of each leaf. It changes expr.
 func (c *cutter) cut(expr parser.Expr, within []*parser.SubqueryExpr) parser.Expr {
 	if p := asPipeline(expr); p != nil {
 		p.text, p.strict = expr.String(), c.strict
-		return c.add(leaf{selector: &p.selector, pipeline: p, within: within})
+		return &parser.VectorSelector{LabelMatchers: c.add(leaf{&p.selector, p, within})}
 	}
-	operand := func(operand parser.Expr) parser.Expr { return c.cut(operand, within) }
 	switch e := expr.(type) {
+	case *parser.ParenExpr:
+		e.Expr = c.cut(e.Expr, within)
+	case *parser.UnaryExpr:
+		e.Expr = c.cut(e.Expr, within)
+	case *parser.BinaryExpr:
+		e.LHS, e.RHS = c.cut(e.LHS, within), c.cut(e.RHS, within)
 	case *parser.AggregateExpr:
-		if e.Op == parser.SUM && !e.Without && asPipeline(e.Expr) != nil {
-			sum := dialect.WithOperands(e, operand)
-			c.leaves[len(c.leaves)-1].sum = e
-			return sum
+		if e.Expr = c.cut(e.Expr, within); e.Param != nil {
+			e.Param = c.cut(e.Param, within)
 		}
 	case *parser.SubqueryExpr:
-		within = append(slices.Clip(within), e)
+		e.Expr = c.cut(e.Expr, append(slices.Clip(within), e))
 	case *parser.MatrixSelector:
-		operand = func(v parser.Expr) parser.Expr { return c.keepSamples(v.(*parser.VectorSelector), e.Range, within) }
+		c.keepSamples(e.VectorSelector.(*parser.VectorSelector), e.Range.Milliseconds(), within)
 	case *parser.Call:
-		if e.Func.Name == "timestamp" || e.Func.Name == "start_timestamp" {
-			if v, ok := dialect.Unparen(e.Args[0]).(*parser.VectorSelector); ok {
-				operand = func(parser.Expr) parser.Expr { return c.keepSamples(v, dialect.Lookback, within) }
+		for i, arg := range e.Args {
+			if v, ok := dialect.Unparen(arg).(*parser.VectorSelector); ok && (e.Func.Name == "timestamp" || e.Func.Name == "start_timestamp") {
+				c.keepSamples(v, dialect.Lookback.Milliseconds(), within)
+			} else {
+				e.Args[i] = c.cut(arg, within)
 			}
 		}
 	}
-	return dialect.WithOperands(expr, operand)
+	return expr
 }
 
-// keepSamples returns a leaf in which the engine sees the samples of v as they are.
-func (c *cutter) keepSamples(v *parser.VectorSelector, window time.Duration, within []*parser.SubqueryExpr) parser.Expr {
-	kept := c.add(leaf{selector: new(newSelector(v, window.Milliseconds())), within: within})
-	kept.OriginalOffset = v.OriginalOffset
-	return kept
+// keepSamples makes v a leaf whose samples the engine sees as they are.
+func (c *cutter) keepSamples(v *parser.VectorSelector, window int64, within []*parser.SubqueryExpr) {
+	v.Name, v.LabelMatchers = "", c.add(leaf{selector: new(newSelector(v, window)), within: within})
 }
 
-func (c *cutter) add(l leaf) *parser.VectorSelector {
+func (c *cutter) add(l leaf) []*labels.Matcher {
 	c.leaves = append(c.leaves, l)
-	return dialect.Leaf(len(c.leaves)-1, posrange.PositionRange{})
+	return []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, leafLabel, strconv.Itoa(len(c.leaves)-1))}
+}
+
+func isLeaf(expr parser.Expr) bool {
+	_, ok := expr.(*parser.VectorSelector)
+	return ok
 }
 
 // grid returns the times at which the leaf is evaluated, for panes of the given grid and span.

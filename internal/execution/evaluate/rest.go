@@ -4,15 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
+	"strconv"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -23,55 +21,23 @@ const (
 	batchPoints = 32 << 10
 	// engineSamples stops a query that needs 16 MiB for a single step.
 	engineSamples = 1 << 20
-	// engineBytes is what a query may be expected to allocate, besides twice what its leaves take. The engine counts neither
-	// series nor labels, and any user can send an agent a label_replace that gives each series 60 kB more.
-	engineBytes = 8 << 20
 )
-
-// engine is made when an input first needs it, since its metrics alone take 250 KiB.
-// The caller's context is the only timeout: any other would pass for an error of PromQL.
-var engine = sync.OnceValue(func() *promql.Engine {
-	return dialect.NewEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour})
-})
 
 // evaluateRest runs the Prometheus engine over the leaves that a job holds. The engine takes one step,
 // so each step of the grid has its own queries.
 func (c *call) evaluateRest(ctx context.Context, j *job) {
-	if !j.holdPresums() {
-		c.misled = true
-		return
-	}
-	series, shapes := 1, make([]dialect.Shape, len(j.held))
-	for i, held := range j.held {
-		for _, s := range held {
-			shapes[i].Add(int(s.Labels().ByteSize()))
-		}
+	series := 1
+	for _, held := range j.held {
 		series += len(held)
-		// The raw store has them in this order too, so limitk chooses the same.
-		slices.SortFunc(held, func(a, b storage.Series) int { return labels.Compare(a.Labels(), b.Labels()) })
 	}
-	estimate := dialect.Estimate{Met: map[parser.Expr]*dialect.Shape{}, MostPoints: engineSamples}
-	parser.Inspect(j.input.tree, func(node parser.Node, _ []parser.Node) error {
-		if i, ok := dialect.AsLeaf(node); ok {
-			estimate.Met[node.(parser.Expr)] = &shapes[i]
-		}
-		return nil
-	})
 	for n, step := range j.summary.Grid {
-		size := min(max(batchPoints/series, 1), len(j.times))
-		for estimate.Peak(j.input.tree, int64(size-1)*step, step) > engineBytes+2*j.heldBytes {
-			if size /= 2; size == 0 {
-				j.fail(c.tooLarge(j))
-				return
-			}
-		}
 		var indexes []int
-		for i, t := range j.grid {
+		for i, t := range j.times {
 			if t%step == 0 && (n == 0 || !j.summary.Grid[:n].Has(t)) {
 				indexes = append(indexes, i)
 			}
 		}
-		for batch := range slices.Chunk(indexes, size) {
+		for batch := range slices.Chunk(indexes, max(batchPoints/series, 1)) {
 			if j.err == nil {
 				c.query(ctx, j, step, batch)
 				c.settle(ctx)
@@ -84,7 +50,7 @@ func (c *call) evaluateRest(ctx context.Context, j *job) {
 // has found the times at fault.
 func (c *call) query(ctx context.Context, j *job, step int64, indexes []int) {
 	first, last := j.times[indexes[0]], j.times[indexes[len(indexes)-1]]
-	query, err := engine().NewRangeQuery(ctx, leaves(j.held), nil, j.input.rest, time.UnixMilli(first), time.UnixMilli(last), time.Duration(step)*time.Millisecond)
+	query, err := c.engine().NewRangeQuery(ctx, leaves(j.held), nil, j.input.rest, time.UnixMilli(first), time.UnixMilli(last), time.Duration(step)*time.Millisecond)
 	if err != nil {
 		j.fail(err)
 		return
@@ -154,7 +120,10 @@ func (l leaves) Querier(int64, int64) (storage.Querier, error) {
 }
 
 func (q leafQuerier) Select(_ context.Context, _ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	leaf, _ := dialect.LeafIndex(matchers) // The rest has no other selectors.
+	leaf, err := strconv.Atoi(matchers[0].Value)
+	if err != nil {
+		return storage.ErrSeriesSet(err)
+	}
 	return rawclient.NewSeriesSet(q.leaves[leaf])
 }
 

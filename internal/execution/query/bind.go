@@ -67,7 +67,7 @@ type bindingKey struct {
 type prepared struct {
 	// whole is the query as raw evaluates it, over any part of the request's range.
 	whole parser.Expr
-	binding
+	fragment.Binding
 	// digest stands for the query's text. If pinned, the trees are right for one range only.
 	digest [sha256.Size]byte
 	pinned bool
@@ -109,9 +109,9 @@ func (g *generation) bind(text string, s steps, now int64) (*prepared, error) {
 	}
 	b := &prepared{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
 	asked := fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute}
-	b.binding = settle(g.index.Bind(expr, asked))
+	b.Binding = g.bindSettled(expr, asked)
 	if asked.RawRecorded = s.step == 0 && len(b.Leaves) > 0 && g.index.ReadsRecorded(expr); asked.RawRecorded {
-		b.current = &prepared{whole: expr, binding: settle(g.index.Bind(expr, asked)), planned: !b.Raw, recorded: true}
+		b.current = &prepared{whole: expr, Binding: g.bindSettled(expr, asked), planned: !b.Raw, recorded: true}
 	}
 	if !pinned {
 		g.bindings.Put(key, b, 4096+32*len(text))
@@ -119,26 +119,20 @@ func (g *generation) bind(text string, s steps, now int64) (*prepared, error) {
 	return b, nil
 }
 
-// binding is a fragment.Binding whose expression follows the rule for ties, as the same query does from the store.
-type binding struct {
-	fragment.Binding
-	// unsettled is the expression before that rule, from which more can be cut.
-	unsettled parser.Expr
-}
-
-func settle(b fragment.Binding) binding {
-	out := binding{b, b.Expr}
+// bindSettled returns a binding whose expression follows the rule for ties, as the same query does from raw.
+func (g *generation) bindSettled(expr parser.Expr, asked fragment.Steps) fragment.Binding {
+	b := g.index.Bind(expr, asked)
 	if len(b.Leaves) == 0 {
-		return out
+		return b
 	}
-	out.Expr = dialect.Clone(b.Expr)
-	dialect.SettleTies(out.Expr, func(selector *parser.VectorSelector) dialect.Sums {
-		if i, ok := dialect.AsLeaf(selector); ok {
+	b.Expr = clone(b.Expr)
+	dialect.SettleTies(b.Expr, func(selector *parser.VectorSelector) dialect.Sums {
+		if i, ok := leafIndex(selector); ok {
 			return b.Leaves[i].Sums
 		}
 		return dialect.NoSums
 	})
-	return out
+	return b
 }
 
 func parseFor(text string, s steps) (parser.Expr, error) {

@@ -42,7 +42,7 @@ func fetchedBytes(series storage.Series) int64 {
 
 // meter charges one run of the Prometheus engine for its footprint, as the series become known.
 type meter struct {
-	dialect.Estimate
+	estimate
 	storage.Queryable
 	root  parser.Expr
 	steps steps
@@ -55,13 +55,13 @@ type meter struct {
 
 // selection is where a selector's series are counted. groups may be nil.
 type selection struct {
-	series *dialect.Shape
+	series *shape
 	groups *distinct
 }
 
 // distinct counts the series that an aggregation makes.
 type distinct struct {
-	*dialect.Shape
+	*shape
 	grouping []string
 	without  bool
 	seen     map[[2]uint64]struct{}
@@ -69,8 +69,8 @@ type distinct struct {
 }
 
 func (m *meter) newDistinct(e *parser.AggregateExpr) *distinct {
-	m.Met[e] = new(dialect.Shape)
-	return &distinct{Shape: m.Met[e], grouping: slices.Sorted(slices.Values(e.Grouping)), without: e.Without, seen: map[[2]uint64]struct{}{}}
+	m.met[e] = new(shape)
+	return &distinct{shape: m.met[e], grouping: slices.Sorted(slices.Values(e.Grouping)), without: e.Without, seen: map[[2]uint64]struct{}{}}
 }
 
 // isNew reports whether this is the first series of its group, or for a count_values the first with that value.
@@ -86,59 +86,35 @@ func (d *distinct) isNew(series labels.Labels, value uint64) bool {
 }
 
 // groupsAbove returns a count for the aggregation above a selector, if that selector's labels alone decide its groups.
-// The count may be too high, and is never too low.
-func (m *meter) groupsAbove(selector parser.Node, path []parser.Node) *distinct {
-	// relabelled are the calls on the way that set a label from others.
-	var relabelled []*parser.Call
-	child := selector
+func (m *meter) groupsAbove(path []parser.Node) *distinct {
 	for _, node := range slices.Backward(path) {
 		switch e := node.(type) {
 		case *parser.AggregateExpr:
-			if e.Op == parser.COUNT_VALUES || child != e.Expr || !e.Without && len(e.Grouping) == 0 {
-				return nil
+			if e.Op != parser.COUNT_VALUES && (e.Without || len(e.Grouping) > 0) {
+				return m.newDistinct(e)
 			}
-			groups := m.newDistinct(e)
-			for _, call := range slices.Backward(relabelled) {
-				groups.before(call)
-			}
-			return groups
+			return nil
 		case *parser.BinaryExpr:
-			if e.VectorMatching != nil {
-				return nil
-			}
+			return nil
 		case *parser.Call:
-			if e.Func.Name == "label_join" || e.Func.Name == "label_replace" {
-				relabelled = append(relabelled, e)
-			} else if e.Func.Name == "info" || e.Func.Name == "histogram_quantiles" || e.Type() != parser.ValueTypeVector {
+			if len(e.Args) > 1 { // such as label_replace
 				return nil
 			}
 		}
-		child = node
 	}
 	return nil
-}
-
-// before changes the grouping to one that tells at least as many groups apart in the operand of a label function.
-func (d *distinct) before(call *parser.Call) {
-	target, sources := dialect.Relabelling(call)
-	switch named := slices.Contains(d.grouping, target); {
-	case named && !d.without:
-		d.grouping = slices.Compact(slices.Sorted(slices.Values(append(d.grouping, sources...))))
-	case !named && d.without:
-		d.grouping = slices.DeleteFunc(d.grouping, func(name string) bool { return slices.Contains(sources, name) })
-	}
 }
 
 // metered returns over with a meter for expr, which it may change. It fails if expr has no room even without series.
 func (r *request) metered(ctx context.Context, expr parser.Expr, over storage.Queryable, s steps) (storage.Queryable, error) {
 	m := &meter{
-		Estimate:  dialect.Estimate{Met: map[parser.Expr]*dialect.Shape{}, MostPoints: float64(r.limits.Points)},
+		estimate:  estimate{met: map[parser.Expr]*shape{}, mostPoints: float64(r.limits.Points)},
 		Queryable: over, root: expr, steps: s, share: r.newShare(ctx), selectors: map[**labels.Matcher]selection{},
 	}
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
 		if e, ok := node.(*parser.VectorSelector); ok && len(e.LabelMatchers) > 0 {
-			m.Met[e] = new(dialect.Shape)
-			m.selectors[&e.LabelMatchers[0]] = selection{m.Met[e], m.groupsAbove(e, path)}
+			m.met[e] = new(shape)
+			m.selectors[&e.LabelMatchers[0]] = selection{m.met[e], m.groupsAbove(path)}
 		} else if e, ok := node.(*parser.AggregateExpr); ok && e.Op == parser.COUNT_VALUES {
 			e.Expr = dialect.Observe(e.Expr, m.countValues(e))
 		}
@@ -147,9 +123,9 @@ func (r *request) metered(ctx context.Context, expr parser.Expr, over storage.Qu
 	return m, m.charge()
 }
 
-func (m *meter) meet(s *dialect.Shape, labelBytes int) {
-	s.Add(labelBytes)
-	m.size += dialect.SeriesBytes + labelBytes
+func (m *meter) meet(s *shape, labelBytes int) {
+	s.add(labelBytes)
+	m.size += seriesBytes + labelBytes
 }
 
 func (m *meter) charge() error {
@@ -159,25 +135,25 @@ func (m *meter) charge() error {
 		return nil
 	}
 	m.estimated = m.size
-	peak := m.Peak(m.root, m.steps.end-m.steps.start, m.steps.step)
-	return noRoom(m.share.Cover(peak))
+	peak := m.of(m.root, m.steps.end-m.steps.start, m.steps.step).peak
+	return noRoom(m.share.Cover(int64(min(peak, 1<<60))))
 }
 
 // countValues returns what sees each step's operand of a count_values, and counts the series that it is about to make.
 func (m *meter) countValues(e *parser.AggregateExpr) func(promql.Vector) error {
 	made, name := m.newDistinct(e), len(e.Param.String())
 	return func(in promql.Vector) error {
-		before := made.Series
+		before := made.series
 		for _, sample := range in {
 			value, text := sample.F, 32
 			if sample.H != nil {
 				value, text = sample.H.Sum+sample.H.Count, 8*sample.H.Size()
 			}
 			if made.isNew(sample.Metric, math.Float64bits(value)) {
-				m.meet(made.Shape, int(sample.Metric.ByteSize())+name+text)
+				m.meet(made.shape, int(sample.Metric.ByteSize())+name+text)
 			}
 		}
-		if made.Series == before {
+		if made.series == before {
 			return nil
 		}
 		return m.charge()
@@ -218,11 +194,11 @@ func (s *shapedSet) Next() bool {
 	}
 	s.current = s.set.At()
 	if s.groups != nil && s.groups.isNew(s.current.Labels(), 0) {
-		s.groups.Add(0)
+		s.groups.add(0)
 	}
-	if s.meter.meet(s.series, int(s.current.Labels().ByteSize())); s.series.Series == 1 {
+	if s.meter.meet(s.series, int(s.current.Labels().ByteSize())); s.series.series == 1 {
 		kind := s.current.Iterator(nil).Next()
-		s.series.Histograms = kind == chunkenc.ValHistogram || kind == chunkenc.ValFloatHistogram
+		s.series.histograms = kind == chunkenc.ValHistogram || kind == chunkenc.ValFloatHistogram
 	}
 	return true
 }

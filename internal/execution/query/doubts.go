@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -17,14 +19,17 @@ func (r *request) warnOfLosses() {
 		return
 	}
 	for _, loss := range r.Losses() {
-		if !loss.Warns() {
-			continue
+		if loss.Awaited() {
+			continue // reads that could show it are refused
 		}
 		expr, err := parseFor(r.Request.Query, r.asked)
 		if err != nil {
 			return
 		}
-		if loss.Samples().Intersect(samplesOf(expr, r.asked)).Empty() || !loss.Touches(parser.ExtractSelectors(expr)) {
+		from, to := promql.FindMinMaxTime(&parser.EvalStmt{
+			Expr: expr, Start: time.UnixMilli(r.Start), End: time.UnixMilli(r.End), Interval: time.Duration(r.Step) * time.Millisecond, LookbackDelta: dialect.Lookback,
+		})
+		if samples := loss.Samples(); from > samples.To || to < samples.From {
 			continue
 		}
 		why := fmt.Sprintf("%d agents have not come back to send them again", loss.Silent)

@@ -24,9 +24,6 @@ func TestAnswersThatReachAnUnmendedLossWarnOfIt(t *testing.T) {
 	require.Empty(t, warnings("m"))
 	require.Contains(t, warnings("sum_over_time(m[2h])")[0], "2 agents have not come back")
 	require.Len(t, warnings("m offset 110m"), 1)
-	loss.Sources, loss.SourceLabels = []plan.Source{"host=gone"}, plan.DefaultSourceLabels()
-	require.Empty(t, warnings(`sum_over_time(m{host="other"}[2h])`))
-	require.Len(t, warnings(`sum_over_time(m{host="other"}[2h]) / sum_over_time(m{job="web"}[2h])`), 1)
 	loss.State = plan.Covered
 	require.Empty(t, warnings("sum_over_time(m[2h])"))
 }

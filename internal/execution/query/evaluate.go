@@ -7,11 +7,14 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 // evaluation computes a bound expression over some steps from its leaves' tables, one operator at a time:
@@ -33,6 +36,18 @@ func (u unbounded) Error() string {
 	return fmt.Sprintf("error bounds do not carry through %s; plan the query with an error target of 0", u.operator)
 }
 
+func leafIndex(node parser.Node) (int, bool) {
+	if selector, ok := node.(*parser.VectorSelector); ok {
+		return fragment.LeafIndex(selector.LabelMatchers)
+	}
+	return 0, false
+}
+
+func isLeaf(node parser.Node) bool {
+	_, ok := leafIndex(node)
+	return ok
+}
+
 func literal(expr parser.Expr) (float64, bool) {
 	if number, ok := dialect.Unparen(expr).(*parser.NumberLiteral); ok {
 		return number.Val, true
@@ -50,27 +65,24 @@ func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool)
 	if call, ok := expr.(*parser.Call); ok && call.Func.Name == "vector" {
 		return ev.table(ctx, call.Args[0], false)
 	}
-	if !dialect.Contains(expr, dialect.IsLeaf) {
+	if !dialect.Contains(expr, isLeaf) {
 		return ev.prometheus(ctx, expr, nil)
 	}
 	if ev.isFixed(expr) {
 		return ev.once(ctx, expr, maySwap)
 	}
-	if i, ok := dialect.AsLeaf(expr); ok {
+	if i, ok := leafIndex(expr); ok {
 		return ev.leaf(ctx, i)
 	}
 	if subquery, ok := expr.(*parser.SubqueryExpr); ok {
 		return ev.subquery(ctx, subquery)
 	}
 
-	if t, err := ev.finished(ctx, expr); t != nil || err != nil {
-		return t, err
-	}
 	// A kernel needs every operand as a table. The engine needs only those that hold leaves.
 	apply, needs := ev.kernelFor(expr, maySwap)
 	operands := map[parser.Expr]*table.Table{}
 	for child := range parser.ChildrenIter(expr) {
-		if operand, _ := dialect.Prepared(child.(parser.Expr)); slices.Contains(needs, operand) || dialect.Contains(operand, dialect.IsLeaf) {
+		if operand, _ := dialect.Prepared(child.(parser.Expr)); slices.Contains(needs, operand) || dialect.Contains(operand, isLeaf) {
 			t, err := ev.table(ctx, operand, maySwap && showsSeries(expr))
 			if err != nil {
 				return nil, err
@@ -167,19 +179,19 @@ func (ev *evaluation) ordered(expr parser.Expr) bool {
 
 // prometheus evaluates expr in the Prometheus engine, with tables in place of the given operands.
 func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands map[parser.Expr]*table.Table) (*table.Table, error) {
-	over := &tables{raw: ev.request.reader}
+	over := &tables{raw: ev.request.reader, byMatcher: map[*labels.Matcher][]storage.Series{}}
 	var replace func(parser.Expr) parser.Expr
 	replace = func(operand parser.Expr) parser.Expr {
 		t := operands[operand]
 		if t == nil {
-			return dialect.WithOperands(operand, replace) // The table may be inside what dialect.Prepared takes off.
+			return withOperands(operand, replace) // The table may be inside what dialect.Prepared takes off.
 		}
 		if subquery, ok := dialect.Unparen(operand).(*parser.SubqueryExpr); ok {
-			return dialect.WithOperands(subquery, func(inner parser.Expr) parser.Expr { return over.operand(inner, t, ev.run.Rows(t, true)) })
+			return withOperands(subquery, func(inner parser.Expr) parser.Expr { return over.operand(inner, t, ev.run.Rows(t, true)) })
 		}
 		return over.operand(operand, t, ev.run.Rows(t, !ev.ordered(operand)))
 	}
-	value, err := ev.request.prometheus(ctx, dialect.WithOperands(expr, replace), over, ev.steps)
+	value, err := ev.request.prometheus(ctx, withOperands(expr, replace), over, ev.steps)
 	if err != nil {
 		return nil, err
 	}

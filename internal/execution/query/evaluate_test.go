@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -86,7 +87,7 @@ func asSeries(leaves []*table.Table) storage.Queryable {
 	}
 	return &storage.MockQueryable{MockQuerier: &storage.MockQuerier{
 		SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-			i, _ := dialect.LeafIndex(matchers)
+			i, _ := fragment.LeafIndex(matchers)
 			return rawclient.NewSeriesSet(all[i])
 		},
 	}}
@@ -102,7 +103,7 @@ func oracle(t *testing.T, engine *promql.Engine, over storage.Queryable, text st
 
 func evaluateOver(ctx context.Context, e *Answerer, expr parser.Expr, s steps, leaves ...*table.Table) (*evaluation, *table.Table, error) {
 	ev := &evaluation{request: &request{Answerer: e, answer: &Answer{}}, run: kernel.NewRun(e.layouts, s.times(0), e.limits.Points), steps: s, leaves: leaves}
-	expr = dialect.Clone(expr)
+	expr = clone(expr)
 	dialect.SettleTies(expr, nil)
 	t, err := ev.table(ctx, expr, true)
 	return ev, t, err

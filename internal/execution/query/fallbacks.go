@@ -26,7 +26,7 @@ type Fallback struct {
 	Series  int64   `json:"series"`
 	Samples int64   `json:"samples"`
 
-	// asked are the latest request's steps, and generation the one that it was bound to, or 0.
+	// asked are the latest request's steps, and generation the active one then, or 0.
 	asked      steps
 	generation uint64
 }
@@ -63,21 +63,18 @@ func (e *Answerer) Fallbacks() []Fallback {
 
 // plannedSince reports whether a newer plan than the one that f met would have served it.
 func (e *Answerer) plannedSince(f Fallback) bool {
-	if e.summaries == nil {
+	if e.activeGeneration() == f.generation {
 		return false
 	}
-	active := e.generationOf(e.summaries.Active())
-	if active.number() == f.generation {
-		return false
-	}
-	b, err := active.bind(f.Query, f.asked, f.Last.UnixMilli())
+	b, err := e.generationOf(e.summaries.Active()).bind(f.Query, f.asked, f.Last.UnixMilli())
 	return err == nil && !b.Raw
 }
 
-// number is 0 if there is no plan.
-func (g *generation) number() uint64 {
-	if g == nil || g.plan == nil {
-		return 0
+func (e *Answerer) activeGeneration() uint64 {
+	if e.summaries != nil {
+		if p := e.summaries.Active(); p != nil {
+			return p.Generation
+		}
 	}
-	return g.plan.Generation
+	return 0
 }

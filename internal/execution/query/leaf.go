@@ -24,54 +24,24 @@ type leaf struct {
 	fresh    pane.Spans
 	// torn are the panes that fresh lacks because another leaf's may disagree with them.
 	torn pane.Spans
-	// tornAt are the query's times at which the leaf may disagree with one that reads panes of other times.
-	tornAt pane.Spans
 }
 
 // open reaches the summaries of a binding's leaves. Only panes that reflect every write before since count.
 func (r *request) open(ctx context.Context, wanted []fragment.Leaf, since int64) error {
-	units := unitsOf(wanted)
-	views, err := r.openAll(ctx, units)
+	summaries, views, err := r.openAll(ctx, wanted)
 	if err != nil {
 		return fmt.Errorf("a summary cannot be reached: %w", err)
 	}
-	// A label look-up has no expression, and joins nothing.
-	apiece := r.prepared != nil && staysInPartitions(r.prepared.Expr, wanted)
-	joined := func(l fragment.Leaf) bool {
-		return r.prepared != nil && !apiece && readsAcrossPartitions(r.prepared.Expr, l, len(wanted))
-	}
-	confirm := readsAcrossTimes(wanted) || slices.ContainsFunc(wanted, joined)
-	places, coverages := map[pane.Key]int{}, make([]pane.Coverage, len(views))
-	for i := range views {
-		if view, ok := views[i].(Confirmer); ok && confirm {
-			views[i] = view.Confirmed()
-		}
-		places[units[i].Key], coverages[i] = i, views[i].Coverage()
+	coverages := make([]pane.Coverage, len(views))
+	for i, view := range views {
+		coverages[i] = view.Coverage()
 	}
 	r.leaves = make([]leaf, len(wanted))
 	for n, want := range wanted {
-		all := &partitioned{summaries: want.Partitions()}
-		for _, s := range all.summaries {
-			all.views, all.coverages = append(all.views, views[places[s.Key]]), append(all.coverages, coverages[places[s.Key]])
-		}
-		l := &r.leaves[n]
-		*l = leaf{Leaf: want, view: all, coverage: all.Coverage(), since: since}
-		if l.fresh = l.coverage.Since(since); len(all.views) == 1 {
-			l.Summary, l.view = all.summaries[0], all.views[0]
-		}
-		switch {
-		case !joined(want):
-		case len(all.views) > 1:
-			l.passOver(pane.Torn(l.coverage, l.coverage))
-		default: // It is held whole, and its ledger does not tell the partitions' pulls apart.
-			l.passOver(l.coverage.Unconfirmed())
-		}
+		i := slices.Index(summaries, want.Summary)
+		r.leaves[n] = leaf{Leaf: want, view: views[i], coverage: coverages[i], since: since, fresh: coverages[i].Since(since)}
 	}
-	if apiece {
-		passOverTornPartitions(r.leaves)
-	} else {
-		passOverTorn(r.leaves)
-	}
+	passOverTorn(r.leaves)
 	return nil
 }
 
@@ -92,7 +62,7 @@ func (l *leaf) needs(t int64) pane.Span {
 // serves reports whether the leaf has a value at t. One with times of its own may need no recent pane, but it
 // goes no further than the newest: beyond that, it is not known which sources are behind.
 func (l *leaf) serves(t int64) bool {
-	return covers(l.fresh, l.needs(t)) && t-l.Offset <= l.fresh[len(l.fresh)-1].To && !l.tornAt.Has(t)
+	return covers(l.fresh, l.needs(t)) && t-l.Offset <= l.fresh[len(l.fresh)-1].To
 }
 
 // onGrid reports whether panes end where the leaf's value at t needs them to.
@@ -113,7 +83,7 @@ func (l *leaf) markMissing(s steps, missing []bool) {
 	aligned := slices.ContainsFunc(l.Summary.Grid, func(step int64) bool {
 		return s.step%step == 0 && (s.start-l.Offset)%step == 0 && l.Window%step == 0
 	})
-	if aligned && !l.Own() && len(l.tornAt) == 0 && covers(l.fresh, pane.Span{From: l.needs(s.start).From, To: l.needs(s.last()).To}) {
+	if aligned && !l.Own() && covers(l.fresh, pane.Span{From: l.needs(s.start).From, To: l.needs(s.last()).To}) {
 		return
 	}
 	for i := range missing {
@@ -137,7 +107,7 @@ func (l *leaf) newest(oldest, t int64) (int64, bool) {
 	}
 	for _, held := range slices.Backward(l.fresh) {
 		for u := floor(min(t, held.To+l.Offset)); u >= oldest && l.needs(u).From >= held.From; u = floor(u - 1) {
-			if l.onGrid(u) && !l.tornAt.Has(u) {
+			if l.onGrid(u) {
 				return u, true
 			}
 		}
@@ -160,15 +130,15 @@ func (l *leaf) whyNot(t, now int64) string {
 		return fmt.Sprintf("%s is not on the grid of %s; align the start to the step, or plan that step", at, name)
 	case l.serves(t):
 		return ""
-	case l.tornAt.Has(t), len(l.torn.Intersect(pane.Spans{needed})) > 0:
-		return fmt.Sprintf("%s and something else that the query reads were evaluated apart for %s, and one may have a late write that the other lacks; "+
-			"try again shortly, or install a plan that has this query", name, at)
 	case covers(l.fresh, needed):
 		why = fmt.Sprintf("%s has no pane as new as %s", name, at)
 	case needed.From < now-l.Summary.History:
 		return fmt.Sprintf("%s is older than the %s of history that %s keeps; plan a longer history", at, duration(l.Summary.History), name)
 	case needed.To > now:
 		return at + " is in the future, for which there are no panes; ask for no later time than now, or check the caller's clock"
+	case len(l.torn.Intersect(pane.Spans{needed})) > 0:
+		return fmt.Sprintf("%s and another that the query reads were evaluated apart for %s, and one may have a late write that the other lacks; "+
+			"try again shortly, or install a plan that has this query", name, at)
 	case covers(l.coverage.Since(0), needed):
 		asOf, _ := l.coverage.AsOf(pane.Spans{needed})
 		why = fmt.Sprintf("%s is %s behind at %s, which is more than max_lag", name, duration(now-asOf), at)

@@ -6,8 +6,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 )
 
-// A query's bytes are mostly the values of variables, and cost little beside its tokens. Grafana's "All" over 40,000 hosts is 1.4 MB.
-const maxQueryBytes = 2 << 20
+// A query's bytes are mostly the values of variables, and cost little beside its tokens.
+const maxQueryBytes = 1 << 20
 
 // parsedBytes is what a byte of a query takes while it is parsed. A list of hosts keeps 33 as a regular expression, and makes more garbage.
 const parsedBytes = 64

@@ -8,8 +8,6 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 )
 
 // maxRawRuns caps how many times one query goes to raw. Each time selects every series again,
@@ -44,57 +42,43 @@ func (r *request) ranged(ctx context.Context) error {
 		return err
 	}
 
-	served := r.cutBulky(s, runsOf(fromRaw, false))
+	served := runsOf(fromRaw, false)
 	pieces := make([]*piece, len(served))
 	for n, run := range served {
 		var err error
-		if pieces[n], err = r.evaluateAndResolve(ctx, s.slice(run.from, run.to)); err != nil {
+		if pieces[n], err = r.evaluate(ctx, s.slice(run.from, run.to)); err != nil {
 			return err
 		}
 		copy(fromRaw[run.from:], pieces[n].run.Undecided)
 		reason = cmp.Or(reason, pieces[n].run.Why)
 	}
-	if reason == "" && len(pieces) == 1 {
+	if reason == "" {
 		var err error
 		r.answer.Value, err = r.take(pieces[0], nil)
 		return err
 	}
-	if reason != "" {
-		if closeGaps(fromRaw); r.Origin == FromSummary || !slices.Contains(fromRaw, false) {
-			return unserved{reason}
-		}
-		r.usedRaw(reason)
+	if closeGaps(fromRaw); r.Origin == FromSummary || !slices.Contains(fromRaw, false) {
+		return unserved{reason}
 	}
 
-	var err error
-	r.answer.Value, err = r.fillIn(ctx, s, served, pieces, fromRaw, r.fromRaw)
-	return err
-}
-
-// fillIn joins pieces, which are of the served runs of s, with what rest gives for the steps that are marked.
-func (r *request) fillIn(ctx context.Context, s steps, served []run, pieces []*piece, marks []bool,
-	rest func(context.Context, parser.Expr, steps) (parser.Value, error),
-) (parser.Value, error) {
+	r.usedRaw(reason)
 	var parts []parser.Value
-	points := 0
 	for n, run := range served {
-		part, err := r.take(pieces[n], marks[run.from:run.to])
+		part, err := r.take(pieces[n], fromRaw[run.from:run.to])
 		if err != nil {
-			return nil, err
-		}
-		matrix := Plain(part).(promql.Matrix)
-		if parts, points = append(parts, matrix), points+matrix.TotalSamples(); points > r.limits.Points {
-			return nil, promql.ErrTooManySamples("query execution")
-		}
-	}
-	for _, run := range runsOf(marks, true) {
-		part, err := rest(ctx, dialect.Clone(r.prepared.whole), s.slice(run.from, run.to))
-		if err != nil {
-			return nil, err
+			return err
 		}
 		parts = append(parts, Plain(part))
 	}
-	return stitch(parts), nil
+	for _, run := range runsOf(fromRaw, true) {
+		part, err := r.fromRaw(ctx, clone(r.prepared.whole), s.slice(run.from, run.to))
+		if err != nil {
+			return err
+		}
+		parts = append(parts, part)
+	}
+	r.answer.Value = stitch(parts)
+	return nil
 }
 
 // endsInFuture reports whether the request must have all its steps. Those near the present may be left out, since a refresh soon

@@ -98,11 +98,12 @@ func (r *request) recall(ctx context.Context, s steps) (bool, error) {
 			r.answer.Annotations.Merge(copyOf(p.notices))
 		}
 	}
-	if points > r.limits.Points {
+	text := render.Join(chunks, s.step == 0)
+	if text.Len()*s.count() > r.limits.Points {
 		return false, promql.ErrTooManySamples("query execution")
 	}
 	r.weaken(s, worst)
-	r.answer.Value = render.Join(chunks, s.step == 0)
+	r.answer.Value = text
 	return true, nil
 }
 

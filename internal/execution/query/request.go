@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -25,22 +24,15 @@ import (
 type request struct {
 	*Answerer
 	Request
-	// asked are the request's steps, and asOf is its arrival. Both go back a little if only some holders are asked.
-	asked         steps
-	arrival, asOf int64
-	reader        *rawReader
-	answer        *Answer
+	asked   steps
+	arrival int64
+	reader  *rawReader
+	answer  *Answer
 	// fromPeer and offer are set if another engine forwarded the request.
 	fromPeer bool
 	offer    func(*render.Chunk)
-	// began is when the first try began, by the monotonic clock.
-	began time.Time
 	// mayStartAgain is set if the request may end with errRecovered.
 	mayStartAgain bool
-
-	// fleet is set once the agents are wanted. If holders is set too, only those sources have series that the query reads.
-	fleet   *Fleet
-	holders []plan.Source
 
 	// tried are the generations that served when the query was last bound.
 	tried [2]*plan.Plan
@@ -72,17 +64,12 @@ func (r *request) run(ctx context.Context) error {
 	if !ok {
 		return err
 	}
-	if r.holders != nil {
-		if err := r.fromHolders(ctx, why.reason); r.holders != nil {
-			return err
-		}
-	}
 	r.restart()
 	r.answer.Reason = why.reason
 
 	var expr parser.Expr
 	if r.prepared != nil {
-		expr = dialect.Clone(r.prepared.whole)
+		expr = clone(r.prepared.whole)
 	} else if expr, err = parseFor(r.Request.Query, r.asked); err != nil {
 		return err
 	}
@@ -101,7 +88,7 @@ func (r *request) run(ctx context.Context) error {
 // restart makes the answer that of raw, with no value yet.
 func (r *request) restart() {
 	r.answer.Close()
-	*r.answer = Answer{Origin: FromRaw, EvaluatedAt: r.asked.last(), AsOf: r.asOf}
+	*r.answer = Answer{Origin: FromRaw, EvaluatedAt: r.asked.last(), AsOf: r.arrival}
 }
 
 func (r *request) forbidden(reason string) error {
@@ -126,7 +113,6 @@ func (r *request) trySummaries(ctx context.Context) error {
 // tryGeneration is trySummaries for one generation, which is nil if there is none.
 func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 	r.active, r.prepared, r.leaves = nil, nil, nil
-	r.forgetHolders()
 	r.active = r.generationOf(active)
 	var err error
 	if r.prepared, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {
@@ -137,9 +123,6 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 	}
 	if active == nil {
 		return unserved{"no plan is active yet; install one with `terrace plan install`, and wait for it with `terrace wait`"}
-	}
-	if r.prepared.Agents {
-		r.findHolders(ctx)
 	}
 	if len(r.prepared.Leaves) == 0 || r.prepared.Raw && r.Origin == FromSummary {
 		return unserved{r.prepared.Reason}
@@ -173,12 +156,12 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 // usedRaw notes that part of an answer from summaries comes from raw.
 func (r *request) usedRaw(reason string) {
 	a := r.answer
-	a.Origin, a.AsOf, a.Reason = FromBoth, min(a.AsOf, r.asOf), cmp.Or(a.Reason, reason)
+	a.Origin, a.AsOf, a.Reason = FromBoth, min(a.AsOf, r.arrival), cmp.Or(a.Reason, reason)
 }
 
 func (r *request) instant(ctx context.Context) error {
 	oldest := r.End - r.MaxLag.Milliseconds()
-	t := r.asked.end
+	t := r.End
 	// Each leaf in turn moves the time back, until all agree.
 	for agreed, i := 0, 0; agreed < len(r.leaves); i = (i + 1) % len(r.leaves) {
 		l := &r.leaves[i]
@@ -201,10 +184,7 @@ func (r *request) instant(ctx context.Context) error {
 	if done, err := r.recall(ctx, steps{t, t, 0}); done || err != nil || r.fromPeer {
 		return err
 	}
-	if r.End-t > fragment.WidePresence {
-		r.forgetHolders() // They were found for no earlier time.
-	}
-	p, err := r.evaluateAndResolve(ctx, steps{t, t, 0})
+	p, err := r.evaluate(ctx, steps{t, t, 0})
 	if err != nil {
 		return err
 	}
@@ -221,19 +201,11 @@ type piece struct {
 	table *table.Table
 	// errors has the relative error of each step, if the table has bounds.
 	errors []float64
-	// via is where the agents' leaves were evaluated, if there are any.
-	via Via
 }
 
 // evaluate reads the leaves at steps that they all hold, and evaluates what is above them.
 func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
-	if r.prepared.Raw && r.mayAskAgents() && !r.prepared.recorded && !fragment.Narrow(r.prepared.unsettled) {
-		p, err := r.evaluateWithAgents(ctx, s)
-		if _, ok := errors.AsType[unserved](err); !ok || r.replaced {
-			return p, err
-		}
-	}
-	// A query that may wait for the store takes no place from those that never do.
+	// A query that may wait for raw takes no place from those that never do.
 	if !r.prepared.Raw {
 		turn, err := enter(ctx, r.Scheduler.Processor, schedule.Work{}, "add engines")
 		if err != nil {
@@ -248,7 +220,7 @@ func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves))}}
 	// These are read first, so that what they leave undecided is known whichever operand fails.
 	for n := range r.leaves {
-		if !r.leaves[n].Own() && !r.finishes(n) {
+		if !r.leaves[n].Own() {
 			if _, err := p.leaf(ctx, n); err != nil {
 				return nil, err
 			}
@@ -263,7 +235,6 @@ func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 		p.errors = make([]float64, len(run.Times))
 		for i := range p.errors {
 			if p.errors[i] = kernel.RelativeError(p.table, i); !(p.errors[i] <= r.prepared.Target) {
-				run.LeaveOpen(p.table, i, r.prepared.Target)
 				run.Undecide(i, fmt.Sprintf("the error bound at %s is %.3g%%, and the query's target is %g%%",
 					formatTime(s.at(i)), 100*p.errors[i], 100*r.prepared.Target))
 			}
@@ -290,7 +261,6 @@ func (r *request) take(p *piece, skip []bool) (parser.Value, error) {
 		}
 	}
 	a.Annotations.Merge(p.run.Annotations)
-	a.Via |= p.via
 	r.weaken(p.steps, worst)
 
 	c := &Columns{Table: t, Rows: p.run.Rows(t, !p.ordered(r.prepared.Expr)), Instant: r.Step == 0}

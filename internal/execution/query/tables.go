@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -12,15 +13,15 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// tables shows the Prometheus engine some tables, each as a dialect.Leaf, beside the raw store.
+// tables shows the Prometheus engine some tables beside the raw store. A table's selector is known by the
+// address of its matcher, so nothing that a user writes can pass for one.
 type tables struct {
-	raw    storage.Queryable
-	leaves [][]storage.Series
+	raw       storage.Queryable
+	byMatcher map[*labels.Matcher][]storage.Series
 }
 
 // operand returns an expression that has the given rows of t as its value, in place of was.
@@ -29,8 +30,10 @@ func (ts *tables) operand(was parser.Expr, t *table.Table, rows []int32) parser.
 	for i, row := range rows {
 		series[i] = &tableSeries{t, int(row)}
 	}
-	selector := dialect.Leaf(len(ts.leaves), was.PositionRange())
-	ts.leaves = append(ts.leaves, series)
+	// It matches only on a name, so absent() finds no labels in it.
+	matcher := &labels.Matcher{Name: model.MetricNameLabel, Value: "table"}
+	ts.byMatcher[matcher] = series
+	selector := &parser.VectorSelector{Name: matcher.Value, LabelMatchers: []*labels.Matcher{matcher}, PosRange: was.PositionRange()}
 	if was.Type() == parser.ValueTypeScalar {
 		return &parser.Call{Func: parser.Functions["scalar"], Args: parser.Expressions{selector}, PosRange: selector.PosRange}
 	}
@@ -48,8 +51,10 @@ type tablesQuerier struct {
 }
 
 func (q tablesQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if i, ok := dialect.LeafIndex(matchers); ok && i < len(q.tables.leaves) {
-		return rawclient.NewSeriesSet(q.tables.leaves[i])
+	if len(matchers) == 1 {
+		if series, ok := q.tables.byMatcher[matchers[0]]; ok {
+			return rawclient.NewSeriesSet(series)
+		}
 	}
 	return q.Querier.Select(ctx, sorted, hints, matchers...)
 }

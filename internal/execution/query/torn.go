@@ -4,17 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sort"
-	"strings"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // Two counters that one write raised together must not differ in an answer. Summaries are repaired while queries
@@ -28,121 +21,57 @@ type Bundler interface {
 	OpenAll(context.Context, []*plan.Summary) ([]View, error)
 }
 
-// Confirmer is a View that has another for a query whose points join panes that cannot be evaluated together.
-type Confirmer interface {
-	// Confirmed returns a view whose Read gives the very panes that its Coverage describes, or fails with ErrReplaced.
-	// If it can, those are the panes that the last round found. The newer ones are of no use to such a query
-	// until the next round, and while one host stays late they replace the newest panes in every round.
-	Confirmed() View
-}
-
 // ErrReplaced means that the panes of a view are no longer to be had. The query starts again.
 var ErrReplaced = errors.New("its panes keep being replaced while they are read; try again shortly")
 
 // mostRestarts bounds how often one query starts again.
 const mostRestarts = 3
 
-// openAll returns a view of each summary.
-func (r *request) openAll(ctx context.Context, summaries []*plan.Summary) (views []View, err error) {
+// openAll returns a view of each summary that the leaves read.
+func (r *request) openAll(ctx context.Context, leaves []fragment.Leaf) (summaries []*plan.Summary, views []View, err error) {
+	for _, l := range leaves {
+		if !slices.Contains(summaries, l.Summary) {
+			summaries = append(summaries, l.Summary)
+		}
+	}
 	if bundler, ok := r.summaries.(Bundler); ok {
-		return bundler.OpenAll(ctx, summaries)
+		views, err = bundler.OpenAll(ctx, summaries)
+		return summaries, views, err
 	}
 	views = make([]View, len(summaries))
 	for i := 0; i < len(summaries) && err == nil; i++ {
 		views[i], err = r.summaries.Open(ctx, summaries[i])
 	}
-	return views, err
+	return summaries, views, err
 }
 
-// passOverTorn takes from the leaves the panes that may disagree with those that another leaf reads for the same point.
+// passOverTorn takes from the leaves the panes that may disagree with those that another leaf reads at the same time.
 func passOverTorn(leaves []leaf) {
 	for i := range leaves {
 		for j := range i {
 			a, b := &leaves[i], &leaves[j]
-			if apart(a.Leaf, b.Leaf) {
-				a.tornAt = a.tornAt.Union(tornBetween(a, b)).Union(tornBetween(b, a))
-			}
-			if a.Summary.Key == b.Summary.Key && !a.Summary.Split() || a.Offset != b.Offset || a.At != b.At {
+			if a.Summary == b.Summary || a.Offset != b.Offset || a.At != b.At {
 				continue
 			}
-			var ofA, ofB []pane.Span
+			var times []pane.Span
 			for _, span := range pane.Torn(a.coverage, b.coverage) {
 				for _, t := range a.Summary.Grid.Times(span) {
 					if b.Summary.Grid.Has(t) {
-						at := pane.Span{From: t, To: t}
-						ofA, ofB = append(ofA, a.Summary.Grid.Snap(at)), append(ofB, b.Summary.Grid.Snap(at))
+						times = append(times, pane.Span{From: t, To: t})
 					}
 				}
 			}
-			a.passOver(pane.Set(ofA...))
-			b.passOver(pane.Set(ofB...))
+			a.passOver(times)
+			b.passOver(times)
 		}
 	}
 }
 
-func (l *leaf) passOver(torn pane.Spans) {
+func (l *leaf) passOver(times []pane.Span) {
+	panes := make([]pane.Span, len(times))
+	for i, t := range times {
+		panes[i] = l.Summary.Grid.Snap(t)
+	}
+	torn := pane.Set(panes...)
 	l.fresh, l.torn = l.fresh.Subtract(torn), l.torn.Union(torn)
-}
-
-// apart reports whether two leaves are shifted against each other in time.
-func apart(a, b fragment.Leaf) bool {
-	shift := func(l fragment.Leaf) int64 {
-		for _, s := range l.Subqueries {
-			l.Offset += s.Offset
-		}
-		return l.Offset
-	}
-	return a.At != b.At || shift(a) != shift(b)
-}
-
-func readsAcrossTimes(leaves []fragment.Leaf) bool {
-	return slices.ContainsFunc(leaves, func(l fragment.Leaf) bool { return apart(leaves[0], l) })
-}
-
-// tornBetween returns the query's times at which a may have a write that b lacks: it reads a pane that landed after
-// the AsOf of one that b reads. That they came from one pull is no help, since a pull may take each time from another cache.
-func tornBetween(a, b *leaf) (times pane.Spans) {
-	for _, run := range b.coverage.Runs {
-		if later := a.coverage.LandedSince(run.AsOf); len(later) > 0 {
-			times = times.Union(a.timesThatNeed(later).Intersect(b.timesThatNeed(run.Spans)))
-		}
-	}
-	return times
-}
-
-// timesThatNeed returns the query's times at which the leaf reads any of some panes.
-func (l *leaf) timesThatNeed(panes pane.Spans) pane.Spans {
-	first := func(holds func(needs pane.Span) bool) int64 {
-		return int64(sort.Search(rawclient.EndOfTime, func(t int) bool { return holds(l.needs(int64(t))) }))
-	}
-	times := make([]pane.Span, len(panes))
-	for i, span := range panes {
-		times[i].From = first(func(needs pane.Span) bool { return needs.To >= span.From })
-		times[i].To = first(func(needs pane.Span) bool { return needs.From > span.To }) - 1
-	}
-	return pane.Set(times...)
-}
-
-// readsAcrossPartitions reports whether one value of a query with so many leaves may come from partitions of a leaf that
-// were evaluated apart, as a total does from all services. A late write may have fallen between two.
-func readsAcrossPartitions(expr parser.Expr, l fragment.Leaf, leaves int) bool {
-	s := l.Summary
-	if units := l.Partitions(); len(units) == 1 && (!units[0].Split() || !s.SplitByAgents()) {
-		return false
-	}
-	regroups := !summary.KeepsSeries(s.Kind) && (l.Without != s.Without || !slices.Equal(l.Labels, s.Labels))
-	return regroups || s.Leaders.By == plan.ByCount || leaves > 1 || dialect.Contains(expr, joinsSeries)
-}
-
-// joinsSeries reports whether an operator may compute one value from several series of its operand.
-func joinsSeries(node parser.Node) bool {
-	switch e := node.(type) {
-	case *parser.AggregateExpr:
-		return e.Op != parser.TOPK && e.Op != parser.BOTTOMK
-	case *parser.BinaryExpr:
-		return dialect.Contains(e.LHS, dialect.IsLeaf) && dialect.Contains(e.RHS, dialect.IsLeaf)
-	case *parser.Call:
-		return strings.HasPrefix(e.Func.Name, "histogram_quantile") || e.Func.Name == "histogram_fraction" || e.Func.Name == dialect.PooledQuantile
-	}
-	return false
 }

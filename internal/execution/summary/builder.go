@@ -3,6 +3,7 @@ package summary
 import (
 	"math"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -10,13 +11,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// Builder makes one contributor's panes from its series. It is not safe for concurrent use.
+// Builder makes one part of one contributor's panes from its series. It is not safe for concurrent use.
 //
-// It may hold the cap of Reserved[Agent] for each of its times. Past that it sheds the groups that crowd it.
-// If none do, it frees what it has, ignores further input, and Block fails with wire.OverBudget.
+// It may hold the cap of Reserved[Agent] for each of its times. Past that it frees what it has, ignores
+// further input, and Block fails with wire.OverBudget.
 type Builder struct {
 	*fold
-	// group makes the key of a series' group, and key that of the series itself.
+	part int
+	// group makes the key that picks a series' part, and key the one that it is kept under.
 	group, key grouper
 	buf        []byte
 	// scanner is nil but for Increase.
@@ -27,9 +29,9 @@ type Builder struct {
 type Ref int32
 
 // NewBuilder returns a builder for the panes at times, which are grid times in order.
-func NewBuilder(s *plan.Summary, times []int64) *Builder {
+func NewBuilder(s *plan.Summary, times []int64, part int) *Builder {
 	b := &Builder{
-		fold:  newFold(s, times, plan.Agent),
+		fold: newFold(s, times, plan.Agent), part: part,
 		group: grouper{Grouping: s.Grouping, whole: s.Kind == plan.Series, nameless: s.Kind == plan.Increase},
 		key:   grouper{whole: true},
 	}
@@ -43,32 +45,23 @@ func NewBuilder(s *plan.Summary, times []int64) *Builder {
 }
 
 // Series returns the reference for a series, or false if the caller should skip it: its group belongs to
-// another partition, or the builder has failed.
+// another part, or the builder has failed.
 func (b *Builder) Series(series labels.Labels) (ref Ref, inPart bool) {
 	if b.err != nil {
 		return 0, false
 	}
 	b.buf = b.group.appendKey(b.buf[:0], series)
+	if parts := b.summary.Parts; parts > 1 && xxhash.Sum64(b.buf)%uint64(parts) != uint64(b.part) {
+		return 0, false
+	}
 	if ranked(b.summary.Kind) {
 		b.buf = b.key.appendKey(b.buf[:0], series)
 	}
-	if n := b.summary.Key.Partition; n != 0 && GroupKey(b.buf).partition(b.summary) != n {
-		return 0, false
-	}
 	i, ok := b.index[GroupKey(b.buf)]
 	if !ok {
-		i = b.place(GroupKey(b.buf))
+		i = b.insert(GroupKey(b.buf))
 	}
-	ref = Ref(int(i) + len(b.moved))
-	return ref, b.checkBytes()
-}
-
-// placeOf returns where a series is now, which shedding may have changed.
-func (b *Builder) placeOf(ref Ref) int {
-	if int(ref) < len(b.moved) {
-		return int(b.moved[ref])
-	}
-	return int(ref) - len(b.moved)
+	return Ref(i), b.checkBytes()
 }
 
 // Add takes a series' value at times[i]. For Pooled, it takes one sample of that pane.
@@ -78,18 +71,18 @@ func (b *Builder) Add(ref Ref, i int, v float64) {
 	}
 	if a := b.panes[i]; a != nil {
 		a.resize(len(b.keys))
-		b.added(ref, i, a.add(b.placeOf(ref), v))
+		b.added(i, a.add(int(ref), v))
 	}
 }
 
 // AddRun is Add for a series' values at the times from times[from] on.
 func (b *Builder) AddRun(ref Ref, from int, values []float64) {
 	for b.totals != nil && len(values) > 0 {
-		taken := b.totals.addRun(b.placeOf(ref), from, values)
+		taken := b.totals.addRun(int(ref), from, values)
 		if taken == len(values) {
 			return
 		}
-		b.UndecidedGroup(ref, from+taken)
+		b.Undecided(from + taken)
 		from, values = from+taken+1, values[taken+1:]
 	}
 	for i, v := range values {
@@ -101,13 +94,13 @@ func (b *Builder) AddRun(ref Ref, from int, values []float64) {
 func (b *Builder) AddHistogram(ref Ref, i int, h *histogram.FloatHistogram, merges native.Merges) {
 	if a := b.panes[i]; a != nil {
 		a.resize(len(b.keys))
-		b.added(ref, i, a.addHistogram(b.placeOf(ref), h, merges))
+		b.added(i, a.addHistogram(int(ref), h, merges))
 	}
 }
 
 // AddSamples takes all of one series' float samples for Increase, in order and without staleness markers,
 // from times[0]-Reach on. Call it once for each series.
-func (b *Builder) AddSamples(ref Ref, variant Variant, ts []int64, vs []float64) {
+func (b *Builder) AddSamples(ref Ref, ts []int64, vs []float64) {
 	if b.scanner == nil {
 		clear(b.panes)
 		return
@@ -116,21 +109,16 @@ func (b *Builder) AddSamples(ref Ref, variant Variant, ts []int64, vs []float64)
 	for i, t := range b.times {
 		if a, ok := b.panes[i].(*increases); ok {
 			if c := b.scanner.pane(t); c != (rises{}) {
-				c.variant = variant
 				a.resize(len(b.keys))
-				a.groups[b.placeOf(ref)].add(&c)
+				a.groups[ref].add(&c)
 				b.checkBytes()
 			}
 		}
 	}
 }
 
-func (b *Builder) added(ref Ref, i int, decided bool) {
-	switch {
-	case decided:
-	case b.summary.Kind == plan.Sum:
-		b.UndecidedGroup(ref, i)
-	default:
+func (b *Builder) added(i int, decided bool) {
+	if !decided {
 		b.Undecided(i)
 	}
 	b.checkBytes()
@@ -138,18 +126,11 @@ func (b *Builder) added(ref Ref, i int, decided bool) {
 
 // Merge adds the panes that another builder made of other series, at the times that the two share.
 func (b *Builder) Merge(block *Block) error {
-	return (&Merger{fold: b.fold}).Add(block)
+	return (&Merger{fold: b.fold, memoSize: memoBytes}).Add(block)
 }
 
 // Undecided leaves the answer at times[i] to the raw store.
 func (b *Builder) Undecided(i int) { b.panes[i] = nil }
-
-// UndecidedGroup leaves to the raw store only the answers at times[i] that a series' group may be part of.
-func (b *Builder) UndecidedGroup(ref Ref, i int) {
-	if b.panes[i] != nil {
-		b.spoil(b.placeOf(ref), i)
-	}
-}
 
 // Bytes returns the memory that the builder holds.
 func (b *Builder) Bytes() int64 { return b.bytes }

@@ -14,27 +14,19 @@ import (
 
 // The format is described in docs/formats/block.md.
 const (
-	blockVersion = 5
+	blockVersion = 3
 	// oldestVersion is the first that can be read. Before columnVersion, values were a list of numbers.
-	// Before partitionVersion, a block had no partition and a pane no holes.
-	oldestVersion, columnVersion, partitionVersion = 1, 3, 5
+	oldestVersion, columnVersion = 1, 3
 	// maxShared caps the prefix that a key takes from the one before, and so how far input can expand.
 	maxShared = 512
 	// maxTime keeps arithmetic on decoded times from overflowing.
 	maxTime = 1 << 60
 )
 
-// A pane begins with one of these.
-const (
-	wholePane = iota
-	undecidedPane
-	paneWithHoles
-)
-
 // kinds is indexed by a kind's number on the wire. Only append to it.
 var kinds = []plan.Kind{
 	plan.Sum, plan.Count, plan.Min, plan.Max, plan.TopK, plan.BottomK,
-	plan.Quantile, plan.Series, plan.Pooled, plan.Increase, plan.Stddev, plan.Stdvar,
+	plan.Quantile, plan.Series, plan.Pooled, plan.Increase,
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -54,7 +46,7 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 		size += 12 + mostColumnBytes(len(p.values)) + len(p.cells)
 	}
 	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
-	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary), uint64(b.Key.Partition)} {
+	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary)} {
 		out = binary.AppendUvarint(out, n)
 	}
 	if patch != nil {
@@ -68,7 +60,7 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	for i, p := range b.panes {
 		out, before = binary.AppendVarint(out, b.Times[i]-before), b.Times[i]
 		if p.undecided {
-			out = append(out, undecidedPane)
+			out = append(out, 1)
 			continue
 		}
 		cells := p.cells
@@ -76,12 +68,7 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 			reference = patch.reference(b.Times[i], reference)
 			cells = patch.elide(cells, reference)
 		}
-		if p.holes == "" {
-			out = append(out, wholePane)
-		} else {
-			out = append(binary.AppendUvarint(append(out, paneWithHoles), uint64(len(p.holes))), p.holes...)
-		}
-		out = appendColumn(out, p.values, reference.values)
+		out = appendColumn(append(out, 0), p.values, reference.values)
 		out, reference = append(binary.AppendUvarint(out, uint64(len(cells))), cells...), p
 	}
 	return out, nil
@@ -128,9 +115,6 @@ func (b *Block) read(data []byte, patch *patcher) error {
 	}
 	out := Block{kind: kinds[r.UpTo(len(kinds)-1)], scale: r.UpTo(MaxScale)}
 	out.Key = pane.Key{Generation: r.Uint(), Summary: r.UpTo(math.MaxInt32)}
-	if r.version >= partitionVersion {
-		out.Key.Partition = r.UpTo(plan.MaxPartitions)
-	}
 	if patch != nil {
 		out.keys = patch.readKeys(&r.Reader)
 	} else {
@@ -173,19 +157,13 @@ func (b *keyListBuilder) read(r *varint.Reader) {
 }
 
 func (r *decoder) pane(t int64) Pane {
-	var p Pane
-	switch r.UpTo(paneWithHoles) {
-	case undecidedPane:
+	if r.UpTo(1) == 1 {
 		return Pane{undecided: true}
-	case paneWithHoles:
-		if p.holes = Holes(r.Bytes()); !p.holes.Valid() {
-			r.Fail()
-			return Pane{}
-		}
 	}
 	if r.patch != nil {
 		r.reference = r.patch.reference(t, r.reference)
 	}
+	var p Pane
 	most := r.block.Len()
 	if !dense(r.block.kind) {
 		most = 0
@@ -198,11 +176,17 @@ func (r *decoder) pane(t int64) Pane {
 			p.values[i] = readNumber(&r.Reader)
 		}
 	}
-	cells := r.Bytes()
-	valid, decided := r.checkCells(cells)
-	if !valid {
-		r.Fail()
-		return Pane{}
+	cells, decided := r.Bytes(), true
+	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
+		c.UpTo(r.block.Len() - 1)
+		valid, usable := true, true
+		if payload := c.Bytes(); len(payload) > 0 || r.patch == nil {
+			valid, usable = r.checkCell(payload)
+		}
+		if decided = decided && usable; c.Bad || !valid {
+			r.Fail()
+			return Pane{}
+		}
 	}
 	if r.patch != nil {
 		cells = r.patch.restore(&r.Reader, cells, r.reference)
@@ -215,22 +199,6 @@ func (r *decoder) pane(t int64) Pane {
 	return p
 }
 
-// checkCells is checkCell for all the cells of a pane.
-func (r *decoder) checkCells(cells []byte) (valid, decided bool) {
-	decided = true
-	for c := (varint.Reader{Rest: cells}); len(c.Rest) > 0; {
-		c.UpTo(r.block.Len() - 1)
-		valid, usable := true, true
-		if payload := c.Bytes(); len(payload) > 0 || r.patch == nil {
-			valid, usable = r.checkCell(payload)
-		}
-		if decided = decided && usable; c.Bad || !valid {
-			return false, false
-		}
-	}
-	return true, decided
-}
-
 // checkCell says whether a payload is well formed, and whether a pane that holds it can be decided.
 func (r *decoder) checkCell(payload []byte) (valid, usable bool) {
 	switch r.block.kind {
@@ -238,18 +206,12 @@ func (r *decoder) checkCell(payload []byte) (valid, usable bool) {
 		return checkHistogram(payload, &r.histogram)
 	case plan.TopK, plan.BottomK:
 		r := varint.Reader{Rest: payload}
-		if readNumber(&r); len(r.Rest) > 0 { // Leaders may have bounds.
-			readNumber(&r)
-			readNumber(&r)
-		}
+		readNumber(&r)
 		return r.Done(), true
 	case plan.Quantile, plan.Pooled:
 		return validSketch(payload, r.block.scale), true
 	case plan.Increase:
 		return validRises(payload), true
-	case plan.Stddev, plan.Stdvar:
-		_, valid := readSpread(payload)
-		return valid, true
 	default:
 		return false, false
 	}

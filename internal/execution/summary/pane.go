@@ -21,24 +21,18 @@ type Pane struct {
 	// cells hold all that is sparse or of varying size, as on the wire: index, length, payload.
 	// They are checked on arrival, so readers trust them.
 	cells []byte
-	// holes are the groups that are left out.
-	holes Holes
 	// undecided panes hold nothing else.
 	undecided bool
 }
 
 // Bytes returns the memory that p holds.
-func (p Pane) Bytes() int64 {
-	return int64(unsafe.Sizeof(p)) + int64(8*cap(p.values)+cap(p.cells)+len(p.holes))
-}
+func (p Pane) Bytes() int64 { return int64(unsafe.Sizeof(p)) + int64(8*cap(p.values)+cap(p.cells)) }
 
 // Undecided reports whether the answer at this time must come from raw.
 func (p Pane) Undecided() bool { return p.undecided }
 
 // Empty reports whether p is decided, and has no room for any value.
-func (p Pane) Empty() bool {
-	return !p.undecided && len(p.values) == 0 && len(p.cells) == 0 && p.holes == ""
-}
+func (p Pane) Empty() bool { return !p.undecided && len(p.values) == 0 && len(p.cells) == 0 }
 
 // Present yields the index of each key that has a value in p.
 func (p Pane) Present() iter.Seq[int] {
@@ -67,7 +61,7 @@ func (p Pane) Has(i int) bool { return i < len(p.values) && !table.IsAbsent(p.va
 func (p Pane) Cells() Pane { return Pane{cells: p.cells} }
 
 // Join returns the pane that holds all of parts, which have no key in common.
-// Key i of parts[p] becomes key to[p][i], or is left out if that is -1.
+// Key i of parts[p] becomes key to[p][i].
 func Join(parts []Pane, to [][]int32) Pane {
 	var width, size int
 	for p, part := range parts {
@@ -82,9 +76,8 @@ func Join(parts []Pane, to [][]int32) Pane {
 		}
 		for rest := part.cells; len(rest) > 0; {
 			i, payload, next := nextCell(rest)
-			if rest = next; to[p][i] >= 0 {
-				size += uvarintLen(int(to[p][i])) + uvarintLen(len(payload)) + len(payload)
-			}
+			size += uvarintLen(int(to[p][i])) + uvarintLen(len(payload)) + len(payload)
+			rest = next
 		}
 	}
 	// Grow rounds a capacity up to what the allocator really hands out, which keeps Bytes honest.
@@ -93,11 +86,9 @@ func Join(parts []Pane, to [][]int32) Pane {
 		scatter(out.values, part.values, to[p])
 		for rest := part.cells; len(rest) > 0; {
 			i, payload, next := nextCell(rest)
-			if rest = next; to[p][i] >= 0 {
-				out.cells = appendCell(out.cells, int(to[p][i]), payload)
-			}
+			out.cells = appendCell(out.cells, int(to[p][i]), payload)
+			rest = next
 		}
-		out.holes = out.holes.Union(part.holes)
 	}
 	return out
 }
@@ -123,7 +114,9 @@ var absentValues = slices.Repeat([]float64{table.Absent()}, 64)
 
 func absentColumn(n int) []float64 {
 	column := slices.Grow([]float64(nil), n)[:n]
-	fillAbsent(column)
+	for done := copy(column, absentValues); done < n; {
+		done += copy(column[done:], column[:done])
+	}
 	return column
 }
 

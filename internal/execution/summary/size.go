@@ -1,7 +1,6 @@
 package summary
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/axiomhq/hyperloglog"
@@ -32,20 +31,15 @@ type Size struct {
 	Times         []int64
 	// Census is empty but for TopK and BottomK.
 	Census Census
-	// Values samples the labels of the groups. Spread is that of the measured summary's SplitBy, if it has one.
-	Values Values `cbor:",omitempty"`
-	Spread Spread `cbor:",omitempty"`
-	// AgentDisk is the smallest disk budget of the agents that have the input, or 0 if none has said.
-	AgentDisk int64 `cbor:",omitempty"`
 }
 
 // Size measures the groups of b as those of one contributor. The caller knows the input, and fills in
-// Series, Samples and AgentSeries. spread names the label for Size.Spread, or is empty.
-func (b *Block) Size(spread string) Size {
+// Series, Samples and AgentSeries.
+func (b *Block) Size() Size {
 	if b.Len() == 0 {
 		return Size{}
 	}
-	distinct := newDistinct(b.Len())
+	distinct := hyperloglog.New()
 	var key []byte
 	for i := range b.Len() {
 		if key = append(key[:0], b.GroupKey(i)...); b.ranking != nil {
@@ -54,7 +48,6 @@ func (b *Block) Size(spread string) Size {
 		distinct.Insert(key)
 	}
 	size := Size{AgentGroups: int64(b.Len()), KeyBytes: int64(b.keys.bytes()/b.Len() - 3), Distinct: encodeDistinct(distinct)}
-	b.sizeValues(&size, spread)
 	if b.ranking != nil {
 		size.AgentGroups, size.Census = int64(distinct.Estimate()), b.census()
 	} else {
@@ -64,11 +57,7 @@ func (b *Block) Size(spread string) Size {
 }
 
 func (b *Block) sizeCells(size *Size) {
-	items := 0
-	for _, p := range b.panes {
-		items += len(p.cells)
-	}
-	cells, rollUp := newDistinct(items), newDistinct(items)
+	cells, rollUp := hyperloglog.New(), hyperloglog.New()
 	var n, bytes, buckets int64
 	for i, p := range b.panes {
 		if len(p.cells) == 0 {
@@ -155,8 +144,6 @@ func (m *SizeMerger) Add(o Size) {
 		KeyBytes: max(s.KeyBytes, o.KeyBytes), HistogramBytes: max(s.HistogramBytes, o.HistogramBytes),
 		HistogramBuckets: max(s.HistogramBuckets, o.HistogramBuckets), Undecided: s.Undecided || o.Undecided,
 		Times: slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Times, o.Times)))), Census: s.Census.merge(o.Census),
-		Values: s.Values.merge(o.Values), Spread: s.Spread.merge(o.Spread),
-		AgentDisk: min(cmp.Or(s.AgentDisk, o.AgentDisk), cmp.Or(o.AgentDisk, s.AgentDisk)),
 	}
 	m.distinct.add(o.Distinct)
 	m.cells.add(o.Cells)
@@ -166,7 +153,6 @@ func (m *SizeMerger) Add(o Size) {
 // Size returns the size over all that were added.
 func (m *SizeMerger) Size() Size {
 	s := m.counts
-	s.Values, s.Spread = Values(nil).merge(s.Values), s.Spread.trimmed()
 	s.Distinct, s.Cells, s.RollUp = m.distinct.encode(), m.cells.encode(), m.rollUp.encode()
 	return s
 }
@@ -201,18 +187,6 @@ func (u *union) encode() []byte {
 		return nil
 	}
 	return encodeDistinct(u.sketch)
-}
-
-// denseFrom is the number of items from which a sparse HyperLogLog, which sorts its list again and again, saves little
-// room and takes ten times as long.
-const denseFrom = 4096
-
-// newDistinct returns a HyperLogLog for about so many items.
-func newDistinct(items int) *hyperloglog.Sketch {
-	if items >= denseFrom {
-		return hyperloglog.NewNoSparse()
-	}
-	return hyperloglog.New()
 }
 
 func decodeDistinct(encoded []byte) *hyperloglog.Sketch {

@@ -71,8 +71,6 @@ type sums struct {
 	stripe     [][stripeRows]float64
 	term       histogram.FloatHistogram
 	adder      histogramAdder
-	// spoil, if set, is told of a group that is undecided at a time. Otherwise the whole pane is.
-	spoil func(group, at int)
 }
 
 func newSums(m *meter, counting bool, times int) *sums {
@@ -103,7 +101,7 @@ func (a *sums) reset() {
 	}
 }
 
-// addRun adds one series' values from a time on. It returns how many it took before one that leaves its group undecided.
+// addRun adds one series' values from a time on. It returns how many it took before one that leaves its pane undecided.
 func (a *sums) addRun(group, from int, values []float64) int {
 	row := a.row(group)[from:][:len(values)]
 	for i, v := range values {
@@ -205,9 +203,7 @@ func (a *sums) fill(panes []Pane, order []int32) {
 		for key := 0; key < len(order) && len(a.histograms) > 0; key++ {
 			if group := int(order[key]); a.hasHistogram(group, at) {
 				// Prometheus drops a group of both floats and histograms, and warns.
-				if key < len(p.values) && !table.IsAbsent(p.values[key]) && !a.confine(group, at) {
-					p.undecided = true
-				}
+				p.undecided = p.undecided || key < len(p.values) && !table.IsAbsent(p.values[key])
 				payload = a.adder.appendTotal(payload[:0], &a.histograms[group][at])
 				cells = appendCell(cells, key, payload)
 			}
@@ -218,14 +214,6 @@ func (a *sums) fill(panes []Pane, order []int32) {
 			p.cells = slices.Clone(cells)
 		}
 	}
-}
-
-// confine reports whether a group that is undecided leaves the rest of its pane decided.
-func (a *sums) confine(group, at int) bool {
-	if a.spoil != nil {
-		a.spoil(group, at)
-	}
-	return a.spoil != nil
 }
 
 // trimAbsent cuts the absent values off the end of a column.
@@ -261,7 +249,7 @@ func (a *sumsAt) merge(p Pane, m Mapping) bool {
 		}
 	}
 	for group, payload := range m.cells(p.cells) {
-		if merges := readHistogram(&varint.Reader{Rest: payload}, &a.term); !a.adder.add(a.histogramAt(group, a.at), &a.term, merges) && !a.confine(group, a.at) {
+		if merges := readHistogram(&varint.Reader{Rest: payload}, &a.term); !a.adder.add(a.histogramAt(group, a.at), &a.term, merges) {
 			return false
 		}
 	}

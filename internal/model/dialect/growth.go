@@ -35,19 +35,8 @@ func (p *Patterns) Add(pattern string) error {
 }
 
 // CheckPatterns takes every string in some texts of PromQL for a pattern. It must come before parsing, which compiles them.
-func CheckPatterns(texts ...string) error { return new(Patterns).addAll(texts) }
-
-// ParsedSize returns about how many bytes and instructions some texts of PromQL have together. Each takes 40 to 64 bytes once parsed.
-func ParsedSize(texts ...string) int {
+func CheckPatterns(texts ...string) error {
 	var patterns Patterns
-	_ = patterns.addAll(texts) // The size tells.
-	for _, text := range texts {
-		patterns.size += len(text)
-	}
-	return patterns.size
-}
-
-func (p *Patterns) addAll(texts []string) error {
 	for _, text := range texts {
 		lexer := parser.Lex(text)
 		for item := (parser.Item{Typ: parser.COMMENT}); item.Typ != parser.EOF && item.Typ != parser.ERROR; {
@@ -55,7 +44,7 @@ func (p *Patterns) addAll(texts []string) error {
 				continue
 			}
 			pattern, _ := strutil.Unquote(item.Val) // the parser reports any error
-			if err := p.Add(pattern); err != nil {
+			if err := patterns.Add(pattern); err != nil {
 				return err
 			}
 		}
@@ -132,17 +121,6 @@ func LabelGrowth(call *parser.Call) (text, copies int) {
 		copies = max(copies, repeats[stringArg(call, i)])
 	}
 	return len(stringArg(call, 1)) + len(stringArg(call, 2))*len(call.Args[3:]), copies
-}
-
-// Relabelling returns the label that a call of label_replace or label_join sets, and those that it reads.
-func Relabelling(call *parser.Call) (target string, sources []string) {
-	if call.Func.Name == "label_replace" {
-		return stringArg(call, 1), []string{stringArg(call, 3)}
-	}
-	for i := 3; i < len(call.Args); i++ {
-		sources = append(sources, stringArg(call, i))
-	}
-	return stringArg(call, 1), sources
 }
 
 func stringArg(call *parser.Call, i int) string {

@@ -46,7 +46,7 @@ func (s *settler) walk(node parser.Node) (sums Sums) {
 			return s.standIn(e)
 		}
 	case *parser.AggregateExpr:
-		if sums != NoSums || e.Op == parser.SUM || e.Op == parser.AVG || e.Op == parser.STDDEV || e.Op == parser.STDVAR {
+		if sums != NoSums || e.Op == parser.SUM || e.Op == parser.AVG {
 			sums = OverSeries
 		}
 		if !s.dry {

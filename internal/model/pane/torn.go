@@ -5,7 +5,7 @@ type Landing struct {
 	Spans Spans
 	// At is when they were stored. They reflect no write that was made later.
 	At int64
-	// Pull is the same for the summaries of a bundle that were evaluated together, and for no others. It is 0 if that is not known.
+	// Pull is the same for the summaries of a bundle that were evaluated together, and for no others.
 	Pull uint64
 }
 
@@ -29,15 +29,6 @@ func (c Coverage) held() (spans Spans) {
 	return spans
 }
 
-// Unconfirmed returns the panes that may reflect some of the writes since their AsOf and not others, because no round
-// has found them untouched since they landed.
-func (c Coverage) Unconfirmed() (spans Spans) {
-	for _, run := range c.Runs {
-		spans = spans.Union(run.Spans.Intersect(c.LandedSince(run.AsOf)))
-	}
-	return spans
-}
-
 // Torn returns the times at which the panes of two summaries may show half of one write: one has it, and the
 // other should have it too.
 //
@@ -52,7 +43,7 @@ func Torn(a, b Coverage) (torn Spans) {
 	}
 	for _, x := range a.Landings {
 		for _, y := range b.Landings {
-			if x.Pull == y.Pull && x.Pull != 0 {
+			if x.Pull == y.Pull {
 				torn = torn.Subtract(x.Spans.Intersect(y.Spans))
 			}
 		}

@@ -20,27 +20,17 @@ type Plan struct {
 	Version int `json:"version,omitempty"`
 	// SourceLabels are the labels that name a series' source, in order of preference.
 	SourceLabels SourceLabels `json:"source_labels"`
-	// Queries are those that an engine must know of: for their error targets, or the metrics that they record.
-	Queries []Query `json:"queries"`
+	Queries      []Query      `json:"queries"`
 	// Summaries are indexed by their Key.Summary.
 	Summaries []*Summary `json:"summaries"`
-	// Stepwise lets the panes of one query's plan, of generation 0, be evaluated in several spans of time.
-	// Without it a value may pair panes of different times, as with offset or @, which apart could show half a write.
-	Stepwise bool `json:"stepwise,omitempty"`
 }
 
-// Summary returns the summary or the partition with the given key, or nil if it is not part of p.
+// Summary returns the summary with the given key, or nil if it is not part of p.
 func (p *Plan) Summary(key pane.Key) *Summary {
 	if key.Generation != p.Generation || key.Summary < 0 || key.Summary >= len(p.Summaries) {
 		return nil
 	}
-	switch s := p.Summaries[key.Summary]; {
-	case key.Partition == 0:
-		return s
-	case s.Split() && key.Partition > 0 && key.Partition <= s.Partitions:
-		return s.Partition(key.Partition)
-	}
-	return nil
+	return p.Summaries[key.Summary]
 }
 
 // Reserved returns the most that p holds on one agent or aggregator, or on the given engine. A nil p holds nothing.
@@ -55,11 +45,7 @@ func (p *Plan) ReservedWithin(tier Tier, engine string, share int64) int64 {
 		return 0
 	}
 	var own, shared int64
-	summaries := slices.Values(p.Summaries)
-	if tier == Engine {
-		summaries = p.Held()
-	}
-	for s := range summaries {
+	for _, s := range p.Summaries {
 		if r := s.Reserved[tier]; tier != Engine || slices.Contains(s.Engines, engine) {
 			own, shared = own+r.Bytes, max(shared, r.Shared)
 		}
@@ -113,20 +99,6 @@ type Query struct {
 	Unplanned string `json:"unplanned,omitempty"`
 	// Skipped says why the expression could not be read. Such a query is reported, and served from raw.
 	Skipped string `json:"skipped,omitempty"`
-	// Copies is set on the first of several queries that differ only in the values of their matchers.
-	// CopyOf is set on the others: it counts the queries up to and including that first one.
-	Copies *Copies `json:"copies,omitempty"`
-	CopyOf int     `json:"copy_of,omitempty"`
-}
-
-// Copies is what a query and its copies need together.
-type Copies struct {
-	// Forms are the query's own, with each matcher that differs widened to all its values or left out.
-	Forms []Form `json:"forms"`
-	// Values counts the values of each label that those matchers are on.
-	Values map[string]int `json:"values,omitempty"`
-	// Distinct counts the different queries among them.
-	Distinct int `json:"distinct"`
 }
 
 // Form is one concrete expression of a query, and the requests that use it.

@@ -41,9 +41,3 @@ func (l SourceLabels) Of(series labels.Labels) Source {
 	}
 	return Unlabelled
 }
-
-// IsRuleOutput reports whether a series has a name that Prometheus keeps for rules: one with a colon, or that of alerts' states.
-func IsRuleOutput(series labels.Labels) bool {
-	name := series.Get("__name__")
-	return strings.Contains(name, ":") || name == "ALERTS" || name == "ALERTS_FOR_STATE"
-}

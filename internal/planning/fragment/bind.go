@@ -8,8 +8,10 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/promql/parser/posrange"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -41,8 +43,6 @@ type Binding struct {
 	Leaves []Leaf
 	// Raw is set if Expr still has real selectors.
 	Raw bool
-	// Agents is set if those are all served by asking only the agents that hold their series.
-	Agents bool
 	// Reason says why any part is raw, or why there are no leaves.
 	Reason string
 	// Target is the relative error that the answer may have.
@@ -57,24 +57,28 @@ type Leaf struct {
 	Timing
 	// Sums are those in the part of the query that the leaf helps to stand for.
 	Sums dialect.Sums
-	// site is that part. So is part, if the leaf alone stands for it, and input is then the need's.
-	site, part parser.Expr
-	input      *Input
 }
 
-// Only returns the part of the query that the leaf stands for, narrowed to the groups that pass a matcher. It returns nil if it cannot.
-func (l Leaf) Only(m *labels.Matcher) parser.Expr {
-	if l.part == nil || !l.Keeps(m.Name) || !l.input.Lifts(m.Name) {
-		return nil
+const leafPrefix = "__terrace_leaf_"
+
+// LeafIndex returns the index of the leaf that a selector of Binding.Expr stands for.
+func LeafIndex(matchers []*labels.Matcher) (int, bool) {
+	if len(matchers) != 1 || matchers[0].Name != model.MetricNameLabel || matchers[0].Type != labels.MatchEqual {
+		return 0, false
 	}
-	part := dialect.Clone(l.part)
-	parser.Inspect(part, func(node parser.Node, _ []parser.Node) error {
-		if e, ok := node.(*parser.VectorSelector); ok {
-			e.LabelMatchers = append(e.LabelMatchers, m)
-		}
-		return nil
-	})
-	return part
+	number, ok := strings.CutPrefix(matchers[0].Value, leafPrefix)
+	if !ok {
+		return 0, false
+	}
+	i, err := strconv.Atoi(number)
+	return i, err == nil && i >= 0
+}
+
+// leafSelector has no matcher but the name, so that absent() finds no labels in it.
+// It has the position of what it replaces, so that errors point at the user's text.
+func leafSelector(i int, at posrange.PositionRange) parser.Expr {
+	name := leafPrefix + strconv.Itoa(i)
+	return &parser.VectorSelector{Name: name, LabelMatchers: []*labels.Matcher{{Name: model.MetricNameLabel, Value: name}}, PosRange: at}
 }
 
 // Index finds the summaries of one plan. It is safe for concurrent use.
@@ -125,10 +129,7 @@ func NewIndex(p *plan.Plan) *Index {
 	return x
 }
 
-// Sources returns the plan's source labels.
-func (x *Index) Sources() plan.SourceLabels { return x.sources }
-
-// cheaper orders leaders first, and a roll-up before the summaries that it could be made from. Between others it is a guess.
+// cheaper orders a roll-up before the summaries that it could be made from. Between others it is a guess.
 func cheaper(a, b entry) int {
 	width := func(e entry) int {
 		if e.Without {
@@ -136,14 +137,7 @@ func cheaper(a, b entry) int {
 		}
 		return len(e.Labels)
 	}
-	stored := func(e entry) int {
-		if e.Leaders.Only() {
-			return 0
-		}
-		return 1
-	}
 	return cmp.Or(
-		cmp.Compare(stored(a), stored(b)),
 		cmp.Compare(width(a), width(b)),
 		cmp.Compare(len(b.summary.Input), len(a.summary.Input)), // More matchers select less.
 		cmp.Compare(a.summary.Reserved[plan.Engine].Groups, b.summary.Reserved[plan.Engine].Groups),
@@ -183,15 +177,6 @@ func targets(queries []plan.Query) map[string]float64 {
 
 // Bind replaces each fragment of expr that the plan has a summary for. It does not change expr.
 func (x *Index) Bind(expr parser.Expr, steps Steps) Binding {
-	b := x.bind(expr, steps)
-	if b.Raw && !Narrow(b.Expr) && !x.ReadsRecorded(b.Expr) && x.Finders(b.Expr) != nil {
-		_, err := Splitter{Sources: x.sources}.Split(b, steps)
-		b.Agents = err == nil
-	}
-	return b
-}
-
-func (x *Index) bind(expr parser.Expr, steps Steps) Binding {
 	b := binder{index: x, steps: steps, target: -1}
 	if err := screen(expr); err != nil {
 		return Binding{Expr: expr, Raw: true, Reason: err.Error(), Target: DefaultTarget}
@@ -225,8 +210,6 @@ type binder struct {
 	target float64
 	// forged is set if a real selector would pass for a leaf.
 	forged bool
-	// split is nil if leaves come from the plan.
-	split *splitter
 }
 
 // finalTarget lets a query that is not in the plan have the target of the summaries that it reads.
@@ -245,10 +228,7 @@ func (b *binder) finalTarget() float64 {
 
 // bind returns what stands for expr, and why some of it is raw.
 func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
-	if b.split.has(expr) {
-		return expr, nil
-	}
-	found, reason := b.ways(expr)
+	found, reason := ways(expr, b.index.sources)
 	if found != nil {
 		// A way whose summaries are too short is taken only if no other has the history.
 		var short parser.Expr
@@ -274,20 +254,23 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 		}
 	}
 	var inner error
-	outer, under, first := b.timing, b.under, len(b.leaves)
+	outer, under := b.timing, b.under
 	b.timing, b.under = outer.within(expr), under.within(expr)
 	bound, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
 		bound, err := b.bind(operand)
 		inner = cmp.Or(inner, err)
 		return bound
 	})
-	if b.under.finishedBy(expr, b.leaves[first:]) {
-		bound, b.leaves[first].part = dialect.Leaf(first, expr.PositionRange()), nil
-	}
 	b.timing, b.under = outer, under
 	if err != nil {
 		inner = err
-		b.forged = b.forged || dialect.Contains(expr, dialect.IsLeaf)
+		parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+			if selector, ok := node.(*parser.VectorSelector); ok {
+				_, isLeaf := LeafIndex(selector.LabelMatchers)
+				b.forged = b.forged || isLeaf
+			}
+			return nil
+		})
 	}
 	// The outermost missing summary is the most useful thing to name. Failing that, the innermost cause is.
 	if inner != nil && reason != nil && (found != nil || errors.Is(inner, errSelector)) {
@@ -306,10 +289,7 @@ func (b *binder) take(w Way, expr parser.Expr) (parser.Expr, *missing) {
 			b.leaves = b.leaves[:first]
 			return nil, miss
 		}
-		selectors[i], leaf.Sums = dialect.Leaf(len(b.leaves), expr.PositionRange()), dialect.SumsIn(expr)
-		if leaf.site = expr; w.above == nil {
-			leaf.part, leaf.input = expr, w.Fragments[i].Input
-		}
+		selectors[i], leaf.Sums = leafSelector(len(b.leaves), expr.PositionRange()), dialect.SumsIn(expr)
 		b.leaves = append(b.leaves, leaf)
 	}
 	if w.above == nil {
@@ -324,7 +304,7 @@ func (b *binder) back(timing Timing, before int64) int64 {
 }
 
 func (b *binder) tooShort(leaf Leaf) bool {
-	return b.split == nil && leaf.Summary.History < b.back(leaf.Timing, leaf.Offset+leaf.Window)
+	return leaf.Summary.History < b.back(leaf.Timing, leaf.Offset+leaf.Window)
 }
 
 // find returns the cheapest summary that has all the times asked for, or else the one that goes back furthest.
@@ -337,9 +317,6 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	}
 	if b.steps.RawRecorded && b.index.ReadsRecorded(need.Input.expr) {
 		return best, &missing{need: need, cause: ErrRecorded}
-	}
-	if b.split != nil {
-		return b.split.leaf(need, timing, b.steps)
 	}
 	back := b.back(timing, need.Offset+need.Window)
 	entries := b.index.shapes[need.Input.Shape]

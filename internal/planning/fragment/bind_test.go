@@ -76,7 +76,7 @@ func text(b Binding) string {
 		if leaf.Offset > 0 {
 			parts = append(parts, fmt.Sprint("back ", time.Duration(leaf.Offset)*time.Millisecond))
 		}
-		out = strings.Replace(out, fmt.Sprint("__terrace_leaf_", i), "<"+strings.Join(parts, " | ")+">", 1)
+		out = strings.Replace(out, fmt.Sprint(leafPrefix, i), "<"+strings.Join(parts, " | ")+">", 1)
 	}
 	return out
 }

@@ -3,11 +3,11 @@ package planner
 import "github.com/pellucid-freight/terrace/internal/model/plan"
 
 // bundle joins the summaries that one form of a query reads, and so on through the summaries that forms share.
-// One that is folded by aggregators takes calls of its own, and joins none.
+// One that is pulled in parts, or folded by aggregators, takes calls of its own and joins none.
 func (s *search) bundle(all []*kept) {
 	index := map[*candidate]*kept{}
 	for _, k := range all {
-		if at := k.placements[k.placed]; at.tier != plan.Aggregator && !k.rides {
+		if at := k.placements[k.placed]; at.parts <= 1 && at.tier != plan.Aggregator {
 			index[k.candidate], k.bundle = k, &[]*kept{k}
 		}
 	}
@@ -15,28 +15,13 @@ func (s *search) bundle(all []*kept) {
 	for _, d := range s.demands {
 		for _, u := range d.options[d.chosen].uses {
 			switch k, lead := index[u.candidate], first[d.form]; {
-			case k == nil || d.form == nil || u.aside:
+			case k == nil || d.form == nil:
 			case lead == nil:
 				first[d.form] = k
 			case lead.bundle != k.bundle:
 				for _, member := range *k.bundle {
 					member.bundle, *lead.bundle = lead.bundle, append(*lead.bundle, member)
 				}
-			}
-		}
-	}
-}
-
-// splitAlike gives the summaries of a bundle that are split by one label as many partitions as any of them has,
-// so that one engine can answer a request for one value.
-func (s *search) splitAlike(all []*kept) {
-	for _, k := range all {
-		if k.bundle == nil || k.load.split.held() == 1 {
-			continue
-		}
-		for _, other := range *k.bundle {
-			if split := other.load.split; split.apart && split.by == k.load.split.by && split.partitions < k.load.split.partitions {
-				other.load = s.model.loadAs(other.candidate, other.spec, other.placements[other.placed], growth, &k.load.split)
 			}
 		}
 	}

@@ -7,7 +7,6 @@
 package planner
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,9 +18,7 @@ import (
 
 // The limits of one plan.
 const (
-	// MaxQueries counts the copies of a query once, and MaxWithCopies counts them all.
-	MaxQueries    = 10_000
-	MaxWithCopies = 100_000
+	MaxQueries = 10_000
 	// MaxForms counts the forms of all queries, and MaxText the bytes of their expressions.
 	MaxForms = 50_000
 	MaxText  = 4 << 20
@@ -39,8 +36,7 @@ const repacks = 8
 
 // Plan plans all queries together, beside the running plan if there is one. It changes none of its arguments.
 func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Report {
-	t, queries = t.complete(), FoldCopies(queries)
-	t.Agents.Disk = cmp.Or(m.agentDisk, t.Agents.Disk)
+	t = t.complete()
 	if err := validate(queries); err != nil {
 		return &Report{Reason: err.Error(), Queries: unplanned(queries)}
 	}
@@ -63,8 +59,7 @@ func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Rep
 // place searches for a plan. If none fits, it returns the one that comes closest.
 func (p *problem) place(running *plan.Plan) (*search, []*kept, bool) {
 	p.model = newModel(&p.topology)
-	p.model.running = slices.ContainsFunc(p.candidates, func(c *candidate) bool { return c.measured.series > 0 })
-	s := newSearch(p, running)
+	s := newSearch(p, roomOf(&p.topology, running))
 	for range repacks {
 		if !s.solve() {
 			break
@@ -72,27 +67,17 @@ func (p *problem) place(running *plan.Plan) (*search, []*kept, bool) {
 		if all := s.kept(); s.pack(all) {
 			return s, all, true
 		}
-		tightest := s.tightest(engines)
-		s.room.of[engines][tightest] = 0.95 * s.used[engines][tightest]
+		s.room.bytes[engines] = 0.95 * s.memory[engines]
 	}
-	s.lower()
-	return s, s.kept(), false
+	all := s.kept()
+	return s, all, false
 }
 
 // validate refuses what no planning could mend. An expression that does not parse is only reported.
 func validate(queries []plan.Query) error {
-	if len(queries) > MaxWithCopies {
-		return fmt.Errorf("the plan has %d queries; the limit, with all copies, is %d", len(queries), MaxWithCopies)
-	}
-	for i, q := range queries {
-		if q.CopyOf < 0 || q.CopyOf > i || q.CopyOf > 0 && queries[q.CopyOf-1].Copies == nil {
-			return fmt.Errorf("query %q is marked as a copy of one that has none", q.Name)
-		}
-	}
-	queries = slices.DeleteFunc(slices.Clone(queries), func(q plan.Query) bool { return q.CopyOf > 0 })
 	var forms, text int
 	for _, q := range queries {
-		for _, form := range fragment.Forms(together(q)) {
+		for _, form := range fragment.Forms(q) {
 			forms, text = forms+1, text+len(form.Expr)
 		}
 	}
@@ -102,10 +87,10 @@ func validate(queries []plan.Query) error {
 	}
 	tokens := 0
 	for _, q := range queries {
-		if err := cmp.Or(validateQuery(q), validateQuery(together(q))); err != nil {
+		if err := validateQuery(q); err != nil {
 			return fmt.Errorf("query %q: %w", q.Name, err)
 		}
-		for _, form := range fragment.Forms(together(q)) {
+		for _, form := range fragment.Forms(q) {
 			n := dialect.Tokens(form.Expr)
 			if n > dialect.MaxTokens {
 				return fmt.Errorf("query %q has more than %d tokens; split it into several", q.Name, dialect.MaxTokens)

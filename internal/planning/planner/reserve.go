@@ -3,23 +3,67 @@ package planner
 import (
 	"cmp"
 	"math"
+	"regexp"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/planning/packing"
 )
+
+// generationShare is the part of a node's budget that one generation may reserve. Since none takes more, any
+// generation can be replaced. Twice that leaves an agent room to encode what it has built and to backfill, an
+// aggregator its cache of half its budget, and an engine a quarter for its caches and the panes that it is merging.
+var generationShare = perTier{1.0 / 4, 1.0 / 4, 3.0 / 8}
+
+const (
+	// Each copy of a summary pulls every shard's panes, and only saves some requests a hop. So there are more than
+	// two only while engines times shards is at most fewPulls, and in everywhereShare of an engine's spare room.
+	fewPulls        = 32
+	everywhereShare = 1.0 / 32
+)
+
+// room is the bytes that a new generation may reserve.
+type room struct {
+	// bytes is the room on one agent, on one aggregator and on all engines together.
+	bytes perTier
+	// engines has the room on each, and engine is the most that one summary can have on enough of them.
+	engines []float64
+	engine  float64
+}
+
+// heldBy returns what the running plan keeps from a new one on a node. Only engines store panes. A lower tier with no
+// room for both plans gives up the old one, so there it never takes more than its own share.
+func heldBy(running *plan.Plan, tier int, budget int64, engine string) int64 {
+	share := int64(generationShare[tier] * float64(budget))
+	held := running.ReservedWithin(tiers[tier], engine, share)
+	if tier != engines {
+		return min(held, share)
+	}
+	return held
+}
+
+func roomOf(t *Topology, running *plan.Plan) room {
+	free := func(tier int, budget int64, engine string) float64 {
+		share := generationShare[tier] * float64(budget)
+		return math.Floor(max(0, min(share, 2*share-float64(heldBy(running, tier, budget, engine)))))
+	}
+	r := room{bytes: perTier{free(agents, t.Agents.Memory, ""), free(aggregators, t.Aggregators.Memory, "")}}
+	for _, e := range t.Engines {
+		r.engines = append(r.engines, free(engines, e.Budget, e.ID))
+		r.bytes[engines] += r.engines[len(r.engines)-1]
+	}
+	if n := len(r.engines); n > 0 {
+		r.engine = slices.Sorted(slices.Values(r.engines))[max(n-2, 0)]
+	}
+	return r
+}
 
 // kept is an open candidate on its way to being a summary.
 type kept struct {
 	*candidate
-	// load is the candidate's, or that of another split.
-	load load
 	// queries are those that read it, in order.
 	queries []int
-	// engines has, for each unit in which it is held, indexes into the topology's engines.
-	engines [][]int
-	// cluster is that of plan.Summary.
-	cluster int
+	// engines are indexes into the topology's.
+	engines []int
 	// bundle is shared by the summaries that are evaluated together. It is nil if this one cannot be.
 	bundle *[]*kept
 }
@@ -32,7 +76,7 @@ func (s *search) kept() []*kept {
 		for _, u := range d.options[d.chosen].uses {
 			k := index[u.candidate]
 			if k == nil {
-				k = &kept{candidate: u.candidate, load: u.candidate.load}
+				k = &kept{candidate: u.candidate}
 				index[u.candidate], all = k, append(all, k)
 			}
 			if n := len(k.queries); n == 0 || k.queries[n-1] != d.query {
@@ -41,136 +85,167 @@ func (s *search) kept() []*kept {
 		}
 	}
 	s.bundle(all)
-	s.splitAlike(all)
 	return all
 }
 
-// pack gives each whole summary and each partition its engines, and reports whether all found room.
+// pack gives each summary its engines, and reports whether all found room. Summaries that belong together
+// share their engines if they fit there, and the largest such cluster goes first.
 func (s *search) pack(all []*kept) bool {
+	free := slices.Clone(s.room.engines)
 	// Whatever an engine does not set aside is its summaries' room to grow, so none is to be far fuller than the rest.
-	s.cluster(all, min(1, max(1.5*s.used[engines].ShareOf(s.room.of[engines]), 1.0/8)))
-	var units []packing.Unit
-	for _, k := range all {
-		k.engines = make([][]int, k.load.split.held())
-		for n := range k.engines {
-			// The one unit of a whole summary is its partition 0.
-			units = append(units, packing.Unit{Load: k.load.unit(), Cluster: packing.Cluster{Number: k.cluster, Partition: n + min(1, len(k.engines)-1)}})
-		}
-	}
-	nodes, index := make([]packing.Engine, len(s.topology.Engines)), map[string]int{}
-	for e, n := range s.topology.Engines {
-		nodes[e], index[n.ID] = EngineBeside(n, nil), e
-		nodes[e].Room = s.room.engines[e]
-	}
-	holders, fits := packing.Admit(units, nodes, s.topology.Shards)
-	for _, k := range all {
-		for n := range k.engines {
-			for _, id := range holders[0] {
-				k.engines[n] = append(k.engines[n], index[id])
+	limit := s.room.engine * min(1, max(1.5*s.memory[engines]/max(s.room.bytes[engines], 1), 1.0/8))
+	for _, cluster := range clusters(all, limit, s.room.engine) {
+		bytes := engineBytes(cluster)
+		chosen := s.emptiest(free, bytes)
+		for _, k := range cluster {
+			if k.engines = slices.Clone(chosen); chosen == nil {
+				if k.engines = s.emptiest(free, k.load.memory[engines]); k.engines == nil {
+					return false
+				}
 			}
-			holders = holders[1:]
+			for _, e := range k.engines {
+				free[e] -= k.load.memory[engines]
+			}
 		}
 	}
-	return fits
+	for e := range free {
+		if free[e] *= everywhereShare; len(free)*s.topology.Shards > fewPulls {
+			free[e] = 0
+		}
+	}
+	for _, k := range slices.SortedStableFunc(slices.Values(all), smaller) {
+		for e := range free {
+			if left := free[e] - k.load.memory[engines]; left >= 0 && !s.topology.Engines[e].Down && !slices.Contains(k.engines, e) {
+				free[e], k.engines = left, append(k.engines, e)
+			}
+		}
+		slices.Sort(k.engines)
+	}
+	return true
 }
 
-// cluster joins each bundle, as far as one engine has room. Up to about limit times an engine's room, it then joins the
-// summaries of one query, so that one engine can answer it, and those of one metric, so that agents evaluate them in one
-// scan. Only summaries that are split alike are joined, partition by partition.
-func (s *search) cluster(all []*kept, limit float64) {
+func smaller(a, b *kept) int { return cmp.Compare(a.load.memory[engines], b.load.memory[engines]) }
+
+func engineBytes(cluster []*kept) (bytes float64) {
+	for _, k := range cluster {
+		bytes += k.load.memory[engines]
+	}
+	return bytes
+}
+
+// clusters joins each bundle, as far as one engine has room. Up to about limit bytes, it then joins the summaries
+// of one query, so that one engine can answer it, and those of one metric, so that agents evaluate them in one
+// scan. The largest comes first.
+func clusters(all []*kept, limit, engine float64) [][]*kept {
 	type cluster struct {
 		members []*kept
-		each    usage
+		bytes   float64
 	}
-	type key struct {
-		split
-		bundle *[]*kept
-		query  int
-		metric string
-	}
-	of, first := map[*kept]*cluster{}, map[key]*kept{}
+	of := map[*kept]*cluster{}
 	for _, k := range all {
-		of[k] = &cluster{[]*kept{k}, k.load.unit()}
+		of[k] = &cluster{[]*kept{k}, k.load.memory[engines]}
 	}
-	join := func(with key, k *kept, limit float64) {
-		if k.load.split.held() > 1 {
-			with.split = k.load.split
-		}
-		first[with] = cmp.Or(first[with], k)
-		a, b := of[first[with]], of[k]
-		both := a.each
-		if both.Add(b.each, 1); a == b || both.ShareOf(s.room.engine) > limit {
+	join := func(first, k *kept, limit float64) {
+		a, b := of[first], of[k]
+		if a == b || a.bytes+b.bytes > limit {
 			return
 		}
-		a.members, a.each = append(a.members, b.members...), both
+		a.members, a.bytes = append(a.members, b.members...), a.bytes+b.bytes
 		for _, member := range b.members {
 			of[member] = a
 		}
 	}
 	for _, k := range all {
 		if k.bundle != nil {
-			join(key{bundle: k.bundle}, k, 1)
+			join((*k.bundle)[0], k, engine)
 		}
 	}
+	ofQuery, ofMetric := map[int]*kept{}, map[string]*kept{}
 	for _, k := range all {
 		for _, q := range k.queries {
-			join(key{query: q + 1}, k, 2*limit)
+			ofQuery[q] = cmp.Or(ofQuery[q], k)
+			join(ofQuery[q], k, 2*limit)
 		}
 	}
 	for _, k := range all {
-		join(key{metric: k.Input.Metric()}, k, limit)
+		metric := k.Input.Metric()
+		ofMetric[metric] = cmp.Or(ofMetric[metric], k)
+		join(ofMetric[metric], k, limit)
 	}
-	for i, k := range all {
+	var out [][]*kept
+	for _, k := range all {
 		if members := of[k].members; members[0] == k {
-			for _, member := range members {
-				member.cluster = i + 1
-			}
+			out = append(out, slices.SortedStableFunc(slices.Values(members), func(a, b *kept) int { return smaller(b, a) }))
 		}
 	}
+	slices.SortStableFunc(out, func(a, b []*kept) int { return cmp.Compare(engineBytes(b), engineBytes(a)) })
+	return out
 }
+
+// emptiest returns the engines for the copies of so many bytes, or nil if too few have room. Engines that
+// are up come first, then those of a machine that has no copy yet, and then those of such a region.
+func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
+	nodes := s.topology.Engines
+	rank := func(e int) int {
+		switch {
+		case nodes[e].Down:
+			return 3
+		case len(chosen) > 0 && machineOf(nodes[e]) == machineOf(nodes[chosen[0]]):
+			return 2
+		case len(chosen) > 0 && nodes[e].Region == nodes[chosen[0]].Region:
+			return 1
+		}
+		return 0
+	}
+	for range int(s.model.copies) {
+		best := -1
+		for e := range free {
+			if free[e] >= bytes && !slices.Contains(chosen, e) && (best < 0 || cmp.Or(cmp.Compare(rank(e), rank(best)), cmp.Compare(free[best], free[e])) < 0) {
+				best = e
+			}
+		}
+		if best < 0 {
+			return nil
+		}
+		chosen = append(chosen, best)
+	}
+	return chosen
+}
+
+var port = regexp.MustCompile(`:\d+/?$`)
+
+// machineOf names a node's machine: its address without the port. A node that has no address yet is on its own.
+func machineOf(n plan.Node) string { return port.ReplaceAllString(cmp.Or(n.URL, n.ID), "") }
 
 // own returns the bytes that are set aside for k on a tier. Half of what a guess was admitted with is left
 // to share, since some guesses will be too high and others too low.
 func (k *kept) own(tier int) float64 {
 	if k.unknown() {
-		return math.Floor(k.load.of[tier][memory] / 2)
+		return math.Floor(k.load.memory[tier] / 2)
 	}
-	return math.Floor(k.load.of[tier][memory])
+	return math.Floor(k.load.memory[tier])
 }
 
 // summaries returns the packed candidates with their reservations. If the plan fits, they share what is left
 // of each node's room.
 func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 	summaries := make([]*plan.Summary, len(all))
-	left, onEngine := perTier{s.room.of[agents][memory], s.room.of[aggregators][memory]}, slices.Clone(s.room.engines)
+	left, onEngine := s.room.bytes, slices.Clone(s.room.engines)
 	for _, k := range all {
 		left[agents] -= k.own(agents)
 		left[aggregators] -= k.own(aggregators)
-		for _, e := range slices.Concat(k.engines...) {
-			onEngine[e][memory] -= k.own(engines) / float64(len(k.engines))
+		for _, e := range k.engines {
+			onEngine[e] -= k.own(engines)
 		}
 	}
 	for i, k := range all {
-		at := k.placements[k.placed]
-		out := k.summary(k.spec, at)
-		out.Partitions, out.SplitBy, out.Scattered = k.load.split.partitions, k.load.split.by, k.load.scattered
-		if out.Partitions > 1 && at.parts <= 1 {
-			out.SplitAt = plan.Aggregator
+		out := k.summary(k.spec, k.placements[k.placed])
+		out.Reserved, left[engines] = map[plan.Tier]plan.Reservation{}, s.room.bytes[engines]
+		for _, e := range k.engines {
+			out.Engines, left[engines] = append(out.Engines, s.topology.Engines[e].ID), min(left[engines], onEngine[e])
 		}
-		out.Reserved, left[engines] = map[plan.Tier]plan.Reservation{}, s.room.of[engines][memory]
-		holders := make([][]string, len(k.engines))
-		for n, on := range k.engines {
-			for _, e := range on {
-				holders[n], left[engines] = append(holders[n], s.topology.Engines[e].ID), min(left[engines], onEngine[e][memory])
-			}
-		}
-		out.Cluster = k.cluster
-		out.SetHolders(holders)
 		for t, tier := range tiers {
-			r := plan.Reservation{Groups: int(whole(k.load.groups[t])), Bytes: whole(k.own(t)), Disk: int64(k.load.of[t][disk])}
-			if t == engines {
-				r.Cores, r.Traffic = k.load.of[t][cores], k.load.of[t][traffic]
-			}
+			r := plan.Reservation{Groups: int(whole(k.load.groups[t])), Bytes: whole(k.own(t))}
 			if fits {
 				r.Shared = whole(max(left[t], 0))
 			}
@@ -179,6 +254,5 @@ func (s *search) summaries(all []*kept, fits bool) []*plan.Summary {
 		summaries[i] = out
 	}
 	nameBundles(all, summaries)
-	nameTwins(all, summaries)
 	return summaries
 }

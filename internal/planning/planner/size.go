@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -18,31 +17,27 @@ type Measured struct {
 	sizes map[string]cardinality
 	// crossed has the summaries with a join on named labels that some agent could not decide.
 	crossed map[string]bool
-	values  map[string]summary.Values
-	spreads map[string]summary.Spread
-	// agentDisk is that of summary.Size, over all summaries.
-	agentDisk int64
 }
 
 // Candidates returns every summary that a plan for the queries might keep, for agents to measure.
 // It returns none for queries that Plan would refuse to read.
 func Candidates(queries []plan.Query, sources plan.SourceLabels) []*plan.Summary {
-	if queries = FoldCopies(queries); validate(queries) != nil {
+	if validate(queries) != nil {
 		return nil
 	}
 	p := newProblem(queries, Topology{SourceLabels: sources}.complete(), Measured{})
-	distinct := slices.DeleteFunc(p.candidates, func(c *candidate) bool { return c.whole != nil || c.recent })
+	distinct := slices.DeleteFunc(p.candidates, func(c *candidate) bool { return c.whole != nil })
 	summaries := make([]*plan.Summary, len(distinct))
 	for i, c := range distinct {
 		summaries[i] = c.summary(c.first, onAgents)
-		summaries[i].Key.Summary, summaries[i].SplitBy = i, c.holds
+		summaries[i].Key.Summary = i
 	}
 	return summaries
 }
 
 // NewMeasured pairs the result of Candidates with the size of each, over the whole cluster.
 func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
-	m := Measured{sizes: map[string]cardinality{}, crossed: map[string]bool{}, values: map[string]summary.Values{}, spreads: map[string]summary.Spread{}}
+	m := Measured{sizes: map[string]cardinality{}, crossed: map[string]bool{}}
 	for i, s := range candidates[:min(len(candidates), len(sizes))] {
 		size := sizes[i]
 		c := cardinality{
@@ -58,10 +53,6 @@ func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
 		}
 		id := identity(s.Kind, s.Grouping, s.Input)
 		m.sizes[id], m.crossed[id] = c, s.Local != nil && size.Undecided
-		if m.spreads[id] = size.Spread; len(size.Values) > 0 {
-			m.values[id] = size.Values
-		}
-		m.agentDisk = min(cmp.Or(m.agentDisk, size.AgentDisk), cmp.Or(size.AgentDisk, m.agentDisk))
 	}
 	return m
 }
@@ -148,8 +139,7 @@ func (t *Topology) perSource(f *fragment.Fragment) bool {
 
 // assume guesses the size of f from the names of its labels. Labels go together more often than not,
 // so further ones double the groups and do not multiply them by all their values.
-// values has the number of values of further labels.
-func (t *Topology) assume(f *fragment.Fragment, native bool, values map[string]int) cardinality {
+func (t *Topology) assume(f *fragment.Fragment, native bool) cardinality {
 	c := cardinality{groups: 1, agentGroups: 1, rate: rateAssumed, keyBytes: labelBytes * float64(len(f.Labels))}
 	names, unknown, buckets := f.Labels, 0, 1.0
 	if f.Without || f.Kind == plan.Series {
@@ -168,10 +158,10 @@ func (t *Topology) assume(f *fragment.Fragment, native bool, values map[string]i
 	sourcesEach := math.Ceil(float64(t.Sources) / float64(t.Agents.Count))
 	narrow, perSource, named := t.narrow(), t.perSource(f), false
 	for _, name := range names {
-		n := max(t.Labels[name], values[name])
+		n, known := t.Labels[name]
 		switch {
 		case name == labels.BucketLabel:
-		case n > 0:
+		case known:
 			c.groups *= float64(n)
 			c.agentGroups *= min(float64(n), firstLabelOnAgent)
 			named, perSource = true, perSource && !slices.Contains(narrow, name)
@@ -193,9 +183,6 @@ func (t *Topology) assume(f *fragment.Fragment, native bool, values map[string]i
 		more *= buckets
 	}
 	c.groups, c.agentGroups = c.groups*more, c.agentGroups*more
-	if perSource { // A pod has one service and one region, not every one.
-		c.groups = min(c.groups, c.agentGroups*float64(t.Agents.Count))
-	}
 	c.agentSeries = seriesAssumed * buckets * sourcesEach
 	if native && f.Kind == plan.Sum && buckets == 1 {
 		c.histogramBytes = histogramAssumed

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/textfile"
-	"github.com/pellucid-freight/terrace/internal/storage/columns"
 )
 
 // The default summary memory of one node.
@@ -21,18 +19,6 @@ const (
 	DefaultAggregatorMemory = 2 << 30
 	DefaultEngineMemory     = 12 << 30
 )
-
-// What a node is taken to have unless it says otherwise. An agent's disk is that for samples past its first two days.
-const (
-	DefaultAgentDisk = 4 << 30
-	defaultLinkMbits = 1000
-)
-
-var defaults = [len(tiers)]Nodes{
-	agents:      {Count: 40_000, Memory: DefaultAgentMemory, Disk: DefaultAgentDisk, Cores: 2, LinkMbits: defaultLinkMbits},
-	aggregators: {Count: 160, Memory: DefaultAggregatorMemory, Cores: 4, LinkMbits: defaultLinkMbits},
-	engines:     {Count: 12, Memory: DefaultEngineMemory, Disk: columns.DefaultDiskBytes, Cores: 8, LinkMbits: defaultLinkMbits},
-}
 
 // Limits of a topology file.
 const (
@@ -48,94 +34,80 @@ type Topology struct {
 	Engines []plan.Node
 	// Shards and Sources count the whole cluster's. Zero means one an aggregator, and one an agent.
 	Shards, Sources int
-	// Regions counts those that have shards. Zero means 1.
-	Regions      int
-	SourceLabels plan.SourceLabels
+	SourceLabels    plan.SourceLabels
 	// Labels has the number of values that some labels are known to take.
 	Labels map[string]int
 }
 
-// Nodes is a tier of like nodes, each with what the smallest has. Memory is for summaries. Zero stands for the default.
+// Nodes is a tier of like nodes. Memory is the summary memory of the smallest, in bytes.
 type Nodes struct {
-	Count            int
-	Memory, Disk     int64
-	Cores, LinkMbits int
+	Count  int
+	Memory int64
 }
 
-// or fills in what n lacks, but for its count.
-func (n Nodes) or(o Nodes) Nodes {
-	return Nodes{
-		max(n.Count, 1), cmp.Or(max(n.Memory, 0), o.Memory), cmp.Or(max(n.Disk, 0), o.Disk),
-		cmp.Or(max(n.Cores, 0), o.Cores), cmp.Or(max(n.LinkMbits, 0), o.LinkMbits),
-	}
-}
-
-func nodesLike(n plan.Node) Nodes { return Nodes{1, n.Budget, n.Disk, n.Cores, n.LinkMbits} }
-
-func (n Nodes) describe(node *plan.Node) {
-	node.Budget, node.Disk, node.Cores, node.LinkMbits = n.Memory, n.Disk, n.Cores, n.LinkMbits
-}
-
-// DefaultTopology returns the fleet that Terrace is designed for: 40,000 agents, 160 aggregators and 12 engines, in four regions.
+// DefaultTopology returns the fleet that Terrace is designed for: 40,000 agents, 160 aggregators and 12 engines.
 func DefaultTopology() Topology {
 	return Topology{
-		Agents: defaults[agents], Aggregators: defaults[aggregators], Engines: defaults[engines].engines(),
-		Regions: 4, SourceLabels: plan.DefaultSourceLabels(),
+		Agents:       Nodes{40_000, DefaultAgentMemory},
+		Aggregators:  Nodes{160, DefaultAggregatorMemory},
+		Engines:      likeEngines(12, DefaultEngineMemory),
+		SourceLabels: plan.DefaultSourceLabels(),
 	}
 }
 
-func (n Nodes) engines() []plan.Node {
-	all := make([]plan.Node, n.Count)
-	for i := range all {
-		all[i] = plan.Node{ID: "engine-" + strconv.Itoa(i), Tier: plan.Engine}
-		n.or(defaults[engines]).describe(&all[i])
+func likeEngines(count int, memory int64) []plan.Node {
+	engines := make([]plan.Node, count)
+	for i := range engines {
+		engines[i] = plan.Node{ID: "engine-" + strconv.Itoa(i), Tier: plan.Engine, Budget: memory}
 	}
-	return all
+	return engines
 }
 
 // TopologyOf describes a running cluster, less its draining nodes. The catalog does not list agents,
 // so the caller gives their number and the smallest of their budgets, or 0 for the default.
-func TopologyOf(c *plan.Catalog, agentCount int, agentBudget int64) Topology {
-	t := Topology{Agents: Nodes{Count: agentCount, Memory: agentBudget}, Shards: len(c.Shards), SourceLabels: c.SourceLabels}
-	regions := map[string]bool{}
-	for _, s := range c.Shards {
-		regions[s.Region] = true
-	}
-	t.Regions = len(regions)
-	var middle []plan.Node
+func TopologyOf(c *plan.Catalog, agents int, agentBudget int64) Topology {
+	t := Topology{Agents: Nodes{agents, agentBudget}, Shards: len(c.Shards), SourceLabels: c.SourceLabels}
+	var aggregators []plan.Node
 	for _, n := range c.Nodes {
 		switch {
 		case n.Draining:
 		case n.Tier == plan.Engine:
 			t.Engines = append(t.Engines, n)
 		case n.Tier == plan.Aggregator:
-			middle = append(middle, n)
+			aggregators = append(aggregators, n)
 		}
 	}
 	// One that is down still counts, since plans allow for a failure, but its budget limits nothing while another is up.
-	t.Aggregators.Count = len(middle)
-	if slices.ContainsFunc(middle, func(n plan.Node) bool { return !n.Down }) {
-		middle = slices.DeleteFunc(middle, func(n plan.Node) bool { return n.Down })
+	t.Aggregators.Count = len(aggregators)
+	if slices.ContainsFunc(aggregators, func(n plan.Node) bool { return !n.Down }) {
+		aggregators = slices.DeleteFunc(aggregators, func(n plan.Node) bool { return n.Down })
 	}
-	for _, node := range middle {
-		n := nodesLike(node).or(defaults[aggregators])
-		least := t.Aggregators.or(n)
-		least.Memory, least.Cores, least.LinkMbits = min(least.Memory, n.Memory), min(least.Cores, n.Cores), min(least.LinkMbits, n.LinkMbits)
-		t.Aggregators = least
+	for i, n := range aggregators {
+		if i == 0 || n.Budget < t.Aggregators.Memory {
+			t.Aggregators.Memory = n.Budget
+		}
 	}
 	return t.complete()
 }
 
 // complete fills in what is zero. Agents and aggregators that have yet to join get the default budgets.
 func (t Topology) complete() Topology {
-	t.Agents, t.Aggregators, t.Engines = t.Agents.or(defaults[agents]), t.Aggregators.or(defaults[aggregators]), slices.Clone(t.Engines)
-	for i, e := range t.Engines {
-		nodesLike(e).or(defaults[engines]).describe(&t.Engines[i])
+	fill := func(n *Nodes, memory int64) {
+		if n.Count = max(n.Count, 1); n.Memory <= 0 {
+			n.Memory = memory
+		}
+	}
+	fill(&t.Agents, DefaultAgentMemory)
+	fill(&t.Aggregators, DefaultAggregatorMemory)
+	t.Engines = slices.Clone(t.Engines)
+	for i := range t.Engines {
+		if t.Engines[i].Budget <= 0 {
+			t.Engines[i].Budget = DefaultEngineMemory
+		}
 	}
 	if t.Shards <= 0 {
 		t.Shards = t.Aggregators.Count
 	}
-	t.Regions = min(max(t.Regions, 1), t.Shards)
 	if t.Sources <= 0 {
 		t.Sources = t.Agents.Count
 	}
@@ -150,22 +122,14 @@ type topologyFile struct {
 	Aggregators  tierKeys                  `yaml:"aggregators"`
 	Engines      tierKeys                  `yaml:"engines"`
 	Shards       textfile.Count            `yaml:"shards"`
-	Regions      textfile.Count            `yaml:"regions"`
 	Sources      textfile.Count            `yaml:"sources"`
 	SourceLabels []string                  `yaml:"source_labels"`
 	Labels       map[string]textfile.Count `yaml:"labels"`
 }
 
 type tierKeys struct {
-	Count     textfile.Count    `yaml:"count"`
-	Memory    textfile.ByteSize `yaml:"memory"`
-	Disk      textfile.ByteSize `yaml:"disk"`
-	Cores     textfile.Count    `yaml:"cores"`
-	LinkMbits textfile.Count    `yaml:"link_mbits"`
-}
-
-func (k tierKeys) nodes() Nodes {
-	return Nodes{int(k.Count), int64(k.Memory), int64(k.Disk), int(k.Cores), int(k.LinkMbits)}
+	Count  textfile.Count    `yaml:"count"`
+	Memory textfile.ByteSize `yaml:"memory"`
 }
 
 // ReadTopology reads a topology file. What it leaves out is as in DefaultTopology.
@@ -184,11 +148,12 @@ func ReadTopology(path string) (Topology, error) {
 func parseTopology(text []byte) (Topology, error) {
 	t := DefaultTopology()
 	f := topologyFile{
-		Agents: tierKeys{Count: textfile.Count(t.Agents.Count)}, Aggregators: tierKeys{Count: textfile.Count(t.Aggregators.Count)},
-		Engines: tierKeys{Count: textfile.Count(len(t.Engines))}, Regions: textfile.Count(t.Regions),
+		Agents:      tierKeys{textfile.Count(t.Agents.Count), DefaultAgentMemory},
+		Aggregators: tierKeys{textfile.Count(t.Aggregators.Count), DefaultAggregatorMemory},
+		Engines:     tierKeys{textfile.Count(len(t.Engines)), DefaultEngineMemory},
 	}
 	if err := textfile.DecodeYAML(bytes.NewReader(text), &f); err != nil {
-		return t, fmt.Errorf("%w; the keys are agents, aggregators and engines, each with count, memory, disk, cores and link_mbits, and shards, regions, sources, source_labels and labels", err)
+		return t, fmt.Errorf("%w; the keys are agents, aggregators and engines, each with count and memory, and shards, sources, source_labels and labels", err)
 	}
 	var problems []error
 	within := func(key string, n, least, most textfile.Count) {
@@ -200,11 +165,6 @@ func parseTopology(text []byte) (Topology, error) {
 	within("aggregators.count", f.Aggregators.Count, 1, maxNodes)
 	within("engines.count", f.Engines.Count, 1, maxEngines)
 	within("shards", f.Shards, 0, maxNodes)
-	within("regions", f.Regions, 1, maxNodes)
-	for tier, keys := range []tierKeys{f.Agents, f.Aggregators, f.Engines} {
-		within(string(tiers[tier])+"s.cores", keys.Cores, 0, maxNodes)
-		within(string(tiers[tier])+"s.link_mbits", keys.LinkMbits, 0, maxNodes)
-	}
 	within("sources", f.Sources, 0, maxCardinality)
 	var labels map[string]int
 	if len(f.Labels) > 0 {
@@ -221,10 +181,9 @@ func parseTopology(text []byte) (Topology, error) {
 		return t, errors.Join(problems...)
 	}
 	return Topology{
-		Agents:       f.Agents.nodes(),
-		Aggregators:  f.Aggregators.nodes(),
-		Engines:      f.Engines.nodes().engines(),
-		Regions:      int(f.Regions),
+		Agents:       Nodes{int(f.Agents.Count), int64(f.Agents.Memory)},
+		Aggregators:  Nodes{int(f.Aggregators.Count), int64(f.Aggregators.Memory)},
+		Engines:      likeEngines(int(f.Engines.Count), int64(f.Engines.Memory)),
 		Shards:       int(f.Shards),
 		Sources:      int(f.Sources),
 		SourceLabels: f.SourceLabels,

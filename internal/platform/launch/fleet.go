@@ -1,8 +1,6 @@
 package launch
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -104,23 +102,6 @@ func (m *Member) publicURL(schemes schemes) string {
 	return schemes.of(m.keys().WebConfig) + join(host, m.ports()[0])
 }
 
-// errOpen refuses a port that would take queries or writes from the whole network, unless the description says so.
-var errOpen = errors.New("would answer whoever reaches it; give the role a web_config with passwords or client certificates, or web_config: " + os.DevNull + " to leave it open")
-
-// checkExposure fails if the node serves or takes samples beyond loopback, and nobody has chosen how that is guarded.
-func (m *Member) checkExposure(healthOnly bool) error {
-	keys := m.keys()
-	_, host := m.public()
-	chosen := cmp.Or(keys.WebConfig, keys.Flags["web-config"], keys.Flags["web_config"]) != ""
-	if chosen || healthOnly || wire.IsLoopback(host) || m.Role == wire.Aggregator || m.Role == wire.Controller {
-		return nil
-	}
-	return fmt.Errorf("roles.%s has expose and no web_config, so %s %w", m.Role, m.ID, errOpen)
-}
-
-// guarded reports whether the node has a web configuration that may say something.
-func (m *Member) guarded() bool { return m.keys().WebConfig != "" && m.keys().WebConfig != os.DevNull }
-
 // peerURL returns where other nodes reach this one.
 func (m *Member) peerURL(secure bool) string {
 	if secure {
@@ -177,19 +158,10 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		controllers = append(controllers, c.peerURL(secure))
 		replicas = append(replicas, c.ID+"="+scheme+join(c.machine.address, c.ports()[2]))
 	}
-	aggregators := map[string]int{}
-	for _, a := range f.WithRole(wire.Aggregator) {
-		aggregators[a.machine.keys.Region]++
-	}
 	raws := f.WithRole(wire.Raw)
 	processes := Describe(machine.Members)
 	for i, m := range machine.Members {
 		p, keys, ports := processes[i], m.keys(), m.ports()
-		// The raw store's query API would be a way around the engines' passwords, and their file may not be on this machine.
-		healthOnly := m.Role == wire.Raw && keys.WebConfig == "" && slices.ContainsFunc(f.WithRole(wire.Engine), (*Member).guarded)
-		if err := m.checkExposure(healthOnly); err != nil {
-			return nil, err
-		}
 		bind, _ := m.public()
 		p.lay(dir, join(bind, ports[0]))
 		p.flag("advertise", m.peerURL(secure))
@@ -201,7 +173,8 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		}
 		switch m.Role {
 		case wire.Raw:
-			if healthOnly {
+			// Its query API would be a way around the engines' passwords, and their file may not be on this machine.
+			if keys.WebConfig == "" && slices.ContainsFunc(f.WithRole(wire.Engine), func(e *Member) bool { return e.keys().WebConfig != "" }) {
 				p.flag("health-only", "true")
 			}
 		case wire.Controller:
@@ -211,7 +184,6 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			}
 			p.flag("replica-url", scheme+join(host, ports[2]))
 			p.flag("cluster", strings.Join(replicas, ","))
-			p.flag("aggregators", aggregatorsFlag(aggregators))
 			p.flag("source-labels", strings.Join(f.SourceLabels, ","))
 		default:
 			// Each node asks another replica first, which spreads the handshakes and reads.
@@ -234,13 +206,4 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		}
 	}
 	return processes, os.MkdirAll(filepath.Join(dir, "logs"), 0o750)
-}
-
-// aggregatorsFlag tells a controller how many aggregators each region will have, whenever they start.
-func aggregatorsFlag(byRegion map[string]int) string {
-	var entries []string
-	for _, region := range slices.Sorted(maps.Keys(byRegion)) {
-		entries = append(entries, fmt.Sprintf("%s=%d", strings.ReplaceAll(region, ",", `\,`), byRegion[region]))
-	}
-	return strings.Join(entries, ",")
 }

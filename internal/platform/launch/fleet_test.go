@@ -1,7 +1,6 @@
 package launch
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -18,7 +17,7 @@ raw_store:
   tenant: team-7
   http_config: raw.yaml
 roles:
-  engine: {expose: true, web_config: /dev/null}
+  engine: {expose: true}
   agent: {memory: 32MiB, flags: {log_level: warn}}
 machines:
   - name: core-{a,b,c}
@@ -75,31 +74,6 @@ func TestTheRawStoreIsNoWayAroundTheEnginesPasswords(t *testing.T) {
 	}
 }
 
-func TestNoPortIsOpenToTheNetworkByAccident(t *testing.T) {
-	for _, c := range []struct {
-		roles, address string
-		refused        bool
-	}{
-		{roles: "{engine: {expose: true}}", address: "10.0.0.1", refused: true},
-		{roles: "{agent: {expose: true}}", address: "core", refused: true},
-		{roles: "{raw: {expose: true}}", address: "10.0.0.1", refused: true},
-		{roles: "{raw: {expose: true}, engine: {web_config: /dev/null}}", address: "10.0.0.1", refused: true},
-		{roles: "{raw: {expose: true}, engine: {web_config: w.yaml}}", address: "10.0.0.1"},
-		{roles: "{engine: {expose: true, web_config: w.yaml}}", address: "10.0.0.1"},
-		{roles: "{engine: {expose: true, web_config: /dev/null}}", address: "10.0.0.1"},
-		{roles: "{aggregator: {expose: true}, controller: {expose: true}}", address: "10.0.0.1"},
-		{roles: "{engine: {expose: true}}", address: "127.0.0.2"},
-	} {
-		fleet, err := parseFleet(strings.NewReader("roles: "+c.roles+"\nmachines: [{name: a, address: "+c.address+", run: {raw: 1, controller: 1, aggregator: 1, engine: 1, agent: 1}}]"), "/")
-		require.NoError(t, err)
-		if _, err = fleet.Processes(fleet.Machines[0], t.TempDir(), "/certs"); c.refused {
-			require.ErrorIs(t, err, errOpen, c.roles)
-		} else {
-			require.NoError(t, err, c.roles)
-		}
-	}
-}
-
 func TestBadFleets(t *testing.T) {
 	for _, c := range [][3]string{
 		{"region:", "regoin:", `line 15: unknown key "regoin"`},
@@ -138,9 +112,6 @@ func FuzzFleet(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		if fleet, err := parseFleet(strings.NewReader(text), dir); err == nil {
 			processes, err := fleet.Processes(fleet.Machines[0], dir, dir)
-			if errors.Is(err, errOpen) {
-				return
-			}
 			require.NoError(t, err)
 			require.NotEmpty(t, processes)
 		}

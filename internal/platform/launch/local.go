@@ -30,9 +30,6 @@ type Local struct {
 	Raw rawclient.Config
 	// Memory has the budget, and MaxMemory the ceiling, of each role that does not take its default.
 	Memory, MaxMemory map[wire.Role]string
-	// AgentQueryCores is empty for the default.
-	AgentQueryCores string
-	EngineDisk      string
 	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for those that take writes or queries.
 	Certs, WebConfig string
 	// Retention, if set, is how long the raw store keeps samples. ReplaceStore is the controllers' flag.
@@ -51,14 +48,9 @@ func SavedSettings(dir string) (Settings, error) {
 	return saved.Settings, err
 }
 
-// RawID is the id of a local cluster's embedded store. A node's id also names its folder.
-const RawID = "raw"
-
-// ControllerIDs returns the ids of a local cluster's controllers.
-func ControllerIDs() []string { return []string{"controller-0", "controller-1", "controller-2"} }
-
 const (
-	layoutFile = "cluster.json"
+	controllers = 3
+	layoutFile  = "cluster.json"
 	// layoutVersion is the one that is written. Version 1 has no Settings.
 	layoutVersion = 2
 )
@@ -103,11 +95,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		}
 		p = &Process{Role: role, ID: id, URL: known.of(webConfig) + address}
 		p.lay(l.Dir, address)
-		if p.flag("memory", l.Memory[role]); role == wire.Engine {
-			p.flag("disk", l.EngineDisk)
-		} else if role == wire.Agent {
-			p.flag("query-cores", l.AgentQueryCores)
-		}
+		p.flag("memory", l.Memory[role])
 		p.flag("max-memory", l.MaxMemory[role])
 		p.flag("web-config", webConfig)
 		if l.Certs != "" {
@@ -124,19 +112,19 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		retention = l.Retention.String()
 	}
 	if rawURL = l.Raw.URL; rawURL == "" {
-		raw, peerURL := add(wire.Raw, RawID, 0)
+		raw, peerURL := add(wire.Raw, "raw", 0)
 		raw.flag("retention", retention)
 		rawURL, l.Raw.URL = raw.URL, peerURL
 	}
 	var replicas, controllerURLs []string
-	for _, id := range ControllerIDs() {
+	for i := range controllers {
+		id := fmt.Sprintf("controller-%d", i)
 		replicas = append(replicas, id+"="+scheme+ports.reserve(id+"/replica", 0))
 	}
 	for _, replica := range replicas {
 		id, _, _ := strings.Cut(replica, "=")
 		p, peerURL := add(wire.Controller, id, 0)
 		p.flag("cluster", strings.Join(replicas, ","))
-		p.flag("aggregators", aggregatorsFlag(map[string]int{"": saved.Aggregators}))
 		p.flag("raw-retention", retention)
 		p.flag("replace-store", l.ReplaceStore)
 		controllerURLs = append(controllerURLs, peerURL)

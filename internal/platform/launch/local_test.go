@@ -20,7 +20,7 @@ func TestALayoutWithoutSettingsDoesNotStartAnEmptyStore(t *testing.T) {
 	local.Raw = rawclient.Config{URL: "http://127.0.0.1:1"}
 	processes, _, err := local.Processes()
 	require.NoError(t, err)
-	require.Len(t, processes, len(ControllerIDs())+5+1+1)
+	require.Len(t, processes, controllers+5+1+1)
 	saved, err := SavedSettings(local.Dir)
 	require.NoError(t, err)
 	require.Equal(t, local.Settings, saved)

@@ -10,7 +10,6 @@ import (
 	"net/http/pprof"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,8 +67,6 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 	n := &Node{
 		ID:         cfg.ID,
 		Region:     cfg.Region,
-		Cores:      runtime.GOMAXPROCS(0),
-		LinkMbits:  int(cfg.LinkMbits),
 		Dir:        cfg.Data,
 		URL:        ports.url,
 		Public:     mux,
@@ -77,15 +74,13 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		Credential: credential,
 		Log:        cfg.logger().With("role", role, "id", cfg.ID),
 		Metrics:    metrics,
+		started:    make(chan struct{}),
 	}
 	if cfg.MaxMemory > 0 {
 		measuring, stop := context.WithCancel(context.WithoutCancel(ctx))
 		defer stop()
 		n.Memory = memory.ForProcess(measuring, int64(cfg.MaxMemory))
 		registerMemory(metrics, n.Memory)
-		if role == wire.Aggregator || role == wire.Engine {
-			memory.LeaveRoom(measuring, int64(cfg.MaxMemory))
-		}
 	}
 	n.Transport = Transport(role, credential, n.Memory)
 	slog.SetDefault(n.Log) // for package guard, which runs where no logger reaches
@@ -114,7 +109,11 @@ func Run(ctx context.Context, role wire.Role, cfg Config, run func(context.Conte
 		go stopWithSupervisor(func() { stop(nil) })
 		go n.tellSupervisor(ctx)
 	}
-	n.held, n.endHold = context.WithCancel(ctx)
+	if role == wire.Engine {
+		go n.endHold(ctx)
+	} else {
+		close(n.started)
+	}
 	ports.serve(n, role, cfg, stop)
 
 	// Requests drain while the role still runs, so that a write under way is acknowledged or refused cleanly.

@@ -25,9 +25,8 @@ import (
 
 const (
 	// callTimeout is how long a caller waits for a controller that is not known to be slow.
-	callTimeout    = 3 * time.Second
-	pollEvery      = time.Second
-	vouchAlsoAfter = 50 * time.Millisecond
+	callTimeout = 3 * time.Second
+	pollEvery   = time.Second
 	// Polls are quicker while a generation is staged, since users are waiting for it.
 	stagedPollEvery = 250 * time.Millisecond
 )
@@ -53,8 +52,6 @@ type Follower struct {
 	// fetched is set once the plans are the controller's own. The saved ones may have been written by an
 	// older release, which left out the fields that it did not know, such as a summary's bundle.
 	fetched atomic.Bool
-	// rosterRoom is the most bytes that the rosters may stand for, or 0 for no limit.
-	rosterRoom int64
 
 	mu      sync.Mutex
 	state   State
@@ -191,28 +188,6 @@ func (f *Follower) Vouch(ctx context.Context) (state State, clock int64, err err
 	return state, 0, nil
 }
 
-// VouchSoon is Vouch for a query, which cannot wait seconds for a controller that may be down.
-// It also asks the raw store once the controller is a little late.
-func (f *Follower) VouchSoon(ctx context.Context) (*plan.Catalog, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	unchanged := make(chan *plan.Catalog, 1)
-	defer time.AfterFunc(vouchAlsoAfter, func() {
-		known := f.Catalog()
-		if later, err := f.raw.Markers(ctx, plan.CatalogWriter, known.Position); err == nil && len(later) == 0 {
-			unchanged <- known
-			cancel()
-		}
-	}).Stop()
-	state, _, err := f.Vouch(ctx)
-	select {
-	case known := <-unchanged:
-		return known, nil
-	default:
-		return state.Catalog, err
-	}
-}
-
 // Plan returns the plan of an active or staged generation.
 func (f *Follower) Plan(ctx context.Context, generation uint64) (*plan.Plan, error) {
 	if p := f.State().Plans[generation]; p != nil {
@@ -263,38 +238,13 @@ func (f *Follower) fetchRosters(ctx context.Context, shards []int) error {
 	defer f.mu.Unlock()
 	rosters := map[int]*plan.Roster{}
 	maps.Copy(rosters, f.state.Rosters)
-	var used int64
-	for _, r := range rosters {
-		used += rosterBytes(r)
-	}
 	for _, r := range slices.DeleteFunc(reply.Rosters, func(r *plan.Roster) bool { return r == nil }) {
-		old := rosters[r.Shard]
-		if old != nil && old.Position >= r.Position {
-			continue
-		}
-		if more := rosterBytes(r) - rosterBytes(old); f.rosterRoom == 0 || more <= 0 || used+more <= f.rosterRoom {
-			rosters[r.Shard], f.unsaved, used = r, true, used+more
-		} else {
-			err = wire.Errorf(wire.Unavailable, "this aggregator has no memory for the %d sources of shard %d; add aggregators, or raise --max-memory", len(r.Sources), r.Shard)
+		if old := rosters[r.Shard]; old == nil || old.Position < r.Position {
+			rosters[r.Shard], f.unsaved = r, true
 		}
 	}
 	f.state.Rosters = rosters
-	return err
-}
-
-// LimitRosters has the follower refuse a roster once the sources of all would take more than so many bytes.
-// The shard is then another aggregator's to serve, or is read from raw. It is called before any other method.
-func (f *Follower) LimitRosters(bytes int64) { f.rosterRoom = bytes }
-
-// rosterBytes is about what an aggregator holds for the sources of a roster: their claims, and how far behind each is.
-func rosterBytes(r *plan.Roster) (bytes int64) {
-	const sourceBytes, nameCopies = 2 << 10, 4
-	if r != nil {
-		for _, e := range r.Sources {
-			bytes += int64(sourceBytes + nameCopies*len(e.Source))
-		}
-	}
-	return bytes
+	return nil
 }
 
 // FetchAhead brings in the rosters of every shard that could fail over to an aggregator, as the controller may be down by then.
@@ -323,9 +273,6 @@ func (f *Follower) Run(ctx context.Context, report func() controlapi.NodeReport,
 	for {
 		said := report()
 		said.PlanVersion = plan.Version
-		if f.losses != nil {
-			said.Guards = f.losses.report()
-		}
 		err := f.poll(ctx, said)
 		if (err == nil) != reachable && ctx.Err() == nil {
 			reachable = err == nil

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -34,7 +33,7 @@ type guardedStore interface {
 }
 
 // lossGuard refuses the reads of a ring that may lack acknowledged samples. It refuses them for any range of time,
-// since the lost writes may have held late samples, and for any source until the controller has named those that are still owed.
+// since the lost writes may have held late samples.
 //
 // Knowing the catalog's losses is not enough. A ring that has just come back answers reads before the controller has
 // looked at it. So a read is trusted only if the ring was checked a moment ago, and after the newest connection to it was made.
@@ -48,10 +47,9 @@ type lossGuard struct {
 	// renewing lets reads of a ring share one check.
 	renewing []await.Gate
 
-	mu       sync.Mutex
-	rings    []ringCheck
-	open     []plan.Loss
-	guarding map[controlapi.LossGuard]time.Time
+	mu    sync.Mutex
+	rings []ringCheck
+	open  []plan.Loss
 	// heard is when the controller last answered, and unanswered says that a later poll got none.
 	heard      time.Time
 	unanswered bool
@@ -61,18 +59,13 @@ type ringCheck struct {
 	// at is when the last check began, or earlier.
 	at    time.Time
 	pulse plan.Position
-	// own means that the node made that check itself, which misses a loss of only the writes since its pulse.
-	// exposed is when a read last passed on such a check, or else when the node started.
-	own     bool
-	exposed time.Time
-	// mended is the last time at which the ring may have lacked more than its open losses now say.
+	// mended is the last time at which the ring may still have had an open loss, once that is no longer known as open.
 	mended time.Time
 }
 
 func newLossGuard(store guardedStore, saved func() []plan.Loss, ask func(context.Context, controlapi.CheckedRequest) (controlapi.CheckedReply, error)) *lossGuard {
 	g := &lossGuard{store: store, ask: ask, saved: saved, started: time.Now(), rings: make([]ringCheck, store.Rings())}
-	for i := range g.rings {
-		g.rings[i].exposed = g.started
+	for range g.rings {
 		g.renewing = append(g.renewing, await.NewGate(1))
 	}
 	store.CheckWhole(g.check)
@@ -104,9 +97,8 @@ func (g *lossGuard) consult(ctx context.Context, request controlapi.CheckedReque
 	if g.heard.IsZero() {
 		before = g.saved()
 	}
-	for _, l := range slices.Concat(before, reply.Open) {
-		same := func(other plan.Loss) bool { return l.Is(other) && slices.Equal(l.Sources, other.Sources) }
-		if l.State == plan.Open && l.Ring < len(g.rings) && slices.ContainsFunc(before, same) != slices.ContainsFunc(reply.Open, same) {
+	for _, l := range before {
+		if l.State == plan.Open && l.Ring < len(g.rings) {
 			g.rings[l.Ring].mended = time.Now()
 		}
 	}
@@ -115,12 +107,11 @@ func (g *lossGuard) consult(ctx context.Context, request controlapi.CheckedReque
 		g.open = nil
 	}
 	g.open = append(g.open, reply.Open...)
-	g.noteGuarding()
 	g.heard, g.unanswered = time.Now(), false
 	for i, check := range reply.Rings[:min(len(reply.Rings), len(g.rings))] {
 		// The request arrived after it was sent, so this is no later than the check.
 		if check.Before != nil && asked.Add(-*check.Before).After(g.rings[i].at) {
-			g.rings[i].at, g.rings[i].own = asked.Add(-*check.Before), false
+			g.rings[i].at = asked.Add(-*check.Before)
 		}
 		g.rings[i].pulse = max(g.rings[i].pulse, check.Pulse)
 	}
@@ -139,47 +130,20 @@ func (g *lossGuard) check(ctx context.Context, read rawclient.Read) error {
 		}
 	}
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	ring, losses := &g.rings[read.Ring], g.open
-	if g.heard.IsZero() {
+	losses, heard, mended := g.open, !g.heard.IsZero(), g.rings[read.Ring].mended
+	g.mu.Unlock()
+	if !heard {
 		losses = g.saved()
 	}
-	touched := func(l plan.Loss) bool {
-		return l.State == plan.Open && l.Ring == read.Ring && (read.Selectors == nil || l.Touches(read.Selectors()))
-	}
-	if i := slices.IndexFunc(losses, touched); i >= 0 {
+	if i := slices.IndexFunc(losses, func(l plan.Loss) bool { return l.State == plan.Open && l.Ring == read.Ring }); i >= 0 {
 		return wire.Errorf(wire.Unavailable, "the raw store may have lost writes that it took after %s, and agents are sending them again; "+
-			"retry in a minute. The controller waits up to 5 minutes for agents that do not answer", time.UnixMilli(losses[i].Arrived.From).UTC().Format(time.RFC3339))
+			"retry in a minute. The controller waits 5 minutes for agents that do not answer", time.UnixMilli(losses[i].Arrived.From).UTC().Format(time.RFC3339))
 	}
 	// A slow read may have met the hole, though the hole is gone by the time that the read is answered.
-	if read.Began.Before(ring.mended) {
+	if read.Began.Before(mended) {
 		return wire.Errorf(wire.Unavailable, "the raw store may have lost writes, which agents were still sending again when this read began; retry")
 	}
-	if ring.own {
-		ring.exposed = time.Now()
-	}
 	return nil
-}
-
-func (g *lossGuard) report() (guards []controlapi.LossGuard) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for guard, exposed := range g.guarding {
-		guard.For = time.Since(exposed)
-		guards = append(guards, guard)
-	}
-	return guards
-}
-
-// noteGuarding keeps each open loss's last exposure as it was when the node learnt of it. The caller holds mu.
-func (g *lossGuard) noteGuarding() {
-	known := g.guarding
-	g.guarding = map[controlapi.LossGuard]time.Time{}
-	for _, l := range g.open {
-		if id := (controlapi.LossGuard{Ring: l.Ring, End: l.Arrived.To}); l.Ring < len(g.rings) {
-			g.guarding[id] = cmp.Or(known[id], g.rings[l.Ring].exposed)
-		}
-	}
 }
 
 func (g *lossGuard) ring(i int) ringCheck {
@@ -224,6 +188,6 @@ func (g *lossGuard) renew(ctx context.Context, ring int, after time.Time) error 
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.rings[ring].at, g.rings[ring].own = began, true
+	g.rings[ring].at = began
 	return nil
 }

@@ -33,33 +33,3 @@ type RingCheck struct {
 	// Pulse is one that the ring has acknowledged, or 0.
 	Pulse plan.Position
 }
-
-// LossGuard says how well a node has kept its reads away from an open loss.
-type LossGuard struct {
-	Ring int `json:"ring"`
-	// End is that of the loss's Arrived.
-	End int64 `json:"end"`
-	// For is how long each read that it let through has had the leader's check behind it, or its own knowledge of this loss.
-	For time.Duration `json:"for"`
-}
-
-// Owed asks the leader whether the raw store may lack samples of some sources that another member has yet to send again.
-var Owed = wire.Method[OwedRequest, OwedReply]{Name: "controller/owed"}
-
-// OwedRequest comes from a member that is about to trust what the raw store shows of some sources.
-type OwedRequest struct {
-	Member  string
-	Sources []plan.Source
-	// Within is how old the checks of their rings may be.
-	Within time.Duration
-}
-
-// OwedReply is the zero value if no other member has written the sources.
-type OwedReply struct {
-	// Owed are those that an open loss may have taken from another member, which has not confirmed it.
-	Owed []plan.Source
-	// Unchecked means that a ring could not be checked in time, so that more may be owed.
-	Unchecked bool
-	// Losses changes with each loss of those rings, and not when one is mended.
-	Losses int64
-}

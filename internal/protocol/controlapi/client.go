@@ -17,37 +17,25 @@ var Ping = wire.Method[wire.Empty, wire.Empty]{Name: "controller/ping"}
 // Planning starts the name of each method that measures the fleet and plans, which takes seconds.
 const Planning = "controller/planning/"
 
-// patience is all that a Client does differently for one method or another.
-type patience struct {
-	// A call asks a second replica as well after hedge, and a third after another rehedge. It gives up on each after limit.
-	hedge, rehedge, limit time.Duration
-	// overloadedAfter is how long a failed call must have taken to begin a hold-off. With 0, only a busy reply does.
-	overloadedAfter time.Duration
-	// seenThrough says that the call goes on when its caller gives up.
-	seenThrough bool
-	// pingFirst is for a call whose slowness says nothing about the replica, so that a quick one picks it.
-	pingFirst bool
-}
+// patience is how long a call waits before it asks another replica as well, and before it gives up on one.
+type patience struct{ hedge, limit time.Duration }
 
-// longestPause is the most of a hold-off that a call can sit out and still be sent.
-const longestPause = 500 * time.Millisecond
+// enrolHedge allows for a slow raw store, when each hedge would cost a whole fleet another handshake for nothing.
+const enrolHedge = 2 * time.Second
 
 func patienceFor(method string) patience {
-	hedged := func(every, limit time.Duration) patience { return patience{hedge: every, rehedge: every, limit: limit} }
 	switch {
 	case strings.HasPrefix(method, Planning):
-		return patience{hedge: 45 * time.Second, rehedge: 45 * time.Second, limit: 90 * time.Second, pingFirst: true}
+		return patience{hedge: 45 * time.Second, limit: 90 * time.Second}
 	case method == Owns.Name:
-		return hedged(time.Second, 20*time.Second)
+		return patience{hedge: time.Second, limit: 20 * time.Second}
 	case method == Enrol.Name:
-		// The hedge allows for a slow raw store, when each would cost a whole fleet another handshake for nothing.
-		// Two slow replicas are a sign of overload, which a third call would add to.
-		return patience{hedge: 2 * time.Second, rehedge: 20 * time.Second, limit: 40 * time.Second, overloadedAfter: 2 * time.Second, seenThrough: true}
+		return patience{hedge: enrolHedge, limit: 40 * time.Second}
 	case method == Catalog.Name, method == Plan.Name, method == Rosters.Name, method == Report.Name:
 		// A follower stops waiting sooner, but can use a late reply.
-		return hedged(250*time.Millisecond, 15*time.Second)
+		return patience{hedge: 250 * time.Millisecond, limit: 15 * time.Second}
 	default:
-		return hedged(250*time.Millisecond, 5*time.Second)
+		return patience{hedge: 250 * time.Millisecond, limit: 5 * time.Second}
 	}
 }
 
@@ -75,13 +63,13 @@ func (c *Client) RoundTrip(ctx context.Context, _ wire.Peer, method string, requ
 	wait, held := patienceFor(method), c.holdOff.Load()
 	if held != nil {
 		// A call that has spent much of its time waiting would only waste a handshake. The caller's next one is sent.
-		if pause := time.Until(held.until); !await.Sleep(ctx, pause) || pause > longestPause {
+		if pause := time.Until(held.until); !await.Sleep(ctx, pause) || pause > enrolHedge/4 {
 			return nil, held.cause
 		}
-		wait.hedge, wait.rehedge = wait.limit/3, max(wait.rehedge, wait.limit/3)
+		wait.hedge = wait.limit / 3
 	}
 	call := func(ctx context.Context) ([]byte, error) { return c.askAndNote(ctx, method, request, wait, held) }
-	if wait.seenThrough {
+	if method == Enrol.Name {
 		return c.seeThrough(ctx, call)
 	}
 	return call(ctx)
@@ -129,7 +117,7 @@ func (c *Client) askAndNote(ctx context.Context, method string, request []byte, 
 	reply, err := c.ask(ctx, method, request, wait)
 	if err == nil {
 		c.holdOff.Store(nil)
-	} else if wire.Is(err, wire.Busy) || wait.overloadedAfter > 0 && time.Since(began) >= wait.overloadedAfter {
+	} else if wire.Is(err, wire.Busy) || method == Enrol.Name && time.Since(began) >= enrolHedge {
 		held = held.next(began, request, err)
 		c.holdOff.Store(held)
 		err = held.cause
@@ -142,7 +130,8 @@ func (c *Client) ask(ctx context.Context, method string, request []byte, wait pa
 	if len(c.URLs) == 0 {
 		return nil, wire.Errorf(wire.Unavailable, "no controller address is configured")
 	}
-	if wait.pingFirst {
+	if strings.HasPrefix(method, Planning) {
+		// Slowness says nothing about such a call, so a quick one picks the replica.
 		if _, err := Ask(ctx, c, Ping, wire.Empty{}); err != nil {
 			return nil, err
 		}
@@ -170,7 +159,9 @@ func (c *Client) ask(ctx context.Context, method string, request []byte, wait pa
 		replica := (first + asked) % len(c.URLs)
 		asked++
 		hedge.Reset(wait.hedge)
-		wait.hedge = wait.rehedge
+		if method == Enrol.Name {
+			wait.hedge = wait.limit / 2 // Two slow replicas are a sign of overload, which a third call would add to.
+		}
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, wait.limit)
 			defer cancel()

@@ -19,16 +19,11 @@ var (
 	Enrol   = wire.Method[EnrolRequest, EnrolReply]{Name: "controller/enrol"}
 	// Owns is a linearizable read of whether a member still owns some sources, each at its epoch.
 	Owns = wire.Method[OwnsRequest, bool]{Name: "controller/owns"}
-	// Writers returns, for each of at most MaxWritersAsked sources, the agents that hold a claim on it. It may be out of date.
-	Writers = wire.Method[[]plan.Source, [][]plan.Member]{Name: "controller/writers"}
 	// Store returns the identity of the cluster's raw store. It is empty until the catalog is bound to one.
 	Store = wire.Method[wire.Empty, string]{Name: "controller/store"}
 	// Report registers an aggregator or engine, and is its heartbeat.
 	Report = wire.Method[NodeReport, wire.Empty]{Name: "controller/report"}
 )
-
-// MaxWritersAsked bounds a call of Writers.
-const MaxWritersAsked = 2000
 
 // CatalogRequest asks for the catalog.
 type CatalogRequest struct {
@@ -56,8 +51,6 @@ type RostersReply struct{ Rosters []*plan.Roster }
 type OwnsRequest struct {
 	Member string
 	Epochs []Epoch
-	// OrDeputy lets a source count as the member's while its other writers are dormant.
-	OrDeputy bool
 }
 
 // Epoch is a source at one of its epochs.
@@ -73,8 +66,6 @@ type EnrolRequest struct {
 	Agent, Region, URL string
 	// Member is the name on the agent's disk, or empty if the disk has none.
 	Member string
-	// Spent, in place of Member, is a name that the agent can no longer write under. It gets a later one, and the lease of that name ends.
-	Spent string
 	// Machine is where the agent runs. An agent that gives it keeps its name only there, and at the same URL.
 	Machine *plan.Machine
 	// Budget is the agent's summary memory in bytes.
@@ -104,9 +95,6 @@ type NodeReport struct {
 	PlanVersion int `json:"plan_version,omitempty"`
 	// Memory is the summary memory in use, in bytes.
 	Memory int64 `json:"memory"`
-	// Disk is what an engine's tiles take, and DiskProblem why it cannot save more.
-	Disk        int64       `json:"disk,omitempty"`
-	DiskProblem *wire.Error `json:"disk_problem,omitempty"`
 	// Process is the memory of the whole process.
 	Process memory.Figure `json:"process"`
 	// Generations are those the node has prepared.
@@ -115,8 +103,6 @@ type NodeReport struct {
 	Shards []ShardReport `json:"shards,omitempty"`
 	// Lag is how far an engine's as_of is behind its clock, in milliseconds.
 	Lag int64 `json:"lag,omitempty"`
-	// Guards has one for each open loss of the raw store that the node knows.
-	Guards []LossGuard `json:"guards,omitempty"`
 	// Certificates are those near their end, among the node's own and those of the nodes that it calls.
 	Certificates []certs.Ending `json:"certificates,omitempty"`
 }
@@ -137,14 +123,9 @@ type SummaryReport struct {
 	Coarse bool `json:"coarse,omitempty"`
 	// Progress is the share of the history that is held, from 0 to 1.
 	Progress float64 `json:"progress"`
-	// Bytes is its memory, and Disk the size of its tiles.
-	Bytes int64 `json:"bytes"`
-	Disk  int64 `json:"disk,omitempty"`
+	Bytes    int64   `json:"bytes"`
 	// Crossed is set if the summary has a join on named labels, and its newest pane is left to raw.
 	Crossed bool `json:"crossed,omitempty"`
-	// Holes describe some of the groups that the newest panes lack. Crowded is set if some have been too many for minutes.
-	Holes   []string `json:"holes,omitempty"`
-	Crowded bool     `json:"crowded,omitempty"`
 	// Problem is the last failure to build panes. wire.OverBudget calls for a new plan.
 	Problem *wire.Error `json:"problem,omitempty"`
 }

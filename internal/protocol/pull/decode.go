@@ -13,16 +13,15 @@ import (
 // many summaries, and the same bad block would come again in every round.
 func (r *Result) UnmarshalCBOR(data []byte) error {
 	var sent struct {
-		Blocks  []sentBlock
-		Blank   pane.Spans
-		Err     *wire.Error
-		Took    time.Duration
-		Samples int64
+		Blocks []sentBlock
+		Blank  pane.Spans
+		Err    *wire.Error
+		Took   time.Duration
 	}
 	if err := wire.Decoder.Unmarshal(data, &sent); err != nil {
 		return err
 	}
-	*r = Result{Blank: sent.Blank, Err: sent.Err, Took: sent.Took, Samples: sent.Samples}
+	*r = Result{Blank: sent.Blank, Err: sent.Err, Took: sent.Took}
 	for _, b := range sent.Blocks {
 		if b.err != nil {
 			*r = Result{Err: wire.ErrorOf(b.err)}

@@ -23,7 +23,7 @@ import (
 
 const (
 	// maxWait is how long a request waits for room before it gets a 503.
-	maxWait = time.Second
+	maxWait = 10 * time.Second
 	// maxExpansion is above what Snappy can achieve: 64 bytes from 3.
 	maxExpansion = 24
 	// maxPooled keeps one large request from pinning its buffer.
@@ -202,10 +202,9 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 	room := &share{all: r.inFlight, most: r.limits.InFlightBytes, charged: memory.Share{Hold: memory.HoldOf(req.Context())}}
 	defer room.release()
 	var b *batch
-	// A request that outgrows the room that is free starts again, once it has waited its turn for more. It never waits
-	// for just its own size: under overload each would be decoded only to find that it needs more, at the cost of those being written.
+	// A request that outgrows the room that is free starts again, once it has waited its turn for more.
 	for need := size; b == nil; need = max(need, room.asked) * 4 {
-		if need > size && !room.await(req.Context(), need) {
+		if !room.await(req.Context(), need) {
 			return errBusy
 		}
 		if room.hold(size) {

@@ -287,7 +287,7 @@ func TestRequestsInFlightCountByTheirMemory(t *testing.T) {
 		}, Limits{InFlightBytes: 1_500_000})
 		go post(handler, typeV2, request)
 		synctest.Wait()
-		time.AfterFunc(maxWait*11/10, func() { close(release) })
+		time.AfterFunc(maxWait+time.Second, func() { close(release) })
 		require.Equal(t, http.StatusServiceUnavailable, post(handler, typeV2, request).Code)
 		require.Equal(t, http.StatusNoContent, post(handler, typeV2, request).Code, "it waits until the first has ended")
 	})

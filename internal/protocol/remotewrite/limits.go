@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // The defaults for how old and how new a sample may be.
@@ -18,10 +17,7 @@ const (
 	DefaultFuture = 10 * time.Minute
 )
 
-const (
-	clockTimeout    = 3 * time.Second
-	defaultInFlight = 128 << 20
-)
+const clockTimeout = 3 * time.Second
 
 // Limits bounds what a receiver accepts. A zero field means its default.
 type Limits struct {
@@ -43,19 +39,13 @@ type Limits struct {
 	verbatim bool
 }
 
-// Within has writes take turns before they would fill a node's memory, where they could only be refused.
-func (l Limits) Within(account *memory.Account) Limits {
-	l.InFlightBytes = int(min(account.Usage().Ceiling/2/writeCopies, defaultInFlight))
-	return l
-}
-
 func (l Limits) withDefaults() Limits {
 	return Limits{
 		Past: cmp.Or(l.Past, DefaultPast), Future: cmp.Or(l.Future, DefaultFuture), SecondClock: l.SecondClock,
 		BodyBytes: cmp.Or(l.BodyBytes, 32<<20), DecodedBytes: cmp.Or(l.DecodedBytes, 128<<20),
 		Series: cmp.Or(l.Series, 500_000), Samples: cmp.Or(l.Samples, 5_000_000),
 		Labels: cmp.Or(l.Labels, 256), LabelBytes: cmp.Or(l.LabelBytes, 64<<10),
-		InFlightBytes: cmp.Or(l.InFlightBytes, defaultInFlight),
+		InFlightBytes: cmp.Or(l.InFlightBytes, 128<<20),
 	}
 }
 

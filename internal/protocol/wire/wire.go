@@ -112,7 +112,6 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 	}
 	req.Header.Set("Content-Type", contentType)
 	schedule.Send(ctx, req.Header)
-	sendRate(ctx, req.Header)
 	resp, err := t.Client.Do(req)
 	if err != nil {
 		return nil, err
@@ -203,6 +202,6 @@ func (s HTTPServer) Serve(method string, handler Handler) {
 		w.Header().Set("Content-Type", contentType)
 		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 		w.WriteHeader(status)
-		writeAtRate(w, r, body)
+		_, _ = w.Write(body) // a caller that has gone away needs no reply
 	})
 }

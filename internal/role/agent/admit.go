@@ -11,8 +11,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/role/agent/relay"
 	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -29,17 +27,6 @@ func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals 
 			a.metrics.refused.Add(float64(len(refusal.Times)))
 		}
 	}()
-	if slices.ContainsFunc(series, func(s rawclient.Series) bool { return !isEmpty(s) && plan.IsRuleOutput(s.Labels) }) {
-		r, err := a.awaitRelay(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return r.Write(ctx, series)
-	}
-	return a.writeHere(ctx, series)
-}
-
-func (a *Agent) writeHere(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
 	// Metadata is no part of any pane, so it needs no claim, log or marker.
 	if slices.ContainsFunc(series, isEmpty) {
 		described := slices.DeleteFunc(slices.Clone(series), func(s rawclient.Series) bool { return !isEmpty(s) })
@@ -64,62 +51,29 @@ func (a *Agent) writeHere(ctx context.Context, series []rawclient.Series) ([]raw
 // admit claims the sources of series whose labels are final, and hands them to the writer.
 func (a *Agent) admit(ctx context.Context, series []rawclient.Series) (refusals []rawclient.Refusal, err error) {
 	r := &request{series: series}
-	var unfit []rawclient.Refusal
-	leaveOut := func(refused []rawclient.Refusal) {
-		if len(refused) > 0 || r.sources == nil {
-			r.series, unfit = without(r.series, refused), append(unfit, refused...)
-			r.sources, r.newest = describe(a.sourceLabels, r.series)
-		}
-	}
-	leaveOut(a.unclaimable(r.series))
-	leaveOut(a.refuseNewSeries(r.series))
-	unknown := a.claims.unknown(r.sources)
-	if !a.keepSources(unknown) {
-		leaveOut(a.refuseSources(r.series, unknown, tooManySources))
-	}
-	if len(r.sources) > 0 {
-		err = a.claim(ctx, r.sources, r.newest)
-	}
-	if wire.Is(err, wire.OverBudget) {
-		// A 503 would have the sender hold back its known sources too, for as long as the controller is full.
-		leaveOut(a.refuseSources(r.series, a.claims.unknown(r.sources), tooManyInFleet))
-		err = a.claim(ctx, r.sources, r.newest)
-	}
-	if err != nil {
-		return nil, err
+	unfit := a.unclaimable(r.series)
+	r.series = without(r.series, unfit)
+	r.sources, r.newest = describe(a.sourceLabels, r.series)
+	if crowded := a.crowdedOut(r.series, r.sources); len(crowded) > 0 {
+		r.series, unfit = without(r.series, crowded), append(unfit, crowded...)
+		r.sources, r.newest = describe(a.sourceLabels, r.series)
 	}
 	if len(r.sources) == 0 {
 		return unfit, nil
 	}
-	a.relay.Note(r.series, r.sources)
+	if err := a.claim(ctx, r.sources, r.newest); err != nil {
+		return nil, err
+	}
 	if refusals, err = a.submit(ctx, r); err != nil {
 		return nil, err
 	}
 	return append(refusals, unfit...), nil
 }
 
-func (a *Agent) newRelay() *relay.Relay {
-	return relay.New(relay.Env{
-		Member: a.member, SourceLabels: a.sourceLabels, ReplicaLabels: a.opts.Replicas.Replica,
-		Write: a.writeHere, Controller: a.opts.Controller, Agents: a.opts.Agents,
-	})
-}
-
-func (a *Agent) awaitRelay(ctx context.Context) (*relay.Relay, error) {
-	if err := a.awaitRecovery(ctx); err != nil {
-		return nil, err
-	}
-	return a.relay, nil
-}
-
 // newFilter needs the disk to be open.
 func (a *Agent) newFilter() *replicas.Filter {
 	return replicas.New(replicas.Env{
 		Labels: a.opts.Replicas, SourceLabels: a.sourceLabels, Raw: a.opts.Raw, Write: a.admit,
-		Vet: func(ctx context.Context, series []rawclient.Series) (func(context.Context) error, error) {
-			sources, _ := describe(a.sourceLabels, series)
-			return a.debts.vet(ctx, sources)
-		},
 		Settle: func(ctx context.Context) error {
 			_, err := a.submit(ctx, &request{mark: []pane.Span{nothing}}) // it waits its turn behind any batch in doubt
 			return err
@@ -148,6 +102,33 @@ func (a *Agent) unclaimable(series []rawclient.Series) (refusals []rawclient.Ref
 			name, _ := source.Label()
 			cause := fmt.Sprintf("the label %s names its source, and may have at most %d bytes; shorten it", name, plan.MaxSourceBytes)
 			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: cause})
+		}
+	}
+	return refusals
+}
+
+const (
+	// sourceBytes is what a source takes besides its name: its claim, its holding, and its place in the sample store.
+	sourceBytes = 1200
+	// tooManySources is worded so that Refusal.AtSeriesLimit knows it.
+	tooManySources = "the agent is at its series limit: the sources of the last two days take half of its memory ceiling; " +
+		"keep ids out of the label that names the source, send to more agents, or raise --max-memory"
+)
+
+// crowdedOut refuses the series of new sources if there is no memory to remember them. A source must be remembered for as
+// long as its samples can be asked for. Those that the agent knows go on.
+func (a *Agent) crowdedOut(series []rawclient.Series, sources []plan.Source) (refusals []rawclient.Refusal) {
+	unknown := a.claims.unknown(sources)
+	var bytes int
+	for _, source := range unknown {
+		bytes += sourceBytes + 4*len(source)
+	}
+	if bytes == 0 || a.opts.Account.Keep(int64(bytes)) {
+		return nil
+	}
+	for i, s := range series {
+		if _, found := slices.BinarySearch(unknown, a.sourceLabels.Of(s.Labels)); found && !isEmpty(s) {
+			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: tooManySources, ForNow: true})
 		}
 	}
 	return refusals

@@ -1,7 +1,7 @@
 // Package agent is the role that runs on each host. It takes writes, forwards them to the raw store,
 // keeps its own copy, and evaluates panes from that copy when its aggregator asks.
 //
-// Four goroutines do most of the work, and none is in the way of Changes:
+// Four goroutines do the work, and none is in the way of Changes:
 //
 //   - The writer recovers the disk, and then takes one batch at a time through the log, the raw store and
 //     the sample store. It alone issues and publishes positions.
@@ -29,7 +29,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/role/agent/relay"
 	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -43,8 +42,6 @@ type Options struct {
 	Budget int64
 	// DiskBudget is the most that a plan may have the agent keep past its two days, in bytes. 0 sets no limit.
 	DiskBudget int64
-	// QueryCores is the share of a core that queries may have over a minute. 0 sets no limit.
-	QueryCores float64
 	// Account is the memory of the process. It may be nil.
 	Account *memory.Account
 	Disk    Disk
@@ -55,13 +52,9 @@ type Options struct {
 	Enrol func(context.Context, controlapi.EnrolRequest) (controlapi.EnrolReply, error)
 	// Owns calls controlapi.Owns. Without it, late samples are always compared with a foreign raw store.
 	Owns func(context.Context, controlapi.OwnsRequest) (bool, error)
-	// Owed calls controlapi.Owed. Without it, the raw store is trusted to have all that other agents wrote.
-	Owed func(context.Context, controlapi.OwedRequest) (controlapi.OwedReply, error)
 	// Lease calls controlapi.Lease. It is needed only if Replicas names a label.
 	Lease    func(context.Context, controlapi.LeaseRequest) (controlapi.LeaseReply, error)
 	Replicas replicas.Labels
-	// Controller and Agents carry the calls that pass rules' outputs on to other agents. Without them those stay here.
-	Controller, Agents wire.Transport
 	// Machine returns what tells this machine from its clones. nil means that only the URL does.
 	Machine func() plan.Machine
 	Log     *slog.Logger
@@ -78,7 +71,6 @@ type Agent struct {
 	metrics   metrics
 	plans     *plans
 	scheduler *schedule.Scheduler
-	allowance *allowance
 
 	// recovered is closed once the disk has been compared with the raw store.
 	// The fields that follow are set before that, and never change.
@@ -88,9 +80,7 @@ type Agent struct {
 	sourceLabels plan.SourceLabels
 	log          *writeLog
 	claims       *claims
-	debts        *debts
 	replicas     *replicas.Filter
-	relay        *relay.Relay
 
 	// placeChecked is when the agent last saw that it is where its name belongs, by the wall clock.
 	placeChecked atomic.Int64
@@ -120,12 +110,11 @@ func New(opts Options) *Agent {
 	}
 	a := &Agent{
 		intake:    newIntake(pace(opts.ID), opts.Log),
-		ownCopy:   ownCopy{holdings: holdings{wall: opts.Clock}, chores: await.NewSignal(), resume: await.NewSignal()},
+		ownCopy:   ownCopy{holdings: holdings{wall: opts.Clock}, chores: await.NewSignal()},
 		wall:      opts.Clock,
 		opts:      opts,
 		plans:     newPlans(opts.Budget),
 		scheduler: newScheduler(),
-		allowance: newAllowance(opts.QueryCores),
 		recovered: make(chan struct{}),
 		ahead:     await.NewSignal(),
 	}
@@ -143,15 +132,12 @@ func (a *Agent) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	if identified {
 		defer a.local.close()
-		watched, _ := a.opts.Raw.(watchedStore)
-		a.debts = &debts{member: a.member, claims: a.claims, owed: a.opts.Owed, store: watched, started: time.Now(), verdicts: map[plan.Source]verdict{}}
 		if w := a.newWriter(); w.recover(ctx) == nil {
-			a.replicas, a.relay = a.newFilter(), a.newRelay()
+			a.replicas = a.newFilter()
 			close(a.recovered)
 			background.Go(func() { a.replicas.Run(ctx) })
 			background.Go(func() { a.runKeeper(ctx) })
 			background.Go(func() { a.runClerk(ctx) })
-			background.Go(func() { a.runPostponed(ctx) })
 			background.Go(func() { (&resender{Agent: a, exposure: w.raw.exposure(), confirmed: map[noticeID]bool{}}).run(ctx) })
 			w.run(ctx)
 		}
@@ -161,8 +147,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	if errors.Is(context.Cause(ctx), errRenamed) {
 		return errors.Join(errRenamed, a.opts.Disk.Remove(stateFile))
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, errMoved) || errors.Is(cause, errSpent) {
-		return cause
+	if errors.Is(context.Cause(ctx), errMoved) {
+		return errMoved
 	}
 	if a.isRecovered() {
 		a.checkpoint()
@@ -172,14 +158,13 @@ func (a *Agent) Run(ctx context.Context) error {
 
 // newWriter needs the disk to be open.
 func (a *Agent) newWriter() *writer {
-	var raw upstream = embedded{a.opts.Raw, a.wall}
+	var raw upstream = embedded{a.opts.Raw}
 	if a.opts.Foreign {
 		raw = &foreign{Store: a.opts.Raw, member: a.member, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, owns: a.opts.Owns}
 	}
-	clock, _ := a.opts.Raw.(storeClock)
 	return &writer{writerEnv: writerEnv{
-		member: a.member, sourceLabels: a.sourceLabels, storeClock: clock,
-		intake: a.intake, log: a.log, raw: raw, own: &a.ownCopy, claims: a.claims, debts: a.debts, claim: a.claim, renounce: a.renounce, ahead: a.ahead,
+		member: a.member, sourceLabels: a.sourceLabels,
+		intake: a.intake, log: a.log, raw: raw, own: &a.ownCopy, claims: a.claims, claim: a.claim, ahead: a.ahead,
 		wall: a.wall, logger: a.opts.Log, metrics: a.metrics,
 	}}
 }

@@ -16,13 +16,9 @@ const latePeriod = int64(10 * time.Minute / time.Millisecond)
 // finds samples by their timestamps, so this is what turns one into the other. Arrivals are timed by their markers' positions.
 type arrivals struct {
 	// Late has the times of the samples that were not live when they arrived, for each latePeriod that had any, oldest first.
-	// However young, a sample is not live if it came behind a newer one of its series: Cortex keeps it in its log of
-	// late samples, and a power cut hours later can take that whole log.
 	Late []lateSamples
 	// Expected are the markers that the store has yet to be seen to hold for good, and always the newest, in rising order.
 	Expected []plan.Position
-	// Alone is the time up to which Late allows for other agents that write the same series. See watchWriters.
-	Alone int64
 }
 
 type lateSamples struct {
@@ -37,7 +33,7 @@ func liveAt(arrived pane.Span) pane.Span {
 
 // add notes a batch that the store has acknowledged, with all the markers that were issued for it. A batch that was in doubt
 // may have arrived at any time from the first of those to the last.
-func (a *arrivals) add(times, overtaken pane.Spans, markers []rawclient.Marker) {
+func (a *arrivals) add(times pane.Spans, markers []rawclient.Marker) {
 	if len(markers) == 0 {
 		return
 	}
@@ -46,9 +42,17 @@ func (a *arrivals) add(times, overtaken pane.Spans, markers []rawclient.Marker) 
 		a.Expected = slices.Insert(a.Expected, i, last)
 	}
 	// With the ends swapped, that leaves what was live all the while.
-	if late := times.Subtract(pane.Set(liveAt(pane.Span{From: int64(last), To: int64(first)}))).Union(overtaken); len(late) > 0 {
+	if late := times.Subtract(pane.Set(liveAt(pane.Span{From: int64(last), To: int64(first)}))); len(late) > 0 {
 		a.addLate(int64(first)/latePeriod, late)
 		a.addLate(int64(last)/latePeriod, late)
+	}
+}
+
+// addResent notes that all of a batch was late, however young. Samples that are sent again arrive behind newer ones of
+// their series, so Cortex keeps them in its log of late samples, and a second power cut can take that whole log.
+func (a *arrivals) addResent(times pane.Spans, markers []rawclient.Marker) {
+	if len(markers) > 0 && len(times) > 0 {
+		a.addLate(int64(markers[len(markers)-1].Position)/latePeriod, times)
 	}
 }
 

@@ -2,7 +2,6 @@ package agent
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"time"
 
@@ -31,8 +30,6 @@ type request struct {
 	mark []pane.Span
 	// again says that the series come from the agent's own copy, because the raw store may have lost them.
 	again bool
-	// quiet says that its markers are for the store alone, and change none of the panes that readers have.
-	quiet bool
 	done  chan outcome
 
 	// places has the index in the batch of each series. It is nil if that is the series' own.
@@ -67,15 +64,8 @@ type batch struct {
 	unchecked []plan.Source
 	// epochs are those of the holdings that the batch was checked against. It is nil unless they were whole.
 	epochs []controlapi.Epoch
-	// overtaken covers the live samples that may have reached a foreign store behind newer ones of their series.
-	overtaken pane.Spans
 	// again is set if it is for every request.
 	again bool
-	// quiet is set if its one request is, and its markers are for nothing else.
-	quiet bool
-	// checked is upstream.isChecked for the next attempt. confirm follows any comparison with the raw store in that attempt.
-	checked bool
-	confirm func(context.Context) error
 	// stored is set once the raw store has decided on the samples, and only markers are owed.
 	stored bool
 	// conflicts were taken out before the batch was logged. They index the series as merged.
@@ -105,7 +95,6 @@ func (b *batch) place(series rawclient.Series) (int, bool) {
 // add merges a request into the batch. Of two values for one series and time, the first stays.
 func (b *batch) add(r *request) {
 	b.again = r.again && (b.again || len(b.requests) == 0)
-	b.quiet = r.quiet && len(b.requests) == 0
 	if r.again {
 		b.spans = append(b.spans, clusters(r.series)...) // or they would pass for a sender's repeat, which needs no marker
 	}

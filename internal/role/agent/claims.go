@@ -53,8 +53,6 @@ type state struct {
 	SourceLabels  plan.SourceLabels
 	// Place is where the member's name is valid. A disk of the first release has none.
 	Place *place
-	// Successor, if set, is the name to go on under. See renounce.
-	Successor string
 	// Cloned means that the disk came from another machine, which may still run under the agent's id.
 	Cloned bool
 	// Forgot is the newest marker that the disk was ever found not to know.
@@ -214,13 +212,6 @@ func (c *claims) marked(wall, newest int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.alive, c.aliveWall, c.newest = time.Now(), wall, max(c.newest, newest)
-}
-
-// owns reports whether the member was the only writer of some sources when it last heard.
-func (c *claims) owns(sources []plan.Source) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return !slices.ContainsFunc(sources, func(s plan.Source) bool { return c.Claims[s].Status != confirmed || c.Claims[s].Epoch == 0 })
 }
 
 // found returns the earlier samples of sources that no marker has covered yet.

@@ -18,8 +18,6 @@ type ownCopy struct {
 	local *local
 	// chores wakes the keeper.
 	chores await.Signal
-	// resume says that postponed has grown.
-	resume await.Signal
 
 	mu       sync.Mutex
 	sequence sequence
@@ -27,8 +25,6 @@ type ownCopy struct {
 	arrivals arrivals
 	// unsynced is about how many samples were added since the last checkpoint.
 	unsynced int
-	// postponed are batches that the store may hold part of, and that must be written again.
-	postponed [][]rawclient.Series
 }
 
 // check takes out the samples that conflict with held ones, and notes the sources for which it cannot tell.
@@ -56,19 +52,6 @@ func (o *ownCopy) check(b *batch) pane.Spans {
 		return clusters(b.series)
 	}
 	return spans
-}
-
-// overtaken covers those of a batch's samples since a time that are older than a held one of their series.
-func (o *ownCopy) overtaken(b *batch, since int64) pane.Spans {
-	var span pane.Span
-	err := o.local.use(func(store Samples) (err error) {
-		span, err = store.Overtaken(b.series, since)
-		return err
-	})
-	if err != nil {
-		return clusters(b.series)
-	}
-	return pane.Set(span)
 }
 
 // isResend reports whether all the batch's samples of a span were marked before, and so need no marker now.

@@ -40,10 +40,7 @@ type Disk interface {
 type Samples interface {
 	storage.Queryable
 	Check([]rawclient.Series) ([]rawclient.Refusal, error)
-	Overtaken(batch []rawclient.Series, since int64) (pane.Span, error)
 	Add([]rawclient.Series) error
-	// Inactive returns the indexes of the series that Add would have to begin to remember.
-	Inactive([]rawclient.Series) []int
 	Progress([]plan.Source) []pane.Progress
 	// Oldest returns a time that no sample is older than.
 	Oldest() int64

@@ -11,7 +11,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 const (
@@ -86,9 +85,6 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 		return err
 	}
 	reply, err := a.enrol(ctx, controlapi.EnrolRequest{Claim: sources})
-	if wire.Is(err, wire.OverBudget) { // These may never be claimed, and nothing else would free their probes.
-		c.forgetProbes(sources)
-	}
 	if err != nil {
 		return err
 	}
@@ -123,8 +119,10 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	if err := a.welcome(ctx, fresh); err != nil {
 		return err
 	}
-	c.forgetProbes(sources)
 	c.mu.Lock()
+	for _, source := range sources {
+		delete(c.probes, source)
+	}
 	if c.doubts == doubts {
 		for i, e := range reply.Claimed {
 			if e.Owner != a.member {
@@ -137,14 +135,6 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	}
 	c.mu.Unlock()
 	return c.save()
-}
-
-func (c *claims) forgetProbes(sources []plan.Source) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, source := range sources {
-		delete(c.probes, source)
-	}
 }
 
 // sendReleases completes the releases that have been decided on. The caller holds the enrolling gate.

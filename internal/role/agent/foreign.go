@@ -55,18 +55,13 @@ func (*foreign) canonicalize(series []rawclient.Series) {
 
 // send stores no marker, since one could arrive before its samples. It reads the store only if a conflict could be hiding there.
 func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker) (_ []rawclient.Marker, err error) {
-	if b.again {
-		b.overtaken = clusters(b.series)
-	} else {
-		// A marker's position, by which arrivals tells what was live, can be that far behind the clock.
-		b.overtaken = b.overtaken.Union(f.own.overtaken(b, min(f.wall.now(), b.newest)-oldAge-markerLife))
-	}
-	if remote, ok := f.Store.(*rawclient.Remote); ok && b.checked {
+	checked := f.isChecked(ctx, b)
+	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
 		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
 	} else {
-		b.refusals, err = f.Write(rawclient.ConfirmingReads(ctx, b.confirm), b.series, nil)
+		b.refusals, err = f.Write(ctx, b.series, nil)
 	}
-	if err == nil && !b.checked {
+	if err == nil && !checked {
 		err = f.readBack(ctx, b)
 	}
 	return markers, err
@@ -111,8 +106,6 @@ func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
 // Old samples are read back even if the holdings are whole, because a second member may be writing their
 // source. The store's client reads before it writes, so it misses a value that
 // the other member stores in between.
-//
-// The same read shows which live samples came behind newer ones that the sample store lacks.
 func (f *foreign) readBack(ctx context.Context, b *batch) error {
 	var doubtful []rawclient.Series
 	var places []int
@@ -128,16 +121,8 @@ func (f *foreign) readBack(ctx context.Context, b *batch) error {
 	if len(doubtful) == 0 {
 		return nil
 	}
-	span := rawclient.Hull(doubtful)
-	live := span.To > f.wall.now()-oldAge
-	if live {
-		span.To = rawclient.EndOfTime
-	}
-	held, err := rawclient.Compare(ctx, f.Store, doubtful, span, live)
+	held, err := rawclient.Compare(ctx, f.Store, doubtful, rawclient.Hull(doubtful), false)
 	for i, h := range held {
-		if live && h.Newest > doubtful[i].Samples[0].T {
-			b.overtaken = coarsen(b.overtaken.Union(clusters(doubtful[i : i+1])))
-		}
 		if len(h.Conflicts) > 0 {
 			b.refusals = append(b.refusals, rawclient.Refusal{Series: places[i], Times: h.Conflicts, Cause: rawclient.Conflict})
 		}

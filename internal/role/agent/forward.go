@@ -30,7 +30,7 @@ func (w *writer) logMarkers(b *batch, r record) error {
 	}
 	found := w.claims.found(b.sources)
 	spans := coarsen(pane.Set(b.spans...).Union(found))
-	b.onlyOwn, b.quiet = b.onlyOwn && len(found) == 0, b.quiet && len(found) == 0
+	b.onlyOwn = b.onlyOwn && len(found) == 0
 	if len(spans) == 0 && len(b.spans) > 0 {
 		spans = pane.Spans{nothing}
 	}
@@ -93,12 +93,7 @@ func (w *writer) settle(ctx context.Context, b *batch) error {
 			}
 		}
 		if !b.stored {
-			if err = w.vet(ctx, b); err == nil {
-				_, err = w.raw.send(ctx, b, nil)
-			}
-			if errors.Is(err, errOwed) {
-				b.postpone()
-			} else if err != nil {
+			if _, err := w.raw.send(ctx, b, nil); err != nil {
 				return fmt.Errorf("writing to the raw store: %w", err)
 			}
 			b.stored = true
@@ -125,32 +120,10 @@ func (w *writer) markAgain(ctx context.Context, b *batch) (err error) {
 		err = w.finish(ctx, b, b.latest)
 		// A marker that timed out may still arrive, so its position must not be withdrawn.
 		if err == nil || ctx.Err() != nil || errors.Is(err, errUnclaimed) || w.intake.shared && rawclient.Unavailable(err) {
-			return err
+			break
 		}
 	}
-	if w.isSpent(ctx, w.own.sequence.published, b.newest) { // only the writer changes it
-		return w.renounce(ctx, nil)
-	}
 	return err
-}
-
-// storeClock is a raw store that tells its time.
-type storeClock interface {
-	Now(context.Context) (time.Time, error)
-}
-
-// isSpent reports whether a position that readers may have seen is so far ahead that the raw store will take no later one soon.
-// The agent's clock or a sample must agree with the store's, or one store whose clock is behind would rename all its agents.
-func (w *writer) isSpent(ctx context.Context, position plan.Position, sample int64) bool {
-	const soon = int64(20 * time.Second / time.Millisecond)
-	if w.storeClock == nil {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	now, err := w.storeClock.Now(ctx)
-	agreed := min(now.Sub(w.wall()).Abs(), now.Sub(time.UnixMilli(sample)).Abs()) <= steady.Tolerance
-	return err == nil && agreed && int64(position) > now.UnixMilli()+maxAhead+soon
 }
 
 // clock returns the time to issue a batch's positions at.

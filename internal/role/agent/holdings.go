@@ -160,7 +160,6 @@ func (h *holdings) trim() int64 {
 // gap is the newest run of wanted times that a source lacks.
 type gap struct {
 	source plan.Source
-	epoch  uint64
 	round  uint64
 	span   pane.Span
 }
@@ -171,7 +170,7 @@ func (h *holdings) missing() []gap {
 	wanted := pane.Set(h.wanted())
 	for source, held := range h.Sources {
 		if lacks := wanted.Subtract(held.Have); len(lacks) > 0 {
-			gaps = append(gaps, gap{source, held.Epoch, held.round, lacks[len(lacks)-1]})
+			gaps = append(gaps, gap{source, held.round, lacks[len(lacks)-1]})
 		}
 	}
 	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(a.source, b.source) })

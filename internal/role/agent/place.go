@@ -5,14 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
 	"path"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 )
@@ -24,10 +22,7 @@ const (
 	maxCards     = 64
 )
 
-var (
-	errMoved = errors.New("this agent is no longer on the machine that it started on; it will enrol under a new name when restarted")
-	errSpent = errors.New("the raw store has a marker of this agent from a clock that was far ahead, and refuses all later ones; the agent will go on under a new name when restarted")
-)
+var errMoved = errors.New("this agent is no longer on the machine that it started on; it will enrol under a new name when restarted")
 
 // place is where a member runs. Its name is valid only there.
 //
@@ -91,12 +86,9 @@ func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
 	if s.Place == nil {
 		request.Member = s.Member // The controller knows where that member was.
 	}
-	reply := controlapi.EnrolReply{Member: s.Successor, SourceLabels: s.SourceLabels}
-	if s.Successor = ""; !a.isAt(s.Place) {
-		var err error
-		if reply, err = a.call(ctx, request); err != nil {
-			return s, fmt.Errorf("enrolling at the controller: %w", err)
-		}
+	reply, err := a.call(ctx, request)
+	if err != nil {
+		return s, fmt.Errorf("enrolling at the controller: %w", err)
 	}
 	if reply.Member == "" || len(reply.SourceLabels) == 0 {
 		return s, errors.New("the controller gave no member name or no source labels")
@@ -109,10 +101,10 @@ func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
 		}
 		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels}
 	case reply.Member != s.Member:
-		a.opts.Log.Warn("the agent is a new member: its data folder was written on another machine or at another address, or with a clock that was far ahead", "was", s.Member, "is", reply.Member)
+		a.opts.Log.Warn("the data folder was written on another machine or at another address, so the agent is a new member", "was", s.Member, "is", reply.Member)
 		s.Member, s.Forgot, s.Cloned = reply.Member, 0, s.Cloned || s.Place != nil && s.Place.Machine.Differs(&here.Machine)
-		for source, cl := range s.Claims {
-			s.Claims[source] = claim{Status: released, Released: a.wall.now(), Found: cl.Found}
+		for source := range s.Claims {
+			s.Claims[source] = claim{Status: released, Released: a.wall.now()}
 		}
 	}
 	s.Place = here
@@ -121,31 +113,6 @@ func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
 		return s, err
 	}
 	return s, a.opts.Disk.Replace(stateFile, file)
-}
-
-// renounce gets the agent another name, and ends the process so that it starts again under that one.
-//
-// Positions never fall. If the agent's clock and a Cortex machine's were hours ahead together, as on one machine, the store has
-// a marker from then, and refuses every next one until that time comes. Only another writer can start from the present.
-// The old one keeps its claims, and the new one deputises for it, as after a move.
-// It also marks again the times of writes that readers have not heard of.
-func (a *Agent) renounce(ctx context.Context, unheard pane.Spans) error {
-	reply, err := a.call(ctx, controlapi.EnrolRequest{Spent: a.member})
-	if err != nil {
-		return fmt.Errorf("its markers are from the future, so it needs a new name from the controller: %w", err)
-	}
-	if reply.Member == "" || reply.Member == a.member {
-		return errors.New("its markers are from the future, and the controller is too old to give it a new name; upgrade the controllers")
-	}
-	a.claims.mu.Lock()
-	a.claims.Successor, a.claims.dirty = reply.Member, true
-	a.claims.update(slices.Collect(maps.Keys(a.claims.Claims)), func(cl *claim) { cl.Found = coarsen(cl.Found.Union(unheard)) })
-	a.claims.mu.Unlock()
-	if err := a.claims.save(); err != nil {
-		return err
-	}
-	a.abort(errSpent)
-	return errSpent
 }
 
 // ownSource is the value of the source label on what the agent scrapes. A clone has the id of its original, and

@@ -44,7 +44,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	if err != nil || s.Agent != a.opts.ID || len(s.SourceLabels) == 0 {
 		s = state{}
 	}
-	if !a.isAt(s.Place) || s.Successor != "" {
+	if !a.isAt(s.Place) {
 		if s, err = a.takeName(ctx, s); err != nil {
 			return err
 		}
@@ -67,7 +67,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 		a.holdings.Unsure, a.holdings.Older, a.arrivals = n.Holdings.Unsure, n.Holdings.Older, n.Arrivals
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
 	} else if err == nil { // the note of the member that had this disk before; see takeName
-		a.arrivals.Late, a.arrivals.Alone, a.sequence.applied = n.Arrivals.Late, n.Arrivals.Alone, n.Batch
+		a.arrivals.Late, a.sequence.applied = n.Arrivals.Late, n.Batch
 	}
 	for source, cl := range s.Claims { // some may be newer than the note
 		if cl.Status == confirmed && cl.Epoch > 0 {
@@ -106,9 +106,10 @@ func (w *writer) recover(ctx context.Context) error {
 			return nil
 		case l.decided:
 			w.own.store(without(l.series, l.refusals))
-			w.noteRefusals(l.series, l.refusals)
-			// The log does not say which samples were in order. No other goroutine uses the arrivals yet.
-			w.own.arrivals.add(clusters(l.series), clusters(l.series), l.markers)
+			w.raw.noteRefusals(l.refusals)
+			w.own.arrivals.add(clusters(l.series), l.markers) // no other goroutine uses them yet
+			// The log does not say whether the batch was sent again.
+			w.own.arrivals.addResent(clusters(l.series), l.markers)
 			decided = append(decided, l.markers...)
 		default:
 			b := new(batch)
@@ -214,14 +215,6 @@ func (w *writer) catchUp(ctx context.Context) {
 	last := s.published
 	if len(unknown) > 0 {
 		last = unknown[len(unknown)-1].Position
-	}
-	// By default Cortex shows no marker from over 10 minutes ahead, so an agent on an empty disk begins again below it.
-	// A reader that has passed it would learn of no write until that time came.
-	if s.claimed > last && w.isSpent(ctx, s.claimed, 0) {
-		unheard, _ := s.changed(s.recentAfter)
-		if err := w.renounce(ctx, unheard.Times()); errors.Is(err, errSpent) {
-			return
-		}
 	}
 	unmarked := w.fallBehind(unknown, last)
 	w.own.mu.Lock()

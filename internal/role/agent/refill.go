@@ -42,12 +42,6 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 		a.refillCuts = 0
 		return false, nil
 	}
-	// A source's first owner has had no other writer before it.
-	cleared, owed, err := a.debts.ask(ctx, sourcesOf(slices.DeleteFunc(slices.Clone(gaps), func(g gap) bool { return g.epoch == 1 })))
-	gaps = slices.DeleteFunc(gaps, func(g gap) bool { return g.epoch != 1 && (err != nil || slices.Contains(owed, g.source)) })
-	if len(gaps) == 0 {
-		return false, cmp.Or(err, errOwed)
-	}
 	slice := slices.MaxFunc(gaps, func(a, b gap) int { return cmp.Compare(a.span.To, b.span.To) }).span
 	end := min(slice.To, a.wall.now())
 	slice.From = max(slice.From, end-min(max(a.wall.now()-end, minSlice), maxSlice)>>max(0, a.refillCuts-sourceCuts))
@@ -66,9 +60,6 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 			a.refillCuts = max(a.refillCuts, sourceCuts+1)
 		}
 		return true, nil
-	}
-	if err == nil {
-		err = a.debts.confirm(ctx, cleared)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

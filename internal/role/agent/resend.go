@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -40,11 +39,6 @@ type resender struct {
 	exposure exposure
 	// confirmed has the notices for which the store has a receipt.
 	confirmed map[noticeID]bool
-	// quiet is set while it sends in the hope that no reader has seen the hole, and untold has the times that it sent so. See breakSilence.
-	quiet  bool
-	untold pane.Spans
-	// askedWriters is when the controller was last asked about other writers.
-	askedWriters time.Time
 }
 
 type noticeID struct {
@@ -94,7 +88,6 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 	if notices, err = r.unconfirmed(limited, notices); err != nil {
 		return false, err
 	}
-	r.quiet = r.exposure.late > 0 && r.watchWriters(ctx, len(notices) > 0) && len(notices) > 0
 	lost := map[int]pane.Spans{} // by ring, when the writes arrived
 	for _, n := range notices {
 		// The notice is by the controller's clock, and was given a short while ago by that clock.
@@ -108,23 +101,19 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 			return false, err
 		}
 		ring := rawclient.RingOf(r.opts.Raw, r.member)
-		r.quiet = r.quiet && lost[ring].Has(int64(expected[missing])) // or readers know nothing of this loss
 		lost[ring] = lost[ring].Union(pane.Set(arrived))
 	}
 	if len(lost) > 0 {
 		// The store may have taken the samples of the batch under way, and lost them. They reach the agent's copy only when
 		// that batch ends, and a request that waits its turn behind it shows that it has.
-		if err := r.mark(ctx, nil, false); err != nil {
+		if err := r.mark(ctx, nil); err != nil {
 			return false, err
 		}
 	}
 	for _, ring := range slices.Sorted(maps.Keys(lost)) {
-		if err = r.resend(ctx, ring, lost[ring]); err != nil {
-			break
+		if err := r.resend(ctx, ring, lost[ring]); err != nil {
+			return false, err
 		}
-	}
-	if err = errors.Join(err, r.breakSilence(ctx, notices, after)); err != nil {
-		return false, err
 	}
 	if len(expected) > 0 {
 		settled := expected[len(expected)-1] - plan.Position(r.exposure.any.Milliseconds())
@@ -250,16 +239,13 @@ func (r *resender) resend(ctx context.Context, ring int, arrived pane.Spans) err
 		return nil
 	}
 	// The markers of samples in other rings are gone too, and a stand-in would not learn of those writes.
-	if r.quiet {
-		r.untold = coarsen(r.untold.Union(marks))
-	}
-	return r.mark(ctx, marks, r.quiet)
+	return r.mark(ctx, marks)
 }
 
 // mark has the writer store markers for some times, or for none.
-func (r *resender) mark(ctx context.Context, times pane.Spans, quiet bool) error {
+func (r *resender) mark(ctx context.Context, times pane.Spans) error {
 	return r.insist(ctx, func(ctx context.Context) error {
-		_, err := r.submit(ctx, &request{mark: append(slices.Clone(times), nothing), quiet: quiet})
+		_, err := r.submit(ctx, &request{mark: append(slices.Clone(times), nothing)})
 		return err
 	})
 }
@@ -271,10 +257,6 @@ func (r *resender) sendAgain(ctx context.Context, series []rawclient.Series) err
 	}
 	again := &request{series: series, again: true}
 	again.sources, again.newest = describe(r.sourceLabels, series)
-	// Another agent's copy of a shared source may have been filled from the hole, for which the controller does not vouch.
-	if again.quiet = r.quiet && r.claims.owns(again.sources); again.quiet {
-		r.untold = coarsen(r.untold.Union(clusters(series)))
-	}
 	if err := r.claim(ctx, again.sources, again.newest); err != nil {
 		return err
 	}
@@ -316,7 +298,7 @@ func (r *resender) spareMixed(ctx context.Context, all []rawclient.Series) ([]ra
 }
 
 // insist calls attempt until it succeeds or ctx ends, since no sender will try again. Unlike persist, it holds up no other write.
-func (a *Agent) insist(ctx context.Context, attempt func(context.Context) error) error {
+func (r *resender) insist(ctx context.Context, attempt func(context.Context) error) error {
 	var complained time.Time
 	for failures := 1; ; failures++ {
 		err := attempt(ctx)
@@ -325,8 +307,8 @@ func (a *Agent) insist(ctx context.Context, attempt func(context.Context) error)
 		}
 		if time.Since(complained) >= time.Minute {
 			complained = time.Now()
-			a.opts.Log.Warn("could not send lost writes to the raw store again, and will keep trying", "err", err)
+			r.opts.Log.Warn("could not send lost writes to the raw store again, and will keep trying", "err", err)
 		}
-		a.pause(ctx, failures, nil)
+		r.pause(ctx, failures, nil)
 	}
 }

@@ -16,6 +16,8 @@ import (
 )
 
 const (
+	// sampleBytes is about what the sample store takes for a sample, with its share of the labels.
+	sampleBytes = 5
 	// rateSpan is the time over which the samples that a plan reads are counted.
 	rateSpan = int64(5 * time.Minute / time.Millisecond)
 )
@@ -90,7 +92,7 @@ func (a *Agent) checkDisk(ctx context.Context, p *plan.Plan) error {
 			if err != nil {
 				return err
 			}
-			bytes += int64(count) * plan.KeptSampleBytes * part.length / rateSpan
+			bytes += int64(count) * sampleBytes * part.length / rateSpan
 		}
 		return nil
 	})

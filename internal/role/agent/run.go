@@ -2,7 +2,6 @@ package agent
 
 import (
 	"context"
-	"errors"
 	"os"
 
 	"github.com/alecthomas/units"
@@ -12,7 +11,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/role/agent/relay"
 	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -21,7 +19,6 @@ import (
 type Config struct {
 	Memory       units.Base2Bytes `default:"48MiB" help:"Summary memory. A plan that reserves more on this agent is refused."`
 	Disk         units.Base2Bytes `default:"4GiB" help:"Disk space for samples past the two days that every agent keeps. A plan that needs more on this agent is refused."`
-	QueryCores   float64          `default:"0.05" help:"Share of a core that queries may use over any minute. 0 sets no limit."`
 	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes. SIGHUP reads it again."`
 	ScrapeBuffer units.Base2Bytes `help:"Disk space in which scrapes wait while writes fail (default 256MiB). Past it the oldest are dropped."`
 	Replicas     replicas.Labels  `embed:""`
@@ -29,12 +26,9 @@ type Config struct {
 
 // Run is the agent role. It returns when ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
-	if !(cfg.QueryCores >= 0) {
-		return errors.New("--query-cores must not be negative")
-	}
 	syncer, ok := raw.(interface{ Syncs() bool })
 	a := New(Options{
-		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), DiskBudget: int64(cfg.Disk), QueryCores: cfg.QueryCores, Account: n.Memory,
+		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), DiskBudget: int64(cfg.Disk), Account: n.Memory,
 		Disk: Folder{Path: n.Dir, Log: n.Log},
 		Raw:  raw, Foreign: ok && !syncer.Syncs(),
 		Enrol: func(ctx context.Context, request controlapi.EnrolRequest) (controlapi.EnrolReply, error) {
@@ -43,14 +37,11 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 		Owns: func(ctx context.Context, request controlapi.OwnsRequest) (bool, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Owns, request)
 		},
-		Owed: func(ctx context.Context, request controlapi.OwedRequest) (controlapi.OwedReply, error) {
-			return controlapi.Ask(ctx, controller, controlapi.Owed, request)
-		},
 		Lease: func(ctx context.Context, request controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Lease, request)
 		},
 		Replicas: cfg.Replicas, Machine: func() plan.Machine { return machineOf(os.DirFS("/sys/class/net")) },
-		Controller: controller, Agents: n.Transport, Log: n.Log, Metrics: n.Metrics,
+		Log: n.Log, Metrics: n.Metrics,
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -58,7 +49,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 	if err := a.startScraping(ctx, group, n, cfg); err != nil {
 		return err
 	}
-	limits := remotewrite.Limits{}.Within(n.Memory)
+	var limits remotewrite.Limits
 	if remote, ok := raw.(*rawclient.Remote); ok {
 		limits.SecondClock = remote.Now
 	}
@@ -68,7 +59,6 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 	}
 	n.Public.Handle("/api/v1/write", receiver)
 	a.Serve(n.Peers)
-	relay.Serve(n.Peers, a.awaitRelay)
 	n.SetReady(a.Ready)
 
 	group.Go(func() error { return a.Run(ctx) })

@@ -13,8 +13,6 @@ type upstream interface {
 	rawclient.Store
 	// canonicalize gives series the values that the store would hold. It replaces their samples, and does not edit them.
 	canonicalize([]rawclient.Series)
-	// isChecked reports whether the agent's own copy has ruled out all conflicts, so that nothing depends on what the store holds.
-	isChecked(context.Context, *batch) bool
 	// send has the store decide on a batch's samples, and sets the batch's refusals. If the store can take
 	// some of the markers in the same request, it stores those too. It returns the others.
 	send(ctx context.Context, b *batch, markers []rawclient.Marker) ([]rawclient.Marker, error)
@@ -30,17 +28,9 @@ type upstream interface {
 type exposure struct{ any, late, lookEvery time.Duration }
 
 // embedded is Terrace's own store. It takes samples and a marker at once, syncs them, and names every sample that it refuses.
-type embedded struct {
-	rawclient.Store
-	wall wall
-}
+type embedded struct{ rawclient.Store }
 
 func (embedded) canonicalize([]rawclient.Series) {}
-
-// isChecked lets live samples run the risk of a second writer, as foreign does.
-func (e embedded) isChecked(_ context.Context, b *batch) bool {
-	return b.again || len(b.unchecked) == 0 && rawclient.Hull(b.series).From > e.wall.now()-oldAge
-}
 
 func (e embedded) send(ctx context.Context, b *batch, markers []rawclient.Marker) (_ []rawclient.Marker, err error) {
 	var first *rawclient.Marker

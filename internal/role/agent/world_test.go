@@ -53,11 +53,6 @@ type world struct {
 	markers []rawclient.Marker
 	arrived map[sampleID]int
 	sources map[plan.Source]*plan.Enrolment
-	// storeSkew is how far the raw store's clock is ahead.
-	storeSkew atomic.Int64
-	// losses are those that the controller knows of, and restarted is when the last one was.
-	losses    []rawclient.Notice
-	restarted time.Time
 	// suffix renames every member.
 	suffix string
 	fences map[string]plan.Position
@@ -173,7 +168,7 @@ func (h *host) boot() {
 	ctx, cancel := context.WithCancel(l.alive)
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
-		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Owed: l.owed, Log: slog.New(slog.DiscardHandler),
+		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Log: slog.New(slog.DiscardHandler),
 		Machine: h.machine,
 		Clock:   func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:    h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
@@ -230,9 +225,6 @@ func (l *life) enrol(_ context.Context, r controlapi.EnrolRequest) (controlapi.E
 	}
 	w := l.host.world
 	w.locked(func() {
-		if r.Spent != "" {
-			w.suffix = "~2"
-		}
 		reply.Member += w.suffix
 		for _, source := range r.Release {
 			if holds(w.sources[source], r.Agent) && r.Position > w.fences[r.Agent+string(source)] {
@@ -301,7 +293,7 @@ func (l *life) Write(ctx context.Context, batch []rawclient.Series, marker *rawc
 }
 
 func (w *world) storeMarker(ctx context.Context, marker rawclient.Marker) error {
-	if int64(marker.Position) > time.Now().Add(10*time.Minute+time.Duration(w.storeSkew.Load())).UnixMilli() {
+	if int64(marker.Position) > time.Now().Add(10*time.Minute).UnixMilli() {
 		return errors.New("too far in the future")
 	}
 	if slices.Contains(w.markers, marker) {
@@ -313,10 +305,6 @@ func (w *world) storeMarker(ctx context.Context, marker rawclient.Marker) error 
 	w.markers = append(w.markers, marker)
 	_, err := w.raw.Write(ctx, nil, &marker)
 	return err
-}
-
-func (l *life) Now(context.Context) (time.Time, error) {
-	return time.Now().Add(time.Duration(l.host.storeSkew.Load())), l.step("raw", "clock")
 }
 
 func (l *life) Markers(ctx context.Context, writer string, after plan.Position) ([]rawclient.Marker, error) {

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/steady"
@@ -33,7 +31,7 @@ var errUnclaimed = errors.New("the agent must confirm its claims at the controll
 // The steps for a batch are:
 //
 //  1. gather merges the requests that are waiting.
-//  2. ownCopy.check takes out the samples that conflict with earlier ones. If it cannot tell, vet checks that the raw store can.
+//  2. ownCopy.check takes out the samples that conflict with earlier ones.
 //  3. open issues markers, and syncs them to the log with the samples.
 //  4. forward stores the samples, and then the markers. If that fails the senders are told to retry,
 //     and settle keeps on until the store has decided. No other batch starts meanwhile.
@@ -42,8 +40,6 @@ type writer struct {
 	writerEnv
 	// batches is the number of the last batch.
 	batches uint64
-	// next was taken from the queue, and waits for a batch of its own.
-	next *request
 	// clockAhead means that positions go by the samples' times. See clock.
 	clockAhead bool
 	steady     steady.Clock
@@ -59,13 +55,8 @@ type writerEnv struct {
 	raw    upstream
 	own    *ownCopy
 	claims *claims
-	debts  *debts
 	// claim returns once the controller has confirmed a claim on each source.
 	claim func(ctx context.Context, sources []plan.Source, newest int64) error
-	// storeClock is nil if the raw store does not tell its time.
-	storeClock storeClock
-	// renounce is Agent.renounce.
-	renounce func(context.Context, pane.Spans) error
 	// ahead says that a reader knows of a later position than the agent.
 	ahead await.Signal
 
@@ -77,11 +68,6 @@ type writerEnv struct {
 // run commits batches until ctx ends.
 func (w *writer) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		if r := w.next; r != nil {
-			w.next = nil
-			w.commit(ctx, w.gather(r))
-			continue
-		}
 		select {
 		case r := <-w.intake.queue:
 			w.commit(ctx, w.gather(r))
@@ -102,32 +88,15 @@ func (w *writer) gather(r *request) *batch {
 			w.raw.canonicalize(r.series)
 			b.add(r)
 		}
-		if size += countSamples(r.series); size >= groupSamples || r.goesAlone() {
+		if size += countSamples(r.series); size >= groupSamples || b.again {
 			return b
 		}
 		select {
 		case r = <-w.intake.queue:
-			if r.goesAlone() {
-				w.next = r
-				return b
-			}
 		default:
 			return b
 		}
 	}
-}
-
-// goesAlone reports whether a request is the agent's own. That must get through while senders' requests are refused.
-func (r *request) goesAlone() bool { return r.again || len(r.mark) > 0 }
-
-// vet comes before each attempt to store a batch. It fails if only the raw store could show a conflict, and may have lost that sample.
-func (w *writer) vet(ctx context.Context, b *batch) (err error) {
-	var doubtful []plan.Source
-	if b.checked = w.raw.isChecked(ctx, b); !b.checked && len(b.series) > 0 {
-		doubtful = b.sources
-	}
-	b.confirm, err = w.debts.vet(ctx, doubtful)
-	return err
 }
 
 // commit takes a batch through the log, the raw store and the sample store, and answers its requests.
@@ -140,10 +109,6 @@ func (w *writer) commit(ctx context.Context, b *batch) {
 	spans := w.own.check(b)
 	if b.body = remotewrite.Encode(b.series); w.raw.repeats(b) {
 		b.reply(nil)
-		return
-	}
-	if err := w.vet(ctx, b); err != nil {
-		b.reply(err)
 		return
 	}
 	b.onlyOwn = len(b.spans) == 0
@@ -195,19 +160,15 @@ func (w *writer) apply(b *batch) {
 		w.metrics.stored.Add(float64(countSamples(kept)))
 		w.own.store(kept)
 	}
-	w.noteRefusals(b.series, b.refusals)
+	w.raw.noteRefusals(b.refusals)
 	w.claims.announced(b.sources, changedBy(b.markers))
 	times, metrics := clusters(kept), b.metrics(w.wall.now())
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
-	w.own.arrivals.add(times, b.overtaken, b.markers)
-	markers := b.markers
-	if b.quiet {
-		markers = slices.Clone(markers)
-		for i := range markers {
-			markers[i].Changed = nothing
-		}
+	w.own.arrivals.add(times, b.markers)
+	if b.again {
+		w.own.arrivals.addResent(times, b.markers)
 	}
-	w.own.sequence.publishOf(markers, metrics)
+	w.own.sequence.publishOf(b.markers, metrics)
 	w.own.sequence.applied = max(w.own.sequence.applied, b.number)
 }

@@ -25,9 +25,7 @@ const (
 	auditSpan    = int64(10 * time.Minute / time.Millisecond)
 	auditSamples = 60_000
 	// inFlight is how long the store may be ahead of an agent in a write that they are both taking.
-	inFlight = 10 * time.Second
-	// settling is the age from which an agent and the store can be expected to have the same samples.
-	settling     = 3 * inFlight
+	inFlight     = 10 * time.Second
 	auditTimeout = time.Minute
 )
 
@@ -81,19 +79,12 @@ func (a *auditor) next(s *rules.State) plan.Source {
 	return ""
 }
 
-// audit compares one source's samples in the store and on its agent.
+// audit is one source's turn.
 type audit struct {
-	*controller
+	*auditor
 	labels plan.SourceLabels
 	source plan.Source
 	copy   rules.Copy
-}
-
-// turn is an audit that the auditor has picked.
-type turn struct {
-	audit
-	random  *rand.Rand
-	counted map[plan.Source]counted
 	// reach is the oldest time that plans read.
 	reach int64
 	keep  plan.Keep
@@ -103,10 +94,13 @@ type turn struct {
 func (a *auditor) run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	one := turn{audit: audit{controller: a.controller}, random: a.random, counted: a.counted}
+	one := audit{auditor: a}
 	_ = a.replica.peek(func(s *rules.State) { // without a catalog there is no source
-		one.reach, one.labels, one.source = s.Reach(a.now()), s.Catalog().SourceLabels, a.next(s)
-		one.copy, one.keep = s.CopyOf(one.source), s.Keep()
+		var planned bool
+		if one.reach, planned = s.Reach(a.now()); planned {
+			one.labels, one.source = s.Catalog().SourceLabels, a.next(s)
+			one.copy, one.keep = s.CopyOf(one.source), s.Keep()
+		}
 	})
 	if !one.copy.Direct {
 		delete(a.counted, one.source)
@@ -119,20 +113,27 @@ func (a *auditor) run(ctx context.Context) error {
 	return nil
 }
 
-func (a turn) check(ctx context.Context) error {
+func (a audit) check(ctx context.Context) error {
 	if a.copy.Last != 0 {
 		return a.checkRetired(ctx)
 	}
-	end := a.now() - settling.Milliseconds()
-	recent := counted{span: pane.Span{From: end - auditSpan, To: end}}
+	// A span that was still filling could hide a surplus behind the samples that reach the agent between the two counts.
+	end := a.now() - 3*inFlight.Milliseconds()
+	recent, err := a.count(ctx, counted{span: pane.Span{From: end - auditSpan, To: end}})
+	if err != nil {
+		return err
+	}
 	if a.copy.Direct {
 		return a.checkDirect(ctx, recent)
 	}
-	v, err := a.compare(ctx, &recent)
-	if v == level {
-		v, err = a.compare(ctx, new(a.olderThan(recent)))
+	surplus, err := a.surplus(ctx, recent)
+	if err == nil && !surplus {
+		var older counted
+		if older, err = a.count(ctx, a.olderThan(recent)); err == nil {
+			surplus, err = a.surplus(ctx, older)
+		}
 	}
-	if v != surplus {
+	if err != nil || !surplus {
 		return err
 	}
 	// There is always room for this one. A fence would not last, since no sweep can see what it is for.
@@ -141,20 +142,17 @@ func (a turn) check(ctx context.Context) error {
 }
 
 // checkRetired takes in a retired source that has samples after its end. They may have been written while no plan reached them.
-func (a turn) checkRetired(ctx context.Context) error {
-	later, err := a.present(ctx, onward(a.copy.Last+1))
-	if later {
-		return a.takeIn(ctx, []plan.Source{a.source}, a.reach)
+func (a audit) checkRetired(ctx context.Context) error {
+	sources := []plan.Source{a.source}
+	later, err := evaluate.Count(ctx, a.raw, a.labels, sources, onward(a.copy.Last+1), 1)
+	if err == nil && later > 0 || wire.Is(err, wire.TooLarge) {
+		return a.takeIn(ctx, sources, a.reach)
 	}
 	return err
 }
 
 // checkDirect gives a source back to its agent if only that has written it lately, and notices if its history grows.
-func (a turn) checkDirect(ctx context.Context, recent counted) error {
-	recent, err := a.count(ctx, recent)
-	if err != nil {
-		return err
-	}
+func (a audit) checkDirect(ctx context.Context, recent counted) error {
 	if was, ok := a.counted[a.source]; ok {
 		now, err := a.count(ctx, was)
 		if err == nil && now.samples > was.samples {
@@ -177,7 +175,7 @@ func (a turn) checkDirect(ctx context.Context, recent counted) error {
 }
 
 // olderThan picks a span before a recent one, at random. For a source of few series it is all that plans read.
-func (a turn) olderThan(recent counted) (older counted) {
+func (a audit) olderThan(recent counted) (older counted) {
 	span := pane.Span{From: a.reach + time.Hour.Milliseconds(), To: recent.span.From} // agents keep a margin of their own
 	// Agents keep only some metrics for a long plan, so half the audits are of those, and half of the time that has all.
 	if len(a.keep.Metrics) > 0 && a.random.IntN(2) == 0 {
@@ -209,42 +207,17 @@ func (a audit) ask(ctx context.Context, of counted) (pull.CountReply, error) {
 		pull.CountRequest{Member: a.copy.Name, Source: pull.Owned{Source: a.source, Epoch: a.copy.Epoch}, Span: of.span, Metrics: of.metrics})
 }
 
-// present reports whether the store has any of the source's samples in a span.
-func (a audit) present(ctx context.Context, span pane.Span) (bool, error) {
-	n, err := evaluate.Count(ctx, a.raw, a.labels, []plan.Source{a.source}, span, 1)
-	if wire.Is(err, wire.TooLarge) {
-		return true, nil
+// surplus reports whether the store had samples that the agent lacks without knowing it, even some time later.
+func (a audit) surplus(ctx context.Context, stored counted) (bool, error) {
+	lacks := func() (bool, error) {
+		held, err := a.ask(ctx, stored)
+		return err == nil && held.Whole && held.Samples < stored.samples, err
 	}
-	return n > 0, err
-}
-
-// verdict is what counting a source in the store and on its agent has shown.
-type verdict int
-
-const (
-	// undecided means that the agent cannot vouch for its copy, or that the copy was changing.
-	undecided verdict = iota
-	level
-	surplus
-)
-
-// compare counts some samples on their agent, and then in the store, and leaves the store's count in of.
-//
-// An agent adds to its copy only what the store has taken. So a store with no more than the agent had just before has nothing else.
-// A store with more may only be ahead, in a write that they are both taking, so that counts only if the agent does not catch up.
-func (a audit) compare(ctx context.Context, of *counted) (verdict, error) {
-	before, err := a.ask(ctx, *of)
-	if err != nil || !before.Whole {
-		return undecided, nil //nolint:nilerr // Other checks report an agent that is down.
+	if stored.samples == 0 {
+		return false, nil
 	}
-	if *of, err = a.count(ctx, *of); err != nil {
-		return undecided, err
-	} else if of.samples <= before.Samples {
-		return level, nil
+	if lacking, err := lacks(); !lacking || !await.Sleep(ctx, inFlight) {
+		return false, err
 	}
-	await.Sleep(ctx, inFlight)
-	if after, err := a.ask(ctx, *of); err == nil && after.Whole && after.Samples < of.samples {
-		return surplus, nil
-	}
-	return undecided, nil
+	return lacks()
 }

@@ -20,7 +20,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/platform/steady"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -33,11 +32,10 @@ import (
 
 // Options are the settings that do not depend on the store.
 type Options struct {
-	SourceLabels   []string       `name:"source-labels" placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed when the cluster first starts. The default is host,instance."`
-	Aggregators    map[string]int `name:"aggregators" mapsep:"," placeholder:"REGION=N,..." help:"How many aggregators each region will have, so that agents which start first leave work for all. terrace start and terrace up fill it in."`
-	AbandonCatalog int64          `name:"abandon-catalog" placeholder:"POSITION" help:"Carry on from a catalog that has lost its changes up to this position. A controller that needs this says so, and gives the position."`
-	ReplaceStore   string         `name:"replace-store" placeholder:"IDENTITY" help:"Carry on with another raw store than the one with this identity, which is gone for good. A controller that needs this says so, and gives the identity."`
-	RawRetention   time.Duration  `name:"raw-retention" placeholder:"35d" help:"How long a store other than Terrace's own keeps samples. No plan may reach further back. The default is the last one given, or 35d."`
+	SourceLabels   []string      `name:"source-labels" placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed when the cluster first starts. The default is host,instance."`
+	AbandonCatalog int64         `name:"abandon-catalog" placeholder:"POSITION" help:"Carry on from a catalog that has lost its changes up to this position. A controller that needs this says so, and gives the position."`
+	ReplaceStore   string        `name:"replace-store" placeholder:"IDENTITY" help:"Carry on with another raw store than the one with this identity, which is gone for good. A controller that needs this says so, and gives the identity."`
+	RawRetention   time.Duration `name:"raw-retention" placeholder:"35d" help:"How long a store other than Terrace's own keeps samples. No plan may reach further back. The default is the last one given, or 35d."`
 }
 
 // controller is one replica.
@@ -64,14 +62,10 @@ type controller struct {
 	leases     leaseWatch
 	// reported wakes the duty that activates generations.
 	reported await.Signal
-	// planFit is whether the newest plan would still be admitted.
-	planFit atomic.Pointer[planFit]
 	// replanFailure says why the last automatic plan was not staged.
 	replanFailure atomic.Pointer[string]
 	// storeFailures has the error of each check of the raw store that is failing, by what it logs.
 	storeFailures sync.Map
-	// storeFailedAt is when a vital one last failed.
-	storeFailedAt atomic.Int64
 }
 
 // Serve runs one replica over a store until the context ends. With a store.Memory it uses no disk or socket.
@@ -115,7 +109,7 @@ func (c *controller) serve(ctx context.Context, s store.Store) error {
 	group.Go(func() error { return c.follow(running) })
 	group.Go(func() error { return c.vouch(running) })
 	var duties sync.WaitGroup
-	for _, duty := range []func(context.Context){c.commitEdits, c.writeMarkers, c.watchPeers, c.watchNodes, c.keepMarked, c.keepPlaced, c.replanWhenNeeded, c.expire, c.watchStore} {
+	for _, duty := range []func(context.Context){c.commitEdits, c.writeMarkers, c.watchPeers, c.watchNodes, c.keepMarked, c.replanWhenNeeded, c.expire, c.watchStore} {
 		duties.Go(func() { duty(running) })
 	}
 	err := group.Wait()
@@ -134,15 +128,12 @@ func (c *controller) handle() {
 	controlapi.Plan.Handle(local, c.plan)
 	controlapi.Rosters.Handle(local, c.rosters)
 	controlapi.Owns.Handle(local, c.owns)
-	controlapi.Writers.Handle(local, c.writers)
 	controlapi.Store.Handle(local, c.serveStoreIdentity)
 	controlapi.Enrol.Handle(local, c.enrol)
 	controlapi.Lease.Handle(local, c.lease)
 	admin.PlansMethod.Handle(local, c.plans)
-	admin.BackupMethod.Handle(local, c.backUp)
 
 	controlapi.Checked.Handle(c.leader, c.losses.checked)
-	controlapi.Owed.Handle(c.leader, c.losses.owed)
 	admitMethod.Handle(c.leader, c.admit)
 	grantMethod.Handle(c.leader, c.grant)
 	controlapi.Report.Handle(ownReports{c.leader}, c.report)
@@ -153,7 +144,6 @@ func (c *controller) handle() {
 	admin.DrainMethod.Handle(c.leader, c.drain)
 	admin.StatusMethod.Handle(c.leader, c.status)
 	admin.FleetMethod.Handle(c.leader, c.fleet)
-	admin.HostsMethod.Handle(c.leader, c.hosts)
 }
 
 func (c *controller) ready() error {
@@ -191,21 +181,6 @@ func (c *controller) plan(ctx context.Context, r controlapi.PlanRequest) (p *pla
 }
 
 func (c *controller) rosters(ctx context.Context, r controlapi.RostersRequest) (reply controlapi.RostersReply, err error) {
-	// The rosters are built under the state's lock, where a charge, which may collect the garbage, would hold up every call.
-	sources := 0
-	if err := c.replica.peek(func(s *rules.State) {
-		for _, shard := range r.Shards {
-			if shard >= 0 && shard < len(s.Catalog().Shards) {
-				_, n := s.ShardSize(shard)
-				sources += n
-			}
-		}
-	}); err != nil {
-		return reply, err
-	}
-	if err := memory.HoldOf(ctx).Add(int64(sources) * sourceBytes / 2); err != nil {
-		return reply, err
-	}
 	err = c.read(ctx, func(s *rules.State) error {
 		built := map[int]*plan.Roster{}
 		for _, shard := range r.Shards {

@@ -3,9 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +23,7 @@ import (
 // If they are too many for that, it fences off the times that they have samples in. journal/direct-writes.md has the reasons.
 
 const (
-	// A sweep lists the sources of the last recentSpan, those since a direct write's samples, or those of all the time that plans reach.
+	// A sweep lists the sources of the last recentSpan, or those of all the time that plans reach.
 	recentSpan = 5 * time.Minute
 	// sweepBatch is how many sources one look-up asks about.
 	sweepBatch   = 200
@@ -43,28 +41,10 @@ type direct struct {
 	live atomic.Int64
 	// remark is when history is next to be marked, or 0.
 	remark atomic.Int64
-	// intruded is when a foreign store was last seen to have had a write from another sender, or 0.
-	intruded atomic.Int64
-
-	mu sync.Mutex
-	// unswept has the times of the direct writes that the store has told of, and that no sweep has begun on since.
-	unswept pane.Spans
-}
-
-// told notes that some source may have got direct writes at some times.
-func (d *direct) told(times pane.Spans) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if times = d.unswept.Union(times); len(times) > 0 {
-		d.unswept = pane.Set(times.Hull())
-	}
 }
 
 // onward returns the span from a time on. An end would hide late samples from some stores' look-ups.
 func onward(from int64) pane.Span { return pane.Span{From: from, To: rawclient.EndOfTime} }
-
-// errTooEarly has a paced check tried again without a rest.
-var errTooEarly = errors.New("some controllers have yet to be upgraded")
 
 // paced returns a check that rests for some multiple of the time that it took, within bounds.
 // So a small store is swept often, and a large one spends a bounded share of its time on that.
@@ -75,9 +55,7 @@ func paced(times int, least, most time.Duration, run func(context.Context) error
 	)
 	return func(ctx context.Context) error {
 		if began := time.Now(); began.After(due) {
-			if err = run(ctx); errors.Is(err, errTooEarly) {
-				return nil
-			}
+			err = run(ctx)
 			if due = time.Now().Add(least); err == nil {
 				due = time.Now().Add(min(max(time.Duration(times)*time.Since(began), least), most))
 			}
@@ -99,18 +77,18 @@ type sweep struct {
 	listed, unlisted []plan.Source
 }
 
-// sweep lists the sources since a time, and passes the result to f. It fails with errTooEarly until the catalog can record strays.
+// sweep lists the sources since a time, and passes the result to f. It does nothing while there is no plan.
 func (c *controller) sweep(ctx context.Context, since int64, f func(context.Context, *sweep) error) error {
 	ctx, cancel := context.WithTimeout(ctx, sweepTimeout)
 	defer cancel()
-	s, upgraded := &sweep{controller: c}, false
+	s, planned := &sweep{controller: c}, false
 	if err := c.lead(ctx, func(state *rules.State) {
-		from := state.Reach(c.now())
-		s.labels, s.reach, s.span, upgraded = state.Catalog().SourceLabels, onward(from), onward(max(from, since)), state.Upgraded()
-	}); err != nil {
+		var from int64
+		from, planned = state.Reach(c.now())
+		s.labels, s.reach, s.span = state.Catalog().SourceLabels, onward(from), onward(max(from, since))
+		planned = planned && state.Upgraded()
+	}); err != nil || !planned {
 		return err
-	} else if !upgraded {
-		return errTooEarly
 	}
 	querier, err := c.raw.Querier(s.span.From, s.span.To)
 	if err != nil {
@@ -164,39 +142,12 @@ func (c *controller) sweepRecent(ctx context.Context) error {
 		if fits {
 			return nil
 		}
-		return s.raiseFence(ctx)
-	})
-}
-
-// sweepTold finds the new sources that were given only older samples than sweepRecent looks at, as in a backfill.
-// In a large store sweepAll would come to them an hour later.
-func (c *controller) sweepTold(ctx context.Context) error {
-	c.direct.mu.Lock()
-	times := c.direct.unswept
-	c.direct.unswept = nil
-	c.direct.mu.Unlock()
-	if len(times) == 0 {
-		return nil
-	}
-	err := c.sweep(ctx, times[0].From, func(ctx context.Context, s *sweep) error {
-		if _, fits, err := s.takeStrays(ctx); err != nil || fits {
+		fence, err := s.newestStray(ctx)
+		if err != nil {
 			return err
 		}
-		return s.raiseFence(ctx)
+		return c.do(ctx, func(ch *rules.Change) { ch.Fence(max(fence, ch.Fenced())) })
 	})
-	if err != nil {
-		c.direct.told(times)
-	}
-	return err
-}
-
-// raiseFence fences off the strays that there is no room for.
-func (s *sweep) raiseFence(ctx context.Context) error {
-	fence, err := s.newestStray(ctx)
-	if err != nil {
-		return err
-	}
-	return s.do(ctx, func(ch *rules.Change) { ch.Fence(max(fence, ch.Fenced())) })
 }
 
 // sweepAll finds the history that no agent wrote. It alone sees enough to let go of sources, and to lower the fence.
@@ -354,7 +305,7 @@ func (c *controller) keepMarkingDirect() func(context.Context) error {
 		switch {
 		case due != 0 && due <= now:
 			var since int64
-			if err = c.replica.peek(func(s *rules.State) { since = s.Reach(now) }); err == nil {
+			if err = c.replica.peek(func(s *rules.State) { since, _ = s.Reach(now) }); err == nil {
 				_, err = c.markDirect(ctx, since)
 			}
 			if err == nil {
@@ -383,7 +334,5 @@ func (c *controller) describeDirect(status *admin.Status, s *rules.State) {
 		problem(status, "direct_writes", remedy, "the raw store has over %d sources that no agent wrote, so %s is served from summaries", rules.MaxDirect, times)
 	} else if direct := s.Direct(); len(direct) > 0 && c.direct.live.Load() > 0 {
 		problem(status, "direct_writes", remedy, "%d sources were written straight to the raw store, such as %.80s, and are read from there", len(direct), direct[0])
-	} else if c.direct.intruded.Load() > c.now()-auditSpan {
-		problem(status, "direct_writes", remedy, "the raw store is taking writes from another sender, or from an agent of an earlier release")
 	}
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	silencesEvery = 30 * time.Second
+	dormantEvery, lapseEvery = 30 * time.Second, 5 * time.Minute
 	// markerReaders is how many members' markers are read at once. The store's client joins such reads.
 	markerReaders = 200
 )
@@ -70,7 +70,6 @@ func (c *controller) lapsing(s *rules.State) map[string]plan.Position {
 }
 
 func (c *controller) lapse(ctx context.Context, silence rules.Silence) error {
-	c.losses.noteSilence(silence)
 	var lapses bool
 	if err := c.replica.peek(func(s *rules.State) { lapses = s.Lapses(silence) }); err != nil || !lapses {
 		return err

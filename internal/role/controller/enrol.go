@@ -54,9 +54,6 @@ func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a ad
 	if err := rules.CheckEnrol(r); err != nil {
 		return a, err
 	}
-	if err := c.keepSources(r.Claim); err != nil {
-		return a, err
-	}
 	// A large request takes several commits. It is idempotent, so any prefix of it is a state that a retry completes.
 	part, release, claim := r, r.Release, r.Claim
 	for first := true; first || len(release)+len(claim) > 0; first = false {
@@ -65,7 +62,6 @@ func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a ad
 		part.Claim, claim = take(claim, &s)
 		var name string
 		if err := c.change(ctx, s, func(ch *rules.Change) error {
-			ch.Expect(c.options.Aggregators)
 			name = ch.Enrol(part)
 			return nil
 		}); err != nil {
@@ -77,26 +73,6 @@ func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a ad
 		a = admission{Reply: s.Enrolled(part.Member, r.Claim), Position: s.Catalog().Position}
 	})
 	return a, err
-}
-
-// sourceBytes is what a replica holds for a source besides its name: the record, its indexes, and etcd's key.
-const sourceBytes, nameCopies = 1200, 4
-
-// keepSources fails with wire.OverBudget if some sources are new to the catalog, and there is no memory for them.
-// Each agent limits its own sources, and only this limits their sum.
-func (c *controller) keepSources(sources []plan.Source) error {
-	var bytes int64
-	err := c.replica.peek(func(s *rules.State) {
-		for _, source := range sources {
-			if !s.Has(source) {
-				bytes += int64(sourceBytes + nameCopies*len(source))
-			}
-		}
-	})
-	if err == nil && bytes > 0 && !c.node.Memory.Keep(bytes) {
-		return wire.Errorf(wire.OverBudget, "the fleet's sources take half of the memory ceiling of controller %s", c.node.ID)
-	}
-	return err
 }
 
 // take splits off the sources that still fit in an edit, and adds them to its size.

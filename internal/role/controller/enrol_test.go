@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
@@ -218,20 +217,5 @@ func TestBadRequestsAreRefused(t *testing.T) {
 			assert.True(t, wire.Is(err, wire.Invalid), err)
 		}
 		require.Equal(t, before, c.catalog())
-	})
-}
-
-func TestTheFleetsSourcesKeepToAControllersMemory(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.account = memory.New(64 << 10)
-		c.restart(c.store, Options{})
-		var err error
-		for i := 0; err == nil; i++ {
-			require.Less(t, i, 100, "nothing was refused")
-			_, err = controlapi.Ask(t.Context(), c.client, controlapi.Enrol, claiming(fmt.Sprint("agent-", i), plan.Source(fmt.Sprint("host=", i))))
-		}
-		require.True(t, wire.Is(err, wire.OverBudget), err)
-		require.Len(t, ask(c, controlapi.Enrol, claiming("successor", "host=0")).Claimed, 1, "a known source may still move")
 	})
 }

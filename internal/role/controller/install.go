@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -26,11 +25,8 @@ type groundwork struct {
 	basis    rules.Basis
 	catalog  *plan.Catalog
 	topology planner.Topology
-	// running is the active plan, and newest the record of the staged or else the active one. Either may be nil.
+	// running is the active plan, or nil.
 	running *plan.Plan
-	newest  *rules.Installed
-	// reusable are the generations that need no successor if they have the summaries of the new plan.
-	reusable []*rules.Installed
 	// candidates and sizes are what was measured.
 	candidates []*plan.Summary
 	sizes      []summary.Size
@@ -44,9 +40,7 @@ type draft struct {
 	admin.Planned
 	// record is nil unless the plan fits.
 	record *rules.Installed
-	// reuses is set if its plan is that of a generation in use.
-	reuses bool
-	// bytes is the memory and disk that each query's summaries would take, whether or not they fit.
+	// bytes is the memory that each query's summaries would take, whether or not they fit.
 	bytes map[int]int64
 }
 
@@ -55,15 +49,6 @@ func (c *controller) check(ctx context.Context, r admin.PlanRequest) (admin.Plan
 		return admin.Planned{}, err
 	}
 	defer c.planning.Leave()
-	r.Queries = planner.FoldCopies(r.Queries)
-	if err := c.read(ctx, func(s *rules.State) error {
-		if newest := s.Installed(s.Basis().Newest()); r.Beside && newest != nil {
-			r.Queries = planner.Concat(newest.Queries, r.Queries)
-		}
-		return nil
-	}); err != nil {
-		return admin.Planned{}, err
-	}
 	g, err := c.groundworkAsked(ctx, r.Queries)
 	if err != nil {
 		return admin.Planned{}, err
@@ -74,13 +59,10 @@ func (c *controller) check(ctx context.Context, r admin.PlanRequest) (admin.Plan
 
 func (c *controller) install(ctx context.Context, r admin.PlanRequest) (admin.Planned, error) {
 	return c.stageRequest(ctx, r.Token, func(s *rules.State) (request, error) {
-		wanted := request{queries: r.Queries, reason: "install"}
-		for _, number := range []uint64{s.Basis().Staged, s.Basis().Active} {
-			if g := s.Installed(number); g != nil && r.IfChanged {
-				wanted.reusable = append(wanted.reusable, g)
-			}
+		if newest := s.Installed(s.Basis().Newest()); r.IfChanged && newest.Serves(r.Queries) {
+			return request{done: newest}, nil
 		}
-		return wanted, nil
+		return request{queries: r.Queries, reason: "install"}, nil
 	})
 }
 
@@ -106,12 +88,11 @@ func (c *controller) abort(ctx context.Context, r admin.AbortRequest) (aborted a
 	return aborted, err
 }
 
-// request is what a user asked to have staged, or the generation that an earlier try of it staged.
+// request is what a user asked to have staged, or the generation that already satisfies it.
 type request struct {
-	queries  []plan.Query
-	reason   string
-	reusable []*rules.Installed
-	done     *rules.Installed
+	queries []plan.Query
+	reason  string
+	done    *rules.Installed
 }
 
 // stageRequest plans and stages, and starts again if the generations change meanwhile.
@@ -136,78 +117,24 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 		if r.done != nil {
 			return planned(r.done), nil
 		}
-		outcome, err := c.meet(ctx, r, basis, token)
-		if !errors.Is(err, rules.ErrOvertaken) {
-			return outcome, err
-		}
-	}
-}
-
-// meet makes one attempt at a request, against the generations of a basis.
-func (c *controller) meet(ctx context.Context, r request, basis rules.Basis, token string) (admin.Planned, error) {
-	queries := planner.FoldCopies(r.queries)
-	if i := slices.IndexFunc(r.reusable, func(g *rules.Installed) bool { return g.Serves(queries) }); i >= 0 {
-		record, err := renamed(r.reusable[i], queries)
+		g, err := c.groundworkAsked(ctx, r.queries)
 		if err != nil {
 			return admin.Planned{}, err
 		}
-		return planned(record), c.keep(ctx, basis, record)
-	}
-	g, err := c.groundworkAsked(ctx, queries)
-	if err != nil {
-		return admin.Planned{}, err
-	}
-	if g.reusable = r.reusable; g.basis != basis {
-		return admin.Planned{}, rules.ErrOvertaken
-	}
-	d, err := c.draft(ctx, g, rules.Intent{Queries: queries})
-	if err == nil && d.reuses {
-		d.Generation = d.record.Plan.Generation
-		return d.Planned, c.keep(ctx, basis, d.record)
-	}
-	if err == nil {
-		err = c.stage(ctx, g, &d, token, r.reason)
-	}
-	if err == nil && d.Fits {
-		c.sweepForInstall(ctx)
-	}
-	return d.Planned, err
-}
-
-// renamed returns a generation's record for queries that have the same needs as its own.
-func renamed(g *rules.Installed, queries []plan.Query) (*rules.Installed, error) {
-	if reflect.DeepEqual(g.Queries, queries) {
-		return g, nil
-	}
-	report, from, err := planner.Renamed(g.Report, g.Queries, queries)
-	if err != nil {
-		return nil, err
-	}
-	outcome, err := admin.PlannedOf(report)
-	record := *g
-	record.Intent, record.Readers = rules.Intent{Queries: queries, Grown: map[int]rules.Growth{}}, readers(report)
-	record.Report, record.Text = outcome.Report, outcome.Text
-	for i, was := range from {
-		if growth, grown := g.Grown[was]; grown {
-			record.Grown[i] = growth
+		if g.basis != basis {
+			continue
+		}
+		d, err := c.draft(ctx, g, rules.Intent{Queries: r.queries})
+		if err == nil {
+			err = c.stage(ctx, g, &d, token, r.reason)
+		}
+		if err == nil && d.Fits {
+			c.sweepForInstall(ctx)
+		}
+		if !errors.Is(err, rules.ErrOvertaken) {
+			return d.Planned, err
 		}
 	}
-	return &record, err
-}
-
-func (c *controller) keep(ctx context.Context, basis rules.Basis, g *rules.Installed) error {
-	return c.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error { return ch.Keep(basis, g) })
-}
-
-// readers returns, for each summary of a report, the queries that read it.
-func readers(report *planner.Report) [][]int {
-	all := make([][]int, len(report.Summaries))
-	for i, q := range report.Queries {
-		for _, op := range q.Operators {
-			all[op.Summary] = slices.Compact(append(all[op.Summary], i))
-		}
-	}
-	return all
 }
 
 // groundworkAsked is groundwork for a plan that a user asks for.
@@ -225,12 +152,8 @@ func (c *controller) groundworkAsked(ctx context.Context, queries []plan.Query) 
 
 // planningBytes is about what it takes to plan queries. Those past the planner's limits are refused before they take more than the most.
 func planningBytes(queries []plan.Query) (bytes int64) {
-	const formBytes, copyBytes, textCopies, most = 12 << 10, 2 << 10, 64, 640 << 20
+	const formBytes, textCopies, most = 12 << 10, 64, 640 << 20
 	for _, q := range queries {
-		if q.CopyOf > 0 {
-			bytes += copyBytes + 8*int64(len(q.Expr))
-			continue
-		}
 		bytes += formBytes + textCopies*int64(len(q.Expr))
 		for _, form := range q.Forms {
 			bytes += formBytes + textCopies*int64(len(form.Expr))
@@ -252,9 +175,9 @@ func (c *controller) groundwork(ctx context.Context, queries []plan.Query) (*gro
 	})
 	g := &groundwork{}
 	if err := c.read(ctx, func(s *rules.State) error {
-		g.basis, g.catalog, g.newest = s.Basis(), s.Catalog(), s.Installed(s.Basis().Newest())
+		g.basis, g.catalog = s.Basis(), s.Catalog()
 		if active := s.Installed(g.basis.Active); active != nil {
-			g.running = g.catalog.Placed(active.Plan)
+			g.running = active.Plan
 		}
 		up := *g.catalog
 		up.Nodes = slices.DeleteFunc(slices.Clone(up.Nodes), func(n plan.Node) bool { return n.Tier == plan.Engine && n.Down })
@@ -277,10 +200,7 @@ func (c *controller) groundwork(ctx context.Context, queries []plan.Query) (*gro
 func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Intent) (draft, error) {
 	report := planner.Plan(effective(intent), g.topology, planner.NewMeasured(g.candidates, g.sizes), g.running)
 	engines, notes := rules.Engines(g.catalog), g.notes
-	reused := slices.IndexFunc(g.reusable, func(in *rules.Installed) bool { return report.Adopt(in.Plan) })
 	switch {
-	case reused >= 0:
-		engines = g.reusable[reused].Engines
 	case len(engines) == 0:
 		report.Fits, report.Reason = false, "no engine is up; start one with the controllers' addresses, and install again"
 	case report.Fits && beyondRetention(report.Plan, g.retention) != "":
@@ -300,17 +220,16 @@ func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Inte
 	if len(g.notes) == 0 { // otherwise the series may be on a node that did not answer
 		outcome.Unseen = planner.Unseen(g.candidates, g.sizes)
 	}
-	d := draft{Planned: outcome, reuses: reused >= 0, bytes: map[int]int64{}}
+	d := draft{Planned: outcome, bytes: map[int]int64{}}
+	readers := make([][]int, len(report.Summaries))
 	for i, q := range report.Queries {
 		for _, op := range q.Operators {
-			d.bytes[i] += op.Bytes + op.Disk
+			d.bytes[i] += op.Bytes
+			readers[op.Summary] = slices.Compact(append(readers[op.Summary], i))
 		}
 	}
 	if report.Fits {
-		d.record = &rules.Installed{
-			Plan: report.Plan, Intent: intent, Engines: engines, Readers: readers(report), Predicted: predicted(report),
-			Report: d.Report, Text: d.Text,
-		}
+		d.record = &rules.Installed{Plan: report.Plan, Intent: intent, Engines: engines, Readers: readers, Report: d.Report, Text: d.Text}
 	}
 	return d, nil
 }

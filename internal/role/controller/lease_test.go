@@ -87,18 +87,3 @@ func TestANameStaysWithItsMachineAndAddress(t *testing.T) {
 		require.Equal(t, "a~4", name("", "here", "04"), "a clone without the folder")
 	})
 }
-
-func TestASpentNameIsFollowedByALaterOneThatMayTakeItsGroups(t *testing.T) {
-	withMembers(t, func(t *testing.T, c *cluster) {
-		after := func(spent string) string {
-			request := claiming("a")
-			request.Member, request.Spent = "", spent
-			return ask(c, controlapi.Enrol, request).Member
-		}
-		c.take("a", 1)
-		require.Equal(t, "a~2", after("a"))
-		require.Equal(t, "a~2", after("a"), "its request came twice")
-		require.Equal(t, groups{1}, ask(c, controlapi.Lease, controlapi.LeaseRequest{Agent: "a", Member: "a~2", Take: groups{1}}).Held)
-		require.Equal(t, "a~3", after("a~2"))
-	})
-}

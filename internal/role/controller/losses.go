@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,11 +28,6 @@ const (
 	remindEvery, countEvery, overdueEvery = 5 * time.Second, time.Second, 30 * time.Second
 	// overdueAfter is how long reads are refused for the sake of agents that may never come back.
 	overdueAfter = 5 * time.Minute
-	// Answers warn of a loss from warnBefore ahead of the first read of its hole, since a stand-in may learn that reads go on
-	// before an engine does. They still warn for warnAfter past the last receipt, in which engines learn which panes have changed.
-	warnBefore, warnAfter = 2 * time.Second, 10 * time.Second
-	// narrowEvery is how often readers are told which sources are still owed.
-	narrowEvery = 10 * time.Second
 )
 
 // pulsedStore is what watching for lost writes needs of rawclient.Remote.
@@ -45,7 +39,7 @@ type pulsedStore interface {
 	FirstMissing(ctx context.Context, ring int, pulses []plan.Position) plan.Position
 	Machines(ctx context.Context, ring int, afresh bool) []rawclient.Machine
 	Restamp(ctx context.Context, ring int, at plan.Position) error
-	Announce(ctx context.Context, loss plan.Loss, at plan.Position, guarded bool) error
+	Announce(ctx context.Context, loss plan.Loss, at plan.Position) error
 	Receipts(ctx context.Context, loss plan.Loss) (map[string]bool, error)
 }
 
@@ -56,14 +50,8 @@ type lossWatch struct {
 	pulsed pulsedStore
 	rings  []*ringWatch
 
-	mu sync.Mutex
-	// longSilent has when each member was last seen to have been silent for overdueAfter.
-	longSilent map[string]time.Time
-	// confirmed has the members whose receipts were counted. It is replaced, and never changed.
-	confirmed map[lossID]map[string]bool
-
 	// These belong to chase. announced is the position of the last notice.
-	chased    map[lossID]*chased
+	chased    map[plan.Loss]*chased
 	announced plan.Position
 }
 
@@ -86,26 +74,15 @@ type ringWatch struct {
 	probed chan struct{}
 }
 
-type lossID struct {
-	ring int
-	end  int64
-}
-
-func idOf(loss plan.Loss) lossID { return lossID{loss.Ring, loss.Arrived.To} }
-
 type chased struct {
-	// exposed means that the ring was read while it was taken to have lost one replica alone.
-	exposed bool
 	// told is when this leader first reached all agents with the notice, or zero.
-	told, reminded, counted, narrowed time.Time
-	confirmed                         map[string]bool
-	// warned is when this leader had answers warn, and whole when it first had all the receipts of an overdue loss.
-	warned, whole time.Time
+	told, reminded, counted time.Time
+	confirmed               map[string]bool
 }
 
 // newLossWatch watches no rings if the store is one in memory.
 func newLossWatch(c *controller) *lossWatch {
-	w := &lossWatch{controller: c, chased: map[lossID]*chased{}, longSilent: map[string]time.Time{}}
+	w := &lossWatch{controller: c, chased: map[plan.Loss]*chased{}}
 	if store, ok := c.raw.(pulsedStore); ok {
 		w.pulsed = store
 		for i := range store.Rings() {
@@ -118,7 +95,7 @@ func newLossWatch(c *controller) *lossWatch {
 func (w *lossWatch) checks() (checks []storeCheck) {
 	for _, ring := range w.rings {
 		checks = append(checks, storeCheck{
-			failure: fmt.Sprintf("Cannot check ring %d of the raw store for lost writes", ring.index+1), every: pulseEvery, hurry: ring.hurry, vital: true,
+			failure: "Cannot check the raw store for lost writes", every: pulseEvery, hurry: ring.hurry,
 			run: func(ctx context.Context) error { return w.probe(ctx, ring) },
 		})
 	}
@@ -213,7 +190,7 @@ func (w *lossWatch) chase(ctx context.Context) error {
 	if err := w.replica.peek(func(s *rules.State) { losses, retention = s.Catalog().Losses, s.Catalog().Retention }); err != nil {
 		return err
 	}
-	current := map[lossID]*chased{}
+	current := map[plan.Loss]*chased{}
 	var failed error
 	for _, loss := range losses {
 		if loss.State == plan.Lasting {
@@ -222,26 +199,17 @@ func (w *lossWatch) chase(ctx context.Context) error {
 			}
 			continue
 		}
-		id := idOf(loss)
-		if current[id] = w.chased[id]; current[id] == nil {
-			covered := slices.ContainsFunc(losses, func(l plan.Loss) bool { return l.Ring == loss.Ring && l.State == plan.Covered })
-			current[id] = &chased{confirmed: map[string]bool{}, exposed: covered}
+		if current[loss] = w.chased[loss]; current[loss] == nil {
+			current[loss] = &chased{confirmed: map[string]bool{}}
 		}
-		failed = errors.Join(failed, w.chaseOne(ctx, loss, current[id]))
+		failed = errors.Join(failed, w.chaseOne(ctx, loss, current[loss]))
 	}
 	w.chased = current
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.confirmed = map[lossID]map[string]bool{}
-	for id, c := range current {
-		w.confirmed[id] = maps.Clone(c.confirmed)
-	}
-	maps.DeleteFunc(w.longSilent, func(_ string, seen time.Time) bool { return time.Since(seen) >= 2*silencesEvery })
 	return failed
 }
 
 func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) error {
-	if loss.State == plan.Overdue && time.Since(c.counted) < overdueEvery && c.whole.IsZero() {
+	if loss.State == plan.Overdue && time.Since(c.counted) < overdueEvery {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
@@ -256,83 +224,29 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 		c.confirmed[member] = true
 	}
 	var silent []string
-	var owed []plan.Source
 	// An agent that was gone before the loss is not waited for. It is still warned of, if the loss can reach its last late samples.
-	gone, exposed := 0, w.exposedSince(loss)
-	ringOf, late := func(origin string) int { return rawclient.RingOf(w.raw, origin) }, w.reports.within(recent).Late()
+	allGone, exposed := false, loss.Arrived.From
+	if !w.pulsed.Syncs() {
+		exposed -= rawclient.LateSyncDelay.Milliseconds()
+	}
 	if err := w.replica.peek(func(s *rules.State) {
-		silent = slices.DeleteFunc(s.Debtors(loss), func(member string) bool {
-			return c.confirmed[member] || s.LapsedBy(member, exposed) || !s.Uses(member, loss.Ring, ringOf)
-		})
-		for _, member := range silent {
-			if s.LapsedBy(member, loss.Arrived.From) || late[member] && w.hasHadItsTime(member) {
-				gone++
-			}
-		}
-		owed = s.Owed(silent)
+		silent = slices.DeleteFunc(s.Debtors(loss), func(member string) bool { return c.confirmed[member] || s.LapsedBy(member, exposed) })
+		allGone = !slices.ContainsFunc(silent, func(member string) bool { return !s.LapsedBy(member, loss.Arrived.From) })
 	}); err != nil {
 		return err
 	}
-	if !c.told.IsZero() && time.Since(c.told) >= overdueAfter-warnBefore {
-		gone = len(silent)
-	}
-	if loss.State == plan.Overdue && len(silent) == 0 && c.whole.IsZero() {
-		c.whole = time.Now()
-	}
 	switch {
-	case c.told.IsZero(), time.Since(c.whole) < warnAfter, len(silent) > 0 && time.Since(c.warned) < warnBefore:
+	case c.told.IsZero():
 		return errors.Join(append(errs, err)...)
 	case len(silent) == 0:
 		w.log.Info("All agents have sent the raw store again what it may have lost", "ring", loss.Ring+1, "took", time.Duration(w.now()-loss.Noticed)*time.Millisecond)
-	case loss.State == plan.Open && gone > 0 && c.warned.IsZero():
-		err := w.do(ctx, func(ch *rules.Change) {
-			ch.Narrow(loss, owed)
-			ch.Warn(loss, gone)
-		})
-		if err == nil {
-			c.warned = time.Now()
-		}
-		return err
-	case loss.Awaited() && gone == len(silent):
+	case loss.Awaited() && (allGone || time.Since(c.told) >= overdueAfter):
 		w.log.Warn("Some agents have not sent the raw store again what it may have lost; they will if they come back",
 			"ring", loss.Ring+1, "agents", len(silent), "such_as", slices.Min(silent))
 	case loss.Awaited() || len(silent) == loss.Silent:
-		// Each change fails the reads that are under way, so they are kept apart.
-		if loss.State != plan.Covered && !slices.Equal(owed, loss.Sources) && time.Since(c.narrowed) >= narrowEvery {
-			c.narrowed = time.Now()
-			errs = append(errs, w.do(ctx, func(ch *rules.Change) { ch.Narrow(loss, owed) }))
-		}
 		return errors.Join(append(errs, err)...)
 	}
-	return w.do(ctx, func(ch *rules.Change) {
-		ch.Narrow(loss, owed)
-		ch.Settle(loss, len(silent))
-	})
-}
-
-// exposedSince returns when the oldest write arrived that a loss may have taken.
-func (w *lossWatch) exposedSince(loss plan.Loss) int64 {
-	if w.pulsed.Syncs() {
-		return loss.Arrived.From
-	}
-	return loss.Arrived.From - rawclient.LateSyncDelay.Milliseconds()
-}
-
-// noteSilence keeps the members that have stored no marker for as long as a loss would wait for them.
-func (w *lossWatch) noteSilence(silence rules.Silence) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if delete(w.longSilent, silence.Member); silence.For >= overdueAfter && len(w.rings) > 0 {
-		w.longSilent[silence.Member] = time.Now()
-	}
-}
-
-// hasHadItsTime reports whether a member was just seen to be among those. That does not prove that it owes nothing: it may have
-// come back for a moment, and lost its markers with its samples. So answers warn of it, but no read is refused for its sake.
-func (w *lossWatch) hasHadItsTime(member string) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return time.Since(w.longSilent[member]) < 2*silencesEvery
+	return w.do(ctx, func(ch *rules.Change) { ch.Settle(loss, len(silent)) })
 }
 
 // remind announces a loss. The first time, it also mends the controller's own markers.
@@ -344,32 +258,13 @@ func (w *lossWatch) remind(ctx context.Context, loss plan.Loss, c *chased) error
 		}
 		w.marks.forget()
 	}
-	if err := w.pulsed.Announce(ctx, loss, w.announced, !c.exposed && w.guarded(loss)); err != nil {
+	if err := w.pulsed.Announce(ctx, loss, w.announced); err != nil {
 		return err
 	}
 	if c.reminded = time.Now(); c.told.IsZero() {
 		c.told = c.reminded
 	}
 	return nil
-}
-
-// guarded reports whether every aggregator refuses the reads that a loss touches, and has let none through unchecked since it began.
-// Then no pane was made from the hole, and what agents send again need make none stale.
-func (w *lossWatch) guarded(loss plan.Loss) (guarded bool) {
-	reports, age := w.reports.within(recent), time.Duration(w.now()-loss.Arrived.From)*time.Millisecond
-	if !w.pulsed.Syncs() {
-		age -= rawclient.SyncDelay // The writes of that margin were still there until the restart.
-	}
-	guards := func(g controlapi.LossGuard) bool {
-		return g.Ring == loss.Ring && g.End == loss.Arrived.To && g.For >= age
-	}
-	_ = w.replica.peek(func(s *rules.State) { // without a catalog nothing is vouched for
-		guarded = loss.State == plan.Open && !slices.ContainsFunc(s.Catalog().Nodes, func(n plan.Node) bool {
-			r := reports[n.ID]
-			return n.Tier == plan.Aggregator && (r == nil || !slices.ContainsFunc(r.Guards, guards))
-		})
-	})
-	return guarded
 }
 
 // forget has keepMarked write the catalog's markers again.
@@ -388,7 +283,7 @@ func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (r
 	}
 	asked := time.Now()
 	if r.Ring != nil && *r.Ring >= 0 && *r.Ring < len(w.rings) {
-		w.rings[*r.Ring].awaitProbe(ctx, asked.Add(-r.Within), controlapi.CheckedPatience/2)
+		w.rings[*r.Ring].awaitProbe(ctx, asked.Add(-r.Within))
 	}
 	for _, ring := range w.rings {
 		ring.mu.Lock()
@@ -406,18 +301,18 @@ func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (r
 	return reply, err
 }
 
-// awaitProbe reports whether a probe began after a time. The one under way may be older, so it waits for two at most.
-func (r *ringWatch) awaitProbe(ctx context.Context, after time.Time, patience time.Duration) bool {
-	for waits := 0; ; waits++ {
+// awaitProbe waits for a probe that began after a time. The one under way may be older, so it waits for two at most.
+func (r *ringWatch) awaitProbe(ctx context.Context, after time.Time) {
+	for range 2 {
 		r.mu.Lock()
-		done, probed := !r.checked.Before(after), r.probed
+		done, probed := r.checked.After(after), r.probed
 		r.mu.Unlock()
-		if done || waits == 2 {
-			return done
+		if done {
+			return
 		}
 		r.hurry.Send()
-		if !await.SleepUnless(ctx, patience, probed) {
-			return false
+		if !await.SleepUnless(ctx, controlapi.CheckedPatience/2, probed) {
+			return
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -32,7 +31,6 @@ type lossyRaw struct {
 	pulses    []plan.Position
 	connected time.Time
 	announced time.Time
-	guarded   bool
 	unsynced  atomic.Bool
 	receipts  map[string]bool
 	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
@@ -74,8 +72,8 @@ func (r *lossyRaw) FirstMissing(_ context.Context, _ int, pulses []plan.Position
 	return missing
 }
 
-func (r *lossyRaw) Announce(_ context.Context, _ plan.Loss, _ plan.Position, guarded bool) error {
-	r.locked(func() { r.announced, r.guarded = time.Now(), guarded })
+func (r *lossyRaw) Announce(context.Context, plan.Loss, plan.Position) error {
+	r.locked(func() { r.announced = time.Now() })
 	return nil
 }
 
@@ -94,8 +92,8 @@ func (r *lossyRaw) restart(lose time.Duration) {
 	time.Sleep(time.Millisecond)
 }
 
-func (r *lossyRaw) read(ctx context.Context, selector ...*labels.Matcher) error {
-	read := rawclient.Read{Began: time.Now(), Selectors: func() [][]*labels.Matcher { return [][]*labels.Matcher{selector} }}
+func (r *lossyRaw) read(ctx context.Context) error {
+	read := rawclient.Read{Began: time.Now()}
 	r.locked(func() { read.Connected = r.connected })
 	return r.check(ctx, read)
 }
@@ -209,7 +207,11 @@ func TestALossWhileNoControllerRuns(t *testing.T) {
 
 func TestALossWaitsForNoAgentThatWasGoneLongBefore(t *testing.T) {
 	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
-		c.reportLate("b")
+		c.spawn("aggregator", func(ctx context.Context) {
+			catalog.NewFollower(c.client, c.raw, noDisk{}, slog.New(slog.DiscardHandler)).Run(ctx, func() controlapi.NodeReport {
+				return controlapi.NodeReport{Node: plan.Node{ID: "g", URL: "g", Tier: plan.Aggregator, Budget: 1 << 30}, Shards: []controlapi.ShardReport{{Late: []string{"b"}}}}
+			}, func(catalog.State) {})
+		})
 		refuses := func() bool {
 			raw.restart(20 * time.Second)
 			raw.locked(func() { raw.receipts["a"] = true })
@@ -230,118 +232,5 @@ func TestALossWaitsForNoAgentThatWasGoneLongBefore(t *testing.T) {
 		_, err := controlapi.Ask(c.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: "b", URL: "b"})
 		require.NoError(c, err)
 		require.True(c, refuses(), "it is back")
-	})
-}
-
-// reportLate runs an aggregator that cannot reach a member.
-func (c *cluster) reportLate(member string) {
-	c.spawn("aggregator", func(ctx context.Context) {
-		catalog.NewFollower(c.client, c.raw, noDisk{}, slog.New(slog.DiscardHandler)).Run(ctx, func() controlapi.NodeReport {
-			return controlapi.NodeReport{Node: plan.Node{ID: "g", URL: "g", Tier: plan.Aggregator, Budget: 1 << 30}, Shards: []controlapi.ShardReport{{Late: []string{member}}}}
-		}, func(catalog.State) {})
-	})
-}
-
-func TestOnlyReadsThatMayTouchASilentAgentsSourcesAreRefused(t *testing.T) {
-	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
-		equal := func(name, value string) *labels.Matcher { return labels.MustNewMatcher(labels.MatchEqual, name, value) }
-		raw.restart(20 * time.Second)
-		time.Sleep(20 * time.Second)
-		require.Error(c, raw.read(c.Context(), equal("host", "a")))
-		slow := rawclient.Read{Began: time.Now(), Selectors: func() [][]*labels.Matcher { return [][]*labels.Matcher{{equal("host", "a")}} }}
-
-		raw.locked(func() { raw.receipts["a"] = true })
-		time.Sleep(narrowEvery + 2*time.Second)
-		require.NoError(c, raw.read(c.Context(), equal("host", "a")))
-		require.NoError(c, raw.read(c.Context(), equal("host", ""), equal("instance", "b")))
-		require.ErrorContains(c, raw.check(c.Context(), slow), "when this read began")
-		for _, touching := range []*labels.Matcher{equal("host", "b"), equal("instance", "a"), equal("service", "web"), labels.MustNewMatcher(labels.MatchRegexp, "host", "a|b")} {
-			require.Error(c, raw.read(c.Context(), touching), touching)
-		}
-
-		time.Sleep(overdueAfter)
-		require.Equal(c, []plan.Source{"host=b"}, c.state().Catalog().Losses[0].Sources, "the warning is as narrow")
-	})
-}
-
-func TestAnAgentThatDiedMinutesBeforeALossIsWarnedOfAndNotWaitedFor(t *testing.T) {
-	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
-		c.reportLate("b")
-		time.Sleep(7 * time.Minute)
-		raw.restart(20 * time.Second)
-		time.Sleep(time.Minute)
-		require.Error(c, raw.read(c.Context()), "an idle agent that aggregators reach is still waited for")
-		raw.locked(func() { raw.receipts["a"] = true })
-		time.Sleep(3 * time.Second)
-		require.NoError(c, raw.read(c.Context()))
-		require.Equal(c, plan.Overdue, c.state().Catalog().Losses[0].State)
-	})
-}
-
-func TestALossIsVouchedForOnlyIfNoAggregatorCanHaveReadTheHole(t *testing.T) {
-	for name, c := range map[string]struct {
-		before, after func(c *cluster, raw *lossyRaw, start func())
-		guarded       bool
-	}{
-		"all refuse":    {guarded: true},
-		"one is silent": {after: func(c *cluster, _ *lossyRaw, _ func()) { c.stop("aggregator") }},
-		"one read past it without the controller": {guarded: true, after: func(c *cluster, raw *lossyRaw, start func()) {
-			raw.locked(func() { raw.receipts["a"] = true })
-			time.Sleep(20 * time.Second)
-			c.stop(replicas...)
-			time.Sleep(5 * time.Second)
-			require.NoError(c, raw.read(c.Context(), labels.MustNewMatcher(labels.MatchEqual, "host", "a")))
-			start()
-		}},
-		"it is overdue": {after: func(*cluster, *lossyRaw, func()) { time.Sleep(overdueAfter + overdueEvery) }},
-		"one read without the controller": {before: func(c *cluster, raw *lossyRaw, start func()) {
-			c.stop(replicas...)
-			time.Sleep(5 * time.Second)
-			require.NoError(c, raw.read(c.Context()))
-			start()
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			before, after, guarded := c.before, c.after, c.guarded
-			withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
-				follower := catalog.NewFollower(c.client, raw, noDisk{}, slog.New(slog.DiscardHandler))
-				c.spawn("aggregator", func(ctx context.Context) {
-					follower.Run(ctx, func() controlapi.NodeReport {
-						return controlapi.NodeReport{Node: plan.Node{ID: "g", URL: "g", Tier: plan.Aggregator, Budget: 1 << 30}}
-					}, func(catalog.State) {})
-				})
-				if time.Sleep(time.Minute); before != nil {
-					before(c, raw, start)
-				}
-				if raw.restart(20 * time.Second); after != nil {
-					after(c, raw, start)
-				}
-				time.Sleep(15 * time.Second)
-				raw.locked(func() { require.Equal(c, guarded, raw.guarded) })
-			})
-		})
-	}
-}
-
-// Engines learn of a warning, of its end and of changed panes by separate polls.
-func TestTheWarningBeginsBeforeReadsGoOnAndOutlastsTheLastReceipt(t *testing.T) {
-	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
-		raw.restart(20 * time.Second)
-		raw.locked(func() { raw.receipts["a"] = true })
-		var warned time.Time
-		for raw.read(c.Context()) != nil {
-			if warned.IsZero() && c.state().Catalog().Losses[0].Warns() {
-				warned = time.Now()
-			}
-			time.Sleep(100 * time.Millisecond)
-		}
-		require.WithinRange(c, warned, time.Now().Add(-10*time.Second), time.Now().Add(-2*time.Second))
-
-		time.Sleep(overdueEvery - 3*time.Second) // so that the receipts are about to be counted
-		raw.locked(func() { raw.receipts["b"] = true })
-		time.Sleep(warnAfter)
-		require.Len(c, c.state().Catalog().Losses, 1)
-		time.Sleep(overdueEvery)
-		require.Empty(c, c.state().Catalog().Losses)
 	})
 }

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 )
@@ -22,12 +20,10 @@ type clockReply struct {
 	Serving bool
 	// Format is the newest format of the catalog that it reads, or 0 for the first.
 	Format int
-	// Process is its memory.
-	Process memory.Figure
 }
 
 func (c *controller) clock(context.Context, wire.Empty) (clockReply, error) {
-	return clockReply{c.steady.Read(time.Now()).UnixMilli(), c.replica.trouble() == nil, rules.Format, c.node.Memory.Figure()}, nil
+	return clockReply{c.steady.Read(time.Now()).UnixMilli(), c.replica.trouble() == nil, rules.Format}, nil
 }
 
 // peers is what a replica last heard from the others.
@@ -39,17 +35,9 @@ type peers struct {
 	bounded bool
 	// silent are the ids of those that did not answer, or cannot serve.
 	silent []string
-	// fullest is the memory of the one that is nearest to its ceiling.
-	fullest memory.Figure
-	// unreached has, for each that did not answer, since when it has not.
-	unreached map[string]time.Time
-	// format is the newest that a majority read, and that no replica lacks unless it is taken for gone.
-	format int
+	// upgradable means that a majority read rules.Format, and that no replica which answered lacks it.
+	upgradable bool
 }
-
-// goneAfter is how long a replica that does not answer keeps the catalog in its format. It may be of an earlier
-// release and only busy, or about to be upgraded, and a later format would end its process.
-const goneAfter = time.Minute
 
 // now is the cluster's time. Positions follow it and never fall, and the raw store refuses a marker
 // from the future, so one replica's fast clock could otherwise stop enrolment until time caught up with it.
@@ -65,14 +53,13 @@ func (c *controller) watchPeers(ctx context.Context) {
 	}
 }
 
-// upgrade moves the catalog to the newest format that stops no replica that is running.
+// upgrade moves the catalog to this version's format once that stops no replica that is running.
 func (c *controller) upgrade(ctx context.Context) error {
-	var stored int
-	format := c.peers.Load().format
-	if c.replica.peek(func(s *rules.State) { stored = s.StoredFormat() }) != nil || stored >= format || !c.leads() {
+	var done bool
+	if c.replica.peek(func(s *rules.State) { done = s.Upgraded() }) != nil || done || !c.leads() || !c.peers.Load().upgradable {
 		return nil
 	}
-	return c.do(ctx, func(ch *rules.Change) { ch.Upgrade(format) })
+	return c.do(ctx, (*rules.Change).Upgrade)
 }
 
 func (c *controller) askPeers(ctx context.Context) {
@@ -84,12 +71,11 @@ func (c *controller) askPeers(ctx context.Context) {
 	asking, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var (
-		mu     sync.Mutex
-		calls  sync.WaitGroup
-		before = c.peers.Load()
-		heard  = peers{at: time.Now(), unreached: map[string]time.Time{}}
-		skews  = []int64{0}
-		format = rules.Format
+		mu    sync.Mutex
+		calls sync.WaitGroup
+		heard = peers{at: time.Now()}
+		skews = []int64{0}
+		older bool
 	)
 	heard.skew = c.steady.Read(heard.at).Sub(heard.at.Round(0)).Milliseconds()
 	for _, id := range slices.Sorted(maps.Keys(urls)) {
@@ -104,17 +90,13 @@ func (c *controller) askPeers(ctx context.Context) {
 				heard.silent = append(heard.silent, id)
 			}
 			if err == nil {
-				skews, heard.fullest = append(skews, reply.Clock-heard.now()), heard.fullest.Fuller(reply.Process)
-				format = min(format, reply.Format)
-			} else if heard.unreached[id] = cmp.Or(before.unreached[id], heard.at); heard.at.Sub(heard.unreached[id]) < goneAfter {
-				format = 0
+				skews = append(skews, reply.Clock-heard.now())
+				older = older || reply.Format < rules.Format
 			}
 		})
 	}
 	calls.Wait()
-	if len(skews) > len(urls)/2 {
-		heard.format = format
-	}
+	heard.upgradable = !older && len(skews) > len(urls)/2
 	slices.Sort(heard.silent)
 	slices.Sort(skews)
 	// Of two clocks the slower is taken: a position that is too low is only raised by one.

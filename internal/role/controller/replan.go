@@ -17,6 +17,10 @@ import (
 )
 
 const (
+	// enginesSettle lets engines that start or drain together share one plan.
+	enginesSettle = 2 * time.Second
+	// engineLost is how long an engine is down before its copies are made again elsewhere.
+	engineLost = 5 * time.Minute
 	// The gap between automatic plans doubles from minGap to maxGap, until there has been no need of one for maxGap.
 	minGap, maxGap = 4 * time.Second, 5 * time.Minute
 )
@@ -24,9 +28,9 @@ const (
 // replanWhenNeeded is the duty that stages the same queries again when the newest plan no longer suits the cluster.
 func (c *controller) replanWhenNeeded(ctx context.Context) {
 	var (
-		needed, latest time.Time
-		gap            time.Duration
-		hopes          hopes
+		engines                 []string
+		changed, needed, latest time.Time
+		gap                     time.Duration
 		// hopeless are the crossed joins for which planning again found no other summary.
 		hopeless = map[string]bool{}
 	)
@@ -43,10 +47,10 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		}) != nil || newest == nil {
 			continue
 		}
-		if why := hopes.due(newest, catalog, reports); why != "" {
-			c.warn(ctx, "Cannot plan the queries that were sent to raw", guard.Run(func() error { return c.reinstate(ctx, newest, why) }))
+		if now := rules.Engines(catalog); !slices.Equal(now, engines) {
+			engines, changed, gap = now, time.Now(), min(gap, minGap)
 		}
-		reason, outgrown := unsuited(newest, catalog, reports)
+		reason, outgrown := unsuited(newest, catalog, reports, time.Since(changed))
 		if reason == "" && outdated {
 			reason = fmt.Sprintf("generation %d was planned by an earlier release", newest.Plan.Generation)
 		}
@@ -66,9 +70,7 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		if needed = time.Now(); time.Since(latest) < gap {
 			continue
 		}
-		err := guard.Run(func() error {
-			return c.planAfter(ctx, newest, func(g *groundwork) error { return c.replan(ctx, g, newest, reason, outgrown, crossed) })
-		})
+		err := guard.Run(func() error { return c.replan(ctx, newest, reason, outgrown, crossed) })
 		if errors.Is(err, errNoBetter) {
 			for _, s := range crossed {
 				hopeless[s.Input] = true
@@ -98,27 +100,50 @@ func crossedJoins(p *plan.Plan, catalog *plan.Catalog, reports rules.Reports, ho
 	return crossed
 }
 
-// overrun is a summary that is over its reservation, and the memory and disk that one copy of it takes.
+// overrun is a summary that is over its reservation, and the most that an engine holds of it.
 type overrun struct {
 	*plan.Summary
-	held, disk int64
+	held int64
 }
 
 // unsuited says why a plan must be made again, if it must, and lists the summaries that are over their reservations.
-func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports) (reason string, outgrown []overrun) {
+// The engines that are up have been the same for the time that is given.
+func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports, settled time.Duration) (reason string, outgrown []overrun) {
+	unheld := false
 	for i, state := range rules.Assess(g.Plan, catalog, reports).Summaries {
-		if state.Outgrown() {
-			outgrown = append(outgrown, overrun{g.Plan.Summaries[i], state.Bytes, state.Disk})
+		if unheld = unheld || state.Holders == 0; state.Outgrown() {
+			outgrown = append(outgrown, overrun{g.Plan.Summaries[i], state.Bytes})
 		}
 	}
 	if len(outgrown) > 0 {
-		reason = fmt.Sprintf("summary %d of generation %d outgrew its reservation", outgrown[0].Key.Summary, g.Plan.Generation)
+		return fmt.Sprintf("summary %d of generation %d outgrew its reservation", outgrown[0].Key.Summary, g.Plan.Generation), outgrown
 	}
-	return reason, outgrown
+	engines := rules.Engines(catalog)
+	if len(engines) == 0 || len(g.Plan.Summaries) == 0 || settled < enginesSettle {
+		return "", nil
+	}
+	for _, id := range engines {
+		if !slices.Contains(g.Engines, id) {
+			return fmt.Sprintf("engine %s joined", id), nil
+		}
+	}
+	for _, id := range g.Engines {
+		switch n, ok := catalog.Node(id); {
+		case !ok:
+			return fmt.Sprintf("engine %s was removed", id), nil
+		case n.Draining:
+			return fmt.Sprintf("engine %s is draining", id), nil
+		case n.Down && (unheld || settled > engineLost):
+			return fmt.Sprintf("engine %s is down", id), nil
+		}
+	}
+	return "", nil
 }
 
-// planAfter calls f with the groundwork for a successor of the newest generation.
-func (c *controller) planAfter(ctx context.Context, from *rules.Installed, f func(*groundwork) error) error {
+// replan stages a generation's queries again. If summaries have outgrown it and the whole no longer fits,
+// queries go to raw, the likeliest first, until the rest does. A plan for the sake of crossed joins is staged
+// only if it is rid of one.
+func (c *controller) replan(ctx context.Context, from *rules.Installed, reason string, outgrown []overrun, crossed []*plan.Summary) error {
 	if err := c.planning.Enter(ctx); err != nil {
 		return err
 	}
@@ -127,17 +152,21 @@ func (c *controller) planAfter(ctx context.Context, from *rules.Installed, f fun
 	if err != nil {
 		return err
 	}
-	if g.newest != from { // An install may have renamed its queries.
+	if g.basis.Newest() != from.Plan.Generation {
 		return rules.ErrOvertaken
 	}
-	return f(g)
-}
-
-// replan stages a generation's queries again. If summaries have outgrown it and the whole no longer fits,
-// queries go to raw, the likeliest first, until the rest does. A plan for the sake of crossed joins is staged
-// only if it is rid of one.
-func (c *controller) replan(ctx context.Context, g *groundwork, from *rules.Installed, reason string, outgrown []overrun, crossed []*plan.Summary) error {
 	intent, blamed := grown(from, outgrown, g.basis.Staged != 0)
+	if slices.ContainsFunc(g.topology.Engines, func(n plan.Node) bool { return !slices.Contains(from.Engines, n.ID) }) {
+		// There may be room now for what was sent to raw.
+		hopeful := rules.Intent{Queries: intent.Queries, Grown: map[int]rules.Growth{}}
+		for i, growth := range intent.Grown {
+			growth.Raw = ""
+			hopeful.Grown[i] = growth
+		}
+		if d, err := c.draft(ctx, g, hopeful); err == nil && d.Fits {
+			return c.stage(ctx, g, &d, "", reason)
+		}
+	}
 	d, err := c.draft(ctx, g, intent)
 	gone := func(s *plan.Summary) bool {
 		return !slices.ContainsFunc(d.record.Plan.Summaries, func(kept *plan.Summary) bool { return kept.Input == s.Input })
@@ -182,9 +211,7 @@ func grown(from *rules.Installed, outgrown []overrun, staged bool) (intent rules
 			// old. If the successor fails too, the next plan is told of more than it had room for, so the plans come to an end.
 			growth := intent.Grown[i]
 			if _, again := from.Grown[i]; again && staged {
-				if engine := s.Reserved[plan.Engine]; engine.Disk > 0 && s.disk > engine.Disk {
-					growth.Groups = max(growth.Groups*5/4, groupsIn(s.disk, plan.Reservation{Groups: engine.Groups, Bytes: engine.Disk}))
-				} else if s.held > engine.Bytes {
+				if engine := s.Reserved[plan.Engine]; s.held > engine.Bytes {
 					growth.Groups = max(growth.Groups*5/4, groupsIn(s.held, engine))
 				} else {
 					agent := s.Reserved[plan.Agent]

@@ -1,14 +1,20 @@
 package controller
 
 import (
+	"context"
+	"encoding/binary"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/snappy"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
@@ -49,7 +55,20 @@ func TestTheFormatRisesOnlyOnceNoOlderReplicaRuns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		// This is a head as format 1 has it.
-		former := c.restartOnFormat(1)
+		body, err := cbor.Marshal(struct {
+			Catalog  plan.Catalog
+			Replicas map[string]string
+		}{plan.Catalog{Revision: 1, SourceLabels: plan.DefaultSourceLabels()}, map[string]string{"c0": "c0", "c1": "c1", "c2": "c2"}})
+		require.NoError(t, err)
+		head := append([]byte{1}, snappy.Encode(nil, body)...)
+		former := store.NewMemory("c0")
+		_, err = former.Commit(t.Context(), 0, []store.Write{{Key: "head", Value: binary.BigEndian.AppendUint32(head, durable.Checksum(head))}})
+		require.NoError(t, err)
+		c.restart(former, Options{})
+		c.stop("c2")
+		clockMethod.Handle(endpoint{c.net, "c2"}, func(context.Context, wire.Empty) (clockReply, error) {
+			return clockReply{Clock: time.Now().UnixMilli(), Serving: true}, nil
+		})
 		time.Sleep(time.Minute)
 		require.False(t, c.state().Upgraded())
 		require.Zero(t, c.catalog().Retention)
@@ -58,22 +77,5 @@ func TestTheFormatRisesOnlyOnceNoOlderReplicaRuns(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		require.True(t, c.state().Upgraded())
 		require.EqualValues(t, plan.DefaultRetention, c.catalog().Retention)
-	})
-}
-
-func TestAnOlderReplicaThatIsSlowToAnswerIsNotShutOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		c.restartOnFormat(1)
-		for range 3 {
-			c.net.paused.Store("c2", true)
-			time.Sleep(40 * time.Second)
-			c.net.paused.Delete("c2")
-			time.Sleep(5 * time.Second)
-			require.False(t, c.state().Upgraded())
-		}
-		c.net.paused.Store("c2", true)
-		time.Sleep(70 * time.Second)
-		require.True(t, c.state().Upgraded(), "a replica that is gone holds nothing up for good")
 	})
 }

@@ -3,9 +3,10 @@ package controller
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -16,9 +17,6 @@ import (
 
 // examples is how many of a kind a status names.
 const examples = 10
-
-// oldRound is the age at which a shard's last round no longer says which of its agents are late.
-const oldRound = time.Minute
 
 // survey is the catalog and the reports at one moment.
 type survey struct {
@@ -53,12 +51,6 @@ func (c *controller) survey(ctx context.Context, f func(survey)) error {
 	})
 }
 
-// known reports whether a recent round says which of a shard's agents are late.
-func (s survey) known(shard int) bool {
-	served, ok := s.serving[shard]
-	return ok && served.Lag < oldRound.Milliseconds()
-}
-
 func (s survey) shards() []admin.Shard {
 	shards := make([]admin.Shard, len(s.Catalog().Shards))
 	for i, shard := range s.Catalog().Shards {
@@ -68,18 +60,12 @@ func (s survey) shards() []admin.Shard {
 			Shard: i, Region: shard.Region, Aggregators: shard.Aggregators, ServedBy: served.by, LateAgents: served.Late,
 			Tally: admin.Tally{Agents: members, Sources: sources, Late: len(served.Late), Shared: served.Shared, Lag: served.Lag},
 		}
-		if sources > 0 && !s.known(i) {
-			shards[i].Unknown = 1
-		}
 	}
 	return shards
 }
 
 func tally(a, b admin.Tally) admin.Tally {
-	return admin.Tally{
-		Agents: a.Agents + b.Agents, Sources: a.Sources + b.Sources, Late: a.Late + b.Late, Unknown: a.Unknown + b.Unknown,
-		Shared: a.Shared + b.Shared, Lag: max(a.Lag, b.Lag),
-	}
+	return admin.Tally{Agents: a.Agents + b.Agents, Sources: a.Sources + b.Sources, Late: a.Late + b.Late, Shared: a.Shared + b.Shared, Lag: max(a.Lag, b.Lag)}
 }
 
 func (c *controller) fleet(ctx context.Context, r admin.FleetRequest) (admin.Fleet, error) {
@@ -102,7 +88,7 @@ func (c *controller) fleet(ctx context.Context, r admin.FleetRequest) (admin.Fle
 	}
 	shards = slices.DeleteFunc(shards, func(s admin.Shard) bool { return r.Region != "" && s.Region != r.Region })
 	slices.SortStableFunc(shards, func(a, b admin.Shard) int {
-		return cmp.Or(cmp.Compare(b.Unknown, a.Unknown), cmp.Compare(b.Late, a.Late))
+		return cmp.Or(cmp.Compare(min(len(a.ServedBy), 1), min(len(b.ServedBy), 1)), cmp.Compare(b.Late, a.Late))
 	})
 	fleet.Total, shards = len(shards), shards[min(r.Offset, len(shards)):]
 	fleet.Shards = append([]admin.Shard{}, shards[:min(cmp.Or(r.Limit, defaultLimit), len(shards))]...)
@@ -111,33 +97,29 @@ func (c *controller) fleet(ctx context.Context, r admin.FleetRequest) (admin.Fle
 
 func (c *controller) status(ctx context.Context, _ wire.Empty) (admin.Status, error) {
 	status := admin.Status{Time: c.now(), Leader: c.node.ID, Generations: []admin.Generation{}, Nodes: []admin.Node{}, Problems: []admin.Problem{}}
-	var replicas int
-	storeIsDown := c.describeStore(&status)
 	err := c.survey(ctx, func(s survey) {
-		replicas = len(s.Replicas())
 		status.Active, status.Staged = s.Basis().Active, s.Basis().Staged
 		s.describeFleet(&status)
 		s.describeNodes(&status)
-		found := troubles{storeIsDown: storeIsDown}
-		for _, g := range s.Catalog().Generations {
-			s.describeGeneration(&status, g, &found)
-		}
-		s.diagnose(&status, found)
 		c.describeCertificates(&status, s.reports)
 		describeLosses(&status, s.Catalog().Losses)
 		c.describeDirect(&status, s.State)
-		c.describePlacement(&status, s.State)
+		for _, g := range s.Catalog().Generations {
+			s.describeGeneration(&status, g)
+		}
 	})
-	if silent := c.peers.Load().silent; len(silent) > 0 {
-		problem(&status, "controller_down", "Start each again on its machine. It needs no disk: it joins the others by itself.",
-			"%d of %d controller replicas are not serving: %s", len(silent), replicas, some(silent))
-		run(&status, admin.Restart)
+	for _, id := range c.peers.Load().silent {
+		problem(&status, "controller_down", "Start it again. It needs no disk: it joins the others by itself.", "controller replica %s is not serving", id)
 	}
-	c.describeServices(ctx, &status, replicas, storeIsDown)
+	c.describeStore(&status)
 	if failure := c.replanFailure.Load(); failure != nil {
 		problem(&status, "replan_failed", "Add memory or nodes, or install fewer queries. The controller keeps trying.", "%s", *failure)
 	}
 	return status, err
+}
+
+func problem(status *admin.Status, code, remedy, format string, args ...any) {
+	status.Problems = append(status.Problems, admin.Problem{Code: code, Message: fmt.Sprintf(format, args...), Remedy: remedy})
 }
 
 func (s survey) describeFleet(status *admin.Status) {
@@ -168,41 +150,48 @@ func (s survey) describeNodes(status *admin.Status) {
 	}
 	for _, number := range []uint64{status.Active, status.Staged} {
 		if g := s.Installed(number); g != nil {
-			for held := range g.Plan.Held() {
-				for _, id := range s.Catalog().Holders(held) {
+			for _, summary := range g.Plan.Summaries {
+				for _, id := range summary.Engines {
 					holds[id]++
 				}
 			}
 		}
 	}
-	status.LagUnknown = true
 	for _, kind := range []plan.Tier{plan.Aggregator, plan.Engine} {
 		tier := admin.Tier{Tier: kind}
+		var down []string
 		for _, n := range s.Catalog().Nodes {
 			if n.Tier != kind {
 				continue
 			}
-			node := admin.Node{Node: n, Shards: firstFor[n.ID], Summaries: holds[n.ID], Silent: s.reports[n.ID] == nil}
+			node := admin.Node{Node: n, Shards: firstFor[n.ID], Summaries: holds[n.ID]}
 			if r := s.reports[n.ID]; r != nil {
-				node.Memory, node.Process, node.Lag, node.DiskUsed = r.Memory, r.Process, r.Lag, r.Disk
+				node.Memory, node.Process, node.Lag = r.Memory, r.Process, r.Lag
 				tier.Process = tier.Process.Fuller(r.Process)
 			}
-			if kind == plan.Engine && !node.Silent {
-				status.Lag, status.LagUnknown = max(status.Lag, node.Lag), false
+			if kind == plan.Engine {
+				status.Lag = max(status.Lag, node.Lag)
 			}
 			if n.Down {
-				tier.Down++
+				down = append(down, n.ID)
 			}
 			if tier.Nodes++; tier.Nodes == 1 || float64(node.Memory)*float64(tier.Budget) > float64(tier.Memory)*float64(n.Budget) {
 				tier.Memory, tier.Budget = node.Memory, n.Budget
 			}
 			status.Nodes = append(status.Nodes, node)
 		}
+		tier.Down = len(down)
 		status.Tiers = append(status.Tiers, tier)
+		if tier.Nodes == 0 {
+			problem(status, "no_"+string(kind), "Start one, with the controllers' addresses.", "no %s has registered, so nothing is served from summaries", kind)
+		} else if len(down) > 0 {
+			problem(status, string(kind)+"_down", "Start each again, or remove it if it is gone for good.",
+				"%d of %d %ss are down: %s", len(down), tier.Nodes, kind, strings.Join(down[:min(len(down), examples)], ", "))
+		}
 	}
 }
 
-func (s survey) describeGeneration(status *admin.Status, record plan.Generation, found *troubles) {
+func (s survey) describeGeneration(status *admin.Status, record plan.Generation) {
 	installed := s.Installed(record.Number)
 	g := admin.Generation{Generation: record, Queries: len(installed.Queries), Summaries: len(installed.Plan.Summaries)}
 	if record.State == plan.Active || record.State == plan.Staged {
@@ -214,61 +203,58 @@ func (s survey) describeGeneration(status *admin.Status, record plan.Generation,
 			}
 		}
 		g.Progress = max(g.Progress, 0)
-		g.Readiness = []admin.Readiness{s.readyAgents(record), s.readyAggregators(record), s.readyEngines(installed.Plan, assessment)}
-		found.add(installed, assessment)
-		listSummaries(status, s.Catalog(), installed, assessment)
+		g.Readiness = s.readiness(record.Number, assessment)
+		describeSummaries(status, installed, assessment)
 	}
 	status.Generations = append(status.Generations, g)
 }
 
-// readyAgents counts the agents that own sources and answer for them. For a staged generation each must also have delivered panes.
-// An active one is complete even if it never had to ask, as when the agents are idle, and they get its plan with the first question.
-func (s survey) readyAgents(g plan.Generation) admin.Readiness {
-	r := admin.Readiness{Tier: plan.Agent}
-	for _, shard := range s.shards() {
-		if shard.Unknown > 0 {
-			r.Unknown, r.Total = r.Unknown+shard.Agents, r.Total+shard.Agents
-			continue
-		}
-		served := s.serving[shard.Shard]
-		ready := served.Agents - shard.Late
-		if g.State == plan.Staged {
-			ready = min(ready, served.Prepared[g.Number])
-		}
-		r.Ready, r.Late, r.Total = r.Ready+ready, r.Late+shard.Late, r.Total+served.Agents
+func (s survey) readiness(generation uint64, assessment rules.Assessment) []admin.Readiness {
+	agents, aggregators := admin.Readiness{Tier: plan.Agent}, admin.Readiness{Tier: plan.Aggregator}
+	engines := admin.Readiness{Tier: plan.Engine, Total: len(assessment.Engines)}
+	asked := map[string]bool{}
+	for _, shard := range s.serving {
+		agents.Ready, agents.Total = agents.Ready+shard.Prepared[generation], agents.Total+shard.Agents
+		asked[shard.by] = true
 	}
-	return r
+	for id := range asked {
+		if aggregators.Total++; s.reports.Generation(id, generation) != nil {
+			aggregators.Ready++
+		}
+	}
+	for _, ready := range assessment.Engines {
+		if ready {
+			engines.Ready++
+		}
+	}
+	return []admin.Readiness{agents, aggregators, engines}
 }
 
-// readyAggregators goes by the same rule. A quick rollout ends before their next reports name the generation.
-func (s survey) readyAggregators(g plan.Generation) admin.Readiness {
-	r := admin.Readiness{Tier: plan.Aggregator}
-	for _, n := range s.Catalog().Nodes {
-		if n.Tier != plan.Aggregator || n.Draining {
+func describeSummaries(status *admin.Status, g *rules.Installed, assessment rules.Assessment) {
+	listed := 0
+	for i, state := range assessment.Summaries {
+		name := fmt.Sprintf("generation %d, summary %d (%.120s)", g.Plan.Generation, i, g.Plan.Summaries[i].Input)
+		switch {
+		case listed == examples:
+			continue
+		case state.Holders == 0:
+			problem(status, "summary_unheld", "Start one of those engines, or remove them so that the plan is made again.",
+				"%s: every engine that holds it is down: %s", name, strings.Join(g.Plan.Summaries[i].Engines, ", "))
+		case state.Outgrown():
+			problem(status, "summary_outgrown", "Its queries are served from raw while the controller plans again.", "%s: %s", name, state.Problem.Message)
+		case state.Problem != nil:
+			problem(status, "summary_failing", "Check the aggregators and the raw store. The engines keep trying.", "%s: %s", name, state.Problem.Message)
+		default:
 			continue
 		}
-		if r.Total++; s.reports.Generation(n.ID, g.Number) != nil || g.State == plan.Active && s.reports[n.ID] != nil {
-			r.Ready++
+		listed++
+	}
+	for _, i := range slices.Sorted(maps.Keys(g.Grown)) {
+		if why := g.Grown[i].Raw; why != "" {
+			problem(status, "query_demoted", "Narrow the query or add memory, then install again.",
+				"generation %d serves query %q from raw: %s", g.Plan.Generation, g.Queries[i].Name, why)
 		}
 	}
-	return r
-}
-
-// readyEngines counts the holders of a plan, those that are down among them.
-func (s survey) readyEngines(p *plan.Plan, assessment rules.Assessment) admin.Readiness {
-	holders := map[string]bool{}
-	for held := range p.Held() {
-		for _, id := range s.Catalog().Holders(held) {
-			holders[id] = true
-		}
-	}
-	r := admin.Readiness{Tier: plan.Engine, Total: len(holders)}
-	for id := range holders {
-		if assessment.Engines[id] {
-			r.Ready++
-		}
-	}
-	return r
 }
 
 func (c *controller) plans(ctx context.Context, _ wire.Empty) (plans admin.Plans, err error) {

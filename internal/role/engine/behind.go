@@ -23,9 +23,7 @@ const (
 	// Once no round has ended for censusLife, queries take a census of their own from the raw store.
 	// Each serves the same selectors for rawCensusLife, as a round's would.
 	censusLife, rawCensusLife = 25 * time.Second, 15 * time.Second
-	// sameRound is how far apart two engines may begin one round.
-	sameRound      = time.Second
-	rawCensusBytes = 16 << 20
+	rawCensusBytes            = 16 << 20
 )
 
 // census is the sources that one round found behind at some time up to through.
@@ -46,15 +44,14 @@ func (c *collector) record(newest census) {
 	c.censuses = append(slices.Clone(c.censuses[max(0, len(c.censuses)+1-keptCensuses):]), newest)
 }
 
-// censusAt returns the first census taken at or after asOf, or else the newest. Another engine's as_of may be a
-// moment before this one's, and the census of the round before would count the sources that have caught up since.
-func (c *collector) censusAt(asOf int64) census {
-	found := census{Census: nobody}
+// censusAt returns the last census taken by asOf, or else the oldest.
+func (c *collector) censusAt(asOf int64) (found census) {
+	found.Census = nobody
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	for _, found = range c.censuses {
-		if found.asOf >= asOf {
-			break
+	for i, census := range c.censuses {
+		if i == 0 || census.asOf <= asOf {
+			found = census
 		}
 	}
 	return found
@@ -70,9 +67,6 @@ func (e *Engine) SourcesBehind(selectors []pane.Selector, at, asOf int64) int {
 		ctx, cancel := context.WithTimeout(context.Background(), recheckTimeout)
 		defer cancel()
 		return e.rawCensus(ctx, selectors, newest).Count(at, selectors...)
-	}
-	if asOf-newest.asOf > sameRound.Milliseconds() { // Another engine has finished a round that this one has not.
-		return e.SourcesBehindInStore(context.Background(), selectors, at)
 	}
 	n := newest.Count(at, selectors...)
 	if then.asOf != newest.asOf {

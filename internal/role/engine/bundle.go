@@ -13,15 +13,31 @@ import (
 // long been settled by a round, or is too stale for the default max_lag.
 const keepLandings = 2 * time.Minute
 
-// bundle is the summaries and partitions that this engine holds of those that are evaluated together.
+// bundle is the summaries of one plan.Bundle that this engine holds, or one summary that is in none.
 // Whenever one of them lacks a pane, all are pulled at that time, and queries see the new panes together.
 type bundle struct {
-	// The collector's lock guards ledgers and pace, which says which lane pulls the bundle's history.
 	ledgers []*ledger
-	pace    pace
+	// pace says which lane pulls its history. The collector's lock guards it.
+	pace pace
 	// storing is held from a lane's first Put until its flights have landed. Otherwise the other lane, on landing
 	// its own flights, would publish some of these panes and not the rest.
 	storing sync.Mutex
+}
+
+func bundlesOf(ledgers []*ledger) (bundles []*bundle) {
+	numbered := map[int]*bundle{}
+	for _, l := range ledgers {
+		if l == nil {
+			continue
+		}
+		number := l.summary.Bundle.Number
+		if number == 0 || numbered[number] == nil {
+			numbered[number] = &bundle{}
+			bundles = append(bundles, numbered[number])
+		}
+		numbered[number].ledgers = append(numbered[number].ledgers, l)
+	}
+	return bundles
 }
 
 // convoy is the flights of one bundle in one batch.
@@ -45,7 +61,7 @@ func (l *ledger) note(span pane.Span, newest landing) {
 	for i := range l.landings {
 		l.landings[i].spans = l.landings[i].spans.Subtract(pane.Spans{span})
 	}
-	newest.spans, l.revisions = pane.Spans{span}, l.revisions.with(span, newest.pull)
+	newest.spans = pane.Spans{span}
 	l.landings = append(slices.DeleteFunc(l.landings, func(old landing) bool { return len(old.spans) == 0 }), newest)
 }
 
@@ -57,19 +73,6 @@ func (c *collector) settle() {
 	c.settled = min(max(c.settled, c.asOf-keepLandings.Milliseconds()), c.asOf)
 	for l := range c.ledgers {
 		l.landings = slices.DeleteFunc(l.landings, func(old landing) bool { return c.clock.at(old.at).UnixMilli() < c.settled })
-	}
-}
-
-// keepReplaced is how old a pane may be whose forerunner is kept until the next round. A repair of
-// history would otherwise hold a second copy of the day.
-const keepReplaced = 15 * time.Minute
-
-// confirm keeps what each ledger holds as a round ends. The caller holds the lock.
-func (c *collector) confirm() {
-	for l := range c.ledgers {
-		held, _ := c.holdingOf(l)
-		held.panes = l.panes
-		l.confirmed, l.confirmedFrom = &held, c.through-keepReplaced.Milliseconds()
 	}
 }
 

@@ -45,7 +45,7 @@ func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
 	}
 	c.begun, c.written, c.restored = true, saved.Written, map[pane.Key]pane.Spans{}
 	for id, cursor := range saved.Cursors {
-		c.shards[id] = &shard{cursor: cursor}
+		c.shards[id] = &shard{cursor: cursor, cache: c.pool.NewCache()}
 	}
 	for _, held := range saved.Fresh {
 		c.restored[held.Key] = held.Spans

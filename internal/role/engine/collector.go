@@ -11,7 +11,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
@@ -26,15 +28,33 @@ const (
 	sealDelay    = 5 * time.Second
 	retryAfter   = time.Second
 	roundTimeout = time.Minute
+	// linger is how long a retired generation stays readable, for engines that have not heard yet.
+	linger = 10 * time.Second
 )
+
+// Store holds an engine's panes. It is a *columns.Store outside simulations.
+type Store interface {
+	Put(s *plan.Summary, parts [][]*summary.Block) error
+	Pin(pane.Key) columns.Panes
+	CacheBytes() int64
+	Load(s *plan.Summary) pane.Spans
+	Flush() error
+	Trim(s *plan.Summary, before int64)
+	Drop(keep func(generation uint64) bool)
+	Bytes(pane.Key) int64
+	EndsUndecided(pane.Key) bool
+}
 
 // collector keeps this engine's summaries complete and fresh.
 // Rounds learn what changed. Lanes pull whatever the ledgers then lack.
 type collector struct {
 	id       string
 	follower *catalog.Follower
-	puller   *pull.Puller
-	store    *columns.Store
+	router   *pull.Router
+	store    Store
+	pool     *pull.Pool
+	// received has mostly the same panes as the pool, and shares their memory.
+	received pull.Remembered
 	room     *pull.Room
 	clock    *clock
 	rawClock func(context.Context) (time.Time, error)
@@ -43,12 +63,6 @@ type collector struct {
 	lanes    sync.WaitGroup
 	// batchBytes is about the most that one pull brings from one shard.
 	batchBytes int64
-	// mergeFrom is the fewest shards of one region that are merged there.
-	mergeFrom int
-	// censusBytes is the most that one census may take, or 0 for no limit.
-	censusBytes int64
-	// budget is the engine's summary memory.
-	budget int64
 
 	mu sync.RWMutex
 	// moved is closed and replaced whenever anything below changes.
@@ -72,6 +86,22 @@ type collector struct {
 	problem  error
 	// restored holds the panes that were fresh at the saved cursors, until the first round takes them up.
 	restored map[pane.Key]pane.Spans
+}
+
+type generation struct {
+	plan *plan.Plan
+	// ledgers are indexed like the plan's summaries, and nil for those held elsewhere.
+	ledgers []*ledger
+	stop    context.CancelFunc
+	retired time.Time
+	// firstPassMoved is when a batch last landed that activation needs.
+	firstPassMoved time.Time
+}
+
+type shard struct {
+	cursor pull.Cursor
+	// cache holds the shard's recent panes, so that a change in another shard does not fetch them again.
+	cache *pull.Cache
 }
 
 // run does rounds until ctx ends.
@@ -137,7 +167,7 @@ func (c *collector) await(ctx context.Context, done func() bool) error {
 func (c *collector) ledgers(yield func(*ledger) bool) {
 	for _, g := range c.generations {
 		for _, l := range g.ledgers {
-			if !yield(l) {
+			if l != nil && !yield(l) {
 				return
 			}
 		}
@@ -167,22 +197,22 @@ func (c *collector) round(ctx context.Context) error {
 	}
 	c.adopt(ctx, state)
 
-	behind := lateSources{room: c.censusBytes}
+	var behind []pane.Progress
 	var asked sync.WaitGroup
 	errs := make([]error, len(state.Catalog.Shards))
 	clocks := map[string]time.Duration{}
 	for i, s := range state.Catalog.Shards {
 		asked.Go(func() {
 			sent := c.clock.now()
-			reply, aggregator, err := c.puller.Changes(bounded, pull.ShardChangesRequest{Shard: s.ID, Roster: s.Position, After: c.after(s.ID), Stamp: c.stampOf(s.ID), Through: through})
+			reply, aggregator, err := c.router.Changes(bounded, pull.ShardChangesRequest{Shard: s.ID, Roster: s.Position, After: c.after(s.ID), Through: through})
 			if errs[i] = err; err != nil {
 				return
 			}
 			opinion, prompt := c.clock.opinion(sent, reply.Clock), c.clock.prompt(sent)
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.apply(s.ID, aggregator, reply)
-			if behind.add(reply.Behind.Progress()); prompt {
+			c.apply(s.ID, reply)
+			if behind = append(behind, reply.Behind.Progress()...); prompt {
 				clocks[aggregator] = opinion
 			}
 		})
@@ -200,15 +230,11 @@ func (c *collector) round(ctx context.Context) error {
 		return err
 	}
 
-	late, err := behind.census()
-	if err != nil {
-		return err
-	}
+	late := pane.NewCensus(behind)
 	c.update(func() {
 		c.asOf, c.vouched, c.through = began.Add(shift).UnixMilli(), number, through
 		c.record(census{c.asOf, through, late})
 		c.settle()
-		c.confirm()
 		if !c.begun {
 			// What was written before the first cursors is unknown, and may be as new as this.
 			c.begun, c.written = true, max(c.written, c.asOf)
@@ -232,31 +258,65 @@ func (c *collector) after(id int) *pull.Cursor {
 }
 
 // apply moves a shard's cursor and marks what its changes touch, in one step. The caller holds the lock.
-func (c *collector) apply(id int, aggregator string, reply pull.ShardChangesReply) {
+func (c *collector) apply(id int, reply pull.ShardChangesReply) {
 	if c.shards[id] == nil {
-		c.shards[id] = &shard{}
+		c.shards[id] = &shard{cache: c.pool.NewCache()}
 	}
-	c.shards[id].move(aggregator, reply)
+	c.shards[id].cursor = reply.Cursor
 	if len(reply.Changed) == 0 {
 		return
 	}
+	c.shards[id].cache.Invalidate(reply.Changed)
 	c.written = max(c.written, reply.Changed.Times().Hull().To)
 	for l := range c.ledgers {
 		l.touch(reply.Changed, c.asOf)
 	}
 }
 
+// adopt starts collecting the generations in state, and lets go of the others.
+func (c *collector) adopt(ctx context.Context, state catalog.State) {
+	// Only rounds change the set of generations, so this one may read it without the lock.
+	for _, number := range slices.Sorted(maps.Keys(state.Plans)) {
+		if c.generations[number] != nil {
+			continue
+		}
+		g := &generation{plan: state.Plans[number], ledgers: make([]*ledger, len(state.Plans[number].Summaries))}
+		for i, s := range g.plan.Summaries {
+			if slices.Contains(s.Engines, c.id) {
+				g.ledgers[i] = &ledger{summary: s, forgotten: state.Catalog.Forgotten, fresh: c.store.Load(s).Intersect(c.restored[s.Key])}
+				g.ledgers[i].panes = c.store.Pin(s.Key)
+			}
+		}
+		var lanes context.Context
+		lanes, g.stop = context.WithCancel(ctx)
+		c.update(func() { c.generations[number] = g })
+		c.startLanes(lanes, g)
+	}
+	c.update(func() {
+		c.restored = nil
+		for l := range c.ledgers {
+			l.forgotten = state.Catalog.Forgotten
+		}
+		for number, g := range c.generations {
+			if state.Plans[number] == nil && g.retired.IsZero() {
+				g.retired = time.Now()
+				g.stop()
+			}
+			if !g.retired.IsZero() && time.Since(g.retired) > linger {
+				delete(c.generations, number)
+			}
+		}
+	})
+	c.received.Keep(state.Plans)
+	c.store.Drop(func(number uint64) bool { return c.generations[number] != nil })
+}
+
 // trim frees the panes that have aged out. It keeps a minute more than coverage offers, for reads under way.
-// It also forgets those that the disk has lost, so that lanes pull them again.
 func (c *collector) trim(through int64) {
 	for l := range c.ledgers {
 		before := l.history(through - time.Minute.Milliseconds()).From
 		c.mu.Lock()
 		l.forget(pane.Span{From: math.MinInt64 / 2, To: before - 1})
-		l.revisions = l.revisions.from(before)
-		for _, lost := range c.store.Lost(l.summary.Key) {
-			l.forget(lost)
-		}
 		c.mu.Unlock()
 		c.store.Trim(l.summary, before)
 	}
@@ -266,8 +326,8 @@ var errNotHeld = errors.New("this engine does not hold the summary")
 
 // ledger returns the ledger of a summary, or nil. The caller holds the lock.
 func (c *collector) ledger(key pane.Key) *ledger {
-	if g := c.generations[key.Generation]; g != nil {
-		return g.byKey[key]
+	if g := c.generations[key.Generation]; g != nil && g.plan.Summary(key) != nil {
+		return g.ledgers[key.Summary]
 	}
 	return nil
 }
@@ -289,12 +349,8 @@ type holding struct {
 	Starting bool `cbor:",omitempty"`
 	// Clock is the holder's, by which the coverage is stated.
 	Clock int64
-	// Revisions are those of the panes that the coverage describes.
-	Revisions revisions
 	// panes are those that the coverage describes. They stay on the holder.
 	panes columns.Panes
-	// confirmed is the ledger's.
-	confirmed *holding
 	// whole and coarse say which steps of the history can be served.
 	whole, coarse bool
 }
@@ -317,8 +373,7 @@ func (c *collector) holdings(keys []pane.Key) (holdings, error) {
 			return nil, errNotHeld
 		}
 		all[i], _ = c.holdingOf(l)
-		all[i].Clock, all[i].panes, all[i].confirmed = c.clock.now().UnixMilli(), l.panes, l.confirmed
-		all[i].Revisions = l.revisions
+		all[i].Clock, all[i].panes = c.clock.now().UnixMilli(), l.panes
 	}
 	return all, nil
 }
@@ -333,7 +388,7 @@ func (c *collector) holdingOf(l *ledger) (h holding, progress float64) {
 	needed.To = l.summary.Grid.Floor(needed.To - readyTail.Milliseconds())
 	lacking := pane.Set(needed).Subtract(h.Coverage.Since(since))
 	missing := lacking.Length()
-	h.whole = c.vouched > 0 && missing == 0 && (l.copied.IsZero() || c.clock.at(l.copied).UnixMilli() < c.asOf)
+	h.whole = c.vouched > 0 && missing == 0
 	if h.coarse = h.whole; len(l.coarse) > 0 && c.asOf >= since {
 		// The first pass counts for its sixth of the panes. Between stale coarse panes are gaps with no coarse step.
 		missing -= lacking.Intersect(l.coarse).Length() / 6

@@ -2,15 +2,11 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"path/filepath"
-	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,32 +37,23 @@ import (
 // Config is an engine's settings.
 type Config struct {
 	Memory   units.Base2Bytes `help:"Summary memory budget." default:"12GiB"`
-	Disk     units.Base2Bytes `help:"Disk budget for summaries (default 512GiB, or four fifths of the free space if that is less)."`
 	Limits   query.Limits     `embed:""`
 	RawCores float64          `name:"query-raw-cores" default:"2" help:"Cores of a store such as Cortex that this engine's queries across hosts may use, by estimate."`
-	// The default leaves three fifths of a link of 500 Mbit/s to queries. See journal/pacing-history.md.
-	HistoryRate units.Base2Bytes `default:"24MiB" help:"Bytes a second of history and repairs that this engine takes from other machines. Keep it under half of its link; 0 sets no limit."`
-	// MergeFrom, unless 0, replaces mergeFrom, so that tests and measurements can take either way.
-	MergeFrom int `name:"merge-from-shards" hidden:""`
 }
-
-const leastDisk = 16 * units.MiB
 
 // Run runs an engine until ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote, cfg Config) error {
 	if !(cfg.RawCores > 0) {
 		return errors.New("--query-raw-cores must be above zero")
 	}
-	if cfg.Disk != 0 && cfg.Disk < leastDisk {
-		return fmt.Errorf("--disk must be at least %v", leastDisk)
-	}
 	store, err := columns.Open(filepath.Join(n.Dir, "columns"), n.Log)
 	if err != nil {
 		return err
 	}
+	store.LimitCache(int64(cfg.Memory) / 64)
 	e := New(n, Env{
 		Follower:   catalog.NewFollower(controller, raw, statefile.File[catalog.State](filepath.Join(n.Dir, "catalog")), n.Log),
-		Raw:        rawclient.Metered{Remote: raw},
+		Raw:        raw.Metered(),
 		Store:      store,
 		Checkpoint: statefile.File[Checkpoint](filepath.Join(n.Dir, "checkpoint")),
 		Clock:      time.Now,
@@ -75,13 +62,8 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *
 	api.Register(n.Public, e.Queries, raw.Metadata)
 	admin.Register(n.Public, controller)
 	admin.RegisterEngine(n.Public, e)
-	admin.RegisterBackup(n.Public, controller, raw.Backup)
 	console.Register(n.Public)
 	n.SetReady(e.Started)
-	go func() {
-		e.AwaitAnswering(ctx)
-		n.EndHold()
-	}()
 	e.Run(ctx)
 	return store.Close()
 }
@@ -90,7 +72,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *
 type Env struct {
 	Follower   *catalog.Follower
 	Raw        rawclient.Store
-	Store      *columns.Store
+	Store      Store
 	Checkpoint statefile.Keeper[Checkpoint]
 	// Clock is the wall clock, which may be wrong.
 	Clock func() time.Time
@@ -107,35 +89,24 @@ type Engine struct {
 	self       plan.Node
 	credential *certs.Credential
 	account    *memory.Account
-	// peers fails at once for an engine that was lately silent, and unwatched always tries.
-	peers, unwatched wire.Transport
-	checkpoint       statefile.Keeper[Checkpoint]
-	raw              rawclient.Store
-	rechecks         await.Gate
+	peers      wire.Transport
+	checkpoint statefile.Keeper[Checkpoint]
+	raw        rawclient.Store
+	rechecks   await.Gate
 	// rawCensuses are by selectors.
 	rawCensuses *lru.Cache[string, census]
 	holders     holders
 	// lacking is why a starting engine has not caught up, and nil once it has.
 	lacking atomic.Pointer[error]
-	// process tells this run of the engine from all others.
-	process   uint64
-	startedAt time.Time
-	// copied counts the bytes of the panes that came from other engines.
-	copied atomic.Int64
 }
 
 // New registers an engine's methods on n.
 func New(n *node.Node, env Env, cfg Config) *Engine {
-	disk := cmp.Or(int64(cfg.Disk), env.Store.DefaultDisk())
-	env.Store.Limit(int64(cfg.Memory), disk)
 	e := &Engine{
-		startedAt:   time.Now(),
-		self:        plan.Node{ID: n.ID, Tier: plan.Engine, Flexible: true, Region: n.Region, URL: n.URL, Cores: n.Cores, LinkMbits: n.LinkMbits, Budget: int64(cfg.Memory), Disk: disk},
-		process:     rand.Uint64(),
+		self:        plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory)},
 		credential:  n.Credential,
 		account:     n.Memory,
 		peers:       wire.NewWatcher(n.Transport),
-		unwatched:   n.Transport,
 		checkpoint:  env.Checkpoint,
 		raw:         env.Raw,
 		rechecks:    await.NewGate(recheckAtOnce),
@@ -144,13 +115,13 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 		collector: &collector{
 			id:          n.ID,
 			follower:    env.Follower,
+			router:      pull.NewRouter(n.Transport, env.Follower.Catalog),
 			store:       env.Store,
-			mergeFrom:   cmp.Or(cfg.MergeFrom, mergeFrom),
+			pool:        pull.NewPool(int64(cfg.Memory)/16, pull.Recent),
+			received:    pull.NewRemembered(int64(cfg.Memory) / 16),
 			clock:       newClock(env.Clock),
 			rawClock:    env.RawClock,
 			batchBytes:  min(int64(cfg.Memory)/256, mostBatchBytes),
-			censusBytes: n.Memory.Usage().Ceiling / 4 / keptCensuses,
-			budget:      int64(cfg.Memory),
 			log:         n.Log,
 			hurry:       await.NewSignal(),
 			moved:       make(chan struct{}),
@@ -158,25 +129,17 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			shards:      map[int]*shard{},
 		},
 	}
+	// With the store's cache, that is a sixteenth of the budget.
 	cfg.Limits.CacheBytes = int(cfg.Memory) / 64 * 3
 	cfg.Limits.RawCores = cfg.RawCores
 	cfg.Limits = cfg.Limits.Within(int64(cfg.Memory))
 	e.Queries = query.New(e, checkedRaw{env.Raw, e.clock.check, e.pastRetention}, cfg.Limits, n.Metrics)
 	e.room = pull.NewRoom(plan.Engine, int64(cfg.Memory)/16, e.Queries.Scheduler.Processor)
 	e.room.ChargeTo(n.Memory)
-	e.puller = pull.NewPuller(pull.NewRouter(countPanes(n.Transport, n.Metrics), env.Follower.Catalog), n.ID, e.room, int64(cfg.Memory)/16)
-	e.puller.HistoryRate = int64(cfg.HistoryRate)
-	n.Memory.AddCache(memory.Cache{Bytes: e.puller.Received.Used, Clear: e.puller.Received.Clear})
+	n.Memory.AddCache(memory.Cache{Bytes: e.pool.Used, Clear: e.pool.Clear})
+	n.Memory.AddCache(memory.Cache{Bytes: e.received.Used, Clear: e.received.Clear})
 	n.Memory.AddCache(memory.Cache{Bytes: e.Queries.CacheBytes, Clear: e.Queries.ClearCaches})
-	n.Memory.AddCache(memory.Cache{Bytes: e.store.CacheBytes, Clear: e.store.ClearCache})
 	e.Queries.CheckClock = e.clock.check
-	e.Queries.Agents = func(ctx context.Context) (query.Fleet, error) {
-		fleet, err := e.Fleet(ctx)
-		if err != nil {
-			return query.Fleet{}, err
-		}
-		return query.Fleet{Asker: fleet, Catalog: fleet.Catalog, Agents: fleet.Agents}, nil
-	}
 	e.Queries.Losses = func() []plan.Loss { return e.follower.Catalog().Losses }
 	e.lacking.Store(&errFirstRound)
 	e.restore(env.Checkpoint)
@@ -191,15 +154,12 @@ func (e *Engine) Run(ctx context.Context) {
 	loops.Go(func() { e.run(ctx) })
 	loops.Go(func() { e.keepSaving(ctx, e.checkpoint) })
 	loops.Go(func() { e.catchUp(ctx) })
-	loops.Go(func() { e.keepCopying(ctx) })
 	var known []uint64
-	var placed []*plan.Placement
 	e.follower.Run(ctx, e.report, func(state catalog.State) {
-		numbers := slices.Sorted(maps.Keys(state.Plans))
-		if !slices.Equal(numbers, known) || !reflect.DeepEqual(state.Catalog.Placements, placed) && e.hasGained(state) {
+		if numbers := slices.Sorted(maps.Keys(state.Plans)); !slices.Equal(numbers, known) {
+			known = numbers
 			e.roundSoon()
 		}
-		known, placed = numbers, state.Catalog.Placements
 	})
 	loops.Wait()
 }
@@ -220,23 +180,21 @@ func (e *Engine) Outgoing() *plan.Plan {
 func (e *Engine) Now() time.Time { return e.clock.now() }
 
 func (e *Engine) report() controlapi.NodeReport {
-	report := controlapi.NodeReport{Node: e.self, Certificates: e.credential.Endings(), Process: e.account.Figure(), Memory: e.puller.Received.Used() + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
-	report.Memory, report.Disk, report.DiskProblem = report.Memory+e.store.WaitingBytes(), e.store.DiskUsed(), wire.ErrorOf(e.store.Problem())
+	report := controlapi.NodeReport{Node: e.self, Certificates: e.credential.Endings(), Process: e.account.Figure(), Memory: max(e.pool.Used(), e.received.Used()) + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
 	e.mu.RLock()
 	defer e.mu.RUnlock()
 	if e.vouched > 0 {
 		report.Lag = e.clock.now().UnixMilli() - e.asOf
-	} else { // It is at least this far behind.
-		report.Lag = time.Since(e.startedAt).Milliseconds()
 	}
 	for _, number := range slices.Sorted(maps.Keys(e.generations)) {
 		generation := controlapi.GenerationReport{Generation: number}
 		for _, l := range e.generations[number].ledgers {
+			if l == nil {
+				continue
+			}
 			held, progress := e.holdingOf(l)
 			summary := controlapi.SummaryReport{Key: l.summary.Key, Ready: held.whole, Coarse: held.coarse, Progress: progress, Bytes: e.store.Bytes(l.summary.Key), Problem: l.lastProblem()}
-			summary.Disk = e.store.DiskBytes(l.summary.Key)
 			summary.Crossed = l.summary.Local != nil && e.store.EndsUndecided(l.summary.Key)
-			summary.Holes, summary.Crowded = l.holes(e.through)
 			if summary.Problem != nil && summary.Problem.Code == wire.OverBudget {
 				summary.Ready, summary.Coarse = false, false
 			}
@@ -255,9 +213,6 @@ func (e *Engine) register(metrics prometheus.Registerer) {
 	metrics.MustRegister(
 		node.Gauge("terrace_summary_memory_bytes", "Summary memory in use.", func() float64 { return float64(e.report().Memory) }),
 		node.Gauge("terrace_summary_memory_budget_bytes", "Summary memory budget.", func() float64 { return float64(e.self.Budget) }),
-		node.Gauge("terrace_summary_disk_bytes", "Disk that summaries use.", func() float64 { return float64(e.store.DiskUsed()) }),
-		node.Gauge("terrace_summary_disk_budget_bytes", "Disk budget for summaries.", func() float64 { return float64(e.self.Disk) }),
-		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "terrace_engine_copied_bytes_total", Help: "Panes copied from other engines."}, func() float64 { return float64(e.copied.Load()) }),
 		node.Gauge("terrace_engine_lag_seconds", "How far as_of is behind.", func() float64 { return float64(e.report().Lag) / 1e3 }),
 		node.Gauge("terrace_engine_sources_behind", "Live sources that have not sent their data up to the last round.", func() float64 {
 			last := e.censusAt(math.MaxInt64)

@@ -5,10 +5,13 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -32,7 +35,9 @@ const (
 	coarseTile = 6 * tile
 	// mostBatchBytes is about the most that one pull brings from one shard, on an engine with room for that.
 	mostBatchBytes = 32 << 20
-	pullTimeout    = 3 * time.Minute
+	// inFlightBytes is about the most history that one lane has on its way from all shards.
+	inFlightBytes = 128 << 20
+	pullTimeout   = 3 * time.Minute
 	// overBudgetPause spares agents from evaluating, over and over, a summary that cannot fit.
 	overBudgetPause = 10 * time.Second
 )
@@ -41,11 +46,9 @@ const (
 // Lanes do not wait for each other, so neither backfill nor a day-long window delays a live pane.
 type lane struct {
 	*collector
-	plan *plan.Plan
-	// The lane pulls the bundles of one class of a generation.
-	generation *generation
-	class      pull.Class
-	age        age
+	plan    *plan.Plan
+	bundles []*bundle
+	age     age
 	// pace is that of the bundles that a lane of history pulls.
 	pace pace
 	// rest holds, for each ledger whose last pull failed, when to try again.
@@ -59,15 +62,22 @@ type lane struct {
 	barren bool
 }
 
-func (c *collector) startLanes(g *generation, class pull.Class) {
-	start := func(age age, pace pace) {
-		l := &lane{collector: c, plan: g.plan, generation: g, class: class, age: age, pace: pace, rest: map[*ledger]time.Time{}}
-		c.lanes.Go(func() { l.run(g.pulling) })
+func (c *collector) startLanes(ctx context.Context, g *generation) {
+	classes := map[pull.Class][]*bundle{}
+	for _, b := range bundlesOf(g.ledgers) {
+		class := pull.ClassOf(b.ledgers[0].summary)
+		classes[class] = append(classes[class], b)
 	}
-	start(live, 0)
-	for pace := range paces {
-		for _, age := range []age{history, coarse, coarse, fine, fine} { // One is evaluated while the other is merged.
-			start(age, pace)
+	for _, bundles := range classes {
+		start := func(age age, pace pace) {
+			l := &lane{collector: c, plan: g.plan, bundles: bundles, age: age, pace: pace, rest: map[*ledger]time.Time{}}
+			c.lanes.Go(func() { l.run(ctx) })
+		}
+		start(live, 0)
+		for pace := range paces {
+			for _, age := range []age{history, coarse, coarse, fine, fine} { // One is evaluated while the other is merged.
+				start(age, pace)
+			}
 		}
 	}
 }
@@ -100,7 +110,7 @@ func (l *lane) pick() []convoy {
 	maps.DeleteFunc(l.rest, func(_ *ledger, until time.Time) bool { return !time.Now().Before(until) })
 	needs := map[*ledger]pane.Spans{}
 	var all, stale pane.Spans
-	for _, b := range l.generation.classes[l.class] {
+	for _, b := range l.bundles {
 		for _, ledger := range b.ledgers {
 			if _, resting := l.rest[ledger]; resting || l.age != live && b.pace != l.pace {
 				continue
@@ -112,7 +122,7 @@ func (l *lane) pick() []convoy {
 			}
 		}
 	}
-	if len(all) == 0 || l.age == fine && stage == staged && time.Now().Before(l.generation.firstPassDue) {
+	if len(all) == 0 || l.age == fine && stage == staged && l.yields() {
 		return nil
 	}
 	window := all.Hull()
@@ -122,7 +132,7 @@ func (l *lane) pick() []convoy {
 
 	var batch []convoy
 	room := l.batchBytes
-	for _, b := range l.generation.classes[l.class] {
+	for _, b := range l.bundles {
 		var lacks pane.Spans
 		for _, ledger := range b.ledgers {
 			lacks = lacks.Union(needs[ledger].Intersect(pane.Set(ledger.summary.Grid.Snap(window))))
@@ -148,7 +158,7 @@ func (l *lane) begin(b *bundle, span pane.Span) (flights []*flight, bytes int64)
 	own := func(ledger *ledger) pane.Span { return ledger.summary.Grid.Snap(span).Intersect(l.share(ledger)) }
 	var perPane int64
 	for _, ledger := range ledgers {
-		perPane += ledger.perPane(l.age)
+		perPane += ledger.perPane()
 	}
 	for _, ledger := range ledgers {
 		// Earlier panes may be larger than those seen so far, which each tier's caps still bound.
@@ -163,8 +173,8 @@ func (l *lane) begin(b *bundle, span pane.Span) (flights []*flight, bytes int64)
 	for _, ledger := range ledgers {
 		for _, free := range ledger.grounded(own(ledger)) {
 			f := ledger.begin(free)
-			f.coarse, f.bytes = l.age == coarse, ledger.perPane(l.age)*int64(len(l.gridOf(ledger).Times(free)))
-			flights, bytes = append(flights, f), bytes+f.bytes
+			f.coarse = l.age == coarse
+			flights, bytes = append(flights, f), bytes+ledger.perPane()*int64(len(l.gridOf(ledger).Times(free)))
 		}
 	}
 	return flights, bytes
@@ -220,18 +230,19 @@ func (l *lane) priority() schedule.Priority {
 
 // share returns the part of a summary's history that is this lane's.
 func (l *lane) share(ledger *ledger) pane.Span {
-	older := ledger.older(l.through)
-	if l.age != live {
-		return older
-	}
 	span := ledger.history(l.through)
-	span.From = max(span.From, older.To+1)
+	divide := ledger.summary.Grid.Floor(l.through - pull.Recent.Milliseconds())
+	if l.age == live {
+		span.From = max(span.From, divide+1)
+	} else {
+		span.To = min(span.To, divide)
+	}
 	return span
 }
 
 // perPane returns the size of a pane. Until that is known, it is what the reservation allows.
-func (l *ledger) perPane(a age) int64 {
-	return cmp.Or(l.paneBytes[a], l.paneBytes[history], l.paneBytes[coarse], l.paneBytes[live], max(1, int64(l.summary.Reserved[plan.Engine].Groups/len(l.summary.Pulled()))*8))
+func (l *ledger) perPane() int64 {
+	return cmp.Or(l.paneBytes, max(1, int64(l.summary.Reserved[plan.Engine].Groups)*8))
 }
 
 // pull brings a batch in, and ends its flights.
@@ -242,15 +253,23 @@ func (l *lane) pull(ctx context.Context, convoys []convoy) {
 	}
 	ctx, cancel := context.WithTimeout(schedule.With(ctx, l.priority()), pullTimeout)
 	defer cancel()
-	began := time.Now()
-	parts := l.fetch(ctx, batch)
-	if l.age == coarse || l.age == history {
-		l.mu.Lock()
-		l.awaitFirstPass(time.Since(began))
-		l.mu.Unlock()
+	parts := make([][]pull.Result, len(batch))
+	if pull.ClassOf(batch[0].ledger.summary) == pull.Parted {
+		for i, f := range batch {
+			parts[i] = l.pullParts(ctx, f)
+		}
+	} else {
+		wants := make([]pull.Want, len(batch))
+		for i, f := range batch {
+			wants[i] = f.want()
+		}
+		for i, result := range l.gather(ctx, wants) {
+			parts[i] = []pull.Result{result}
+		}
 	}
+
 	if l.deep {
-		l.barren = !slices.ContainsFunc(resultsOf(parts), func(r pull.Result) bool { return !r.Empty() })
+		l.barren = !slices.ContainsFunc(slices.Concat(parts...), func(r pull.Result) bool { return !r.Empty() })
 	}
 	nudge := false
 	for _, c := range convoys {
@@ -262,24 +281,24 @@ func (l *lane) pull(ctx context.Context, convoys []convoy) {
 	if nudge && l.stage() != whole {
 		l.follower.Nudge()
 	}
-	if l.age != live { // No lock is held, so live panes never wait for the disk.
-		l.store.Spill()
-	}
 }
 
 // land stores what a convoy brought, and shows it to queries in one step. It reports whether a summary is newly
 // complete or has newly failed.
-func (l *lane) land(c convoy, parts []brought) (news bool) {
+func (l *lane) land(c convoy, parts [][]pull.Result) (news bool) {
 	c.bundle.storing.Lock()
 	defer c.bundle.storing.Unlock()
-	errs := make([]*wire.Error, len(parts))
+	errs, sizes := make([]*wire.Error, len(parts)), make([]int64, len(parts))
 	for i, f := range c.flights {
-		errs[i] = l.put(f.ledger.summary, parts[i].results)
+		sizes[i], errs[i] = l.put(f, parts[i])
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.age != live {
-		c.bundle.pace = c.bundle.pace.after(resultsOf(parts), l.deep)
+		c.bundle.pace = c.bundle.pace.after(parts, l.deep)
+	}
+	if g := l.generations[l.plan.Generation]; g != nil && (l.age == coarse || l.age == history) {
+		g.firstPassMoved = time.Now()
 	}
 	landing := newLanding()
 	for i, f := range c.flights {
@@ -296,7 +315,7 @@ func (l *lane) land(c convoy, parts []brought) (news bool) {
 		f.ledger.note(f.span, landing)
 		f.ledger.panes, f.ledger.problem[l.age] = l.store.Pin(f.ledger.summary.Key), nil
 		if panes > 0 {
-			f.ledger.paneBytes[l.age] = max(1, parts[i].bytes/int64(panes))
+			f.ledger.paneBytes = max(1, sizes[i]/int64(panes))
 		}
 		if longest := &f.ledger.longest[l.age]; panes >= *longest && *longest > 0 {
 			*longest += *longest/8 + 1
@@ -306,11 +325,22 @@ func (l *lane) land(c convoy, parts []brought) (news bool) {
 	return news
 }
 
+func (l *lane) put(f *flight, parts []pull.Result) (bytes int64, _ *wire.Error) {
+	blocks := make([][]*summary.Block, len(parts))
+	for i, part := range parts {
+		if part.Err != nil {
+			return 0, part.Err
+		}
+		blocks[i], bytes = part.Blocks, bytes+part.Bytes()
+	}
+	return bytes, wire.ErrorOf(l.store.Put(f.ledger.summary, blocks))
+}
+
 // fail records a failed pull, and reports whether it is news. The caller holds the lock.
 func (l *lane) fail(ledger *ledger, err *wire.Error) bool {
 	news := ledger.problem[l.age] == nil || ledger.problem[l.age].Code != err.Code
 	if news {
-		l.log.Info("cannot pull panes", "generation", l.plan.Generation, "summary", ledger.summary.Key.Summary, "partition", ledger.summary.Key.Partition, "err", err)
+		l.log.Info("cannot pull panes", "generation", l.plan.Generation, "summary", ledger.summary.Key.Summary, "err", err)
 	}
 	ledger.problem[l.age] = err
 	l.rest[ledger] = time.Now().Add(retryAfter)
@@ -318,4 +348,82 @@ func (l *lane) fail(ledger *ledger, err *wire.Error) bool {
 		l.rest[ledger] = time.Now().Add(overBudgetPause)
 	}
 	return news
+}
+
+// gather merges wants over all shards.
+func (l *lane) gather(ctx context.Context, wants []pull.Want) []pull.Result {
+	l.mu.RLock()
+	var children []pull.Fetch
+	for _, id := range slices.Sorted(maps.Keys(l.shards)) {
+		s := l.shards[id]
+		floor := func() pull.Cursor {
+			l.mu.RLock()
+			defer l.mu.RUnlock()
+			return s.cursor
+		}
+		if l.age != live {
+			children = append(children, l.router.Panes(id, floor))
+			continue
+		}
+		children = append(children, func(ctx context.Context, p *plan.Plan, wants []pull.Want) []pull.Result {
+			return s.cache.Get(ctx, p, wants, l.router.RecentPanes(id, floor, l.id, l.received))
+		})
+	}
+	l.mu.RUnlock()
+	fanOut := pull.FanOut(schedule.PriorityOf(ctx))
+	if l.age != live && len(children) > pull.HistoryFanOut {
+		fanOut = int(min(max(inFlightBytes/max(1, l.warm(ctx, wants)), pull.HistoryFanOut), pull.LiveFanOut))
+	}
+	return l.room.Gather(ctx, l.plan, wants, children, fanOut, pull.MergeAt(plan.Engine))
+}
+
+// warm has all shards evaluate wants at once, and returns the size of the largest result.
+// The engine has room for only a few shards' history at a time, and the rest would meanwhile sit idle.
+func (l *lane) warm(ctx context.Context, wants []pull.Want) (largest int64) {
+	var mu sync.Mutex
+	var asked sync.WaitGroup
+	for id, floor := range l.cursors() {
+		asked.Go(func() {
+			// A shard that fails here fails again when it is asked for the panes.
+			bytes, _ := l.router.Warm(ctx, pull.ShardPanesRequest{Shard: id, Floor: floor, Wants: wants})
+			mu.Lock()
+			defer mu.Unlock()
+			largest = max(largest, bytes)
+		})
+	}
+	asked.Wait()
+	return largest
+}
+
+func (c *collector) cursors() map[int]pull.Cursor {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	cursors := make(map[int]pull.Cursor, len(c.shards))
+	for id, s := range c.shards {
+		cursors[id] = s.cursor
+	}
+	return cursors
+}
+
+// pullParts brings in each part of one flight.
+func (l *lane) pullParts(ctx context.Context, f *flight) []pull.Result {
+	s, floors := f.ledger.summary, l.cursors()
+	results := make([]pull.Result, s.Parts)
+	turns := await.NewGate(pull.PartsAtOnce)
+	var pulled sync.WaitGroup
+	for part := range results {
+		turns.MustEnter()
+		pulled.Go(func() {
+			defer turns.Leave()
+			want := f.want()
+			want.Part = part
+			if s.Tier == plan.Aggregator {
+				results[part] = l.router.Part(ctx, pull.PartPanesRequest{Floors: floors, Want: want})
+			} else {
+				results[part] = l.gather(ctx, []pull.Want{want})[0]
+			}
+		})
+	}
+	pulled.Wait()
+	return results
 }

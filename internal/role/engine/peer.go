@@ -10,20 +10,18 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
 )
 
 // The methods that engines call on each other.
 var (
-	holdingsMethod  = wire.Method[[]pane.Key, holdings]{Name: "engine/holdings2"}
-	readMethod      = wire.Method[readRequest, readReply]{Name: "engine/read2"}
+	holdingsMethod  = wire.Method[[]pane.Key, holdings]{Name: "engine/holdings"}
+	readMethod      = wire.Method[readRequest, readReply]{Name: "engine/read"}
 	waitMethod      = wire.Method[waitRequest, uint64]{Name: "engine/wait"}
 	fallbacksMethod = wire.Method[wire.Empty, []query.Fallback]{Name: "engine/fallbacks"}
 )
@@ -37,9 +35,6 @@ func (e *Engine) servePeers(s wire.Server) {
 		return all, err
 	})
 	readMethod.Handle(s, e.read)
-	offerMethod.Handle(s, e.offer)
-	reachMethod.Handle(s, e.reach)
-	exportMethod.Handle(s, e.export)
 	answerMethod.Handle(s, e.answer)
 	waitMethod.Handle(s, e.waitHere)
 	fallbacksMethod.Handle(s, func(context.Context, wire.Empty) ([]query.Fallback, error) { return e.Queries.Fallbacks(), nil })
@@ -52,10 +47,9 @@ type readRequest struct {
 	plan.Grouping
 	Quantile float64
 	Window   int64
-	Partial  bool `cbor:",omitempty"`
-	// Finish, if set, is applied to what is read.
-	Finish *query.Finish `cbor:",omitempty"`
-	Times  []int64
+	// Leaders are those of the caller's summary. One that knows nothing of leaders would take them for all groups.
+	Leaders plan.Leaders
+	Times   []int64
 	// Promised is the coverage that the caller relies on. An engine that has restarted since, or a
 	// different one, may have less.
 	Promised []pane.Run
@@ -68,7 +62,7 @@ type matcher struct {
 
 func newReadRequest(read plan.Read, times []int64, coverage pane.Coverage) readRequest {
 	request := readRequest{Key: read.Summary.Key, Grouping: read.Grouping, Quantile: read.Quantile, Window: read.Window, Times: times}
-	request.Partial = read.Partial
+	request.Leaders = read.Summary.Leaders
 	for _, m := range read.Matchers {
 		request.Matchers = append(request.Matchers, matcher{m.Type, m.Name, m.Value})
 	}
@@ -81,7 +75,7 @@ func newReadRequest(read plan.Read, times []int64, coverage pane.Coverage) readR
 	return request
 }
 
-func (e *Engine) read(ctx context.Context, request readRequest) (readReply, error) {
+func (e *Engine) read(_ context.Context, request readRequest) (readReply, error) {
 	e.mu.RLock()
 	l := e.ledger(request.Key)
 	var held pane.Coverage
@@ -108,7 +102,10 @@ func (e *Engine) read(ctx context.Context, request readRequest) (readReply, erro
 		return readReply{}, wire.Errorf(wire.NotReady, "engine %s does not hold the summary as fresh as was promised", e.id)
 	}
 
-	read := plan.Read{Summary: l.summary, Grouping: request.Grouping, Quantile: request.Quantile, Window: request.Window, Partial: request.Partial}
+	if request.Leaders != l.summary.Leaders {
+		return readReply{}, wire.Errorf(wire.Invalid, "engine %s keeps other groups of the summary than were asked for: run the same version on all nodes", e.id)
+	}
+	read := plan.Read{Summary: l.summary, Grouping: request.Grouping, Quantile: request.Quantile, Window: request.Window}
 	for _, m := range request.Matchers {
 		compiled, err := labels.NewMatcher(m.Type, m.Name, m.Value)
 		if err != nil {
@@ -116,12 +113,7 @@ func (e *Engine) read(ctx context.Context, request readRequest) (readReply, erro
 		}
 		read.Matchers = append(read.Matchers, compiled)
 	}
-	t, err := panes.Charging(memory.HoldOf(ctx)).Read(read, request.Times)
-	if err == nil && request.Finish != nil {
-		if t, err = e.Queries.Finish(t, *request.Finish); err != nil {
-			return readReply{Unfinished: true}, nil
-		}
-	}
+	t, err := panes.Read(read, request.Times)
 	if err != nil {
 		return readReply{}, err
 	}
@@ -137,18 +129,13 @@ type readReply struct {
 	Values, Low, High [][]byte
 	Histograms        [][]*histogram.FloatHistogram
 	Merges            native.Merges `cbor:",omitempty"`
-	Sketches          [][]byte      `cbor:",omitempty"`
 	Undecided         pane.Spans
-	Why               string `cbor:",omitempty"`
-	// Unfinished stands for query.ErrUnfinished, and for no table.
-	Unfinished bool `cbor:",omitempty"`
 	// Landed is no earlier than the landing of any pane that was read, by the holder's clock.
 	Landed int64
 }
 
 func newReadReply(t *table.Table) readReply {
 	reply := readReply{Values: pack(t.Values), Low: pack(t.Low), High: pack(t.High), Histograms: t.Histograms, Merges: t.Merges, Undecided: t.Undecided}
-	reply.Sketches, reply.Why = t.Sketches, t.Why
 	reply.Series = make([][]string, len(t.Series))
 	for i, series := range t.Series {
 		series.Range(func(l labels.Label) { reply.Series[i] = append(reply.Series[i], l.Name, l.Value) })
@@ -159,7 +146,6 @@ func newReadReply(t *table.Table) readReply {
 // table refuses a reply that does not have the shape of a table at those times.
 func (r readReply) table(times []int64) (*table.Table, error) {
 	t := &table.Table{Times: times, Values: unpack(r.Values), Low: unpack(r.Low), High: unpack(r.High), Histograms: r.Histograms, Merges: r.Merges, Undecided: r.Undecided}
-	t.Sketches, t.Why = r.Sketches, r.Why
 	if !wellShaped(t, len(r.Series)) || slices.ContainsFunc(r.Series, notLabels) {
 		return nil, wire.Errorf(wire.Invalid, "another engine's reply is not a table of %d times", len(times))
 	}
@@ -176,13 +162,11 @@ func notLabels(pairs []string) bool {
 }
 
 func wellShaped(t *table.Table, series int) bool {
-	notSketches := func(column []byte) bool { return !summary.ValidSketches(column, series) }
 	likeValues := func(columns [][]float64) bool {
 		return slices.EqualFunc(columns, t.Values, func(a, b []float64) bool { return len(a) == len(b) })
 	}
 	return len(t.Values) == len(t.Times) && columnsWithin(t.Values, series) &&
 		(t.Histograms == nil || len(t.Histograms) == len(t.Times) && columnsWithin(t.Histograms, series)) &&
-		(t.Sketches == nil || len(t.Sketches) == len(t.Times) && !slices.ContainsFunc(t.Sketches, notSketches)) &&
 		(t.Low == nil && t.High == nil || likeValues(t.Low) && likeValues(t.High))
 }
 

@@ -6,16 +6,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
-	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -37,7 +33,7 @@ func (e *Engine) Open(ctx context.Context, s *plan.Summary) (query.View, error) 
 	return views[0], nil
 }
 
-// OpenAll implements query.Bundler. It asks several engines only if no engine that answers has them all.
+// OpenAll implements query.Bundler. It opens the summaries one by one only if no engine that answers has them all.
 func (e *Engine) OpenAll(ctx context.Context, summaries []*plan.Summary) ([]query.View, error) {
 	// Even another engine's copy is held to max_lag by this engine's clock.
 	if err := e.clock.check(); err != nil {
@@ -49,24 +45,11 @@ func (e *Engine) OpenAll(ctx context.Context, summaries []*plan.Summary) ([]quer
 			return views, nil
 		}
 	}
-	// Those with the same holders are still opened together, as the like-numbered partitions of a bundle must be.
-	catalog, sets := e.follower.Catalog(), map[string][]int{}
+	var views []query.View
 	for i, s := range summaries {
-		holders := strings.Join(catalog.Holders(s), "\x00")
-		sets[holders] = append(sets[holders], i)
-	}
-	views := make([]query.View, len(summaries))
-	var opened sync.WaitGroup
-	for _, set := range sets {
-		opened.Go(func() {
-			for i, view := range e.openTogether(ctx, pull.Pick(summaries, set), pinned) {
-				views[set[i]] = view
-			}
-		})
-	}
-	opened.Wait()
-	if i := slices.Index(views, nil); i >= 0 {
-		return nil, fmt.Errorf("%s: %w", summaries[i].Name(), errNoCopy)
+		if views = append(views, e.openTogether(ctx, summaries[i:i+1], pinned)...); len(views) == i {
+			return nil, fmt.Errorf("%s: %w", s.Input, errNoCopy)
+		}
 	}
 	return views, nil
 }
@@ -95,7 +78,7 @@ func (e *Engine) openTogether(ctx context.Context, summaries []*plan.Summary, pi
 	}
 	for i, held := range c.own {
 		held.Coverage = held.Coverage.Listed(summaries[i].Grid)
-		views = append(views, localView{held, summaries[i].Grid})
+		views = append(views, localView{held})
 	}
 	return views
 }
@@ -109,33 +92,15 @@ func keysOf(summaries []*plan.Summary) (keys []pane.Key) {
 	return keys
 }
 
-type localView struct {
-	held holding
-	grid pane.Grid
-}
+type localView struct{ held holding }
 
 func (v localView) Coverage() pane.Coverage { return v.held.Coverage }
 
-func (v localView) Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error) {
-	return v.held.panes.Charging(memory.HoldOf(ctx)).Read(read, times)
-}
-
-// Cells implements query.Sized.
-func (v localView) Cells(read plan.Read, span pane.Span, steps int) int64 {
-	return v.held.panes.Cells(read.Matchers, span, steps)
+func (v localView) Read(_ context.Context, read plan.Read, times []int64) (*table.Table, error) {
+	return v.held.panes.Read(read, times)
 }
 
 func (v localView) Revision(_ pane.Key, span pane.Span) uint64 { return v.held.panes.Revision(span) }
-
-// Confirmed implements query.Confirmer.
-func (v localView) Confirmed() query.View {
-	if v.held.confirmed == nil {
-		return v
-	}
-	held := *v.held.confirmed
-	held.Coverage, held.Coverage.Problem = held.Coverage.Listed(v.grid), v.held.Coverage.Problem
-	return localView{held, v.grid}
-}
 
 type remoteView struct {
 	engine *Engine
@@ -161,30 +126,11 @@ func (v *remoteView) Coverage() pane.Coverage {
 	return coverage
 }
 
-// Confirmed implements query.Confirmer. A holder keeps its confirmed panes for the queries that are forwarded to it.
-func (v *remoteView) Confirmed() query.View {
-	pinned := *v
-	pinned.pinned = true
-	return &pinned
-}
-
-// Revision implements query.Revised.
-func (v *remoteView) Revision(_ pane.Key, span pane.Span) uint64 { return v.held.Revisions.of(span) }
-
+// Read asks the engine whose coverage was taken, and if that is slow or has just failed, the others.
 func (v *remoteView) Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error) {
-	return v.read(ctx, read, times, nil)
-}
-
-// ReadFinished implements query.Finisher.
-func (v *remoteView) ReadFinished(ctx context.Context, read plan.Read, times []int64, f query.Finish) (*table.Table, error) {
-	return v.read(ctx, read, times, &f)
-}
-
-// read asks the engine whose coverage was taken, and if that is slow or has just failed, the others.
-func (v *remoteView) read(ctx context.Context, read plan.Read, times []int64, finish *query.Finish) (*table.Table, error) {
 	roundTrip := time.Duration(v.ahead+v.behind) * time.Millisecond
 	request, h := newReadRequest(read, times, v.held.Coverage), hedge{after: hedgeWorkAfter + min(roundTrip, farthest)}
-	if request.Finish = finish; v.pinned {
+	if v.pinned {
 		// Another holder's reply only shows that this one has stalled, and that the query should start again.
 		h.after += stalledAfter - hedgeWorkAfter
 	}
@@ -203,9 +149,6 @@ func (v *remoteView) read(ctx context.Context, read plan.Read, times []int64, fi
 	}, nil)
 	if err != nil {
 		return nil, err
-	}
-	if reply.Unfinished {
-		return nil, query.ErrUnfinished
 	}
 	if v.pinned && reply.Landed >= v.held.Clock {
 		return nil, query.ErrReplaced

@@ -55,17 +55,19 @@ func (db *database) compactLoop(ctx context.Context, hasRoom, crowded func() boo
 // compact moves the head's oldest hours to blocks, and merges blocks. Late samples move too, if
 // the head's did or late is set.
 func (db *database) compact(ctx context.Context, late bool) error {
-	if err := db.compacting.Enter(ctx); err != nil {
-		return err
-	}
-	defer db.compacting.Leave()
 	db.ForceHeadMMap()
-	// The head takes no sample in order that is over half a block before the present.
-	for ; ; late = true {
-		if present, _ := db.window.advance(); db.Head().MinTime() > present || present-db.Head().MinTime() <= tsdb.DefaultBlockDuration+inOrderWindow {
-			break
+	// The head takes no sample in order that is over half a block older than its newest.
+	const block = tsdb.DefaultBlockDuration
+	for head := db.Head(); head.MinTime() <= head.MaxTime() && head.MaxTime()-head.MinTime() > block/2*3; late = true {
+		// A write in progress may lower the head's oldest time, and what lies before the block is deleted with it.
+		head.WaitForAppendersOverlapping(head.MinTime()/block*block + block - 1)
+		from := head.MinTime()
+		err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(head, from, from/block*block+block-1))
+		if failure := db.rewriter().secureCheckpoint(); failure != nil {
+			db.logs.fail(failure) // Opening the database again undoes the checkpoint.
+			return failure
 		}
-		if err := db.cutHead(ctx); err != nil {
+		if err != nil {
 			return err
 		}
 	}
@@ -74,30 +76,7 @@ func (db *database) compact(ctx context.Context, late bool) error {
 			return err
 		}
 	}
-	defer db.merging.Release()
 	return db.Compact(ctx)
-}
-
-// cutHead moves the head's oldest block of time to disk.
-func (db *database) cutHead(ctx context.Context) error {
-	const block = tsdb.DefaultBlockDuration
-	head := db.Head()
-	done, err := db.window.prepareCut(ctx, head.MinTime()/block*block+block-1)
-	defer done()
-	if err != nil {
-		return err
-	}
-	// A write in progress may have an older floor. It may also lower the head's oldest time, and what lies before the block is deleted with it.
-	for i := range db.stripes {
-		db.stripes[i].await()
-	}
-	from := head.MinTime()
-	err = db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(head, from, from/block*block+block-1))
-	if failure := db.rewriter().secureCheckpoint(); failure != nil {
-		db.logs.fail(failure) // Opening the database again undoes the checkpoint.
-		return failure
-	}
-	return err
 }
 
 func (db *database) rewriter() rewriter { return rewriter{db.Dir(), db.log, 1} }
@@ -165,7 +144,7 @@ func (c compactor) Plan(dir string) ([]string, error) {
 			end, mixed = max(end, meta.MaxTime), mixed || inOrder
 		}
 	}
-	if mixed && end > skipped || !c.db.affords(merge) {
+	if mixed && end > skipped {
 		return nil, err
 	}
 	return merge, err

@@ -16,9 +16,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/util/compression"
 
-	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
@@ -33,13 +31,11 @@ const (
 // database is one opening of the TSDB.
 type database struct {
 	*tsdb.DB
-	log       *slog.Logger
-	logs      *logs
-	metrics   *prometheus.Registry
-	users     sync.WaitGroup
-	stripes   [1024]stripe
-	window    *window
-	snapshots snapshots
+	log     *slog.Logger
+	logs    *logs
+	metrics *prometheus.Registry
+	users   sync.WaitGroup
+	stripes [1024]stripe
 	// doubtful is the newest out-of-order sample that the logs held. A crash may have taken
 	// the samples that made it so, and then the TSDB would take its time for a free one.
 	doubtful int64
@@ -50,16 +46,12 @@ type database struct {
 	// lateWrites is shared by writers of out-of-order samples. moveLate holds it until admitLate is called.
 	lateWrites sync.RWMutex
 	admitLate  atomic.Pointer[func()]
-	// compacting is held while files are replaced or deleted.
-	compacting await.Gate
-	// merging is the memory of the merge of blocks that is under way. Only compactions use it.
-	merging memory.Share
 }
 
 // tsdbOptions are those of a store on a disk of so many bytes.
 func tsdbOptions(retention time.Duration, disk uint64) *tsdb.Options {
 	options := tsdb.DefaultOptions()
-	options.RetentionDuration, options.BlocksToDelete = retention.Milliseconds(), expiring(retention)
+	options.RetentionDuration = retention.Milliseconds()
 	options.MaxBlockDuration = min(retention/10, 31*24*time.Hour).Milliseconds()
 	options.MaxBlockChunkSegmentSize = int64(max(reserve(disk)/4, 64<<10)) // Each is allocated in full before it is written.
 	// A start copies segments, and must find room for one in the reserve.
@@ -94,8 +86,7 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		return nil, fmt.Errorf("repairing the logs: %w", err)
 	}
 
-	db := &database{compacting: await.NewGate(1), log: s.log, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))}
-	db.snapshots.writes, db.snapshots.reads = map[*lateWrite]struct{}{}, map[*snapshot]struct{}{}
+	db := &database{log: s.log, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))}
 	options := tsdbOptions(s.retention, total)
 	options.NewCompactorFunc = db.newCompactor
 	log := slog.New(tsdbLog{s.log.With("part", "tsdb").Handler(), db.logs.fail})
@@ -124,8 +115,6 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	if err != nil {
 		return nil, errors.Join(err, db.close())
 	}
-	db.window = newWindow(db.DB, s.clock.settled)
-	db.window.advance()
 	return db, nil
 }
 

@@ -1,20 +1,18 @@
 // Package raw is the embedded raw store: Prometheus's TSDB, made to keep every sample that it acknowledges.
 //
 // The TSDB syncs its logs only when a segment ends, does not notice a conflict between out-of-order
-// samples or hide them until their write has ended, and recovers from a crash on a best-effort basis. This package closes those gaps.
+// samples, and recovers from a crash on a best-effort basis. This package closes those three gaps.
 package raw
 
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -22,11 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-const (
-	defaultRetention = plan.DefaultRetention * time.Millisecond
-	// longestHold is how long queries wait for a store that is reading its logs. A large one takes minutes, and its refusal says so.
-	longestHold = 10 * time.Second
-)
+const defaultRetention = plan.DefaultRetention * time.Millisecond
 
 // Config is the raw role's settings. A zero field means its default.
 type Config struct {
@@ -45,7 +39,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		return err
 	}
 	s.account = n.Memory
-	receiver := remotewrite.Handler((&directWrites{store: s}).write, remotewrite.Limits{}.Within(n.Memory))
+	receiver := remotewrite.Handler(func(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
+		return s.write(ctx, series, nil)
+	}, remotewrite.Limits{})
 	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s}, node.Gauge("terrace_raw_disk_room_bytes",
 		"Free space less the reserve. At 0 the store refuses writes.", s.room))
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(receiver), wire.Admin))
@@ -55,17 +51,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
 	})
-	n.Public.HandleFunc("GET "+rawclient.ProcessPath, func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(map[string]memory.Figure{"data": n.Memory.Figure()}) // The client may have gone.
-	})
 	n.Public.HandleFunc("POST "+rawclient.SizePath, s.serveSize)
-	n.Public.Handle("GET "+rawclient.BackupPath, wire.Only(http.HandlerFunc(s.serveBackup), wire.Engine))
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, s.families.get)
 	n.Public.Handle("/api/v1/", s.clock.dated(queries))
-	defer time.AfterFunc(longestHold, n.EndHold).Stop()
-	return s.run(ctx, func() {
-		n.SetReady(s.ready)
-		n.EndHold()
-	})
+	return s.run(ctx, func() { n.SetReady(s.ready) })
 }

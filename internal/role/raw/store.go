@@ -42,9 +42,7 @@ type store struct {
 	families    *families
 	syncSeconds prometheus.Histogram
 	account     *memory.Account
-	// noted is the memory of the data when the footprint was last saved.
-	noted int64
-	clock clock
+	clock       clock
 	// space returns the free and total bytes of the disk.
 	space func() (free, total uint64, err error)
 
@@ -93,9 +91,6 @@ func checkFormat(dir string) error {
 // run keeps a database open until ctx ends. It calls started once the first is, or is waiting for disk space.
 func (s *store) run(ctx context.Context, started func()) (err error) {
 	defer func() { err = errors.Join(err, s.families.save(), s.lock.Release()) }()
-	if err := s.checkCeiling(); err != nil {
-		return err
-	}
 	for ctx.Err() == nil {
 		db, err := s.openDatabase(ctx)
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
@@ -130,10 +125,7 @@ func (s *store) tend(ctx context.Context, db *database) {
 	defer compactor.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	compactor.Go(func() {
-		defer db.chargeMerges(s.account)()
-		db.compactLoop(ctx, func() bool { return s.hasRoom(4) == nil }, s.account.Crowded)
-	})
+	compactor.Go(func() { db.compactLoop(ctx, func() bool { return s.hasRoom(4) == nil }, s.account.Crowded) })
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
@@ -147,9 +139,6 @@ func (s *store) tend(ctx context.Context, db *database) {
 		}
 		if err := s.families.save(); err != nil {
 			s.log.Warn("Cannot save metric metadata", "err", err)
-		}
-		if err := s.noteFootprint(); err != nil {
-			s.log.Warn("Cannot save the memory that the series take", "err", err)
 		}
 		if err := db.logs.failure(); err != nil && !db.wrecked.Load() && s.proveRoom() == nil {
 			s.log.Error("Opening the raw store again after a disk error", "err", err)

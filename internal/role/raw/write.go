@@ -44,12 +44,6 @@ type gaps struct {
 	free   pane.Spans
 }
 
-// await returns once the write in progress, if any, has ended.
-func (s *stripe) await() {
-	s.Lock()
-	defer s.Unlock()
-}
-
 func (s *stripe) forgetIdle() {
 	s.Lock()
 	defer s.Unlock()
@@ -179,52 +173,36 @@ func (db *database) stripeOf(series labels.Labels) int {
 	return int(maphash.String(stripeSeed, rawclient.Origin(series)) % uint64(len(db.stripes)))
 }
 
-// addInOrder adds the series if the samples of each follow its newest. Otherwise it adds none and returns them all,
-// since a read must find a write whole, and so it takes one transaction.
+// addInOrder adds each series whose samples all follow its newest, and returns the others.
 func (w *write) addInOrder(ctx context.Context) (late []pending, err error) {
-	app := w.db.window.appender(ctx)
-	inOrder := true
-	var leftOut []int
+	app := w.db.AppenderV2(ctx)
 	for i, s := range w.series {
-		due := w.due(s.Samples)
-		for _, sample := range s.Samples[len(due):] {
-			w.refuse(i, sample.T, tooNew)
+		if n := len(s.Samples); n > 0 && s.Samples[n-1].T > w.horizon {
+			ahead, _ := rawclient.Find(s.Samples, w.horizon+1)
+			for _, sample := range s.Samples[ahead:] {
+				w.refuse(i, sample.T, tooNew)
+			}
+			s.Samples = s.Samples[:ahead]
 		}
-		s.Samples = due
 		ref, admitted := w.admit(app, s)
 		if !admitted {
 			w.refusals = append(w.refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: full, ForNow: true})
-			leftOut = append(leftOut, i)
 			continue
 		}
-		for j := 0; inOrder && j < len(s.Samples); j++ {
-			sample := s.Samples[j]
-			if inOrder = sample.T > w.db.doubtful; inOrder {
+		for j, sample := range s.Samples {
+			inOrder := sample.T > w.db.doubtful
+			if inOrder {
 				ref, err = app.Append(ref, s.Labels, 0, sample.T, sample.F, nil, sample.H, storage.AOptions{RejectOutOfOrder: true})
 				inOrder = err == nil
 			}
-		}
-	}
-	if inOrder {
-		return nil, w.db.logs.commit(app)
-	}
-	for i, s := range w.series {
-		if _, out := slices.BinarySearch(leftOut, i); !out {
-			if s.Samples = w.due(s.Samples); len(s.Samples) > 0 {
+			if !inOrder {
+				s.Samples = s.Samples[j:]
 				late = append(late, pending{s, i})
+				break
 			}
 		}
 	}
-	return late, w.db.logs.rollBack(app)
-}
-
-// due returns the samples that are not past the horizon.
-func (w *write) due(samples []rawclient.Sample) []rawclient.Sample {
-	if n := len(samples); n == 0 || samples[n-1].T <= w.horizon {
-		return samples
-	}
-	ahead, _ := rawclient.Find(samples, w.horizon+1)
-	return samples[:ahead]
+	return late, w.db.logs.commit(app)
 }
 
 // dropHeld removes the samples at whose times the store has one, and refuses those that differ.
@@ -243,11 +221,11 @@ func (w *write) dropHeld(ctx context.Context, late []pending) error {
 	}
 	from := rawclient.Hull(unknown).From
 	span := pane.Span{From: min(from, max(from, 0)-lookBehind.Milliseconds()), To: rawclient.EndOfTime}
-	held, err := rawclient.Compare(ctx, w.db.DB, unknown, span, false)
+	held, err := rawclient.Compare(ctx, w.db, unknown, span, false)
 	if err != nil {
 		return err
 	}
-	_, inOrderFrom := w.db.window.advance()
+	inOrderFrom, _ := w.db.Head().AppendableMinValidTime()
 	for i, h := range held {
 		p := places[i]
 		if h.After > span.To {
@@ -266,8 +244,7 @@ func (w *write) dropHeld(ctx context.Context, late []pending) error {
 func (w *write) addLate(ctx context.Context, late []pending) error {
 	w.db.lateWrites.RLock()
 	defer w.db.lateWrites.RUnlock()
-	defer w.db.snapshots.announce(newLateWrite(late))()
-	app := w.db.window.appender(ctx)
+	app := w.db.AppenderV2(ctx)
 	for _, p := range late {
 		var ref storage.SeriesRef
 		for _, sample := range p.Samples {

@@ -26,18 +26,13 @@ var (
 	StatusMethod   = wire.Method[wire.Empty, Status]{Name: "controller/status"}
 	PlansMethod    = wire.Method[wire.Empty, Plans]{Name: "controller/plans"}
 	FleetMethod    = wire.Method[FleetRequest, Fleet]{Name: "controller/fleet"}
-	HostsMethod    = wire.Method[HostsRequest, Hosts]{Name: "controller/hosts"}
-	// BackupMethod returns backup.Records. It may take as long as planning does.
-	BackupMethod = wire.Method[wire.Empty, json.RawMessage]{Name: controlapi.Planning + "backup"}
 )
 
 // PlanRequest is the whole set of queries to serve.
 type PlanRequest struct {
 	Queries []plan.Query `json:"queries"`
-	// IfChanged makes no generation if one in use has the summaries that the queries need.
+	// IfChanged installs nothing if the newest generation in use has the same queries.
 	IfChanged bool `json:"if_changed,omitempty"`
-	// Beside makes a check plan the queries together with those of the newest generation, whose rows come first.
-	Beside bool `json:"beside,omitempty"`
 	// Token makes a repeat of the request return the first one's result. The engine sets it if it is empty.
 	Token string `json:"token,omitempty"`
 }
@@ -123,7 +118,7 @@ type FleetRequest struct {
 // Fleet is the state of the agents: in sum for each region, and for one page of shards.
 type Fleet struct {
 	Regions []Region `json:"regions"`
-	// Shards are ordered worst first: the unknown ones, then by late agents.
+	// Shards are ordered worst first: those that no aggregator reports, then by late agents.
 	Shards []Shard `json:"shards"`
 	// Total counts the shards of all pages.
 	Total int `json:"total"`
@@ -135,9 +130,6 @@ type Tally struct {
 	Sources int `json:"sources"`
 	// Late counts the agents that a stand-in answers for.
 	Late int `json:"late"`
-	// Unknown counts the shards with sources of which no aggregator has reported a round in the last minute.
-	// Their agents may be late too, and their lag may be longer.
-	Unknown int `json:"unknown"`
 	// Shared counts the sources with several writers, which a stand-in evaluates too.
 	Shared int `json:"shared"`
 	// Lag is the longest time since a shard's last complete round.

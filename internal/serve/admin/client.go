@@ -78,50 +78,39 @@ func send[Reply, Request any](ctx context.Context, c Client, route string, reque
 }
 
 func call[Reply any](ctx context.Context, c Client, method, route string, body []byte) (reply Reply, err error) {
-	resp, err := c.request(ctx, method, route, body)
-	if err != nil {
-		return reply, err
-	}
-	defer resp.Body.Close()
-	if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
-		return reply, fmt.Errorf("cannot read the reply of %s: %w", origin(resp.Request.URL), err)
-	}
-	return reply, nil
-}
-
-// request returns an engine's successful response, or else why there is none.
-func (c Client) request(ctx context.Context, method, route string, body []byte) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimRight(c.URL, "/")+Prefix+route, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	req.Header.Set("Content-Type", jsonType)
 	resp, err := c.Do(req)
 	if err != nil {
-		return nil, err
-	}
-	kind := resp.Header.Get("Content-Type")
-	if resp.StatusCode == http.StatusNoContent || resp.StatusCode == http.StatusOK && (strings.HasPrefix(kind, jsonType) || kind == tarType) {
-		return resp, nil
+		return reply, err
 	}
 	defer resp.Body.Close()
 	at := origin(req.URL)
 	if resp.StatusCode == http.StatusOK {
-		return nil, wire.Errorf(wire.Invalid, "%s is not a Terrace engine; give the address of an engine", at)
+		if !strings.HasPrefix(resp.Header.Get("Content-Type"), jsonType) {
+			return reply, wire.Errorf(wire.Invalid, "%s is not a Terrace engine; give the address of an engine", at)
+		}
+		if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
+			return reply, fmt.Errorf("cannot read the reply of %s: %w", at, err)
+		}
+		return reply, nil
 	}
 	var f failure
 	if json.NewDecoder(resp.Body).Decode(&f) == nil && f.Error != nil {
-		return nil, f.Error
+		return reply, f.Error
 	}
 	switch resp.StatusCode {
 	case http.StatusNotFound:
-		return nil, wire.Errorf(wire.Invalid, "%s%s answered %s; give the address of an engine, without /api/v1", at, req.URL.Path, resp.Status)
+		return reply, wire.Errorf(wire.Invalid, "%s%s answered %s; give the address of an engine, without /api/v1", at, req.URL.Path, resp.Status)
 	case http.StatusBadRequest:
-		return nil, wire.Errorf(wire.Invalid, "%s answered %s; give an engine's public port, with https:// if it has TLS", at, resp.Status)
+		return reply, wire.Errorf(wire.Invalid, "%s answered %s; give an engine's public port, with https:// if it has TLS", at, resp.Status)
 	case http.StatusUnauthorized, http.StatusForbidden:
-		return nil, wire.Errorf(wire.Denied, "%s answered %s; give the right credentials with --http-config", at, resp.Status)
+		return reply, wire.Errorf(wire.Denied, "%s answered %s; give the right credentials with --http-config", at, resp.Status)
 	}
-	return nil, fmt.Errorf("%s answered %s", at, resp.Status)
+	return reply, fmt.Errorf("%s answered %s", at, resp.Status)
 }
 
 // Do sends a request. If there is no answer, the error says what to check.

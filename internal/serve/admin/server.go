@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	jsonType, tarType = "application/json", "application/x-tar"
+	jsonType = "application/json"
 	// maxBody bounds a request. The planner sets its own limits on the queries.
 	maxBody  = 32 << 20
 	maxToken = 128
@@ -58,9 +58,6 @@ func Register(mux *http.ServeMux, c *controlapi.Client) {
 	})
 	mux.HandleFunc("GET "+Prefix+"plan", func(w http.ResponseWriter, r *http.Request) {
 		forward(w, r, c, PlansMethod, wire.Empty{})
-	})
-	mux.HandleFunc("GET "+Prefix+"hosts", func(w http.ResponseWriter, r *http.Request) {
-		forward(w, r, c, HostsMethod, HostsRequest{Name: r.URL.Query().Get("name")})
 	})
 	mux.HandleFunc("GET "+Prefix+"fleet", func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()

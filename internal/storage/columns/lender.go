@@ -2,7 +2,6 @@ package columns
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -12,8 +11,6 @@ import (
 type lender struct {
 	mu   sync.Mutex
 	lent int64
-	// withheld is the store's.
-	withheld *atomic.Int64
 }
 
 func borrowed(s *plan.Summary, bytes int64) int64 { return max(bytes-s.Reserved[plan.Engine].Bytes, 0) }
@@ -23,9 +20,7 @@ func (l *lender) settle(s *plan.Summary, from, to int64) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	others := l.lent - borrowed(s, from)
-	r := s.Reserved[plan.Engine]
-	r.Shared -= r.Shared / 1000 * l.withheld.Load()
-	if limit := r.Cap(others); limit > 0 && to > max(limit, from) {
+	if limit := s.Reserved[plan.Engine].Cap(others); limit > 0 && to > max(limit, from) {
 		return summary.OverBytes(s, plan.Engine, limit)
 	}
 	l.lent = others + borrowed(s, to)

@@ -135,11 +135,7 @@ func (c check) limit(ctx context.Context, era int64) (context.Context, context.C
 	return ctx, func() {}
 }
 
-func newGuard() *guard {
-	g := &guard{checking: await.NewGate(1), checks: map[string]check{}}
-	g.began.Store(new(time.Time))
-	return g
-}
+func newGuard() *guard { return &guard{checking: await.NewGate(1), checks: map[string]check{}} }
 
 func (g *guard) newEra() {
 	g.began.Store(new(time.Now()))

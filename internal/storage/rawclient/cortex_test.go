@@ -1,7 +1,6 @@
 package rawclient_test
 
 import (
-	"context"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
@@ -31,26 +29,6 @@ func TestCortex(t *testing.T) {
 		require.Eventually(t, func() bool { // a busy machine may miss the deadline
 			return store.FirstMissing(t.Context(), 0, []plan.Position{at, at + 1, at + 2}) == at+1
 		}, time.Minute, 100*time.Millisecond)
-	})
-	t.Run("other senders are counted apart", func(t *testing.T) {
-		node, err := rawclient.Dial(cluster.Direct)
-		require.NoError(t, err)
-		node.Bind(func(context.Context, bool) (string, error) { return "id", nil })
-		require.NoError(t, node.Stamp(t.Context(), "id", plan.Position(now)))
-		afterWrite := func(by rawclient.Store, name string) (requests uint64) {
-			_, err := by.Write(t.Context(), []rawclient.Series{storetest.Series("x", name, rawclient.Sample{T: now})}, nil)
-			require.NoError(t, err)
-			counts, err := node.Intrusions(t.Context(), 0)
-			require.NoError(t, err)
-			require.Len(t, counts, cortextest.Replicas)
-			for _, count := range counts {
-				requests += count.Requests
-			}
-			return requests
-		}
-		before := afterWrite(node, "first")
-		require.Equal(t, before, afterWrite(node, "own"))
-		require.Equal(t, before+1, afterWrite(store, "other"))
 	})
 	t.Run("a second writer", func(t *testing.T) {
 		other, err := rawclient.Dial(cluster.Direct)
@@ -124,17 +102,4 @@ func TestCortexRings(t *testing.T) {
 	storetest.Run(t, store)
 	_, err := dial(b, a).Markers(t.Context(), "w", 0)
 	require.ErrorContains(t, err, "cannot change")
-}
-
-// The grace period stands for a store whose clock was ahead when it took the marker.
-func TestCortexShowsAMarkerFromTheFuture(t *testing.T) {
-	store, err := rawclient.Dial(cortextest.Start(t, "-validation.create-grace-period=3h").Direct)
-	require.NoError(t, err)
-	marker := rawclient.Marker{Writer: "a", Position: plan.Position(time.Now().Add(2 * time.Hour).UnixMilli()), Changed: pane.Span{From: 1}}
-	_, err = store.Write(t.Context(), nil, &marker)
-	require.NoError(t, err)
-	markers, err := store.Markers(t.Context(), "a", 0)
-	require.NoError(t, err)
-	require.Len(t, markers, 1)
-	require.Equal(t, marker.Position, markers[0].Position)
 }

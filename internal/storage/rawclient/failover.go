@@ -44,7 +44,7 @@ func (r *Remote) reach(ctx context.Context, method string, to route, body []byte
 		}
 		status, answered := errors.AsType[*statusError](err)
 		// A 400 to a write is about its data. Cortex also gives one to any read that it could not serve.
-		refused := answered && status.status/100 == 4 && (status.status != http.StatusNotFound || to.optional) && (to.pool != r.base || overLimit.MatchString(status.text))
+		refused := answered && status.status/100 == 4 && status.status != http.StatusNotFound && (to.pool != r.base || overLimit.MatchString(status.text))
 		withdrawn := errors.Is(ctx.Err(), context.Canceled) && time.Since(start) < hungAfter
 		if !refused && !withdrawn {
 			to.pool.leave(at)

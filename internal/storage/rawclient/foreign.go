@@ -182,9 +182,6 @@ func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Re
 
 	span, learn := f.spanToRead(doubtful.series)
 	held, err := Compare(ctx, f.store, doubtful.series, span, learn)
-	if err == nil {
-		err = confirmRead(ctx)
-	}
 	if err != nil {
 		return attempt{}, nil, fmt.Errorf("checking a write against stored samples: %w", err)
 	}
@@ -298,7 +295,10 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 	return append(refusals, more...), err
 }
 
-func isThrottled(err error) bool { return hasStatus(err, http.StatusTooManyRequests) }
+func isThrottled(err error) bool {
+	status, ok := errors.AsType[*statusError](err)
+	return ok && status.status == http.StatusTooManyRequests
+}
 
 // trickle sends an attempt in small parts, at the rate that the store takes them. A request that is larger than the store's
 // burst gets a 429 however long it waits. And were a part to fail, the next try would spend the burst on those before it.

@@ -39,7 +39,7 @@ func (r *Remote) Metadata(ctx context.Context, metric string) (map[string][]meta
 	if metric != "" {
 		query.Set("metric", metric)
 	}
-	return lookUp[map[string][]metadata.Metadata](ctx, r, http.MethodGet, metadataPath, query, nil)
+	return lookUp[map[string][]metadata.Metadata](ctx, r, http.MethodGet, metadataPath, query)
 }
 
 func (q *remoteQuerier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
@@ -62,13 +62,13 @@ func (q *remoteQuerier) strings(ctx context.Context, method, path string, hints 
 	if q.remote.foreign != nil && to >= time.Now().Add(-lateReach).UnixMilli() {
 		to = EndOfTime
 	}
-	found, err := lookUp[[]string](ctx, q.remote, method, path, parameters(q.from, to, limit, matchers), matchers)
+	found, err := lookUp[[]string](ctx, q.remote, method, path, parameters(q.from, to, limit, matchers))
 	slices.Sort(found)
 	return found, nil, err
 }
 
 func (r *Remote) listSeries(ctx context.Context, from, to int64, limit int, matchers []*labels.Matcher) storage.SeriesSet {
-	found, err := lookUp[[]labels.Labels](ctx, r, http.MethodPost, "/api/v1/series", parameters(from, to, limit, matchers), matchers)
+	found, err := lookUp[[]labels.Labels](ctx, r, http.MethodPost, "/api/v1/series", parameters(from, to, limit, matchers))
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
@@ -105,11 +105,11 @@ func parameters(from, to int64, limit int, matchers []*labels.Matcher) url.Value
 	return query
 }
 
-func lookUp[T any](ctx context.Context, r *Remote, method, path string, query url.Values, matchers []*labels.Matcher) (T, error) {
+func lookUp[T any](ctx context.Context, r *Remote, method, path string, query url.Values) (T, error) {
 	var reply struct {
 		Data T `json:"data"`
 	}
-	u, header := route{pool: r.base, path: path, selectors: func() [][]*labels.Matcher { return [][]*labels.Matcher{matchers} }}, http.Header{}
+	u, header := route{pool: r.base, path: path}, http.Header{}
 	var body []byte
 	if method == http.MethodPost {
 		body = []byte(query.Encode())

@@ -16,7 +16,7 @@ import (
 )
 
 // The controller and the agents deal with a loss of acknowledged writes through the store itself, since an agent that can
-// write can always reach that. docs/formats/markers.md describes the kinds of markers that they use.
+// write can always reach that. docs/formats/markers.md describes the three kinds of markers that they use.
 
 const (
 	// SyncDelay is how long a store other than Terrace's own is given to get an acknowledged write to its disk.
@@ -32,8 +32,6 @@ const (
 )
 
 func noticeWriter(ring int) string { return "@loss-" + strconv.Itoa(ring) }
-
-func guardedWriter(ring int) string { return "@guarded-" + strconv.Itoa(ring) }
 
 func receiptSuffix(ring int) string { return "~resent-" + strconv.Itoa(ring) }
 
@@ -95,19 +93,12 @@ type Notice struct {
 	Arrived pane.Span
 	// Position is the controller's clock when it last gave the notice.
 	Position plan.Position
-	// Guarded means that up to then no stand-in can have read what the ring lacks.
-	Guarded bool
 }
 
 // Announce stores a notice of a loss in every ring, since an agent reads only that of its own markers.
-func (r *Remote) Announce(ctx context.Context, loss plan.Loss, at plan.Position, guarded bool) error {
+func (r *Remote) Announce(ctx context.Context, loss plan.Loss, at plan.Position) error {
 	span := pane.Span{From: max(loss.Arrived.From, loss.Arrived.To-longestNotice), To: loss.Arrived.To}
 	_, err := eachPart(r, func(part *Remote) ([]Refusal, error) {
-		if guarded {
-			if _, err := part.Write(ctx, nil, &Marker{Writer: guardedWriter(loss.Ring), Position: at, Changed: span}); err != nil {
-				return nil, err
-			}
-		}
 		return part.Write(ctx, nil, &Marker{Writer: noticeWriter(loss.Ring), Position: at, Changed: span})
 	})
 	return err
@@ -156,16 +147,13 @@ func ReadNotices(ctx context.Context, store Store, member string, after plan.Pos
 		rings = r.Rings()
 		writers := []string{member}
 		for ring := range rings {
-			writers = append(writers, noticeWriter(ring), guardedWriter(ring))
+			writers = append(writers, noticeWriter(ring))
 		}
 		if r, err = r.ring(ctx, RingOf(r, member)); err == nil {
 			found, err = readWriters(ctx, r.withMarkers(), writers, after)
 		}
 	} else if found[member], err = store.Markers(ctx, member, after); err == nil {
 		found[noticeWriter(0)], err = store.Markers(ctx, noticeWriter(0), after)
-		if err == nil && len(found[noticeWriter(0)]) > 0 {
-			found[guardedWriter(0)], err = store.Markers(ctx, guardedWriter(0), after)
-		}
 	}
 	for ring := range rings {
 		newest := map[pane.Span]plan.Position{}
@@ -173,7 +161,7 @@ func ReadNotices(ctx context.Context, store Store, member string, after plan.Pos
 			newest[m.Changed] = m.Position
 		}
 		for arrived, position := range newest {
-			notices = append(notices, Notice{Ring: ring, Arrived: arrived, Position: position, Guarded: HasMarker(found[guardedWriter(ring)], position)})
+			notices = append(notices, Notice{Ring: ring, Arrived: arrived, Position: position})
 		}
 	}
 	slices.SortFunc(notices, func(a, b Notice) int { return cmp.Compare(a.Position, b.Position) })

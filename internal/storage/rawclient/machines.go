@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
@@ -42,8 +41,6 @@ type process struct {
 	url *url.URL
 	// remote has a client of its own, and so one connection.
 	remote *Remote
-	// counters has another, since a second connection of the first would pass for a restart.
-	counters *Remote
 
 	mu sync.Mutex
 	// asking is closed when the open question has its answer. It is nil if there is none.
@@ -152,36 +149,23 @@ func (m *process) question(known net.Conn) {
 	m.asking = nil
 }
 
-// metrics reads those of the process at an address, and its Date.
-func (r *Remote) metrics(ctx context.Context, at *url.URL) (families map[string]*dto.MetricFamily, date string, _ error) {
-	u := *at
+func (m *process) readStart(ctx context.Context) (started int64, since time.Time, err error) {
+	u := *m.url
 	u.Path, u.RawPath = "/metrics", ""
-	resp, err := r.exchange(ctx, http.MethodGet, &u, nil, http.Header{})
+	resp, err := m.remote.exchange(ctx, http.MethodGet, &u, nil, http.Header{})
 	if err != nil {
-		return nil, "", err
+		return 0, since, err
 	}
 	defer discard(resp)
 	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err = parser.TextToMetricFamilies(resp.Body)
-	return families, resp.Header.Get("Date"), err
-}
-
-// startOf returns 0 if the metrics do not say when their process started.
-func startOf(families map[string]*dto.MetricFamily) int64 {
-	if start := families[startMetric].GetMetric(); len(start) > 0 {
-		return int64(start[0].GetGauge().GetValue() * 1000)
-	}
-	return 0
-}
-
-func (m *process) readStart(ctx context.Context) (started int64, since time.Time, err error) {
-	families, date, err := m.remote.metrics(ctx, m.url)
-	if started = startOf(families); started == 0 {
+	families, err := parser.TextToMetricFamilies(resp.Body)
+	if len(families[startMetric].GetMetric()) == 0 {
 		return 0, since, err
 	}
+	started = int64(families[startMetric].GetMetric()[0].GetGauge().GetValue() * 1000)
 	// The machine's own clock says how long ago that was. Without it, the start passes for recent.
 	since = time.Now()
-	if now, err := http.ParseTime(date); err == nil {
+	if now, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
 		since = since.Add(time.UnixMilli(started).Sub(now))
 	}
 	return started, since, nil

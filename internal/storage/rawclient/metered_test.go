@@ -25,7 +25,7 @@ func (r *refuser) RoundTrip(request *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusBadRequest, Request: request, Body: io.NopCloser(strings.NewReader(text))}, nil
 }
 
-func TestCostlyReadsArePaced(t *testing.T) {
+func TestCostlyReadsAreRememberedAndPaced(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, err := Dial(Config{URL: "http://a;http://b;http://c", WriteURL: "http://a;http://b;http://c"})
 		require.NoError(t, err)
@@ -34,7 +34,7 @@ func TestCostlyReadsArePaced(t *testing.T) {
 			r.remote.client = &http.Client{Transport: store}
 			r.verified.Store(new(time.Now()))
 		}
-		paced := Metered{client}
+		paced := client.Metered()
 		queue := schedule.New(schedule.Config{Store: schedule.Resource{Cores: 2, Lanes: []schedule.Lane{{Slots: 1, Limit: time.Second}, {Slots: 1}}}}).Store
 		// read returns how many requests it made, and how long it waited.
 		read := func(length time.Duration, m *labels.Matcher) (int, time.Duration) {
@@ -47,8 +47,20 @@ func TestCostlyReadsArePaced(t *testing.T) {
 			}))
 			return store.requests - before, time.Since(start)
 		}
-		requests, _ := read(time.Hour, equal("__name__", "x"))
-		require.Equal(t, 1, requests, "one ring's refusal spares the others")
+		requests := func(length time.Duration) int {
+			n, _ := read(length, equal("__name__", "x"))
+			return n
+		}
+		require.Equal(t, 1, requests(time.Hour), "one ring's refusal spares the others")
+		time.Sleep(time.Minute)
+		require.Zero(t, requests(time.Hour))
+		require.Zero(t, requests(2*time.Hour))
+		now := time.Now().UnixMilli()
+		require.Error(t, paced.Refused(0, now, nil, []*labels.Matcher{equal("__name__", "x")}))
+		require.NoError(t, paced.Refused(0, now, nil, []*labels.Matcher{equal("__name__", "z")}))
+		require.Equal(t, 1, requests(time.Minute), "a shorter read may fit")
+		time.Sleep(refusalLife + time.Second)
+		require.Equal(t, 1, requests(time.Hour))
 
 		var waited time.Duration
 		for i := range 20 {

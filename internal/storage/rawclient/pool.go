@@ -7,8 +7,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/prometheus/prometheus/model/labels"
 )
 
 const (
@@ -75,10 +73,6 @@ func (p *pool) goHome() {
 type route struct {
 	pool        *pool
 	path, query string
-	// selectors returns what a read asks for. If it is nil, that may be anything.
-	selectors func() [][]*labels.Matcher
-	// optional means that a healthy address may lack the path.
-	optional bool
 }
 
 func (r route) at(i int) *url.URL {

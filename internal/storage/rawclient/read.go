@@ -127,16 +127,6 @@ func (r *Remote) read(ctx context.Context, u route, queries ...*prompb.Query) (*
 	if err != nil {
 		return nil, err
 	}
-	u.selectors = func() (selectors [][]*labels.Matcher) {
-		for _, query := range queries {
-			var selector []*labels.Matcher
-			for _, m := range query.Matchers { // each was a labels.Matcher before, so it compiles
-				selector = append(selector, labels.MustNewMatcher(labels.MatchType(m.Type), m.Name, m.Value))
-			}
-			selectors = append(selectors, selector)
-		}
-		return selectors
-	}
 	return r.post(ctx, u, snappy.Encode(nil, request), "X-Prometheus-Remote-Read-Version")
 }
 

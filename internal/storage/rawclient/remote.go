@@ -2,7 +2,6 @@ package rawclient
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/storage"
@@ -23,7 +21,7 @@ import (
 type Config struct {
 	URL        string `name:"raw-url" env:"TERRACE_RAW_URL" placeholder:"URL" help:"Base of the raw store's Prometheus API, which includes Remote Read. Separate addresses with commas, and rings with semicolons."`
 	WriteURL   string `name:"raw-write-url" env:"TERRACE_RAW_WRITE_URL" placeholder:"URL" help:"Remote Write endpoint of a store other than Terrace's own, such as Cortex. Separate addresses with commas, and rings with semicolons."`
-	Tenant     string `name:"raw-tenant" env:"TERRACE_RAW_TENANT" help:"Tenant to send as X-Scope-OrgID. Without it, a store that demands one gets 'fake', which is Cortex's own default."`
+	Tenant     string `name:"raw-tenant" env:"TERRACE_RAW_TENANT" help:"Tenant to send as X-Scope-OrgID."`
 	HTTPConfig string `name:"raw-http-config" placeholder:"FILE" help:"Credentials, TLS and headers for the raw store, in the form of Prometheus's http_config."`
 	// Secure is how a node with a certificate reaches Terrace's own store. It adds TLS to a transport.
 	Secure func(*http.Transport) http.RoundTripper `kong:"-"`
@@ -35,15 +33,12 @@ type Remote struct {
 	client *http.Client
 	base   *pool
 	tenant string
-	// needsTenant is set once the store has refused a request for naming none.
-	needsTenant atomic.Bool
 	// foreign is nil for Terrace's own store.
 	foreign *foreign
 	markers markerReads
 	guard   *guard
-	door    privateDoor
 	// whole is nil unless CheckWhole was called.
-	whole func(context.Context, route, time.Time) error
+	whole func(context.Context, time.Time) error
 	// machines has one for each address of a foreign store.
 	machines []*process
 	// rings is set, and nothing else is, for a store that is made of several.
@@ -72,18 +67,14 @@ func Dial(cfg Config) (*Remote, error) {
 			return nil, err
 		}
 		for _, u := range base.urls {
-			m := &process{url: u}
-			for _, remote := range []**Remote{&m.remote, &m.counters} {
-				own, err := cfg.client(base, dialer.DialContext)
-				if err != nil {
-					return nil, err
-				}
-				*remote = &Remote{client: own, base: &pool{urls: []*url.URL{u}}, tenant: cfg.Tenant, foreign: new(foreign)}
+			own, err := cfg.client(base, dialer.DialContext)
+			if err != nil {
+				return nil, err
 			}
-			r.machines = append(r.machines, m)
+			r.machines = append(r.machines, &process{url: u, remote: &Remote{client: own, base: &pool{urls: []*url.URL{u}}, tenant: cfg.Tenant, foreign: new(foreign)}})
 		}
 		r.foreign = newForeign(r.withMarkers(), func(ctx context.Context, series []Series) error {
-			resp, err := r.push(ctx, write, Encode(series))
+			resp, err := r.post(ctx, route{pool: write}, Encode(series), "X-Prometheus-Remote-Write-Version")
 			if err != nil {
 				return err
 			}
@@ -130,7 +121,7 @@ func (r *Remote) Now(ctx context.Context) (time.Time, error) {
 	if r.rings != nil {
 		return r.rings.now(ctx)
 	}
-	u := route{pool: r.base, path: metadataPath, query: "metric=" + MarkerName}
+	u := route{r.base, metadataPath, "metric=" + MarkerName}
 	resp, err := r.do(ctx, http.MethodGet, u, nil, http.Header{"Cache-Control": {"no-store"}})
 	if err != nil {
 		return time.Time{}, err
@@ -191,9 +182,8 @@ func (r *Remote) exchange(ctx context.Context, method string, u *url.URL, body [
 	}
 	// Every call can be repeated. This unsent header lets net/http do so when an idle connection turns out closed.
 	req.Header["Idempotency-Key"] = nil
-	named := r.tenant != "" || r.needsTenant.Load()
-	if named {
-		req.Header.Set("X-Scope-OrgID", cmp.Or(r.tenant, DefaultTenant))
+	if r.tenant != "" {
+		req.Header.Set("X-Scope-OrgID", r.tenant)
 	}
 	place := u.Host + "/" + strings.TrimPrefix(u.Path, "/")
 	resp, err := r.client.Do(req)
@@ -206,10 +196,6 @@ func (r *Remote) exchange(ctx context.Context, method string, u *url.URL, body [
 	if resp.StatusCode/100 != 2 {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048))
-		if resp.StatusCode == http.StatusUnauthorized && !named && bytes.Contains(text, []byte("no org id")) {
-			r.needsTenant.Store(true)
-			return r.exchange(ctx, method, u, body, header)
-		}
 		return nil, &statusError{resp.StatusCode, place, r.redact(strings.TrimSpace(string(text)), u, resp.Request.Header)}
 	}
 	return resp, nil

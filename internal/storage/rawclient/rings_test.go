@@ -167,20 +167,3 @@ func TestAnotherListOfRingsIsRefused(t *testing.T) {
 	_, err = Dial(Config{URL: a.url + ";" + b.url})
 	require.ErrorContains(t, err, "same rings")
 }
-
-// A read of one host asks only its ring, so a read of all hosts must not find it in another.
-func TestASeriesInTheWrongRingIsInNoRead(t *testing.T) {
-	stores := []*standard{newStandard(t), newStandard(t)}
-	client := dialStandard(t, stores...)
-	for ring, s := range stores {
-		_, err := s.Write(t.Context(), []Series{{Labels: labels.FromStrings("__name__", "m", "host", "a", "ring", fmt.Sprint(ring)), Samples: []Sample{{T: 1}}}}, nil)
-		require.NoError(t, err)
-	}
-	q, err := client.Querier(0, 2)
-	require.NoError(t, err)
-	defer q.Close()
-	set := q.Select(t.Context(), true, nil, equal("__name__", "m"))
-	require.True(t, set.Next())
-	require.Equal(t, fmt.Sprint(RingOf(client, "a")), set.At().Labels().Get("ring"))
-	require.False(t, set.Next())
-}

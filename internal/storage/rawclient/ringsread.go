@@ -32,7 +32,7 @@ func (q *ringsQuerier) Select(ctx context.Context, _ bool, hints *storage.Select
 	read := func(group context.Context, r *ring) (storage.SeriesSet, error) {
 		defer context.AfterFunc(group, cancel)()
 		set := (&remoteQuerier{remote: r.remote, from: q.from, to: q.to}).Select(ctx, true, hints, matchers...)
-		return ownSeries{set, q.rings, r}, set.Err()
+		return set, set.Err()
 	}
 	// One ring goes first. A read that is too large for it is then refused at no cost to the others.
 	all := slices.Clone(q.rings.holding(matchers))
@@ -48,23 +48,6 @@ func (q *ringsQuerier) Select(ctx context.Context, _ bool, hints *storage.Select
 		return storage.ErrSeriesSet(err)
 	}
 	return storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge)
-}
-
-// ownSeries leaves out the series that another sender has put in the wrong ring. A read of one host would not find them,
-// so no other read may: answers would depend on their path.
-type ownSeries struct {
-	storage.SeriesSet
-	rings rings
-	ring  *ring
-}
-
-func (s ownSeries) Next() bool {
-	for s.SeriesSet.Next() {
-		if s.rings.of(Origin(s.At().Labels())) == s.ring {
-			return true
-		}
-	}
-	return false
 }
 
 func (q *ringsQuerier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {

@@ -8,13 +8,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// DefaultTenant owns what Cortex stores with its tenants off, so a cluster finds its samples again when they are turned on.
-// It is sent only to a store that demands a tenant: a gateway that chooses one by the credentials may refuse any other.
-const DefaultTenant = "fake"
-
 // ErrTenantIgnored means that a store shows one tenant's samples to another.
 var ErrTenantIgnored = errors.New("the raw store ignores --raw-tenant, and shows this cluster's samples to every tenant. " +
-	"Turn its tenants on (auth_enabled in Cortex, which deploy/cortex/cortex.yaml sets unless TENANTS=false), or leave out --raw-tenant")
+	"Turn its tenants on (TENANTS=true with deploy/cortex/cortex.yaml, or auth_enabled in any Cortex), or leave out --raw-tenant")
 
 // Nothing is ever written as strangerTenant, so a store that keeps tenants apart has nothing to show it.
 const strangerTenant, tenantProbeWriter = "terrace-tenant-check", "@probe/tenant"

@@ -4,8 +4,6 @@ import (
 	"context"
 	"net/http"
 	"time"
-
-	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Read describes a read that a ring has begun to answer.
@@ -15,8 +13,6 @@ type Read struct {
 	Began time.Time
 	// Connected is when the client last had a sign that the store may have restarted, such as a new connection.
 	Connected time.Time
-	// Selectors returns what the read asks for. If it is nil or returns none, that may be anything.
-	Selectors func() [][]*labels.Matcher
 }
 
 // WholeCheck decides whether a ring has all the samples that it has acknowledged. Its error fails the read.
@@ -28,34 +24,10 @@ type wholeCheckKey struct{}
 // CheckWhole has each read of samples, labels or markers wait for a check. It is called before the client is used.
 func (r *Remote) CheckWhole(check WholeCheck) {
 	for i, one := range r.stores() {
-		one.whole = func(ctx context.Context, to route, began time.Time) error {
-			return check(context.WithValue(ctx, wholeCheckKey{}, true), Read{Ring: i, Began: began, Connected: one.guard.eraBegan(), Selectors: to.selectors})
+		one.whole = func(ctx context.Context, began time.Time) error {
+			return check(context.WithValue(ctx, wholeCheckKey{}, true), Read{Ring: i, Began: began, Connected: one.guard.eraBegan()})
 		}
 	}
-}
-
-// Connected returns the latest Read.Connected of any ring.
-func (r *Remote) Connected() (at time.Time) {
-	for _, one := range r.stores() {
-		if began := one.guard.eraBegan(); began.After(at) {
-			at = began
-		}
-	}
-	return at
-}
-
-type confirmKey struct{}
-
-// ConfirmingReads has a write that reads the store for conflicts call confirm before it sends. An error fails the write.
-func ConfirmingReads(ctx context.Context, confirm func(context.Context) error) context.Context {
-	return context.WithValue(ctx, confirmKey{}, confirm)
-}
-
-func confirmRead(ctx context.Context) error {
-	if confirm, ok := ctx.Value(confirmKey{}).(func(context.Context) error); ok {
-		return confirm(ctx)
-	}
-	return nil
 }
 
 // do returns a 2xx response, whose body the caller closes, or an error.
@@ -68,7 +40,7 @@ func (r *Remote) do(ctx context.Context, method string, to route, body []byte, h
 		return resp, err
 	}
 	// The check follows the answer. If it came first, the store could lose samples and come back between the two.
-	if err := r.whole(ctx, to, began); err != nil {
+	if err := r.whole(ctx, began); err != nil {
 		_ = resp.Body.Close()
 		return nil, err
 	}

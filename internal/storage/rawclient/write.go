@@ -50,11 +50,7 @@ func (r *Remote) write(ctx context.Context, series []Series, marker *Marker, che
 		return r.rings.write(ctx, series, marker, checked)
 	}
 	var all []Refusal
-	requests := pieces(series, requestBytes)
-	if r.foreign == nil {
-		requests = wholePieces(series)
-	}
-	for p := range requests {
+	for p := range pieces(series) {
 		var last *Marker
 		if p.last {
 			last = marker
@@ -138,10 +134,10 @@ type piece struct {
 	last   bool
 }
 
-// pieces cuts a write into requests of about limit bytes, keeping its order. There is always at least one.
-func pieces(series []Series, limit int) iter.Seq[piece] {
+// pieces cuts a write into requests, keeping its order. There is always at least one.
+func pieces(series []Series) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
-		room := min(len(series), limit/64)
+		room := min(len(series), requestBytes/64)
 		p := piece{series: make([]Series, 0, room), origin: make([]int, 0, room)}
 		seen := make(map[uint64]struct{}, room)
 		var described []Series
@@ -154,22 +150,22 @@ func pieces(series []Series, limit int) iter.Seq[piece] {
 			return more
 		}
 		for i, s := range series {
-			overhead := overheadOf(s)
+			overhead := 64 + int(s.Labels.ByteSize())
 			if len(s.Samples) == 0 {
 				described = append(described, s)
-				if size += overhead + len(s.Metadata.Help); size >= limit && !flush() {
+				if size += overhead + len(s.Metadata.Help); size >= requestBytes && !flush() {
 					return
 				}
 				continue
 			}
 			hash := s.Labels.Hash()
 			for rest := s.Samples; len(rest) > 0; {
-				if _, repeated := seen[hash]; (repeated || size >= limit) && !flush() {
+				if _, repeated := seen[hash]; (repeated || size >= requestBytes) && !flush() {
 					return
 				}
 				seen[hash] = struct{}{}
 				n := 0
-				for size += overhead; n < len(rest) && (n == 0 || size < limit); n++ {
+				for size += overhead; n < len(rest) && (n == 0 || size < requestBytes); n++ {
 					size += encodedSize(rest[n])
 				}
 				s.Samples, rest = rest[:n], rest[n:]
@@ -180,8 +176,6 @@ func pieces(series []Series, limit int) iter.Seq[piece] {
 		flush()
 	}
 }
-
-func overheadOf(s Series) int { return 64 + int(s.Labels.ByteSize()) }
 
 func encodedSize(s Sample) int {
 	if s.H == nil {

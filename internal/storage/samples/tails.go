@@ -106,18 +106,6 @@ func (t *Tails) notNewer(batch []rawclient.Series) (indexes []int) {
 	return indexes
 }
 
-// Inactive returns the indexes of the series that have samples, and that the store does not remember at present.
-func (s *Store) Inactive(batch []rawclient.Series) (indexes []int) {
-	s.tails.mu.Lock()
-	defer s.tails.mu.Unlock()
-	for i, series := range batch {
-		if _, active := s.tails.byHash[series.Labels.Hash()]; !active && len(series.Samples) > 0 {
-			indexes = append(indexes, i)
-		}
-	}
-	return indexes
-}
-
 // forget drops the series that have ended or fallen silent, and the metrics and sources that have none left.
 func (t *Tails) forget() {
 	t.mu.Lock()

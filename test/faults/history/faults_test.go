@@ -31,7 +31,7 @@ func faults() (all []fault) {
 		}
 		all = append(all, clockFault(role), oneHoursAhead(role))
 	}
-	return append(slices.Concat(all, lossFaults(), identityFaults(), regionFaults(), diskFaults(), rulerFaults()),
+	return append(slices.Concat(all, lossFaults(), identityFaults()),
 		sharedClock("all controllers"),
 		fault{name: "kill all controllers", prepare: func(w *world) harm {
 			h := killedTogether(w, w.all("controller"))
@@ -48,12 +48,9 @@ func faults() (all []fault) {
 		fault{name: "replace a controller", prepare: controllerReplaced},
 		fault{name: "fill an agent's disk", prepare: agentDiskFull},
 		fault{name: "backlog to a cut-off agent", prepare: func(w *world) harm { return backlog(w, true) }},
-		fault{name: "backlogs under a stand-in", prepare: backlogsUnderAStandIn},
 		fault{name: "backlog of 30 minutes", prepare: func(w *world) harm { return backlog(w, false) }},
 		fault{name: "add and drain an aggregator", prepare: func(w *world) harm { return succeeded(w, "aggregator") }},
 		fault{name: "add and drain an engine", prepare: func(w *world) harm { return succeeded(w, "engine") }},
-		fault{name: "empty an engine under a backlog", prepare: func(w *world) harm { return underBacklog(w, wiped(w, w.victim("engine"))) }},
-		fault{name: "replace an engine under a backlog", prepare: func(w *world) harm { return underBacklog(w, succeeded(w, "engine")) }},
 		fault{name: "lose a holder in mid-answer", prepare: holderLostInMidAnswer},
 		fault{name: "abort", prepare: aborted},
 		fault{name: "roll back", prepare: rolledBack},
@@ -202,57 +199,11 @@ func backlog(w *world, cutOff bool) harm {
 	return h
 }
 
-// backlogsUnderAStandIn has hosts that were silent for five minutes catch up one after another, while a stand-in reads them for a new plan.
-func backlogsUnderAStandIn(w *world) harm {
-	agent := w.victim("agent")
-	var hosts []*trial.Host
-	for range 4 {
-		hosts = append(hosts, w.NewHost(agent, time.Now().Add(-5*time.Minute)))
-	}
-	w.Settle()
-	h := deafened(w, agent)
-	h.during = func() {
-		time.Sleep(20 * time.Second)
-		w.Install(w.Nodes)
-		for _, host := range hosts {
-			time.Sleep(time.Duration(w.Random.IntN(1500)) * time.Millisecond)
-			host.GoLive()
-		}
-	}
-	return h
-}
-
-// underBacklog has a known host send the last 30 minutes, a minute at a time, from the start of a harm in which engines copy
-// those panes from each other.
-func underBacklog(w *world, h harm) harm {
-	from := time.Now().Add(-30 * time.Minute)
-	host := w.NewHost(w.one("agent"), from)
-	w.Settle()
-	begin, during, sent := h.begin, h.during, make(chan error, 1)
-	h.begin = func() {
-		go func() {
-			var err error
-			for ; err == nil && from.Before(time.Now()); time.Sleep(300 * time.Millisecond) {
-				err, from = host.Load(from, cluster.Patience), from.Add(time.Minute)
-			}
-			sent <- err
-		}()
-		begin()
-	}
-	h.during = func() {
-		w.Must(<-sent)
-		host.GoLive()
-		call(during)
-	}
-	return h
-}
-
 // succeeded adds a node, and drains, stops and removes another. No query may fail.
 func succeeded(w *world, role string) harm {
 	old := w.one(role)
 	var successor *rig.Node
 	return harm{
-		keepsPlan: true,
 		begin: func() {
 			successor = w.Make(role, old.Region)
 			w.Boot(successor)

@@ -35,13 +35,6 @@ func lossFaults() []fault {
 		{name: "fill all controllers' disks", prepare: func(w *world) harm { return controllersFull(w, w.all("controller")...) }},
 		{name: "a host writes straight to the store", prepare: func(w *world) harm { return straightToStore(w, 0, nil) }},
 		{name: "a known host turns straight to the store", prepare: func(w *world) harm { return straightToStore(w, 0, w.one("agent")) }},
-		{name: "a known host turns straight to the store under a paused engine", prepare: func(w *world) harm {
-			// The engine sleeps through all the steps in which the controller takes the source in.
-			away := paused(w, w.one("engine"))
-			h := together(straightToStore(w, 0, w.one("agent")), away)
-			h.down, h.during = away.down, func() { time.Sleep(30 * time.Second) }
-			return h
-		}},
 		{name: "load a past straight into the store", prepare: func(w *world) harm { return straightToStore(w, 30*time.Minute, nil) }},
 		{name: "scrape through an outage", prepare: scrapesThroughOutage},
 	}
@@ -98,12 +91,6 @@ func rollbackFaults(name string, of func(*world, *trial.Host) rollback) (all []f
 		{" under an idle agent", idle},
 		{" under a paused agent", paused},
 		{" under a killed agent", killed},
-		// Its aggregator stands in for it all the while, and so would read the hole.
-		{" under a deafened agent", deafened},
-		{" under a deafened agent and aggregators without controllers", func(w *world, agent *rig.Node) harm {
-			// Mending the first heals the whole network.
-			return together(deafened(w, agent), harm{begin: func() { w.Must(w.Network.Part(w.all("aggregator"), w.all("controller"))) }, mend: func() {}})
-		}},
 		{" under killed controllers", func(w *world, _ *rig.Node) harm { return killedTogether(w, w.all("controller")) }},
 	} {
 		all = append(all, fault{name: name + away.name, prepare: func(w *world) harm {
@@ -114,34 +101,7 @@ func rollbackFaults(name string, of func(*world, *trial.Host) rollback) (all []f
 	return append(all, fault{name: name + " for a moment", prepare: func(w *world) harm {
 		host := w.liveHost()
 		return restartedAtOnce(w, host, of(w, host))
-	}}, fault{name: name + " as a host moves", prepare: func(w *world) harm { return movedOverAHole(w, of) }})
-}
-
-// movedOverAHole has a host turn to a second agent while the store lacks all that the first one took of it, and the first is paused.
-// The second is also sent other values for those samples, and finds none in the store to compare them with.
-func movedOverAHole(w *world, of func(*world, *trial.Host) rollback) harm {
-	live := w.liveHost()
-	first, store := live.Agents()[0], of(w, live)
-	host, second, away := w.writeTail(live, store), w.another(first), paused(w, first)
-	return harm{
-		down: rig.Nodes{first, second}, noRaw: true, mayLose: true,
-		begin: func() {
-			away.begin()
-			store.lose()
-		},
-		mend: func() {
-			store.restart()
-			oldest, newest := host.Settled()
-			host.SendTo(second)
-			host.GoLive()
-			ctx, cancel := context.WithTimeout(w.T.Context(), awayLonger)
-			defer cancel()
-			for await.Sleep(ctx, time.Second) {
-				_ = host.Contradict(ctx, second, oldest+w.Random.Int64N(newest-oldest)) // It may leave that undecided.
-			}
-			away.mend()
-		},
-	}
+	}})
 }
 
 // powerCutTwice has an agent send lost samples again behind newer ones, so that Cortex takes them out of order.
@@ -195,7 +155,7 @@ func (w *world) writeTail(host *trial.Host, store rollback) (backlog *trial.Host
 // so each engine is also asked for the lost backlog without a pause.
 func restartedAtOnce(w *world, host *trial.Host, store rollback) harm {
 	r := load.Instant(fmt.Sprintf("sum(count_over_time(node_load1{host=%q}[1h]))", fleet.HostName(w.writeTail(host, store).Number)), time.Now())
-	r.Source = "store"
+	r.Source = "raw"
 	whole, err := w.Ask(w.Engines()[0], r)
 	w.Must(err)
 	return harm{noRaw: true, begin: store.lose, during: func() {
@@ -245,20 +205,20 @@ func (w *world) awaitWholeStore(back time.Time) {
 		}
 		return nil
 	}))
-	// A destroyed agent may have had writes among those lost, since a torn log takes late samples of hours before with it.
-	// If it went just before, Terrace waits for it as for any other. It must then answer again, and may warn of that agent.
-	deadline := back.Add(mendWithin)
-	if w.faultBegan.Sub(w.agentDestroyed) < mendWithin {
+	// An agent that was destroyed just before may have had writes among those lost, and nobody can say that it had none.
+	// Terrace waits for it as for any other, and must then answer again, with a warning.
+	deadline, inDoubt := back.Add(mendWithin), w.faultBegan.Sub(w.agentDestroyed) < mendWithin
+	if inDoubt {
 		deadline = deadline.Add(time.Minute)
+		w.MayWarn()
 	}
-	w.LossAfter(w.agentsDestroyed, w.faultBegan)
 	w.Must(cluster.AwaitUntil(deadline, "every engine reads the raw store", func() error {
 		r := load.Instant("sum(count_over_time(up[1h]))", time.Now())
-		r.Source = "store"
+		r.Source = "raw"
 		for _, engine := range w.Engines() {
 			if answer, err := w.Ask(engine, r); err != nil {
 				return err
-			} else if !w.OnlyOfGoneAgents(answer.Warnings, time.Now()) {
+			} else if len(answer.Warnings) > 0 && !inDoubt {
 				return fmt.Errorf("%s warns: %v", engine, answer.Warnings)
 			}
 		}
@@ -364,7 +324,7 @@ func straightToStore(w *world, ago time.Duration, agent *rig.Node) harm {
 // agree fails unless every engine gives the same one series for a request as it does from raw.
 func (w *world) agree(r load.Request) error {
 	fromRaw := r
-	fromRaw.Source = "store"
+	fromRaw.Source = "raw"
 	for _, engine := range w.Engines() {
 		got, err := w.Ask(engine, r)
 		want, rawErr := w.Ask(engine, fromRaw)

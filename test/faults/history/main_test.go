@@ -28,8 +28,6 @@ var (
 	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
 	clusters = flag.Int("clusters", 10, "Clusters of one store that run side by side. Rings get two thirds as many. Each takes up to 5 GiB.")
 	until    = flag.Duration("until", 0, "Begin no fault later than this after a store's first cluster. Each is made once before any is made twice.")
-	shares   = flag.Int("shares", 1, "Machines that share one seed's faults between them.")
-	share    = flag.Int("share", 0, "Which of those this one is, from 0.")
 	released = flag.Bool("released", false, "Check the last release, and not the present source. Build it first, with go run ./test/peers/build terrace.")
 	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
 )
@@ -77,16 +75,6 @@ func TestEmbeddedStore(t *testing.T) {
 	checkHistories(t, embedded)
 }
 
-// Every tier's nodes fail while summaries are split over the engines.
-func TestPartitionedSummaries(t *testing.T) {
-	t.Parallel()
-	kind := storeKind{general: regexp.MustCompile(`engine|aggregator|agent|backlog`), start: func(w *world) {
-		w.Partitioned = true
-		embedded.start(w)
-	}}
-	checkHistories(t, kind)
-}
-
 // checkHistories makes each fault twice, once during a rollout.
 func checkHistories(t *testing.T, kind storeKind) {
 	if !rig.Isolated() {
@@ -100,7 +88,6 @@ func checkHistories(t *testing.T, kind storeKind) {
 	if len(todo.episodes) == 0 {
 		t.Skip("no fault matches -faults")
 	}
-	t.Logf("%d faults to make", len(todo.episodes))
 
 	var (
 		total    trial.Totals
@@ -113,7 +100,7 @@ func checkHistories(t *testing.T, kind storeKind) {
 	}
 	for i := range n {
 		// Every other cluster runs the binary as it is shipped, whose clock cannot be stepped.
-		seeds, steps := rand.New(rand.NewPCG(random.Uint64(), uint64(*share))), anyStep && i%2 == 0
+		seeds, steps := rand.New(rand.NewPCG(random.Uint64(), 0)), anyStep && i%2 == 0
 		// The clusters mostly wait, so they are not held to the limit on parallel tests.
 		running.Go(func() {
 			for turn := 0; ; turn++ {
@@ -161,7 +148,7 @@ type agenda struct {
 	episodes []episode
 }
 
-// newAgenda has each fault once, with or without a rollout, and then each in the other way. It keeps this machine's share.
+// newAgenda has each fault once, with or without a rollout, and then each in the other way.
 func newAgenda(all []fault, chosen *regexp.Regexp, random *rand.Rand) *agenda {
 	var rounds [2][]episode
 	for _, f := range all {
@@ -175,13 +162,7 @@ func newAgenda(all []fault, chosen *regexp.Regexp, random *rand.Rand) *agenda {
 	for _, round := range rounds {
 		random.Shuffle(len(round), func(i, j int) { round[i], round[j] = round[j], round[i] })
 	}
-	a := &agenda{began: time.Now()}
-	for i, e := range slices.Concat(rounds[:]...) {
-		if i%*shares == *share {
-			a.episodes = append(a.episodes, e)
-		}
-	}
-	return a
+	return &agenda{began: time.Now(), episodes: slices.Concat(rounds[:]...)}
 }
 
 // next takes the first episode that a cluster can play.

@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/stretchr/testify/assert"
-
-	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -33,8 +30,6 @@ type harm struct {
 	noRaw, noWrites, noSummaries, noController bool
 	// mayLose says that the raw store may have lost acknowledged samples. Until agents have sent them again, it may be taken for absent.
 	mayLose bool
-	// keepsPlan says that the fault must make no generation.
-	keepsPlan bool
 }
 
 func call(step func()) {
@@ -47,9 +42,6 @@ func call(step func()) {
 func (w *world) play(e episode) {
 	h := e.prepare(w)
 	well := w.Nodes.Without(slices.Concat(h.down, h.cut)...)
-	if len(well.Of("engine")) == 0 {
-		well = w.Nodes // Such a fault has no summaries, so its plan is installed first.
-	}
 	// The victims either have the new plan and are building it, or never hear of it.
 	installFirst := h.noController || h.noRaw || h.noWrites || h.noSummaries || w.Random.IntN(2) == 0
 	var wanted uint64
@@ -65,10 +57,6 @@ func (w *world) play(e episode) {
 		install()
 	}
 
-	var before admin.Status
-	if h.keepsPlan {
-		before = w.Status(well)
-	}
 	began := time.Now()
 	w.faultBegan = began
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
@@ -102,11 +90,4 @@ func (w *world) play(e episode) {
 	over()
 	// An agent on an old disk needs the controller for its first write, so the next fault waits for that.
 	w.awaitWrites(mended, using(h.down...))
-	if h.keepsPlan {
-		after, installed := w.Status(w.Nodes), max(before.Active, before.Staged)
-		if e.rollout && !installFirst {
-			installed++
-		}
-		assert.LessOrEqual(w.T, max(after.Active, after.Staged), installed, "%s made a generation", e)
-	}
 }

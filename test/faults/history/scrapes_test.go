@@ -105,7 +105,7 @@ func storeKilled(w *world) harm {
 // fromRaw returns the last hour of the series that a selector matches.
 func (w *world) fromRaw(selector string) ([]check.Series, error) {
 	r := load.Instant(selector+"[1h]", time.Now())
-	r.Source = "store"
+	r.Source = "raw"
 	answer, err := w.Ask(w.Engines()[0], r)
 	if err != nil {
 		return nil, err

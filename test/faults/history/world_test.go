@@ -35,7 +35,6 @@ type world struct {
 	rollouts int
 	// faultBegan is when the present fault did, and agentDestroyed when an agent last went for good, with its disk.
 	faultBegan, agentDestroyed time.Time
-	agentsDestroyed            int
 }
 
 var stepped struct {
@@ -55,7 +54,6 @@ func newWorld(t *testing.T, seed uint64, kind storeKind, stepsClock bool) *world
 		binary = cluster.Binary(t, "terrace")
 	}
 	w := &world{World: trial.NewWorld(tr, binary)}
-	w.Extras = !*released
 	if stepsClock {
 		require.False(t, *released, "a fault that steps a clock needs a build of the present source")
 		stepped.once.Do(func() {
@@ -105,7 +103,6 @@ func (w *world) destroy(agent *rig.Node) {
 	w.Must(w.Stop(syscall.SIGKILL, agent))
 	w.Forget(agent)
 	w.agentDestroyed = time.Now()
-	w.agentsDestroyed++
 }
 
 // awaitWrites waits until each live host that passes a test has had a batch acknowledged that it first sent after a time.

@@ -2,9 +2,7 @@ package trial
 
 import (
 	"context"
-	"regexp"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -23,9 +21,8 @@ type Diary struct {
 	oldUntil time.Time
 	// agentsOnly says that no sender has written past the agents so far.
 	agentsOnly bool
-	// goneAgents counts those that were destroyed before the raw store's last loss, and goneSince is when the first such loss began.
-	goneAgents  int
-	goneSince   time.Time
+	// mayWarn says that the raw store may lack samples for good, with nobody left to say so.
+	mayWarn     bool
 	generations map[uint64]*generation
 	statuses    int
 }
@@ -76,35 +73,11 @@ func (d *Diary) hasOldEngines() bool {
 	return time.Now().Before(d.oldUntil)
 }
 
-// LossAfter notes that the raw store lost writes at some time, when so many agents had been destroyed. Nobody can say that
-// none of those writes was theirs, so answers may warn of it to the end.
-func (d *Diary) LossAfter(goneAgents int, at time.Time) {
+// MayWarn notes that answers may carry a warning to the end, because the raw store may have lost the writes of an agent that is gone.
+func (d *Diary) MayWarn() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.goneAgents == 0 {
-		d.goneSince = at
-	}
-	d.goneAgents = goneAgents
-}
-
-var agentsNotBack = regexp.MustCompile(`the raw store may lack samples .*: ([1-9]\d*) agents have not come back`)
-
-// OnlyOfGoneAgents reports whether each of some warnings is of destroyed agents that a loss has left in doubt, and of no others.
-func (d *Diary) OnlyOfGoneAgents(warnings []string, at time.Time) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.onlyOfGoneAgents(warnings, at)
-}
-
-func (d *Diary) onlyOfGoneAgents(warnings []string, at time.Time) bool {
-	return !slices.ContainsFunc(warnings, func(warning string) bool {
-		match := agentsNotBack.FindStringSubmatch(warning)
-		if match == nil || at.Before(d.goneSince) {
-			return true
-		}
-		agents, err := strconv.Atoi(match[1])
-		return err != nil || agents > d.goneAgents
-	})
+	d.mayWarn = true
 }
 
 func (d *Diary) setAgentsOnly(only bool) {

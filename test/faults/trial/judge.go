@@ -49,9 +49,7 @@ func (d *Diary) Judge(t testing.TB, report *check.Report, record *fleet.Record, 
 func shortOfMemory(refusal string) bool { return strings.Contains(refusal, memory.ErrShort.Error()) }
 
 // planned reports whether the plan has summaries for a request, and the request lets it use them.
-func planned(r *check.Result) bool {
-	return r.Source == "" && r.MaxLag == "" && !future(r) && !strings.HasPrefix(r.Panel, askedPrefix) && !strings.HasPrefix(r.Panel, unplannedPrefix)
-}
+func planned(r *check.Result) bool { return r.Source == "" && r.MaxLag == "" && !future(r) }
 
 func future(r *check.Result) bool { return r.End*1000 > r.Ended }
 
@@ -71,7 +69,7 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 		return string(r.Verdict)
 	case !r.Checked:
 		return "not checked"
-	case !mayRefuse && !d.onlyOfGoneAgents(r.Envelope.Warnings, time.UnixMicro(r.Ended)):
+	case len(r.Envelope.Warnings) > 0 && !mayRefuse && !d.mayWarn:
 		return "a warning"
 	}
 	t := r.Envelope.Terrace

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -115,7 +113,6 @@ func (c *Client) post(ctx context.Context, url, form string, body sink) (int, er
 		return 0, err
 	}
 	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	request.Header.Set("X-Scope-OrgID", rawclient.DefaultTenant) // for an audit that reads Cortex; engines ignore it
 	response, err := c.http.Do(request)
 	if err != nil {
 		return 0, err

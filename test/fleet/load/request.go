@@ -20,8 +20,6 @@ type Request struct {
 	Start, End, Step int64
 	// Source and MaxLag are Terrace's parameters. Empty means left out.
 	Source, MaxLag string
-	// Stats asks where the time went.
-	Stats bool
 	// Total is that of the fleet.Panel.
 	Total bool
 }
@@ -52,17 +50,11 @@ func (r Request) form() (path string, form url.Values) {
 	if r.MaxLag != "" {
 		form.Set("max_lag", r.MaxLag)
 	}
-	if r.Stats {
-		form.Set("stats", "all")
-	}
 	return path, form
 }
 
-// span is a choice of the time picker, with the step that Grafana gives a panel 1,000 points wide.
-type span struct{ length, step time.Duration }
-
-// ranges are in order of length. Repeats are weights.
-var ranges = []span{
+// ranges are time-picker choices, with the step that Grafana gives a panel 1,000 points wide. Repeats are weights.
+var ranges = [...]struct{ length, step time.Duration }{
 	{5 * time.Minute, 15 * time.Second},
 	{5 * time.Minute, 15 * time.Second},
 	{15 * time.Minute, 15 * time.Second},
@@ -86,10 +78,10 @@ type Mix struct {
 // Draw returns a random request.
 func (m Mix) Draw(random *rand.Rand, now time.Time) Request {
 	p := m.Panels[fleet.Zipf(random.Float64(), len(m.Panels))]
-	choice := ranges[pick(random, len(ranges), m.Longest, func(i int) time.Duration { return ranges[i].length })]
+	choice := ranges[m.pick(random, len(ranges), func(i int) time.Duration { return ranges[i].length })]
 	window := fleet.RateInterval(choice.step)
 	if len(p.Windows) > 0 {
-		window = p.Windows[pick(random, len(p.Windows), m.Longest, func(i int) time.Duration { return p.Windows[i] })]
+		window = p.Windows[m.pick(random, len(p.Windows), func(i int) time.Duration { return p.Windows[i] })]
 	}
 	value := ""
 	switch p.Filter {
@@ -121,8 +113,8 @@ func WidestGraph(length time.Duration, uncached bool) func(*rand.Rand, time.Time
 	}
 }
 
-func pick(random *rand.Rand, n int, longest time.Duration, length func(int) time.Duration) int {
-	for n > 1 && length(n-1) > longest {
+func (m Mix) pick(random *rand.Rand, n int, length func(int) time.Duration) int {
+	for n > 1 && length(n-1) > m.Longest {
 		n--
 	}
 	return random.IntN(n)

@@ -2,7 +2,6 @@
 package cortextest
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -106,7 +105,6 @@ func (c *Cluster) run() {
 
 	proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL.Scheme, r.Out.URL.Host = "http", c.firstReady()
-		r.Out.Header.Set("X-Scope-OrgID", cmp.Or(r.In.Header.Get("X-Scope-OrgID"), rawclient.DefaultTenant))
 	}})
 	t.Cleanup(proxy.Close)
 	c.Config = rawclient.Config{URL: proxy.URL + "/prometheus", WriteURL: proxy.URL + "/api/v1/push"}

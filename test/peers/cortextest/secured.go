@@ -24,7 +24,7 @@ func StartSecured(t testing.TB) *Cluster {
 		_, err := authority.Issue(filepath.Join(c.dir, who.ID), []wire.Identity{who}, time.Hour, time.Now())
 		require.NoError(t, err)
 	}
-	c.env = []string{"TLS=true", "CERT=cortex/cortex.raw.pem", "CA=cortex/ca.pem"}
+	c.env = []string{"TENANTS=true", "TLS=true", "CERT=cortex/cortex.raw.pem", "CA=cortex/ca.pem"}
 
 	shipped, err := os.ReadFile(repository("deploy", "cortex", "client.yaml"))
 	require.NoError(t, err)

@@ -14,9 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 
@@ -33,7 +31,6 @@ type options struct {
 	Verbose bool   `help:"Print each seed's story."`
 	Replay  bool   `help:"Run each seed twice, and check that every call is the same."`
 	Plant   bool   `help:"Plant each bug in turn, and check that some seed finds it."`
-	Only    string `help:"With --plant, only the bugs whose name matches this regular expression."`
 	Binary  string `help:"Keep the simulation's binary at this path, or use the one that is there." type:"path"`
 }
 
@@ -57,7 +54,7 @@ func (o options) simulate(dir string) error {
 			return err
 		}
 	}
-	var sum [8]int
+	var sum [7]int
 	var failed int
 	err := o.each(binary, func(output string, ok bool) bool {
 		if !ok || o.Verbose {
@@ -68,7 +65,7 @@ func (o options) simulate(dir string) error {
 		}
 		var n [len(sum)]int
 		if i := strings.Index(output, "simulated "); i >= 0 {
-			_, _ = fmt.Sscanf(output[i:], totals, &n[0], &n[1], &n[2], &n[3], &n[4], &n[5], &n[6], &n[7]) // a crash prints none
+			_, _ = fmt.Sscanf(output[i:], totals, &n[0], &n[1], &n[2], &n[3], &n[4], &n[5], &n[6]) // a crash prints none
 		}
 		for i := range sum {
 			sum[i] += n[i]
@@ -76,7 +73,7 @@ func (o options) simulate(dir string) error {
 		return true
 	})
 	if !o.Replay {
-		fmt.Printf(totals+"\n", sum[0], sum[1], sum[2], sum[3], sum[4], sum[5], sum[6], sum[7])
+		fmt.Printf(totals+"\n", sum[0], sum[1], sum[2], sum[3], sum[4], sum[5], sum[6])
 	}
 	if failed > 0 {
 		return fmt.Errorf("%d batches of seeds failed", failed)
@@ -84,7 +81,7 @@ func (o options) simulate(dir string) error {
 	return err
 }
 
-const totals = "simulated %d seeds: %d faults, %d samples, %d answers, %d from summaries, %d from agents, %d points, %d refusals"
+const totals = "simulated %d seeds: %d faults, %d samples, %d answers, %d from summaries, %d points, %d refusals"
 
 // plantRare plants each rare bug, several at a time, and runs the test that must catch it.
 func (o options) plantRare(dir string) error {
@@ -119,12 +116,6 @@ func (o options) plantRare(dir string) error {
 }
 
 func (o options) plant(dir string) error {
-	only, err := regexp.Compile(o.Only)
-	if err != nil {
-		return err
-	}
-	unwanted := func(b bug) bool { return !only.MatchString(b.name) }
-	bugs, rareBugs = slices.DeleteFunc(bugs, unwanted), slices.DeleteFunc(rareBugs, unwanted)
 	missed := o.plantRare(dir)
 	binary := filepath.Join(dir, "planted")
 	for _, bug := range bugs {
@@ -151,8 +142,7 @@ func (o options) plant(dir string) error {
 // steadily runs the simulation's binary so that nothing is left to chance, and returns its output.
 func steadily(ctx context.Context, binary string, args ...string) (string, error) {
 	cmd := exec.CommandContext(ctx, binary, append(args, "-steady", "-test.timeout=5m")...)
-	// A seed with partitions makes over 4 GB of garbage, on every core at once. Past the limit it may not replay exactly.
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GODEBUG=asyncpreemptoff=1")
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1")
 	output, err := cmd.CombinedOutput()
 	return string(output), err
 }
@@ -164,7 +154,7 @@ func (o options) each(binary string, judge func(output string, ok bool) bool) er
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	test := "NoFault|ComeAndGo"
+	test := "NoFault"
 	if o.Replay {
 		test = "Replays"
 	}

@@ -12,37 +12,11 @@ export interface Status {
   staged: number;
   generations: Generation[];
   tiers: TierStatus[];
-  /** The controllers and the raw store. A controller of an earlier release gives none. */
-  services?: (Omit<TierStatus, "tier"> & { tier: "controller" | "raw" })[];
-  summaries?: SummaryStatus[];
   nodes: ClusterNode[];
   shards: number;
   fleet: Tally;
   lag: number;
-  lag_unknown?: boolean;
-  problems: { code: string; message: string; remedy: string; commands?: string[] }[];
-}
-
-export interface SummaryStatus {
-  generation: number;
-  number: number;
-  text: string;
-  partitions: number;
-  holders?: string[];
-  progress: number;
-  real: { memory: number; disk: number };
-  predicted: { memory: number; disk: number };
-}
-
-export interface Host {
-  source: string;
-  state: "reporting" | "silent" | "unknown";
-  last_sample?: number;
-  shard: number;
-  region: string;
-  agents: { member: string; url?: string }[];
-  aggregator?: string;
-  stand_in?: string;
+  problems: { code: string; message: string; remedy: string }[];
 }
 
 export interface Generation {
@@ -55,7 +29,7 @@ export interface Generation {
   summaries: number;
   ready_summaries: number;
   progress: number;
-  readiness?: { tier: Tier; ready: number; total: number; late?: number; unknown?: number }[];
+  readiness?: { tier: Tier; ready: number; total: number }[];
 }
 
 /** All the memory of a process. The ceiling is 0 if the node has not reported one. */
@@ -80,7 +54,6 @@ export interface ClusterNode {
   budget: number;
   draining?: boolean;
   down?: boolean;
-  silent?: boolean;
   memory: number;
   process?: ProcessMemory;
   lag: number;
@@ -92,8 +65,6 @@ export interface Tally {
   agents: number;
   sources: number;
   late: number;
-  /** The shards of which nothing recent is known. Late and lag may be higher than they say. */
-  unknown?: number;
   shared: number;
   lag: number;
 }
@@ -147,9 +118,6 @@ const get = <Reply>(route: string, signal: AbortSignal) =>
 export const getStatus = (signal: AbortSignal) => get<Status>("status", signal);
 
 export const getPlans = (signal: AbortSignal) => get<Plans>("plan", signal);
-
-export const getHosts = (name: string, signal: AbortSignal) =>
-  get<{ time: number; hosts: Host[]; total: number }>(`hosts?${new URLSearchParams({ name })}`, signal);
 
 export const getFallbacks = async (signal: AbortSignal) => (await get<Fallback[] | null>("fallbacks", signal)) ?? [];
 

@@ -7,12 +7,10 @@ let skew = 0;
 /** The engine's time, so that a laptop with a wrong clock asks for the right range and shows the right lag. */
 export const now = (): number => Date.now() + skew;
 
-/** The Date header has whole seconds, so a smaller difference between the clocks means nothing. */
-export const clockTolerance = 3000;
-
 function readClock(response: Response): void {
   const ahead = Date.parse(response.headers.get("Date") ?? "") - Date.now();
-  if (Number.isFinite(ahead)) skew = Math.abs(ahead) > clockTolerance ? ahead : 0;
+  // The header has whole seconds, so a small difference means nothing.
+  if (Number.isFinite(ahead)) skew = Math.abs(ahead) > 3000 ? ahead : 0;
 }
 
 /** A failure in the form of either API. */

@@ -1,5 +1,4 @@
 // The Prometheus query API, with Terrace's extra object. Its times are seconds.
-import type { Tier } from "./admin";
 import { call, now } from "./http";
 
 export type Source = "summary" | "mixed" | "raw";
@@ -23,27 +22,6 @@ export type Data =
   | { resultType: "vector"; result: { metric: Labels; value?: Point; histogram?: HistogramPoint }[] }
   | { resultType: "scalar" | "string"; result: Point };
 
-/** One part of a query that runs below the engine. */
-export interface Fragment {
-  from: "summary" | "agents";
-  input: string;
-  fold: string;
-  folded_on: Tier;
-}
-
-export interface Stats {
-  agents: number;
-  stand_ins: number;
-  calls: number;
-  samples: number;
-  bytes: number;
-  store_series: number;
-  store_samples: number;
-  seconds: { total: number; engine: number; agent: number };
-  not_agents?: string;
-  fragments?: Fragment[];
-}
-
 interface Reply {
   data: Data;
   warnings?: string[];
@@ -58,7 +36,6 @@ interface Reply {
     as_of: number;
     sources_behind: number;
     reason?: string;
-    stats?: Stats;
   };
 }
 
@@ -93,7 +70,7 @@ export async function ask(
   const steps = typeof when === "object" ? when : undefined;
   const points = steps && (steps.end - steps.start) / steps.step + 1;
   const limit = points ? Math.min(maxInstantSeries, Math.ceil(maxRangePoints / points)) : maxInstantSeries;
-  const body = new URLSearchParams({ query, limit: String(limit), stats: "all" });
+  const body = new URLSearchParams({ query, limit: String(limit) });
   const times = typeof when === "number" ? { time: when } : { ...steps };
   for (const [name, ms] of Object.entries(times)) body.set(name, String(ms / 1000));
   if (source) body.set("source", source);

@@ -17,11 +17,7 @@ export interface QueryReport {
   /** The least step that form is planned for. */
   step?: number;
   origin?: string;
-  served: Source | "agents";
-  /** The query that it differs from only in matchers' values, whose row has the operators. */
-  copy_of?: string;
-  /** The label by which it finds the agents to ask. */
-  asks?: string;
+  served: Source;
   reason?: string;
   notes?: string[];
   bound: number;
@@ -36,7 +32,6 @@ export interface Operator {
   bytes: number;
   reserved_bytes: number;
   network_bytes_per_second: number;
-  disk_bytes?: number;
 }
 
 export interface SummaryReport {
@@ -44,6 +39,7 @@ export interface SummaryReport {
   groups: number;
   basis: string;
   queries: number;
+  engines: string[] | null;
 }
 
 export interface TierReport {

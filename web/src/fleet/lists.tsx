@@ -1,6 +1,6 @@
 import { useMemo } from "preact/hooks";
-import type { ClusterNode, Shard, Status } from "../api/admin";
-import { count, plural } from "../format";
+import type { ClusterNode, Shard } from "../api/admin";
+import { plural } from "../format";
 import { useFilter } from "../ui/filter";
 import { Badge, Memory, Section } from "../ui/parts";
 import { numberColumn, Table, textColumn, type Column } from "../ui/table";
@@ -27,8 +27,6 @@ export function LateAgents({ shards }: { shards: Shard[] }) {
     [shards],
   );
   const [matches, filter] = useFilter(late, (a) => `${a.name} ${a.shard.served_by}`, "Find a late agent", "agent");
-  const unknown = shards.filter((s) => s.unknown).length;
-  const none = unknown > 0 ? `Unknown: nothing is heard of ${plural(unknown, "shard")}.` : "No agent is reported late.";
   const tools = late.length > 0 && (
     <>
       <span class="muted">A stand-in reads their samples from the raw store, so answers stay complete.</span>
@@ -37,14 +35,19 @@ export function LateAgents({ shards }: { shards: Shard[] }) {
   );
   return (
     <Section title="Late agents" tools={tools}>
-      <Table columns={lateColumns} rows={matches} pageSize={pageSize} empty={late.length > 0 ? undefined : none} />
+      <Table
+        columns={lateColumns}
+        rows={matches}
+        pageSize={pageSize}
+        empty={late.length > 0 ? undefined : "No agent is reported late."}
+      />
     </Section>
   );
 }
 
 function ServedBy({ shard: s }: { shard: Shard }) {
   const first = s.aggregators?.[0];
-  if (!s.served_by) return s.unknown ? <Badge tone="bad">unreported</Badge> : <>–</>;
+  if (!s.served_by) return <Badge tone="bad">unreported</Badge>;
   return (
     <>
       {s.served_by} {first && first !== s.served_by && <span class="muted">in place of {first}</span>}
@@ -56,10 +59,10 @@ const shardColumns: Column<Shard>[] = [
   numberColumn("Shard", (s) => s.shard, String),
   textColumn("Region", (s) => regionName(s.region)),
   { name: "Aggregator", kind: "wide", key: (s) => s.served_by ?? "", cell: (s) => <ServedBy shard={s} /> },
-  ...tallyColumns<Shard>(),
+  ...tallyColumns<Shard>((s) => Boolean(s.served_by)),
 ];
 
-const severity = (s: Shard) => (s.unknown ? 3 : ["good", "warn", "bad"].indexOf(condition(s)[0]));
+const severity = (s: Shard) => (s.served_by ? ["good", "warn", "bad"].indexOf(condition(s)[0]) : 3);
 
 export function Shards({ shards }: { shards: Shard[] }) {
   // Healthy lags change with every round, so they do not decide the order.
@@ -80,9 +83,8 @@ export function Shards({ shards }: { shards: Shard[] }) {
   );
 }
 
-const stateOf = (n: ClusterNode) => (n.down ? "down" : n.silent ? "silent" : n.draining ? "draining" : "up");
-const stateTone = { down: "bad", silent: "warn", draining: "info", up: "good" } as const;
-const unheard = (n: ClusterNode) => n.down || n.silent;
+const stateOf = (n: ClusterNode) => (n.down ? "down" : n.draining ? "draining" : "up");
+const stateTone = { down: "bad", draining: "info", up: "good" } as const;
 const fullness = (n: ClusterNode) => n.memory / n.budget;
 
 const nodeColumns: Column<ClusterNode>[] = [
@@ -100,19 +102,14 @@ const nodeColumns: Column<ClusterNode>[] = [
     name: "Lag",
     kind: "number",
     key: (n) => n.lag,
-    cell: (n) => (n.tier === "engine" && !unheard(n) ? <Lag ms={n.lag} /> : "–"),
+    cell: (n) => (n.tier === "engine" && !n.down ? <Lag ms={n.lag} /> : "–"),
   },
   {
     name: "Process memory",
     key: (n) => (n.process ? n.process.used / n.process.ceiling : NaN),
-    cell: (n) =>
-      unheard(n) || !n.process?.ceiling ? "–" : <Memory used={n.process.used} budget={n.process.ceiling} />,
+    cell: (n) => (n.down || !n.process?.ceiling ? "–" : <Memory used={n.process.used} budget={n.process.ceiling} />),
   },
-  {
-    name: "Summary memory",
-    key: fullness,
-    cell: (n) => (unheard(n) ? "–" : <Memory used={n.memory} budget={n.budget} />),
-  },
+  { name: "Summary memory", key: fullness, cell: (n) => (n.down ? "–" : <Memory used={n.memory} budget={n.budget} />) },
 ];
 
 export function Nodes({ nodes }: { nodes: ClusterNode[] }) {
@@ -124,28 +121,3 @@ export function Nodes({ nodes }: { nodes: ClusterNode[] }) {
     </Section>
   );
 }
-
-type Service = NonNullable<Status["services"]>[number];
-
-const serviceColumns: Column<Service>[] = [
-  { name: "Service", kind: "wide", cell: (s) => (s.tier === "raw" ? "raw store" : "controllers") },
-  {
-    name: "State",
-    cell: (s) => (
-      <Badge tone={s.down > 0 ? "bad" : "good"}>
-        {s.down === 0 ? "up" : s.nodes === 1 ? "down" : `${count(s.down)} of ${count(s.nodes)} down`}
-      </Badge>
-    ),
-  },
-  numberColumn("Nodes", (s) => s.nodes, count),
-  {
-    name: "Process memory",
-    cell: (s) => (s.process?.ceiling ? <Memory used={s.process.used} budget={s.process.ceiling} /> : "–"),
-  },
-];
-
-export const Services = ({ status: s }: { status: Status }) => (
-  <Section title="Controllers and raw store" tools={<span class="muted">{s.leader} leads</span>}>
-    <Table columns={serviceColumns} rows={s.services ?? []} empty="Unknown: the leader runs an earlier release." />
-  </Section>
-);

@@ -4,10 +4,9 @@ import { count } from "../format";
 import { useLoad, type Loaded } from "../load";
 import { href, type Params } from "../route";
 import { Empty, Fact, Live, Notice, Toned } from "../ui/parts";
-import { FindHost } from "./host";
-import { LateAgents, Nodes, Services, Shards } from "./lists";
+import { LateAgents, Nodes, Shards } from "./lists";
 import { Regions } from "./regions";
-import { EngineLag, Late, regionName, ShardLag, Shared } from "./tally";
+import { Lag, Late, regionName } from "./tally";
 
 const Totals = ({ status: s }: { status: Status }) => (
   <section class="card" aria-label="Totals">
@@ -19,16 +18,16 @@ const Totals = ({ status: s }: { status: Status }) => (
       ))}
       <Fact name="Sources">{count(s.fleet.sources)}</Fact>
       <Fact name="Late agents" hint="Agents that a stand-in answers for">
-        <Late of={s.fleet} />
+        <Late n={s.fleet.late} />
       </Fact>
       <Fact name="Shared sources" hint="Sources with several writers, which a stand-in evaluates too">
-        <Shared of={s.fleet} />
+        {count(s.fleet.shared)}
       </Fact>
       <Fact name="Worst shard lag" hint="The longest time since a shard's last complete round">
-        <ShardLag of={s.fleet} />
+        <Lag ms={s.fleet.lag} />
       </Fact>
       <Fact name="Worst engine lag" hint="How far as_of is behind">
-        <EngineLag status={s} />
+        <Lag ms={s.lag} />
       </Fact>
     </dl>
   </section>
@@ -49,7 +48,6 @@ function Overview({ fleet, status, params }: { fleet: Fleet; status?: Status; pa
         </Empty>
       ) : (
         <>
-          <FindHost />
           <Regions fleet={fleet} params={params} />
           {region && (
             <Notice tone="info" title={`Below: only ${region}.`}>
@@ -61,7 +59,6 @@ function Overview({ fleet, status, params }: { fleet: Fleet; status?: Status; pa
         </>
       )}
       {status && <Nodes nodes={within(status.nodes, region)} />}
-      {status && <Services status={status} />}
     </>
   );
 }

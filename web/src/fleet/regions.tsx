@@ -7,7 +7,7 @@ import { Table, type Column } from "../ui/table";
 import { regionName, tallyColumns } from "./tally";
 
 export function condition(s: Shard): [Tone, string] {
-  if (s.unknown) return ["bad", "no aggregator reports a recent round"];
+  if (!s.served_by) return ["bad", "no aggregator reports on it"];
   const tone = lagTone(s.lag) === "bad" ? "bad" : s.late > 0 || lagTone(s.lag) === "warn" ? "warn" : "good";
   return [tone, `${plural(s.late, "late agent")}, lag ${duration(s.lag)}`];
 }
@@ -39,7 +39,7 @@ export function Regions({ fleet, params }: { fleet: Fleet; params: Params }) {
         </a>
       ),
     },
-    ...tallyColumns<Region>(),
+    ...tallyColumns<Region>((r) => shardsOf(r).some((s) => s.served_by)),
     { name: "Shards", kind: "wide", cell: (r) => <ShardMap shards={shardsOf(r)} /> },
   ];
   const key = (

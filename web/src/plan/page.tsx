@@ -1,5 +1,5 @@
 import { useMemo } from "preact/hooks";
-import { tiers, type Plans, type Status, type SummaryStatus } from "../api/admin";
+import { tiers, type Plans, type Status } from "../api/admin";
 import type { Report } from "../api/report";
 import { count } from "../format";
 import type { Loaded } from "../load";
@@ -10,11 +10,10 @@ import { Choice, Live, NoPlan, Section } from "../ui/parts";
 import { Budgets } from "./budgets";
 import { Fallbacks } from "./fallbacks";
 import { Placement } from "./placement";
-import { Summaries } from "./summaries";
 
-const servings = ["all", "summary", "agents", "mixed", "raw"] as const;
+const servings = ["all", "summary", "mixed", "raw"] as const;
 
-function Queries({ report, live }: { report: Report; live: SummaryStatus[] }) {
+function Queries({ report }: { report: Report }) {
   const [served, setServed] = useChoice("served", servings);
   const having = (kind: string) => (report.queries ?? []).filter((q) => kind === "all" || q.served === kind);
   const queries = useMemo(() => having(served), [report, served]);
@@ -35,7 +34,7 @@ function Queries({ report, live }: { report: Report; live: SummaryStatus[] }) {
         ))}
       </div>
       {shown.map((query) => (
-        <Placement query={query} summaries={report.summaries ?? []} live={live} />
+        <Placement query={query} summaries={report.summaries ?? []} />
       ))}
       {shown.length === 0 && <p class="none">Nothing matches.</p>}
       {pager}
@@ -48,7 +47,6 @@ function Generation({ plans, params, status }: { plans: Plans; params: Params; s
   const state = states.find((s) => s === params.generation) ?? states[0];
   const planned = state && plans[state];
   if (!planned) return <NoPlan />;
-  const live = status?.summaries?.filter((s) => s.generation === planned.generation) ?? [];
   const options = states.map((s) => [s, `Generation ${plans[s]?.generation}, ${s}`] as const);
   const picker = (
     <Choice
@@ -63,8 +61,7 @@ function Generation({ plans, params, status }: { plans: Plans; params: Params; s
       <Section title="Memory on the fullest node" tools={picker}>
         <Budgets planned={planned.report.tiers ?? []} live={status?.tiers ?? []} />
       </Section>
-      <Queries report={planned.report} live={live} />
-      {live.length > 0 && <Summaries summaries={live} />}
+      <Queries report={planned.report} />
     </>
   );
 }

@@ -28,17 +28,6 @@ function takeCompletion(editor: EditorView): boolean {
   return acceptCompletion(editor);
 }
 
-/** Left to replace coloured text, the browser carries its colour over as an inline style, which the page's policy forbids. */
-function typeOverSelection(event: InputEvent, editor: EditorView): boolean {
-  const { from, to } = editor.state.selection.main;
-  const text = event.data;
-  if (event.inputType !== "insertText" || !text || from === to) return false;
-  const typed = () => editor.state.update(editor.state.replaceSelection(text), { userEvent: "input.type" });
-  if (!editor.state.facet(EditorView.inputHandler).some((handle) => handle(editor, from, to, text, typed)))
-    editor.dispatch(typed());
-  return true;
-}
-
 interface Props {
   /** Replaces the text whenever it changes. */
   expr: string;
@@ -65,7 +54,6 @@ export function Editor(props: Props) {
         EditorView.cspNonce.of(document.querySelector<HTMLMetaElement>("meta[name=style-nonce]")?.nonce ?? ""),
         EditorView.contentAttributes.of({ "aria-label": "PromQL expression" }),
         EditorView.lineWrapping,
-        EditorView.domEventHandlers({ beforeinput: typeOverSelection }),
         EditorView.updateListener.of((u) => u.docChanged && latest.current.onEdit(u.state.doc.toString())),
         placeholder("PromQL. Enter runs it, Shift+Enter adds a line, Ctrl+Space completes."),
         highlightSpecialChars(),

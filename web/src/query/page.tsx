@@ -1,4 +1,4 @@
-import { useEffect, useRef, useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import type { Plans } from "../api/admin";
 import { now } from "../api/http";
 import { ask, type Answer } from "../api/query";
@@ -9,7 +9,6 @@ import { Empty, Live, Notice } from "../ui/parts";
 import { Controls, defaultRange, fillFields, refreshes } from "./controls";
 import { Editor } from "./editor";
 import { Graph } from "./graph";
-import { Operators } from "./operators";
 import { PlannedQueries } from "./planned";
 import { Provenance } from "./provenance";
 import { alignedSteps, formatDuration, parseDuration, parseTime, unless } from "./range";
@@ -51,15 +50,7 @@ function Future({ answer }: { answer: Answer }) {
   );
 }
 
-interface ResultProps {
-  params: Params;
-  runs: number;
-  onChange: (change: Params) => void;
-  /** Takes the result off the page. That hangs up, and the engine then stops the query on every tier. */
-  onCancel: () => void;
-}
-
-function Result({ params, runs, onChange, onCancel }: ResultProps) {
+function Result({ params, runs, onChange }: { params: Params; runs: number; onChange: (change: Params) => void }) {
   const { refresh } = params;
   const every = refresh && Object.hasOwn(refreshes, refresh) ? parseDuration(refresh) : 0;
   const loaded = useLoad((signal) => answerTo(params, signal), [href("query", params), runs], every);
@@ -71,12 +62,7 @@ function Result({ params, runs, onChange, onCancel }: ResultProps) {
         {error}
       </Notice>
     );
-  const cancel = (
-    <button type="button" name="cancel" onClick={onCancel}>
-      Cancel
-    </button>
-  );
-  if (error || !answer) return <Empty title="Running…">{cancel}</Empty>;
+  if (error || !answer) return <Empty title="Running…" />;
 
   const { data, steps, terrace } = answer;
   const zoom = (start: number, end: number) => {
@@ -88,7 +74,7 @@ function Result({ params, runs, onChange, onCancel }: ResultProps) {
     <>
       {overdue && (
         <Notice tone="warn" title={`Not updated since ${clock(answer.asked)} UTC.`}>
-          The engine has not answered the latest request yet. {cancel}
+          The engine has not answered the latest request yet.
         </Notice>
       )}
       <div class={current ? "stack" : "stack stale"} aria-busy={!current}>
@@ -109,7 +95,6 @@ function Result({ params, runs, onChange, onCancel }: ResultProps) {
         ) : (
           <Values data={data} bound={terrace.error} />
         )}
-        <Operators answer={answer} />
       </div>
     </>
   );
@@ -119,10 +104,6 @@ export function QueryPage({ params, plans }: { params: Params; plans: Loaded<Pla
   const draft = useRef("");
   const [runs, setRuns] = useState(0);
   const settings = settingsOf(params);
-  // A cancel lasts until something else is asked, or the same again.
-  const [cancelled, setCancelled] = useState("");
-  const asking = `${runs} ${href("query", settings)}`;
-  useEffect(() => setCancelled(""), [asking]);
   // Every control asks what the editor and the fields show, so that the answer is always to the text above it.
   const run = (change: Params = {}) => {
     const expr = draft.current.trim();
@@ -141,10 +122,8 @@ export function QueryPage({ params, plans }: { params: Params; plans: Loaded<Pla
         {params.expr && <a href={href("query", { ...settings, expr: "" })}>Planned queries</a>}
       </div>
       <Controls params={params} onChange={run} />
-      {cancelled === asking ? (
-        <Empty title="Cancelled">Run asks again.</Empty>
-      ) : params.expr ? (
-        <Result key={params.expr} params={settings} runs={runs} onChange={run} onCancel={() => setCancelled(asking)} />
+      {params.expr ? (
+        <Result key={params.expr} params={settings} runs={runs} onChange={run} />
       ) : (
         <Live of={plans}>{(p) => <PlannedQueries plans={p} params={settings} />}</Live>
       )}

@@ -13,7 +13,7 @@ const runnable = (query: QueryReport) => query.form ?? query.expr;
 export const linkTo = (query: QueryReport, params: Params = {}) =>
   href("query", { ...params, expr: runnable(query), step: stepToPin(query.step) });
 
-const rank = { summary: 0, agents: 1, mixed: 2, raw: 3 };
+const rank = { summary: 0, mixed: 1, raw: 2 };
 
 /** The installed queries, as starting points, with those that summaries serve first. Each link keeps the range in params. */
 export function PlannedQueries({ plans, params }: { plans: Plans; params: Params }) {

@@ -1,4 +1,3 @@
-import { clockTolerance } from "../api/http";
 import type { Answer } from "../api/query";
 import { clock, count, duration, percentUp, timestamp, value } from "../format";
 import { lagTone, sourceTone } from "../health";
@@ -23,7 +22,7 @@ export function Provenance({ answer, current }: { answer: Answer; current: boole
         </Fact>
         {via && (
           <Fact name="Via" hint="Where raw samples were read">
-            {{ store: "raw store", both: "agents and raw store" }[via] ?? via}
+            {via === "store" ? "raw store" : via}
           </Fact>
         )}
         <Fact name="Generation" hint="The one generation whose panes were read">
@@ -33,11 +32,7 @@ export function Provenance({ answer, current }: { answer: Answer; current: boole
           {isExact(error) ? "exact" : `±${percentUp(error.relative)}${absolute}`}
         </Fact>
         <Fact name="Lag" hint={`Reflects every write acknowledged before ${clock(as_of * 1000)} UTC`}>
-          {current ? (
-            <Toned tone={lagTone(lag)}>{source === "raw" && lag <= clockTolerance ? "none" : duration(lag)}</Toned>
-          ) : (
-            "unknown"
-          )}
+          {current ? <Toned tone={lagTone(lag)}>{source === "raw" ? "none" : duration(lag)}</Toned> : "unknown"}
         </Fact>
         <Fact name="Sources behind" hint="Live sources that have not yet sent their newest samples">
           <Toned tone={sources_behind > 0 ? "warn" : "plain"}>{count(sources_behind)}</Toned>

@@ -1,5 +1,4 @@
 import type { Generation, Plans, Status } from "../api/admin";
-import { base } from "../api/http";
 import { clock, count, duration, percentDown, plural, timestamp } from "../format";
 import { href } from "../route";
 import { Badge, Bar, Fact, NoPlan, Notice, Section } from "../ui/parts";
@@ -38,12 +37,10 @@ function InUse({ generation: g, time, plans }: { generation: Generation; time: n
         <Fact name="Cause">{g.reason}</Fact>
       </dl>
       <div class="tiers gauges">
-        {g.readiness?.map(({ tier, ready, total, late, unknown }) => (
+        {g.readiness?.map(({ tier, ready, total }) => (
           <div data-tier={tier}>
             <h3>{total > 0 ? `${count(ready)} of ${plural(total, tier)} ready` : `No ${tier} in use`}</h3>
             <Bar share={ready / total} tone={tone(ready >= total)} />
-            {late && <p class="muted">{count(late)} late, with stand-ins</p>}
-            {unknown && <p class="muted">{count(unknown)} unknown: no aggregator reports on them</p>}
           </div>
         ))}
       </div>
@@ -79,9 +76,6 @@ export function RolloutPage({ status, plans }: { status: Status; plans?: Plans }
           {status.problems.map((p) => (
             <Notice tone="bad" title={`${p.message}.`}>
               {p.remedy}
-              {p.commands?.map((command) => (
-                <code class="command">{command.replace("$TERRACE_URL", () => base)}</code>
-              ))}
             </Notice>
           ))}
         </Section>

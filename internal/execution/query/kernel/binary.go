@@ -53,7 +53,6 @@ func (r *Run) Binary(e *parser.BinaryExpr, left, right *table.Table) (*table.Tab
 			default:
 				p, decided := o.bound(pointAt(left, i, l.left[row]), pointAt(right, i, l.right[row]))
 				if setPoint(out, i, int32(row), p); !decided {
-					r.open(l.series[row])
 					r.Undecide(i, "the error bounds leave the result of "+e.Op.String()+" open")
 				}
 			}

@@ -71,21 +71,6 @@ func (s store) Check(batch []rawclient.Series) (refusals []rawclient.Refusal, er
 	return refusals, err
 }
 
-func (s store) Overtaken(batch []rawclient.Series, since int64) (pane.Span, error) {
-	var times []pane.Span
-	err := s.disk.read(s.whole(func() {
-		for _, series := range batch {
-			held := s.disk.held[series.Labels.String()].Samples
-			for _, sample := range series.Samples {
-				if sample.T >= since && len(held) > 0 && sample.T < held[len(held)-1].T {
-					times = append(times, pane.Span{From: sample.T, To: sample.T})
-				}
-			}
-		}
-	}))
-	return pane.Set(times...).Hull(), err
-}
-
 func (s store) Add(batch []rawclient.Series) error {
 	return s.disk.change("add samples", s.whole(func() {
 		for _, series := range batch {
@@ -149,15 +134,3 @@ func (s store) Err() error { return s.disk.read(s.disk.intact) }
 func (store) Bytes() (memory, disk int64) { return 0, 0 }
 
 func (store) Close() error { return nil }
-
-// Inactive counts every series that is held as active.
-func (s store) Inactive(batch []rawclient.Series) (indexes []int) {
-	_ = s.disk.read(s.whole(func() { // The next call reports any damage.
-		for i, series := range batch {
-			if _, held := s.disk.held[series.Labels.String()]; !held && len(series.Samples) > 0 {
-				indexes = append(indexes, i)
-			}
-		}
-	}))
-	return indexes
-}

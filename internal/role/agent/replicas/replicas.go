@@ -51,8 +51,6 @@ type Env struct {
 	SourceLabels plan.SourceLabels
 	// Raw is read, and not the agent's own copy, which lacks what another agent wrote while it had the lease.
 	Raw storage.Queryable
-	// Vet fails if Raw may have lost samples of some series that another agent wrote. confirm follows the read, and does the same.
-	Vet func(context.Context, []rawclient.Series) (confirm func(context.Context) error, err error)
 	// Write stores series. After an error they may still come to be stored, but not after a later Settle has succeeded.
 	Write  func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
 	Settle func(context.Context) error
@@ -325,15 +323,11 @@ func (f *Filter) read(ctx context.Context, series []rawclient.Series, chosen []i
 	}
 	hull := rawclient.Hull(some)
 	span := pane.Span{From: hull.From - maxInterval, To: max(hull.To+maxInterval, to)}
-	confirm, err := f.env.Vet(ctx, some)
-	if err != nil {
-		return err
-	}
-	err = rawclient.ReadEach(ctx, f.env.Raw, some, span, readsAtOnce, func(k int, it chunkenc.Iterator) error {
+	err := rawclient.ReadEach(ctx, f.env.Raw, some, span, readsAtOnce, func(k int, it chunkenc.Iterator) error {
 		return stored[chosen[k]].read(it, around(some[k].Samples))
 	})
 	if err != nil {
 		return fmt.Errorf("cannot read what other replicas have sent; retry: %w", err)
 	}
-	return confirm(ctx)
+	return nil
 }

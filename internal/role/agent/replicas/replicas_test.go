@@ -67,9 +67,6 @@ func (b *bench) restart() {
 	require.NoError(b.tb, settle(b.tb.Context())) // An agent finishes its log as it starts.
 	b.Filter = New(Env{
 		Labels: Labels{Replica: []string{"__replica__", "prometheus_replica"}}, SourceLabels: plan.DefaultSourceLabels(),
-		Vet: func(context.Context, []rawclient.Series) (func(context.Context) error, error) {
-			return func(context.Context) error { return nil }, nil
-		},
 		Raw: storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
 			b.reads.Add(1)
 			return b.raw.Querier(from, to)
@@ -264,8 +261,6 @@ func TestStories(t *testing.T) {
 // the agent restarts and its writes fail with either outcome. Their clocks differ by up to a third of an interval.
 func TestRandomPairsKeepThePromises(t *testing.T) {
 	seeds := []uint64{539, 5240, 15339, 15882, 16228, 16644} // These once lost a sample, or showed a false reset.
-	seeds = append(seeds, 746, 966, 9658, 14761, 17350)      // These went on keeping the samples of two replicas.
-	seeds = append(seeds, 667, 6804, 20829, 61161)           // These lose a sample if an outage is taken for the interval.
 	for seed := range uint64(500) {
 		seeds = append(seeds, seed)
 	}

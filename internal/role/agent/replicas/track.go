@@ -20,8 +20,6 @@ const (
 	maxInterval = int64(5 * time.Minute / time.Millisecond)
 	// A series whose interval is yet to be seen is taken to have one between these.
 	leastAssumed, mostAssumed = 1000, 15_000
-	// steadyEnough is how often a gap must repeat to be a replica's interval whatever the store has. Once may be two outages.
-	steadyEnough = 2
 )
 
 // replica is the hash of a replica's labels.
@@ -34,9 +32,7 @@ type cadence struct {
 	replica replica
 	// gaps are the last two times between its samples, or 0. last is the time of its newest.
 	gaps [2]int32
-	// steady counts the gaps in a row that were like the one before, up to steadyEnough.
-	steady uint8
-	last   int64
+	last int64
 }
 
 // track is what the agent remembers of one series. It belongs to the write whose turn it is.
@@ -94,9 +90,6 @@ func (t *track) pace(r replica, sent []rawclient.Sample) (interval int64) {
 		}
 		if s.T > c.last {
 			c.gaps, c.last = [2]int32{gap(c.last, s.T), c.gaps[0]}, s.T
-			if c.steady = min(c.steady+1, steadyEnough); !alike(c.gaps[0], c.gaps[1]) {
-				c.steady = 0
-			}
 			interval = least(interval, int64(c.gaps[0]))
 		}
 	}
@@ -117,17 +110,9 @@ func gap(from, to int64) int32 { return int32(max(0, min(to-from, maxInterval)))
 
 // recurringGap returns the least gap that is seen twice among a replica's samples and the stored ones, or 0.
 // A gap that is seen once may be an outage, or the step from one replica to another.
-//
-// The store may have two replicas' samples side by side. Were their gaps to pass for a short interval, every further sample of both
-// would be kept, and so on for ever. Such gaps take turns, so one that comes twice in a row goes first if it is the replica's own too.
-// Since the replicas may also be exactly half an interval apart, one that sends steadily overrules the store.
 func (t *track) recurringGap(r replica, sent, stored []rawclient.Sample) int64 {
-	c := t.cadences[t.cadenceOf(r)]
-	if c.steady == steadyEnough {
-		stored = nil
-	}
 	// The cadence has the last two gaps of the sent samples already.
-	gaps := slices.Clone(c.gaps[:])
+	gaps := slices.Clone(t.cadences[t.cadenceOf(r)].gaps[:])
 	for _, run := range [][]rawclient.Sample{sent[:max(len(sent)-2, 0)], stored} {
 		for i := 1; i < len(run); i++ {
 			gaps = append(gaps, gap(run[i-1].T, run[i].T))
@@ -137,25 +122,14 @@ func (t *track) recurringGap(r replica, sent, stored []rawclient.Sample) int64 {
 	if last := len(stored) - 1; gaps[0] == 0 && last >= 0 {
 		gaps = append(gaps, gap(stored[last].T, sent[0].T))
 	}
-	if inARow := leastRepeated(gaps); alike(inARow, c.gaps[0]) {
-		return int64(inARow)
-	}
 	slices.Sort(gaps)
-	return int64(leastRepeated(gaps))
-}
-
-// leastRepeated returns the least gap that comes twice in a row, or 0.
-func leastRepeated(gaps []int32) (found int32) {
 	for i := 1; i < len(gaps); i++ {
-		if alike(gaps[i-1], gaps[i]) {
-			found = least(found, min(gaps[i-1], gaps[i]))
+		if g := gaps[i-1]; g > 0 && gaps[i]-g <= g/50 {
+			return int64(g)
 		}
 	}
-	return found
+	return 0
 }
-
-// alike reports whether two gaps differ by no more than jitter.
-func alike(a, b int32) bool { return min(a, b) > 0 && max(a, b)-min(a, b) <= min(a, b)/50 }
 
 // recall returns the samples to keep. It reports false, and changes nothing, if that takes a look at the store.
 func (t *track) recall(r replica, sent []rawclient.Sample, interval int64) (kept []rawclient.Sample, ok bool) {
@@ -195,10 +169,6 @@ func (t *track) keep(r replica, s rawclient.Sample, interval int64) {
 	}
 	if r != t.chosen {
 		t.chosen, t.since, t.interval = r, s.T, interval
-		// A guess that was too short must not be handed from one replica to the next for ever.
-		if c := t.cadences[t.cadenceOf(r)]; c.gaps[0] == 0 || c.steady == steadyEnough {
-			t.interval = int64(least(c.gaps[0], c.gaps[1]))
-		}
 	}
 	t.newest, t.ended = s.T, samples.IsStale(s)
 }

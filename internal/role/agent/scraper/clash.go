@@ -35,21 +35,10 @@ func noteChosenLabels(job *config.ScrapeConfig) {
 	if job.HonorLabels {
 		names = []string{allChosen}
 	}
-	job.RelabelConfigs = append(job.RelabelConfigs, setLabel(chosenLabel, strings.Join(names, separator)))
-}
-
-// setLabel returns the rule that gives a label a value. An empty one removes it.
-func setLabel(name, value string) *relabel.Config {
-	rule := copyLabel(name)
-	rule.Replacement = strings.ReplaceAll(value, "$", "$$")
-	return rule
-}
-
-// copyLabel returns the rule that gives a label the value of others.
-func copyLabel(name string, from ...model.LabelName) *relabel.Config {
 	rule := relabel.DefaultRelabelConfig
-	rule.NameValidationScheme, rule.TargetLabel, rule.SourceLabels = model.UTF8Validation, name, from
-	return &rule
+	rule.NameValidationScheme = model.UTF8Validation
+	rule.TargetLabel, rule.Replacement = chosenLabel, strings.ReplaceAll(strings.Join(names, separator), "$", "$$")
+	job.RelabelConfigs = append(job.RelabelConfigs, &rule)
 }
 
 // isChosen reports whether the configuration, and not the exporter alone, decides a label of the scrape that ctx belongs to.

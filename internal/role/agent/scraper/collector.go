@@ -9,11 +9,9 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -22,13 +20,12 @@ type collector struct {
 	order       *order
 	sourceLabel func() string
 	put         func([]rawclient.Series)
-	account     *memory.Account
 	external    atomic.Pointer[labels.Labels]
 }
 
 // AppenderV2 implements storage.AppendableV2.
 func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
-	a := &appender{collector: c, began: time.Now(), charged: memory.Share{Hold: openHold(c.account)}}
+	a := &appender{collector: c, began: time.Now()}
 	if name := c.sourceLabel(); !isChosen(ctx, name) {
 		a.reserved = name
 	}
@@ -41,7 +38,6 @@ type appender struct {
 	// reserved is the label that the exporter may not set, if any.
 	reserved string
 	scraped  []scraped
-	charged  memory.Share
 }
 
 type scraped struct {
@@ -52,19 +48,8 @@ type scraped struct {
 func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
 	// A loop tracks staleness by reference, and only for one that is not zero.
 	ref := storage.SeriesRef(series.Hash() | 1)
-	back, known := a.order.goesBack(ref, t, a.began)
-	if back {
+	if a.order.goesBack(ref, t, a.began) {
 		return 0, storage.ErrOutOfOrderSample // The loop counts it, logs it and goes on.
-	}
-	if !known && value.IsStaleNaN(v) {
-		return ref, nil // It ends a series of a scrape that failed, of which nothing was stored.
-	}
-	labelBytes := labelCopies * int64(series.ByteSize())
-	if err := a.charged.Grow(sampleBytes + labelBytes); err != nil {
-		return 0, err
-	}
-	if !known && !a.account.Keep(seriesBytes+labelBytes) {
-		return 0, errTooManySeries
 	}
 	sample := rawclient.Sample{T: t, F: v}
 	if h != nil {
@@ -80,9 +65,6 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 		if err != nil {
 			return 0, fmt.Errorf("invalid native histogram %s: %w", series, err)
 		}
-		if err := a.charged.Grow(2 * int64(sample.H.Size())); err != nil {
-			return 0, err
-		}
 	}
 	a.scraped = append(a.scraped, scraped{rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}, Metadata: opts.Metadata}, ref})
 	return ref, nil
@@ -90,14 +72,12 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 
 func (a *appender) Rollback() error {
 	a.scraped = nil
-	a.charged.Hold.Close()
 	return nil
 }
 
 // Commit checks the order again. A page may have a series twice, and the loop of a target that was removed
 // sends its staleness markers late, when a new loop may have taken up its series.
 func (a *appender) Commit() error {
-	defer a.charged.Hold.Close()
 	a.order.mu.Lock()
 	defer a.order.mu.Unlock()
 	batch := make([]rawclient.Series, 0, len(a.scraped))

@@ -70,15 +70,15 @@ func (o *order) visit(ref storage.SeriesRef, now time.Time) seen {
 	return s
 }
 
-// goesBack reports whether a sample is older than its series' newest, and whether the series is known.
-func (o *order) goesBack(ref storage.SeriesRef, t int64, now time.Time) (back, known bool) {
+// goesBack reports whether a sample is older than its series' newest.
+func (o *order) goesBack(ref storage.SeriesRef, t int64, now time.Time) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	s := o.visit(ref, now)
 	if t < s.newest {
 		o.series[ref] = s
 	}
-	return t < s.newest, s.newest >= 0
+	return t < s.newest
 }
 
 // advance takes a sample if it is its series' newest, and says whether it should carry metadata. The caller holds mu.

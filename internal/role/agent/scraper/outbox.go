@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -29,7 +28,6 @@ const (
 type outbox struct {
 	spool    *spool
 	receiver http.Handler
-	account  *memory.Account
 	log      *slog.Logger
 	rejected prometheus.Counter
 	arrived  await.Signal
@@ -50,7 +48,7 @@ func newOutbox(opts Options) (*outbox, error) {
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_agent_scrapes_waiting_bytes", Help: "The size of the scrapes that are not stored yet."}, spool.bytes)
 	return &outbox{
-		spool: spool, receiver: opts.Receiver, account: opts.Account, log: opts.Log, arrived: await.NewSignal(),
+		spool: spool, receiver: opts.Receiver, log: opts.Log, arrived: await.NewSignal(),
 		rejected: with.NewCounter(prometheus.CounterOpts{
 			Name: "terrace_agent_scrapes_rejected_total", Help: "Writes of scrapes of which some samples were refused for good.",
 		}),
@@ -119,9 +117,7 @@ func (o *outbox) oldest() (body []byte, before uint64) {
 
 func (o *outbox) send(ctx context.Context, body []byte) *response {
 	answer := &response{header: http.Header{}}
-	hold := openHold(o.account)
-	defer hold.Close()
-	request, _ := http.NewRequestWithContext(memory.With(ctx, hold), http.MethodPost, "/", bytes.NewReader(body)) // the method and URL are valid
+	request, _ := http.NewRequestWithContext(ctx, http.MethodPost, "/", bytes.NewReader(body)) // the method and URL are valid
 	o.receiver.ServeHTTP(answer, request)
 	return answer
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	commonconfig "github.com/prometheus/common/config"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
@@ -23,8 +22,6 @@ import (
 	"github.com/prometheus/prometheus/scrape"
 	"github.com/prometheus/prometheus/util/logging"
 	"golang.org/x/sync/errgroup"
-
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // targetDelay is the longest that a change of targets takes to be acted on, at each of two steps.
@@ -40,7 +37,6 @@ type Options struct {
 	// SourceLabel returns the label that Receiver sets to the agent's id on each series that lacks it.
 	SourceLabel func() string
 	Receiver    http.Handler
-	Account     *memory.Account
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 }
@@ -50,7 +46,6 @@ type Scraper struct {
 	opts      Options
 	outbox    *outbox
 	collector *collector
-	relay     relay
 	targets   *discovery.Manager
 	scrapes   *scrape.Manager
 	reloaded  prometheus.Gauge
@@ -72,7 +67,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	if s.outbox, err = newOutbox(opts); err != nil {
 		return nil, err
 	}
-	s.collector = &collector{order: openOrder(filepath.Join(opts.Dir, "newest"), opts.Log), sourceLabel: opts.SourceLabel, put: s.outbox.put, account: opts.Account}
+	s.collector = &collector{order: openOrder(filepath.Join(opts.Dir, "newest"), opts.Log), sourceLabel: opts.SourceLabel, put: s.outbox.put}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
 		return nil, err
@@ -83,7 +78,6 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	options := &scrape.Options{
 		AppendMetadata: true, PassMetadataInContext: true, // The context then has the target.
 		DiscoveryReloadInterval: model.Duration(targetDelay), DiscoveryReloadOnStartup: true,
-		HTTPClientOptions: []commonconfig.HTTPClientOption{commonconfig.WithDialContextFunc(chargedDialer(&s.relay, opts.Account))},
 	}
 	if s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics); err != nil {
 		return nil, err
@@ -117,10 +111,8 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 func (s *Scraper) apply(cfg *config.Config) error {
 	sources := make(map[string]discovery.Configs, len(cfg.ScrapeConfigs))
 	for _, job := range cfg.ScrapeConfigs {
-		limitPages(job, s.opts.Account)
 		sources[job.JobName] = job.ServiceDiscoveryConfigs
 	}
-	s.relay.takeOver(cfg.ScrapeConfigs)
 	s.collector.external.Store(new(cfg.GlobalConfig.ExternalLabels))
 	err := errors.Join(s.scrapes.ApplyConfig(cfg), s.targets.ApplyConfig(sources))
 	if err == nil {
@@ -161,7 +153,6 @@ func (s *Scraper) Run(ctx context.Context) error {
 	s.stopped = true
 	s.mu.Unlock()
 	s.scrapes.Stop()
-	s.relay.takeOver(nil)
 	err := group.Wait()
 	if err := s.outbox.spool.sync(); err != nil {
 		s.opts.Log.Error("some scrapes that were waiting may be lost", "err", err)

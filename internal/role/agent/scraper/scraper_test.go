@@ -22,18 +22,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // bench is a target, and a store for the scrapers that are started on it.
 type bench struct {
-	t        *testing.T
-	config   string
-	target   string
-	interval time.Duration
-	account  *memory.Account
+	t      *testing.T
+	config string
+	target string
 	// scrapes counts the pages served, and down makes writes fail.
 	scrapes atomic.Int64
 	down    atomic.Bool
@@ -45,7 +42,7 @@ type bench struct {
 
 func newBench(t *testing.T, page func(scrape int64) string) *bench {
 	t.Parallel()
-	b := &bench{t: t, interval: 100 * time.Millisecond, config: filepath.Join(t.TempDir(), "scrape.yml"), stored: map[string][]rawclient.Sample{}}
+	b := &bench{t: t, config: filepath.Join(t.TempDir(), "scrape.yml"), stored: map[string][]rawclient.Sample{}}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
 		fmt.Fprintln(w, page(b.scrapes.Add(1)))
@@ -58,7 +55,7 @@ func newBench(t *testing.T, page func(scrape int64) string) *bench {
 
 // configure adds keys to the job and to its group of targets.
 func (b *bench) configure(job, group string) {
-	text := fmt.Sprintf("scrape_configs: [{job_name: j, scrape_interval: %v, static_configs: [{targets: [%q], %s}], %s}]", b.interval, b.target, group, job)
+	text := fmt.Sprintf("scrape_configs: [{job_name: j, scrape_interval: 100ms, static_configs: [{targets: [%q], %s}], %s}]", b.target, group, job)
 	require.NoError(b.t, os.WriteFile(b.config, []byte(text), 0o600))
 }
 
@@ -82,7 +79,7 @@ func (b *bench) write(_ context.Context, series []rawclient.Series) ([]rawclient
 func (b *bench) start(dir string) (s *Scraper, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s, err := New(ctx, Options{
-		Config: b.config, Dir: dir, BufferBytes: 1 << 30, Account: b.account, SourceLabel: func() string { return "host" },
+		Config: b.config, Dir: dir, BufferBytes: 1 << 30, SourceLabel: func() string { return "host" },
 		Receiver: remotewrite.Handler(b.write, remotewrite.Limits{}), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(b.t, err)
@@ -190,12 +187,10 @@ func TestAClockThatWasFarAheadStopsNoScrapes(t *testing.T) {
 	ahead := now.Add(2 * time.Hour)
 	taken, _ := o.advance(1, ahead.UnixMilli(), ahead)
 	require.True(t, taken)
-	back, _ := o.goesBack(1, now.UnixMilli(), now)
-	require.False(t, back)
+	require.False(t, o.goesBack(1, now.UnixMilli(), now))
 	taken, _ = o.advance(1, now.UnixMilli(), now)
 	require.True(t, taken)
-	back, _ = o.goesBack(1, now.UnixMilli()-1, now)
-	require.True(t, back)
+	require.True(t, o.goesBack(1, now.UnixMilli()-1, now))
 }
 
 func TestReload(t *testing.T) {
@@ -214,35 +209,4 @@ func TestReload(t *testing.T) {
 		defer b.mu.Unlock()
 		return b.stored[`{__name__="n", zone="z"}`] != nil && slices.ContainsFunc(b.stored[counter], rawclient.Sample.Stale)
 	})
-}
-
-func TestAScrapeThatDoesNotFitFailsAlone(t *testing.T) {
-	lines := func(n int, format string) string {
-		var page strings.Builder
-		for i := range n {
-			fmt.Fprintf(&page, format+"\n", i)
-		}
-		return page.String()
-	}
-	for name, flood := range map[string]string{
-		"a long page":    lines(300_000, "# a comment, number %d"),
-		"many samples":   lines(50_000, `m{i="%d"} 1`),
-		"series to keep": lines(15_000, `m{i="%d"} 1`),
-	} {
-		t.Run(name, func(t *testing.T) {
-			b := newBench(t, func(n int64) string {
-				if n == 2 {
-					return flood + "n 2"
-				}
-				return fmt.Sprint("n ", n)
-			})
-			b.interval = 2 * time.Second // so that the scrape does not fail for its time
-			b.configure("", "")
-			b.account = memory.New(12 << 20)
-			b.start(t.TempDir())
-			b.await(func() bool { return len(b.values(up)) >= 3 })
-			require.Equal(t, []float64{1, 0, 1}, b.values(up)[:3])
-			require.Equal(t, []float64{1, 3}, b.values(counter)[:2])
-		})
-	}
 }

@@ -99,52 +99,10 @@ func TestALostRegionSpreadsOverTheOthersAndComesBack(t *testing.T) {
 func TestShardsComeBeforeAggregatorsAndOutlastThem(t *testing.T) {
 	w := newWorld(t)
 	for i := range 10 {
-		w.do(func(c *Change) {
-			c.Expect(map[string]int{"far": 1})
-			c.Enrol(controlapi.EnrolRequest{Agent: fmt.Sprint(i), URL: fmt.Sprint(i)})
-		})
+		w.claim(fmt.Sprint(i), 0)
 	}
 	require.Len(t, w.Catalog().Shards, 4)
 	w.do(func(c *Change) { require.NoError(t, c.Register(aggregator("far", 0))) })
 	w.do(func(c *Change) { c.MarkDown("far-00") })
 	require.Equal(t, map[string]int{"far-00": 4}, w.loads(), "being down is only a hint")
-}
-
-func TestAggregatorsThatStartAfterTheirAgentsAllGetShards(t *testing.T) {
-	for name, test := range map[string]struct {
-		expected           map[string]int
-		early, all, shards int
-	}{
-		"all are late":                 {expected: map[string]int{"eu": 20}, all: 20, shards: 40},
-		"one is early":                 {expected: map[string]int{"eu": 6}, early: 1, all: 6, shards: 12},
-		"few need few shards":          {expected: map[string]int{"eu": 2}, all: 2, shards: 4},
-		"nobody has said how many are": {all: 16, shards: 16},
-	} {
-		t.Run(name, func(t *testing.T) {
-			w := newWorld(t)
-			start := func(aggregators int) {
-				for i := range aggregators {
-					id := fmt.Sprint("aggregator-", i)
-					w.do(func(c *Change) {
-						require.NoError(t, c.Register(plan.Node{ID: id, URL: id, Tier: plan.Aggregator, Region: "eu"}))
-					})
-				}
-			}
-			start(test.early)
-			for i := range 100 {
-				id := fmt.Sprint("agent-", i)
-				w.do(func(c *Change) {
-					c.Expect(test.expected)
-					c.Enrol(controlapi.EnrolRequest{Agent: id, URL: id, Region: "eu"})
-				})
-			}
-			start(test.all)
-			busy := map[string]bool{}
-			for _, shard := range w.Catalog().Shards {
-				busy[shard.Aggregators[0]] = true
-			}
-			require.Len(t, busy, test.all)
-			require.Len(t, w.Catalog().Shards, test.shards)
-		})
-	}
 }

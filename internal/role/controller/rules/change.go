@@ -21,8 +21,6 @@ type Change struct {
 	position plan.Position
 	// reassign is set when shards or aggregators have changed.
 	reassign bool
-	// expected is how many aggregators each region is known to be getting.
-	expected map[string]int
 
 	// These hold the record that each edited key had before.
 	oldMembers     map[string]*member
@@ -54,7 +52,6 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 	if c.reassign {
 		assign(draft.Catalog.Shards, draft.Catalog.Nodes)
 	}
-	c.prunePlacements()
 	if !reflect.DeepEqual(before.Catalog, draft.Catalog) {
 		// Following the clock keeps a restored catalog from reusing a revision that some node holds.
 		draft.Catalog.Revision = max(before.Catalog.Revision+1, now)
@@ -139,21 +136,14 @@ func (c *Change) RegisterReplica(id, url string, labels plan.SourceLabels) {
 	if c.head.Replicas == nil {
 		c.head.Replicas = map[string]string{}
 		c.head.Catalog.SourceLabels = labels
-		c.Upgrade(Format)
+		c.Upgrade()
 	}
 	c.head.Replicas[id] = url
 }
 
-// Upgraded reports whether fields that are new in format 2 may be written. Until then a replica of the release
+// Upgraded reports whether fields that are new in Format may be written. Until then a replica of the release
 // before may lead, and would drop them when it next rewrote their record.
 func (s *State) Upgraded() bool { return s.head.Upgraded }
 
-// StoredFormat returns the format of the head.
-func (s *State) StoredFormat() int { return s.head.format() }
-
-// Upgrade moves the catalog to a later format. A replica that cannot read it stops, and asks to be upgraded.
-func (c *Change) Upgrade(format int) {
-	if format > c.head.format() {
-		c.head.Upgraded, c.head.Format = true, format
-	}
-}
+// Upgrade moves the catalog to Format. A replica that cannot read it stops, and asks to be upgraded.
+func (c *Change) Upgrade() { c.head.Upgraded = true }

@@ -14,13 +14,13 @@ const (
 	directPerShard = 50
 )
 
-// Reach returns the oldest time that a pane can depend on: one of a generation in use, or of a query that is run on the agents.
-func (s *State) Reach(now int64) int64 {
+// Reach returns the oldest time that a pane of any generation in use can depend on, or false if there is no such generation.
+func (s *State) Reach(now int64) (from int64, planned bool) {
 	forgotten := s.head.Catalog.Forgotten
 	if s.head.Fence != 0 {
 		forgotten = s.head.Expired
 	}
-	return max(now-int64(s.horizon()), forgotten+1)
+	return max(now-int64(s.horizon()), forgotten+1), s.Basis().Newest() != 0
 }
 
 // Strays returns those of some sources that no member can have written since a time.
@@ -100,17 +100,11 @@ func (c *Change) ClaimDirect(sources []plan.Source, marked plan.Position) {
 			}
 			src = &source{Shard: slices.Index(counts, slices.Min(counts))}
 		}
-		// A claim that is made anew sends readers back to since, even if they have passed the marker while the roster lacked the claim.
-		// It never moves forward: a reader that is paused while a source is taken in twice must still see the first marker.
-		since := marked - 1
-		if i, found := src.find(plan.DirectWriter); found {
-			if old := src.Claims[i]; old.Released != 0 || old.Since > since {
-				since, src.Claims = min(since, old.Since), slices.Delete(src.Claims, i, i+1)
-			}
-		}
+		// A claim that is made anew sends readers back to the marker, even if they have passed it while the roster lacked the claim.
+		src.Claims = slices.DeleteFunc(src.Claims, func(c claim) bool { return c.Member == plan.DirectWriter })
 		counts[src.Shard]++
 		c.putSource(name, src)
-		c.claim(plan.DirectWriter, name, since)
+		c.claim(plan.DirectWriter, name, marked-1)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -18,8 +17,6 @@ const (
 
 	// A region gets minShards, or two for each aggregator, so that a failed one's load can spread.
 	minShards = 4
-	// assumedAggregators stands in for their number in a region of which nothing is known but its agents.
-	assumedAggregators = 8
 	// shardMembers is how many members share a home shard before another is made.
 	shardMembers = 125
 )
@@ -29,7 +26,7 @@ func CheckEnrol(r controlapi.EnrolRequest) error {
 	if r.Agent == "" || strings.HasPrefix(r.Agent, "@") || r.URL == "" {
 		return wire.Errorf(wire.Invalid, "an agent needs an address, and an id that does not start with @")
 	}
-	if max(len(r.Agent), len(r.Region), len(r.URL), len(r.Member)/2, len(r.Spent)/2) > MaxNameBytes {
+	if max(len(r.Agent), len(r.Region), len(r.URL), len(r.Member)/2) > MaxNameBytes {
 		return wire.Errorf(wire.Invalid, "an agent's id, region and address may each have at most %d bytes", MaxNameBytes)
 	}
 	if r.Machine != nil && len(strings.Join(r.Machine.Hardware, ",")) > 8*MaxNameBytes {
@@ -46,10 +43,6 @@ func CheckEnrol(r controlapi.EnrolRequest) error {
 // Enrol makes the agent of a checked request a member, releases and then claims, and returns the member's name.
 func (c *Change) Enrol(r controlapi.EnrolRequest) string {
 	name := c.admit(r)
-	// Its markers are from the future, and would keep its lease until that has come.
-	if spent := c.members[r.Spent]; spent != nil && spent.Agent == r.Agent && spent.URL == r.URL && !spent.Machine.Differs(r.Machine) {
-		c.putLease(r.Spent, nil)
-	}
 	for _, s := range r.Release {
 		if held, ok := c.sources[s].held(name); ok && r.Position > held.Fence {
 			c.release(name, s)
@@ -79,7 +72,7 @@ func (s *State) Enrolled(name string, claimed []plan.Source) controlapi.EnrolRep
 func (s *State) Owns(r controlapi.OwnsRequest) bool {
 	return !slices.ContainsFunc(r.Epochs, func(e controlapi.Epoch) bool {
 		src := s.sources[e.Source]
-		return src == nil || src.Owner != r.Member && (!r.OrDeputy || src.Deputy != r.Member) || src.Epoch != e.Number
+		return src == nil || src.Owner != r.Member || src.Epoch != e.Number
 	})
 }
 
@@ -88,15 +81,6 @@ func (s *State) Owns(r controlapi.OwnsRequest) bool {
 // proves nothing, since disks are cloned, but an agent of the first release cannot take another name and keep running.
 func (s *State) nameFor(r controlapi.EnrolRequest) string {
 	samePlace := func(m *member) bool { return m.URL == r.URL && !m.Machine.Differs(r.Machine) }
-	if r.Spent != "" && r.Member == "" {
-		// An earlier name of this place may be spent too.
-		n, _ := strconv.Atoi(strings.TrimPrefix(r.Spent, r.Agent+"~")) // the first name has no number
-		for n = max(n, 1) + 1; ; n++ {
-			if name := fmt.Sprintf("%s~%d", r.Agent, n); s.members[name] == nil || samePlace(s.members[name]) {
-				return name
-			}
-		}
-	}
 	if m := s.members[r.Member]; m != nil && m.Agent == r.Agent && (r.Machine == nil || samePlace(m)) {
 		return r.Member
 	} else if m == nil && (r.Member == r.Agent || strings.HasPrefix(r.Member, r.Agent+"~")) {
@@ -140,13 +124,7 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 	return name
 }
 
-// Expect says how many aggregators each region will have, for the enrolments of this change.
-func (c *Change) Expect(aggregators map[string]int) { c.expected = aggregators }
-
 // homeIn picks the emptiest shard of a region, or makes one.
-//
-// A source never changes shard, so the shards must suit the aggregators that the region will have, and not those
-// that happened to start before this agent. More shards than that would only send the engines more to merge.
 func (c *Change) homeIn(region string) int {
 	catalog, homes := &c.head.Catalog, c.head.Homes
 	aggregators, shards, emptiest := 0, 0, -1
@@ -161,9 +139,6 @@ func (c *Change) homeIn(region string) int {
 				emptiest = id
 			}
 		}
-	}
-	if aggregators = max(aggregators, c.expected[region]); aggregators == 0 && len(c.expected) == 0 {
-		aggregators = assumedAggregators
 	}
 	if shards >= max(minShards, 2*aggregators) && homes[emptiest] < shardMembers {
 		return emptiest

@@ -2,10 +2,10 @@ package rules
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -133,22 +133,12 @@ func (s *State) Previous() uint64 {
 	return 0
 }
 
-// Serves reports whether g was made from these queries, whatever their names and order. g may be nil.
+// Serves reports whether g was made from exactly these queries, wherever their files lay. g may be nil.
 func (g *Installed) Serves(queries []plan.Query) bool {
-	return g != nil && planner.SameNeeds(g.Queries, queries)
-}
-
-// Keep replaces the record of the active or the staged generation with one that has the same plan and other queries.
-// Keeping the active one gives up the staged one, which a later install has overtaken.
-func (c *Change) Keep(basis Basis, g *Installed) error {
-	if basis != c.Basis() {
-		return ErrOvertaken
-	}
-	if g.Plan.Generation != basis.Staged {
-		c.setState(basis.Staged, plan.Aborted)
-	}
-	c.putGeneration(g.Plan.Generation, g)
-	return nil
+	return g != nil && slices.EqualFunc(g.Queries, queries, func(a, b plan.Query) bool {
+		a.Origin = b.Origin
+		return reflect.DeepEqual(a, b)
+	})
 }
 
 // InstalledBy returns the generation that a request with the given token installed, or nil.

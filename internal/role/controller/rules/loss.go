@@ -16,8 +16,6 @@ const (
 	lastGasp = 600 * second
 	// maxWarnings bounds the losses that are only warned of. The oldest go first.
 	maxWarnings = 32
-	// maxOwedBytes bounds the names in one loss. It holds those of 1% of a fleet.
-	maxOwedBytes = 16 << 10
 )
 
 // Ring is what the controller last saw of one ring of the raw store.
@@ -131,75 +129,19 @@ func (c *Change) RecordLoss(loss plan.Loss) {
 
 // Debtors returns the members that may have written what a loss took: all that held a claim around that time.
 // One without markers counts too, since they may be among what was lost. LapsedBy tells which were surely gone.
+// The minute is for positions, which may run ahead of the clock. If they run further ahead, so do the pulses, and so the loss's end.
 func (s *State) Debtors(loss plan.Loss) (members []string) {
 	for name := range s.members {
 		if name != plan.DirectWriter && slices.ContainsFunc(s.sourcesOfMember.sorted(name), func(source plan.Source) bool {
-			return slices.ContainsFunc(s.sources[source].Claims, func(c claim) bool { return c.Member == name && c.spans(loss) })
+			return slices.ContainsFunc(s.sources[source].Claims, func(c claim) bool {
+				return c.Member == name && int64(c.Added) <= max(loss.Noticed, loss.Arrived.To)+60*second &&
+					(c.Released == 0 || c.Released >= loss.Arrived.From-rawclient.LateSyncDelay.Milliseconds())
+			})
 		}) {
 			members = append(members, name)
 		}
 	}
 	return members
-}
-
-// spans reports whether a claim was held around the time of a loss.
-// The minute is for positions, which may run ahead of the clock. If they run further ahead, so do the pulses, and so the loss's end.
-func (c claim) spans(loss plan.Loss) bool {
-	return int64(c.Added) <= max(loss.Noticed, loss.Arrived.To)+60*second &&
-		(c.Released == 0 || c.Released >= loss.Arrived.From-rawclient.LateSyncDelay.Milliseconds())
-}
-
-// HasOtherWriter reports whether a member other than the given one has, or has had, a claim on a source.
-func (s *State) HasOtherWriter(source plan.Source, member string) bool {
-	return s.hasOtherClaim(source, member, func(claim) bool { return true })
-}
-
-// IsOwed reports whether a loss may have taken samples of a source from a member other than the given one, which still owes them.
-func (s *State) IsOwed(source plan.Source, loss plan.Loss, member string, owes func(member string) bool) bool {
-	return s.hasOtherClaim(source, member, func(c claim) bool { return s.members[c.Member] != nil && c.spans(loss) && owes(c.Member) })
-}
-
-func (s *State) hasOtherClaim(source plan.Source, member string, counts func(claim) bool) bool {
-	src := s.sources[source]
-	return src != nil && slices.ContainsFunc(src.Claims, func(c claim) bool { return c.Member != member && c.Member != plan.DirectWriter && counts(c) })
-}
-
-// Owed returns the sources of some members, sorted, or nil if they are too many to name in the catalog.
-func (s *State) Owed(members []string) (sources []plan.Source) {
-	size := 0
-	for _, member := range members {
-		for _, source := range s.sourcesOfMember.sorted(member) {
-			if sources, size = append(sources, source), size+len(source); size > maxOwedBytes {
-				return nil
-			}
-		}
-	}
-	slices.Sort(sources)
-	return slices.Compact(sources)
-}
-
-// Uses reports whether a member may have stored samples or markers in a ring.
-func (s *State) Uses(member string, ring int, ringOf func(origin string) int) bool {
-	return ringOf(member) == ring || slices.ContainsFunc(s.sourcesOfMember.sorted(member), func(source plan.Source) bool {
-		origin, known := rawclient.OriginOf(s.head.Catalog.SourceLabels, source)
-		return !known || ringOf(origin) == ring
-	})
-}
-
-// Narrow records that a loss has been mended but for some sources. nil stands for all.
-func (c *Change) Narrow(loss plan.Loss, owed []plan.Source) {
-	if i := slices.IndexFunc(c.head.Catalog.Losses, loss.Is); i >= 0 {
-		c.head.Catalog.Losses = slices.Clone(c.head.Catalog.Losses)
-		c.head.Catalog.Losses[i].Sources, c.head.Catalog.Losses[i].SourceLabels = owed, c.head.Catalog.SourceLabels
-	}
-}
-
-// Warn has answers warn of an open loss, for the sake of so many agents that it will not wait for. Reads are still refused.
-func (c *Change) Warn(loss plan.Loss, silent int) {
-	if i := slices.IndexFunc(c.head.Catalog.Losses, loss.Is); i >= 0 {
-		c.head.Catalog.Losses = slices.Clone(c.head.Catalog.Losses)
-		c.head.Catalog.Losses[i].Silent = silent
-	}
 }
 
 // Settle ends the wait for a loss, with so many agents yet to confirm it. What may still be missing stays, to be warned of.

@@ -16,10 +16,8 @@ import (
 
 // The keys and the encoding of records are described in docs/formats/catalog.md.
 const (
-	// Format is the newest that this version reads. Only the head has it, and only once Change.Upgrade has been called with it.
-	Format = 3
-	// placingFormat is the first with the catalog's Placements.
-	placingFormat = 3
+	// Format is the newest that this version reads. Only the head has it, and only once State.Upgraded.
+	Format = 2
 	// firstFormat is that of all other records.
 	firstFormat = 1
 
@@ -49,23 +47,14 @@ type head struct {
 	Aborted    uint64
 	// Replicas maps each controller replica's id to its address.
 	Replicas map[string]string
-	// Upgraded means that the head is stored in format 2 or later, and Format names any later one. That stops any
-	// replica that would drop the newer fields.
+	// Upgraded means that the head is stored in Format, which stops any replica that would drop its newer fields.
 	Upgraded bool `cbor:",omitempty"`
-	Format   int  `cbor:",omitempty"`
 	// Binding is what only the controller needs to know of the raw store.
 	Binding Binding
 	// Rings is what was last seen of each ring of the raw store.
 	Rings map[int]Ring `cbor:",omitempty"`
 	// Expired is the part of Catalog.Forgotten that is for good, and Fence the part that is lifted again.
 	Expired, Fence int64
-}
-
-func (h *head) format() int {
-	if h.Upgraded {
-		return max(h.Format, 2)
-	}
-	return firstFormat
 }
 
 // member is the record of an agent as a writer.
@@ -109,21 +98,16 @@ type claim struct {
 type Installed struct {
 	Plan *plan.Plan
 	Intent
-	// Engines are those that the planner could use, sorted. The catalog's Placement has any later ones.
+	// Engines are those that the planner could use, sorted.
 	Engines []string
 	// Readers has, for each summary, the indexes of the queries that read it.
 	Readers [][]int
-	// Predicted has what the planner expected of each summary. Earlier releases recorded none.
-	Predicted []Prediction `cbor:",omitempty"`
 	// Report and Text are the planner's report, as JSON and for a terminal.
 	Report []byte
 	Text   string
 	// Token is that of the request that installed it.
 	Token string
 }
-
-// Prediction is the bytes that one copy of a summary takes on the engines.
-type Prediction struct{ Memory, Disk int64 }
 
 // Intent is what a plan is made from, besides the state of the fleet.
 type Intent struct {
@@ -157,8 +141,8 @@ func encode[T any](record *T) ([]byte, error) {
 		return nil, err
 	}
 	format := byte(firstFormat)
-	if h, ok := any(record).(*head); ok {
-		format = byte(h.format())
+	if h, ok := any(record).(*head); ok && h.Upgraded {
+		format = Format
 	}
 	value := append([]byte{format}, snappy.Encode(nil, body)...)
 	return binary.BigEndian.AppendUint32(value, durable.Checksum(value)), nil

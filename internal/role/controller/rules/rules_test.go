@@ -191,10 +191,6 @@ func TestADeputyRefillsWheneverAnotherMayHaveWritten(t *testing.T) {
 	require.Equal(t, "/2", w.owner(s), "an older aggregator sees a shared source")
 	require.Len(t, w.Enrolled("old", nil).Held, 1)
 	require.Equal(t, "new", w.CopyOf(s).Name, "the deputy's copy is audited")
-	owns := controlapi.OwnsRequest{Member: "new", Epochs: []controlapi.Epoch{{Source: s, Number: 2}}}
-	require.False(t, w.Owns(owns))
-	owns.OrDeputy = true
-	require.True(t, w.Owns(owns))
 
 	silent(11, 0)
 	silent(11, DormantAfter)

@@ -143,7 +143,11 @@ func (s *State) Roster(shard int) *plan.Roster {
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(writers)) {
-		roster.Members = append(roster.Members, s.member(name))
+		m := plan.Member{Name: name, Agent: name} // plan.DirectWriter has no record
+		if record := s.members[name]; record != nil {
+			m = record.Member
+		}
+		roster.Members = append(roster.Members, m)
 	}
 	return roster
 }
@@ -163,9 +167,6 @@ func (s *State) enrolment(name plan.Source) plan.Enrolment {
 func (s *State) ShardSize(shard int) (members, sources int) {
 	return s.head.Homes[shard], len(s.sourcesOfShard[shard])
 }
-
-// Has reports whether a source has a record.
-func (s *State) Has(name plan.Source) bool { return s.sources[name] != nil }
 
 // Sources counts the sources in all rosters, less those that are retired.
 func (s *State) Sources() (count int) {

@@ -11,12 +11,7 @@ func (s *State) FleetUpgraded(reports Reports) bool {
 			return false
 		}
 	}
-	old, working := s.OldAgents()
-	return old <= working/4
-}
-
-// OldAgents counts the working agents, and those of them that are from before agents stated their machines.
-func (s *State) OldAgents() (old, working int) {
+	working, old := 0, 0
 	for name, m := range s.members {
 		if s.working(name, nil) {
 			// An upgraded agent states its machine when it starts, long before its aggregator calls it again.
@@ -25,5 +20,5 @@ func (s *State) OldAgents() (old, working int) {
 			}
 		}
 	}
-	return old, working
+	return old <= working/4
 }

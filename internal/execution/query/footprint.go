@@ -1,0 +1,194 @@
+package query
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+)
+
+// The Prometheus engine counts points, but not series or labels, and it gives each series that an operator makes room
+// for every step. So count_values over 360,000 samples takes 8 GiB, and counts as 360,000 points. This file works out what
+// an evaluation will allocate from the series that it has met. Each operator runs after its operands, so that is known in time.
+
+const (
+	pointBytes = 16
+	// histogramBytes is a guess. The limit on points bounds histograms by their real size.
+	histogramBytes = 1024
+	// seriesBytes is what an operator holds for a series, besides its labels and points.
+	seriesBytes = 256
+	// mostStepsAhead is how many points of a new series the engine makes room for, at most.
+	mostStepsAhead = 5000
+	// usualInterval is the milliseconds between a series' samples.
+	usualInterval = 15_000
+)
+
+// shape describes the series of an expression.
+type shape struct {
+	series float64
+	// labels is the mean bytes of a series' labels, and widest the most.
+	labels, widest     float64
+	histograms, scalar bool
+	// atMost is set if there may be far fewer series, as after an aggregation whose groups were not counted.
+	// A filter is taken to pass all.
+	atMost bool
+}
+
+func (s *shape) add(labelBytes int) {
+	s.series++
+	s.labels += (float64(labelBytes) - s.labels) / s.series
+	s.widest = max(s.widest, float64(labelBytes))
+}
+
+// footprint is an expression's result, the bytes of that, and the most that are in use while it is made.
+type footprint struct {
+	shape
+	held, peak float64
+}
+
+// estimate sizes a tree that is ready for the engine.
+type estimate struct {
+	// met has the series that each selector and each count_values has had so far, and the groups of aggregations over one selector.
+	met map[parser.Expr]*shape
+	// mostPoints is the limit that the engine enforces by itself.
+	mostPoints float64
+}
+
+// of returns the footprint of expr when it is evaluated at each step over span. Both are milliseconds.
+func (e *estimate) of(expr parser.Expr, span, step int64) footprint {
+	steps := float64(span/max(step, 1) + 1)
+	switch n := expr.(type) {
+	case *parser.ParenExpr:
+		return e.of(n.Expr, span, step)
+	case *parser.StepInvariantExpr:
+		once := e.of(n.Expr, 0, step)
+		return e.made(once.shape, steps, false, once)
+	case *parser.SubqueryExpr:
+		return e.of(n.Expr, span+n.Range.Milliseconds(), cmp.Or(n.Step, dialect.SubqueryStep).Milliseconds())
+	case *parser.VectorSelector:
+		return e.made(e.seen(n), steps, false)
+	case *parser.MatrixSelector:
+		return e.made(e.seen(n.VectorSelector), float64((span+n.Range.Milliseconds())/usualInterval+1), false)
+	case *parser.UnaryExpr:
+		in := e.of(n.Expr, span, step)
+		return e.made(in.shape, steps, false, in)
+	case *parser.AggregateExpr:
+		in := e.of(n.Expr, span, step)
+		if n.Op == parser.COUNT_VALUES {
+			return e.made(e.seen(n), steps, true, in)
+		}
+		return e.made(e.grouped(n, in.shape), steps, true, e.of(n.Param, span, step), in)
+	case *parser.BinaryExpr:
+		left, right := e.of(n.LHS, span, step), e.of(n.RHS, span, step)
+		return e.made(joined(n, left.shape, right.shape), steps, true, left, right)
+	case *parser.Call:
+		return e.call(n, span, step, steps)
+	case *parser.NumberLiteral:
+		return e.made(shape{series: 1, scalar: true}, steps, false)
+	}
+	return footprint{}
+}
+
+func (e *estimate) seen(expr parser.Expr) shape {
+	if s := e.met[expr]; s != nil {
+		return *s
+	}
+	return shape{}
+}
+
+// made returns the footprint of an operator, which holds all its operands while it makes so many points of each series.
+// One that works step by step makes room for them all, however few a series turns out to have.
+func (e *estimate) made(out shape, points float64, stepwise bool, operands ...footprint) footprint {
+	each := float64(pointBytes)
+	if out.histograms {
+		each = histogramBytes
+	}
+	f := footprint{shape: out, held: min(out.series*points*each, e.mostPoints*pointBytes)}
+	if stepwise && !out.atMost {
+		f.held = max(f.held, out.series*min(points, mostStepsAhead)*pointBytes)
+	}
+	f.held += out.series * (seriesBytes + out.labels)
+	var before float64
+	for _, operand := range operands {
+		f.peak, before = max(f.peak, before+operand.peak), before+operand.held
+	}
+	f.peak = max(f.peak, before+f.held)
+	return f
+}
+
+func (e *estimate) call(n *parser.Call, span, step int64, steps float64) footprint {
+	out, stepwise := shape{series: 1}, true
+	operands := make([]footprint, len(n.Args))
+	for i, arg := range n.Args {
+		operands[i] = e.of(arg, span, step)
+		if _, streams := arg.(*parser.MatrixSelector); streams && !strings.HasPrefix(n.Func.Name, dialect.PooledQuantile) {
+			operands[i].held, operands[i].peak = 0, 0 // The engine holds one window of one series.
+		}
+		if kind := arg.Type(); kind == parser.ValueTypeVector && i == 0 || kind == parser.ValueTypeMatrix || operands[i].series > out.series {
+			out, stepwise = operands[i].shape, kind != parser.ValueTypeMatrix
+		}
+	}
+	switch name := n.Func.Name; {
+	case name == "label_join" || name == "label_replace":
+		// These change labels in place.
+		text, copies := dialect.LabelGrowth(n)
+		out.labels, out.widest = float64(text)+float64(1+copies)*out.labels, float64(text)+float64(1+copies)*out.widest
+		return e.made(out, 0, false).beside(operands[0])
+	case name == "scalar" || strings.HasPrefix(name, "absent"):
+		out = shape{series: 1}
+	case strings.HasPrefix(name, "histogram_"):
+		out.histograms, out.atMost = false, true
+	}
+	out.scalar = n.Func.ReturnType == parser.ValueTypeScalar
+	return e.made(out, steps, stepwise, operands...)
+}
+
+// beside returns f for a result that keeps the memory of its operand.
+func (f footprint) beside(operand footprint) footprint {
+	f.held += operand.held
+	f.peak = max(operand.peak, f.held)
+	return f
+}
+
+func (e *estimate) grouped(n *parser.AggregateExpr, in shape) shape {
+	switch groups := e.met[n]; {
+	case !merges(n):
+		// A topk gives at least one series for each group. With a group for each series it is a filter that passes all.
+		in.atMost = in.atMost || groups == nil || groups.series < in.series/2
+	case !n.Without && len(n.Grouping) == 0:
+		return shape{series: 1, histograms: in.histograms}
+	case groups != nil:
+		in.series = groups.series
+	default:
+		in.atMost = true
+	}
+	return in
+}
+
+// merges reports whether an aggregation gives one series for each group.
+func merges(n *parser.AggregateExpr) bool {
+	return !slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO}, n.Op)
+}
+
+func joined(n *parser.BinaryExpr, left, right shape) shape {
+	out, other := left, right
+	m := n.VectorMatching
+	if left.scalar || m != nil && m.Card == parser.CardOneToMany {
+		out, other = right, left
+	}
+	switch {
+	case m == nil:
+	case n.Op == parser.LOR:
+		out.series, out.labels, out.widest = left.series+right.series, max(left.labels, right.labels), max(left.widest, right.widest)
+	case m.Card == parser.CardOneToOne:
+		out.series, out.atMost = min(left.series, right.series), left.atMost || right.atMost
+	case len(m.Include) > 0:
+		// One series can hand its labels to all those of the other side.
+		out.labels, out.widest = out.labels+other.widest, out.widest+other.widest
+	}
+	out.histograms = left.histograms || right.histograms
+	return out
+}
