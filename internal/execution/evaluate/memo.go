@@ -106,11 +106,12 @@ type slot struct {
 // MayRemember reports whether a stand-in may use a memo for a summary.
 func MayRemember(s *plan.Summary) bool { return s.Reach >= remoteWindow }
 
-// nameOf returns what a task's panes depend on, apart from times and samples.
+// nameOf returns what a task's panes depend on, apart from times and samples. That includes the grid: a memo has the
+// series that have ended only at its own grid times, and one summary is also asked for at the coarse steps alone.
 func nameOf(t *task, sources *sourceSet) string {
 	var name strings.Builder
 	for _, f := range t.feeds {
-		fmt.Fprint(&name, f.job.summary.Key.Summary, f.job.part, f.leaf, " ")
+		fmt.Fprint(&name, f.job.summary.Key.Summary, f.job.summary.Grid, f.job.part, f.leaf, " ")
 	}
 	return name.String() + sources.name()
 }
