@@ -181,4 +181,26 @@ type Claim struct {
 	Released int64 `json:"released,omitempty"`
 	// Dormant is the newest marker of a member that seems to have stopped, or 0. The claim is still good.
 	Dormant Position `json:"dormant,omitempty"`
+	// Resumed is the last time that the member took the claim up again after a release, if it ever did.
+	Resumed Resumption `json:"resumed,omitzero"`
+}
+
+// Resumption is to a claim that is taken up again what Since and Added are to a new one.
+type Resumption struct {
+	Since Position `json:"since"`
+	Added Position `json:"added"`
+	// Before is the Added of the resumption before it, or 0.
+	Before Position `json:"before,omitempty"`
+}
+
+// UnseenAfter returns the member's position after which it may have written the source unknown to a reader of some
+// earlier roster. It reports false if that roster had the claim as it is.
+func (c Claim) UnseenAfter(roster Position) (Position, bool) {
+	switch {
+	case max(c.Added, c.Resumed.Before) > roster:
+		return c.Since, true
+	case c.Resumed.Added > roster:
+		return c.Resumed.Since, true
+	}
+	return 0, false
 }

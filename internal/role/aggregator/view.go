@@ -192,15 +192,17 @@ func (v view) reached(floor pull.Cursor) bool {
 }
 
 // rewind returns, for each member of a roster, the position after which panes built at cursor may lack
-// its writes. A claim that the cursor's roster lacked moves the member back to where it made the claim:
+// its writes. A claim that the cursor's roster lacked, or had as released, moves the member back to where it made the claim:
 // its later markers may have been seen, but panes were then built without the source.
 func rewind(roster *plan.Roster, cursor pull.Cursor) map[string]plan.Position {
 	after := make(map[string]plan.Position, len(roster.Members))
 	for _, e := range roster.Sources {
 		for _, claim := range e.Claims {
 			position, known := cursor.Positions[claim.Member]
-			if !known || claim.Added > cursor.Roster && claim.Since < position {
+			if since, unseen := claim.UnseenAfter(cursor.Roster); !known {
 				position = claim.Since
+			} else if unseen {
+				position = min(position, since)
 			}
 			if least, seen := after[claim.Member]; !seen || position < least {
 				after[claim.Member] = position

@@ -49,7 +49,7 @@ var bugs = []bug{
 		"internal/role/aggregator/standin.go", "if after != pull.Now {", "if false {",
 	}}},
 	{"a new claim does not rewind the cursor", []edit{{
-		"internal/role/aggregator/view.go", "!known || claim.Added > cursor.Roster && claim.Since < position", "!known",
+		"internal/role/aggregator/view.go", "} else if unseen {", "} else if unseen && false {",
 	}}},
 	{"an engine trusts its rosters while the controller is out of reach", []edit{{
 		"internal/protocol/catalog/follower.go", "case len(later) > 0:", "case len(later) < 0:",

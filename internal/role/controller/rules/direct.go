@@ -100,11 +100,17 @@ func (c *Change) ClaimDirect(sources []plan.Source, marked plan.Position) {
 			}
 			src = &source{Shard: slices.Index(counts, slices.Min(counts))}
 		}
-		// A claim that is made anew sends readers back to the marker, even if they have passed it while the roster lacked the claim.
-		src.Claims = slices.DeleteFunc(src.Claims, func(c claim) bool { return c.Member == plan.DirectWriter })
+		// A claim that is made anew sends readers back to since, even if they have passed the marker while the roster lacked the claim.
+		// It never moves forward: a reader that is paused while a source is taken in twice must still see the first marker.
+		since := marked - 1
+		if i, found := src.find(plan.DirectWriter); found {
+			if old := src.Claims[i]; old.Released != 0 || old.Since > since {
+				since, src.Claims = min(since, old.Since), slices.Delete(src.Claims, i, i+1)
+			}
+		}
 		counts[src.Shard]++
 		c.putSource(name, src)
-		c.claim(plan.DirectWriter, name, marked-1)
+		c.claim(plan.DirectWriter, name, since)
 	}
 }
 

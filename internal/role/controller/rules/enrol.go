@@ -165,8 +165,11 @@ func (c *Change) claim(name string, s plan.Source, at plan.Position) {
 		c.touch(src.Shard)
 	}
 	if found {
-		// A release that was sent at this position may still be on its way.
 		held := &src.Claims[i]
+		if held.Released != 0 {
+			held.Resumed = plan.Resumption{Since: at, Added: c.position, Before: held.Resumed.Added}
+		}
+		// A release that was sent at this position may still be on its way.
 		held.Released, held.ReleasedAt, held.Fence = 0, 0, max(held.Fence, at)
 		held.wake()
 	} else {

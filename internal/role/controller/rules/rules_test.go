@@ -74,6 +74,7 @@ func TestOwnership(t *testing.T) {
 	require.Equal(t, "a/1", w.owner(s))
 	w.claim("a", 30, s)
 	require.Equal(t, "a/1", w.owner(s), "nobody else could have written")
+	first.Resumed = plan.Resumption{Since: 30, Added: w.Catalog().Position}
 	require.Equal(t, first, w.enrolment(s).Claims[0])
 	w.claim("b", 5, s)
 	require.Equal(t, "/1", w.owner(s))
