@@ -146,7 +146,7 @@ func (c *call) addTask(f *feed) {
 		t.span.From = first - s.Reach
 	case p != nil:
 		for _, o := range c.tasks {
-			if o.pipeline != nil && o.span == t.span && o.pipeline.text == p.text && o.pipeline.strict == p.strict && (!p.strict || o.pipeline.whole == p.whole) && slices.Equal(o.times, times) {
+			if o.pipeline != nil && o.span == t.span && o.pipeline.text == p.text && o.pipeline.strict == p.strict && (!p.strict || o.pipeline.leeway == p.leeway) && slices.Equal(o.times, times) {
 				o.feeds = append(o.feeds, f)
 				return
 			}

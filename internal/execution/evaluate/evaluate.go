@@ -52,7 +52,7 @@ type Evaluator struct {
 func Prepare(p *plan.Plan) (*Evaluator, error) {
 	// The caller's context is the only timeout: any other would pass for an error of PromQL.
 	e := &Evaluator{plan: p, engine: sync.OnceValue(func() *promql.Engine {
-		return dialect.NewEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour})
+		return dialect.NewEngineOver(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour}, sumsOfLeaf)
 	})}
 	e.SetGrowing(1)
 	e.memos.slots, e.rounds.byName = map[string]*slot{}, map[string]*round{}

@@ -3,21 +3,23 @@ package evaluate
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
-	"strconv"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// leafLabel is the label by which a selector in input.rest names a leaf.
-const leafLabel = "__terrace_leaf__"
+// leafLabel is the label by which a selector in input.rest names a leaf, and leafName is the form of its value.
+const leafLabel, leafName = "__terrace_leaf__", "%d with sums %d"
 
 // input is a summary's Input, cut into leaves that stream and the rest, which the Prometheus engine evaluates.
 type input struct {
@@ -63,15 +65,27 @@ func compile(s *plan.Summary) (*input, error) {
 		}
 		return &input{leaves: []leaf{{selector: new(newSelector(v, 0))}}}, nil
 	}
-	c := cutter{strict: isStrict(expr)}
+	// An engine may compare or rank the values of single series, and takes them to have Prometheus's digits.
+	c := cutter{strict: isStrict(expr) || summary.KeepsSeries(s.Kind)}
 	in := &input{}
 	if rest := c.cut(expr, nil); !isLeaf(rest) {
 		in.rest, in.showsBuckets = rest.String(), native.ShowsBuckets(rest)
 	} else {
-		c.leaves[0].pipeline.whole = true
+		c.leaves[0].pipeline.leeway = leewayOf(s.Kind)
 	}
 	in.leaves = c.leaves
 	return in, nil
+}
+
+// leewayOf returns the share by which a value may differ from Prometheus's when it enters a summary.
+func leewayOf(kind plan.Kind) float64 {
+	switch {
+	case kind == plan.Series:
+		return 0
+	case summary.KeepsSeries(kind):
+		return 2 * rounding // A ranking goes by 12 digits, which a sum keeps unless its terms cancel.
+	}
+	return math.Inf(1)
 }
 
 // checkExpr refuses what would make a pane depend on more than the recent past of its time.
@@ -125,7 +139,7 @@ type cutter struct {
 func (c *cutter) cut(expr parser.Expr, within []*parser.SubqueryExpr) parser.Expr {
 	if p := asPipeline(expr); p != nil {
 		p.text, p.strict = expr.String(), c.strict
-		return &parser.VectorSelector{LabelMatchers: c.add(leaf{&p.selector, p, within})}
+		return &parser.VectorSelector{LabelMatchers: c.add(leaf{&p.selector, p, within}, dialect.SumsIn(expr))}
 	}
 	switch e := expr.(type) {
 	case *parser.ParenExpr:
@@ -156,12 +170,24 @@ func (c *cutter) cut(expr parser.Expr, within []*parser.SubqueryExpr) parser.Exp
 
 // keepSamples makes v a leaf whose samples the engine sees as they are.
 func (c *cutter) keepSamples(v *parser.VectorSelector, window int64, within []*parser.SubqueryExpr) {
-	v.Name, v.LabelMatchers = "", c.add(leaf{selector: new(newSelector(v, window)), within: within})
+	v.Name, v.LabelMatchers = "", c.add(leaf{selector: new(newSelector(v, window)), within: within}, dialect.NoSums)
 }
 
-func (c *cutter) add(l leaf) []*labels.Matcher {
+func (c *cutter) add(l leaf, sums dialect.Sums) []*labels.Matcher {
 	c.leaves = append(c.leaves, l)
-	return []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, leafLabel, strconv.Itoa(len(c.leaves)-1))}
+	return []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, leafLabel, fmt.Sprintf(leafName, len(c.leaves)-1, sums))}
+}
+
+// leafOf returns the index of the leaf that a selector of input.rest names, and the sums in that leaf.
+func leafOf(matchers []*labels.Matcher) (index int, sums dialect.Sums, err error) {
+	_, err = fmt.Sscanf(matchers[0].Value, leafName, &index, &sums)
+	return index, sums, err
+}
+
+// sumsOfLeaf lets the rule for ties see through a leaf, so that the rest is settled as it is within the whole query.
+func sumsOfLeaf(selector *parser.VectorSelector) dialect.Sums {
+	_, sums, _ := leafOf(selector.LabelMatchers) // Selecting it reports the error.
+	return sums
 }
 
 func isLeaf(expr parser.Expr) bool {

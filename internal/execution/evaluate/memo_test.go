@@ -74,7 +74,10 @@ func TestLongWindowsEqualThePrometheusEngineWhileSamplesArrive(t *testing.T) {
 		"first_over_time", "last_over_time", "min_over_time", "max_over_time", "sum_over_time", "avg_over_time"} {
 		for _, window := range []string{"[3h]", "[70m] offset 90s"} {
 			input := f + `(x{kind!="6"}` + window + ")"
-			queries = append(queries, query{plan.Summary{Kind: plan.Series, Input: input}, input, f == "sum_over_time" || f == "avg_over_time"})
+			queries = append(queries, query{plan.Summary{Kind: plan.Series, Input: input}, input, false})
+			if f == "sum_over_time" || f == "avg_over_time" {
+				queries = append(queries, query{*eachSummed(input), input, true})
+			}
 		}
 	}
 	const counters = `rate(x{kind=~"[01]"}[2h])`

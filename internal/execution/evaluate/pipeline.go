@@ -58,14 +58,14 @@ type pipeline struct {
 	named int
 	// strict is set if a result that differs from Prometheus's in its last bit could change an answer by more.
 	strict bool
-	// whole is set if the pipeline is all of its input, so that only its own steps can make that change.
-	whole bool
+	// leeway is the share by which the value after its steps may differ from Prometheus's. It is 0 if more is computed from it.
+	leeway float64
 }
 
 // mayTip reports whether the answer could change by more than rounding if the call's result were within slack of v.
 // A disk forecast far above zero passes "< 0" in any order of summing, and only one close to it needs Prometheus's.
 func (p *pipeline) mayTip(v, slack float64) bool {
-	if !p.strict || !p.whole {
+	if !p.strict || p.leeway == 0 {
 		return p.strict
 	}
 	for _, s := range p.steps {
@@ -82,7 +82,7 @@ func (p *pipeline) mayTip(v, slack float64) bool {
 			return true
 		}
 	}
-	return false
+	return slack > p.leeway*math.Abs(v)
 }
 
 // asPipeline returns expr as a pipeline, or nil if it is none.

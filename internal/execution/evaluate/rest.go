@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -120,7 +119,7 @@ func (l leaves) Querier(int64, int64) (storage.Querier, error) {
 }
 
 func (q leafQuerier) Select(_ context.Context, _ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	leaf, err := strconv.Atoi(matchers[0].Value)
+	leaf, _, err := leafOf(matchers)
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -77,6 +78,19 @@ var slidingQueries = []slidingQuery{
 	{"deriv(%s) * 2 >= bool 2", 0}, {"predict_linear(%s, 3600) < 0.1", 1000},
 }
 
+// eachSummed returns a summary with a group for each series. One of single series would not take a kernel's rounding.
+func eachSummed(input string) *plan.Summary {
+	return &plan.Summary{Kind: plan.Sum, Grouping: plan.Grouping{Without: true}, Input: input}
+}
+
+func (q slidingQuery) summary(window string) *plan.Summary {
+	input := fmt.Sprintf(q.format, window)
+	if q.slack > 0 || strings.Contains(q.format, "bool") || strings.Contains(q.format, "==") {
+		return eachSummed(input)
+	}
+	return &plan.Summary{Kind: plan.Series, Input: input}
+}
+
 // check compares panes with the Prometheus engine's answers.
 func (q slidingQuery) check(t *testing.T, all []rawclient.Series, input string, want answers, got *table.Table, reach int64) {
 	t.Helper()
@@ -109,7 +123,7 @@ func TestSlidingWindowsEqualThePrometheusEngine(t *testing.T) {
 			for _, q := range slidingQueries {
 				window := []string{`x[2h]`, `x{kind!="6"}[70m] offset 90s`, `x{kind="awkward"}[2h]`, `x{kind!="6"}[20m]`,
 					`x[2h:1m]`, `rate(x{kind!="6"}[5m])[70m:30s] offset 90s`, `(last_over_time(x[3m] offset 1m) > 0.2)[90m:100s]`, `max_over_time(x[10m:1m])[100m:1m]`}[r.IntN(8)]
-				s := &plan.Summary{Kind: plan.Series, Input: fmt.Sprintf(q.format, window)}
+				s := q.summary(window)
 				now := int64(start + 4*hour)
 				e, store := prepare(t, s), openStore(t, part(all, 0, now)...)
 				require.NoError(t, store.Sync(nil))
@@ -184,7 +198,7 @@ func TestATrendOfAShortBurstLongAgoEqualsThePrometheusEngine(t *testing.T) {
 	for i := range int64(50) {
 		series.Samples = append(series.Samples, rawclient.Sample{T: start + 37*i, F: r.Float64()})
 	}
-	s, store := &plan.Summary{Kind: plan.Series, Input: "predict_linear(x[24h], 60)"}, openStore(t, series)
+	s, store := eachSummed("predict_linear(x[24h], 60)"), openStore(t, series)
 	got := read(t, s, prepare(t, s).Panes(t.Context(), store, hostA, []pull.Want{want(s, 20*hour, 20*hour+minute)})[0])
 	compare(t, s.Input, askPrometheus(t, store, s.Input, got.Times), got, false)
 }
@@ -209,7 +223,7 @@ func TestALivePaneDoesNotReadItsLongWindowAgain(t *testing.T) {
 		if q.format == "mad_over_time(%s)" || q.format == "deriv(%s) * 2 >= bool 2" || q.format == "x > 2 * stddev_over_time(%s)" { // these need every sample
 			continue
 		}
-		s := &plan.Summary{Kind: plan.Series, Input: fmt.Sprintf(q.format, "x[24h]")}
+		s := q.summary("x[24h]")
 		var longest int64
 		e, followed := prepare(t, s), evaluate.Followed{Edition: new(samples.Editions).Current(), Queryable: spy{store, func(hints *storage.SelectHints) error {
 			longest = max(longest, hints.End-hints.Start)

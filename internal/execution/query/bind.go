@@ -101,14 +101,14 @@ func (g *generation) bind(text string, s steps, now int64) (*prepared, error) {
 		return nil, err
 	}
 	// An instant query needs no pinning: it is never split, and its start and end move with it.
-	pinned := s.step > 0 && dialect.Contains(expr, dialect.UsesRange)
+	written, pinned := expr, s.step > 0 && dialect.Contains(expr, dialect.UsesRange)
 	if pinned {
 		if expr, err = pin(expr, s); err != nil {
 			return nil, err
 		}
 	}
 	b := &prepared{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
-	asked := fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute}
+	asked := fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute, Written: written}
 	b.Binding = g.bindSettled(expr, asked)
 	if asked.RawRecorded = s.step == 0 && len(b.Leaves) > 0 && g.index.ReadsRecorded(expr); asked.RawRecorded {
 		b.current = &prepared{whole: expr, Binding: g.bindSettled(expr, asked), planned: !b.Raw, recorded: true}

@@ -66,12 +66,19 @@ func Parse(query string) (parser.Expr, error) {
 // NewEngine returns a Prometheus engine that evaluates the dialect. It sets the parser and enables the
 // @ modifier and negative offsets. A zero lookback, subquery step, sample limit or timeout in opts
 // becomes that of a Prometheus server.
-func NewEngine(opts promql.EngineOpts) *promql.Engine { return newEngine(opts, true) }
+func NewEngine(opts promql.EngineOpts) *promql.Engine { return NewEngineOver(opts, nil) }
+
+// NewEngineOver is NewEngine for queries whose selectors stand for expressions. See SettleTies.
+func NewEngineOver(opts promql.EngineOpts, standIn func(*parser.VectorSelector) Sums) *promql.Engine {
+	return newEngine(opts, func(expr parser.Expr) { SettleTies(expr, standIn) })
+}
 
 // NewPlainEngine is NewEngine without the rule for ties, for tests that hold Terrace to Prometheus's own answers.
-func NewPlainEngine(opts promql.EngineOpts) *promql.Engine { return newEngine(opts, false) }
+func NewPlainEngine(opts promql.EngineOpts) *promql.Engine {
+	return newEngine(opts, func(parser.Expr) {})
+}
 
-func newEngine(opts promql.EngineOpts, settles bool) *promql.Engine {
+func newEngine(opts promql.EngineOpts, settle func(parser.Expr)) *promql.Engine {
 	opts.EnableAtModifier, opts.EnableNegativeOffset = true, true
 	if opts.LookbackDelta == 0 {
 		opts.LookbackDelta = Lookback
@@ -85,7 +92,7 @@ func newEngine(opts promql.EngineOpts, settles bool) *promql.Engine {
 	if opts.Timeout == 0 {
 		opts.Timeout = defaultTimeout
 	}
-	opts.Parser = loweringParser{shared, opts.MaxSamples, settles}
+	opts.Parser = loweringParser{shared, opts.MaxSamples, settle}
 	return promql.NewEngine(opts)
 }
 
@@ -93,7 +100,7 @@ func newEngine(opts promql.EngineOpts, settles bool) *promql.Engine {
 type loweringParser struct {
 	parser.Parser
 	maxSamples int
-	settles    bool
+	settle     func(parser.Expr)
 }
 
 func (p loweringParser) ParseExpr(query string) (parser.Expr, error) {
@@ -101,9 +108,7 @@ func (p loweringParser) ParseExpr(query string) (parser.Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p.settles {
-		SettleTies(expr, nil)
-	}
+	p.settle(expr)
 	Lower(expr, p.maxSamples)
 	return expr, nil
 }

@@ -18,9 +18,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
-// DefaultTarget is the relative error allowed to a query that names no target.
-const DefaultTarget = 0.01
-
 // FreshStep is the coarsest grid step that leaves an instant query well within the default lag.
 const FreshStep = 30_000
 
@@ -30,6 +27,8 @@ type Steps struct {
 	Start, End, Step int64
 	// Now tells which summaries keep enough history. Zero means End.
 	Now int64
+	// Written is the query as it was asked, if these times have since been written into it.
+	Written parser.Expr
 	// RawAt leaves to raw each operand whose @ names a time.
 	RawAt bool
 	// RawRecorded leaves to raw each operand that reads a recorded metric.
@@ -85,9 +84,8 @@ func leafSelector(i int, at posrange.PositionRange) parser.Expr {
 type Index struct {
 	sources plan.SourceLabels
 	// shapes has the summaries of each input shape, cheapest to read first.
-	shapes map[string][]entry
-	// targets has the error target of each planned expression. It is empty if all have the default.
-	targets map[string]float64
+	shapes  map[string][]entry
+	targets targets
 	// recorded are the metrics that the plan's recording rules write.
 	recorded []string
 }
@@ -123,9 +121,7 @@ func NewIndex(p *plan.Plan) *Index {
 	for _, entries := range x.shapes {
 		slices.SortStableFunc(entries, cheaper)
 	}
-	if slices.ContainsFunc(p.Queries, func(q plan.Query) bool { return Target(q) != DefaultTarget }) {
-		x.targets = targets(p.Queries)
-	}
+	x.targets = targetsOf(p.Queries)
 	return x
 }
 
@@ -144,14 +140,6 @@ func cheaper(a, b entry) int {
 	)
 }
 
-// Target returns a query's relative error target.
-func Target(q plan.Query) float64 {
-	if q.Error == nil {
-		return DefaultTarget
-	}
-	return *q.Error
-}
-
 // Forms returns the expressions that a query stands for.
 func Forms(q plan.Query) []plan.Form {
 	if len(q.Forms) == 0 {
@@ -160,32 +148,13 @@ func Forms(q plan.Query) []plan.Form {
 	return q.Forms
 }
 
-func targets(queries []plan.Query) map[string]float64 {
-	tightest := map[string]float64{}
-	for _, q := range queries {
-		for _, form := range Forms(q) {
-			if expr, err := dialect.Parse(form.Expr); err == nil {
-				text := expr.String()
-				if old, ok := tightest[text]; !ok || Target(q) < old {
-					tightest[text] = Target(q)
-				}
-			}
-		}
-	}
-	return tightest
-}
-
 // Bind replaces each fragment of expr that the plan has a summary for. It does not change expr.
 func (x *Index) Bind(expr parser.Expr, steps Steps) Binding {
-	b := binder{index: x, steps: steps, target: -1}
+	b := binder{index: x, steps: steps}
 	if err := screen(expr); err != nil {
 		return Binding{Expr: expr, Raw: true, Reason: err.Error(), Target: DefaultTarget}
 	}
-	if x.targets != nil {
-		if target, planned := x.targets[expr.String()]; planned {
-			b.target = target
-		}
-	}
+	b.target = x.targets.of(cmp.Or(steps.Written, expr))
 	bound, reason := b.bind(expr)
 	out := Binding{Expr: bound, Leaves: b.leaves, Raw: reason != nil, Target: b.finalTarget()}
 	switch {
