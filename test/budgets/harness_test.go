@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/prometheus/procfs"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -50,19 +49,20 @@ type watched struct {
 	mu sync.Mutex
 	// private and metered have each role's peak: of anonymous resident memory, and of what its nodes report.
 	private, metered, budget map[string]uint64
-	// ceiling is what each role states of itself. The kernel holds it to that.
+	// ceiling is what each role states of itself.
 	ceiling map[string]uint64
+	// peaks has one for each of Processes.
+	peaks []peak
 }
 
-// start returns a cluster whose nodes the kernel holds to their ceilings. Unless the config sets those, they must also keep to their overheads.
+// start returns a cluster whose nodes must never pass their ceilings. Unless the config sets those, they must also keep to their overheads.
 func start(t *testing.T, config rig.Config) *watched {
 	t.Helper()
-	cluster.ShrinkThreadStacks(t)
 	c := &watched{Cluster: cluster.Start(t, config), t: t, private: map[string]uint64{}, metered: map[string]uint64{}, budget: map[string]uint64{}}
 	c.ceiling = map[string]uint64{}
 	for _, p := range c.Processes {
 		c.ceiling[p.Role] = ceilingOf(t, p)
-		capAt(t, p.PID, c.ceiling[p.Role])
+		c.peaks = append(c.peaks, peak{pid: p.PID})
 	}
 	ownCeilings := slices.ContainsFunc(config.Args, func(arg string) bool { return strings.HasPrefix(arg, "--max-memory") })
 	ctx, stop := context.WithCancel(context.Background())
@@ -79,6 +79,7 @@ func start(t *testing.T, config rig.Config) *watched {
 	t.Cleanup(func() {
 		stop()
 		watchers.Wait()
+		c.sampleKernel(context.Background())
 		c.sampleMeters(context.Background())
 		now, err := rig.ReadEndpoints(c.Config.EndpointsFile())
 		require.NoError(t, err)
@@ -109,16 +110,11 @@ func ceilingOf(t *testing.T, p rig.Process) uint64 {
 }
 
 func (c *watched) sampleKernel(context.Context) {
-	for _, p := range c.Processes {
-		process, err := procfs.NewProc(p.PID)
-		if err != nil {
-			continue // A node that died fails the test at its end.
-		}
-		if status, err := process.NewStatus(); err == nil {
-			c.mu.Lock()
-			c.private[p.Role] = max(c.private[p.Role], status.RssAnon)
-			c.mu.Unlock()
-		}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, p := range c.Processes {
+		_ = c.peaks[i].read() // A node that died fails the test at its end.
+		c.private[p.Role] = max(c.private[p.Role], c.peaks[i].bytes)
 	}
 }
 

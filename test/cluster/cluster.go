@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -131,11 +132,19 @@ func showLogs(t testing.TB, config rig.Config) {
 	}
 }
 
+// crash matches the first line of a Go program's crash, which has the reason. Megabytes of stacks may follow it.
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |runtime: |runtime/cgo: |SIG[A-Z]+: )`)
+
 func showLog(t testing.TB, path string) {
-	const tail = 2000
-	if text, err := os.ReadFile(path); err == nil && len(text) > 0 {
-		t.Logf("end of %s:\n%s", filepath.Base(path), text[max(0, len(text)-tail):])
+	const shown = 2000
+	text, err := os.ReadFile(path)
+	if err != nil || len(text) == 0 {
+		return
 	}
+	if at := crash.FindIndex(text); at != nil {
+		t.Logf("first crash in %s:\n%s", filepath.Base(path), text[at[0]:min(len(text), at[0]+2*shown)])
+	}
+	t.Logf("end of %s:\n%s", filepath.Base(path), text[max(0, len(text)-shown):])
 }
 
 func (c *Cluster) up(config rig.Config) {

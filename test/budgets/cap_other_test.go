@@ -1,7 +1,0 @@
-//go:build !linux
-
-package budgets
-
-import "testing"
-
-func capAt(*testing.T, int, uint64) {}
