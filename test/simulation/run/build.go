@@ -16,17 +16,30 @@ type edit struct{ file, old, new string }
 // steadyRuntime removes the choices that Go's runtime makes by chance or by the real clock. Ties in a select are
 // broken by a hash of the simulated time instead, so they still vary, but the same way in every run.
 var steadyRuntime = []edit{
-	{"select.go", "j := cheaprandn(uint32(norder + 1))", `j := cheaprandn(uint32(norder + 1))
+	{"runtime/select.go", "j := cheaprandn(uint32(norder + 1))", `j := cheaprandn(uint32(norder + 1))
 		if gp.bubble != nil {
 			j = uint32(uint64(gp.bubble.now+int64(norder))*0x9e3779b97f4a7c15>>40) % uint32(norder+1)
 		}`},
-	// Timers that are due together fire in the order they were set. The heap's own order would follow
-	// that in which contexts stop theirs, and so addresses.
-	{"time.go", "t.rand = cheaprand()", "timersSet++; t.rand = timersSet"},
-	{"time.go", "\nconst verifyTimers = false", "\nvar timersSet uint32\n\nconst verifyTimers = false"},
-	{"proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
-	{"proc.go", "pp.schedtick%61 == 0 && !sched.runq.empty()", "false"},
-	{"rand.go", "func maps_rand() uint64 {\n\treturn rand()", "func maps_rand() uint64 {\n\treturn 0"},
+	// Timers that are due together fire in the order they were set.
+	{"runtime/time.go", "t.rand = cheaprand()", "timersSet++; t.rand = timersSet"},
+	{"runtime/time.go", "\nconst verifyTimers = false", "\nvar timersSet uint32\n\nconst verifyTimers = false"},
+	{"runtime/proc.go", "const forcePreemptNS = 10 * 1000 * 1000", "const forcePreemptNS = 1 << 60"},
+	{"runtime/proc.go", "pp.schedtick%61 == 0 && !sched.runq.empty()", "false"},
+	{"runtime/rand.go", "func maps_rand() uint64 {\n\treturn rand()", "func maps_rand() uint64 {\n\treturn 0"},
+	// A mutex changes its order of waiters once one has waited a millisecond of real time.
+	{"internal/sync/mutex.go", "starvationThresholdNs = 1e6", "starvationThresholdNs = 1 << 60"},
+	// A context cancels its children in the order they were made, and not in that of their addresses.
+	{"context/context.go", "children map[canceler]struct{}", "made int\nchildren map[canceler]int"},
+	{"context/context.go", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context/context.go", "p.children[child] = struct{}{}", "p.made++; p.children[child] = p.made"},
+	{"context/context.go", "for child := range c.children {", `order := make([]canceler, 0, len(c.children))
+		for child := range c.children {
+			order = append(order, child)
+			for i := len(order) - 1; i > 0 && c.children[order[i-1]] > c.children[child]; i-- {
+				order[i-1], order[i] = child, order[i-1]
+			}
+		}
+		for _, child := range order {`},
 }
 
 // build compiles the simulation with the steady runtime and some edits of the project.
@@ -36,7 +49,7 @@ func build(dir, binary string, edits []edit) error {
 		return err
 	}
 	for _, e := range steadyRuntime {
-		e.file = filepath.Join(strings.TrimSpace(string(root)), "src", "runtime", e.file)
+		e.file = filepath.Join(strings.TrimSpace(string(root)), "src", e.file)
 		edits = append(edits, e)
 	}
 	replaced := map[string]string{}

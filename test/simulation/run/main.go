@@ -14,7 +14,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -31,6 +33,7 @@ type options struct {
 	Verbose bool   `help:"Print each seed's story."`
 	Replay  bool   `help:"Run each seed twice, and check that every call is the same."`
 	Plant   bool   `help:"Plant each bug in turn, and check that some seed finds it."`
+	Only    string `help:"With --plant, only the bugs whose name matches this regular expression."`
 	Binary  string `help:"Keep the simulation's binary at this path, or use the one that is there." type:"path"`
 }
 
@@ -116,6 +119,12 @@ func (o options) plantRare(dir string) error {
 }
 
 func (o options) plant(dir string) error {
+	only, err := regexp.Compile(o.Only)
+	if err != nil {
+		return err
+	}
+	unwanted := func(b bug) bool { return !only.MatchString(b.name) }
+	bugs, rareBugs = slices.DeleteFunc(bugs, unwanted), slices.DeleteFunc(rareBugs, unwanted)
 	missed := o.plantRare(dir)
 	binary := filepath.Join(dir, "planted")
 	for _, bug := range bugs {
@@ -142,7 +151,8 @@ func (o options) plant(dir string) error {
 // steadily runs the simulation's binary so that nothing is left to chance, and returns its output.
 func steadily(ctx context.Context, binary string, args ...string) (string, error) {
 	cmd := exec.CommandContext(ctx, binary, append(args, "-steady", "-test.timeout=5m")...)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GODEBUG=asyncpreemptoff=1")
+	// A seed makes up to 1 GiB of garbage, and one with a planted bug far more, on every core at once. Past the limit it may not replay exactly.
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=off", "GOMEMLIMIT=2GiB", "GODEBUG=asyncpreemptoff=1")
 	output, err := cmd.CombinedOutput()
 	return string(output), err
 }
