@@ -1,9 +1,12 @@
 # Cortex v1.21 as Terrace's raw store: one of three replicas on one machine. Start each with
 #
-#   cortex -config.file=cortex.yaml -config.expand-env
+#   terrace cortex cortex -config.file=cortex.yaml -config.expand-env
 #
-# and these variables. On separate machines use an object store, and set GOGC=200 and GOMEMLIMIT to three quarters
-# of the memory. For more load, run more such rings of three, each with its own PEERS and its own bucket.
+# and these variables. terrace cortex checks the set-up, mends what a power cut left in the logs, and then becomes Cortex.
+# Started without it, Cortex can show samples in the wrong series after a power cut.
+#
+# On separate machines give blocks_storage an object store, and set GOGC=200 and GOMEMLIMIT to three quarters of the memory.
+# For more load, run more such rings of three, each with its own PEERS and its own bucket.
 #
 #   NAME                               differs for each replica
 #   HTTP_PORT, GRPC_PORT, GOSSIP_PORT  differ for each replica

@@ -1,0 +1,113 @@
+// Package cortex readies a replica of Cortex for its start. It refuses the set-ups in which Cortex would hide samples
+// or take them from anyone, and mends what a loss of power has left in its logs.
+package cortex
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+)
+
+// Prepare returns once Cortex may be started with args. It reports to out what it does and waits for.
+func Prepare(ctx context.Context, args []string, out io.Writer) error {
+	s, err := readSettings(args)
+	if err != nil {
+		return err
+	}
+	if err := s.checkGuarded(); err != nil {
+		return err
+	}
+	if err := s.awaitSharedBucket(ctx, out); err != nil {
+		return err
+	}
+	// Cortex does not lock its folders. Its port stands in for that.
+	port, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort(s.Server.HTTPAddress, s.Server.HTTPPort))
+	if err != nil {
+		return fmt.Errorf("%w; is this replica still running?", err)
+	}
+	defer port.Close()
+	tenants, err := folders(s.Storage.TSDB.Dir)
+	for _, tenant := range tenants {
+		dir := filepath.Join(s.Storage.TSDB.Dir, tenant)
+		if err := mendLogs(dir, out); err != nil {
+			return fmt.Errorf("%s: %w; to go on, move that folder away, and the other replicas will cover for it", dir, err)
+		}
+	}
+	return err
+}
+
+func (s settings) checkGuarded() error {
+	for _, port := range []struct {
+		address string
+		tls     serverTLS
+	}{{s.Server.HTTPAddress, s.Server.HTTPTLS}, {s.Server.GRPCAddress, s.Server.GRPCTLS}} {
+		resolved, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(port.address, "0"))
+		if err != nil {
+			return err
+		}
+		if !resolved.IP.IsLoopback() && port.tls.Cert == "" {
+			return fmt.Errorf("the address %q is beyond loopback, and Cortex believes whoever reaches it; make certificates with terrace certs, and set TLS, CERT and CA", port.address)
+		}
+	}
+	return nil
+}
+
+// awaitSharedBucket keeps a ring from starting with a bucket for each machine. Each would then answer without the others' blocks.
+//
+// As shipped, the bucket is a folder beside those of the replicas. So it is shared if theirs can be seen. A majority is enough:
+// those who cannot see one never start.
+func (s settings) awaitSharedBucket(ctx context.Context, out io.Writer) error {
+	own, bucket := filepath.Dir(s.Storage.TSDB.Dir), filepath.Clean(s.Storage.Filesystem.Dir)
+	data, tsdb := filepath.Dir(own), filepath.Base(s.Storage.TSDB.Dir)
+	if s.Storage.Backend != "filesystem" || filepath.Dir(bucket) != data {
+		return nil
+	}
+	if err := os.MkdirAll(s.Storage.TSDB.Dir, 0o750); err != nil {
+		return err
+	}
+	const pause, sayEvery = 100 * time.Millisecond, 100
+	for tries := 1; ; tries++ {
+		names, err := folders(data)
+		if err != nil {
+			return err
+		}
+		var replicas []string
+		for _, name := range names {
+			if _, err := os.Stat(filepath.Join(data, name, tsdb)); err == nil {
+				replicas = append(replicas, name)
+			}
+		}
+		if len(replicas) > len(s.Gossip.Members)/2 {
+			return nil
+		}
+		unshared := fmt.Errorf("%s has the folders of %d of the %d replicas (%s), so its bucket is not known to be shared; start the others with the same DATA, or on separate machines give blocks_storage an object store",
+			data, len(replicas), len(s.Gossip.Members), strings.Join(replicas, ", "))
+		if tries%sayEvery == sayEvery/5 {
+			_, _ = fmt.Fprintln(out, "Waiting:", unshared)
+		}
+		if !await.Sleep(ctx, pause) {
+			return unshared
+		}
+	}
+}
+
+// folders returns the names of the folders in dir, and of the links there. A dir that does not exist has none.
+func folders(dir string) (names []string, _ error) {
+	entries, err := os.ReadDir(dir)
+	if os.IsNotExist(err) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, err
+}
