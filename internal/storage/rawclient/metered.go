@@ -27,8 +27,8 @@ const (
 	maxRefusals = 1000
 )
 
-// overLimit matches a store's refusal of a read for its size.
-var overLimit = regexp.MustCompile(`the query hit the (max number|aggregated)[^(]*(\(limit: [^)]*\))?`)
+// overLimit matches a refusal of a read for its size, by Cortex's queriers or by its store gateways.
+var overLimit = regexp.MustCompile(`the query hit the (max number|aggregated)[^(]*(\(limit: [^)]*\))?|exceeded (series|chunks|bytes) limit`)
 
 // asTooLarge turns such a refusal into a wire.TooLarge, since no retry mends it.
 func asTooLarge(err error) error {

@@ -71,3 +71,8 @@ func TestCostlyReadsAreRememberedAndPaced(t *testing.T) {
 		require.Zero(t, waited, "a read of one host never waits")
 	})
 }
+
+func TestAStoreGatewaysLimitIsNoOutage(t *testing.T) {
+	err := asTooLarge(&statusError{http.StatusInternalServerError, "cortex", "rpc error: code = Aborted desc = exceeded series limit: limit 50 violated (got 100)"})
+	require.True(t, wire.Is(err, wire.TooLarge), err)
+}

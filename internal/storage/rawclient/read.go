@@ -14,7 +14,9 @@ import (
 	"syscall"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 
@@ -269,5 +271,25 @@ func decodeSamples(series []byte) ([]Sample, error) {
 	}
 	slices.SortStableFunc(samples, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
 	// Cortex can repeat a late sample of a series that has both floats and histograms.
-	return slices.CompactFunc(samples, func(a, b Sample) bool { return a.T == b.T }), nil
+	samples = slices.CompactFunc(samples, func(a, b Sample) bool { return a.T == b.T })
+	checkResetHints(samples)
+	return samples, nil
+}
+
+// checkResetHints withdraws each claim of "no reset" that the sample before it contradicts. PromQL believes such a claim,
+// and a replica of Cortex makes it of the sample before in its own copy, which may have a gap.
+func checkResetHints(samples []Sample) {
+	var previous *histogram.FloatHistogram
+	for _, s := range samples {
+		h := s.H
+		if h == nil || value.IsStaleNaN(h.Sum) {
+			continue
+		}
+		if h.CounterResetHint == histogram.NotCounterReset && previous != nil {
+			if h.CounterResetHint = histogram.UnknownCounterReset; !h.DetectReset(previous) {
+				h.CounterResetHint = histogram.NotCounterReset
+			}
+		}
+		previous = h
+	}
 }

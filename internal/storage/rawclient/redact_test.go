@@ -30,3 +30,18 @@ func TestErrorsDoNotRepeatSecrets(t *testing.T) {
 		require.NotContains(t, err.Error(), "hunter2")
 	}
 }
+
+func TestAGatewayThatRepeatsTheRequestLeaksNothing(t *testing.T) {
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, password, _ := r.BasicAuth()
+		http.Error(w, fmt.Sprintln("refused", r.RequestURI, r.URL.Query(), r.Header, password), http.StatusForbidden)
+	}))
+	defer store.Close()
+	file := filepath.Join(t.TempDir(), "http.yaml")
+	require.NoError(t, os.WriteFile(file, []byte("basic_auth: {username: me, password: hunter2}\nhttp_headers: {X-Key: {secrets: [hunter3]}}"), 0o600))
+	remote, err := Dial(Config{URL: store.URL + "?token=hunter%2B4", HTTPConfig: file})
+	require.NoError(t, err)
+	_, err = remote.Markers(t.Context(), "a", 0)
+	require.ErrorContains(t, err, "application/x-protobuf")
+	require.NotContains(t, err.Error(), "hunter")
+}

@@ -196,7 +196,7 @@ func (r *Remote) exchange(ctx context.Context, method string, u *url.URL, body [
 	if resp.StatusCode/100 != 2 {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048))
-		return nil, &statusError{resp.StatusCode, place, r.redact(strings.TrimSpace(string(text)), u, resp.Request.Header)}
+		return nil, &statusError{resp.StatusCode, place, redact(strings.TrimSpace(string(text)), resp.Request)}
 	}
 	return resp, nil
 }
