@@ -5,7 +5,6 @@
 package certs
 
 import (
-	"bytes"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -119,20 +118,33 @@ func encode(kind string, der []byte) []byte {
 
 // Issue fills a folder with what its holders need, and returns how many certificates it made.
 // It keeps those that this authority signed and that are still valid at keepUntil.
+//
+// A folder that has moved to another authority must not be brought back to this one, whose keys may be stolen.
+// Its certificates are kept, and it is an error if one is needed.
 func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duration, keepUntil time.Time) (made int, _ error) {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return 0, err
 	}
-	if err := a.beTrusted(filepath.Join(dir, caFile)); err != nil {
+	trusted, err := a.beTrusted(filepath.Join(dir, caFile))
+	if err != nil {
 		return 0, err
+	}
+	removed, signers := !slices.ContainsFunc(trusted, a.pair.Leaf.Equal), []*x509.Certificate{a.pair.Leaf}
+	if removed {
+		signers = trusted
 	}
 	for _, who := range holders {
 		if err := CheckName(who.ID); err != nil {
 			return made, err
 		}
 		path := fileOf(dir, who)
-		if old, err := tls.LoadX509KeyPair(path, path); err == nil && old.Leaf.NotAfter.After(keepUntil) && old.Leaf.CheckSignatureFrom(a.pair.Leaf) == nil {
+		if old, err := tls.LoadX509KeyPair(path, path); err == nil && old.Leaf.NotAfter.After(keepUntil) &&
+			slices.ContainsFunc(signers, func(signer *x509.Certificate) bool { return old.Leaf.CheckSignatureFrom(signer) == nil }) {
 			continue
+		}
+		if removed {
+			return made, fmt.Errorf("%s needs a new certificate, but the %s beside it does not list this authority; replace %s with that of the authority to which the cluster has moved",
+				path, caFile, authorityFile)
 		}
 		template := &x509.Certificate{
 			Subject:  pkix.Name{CommonName: who.ID, OrganizationalUnit: []string{string(who.Role)}},
@@ -154,20 +166,28 @@ func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duratio
 	return made, nil
 }
 
-// beTrusted adds the authority to a list of them. Others in the list stay, since a move to a new authority needs both.
-func (a *Authority) beTrusted(path string) error {
+// beTrusted adds the authority to a list of them, and returns the list. Others in it stay, since a move to a new authority needs both.
+// If the list has a newer one and lacks this, then this was removed, and stays out.
+func (a *Authority) beTrusted(path string) (trusted []*x509.Certificate, _ error) {
 	list, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return nil, err
 	}
-	var kept []byte
 	for block, rest := pem.Decode(list); block != nil; block, rest = pem.Decode(rest) {
-		if bytes.Equal(block.Bytes, a.pair.Leaf.Raw) {
-			return nil
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			trusted = append(trusted, authority)
 		}
-		kept = append(kept, pem.EncodeToMemory(block)...)
 	}
-	return replace(path, append(kept, encode("CERTIFICATE", a.pair.Leaf.Raw)...), 0o644)
+	if slices.ContainsFunc(trusted, func(c *x509.Certificate) bool {
+		return c.Equal(a.pair.Leaf) || c.NotBefore.After(a.pair.Leaf.NotBefore)
+	}) {
+		return trusted, nil
+	}
+	trusted, list = append(trusted, a.pair.Leaf), nil
+	for _, authority := range trusted {
+		list = append(list, encode("CERTIFICATE", authority.Raw)...)
+	}
+	return trusted, replace(path, list, 0o644)
 }
 
 // Issued returns the holders of the certificates in each folder beside an authority, by the folder's name.

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -121,4 +122,23 @@ func TestAMoveToANewAuthorityShutsOutAConnectedKey(t *testing.T) {
 	lookAgain(callee)
 	require.False(t, served(thief))
 	require.True(t, served(honest))
+}
+
+func TestARemovedAuthorityStaysRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := cluster(t, year)
+		old, _, err := OpenAuthority(filepath.Dir(dir))
+		require.NoError(t, err)
+		time.Sleep(time.Hour)
+		next := cluster(t, year)
+		require.NoError(t, os.RemoveAll(dir))
+		require.NoError(t, os.CopyFS(dir, os.DirFS(next)))
+
+		made, err := old.Issue(dir, []wire.Identity{agentA}, year, time.Now())
+		require.NoError(t, err, "a restart needs no new certificate")
+		require.Zero(t, made)
+		_, err = old.Issue(dir, []wire.Identity{agentA}, year, time.Now().Add(2*year))
+		require.ErrorContains(t, err, "replace authority.pem")
+		require.Equal(t, load(t, next, agentA).Authorities(), load(t, dir, agentA).Authorities())
+	})
 }

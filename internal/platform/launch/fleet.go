@@ -91,8 +91,12 @@ func (m *Machine) bind() string {
 
 // public returns where the node listens for users, and the host at which they reach it.
 func (m *Member) public() (bind, host string) {
-	if *m.keys().Expose || wire.IsLoopback(m.machine.address) {
-		return m.machine.bind(), m.machine.address
+	bind, host = m.machine.bind(), m.machine.address
+	switch {
+	case *m.keys().Expose, wire.IsLoopback(host) && wire.IsLoopback(bind):
+		return bind, host
+	case wire.IsLoopback(host):
+		return host, host
 	}
 	return "127.0.0.1", "127.0.0.1"
 }

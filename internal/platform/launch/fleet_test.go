@@ -127,3 +127,21 @@ func TestRingsShareOutTheAddresses(t *testing.T) {
 	_, err = readRawStore(rawStoreKeys{URL: "http://c{1..4}", WriteURL: "http://c{1..4}", Rings: 3})
 	require.ErrorContains(t, err, "equally")
 }
+
+func TestOnlyAnExposedPortIsOnTheNetwork(t *testing.T) {
+	for _, address := range []string{"127.0.0.1", "10.0.0.1"} {
+		fleet, err := parseFleet(strings.NewReader("roles: {engine: {expose: true}}\nmachines: [{name: a, address: "+address+
+			", bind: 0.0.0.0, run: {raw: 1, controller: 1, aggregator: 1, engine: 1, agent: 1}}]"), "/")
+		require.NoError(t, err)
+		processes, err := fleet.Processes(fleet.Machines[0], t.TempDir(), "/certs")
+		require.NoError(t, err)
+		require.Len(t, processes, 5)
+		for _, p := range processes {
+			want := "--listen=127.0.0.1:"
+			if p.Role == wire.Engine {
+				want = "--listen=0.0.0.0:"
+			}
+			require.Contains(t, strings.Join(p.Args, " "), want, address)
+		}
+	}
+}

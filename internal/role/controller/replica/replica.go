@@ -9,6 +9,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -77,7 +78,7 @@ func New(cfg Config) (*Replica, error) {
 	scheme := "http"
 	if cfg.TLS.CertFile != "" {
 		scheme = "https"
-		r.tls = transport.TLSInfo{CertFile: cfg.TLS.CertFile, KeyFile: cfg.TLS.KeyFile, TrustedCAFile: cfg.TLS.CAFile, ClientCertAuth: true}
+		r.tls = transport.TLSInfo{CertFile: cfg.TLS.CertFile, KeyFile: cfg.TLS.KeyFile, TrustedCAFile: cfg.TLS.CAFile, ClientCertAuth: true, MinVersion: tls.VersionTLS13}
 		if name := cfg.TLS.Name; name != "" {
 			r.tls.ServerName, r.tls.AllowedHostnames, r.tls.SkipClientSANVerify = name, []string{name}, true
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
@@ -219,6 +220,12 @@ func TestReplicasTalkOverMutualTLS(t *testing.T) {
 	c.stop("c")
 	c.start("c")
 	c.holdsAll("c")
+
+	older, err := files.ClientConfig()
+	require.NoError(t, err)
+	older.InsecureSkipVerify, older.MaxVersion = true, tls.VersionTLS12
+	_, err = (&tls.Dialer{Config: older}).DialContext(t.Context(), "tcp", strings.TrimPrefix(c.urls["a"], "https://"))
+	require.ErrorContains(t, err, "protocol version")
 }
 
 func TestAReplicaIsReplacedAtAnotherAddress(t *testing.T) {
