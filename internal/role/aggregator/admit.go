@@ -76,7 +76,7 @@ func (a *Aggregator) measureShard(ctx context.Context, shard int, summaries []*p
 			err = fmt.Errorf("it gave %d sizes for %d summaries", len(sizes), len(summaries))
 		}
 		if err != nil {
-			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80s: %.400v", contributors[i].sources[0].Source, err)})
+			total.Add(pull.MeasureReply{LeftOut: 1, Why: fmt.Sprintf("%.80q: %.400v", contributors[i].sources[0].Source, err)})
 		} else {
 			total.Add(pull.MeasureReply{Sizes: sizes})
 		}

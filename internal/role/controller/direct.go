@@ -333,6 +333,6 @@ func (c *controller) describeDirect(status *admin.Status, s *rules.State) {
 		}
 		problem(status, "direct_writes", remedy, "the raw store has over %d sources that no agent wrote, so %s is served from summaries", rules.MaxDirect, times)
 	} else if direct := s.Direct(); len(direct) > 0 && c.direct.live.Load() > 0 {
-		problem(status, "direct_writes", remedy, "%d sources were written straight to the raw store, such as %.80s, and are read from there", len(direct), direct[0])
+		problem(status, "direct_writes", remedy, "%d sources were written straight to the raw store, such as %.80q, and are read from there", len(direct), direct[0])
 	}
 }

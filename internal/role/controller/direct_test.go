@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -169,5 +170,16 @@ func TestTooManyStraysAreFencedOffUntilAgentsClaimThem(t *testing.T) {
 		ask(c, controlapi.Enrol, claiming("a", sources...))
 		time.Sleep(2 * time.Minute)
 		require.Zero(t, c.catalog().Forgotten)
+	})
+}
+
+func TestStatusQuotesASourcesLabel(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := plannedCluster(t)
+		c.put(c.raw, 0, "host", "a\x1b[2J\nProblem: forged")
+		time.Sleep(time.Minute)
+		var text strings.Builder
+		require.NoError(t, new(c.status()).WriteText(&text))
+		require.Contains(t, text.String(), `a\x1b[2J\nProblem: forged`)
 	})
 }
