@@ -21,9 +21,10 @@ func WithConn(ctx context.Context, conn net.Conn) context.Context {
 
 // RoundTrip returns the shortest round trip that the kernel has seen on a request's connection, or 0 if it does
 // not say. Unlike the smoothed one, it does not grow with a busy client or with delayed acknowledgements.
-func RoundTrip(ctx context.Context) time.Duration { return stateOf(connOf(ctx)).roundTrip }
+func RoundTrip(ctx context.Context) time.Duration { return stateOf(ConnOf(ctx)).roundTrip }
 
-func connOf(ctx context.Context) net.Conn {
+// ConnOf returns the connection of a request, beneath any TLS, or nil.
+func ConnOf(ctx context.Context) net.Conn {
 	conn, _ := ctx.Value(connKey{}).(net.Conn)
 	return conn
 }

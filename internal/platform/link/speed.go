@@ -51,7 +51,7 @@ func addressOf(conn net.Conn) (address netip.Addr) {
 
 // Slow reports whether a request's client is far away, or has lately failed its trials.
 func Slow(ctx context.Context) bool {
-	r, _ := records.Get(addressOf(connOf(ctx)))
+	r, _ := records.Get(addressOf(ConnOf(ctx)))
 	return time.Now().Before(r.slowUntil) || RoundTrip(ctx) >= far
 }
 
@@ -59,7 +59,7 @@ func Slow(ctx context.Context) bool {
 // A dashboard is idle between refreshes, so without this a wide graph takes several round trips more.
 func KeepPace(ctx context.Context) {
 	if RoundTrip(ctx) >= far {
-		control(connOf(ctx), useBBR)
+		control(ConnOf(ctx), useBBR)
 	}
 }
 
@@ -73,7 +73,7 @@ type Trial struct {
 
 // Try starts a trial of a request's connection. The caller must end it.
 func Try(ctx context.Context) *Trial {
-	t := &Trial{conn: connOf(ctx), spare: grace}
+	t := &Trial{conn: ConnOf(ctx), spare: grace}
 	if r, _ := records.Get(addressOf(t.conn)); r.trusted {
 		t.spare = trustedGrace
 	}

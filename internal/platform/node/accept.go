@@ -4,8 +4,12 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/pellucid-freight/terrace/internal/platform/link"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
@@ -17,13 +21,20 @@ const (
 	// headerCopies lets in only a few very long headers at once. The server grows a line's buffer by a quarter at a time,
 	// which leaves five times its size in garbage, in pieces that are too large for the gaps in a full heap.
 	headerCopies = 32
+	// spareConnections may be open without a charge, so that a node that is short of memory can say so, and passes its health check.
+	spareConnections = 128
 )
 
 // chargedListener charges for connections, and for headers as they arrive: until those are whole there is no request
-// to charge. It closes a connection that finds no room. The server's ConnState must be noteState.
+// to charge. A connection that finds no room is a spare one, or is closed. The server's ConnState must be noteState.
 type chargedListener struct {
 	*net.TCPListener
 	account *memory.Account
+	spare   *semaphore.Weighted
+}
+
+func chargeConnections(l *net.TCPListener, account *memory.Account) chargedListener {
+	return chargedListener{l, account, semaphore.NewWeighted(spareConnections)}
 }
 
 func (l chargedListener) Accept() (net.Conn, error) {
@@ -37,6 +48,10 @@ func (l chargedListener) Accept() (net.Conn, error) {
 		if c.hold.Add(connectionBytes) == nil {
 			return c, nil
 		}
+		if l.spare.TryAcquire(1) {
+			c.release = sync.OnceFunc(func() { l.spare.Release(1) })
+			return c, nil
+		}
 		_ = c.Close() // Nothing was sent on it.
 	}
 }
@@ -44,6 +59,8 @@ func (l chargedListener) Accept() (net.Conn, error) {
 type chargedConn struct {
 	*net.TCPConn
 	hold *memory.Hold
+	// release is set for a spare connection.
+	release func()
 	// serving is set while the connection has a request. arrived counts the bytes that were read since it last had one.
 	serving atomic.Bool
 	arrived atomic.Int64
@@ -65,7 +82,20 @@ func (c *chargedConn) Read(into []byte) (n int, err error) {
 
 func (c *chargedConn) Close() error {
 	c.hold.Close()
+	if c.release != nil {
+		c.release()
+	}
 	return c.TCPConn.Close()
+}
+
+// closingSpares has each spare connection serve one request, so that idle clients cannot use them up.
+func closingSpares(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c, ok := link.ConnOf(r.Context()).(*chargedConn); ok && c.release != nil {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 func noteState(conn net.Conn, state http.ConnState) {

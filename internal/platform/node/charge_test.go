@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/link"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
@@ -103,5 +105,28 @@ func BenchmarkCharged(b *testing.B) {
 	r := httptest.NewRequestWithContext(b.Context(), http.MethodGet, "/api/v1/query?query=up", http.NoBody)
 	for w := httptest.NewRecorder(); b.Loop(); {
 		handler.ServeHTTP(w, r)
+	}
+}
+
+func TestANodeWithNoMemoryLeftSaysSoAndIsHealthy(t *testing.T) {
+	account := memory.New(32 << 20)
+	for bytes := int64(16 << 20); bytes > 0; {
+		if account.Open(memory.Upkeep, func(error) {}).Add(bytes) != nil {
+			bytes /= 2
+		}
+	}
+	s := httptest.NewUnstartedServer(closingSpares(charged(account, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))))
+	s.Listener, s.Config.ConnContext = chargeConnections(s.Listener.(*net.TCPListener), account), link.WithConn
+	s.Start()
+	defer s.Close()
+	for range 2 * spareConnections {
+		for path, status := range map[string]int{"/-/healthy": http.StatusOK, "/api/v1/query": http.StatusServiceUnavailable} {
+			client := &http.Client{Transport: new(http.Transport)} // It would keep its connection.
+			response, err := client.Post(s.URL+path, "", nil)
+			require.NoError(t, err)
+			_, _ = io.Copy(io.Discard, response.Body)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, status, response.StatusCode, path)
+		}
 	}
 }

@@ -92,7 +92,7 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 	handler := charged(n.Memory, n.whenStarted(n.Public))
 	server := func(handle http.HandlerFunc) *http.Server {
 		s := &http.Server{
-			Handler: handle, ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
+			Handler: closingSpares(handle), ReadHeaderTimeout: 30 * time.Second, ReadTimeout: 5 * time.Minute, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: maxHeaderBytes,
 			ErrorLog: slog.NewLogLogger(n.Log.Handler(), slog.LevelWarn), ConnContext: link.WithConn, ConnState: noteState,
 		}
 		l.servers = append(l.servers, s)
@@ -116,7 +116,7 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 			limitConnections(peers, maxConnections, n.Metrics)
 		}
 		go func() {
-			stop(peers.Serve(listenTLS(chargedListener{l.peer, n.Memory}, n.Credential.Server(), maxHandshakes)))
+			stop(peers.Serve(listenTLS(chargeConnections(l.peer, n.Memory), n.Credential.Server(), maxHandshakes)))
 		}()
 	}
 	// Such a port is private only because other machines cannot reach it. A browser on this one can.
@@ -142,7 +142,7 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 		limitConnections(public, maxConnections, n.Metrics)
 	}
 	go func() {
-		stop(web.Serve(chargedListener{l.public, n.Memory}, public, &web.FlagConfig{WebConfigFile: &cfg.WebConfig}, n.Log))
+		stop(web.Serve(chargeConnections(l.public, n.Memory), public, &web.FlagConfig{WebConfigFile: &cfg.WebConfig}, n.Log))
 	}()
 }
 
