@@ -12,7 +12,7 @@ The ceilings and the loads are as before. A failed test now prints the first cra
 
 Considered: a larger limit is a weaker test. Sampling `RssAnon` misses peaks. A cgroup needs root, and counts page cache and sockets, which the promise leaves out.
 
-**Test.** `TestAPeakBetweenTwoReadingsIsSeen` touches and returns 128 MiB between two readings. With three copies on 2 cores of a busy machine, all five ceiling tests passed 9 times each.
+**Test.** `TestAPeakBetweenTwoReadingsIsSeen` touches and returns 128 MiB between two readings. With three copies on 2 cores of a busy machine, all five ceiling tests passed 6 times each.
 The other two failures did not come back, so that they had the same cause is likely and not shown.
 
 **Cost.** A node that runs away is no longer killed, only reported.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -83,7 +84,7 @@ func run(t *testing.T, dir string, series map[string][]time.Duration) map[string
 	for name, times := range series {
 		for _, at := range times {
 			appender := db.Appender(t.Context())
-			_, err := appender.Append(0, labels.FromStrings(labels.MetricName, name), at.Milliseconds(), 1)
+			_, err := appender.Append(0, labels.FromStrings(model.MetricNameLabel, name), at.Milliseconds(), 1)
 			require.NoError(t, err)
 			require.NoError(t, appender.Commit())
 		}
@@ -92,8 +93,8 @@ func run(t *testing.T, dir string, series map[string][]time.Duration) map[string
 	require.NoError(t, err)
 	defer querier.Close()
 	counts := map[string]int{}
-	for set := querier.Select(t.Context(), false, nil, labels.MustNewMatcher(labels.MatchRegexp, labels.MetricName, ".+")); set.Next(); {
-		name := set.At().Labels().Get(labels.MetricName)
+	for set := querier.Select(t.Context(), false, nil, labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, ".+")); set.Next(); {
+		name := set.At().Labels().Get(model.MetricNameLabel)
 		counts[name] += 0
 		for samples := set.At().Iterator(nil); samples.Next() != chunkenc.ValNone; {
 			counts[name]++

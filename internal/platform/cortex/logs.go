@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/tsdb/chunks"
@@ -57,7 +58,7 @@ func mendLogs(dir string, out io.Writer) (err error) {
 	}
 	_, _ = fmt.Fprintf(out, "%s has lost the series after number %d. Reserving the numbers up to %d, under which samples remain.\n", main, known, used)
 	// A series without samples is dropped from memory once the log has been read.
-	reserved := record.RefSeries{Ref: used + 1, Labels: labels.FromStrings(labels.MetricName, "__terrace_reserved")}
+	reserved := record.RefSeries{Ref: used + 1, Labels: labels.FromStrings(model.MetricNameLabel, "__terrace_reserved")}
 	return log.Log(new(record.Encoder).Series([]record.RefSeries{reserved}, nil))
 }
 
