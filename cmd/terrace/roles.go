@@ -2,14 +2,13 @@ package main
 
 import (
 	"context"
-	"path/filepath"
+	"log/slog"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
-	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/role/aggregator"
@@ -18,7 +17,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/engine"
 	"github.com/pellucid-freight/terrace/internal/role/raw"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
 // nodeFlags are those of every role.
@@ -32,27 +30,6 @@ type tierFlags struct {
 	nodeFlags
 	Controllers []string         `required:"" placeholder:"URL" help:"Addresses of the controller's replicas: with --certs, those of their peer ports."`
 	Raw         rawclient.Config `embed:""`
-}
-
-func (f tierFlags) run(ctx context.Context, role wire.Role, run func(context.Context, *node.Node, *controlapi.Client, *rawclient.Remote) error) error {
-	for _, address := range f.Controllers {
-		if err := checkURL("each of --controllers", address); err != nil {
-			return err
-		}
-	}
-	return node.Run(ctx, role, f.Node, func(ctx context.Context, n *node.Node) error {
-		store, err := dialRaw(n, f.Raw)
-		if err != nil {
-			return err
-		}
-		controller := &controlapi.Client{Transport: n.Transport, URLs: f.Controllers}
-		identity := catalog.NewStoreIdentity(controller, statefile.File[string](filepath.Join(n.Dir, "raw-store")), n.Log)
-		store.Bind(identity.Get)
-		if role != wire.Agent { // an agent reads the store as it starts
-			go identity.Learn(ctx)
-		}
-		return run(ctx, n, controller, store)
-	})
 }
 
 func dialRaw(n *node.Node, cfg rawclient.Config) (*rawclient.Remote, error) {
@@ -72,8 +49,10 @@ func (c agentCommand) Run(ctx context.Context) error {
 		return err
 	}
 	agent.TuneRuntime(ctx, int64(c.Config.Memory), int64(c.Node.MaxMemory))
-	return c.run(ctx, wire.Agent, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
-		return agent.Run(ctx, n, controller, raw, c.Config)
+	forsake := func(dir string) error { return agent.Forsake(agent.Folder{Path: dir, Log: slog.Default()}) }
+	return c.run(ctx, wire.Agent, forsake, func(ctx context.Context, n *node.Node, tracker *lineage.Tracker, raw *rawclient.Remote) error {
+		c.Config.Lineage = tracker
+		return agent.Run(ctx, n, tracker.Controller, raw, c.Config)
 	})
 }
 
@@ -86,8 +65,9 @@ func (c aggregatorCommand) Run(ctx context.Context) error {
 	if err := setCeiling(&c.Node, c.Config.Memory, aggregatorHeadroom); err != nil {
 		return err
 	}
-	return c.run(ctx, wire.Aggregator, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
-		return aggregator.Run(ctx, n, controller, raw, c.Config)
+	return c.run(ctx, wire.Aggregator, aggregator.Forsake, func(ctx context.Context, n *node.Node, tracker *lineage.Tracker, raw *rawclient.Remote) error {
+		c.Config.Lineage = tracker
+		return aggregator.Run(ctx, n, tracker.Controller, raw, c.Config)
 	})
 }
 
@@ -100,8 +80,9 @@ func (c engineCommand) Run(ctx context.Context) error {
 	if err := setCeiling(&c.Node, c.Config.Memory, engineHeadroom); err != nil {
 		return err
 	}
-	return c.run(ctx, wire.Engine, func(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *rawclient.Remote) error {
-		return engine.Run(ctx, n, controller, raw, c.Config)
+	return c.run(ctx, wire.Engine, engine.Forsake, func(ctx context.Context, n *node.Node, tracker *lineage.Tracker, raw *rawclient.Remote) error {
+		c.Config.Lineage = tracker
+		return engine.Run(ctx, n, tracker.Controller, raw, c.Config)
 	})
 }
 

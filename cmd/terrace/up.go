@@ -51,6 +51,7 @@ type upCommand struct {
 	Raw              rawclient.Config `embed:""`
 	Retention        time.Duration    `placeholder:"35d" help:"How long the embedded store keeps samples, or how long the one at --raw-url is set to."`
 	ReplaceStore     string           `once:"" placeholder:"IDENTITY" help:"Carry on with another raw store. A controller that needs this says so, and gives the identity."`
+	AbandonCatalog   int64            `once:"" placeholder:"POSITION" help:"Carry on from a catalog that has lost its changes up to this position. A controller that needs this says so, and gives the position."`
 
 	TLS        bool   `name:"tls" help:"Use mutual TLS between nodes, with certificates made in DIR/certs. Plan changes then take --certs DIR/certs/admin."`
 	WebConfig  string `default:"" type:"path" placeholder:"FILE" help:"TLS and authentication for the write and query endpoints, in the form of Prometheus's web configuration. Implies --tls."`
@@ -185,7 +186,7 @@ func (c *upCommand) local(settings launch.Settings) launch.Local {
 	return launch.Local{
 		Dir: c.Data, Agents: c.Agents, Aggregators: c.Aggregators, Engines: c.Engines,
 		QueryPort: c.QueryPort, WritePort: c.WritePort, Raw: c.Raw, Certs: c.certs("nodes"), WebConfig: c.WebConfig,
-		Retention: c.Retention, ReplaceStore: c.ReplaceStore, Settings: settings, MaxMemory: c.ceilings(),
+		Retention: c.Retention, ReplaceStore: c.ReplaceStore, AbandonCatalog: c.AbandonCatalog, Settings: settings, MaxMemory: c.ceilings(),
 		Memory: map[wire.Role]string{wire.Agent: c.AgentMemory, wire.Aggregator: c.AggregatorMemory, wire.Engine: c.EngineMemory},
 	}
 }

@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -110,15 +113,50 @@ func (s *secured) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Scheme != "https" {
 		return nil, errors.New("a node with a certificate calls only https addresses; give the peer port's")
 	}
-	resp, err := s.currentPool().RoundTrip(r)
+	resp, err := s.currentPool().RoundTrip(onlyToCallee(r))
 	if err != nil {
 		return nil, err
 	}
-	// Connections are kept by address, so this one may have been made for another callee.
+	// A request without a body has been sent, but the wrong node's reply is not taken.
 	if err := checkCallee(wire.Callee(r.Context()), resp.TLS); err != nil {
 		_ = resp.Body.Close() // unread
 		return nil, err
 	}
 	s.credential.callees.note(resp.TLS.VerifiedChains[0])
 	return resp, nil
+}
+
+// onlyToCallee returns r with a body that cannot be sent to another node than its callee.
+// Connections are kept by address, so the one that it gets may have been made for another.
+func onlyToCallee(r *http.Request) *http.Request {
+	var refusal atomic.Pointer[error]
+	callee := wire.Callee(r.Context())
+	r = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if conn, ok := info.Conn.(*tls.Conn); ok {
+			refusal.Store(new(checkCallee(callee, new(conn.ConnectionState()))))
+		}
+	}}))
+	if r.Body == nil || r.Body == http.NoBody || callee.Role == wire.Raw { // the store's clients call nobody else
+		return r
+	}
+	r.Body = withheldBody{r.Body, &refusal}
+	if again := r.GetBody; again != nil {
+		r.GetBody = func() (io.ReadCloser, error) {
+			body, err := again()
+			return withheldBody{body, &refusal}, err
+		}
+	}
+	return r
+}
+
+type withheldBody struct {
+	io.ReadCloser
+	refusal *atomic.Pointer[error]
+}
+
+func (b withheldBody) Read(p []byte) (int, error) {
+	if err := b.refusal.Load(); err != nil && *err != nil {
+		return 0, *err
+	}
+	return b.ReadCloser.Read(p)
 }

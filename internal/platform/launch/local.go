@@ -32,9 +32,10 @@ type Local struct {
 	Memory, MaxMemory map[wire.Role]string
 	// Certs, if set, is the folder that will have the nodes' certificates. WebConfig is for those that take writes or queries.
 	Certs, WebConfig string
-	// Retention, if set, is how long the raw store keeps samples. ReplaceStore is the controllers' flag.
-	Retention    time.Duration
-	ReplaceStore string
+	// Retention, if set, is how long the raw store keeps samples. ReplaceStore and AbandonCatalog are the controllers' flags.
+	Retention      time.Duration
+	ReplaceStore   string
+	AbandonCatalog int64
 	// Settings are saved for the next run.
 	Settings Settings
 }
@@ -127,6 +128,9 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		p.flag("cluster", strings.Join(replicas, ","))
 		p.flag("raw-retention", retention)
 		p.flag("replace-store", l.ReplaceStore)
+		if l.AbandonCatalog != 0 {
+			p.flag("abandon-catalog", fmt.Sprint(l.AbandonCatalog))
+		}
 		controllerURLs = append(controllerURLs, peerURL)
 	}
 	for _, tier := range []struct {

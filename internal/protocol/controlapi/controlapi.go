@@ -21,6 +21,8 @@ var (
 	Owns = wire.Method[OwnsRequest, bool]{Name: "controller/owns"}
 	// Store returns the identity of the cluster's raw store. It is empty until the catalog is bound to one.
 	Store = wire.Method[wire.Empty, string]{Name: "controller/store"}
+	// Marker has the raw store take a marker of the catalog's position again, and returns that position.
+	Marker = wire.Method[wire.Empty, plan.Position]{Name: "controller/marker"}
 	// Report registers an aggregator or engine, and is its heartbeat.
 	Report = wire.Method[NodeReport, wire.Empty]{Name: "controller/report"}
 )
@@ -86,6 +88,8 @@ type EnrolReply struct {
 	Held []plan.Source
 	// Leased is set if the member has a Lease, which it may have forgotten in a restart.
 	Leased bool
+	// Marker is the position of a marker of plan.CatalogWriter that the raw store has, and that follows this enrolment.
+	Marker plan.Position
 }
 
 // NodeReport is what an aggregator or engine says of itself every few seconds.

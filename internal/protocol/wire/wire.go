@@ -43,6 +43,15 @@ type Peer struct {
 	URL string
 }
 
+// CheckURL refuses a peer's URL that would not leave a method at the end of its path. A node chooses its own,
+// and could otherwise have its callers ask a third node for something else, with their rights.
+func CheckURL(url string) error {
+	if strings.ContainsAny(url, "?#") {
+		return Errorf(Invalid, "a node's address cannot have a query or a fragment, as %.100q does", url)
+	}
+	return nil
+}
+
 // Transport delivers an encoded call and returns the encoded reply. A simulation supplies its own.
 type Transport interface {
 	RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error)
@@ -105,6 +114,9 @@ type HTTPTransport struct {
 
 // RoundTrip implements Transport.
 func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, request []byte) ([]byte, error) {
+	if err := CheckURL(to.URL); err != nil {
+		return nil, Errorf(Unavailable, "%v", err)
+	}
 	ctx = WithCallee(ctx, Identity{Role: serverOf(method), ID: to.ID})
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, to.URL+prefix+method, bytes.NewReader(request))
 	if err != nil {
@@ -112,11 +124,16 @@ func (t HTTPTransport) RoundTrip(ctx context.Context, to Peer, method string, re
 	}
 	req.Header.Set("Content-Type", contentType)
 	schedule.Send(ctx, req.Header)
+	papers := papersAt(ctx, showingKey{})
+	if papers.Caller != "" {
+		req.Header.Set(papersHeader, papers.Caller)
+	}
 	resp, err := t.Client.Do(req)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
+	papers.Callee = resp.Header.Get(papersHeader)
 	if resp.ContentLength > maxShortReply {
 		hold := t.Account.Open(memory.Upkeep, func(error) {}) // The account stops only queries, and requests that wait for a client.
 		defer hold.Close()
@@ -186,11 +203,12 @@ func (s HTTPServer) Serve(method string, handler Handler) {
 			body, err = readBody(r.Body, r.ContentLength, maxRequest, "the request")
 		}
 		if err == nil {
-			early := &earlyReply{w: w}
-			if body, err = handler(WithAhead(ctx, early.send), body); early.begun {
+			early := &earlyReply{w: w, papers: &Papers{Caller: r.Header.Get(papersHeader)}}
+			if body, err = handler(WithAhead(context.WithValue(ctx, shownKey{}, early.papers), early.send), body); early.begun {
 				early.finish(body, err)
 				return
 			}
+			early.papers.reply(w)
 		}
 		status := http.StatusOK
 		if err != nil {

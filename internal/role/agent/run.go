@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -22,6 +23,7 @@ type Config struct {
 	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes. SIGHUP reads it again."`
 	ScrapeBuffer units.Base2Bytes `help:"Disk space in which scrapes wait while writes fail (default 256MiB). Past it the oldest are dropped."`
 	Replicas     replicas.Labels  `embed:""`
+	Lineage      *lineage.Tracker `kong:"-"`
 }
 
 // Run is the agent role. It returns when ctx ends.
@@ -31,9 +33,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), DiskBudget: int64(cfg.Disk), Account: n.Memory,
 		Disk: Folder{Path: n.Dir, Log: n.Log},
 		Raw:  raw, Foreign: ok && !syncer.Syncs(),
-		Enrol: func(ctx context.Context, request controlapi.EnrolRequest) (controlapi.EnrolReply, error) {
-			return controlapi.Ask(ctx, controller, controlapi.Enrol, request)
-		},
+		Enrol: enrolThrough(controller, cfg.Lineage),
 		Owns: func(ctx context.Context, request controlapi.OwnsRequest) (bool, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Owns, request)
 		},

@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -25,6 +26,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -42,15 +44,21 @@ const (
 
 // Config is an aggregator's settings.
 type Config struct {
-	Memory units.Base2Bytes `help:"Summary memory budget." default:"2GiB"`
+	Memory  units.Base2Bytes `help:"Summary memory budget." default:"2GiB"`
+	Lineage *lineage.Tracker `kong:"-"`
 }
 
 // Run runs an aggregator until ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
-	follower := catalog.NewFollower(controller, raw, statefile.File[catalog.State](filepath.Join(n.Dir, "catalog")), n.Log)
+	follower := catalog.NewFollower(controller, raw, lineage.Keeper(cfg.Lineage, statefile.File[catalog.State](filepath.Join(n.Dir, catalogFile))), n.Log)
 	New(n, follower, raw, cfg, time.Now).Run(ctx)
 	return nil
 }
+
+const catalogFile = "catalog"
+
+// Forsake deletes from the folder of a stopped aggregator all that it has derived from the catalog.
+func Forsake(dir string) error { return os.RemoveAll(filepath.Join(dir, catalogFile)) }
 
 // Aggregator serves the aggregator's methods of package pull.
 type Aggregator struct {

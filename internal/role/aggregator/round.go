@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -179,8 +180,12 @@ func (s *shard) askMember(ctx context.Context, q question) (answer, error) {
 func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
 	q.quiet.begin()
 	reply, err := s.standIns.changes(ctx, q.member.Name, q.after)
+	if err == nil && q.through > reply.Position {
+		// The store has lost markers that a reader saw, and a member that is gone will never write them again.
+		reply.Position, reply.Changed = q.through, pane.OfAll(pane.Span{From: 0, To: rawclient.EndOfTime})
+	}
 	a := answer{ChangesReply: reply, late: true, progress: len(q.sources) > 0 && (len(reply.Changed) > 0 || !q.progressKnown)}
-	if err = cmp.Or(err, q.check(reply)); err == nil && a.progress {
+	if err == nil && a.progress {
 		a.Progress, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, q.sources, s.clock())
 	}
 	return a, err

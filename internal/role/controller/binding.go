@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -22,6 +25,8 @@ type bindable interface {
 	Bind(rawclient.Identity)
 	Stamp(ctx context.Context, id string, at plan.Position) error
 	Stamped(ctx context.Context, id string) error
+	Stamps(context.Context) ([]string, error)
+	CatalogMarkers(context.Context) ([]rawclient.Marker, error)
 	Probe(context.Context) error
 	CheckTenant(ctx context.Context, at plan.Position) error
 	Syncs() bool
@@ -92,16 +97,13 @@ func (c *controller) bind(ctx context.Context) error {
 	other, name := errors.Is(err, rawclient.ErrOtherStore), cmp.Or(was.ID, "unstamped")
 	switch {
 	case err == nil && was.ID == "", other && c.options.ReplaceStore == name:
-		// Replicas that race each stamp an identity of their own, and the first to commit wins.
-		id := rand.Text()
-		c.log.Info("Binding the catalog to its raw store", "identity", id, "replaces", was.ID)
-		if err := store.Stamp(ctx, id, plan.Position(c.now())); err != nil {
-			return err
-		}
-		return c.commit(ctx, c.catchUp, func(ch *rules.Change) { ch.Bind(was, id, store.Address()) })
+		return c.rebind(ctx, store, was)
 	case other && was.Address == store.Address() && !store.Syncs() && isYoung:
 		// A loss of power can empty a store that is this new. Agents still hold all that it had, and send it again.
 		c.log.Warn("The raw store has lost its stamp, which it may never have synced; stamping it again")
+		return store.Stamp(ctx, was.ID, plan.Position(c.now()))
+	case other && was.ID != "" && c.predatesStamp(ctx, store):
+		c.log.Warn("The raw store is from before it was stamped; stamping it again")
 		return store.Stamp(ctx, was.ID, plan.Position(c.now()))
 	case other:
 		return wire.Errorf(wire.Unavailable, "the store at --raw-url is refused: %v. Give every node the store that this cluster has written to, and check its disk. "+
@@ -110,6 +112,64 @@ func (c *controller) bind(ctx context.Context) error {
 		return fmt.Errorf("the controller cannot check its catalog against the raw store: %w", err)
 	}
 	return nil
+}
+
+// rebind gives the catalog a new identity, and takes over the nodes of some others. It also takes over those of any catalog
+// that has stamped this store before, and has been abandoned: they would lose their store when that stamp expires.
+func (c *controller) rebind(ctx context.Context, store bindable, was rules.Binding, former ...string) error {
+	stamps, err := store.Stamps(ctx)
+	if err != nil {
+		return fmt.Errorf("the controller cannot check its catalog against the raw store: %w", err)
+	}
+	// Replicas that race each stamp an identity of their own, and the first to commit wins.
+	id := rand.Text()
+	_ = c.replica.peek(func(s *rules.State) { // a replica without a copy cannot commit
+		// A catalog from before stamps gets the same identity again if it is restored, with its store, from before its upgrade.
+		if changes := s.RosterChanges(); was.ID == "" && len(stamps) == 0 && len(changes) > 0 && c.options.AbandonCatalog == 0 {
+			sum := sha256.Sum256(fmt.Appendf(nil, "%d %s", changes[0], store.Address()))
+			id = base32.StdEncoding.EncodeToString(sum[:])[:len(id)]
+		}
+	})
+	c.log.Info("Binding the catalog to its raw store", "identity", id, "replaces", was.ID)
+	if err := store.Stamp(ctx, id, plan.Position(c.now())); err != nil {
+		return err
+	}
+	return c.commit(ctx, c.catchUp, func(ch *rules.Change) { ch.Bind(was, id, store.Address(), slices.Concat(former, stamps)...) })
+}
+
+// replaceFor acts on --replace-store for a catalog that is new itself, once a node of the lost cluster calls.
+func (c *controller) replaceFor(ctx context.Context, cluster string) error {
+	store, ok := c.raw.(bindable)
+	if !ok || cluster == "" || cluster != c.options.ReplaceStore {
+		return nil
+	}
+	if err := c.replacing.Enter(ctx); err != nil {
+		return err
+	}
+	defer c.replacing.Leave()
+	var was rules.Binding
+	if err := c.read(ctx, func(s *rules.State) error {
+		if !s.Succeeds(cluster) {
+			was = s.Binding()
+		}
+		return nil
+	}); err != nil || was.ID == "" || was.ID == cluster {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rawTimeout)
+	defer cancel()
+	return c.rebind(ctx, store, was, cluster)
+}
+
+// predatesStamp reports whether a store is this cluster's from before an upgrade: it has no stamp, but a marker of this catalog.
+func (c *controller) predatesStamp(ctx context.Context, store bindable) bool {
+	if stamps, err := store.Stamps(ctx); err != nil || len(stamps) > 0 {
+		return false
+	}
+	markers, _ := store.CatalogMarkers(ctx) // the next check tries again
+	var changes []plan.Position
+	_ = c.replica.peek(func(s *rules.State) { changes = s.RosterChanges() })
+	return slices.ContainsFunc(changes, func(p plan.Position) bool { return rawclient.HasMarker(markers, p) })
 }
 
 // keepBound is the check that reports another store, and keeps the right one's stamp recent and within its retention.

@@ -47,16 +47,17 @@ type controller struct {
 	options Options
 	metrics metrics
 
-	replica  replicaState
-	leader   leader
-	edits    chan *edit
-	marks    marks
-	direct   direct
-	reports  reports
-	losses   *lossWatch
-	peers    atomic.Pointer[peers]
-	steady   steady.Clock
-	planning await.Gate // held while a plan is made
+	replica   replicaState
+	leader    leader
+	edits     chan *edit
+	marks     marks
+	direct    direct
+	reports   reports
+	losses    *lossWatch
+	peers     atomic.Pointer[peers]
+	steady    steady.Clock
+	planning  await.Gate // held while a plan is made
+	replacing await.Gate // held while another cluster's nodes are taken over
 	// agentCalls paces all that agents ask of this replica.
 	agentCalls *rate.Limiter
 	leases     leaseWatch
@@ -82,8 +83,10 @@ func newController(n *node.Node, raw rawclient.Store, options Options) *controll
 		direct:     direct{sweeping: await.NewGate(1), marking: await.NewGate(1)},
 		agentCalls: rate.NewLimiter(agentCallsPerSecond, agentCallsAtOnce),
 		planning:   await.NewGate(1),
+		replacing:  await.NewGate(1),
 		reported:   await.NewSignal(),
 	}
+	n.Peers, n.Transport = judging{c, n.Peers}, marked{c, n.Transport}
 	c.losses = newLossWatch(c)
 	c.leader = leader{controller: c, handlers: map[string]wire.Handler{}}
 	c.peers.Store(&peers{at: time.Now()})
@@ -129,6 +132,7 @@ func (c *controller) handle() {
 	controlapi.Rosters.Handle(local, c.rosters)
 	controlapi.Owns.Handle(local, c.owns)
 	controlapi.Store.Handle(local, c.serveStoreIdentity)
+	controlapi.Marker.Handle(local, c.marker)
 	controlapi.Enrol.Handle(local, c.enrol)
 	controlapi.Lease.Handle(local, c.lease)
 	admin.PlansMethod.Handle(local, c.plans)

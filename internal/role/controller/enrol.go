@@ -47,7 +47,19 @@ func (c *controller) enrol(ctx context.Context, r controlapi.EnrolRequest) (cont
 	if err != nil {
 		return controlapi.EnrolReply{}, err
 	}
-	return a.Reply, c.mark(ctx, a.Position)
+	if err := c.mark(ctx, a.Position); err != nil {
+		return controlapi.EnrolReply{}, err
+	}
+	a.Reply.Marker = c.marks.last()
+	// The reply carries the mark of this replica's copy, which may be behind the leader's.
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return a.Reply, c.replica.await(ctx, func() error {
+		if c.replica.state == nil || c.replica.state.Position() < a.Position {
+			return errJoining
+		}
+		return nil
+	})
 }
 
 func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a admission, err error) {

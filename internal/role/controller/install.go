@@ -85,7 +85,10 @@ func (c *controller) abort(ctx context.Context, r admin.AbortRequest) (aborted a
 		aborted.Generation, err = ch.Abort(r.Generation, r.Token)
 		return err
 	})
-	return aborted, err
+	if err != nil {
+		return aborted, err
+	}
+	return aborted, c.markDecisions(ctx)
 }
 
 // request is what a user asked to have staged, or the generation that already satisfies it.
@@ -103,19 +106,30 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 	defer c.planning.Leave()
 	for {
 		var (
-			r     request
-			basis rules.Basis
+			r       request
+			basis   rules.Basis
+			refused bool
 		)
 		if err := c.read(ctx, func(s *rules.State) (err error) {
-			if basis, r.done = s.Basis(), s.InstalledBy(token); r.done == nil {
+			basis, r.done = s.Basis(), s.InstalledBy(token)
+			switch number, answered := s.Answered(token); {
+			case r.done != nil:
+			case !answered:
 				r, err = resolve(s)
+			case number != 0:
+				err = wire.Errorf(wire.Invalid, "a request with this token gave generation %d, which is no longer in the catalog", number)
+			default:
+				refused = true
 			}
 			return err
 		}); err != nil {
 			return admin.Planned{}, err
 		}
 		if r.done != nil {
-			return planned(r.done), nil
+			return planned(r.done), c.answer(ctx, token, r.done.Plan.Generation)
+		}
+		if refused {
+			return admin.Planned{Reason: "the plan did not fit when a request with this token was first made; use another token to try again"}, nil
 		}
 		g, err := c.groundworkAsked(ctx, r.queries)
 		if err != nil {
@@ -130,11 +144,18 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 		}
 		if err == nil && d.Fits {
 			c.sweepForInstall(ctx)
+		} else if err == nil {
+			err = c.answer(ctx, token, 0)
 		}
 		if !errors.Is(err, rules.ErrOvertaken) {
 			return d.Planned, err
 		}
 	}
+}
+
+// answer keeps a request that has staged nothing from doing so when it is repeated.
+func (c *controller) answer(ctx context.Context, token string, generation uint64) error {
+	return c.do(ctx, func(ch *rules.Change) { ch.Answer(token, generation) })
 }
 
 // groundworkAsked is groundwork for a plan that a user asks for.
@@ -241,18 +262,13 @@ func (c *controller) stage(ctx context.Context, g *groundwork, d *draft, token, 
 		return nil
 	}
 	d.record.Token = token
-	var position plan.Position
-	if err := c.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
-		err := ch.Stage(g.basis, d.record, reason)
-		position = ch.Position()
-		return err
-	}); err != nil {
+	if err := c.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error { return ch.Stage(g.basis, d.record, reason) }); err != nil {
 		return err
 	}
 	d.Generation = d.record.Plan.Generation
 	c.metrics.plans.WithLabelValues("staged").Inc()
 	c.log.Info("Staged", "generation", d.Generation, "reason", reason, "summaries", len(d.record.Plan.Summaries))
-	c.warn(ctx, "Cannot mark the catalog yet", c.markGeneration(ctx, position))
+	c.warn(ctx, "Cannot mark the catalog yet", c.markDecisions(ctx))
 	return nil
 }
 

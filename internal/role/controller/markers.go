@@ -88,7 +88,7 @@ func (c *controller) writeMarkers(ctx context.Context) {
 		c.marks.mu.Unlock()
 		writes.Go(func() {
 			if m.position > newest {
-				m.err = c.writeMarker(ctx, m.position)
+				_, m.err = c.writeMarker(ctx, m.position)
 			}
 			close(m.done)
 		})
@@ -96,20 +96,40 @@ func (c *controller) writeMarkers(ctx context.Context) {
 	}
 }
 
-func (c *controller) writeMarker(ctx context.Context, position plan.Position) error {
+// writeMarker returns the position that it has marked, which may be a later one.
+func (c *controller) writeMarker(ctx context.Context, position plan.Position) (plan.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
 	_ = c.replica.peek(func(s *rules.State) { position = max(position, s.Catalog().Position) }) // the given one will do
 	if _, err := c.raw.Write(ctx, nil, &rawclient.Marker{Writer: plan.CatalogWriter, Position: position, Changed: pane.Span{From: 1}}); err != nil {
-		return err
+		return 0, err
 	}
 	c.marks.mu.Lock()
 	defer c.marks.mu.Unlock()
 	c.marks.newest = max(c.marks.newest, position)
+	return position, nil
+}
+
+func (m *marks) last() plan.Position {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.newest
+}
+
+// markDecisions returns once the raw store would give away a disk that lacks a decision made before the call.
+func (c *controller) markDecisions(ctx context.Context) error {
+	var position plan.Position
+	err := c.replica.peek(func(s *rules.State) { position = s.Position() })
+	if err == nil && position != 0 {
+		err = c.markGeneration(ctx, position)
+	}
+	if err != nil {
+		return wire.Errorf(wire.Unavailable, "the change is made, but the raw store has no record of it yet, so a controller's old disk could undo it; try again: %v", err)
+	}
 	return nil
 }
 
-// markGeneration returns once the raw store has a marker of the generation that was staged at a position.
+// markGeneration returns once the raw store has a marker of the decision that was made at a position.
 func (c *controller) markGeneration(ctx context.Context, position plan.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
@@ -160,7 +180,10 @@ func (c *controller) newestMarker(ctx context.Context, writer string, after plan
 // vouch decides whether the copy may be served. It looks whenever the copy is in doubt, and after each election,
 // which is when replicas with old disks could drop a commit. It fails only if the options contradict the catalog.
 func (c *controller) vouch(ctx context.Context) error {
-	var checkedUnder, logged string
+	var (
+		checkedUnder, logged string
+		living               *rules.State // the copy for which this replica has begun a life
+	)
 	for ok := true; ok; ok = await.Sleep(ctx, retryAfter) {
 		_ = c.replica.awaitRevision(ctx, 0) // fails only when the context ends
 		leader := c.store.Leader()
@@ -172,9 +195,17 @@ func (c *controller) vouch(ctx context.Context) error {
 		if c.replica.peek(func(s *rules.State) { state = s }) != nil {
 			continue
 		}
+		live := func(ctx context.Context) (err error) {
+			if state != living {
+				if err = c.beginLife(ctx); err == nil {
+					living = state
+				}
+			}
+			return err
+		}
 		// The first bind mends or refuses a catalog's store, and the second ties a catalog that register has just made.
 		var err error
-		for _, step := range []func(context.Context) error{c.bind, c.compare, c.probeStore, c.requireTenant, c.register, c.bind} {
+		for _, step := range []func(context.Context) error{live, c.bind, c.compare, c.probeStore, c.requireTenant, c.register, c.bind} {
 			if err = step(ctx); err != nil {
 				break
 			}
@@ -234,8 +265,7 @@ func (c *controller) compare(ctx context.Context) error {
 	return wire.Errorf(wire.NotReady, "the catalog is older than the cluster: it is at position %d, and the raw store has seen %d (%s). "+
 		"The controllers' disks were lost or restored, or the raw store is another cluster's. "+
 		"Stop the controllers, give them the newest disk that any of them had and empty the others, and start them. "+
-		"If there is none: stop every node but the raw store, empty the data directories of the engines and aggregators, "+
-		"start the controllers with --abandon-catalog=%d, start the rest, and install the queries again. "+
+		"If there is none, start the controllers with --abandon-catalog=%d, and install the queries again. "+
 		"No sample is lost, but earlier times are then served from raw",
 		position, marked, time.UnixMilli(int64(marked)).UTC().Format(time.RFC3339), marked)
 }
@@ -251,7 +281,7 @@ func (c *controller) register(ctx context.Context) error {
 	}
 	var fixed plan.SourceLabels
 	err := c.commit(ctx, c.catchUp, func(ch *rules.Change) {
-		ch.RegisterReplica(c.node.ID, c.node.URL, labels)
+		ch.RegisterReplica(c.node.ID, c.node.URL, labels, newLife())
 		fixed = ch.Catalog().SourceLabels
 	})
 	if err == nil && len(c.options.SourceLabels) > 0 && !slices.Equal(fixed, labels) {

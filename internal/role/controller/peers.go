@@ -56,10 +56,10 @@ func (c *controller) watchPeers(ctx context.Context) {
 // upgrade moves the catalog to this version's format once that stops no replica that is running.
 func (c *controller) upgrade(ctx context.Context) error {
 	var done bool
-	if c.replica.peek(func(s *rules.State) { done = s.Upgraded() }) != nil || done || !c.leads() || !c.peers.Load().upgradable {
+	if c.replica.peek(func(s *rules.State) { done = s.Current() }) != nil || done || !c.leads() || !c.peers.Load().upgradable {
 		return nil
 	}
-	return c.do(ctx, (*rules.Change).Upgrade)
+	return c.do(ctx, func(ch *rules.Change) { ch.Upgrade(newLife()) })
 }
 
 func (c *controller) askPeers(ctx context.Context) {

@@ -138,7 +138,10 @@ func (c *controller) markDown(ctx context.Context, catalog *plan.Catalog) error 
 }
 
 func (c *controller) drain(ctx context.Context, r admin.DrainRequest) (wire.Empty, error) {
-	return wire.Empty{}, c.change(ctx, size{records: 1}, func(ch *rules.Change) error {
+	err := c.change(ctx, size{records: 1}, func(ch *rules.Change) error {
+		if _, isReplica := ch.Replicas()[r.Node]; isReplica {
+			return wire.Errorf(wire.Invalid, "%s is a controller; to replace or remove one, change --cluster on the others, and restart them one at a time", r.Node)
+		}
 		switch r.Action {
 		case "", admin.Drain, admin.Undrain:
 			return ch.Drain(r.Node, r.Action != admin.Undrain)
@@ -150,4 +153,8 @@ func (c *controller) drain(ctx context.Context, r admin.DrainRequest) (wire.Empt
 		}
 		return wire.Errorf(wire.Invalid, "the action %.20q is none of drain, undrain and remove", r.Action)
 	})
+	if err != nil {
+		return wire.Empty{}, err
+	}
+	return wire.Empty{}, c.markDecisions(ctx)
 }

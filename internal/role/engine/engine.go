@@ -24,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
@@ -39,6 +40,7 @@ type Config struct {
 	Memory   units.Base2Bytes `help:"Summary memory budget." default:"12GiB"`
 	Limits   query.Limits     `embed:""`
 	RawCores float64          `name:"query-raw-cores" default:"2" help:"Cores of a store such as Cortex that this engine's queries across hosts may use, by estimate."`
+	Lineage  *lineage.Tracker `kong:"-"`
 }
 
 // Run runs an engine until ctx ends.
@@ -46,16 +48,16 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *
 	if !(cfg.RawCores > 0) {
 		return errors.New("--query-raw-cores must be above zero")
 	}
-	store, err := columns.Open(filepath.Join(n.Dir, "columns"), n.Log)
+	store, err := columns.Open(filepath.Join(n.Dir, columnsFolder), n.Log)
 	if err != nil {
 		return err
 	}
 	store.LimitCache(int64(cfg.Memory) / 64)
 	e := New(n, Env{
-		Follower:   catalog.NewFollower(controller, raw, statefile.File[catalog.State](filepath.Join(n.Dir, "catalog")), n.Log),
+		Follower:   catalog.NewFollower(controller, raw, lineage.Keeper(cfg.Lineage, statefile.File[catalog.State](filepath.Join(n.Dir, catalogFile))), n.Log),
 		Raw:        raw.Metered(),
 		Store:      store,
-		Checkpoint: statefile.File[Checkpoint](filepath.Join(n.Dir, "checkpoint")),
+		Checkpoint: lineage.Keeper(cfg.Lineage, statefile.File[Checkpoint](filepath.Join(n.Dir, checkpointFile))),
 		Clock:      time.Now,
 		RawClock:   raw.Now,
 	}, cfg)

@@ -8,9 +8,13 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -24,6 +28,8 @@ const (
 	recheckAfter = 10 * time.Minute
 	// routinePatience is how long a call waits for a check that only time has made due.
 	routinePatience = 2 * time.Second
+	// identityPrefix starts the writer of each stamp.
+	identityPrefix = "@store/"
 )
 
 // ErrOtherStore means that the store lacks the stamp of this cluster.
@@ -39,6 +45,35 @@ func (r *Remote) Bind(identity Identity) {
 	for i, one := range r.stores() {
 		one.guard.identity, one.guard.place = identity, fmt.Sprintf("%d-of-%d", i+1, len(r.stores()))
 	}
+}
+
+// Witness fails unless what a node has been told by the controller still stands. has looks for one marker of plan.CatalogWriter.
+type Witness func(ctx context.Context, has func(context.Context, plan.Position) (bool, error)) error
+
+// Consult makes the calls of a bound client depend on a witness, whenever the store may have been restored.
+// It is called before the client is used.
+func (r *Remote) Consult(witness Witness) { r.catalogStore().guard.witness = witness }
+
+func (r *Remote) catalogStore() *Remote { return r.stores()[RingOf(r, plan.CatalogWriter)] }
+
+// CatalogMarkers returns all the markers of plan.CatalogWriter, whether or not the store has the stamp.
+func (r *Remote) CatalogMarkers(ctx context.Context) ([]Marker, error) {
+	return readMarkers(unguarded(ctx), r.catalogStore().withMarkers(), plan.CatalogWriter, 0)
+}
+
+// Stamps returns every identity that the store is stamped with, in any ring.
+func (r *Remote) Stamps(ctx context.Context) (ids []string, _ error) {
+	for _, one := range r.stores() {
+		found, err := readMatching(unguarded(ctx), one.withMarkers(), labels.MustNewMatcher(labels.MatchRegexp, writerLabel, identityPrefix+".+"), 0)
+		if err != nil {
+			return nil, err
+		}
+		for writer := range found {
+			id, _, _ := strings.Cut(strings.TrimPrefix(writer, identityPrefix), "/")
+			ids = append(ids, id)
+		}
+	}
+	return ids, nil
 }
 
 // stores returns the client of each ring, or r itself.
@@ -103,6 +138,8 @@ type guard struct {
 	address string
 	// identity is nil in a client that is not bound, which checks nothing.
 	identity Identity
+	// witness is nil but in an agent's client of the ring that has the catalog's markers.
+	witness Witness
 	// place tells the rings apart, so that a node which lists them in another order, or only one of them, is refused too.
 	place string
 	// era counts the events after which the store may be another.
@@ -213,6 +250,9 @@ func (g *guard) verify(ctx context.Context, host string) error {
 	if errors.Is(err, ErrOtherStore) && g.identify(ctx, true) == nil {
 		err = nil // the operator has replaced the store
 	}
+	if err == nil && g.witness != nil && !last.spans(era) {
+		err = g.witness(ctx, g.hasCatalogMarker)
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
@@ -235,7 +275,7 @@ func (g *guard) identify(ctx context.Context, wrong bool) error {
 	return g.stamped(unguarded(ctx), id)
 }
 
-func (g *guard) writer(id string) string { return "@store/" + id + "/" + g.place }
+func (g *guard) writer(id string) string { return identityPrefix + id + "/" + g.place }
 
 // stamped looks for a recent stamp first, because a read of all time touches every block that the store has.
 func (g *guard) stamped(ctx context.Context, id string) error {
@@ -245,4 +285,12 @@ func (g *guard) stamped(ctx context.Context, id string) error {
 		}
 	}
 	return ErrOtherStore
+}
+
+func (g *guard) hasCatalogMarker(ctx context.Context, at plan.Position) (bool, error) {
+	only := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
+		return g.remote.withMarkers().Querier(int64(at), int64(at))
+	})
+	markers, err := readMarkers(unguarded(ctx), only, plan.CatalogWriter, at-1)
+	return HasMarker(markers, at), err
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 )
 
@@ -51,6 +52,9 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 	edit(c)
 	if c.reassign {
 		assign(draft.Catalog.Shards, draft.Catalog.Nodes)
+	}
+	if decided(&before.Catalog, &draft.Catalog) {
+		draft.Staged = c.position
 	}
 	if !reflect.DeepEqual(before.Catalog, draft.Catalog) {
 		// Following the clock keeps a restored catalog from reusing a revision that some node holds.
@@ -131,19 +135,39 @@ func (s *State) Position() plan.Position { return max(s.head.Catalog.Position, s
 // Advance gives the catalog a new position. Once that is marked, any copy from before is known to be old.
 func (c *Change) Advance() { c.head.Catalog.Position = c.position }
 
-// RegisterReplica records a controller replica's address. The first to register fixes the source labels.
-func (c *Change) RegisterReplica(id, url string, labels plan.SourceLabels) {
+// RegisterReplica records a controller replica's address. The first to register fixes the source labels, and names the first life.
+func (c *Change) RegisterReplica(id, url string, labels plan.SourceLabels, life string) {
 	if c.head.Replicas == nil {
 		c.head.Replicas = map[string]string{}
 		c.head.Catalog.SourceLabels = labels
-		c.Upgrade()
+		c.Upgrade(life)
 	}
 	c.head.Replicas[id] = url
 }
 
-// Upgraded reports whether fields that are new in Format may be written. Until then a replica of the release
-// before may lead, and would drop them when it next rewrote their record.
+// Upgraded reports whether fields that are new in format 2 may be written. Until then a replica of an earlier
+// release may lead, and would drop them when it next rewrote their record.
 func (s *State) Upgraded() bool { return s.head.Upgraded }
 
-// Upgrade moves the catalog to Format. A replica that cannot read it stops, and asks to be upgraded.
-func (c *Change) Upgrade() { c.head.Upgraded = true }
+// Current is Upgraded for the fields that are new in Format.
+func (s *State) Current() bool { return len(s.head.Lives) > 0 }
+
+// Upgrade moves the catalog to Format, with a first life. A replica that cannot read it stops, and asks to be upgraded.
+func (c *Change) Upgrade(life string) {
+	if !c.Current() {
+		c.head.Upgraded, c.head.Lives = true, []lineage.Life{{ID: life}}
+	}
+}
+
+// decided reports whether a commit makes a decision that an old disk must not undo unnoticed, other than a change of a roster.
+func decided(before, after *plan.Catalog) bool {
+	draining := func(c *plan.Catalog) (ids []string) {
+		for _, n := range c.Nodes {
+			if n.Draining {
+				ids = append(ids, n.ID)
+			}
+		}
+		return ids
+	}
+	return before.Forgotten != after.Forgotten || !slices.Equal(before.Generations, after.Generations) || !slices.Equal(draining(before), draining(after))
+}

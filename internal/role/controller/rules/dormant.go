@@ -125,7 +125,7 @@ func (c *Change) Lull(silence Silence, names []plan.Source) {
 		default:
 			src.Claims[i].Dormant = dormant
 		}
-		src.settle()
+		src.settle(c.position)
 		c.touch(src.Shard)
 		c.putSource(name, src)
 	}

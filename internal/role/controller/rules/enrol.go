@@ -37,7 +37,7 @@ func CheckEnrol(r controlapi.EnrolRequest) error {
 			return wire.Errorf(wire.Invalid, "source %.80q must be label=value, in at most %d bytes", s, plan.MaxSourceBytes)
 		}
 	}
-	return nil
+	return wire.CheckURL(r.URL)
 }
 
 // Enrol makes the agent of a checked request a member, releases and then claims, and returns the member's name.
@@ -176,7 +176,7 @@ func (c *Change) claim(name string, s plan.Source, at plan.Position) {
 		src.Claims = slices.Insert(src.Claims, i, claim{Claim: plan.Claim{Member: name, Since: at, Added: c.position}, Fence: at - 1})
 	}
 	src.Removed = 0
-	src.settle()
+	src.settle(c.position)
 	c.putSource(s, src)
 }
 
@@ -187,14 +187,14 @@ func (c *Change) release(name string, s plan.Source) {
 	src.Claims[i].Released, src.Claims[i].ReleasedAt = int64(c.position), c.head.Age
 	// Readers no longer check the member against its last marker, and it may have written since. So any deputy refills.
 	src.Claims[i].Dormant, src.Deputy = 0, ""
-	src.settle()
+	src.settle(c.position)
 	c.touch(src.Shard)
 	c.putSource(s, src)
 }
 
 // settle decides the owner and the deputy. Owner stays one member for exactly as long as no other can have written,
 // so any other way of becoming the owner starts an epoch.
-func (s *source) settle() {
+func (s *source) settle(at plan.Position) {
 	var writers, awake []string
 	for _, c := range s.Claims {
 		if c.Released == 0 {
@@ -209,14 +209,22 @@ func (s *source) settle() {
 		s.Deputy = ""
 	case s.Deputy != awake[0]:
 		s.Deputy = awake[0]
-		s.Epoch++
+		s.beginEpoch(at)
 	}
 	switch {
 	case len(writers) > 1, slices.Contains(writers, plan.DirectWriter):
 		s.Owner = ""
 	case len(writers) == 1 && s.Owner != writers[0]:
 		s.Owner = writers[0]
-		s.Epoch++
+		s.beginEpoch(at)
+	}
+}
+
+// beginEpoch numbers the first epoch 1, and each later one by its position. An agent keeps a holding for as long as it is
+// asked for no higher epoch, so one that a lost history of the catalog gave out must not be given again.
+func (s *source) beginEpoch(at plan.Position) {
+	if s.Epoch++; s.Epoch > 1 {
+		s.Epoch = max(s.Epoch, uint64(at))
 	}
 }
 

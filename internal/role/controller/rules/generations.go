@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"reflect"
 	"slices"
 
@@ -37,6 +38,7 @@ func (c *Change) Stage(basis Basis, g *Installed, reason string) error {
 	number, catalog := c.head.LastGeneration, &c.head.Catalog
 	catalog.Generations = append(catalog.Generations, plan.Generation{Number: number, State: plan.Staged, Reason: reason, Installed: c.now})
 	c.putGeneration(number, g)
+	c.Answer(g.Token, number)
 	// A run of automatic plans must not push out the one that a rollback would return to.
 	previous := c.Previous()
 	for len(catalog.Generations) > keptGenerations {
@@ -44,8 +46,6 @@ func (c *Change) Stage(basis Basis, g *Installed, reason string) error {
 		c.putGeneration(catalog.Generations[i].Number, nil)
 		catalog.Generations = slices.Delete(catalog.Generations, i, i+1)
 	}
-	// Panes are keyed by the number, so a catalog that has lost this record must be found out.
-	c.head.Staged = c.position
 	return nil
 }
 
@@ -100,6 +100,9 @@ func (c *Change) Abort(number uint64, token string) (uint64, error) {
 	if token != "" && token == c.head.AbortToken {
 		return c.head.Aborted, nil
 	}
+	if generation, done := c.Answered(token); done {
+		return generation, nil
+	}
 	staged := c.Basis().Staged
 	if staged == 0 {
 		return 0, wire.Errorf(wire.Invalid, "no generation is staged; to leave the active one, roll back")
@@ -109,7 +112,38 @@ func (c *Change) Abort(number uint64, token string) (uint64, error) {
 	}
 	c.setState(staged, plan.Aborted)
 	c.head.Aborted, c.head.AbortToken = staged, token
+	c.Answer(token, staged)
 	return staged, nil
+}
+
+// keptTokens is how many answered requests are remembered.
+const keptTokens = 100
+
+// answered is a request that has been answered with a generation, or with 0 for a refusal. Token is a digest, since it may be of any length.
+type answered struct {
+	Token      [16]byte
+	Generation uint64
+}
+
+func digest(token string) [16]byte {
+	sum := sha256.Sum256([]byte(token))
+	return [16]byte(sum[:])
+}
+
+// Answer remembers the result of a request, so that repeating it does nothing.
+func (c *Change) Answer(token string, generation uint64) {
+	if _, done := c.Answered(token); token != "" && !done {
+		kept := c.head.Answers[max(0, len(c.head.Answers)+1-keptTokens):]
+		c.head.Answers = append(slices.Clone(kept), answered{digest(token), generation})
+	}
+}
+
+// Answered returns what Answer was given for a token.
+func (s *State) Answered(token string) (generation uint64, done bool) {
+	if i := slices.IndexFunc(s.head.Answers, func(r answered) bool { return r.Token == digest(token) }); token != "" && i >= 0 {
+		return s.head.Answers[i].Generation, true
+	}
+	return 0, false
 }
 
 func (c *Change) setState(number uint64, state plan.State) {
@@ -141,8 +175,11 @@ func (g *Installed) Serves(queries []plan.Query) bool {
 	})
 }
 
-// InstalledBy returns the generation that a request with the given token installed, or nil.
+// InstalledBy returns the generation that a request with the given token installed or found installed, or nil.
 func (s *State) InstalledBy(token string) *Installed {
+	if number, done := s.Answered(token); done {
+		return s.generations[number]
+	}
 	for _, g := range s.generations {
 		if token != "" && g.Token == token {
 			return g

@@ -29,6 +29,9 @@ func (c *Change) Register(n plan.Node) error {
 	if n.ID == "" || n.URL == "" || max(len(n.ID), len(n.URL), len(n.Region)) > MaxNameBytes {
 		return wire.Errorf(wire.Invalid, "a node needs an id and an address, of at most %d bytes each", MaxNameBytes)
 	}
+	if err := wire.CheckURL(n.URL); err != nil {
+		return err
+	}
 	if n.Tier != plan.Aggregator && n.Tier != plan.Engine {
 		return wire.Errorf(wire.Invalid, "only aggregators and engines report, and %s has tier %.20q", n.ID, n.Tier)
 	}

@@ -11,13 +11,16 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 )
 
 // The keys and the encoding of records are described in docs/formats/catalog.md.
 const (
-	// Format is the newest that this version reads. Only the head has it, and only once State.Upgraded.
-	Format = 2
+	// Format is the newest that this version reads. Only the head has it, and only once State.Current.
+	Format = 3
+	// secondFormat is that of a head that is only State.Upgraded.
+	secondFormat = 2
 	// firstFormat is that of all other records.
 	firstFormat = 1
 
@@ -40,15 +43,21 @@ type head struct {
 	Homes []int
 	// LastGeneration is the highest number ever used.
 	LastGeneration uint64
-	// Staged is the position at which that number was taken.
+	// Staged is the position of the last decision that changed no roster: see decided.
 	Staged plan.Position
-	// AbortToken is that of the request that aborted generation Aborted.
+	// Answers are the last requests with a token and their results, oldest first.
+	Answers []answered `cbor:",omitempty"`
+	// AbortToken is that of the request that aborted generation Aborted. Format 2 knew only that one.
 	AbortToken string
 	Aborted    uint64
 	// Replicas maps each controller replica's id to its address.
 	Replicas map[string]string
-	// Upgraded means that the head is stored in Format, which stops any replica that would drop its newer fields.
+	// Upgraded means that the head is stored in format 2 or later, which stops any replica that would drop its newer fields.
 	Upgraded bool `cbor:",omitempty"`
+	// Lives are the catalog's, newest first. A head that has any is stored in Format. The newest one's position is not kept.
+	Lives []lineage.Life `cbor:",omitempty"`
+	// Former are the identities whose nodes may take that of Binding, sorted.
+	Former []string `cbor:",omitempty"`
 	// Binding is what only the controller needs to know of the raw store.
 	Binding Binding
 	// Rings is what was last seen of each ring of the raw store.
@@ -141,8 +150,10 @@ func encode[T any](record *T) ([]byte, error) {
 		return nil, err
 	}
 	format := byte(firstFormat)
-	if h, ok := any(record).(*head); ok && h.Upgraded {
+	if h, ok := any(record).(*head); ok && len(h.Lives) > 0 {
 		format = Format
+	} else if ok && h.Upgraded {
+		format = secondFormat
 	}
 	value := append([]byte{format}, snappy.Encode(nil, body)...)
 	return binary.BigEndian.AppendUint32(value, durable.Checksum(value)), nil

@@ -19,9 +19,20 @@ type world struct {
 	*State
 	t   require.TestingT
 	now int64
+	// epochs has those that each source has had, in order.
+	epochs map[plan.Source][]uint64
 }
 
-func newWorld(t require.TestingT) *world { return &world{State: NewState(), t: t, now: 1000} }
+func newWorld(t require.TestingT) *world {
+	return &world{State: NewState(), t: t, now: 1000, epochs: map[plan.Source][]uint64{}}
+}
+
+// epoch counts a source's epochs, which must have risen. Their own numbers follow the clock.
+func (w *world) epoch(s plan.Source) int {
+	w.epochs[s] = slices.Compact(append(w.epochs[s], w.enrolment(s).Epoch))
+	require.True(w.t, slices.IsSorted(w.epochs[s]))
+	return len(w.epochs[s])
+}
 
 func (w *world) do(edit func(*Change)) {
 	writes, err := w.Propose(w.now, edit)
@@ -60,7 +71,7 @@ func (w *world) idle(hours int) {
 }
 
 func (w *world) owner(s plan.Source) string {
-	return fmt.Sprintf("%s/%d", w.enrolment(s).Owner, w.enrolment(s).Epoch)
+	return fmt.Sprintf("%s/%d", w.enrolment(s).Owner, w.epoch(s))
 }
 
 func TestOwnership(t *testing.T) {
@@ -117,6 +128,7 @@ func TestWhichMemberAnAgentIs(t *testing.T) {
 func TestExpiry(t *testing.T) {
 	w := newWorld(t)
 	w.claim("a", 1, "host=s")
+	require.Equal(t, "a/1", w.owner("host=s"))
 	w.idle(50)
 	w.claim("a", 1) // a sign of life
 	w.idle(51)
@@ -124,7 +136,7 @@ func TestExpiry(t *testing.T) {
 	w.idle(1)
 	require.Empty(t, w.Enrolled("a", nil).Held)
 	released := w.now
-	w.do(func(c *Change) { c.RegisterReplica("c", "c", nil) })
+	w.do(func(c *Change) { c.RegisterReplica("c", "c", nil, "life") })
 	w.idle(51)
 	require.Len(t, w.Roster(0).Members, 1)
 	w.idle(1)
@@ -149,7 +161,7 @@ func TestExpiry(t *testing.T) {
 
 func TestTheOldestRetiredSourcesLeaveAFullRoster(t *testing.T) {
 	w := newWorld(t)
-	w.do(func(c *Change) { c.RegisterReplica("c", "c", nil) })
+	w.do(func(c *Change) { c.RegisterReplica("c", "c", nil, "life") })
 	var newer []plan.Source
 	for i := range maxRetired {
 		newer = append(newer, plan.Source(fmt.Sprint("host=", i)))
@@ -176,7 +188,7 @@ func TestAnOlderCatalogKeepsNoRetiredSource(t *testing.T) {
 func TestADeputyRefillsWheneverAnotherMayHaveWritten(t *testing.T) {
 	const s = "host=s"
 	w := newWorld(t)
-	deputy := func() string { return fmt.Sprintf("%s/%d", w.enrolment(s).Deputy, w.enrolment(s).Epoch) }
+	deputy := func() string { return fmt.Sprintf("%s/%d", w.enrolment(s).Deputy, w.epoch(s)) }
 	silent := func(newest plan.Position, d time.Duration) {
 		silence := Silence{Member: "old", Newest: newest, For: d}
 		w.do(func(c *Change) { c.Lull(silence, c.Unsettled(silence)) })
@@ -201,6 +213,7 @@ func TestADeputyRefillsWheneverAnotherMayHaveWritten(t *testing.T) {
 	w.claim("old", 11, s)
 	require.Equal(t, "/3", deputy())
 	silent(12, dormantAgainAfter)
+	require.Equal(t, "new/4", deputy())
 	w.release("old", 13, s)
 	require.Equal(t, "/5", deputy())
 	require.Equal(t, "new/5", w.owner(s))

@@ -18,9 +18,11 @@ type Binding struct {
 func (s *State) Binding() Binding { return s.head.Binding }
 
 // Bind ties the catalog to a store, unless another replica has changed the binding since it was from.
-func (c *Change) Bind(from Binding, id, address string) {
+// Nodes that go by that binding, or by one of the former identities, take the new one.
+func (c *Change) Bind(from Binding, id, address string, former ...string) {
 	if c.head.Binding == from {
 		c.head.Binding = Binding{ID: id, Address: address, Since: c.head.Age}
+		c.succeed(append(former, from.ID))
 	}
 }
 

@@ -1,0 +1,128 @@
+package lineage
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+var (
+	errForsaken = wire.Errorf(wire.Unavailable, "the catalog has lost changes that this node had seen, so the node is starting again; retry shortly")
+	errDiverged = wire.Errorf(wire.Unavailable, "the two nodes go by different histories of the catalog, as after a restore; this ends once both have reached a controller")
+	errForeign  = wire.Errorf(wire.Unavailable, "the node at this address belongs to another cluster")
+)
+
+// Transport returns t with the node's mark on every call.
+func (k *Tracker) Transport(t wire.Transport) wire.Transport { return transport{k, t} }
+
+type transport struct {
+	*Tracker
+	next wire.Transport
+}
+
+func (t transport) RoundTrip(ctx context.Context, to wire.Peer, method string, request []byte) ([]byte, error) {
+	sent, err := t.show()
+	if err != nil {
+		return nil, err
+	}
+	papers := &wire.Papers{Caller: sent.String()}
+	reply, err := t.next.RoundTrip(wire.Show(ctx, papers), to, method, request)
+	if err != nil && !wire.Is(err, wire.Diverged) {
+		return nil, err
+	}
+	theirs, unreadable := Parse(papers.Callee)
+	switch server, _, _ := strings.Cut(method, "/"); {
+	case unreadable != nil:
+		err = unreadable
+	case wire.Role(server) == wire.Controller:
+		err = t.heed(sent, theirs, err)
+	case wire.Role(server) != wire.Agent: // an agent has checked the call, and is not trusted to move its caller on
+		err = cmp.Or(err, t.meet(theirs))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+// Server returns s with a check of every caller's mark.
+func (k *Tracker) Server(s wire.Server) wire.Server { return server{k, s} }
+
+type server struct {
+	*Tracker
+	next wire.Server
+}
+
+func (s server) Serve(method string, handler wire.Handler) {
+	s.next.Serve(method, func(ctx context.Context, request []byte) ([]byte, error) {
+		papers := wire.Shown(ctx)
+		theirs, err := Parse(papers.Caller)
+		if err != nil {
+			return nil, wire.Errorf(wire.Invalid, "%v", err)
+		}
+		if err := s.meet(theirs); err != nil {
+			return nil, err
+		}
+		papers.Callee = s.current().String() // for a reply that begins early
+		reply, err := handler(ctx, request)
+		// The handler may have gone by a newer catalog.
+		mine, forsaken := s.show()
+		papers.Callee = mine.String()
+		return reply, cmp.Or(forsaken, err)
+	})
+}
+
+func (k *Tracker) show() (Mark, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.next != nil {
+		return Mark{}, errForsaken
+	}
+	return k.record.Mark, nil
+}
+
+// meet fails unless another node's mark and this one's lie on one history, and takes the later of them.
+// So nodes that a restarted controller has not all reached go on working together.
+func (k *Tracker) meet(theirs Mark) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch mine := k.record.Mark; {
+	case k.next != nil:
+		return errForsaken
+	case mine.Foreign(theirs):
+		k.doubted.Send() // the store may have been replaced
+		return errForeign
+	case mine.Descends(theirs):
+		return nil
+	case !theirs.Descends(mine):
+		k.doubted.Send()
+		return errDiverged
+	case mine.Cluster != "" || theirs.Cluster == "":
+		k.take(theirs)
+	default:
+		k.doubted.Send() // only a controller says which cluster a node is in
+	}
+	return nil
+}
+
+// heed acts on a controller's reply to a call that carried a mark. It has failed with wire.Diverged, or not at all.
+func (k *Tracker) heed(sent, theirs Mark, refusal error) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch mine := k.record.Mark; {
+	case k.next != nil:
+		return errForsaken
+	case refusal != nil, len(sent.Lives) > 0 && len(theirs.Lives) == 0: // the second is a catalog from before an upgrade
+		k.log.Warn("the catalog has lost changes that this node had seen, or has a new raw store; dropping all that was derived from it", "had", mine, "has", theirs)
+		k.next = &Mark{Cluster: cmp.Or(theirs.Cluster, mine.Cluster), Lives: theirs.Lives}
+		close(k.forsaken)
+		return errForsaken
+	case theirs.Descends(mine), len(theirs.Lives) > 0 && mine.String() == sent.String(): // it knows more lives than it shows
+		k.take(theirs)
+	case !mine.Descends(theirs):
+		return errDiverged // the mark has moved meanwhile, and the next call will have it judged
+	}
+	return nil
+}

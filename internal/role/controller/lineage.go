@@ -1,0 +1,108 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"strings"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+func newLife() string { return rand.Text()[:10] }
+
+// beginLife is the first commit of a replica that has loaded a catalog. It cannot tell whether that came from a backup.
+func (c *controller) beginLife(ctx context.Context) error {
+	id := newLife()
+	return c.commit(ctx, c.catchUp, func(ch *rules.Change) { ch.BeginLife(id) })
+}
+
+// marked is the transport of the controller's own calls, which carry the catalog's mark.
+type marked struct {
+	*controller
+	next wire.Transport
+}
+
+func (m marked) RoundTrip(ctx context.Context, to wire.Peer, method string, request []byte) ([]byte, error) {
+	var papers wire.Papers
+	if err := m.replica.peek(func(s *rules.State) { papers.Caller = s.Mark().String() }); err != nil {
+		return nil, err
+	}
+	reply, err := m.next.RoundTrip(wire.Show(ctx, &papers), to, method, request)
+	if wire.Is(err, wire.Diverged) { // that is for this replica, and not for the node whose call it passed on
+		err = wire.Errorf(wire.Unavailable, "%v", err)
+	}
+	return reply, err
+}
+
+// judging is a wire.Server that serves only the callers whose marks the catalog descends from.
+type judging struct {
+	*controller
+	next wire.Server
+}
+
+func (j judging) Serve(method string, handler wire.Handler) {
+	if method == clockMethod.Name { // replicas ask that before they can serve
+		j.next.Serve(method, handler)
+		return
+	}
+	j.next.Serve(method, func(ctx context.Context, request []byte) ([]byte, error) {
+		papers := wire.Shown(ctx)
+		theirs, err := lineage.Parse(papers.Caller)
+		if err != nil {
+			return nil, wire.Errorf(wire.Invalid, "%v", err)
+		}
+		if err := j.judge(ctx, theirs, papers); err != nil {
+			return nil, err
+		}
+		reply, err := handler(ctx, request)
+		if err != nil || strings.HasSuffix(method, forwarded) {
+			return reply, err
+		}
+		// The reply's mark must cover what the reply says, and the copy may have been loaded anew meanwhile.
+		return reply, j.judge(ctx, theirs, papers)
+	})
+}
+
+// judge fails unless the catalog descends from a caller's mark, and puts the catalog's own in the papers.
+func (c *controller) judge(ctx context.Context, theirs lineage.Mark, papers *wire.Papers) (err error) {
+	if papers.Caller == "" {
+		return nil
+	}
+	verdict := func(s *rules.State) error {
+		mine := s.Mark()
+		papers.Callee = mine.String()
+		switch {
+		case mine.Descends(theirs):
+			return nil
+		case mine.Foreign(theirs) && !s.Succeeds(theirs.Cluster):
+			return wire.Errorf(wire.NotReady, "controller %s belongs to another cluster than this node does. Check --controllers, and that the controllers and the raw store "+
+				"run on their own disks. If those are gone for good, start the controllers with --replace-store=%.64s to carry on with the new ones", c.node.ID, theirs.Cluster)
+		}
+		return wire.Errorf(wire.Diverged, "the catalog has lost changes that the caller has seen")
+	}
+	if cmp.Or(c.replica.peek(func(s *rules.State) { err = verdict(s) }), err) == nil {
+		return nil
+	}
+	if err := c.replaceFor(ctx, theirs.Cluster); err != nil {
+		return err
+	}
+	return c.read(ctx, verdict) // this replica may only be behind
+}
+
+// marker stores a marker of the catalog's position again, for an agent that has missed an earlier one.
+func (c *controller) marker(ctx context.Context, _ wire.Empty) (position plan.Position, _ error) {
+	if err := c.takeAgentCall(); err != nil {
+		return 0, err
+	}
+	if err := c.read(ctx, func(s *rules.State) error {
+		position = s.Catalog().Position
+		return nil
+	}); err != nil {
+		return 0, err
+	}
+	return c.writeMarker(ctx, position)
+}

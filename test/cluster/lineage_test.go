@@ -1,0 +1,124 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+func constant(name, host string, value float64, at time.Time) prompb.TimeSeries {
+	return Series(at.Add(-time.Minute), at, func(time.Duration) float64 { return value }, "__name__", name, "host", host)
+}
+
+func (c *Cluster) install(exprs ...string) {
+	c.t.Helper()
+	_, err := c.Terrace("plan", "install", QueryFile(c.t, exprs...))
+	require.NoError(c.t, err)
+	c.Wait()
+}
+
+// core returns the raw store and the controllers.
+func (c *Cluster) core() rig.Nodes { return append(c.Nodes().Of("raw"), c.Nodes().Of("controller")...) }
+
+// together changes the disks of some nodes while none of them runs, and has them restarted.
+func (c *Cluster) together(nodes rig.Nodes, change func(rig.Disk) error) {
+	c.t.Helper()
+	for _, n := range nodes {
+		require.NoError(c.t, n.Pause())
+	}
+	for _, n := range nodes {
+		require.NoError(c.t, change(n.Disk))
+	}
+	for _, n := range nodes {
+		require.NoError(c.t, n.Kill(c.Context()))
+	}
+}
+
+func (c *Cluster) logs(id string) string {
+	text, _ := os.ReadFile(filepath.Join(c.Config.Dir, "data", "logs", id+".log")) // a node that has not started has none
+	return string(text)
+}
+
+func TestAnotherClustersAgentAtTheSameAddressDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	const query = "sum(orders)"
+	plan, at := []string{QueryFile(t, query)}, pastMinute()
+	first := Start(t, rig.Config{Queries: plan})
+	first.Write(0, constant("orders", "web", 7, at))
+	first.Wait()
+	address, err := url.Parse(first.Agents[0].Write)
+	require.NoError(t, err)
+	require.NoError(t, first.Stop())
+
+	second := Start(t, rig.Config{Queries: plan, Args: []string{"--write-port", address.Port()}})
+	second.Write(0, constant("orders", "web", 1000, at))
+	second.Wait()
+	first.Resume() // its agent finds another port
+	first.Wait()
+	require.InDelta(t, 7, first.Value(query, at, "summary"), 0)
+}
+
+func TestNodesDropWhatARestoredCatalogHasLost(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(disk)")}, Agents: 2}), pastMinute()
+	c.Write(0, constant("disk", "old", 1, at), constant("requests", "old", 500, at), constant("errors", "old", 3, at))
+	c.Wait()
+	c.together(c.core(), rig.Disk.BackUp)
+	c.Write(1, constant("requests", "new", 100, at))
+	c.install("sum(requests)")
+	for _, n := range c.Nodes() {
+		require.NotContains(t, c.logs(n.ID), "dropping all that was derived", "a restart loses nothing")
+	}
+
+	c.together(c.core(), rig.Disk.Restore)
+	// The catalog lacks this claim, and gives the lost generation's number to the next plan.
+	c.Write(1, constant("errors", "new", 4, at.Add(-time.Hour)), constant("errors", "new", 4, at))
+	require.NoError(t, Await("a plan is installed", func() error {
+		_, err := c.Terrace("plan", "install", QueryFile(t, "sum(errors)"))
+		return err
+	}))
+	c.Wait()
+	require.InDelta(t, 7, c.Value("sum(errors)", at, "summary"), 0)
+	require.InDelta(t, 4, c.Value("sum(errors)", at.Add(-time.Hour), "summary"), 0)
+}
+
+func TestNodesFollowAnEmptyCoreOnlyWhenTold(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), pastMinute()
+	c.Write(0, constant("orders", "web", 7, at))
+	c.together(c.core(), rig.Disk.Wipe)
+	advice := regexp.MustCompile(`belongs to another cluster.*(--replace-store=\w+)`)
+	var given []string
+	require.NoError(t, Await("status gives the remedy", func() error {
+		_, err := c.Terrace("status")
+		if given = advice.FindStringSubmatch(fmt.Sprint(err)); given == nil {
+			return errors.Join(errors.New("it says something else"), err)
+		}
+		return nil
+	}))
+	status, _ := c.sendOnce(c.Context(), 0, constant("later", "web", 1, at))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+
+	require.NoError(t, c.Stop())
+	c.Config.Args = given[1:]
+	c.Resume()
+	c.Write(0, constant("later", "web", 1, at))
+	require.NoError(t, Await("the agent fills the new store", func() error {
+		if _, response := c.Try(c.Query[0], load.Instant("orders", at)); len(response.Data.Result) != 1 {
+			return fmt.Errorf("the answer is %+v", response)
+		}
+		return nil
+	}))
+}
