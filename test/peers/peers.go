@@ -28,8 +28,9 @@ const (
 	Collector Program = "github.com/pellucid-freight/terrace/test/peers/collector"
 	// Cortex has its own module too, in test/cortex.
 	Cortex Program = "github.com/cortexproject/cortex/cmd/cortex"
-	// Released is Terrace itself at ReleaseCommit, from the repository's history.
-	Released Program = "github.com/pellucid-freight/terrace/cmd/terrace"
+	// FirstRelease and SecondRelease are Terrace itself, from the repository's history.
+	FirstRelease  Program = "github.com/pellucid-freight/terrace/cmd/terrace"
+	SecondRelease Program = FirstRelease + "@3e0808c"
 )
 
 // Binary returns the path of a program. The first call builds it, which takes minutes, and keeps it in the
@@ -39,8 +40,8 @@ func Binary(p Program) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("finding the repository: %w; run this inside it, with Go installed", err)
 	}
-	if p == Released {
-		return released(strings.TrimSpace(string(root)))
+	if releaseCommits[p] != "" {
+		return released(p, strings.TrimSpace(string(root)))
 	}
 	module := filepath.Join(strings.TrimSpace(string(root)), "test", "peers", "pinned")
 	inputs := []string{"go.mod"}
@@ -79,7 +80,8 @@ func cached(p Program, pins []byte, source func() (module string, err error)) (s
 	if p == Cortex {
 		build.Args = append(build.Args, "-tags", "slicelabels")
 	}
-	build.Args = append(build.Args, string(p))
+	main, _, _ := strings.Cut(string(p), "@")
+	build.Args = append(build.Args, main)
 	if build.Dir, err = source(); err != nil {
 		return "", err
 	}

@@ -8,21 +8,24 @@ import (
 	"path/filepath"
 )
 
-// ReleaseCommit is the release that clusters upgrade from.
-const ReleaseCommit = "786a945a9ea4947f320418b3d972ffbe5da61ce4"
+// releaseCommits are those that clusters upgrade from.
+var releaseCommits = map[Program]string{
+	FirstRelease:  "786a945a9ea4947f320418b3d972ffbe5da61ce4",
+	SecondRelease: "3e0808cdb61ba1f15e09b9a4b62abdac2e16ec0d",
+}
 
-// ErrNoHistory says that the release cannot be built, as in a shallow clone or an unpacked archive.
-var ErrNoHistory = errors.New("the git history of this copy lacks the release " + ReleaseCommit[:7] + ": use a full clone")
+// ErrNoHistory says that a release cannot be built, as in a shallow clone or an unpacked archive.
+var ErrNoHistory = errors.New("the git history of this copy lacks a release: use a full clone")
 
-func released(repository string) (string, error) {
+func released(p Program, repository string) (string, error) {
 	dir, err := os.MkdirTemp("", "terrace-release-")
 	if err != nil {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	return cached(Released, []byte(ReleaseCommit), func() (string, error) {
+	return cached(p, []byte(releaseCommits[p]), func() (string, error) {
 		archive := filepath.Join(dir, "source.tar")
-		if out, err := exec.Command("git", "-C", repository, "archive", "--output", archive, ReleaseCommit).CombinedOutput(); err != nil {
+		if out, err := exec.Command("git", "-C", repository, "archive", "--output", archive, releaseCommits[p]).CombinedOutput(); err != nil {
 			return "", fmt.Errorf("%w (%w: %s)", ErrNoHistory, err, out)
 		}
 		if out, err := exec.Command("tar", "-xf", archive, "-C", dir).CombinedOutput(); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/peers"
 )
 
 var (
@@ -31,19 +32,19 @@ var order = []string{"raw", "controller", "engine", "aggregator", "agent"}
 func TestMain(m *testing.M) { cluster.Main(m) }
 
 func TestThePlanAndItsHistorySurvive(t *testing.T) {
-	u := start(t, (*trial.World).BootEmbeddedStore)
-	before := u.activeQueries()
-	u.run(func() {})
-	require.Equal(t, before, u.activeQueries())
+	fromEachRelease(t, (*trial.World).BootEmbeddedStore, func(u *upgrade) {
+		before := u.activeQueries()
+		u.run(func() {})
+		require.Equal(u.T, before, u.activeQueries())
+	})
 }
 
 func TestPlansAreInstalledInEachMix(t *testing.T) {
-	u := start(t, (*trial.World).BootEmbeddedStore)
-	u.run(func() { u.Install(u.Nodes) })
+	fromEachRelease(t, (*trial.World).BootEmbeddedStore, func(u *upgrade) { u.run(func() { u.Install(u.Nodes) }) })
 }
 
 func TestOnCortex(t *testing.T) {
-	start(t, (*trial.World).BootCortex).run(func() {})
+	fromEachRelease(t, (*trial.World).BootCortex, func(u *upgrade) { u.run(func() {}) })
 }
 
 // upgrade is a world whose nodes start on the release. So do those that it gains later.
@@ -53,18 +54,26 @@ type upgrade struct {
 	enginesUpgraded func()
 }
 
-func start(t *testing.T, bootStore func(*trial.World)) *upgrade {
+func fromEachRelease(t *testing.T, bootStore func(*trial.World), test func(*upgrade)) {
 	if os.Getenv("TERRACE_TEST_LONG") == "" {
 		t.Skip("set TERRACE_TEST_LONG=1")
 	}
 	t.Parallel()
-	release, next := trial.Released(t), cluster.Binary(t, "terrace")
-	tr := trial.New(t, fleet.Model{Seed: *seed, Series: 200, Services: 20, Late: 0.01}, *keep)
-	tr.Rivals = true
-	u := &upgrade{trial.NewWorld(tr, release), next, tr.OldEngines()}
-	bootStore(u.World)
-	u.BootCluster()
-	return u
+	for name, release := range map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c": peers.SecondRelease} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			old, next := trial.Released(t, release), cluster.Binary(t, "terrace")
+			tr := trial.New(t, fleet.Model{Seed: *seed, Series: 200, Services: 20, Late: 0.01}, *keep)
+			tr.Rivals = true
+			u := &upgrade{trial.NewWorld(tr, old), next, func() {}}
+			if release == peers.FirstRelease {
+				u.enginesUpgraded = tr.OldEngines()
+			}
+			bootStore(u.World)
+			u.BootCluster()
+			test(u)
+		})
+	}
 }
 
 // run upgrades every node. It lingers, and calls inMix, after the first node of each role and after the last.

@@ -18,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/peers"
 )
 
 // storeKind is a raw store, and the faults that only it has.
@@ -48,7 +49,7 @@ func newWorld(t *testing.T, seed uint64, kind storeKind, stepsClock bool) *world
 	tr.Rivals = true
 	var binary string
 	if *released {
-		binary = trial.Released(t)
+		binary = trial.Released(t, peers.FirstRelease)
 		tr.OldEngines()
 	} else {
 		binary = cluster.Binary(t, "terrace")

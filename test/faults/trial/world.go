@@ -72,9 +72,9 @@ func NewWorld(tr *Trial, binary string) *World {
 	return w
 }
 
-// Released returns the binary of the last release. It skips the test if the repository's history lacks that.
-func Released(t *testing.T) string {
-	binary, err := peers.Binary(peers.Released)
+// Released returns the binary of a release. It skips the test if the repository's history lacks that.
+func Released(t *testing.T, release peers.Program) string {
+	binary, err := peers.Binary(release)
 	if errors.Is(err, peers.ErrNoHistory) {
 		t.Skip(err)
 	}

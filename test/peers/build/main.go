@@ -15,7 +15,7 @@ import (
 )
 
 func main() {
-	all := []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector, peers.Cortex, peers.Released}
+	all := []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector, peers.Cortex, peers.FirstRelease, peers.SecondRelease}
 	chosen := all
 	if len(os.Args) > 1 {
 		chosen = nil
