@@ -361,6 +361,10 @@ func (d *decoder) decodeHistogram(message []byte) (rawclient.Sample, error) {
 	if err := s.H.Validate(); err != nil || d.limits.verbatim {
 		return s, err
 	}
+	if s.Stale() {
+		// Nothing else in a staleness marker has a meaning, and with the gauge hint a TSDB can no longer cut its chunk.
+		*s.H = histogram.FloatHistogram{Sum: s.H.Sum}
+	}
 	return s, native.Normalize(s.H)
 }
 

@@ -70,6 +70,9 @@ func (r rewriter) secureCheckpoint() error {
 		if err == nil {
 			err = r.rewrite(segments)
 		}
+		if _, noted, _ := readTime(filepath.Join(r.dir, damageName)); err == nil && noted && r.open {
+			err = errors.New("the log's new checkpoint is damaged")
+		}
 		if err == nil {
 			err = errors.Join(os.WriteFile(filepath.Join(dir, syncedName), nil, 0o644), durable.Sync(dir))
 		}

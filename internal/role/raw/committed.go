@@ -2,6 +2,7 @@ package raw
 
 import (
 	"reflect"
+	"slices"
 
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -22,17 +23,22 @@ var wholeChunk = func() map[reflect.Type]bool {
 // committed yields a series' chunks without the samples of writes that ended after the read began.
 //
 // The TSDB hides those from a head chunk's iterator, but not from its bytes. A read that sent the bytes could show
-// some buckets of a scrape and not the others. So a chunk whose iterator stops short is encoded again.
+// some buckets of a scrape and not the others. So a chunk whose iterator stops short is encoded again, and
+// so is one with late samples that the snapshot hides.
 type committed struct {
-	chunks chunks.Iterator
+	snapshot *snapshot
+	chunks   chunks.Iterator
+	hidden   []int64
 	// cut is what is left of the last chunk that was encoded again.
 	cut     chunks.Iterator
 	samples chunkenc.Iterator
 	at      chunks.Meta
 }
 
-func (c *committed) reset(series storage.ChunkSeries) {
+func (c *committed) reset(series storage.ChunkSeries) (err error) {
 	c.chunks, c.cut = series.Iterator(c.chunks), nil
+	c.hidden, err = c.snapshot.hidden(series.Labels())
+	return err
 }
 
 func (c *committed) Next() bool {
@@ -41,10 +47,12 @@ func (c *committed) Next() bool {
 			return false
 		}
 		c.at, c.cut = c.chunks.At(), nil
-		if c.samples = c.at.Chunk.Iterator(c.samples); wholeChunk[reflect.TypeOf(c.samples)] {
+		next, _ := slices.BinarySearch(c.hidden, c.at.MinTime)
+		shown := next == len(c.hidden) || c.hidden[next] > c.at.MaxTime
+		if c.samples = c.at.Chunk.Iterator(c.samples); shown && wholeChunk[reflect.TypeOf(c.samples)] {
 			return true
 		}
-		visible := &storage.SeriesEntry{SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator { return c.samples }}
+		visible := &storage.SeriesEntry{SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator { return without{c.samples, c.hidden} }}
 		c.cut = storage.NewSeriesToChunkEncoder(visible).Iterator(nil)
 	}
 	c.at = c.cut.At()

@@ -2,8 +2,9 @@ package raw
 
 import (
 	"context"
+	"errors"
 	"log/slog"
-	"slices"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/wlog"
 )
 
 const (
@@ -58,28 +60,45 @@ func (db *database) compact(ctx context.Context, late bool) error {
 	db.ForceHeadMMap()
 	// The head takes no sample in order that is over half a block older than its newest.
 	const block = tsdb.DefaultBlockDuration
-	for head := db.Head(); head.MinTime() <= head.MaxTime() && head.MaxTime()-head.MinTime() > block/2*3; late = true {
+	var failed error
+	for head := db.Head(); failed == nil && head.MinTime() <= head.MaxTime() && head.MaxTime()-head.MinTime() > block/2*3; {
 		// A write in progress may lower the head's oldest time, and what lies before the block is deleted with it.
 		head.WaitForAppendersOverlapping(head.MinTime()/block*block + block - 1)
-		from := head.MinTime()
-		err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(head, from, from/block*block+block-1))
-		if failure := db.rewriter().secureCheckpoint(); failure != nil {
-			db.logs.fail(failure) // Opening the database again undoes the checkpoint.
-			return failure
-		}
-		if err != nil {
-			return err
-		}
+		failed = db.cutHead(head.MinTime())
+		db.lateDue = true
 	}
-	if late {
+	if (late || db.lateDue) && db.logs.failure() == nil {
 		if err := db.moveLate(ctx); err != nil {
-			return err
+			return errors.Join(failed, err)
 		}
+		db.lateDue = false
+	}
+	if failed != nil {
+		return failed
 	}
 	return db.Compact(ctx)
 }
 
-func (db *database) rewriter() rewriter { return rewriter{db.Dir(), db.log, 1} }
+// cutHead moves the head's samples to a block, from a time to the next multiple of a block's length.
+func (db *database) cutHead(from int64) error {
+	end := (from/tsdb.DefaultBlockDuration + 1) * tsdb.DefaultBlockDuration
+	err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(db.Head(), from, end-1))
+	if failure := db.rewriter().secureCheckpoint(); failure != nil {
+		db.logs.fail(failure) // Opening the database again undoes the checkpoint.
+		return failure
+	}
+	if _, corrupt := errors.AsType[*wlog.CorruptionErr](err); corrupt {
+		db.logs.fail(err) // Opening it again deals with the damage, while agents still have the samples.
+	}
+	if err != nil {
+		return err
+	}
+	return writeTime(filepath.Join(db.Dir(), headStartName), end)
+}
+
+func (db *database) rewriter() rewriter {
+	return rewriter{dir: db.Dir(), log: db.log, workers: 1, open: true}
+}
 
 // moveLate moves out-of-order samples to blocks.
 //
@@ -99,7 +118,7 @@ func (db *database) moveLate(ctx context.Context) error {
 	return err
 }
 
-// compactor is the TSDB's own, kept from the merges that would lose samples.
+// compactor is the TSDB's own, kept from losing samples.
 type compactor struct {
 	tsdb.Compactor
 	db *database
@@ -126,26 +145,9 @@ func (c compactor) Write(dest string, b tsdb.BlockReader, from, to int64, base *
 	return written, err
 }
 
-// Plan puts off a merge whose block would seem to hold samples that are still only in the head.
-//
-// A start skips the log up to the end of the newest block that is not wholly of late samples. Blocks of late
-// samples may lie beside the head, so merging one with a block from the head would move that end.
-func (c compactor) Plan(dir string) ([]string, error) {
-	merge, err := c.Compactor.Plan(dir)
-	var end, skipped int64
-	mixed := false
-	for _, b := range c.db.Blocks() {
-		meta := b.Meta()
-		inOrder := !meta.Compaction.FromOutOfOrder()
-		if inOrder {
-			skipped = max(skipped, meta.MaxTime)
-		}
-		if slices.Contains(merge, b.Dir()) {
-			end, mixed = max(end, meta.MaxTime), mixed || inOrder
-		}
-	}
-	if mixed && end > skipped {
-		return nil, err
-	}
-	return merge, err
+// Compact does not tell the TSDB which block it has made. The TSDB finds it all the same, and wants its name only to delete
+// it if anything then fails. By that time it may have deleted the blocks that were merged, too.
+func (c compactor) Compact(dest string, dirs []string, open []*tsdb.Block) ([]ulid.ULID, error) {
+	_, err := c.Compactor.Compact(dest, dirs, open)
+	return nil, err
 }

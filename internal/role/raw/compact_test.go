@@ -72,7 +72,6 @@ func TestMergingBlocksLeavesTheHeadAlone(t *testing.T) {
 
 // A start drops the log's samples from before the end of the newest block that is not wholly of late samples.
 func TestMergingLateBlocksKeepsTheHeadThroughARestart(t *testing.T) {
-	const hour = int64(time.Hour / time.Millisecond)
 	dir := t.TempDir()
 	s, base := open(t, dir), (time.Now().UnixMilli()/(6*hour)-3)*6*hour
 	write := func(name string, times ...int64) {
@@ -94,7 +93,7 @@ func TestMergingLateBlocksKeepsTheHeadThroughARestart(t *testing.T) {
 	require.NoError(t, os.CopyFS(crashed, os.DirFS(dir)))
 	require.Equal(t, want, storetest.Read(t, open(t, crashed), "h"))
 
-	// The merge was only put off.
+	// The merged block ends where it should, and takes in the head's samples later.
 	write("live", 11*hour+1)
 	require.NoError(t, s.db.compact(t.Context(), false))
 	first := s.db.Blocks()[0].Meta()
@@ -103,7 +102,6 @@ func TestMergingLateBlocksKeepsTheHeadThroughARestart(t *testing.T) {
 
 // A write that is under way when the head is compacted may hold a sample older than any that the head has.
 func TestCompactingTheHeadKeepsAWriteInProgress(t *testing.T) {
-	const hour = int64(time.Hour / time.Millisecond)
 	s, base := open(t, t.TempDir()), (time.Now().UnixMilli()/(2*hour)-6)*2*hour
 	add := func(at int64) {
 		_, err := s.write(t.Context(), []rawclient.Series{storetest.Series("fast", "other", rawclient.Sample{T: base + at})}, nil)

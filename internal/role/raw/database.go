@@ -36,11 +36,20 @@ type database struct {
 	metrics *prometheus.Registry
 	users   sync.WaitGroup
 	stripes [1024]stripe
-	// doubtful is the newest out-of-order sample that the logs held. A crash may have taken
+	// snapshots hides late writes from reads until they are whole.
+	snapshots snapshots
+	// padding is shared by readers while they find a series, and held to commit late gauge histograms. A reader pads those in
+	// place with the buckets of their neighbours, and the TSDB logs them only after they have come within its reach.
+	padding sync.RWMutex
+	// doubtful is the newest out-of-order sample that the logs held, or the end of a block that was added. A crash may have taken
 	// the samples that made it so, and then the TSDB would take its time for a free one.
 	doubtful int64
 	// wrecked is set once the TSDB has panicked. Only a new process can open it again.
 	wrecked atomic.Bool
+	// blind is set once the TSDB has passed over a block that it could not read.
+	blind atomic.Bool
+	// lateDue is set from a cut of the head until late samples have moved too. Only compact uses it.
+	lateDue bool
 	// late counts the samples added out of order since the last move to blocks.
 	late atomic.Int64
 	// lateWrites is shared by writers of out-of-order samples. moveLate holds it until admitLate is called.
@@ -51,7 +60,7 @@ type database struct {
 // tsdbOptions are those of a store on a disk of so many bytes.
 func tsdbOptions(retention time.Duration, disk uint64) *tsdb.Options {
 	options := tsdb.DefaultOptions()
-	options.RetentionDuration = retention.Milliseconds()
+	options.RetentionDuration, options.BlocksToDelete = retention.Milliseconds(), expiring(retention)
 	options.MaxBlockDuration = min(retention/10, 31*24*time.Hour).Milliseconds()
 	options.MaxBlockChunkSegmentSize = int64(max(reserve(disk)/4, 64<<10)) // Each is allocated in full before it is written.
 	// A start copies segments, and must find room for one in the reserve.
@@ -82,15 +91,22 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		return nil, err
 	}
 	workers := min(runtime.GOMAXPROCS(0), 4, int(max(free/maxReserve, 1)))
-	if err := (rewriter{dir, s.log, workers}).repair(); err != nil {
+	repairs := rewriter{dir: dir, log: s.log, workers: workers}
+	if err := repairs.repair(); err != nil {
 		return nil, fmt.Errorf("repairing the logs: %w", err)
+	}
+	added, err := keepLogInReach(dir)
+	if err != nil {
+		return nil, err
 	}
 
 	db := &database{log: s.log, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))}
+	db.snapshots.writes, db.snapshots.reads = map[*lateWrite]struct{}{}, map[*snapshot]struct{}{}
 	options := tsdbOptions(s.retention, total)
 	options.NewCompactorFunc = db.newCompactor
-	log := slog.New(tsdbLog{s.log.With("part", "tsdb").Handler(), db.logs.fail})
-	if db.DB, err = tsdb.Open(dir, log, db.metrics, options, nil); err != nil {
+	log := tsdbLog{Handler: s.log.With("part", "tsdb").Handler(), fail: db.logs.fail, skipsBlock: func() { db.blind.Store(true) },
+		cutsLog: func() error { return repairs.noteDamage("") }}
+	if db.DB, err = log.open(dir, db.metrics, options); err != nil {
 		return nil, err
 	}
 	db.DisableCompactions()
@@ -99,16 +115,17 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		return nil, errors.Join(err, db.close())
 	} else if damaged {
 		// The TSDB cut its log at the damage, and then skipped the out-of-order log.
-		s.log.Error("The raw store's log is damaged before its end, and the samples after the damage are lost", "dir", dir)
-		if err := db.close(); err != nil {
+		if err := errors.Join(repairs.noteDamage(""), db.close()); err != nil {
 			return nil, err
 		}
 		return s.openDatabase(ctx)
 	}
-	db.doubtful = db.Head().MaxOOOTime()
+	db.doubtful = max(db.Head().MaxOOOTime(), added)
 	// The out-of-order log may name series whose records the crash took. Their numbers are about
 	// to be used again, so it must be emptied before the first write.
-	err = db.moveLate(ctx)
+	if err = db.moveLate(ctx); err == nil {
+		err = db.withdrawPulses(ctx)
+	}
 	if err == nil {
 		err = errors.Join(durable.Sync(dir), durable.Sync(filepath.Dir(dir)), db.logs.sync())
 	}

@@ -96,7 +96,7 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err == nil:
 	case errors.Is(err, errTooManySamples):
 		http.Error(w, err.Error(), http.StatusBadRequest)
-	case out.sent == 0 && errors.Is(err, memory.ErrShort):
+	case out.sent == 0 && (errors.Is(err, memory.ErrShort) || errors.Is(err, errOvertaken)):
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	case out.sent == 0:
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -181,13 +181,14 @@ func (s *sender) stream(ctx context.Context, db *database, selections []selectio
 		return err
 	}
 	s.w.Header().Set("Content-Type", "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse")
-	q, err := db.ChunkQuerier(hull(selections))
+	q, snapshot, err := db.chunkQuerier(hull(selections))
 	if err != nil {
 		return err
 	}
+	defer snapshot.end()
 	defer q.Close()
 	for i, selection := range selections {
-		if err := s.streamOne(ctx, q, int64(i), selection); err != nil {
+		if err := s.streamOne(ctx, q, snapshot, int64(i), selection); err != nil {
 			return err
 		}
 		s.endFrame()
@@ -195,7 +196,7 @@ func (s *sender) stream(ctx context.Context, db *database, selections []selectio
 	return s.flush()
 }
 
-func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, index int64, selection selection) error {
+func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, snapshot *snapshot, index int64, selection selection) error {
 	// Clients trim chunks to the range. Doing so here would encode the first and last of each series again.
 	hints := &storage.SelectHints{Start: selection.from, End: selection.to, DisableTrimming: true}
 	if selection.onlyLabels {
@@ -204,7 +205,7 @@ func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, index in
 	set := q.Select(ctx, s.sorted, hints, selection.matchers...)
 	series := &prompb.ChunkedSeries{}
 	frame := &prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: index}
-	var it committed
+	it := committed{snapshot: snapshot}
 	for at := range seriesOf(set, s.spare) {
 		series.Labels = prompb.FromLabels(at.Labels(), series.Labels)
 		if selection.onlyLabels {
@@ -213,7 +214,9 @@ func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, index in
 			}
 			continue
 		}
-		it.reset(at)
+		if err := it.reset(at); err != nil {
+			return err
+		}
 		for more := it.Next(); more; {
 			series.Chunks = series.Chunks[:0]
 			for size := 0; more && size < frameBytes; more = it.Next() {

@@ -1,15 +1,15 @@
 package raw
 
 import (
-	"bufio"
 	"errors"
 	"io/fs"
 	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strconv"
-	"syscall"
 
 	"github.com/prometheus/prometheus/tsdb/record"
 	"github.com/prometheus/prometheus/tsdb/wlog"
@@ -33,6 +33,8 @@ type rewriter struct {
 	log *slog.Logger
 	// workers is how many segments are copied at once. Each needs room for its copy.
 	workers int
+	// open is set while the TSDB is.
+	open bool
 }
 
 // repair leaves a closed TSDB in which all that counts is blocks, and whole log records that are on disk.
@@ -50,7 +52,11 @@ func (r rewriter) repair() error {
 	if err := r.secureCheckpoint(); err != nil {
 		return err
 	}
-	inOrder, err := newestSegments(r.wal(), unsyncedBytes)
+	inOrder, err := r.inOrderLog()
+	if err != nil {
+		return err
+	}
+	unsynced, err := newestSegments(r.wal(), unsyncedBytes)
 	if err != nil {
 		return err
 	}
@@ -58,12 +64,52 @@ func (r rewriter) repair() error {
 	if err != nil {
 		return err
 	}
-	return r.rewrite(append(inOrder, late...))
+	// The older segments are on disk. But at damage in one of them the TSDB would delete all that follow.
+	inOrder = slices.DeleteFunc(inOrder, func(path string) bool { return slices.Contains(unsynced, path) })
+	flawed := make([]bool, len(inOrder))
+	var checks errgroup.Group
+	checks.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range flawed {
+		checks.Go(func() error {
+			found, err := readSegment(inOrder[i], func(rec []byte, _ bool) error {
+				mended, _ := mendHistograms(rec, nil)
+				flawed[i] = flawed[i] || mended
+				return nil
+			})
+			flawed[i] = flawed[i] || found != whole
+			return err
+		})
+	}
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	for i := range flawed {
+		if flawed[i] {
+			unsynced = append(unsynced, inOrder[i])
+		}
+	}
+	return r.rewrite(append(unsynced, late...))
+}
+
+// inOrderLog returns the segments that the TSDB reads at a start, in that order: those of the newest checkpoint, and the later ones.
+func (r rewriter) inOrderLog() ([]string, error) {
+	segments, err := allSegments(r.wal())
+	if err != nil {
+		return nil, err
+	}
+	checkpoint, through, err := wlog.LastCheckpoint(r.wal())
+	if errors.Is(err, record.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
+		return segments, nil
+	} else if err != nil {
+		return nil, err
+	}
+	condensed, err := allSegments(checkpoint)
+	return append(condensed, slices.DeleteFunc(segments, func(path string) bool { return path <= wlog.SegmentName(r.wal(), through) })...), err
 }
 
 func allSegments(dir string) ([]string, error) { return newestSegments(dir, math.MaxInt64) }
 
-// newestSegments returns the paths of the segments that hold a log's last so many bytes.
+// newestSegments returns the paths of the segments that hold a log's last so many bytes, oldest first.
 func newestSegments(dir string, bytes int64) (paths []string, err error) {
 	first, last, err := wlog.Segments(dir)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -81,6 +127,7 @@ func newestSegments(dir string, bytes int64) (paths []string, err error) {
 			paths, bytes = append(paths, path), bytes-info.Size()
 		}
 	}
+	slices.Reverse(paths)
 	return paths, nil
 }
 
@@ -110,38 +157,48 @@ func (r rewriter) rewriteSegment(segment, scratch string) error {
 	if err != nil {
 		return errors.Join(err, copied.Close())
 	}
-	var decoder record.Decoder
-	err = r.readSegment(segment, func(rec []byte) error {
-		if decoder.Type(rec) == record.MmapMarkers {
-			return nil
-		}
-		return copied.Log(rec)
-	})
+	err = r.copySegment(segment, func(rec []byte) error { return copied.Log(rec) })
 	if err := errors.Join(err, copied.Close(), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return errors.Join(os.Rename(file.Name(), segment), durable.Sync(filepath.Dir(segment)))
 }
 
-// readSegment calls use for each record, up to the first that is not whole.
-func (r rewriter) readSegment(path string, use func([]byte) error) error {
-	file, err := os.Open(path)
+// copySegment passes on the records of a segment that are to be kept. If any that may have been acknowledged are lost, it notes that.
+func (r rewriter) copySegment(segment string, keep func([]byte) error) error {
+	var decoder record.Decoder
+	torn := map[sampleKey]bool{}
+	found, err := readSegment(segment, func(rec []byte, _ bool) error {
+		if decoder.Type(rec) == record.MmapMarkers {
+			return nil
+		}
+		if _, isTorn := mendHistograms(rec, nil); isTorn {
+			mendHistograms(rec, func(key sampleKey) { torn[key] = true })
+			return nil
+		}
+		return keep(rec)
+	})
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	reader := wlog.NewReader(bufio.NewReaderSize(file, 1<<20))
-	for reader.Next() {
-		if err := use(reader.Record()); err != nil {
+	if len(torn) > 0 {
+		if all, err := r.findHistograms(torn, keep); err != nil {
 			return err
+		} else if !all {
+			found = damaged
 		}
 	}
-	if _, unreadable := errors.AsType[syscall.Errno](reader.Err()); unreadable {
-		return reader.Err()
+	if found == unfinished {
+		newest, err := newestSegments(filepath.Dir(segment), 1)
+		if err != nil {
+			return err
+		}
+		if isCheckpoint := filepath.Dir(filepath.Dir(segment)) == r.wal(); isCheckpoint || !slices.Contains(newest, segment) {
+			found = damaged
+		}
 	}
-	if reader.Err() != nil {
-		r.log.Warn("Dropping the end of a log segment, which a crash or a disk error left incomplete",
-			"segment", path, "from", reader.Offset(), "cause", reader.Err())
+	if found == damaged {
+		return r.noteDamage(segment)
 	}
 	return nil
 }

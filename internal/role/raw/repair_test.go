@@ -125,7 +125,7 @@ func TestAFailedWriteOfTheLateLogIsNoticed(t *testing.T) {
 	dir, options := t.TempDir(), tsdbOptions(defaultRetention, 0)
 	options.WALSegmentSize = 32 << 10
 	var failed atomic.Bool
-	db, err := tsdb.Open(dir, slog.New(tsdbLog{slog.DiscardHandler, func(error) { failed.Store(true) }}), nil, options, nil)
+	db, err := tsdb.Open(dir, slog.New(tsdbLog{Handler: slog.DiscardHandler, fail: func(error) { failed.Store(true) }}), nil, options, nil)
 	require.NoError(t, err)
 	defer db.Close()
 	add := func(from, to int64) {

@@ -198,6 +198,9 @@ func (s *store) acquire() (*database, error) {
 	if s.db == nil {
 		return nil, errors.Join(errStarting, s.hasRoom(4))
 	}
+	if s.db.blind.Load() {
+		return nil, s.db.logs.failure()
+	}
 	s.db.users.Add(1)
 	return s.db, nil
 }

@@ -3,10 +3,14 @@ package raw
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/tsdb"
 )
 
 // tsdbLog is the handler of the TSDB's log, which is the only place where some failures show. A commit succeeds even if
@@ -16,11 +20,46 @@ import (
 type tsdbLog struct {
 	slog.Handler
 	fail func(error)
+	// skipsBlock is called before the TSDB goes on without a block, and cutsLog before it drops all of a log from some record on.
+	skipsBlock func()
+	cutsLog    func() error
 }
 
-// harmless begins the error that a size gauge logs when a file is deleted under it. Were the TSDB to reword it,
-// the store would reopen now and then, and lose nothing.
-const harmless = "Failed to calculate size"
+// harmless begins the errors that a size gauge logs when a file is deleted under it, and a start when it cannot delete a block that
+// is no longer in use. Were the TSDB to reword them, the store would reopen now and then, or not start, and lose nothing.
+var harmless = []string{"Failed to calculate size", "failed to delete tmp dir"}
+
+// abort is a panic that ends the opening of a TSDB.
+type abort struct{ error }
+
+// open opens a TSDB. That takes any failure to read a log for damage, and deletes the rest of the log, with no way to say no.
+// But it logs that first, so Handle can stop it there.
+func (l tsdbLog) open(dir string, metrics prometheus.Registerer, options *tsdb.Options) (db *tsdb.DB, err error) {
+	defer func() {
+		cause := recover()
+		if aborted, ok := cause.(abort); ok {
+			err = aborted.error
+		} else if cause != nil {
+			panic(cause)
+		}
+	}()
+	return tsdb.Open(dir, slog.New(l), metrics, options, nil)
+}
+
+// beforeRepair lets the TSDB cut a log only for what is in it, and once that has been noted.
+func (l tsdbLog) beforeRepair(r slog.Record) {
+	r.Attrs(func(a slog.Attr) bool {
+		if err, ok := a.Value.Any().(error); ok {
+			if _, unreadable := errors.AsType[syscall.Errno](err); unreadable {
+				panic(abort{fmt.Errorf("reading the logs: %w", err)})
+			}
+		}
+		return true
+	})
+	if err := l.cutsLog(); err != nil {
+		panic(abort{err})
+	}
+}
 
 // Enabled hides the TSDB's running commentary, except from a debug log.
 func (l tsdbLog) Enabled(ctx context.Context, level slog.Level) bool {
@@ -28,8 +67,15 @@ func (l tsdbLog) Enabled(ctx context.Context, level slog.Level) bool {
 }
 
 func (l tsdbLog) Handle(ctx context.Context, r slog.Record) error {
-	if r.Level >= slog.LevelError && !strings.HasPrefix(r.Message, harmless) {
+	begins := func(prefix string) bool { return strings.HasPrefix(r.Message, prefix) }
+	if r.Level >= slog.LevelError && !slices.ContainsFunc(harmless, begins) {
 		l.fail(errors.New(r.Message))
+	}
+	switch {
+	case begins("Failed to read meta.json"):
+		l.skipsBlock()
+	case strings.HasSuffix(r.Message, "read error, attempting repair"):
+		l.beforeRepair(r)
 	}
 	if !l.Handler.Enabled(ctx, r.Level) {
 		return nil
@@ -38,11 +84,13 @@ func (l tsdbLog) Handle(ctx context.Context, r slog.Record) error {
 }
 
 func (l tsdbLog) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return tsdbLog{l.Handler.WithAttrs(attrs), l.fail}
+	l.Handler = l.Handler.WithAttrs(attrs)
+	return l
 }
 
 func (l tsdbLog) WithGroup(name string) slog.Handler {
-	return tsdbLog{l.Handler.WithGroup(name), l.fail}
+	l.Handler = l.Handler.WithGroup(name)
+	return l
 }
 
 // metDamage reports whether the TSDB that has these metrics found a log damaged as it opened.

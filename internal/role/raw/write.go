@@ -173,36 +173,52 @@ func (db *database) stripeOf(series labels.Labels) int {
 	return int(maphash.String(stripeSeed, rawclient.Origin(series)) % uint64(len(db.stripes)))
 }
 
-// addInOrder adds each series whose samples all follow its newest, and returns the others.
+// addInOrder adds the series if the samples of each follow its newest. Otherwise it adds none and returns them all,
+// since a read must find a write whole, and so it takes one transaction.
 func (w *write) addInOrder(ctx context.Context) (late []pending, err error) {
 	app := w.db.AppenderV2(ctx)
+	inOrder := true
+	var leftOut []int
 	for i, s := range w.series {
-		if n := len(s.Samples); n > 0 && s.Samples[n-1].T > w.horizon {
-			ahead, _ := rawclient.Find(s.Samples, w.horizon+1)
-			for _, sample := range s.Samples[ahead:] {
-				w.refuse(i, sample.T, tooNew)
-			}
-			s.Samples = s.Samples[:ahead]
+		due := w.due(s.Samples)
+		for _, sample := range s.Samples[len(due):] {
+			w.refuse(i, sample.T, tooNew)
 		}
+		s.Samples = due
 		ref, admitted := w.admit(app, s)
 		if !admitted {
 			w.refusals = append(w.refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: full, ForNow: true})
+			leftOut = append(leftOut, i)
 			continue
 		}
-		for j, sample := range s.Samples {
-			inOrder := sample.T > w.db.doubtful
-			if inOrder {
+		for j := 0; inOrder && j < len(s.Samples); j++ {
+			sample := s.Samples[j]
+			if inOrder = sample.T > w.db.doubtful; inOrder {
 				ref, err = app.Append(ref, s.Labels, 0, sample.T, sample.F, nil, sample.H, storage.AOptions{RejectOutOfOrder: true})
 				inOrder = err == nil
 			}
-			if !inOrder {
-				s.Samples = s.Samples[j:]
+		}
+	}
+	if inOrder {
+		return nil, w.db.logs.commit(app)
+	}
+	for i, s := range w.series {
+		if _, out := slices.BinarySearch(leftOut, i); !out {
+			if s.Samples = w.due(s.Samples); len(s.Samples) > 0 {
 				late = append(late, pending{s, i})
-				break
 			}
 		}
 	}
-	return late, w.db.logs.commit(app)
+	return late, w.db.logs.rollBack(app)
+}
+
+// due returns the samples that are not past the horizon.
+func (w *write) due(samples []rawclient.Sample) []rawclient.Sample {
+	if n := len(samples); n == 0 || samples[n-1].T <= w.horizon {
+		return samples
+	}
+	ahead, _ := rawclient.Find(samples, w.horizon+1)
+	return samples[:ahead]
 }
 
 // dropHeld removes the samples at whose times the store has one, and refuses those that differ.
@@ -221,7 +237,7 @@ func (w *write) dropHeld(ctx context.Context, late []pending) error {
 	}
 	from := rawclient.Hull(unknown).From
 	span := pane.Span{From: min(from, max(from, 0)-lookBehind.Milliseconds()), To: rawclient.EndOfTime}
-	held, err := rawclient.Compare(ctx, w.db, unknown, span, false)
+	held, err := rawclient.Compare(ctx, newest{w.db}, unknown, span, false)
 	if err != nil {
 		return err
 	}
@@ -244,6 +260,7 @@ func (w *write) dropHeld(ctx context.Context, late []pending) error {
 func (w *write) addLate(ctx context.Context, late []pending) error {
 	w.db.lateWrites.RLock()
 	defer w.db.lateWrites.RUnlock()
+	defer w.db.snapshots.announce(newLateWrite(late))()
 	app := w.db.AppenderV2(ctx)
 	for _, p := range late {
 		var ref storage.SeriesRef
@@ -259,6 +276,10 @@ func (w *write) addLate(ctx context.Context, late []pending) error {
 			}
 		}
 		w.db.late.Add(int64(len(p.Samples)))
+	}
+	if slices.ContainsFunc(late, mayBePadded) {
+		w.db.padding.Lock()
+		defer w.db.padding.Unlock()
 	}
 	return w.db.logs.commit(app)
 }

@@ -1,0 +1,94 @@
+package raw
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/prometheus/prometheus/tsdb/record"
+	"github.com/prometheus/prometheus/tsdb/wlog"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+)
+
+// A segment of a log is pages of fragments. Each fragment starts with its type, its length and its checksum.
+const pageBytes, fragmentHeader = 32 << 10, 7
+
+// flaw is what is wrong with a segment.
+type flaw int
+
+const (
+	whole flaw = iota
+	// unfinished is a segment that stops short, as a crash or a full disk leaves the newest. In any other it is damage.
+	unfinished
+	damaged
+)
+
+// readSegment calls use for each whole record, and tells it whether some were lost before that one.
+// Its errors are those of use and of the disk, and say nothing of the segment.
+func readSegment(path string, use func(rec []byte, afterDamage bool) error) (flaw, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return whole, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return whole, err
+	}
+	found, reader := whole, wlog.NewReader(bufio.NewReaderSize(io.LimitReader(file, info.Size()), 1<<20))
+	var decoder record.Decoder
+	var good int64
+	// After a bad fragment the reader goes on from where that ended, and falls into step at the next good one or page.
+	for before := int64(-1); reader.Offset() > before; {
+		before = reader.Offset()
+		if reader.Next() {
+			// No checksum covers the bit that says whether a record is compressed.
+			if good = reader.Offset(); decoder.Type(reader.Record()) == record.Unknown {
+				found = damaged
+			} else if err := use(reader.Record(), found == damaged); err != nil {
+				return found, err
+			}
+			continue
+		}
+		err := reader.Err()
+		if _, unreadable := errors.AsType[syscall.Errno](err); unreadable {
+			return found, err
+		}
+		if err == nil || errors.Is(err, io.ErrUnexpectedEOF) || err.Error() == "last record is torn" {
+			break
+		}
+		found = damaged
+	}
+	if found == damaged || reader.Err() == nil {
+		return found, nil
+	}
+	tail := make([]byte, info.Size()-max(good, (info.Size()-1)/pageBytes*pageBytes))
+	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
+		return found, err
+	}
+	if hidesRecords(tail) {
+		return damaged, nil
+	}
+	return unfinished, nil
+}
+
+// hidesRecords tells a fragment that was cut off from one whose header is wrong, so that it only seems to reach past the end.
+// tail starts with that fragment. In the second case its checksum holds for some of the bytes that are there.
+func hidesRecords(tail []byte) bool {
+	if len(tail) <= fragmentHeader {
+		return false
+	}
+	length, sum, data := int(binary.BigEndian.Uint16(tail[1:])), binary.BigEndian.Uint32(tail[3:]), tail[fragmentHeader:]
+	for n := 1; n <= len(data); n++ {
+		if durable.Checksum(data[:n]) == sum {
+			const first, middle = 2, 3 // A record may also be cut off after one of these.
+			kind := tail[0] & 7
+			return n != length || n != len(data) || kind != first && kind != middle
+		}
+	}
+	return false
+}

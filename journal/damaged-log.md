@@ -1,0 +1,35 @@
+# Damage in the store's log passed as whole
+
+Known from reading, and reproduced by the independent check of the write path.
+
+## How it showed
+
+One flipped bit in an older segment, and a restart. Raw answered 145 of 200 samples with no warning. The agent had them all, and was never asked.
+
+## Cause
+
+A start took damage anywhere for a torn end, and dropped the rest of that segment. The pulses in later segments survived, so the controller saw no loss.
+In a segment too old to be rewritten, the TSDB deleted all that followed. By reading, it did the same after a read error that would have passed.
+
+## Fix
+
+A start reads every segment, and keeps every whole record, also after damage. Before it drops anything, it syncs the time of the last pulse before the damage to a file.
+Once the TSDB is open it deletes the later pulses. To the cluster it is now a store that was restored to that moment, so reads are refused and agents send the span again.
+No protocol changed, and controllers of earlier versions understand it. The late log has no pulses, so damage there goes back to the head's last cut.
+
+Only a newest segment that stops short passes as a crash. No checksum covers a fragment's header, so a flipped length can look like that, and a flipped flag can
+make a record unreadable. The first is told by its checksum holding for fewer bytes, and the second by its unknown type.
+
+The TSDB has no way to decline its own repair, but it logs first. The store's log handler ends the start there if the cause is an error of the disk, and otherwise notes a loss.
+
+| Option | Why not |
+|---|---|
+| Drop all later segments, so that the pulses go too | It destroys good samples, and nobody can send direct writes again. |
+| Report the span in a call of its own | Every reader that looks for the last pulse would have to ask for it too. |
+
+Not noticed: a log whose last records have turned into zeros, if it is the late one.
+
+## Tests and cost
+
+`TestDamageInALogIsReportedAsALoss`, `TestNoFlippedBitPassesForACrash` and `TestTheTSDBCutsNoLogUnnoted`.
+A loss of power that leaves garbage in what was never acknowledged now counts as damage, and costs a repair by the agents.
