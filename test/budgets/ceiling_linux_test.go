@@ -158,7 +158,10 @@ func encode(t *testing.T, series []prompb.TimeSeries) string {
 	return string(snappy.Encode(nil, message))
 }
 
-// fillUp writes batches of new series until some are refused for good, and returns the refusal.
+const agentIsFull = "the agent has no room for another source"
+
+// fillUp writes batches of new series until some are refused for a limit, and returns the refusal.
+// The store's limit gets a 429, and the agent's a 503.
 func fillUp(t *testing.T, c *watched, series func(i int) prompb.TimeSeries) string {
 	const each = 2000
 	for n := 0; ; n += each {
@@ -171,14 +174,18 @@ func fillUp(t *testing.T, c *watched, series func(i int) prompb.TimeSeries) stri
 		var status int
 		var text string
 		require.NoError(t, cluster.Await("the write is decided", func() error {
-			if status, text = post(t, c.Agents[0].Write, "application/x-protobuf", body); status == http.StatusServiceUnavailable {
+			if status, text = post(t, c.Agents[0].Write, "application/x-protobuf", body); status == http.StatusServiceUnavailable && !strings.Contains(text, agentIsFull) {
 				return fmt.Errorf("%s", text)
 			}
 			return nil
 		}))
 		if status != http.StatusNoContent {
 			t.Logf("refused after %d", n)
-			require.Equal(t, http.StatusTooManyRequests, status, text)
+			want := http.StatusTooManyRequests
+			if strings.Contains(text, agentIsFull) {
+				want = http.StatusServiceUnavailable
+			}
+			require.Equal(t, want, status, text)
 			return text
 		}
 	}
@@ -207,7 +214,7 @@ func TestNewSourcesCannotPassAnAgentsCeiling(t *testing.T) {
 	c.Write(0, gauge(at.Add(-time.Minute), 1, "__name__", "up", "host", "h"))
 	require.Contains(t, fillUp(t, c, func(i int) prompb.TimeSeries {
 		return gauge(at, 1, "__name__", "flood", "host", fmt.Sprintf("pod-%020d", i))
-	}), "the agent is at its series limit")
+	}), agentIsFull)
 	requireKnownSeriesGoOn(t, c, at)
 }
 

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -52,7 +53,7 @@ type Receiver struct {
 //
 // The series are distinct, and their samples rise in time. One without samples carries only metadata.
 // write may keep them and replace their labels, but must not change their samples or their order.
-// Its errors become 503. See statusOf for its refusals.
+// Its errors become 503, except the raw store's 413. See statusOf for its refusals.
 func Handler(write func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error), limits Limits) *Receiver {
 	limits = limits.withDefaults()
 	r := &Receiver{
@@ -169,6 +170,8 @@ func (r *Receiver) settle(b *batch, refusals []rawclient.Refusal) tally {
 func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
 	if f, ok := errors.AsType[*failure](err); ok {
 		status = f.status
+	} else if errors.Is(err, rawclient.ErrNothingStored) && wire.Is(err, wire.TooLarge) {
+		status = http.StatusRequestEntityTooLarge
 	} else if err != nil {
 		status = http.StatusServiceUnavailable
 	}

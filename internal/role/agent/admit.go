@@ -110,20 +110,25 @@ func (a *Agent) unclaimable(series []rawclient.Series) (refusals []rawclient.Ref
 const (
 	// sourceBytes is what a source takes besides its name: its claim, its holding, and its place in the sample store.
 	sourceBytes = 1200
-	// tooManySources is worded so that Refusal.AtSeriesLimit knows it.
-	tooManySources = "the agent is at its series limit: the sources of the last two days take half of its memory ceiling; " +
+	// tooManySources must not pass for the raw store's limit on series, which alone gets a 429.
+	tooManySources = "the agent has no room for another source: those of the last two days take a quarter of its memory ceiling; " +
 		"keep ids out of the label that names the source, send to more agents, or raise --max-memory"
 )
+
+func bytesOf(source plan.Source) int64 { return sourceBytes + 4*int64(len(source)) }
 
 // crowdedOut refuses the series of new sources if there is no memory to remember them. A source must be remembered for as
 // long as its samples can be asked for. Those that the agent knows go on.
 func (a *Agent) crowdedOut(series []rawclient.Series, sources []plan.Source) (refusals []rawclient.Refusal) {
-	unknown := a.claims.unknown(sources)
-	var bytes int
-	for _, source := range unknown {
-		bytes += sourceBytes + 4*len(source)
+	unknown, ceiling := a.claims.unknown(sources), a.opts.Account.Usage().Ceiling
+	if len(unknown) == 0 || ceiling == 0 {
+		return nil
 	}
-	if bytes == 0 || a.opts.Account.Keep(int64(bytes)) {
+	room := ceiling/4 - a.claims.bytes()
+	for len(unknown) > 0 && room >= bytesOf(unknown[0]) {
+		room, unknown = room-bytesOf(unknown[0]), unknown[1:]
+	}
+	if len(unknown) == 0 {
 		return nil
 	}
 	for i, s := range series {

@@ -158,7 +158,7 @@ func (a *Agent) Run(ctx context.Context) error {
 
 // newWriter needs the disk to be open.
 func (a *Agent) newWriter() *writer {
-	var raw upstream = embedded{a.opts.Raw}
+	var raw upstream = embedded{a.opts.Raw, a.member}
 	if a.opts.Foreign {
 		raw = &foreign{Store: a.opts.Raw, member: a.member, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, owns: a.opts.Owns}
 	}

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -64,8 +65,12 @@ type batch struct {
 	unchecked []plan.Source
 	// epochs are those of the holdings that the batch was checked against. It is nil unless they were whole.
 	epochs []controlapi.Epoch
-	// again is set if it is for every request.
+	// again is that of its one request.
 	again bool
+	// doubted means that an attempt had no answer, so the raw store may hold samples that a later one was refused.
+	doubted bool
+	// failure is why the batch was refused whole, if it was.
+	failure error
 	// stored is set once the raw store has decided on the samples, and only markers are owed.
 	stored bool
 	// conflicts were taken out before the batch was logged. They index the series as merged.
@@ -78,24 +83,62 @@ type batch struct {
 // seriesIndex finds series by the hash of their labels. One whose hash is taken has the next that is free.
 type seriesIndex map[uint64]int
 
+// find returns the key in the index that a series has or would get, and whether the batch has the series.
+func (b *batch) find(series labels.Labels) (uint64, bool) {
+	for hash := series.Hash(); ; hash++ {
+		if i, taken := b.index[hash]; !taken || labels.Equal(b.series[i].Labels, series) {
+			return hash, taken
+		}
+	}
+}
+
 // place returns the index of a series in the batch. It appends a new one, and then reports false.
 func (b *batch) place(series rawclient.Series) (int, bool) {
-	for hash := series.Labels.Hash(); ; hash++ {
-		i, taken := b.index[hash]
-		if !taken {
-			b.index[hash], b.series = len(b.series), append(b.series, series)
-			return len(b.series) - 1, false
+	key, found := b.find(series.Labels)
+	if !found {
+		b.index[key], b.series = len(b.series), append(b.series, series)
+	}
+	return b.index[key], found
+}
+
+// makeIndex makes sure that the batch has an index, and series of its own, with room for more.
+func (b *batch) makeIndex(more int) {
+	if first, n := b.series, len(b.series)+more; b.index == nil {
+		b.index, b.series = make(seriesIndex, n), make([]rawclient.Series, 0, n)
+		for _, series := range first {
+			b.place(series)
 		}
-		if labels.Equal(b.series[i].Labels, series.Labels) {
-			return i, true
-		}
+	}
+}
+
+// contradicts reports whether a request has another value for a sample of the batch. Which of the two is right
+// depends on what is stored already.
+func (b *batch) contradicts(r *request) bool {
+	b.makeIndex(len(r.series))
+	return slices.ContainsFunc(r.series, func(series rawclient.Series) bool {
+		key, found := b.find(series.Labels)
+		return found && slices.ContainsFunc(series.Samples, func(s rawclient.Sample) bool {
+			held := b.series[b.index[key]].Samples
+			i, found := rawclient.Find(held, s.T)
+			return found && !held[i].Same(s)
+		})
+	})
+}
+
+// refuse decides a batch whole, for a reason that is not of any one sample.
+func (b *batch) refuse(why error) {
+	b.failure, b.refusals = why, make([]rawclient.Refusal, len(b.series))
+	if len(b.requests) > 1 { // Too large together is not too large alone.
+		b.failure = fmt.Errorf("retry: %v", why) //nolint:errorlint // its code must not pass for theirs
+	}
+	for i, s := range b.series {
+		b.refusals[i] = rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: "its batch was refused", ForNow: true}
 	}
 }
 
 // add merges a request into the batch. Of two values for one series and time, the first stays.
 func (b *batch) add(r *request) {
-	b.again = r.again && (b.again || len(b.requests) == 0)
-	if r.again {
+	if b.again = r.again; r.again {
 		b.spans = append(b.spans, clusters(r.series)...) // or they would pass for a sender's repeat, which needs no marker
 	}
 	if len(b.requests) == 0 && remotewrite.SurelyDistinct(r.series) {
@@ -108,12 +151,7 @@ func (b *batch) add(r *request) {
 }
 
 func (b *batch) merge(r *request) {
-	if first, n := b.series, len(b.series)+len(r.series); b.index == nil {
-		b.index, b.series = make(seriesIndex, n), make([]rawclient.Series, 0, n)
-		for _, series := range first {
-			b.place(series)
-		}
-	}
+	b.makeIndex(len(r.series))
 	r.places = make([]int, len(r.series))
 	for i, series := range r.series {
 		place, ok := b.place(series)

@@ -157,6 +157,19 @@ func (c *claims) unknown(sources []plan.Source) (unknown []plan.Source) {
 	return unknown
 }
 
+// bytes is the memory that the sources take which have a claim, or are waiting for one.
+func (c *claims) bytes() (total int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for source := range c.Claims {
+		total += bytesOf(source)
+	}
+	for source := range c.wanted {
+		total += bytesOf(source)
+	}
+	return total
+}
+
 // takeUp notes claims that only the controller knew of, so that they are released if they stay idle.
 // The caller holds mu.
 func (c *claims) takeUp(held []plan.Source) {

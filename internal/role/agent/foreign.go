@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -54,7 +56,7 @@ func (*foreign) canonicalize(series []rawclient.Series) {
 }
 
 // send stores no marker, since one could arrive before its samples. It reads the store only if a conflict could be hiding there.
-func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker) (_ []rawclient.Marker, err error) {
+func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker, _ plan.Position) (_ []rawclient.Marker, err error) {
 	checked := f.isChecked(ctx, b)
 	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
 		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
@@ -65,6 +67,11 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 		err = f.readBack(ctx, b)
 	}
 	return markers, err
+}
+
+// rejects leaves out a store that is failing or at its rate limit, where a marker may get through by luck.
+func (*foreign) rejects(err error) bool {
+	return wire.Is(err, wire.TooLarge) || errors.Is(err, rawclient.ErrAnswered) && !rawclient.Unavailable(err)
 }
 
 func (f *foreign) committed(b *batch)    { f.last = receiptFor(b) }

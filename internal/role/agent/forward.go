@@ -17,6 +17,9 @@ import (
 // markerLife is how far from the clock a marker may be and still be sent again as it is.
 const markerLife = int64(5 * time.Minute / time.Millisecond)
 
+// maxRejections is how often in a row the raw store may reject a batch in doubt before that is given up.
+const maxRejections = 3
+
 // nothing is the span of a marker that only moves the position on.
 var nothing = pane.Span{From: 0, To: -1}
 
@@ -48,12 +51,23 @@ func (w *writer) logMarkers(b *batch, r record) error {
 func (w *writer) forward(ctx context.Context, b *batch) error {
 	ctx, cancel := w.intake.attempt(ctx, timeoutFor(countSamples(b.series)))
 	defer cancel()
-	rest, err := w.raw.send(ctx, b, b.latest)
-	if err != nil {
+	rest, err := w.raw.send(ctx, b, b.latest, w.issued())
+	if errors.Is(err, rawclient.ErrNothingStored) {
+		b.refuse(err)
+		rest = b.latest // The log has them, so the store must too.
+	} else if err != nil {
+		b.doubted = true
 		return err
 	}
 	b.stored = true
 	return w.finish(ctx, b, rest)
+}
+
+// issued returns the position of an attempt. Any marker that is issued afterwards keeps that attempt out of the embedded store.
+func (w *writer) issued() plan.Position {
+	w.own.mu.Lock()
+	defer w.own.mu.Unlock()
+	return w.own.sequence.issued
 }
 
 // finish stores markers in order. It fails if the batch's claims have lapsed meanwhile, as they do in a long
@@ -78,12 +92,16 @@ func (w *writer) finish(ctx context.Context, b *batch, markers []rawclient.Marke
 //
 // It stores the samples, and then fresh markers. The first markers would not do: a reader may have seen
 // them already, and this attempt may store a sample that the first was refused, such as one from the future.
+//
+// Only a store that is unavailable may stall the writer. If it keeps rejecting the samples, and takes the markers,
+// the batch is given up. Its senders have been told to retry, and a refill copies any part that the store has.
 func (w *writer) settle(ctx context.Context, b *batch) error {
 	w.intake.stall(errors.New("the agent is waiting for the raw store to decide on an earlier write; retry"))
 	b.latest = nil
 	if pause := w.intake.backOff(1); pause > 0 && !await.Sleep(ctx, pause) {
 		return ctx.Err()
 	}
+	rejections := 0
 	return w.intake.persist(ctx, countSamples(b.series), func(ctx context.Context) (err error) {
 		if len(w.claims.touch(b.sources, b.newest)) > 0 {
 			// Another member may have written these sources meanwhile.
@@ -92,14 +110,32 @@ func (w *writer) settle(ctx context.Context, b *batch) error {
 				return err
 			}
 		}
-		if !b.stored {
-			if _, err := w.raw.send(ctx, b, nil); err != nil {
-				return fmt.Errorf("writing to the raw store: %w", err)
-			}
-			b.stored = true
+		if b.stored {
+			return w.markAgain(ctx, b)
 		}
-		return w.markAgain(ctx, b)
+		// Markers that were tried for a batch that is to be given up may have been stored, and would not cover this attempt.
+		b.latest, b.failure = nil, nil
+		if _, err = w.raw.send(ctx, b, nil, w.issued()); err == nil {
+			b.stored = true
+			return w.markAgain(ctx, b)
+		}
+		b.doubted, err = true, fmt.Errorf("writing to the raw store: %w", err)
+		if rejections++; !w.raw.rejects(err) {
+			rejections = 0
+		}
+		if rejections < maxRejections || !w.answers(ctx) || w.markAgain(ctx, b) != nil {
+			return err
+		}
+		w.logger.Warn("giving up a write that the raw store keeps rejecting, so that others go on", "err", err)
+		b.refuse(err)
+		return nil
 	})
+}
+
+// answers reports whether the raw store takes a write of nothing. Trying with markers would log new ones each time.
+func (w *writer) answers(ctx context.Context) bool {
+	_, err := w.raw.Write(ctx, nil, nil)
+	return err == nil
 }
 
 // markAgain stores markers for a batch whose samples the raw store has just taken.

@@ -125,6 +125,18 @@ func (h *holdings) lose(spans pane.Spans) {
 	}
 }
 
+// loseRefused records that the raw store may hold samples of a batch though it refused them, from an earlier attempt.
+func (h *holdings) loseRefused(sourceLabels plan.SourceLabels, batch []rawclient.Series, refusals []rawclient.Refusal) {
+	h.rounds++
+	for _, r := range refusals {
+		source := sourceLabels.Of(batch[r.Series].Labels)
+		if held, ok := h.Sources[source]; ok && r.Cause != rawclient.Conflict && len(r.Times) > 0 {
+			held.Have, held.round = held.Have.Subtract(pane.Spans{{From: slices.Min(r.Times), To: slices.Max(r.Times)}}), h.rounds
+			h.Sources[source] = held
+		}
+	}
+}
+
 // distrust adds to Unsure.
 func (h *holdings) distrust(spans pane.Spans) { h.Unsure = coarsen(h.Unsure.Union(spans)) }
 

@@ -21,6 +21,8 @@ type intake struct {
 	logger *slog.Logger
 	// queue is unbuffered: a request that the writer has not taken can still be withdrawn.
 	queue chan *request
+	// next has the request that the writer took and left for its next batch, if there is one.
+	next chan *request
 	// waiting tells a stalled writer that a sender is there.
 	waiting await.Signal
 	// resumed says that a stall has ended.
@@ -33,7 +35,18 @@ type intake struct {
 }
 
 func newIntake(p pacing, logger *slog.Logger) *intake {
-	return &intake{pacing: p, logger: logger, queue: make(chan *request), waiting: await.NewSignal(), resumed: await.NewSignal(), stopped: make(chan struct{})}
+	return &intake{
+		pacing: p, logger: logger, queue: make(chan *request), next: make(chan *request, 1),
+		waiting: await.NewSignal(), resumed: await.NewSignal(), stopped: make(chan struct{}),
+	}
+}
+
+// first returns where the writer gets its next request.
+func (in *intake) first() <-chan *request {
+	if len(in.next) > 0 {
+		return in.next
+	}
+	return in.queue
 }
 
 // submit hands a request to the writer and waits for its outcome.
@@ -97,7 +110,7 @@ func (in *intake) stall(err error) {
 	in.troubled.Unlock()
 	for err != nil {
 		select {
-		case r := <-in.queue:
+		case r := <-in.first():
 			r.done <- outcome{err: err}
 		default:
 			return

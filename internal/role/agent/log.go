@@ -59,7 +59,7 @@ func openLog(disk Disk) (*writeLog, error) {
 }
 
 // append adds a record. One that names markers or opens a batch is synced. A deciding one is not:
-// without it the batch is merely forwarded again.
+// without it the batch is merely forwarded again. But that could store what a sender was told is refused, so refusals are synced.
 func (l *writeLog) append(r record) error {
 	l.gate.MustEnter()
 	defer l.gate.Leave()
@@ -79,7 +79,7 @@ func (l *writeLog) append(r record) error {
 	}
 	last := &l.segments[len(l.segments)-1]
 	last.size, last.newest = last.size+len(data), r.Batch
-	if err = l.disk.Append(last.name, data); err == nil && !r.Decides {
+	if err = l.disk.Append(last.name, data); err == nil && (!r.Decides || len(r.Refusals) > 0) {
 		err = l.disk.Sync(last.name)
 	}
 	// A disk that stays full must not gain a file for each refused write.

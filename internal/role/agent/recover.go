@@ -107,7 +107,8 @@ func (w *writer) recover(ctx context.Context) error {
 		case l.decided:
 			w.own.store(without(l.series, l.refusals))
 			w.raw.noteRefusals(l.refusals)
-			w.own.arrivals.add(clusters(l.series), l.markers) // no other goroutine uses them yet
+			w.own.holdings.loseRefused(w.sourceLabels, l.series, l.refusals) // The log does not say whether it was in doubt.
+			w.own.arrivals.add(clusters(l.series), l.markers)                // no other goroutine uses them yet
 			// The log does not say whether the batch was sent again.
 			w.own.arrivals.addResent(clusters(l.series), l.markers)
 			decided = append(decided, l.markers...)
@@ -120,7 +121,7 @@ func (w *writer) recover(ctx context.Context) error {
 			}
 			b.add(r)
 			l.markers = slices.DeleteFunc(l.markers, func(m rawclient.Marker) bool { return m.Writer != w.member })
-			b.number, b.markers, b.requests, b.unchecked = l.number, l.markers, nil, b.sources
+			b.number, b.markers, b.requests, b.unchecked, b.doubted = l.number, l.markers, nil, b.sources, true
 			inDoubt = append(inDoubt, b)
 		}
 		own = append(own, l.markers...)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -20,9 +19,9 @@ const (
 	// A refill reads slices that grow with their age, from minSlice to maxSlice: live panes need only the first.
 	minSlice = int64(20 * time.Minute / time.Millisecond)
 	maxSlice = int64(4 * time.Hour / time.Millisecond)
-	// refillSources bounds the sources of one read, and refillSamples the samples held in memory.
+	// refillSources bounds the sources of one read, and refillBytes the samples held in memory.
 	refillSources = 100
-	refillSamples = 32_768
+	refillBytes   = 1 << 20
 	// A read that is too large for the store is cut in half: sourceCuts times in its sources, and then in its time.
 	sourceCuts = 6
 	maxCuts    = sourceCuts + 8
@@ -80,21 +79,15 @@ func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, metrics []
 	patience := time.AfterFunc(refillPatience, cancel)
 	defer patience.Stop()
 
-	var pending []rawclient.Series
-	size := 0
-	flush := func() error {
-		if size == 0 {
-			return nil
-		}
-		err := a.local.use(func(store Samples) error { return store.Add(pending) })
-		a.metrics.refilled.Add(float64(size))
+	out := portions{most: refillBytes, take: func(series []rawclient.Series) error {
+		err := a.local.use(func(store Samples) error { return store.Add(series) })
+		a.metrics.refilled.Add(float64(countSamples(series)))
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		a.unsynced, pending, size = a.unsynced+size, nil, 0
+		a.unsynced += countSamples(series)
 		return err
-	}
+	}}
 	copied := map[plan.Source]pane.Spans{}
-	var it chunkenc.Iterator
 	selectors := evaluate.Select(a.sourceLabels, sources)
 	for i := range selectors {
 		selectors[i] = slices.Concat(plan.MatchMetrics(metrics), selectors[i])
@@ -102,23 +95,17 @@ func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, metrics []
 	err := scan(ctx, a.opts.Raw, selectors, storage.SelectHints{Start: slice.From, End: slice.To}, func(series storage.Series) error {
 		patience.Stop()
 		defer patience.Reset(refillPatience)
-		it = series.Iterator(it)
-		run, err := samplesIn(it, slice)
-		if err != nil || len(run) == 0 {
-			return err
+		times, err := out.add(series, slice)
+		if len(times) > 0 {
+			source := a.sourceLabels.Of(series.Labels())
+			copied[source] = pane.Spans{copied[source].Union(times).Hull()}
 		}
-		source := a.sourceLabels.Of(series.Labels())
-		copied[source] = pane.Spans{copied[source].Union(pane.Spans{{From: run[0].T, To: run[len(run)-1].T}}).Hull()}
-		pending = append(pending, rawclient.Series{Labels: series.Labels().Copy(), Samples: run})
-		if size += len(run); size < refillSamples {
-			return nil
-		}
-		return flush()
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return copied, flush()
+	return copied, out.flush()
 }
 
 func sourcesOf(gaps []gap) []plan.Source {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -23,8 +22,8 @@ const (
 	noticeAge = int64(15 * time.Minute / time.Millisecond)
 	// firstLook is how soon an agent looks again after trouble with the raw store. Each later look takes twice as long.
 	firstLook = 2 * time.Second
-	// resendSamples is the size of the batches that are sent again.
-	resendSamples = 50_000
+	// resendBytes is the size of the batches that are sent again.
+	resendBytes = 1 << 20
 )
 
 // resender sends the raw store again, from the agent's own samples, the writes that it may have lost.
@@ -189,33 +188,21 @@ func (r *resender) resend(ctx context.Context, ring int, arrived pane.Spans) err
 	})
 	r.claims.mu.Unlock()
 
-	var pending []rawclient.Series
 	var marks pane.Spans
-	size, sent := 0, 0
-	flush := func() error {
-		if size == 0 {
-			return nil
-		}
-		err := r.insist(ctx, func(ctx context.Context) error { return r.sendAgain(ctx, pending) })
-		pending, size, sent = nil, 0, sent+size
-		return err
-	}
-	var it chunkenc.Iterator
+	sent := 0
+	out := portions{most: resendBytes, take: func(series []rawclient.Series) error {
+		sent += countSamples(series)
+		return r.insist(ctx, func(ctx context.Context) error { return r.sendAgain(ctx, series) })
+	}}
+	elsewhere := portions{most: resendBytes, take: func([]rawclient.Series) error { return nil }}
 	collect := func(span pane.Span, series storage.Series) error {
-		it = series.Iterator(it)
-		run, err := samplesIn(it, span)
-		if err != nil || len(run) == 0 {
-			return err
-		}
-		marks = coarsen(marks.Union(pane.Spans{{From: run[0].T, To: run[len(run)-1].T}}))
+		to := &out
 		if rawclient.RingOf(r.opts.Raw, rawclient.Origin(series.Labels())) != ring {
-			return nil
+			to = &elsewhere
 		}
-		pending = append(pending, rawclient.Series{Labels: series.Labels().Copy(), Samples: run})
-		if size += len(run); size < resendSamples {
-			return nil
-		}
-		return flush()
+		times, err := to.add(series, span)
+		marks = coarsen(marks.Union(times))
+		return err
 	}
 	for _, span := range slices.Backward(times) {
 		for some := range slices.Chunk(sources, refillSources) {
@@ -224,7 +211,7 @@ func (r *resender) resend(ctx context.Context, ring int, arrived pane.Spans) err
 				return scan(ctx, store, evaluate.Select(r.sourceLabels, some), hints, func(s storage.Series) error { return collect(span, s) })
 			})
 			if err == nil {
-				err = flush()
+				err = out.flush()
 			}
 			if err != nil {
 				return fmt.Errorf("reading the samples to send again: %w", err)

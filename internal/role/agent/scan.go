@@ -42,16 +42,45 @@ func scan(ctx context.Context, store storage.Queryable, selectors [][]*labels.Ma
 	return nil
 }
 
-// samplesIn returns those of a series' samples that lie in a span.
-func samplesIn(it chunkenc.Iterator, span pane.Span) (run []rawclient.Sample, _ error) {
-	for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
-		var s rawclient.Sample
-		if kind == chunkenc.ValFloat {
-			s.T, s.F = it.At()
-		} else {
-			s.T, s.H = it.AtFloatHistogram(nil)
+// portions gathers series, and passes them on whenever they take some bytes. It cuts a series that takes more.
+type portions struct {
+	most int
+	take func([]rawclient.Series) error
+
+	pending []rawclient.Series
+	size    int
+	it      chunkenc.Iterator
+}
+
+// add takes those of a series' samples that lie in a span, and returns their times.
+func (p *portions) add(series storage.Series, span pane.Span) (times pane.Spans, _ error) {
+	p.it = series.Iterator(p.it)
+	open := false
+	for kind := p.it.Seek(span.From); kind != chunkenc.ValNone && p.it.AtT() <= span.To; kind = p.it.Next() {
+		s := rawclient.SampleAt(p.it, kind)
+		if !open {
+			p.pending, open = append(p.pending, rawclient.Series{Labels: series.Labels().Copy()}), true
+			p.size += rawclient.Bytes(p.pending[len(p.pending)-1])
 		}
-		run = append(run, s)
+		if times == nil {
+			times = pane.Spans{{From: s.T}}
+		}
+		last := &p.pending[len(p.pending)-1]
+		last.Samples, times[0].To = append(last.Samples, s), s.T
+		if p.size += s.Bytes(); p.size >= p.most {
+			if err := p.flush(); err != nil {
+				return nil, err
+			}
+			open = false
+		}
 	}
-	return run, it.Err()
+	return times, p.it.Err()
+}
+
+func (p *portions) flush() error {
+	pending := p.pending
+	if p.pending, p.size = nil, 0; len(pending) == 0 {
+		return nil
+	}
+	return p.take(pending)
 }

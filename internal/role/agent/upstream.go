@@ -2,8 +2,10 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -15,7 +17,9 @@ type upstream interface {
 	canonicalize([]rawclient.Series)
 	// send has the store decide on a batch's samples, and sets the batch's refusals. If the store can take
 	// some of the markers in the same request, it stores those too. It returns the others.
-	send(ctx context.Context, b *batch, markers []rawclient.Marker) ([]rawclient.Marker, error)
+	send(ctx context.Context, b *batch, markers []rawclient.Marker, attempt plan.Position) ([]rawclient.Marker, error)
+	// rejects reports whether a failure of send may be about the batch, and not about the store.
+	rejects(error) bool
 	// committed is told of each batch that was stored and marked, and repeats says whether another needs no sending for that.
 	committed(*batch)
 	repeats(*batch) bool
@@ -28,21 +32,28 @@ type upstream interface {
 type exposure struct{ any, late, lookEvery time.Duration }
 
 // embedded is Terrace's own store. It takes samples and a marker at once, syncs them, and names every sample that it refuses.
-type embedded struct{ rawclient.Store }
+type embedded struct {
+	rawclient.Store
+	member string
+}
 
 func (embedded) canonicalize([]rawclient.Series) {}
 
-func (e embedded) send(ctx context.Context, b *batch, markers []rawclient.Marker) (_ []rawclient.Marker, err error) {
+func (e embedded) send(ctx context.Context, b *batch, markers []rawclient.Marker, attempt plan.Position) (_ []rawclient.Marker, err error) {
 	var first *rawclient.Marker
 	if len(markers) > 0 {
 		first, markers = &markers[0], markers[1:]
 	}
 	if remote, ok := e.Store.(*rawclient.Remote); ok {
-		b.refusals, err = remote.WriteEncoded(ctx, b.series, b.body, first)
+		b.refusals, err = remote.WriteEncoded(ctx, b.series, b.body, first, rawclient.Attempt{Sender: e.member, Position: attempt})
 	} else {
 		b.refusals, err = e.Write(ctx, b.series, first)
 	}
 	return markers, err
+}
+
+func (embedded) rejects(err error) bool {
+	return errors.Is(err, rawclient.ErrAnswered) || errors.Is(err, rawclient.ErrNothingStored)
 }
 
 func (embedded) committed(*batch)                 {}

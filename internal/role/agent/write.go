@@ -11,10 +11,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/steady"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
-
-// groupSamples is the size at which a batch stops taking in more requests.
-const groupSamples = 200_000
 
 var errUnclaimed = errors.New("the agent must confirm its claims at the controller; retry")
 
@@ -34,7 +32,7 @@ var errUnclaimed = errors.New("the agent must confirm its claims at the controll
 //  2. ownCopy.check takes out the samples that conflict with earlier ones.
 //  3. open issues markers, and syncs them to the log with the samples.
 //  4. forward stores the samples, and then the markers. If that fails the senders are told to retry,
-//     and settle keeps on until the store has decided. No other batch starts meanwhile.
+//     and settle keeps on until the store has decided, or shows that it takes all but this batch. No other batch starts meanwhile.
 //  5. apply adds to the agent's copy what the store kept, and publishes the position.
 type writer struct {
 	writerEnv
@@ -69,7 +67,7 @@ type writerEnv struct {
 func (w *writer) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
-		case r := <-w.intake.queue:
+		case r := <-w.intake.first():
 			w.commit(ctx, w.gather(r))
 		case <-w.ahead:
 			w.catchUp(ctx)
@@ -78,17 +76,23 @@ func (w *writer) run(ctx context.Context) {
 	}
 }
 
-// gather makes a batch of a request and those that are waiting behind it.
+// gather makes a batch of a request and those that are waiting behind it. Sharing a batch must not change a request's
+// outcome, so the first that could is left for the next one.
 func (w *writer) gather(r *request) *batch {
 	b := new(batch)
 	for size := 0; ; {
-		if len(w.claims.touch(r.sources, r.newest)) > 0 {
+		w.raw.canonicalize(r.series)
+		size += rawclient.Bytes(r.series...)
+		switch {
+		case len(w.claims.touch(r.sources, r.newest)) > 0:
 			r.done <- outcome{err: errUnclaimed}
-		} else {
-			w.raw.canonicalize(r.series)
+		case len(b.requests) > 0 && (r.again || size > rawclient.RequestBytes || b.contradicts(r)):
+			w.intake.next <- r
+			return b
+		default:
 			b.add(r)
 		}
-		if size += countSamples(r.series); size >= groupSamples || b.again {
+		if size >= rawclient.RequestBytes || b.again {
 			return b
 		}
 		select {
@@ -123,14 +127,14 @@ func (w *writer) commit(ctx context.Context, b *batch) {
 	}
 	if err := w.forward(ctx, b); err != nil {
 		w.metrics.inDoubt.Inc()
-		b.reply(fmt.Errorf("the raw store did not confirm the write; retry: %w", err))
+		b.reply(fmt.Errorf("the raw store did not confirm the write; retry: %v", err)) //nolint:errorlint // its code would pass for a decision
 		if w.settle(ctx, b) != nil {
 			return
 		}
 	}
 	w.apply(b)
 	w.raw.committed(b)
-	b.reply(nil)
+	b.reply(b.failure)
 	w.metrics.commitSeconds.Observe(time.Since(start).Seconds())
 }
 
@@ -165,6 +169,10 @@ func (w *writer) apply(b *batch) {
 	times, metrics := clusters(kept), b.metrics(w.wall.now())
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
+	if b.doubted {
+		w.own.holdings.loseRefused(w.sourceLabels, b.series, b.refusals)
+		w.own.chores.Send()
+	}
 	w.own.arrivals.add(times, b.markers)
 	if b.again {
 		w.own.arrivals.addResent(times, b.markers)

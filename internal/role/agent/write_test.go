@@ -79,7 +79,18 @@ func TestConcurrentWritesShareABatchAndOneValueWins(t *testing.T) {
 		senders.Wait()
 		require.Equal(t, 18, strings.Count(fmt.Sprint(refused), "1"))
 		_, markers := w.marked(0)
-		require.Equal(t, 3, markers)
+		require.Equal(t, 21, markers, "requests that contradict each other share no batch")
+
+		for i := range refused {
+			senders.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				_, err := h.try(point("mine", "one", at+100+int64(i), 1), point("agreed", "one", at, 1))
+				assert.NoError(t, err)
+			})
+		}
+		senders.Wait()
+		_, more := w.marked(0)
+		require.Equal(t, 2, more-markers)
 		h.requireLevel("one")
 	})
 }

@@ -36,6 +36,9 @@ type foreign struct {
 	newest map[uint64]int64
 	// stale maps the hash of a histogram series to a staleness marker of the same type.
 	stale map[uint64]*histogram.FloatHistogram
+	// confirmed has the fingerprints of the runs that confirm has dealt with, until a write succeeds. So one that
+	// takes longer than an attempt is allowed goes on where it stopped.
+	confirmed map[fingerprint]time.Time
 }
 
 // liveAge is how old a sample may be and still go unread because this client wrote nothing newer.
@@ -120,6 +123,7 @@ func (f *foreign) write(ctx context.Context, series []Series, marker *Marker, ch
 	if err != nil {
 		return nil, err
 	}
+	f.forgetConfirmed(all.series)
 	if len(described) > 0 {
 		// Metadata that a store refuses is no reason to hold back samples.
 		if _, err := f.try(ctx, described); err != nil {
@@ -206,10 +210,13 @@ func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Re
 }
 
 // spanToRead reaches to the end of time if a series is new to this client, so as to learn its newest sample.
+// For old samples it does not, since that would read all that their origin has written since.
 func (f *foreign) spanToRead(series []Series) (span pane.Span, learn bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	span = Hull(series)
+	if span = Hull(series); span.From < time.Now().UnixMilli()-shortRead {
+		return span, false
+	}
 	for _, s := range series {
 		if _, known := f.newest[s.Labels.Hash()]; !known {
 			return pane.Span{From: span.From, To: EndOfTime}, true
@@ -317,18 +324,6 @@ func (f *foreign) trickle(ctx context.Context, a attempt) ([]Refusal, error) {
 		}
 	}
 	return all, nil
-}
-
-// confirm sends again the part of a refused attempt that the store shows. The answer to a single series came
-// from enough of its replicas, and may only mean that what they hold is now too old to add.
-func (f *foreign) confirm(ctx context.Context, refused, shown attempt) ([]Refusal, error) {
-	switch {
-	case len(refused.series) == 1:
-		return nil, nil
-	case len(shown.series) < len(refused.series):
-		return f.settle(ctx, shown)
-	}
-	return f.settleEach(ctx, shown.halves()...)
 }
 
 // settleSelective refuses for now what the store does not show, without a request for each such series.

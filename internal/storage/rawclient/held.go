@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // Held is how a store's samples of one series compare with those of a write.
@@ -53,6 +54,7 @@ func Origin(series labels.Labels) string {
 
 // Compare reads a span of the given series from a store. They must be distinct, and have samples within the span.
 // It fills in Newest only if asked, because that takes reading every sample.
+// A read that is too large for the store is made in parts.
 func Compare(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, newest bool) ([]Held, error) {
 	held := make([]Held, len(series))
 	for i, s := range series {
@@ -61,6 +63,11 @@ func Compare(ctx context.Context, store storage.Queryable, series []Series, span
 	err := ReadEach(ctx, store, series, span, 1, func(i int, it chunkenc.Iterator) error {
 		return held[i].compare(it, series[i].Samples, newest)
 	})
+	if wire.Is(err, wire.TooLarge) {
+		if parts := halve(series, span); parts != nil {
+			return compareParts(ctx, store, series, span, newest, parts)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +160,9 @@ func (h *Held) compare(it chunkenc.Iterator, samples []Sample, newest bool) erro
 	return it.Err()
 }
 
+// selectorBytes bounds the lists in a selector. Cortex takes a read request of 1 MiB, and a series' own labels may take 64 KiB.
+const selectorBytes = 512 << 10
+
 // covering returns a selector for at least the chosen series: their names, the labels that they all share,
 // and those of which they have very many values.
 func covering(series []Series, chosen []int) []*labels.Matcher {
@@ -178,6 +188,16 @@ func covering(series []Series, chosen []int) []*labels.Matcher {
 			matchers = append(matchers, m)
 		}
 	}
+	room := selectorBytes
+	matchers = slices.DeleteFunc(matchers, func(m *labels.Matcher) bool {
+		if m.Type == labels.MatchEqual {
+			return false
+		} else if len(m.Value) > room {
+			return true
+		}
+		room -= len(m.Value)
+		return false
+	})
 	if len(matchers) == 0 {
 		matchers = append(matchers, labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
 	}

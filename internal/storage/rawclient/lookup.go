@@ -56,19 +56,13 @@ func (q *remoteQuerier) strings(ctx context.Context, method, path string, hints 
 	if hints != nil {
 		limit = hints.Limit
 	}
-	// A TSDB lists the labels of late samples in its head only for a range that meets the samples that came in order.
-	// The embedded store mends that itself. Others are asked up to the present, and so also list labels that came since.
-	to := q.to
-	if q.remote.foreign != nil && to >= time.Now().Add(-lateReach).UnixMilli() {
-		to = EndOfTime
-	}
-	found, err := lookUp[[]string](ctx, q.remote, method, path, parameters(q.from, to, limit, matchers))
+	found, err := lookUp[[]string](ctx, q.remote, method, path, q.remote.parameters(q.from, q.to, limit, matchers))
 	slices.Sort(found)
 	return found, nil, err
 }
 
 func (r *Remote) listSeries(ctx context.Context, from, to int64, limit int, matchers []*labels.Matcher) storage.SeriesSet {
-	found, err := lookUp[[]labels.Labels](ctx, r, http.MethodPost, "/api/v1/series", parameters(from, to, limit, matchers))
+	found, err := lookUp[[]labels.Labels](ctx, r, http.MethodPost, "/api/v1/series", r.parameters(from, to, limit, matchers))
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
@@ -81,7 +75,17 @@ func (r *Remote) listSeries(ctx context.Context, from, to int64, limit int, matc
 	return sortedSet(series)
 }
 
-func parameters(from, to int64, limit int, matchers []*labels.Matcher) url.Values {
+// parameters are those of a look-up. Other stores than Terrace's own need more than the range that is meant.
+func (r *Remote) parameters(from, to int64, limit int, matchers []*labels.Matcher) url.Values {
+	if r.foreign != nil {
+		// Without a start, Cortex asks only its ingesters.
+		from = max(from, 1)
+		// A TSDB lists late samples in its head only for a range that meets the samples that came in order. So it is asked
+		// up to the present, and also lists what came since.
+		if to >= time.Now().Add(-lateReach).UnixMilli() {
+			to = EndOfTime
+		}
+	}
 	query := url.Values{}
 	if from > 0 {
 		query.Set("start", model.Time(from).String())

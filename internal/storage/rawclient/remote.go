@@ -149,7 +149,11 @@ type statusError struct {
 	status int
 	place  string
 	text   string
+	// untouched means that it had StoredHeader.
+	untouched bool
 }
+
+func (*statusError) Is(target error) bool { return target == ErrAnswered }
 
 func (e *statusError) Error() string {
 	remedy := ""
@@ -196,7 +200,10 @@ func (r *Remote) exchange(ctx context.Context, method string, u *url.URL, body [
 	if resp.StatusCode/100 != 2 {
 		defer resp.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, 2048))
-		return nil, &statusError{resp.StatusCode, place, redact(strings.TrimSpace(string(text)), resp.Request)}
+		return nil, &statusError{
+			status: resp.StatusCode, place: place, text: redact(strings.TrimSpace(string(text)), resp.Request),
+			untouched: resp.Header.Get(StoredHeader) == "nothing",
+		}
 	}
 	return resp, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // ForwardPath is where Terrace's own store takes samples and their marker in one request.
@@ -24,8 +26,25 @@ type ForwardReply struct {
 	Refusals []Refusal `json:"refusals"`
 }
 
-// requestBytes is roughly the most that one request holds before compression. Stores commonly take 4 MiB or more.
-const requestBytes = 3 << 20
+// RequestBytes is roughly the most that one request to another store holds before compression. They commonly take 4 MiB or more.
+const RequestBytes = 3 << 20
+
+// StoredHeader is "nothing" in a failure of ForwardPath that left the store as it was.
+const StoredHeader = "Terrace-Stored"
+
+var (
+	// ErrAnswered matches each failure that the store itself gave as its answer.
+	ErrAnswered = errors.New("the raw store answered with a failure")
+	// ErrNothingStored matches a failure of WriteEncoded from which Terrace's own store is known to have kept nothing.
+	ErrNothingStored = errors.New("the raw store took none of the write")
+)
+
+// Attempt tells one try at a write from later ones. Terrace's own store refuses it once it has a later marker of the sender.
+type Attempt struct {
+	Sender string
+	// Position is the newest that the sender has issued.
+	Position plan.Position
+}
 
 // Write implements Store. A series may be repeated, and its first value at a time wins.
 func (r *Remote) Write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error) {
@@ -42,7 +61,7 @@ func (r *Remote) WriteChecked(ctx context.Context, series []Series, body []byte)
 
 func fits(body []byte) bool {
 	size, err := snappy.DecodedLen(body)
-	return err == nil && size <= requestBytes
+	return err == nil && size <= RequestBytes
 }
 
 func (r *Remote) write(ctx context.Context, series []Series, marker *Marker, checked bool) ([]Refusal, error) {
@@ -68,28 +87,36 @@ func (r *Remote) write(ctx context.Context, series []Series, marker *Marker, che
 }
 
 // WriteEncoded is Write for a caller that has Encode(series) already. The series are distinct, and all have samples.
-func (r *Remote) WriteEncoded(ctx context.Context, series []Series, body []byte, marker *Marker) ([]Refusal, error) {
-	if !r.Syncs() || !fits(body) {
+// Terrace's own store gets them in one request, so no reader sees a part. If that is too large for it, the error is a wire.TooLarge.
+func (r *Remote) WriteEncoded(ctx context.Context, series []Series, body []byte, marker *Marker, attempt Attempt) ([]Refusal, error) {
+	if !r.Syncs() {
 		return r.Write(ctx, series, marker)
 	}
-	return r.forward(ctx, len(series), body, marker)
+	query := url.Values{"sender": {attempt.Sender}, "attempt": {strconv.FormatInt(int64(attempt.Position), 10)}}
+	refusals, err := r.forward(ctx, len(series), body, marker, query)
+	status, answered := errors.AsType[*statusError](err)
+	switch {
+	case answered && status.status == http.StatusRequestEntityTooLarge:
+		return nil, fmt.Errorf("%w: %w", ErrNothingStored, wire.Errorf(wire.TooLarge, "%s", status.text))
+	case answered && status.untouched:
+		return nil, fmt.Errorf("%w: %w", ErrNothingStored, err)
+	}
+	return refusals, err
 }
 
 func (r *Remote) writePiece(ctx context.Context, p piece, marker *Marker, checked bool) ([]Refusal, error) {
 	if r.foreign == nil {
-		return r.forward(ctx, len(p.origin), Encode(p.series), marker)
+		return r.forward(ctx, len(p.origin), Encode(p.series), marker, url.Values{})
 	}
 	return r.foreign.write(ctx, p.series, marker, checked)
 }
 
 // forward sends Terrace's own store a body with the samples of n series.
-func (r *Remote) forward(ctx context.Context, n int, body []byte, marker *Marker) ([]Refusal, error) {
-	u := route{pool: r.base, path: ForwardPath}
+func (r *Remote) forward(ctx context.Context, n int, body []byte, marker *Marker, query url.Values) ([]Refusal, error) {
 	if marker != nil {
-		query := url.Values{}
 		marker.setParameters(query)
-		u.query = query.Encode()
 	}
+	u := route{pool: r.base, path: ForwardPath, query: query.Encode()}
 	resp, err := r.post(ctx, u, body, "X-Prometheus-Remote-Write-Version")
 	if err != nil {
 		return nil, err
@@ -137,7 +164,7 @@ type piece struct {
 // pieces cuts a write into requests, keeping its order. There is always at least one.
 func pieces(series []Series) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
-		room := min(len(series), requestBytes/64)
+		room := min(len(series), RequestBytes/64)
 		p := piece{series: make([]Series, 0, room), origin: make([]int, 0, room)}
 		seen := make(map[uint64]struct{}, room)
 		var described []Series
@@ -150,23 +177,23 @@ func pieces(series []Series) iter.Seq[piece] {
 			return more
 		}
 		for i, s := range series {
-			overhead := 64 + int(s.Labels.ByteSize())
+			overhead := s.overhead()
 			if len(s.Samples) == 0 {
 				described = append(described, s)
-				if size += overhead + len(s.Metadata.Help); size >= requestBytes && !flush() {
+				if size += overhead + len(s.Metadata.Help); size >= RequestBytes && !flush() {
 					return
 				}
 				continue
 			}
 			hash := s.Labels.Hash()
 			for rest := s.Samples; len(rest) > 0; {
-				if _, repeated := seen[hash]; (repeated || size >= requestBytes) && !flush() {
+				if _, repeated := seen[hash]; (repeated || size >= RequestBytes) && !flush() {
 					return
 				}
 				seen[hash] = struct{}{}
 				n := 0
-				for size += overhead; n < len(rest) && (n == 0 || size < requestBytes); n++ {
-					size += encodedSize(rest[n])
+				for size += overhead; n < len(rest) && (n == 0 || size < RequestBytes); n++ {
+					size += rest[n].Bytes()
 				}
 				s.Samples, rest = rest[:n], rest[n:]
 				p.series, p.origin = append(p.series, s), append(p.origin, i)
@@ -177,9 +204,26 @@ func pieces(series []Series) iter.Seq[piece] {
 	}
 }
 
-func encodedSize(s Sample) int {
+// FloatBytes is Bytes of a float.
+const FloatBytes = 18
+
+// Bytes is about what a sample takes, in a request or in memory.
+func (s Sample) Bytes() int {
 	if s.H == nil {
-		return 18
+		return FloatBytes
 	}
 	return s.H.Size()
+}
+
+func (s Series) overhead() int { return 64 + int(s.Labels.ByteSize()) }
+
+// Bytes is about what some series take, in a request or in memory.
+func Bytes(series ...Series) (size int) {
+	for _, s := range series {
+		size += s.overhead()
+		for _, sample := range s.Samples {
+			size += sample.Bytes()
+		}
+	}
+	return size
 }
