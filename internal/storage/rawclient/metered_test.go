@@ -73,6 +73,6 @@ func TestCostlyReadsAreRememberedAndPaced(t *testing.T) {
 }
 
 func TestAStoreGatewaysLimitIsNoOutage(t *testing.T) {
-	err := asTooLarge(&statusError{http.StatusInternalServerError, "cortex", "rpc error: code = Aborted desc = exceeded series limit: limit 50 violated (got 100)"})
+	err := asTooLarge(&statusError{status: http.StatusInternalServerError, place: "cortex", text: "rpc error: code = Aborted desc = exceeded series limit: limit 50 violated (got 100)"})
 	require.True(t, wire.Is(err, wire.TooLarge), err)
 }
