@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -157,5 +158,34 @@ func TestRenamedAgentStopsAndEnrolsAfresh(t *testing.T) {
 		h.boot()
 		_, err := h.agent.Changes(t.Context(), pull.ChangesRequest{Member: "a~2", After: pull.Now})
 		require.NoError(t, err)
+	})
+}
+
+func TestANewSourcesHistoryIsMarkedHoweverOld(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		_, err := w.raw.Write(t.Context(), []rawclient.Series{point("x", "imported", ago(100*time.Hour), 1)}, nil)
+		require.NoError(t, err)
+		w.host("a").write(point("x", "imported", now(), 1))
+		spans, _ := w.marked(0)
+		require.True(t, spans.Has(ago(100*time.Hour)))
+	})
+}
+
+func TestTheFirstOfTwoClaimsMarksTheHistory(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		_, err := w.raw.Write(t.Context(), []rawclient.Series{point("x", "loaded", ago(time.Hour), 1)}, nil)
+		require.NoError(t, err)
+		// The reply to the first claim is read only after the second is committed.
+		w.locked(func() {
+			w.setClaim("host=loaded", "a", plan.Position(now()), 0)
+			w.setClaim("host=loaded", "b", plan.Position(now()), 0)
+			w.sources["host=loaded"].Claims[1].Added++
+		})
+		w.host("b").write(point("y", "loaded", now(), 1))
+		spans, _ := w.marked(0)
+		require.False(t, spans.Has(ago(time.Hour)), "a later claim leaves history alone")
+		w.host("a").write(point("x", "loaded", now(), 1))
+		spans, _ = w.marked(0)
+		require.True(t, spans.Has(ago(time.Hour)))
 	})
 }

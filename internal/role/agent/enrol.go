@@ -108,7 +108,7 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 		}
 		// Panes made before a source joined its roster lack whatever the raw store had of it already.
 		// A claim older than a forgotten marker dates from an earlier disk, which dealt with that.
-		if (!cl.Probed || longGone) && e.Epoch <= 1 && len(e.Claims) == 1 && e.Claims[0].Since >= c.Forgot {
+		if (!cl.Probed || longGone) && e.Epoch <= 1 && isFirst(e.Claims, a.member, c.Forgot) {
 			fresh = append(fresh, gap{source: e.Source, round: a.holdings.Sources[e.Source].round})
 		}
 	}
@@ -135,6 +135,12 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	}
 	c.mu.Unlock()
 	return c.save()
+}
+
+// isFirst reports whether a member made its claim at a position or after, and no other claim is older. Two can share a commit.
+func isFirst(claims []plan.Claim, member string, since plan.Position) bool {
+	i := slices.IndexFunc(claims, func(c plan.Claim) bool { return c.Member == member })
+	return i >= 0 && claims[i].Since >= since && !slices.ContainsFunc(claims, func(c plan.Claim) bool { return c.Added < claims[i].Added })
 }
 
 // sendReleases completes the releases that have been decided on. The caller holds the enrolling gate.

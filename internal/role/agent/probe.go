@@ -18,6 +18,8 @@ const (
 	probeLife = 5 * time.Minute
 	// claimPatience is how long a refill waits for a claim that would make it needless.
 	claimPatience = 30 * time.Second
+	// anyHistory is more than any plan reads, such as one that this agent has yet to see.
+	anyHistory = int64(365 * 24 * time.Hour / time.Millisecond)
 )
 
 // probe is whether the raw store had samples of a source before the member wrote it.
@@ -25,6 +27,7 @@ const (
 // It is best made before the claim, because from the claim on readers ask for the source, and until its holding is whole
 // they are answered from the raw store. It counts only if the claim is the source's first, so no member wrote in between.
 type probe struct {
+	// span is what a holding is to have. The probe looks further back.
 	span  pane.Span
 	found bool
 	at    time.Time
@@ -53,7 +56,7 @@ func (a *Agent) probe(ctx context.Context, sources []plan.Source) (map[plan.Sour
 	p := probe{span: a.holdings.wanted()}
 	a.mu.Unlock()
 	// Only labels are asked for: a store that does not stream would otherwise gather days of samples.
-	hints := storage.SelectHints{Start: p.span.From, End: p.span.To, Func: "series", Limit: 1}
+	hints := storage.SelectHints{Start: a.wall.now() - anyHistory, End: p.span.To, Func: "series", Limit: 1}
 	err := scan(ctx, a.opts.Raw, evaluate.Select(a.sourceLabels, unknown), hints, func(storage.Series) error {
 		p.found = true
 		return errEnough
@@ -90,9 +93,7 @@ func (a *Agent) welcome(ctx context.Context, fresh []gap) error {
 			a.holdings.gain(g.source, g.round, p.span)
 			continue
 		}
-		// A plan that this agent has yet to see may keep more history than was probed.
-		const year = int64(365 * 24 * time.Hour / time.Millisecond)
-		all := pane.Set(pane.Span{From: min(p.span.From, a.wall.now()-year), To: a.wall.now() + maxAhead})
+		all := pane.Set(pane.Span{From: a.wall.now() - anyHistory, To: a.wall.now() + maxAhead})
 		a.claims.update([]plan.Source{g.source}, func(cl *claim) { cl.Found = all })
 	}
 	return nil

@@ -124,7 +124,7 @@ func (w *world) setClaim(source plan.Source, member string, at plan.Position, re
 	if i := slices.IndexFunc(e.Claims, func(c plan.Claim) bool { return c.Member == member }); i >= 0 {
 		e.Claims[i].Released = released
 	} else {
-		e.Claims = append(e.Claims, plan.Claim{Member: member, Since: at})
+		e.Claims = append(e.Claims, plan.Claim{Member: member, Since: at, Added: plan.Position(now())})
 	}
 	writers := slices.DeleteFunc(slices.Clone(e.Claims), func(c plan.Claim) bool { return c.Released != 0 })
 	if len(writers) > 1 {
