@@ -97,7 +97,7 @@ func TestSubqueriesAndAt(t *testing.T) {
 		answer.Close()
 	}
 	t.Log(counts)
-	for name, floor := range map[string]int{"summary": 400, "mixed": 80, "subquery": 300, "@": 200, "approximate": 20, "cut short": 10} {
+	for name, floor := range map[string]int{"summary": 400, "mixed": 30, "subquery": 300, "@": 200, "approximate": 20, "cut short": 10} {
 		require.Greater(t, counts[name], floor, name)
 	}
 }

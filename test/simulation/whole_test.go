@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +22,8 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 	const (
 		started, finished = `sum(max_over_time(started[5m]))`, `sum(max_over_time(finished[1h]))`
 		difference        = started + " - " + finished
+		shifted           = started + " - sum(max_over_time(finished[1h] offset 20m))"
+		spread            = `stddev(sum by (k) (max_over_time(started[5m])))`
 	)
 	for name, c := range map[string]struct {
 		planned []string
@@ -28,11 +32,19 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 		remote bool
 		// least is the share of queries that summaries must serve while the writes go on.
 		least float64
+		// query is difference unless it is set. Samples of finished are older by offset.
+		query  string
+		offset time.Duration
+		// groups is declared, so that the summary comes in parts. A write then has a series for each of 20 groups.
+		groups int
 	}{
-		"history":           {planned: []string{difference}, age: 10 * time.Minute, least: 1},
-		"cached panes":      {planned: []string{difference}, age: time.Minute, least: 1},
-		"on another engine": {planned: []string{difference}, age: 10 * time.Minute, remote: true, least: 1},
-		"planned apart":     {planned: []string{started, finished}, age: 10 * time.Minute},
+		"history":                            {planned: []string{difference}, age: 10 * time.Minute, least: 1},
+		"cached panes":                       {planned: []string{difference}, age: time.Minute, least: 1},
+		"on another engine":                  {planned: []string{difference}, age: 10 * time.Minute, remote: true, least: 1},
+		"planned apart":                      {planned: []string{started, finished}, age: 10 * time.Minute},
+		"across an offset":                   {planned: []string{difference}, query: shifted, offset: 20 * time.Minute, age: time.Minute},
+		"across an offset on another engine": {planned: []string{difference}, query: shifted, offset: 20 * time.Minute, age: time.Minute, remote: true},
+		"across parts":                       {planned: []string{spread}, query: spread, groups: 400_000, age: 10 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, func(s *story) {
@@ -43,7 +55,7 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 				})
 				var queries []plan.Query
 				for _, expr := range c.planned {
-					queries = append(queries, plan.Query{Name: expr, Expr: expr, History: time.Hour.Milliseconds()})
+					queries = append(queries, plan.Query{Name: expr, Expr: expr, History: time.Hour.Milliseconds(), Groups: c.groups, GroupsPerAgent: c.groups})
 				}
 				s.installQueries(s.rng, queries)
 				at := time.Now().Add(time.Minute - c.age).Truncate(time.Minute).UnixMilli()
@@ -53,12 +65,17 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 					for _, metric := range []string{"started", "finished"} {
 						both = append(both, rawclient.Series{Labels: labels.FromStrings("__name__", metric, "host", "h0"), Samples: []rawclient.Sample{{T: at - 120_000 + n, F: float64(n)}}})
 					}
+					both[1].Samples[0].T -= c.offset.Milliseconds()
+					for k := range min(c.groups, 20) {
+						both = append(both, rawclient.Series{Labels: labels.FromStrings("__name__", "started", "host", "h0", "k", fmt.Sprint(k)), Samples: both[0].Samples})
+					}
 					_, err := agent.Write(life.ctx, both)
 					require.NoError(s.t, err)
 				}
 				ask := func() bool {
 					_, _, engine := s.process(asker)
-					a, err := engine.Queries.Query(s.ctx, query.Request{Query: difference, Start: at, End: at, MaxLag: time.Minute, Origin: query.FromSummary})
+					text := cmp.Or(c.query, difference)
+					a, err := engine.Queries.Query(s.ctx, query.Request{Query: text, Start: at, End: at, MaxLag: time.Minute, Origin: query.FromSummary})
 					if err != nil {
 						return false
 					}
@@ -90,4 +107,35 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A host that stays late has the newest panes replaced in every round. That must not keep a query from joining them with older ones.
+func TestALateHostLeavesOffsetsOnSummaries(t *testing.T) {
+	const (
+		level  = `sum(max_over_time(x[5m]))`
+		growth = level + ` - sum(max_over_time(x[5m] offset 20m))`
+	)
+	tell(t, func(s *story) {
+		s.installQueries(s.rng, []plan.Query{{Name: "level", Expr: level, History: time.Hour.Milliseconds()}})
+		life, agent, _ := s.process(s.all("agent")[0])
+		write := func(age time.Duration, value float64) {
+			_, err := agent.Write(life.ctx, []rawclient.Series{{
+				Labels: labels.FromStrings("__name__", "x", "host", "h0"), Samples: []rawclient.Sample{{T: time.Now().Add(-age).UnixMilli(), F: value}},
+			}})
+			require.NoError(s.t, err)
+		}
+		write(20*time.Minute, 1)
+		for second := range 180 {
+			write(2*time.Minute, 3)
+			if time.Sleep(time.Second); second < 90 {
+				continue
+			}
+			_, _, engine := s.process(s.all("engine")[0])
+			now := time.Now().UnixMilli()
+			a, err := engine.Queries.Query(s.ctx, query.Request{Query: growth, Start: now, End: now, MaxLag: time.Minute, Origin: query.FromSummary})
+			require.NoError(s.t, err)
+			require.Equal(s.t, map[point]float64{{"", a.EvaluatedAt}: 2}, points(a))
+			a.Close()
+		}
+	})
 }

@@ -39,6 +39,8 @@ type Request struct {
 	Lookback time.Duration
 	// Limited says that the caller may show only some of the series. What is left may be too few points to be rounded.
 	Limited bool
+	// Punctual keeps an instant query from moving back. A ruler stamps the end of a series with the time that it asked for.
+	Punctual bool `cbor:"-"`
 }
 
 // MaxSteps is the most steps that a range may have after its first, as in Prometheus.

@@ -56,6 +56,7 @@ type Answerer struct {
 	generations                   atomic.Pointer[[]*generation]
 	layouts                       *kernel.Layouts
 	fallbacks                     fallbacks
+	floors                        floors
 	durations                     *prometheus.HistogramVec
 	recalled, rendered, forwarded prometheus.Counter
 	plannedFromRaw                prometheus.Counter
@@ -73,6 +74,7 @@ func New(summaries Summaries, raw storage.Queryable, limits Limits, registerer p
 		Scheduler: newScheduler(limits),
 		layouts:   kernel.NewLayouts(limits.layoutBytes()),
 		fallbacks: fallbacks{byQuery: lru.New[string, Fallback](fallbackBytes)},
+		floors:    floors{byPanel: lru.New[panel, []servedTime](floorBytes)},
 		durations: metrics.NewHistogramVec(prometheus.HistogramOpts{
 			Name:    "terrace_query_duration_seconds",
 			Help:    "Time to compute an answer, by its source: summary, mixed, raw, or failed.",
@@ -153,6 +155,7 @@ func (e *Answerer) try(ctx context.Context, req Request, began time.Time, first 
 	r.record(time.Since(began), err)
 	if err == nil {
 		r.warnOfLosses()
+		r.raiseFloor()
 		return r.answer, nil
 	}
 	r.answer.Close()
@@ -196,12 +199,12 @@ func (r *request) record(took time.Duration, err error) {
 	}
 	r.durations.WithLabelValues(source).Observe(took.Seconds())
 	if r.prepared != nil && r.reader.used {
-		if !r.prepared.Raw {
+		if !r.alwaysRaw() {
 			r.plannedFromRaw.Inc()
 		}
 		r.fallbacks.add(Fallback{
 			Query: r.Request.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
-			Unplanned: r.prepared.Raw && !r.prepared.planned, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
+			Unplanned: r.prepared.Raw, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
 			asked: r.asked, generation: r.activeGeneration(),
 		})
 	}

@@ -71,13 +71,8 @@ type prepared struct {
 	// digest stands for the query's text. If pinned, the trees are right for one range only.
 	digest [sha256.Size]byte
 	pinned bool
-	// planned is set if what is raw is so although the plan has summaries for it.
-	planned bool
-	// recorded is set if recorded metrics are left to raw. The query may then not move back in time,
-	// which would hide a sample that was recorded for the very time asked for.
+	// recorded is set for an instant query of a recorded metric, which is raw unless it insists on summaries.
 	recorded bool
-	// current is the binding with recorded set, for an instant query that would read a recorded metric.
-	current *prepared
 	// plainUntil is when a request may next try for a *render.Text.
 	plainUntil atomic.Int64
 	// points is how many the last rendered result had, or nil before the first.
@@ -110,9 +105,7 @@ func (g *generation) bind(text string, s steps, now int64) (*prepared, error) {
 	b := &prepared{whole: expr, digest: sha256.Sum256([]byte(text)), pinned: pinned}
 	asked := fragment.Steps{Start: s.start, End: s.end, Step: s.step, Now: s.start + key.minutesBack*minute, Written: written}
 	b.Binding = g.bindSettled(expr, asked)
-	if asked.RawRecorded = s.step == 0 && len(b.Leaves) > 0 && g.index.ReadsRecorded(expr); asked.RawRecorded {
-		b.current = &prepared{whole: expr, Binding: g.bindSettled(expr, asked), planned: !b.Raw, recorded: true}
-	}
+	b.recorded = s.step == 0 && g.index.ReadsRecorded(expr)
 	if !pinned {
 		g.bindings.Put(key, b, 4096+32*len(text))
 	}

@@ -179,7 +179,7 @@ func (ev *evaluation) ordered(expr parser.Expr) bool {
 
 // prometheus evaluates expr in the Prometheus engine, with tables in place of the given operands.
 func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands map[parser.Expr]*table.Table) (*table.Table, error) {
-	over := &tables{raw: ev.request.reader, byMatcher: map[*labels.Matcher][]storage.Series{}}
+	over := &tables{byMatcher: map[*labels.Matcher][]storage.Series{}}
 	var replace func(parser.Expr) parser.Expr
 	replace = func(operand parser.Expr) parser.Expr {
 		t := operands[operand]

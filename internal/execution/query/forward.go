@@ -34,6 +34,9 @@ func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
 	}
 	held, _ := r.active.parts.Get(key)
 	answer, replied := forwarder.Forward(ctx, summaries, r.Request, held.fetched)
+	if answer != nil && r.fallsShort(answer.EvaluatedAt) {
+		return false
+	}
 	if answer != nil {
 		*r.answer = *answer
 		if text := answer.Value.(*render.Text); text.Bytes() <= r.limits.partBytes()/4 {

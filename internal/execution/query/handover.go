@@ -43,11 +43,16 @@ func (r *request) tryGenerations(ctx context.Context) error {
 		first, second = second, first
 	}
 	err := r.tryGeneration(ctx, first)
-	if _, ok := errors.AsType[unserved](err); !ok {
+	why, ok := errors.AsType[unserved](err)
+	if !ok {
 		return err
 	}
 	r.restart()
-	return r.tryGeneration(ctx, second)
+	err = r.tryGeneration(ctx, second)
+	if _, ok := errors.AsType[unserved](err); ok && why.soon {
+		return why
+	}
+	return err
 }
 
 // needsOnlyCoarse reports whether the request reads no panes of p but coarse ones and the newest.

@@ -24,6 +24,8 @@ type leaf struct {
 	fresh    pane.Spans
 	// torn are the panes that fresh lacks because another leaf's may disagree with them.
 	torn pane.Spans
+	// tornAt are the query's times at which the leaf may disagree with one that reads panes of other times.
+	tornAt pane.Spans
 }
 
 // open reaches the summaries of a binding's leaves. Only panes that reflect every write before since count.
@@ -32,6 +34,22 @@ func (r *request) open(ctx context.Context, wanted []fragment.Leaf, since int64)
 	if err != nil {
 		return fmt.Errorf("a summary cannot be reached: %w", err)
 	}
+	shifted := slices.ContainsFunc(wanted, func(l fragment.Leaf) bool { return apart(wanted[0], l) })
+	if !shifted && !slices.ContainsFunc(wanted, r.joinsParts) {
+		if r.setLeaves(wanted, summaries, views, since); !slices.ContainsFunc(r.leaves, func(l leaf) bool { return len(l.torn) > 0 }) {
+			return nil
+		}
+	}
+	for i := range views {
+		if view, ok := views[i].(Confirmer); ok {
+			views[i] = view.Confirmed()
+		}
+	}
+	r.setLeaves(wanted, summaries, views, since)
+	return nil
+}
+
+func (r *request) setLeaves(wanted []fragment.Leaf, summaries []*plan.Summary, views []View, since int64) {
 	coverages := make([]pane.Coverage, len(views))
 	for i, view := range views {
 		coverages[i] = view.Coverage()
@@ -40,9 +58,12 @@ func (r *request) open(ctx context.Context, wanted []fragment.Leaf, since int64)
 	for n, want := range wanted {
 		i := slices.Index(summaries, want.Summary)
 		r.leaves[n] = leaf{Leaf: want, view: views[i], coverage: coverages[i], since: since, fresh: coverages[i].Since(since)}
+		if l := &r.leaves[n]; r.joinsParts(want) {
+			l.torn = l.coverage.Unconfirmed()
+			l.fresh = l.fresh.Subtract(l.torn)
+		}
 	}
 	passOverTorn(r.leaves)
-	return nil
 }
 
 func describe(s *plan.Summary) string {
@@ -62,7 +83,7 @@ func (l *leaf) needs(t int64) pane.Span {
 // serves reports whether the leaf has a value at t. One with times of its own may need no recent pane, but it
 // goes no further than the newest: beyond that, it is not known which sources are behind.
 func (l *leaf) serves(t int64) bool {
-	return covers(l.fresh, l.needs(t)) && t-l.Offset <= l.fresh[len(l.fresh)-1].To
+	return covers(l.fresh, l.needs(t)) && t-l.Offset <= l.fresh[len(l.fresh)-1].To && !l.tornAt.Has(t)
 }
 
 // onGrid reports whether panes end where the leaf's value at t needs them to.
@@ -83,7 +104,7 @@ func (l *leaf) markMissing(s steps, missing []bool) {
 	aligned := slices.ContainsFunc(l.Summary.Grid, func(step int64) bool {
 		return s.step%step == 0 && (s.start-l.Offset)%step == 0 && l.Window%step == 0
 	})
-	if aligned && !l.Own() && covers(l.fresh, pane.Span{From: l.needs(s.start).From, To: l.needs(s.last()).To}) {
+	if aligned && !l.Own() && len(l.tornAt) == 0 && covers(l.fresh, pane.Span{From: l.needs(s.start).From, To: l.needs(s.last()).To}) {
 		return
 	}
 	for i := range missing {
@@ -107,7 +128,7 @@ func (l *leaf) newest(oldest, t int64) (int64, bool) {
 	}
 	for _, held := range slices.Backward(l.fresh) {
 		for u := floor(min(t, held.To+l.Offset)); u >= oldest && l.needs(u).From >= held.From; u = floor(u - 1) {
-			if l.onGrid(u) {
+			if l.onGrid(u) && !l.tornAt.Has(u) {
 				return u, true
 			}
 		}
@@ -130,6 +151,8 @@ func (l *leaf) whyNot(t, now int64) string {
 		return fmt.Sprintf("%s is not on the grid of %s; align the start to the step, or plan that step", at, name)
 	case l.serves(t):
 		return ""
+	case l.tornAt.Has(t):
+		return fmt.Sprintf("%s is joined with panes of another time for %s, and one may have a late write that the other lacks; try again shortly", name, at)
 	case covers(l.fresh, needed):
 		why = fmt.Sprintf("%s has no pane as new as %s", name, at)
 	case needed.From < now-l.Summary.History:
@@ -137,7 +160,7 @@ func (l *leaf) whyNot(t, now int64) string {
 	case needed.To > now:
 		return at + " is in the future, for which there are no panes; ask for no later time than now, or check the caller's clock"
 	case len(l.torn.Intersect(pane.Spans{needed})) > 0:
-		return fmt.Sprintf("%s and another that the query reads were evaluated apart for %s, and one may have a late write that the other lacks; "+
+		return fmt.Sprintf("%s and another that the query reads, or its own parts, were evaluated apart for %s, and one may have a late write that the other lacks; "+
 			"try again shortly, or install a plan that has this query", name, at)
 	case covers(l.coverage.Since(0), needed):
 		asOf, _ := l.coverage.AsOf(pane.Spans{needed})

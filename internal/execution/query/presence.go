@@ -30,14 +30,14 @@ type presence struct {
 func (r *request) presentValues(ctx context.Context, label string, l Lookup) ([]string, error) {
 	switch {
 	case r.summaries == nil:
-		return nil, unserved{"this node reads only the raw store"}
+		return nil, unserved{reason: "this node reads only the raw store"}
 	case r.Origin.forbidsSummaries() || r.MaxLag <= 0:
-		return nil, unserved{"the request has source=raw, source=store or max_lag=0"}
+		return nil, unserved{reason: "the request has source=raw, source=store or max_lag=0"}
 	case len(l.Selectors) == 0 || l.Start <= 0 || l.Start > min(l.End, r.arrival):
-		return nil, unserved{"summaries serve only look-ups with match[] and a start in the past"}
+		return nil, unserved{reason: "summaries serve only look-ups with match[] and a start in the past"}
 	}
 	if r.active = r.generationOf(r.summaries.Active()); r.active.plan == nil {
-		return nil, unserved{"no plan is active yet"}
+		return nil, unserved{reason: "no plan is active yet"}
 	}
 	*r.answer = Answer{Origin: FromSummary, Generation: r.active.plan.Generation, EvaluatedAt: l.End, AsOf: r.arrival}
 	p := presence{r, l, label, map[string]bool{}}
@@ -62,7 +62,7 @@ func (p *presence) cover(ctx context.Context, selector []*labels.Matcher) error 
 			continue
 		}
 		if err := p.open(ctx, b.Leaves, p.arrival-p.MaxLag.Milliseconds()); err != nil {
-			return unserved{err.Error()}
+			return unserved{reason: err.Error()}
 		}
 		l := &p.leaves[0]
 		var times []int64
@@ -77,7 +77,7 @@ func (p *presence) cover(ctx context.Context, selector []*labels.Matcher) error 
 		}
 	}
 	if next == p.lookup.Start || next < p.arrival-p.MaxLag.Milliseconds() {
-		return unserved{cmp.Or(why, "no pane ends within max_lag of now; allow a longer max_lag")}
+		return unserved{reason: cmp.Or(why, "no pane ends within max_lag of now; allow a longer max_lag")}
 	}
 	p.answer.EvaluatedAt = min(p.answer.EvaluatedAt, next-1)
 	return nil
@@ -89,10 +89,10 @@ func (p *presence) read(ctx context.Context, l *leaf, times []int64) error {
 	}
 	t, err := l.view.Read(ctx, l.Read, times)
 	if err != nil {
-		return unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)}
+		return unserved{reason: fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)}
 	}
 	if slices.ContainsFunc(times, t.Undecided.Has) {
-		return unserved{describe(l.Summary) + " met data that it cannot vouch for"}
+		return unserved{reason: describe(l.Summary) + " met data that it cannot vouch for"}
 	}
 	for row, series := range t.Series {
 		// Most series are still there, so the search starts with the newest pane.

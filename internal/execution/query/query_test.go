@@ -155,7 +155,7 @@ load 5s
 	}{
 		"an instant moves back to the newest pane":       {request: instant(rates, 3607), source: FromSummary, evaluatedAt: 3600},
 		"and so does time()":                             {request: instant(rates+" + time()", 3607), source: FromSummary, evaluatedAt: 3600},
-		"and a raw operand":                              {request: instant(rates+" / on (service) g", 3607), source: FromBoth, evaluatedAt: 3600, reason: "no summary"},
+		"a raw operand makes all of it raw":              {request: instant(rates+" / on (service) g", 3607), source: FromRaw, evaluatedAt: 3607, reason: "no summary"},
 		"a past instant moves to its own pane":           {request: instant(rates, 1221), source: FromSummary, evaluatedAt: 1220},
 		"an instant waits for no incomplete pane":        {request: instant(rates, 3607), arrange: held(seconds(600, 3555)), source: FromSummary, evaluatedAt: 3555},
 		"but moves no further than max_lag":              {request: instant(rates, 3607), arrange: held(seconds(600, 3540)), source: FromRaw, evaluatedAt: 3607, reason: "lacks complete panes"},
@@ -182,7 +182,7 @@ load 5s
 		"a window needs all its panes":        {request: instant(median, 2340), arrange: staleMiddle, source: FromRaw, evaluatedAt: 2340, reason: "behind"},
 		"undecided steps":                     {request: graph(rates, 600, 3600, 30), arrange: func(w *world) { w.undecided = pane.Set(seconds(700, 800), seconds(3000, 3000)) }, source: FromBoth, evaluatedAt: 3600, reason: "cannot vouch"},
 		"many holes":                          {request: graph(rates, 600, 3600, 30), arrange: held(seconds(630, 700), seconds(800, 900), seconds(1000, 1100), seconds(1200, 1300), seconds(1400, 2000), seconds(2100, 3600)), source: FromBoth, evaluatedAt: 3600, reason: "older than"},
-		"a split keeps the range's meaning":   {request: graph(rates+` + on (service) g @ end() + on (service) count_over_time(g[step() * 2]) + range() + start()`, 0, 3610, 60), source: FromBoth, evaluatedAt: 3600, reason: "no summary"},
+		"a split keeps the range's meaning":   {request: graph(rates+` + sum by (service) (rate(c_total[step()] @ end())) + range() + start()`, 0, 3600, 60), source: FromBoth, evaluatedAt: 3600, reason: "older than"},
 
 		"a subquery":                       {request: graph("max_over_time("+rates+"[10m:1m])", 1200, 3600, 15), source: FromSummary, evaluatedAt: 3600},
 		"a subquery needs all its panes":   {request: instant("max_over_time("+rates+"[10m:1m])", 2400), arrange: staleMiddle, source: FromRaw, evaluatedAt: 2400, reason: "behind"},
@@ -191,7 +191,7 @@ load 5s
 		"a bound through a subquery":       {request: instant("avg_over_time("+median+"[10m:])", 3607), source: FromSummary, evaluatedAt: 3600, approximate: true},
 		"a stable top":                     {request: graph(stableTop, 600, 3600, 20), source: FromSummary, evaluatedAt: 3600},
 		"end() of an instant moves too":    {request: instant(stableTop, 3607), source: FromSummary, evaluatedAt: 3600},
-		"an end without a pane is raw":     {request: graph(stableTop, 600, 3600, 20), arrange: held(seconds(600, 3580)), source: FromBoth, evaluatedAt: 3580, reason: "lacks complete panes"},
+		"an end without a pane is raw":     {request: graph(stableTop, 600, 3600, 20), arrange: held(seconds(600, 3580)), source: FromRaw, evaluatedAt: 3600, reason: "lacks complete panes"},
 		"a fixed time is as old as itself": {request: lag(instant(`sum by (service) (rate(c_total[1m] @ 2040))`, 3607), 2*time.Minute), arrange: staleMiddle, source: FromSummary, evaluatedAt: 3600, asOf: now - 90_000},
 
 		"a bound":                            {request: graph(median+" * 1000", 900, 3600, 60), source: FromSummary, evaluatedAt: 3600, approximate: true},

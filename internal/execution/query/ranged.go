@@ -25,6 +25,12 @@ func (r *request) ranged(ctx context.Context) error {
 		held--
 	}
 	if held > 0 && held < len(fromRaw) && r.arrival-s.at(held) <= r.MaxLag.Milliseconds() && !r.endsInFuture() {
+		if last := s.at(held - 1); r.fallsShort(last) && r.belowFloor(last).soon {
+			return r.belowFloor(last)
+		}
+		for held < len(fromRaw) && s.at(held) <= r.floor {
+			held++
+		}
 		fromRaw = fromRaw[:held]
 	}
 	r.answer.EvaluatedAt = s.at(len(fromRaw) - 1)
@@ -35,7 +41,7 @@ func (r *request) ranged(ctx context.Context) error {
 			reason = r.leaves[i].whyNot(s.at(first), r.arrival)
 		}
 		if r.Origin == FromSummary {
-			return unserved{reason}
+			return unserved{reason: reason}
 		}
 		closeGaps(fromRaw)
 	} else if done, err := r.recall(ctx, s.slice(0, len(fromRaw))); done || err != nil || r.fromPeer {
@@ -58,7 +64,7 @@ func (r *request) ranged(ctx context.Context) error {
 		return err
 	}
 	if closeGaps(fromRaw); r.Origin == FromSummary || !slices.Contains(fromRaw, false) {
-		return unserved{reason}
+		return unserved{reason: reason}
 	}
 
 	r.usedRaw(reason)

@@ -70,7 +70,7 @@ type part struct {
 // mayRender reports whether the answer is likely to be a *render.Text, if summaries hold all its steps.
 func (r *request) mayRender() bool {
 	b := r.prepared
-	return !b.Raw && !b.pinned && r.arrival >= b.plainUntil.Load() && (r.Step > 0 || b.Expr.Type() == parser.ValueTypeVector)
+	return !b.pinned && r.arrival >= b.plainUntil.Load() && (r.Step > 0 || b.Expr.Type() == parser.ValueTypeVector)
 }
 
 // recall answers steps that every leaf holds, from parts. It reports false if the result has no such form.

@@ -45,7 +45,7 @@ load 5s
 	}{
 		"on a pane boundary":            {Request{Query: `sum(lane:sum)`, End: 3_600_000}, FromRaw, 2},
 		"between boundaries":            {Request{Query: `sum(lane:sum)`, End: 3_605_000}, FromRaw, 3},
-		"beside a summary":              {Request{Query: beside, End: 3_600_000}, FromBoth, 2},
+		"beside a summary":              {Request{Query: beside, End: 3_600_000}, FromRaw, 2},
 		"beside one that has no pane":   {Request{Query: beside, End: 3_605_000}, FromRaw, 3},
 		"not aggregated":                {Request{Query: rates + ` * on () lane:sum`, End: 3_605_000}, FromRaw, 3},
 		"unless summaries are wanted":   {Request{Query: `sum(lane:sum)`, End: 3_600_000, Origin: FromSummary}, FromSummary, 1},

@@ -31,7 +31,7 @@ var errRecovered = failf(Unavailable, "the query's summaries came back while it 
 // the request with errRecovered if they become ready before stop is called.
 func (r *request) watchForRecovery(ctx context.Context) (stop func()) {
 	summaries, ok := r.summaries.(Recoverer)
-	if !ok || r.prepared == nil || r.prepared.Raw {
+	if !ok || r.prepared == nil || r.alwaysRaw() {
 		return func() {}
 	}
 	leaves, giveUp := r.prepared.Leaves, r.reader.giveUp

@@ -31,6 +31,8 @@ type request struct {
 	// fromPeer and offer are set if another engine forwarded the request.
 	fromPeer bool
 	offer    func(*render.Chunk)
+	// waited is set once the request has waited for a pane in vain.
+	waited bool
 	// mayStartAgain is set if the request may end with errRecovered.
 	mayStartAgain bool
 
@@ -40,6 +42,8 @@ type request struct {
 	active   *generation
 	prepared *prepared
 	leaves   []leaf
+	// floor is the time before which the request must not be evaluated.
+	floor int64
 	// fixesLeaves is set if some leaf has an @.
 	fixesLeaves bool
 	// replaced is set if a read failed with ErrReplaced.
@@ -47,18 +51,22 @@ type request struct {
 }
 
 // unserved is why summaries give no part of an answer. It never leaves the package: raw is tried next.
-type unserved struct{ reason string }
+type unserved struct {
+	reason string
+	// soon is set if a pane that is about to come would serve the request.
+	soon bool
+}
 
 func (u unserved) Error() string { return u.reason }
 
 func (r *request) run(ctx context.Context) error {
-	err := r.trySummaries(ctx)
+	err := r.awaitSummaries(ctx)
 	why, ok := errors.AsType[unserved](err)
 	for n := 0; ok && n < mostRestarts && (r.replaced || r.active != nil && r.serving() != r.tried); n++ {
 		// The panes or the generation were replaced under the query. The answer starts afresh, so it mixes neither.
 		r.replaced = false
 		r.restart()
-		err = r.trySummaries(ctx)
+		err = r.awaitSummaries(ctx)
 		why, ok = errors.AsType[unserved](err)
 	}
 	if !ok {
@@ -99,13 +107,13 @@ func (r *request) forbidden(reason string) error {
 func (r *request) trySummaries(ctx context.Context) error {
 	switch {
 	case r.summaries == nil:
-		return unserved{"this node reads only the raw store; ask an engine for summaries"}
+		return unserved{reason: "this node reads only the raw store; ask an engine for summaries"}
 	case r.Origin.forbidsSummaries():
-		return unserved{"the request has source=" + string(r.Origin)}
+		return unserved{reason: "the request has source=" + string(r.Origin)}
 	case r.MaxLag <= 0:
-		return unserved{"max_lag=0 asks for writes up to this instant, and summaries are always a little behind"}
+		return unserved{reason: "max_lag=0 asks for writes up to this instant, and summaries are always a little behind"}
 	case r.Lookback > 0 && r.Lookback != dialect.Lookback:
-		return unserved{"summaries are made with a lookback_delta of 5m"}
+		return unserved{reason: "summaries are made with a lookback_delta of 5m"}
 	}
 	return r.tryGenerations(ctx)
 }
@@ -118,30 +126,25 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 	if r.prepared, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {
 		return err
 	}
-	if r.prepared.current != nil && r.Origin != FromSummary {
-		r.prepared = r.prepared.current
-	}
 	if active == nil {
-		return unserved{"no plan is active yet; install one with `terrace plan install`, and wait for it with `terrace wait`"}
+		return unserved{reason: "no plan is active yet; install one with `terrace plan install`, and wait for it with `terrace wait`"}
 	}
-	if len(r.prepared.Leaves) == 0 || r.prepared.Raw && r.Origin == FromSummary {
-		return unserved{r.prepared.Reason}
+	if r.alwaysRaw() {
+		return unserved{reason: cmp.Or(r.prepared.Reason, fragment.ErrRecorded.Error())}
 	}
+	r.floor = r.findFloor("")
 	if r.forward(ctx, r.prepared.Leaves) {
 		return nil
 	}
 	since := r.arrival - r.MaxLag.Milliseconds()
 	if err := r.open(ctx, r.prepared.Leaves, since); err != nil {
-		return cmp.Or[error](ctx.Err(), unserved{err.Error()})
+		return cmp.Or[error](ctx.Err(), unserved{reason: err.Error()})
 	}
-	if err := r.settleFixed(ctx, since); err != nil {
+	if err := r.checkFixed(); err != nil {
 		return err
 	}
 
 	r.answer.Origin, r.answer.Generation, r.answer.AsOf = FromSummary, active.Generation, math.MaxInt64
-	if r.prepared.Raw {
-		r.usedRaw(r.prepared.Reason)
-	}
 	if r.Step == 0 {
 		err = r.instant(ctx)
 	} else {
@@ -153,7 +156,12 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 	return err
 }
 
-// usedRaw notes that part of an answer from summaries comes from raw.
+// alwaysRaw reports whether the bound query is raw whatever panes there are.
+func (r *request) alwaysRaw() bool {
+	return len(r.prepared.Leaves) == 0 || r.prepared.recorded && r.Origin != FromSummary
+}
+
+// usedRaw notes that some steps of an answer from summaries come from raw.
 func (r *request) usedRaw(reason string) {
 	a := r.answer
 	a.Origin, a.AsOf, a.Reason = FromBoth, min(a.AsOf, r.arrival), cmp.Or(a.Reason, reason)
@@ -169,17 +177,22 @@ func (r *request) instant(ctx context.Context) error {
 		if !ok {
 			boundary := l.Summary.Grid.Floor(t-l.Offset) + l.Offset
 			if boundary < oldest {
-				return unserved{fmt.Sprintf("%s has no pane boundary within max_lag of the time asked for; allow a longer max_lag", describe(l.Summary))}
+				return unserved{reason: fmt.Sprintf("%s has no pane boundary within max_lag of the time asked for; allow a longer max_lag", describe(l.Summary))}
 			}
-			return unserved{l.whyNot(boundary, r.arrival)}
+			return unserved{reason: l.whyNot(boundary, r.arrival)}
 		}
 		if agreed++; newest < t {
 			t, agreed = newest, 1
 		}
 	}
-	if t < r.End && r.prepared.recorded {
-		return unserved{fragment.ErrRecorded.Error()}
+	// A pane below the floor is evaluated too. If it cannot decide the answer, that is the reason to give, and the next is not worth a wait.
+	if err := r.evaluateInstant(ctx, t); err != nil || !r.fallsShort(t) {
+		return err
 	}
+	return r.belowFloor(t)
+}
+
+func (r *request) evaluateInstant(ctx context.Context, t int64) error {
 	r.answer.EvaluatedAt = t
 	if done, err := r.recall(ctx, steps{t, t, 0}); done || err != nil || r.fromPeer {
 		return err
@@ -189,7 +202,7 @@ func (r *request) instant(ctx context.Context) error {
 		return err
 	}
 	if p.run.Undecided != nil {
-		return unserved{p.run.Why}
+		return unserved{reason: p.run.Why}
 	}
 	r.answer.Value, err = r.take(p, nil)
 	return err
@@ -205,14 +218,11 @@ type piece struct {
 
 // evaluate reads the leaves at steps that they all hold, and evaluates what is above them.
 func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
-	// A query that may wait for raw takes no place from those that never do.
-	if !r.prepared.Raw {
-		turn, err := enter(ctx, r.Scheduler.Processor, schedule.Work{}, "add engines")
-		if err != nil {
-			return nil, err
-		}
-		defer turn.Leave()
+	turn, err := enter(ctx, r.Scheduler.Processor, schedule.Work{}, "add engines")
+	if err != nil {
+		return nil, err
 	}
+	defer turn.Leave()
 	run := kernel.NewRun(r.layouts, s.times(0), r.limits.Points)
 	r.answer.cleanups = append(r.answer.cleanups, run.Release)
 	tables := r.newShare(ctx)
@@ -227,7 +237,6 @@ func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
 		}
 	}
 
-	var err error
 	if p.table, err = p.evaluation.table(ctx, r.prepared.Expr, true); err != nil {
 		return nil, distrust(ctx, run, err)
 	}

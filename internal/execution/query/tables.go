@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -17,10 +18,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// tables shows the Prometheus engine some tables beside the raw store. A table's selector is known by the
-// address of its matcher, so nothing that a user writes can pass for one.
+// tables shows the Prometheus engine some tables. A table's selector is known by the address of its matcher.
 type tables struct {
-	raw       storage.Queryable
 	byMatcher map[*labels.Matcher][]storage.Series
 }
 
@@ -40,9 +39,8 @@ func (ts *tables) operand(was parser.Expr, t *table.Table, rows []int32) parser.
 	return selector
 }
 
-func (ts *tables) Querier(mint, maxt int64) (storage.Querier, error) {
-	raw, err := ts.raw.Querier(mint, maxt)
-	return tablesQuerier{raw, ts}, err
+func (ts *tables) Querier(int64, int64) (storage.Querier, error) {
+	return tablesQuerier{storage.NoopQuerier(), ts}, nil
 }
 
 type tablesQuerier struct {
@@ -50,13 +48,13 @@ type tablesQuerier struct {
 	tables *tables
 }
 
-func (q tablesQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+func (q tablesQuerier) Select(_ context.Context, _ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	if len(matchers) == 1 {
 		if series, ok := q.tables.byMatcher[matchers[0]]; ok {
 			return rawclient.NewSeriesSet(series)
 		}
 	}
-	return q.Querier.Select(ctx, sorted, hints, matchers...)
+	return storage.ErrSeriesSet(errors.New("a query from summaries has a selector of raw samples"))
 }
 
 // tableSeries has a sample at every time of its table. Where the series is absent that is a staleness

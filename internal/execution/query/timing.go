@@ -25,7 +25,7 @@ const maxInnerSteps = 1 << 18
 // inner evaluates an operand at other steps. The run that it returns says which of them are undecided.
 func (ev *evaluation) inner(ctx context.Context, expr parser.Expr, s steps, fixed, maySwap bool) (t *table.Table, run *kernel.Run, err error) {
 	if s.count() > maxInnerSteps {
-		return nil, nil, unserved{fmt.Sprintf("a subquery has more than %d steps", maxInnerSteps)}
+		return nil, nil, unserved{reason: fmt.Sprintf("a subquery has more than %d steps", maxInnerSteps)}
 	}
 	ev.run.Inner(s.times(0), func(inner *kernel.Run) {
 		run = inner
@@ -37,9 +37,9 @@ func (ev *evaluation) inner(ctx context.Context, expr parser.Expr, s steps, fixe
 // distrust turns a failed evaluation into one for raw if the fault may lie only in values that cannot be trusted.
 func distrust(ctx context.Context, run *kernel.Run, err error) error {
 	if _, ok := errors.AsType[unbounded](err); ok {
-		return unserved{err.Error()}
+		return unserved{reason: err.Error()}
 	} else if err != nil && run.Undecided != nil && ctx.Err() == nil && FailureOf(err) == 0 {
-		return unserved{run.Why}
+		return unserved{reason: run.Why}
 	}
 	return err
 }
@@ -111,7 +111,7 @@ func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
 	t, err := l.view.Read(ctx, l.Read, times)
 	if err != nil {
 		ev.request.replaced = errors.Is(err, ErrReplaced)
-		return nil, cmp.Or[error](ctx.Err(), unserved{fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
+		return nil, cmp.Or[error](ctx.Err(), unserved{reason: fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
 	}
 	if err := run.Charge(int64(8 * len(t.Series) * (len(t.Values) + len(t.Low) + len(t.High)))); err != nil {
 		return nil, err
@@ -129,28 +129,16 @@ func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
 	return ev.leaves[n], nil
 }
 
-// settleFixed leaves the operands with @ to raw if a pane that they name is missing. The other operands keep their summaries.
+// checkFixed returns unserved if a pane that an @ names is missing.
 //
 // The end of a range means the end asked for, even if later steps are left out. Its pane is complete some seconds after it.
-func (r *request) settleFixed(ctx context.Context, since int64) error {
+func (r *request) checkFixed() error {
 	r.fixesLeaves = slices.ContainsFunc(r.leaves, func(l leaf) bool { return l.At.Kind != fragment.AtNone })
-	i := slices.IndexFunc(r.leaves, func(l leaf) bool { return l.At.Kind != fragment.AtNone && !covers(l.fresh, l.needs(0)) })
-	if i < 0 {
-		return nil
-	}
-	why, whole := r.leaves[i].whyNot(r.leaves[i].At.Time, r.arrival), r.prepared.whole
-	if r.Origin == FromSummary {
-		return unserved{why}
-	}
-	// It counts as pinned, since nothing about it may be remembered.
-	rest := &prepared{whole: whole, pinned: true, planned: !r.prepared.Raw || r.prepared.planned, recorded: r.prepared.recorded}
-	rest.Binding = r.active.bindSettled(whole, fragment.Steps{Start: r.Start, End: r.End, Step: r.Step, Now: r.arrival, RawAt: true, RawRecorded: rest.recorded})
-	if len(rest.Leaves) == 0 {
-		return unserved{why}
-	}
-	rest.Reason, r.prepared, r.fixesLeaves = why, rest, false
-	if err := r.open(ctx, rest.Leaves, since); err != nil {
-		return cmp.Or[error](ctx.Err(), unserved{err.Error()})
+	for i := range r.leaves {
+		if l := &r.leaves[i]; l.At.Kind != fragment.AtNone && !covers(l.fresh, l.needs(0)) {
+			at := l.At.Time - l.Offset
+			return unserved{reason: l.whyNot(l.At.Time, r.arrival), soon: r.mayAwait(at) && l.fresh.Has(l.Summary.Grid.Floor(at-1))}
+		}
 	}
 	return nil
 }

@@ -4,10 +4,17 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
+	"strings"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // Two counters that one write raised together must not differ in an answer. Summaries are repaired while queries
@@ -19,6 +26,14 @@ type Bundler interface {
 	// OpenAll returns a view of each summary, from one engine and one moment if it can. If there are
 	// several, a Read gives the very panes that the Coverage describes, or fails with ErrReplaced.
 	OpenAll(context.Context, []*plan.Summary) ([]View, error)
+}
+
+// Confirmer is a View that has another for a query whose points join panes that were not evaluated together.
+type Confirmer interface {
+	// Confirmed returns a view whose Read gives the very panes that its Coverage describes, or fails with ErrReplaced.
+	// If it can, those are the panes that the last round found. The newer ones are of no use to such a query
+	// until the next round, and while one host stays late they replace the newest panes in every round.
+	Confirmed() View
 }
 
 // ErrReplaced means that the panes of a view are no longer to be had. The query starts again.
@@ -45,11 +60,15 @@ func (r *request) openAll(ctx context.Context, leaves []fragment.Leaf) (summarie
 	return summaries, views, err
 }
 
-// passOverTorn takes from the leaves the panes that may disagree with those that another leaf reads at the same time.
+// passOverTorn takes from the leaves the panes that may disagree with those that another leaf reads for the same point.
 func passOverTorn(leaves []leaf) {
 	for i := range leaves {
 		for j := range i {
 			a, b := &leaves[i], &leaves[j]
+			if apart(a.Leaf, b.Leaf) {
+				torn := tornBetween(a, b).Union(tornBetween(b, a))
+				a.tornAt, b.tornAt = a.tornAt.Union(torn), b.tornAt.Union(torn)
+			}
 			if a.Summary == b.Summary || a.Offset != b.Offset || a.At != b.At {
 				continue
 			}
@@ -74,4 +93,61 @@ func (l *leaf) passOver(times []pane.Span) {
 	}
 	torn := pane.Set(panes...)
 	l.fresh, l.torn = l.fresh.Subtract(torn), l.torn.Union(torn)
+}
+
+// apart reports whether two leaves are shifted against each other in time.
+func apart(a, b fragment.Leaf) bool {
+	shift := func(l fragment.Leaf) int64 {
+		for _, s := range l.Subqueries {
+			l.Offset += s.Offset
+		}
+		return l.Offset
+	}
+	return a.At != b.At || shift(a) != shift(b)
+}
+
+// tornBetween returns the query's times at which a may have a write that b lacks: it reads a pane that landed after
+// the AsOf of one that b reads. That they came from one pull is no help, since a pull may take each time from another cache.
+func tornBetween(a, b *leaf) (times pane.Spans) {
+	for _, run := range b.coverage.Runs {
+		if later := a.coverage.LandedSince(run.AsOf); len(later) > 0 {
+			times = times.Union(a.timesThatNeed(later).Intersect(b.timesThatNeed(run.Spans)))
+		}
+	}
+	return times
+}
+
+// timesThatNeed returns the query's times at which the leaf reads any of some panes.
+func (l *leaf) timesThatNeed(panes pane.Spans) pane.Spans {
+	first := func(holds func(needs pane.Span) bool) int64 {
+		return int64(sort.Search(rawclient.EndOfTime, func(t int) bool { return holds(l.needs(int64(t))) }))
+	}
+	times := make([]pane.Span, len(panes))
+	for i, span := range panes {
+		times[i].From = first(func(needs pane.Span) bool { return needs.To >= span.From })
+		times[i].To = first(func(needs pane.Span) bool { return needs.From > span.To }) - 1
+	}
+	return pane.Set(times...)
+}
+
+// joinsParts reports whether one value of the query may come from several parts of a leaf's summary, as a quantile does
+// from its buckets. Parts are evaluated apart, and a late write may have fallen between two.
+func (r *request) joinsParts(l fragment.Leaf) bool {
+	s := l.Summary
+	if s.Parts <= 1 || r.prepared == nil { // A look-up of labels has no expression, and joins nothing.
+		return false
+	}
+	regroups := !summary.KeepsSeries(s.Kind) && (l.Without != s.Without || !slices.Equal(l.Labels, s.Labels))
+	return regroups || len(r.prepared.Leaves) > 1 || dialect.Contains(r.prepared.Expr, joinsSeries)
+}
+
+// joinsSeries reports whether an operator may compute one value from several series of its operand.
+func joinsSeries(node parser.Node) bool {
+	switch e := node.(type) {
+	case *parser.AggregateExpr:
+		return e.Op != parser.TOPK && e.Op != parser.BOTTOMK
+	case *parser.Call:
+		return strings.HasPrefix(e.Func.Name, "histogram_quantile") || e.Func.Name == "histogram_fraction" || e.Func.Name == dialect.PooledQuantile
+	}
+	return false
 }

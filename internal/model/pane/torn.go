@@ -29,6 +29,15 @@ func (c Coverage) held() (spans Spans) {
 	return spans
 }
 
+// Unconfirmed returns the panes that may reflect some of the writes since their AsOf and not others, because no round
+// has found them untouched since they landed.
+func (c Coverage) Unconfirmed() (spans Spans) {
+	for _, run := range c.Runs {
+		spans = spans.Union(run.Spans.Intersect(c.LandedSince(run.AsOf)))
+	}
+	return spans
+}
+
 // Torn returns the times at which the panes of two summaries may show half of one write: one has it, and the
 // other should have it too.
 //

@@ -31,8 +31,6 @@ type Steps struct {
 	Written parser.Expr
 	// RawAt leaves to raw each operand whose @ names a time.
 	RawAt bool
-	// RawRecorded leaves to raw each operand that reads a recorded metric.
-	RawRecorded bool
 }
 
 // Binding is a query with summaries in place of its fragments.
@@ -40,9 +38,9 @@ type Binding struct {
 	// Expr is what is left to evaluate. It may share nodes with the query.
 	Expr   parser.Expr
 	Leaves []Leaf
-	// Raw is set if Expr still has real selectors.
+	// Raw is set if some operand has no summary. There are then no leaves.
 	Raw bool
-	// Reason says why any part is raw, or why there are no leaves.
+	// Reason says why there are no leaves.
 	Reason string
 	// Target is the relative error that the answer may have.
 	Target float64
@@ -148,7 +146,9 @@ func Forms(q plan.Query) []plan.Form {
 	return q.Forms
 }
 
-// Bind replaces each fragment of expr that the plan has a summary for. It does not change expr.
+// Bind replaces the fragments of expr with summaries, if the plan has them all. It does not change expr.
+//
+// Raw shows a write at once and a summary only after a round, so a value that came from both could have half of one.
 func (x *Index) Bind(expr parser.Expr, steps Steps) Binding {
 	b := binder{index: x, steps: steps}
 	if err := screen(expr); err != nil {
@@ -158,10 +158,8 @@ func (x *Index) Bind(expr parser.Expr, steps Steps) Binding {
 	bound, reason := b.bind(expr)
 	out := Binding{Expr: bound, Leaves: b.leaves, Raw: reason != nil, Target: b.finalTarget()}
 	switch {
-	case b.forged:
-		return Binding{Expr: expr, Raw: true, Reason: "it selects a metric whose name is reserved", Target: DefaultTarget}
 	case reason != nil:
-		out.Reason = reason.Error()
+		out.Expr, out.Leaves, out.Reason = expr, nil, reason.Error()
 	case len(b.leaves) == 0:
 		out.Reason = "it reads no series"
 	}
@@ -177,8 +175,6 @@ type binder struct {
 	under  ranking
 	// target is negative unless the expression is one of the plan's.
 	target float64
-	// forged is set if a real selector would pass for a leaf.
-	forged bool
 }
 
 // finalTarget lets a query that is not in the plan have the target of the summaries that it reads.
@@ -233,13 +229,6 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 	b.timing, b.under = outer, under
 	if err != nil {
 		inner = err
-		parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-			if selector, ok := node.(*parser.VectorSelector); ok {
-				_, isLeaf := LeafIndex(selector.LabelMatchers)
-				b.forged = b.forged || isLeaf
-			}
-			return nil
-		})
 	}
 	// The outermost missing summary is the most useful thing to name. Failing that, the innermost cause is.
 	if inner != nil && reason != nil && (found != nil || errors.Is(inner, errSelector)) {
@@ -283,9 +272,6 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	timing, ok := b.timing.at(need.Input.at).resolve(b.steps)
 	if !ok {
 		return best, &missing{need: need, cause: errFixedTime}
-	}
-	if b.steps.RawRecorded && b.index.ReadsRecorded(need.Input.expr) {
-		return best, &missing{need: need, cause: ErrRecorded}
 	}
 	back := b.back(timing, need.Offset+need.Window)
 	entries := b.index.shapes[need.Input.Shape]

@@ -139,7 +139,7 @@ func TestRawQueriesHaveAReason(t *testing.T) {
 		`limitk(1, x)`:                           "order",
 		`max_over_time(sum(x @ end())[1h:1m])`:   "subquery",
 		`quantile_over_time_by(time(), x[1m])`:   "constant rank",
-		`sum(x) + __terrace_leaf_0 @ 1`:          "reserved",
+		`sum(x) + __terrace_leaf_0 @ 1`:          "no summary",
 		`sum(timestamp(x @ 1)) + sum(vector(1))`: "timestamp() looks at its selector",
 	} {
 		t.Run(query, func(t *testing.T) {

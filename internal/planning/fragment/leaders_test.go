@@ -16,7 +16,7 @@ func TestLeadersServeOnlyTheirRanking(t *testing.T) {
 		`sort(topk(2, ((sum(rate(x[300s] offset 1h)) by (b, a))))) * 2`:      1,
 		`max_over_time(topk(2, sum by (a, b) (rate(x[5m])))[10m:1m])`:        1,
 		`bottomk(2, count by (a) (x)) or topk(1, count by (a) (x))`:          2,
-		`topk(5, sum by (a, b) (rate(x[5m]))) / sum by (a, b) (rate(x[5m]))`: 1,
+		`topk(5, sum by (a, b) (rate(x[5m]))) / sum by (a, b) (rate(x[5m]))`: 0,
 		`sum by (a, b) (rate(x[5m]))`:                                        0,
 		`topk(6, sum by (a, b) (rate(x[5m])))`:                               0,
 		`bottomk(1, sum by (a, b) (rate(x[5m])))`:                            0,

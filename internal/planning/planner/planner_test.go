@@ -165,7 +165,7 @@ func TestPlans(t *testing.T) {
 				{Expr: `x`}, {Expr: `sum(x{host="a"})`}, {Expr: `sum(x)`, Filters: []string{"pod"}, Pinned: []string{"pod"}},
 				{Expr: `sum(`}, {Expr: `{job="a"} |= "b"`, Skipped: "another data source"}, {Expr: `sum(rate(x[90d]))`}, {Expr: `sum(y) / sum(y @ 1)`},
 			},
-			want: []string{"sum(y)" + daily, "raw raw raw raw raw raw mixed"},
+			want: []string{"sum(y)" + daily, "raw raw raw raw raw raw raw"},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -235,6 +235,7 @@ func (c *collector) round(ctx context.Context) error {
 		c.asOf, c.vouched, c.through = began.Add(shift).UnixMilli(), number, through
 		c.record(census{c.asOf, through, late})
 		c.settle()
+		c.confirm()
 		if !c.begun {
 			// What was written before the first cursors is unknown, and may be as new as this.
 			c.begun, c.written = true, max(c.written, c.asOf)
@@ -351,6 +352,9 @@ type holding struct {
 	Clock int64
 	// panes are those that the coverage describes. They stay on the holder.
 	panes columns.Panes
+	// confirmation is the ledger's, and confirmed what it held.
+	confirmation *confirmation
+	confirmed    *holding
 	// whole and coarse say which steps of the history can be served.
 	whole, coarse bool
 }
@@ -374,6 +378,7 @@ func (c *collector) holdings(keys []pane.Key) (holdings, error) {
 		}
 		all[i], _ = c.holdingOf(l)
 		all[i].Clock, all[i].panes = c.clock.now().UnixMilli(), l.panes
+		all[i].confirmation, all[i].confirmed = &l.confirmation, l.confirmation.held
 	}
 	return all, nil
 }

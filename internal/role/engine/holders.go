@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -66,6 +67,8 @@ func (h *holder) overdue() time.Duration {
 type holders struct {
 	mu     sync.Mutex
 	byPeer map[wire.Peer]*holder
+	// borrowed is the newest pane of any summary that another engine has served through this one.
+	borrowed atomic.Int64
 }
 
 // of needs the lock.
@@ -82,6 +85,7 @@ func (all *holders) of(peer wire.Peer) *holder {
 func (all *holders) served(peer wire.Peer, keys []pane.Key, newest int64) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	all.borrowed.Store(max(all.borrowed.Load(), newest))
 	h := all.of(peer)
 	for _, key := range keys {
 		h.copies[key] = heard{time.Now(), true, max(h.copies[key].floor, newest)}
@@ -104,6 +108,8 @@ type choice struct {
 	floor int64
 	// ready says that this engine's copies are, or that a holder's which still answers were when last heard of.
 	ready bool
+	// lost says that some other holder is silent, or has no ready copy.
+	lost bool
 }
 
 // serves reports whether copies are as good as any.
@@ -120,7 +126,7 @@ func (c choice) hedge(work time.Duration) hedge {
 func (e *Engine) choose(summaries []*plan.Summary) choice {
 	c := choice{keys: keysOf(summaries)}
 	c.own, _ = e.holdings(c.keys)
-	if c.ready = c.own != nil && c.own.ready(); c.ready && c.own.newest() >= e.due(summaries) {
+	if c.ready = c.own != nil && c.own.ready(); c.ready && c.own.newest() >= max(e.due(summaries), paneAt(summaries, e.holders.borrowed.Load())) {
 		return c
 	}
 	type candidate struct {
@@ -155,6 +161,7 @@ func (e *Engine) choose(summaries []*plan.Summary) choice {
 		c.floor, c.ready, k.slow = max(c.floor, k.floor), c.ready || ready, k.overdue() > slowAfter
 		candidates = append(candidates, k)
 	}
+	c.lost = c.hopeful < len(others)
 	rank := func(k candidate) int {
 		return slices.Index([]bool{k.refused, k.Down || k.slow, k.floor < c.floor, k.Region != e.self.Region, true}, true)
 	}
@@ -171,12 +178,19 @@ func (e *Engine) choose(summaries []*plan.Summary) choice {
 // Ready implements query.Recoverer.
 func (e *Engine) Ready(s *plan.Summary) bool { return e.choose([]*plan.Summary{s}).ready }
 
+// LostCopy implements query.Copied.
+func (e *Engine) LostCopy(s *plan.Summary) bool { return e.choose([]*plan.Summary{s}).lost }
+
 // due returns the newest pane that a healthy holder has of all the summaries.
 func (e *Engine) due(summaries []*plan.Summary) int64 {
-	due := e.clock.now().Add(-dueAfter).UnixMilli()
-	newest := due
+	return paneAt(summaries, e.clock.now().Add(-dueAfter).UnixMilli())
+}
+
+// paneAt returns the time up to which all the summaries have panes, once each has those up to t.
+func paneAt(summaries []*plan.Summary, t int64) int64 {
+	newest := t
 	for _, s := range summaries {
-		newest = min(newest, s.Grid.Floor(due))
+		newest = min(newest, s.Grid.Floor(t))
 	}
 	return newest
 }

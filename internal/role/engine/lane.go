@@ -60,6 +60,8 @@ type lane struct {
 	// barren means that the last deep batch was wholly empty. What lies before it most likely is too,
 	// as on a new fleet, so the next is not cut at a tile.
 	barren bool
+	// confirmedThrough is the newest pane that the lane has wanted a round for.
+	confirmedThrough int64
 }
 
 func (c *collector) startLanes(ctx context.Context, g *generation) {
@@ -312,6 +314,7 @@ func (l *lane) land(c convoy, parts [][]pull.Result) (news bool) {
 			continue
 		}
 		f.land()
+		l.confirmSoon(f)
 		f.ledger.note(f.span, landing)
 		f.ledger.panes, f.ledger.problem[l.age] = l.store.Pin(f.ledger.summary.Key), nil
 		if panes > 0 {

@@ -25,8 +25,9 @@ type ledger struct {
 	stale   []pane.Run
 	flights []*flight
 	// panes are what queries read. They change in one step with fresh, stale and landings.
-	panes    columns.Panes
-	landings []landing
+	panes        columns.Panes
+	landings     []landing
+	confirmation confirmation
 	// paneBytes is the size of one pane as last pulled, or 0.
 	paneBytes int64
 	// longest is the most panes that each lane asks for since it was refused more, or 0. It creeps back up.
@@ -100,7 +101,9 @@ func (f *flight) abandon() {
 func (f *flight) land() {
 	f.abandon()
 	l := f.ledger
-	l.forget(f.span)
+	if l.forget(f.span); f.span.From < l.confirmation.from {
+		l.confirmation.held = nil
+	}
 	held := &l.fresh
 	if f.coarse {
 		held = &l.coarse

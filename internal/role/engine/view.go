@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -54,6 +55,9 @@ func (e *Engine) OpenAll(ctx context.Context, summaries []*plan.Summary) ([]quer
 	return views, nil
 }
 
+// AwaitPanes implements query.Filling. It polls, since the panes may land on another engine.
+func (*Engine) AwaitPanes(ctx context.Context) bool { return await.Sleep(ctx, 100*time.Millisecond) }
+
 // openTogether returns one engine's views of all the summaries, or nil. It prefers this engine's copies, unless
 // another's are ready or further on and these are not.
 func (e *Engine) openTogether(ctx context.Context, summaries []*plan.Summary, pinned bool) (views []query.View) {
@@ -78,7 +82,7 @@ func (e *Engine) openTogether(ctx context.Context, summaries []*plan.Summary, pi
 	}
 	for i, held := range c.own {
 		held.Coverage = held.Coverage.Listed(summaries[i].Grid)
-		views = append(views, localView{held})
+		views = append(views, localView{e.collector, held, summaries[i].Grid})
 	}
 	return views
 }
@@ -92,7 +96,11 @@ func keysOf(summaries []*plan.Summary) (keys []pane.Key) {
 	return keys
 }
 
-type localView struct{ held holding }
+type localView struct {
+	collector *collector
+	held      holding
+	grid      pane.Grid
+}
 
 func (v localView) Coverage() pane.Coverage { return v.held.Coverage }
 

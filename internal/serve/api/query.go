@@ -26,7 +26,8 @@ var errTruncated = errors.New("results truncated due to limit")
 func (s *server) instant(w http.ResponseWriter, r *http.Request) error {
 	p := &params{request: r}
 	at := p.evaluable("time", p.timeOr("time", s.answerer.Now()))
-	return s.answer(w, p, query.Request{Start: at, End: at})
+	// vmalert sends its group's interval as a step. Grafana sends none with an instant query.
+	return s.answer(w, p, query.Request{Start: at, End: at, Punctual: p.get("step") != ""})
 }
 
 func (s *server) ranged(w http.ResponseWriter, r *http.Request) error {

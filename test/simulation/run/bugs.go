@@ -97,6 +97,15 @@ var rareBugs = []bug{
 	{"TestNoAnswerShowsHalfAWrite/planned_apart", []edit{{
 		"internal/execution/query/leaf.go", "	passOverTorn(r.leaves)\n", "",
 	}}},
+	{"TestNoAnswerShowsHalfAWrite/across_an_offset", []edit{{
+		"internal/execution/query/torn.go", "if apart(a.Leaf, b.Leaf) {", "if false {",
+	}}},
+	{"TestNoAnswerShowsHalfAWrite/across_parts", []edit{{
+		"internal/execution/query/torn.go", "if s.Parts <= 1 ||", "if true ||",
+	}}},
+	{"TestALateHostLeavesOffsetsOnSummaries", []edit{{
+		"internal/role/engine/collector.go", "		c.confirm()\n", "",
+	}}},
 	{"TestNoAnswerShowsHalfAWrite/on_another_engine", []edit{{
 		"internal/role/engine/view.go", "if v.pinned && reply.Landed >= v.held.Clock {", "if false {",
 	}}},

@@ -1,0 +1,169 @@
+package query
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/platform/lru"
+)
+
+// Raw has no lag and summaries have some, and two copies of a summary are not equally far. So a panel that is served
+// now one way and now another would go back in time. An engine remembers the times that it has served for each panel,
+// and evaluates no request before its floor: the newest of those that is not after the time asked for.
+//
+// A request whose panes are below its floor waits if the next is about to come, and is otherwise answered from raw.
+// Without the wait, quick refreshes would stay on raw for good, since each raises the floor past the next pane.
+
+const (
+	floorBytes = 4 << 20
+	// timesKept is how many served times a panel has. There are several, since its viewers' clocks and time shifts differ.
+	timesKept = 32
+	// A pane is due 5 seconds after its time. One that a second round must confirm can take a step more.
+	paneWait = 12 * time.Second
+)
+
+// Filling is Summaries to which new panes keep coming.
+type Filling interface {
+	// AwaitPanes returns when it is worth looking for them again, and false if ctx has ended.
+	AwaitPanes(context.Context) bool
+}
+
+// Copied is Summaries that other engines hold too.
+type Copied interface {
+	// LostCopy reports whether another engine that holds the summary has failed. What that one served is then no
+	// floor: at fleet size raw would be refused, and older panes are better than none.
+	LostCopy(*plan.Summary) bool
+}
+
+// panel is what the refreshes of one panel share. Floors end with their generation.
+type panel struct {
+	query      [sha256.Size]byte
+	step       int64
+	maxLag     time.Duration
+	origin     Origin
+	generation uint64
+}
+
+// servedTime is a time that was evaluated, and when that was first done.
+type servedTime struct {
+	evaluated, at int64
+	from          Origin
+}
+
+// floors has the times that each panel was last served for, in the order of serving.
+type floors struct {
+	mu      sync.Mutex
+	byPanel *lru.Cache[panel, []servedTime]
+}
+
+func (r *request) panel() panel {
+	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, r.tried[0].Generation}
+}
+
+// findFloor returns the time before which the request must not be evaluated. Answers from the ignored origin do not count.
+func (r *request) findFloor(ignored Origin) int64 {
+	asked, lag := r.asked.last(), r.MaxLag.Milliseconds()
+	if r.Punctual && r.Origin != FromSummary {
+		return asked
+	}
+	floor := min(r.Start, asked-lag)
+	if r.fromPeer { // The asker has the floor.
+		return floor
+	}
+	served, _ := r.floors.byPanel.Get(r.panel())
+	for _, s := range served {
+		if s.from == ignored {
+			continue
+		}
+		// To ask again for one time in the past is no refresh.
+		if s.evaluated <= asked && (r.arrival-s.evaluated <= lag || r.arrival-s.at <= lag && s.evaluated < asked) {
+			floor = max(floor, s.evaluated)
+		}
+	}
+	return floor
+}
+
+// fallsShort reports whether an answer that is evaluated at t, or ends with that step, is below the floor.
+func (r *request) fallsShort(t int64) bool {
+	next := t + max(r.Step, 1)
+	if copied, ok := r.summaries.(Copied); ok && next <= r.floor &&
+		slices.ContainsFunc(r.prepared.Leaves, func(l fragment.Leaf) bool { return copied.LostCopy(l.Summary) }) {
+		r.floor = r.findFloor(FromSummary)
+	}
+	return next <= r.floor
+}
+
+// raiseFloor notes an answer, before the client sees it.
+func (r *request) raiseFloor() {
+	if r.prepared == nil || r.tried[0] == nil || r.alwaysRaw() {
+		return
+	}
+	r.floors.mu.Lock()
+	defer r.floors.mu.Unlock()
+	served, _ := r.floors.byPanel.Get(r.panel())
+	if !slices.ContainsFunc(served, func(s servedTime) bool { return s.evaluated == r.answer.EvaluatedAt }) {
+		served = slices.Concat(served[max(0, len(served)+1-timesKept):], []servedTime{{r.answer.EvaluatedAt, r.arrival, r.answer.Origin}})
+		r.floors.byPanel.Put(r.panel(), served, 256+32*cap(served))
+	}
+}
+
+// belowFloor says why an answer that summaries could give at t will not do.
+func (r *request) belowFloor(t int64) unserved {
+	why := fmt.Sprintf("its summaries reach %s, and this query was already answered for %s; they take over again with a later pane", formatTime(t), formatTime(r.floor))
+	if r.Punctual {
+		why = fmt.Sprintf("an instant query with a step, as a ruler sends, is evaluated at the very time asked for, and its summaries reach %s; "+
+			"give the rule an interval that is on the grid", formatTime(t))
+	}
+	// The wait is for a pane that is near. While summaries are further behind, it would only delay every answer.
+	next := t
+	for range 2 {
+		if next = r.boundaryAfter(next); next >= r.floor {
+			return unserved{reason: why, soon: next <= r.asked.last() && r.mayAwait(next)}
+		}
+	}
+	return unserved{reason: why}
+}
+
+// boundaryAfter returns the first time after t that could be evaluated from panes, or one after the time asked for.
+func (r *request) boundaryAfter(t int64) int64 {
+	if r.Step > 0 {
+		return t + r.Step
+	}
+	first := &r.leaves[0]
+	for t <= r.End {
+		t = first.Summary.Grid.Next(t-first.Offset) + first.Offset
+		if !slices.ContainsFunc(r.leaves, func(l leaf) bool { return !l.onGrid(t) }) {
+			break
+		}
+	}
+	return t
+}
+
+// mayAwait reports whether the pane at t is worth a wait: its time has come, and it may still be on its way.
+func (r *request) mayAwait(t int64) bool {
+	_, fills := r.summaries.(Filling)
+	return fills && !r.waited && t <= r.arrival && r.arrival-t < paneWait.Milliseconds()
+}
+
+// awaitSummaries is trySummaries, again and again while that only lacks a pane which is about to come.
+// It leaves raw at least half of the request's time.
+func (r *request) awaitSummaries(ctx context.Context) error {
+	patience := paneWait
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	for began := time.Now(); ; r.restart() {
+		err := r.trySummaries(ctx)
+		if why, _ := errors.AsType[unserved](err); !why.soon || !r.summaries.(Filling).AwaitPanes(ctx) {
+			return err
+		}
+		r.waited = time.Since(began) >= patience
+	}
+}

@@ -1,0 +1,76 @@
+package query
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql/promqltest"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// ticking is a world whose panes land 5 seconds after their time. Its clock moves only while a query waits.
+type ticking struct {
+	*world
+	answerer *Answerer
+	clock    int64
+}
+
+func newTicking(t *testing.T) *ticking {
+	store := promqltest.LoadedStorage(t, "load 5s\n  c_total{service=\"a\", host=\"1\"} 0+5x800")
+	w := &ticking{world: &world{t: t, store: store, plan: newPlan(7)}}
+	w.answerer = New(w, w, Limits{}, nil)
+	return w
+}
+
+func (w *ticking) Now() time.Time                                    { return time.UnixMilli(w.clock) }
+func (w *ticking) Open(context.Context, *plan.Summary) (View, error) { return w, nil }
+func (w *ticking) AwaitPanes(context.Context) bool                   { w.clock += 100; return true }
+
+func (w *ticking) Coverage() pane.Coverage {
+	return pane.Coverage{Runs: []pane.Run{{Spans: pane.Set(seconds(600, w.clock/1000-5)), AsOf: w.clock}}}
+}
+
+// ask sends a request at some second, and returns the answer's source and time, and how many seconds it took.
+func (w *ticking) ask(second int64, r Request) []any {
+	w.clock, r.MaxLag = second*1000, DefaultMaxLag
+	if r.End == 0 {
+		r.Start, r.End = w.clock, w.clock
+	}
+	a, err := w.answerer.Query(w.t.Context(), r)
+	require.NoError(w.t, err)
+	defer a.Close()
+	return []any{a.Origin, int(a.EvaluatedAt / 1000), int(w.clock/1000 - second)}
+}
+
+func TestRefreshesDoNotGoBack(t *testing.T) {
+	w, panel := newTicking(t), Request{Query: rates}
+	w.undecided = pane.Set(seconds(3585, 3585))
+	require.Equal(t, []any{FromRaw, 3603, 0}, w.ask(3603, panel))
+	require.Equal(t, []any{FromRaw, 3606, 0}, w.ask(3606, panel), "the pane at 3600 is before the last answer")
+	require.Equal(t, []any{FromSummary, 3300, 0}, w.ask(3607, Request{Query: rates, Start: 3_307_000, End: 3_307_000}), "a time shift has no part in that")
+	require.Equal(t, []any{FromRaw, 3614, 0}, w.ask(3614, panel))
+	require.Equal(t, []any{FromSummary, 3615, 4}, w.ask(3616, panel), "quick refreshes return to summaries")
+	require.Equal(t, []any{FromSummary, 3615, 0}, w.ask(3621, panel))
+}
+
+func TestAGraphKeepsTheStepsThatItHad(t *testing.T) {
+	w, graph := newTicking(t), Request{Query: rates, Start: 3_000_000, End: 3_600_000, Step: 15_000}
+	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3606, graph))
+	// The clock stands for another copy, which is a moment behind, and then for one that is far behind.
+	require.Equal(t, []any{FromSummary, 3600, 2}, w.ask(3603, graph))
+	require.Equal(t, []any{FromBoth, 3600, 0}, w.ask(3570, graph))
+}
+
+func TestARulerGetsTheTimeThatItAskedFor(t *testing.T) {
+	w := newTicking(t)
+	require.Equal(t, []any{FromSummary, 3600, 4}, w.ask(3601, Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true}))
+	require.Equal(t, []any{FromRaw, 3611, 0}, w.ask(3611, Request{Query: rates, Punctual: true}))
+}
+
+func TestTheEndOfARangeIsWaitedFor(t *testing.T) {
+	require.Equal(t, []any{FromSummary, 3600, 3}, newTicking(t).ask(3602, Request{Query: stableTop, Start: 3_000_000, End: 3_600_000, Step: 15_000}))
+}

@@ -1,0 +1,75 @@
+package engine
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+)
+
+// Panes that were evaluated apart can be joined only once a round has found them untouched. So a ledger keeps its panes
+// as the last round found them. While queries read those, a second round follows each new pane.
+
+const (
+	// keepConfirming is how long that goes on after the last such query.
+	keepConfirming = 5 * time.Minute
+	// confirmAfter separates that round from the landing. One that begins in the same millisecond confirms nothing.
+	confirmAfter = 50 * time.Millisecond
+	// keepReplaced is how old a pane may be whose forerunner is kept until the next round. A repair of
+	// history would otherwise hold a second copy of the day.
+	keepReplaced = 15 * time.Minute
+)
+
+// confirmation is a ledger's part in that.
+type confirmation struct {
+	// asked is when a query last wanted confirmed panes.
+	asked atomic.Pointer[time.Time]
+	// held is what the ledger had when the last round ended, or nil. It is dropped if a pane before from lands.
+	held *holding
+	from int64
+}
+
+func (c *confirmation) wanted() bool {
+	asked := c.asked.Load()
+	return asked != nil && time.Since(*asked) < keepConfirming
+}
+
+// confirm keeps what the ledgers hold as a round ends. The caller holds the lock.
+func (c *collector) confirm() {
+	for l := range c.ledgers {
+		held, _ := c.holdingOf(l)
+		held.panes = l.panes
+		l.confirmation.held, l.confirmation.from = &held, c.through-keepReplaced.Milliseconds()
+	}
+}
+
+// confirmSoon has a round follow a live landing. A late host has panes land after every round, so a lane
+// asks only once for each new pane. The caller holds the lock.
+func (l *lane) confirmSoon(f *flight) {
+	if newest := f.ledger.summary.Grid.Floor(f.span.To); l.age == live && newest > l.confirmedThrough && f.ledger.confirmation.wanted() {
+		l.confirmedThrough = newest
+		time.AfterFunc(confirmAfter, l.roundSoon)
+	}
+}
+
+// Confirmed implements query.Confirmer.
+func (v localView) Confirmed() query.View {
+	first := !v.held.confirmation.wanted()
+	if v.held.confirmation.asked.Store(new(time.Now())); first {
+		time.AfterFunc(confirmAfter, v.collector.roundSoon)
+	}
+	if v.held.confirmed == nil {
+		return v
+	}
+	held := *v.held.confirmed
+	held.Coverage, held.Coverage.Problem = held.Coverage.Listed(v.grid), v.held.Coverage.Problem
+	v.held = held
+	return v
+}
+
+// Confirmed implements query.Confirmer. A holder keeps its confirmed panes for the queries that are forwarded to it.
+func (v *remoteView) Confirmed() query.View {
+	pinned := *v
+	pinned.pinned = true
+	return &pinned
+}
