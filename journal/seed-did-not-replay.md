@@ -9,6 +9,6 @@ CI replays 30 seeds, whose stories change with every commit, so about one commit
 
 **Fix.** The simulation's build has contexts cancel their children in the order they were made. It also turns off the mutex's starvation mode, which goes by the real clock. That was found by reading.
 
-**Test.** Seed 191 then replayed six times in six.
+**Test.** Seed 191 then replayed six times in six, and so did each of the first 800 seeds, once.
 
 **Cost.** Five more edits of Go's source to keep up to date. The product is unchanged.

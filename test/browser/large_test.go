@@ -62,7 +62,7 @@ func TestFortyThousandAgents(t *testing.T) {
 	b.requireTextStayedText()
 	b.screenshot("stale")
 	m.down.Store(false)
-	b.until(`!document.querySelector(".stale, [role=alert]")`)
+	b.until(`!document.querySelector(".stale, [role=alert]:not([aria-label=Problems] *)")`)
 }
 
 func TestWhatARolloutChangesAndWhatToPlanNext(t *testing.T) {

@@ -91,7 +91,7 @@ func largeFleet() admin.Fleet {
 		s := admin.Shard{Shard: i, Region: region.Region, Aggregators: []string{id}, ServedBy: id}
 		s.Agents, s.Sources, s.Lag = 62+i%2, 62+i%2, int64(900+i*37%9000)
 		if i < 2 {
-			s.ServedBy, s.Lag = "", 0
+			s.ServedBy, s.Lag, s.Unreported = "", 0, 1
 		} else if s.Region == "eu-west" {
 			for agent := range s.Agents {
 				s.LateAgents = append(s.LateAgents, fmt.Sprintf("host-%d-%d", i, agent))

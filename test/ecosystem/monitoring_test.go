@@ -29,9 +29,11 @@ import (
 )
 
 const (
-	alertsFile    = "../../deploy/monitoring/alerts.yaml"
-	alertTests    = "../../deploy/monitoring/alerts_test.yaml"
-	dashboardFile = "../../deploy/monitoring/dashboard.json"
+	alertsFile     = "../../deploy/monitoring/alerts.yaml"
+	alertTests     = "../../deploy/monitoring/alerts_test.yaml"
+	hostAlertsFile = "../../deploy/monitoring/hosts.yaml"
+	hostAlertTests = "../../deploy/monitoring/hosts_test.yaml"
+	dashboardFile  = "../../deploy/monitoring/dashboard.json"
 )
 
 func fileText(t *testing.T, path string) string {
@@ -112,13 +114,13 @@ func TestEachAlertHasARunbookEntryAndATest(t *testing.T) {
 	}
 	alerts := found(`- alert: (\w+)`, alertsFile)
 	require.NotEmpty(t, alerts)
-	require.Equal(t, alerts, found(`(?m)^## (Terrace\w+)$`, "../../docs/runbook.md"))
+	require.Equal(t, append(alerts, found(`- alert: (\w+)`, hostAlertsFile)...), found(`(?m)^## (Terrace\w+)$`, "../../docs/runbook.md"))
 	require.Subset(t, found(`alertname="(\w+)"`, alertTests), alerts)
 }
 
 func TestPromtoolAcceptsTheAlerts(t *testing.T) {
 	long(t)
-	for _, args := range [][]string{{"check", "rules", "--lint=all", "--lint-fatal", alertsFile}, {"test", "rules", alertTests}} {
+	for _, args := range [][]string{{"check", "rules", "--lint=all", "--lint-fatal", alertsFile, hostAlertsFile}, {"test", "rules", alertTests, hostAlertTests}} {
 		_, err := rig.Command(t.Context(), peer(t, peers.Promtool), args...)
 		require.NoError(t, err)
 	}

@@ -1,5 +1,6 @@
 import type { Status } from "./api/admin";
-import { count, duration, plural } from "./format";
+import { Late } from "./fleet/tally";
+import { duration, plural } from "./format";
 import { lagTone } from "./health";
 import type { Loaded } from "./load";
 import { href, resume } from "./route";
@@ -23,7 +24,7 @@ const Vitals = ({ status: s }: { status: Status }) => (
       <Toned tone={lagTone(s.lag)}>Lag {duration(s.lag)}</Toned>
     </a>
     <a href={href("fleet")}>
-      <Toned tone={s.fleet.late > 0 ? "warn" : "plain"}>{count(s.fleet.late)} late</Toned>
+      <Late of={s.fleet} /> late
     </a>
     <a href={href("rollout")}>
       <Badge tone={s.problems.length > 0 ? "bad" : "plain"}>{plural(s.problems.length, "problem")}</Badge>

@@ -60,12 +60,18 @@ func (s survey) shards() []admin.Shard {
 			Shard: i, Region: shard.Region, Aggregators: shard.Aggregators, ServedBy: served.by, LateAgents: served.Late,
 			Tally: admin.Tally{Agents: members, Sources: sources, Late: len(served.Late), Shared: served.Shared, Lag: served.Lag},
 		}
+		if served.by == "" && sources > 0 {
+			shards[i].Unreported = 1
+		}
 	}
 	return shards
 }
 
 func tally(a, b admin.Tally) admin.Tally {
-	return admin.Tally{Agents: a.Agents + b.Agents, Sources: a.Sources + b.Sources, Late: a.Late + b.Late, Shared: a.Shared + b.Shared, Lag: max(a.Lag, b.Lag)}
+	return admin.Tally{
+		Agents: a.Agents + b.Agents, Sources: a.Sources + b.Sources, Late: a.Late + b.Late, Shared: a.Shared + b.Shared,
+		Lag: max(a.Lag, b.Lag), Unreported: a.Unreported + b.Unreported,
+	}
 }
 
 func (c *controller) fleet(ctx context.Context, r admin.FleetRequest) (admin.Fleet, error) {
@@ -148,7 +154,7 @@ func (s survey) describeNodes(status *admin.Status) {
 			firstFor[shard.Aggregators[0]]++
 		}
 	}
-	for _, number := range []uint64{status.Active, status.Staged} {
+	for _, number := range []uint64{status.Active, status.Staged, s.Catalog().Outgoing()} {
 		if g := s.Installed(number); g != nil {
 			for _, summary := range g.Plan.Summaries {
 				for _, id := range summary.Engines {
@@ -216,6 +222,15 @@ func (s survey) readiness(generation uint64, assessment rules.Assessment) []admi
 	for _, shard := range s.serving {
 		agents.Ready, agents.Total = agents.Ready+shard.Prepared[generation], agents.Total+shard.Agents
 		asked[shard.by] = true
+	}
+	unreported := slices.DeleteFunc(s.shards(), func(shard admin.Shard) bool { return shard.Unreported == 0 })
+	for _, shard := range unreported {
+		agents.Total += shard.Agents
+	}
+	for _, n := range s.Catalog().Nodes {
+		if n.Tier == plan.Aggregator && len(unreported) > 0 && s.reports[n.ID] == nil {
+			asked[n.ID] = true // It is needed, and is not ready.
+		}
 	}
 	for id := range asked {
 		if aggregators.Total++; s.reports.Generation(id, generation) != nil {

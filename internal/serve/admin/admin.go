@@ -134,6 +134,8 @@ type Tally struct {
 	Shared int `json:"shared"`
 	// Lag is the longest time since a shard's last complete round.
 	Lag int64 `json:"lag"`
+	// Unreported counts the shards that have sources, and on which no aggregator reports. Late, Shared and Lag leave those out.
+	Unreported int `json:"unreported,omitempty"`
 }
 
 // Region sums the shards of a region.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -105,11 +106,18 @@ func (s *Status) WriteText(w io.Writer) error {
 		table("GENERATION\tSTATE\tINSTALLED\tQUERIES\tREADY\tREASON", rowsOf(s.Generations, s.generationRow))
 	}
 	table("TIER\tNODES\tDOWN\tMEMORY (FULLEST NODE)\tSUMMARY MEMORY", rowsOf(s.Tiers, func(t Tier) string {
-		return fmt.Sprintf("%s\t%d\t%d\t%s\t%s of %s", t.Tier, t.Nodes, t.Down, t.Process, size(t.Memory), size(t.Budget))
+		down, memory := strconv.Itoa(t.Down), size(t.Memory)
+		if t.Tier == plan.Agent {
+			down = s.Fleet.atLeast(t.Down)
+		}
+		if t.Nodes > 0 && t.Memory == 0 && t.Process.Ceiling == 0 {
+			memory = "unknown" // no node has reported
+		}
+		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s of %s", t.Tier, t.Nodes, down, t.Process, memory, size(t.Budget))
 	}))
 	fmt.Fprintf(&text, "Lag:         %s\n", (time.Duration(s.Lag) * time.Millisecond).Round(100*time.Millisecond))
-	fmt.Fprintf(&text, "Sources:     %d in %d shards, %d with several writers\n", s.Fleet.Sources, s.Shards, s.Fleet.Shared)
-	fmt.Fprintf(&text, "Late agents: %d", s.Fleet.Late)
+	fmt.Fprintf(&text, "Sources:     %d in %d shards, %s with several writers\n", s.Fleet.Sources, s.Shards, s.Fleet.atLeast(s.Fleet.Shared))
+	fmt.Fprintf(&text, "Late agents: %s", s.Fleet.atLeast(s.Fleet.Late))
 	if len(s.LateAgents) > 0 {
 		fmt.Fprintf(&text, ", such as %s", strings.Join(s.LateAgents, ", "))
 	}
@@ -126,6 +134,17 @@ func (s *Status) WriteText(w io.Writer) error {
 	}
 	_, err := w.Write(text.Bytes())
 	return err
+}
+
+// atLeast words a count that leaves out the unreported shards.
+func (t Tally) atLeast(n int) string {
+	switch {
+	case t.Unreported == 0:
+		return strconv.Itoa(n)
+	case n == 0:
+		return "unknown"
+	}
+	return fmt.Sprint("at least ", n)
 }
 
 func (s *Status) generationRow(g Generation) string {

@@ -67,6 +67,8 @@ export interface Tally {
   late: number;
   shared: number;
   lag: number;
+  /** Shards that the three figures above leave out. */
+  unreported?: number;
 }
 
 export interface Region extends Tally {

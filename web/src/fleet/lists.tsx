@@ -27,20 +27,20 @@ export function LateAgents({ shards }: { shards: Shard[] }) {
     [shards],
   );
   const [matches, filter] = useFilter(late, (a) => `${a.name} ${a.shard.served_by}`, "Find a late agent", "agent");
+  const unreported = shards.filter((s) => s.unreported).length;
+  const none =
+    unreported > 0 ? `Unknown: no aggregator reports on ${plural(unreported, "shard")}.` : "No agent is reported late.";
   const tools = late.length > 0 && (
     <>
-      <span class="muted">A stand-in reads their samples from the raw store, so answers stay complete.</span>
+      <span class="muted">
+        A stand-in reads what the raw store has of theirs. Answers lack what they have yet to send.
+      </span>
       {filter}
     </>
   );
   return (
     <Section title="Late agents" tools={tools}>
-      <Table
-        columns={lateColumns}
-        rows={matches}
-        pageSize={pageSize}
-        empty={late.length > 0 ? undefined : "No agent is reported late."}
-      />
+      <Table columns={lateColumns} rows={matches} pageSize={pageSize} empty={late.length > 0 ? undefined : none} />
     </Section>
   );
 }
@@ -59,7 +59,7 @@ const shardColumns: Column<Shard>[] = [
   numberColumn("Shard", (s) => s.shard, String),
   textColumn("Region", (s) => regionName(s.region)),
   { name: "Aggregator", kind: "wide", key: (s) => s.served_by ?? "", cell: (s) => <ServedBy shard={s} /> },
-  ...tallyColumns<Shard>((s) => Boolean(s.served_by)),
+  ...tallyColumns<Shard>(),
 ];
 
 const severity = (s: Shard) => (s.served_by ? ["good", "warn", "bad"].indexOf(condition(s)[0]) : 3);

@@ -4,9 +4,10 @@ import { count } from "../format";
 import { useLoad, type Loaded } from "../load";
 import { href, type Params } from "../route";
 import { Empty, Fact, Live, Notice, Toned } from "../ui/parts";
+import { Problems } from "../ui/problems";
 import { LateAgents, Nodes, Shards } from "./lists";
 import { Regions } from "./regions";
-import { Lag, Late, regionName } from "./tally";
+import { Lag, Late, regionName, ShardLag, Shared } from "./tally";
 
 const Totals = ({ status: s }: { status: Status }) => (
   <section class="card" aria-label="Totals">
@@ -18,13 +19,13 @@ const Totals = ({ status: s }: { status: Status }) => (
       ))}
       <Fact name="Sources">{count(s.fleet.sources)}</Fact>
       <Fact name="Late agents" hint="Agents that a stand-in answers for">
-        <Late n={s.fleet.late} />
+        <Late of={s.fleet} />
       </Fact>
       <Fact name="Shared sources" hint="Sources with several writers, which a stand-in evaluates too">
-        {count(s.fleet.shared)}
+        <Shared of={s.fleet} />
       </Fact>
       <Fact name="Worst shard lag" hint="The longest time since a shard's last complete round">
-        <Lag ms={s.fleet.lag} />
+        <ShardLag of={s.fleet} />
       </Fact>
       <Fact name="Worst engine lag" hint="How far as_of is behind">
         <Lag ms={s.lag} />
@@ -41,6 +42,7 @@ function Overview({ fleet, status, params }: { fleet: Fleet; status?: Status; pa
   const shards = useMemo(() => within(fleet.shards, region), [fleet, region]);
   return (
     <>
+      {status && <Problems status={status} />}
       {status && <Totals status={status} />}
       {fleet.total === 0 ? (
         <Empty title="No agent has written yet">

@@ -39,7 +39,7 @@ export function Regions({ fleet, params }: { fleet: Fleet; params: Params }) {
         </a>
       ),
     },
-    ...tallyColumns<Region>((r) => shardsOf(r).some((s) => s.served_by)),
+    ...tallyColumns<Region>(),
     { name: "Shards", kind: "wide", cell: (r) => <ShardMap shards={shardsOf(r)} /> },
   ];
   const key = (

@@ -13,7 +13,7 @@ function Budget({ planned, live }: { planned: TierReport; live?: TierStatus }) {
       <Bar share={used / budget} behind={planned.reserved_bytes / budget} tone={memoryTone(used, budget)} />
       <dl class="facts">
         <Fact name="In use" hint="Now, by all generations and the work in hand. The solid bar.">
-          {live ? bytes(used) : "unknown"}
+          {used > 0 || live?.process?.ceiling ? bytes(used) : "unknown"}
         </Fact>
         <Fact name="Predicted" hint="By this generation, at the sizes it was planned with">
           {bytes(planned.predicted_bytes)}

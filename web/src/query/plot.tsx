@@ -63,6 +63,15 @@ function nearest(plot: uPlot, lines: Iterable<Line>, step: number): Line | undef
   return best;
 }
 
+/** Makes an axis as wide as its widest label, which could otherwise lose its sign. */
+function fitting(font: string): uPlot.Axis.Size {
+  const ruler = new OffscreenCanvas(1, 1).getContext("2d");
+  if (ruler) ruler.font = font;
+  const margin = 14;
+  return (_, labels) =>
+    Math.max(68, ...(labels ?? []).map((l) => Math.ceil(ruler?.measureText(l).width ?? 0) + margin));
+}
+
 function axes(host: HTMLElement): uPlot.Axis[] {
   // The host's own colours are those of the labels and of the grid.
   const { color, borderTopColor, fontFamily } = getComputedStyle(host);
@@ -73,7 +82,7 @@ function axes(host: HTMLElement): uPlot.Axis[] {
   const valueLabel = (v: number) => (Math.abs(v) >= 1e4 && Math.abs(v) < 1e15 ? compact(v) : value(v));
   return [
     { ...shared, size: 28, space: 80, values: (_, ticks, _a, _s, spacing) => ticks.map((t) => timeLabel(t, spacing)) },
-    { ...shared, size: 68, values: (_, ticks) => ticks.map(valueLabel) },
+    { ...shared, size: fitting(shared.font), values: (_, ticks) => ticks.map(valueLabel) },
   ];
 }
 

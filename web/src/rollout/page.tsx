@@ -1,7 +1,8 @@
 import type { Generation, Plans, Status } from "../api/admin";
 import { clock, count, duration, percentDown, plural, timestamp } from "../format";
 import { href } from "../route";
-import { Badge, Bar, Fact, NoPlan, Notice, Section } from "../ui/parts";
+import { Badge, Bar, Fact, NoPlan, Section } from "../ui/parts";
+import { Problems } from "../ui/problems";
 import { numberColumn, Table, type Column } from "../ui/table";
 import { Changes } from "./changes";
 
@@ -71,15 +72,7 @@ export function RolloutPage({ status, plans }: { status: Status; plans?: Plans }
   );
   return (
     <>
-      {status.problems.length > 0 && (
-        <Section title="Problems">
-          {status.problems.map((p) => (
-            <Notice tone="bad" title={`${p.message}.`}>
-              {p.remedy}
-            </Notice>
-          ))}
-        </Section>
-      )}
+      <Problems status={status} />
       {inUse.length === 0 && <NoPlan />}
       {inUse.map((g) => (
         <InUse key={g.number} generation={g} time={status.time} plans={plans} />
