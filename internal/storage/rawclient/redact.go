@@ -10,7 +10,7 @@ import (
 // ownHeader and ownParameter match what a call sends by itself. The rest is from the operator's settings, and may be secret.
 var (
 	ownHeader    = regexp.MustCompile(`^(Accept.*|Cache-Control|Content-.*|User-Agent|Terrace-.*|X-Prometheus-.*)$`)
-	ownParameter = regexp.MustCompile(`^(any_order|start|end|limit|limit_per_metric|metric|match\[\])$`)
+	ownParameter = regexp.MustCompile(`^(any_order|start|end|limit|limit_per_metric|metric|sender|attempt|writer|position|from|to|match\[\])$`)
 )
 
 // redact removes from a store's message the tenant and the credentials that it repeats. Cortex names
