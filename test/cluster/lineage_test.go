@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"testing"
 	"time"
 
@@ -121,4 +122,20 @@ func TestNodesFollowAnEmptyCoreOnlyWhenTold(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestACopyOfAnAgentAtTheSameURLTakesNoWrites(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), pastMinute()
+	c.Write(0, constant("orders", "web", 7, at))
+	original, copied, address := c.Node(c.Agents[0].ID), t.TempDir(), LoopbackAddress()+":9201"
+	require.NoError(t, original.Restart(c.Context(), syscall.SIGTERM, func() error { return original.Disk.CopyTo(rig.Disk(copied)) }))
+	c.Write(0, constant("later", "web", 1, at))
+	Spawn(t, "agent", "--id", original.ID, "--data", copied, "--listen", address, "--advertise", original.URL,
+		"--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", c.RawQuery)
+	require.NoError(t, Await("the copy starts", func() error { return Ready("http://" + address) }))
+	c.Agents[0].Write = "http://" + address + "/api/v1/write"
+	status, text := c.sendOnce(c.Context(), 0, constant("unheard", "web", 1, at))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	require.Contains(t, text, "give each its own --advertise")
 }

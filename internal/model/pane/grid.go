@@ -49,9 +49,6 @@ func (g Grid) Times(s Span) []int64 {
 // A pane stands for the times after the grid time before it, up to its own. Snapped spans of
 // neighbouring panes touch, so a run of panes is one span of a set.
 func (g Grid) Snap(s Span) Span {
-	if s.Empty() {
-		return s
-	}
 	return Span{g.Floor(s.From-1) + 1, g.Floor(s.To)}
 }
 

@@ -9,8 +9,8 @@ type Position int64
 // CatalogWriter is the writer under which the controller marks each change of a roster.
 const CatalogWriter = "@catalog"
 
-// GenerationWriter is the writer under which it marks each new generation. Only the controller reads those markers:
-// a node that has missed a generation still knows its rosters.
+// GenerationWriter is the writer under which it marks its other decisions, such as a new generation. Rounds do not read
+// those markers: a node that has missed a generation still knows its rosters.
 const GenerationWriter = "@generations"
 
 // DirectWriter is the member that stands for all who write to the raw store without an agent. The controller
@@ -28,7 +28,9 @@ type Catalog struct {
 	// Position is that of the newest roster change. No write is acknowledged on the strength of a roster
 	// change before its marker is in the raw store. So a node that cannot reach the controller knows that
 	// its rosters are current if CatalogWriter has no later marker.
-	Position     Position     `json:"position"`
+	Position Position `json:"position"`
+	// Decided is the position of the newest change that is marked under GenerationWriter. It is 0 if an earlier release made that.
+	Decided      Position     `json:"decided,omitempty"`
 	SourceLabels SourceLabels `json:"source_labels"`
 	// Forgotten is the newest time at which the rosters' sources may not be just what the raw store holds, or 0.
 	// A pane that reaches back to it may lack a source, or count samples that the store has deleted.
@@ -146,6 +148,8 @@ type Member struct {
 	Name  string `json:"name"`
 	Agent string `json:"agent"`
 	URL   string `json:"url"`
+	// Removed says that an operator has retired it, so that nobody need be told that it is late.
+	Removed bool `json:"removed,omitempty"`
 }
 
 // Enrolment records who may acknowledge writes for a source.

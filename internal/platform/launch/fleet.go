@@ -177,6 +177,9 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		}
 		switch m.Role {
 		case wire.Raw:
+			if err := checkOwnStore(dir, m.ID); err != nil {
+				return nil, err
+			}
 			// Its query API would be a way around the engines' passwords, and their file may not be on this machine.
 			if keys.WebConfig == "" && slices.ContainsFunc(f.WithRole(wire.Engine), func(e *Member) bool { return e.keys().WebConfig != "" }) {
 				p.flag("health-only", "true")
@@ -210,4 +213,18 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		}
 	}
 	return processes, os.MkdirAll(filepath.Join(dir, "logs"), 0o750)
+}
+
+// checkOwnStore refuses to start an empty raw store beside the folder of one with another name. A node's folder is named after
+// its machine, so renaming that would otherwise start a new cluster.
+func checkOwnStore(dir, id string) error {
+	entries, _ := os.ReadDir(dir) // a new cluster has no folder yet
+	stores := slices.DeleteFunc(entries, func(e os.DirEntry) bool {
+		return !strings.HasPrefix(e.Name(), string(wire.Raw)+"-") || e.Type().IsRegular()
+	})
+	if len(stores) == 0 || slices.ContainsFunc(stores, func(e os.DirEntry) bool { return e.Name() == id }) {
+		return nil
+	}
+	return fmt.Errorf("%s has the raw store %s, but the description calls this machine's %s; give the machine its former name, or rename that folder to carry on with its samples",
+		dir, stores[0].Name(), id)
 }

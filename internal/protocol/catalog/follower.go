@@ -3,6 +3,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,8 @@ type Follower struct {
 	losses *lossGuard
 	// took is how long the last call to the controller took, or 0 if it failed.
 	took atomic.Int64
+	// clock is the controller's, as of its last reply.
+	clock atomic.Pointer[reading]
 	// fetched is set once the plans are the controller's own. The saved ones may have been written by an
 	// older release, which left out the fields that it did not know, such as a summary's bundle.
 	fetched atomic.Bool
@@ -86,6 +89,17 @@ func (f *Follower) State() State {
 
 // Catalog returns the newest catalog.
 func (f *Follower) Catalog() *plan.Catalog { return f.State().Catalog }
+
+// reading is what another clock showed at a moment of this process's monotonic one.
+type reading struct{ showed, at time.Time }
+
+// Clock returns the controllers' time, or false if none has answered since the start.
+func (f *Follower) Clock() (time.Time, bool) {
+	if r := f.clock.Load(); r != nil {
+		return r.showed.Add(time.Since(r.at)), true
+	}
+	return time.Time{}, false
+}
 
 // patience is how long to wait for the controller. One that is down costs callTimeout, but one that is only slow is waited for.
 func (f *Follower) patience() time.Duration { return max(callTimeout, 3*time.Duration(f.took.Load())) }
@@ -135,6 +149,9 @@ func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 		request.Have = 0
 	}
 	reply, err := ask(ctx, f, controlapi.Catalog, request)
+	if err == nil {
+		f.clock.Store(&reading{time.UnixMilli(reply.Clock), time.Now()})
+	}
 	if err != nil || reply.Catalog == nil {
 		return reply.Clock, err
 	}
@@ -186,6 +203,27 @@ func (f *Follower) Vouch(ctx context.Context) (state State, clock int64, err err
 		return state, 0, fmt.Errorf("hosts have enrolled that this node does not know, and the controller does not answer (%w); restore it", err)
 	}
 	return state, 0, nil
+}
+
+// KnowsGenerations fails unless the copy has every generation that was staged before the call.
+// It needs either the controller or the raw store.
+func (f *Follower) KnowsGenerations(ctx context.Context) error {
+	_, err := f.Refresh(ctx)
+	if err == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	known := f.Catalog()
+	// A revision follows the same clock as a position.
+	later, rawErr := f.raw.Markers(ctx, plan.GenerationWriter, max(known.Position, cmp.Or(known.Decided, plan.Position(known.Revision))))
+	if rawErr != nil {
+		return fmt.Errorf("neither the controller (%w) nor the raw store (%w) answers; restore either", err, rawErr)
+	}
+	if len(later) > 0 {
+		return fmt.Errorf("the plans have changed since this node last heard, and the controller does not answer (%w); restore it", err)
+	}
+	return nil
 }
 
 // Plan returns the plan of an active or staged generation.

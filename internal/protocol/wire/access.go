@@ -132,7 +132,7 @@ func callersOf(method string) []Role {
 	switch method {
 	case "ping", "controller/ping", "controller/store":
 		return NodeRoles
-	case "controller/enrol", "controller/lease", "controller/owns", "controller/marker":
+	case "controller/enrol", "controller/lease", "controller/owns", "controller/marker", "agent/process":
 		return []Role{Agent}
 	case "controller/catalog", "controller/checked", "controller/plan", "controller/rosters", "controller/report":
 		return []Role{Aggregator, Engine}

@@ -62,6 +62,9 @@ type Options struct {
 	Clock func() time.Time
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+
+	// twins is nil in an agent that has no network.
+	twins *twinCheck
 }
 
 // Agent is one life of an agent process. It implements pull.Contributor.

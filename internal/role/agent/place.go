@@ -63,7 +63,11 @@ func (a *Agent) isAt(p *place) bool {
 }
 
 // checkPlace ends a process that was copied with its machine's memory, so that it starts again and gets its own name.
+// It also fails while another agent has this one's place.
 func (a *Agent) checkPlace() error {
+	if err := a.opts.twins.err(); err != nil {
+		return err
+	}
 	now, checked := a.wall.now(), a.placeChecked.Load()
 	if now >= checked && now-checked < placeTrusted {
 		return nil

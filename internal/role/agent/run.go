@@ -29,6 +29,7 @@ type Config struct {
 // Run is the agent role. It returns when ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	syncer, ok := raw.(interface{ Syncs() bool })
+	twins := newTwinCheck(n.ID, n.URL)
 	a := New(Options{
 		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), DiskBudget: int64(cfg.Disk), Account: n.Memory,
 		Disk: Folder{Path: n.Dir, Log: n.Log},
@@ -41,7 +42,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 			return controlapi.Ask(ctx, controller, controlapi.Lease, request)
 		},
 		Replicas: cfg.Replicas, Machine: func() plan.Machine { return machineOf(os.DirFS("/sys/class/net")) },
-		Log: n.Log, Metrics: n.Metrics,
+		Log: n.Log, Metrics: n.Metrics, twins: twins,
 	})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -59,8 +60,10 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 	}
 	n.Public.Handle("/api/v1/write", receiver)
 	a.Serve(n.Peers)
+	twins.serve(n.Peers)
 	n.SetReady(a.Ready)
 
+	group.Go(func() error { twins.run(ctx, controller.Transport); return nil })
 	group.Go(func() error { return a.Run(ctx) })
 	return group.Wait()
 }

@@ -89,7 +89,7 @@ const vetoTimeout = 4 * time.Second
 
 func (a *Aggregator) measureOne(ctx context.Context, c *contributor, agents *crowd, summaries []*plan.Summary) ([]summary.Size, error) {
 	standIn := func(ctx context.Context) ([]summary.Size, error) {
-		return a.standIns.measure(ctx, a.follower.Catalog().SourceLabels, c.sourceNames(), summaries, a.clock())
+		return a.standIns.measure(ctx, a.follower.Catalog().SourceLabels, c.sourceNames(), summaries, a.now())
 	}
 	if c.owner == nil {
 		return standIn(ctx)

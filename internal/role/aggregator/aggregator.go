@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/alecthomas/units"
@@ -70,6 +71,7 @@ type Aggregator struct {
 	router     *pull.Router
 	standIns   *standIns
 	clock      func() time.Time
+	sealed     atomic.Pointer[sealed]
 	log        *slog.Logger
 	// recent holds each contributor's own panes, and merged each shard's.
 	recent, merged *pull.Pool
@@ -163,6 +165,7 @@ func (a *Aggregator) changes(ctx context.Context, request pull.ShardChangesReque
 	if err != nil {
 		return pull.ShardChangesReply{}, err
 	}
+	a.sealed.Store(&sealed{time.UnixMilli(request.Through), time.Now()})
 	reply, err := s.changes(ctx, request)
 	reply.Clock = a.clock().UnixMilli()
 	return reply, err

@@ -186,7 +186,7 @@ func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
 	}
 	a := answer{ChangesReply: reply, late: true, progress: len(q.sources) > 0 && (len(reply.Changed) > 0 || !q.progressKnown)}
 	if err == nil && a.progress {
-		a.Progress, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, q.sources, s.clock())
+		a.Progress, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, q.sources, s.now())
 	}
 	return a, err
 }
@@ -212,7 +212,7 @@ func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]
 	case c.progressKnown && len(n.changed) == 0:
 		n.behind = c.behind
 	default:
-		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.clock())
+		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.now())
 	}
 	return n, err
 }

@@ -180,11 +180,15 @@ func (s *shard) report() controlapi.ShardReport {
 			report.Shared += len(c.sources)
 			continue
 		}
+		if c.owner.Removed && c.owner.late {
+			continue
+		}
 		report.Agents++
 		report.AgentMemory = max(report.AgentMemory, c.owner.memory)
 		report.AgentProcess = report.AgentProcess.Fuller(c.owner.process)
 		if c.owner.late {
 			report.Late = append(report.Late, c.owner.Name)
+			continue // whatever it has prepared, it delivers nothing now
 		}
 		for generation := range maps.Keys(c.prepared) {
 			report.Prepared[generation]++

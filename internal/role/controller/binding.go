@@ -102,7 +102,7 @@ func (c *controller) bind(ctx context.Context) error {
 		// A loss of power can empty a store that is this new. Agents still hold all that it had, and send it again.
 		c.log.Warn("The raw store has lost its stamp, which it may never have synced; stamping it again")
 		return store.Stamp(ctx, was.ID, plan.Position(c.now()))
-	case other && was.ID != "" && c.predatesStamp(ctx, store):
+	case other && was.Unstamped != 0 && c.predatesStamp(ctx, store, was.Unstamped):
 		c.log.Warn("The raw store is from before it was stamped; stamping it again")
 		return store.Stamp(ctx, was.ID, plan.Position(c.now()))
 	case other:
@@ -161,15 +161,16 @@ func (c *controller) replaceFor(ctx context.Context, cluster string) error {
 	return c.rebind(ctx, store, was, cluster)
 }
 
-// predatesStamp reports whether a store is this cluster's from before an upgrade: it has no stamp, but a marker of this catalog.
-func (c *controller) predatesStamp(ctx context.Context, store bindable) bool {
+// predatesStamp reports whether a store is this cluster's from before an upgrade: it has no stamp, but a marker of this catalog
+// from before the first. A later marker proves nothing: a store is checked after it has answered, so an empty one may have been sent it.
+func (c *controller) predatesStamp(ctx context.Context, store bindable, upTo plan.Position) bool {
 	if stamps, err := store.Stamps(ctx); err != nil || len(stamps) > 0 {
 		return false
 	}
 	markers, _ := store.CatalogMarkers(ctx) // the next check tries again
 	var changes []plan.Position
 	_ = c.replica.peek(func(s *rules.State) { changes = s.RosterChanges() })
-	return slices.ContainsFunc(changes, func(p plan.Position) bool { return rawclient.HasMarker(markers, p) })
+	return slices.ContainsFunc(changes, func(p plan.Position) bool { return p <= upTo && rawclient.HasMarker(markers, p) })
 }
 
 // keepBound is the check that reports another store, and keeps the right one's stamp recent and within its retention.

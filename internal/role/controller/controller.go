@@ -46,6 +46,8 @@ type controller struct {
 	store   store.Store
 	options Options
 	metrics metrics
+	// cluster has an entry for each replica that is expected. It is nil over a store in memory.
+	cluster map[string]string
 
 	replica   replicaState
 	leader    leader

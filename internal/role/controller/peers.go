@@ -50,7 +50,17 @@ func (c *controller) watchPeers(ctx context.Context) {
 	for await.Sleep(ctx, 2*time.Second) {
 		c.askPeers(ctx)
 		c.warn(ctx, "Cannot upgrade the catalog", c.upgrade(ctx))
+		c.warn(ctx, "Cannot forget a replica", c.forgetReplaced(ctx))
 	}
+}
+
+// forgetReplaced takes out of the catalog the replicas that have stopped, and that --cluster no longer lists.
+func (c *controller) forgetReplaced(ctx context.Context) error {
+	gone := slices.DeleteFunc(slices.Clone(c.peers.Load().silent), func(id string) bool { return c.cluster == nil || c.cluster[id] != "" })
+	if len(gone) == 0 || !c.leads() {
+		return nil
+	}
+	return c.do(ctx, func(ch *rules.Change) { ch.ForgetReplicas(gone) })
 }
 
 // upgrade moves the catalog to this version's format once that stops no replica that is running.

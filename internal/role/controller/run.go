@@ -23,6 +23,7 @@ type Config struct {
 // Run runs a replica with its own embedded etcd until the context ends.
 func Run(ctx context.Context, n *node.Node, raw rawclient.Store, cfg Config) error {
 	c := newController(n, raw, cfg.Options)
+	c.cluster = cfg.Cluster
 	r, err := replica.New(replica.Config{
 		ID: n.ID, Dir: filepath.Join(n.Dir, "etcd"), ListenURL: cfg.ReplicaURL, Cluster: cfg.Cluster, TLS: cfg.TLS, Log: n.Log,
 		Vouched: func() bool { return c.replica.trouble() == nil },

@@ -26,6 +26,8 @@ func (c *controller) storeChecks() []storeCheck {
 	bound := storeCheck{"The raw store is not known to be this cluster's", 2 * time.Second, c.keepBound(), nil}
 	return slices.Concat([]storeCheck{bound}, c.losses.checks(), []storeCheck{
 		{"Cannot learn the raw store's retention", 5 * time.Second, c.recordRetention, nil},
+		{"Cannot record what the raw store has deleted", 5 * time.Second, c.recordDeleted, nil},
+		{"Cannot learn what the raw store has deleted", time.Minute, c.watchOldestStamp, nil},
 		{"Cannot list the raw store's recent sources", time.Second, paced(60, 15*time.Second, 3*time.Minute, c.sweepRecent), nil},
 		{"Cannot list the raw store's sources", time.Second, paced(100, time.Minute, time.Hour, c.sweepAll), nil},
 		{"Cannot mark direct writes", 2 * time.Second, c.keepMarkingDirect(), nil},

@@ -92,6 +92,8 @@ type Engine struct {
 	credential *certs.Credential
 	account    *memory.Account
 	peers      wire.Transport
+	// unwatched reaches even the peers that have been found silent.
+	unwatched  wire.Transport
 	checkpoint statefile.Keeper[Checkpoint]
 	raw        rawclient.Store
 	rechecks   await.Gate
@@ -109,6 +111,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 		credential:  n.Credential,
 		account:     n.Memory,
 		peers:       wire.NewWatcher(n.Transport),
+		unwatched:   n.Transport,
 		checkpoint:  env.Checkpoint,
 		raw:         env.Raw,
 		rechecks:    await.NewGate(recheckAtOnce),

@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -20,84 +23,124 @@ const (
 	waitPoll = 50 * time.Millisecond
 	// longestSeal is the longest that wait stays for the pane that holds the newest sample.
 	longestSeal = 20 * time.Second
+	// downPatience is how long an engine that the controller takes for down has to show that it is back.
+	downPatience = time.Second
+	// passedOver stands for the generation of an engine that is down.
+	passedOver = math.MaxUint64
 	// adviceToWait is for a query's caller, and not for one who is already waiting.
 	adviceToWait = "; try again shortly, or run terrace wait"
 )
 
-// Wait returns the newest generation once it is active on every engine that is up, and reflects every
+// Wait returns the newest generation once every engine that answers serves all of it, and reflects every
 // write acknowledged before the call.
 func (e *Engine) Wait(ctx context.Context) (uint64, error) {
+	for unknown := e.follower.KnowsGenerations(ctx); unknown != nil; {
+		if !await.Sleep(ctx, retryAfter/4) {
+			return 0, wire.Errorf(wire.NotReady, "%v", unknown)
+		}
+		if err := e.follower.KnowsGenerations(ctx); err == nil || ctx.Err() == nil {
+			unknown = err
+		}
+	}
 	for {
 		engines := e.otherEngines()
-		generations, err := e.waitOn(ctx, engines, waitRequest{})
-		if err == nil {
-			// Panes that were pulled apart can be read together only after a round has found them untouched.
-			await.Sleep(ctx, waitPoll)
-			_, err = e.waitOn(ctx, engines, waitRequest{RoundOnly: true})
-		}
+		built, err := e.waitOn(ctx, engines, waitRequest{})
 		if err != nil {
 			return 0, err
 		}
-		newest := generations[len(engines)]
-		if !slices.ContainsFunc(generations, func(g uint64) bool { return g != newest && g != 0 }) && slices.Equal(engines, e.otherEngines()) {
-			return newest, e.checkCopies(newest)
+		// Panes that were pulled apart can be read together only after a round has found them untouched.
+		await.Sleep(ctx, waitPoll)
+		serving, err := e.waitOn(ctx, engines, waitRequest{RoundOnly: true})
+		if err != nil {
+			return 0, err
+		}
+		newest := serving[len(engines)]
+		agreed := !slices.ContainsFunc(serving, func(g uint64) bool { return g != newest && g != passedOver })
+		if agreed && slices.Equal(built, serving) && slices.Equal(engines, e.otherEngines()) {
+			return newest, nil
 		}
 	}
 }
 
 type waitRequest struct {
-	// RoundOnly asks for one round that begins after the call, and for no panes.
+	// RoundOnly asks for one round that begins after the call, and for no panes. Every holder has built those
+	// by then, so the engine also waits until it can read the summaries that others hold.
 	RoundOnly bool
 }
 
 // waitOn waits on other engines and on this one, and returns their generations in that order.
 func (e *Engine) waitOn(ctx context.Context, engines []string, request waitRequest) ([]uint64, error) {
 	generations := make([]uint64, len(engines)+1)
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() (err error) { generations[len(engines)], err = e.waitHere(ctx, request); return err })
+	// Each fails only when ctx ends, and so all at once. Only this engine can then still say what it lacks.
+	var others errgroup.Group
 	for i, id := range engines {
-		group.Go(func() (err error) { generations[i], err = e.waitThere(ctx, id, request); return err })
+		others.Go(func() (err error) { generations[i], err = e.waitThere(ctx, id, request); return err })
 	}
-	return generations, group.Wait()
+	var err error
+	generations[len(engines)], err = e.waitHere(ctx, request)
+	return generations, cmp.Or(err, others.Wait())
 }
 
 func (e *Engine) otherEngines() (ids []string) {
 	for _, n := range e.follower.Catalog().Nodes {
-		if n.Tier == plan.Engine && n.ID != e.id && !n.Down {
+		if n.Tier == plan.Engine && n.ID != e.id {
 			ids = append(ids, n.ID)
 		}
 	}
 	return ids
 }
 
-// checkCopies fails if all the holders of some summary were passed over as down.
-func (e *Engine) checkCopies(generation uint64) error {
-	up := append(e.otherEngines(), e.id)
-	if p := e.follower.State().Plans[generation]; p != nil {
-		for _, s := range p.Summaries {
-			if !slices.ContainsFunc(s.Engines, func(id string) bool { return slices.Contains(up, id) }) {
-				return fmt.Errorf("%s: %w", s.Input, errNoCopy)
-			}
-		}
-	}
-	return nil
-}
-
-// waitThere waits on another engine, for as long as the controller thinks that it is up.
+// waitThere waits on another engine, unless that is down.
 func (e *Engine) waitThere(ctx context.Context, id string, request waitRequest) (uint64, error) {
 	for {
 		n, known := e.follower.Catalog().Node(id)
-		if !known || n.Down {
-			return 0, nil
+		if !known || n.Down && !e.answersNow(ctx, n) {
+			return passedOver, nil
 		}
-		generation, err := waitMethod.Call(ctx, e.peers, wire.Peer{ID: id, URL: n.URL}, request)
+		generation, err := waitMethod.Call(ctx, e.peers, wire.Peer{ID: n.ID, URL: n.URL}, request)
 		if err == nil {
 			return generation, nil
+		}
+		if ctx.Err() != nil {
+			return 0, fmt.Errorf("engine %s is still building its panes, or does not answer", id)
 		}
 		if !await.Sleep(ctx, retryAfter/4) {
 			return 0, fmt.Errorf("engine %s: %w", id, err)
 		}
 	}
+}
+
+// answersNow pings an engine, whatever earlier calls to it have shown. When a partition heals, an engine takes
+// clients' queries at once, while the controller and its peers still count it as down.
+func (e *Engine) answersNow(ctx context.Context, n plan.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, downPatience)
+	defer cancel()
+	_, err := wire.Ping.Call(ctx, e.unwatched, wire.Peer{ID: n.ID, URL: n.URL}, wire.Empty{})
+	return err == nil
+}
+
+// unreadable names a summary of other engines that a query here could not read now, or nothing. It opens them
+// as a query does, which also replaces what this engine remembers of holders that were silent.
+func (e *Engine) unreadable(ctx context.Context) string {
+	active := e.Active()
+	if active == nil {
+		return ""
+	}
+	byHolders := map[string][]*plan.Summary{}
+	for _, s := range active.Summaries {
+		if ids := s.Engines; !slices.Contains(ids, e.id) {
+			holders := strings.Join(ids, ", ")
+			byHolders[holders] = append(byHolders[holders], s)
+		}
+	}
+	notReady := func(v query.View) bool { remote, ok := v.(*remoteView); return ok && !remote.held.Ready }
+	for _, holders := range slices.Sorted(maps.Keys(byHolders)) {
+		summaries := byHolders[holders]
+		if views := e.openTogether(ctx, summaries, false); views == nil || slices.ContainsFunc(views, notReady) {
+			return fmt.Sprintf("engine %s cannot read %s from %s: %v", e.id, summaries[0].Input, holders, errNoCopy)
+		}
+	}
+	return ""
 }
 
 // waitHere waits for this engine alone.
@@ -118,12 +161,13 @@ func (e *Engine) waitHere(ctx context.Context, request waitRequest) (uint64, err
 		if goal.asOf == 0 && e.vouched > before {
 			goal.asOf, goal.newest = e.asOf, min(e.written, e.asOf)
 		}
-		if goal.asOf != 0 && request.RoundOnly {
-			pending = ""
-		} else if goal.asOf != 0 {
+		if goal.asOf != 0 && !request.RoundOnly {
 			pending = e.pending(state.Catalog, goal, now)
 		}
 		e.mu.Unlock()
+		if goal.asOf != 0 && request.RoundOnly {
+			pending = e.unreadable(ctx)
+		}
 		if pending == "" {
 			return state.Catalog.Generation(plan.Active), nil
 		}
@@ -183,6 +227,9 @@ func (e *Engine) Fallbacks(ctx context.Context) []query.Fallback {
 	all := e.Queries.Fallbacks()
 	for _, id := range e.otherEngines() {
 		n, _ := e.follower.Catalog().Node(id)
+		if n.Down {
+			continue
+		}
 		theirs, err := fallbacksMethod.Call(ctx, e.peers, wire.Peer{ID: id, URL: n.URL}, wire.Empty{})
 		if err != nil {
 			e.log.Warn("an engine's fallbacks are left out", "engine", id, "err", err)

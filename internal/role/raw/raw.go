@@ -34,10 +34,16 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if retention < oldest {
 		return fmt.Errorf("--retention is %v, but writes are accepted back to %v: set it to that or more", retention, oldest)
 	}
+	horizon := nextHorizon(n.Dir, retention, time.Now())
+	unsaved := horizonFile(n.Dir).Save(horizon)
 	s, err := openStore(n.Dir, retention, n.Log)
 	if err != nil {
 		return err
 	}
+	if unsaved != nil && horizonFile(n.Dir).Save(horizon) != nil { // opening may have freed a full disk
+		n.Log.Warn("Cannot record the retention", "err", unsaved)
+	}
+	n.Public.Handle("GET "+rawclient.DeletedPath, horizon)
 	s.account = n.Memory
 	receiver := remotewrite.Handler(func(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
 		return s.write(ctx, series, nil)

@@ -92,6 +92,9 @@ func (sh *shelf) loadTile(path string, end int64) error {
 	if !ok {
 		return errors.New("the file is of another format version or another summary")
 	}
+	if summary.OfFirstRelease(body) {
+		return errors.New("the file is from a release that could add native histograms into the wrong buckets")
+	}
 	var b summary.Block
 	if err := b.UnmarshalBinary(body); err != nil {
 		return err

@@ -1,14 +1,17 @@
 package columns
 
 import (
+	"encoding/binary"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
 // saved returns a closed store's directory with three hours of s.
@@ -112,4 +115,15 @@ func TestDropRemovesGenerationsNeverLoaded(t *testing.T) {
 	require.FileExists(t, path(1))
 	open(t, dir).Drop(func(generation uint64) bool { return generation == 2 })
 	require.NoFileExists(t, path(1))
+}
+
+func TestFilesOfTheFirstReleaseAreNotHeld(t *testing.T) {
+	s := newSummary(plan.Sum, by("g"))
+	dir, path := saved(t, s)
+	block, err := blockOf(t, s, minutes(61, 120), 0, 0, constant(1)).MarshalBinary()
+	require.NoError(t, err)
+	require.NoError(t, new(summary.Block).UnmarshalBinary(append([]byte{1}, block[1:]...)), "with no groups, the versions differ in nothing else")
+	data := append(append(header(s), 1), block[1:]...)
+	require.NoError(t, os.WriteFile(path(2), binary.LittleEndian.AppendUint32(data, durable.Checksum(data)), 0o600))
+	require.Equal(t, pane.Spans{spanOf(1, 60), spanOf(121, 180)}, open(t, dir).Load(s))
 }

@@ -288,9 +288,13 @@ func (g *guard) stamped(ctx context.Context, id string) error {
 }
 
 func (g *guard) hasCatalogMarker(ctx context.Context, at plan.Position) (bool, error) {
+	return g.hasMarker(ctx, plan.CatalogWriter, at)
+}
+
+func (g *guard) hasMarker(ctx context.Context, writer string, at plan.Position) (bool, error) {
 	only := storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
 		return g.remote.withMarkers().Querier(int64(at), int64(at))
 	})
-	markers, err := readMarkers(unguarded(ctx), only, plan.CatalogWriter, at-1)
+	markers, err := readMarkers(unguarded(ctx), only, writer, at-1)
 	return HasMarker(markers, at), err
 }

@@ -26,9 +26,13 @@ const (
 // The calls between replicas, on the port that etcd's own use.
 var (
 	standingMethod = wire.Method[wire.Empty, standing]{Name: "replica/standing"}
-	// replaceMethod takes the id of a replica, and returns the members once it is a new one.
+	// replaceMethod takes the id of a replica, and returns the members once it is a new one at its URL in --cluster.
 	replaceMethod = wire.Method[string, map[string]string]{Name: "replica/replace"}
+	// moveMethod is the same for a replica whose URL is another.
+	moveMethod = wire.Method[address, map[string]string]{Name: "replica/move"}
 )
+
+type address struct{ ID, URL string }
 
 // standing is what a replica says of itself. The zero value is that of one that does not answer.
 type standing struct {
@@ -40,6 +44,8 @@ type standing struct {
 	Running, Led bool
 	// Working means that it has just read through a majority, and Vouched that what it read is current.
 	Working, Vouched bool
+	// Cluster is its --cluster, which may be from before another replica moved.
+	Cluster map[string]string
 }
 
 // move is the next thing that a replica which is not running does.
@@ -117,8 +123,8 @@ func (r *Replica) join(ctx context.Context) (*server, error) {
 			r.Log.Warn("Every other replica has lost its disk; carrying on from this one")
 			return r.start(salvage, r.Cluster)
 		case renew:
-			via := ids[slices.IndexFunc(others, func(s standing) bool { return s.Working && (s.Vouched || d == empty) })]
-			return r.renew(ctx, via)
+			i := slices.IndexFunc(others, func(s standing) bool { return s.Working && (s.Vouched || d == empty) })
+			return r.renew(ctx, ids[i], others[i].Cluster[r.ID])
 		case wait:
 		}
 		if time.Since(logged) > 2*patience {
@@ -129,11 +135,20 @@ func (r *Replica) join(ctx context.Context) (*server, error) {
 	}
 }
 
-func (r *Replica) renew(ctx context.Context, via string) (*server, error) {
+// renew joins through a replica whose --cluster has this one at knownURL. An earlier release does not say.
+func (r *Replica) renew(ctx context.Context, via, knownURL string) (_ *server, err error) {
 	r.Log.Info("Joining as a new member", "through", via)
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	members, err := replaceMethod.Call(ctx, r.transport, wire.Peer{ID: via, URL: r.Cluster[via]}, r.ID)
+	var members map[string]string
+	if peer := (wire.Peer{ID: via, URL: r.Cluster[via]}); knownURL == "" || knownURL == r.Cluster[r.ID] {
+		members, err = replaceMethod.Call(ctx, r.transport, peer, r.ID)
+	} else {
+		members, err = moveMethod.Call(ctx, r.transport, peer, address{r.ID, r.Cluster[r.ID]})
+	}
+	if err == nil && members[r.ID] != r.Cluster[r.ID] {
+		err = fmt.Errorf("it has this replica at %s; upgrade it, or restart it with the new --cluster", members[r.ID])
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s cannot make this replica a member: %w", via, err)
 	}
@@ -145,20 +160,24 @@ func (r *Replica) renew(ctx context.Context, via string) (*server, error) {
 
 // askOthers returns the other replicas' ids, and their standing in the same order.
 func (r *Replica) askOthers(ctx context.Context) ([]string, []standing) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Cluster)), func(id string) bool { return id == r.ID })
 	others := make([]standing, len(ids))
 	var calls sync.WaitGroup
 	for i, id := range ids {
-		calls.Go(func() {
-			if s, err := standingMethod.Call(ctx, r.transport, wire.Peer{ID: id, URL: r.Cluster[id]}, wire.Empty{}); err == nil {
-				others[i] = s
-			}
-		})
+		calls.Go(func() { others[i] = r.ask(ctx, address{id, r.Cluster[id]}) })
 	}
 	calls.Wait()
 	return ids, others
+}
+
+func (r *Replica) ask(ctx context.Context, at address) standing {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	s, err := standingMethod.Call(ctx, r.transport, wire.Peer{ID: at.ID, URL: at.URL}, wire.Empty{})
+	if err != nil {
+		return standing{}
+	}
+	return s
 }
 
 func (r *Replica) standing(ctx context.Context, _ wire.Empty) (standing, error) {
@@ -169,15 +188,18 @@ func (r *Replica) standing(ctx context.Context, _ wire.Empty) (standing, error) 
 		return standing{Empty: d == empty, Unused: d == empty}, nil
 	}
 	led := s.Leader() != 0
-	return standing{Unused: s.unused(), Running: true, Led: led, Working: led && s.working(ctx), Vouched: r.Vouched()}, nil
+	return standing{Unused: s.unused(), Running: true, Led: led, Working: led && s.working(ctx), Vouched: r.Vouched(), Cluster: r.Cluster}, nil
 }
 
 // replace removes the member that a replica was, and adds a new one. The new one has promised nothing, so it may
 // vote with an empty log, and the cluster is short of a member only between the two commits.
-func (r *Replica) replace(ctx context.Context, id string) (map[string]string, error) {
-	urls, err := types.NewURLs([]string{r.Cluster[id]})
-	if err != nil || id == r.ID {
-		return nil, wire.Errorf(wire.Invalid, "%.80q is not another replica in the --cluster of %s", id, r.ID)
+//
+// The member must have the URL that the replica listens at. Replicas dial those that they follow, so a wrong one
+// goes unnoticed until the leader has a snapshot to send.
+func (r *Replica) replace(ctx context.Context, at address) (map[string]string, error) {
+	urls, err := types.NewURLs([]string{at.URL})
+	if err != nil || at.ID == r.ID || r.Cluster[at.ID] == "" {
+		return nil, wire.Errorf(wire.Invalid, "%.80q at %.80q is not another replica in the --cluster of %s", at.ID, at.URL, r.ID)
 	}
 	r.replacing.Lock()
 	defer r.replacing.Unlock()
@@ -186,18 +208,33 @@ func (r *Replica) replace(ctx context.Context, id string) (map[string]string, er
 	if s == nil || !s.working(ctx) {
 		return nil, errStopped
 	}
+	if err := r.tidy(ctx, s); err != nil {
+		return nil, err
+	}
+	var old []*membership.Member
 	for _, m := range s.Cluster().Members() {
-		if r.idOf(m) == id {
-			if _, err := s.RemoveMember(ctx, uint64(m.ID)); err != nil {
-				return nil, err
-			}
+		id, url := r.idOf(m), m.PeerURLs[0]
+		switch {
+		case id != at.ID && url == at.URL:
+			return nil, wire.Errorf(wire.Invalid, "%s is the URL of %s", url, id)
+		case id != at.ID:
+		case url != at.URL && r.ask(ctx, address{id, url}).Running:
+			// A replaced machine that comes back, and its successor, would otherwise take turns at removing each other.
+			return nil, wire.Errorf(wire.Invalid, "%s is running at %s; stop one of the two", id, url)
+		default:
+			old = append(old, m)
+		}
+	}
+	for _, m := range old {
+		if _, err := s.RemoveMember(ctx, uint64(m.ID)); err != nil {
+			return nil, err
 		}
 	}
 	now := time.Now()
-	added := membership.NewMember("", urls, "", &now)
+	added := membership.NewMember(at.ID, urls, "", &now)
 	for s.IsIDRemoved(uint64(added.ID)) { // etcd derives the id from the URL and the second
 		now = now.Add(time.Second)
-		added = membership.NewMember("", urls, "", &now)
+		added = membership.NewMember(at.ID, urls, "", &now)
 	}
 	members, err := s.AddMember(ctx, *added)
 	if err != nil {
@@ -210,10 +247,10 @@ func (r *Replica) replace(ctx context.Context, id string) (map[string]string, er
 	return cluster, nil
 }
 
-// idOf names a member. One that has not started yet has only its URL.
+// idOf names a member. One that an earlier release added has only its URL until it starts.
 func (r *Replica) idOf(m *membership.Member) string {
 	for id, url := range r.Cluster {
-		if slices.Contains(m.PeerURLs, url) {
+		if m.Name == "" && slices.Contains(m.PeerURLs, url) {
 			return id
 		}
 	}
@@ -235,6 +272,7 @@ func (r *Replica) supervise(ctx context.Context, s *server) error {
 		case <-time.After(askTimeout):
 		}
 		if s.working(ctx) {
+			r.keepTidy(ctx, s)
 			worked = time.Now()
 			continue
 		}

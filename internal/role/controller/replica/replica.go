@@ -136,7 +136,10 @@ func (r *Replica) serve(ctx context.Context) error {
 	defer listener.Close()
 	mux := http.NewServeMux()
 	standingMethod.Handle(wire.HTTPServer{Mux: mux}, r.standing)
-	replaceMethod.Handle(wire.HTTPServer{Mux: mux}, r.replace)
+	moveMethod.Handle(wire.HTTPServer{Mux: mux}, r.replace)
+	replaceMethod.Handle(wire.HTTPServer{Mux: mux}, func(ctx context.Context, id string) (map[string]string, error) {
+		return r.replace(ctx, address{id, r.Cluster[id]})
+	})
 	// A joining member asks this, and etcd would answer only through a majority that may need that member.
 	mux.HandleFunc(etcdserver.DowngradeEnabledPath, func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "false") })
 	mux.HandleFunc("/", func(w http.ResponseWriter, req *http.Request) {

@@ -102,6 +102,20 @@ func (c *cluster) holdsAll(ids ...string) {
 	}
 }
 
+// compact fills the log until etcd has dropped its start, so that a new member needs a snapshot.
+func (c *cluster) compact(via string) {
+	var fillers sync.WaitGroup
+	for range 50 {
+		fillers.Go(func() {
+			for range 50 { // a commit that conflicts is in the log too
+				_, err := c.replicas[via].Commit(c.t.Context(), 1, nil)
+				assert.Error(c.t, err)
+			}
+		})
+	}
+	fillers.Wait()
+}
+
 func (c *cluster) copyDisk(from, to string) {
 	require.NoError(c.t, os.RemoveAll(to))
 	require.NoError(c.t, os.CopyFS(to, os.DirFS(from)))
@@ -179,16 +193,7 @@ func TestAReplicaJoinsFromASnapshotAndRestartsFromIt(t *testing.T) {
 	c.holdsAll("c")
 	c.stop("c")
 	c.holdsAll("a", "b")
-	var fillers sync.WaitGroup
-	for range 50 {
-		fillers.Go(func() {
-			for range 50 { // a commit that conflicts is in the log too
-				_, err := c.replicas["a"].Commit(t.Context(), 1, nil)
-				assert.Error(t, err)
-			}
-		})
-	}
-	fillers.Wait()
+	c.compact("a")
 	c.start("c")
 	c.holdsAll("c")
 	c.stop("a", "b", "c")
@@ -247,6 +252,35 @@ func TestAReplicaIsReplacedAtAnotherAddress(t *testing.T) {
 	c.holdsAll("c")
 	c.stop("a")
 	c.holdsAll("b", "c")
+}
+
+func TestAReplicaMovesWhileTheOthersKeepRunning(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "spare")
+	spare := c.urls["spare"]
+	delete(c.urls, "spare")
+	c.start("a", "b", "c")
+	c.holdsAll("a", "b", "c")
+	c.stop("c")
+	c.holdsAll("a", "b")
+	c.compact("a")
+	require.NoError(t, os.RemoveAll(c.disk("c")))
+	before := c.urls
+	c.urls = maps.Clone(before)
+	c.urls["c"] = spare
+	c.start("c")
+	c.holdsAll("c")
+
+	_, err := c.replicas["a"].replace(t.Context(), address{"c", before["c"]})
+	require.ErrorContains(t, err, "c is running at "+spare, "the old machine is back")
+
+	// The others restart, and have not been told of the move.
+	c.urls = before
+	for _, id := range []string{"a", "b"} {
+		c.stop(id)
+		c.holdsAll("c")
+		c.start(id)
+		c.holdsAll(id)
+	}
 }
 
 func TestEmptyReplicasWaitForTheOneWithADisk(t *testing.T) {

@@ -68,8 +68,9 @@ func (c *Change) RemoveAgent(id string, late map[string]bool) error {
 	}
 	for _, name := range names {
 		m := *c.members[name]
-		m.Budget = removed
+		m.Budget, m.Removed = removed, true
 		c.putMember(name, &m)
+		c.touchSourcesOf(name)
 	}
 	return nil
 }

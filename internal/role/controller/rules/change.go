@@ -54,7 +54,7 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 		assign(draft.Catalog.Shards, draft.Catalog.Nodes)
 	}
 	if decided(&before.Catalog, &draft.Catalog) {
-		draft.Staged = c.position
+		draft.Staged, draft.Catalog.Decided = c.position, c.position
 	}
 	if !reflect.DeepEqual(before.Catalog, draft.Catalog) {
 		// Following the clock keeps a restored catalog from reusing a revision that some node holds.
@@ -143,6 +143,11 @@ func (c *Change) RegisterReplica(id, url string, labels plan.SourceLabels, life 
 		c.Upgrade(life)
 	}
 	c.head.Replicas[id] = url
+}
+
+// ForgetReplicas drops some replicas' addresses. One that runs again registers again.
+func (c *Change) ForgetReplicas(ids []string) {
+	maps.DeleteFunc(c.head.Replicas, func(id, _ string) bool { return slices.Contains(ids, id) })
 }
 
 // Upgraded reports whether fields that are new in format 2 may be written. Until then a replica of an earlier

@@ -105,10 +105,8 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 	if old != nil {
 		m = *old
 	}
-	if old != nil && old.URL != r.URL {
-		for s := range c.sourcesOfMember[name] {
-			c.touch(c.sources[s].Shard)
-		}
+	if old != nil && (old.URL != r.URL || old.Removed) {
+		c.touchSourcesOf(name)
 	}
 	if old == nil || old.Region != r.Region {
 		if old != nil {
@@ -122,6 +120,13 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 	m.Heard, m.Checked, m.Lapsed = c.head.Age, c.head.Age, 0
 	c.putMember(name, &m)
 	return name
+}
+
+// touchSourcesOf records a change of each roster that lists a member.
+func (c *Change) touchSourcesOf(name string) {
+	for s := range c.sourcesOfMember[name] {
+		c.touch(c.sources[s].Shard)
+	}
 }
 
 // homeIn picks the emptiest shard of a region, or makes one.

@@ -60,6 +60,8 @@ type head struct {
 	Former []string `cbor:",omitempty"`
 	// Binding is what only the controller needs to know of the raw store.
 	Binding Binding
+	// OldestStamp is the oldest that the store of Binding was last seen to have.
+	OldestStamp plan.Position `cbor:",omitempty"`
 	// Rings is what was last seen of each ring of the raw store.
 	Rings map[int]Ring `cbor:",omitempty"`
 	// Expired is the part of Catalog.Forgotten that is for good, and Fence the part that is lifted again.

@@ -1,6 +1,10 @@
 package rules
 
-import "time"
+import (
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
 
 // formerRetention is the default of both shipped stores before the catalog recorded a retention.
 const formerRetention = int64(15 * 24 * time.Hour / time.Millisecond)
@@ -12,6 +16,8 @@ type Binding struct {
 	// Address is a digest of where the store was when it was stamped, and Since is the cluster's age then.
 	Address string
 	Since   Age
+	// Unstamped is the catalog's position when it was first bound, if it had been used by then, as one from before stamps has.
+	Unstamped plan.Position `cbor:",omitempty"`
 }
 
 // Binding returns the catalog's binding to its raw store.
@@ -22,6 +28,11 @@ func (s *State) Binding() Binding { return s.head.Binding }
 func (c *Change) Bind(from Binding, id, address string, former ...string) {
 	if c.head.Binding == from {
 		c.head.Binding = Binding{ID: id, Address: address, Since: c.head.Age}
+		if from.ID == "" && c.head.Catalog.Position != 0 {
+			c.head.Binding.Unstamped = c.head.Catalog.Position
+			c.Advance() // no marker up to there is written again
+		}
+		c.head.OldestStamp = 0
 		c.succeed(append(former, from.ID))
 	}
 }
@@ -44,6 +55,29 @@ func (c *Change) Retain(retention int64) {
 	if c.horizon()-slack > Age(retention) {
 		c.forget((c.now-retention)/int64(hour)*int64(hour) + 2*int64(hour))
 	}
+}
+
+// Deleted records that the raw store may have deleted its samples up to a time, which may be 0.
+func (c *Change) Deleted(through int64) {
+	if through != 0 && c.Upgraded() {
+		c.forget(through)
+	}
+}
+
+// OldestStamp is the position of the oldest stamp that the raw store was last seen to have, or 0.
+func (s *State) OldestStamp() plan.Position { return s.head.OldestStamp }
+
+// SawOldestStamp records that the store has no stamp before a position. If it had one, its retention has deleted all up to there.
+// But one that was so young that the store may not have synced it has gone in a loss of power, which agents mend.
+func (c *Change) SawOldestStamp(oldest plan.Position, synced Age) {
+	first := int64(c.head.OldestStamp)
+	if first == 0 { // the store was first stamped this long ago, or longer
+		first = c.now - int64(c.head.Age-c.head.Binding.Since)
+	}
+	if first < int64(oldest) && Age(c.now-first) > 2*synced {
+		c.forget(int64(oldest))
+	}
+	c.head.OldestStamp = oldest
 }
 
 // forget keeps summaries from serving any pane that reaches back to a time, for good.

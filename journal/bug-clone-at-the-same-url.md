@@ -1,0 +1,15 @@
+# A clone at the same URL passed as its original
+
+**Found by** reading, and reproduced by the independent check of the tiers.
+
+**How it showed.** A copy of an agent's folder ran with the same `--advertise`, as in a second container. It acknowledged a write that summaries lacked after `terrace wait`.
+
+**Cause.** A member is known by its URL and its network cards, and containers have no cards of their own. The aggregator asked the original for both.
+
+**Fix.** An agent calls its own URL before its first write, and then each minute, or each second while that does not reach it. If another process with its id answers, it refuses writes and names the remedy. The controller could not tell: a clone looks like a restart, which must work without it.
+
+**What is left.** Two networks in which one URL leads each copy to itself, while aggregators reach only one. And up to a minute after a URL is moved from a running agent to its copy.
+
+**Test.** `TestACopyOfAnAgentAtTheSameURLTakesNoWrites`. The script's write to the clone now gets that 503, so the script stops there.
+
+**Cost.** One call a minute. An agent whose URL is silent to itself holds its first write for a second.

@@ -1,0 +1,18 @@
+# Summaries counted samples that retention had deleted
+
+**Found by** the independent check of the operator's tools. The case of Cortex was known from reading, and has not been run on a ring that deletes.
+
+**How it showed.** The store was restarted with `--retention 3d` and then with 35d. A query 200 hours back gave 144 from summaries, and nothing from the store.
+
+**Cause.** The controller polled only the present retention, and missed one that lasted for a moment. When it did see a raise, it forgot the past only if the cluster was older than the former retention, and imported history is older than the cluster. For Cortex it believed `--raw-retention`.
+
+**Fix.** The embedded store keeps its last retention and the oldest time that it has ever held, and on a raise records how far it may have deleted. The leader forgets up to there.
+Always forgetting on a raise would have kept a young cluster's long windows off summaries for weeks, though nothing was deleted.
+
+Another store has been stamped every 10 minutes. Each minute the leader looks for the oldest stamp that it knows, and if that has gone, forgets up to the next.
+
+**What is left.** On Cortex, a deletion shows in summaries up to a minute late, and that of history older than the cluster does not show, unless `--raw-retention` is true.
+
+**Tests.** `TestTheStoreRemembersWhatAShorterRetentionDeleted` and `TestTheLossOfTheOldestStampShowsWhatTheStoreHasDeleted`. The script holds in both of its cases.
+
+**Cost.** A new file and route on the store, and one small read of each ring a minute.
