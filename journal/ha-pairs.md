@@ -1,5 +1,7 @@
 # An HA pair is deduplicated series by series, at one agent
 
+The choice for each series was wrong, and [has been replaced](bug-pair-mixes-replicas.md). The lease stands.
+
 **Problem.** Two Prometheus servers that differ in a replica label doubled every sum, and `group_left` joins failed on duplicate
 matches. Removing the label alone is worse: the two runs interleave, and any skew between the servers' clocks reads as a counter reset.
 

@@ -87,6 +87,7 @@ func (a *Agent) newFilter() *replicas.Filter {
 			defer a.mu.Unlock()
 			return time.UnixMilli(int64(a.sequence.published))
 		},
+		Saved: a.savedLeaders(), Save: a.saveLeaders,
 		Clock: a.wall, Dropped: a.metrics.deduplicated, Log: a.opts.Log,
 	})
 }

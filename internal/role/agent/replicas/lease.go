@@ -30,7 +30,7 @@ var errLapsed = errors.New("the agent must renew its lease on replicated senders
 // tenure numbers one unbroken time of holding a group, in which no other agent has written it.
 type tenure uint32
 
-type group struct {
+type holding struct {
 	tenure tenure
 	// used is the last write, and writes counts those under way.
 	used   time.Time
@@ -46,7 +46,7 @@ type lease struct {
 	wanted await.Signal
 
 	mu   sync.Mutex
-	held map[controlapi.Group]*group
+	held map[controlapi.Group]*holding
 	// dropping are the groups that the controller may still list. One may be written again only after it is taken again.
 	dropping map[controlapi.Group]bool
 	// unsure means that the controller may list groups that are in neither.
@@ -64,7 +64,7 @@ type lease struct {
 func newLease(env Env) *lease {
 	return &lease{
 		env: env, calling: await.NewGate(1), wanted: await.NewSignal(),
-		held: map[controlapi.Group]*group{}, dropping: map[controlapi.Group]bool{},
+		held: map[controlapi.Group]*holding{}, dropping: map[controlapi.Group]bool{},
 	}
 }
 
@@ -73,6 +73,23 @@ func (l *lease) resume() {
 	defer l.mu.Unlock()
 	l.unsure = true
 	l.wanted.Send()
+}
+
+// inherit takes a group to be held since an earlier process. The first reply ends that tenure if it is not so.
+func (l *lease) inherit(id controlapi.Group) tenure {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.tenures++
+	l.held[id] = &holding{tenure: l.tenures, used: time.Now()}
+	l.wanted.Send()
+	return l.tenures
+}
+
+// holds reports whether a tenure goes on.
+func (l *lease) holds(id controlapi.Group, t tenure) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.held[id] != nil && l.held[id].tenure == t
 }
 
 func (l *lease) isEmpty() bool {
@@ -136,7 +153,7 @@ func (l *lease) tryEnter(groups []controlapi.Group) (tenures []tenure, leave fun
 	if !l.isValid() || slices.ContainsFunc(groups, func(g controlapi.Group) bool { return l.held[g] == nil }) {
 		return nil, nil
 	}
-	entered, tenures := make([]*group, len(groups)), make([]tenure, len(groups))
+	entered, tenures := make([]*holding, len(groups)), make([]tenure, len(groups))
 	for i, g := range groups {
 		entered[i], tenures[i] = l.held[g], l.held[g].tenure
 		entered[i].writes++
@@ -208,14 +225,14 @@ func (l *lease) call(ctx context.Context, groups []controlapi.Group) error {
 
 	l.mu.Lock()
 	l.serial, l.unsure, l.until, l.untilWall = reply.Serial, false, sent.Add(lasts), sentWall.Add(lasts)
-	maps.DeleteFunc(l.held, func(g controlapi.Group, _ *group) bool { return !contains(reply.Held, g) })
+	maps.DeleteFunc(l.held, func(g controlapi.Group, _ *holding) bool { return !contains(reply.Held, g) })
 	maps.DeleteFunc(l.dropping, func(g controlapi.Group, _ bool) bool {
 		return !contains(reply.Held, g) || reply.Holder == nil && contains(take, g)
 	})
 	for _, g := range reply.Held {
 		if l.held[g] == nil && !l.dropping[g] {
 			l.tenures++
-			l.held[g] = &group{tenure: l.tenures, used: sent}
+			l.held[g] = &holding{tenure: l.tenures, used: sent}
 		}
 	}
 	if h := reply.Holder; h != nil {

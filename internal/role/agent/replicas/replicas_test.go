@@ -46,6 +46,9 @@ type bench struct {
 	write func([]rawclient.Series) error
 	// late is a failed write that reaches the store only once the filter waits for it.
 	late []rawclient.Series
+	// held and saved outlast a restart, as the controller and the disk do.
+	held  []controlapi.Group
+	saved Leaders
 }
 
 func newBench(tb testing.TB) *bench {
@@ -55,7 +58,6 @@ func newBench(tb testing.TB) *bench {
 }
 
 func (b *bench) restart() {
-	var held []controlapi.Group
 	settle := func(ctx context.Context) error {
 		if b.late == nil {
 			return nil
@@ -84,12 +86,16 @@ func (b *bench) restart() {
 		},
 		Settle: settle,
 		Lease: func(_ context.Context, r controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
-			held = slices.DeleteFunc(slices.Sorted(slices.Values(append(held, r.Take...))), func(g controlapi.Group) bool { return slices.Contains(r.Drop, g) })
-			return controlapi.LeaseReply{Held: held}, nil
+			b.held = slices.DeleteFunc(slices.Sorted(slices.Values(append(b.held, r.Take...))), func(g controlapi.Group) bool { return slices.Contains(r.Drop, g) })
+			return controlapi.LeaseReply{Held: b.held}, nil
 		},
+		Saved: b.saved, Save: func(l Leaders) error { b.saved = l; return nil },
 		Marked: time.Now, Clock: time.Now, Dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: "dropped"}), Log: slog.New(slog.DiscardHandler),
 	})
 }
+
+// epoch is the time at which the clock of a synctest bubble starts.
+const epoch = 946_684_800_000
 
 var seriesC = labels.FromStrings("__name__", "c_total", "host", "h")
 
@@ -101,9 +107,9 @@ func from(replica string, run ...rawclient.Sample) rawclient.Series {
 func at(seconds ...int64) (run []rawclient.Sample) {
 	for _, s := range seconds {
 		if s < 0 {
-			run = append(run, rawclient.Sample{T: 1e9 - s*1000, F: stale})
+			run = append(run, rawclient.Sample{T: epoch - s*1000, F: stale})
 		} else {
-			run = append(run, rawclient.Sample{T: 1e9 + s*1000, F: float64(s)})
+			run = append(run, rawclient.Sample{T: epoch + s*1000, F: float64(s)})
 		}
 	}
 	return run
@@ -116,8 +122,15 @@ func (b *bench) send(replica string, seconds ...int64) {
 	assert.Empty(b.tb, refusals)
 }
 
-func (b *bench) stored() (run []rawclient.Sample) {
-	require.NoError(b.tb, rawclient.ReadEach(b.tb.Context(), b.raw, []rawclient.Series{{Labels: seriesC}}, pane.Span{To: rawclient.EndOfTime}, 1,
+// run does the filter's work in the background until the test ends.
+func (b *bench) run() { go b.Run(b.tb.Context()) }
+
+func (b *bench) sleepUntil(second int64) { time.Sleep(time.Until(time.UnixMilli(epoch + second*1000))) }
+
+func (b *bench) stored() []rawclient.Sample { return b.read(seriesC) }
+
+func (b *bench) read(series labels.Labels) (run []rawclient.Sample) {
+	require.NoError(b.tb, rawclient.ReadEach(b.tb.Context(), b.raw, []rawclient.Series{{Labels: series}}, pane.Span{To: rawclient.EndOfTime}, 1,
 		func(_ int, it chunkenc.Iterator) error {
 			for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
 				run = append(run, rawclient.SampleAt(it, kind))
@@ -155,7 +168,7 @@ func TestStories(t *testing.T) {
 		"replicas that scrape at the same moments and see different values": func(t *testing.T, b *bench) {
 			b.send("a", 0)
 			b.restart()
-			refusals, err := b.Write(t.Context(), []rawclient.Series{from("b", rawclient.Sample{T: 1e9, F: 99})})
+			refusals, err := b.Write(t.Context(), []rawclient.Series{from("b", rawclient.Sample{T: epoch, F: 99})})
 			require.NoError(t, err)
 			require.Empty(t, refusals)
 			b.requireStored(0)
@@ -163,9 +176,9 @@ func TestStories(t *testing.T) {
 		"one replica contradicts itself, beside a series that has none": func(t *testing.T, b *bench) {
 			b.send("a", 0)
 			plain := rawclient.Series{Labels: labels.FromStrings("__name__", "plain"), Samples: at(0)}
-			refusals, err := b.Write(t.Context(), []rawclient.Series{plain, from("a", rawclient.Sample{T: 1e9, F: 99})})
+			refusals, err := b.Write(t.Context(), []rawclient.Series{plain, from("a", rawclient.Sample{T: epoch, F: 99})})
 			require.NoError(t, err)
-			require.Equal(t, []rawclient.Refusal{{Series: 1, Times: []int64{1e9}, Cause: rawclient.Conflict}}, refusals)
+			require.Equal(t, []rawclient.Refusal{{Series: 1, Times: []int64{epoch}, Cause: rawclient.Conflict}}, refusals)
 		},
 		"one request has both replicas": func(t *testing.T, b *bench) {
 			_, err := b.Write(t.Context(), []rawclient.Series{from("a", at(0, 15)...), from("b", at(7, 22, 37)...)})
@@ -195,10 +208,102 @@ func TestStories(t *testing.T) {
 			b.requireStored(0, 15, -30, 37, 52)
 		},
 		"the other replica alone loses the target": func(_ *testing.T, b *bench) {
+			b.run()
+			b.sleepUntil(22)
 			b.send("a", 0, 15)
 			b.send("b", 7, -22)
+			b.sleepUntil(30)
 			b.send("a", 30)
+			b.sleepUntil(120)
 			b.requireStored(0, 15, 30)
+		},
+		"the target goes away, and so does the chosen replica before it has seen that": func(_ *testing.T, b *bench) {
+			b.run()
+			b.sleepUntil(22)
+			b.send("a", 0, 15)
+			b.send("b", 7, -22)
+			b.sleepUntil(60)
+			b.requireStored(0, 15, -22)
+		},
+		"a replica that has restarted does not begin a series, since it cannot end the one before": func(_ *testing.T, b *bench) {
+			other := func(replica string, seconds ...int64) {
+				s := from(replica, at(seconds...)...)
+				s.Labels = labels.NewBuilder(s.Labels).Set("__name__", "up").Labels()
+				_, err := b.Write(b.tb.Context(), []rawclient.Series{s})
+				assert.NoError(b.tb, err)
+			}
+			other("a", 0, 15, 30, 45)
+			other("b", 2)
+			var both sync.WaitGroup
+			both.Go(func() { b.send("b", 47) })
+			time.Sleep(17 * time.Second)
+			b.send("a", 60)
+			both.Wait()
+			b.requireStored(60)
+		},
+		"a replica that was held up scrapes at once, and then on time": func(_ *testing.T, b *bench) {
+			b.send("a", 0, 15, 30, 45, 60, 75, 90, 105, 120)
+			b.send("b", 7, 22, 37, 52)
+			b.send("b", 95, 97)
+			b.send("b", 112)
+			b.requireStored(0, 15, 30, 45, 60, 75, 90, 105, 120)
+		},
+		"a lone replica loses nothing to a restart": func(t *testing.T, b *bench) {
+			b.send("a", 0, 15, 30, 45)
+			for i, s := range []rawclient.Sample{{T: epoch + 48_000, F: 48}, {T: epoch + 51_000, F: 1}, {T: epoch + 54_000, F: stale}} {
+				b.restart()
+				_, err := b.Write(t.Context(), []rawclient.Series{from("a", s)})
+				require.NoError(t, err)
+				require.Len(t, b.stored(), 5+i)
+			}
+		},
+		"an exporter stamps its points, which both replicas send": func(_ *testing.T, b *bench) {
+			for _, second := range []int64{0, 60, 120} {
+				b.send("a", second)
+				b.send("b", second)
+			}
+			b.send("b", 150)
+			b.send("b", 210)
+			b.requireStored(0, 60, 120, 150, 210)
+		},
+		"another agent has had the group": func(_ *testing.T, b *bench) {
+			b.send("a", 0, 15, 30)
+			b.held = nil
+			b.restart()
+			b.send("b", 37) // The sample at 30 may be its own by now.
+			b.send("a", 45)
+			b.requireStored(0, 15, 30, 37)
+		},
+		"a term is on disk before its samples are stored": func(t *testing.T, b *bench) {
+			b.send("a", 0, 15)
+			b.env.Save = func(Leaders) error { return errDown }
+			_, err := b.Write(t.Context(), []rawclient.Series{from("b", at(37)...)})
+			require.ErrorIs(t, err, errDown)
+			b.requireStored(0, 15)
+		},
+		"a sender that gives up on each request still takes over": func(t *testing.T, b *bench) {
+			b.send("a", 0, 15)
+			for range patience/time.Second + 1 {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				_, _ = b.Write(ctx, []rawclient.Series{from("b", at(37)...)})
+				cancel()
+			}
+			b.requireStored(0, 15, 37)
+		},
+		"a large sender waits for a dead leader once": func(t *testing.T, b *bench) {
+			b.sleepUntil(37)
+			send := func(replica string, seconds ...int64) {
+				for host := range 100 {
+					s := from(replica, at(seconds...)...)
+					s.Labels = labels.NewBuilder(s.Labels).Set("host", fmt.Sprint(host)).Labels()
+					_, err := b.Write(t.Context(), []rawclient.Series{s})
+					require.NoError(t, err)
+				}
+			}
+			send("a", 0, 15)
+			began := time.Now()
+			send("b", 37)
+			require.Less(t, time.Since(began), patience+time.Second)
 		},
 		"the target goes away": func(_ *testing.T, b *bench) {
 			b.send("a", 0, 15, -30)
@@ -207,7 +312,7 @@ func TestStories(t *testing.T) {
 		},
 		"the first samples would show a reset": func(t *testing.T, b *bench) {
 			b.send("a", 10)
-			_, err := b.Write(t.Context(), []rawclient.Series{from("b", rawclient.Sample{T: 1e9 + 13_000, F: 9})})
+			_, err := b.Write(t.Context(), []rawclient.Series{from("b", rawclient.Sample{T: epoch + 13_000, F: 9})})
 			require.NoError(t, err)
 			b.requireStored(10)
 		},
@@ -243,9 +348,7 @@ func TestStories(t *testing.T) {
 			b.requireStored(0, 15, 37, 52)
 		},
 		"idle series and groups are forgotten": func(t *testing.T, b *bench) {
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			go b.Run(ctx)
+			b.run()
 			b.send("a", 0)
 			require.Equal(t, 1, b.Tracked())
 			time.Sleep(idleAfter + 2*renewEvery)
@@ -265,66 +368,70 @@ func TestRandomPairsKeepThePromises(t *testing.T) {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {
-		rng, b := rand.New(rand.NewPCG(seed, 0)), newBench(t)
-		interval := []int64{1000, 15_000, 60_000}[rng.IntN(3)]
-		queues, sender := make([][]rawclient.Sample, 2+rng.IntN(2)), map[rawclient.Sample]int{}
-		var all []rawclient.Sample
-		for r := range queues {
-			offset, skew, up := rng.Int64N(interval), rng.Int64N(interval/3), true
-			for i := range int64(100) {
-				// A replica's first two scrapes in a row show its interval. Outages are whole, as when a process is down.
-				if i > 3 && rng.IntN(25) == 0 {
-					up = !up
-				}
-				if up {
-					s := rawclient.Sample{T: 1e9 + i*interval + offset + skew, F: float64(i*interval+offset) + float64(r)/10}
-					queues[r], all, sender[s] = append(queues[r], s), append(all, s), r
-				}
-			}
-		}
-		for sent := make([]int, len(queues)); slices.ContainsFunc(queues, func(q []rawclient.Sample) bool { return len(q) > 0 }); {
-			r := rng.IntN(len(queues))
-			n := min(len(queues[r]), max(1+rng.IntN(5), 2-sent[r]))
-			if n == 0 {
-				continue
-			}
-			switch b.write = nil; rng.IntN(20) {
-			case 0:
-				b.restart()
-			case 1:
-				b.write = func([]rawclient.Series) error { return errDown }
-			case 2:
-				b.write = func(series []rawclient.Series) error { b.late = series; return errDown }
-			}
-			refusals, err := b.Write(t.Context(), []rawclient.Series{from(fmt.Sprint(r), queues[r][:n]...)})
-			require.Empty(t, refusals)
-			if err == nil && rng.IntN(10) > 0 { // Otherwise the answer is lost.
-				queues[r], sent[r] = queues[r][n:], sent[r]+n
-			}
-		}
-
-		stored := b.stored()
-		for _, s := range all {
-			require.True(t, slices.ContainsFunc(stored, func(o rawclient.Sample) bool {
-				return o == s || sender[o] != sender[s] && max(o.T-s.T, s.T-o.T) <= interval
-			}), "seed %d: nothing stands for %v", seed, s)
-		}
-		slices.SortFunc(all, func(a, b rawclient.Sample) int { return cmp.Compare(a.T, b.T) })
-		crowded := 0
-		for i := 1; i < len(stored); i++ {
-			before, s := stored[i-1], stored[i]
-			require.False(t, samples.IsStale(s))
-			require.GreaterOrEqual(t, s.F, before.F, "seed %d: a false reset at %v", seed, s)
-			if s.T-before.T < interval*9/10 {
-				crowded++
-			}
-			// A gap of over two intervals is allowed only if no replica scraped in the middle of it.
-			require.False(t, s.T-before.T > 2*interval && slices.ContainsFunc(all, func(o rawclient.Sample) bool {
-				return o.T > before.T+interval && o.T <= before.T+2*interval
-			}), "seed %d: a gap from %v to %v", seed, before, s)
-		}
-		require.LessOrEqual(t, crowded, 5, "seed %d: samples of two replicas lie side by side", seed)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { randomPair(t, seed) }) })
 	}
+}
+
+func randomPair(t *testing.T, seed uint64) {
+	rng, b := rand.New(rand.NewPCG(seed, 0)), newBench(t)
+	interval := []int64{1000, 15_000, 60_000}[rng.IntN(3)]
+	queues, sender := make([][]rawclient.Sample, 2+rng.IntN(2)), map[rawclient.Sample]int{}
+	var all []rawclient.Sample
+	for r := range queues {
+		offset, skew, up := rng.Int64N(interval), rng.Int64N(interval/3), true
+		for i := range int64(100) {
+			// A replica's first two scrapes in a row show its interval. Outages are whole, as when a process is down.
+			if i > 3 && rng.IntN(25) == 0 {
+				up = !up
+			}
+			if up {
+				s := rawclient.Sample{T: epoch + i*interval + offset + skew, F: float64(i*interval+offset) + float64(r)/10}
+				queues[r], all, sender[s] = append(queues[r], s), append(all, s), r
+			}
+		}
+	}
+	for sent := make([]int, len(queues)); slices.ContainsFunc(queues, func(q []rawclient.Sample) bool { return len(q) > 0 }); {
+		r := rng.IntN(len(queues))
+		n := min(len(queues[r]), max(1+rng.IntN(5), 2-sent[r]))
+		if n == 0 {
+			continue
+		}
+		switch b.write = nil; rng.IntN(20) {
+		case 0:
+			b.restart()
+		case 1:
+			b.write = func([]rawclient.Series) error { return errDown }
+		case 2:
+			b.write = func(series []rawclient.Series) error { b.late = series; return errDown }
+		}
+		refusals, err := b.Write(t.Context(), []rawclient.Series{from(fmt.Sprint(r), queues[r][:n]...)})
+		require.Empty(t, refusals)
+		if err == nil && rng.IntN(10) > 0 { // Otherwise the answer is lost.
+			queues[r], sent[r] = queues[r][n:], sent[r]+n
+		}
+	}
+
+	stored := b.stored()
+	for _, s := range all {
+		require.True(t, slices.ContainsFunc(stored, func(o rawclient.Sample) bool {
+			return o == s || sender[o] != sender[s] && max(o.T-s.T, s.T-o.T) <= interval
+		}), "seed %d: nothing stands for %v", seed, s)
+	}
+	slices.SortFunc(all, func(a, b rawclient.Sample) int { return cmp.Compare(a.T, b.T) })
+	crowded := 0
+	for i := 1; i < len(stored); i++ {
+		before, s := stored[i-1], stored[i]
+		require.False(t, samples.IsStale(s))
+		require.GreaterOrEqual(t, s.F, before.F, "seed %d: a false reset at %v", seed, s)
+		if s.T-before.T < interval*9/10 {
+			crowded++
+		}
+		// A gap of over two intervals is allowed only if no replica scraped in the middle of it.
+		require.False(t, s.T-before.T > 2*interval && slices.ContainsFunc(all, func(o rawclient.Sample) bool {
+			return o.T > before.T+interval && o.T <= before.T+2*interval
+		}), "seed %d: a gap from %v to %v", seed, before, s)
+	}
+	require.LessOrEqual(t, crowded, 5, "seed %d: samples of two replicas lie side by side", seed)
 }
 
 // BenchmarkPair sends 2,000 series from each of two replicas to a store that does nothing.
@@ -335,7 +442,7 @@ func BenchmarkPair(b *testing.B) {
 	for r := range requests {
 		for i := range 2000 {
 			ls := labels.FromStrings("__name__", "requests_total", "instance", fmt.Sprint("web-", i/100), "job", "web", "prometheus_replica", fmt.Sprint(r), "route", fmt.Sprint(i%100))
-			requests[r] = append(requests[r], rawclient.Series{Labels: ls, Samples: []rawclient.Sample{{T: 1e9 + int64(r)*7000}}})
+			requests[r] = append(requests[r], rawclient.Series{Labels: ls, Samples: []rawclient.Sample{{T: epoch + int64(r)*7000}}})
 		}
 	}
 	for b.Loop() {

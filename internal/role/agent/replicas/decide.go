@@ -1,0 +1,222 @@
+package replicas
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// readTimeout is within a sender's usual 30 s.
+	readTimeout = 20 * time.Second
+	readsAtOnce = 8
+)
+
+// decide returns what to store now of each entry, and notes it in the tracks. It is the caller's turn at all of them.
+func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]wait) ([]rawclient.Series, error) {
+	near, far := f.prepare(entries)
+	// A write that failed may still be on its way to the store, where the read would miss it.
+	if slices.ContainsFunc(entries, func(e *entry) bool { return e.track.inDoubt }) {
+		if err := f.env.Settle(ctx); err != nil {
+			return nil, err
+		}
+	}
+	found := make([][]rawclient.Sample, len(entries))
+	if err := f.read(ctx, entries, near, math.MinInt64, found); err != nil {
+		return nil, err
+	}
+	if err := f.read(ctx, entries, far, rawclient.EndOfTime, found); err != nil {
+		return nil, err
+	}
+
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	stored := make([][]point, len(entries))
+	for _, i := range slices.Concat(near, far) {
+		e := entries[i]
+		stored[i] = e.track.learn(e.group, e.rest[0].T, found[i])
+	}
+	kept := make([]rawclient.Series, len(entries))
+	for i, e := range entries {
+		e.interval = e.track.interval(e.from, e.group, e.rest)
+		kept[i] = rawclient.Series{Labels: e.labels, Samples: e.sift(stored[i]), Metadata: e.metadata}
+	}
+	now := f.now()
+	for _, e := range entries {
+		if e.waits != store {
+			f.hold(e, now, waits)
+		}
+	}
+	return kept, ctx.Err()
+}
+
+// prepare brings the tracks up to date, and returns the entries that need the stored samples near theirs, or all from theirs on.
+func (f *Filter) prepare(entries []*entry) (near, far []int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i, e := range entries {
+		t, g := e.track, e.group
+		if t.tenure != g.tenure {
+			t.reset(g.tenure)
+		}
+		t.pace(e.from, e.rest)
+		if c := t.cadenceOf(e.from); c.steady() || g.Interval == 0 && c.interval > 0 {
+			if g.Interval == 0 {
+				f.edits++
+			}
+			g.Interval = int64(c.interval)
+		}
+		switch {
+		case !t.known:
+			far = append(far, i)
+		case !t.recalls(e.from, g, e.rest[0].T, t.interval(e.from, g, e.rest)):
+			near = append(near, i)
+		}
+	}
+	return near, far
+}
+
+// read finds the stored samples around those of the chosen entries, and the newest one up to a time.
+func (f *Filter) read(ctx context.Context, entries []*entry, chosen []int, to int64, found [][]rawclient.Sample) error {
+	if len(chosen) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	some := make([]rawclient.Series, len(chosen))
+	for k, i := range chosen {
+		some[k] = rawclient.Series{Labels: entries[i].labels, Samples: entries[i].rest}
+	}
+	hull := rawclient.Hull(some)
+	span := pane.Span{From: hull.From - maxInterval, To: max(hull.To+maxInterval, to)}
+	err := rawclient.ReadEach(ctx, f.env.Raw, some, span, readsAtOnce, func(k int, it chunkenc.Iterator) error {
+		sent, run := some[k].Samples, []rawclient.Sample(nil)
+		end := sent[len(sent)-1].T + maxInterval
+		for kind := it.Seek(sent[0].T - maxInterval); kind != chunkenc.ValNone; kind = it.Next() {
+			if n := len(run); n > 0 && run[n-1].T > end {
+				run = run[:n-1]
+			}
+			run = append(run, rawclient.SampleAt(it, kind))
+		}
+		found[chosen[k]] = run
+		return it.Err()
+	})
+	if err != nil {
+		return fmt.Errorf("cannot read what other replicas have sent; retry: %w", err)
+	}
+	return nil
+}
+
+// sift judges an entry's samples in order, among the stored ones, which are nil if the track recalls enough. It returns
+// those to store, and leaves the others in the entry. It stops at one that must wait.
+func (e *entry) sift(stored []point) (out []rawclient.Sample) {
+	t, g := e.track, e.group
+	recalled := stored == nil
+	if recalled && t.newest.T != never {
+		stored = []point{t.newest}
+	}
+	var rest []rawclient.Sample
+	before, resent := noPoint, false
+	e.markers, e.waits = nil, store
+	for i, s := range e.rest {
+		for ; len(stored) > 0 && stored[0].T < s.T; stored = stored[1:] {
+			before = stored[0]
+		}
+		after := noPoint
+		if len(stored) > 0 {
+			after = stored[0]
+		}
+		if g.last().Leader == e.from {
+			g.advance(s.T)
+			t.unled = s.Stale()
+		}
+		v, cover := store, noPoint
+		switch {
+		case after.T == s.T:
+			if after.by != e.from && after.by != nobody {
+				t.shared = s.T
+			}
+			// Otherwise it is a resend, or a conflict for the writer to refuse.
+			if e.mayBeAnothers(after) && !(after.read && after.Same(s)) {
+				v, cover = drop, after
+			}
+		case recalled && after.T > s.T: // It lies within one replica's unbroken run.
+			if g.Paired && after.by != e.from {
+				v = drop
+			}
+		default:
+			v, cover = e.judge(before, s, after)
+		}
+		if v > postpone {
+			rest, e.waits, e.waitsAt = append(rest, e.rest[i:]...), v, s.T
+			if v >= challenge {
+				g.challenge(s.T)
+			}
+			break
+		}
+		if v == store {
+			if out = append(out, s); after.T != s.T {
+				before = point{Sample: s, by: e.from}
+				t.keep(e.from, s, e.interval)
+			}
+			continue
+		}
+		if rest = append(rest, s); cover.read {
+			out, resent = append(out, cover.Sample), true
+		}
+		if v == postpone {
+			e.markers = append(e.markers, s)
+		}
+	}
+	if e.rest = rest; resent {
+		slices.SortStableFunc(out, func(a, b rawclient.Sample) int { return cmp.Compare(a.T, b.T) })
+		out = slices.CompactFunc(out, func(a, b rawclient.Sample) bool { return a.T == b.T })
+	}
+	return out
+}
+
+// hold makes a request wait for the leader, or acts on the entry's verdict if it has waited long enough.
+// Either way the entry has another round. The caller holds mu.
+func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
+	t, g := e.track, e.group
+	t.waiting = cmp.Or(t.waiting, now)
+	since := t.waiting
+	if gaveUp, ok := f.gaveUp[e.from]; ok && now-gaveUp <= longestHold {
+		// A large sender meets a dead leader in one request after another. The time that a sample spent behind them counts.
+		since = min(since, now-f.env.Clock().Sub(time.UnixMilli(e.waitsAt)))
+	}
+	until := since + patience
+	if g.heard != 0 {
+		until = min(max(since, g.heard)+patience, since+longestHold)
+	}
+	if e.waits == holdLonger {
+		until = since + time.Duration(e.interval)*time.Millisecond + patience
+	}
+	if e.waits == usurp || g.last().Leader == e.from {
+		until = now
+	} else if now >= until {
+		f.gaveUp[e.from] = now
+	}
+	switch {
+	case now < until, g.last().Leader == e.from:
+	case e.waits < challenge:
+		t.unled = true
+	default:
+		g.pass(e.from, e.waitsAt)
+		g.heard = now
+		f.edits++
+		f.restore(g)
+	}
+	if w, ok := waits[g]; ok {
+		until = min(until, w.until)
+	}
+	waits[g] = wait{until: max(until, 1), heard: g.heard}
+}

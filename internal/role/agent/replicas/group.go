@@ -1,0 +1,169 @@
+package replicas
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+)
+
+// keptTerms is how many of a group's terms are remembered. Nobody is known to have sent the samples before them.
+const keptTerms = 8
+
+// replica is the hash of a replica's labels.
+type replica uint32
+
+const nobody replica = 0
+
+// Leaders is all that a filter keeps across a restart.
+type Leaders map[controlapi.Group]Record
+
+// Record says whose samples a group's series have. The raw store does not.
+type Record struct {
+	// Terms are in order of time, and not empty. A copy may share them, so they are replaced and never changed.
+	Terms []Term `cbor:"1,keyasint"`
+	// Paired is set once a second replica has sent the group. Until then nothing that one has sent stands for another sample.
+	Paired bool `cbor:"2,keyasint,omitempty"`
+	// Interval is that of the last series to show a steady one, or else of any, or 0. It serves for those that have shown none.
+	Interval int64 `cbor:"3,keyasint,omitempty"`
+}
+
+// Term says that a replica leads from a sample time until the next term.
+type Term struct {
+	// From is just past all that the leader before had sent. Those samples stay in the store, and must remain known as its own.
+	From   int64   `cbor:"1,keyasint"`
+	Leader replica `cbor:"2,keyasint"`
+	// Whole is the time from which the leader's scrapes are stored whole. The last leader's stand for its earlier ones.
+	Whole int64 `cbor:"3,keyasint,omitempty"`
+}
+
+// group is the state of one group during one tenure. The filter's mutex guards it.
+type group struct {
+	Record
+	tenure tenure
+	// inherited means that the terms account for samples which an earlier process stored.
+	inherited bool
+	// frontier is the time of the last leader's newest sample in any series.
+	frontier int64
+	// challenged is the earliest time past the frontier at which a sample has waited for it. An earlier time means none.
+	challenged int64
+	// spares are other replicas' samples past the frontier that were dropped, in case their scrape comes to begin a term.
+	spares []postponed
+	// heard is when a write of the last leader last began or ended.
+	heard time.Duration
+	// newest has the newest scrape of up to two replicas, and back the last that followed a break in a replica's scrapes.
+	newest [2]scrape
+	back   scrape
+	// succeeded is the last scrape of another replica that the target is known to have answered.
+	succeeded scrape
+}
+
+// scrape names the samples that a replica has of one time.
+type scrape struct {
+	group *group
+	by    replica
+	at    int64
+}
+
+func (g *group) last() Term { return g.Terms[len(g.Terms)-1] }
+
+// termAt returns the term of a sample time. The first also has the times before it.
+func (g *group) termAt(t int64) Term {
+	i := len(g.Terms) - 1
+	for i > 0 && g.Terms[i].From > t {
+		i--
+	}
+	return g.Terms[i]
+}
+
+// leads reports whether a replica's scrape of a time is to be stored whole.
+func (g *group) leads(r replica, t int64) bool {
+	term := g.termAt(t)
+	return term.Leader == r && t >= term.Whole
+}
+
+// advance notes that the last leader has sent a sample.
+func (g *group) advance(t int64) {
+	if t > g.frontier {
+		g.frontier = t
+		if g.spares = slices.DeleteFunc(g.spares, func(p postponed) bool { return p.series.Samples[0].T <= t }); len(g.spares) == 0 {
+			g.spares = nil
+		}
+	}
+}
+
+// note takes in the times of a request of any replica.
+func (g *group) note(r replica, sent pane.Span) {
+	i := slices.IndexFunc(g.newest[:], func(s scrape) bool { return s.by == r })
+	known := i >= 0
+	if !known {
+		if i = 0; g.newest[1].at < g.newest[0].at {
+			i = 1
+		}
+		g.newest[i] = scrape{g, r, 0}
+	}
+	if (known || !g.inherited) && sent.From-g.newest[i].at > g.Interval*3/2 {
+		g.back = scrape{g, r, sent.From}
+	}
+	g.newest[i].at = max(g.newest[i].at, sent.To)
+}
+
+// challenge notes that another replica's sample of a time waits for the leader.
+func (g *group) challenge(t int64) {
+	if t > g.frontier && (g.challenged <= g.frontier || t < g.challenged) {
+		g.challenged = t
+	}
+}
+
+// pass makes a replica the leader, from the first scrape that waits.
+func (g *group) pass(to replica, waiting int64) {
+	from := max(g.frontier, g.last().From) + 1
+	term := Term{From: from, Leader: to, Whole: max(from, min(g.challenged, waiting))}
+	g.Terms, g.challenged = append(slices.Clone(g.Terms[max(0, len(g.Terms)-keptTerms+1):]), term), 0
+}
+
+// join returns the group that a replica is writing. The first to write one leads it. The caller holds mu.
+func (f *Filter) join(id controlapi.Group, t tenure, r replica, first int64) *group {
+	g := f.groups[id]
+	if g == nil || g.tenure != t { // Another agent may have written the group in between.
+		g = &group{Record: Record{Terms: []Term{{From: first, Leader: r}}}, tenure: t}
+		f.groups[id] = g
+		f.edits++
+	}
+	if !g.Paired && g.last().Leader != r {
+		g.Paired = true
+		f.edits++
+	}
+	return g
+}
+
+// save returns once the disk has the groups as they are now. No sample of a term is stored before the term is saved.
+func (f *Filter) save() error {
+	f.mu.Lock()
+	wanted, saved := f.edits, f.saved
+	f.mu.Unlock()
+	if saved >= wanted {
+		return nil
+	}
+	f.saving.Lock()
+	defer f.saving.Unlock()
+	f.mu.Lock()
+	if f.saved >= wanted {
+		f.mu.Unlock()
+		return nil
+	}
+	leaders, edits := make(Leaders, len(f.groups)), f.edits
+	for id, g := range f.groups {
+		leaders[id] = g.Record
+	}
+	f.mu.Unlock()
+	if err := f.env.Save(leaders); err != nil {
+		return fmt.Errorf("the agent cannot record which replica leads; free some space on its disk, and retry: %w", err)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.saved = edits
+	return nil
+}

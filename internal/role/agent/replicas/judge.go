@@ -1,0 +1,187 @@
+package replicas
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// While the interval is unknown, two replicas' clocks are taken to differ by less than these, in milliseconds.
+const assumedSkew, assumedCounterSkew = 1000, 20_000
+
+// verdict is what becomes of a sample.
+type verdict int
+
+const (
+	store verdict = iota
+	// drop acknowledges the sample, since another replica's stands for it.
+	drop
+	// postpone drops a staleness marker for now. It is stored later unless the leader goes on with the series.
+	postpone
+	// hold waits for the leader's sample. If none comes, this one is stored alone.
+	hold
+	// holdLonger is hold, for as long as the leader's next scrape may take.
+	holdLonger
+	// challenge waits too. If none comes, the group passes to the sender.
+	challenge
+	// usurp passes the group to the sender at once.
+	usurp
+)
+
+// hearing is one replica's samples of one series.
+type hearing struct {
+	from   replica
+	group  *group
+	track  *track
+	labels labels.Labels
+	// interval is 0 if it is unknown.
+	interval int64
+	// succeeded has the scrapes of which the request has live samples.
+	succeeded map[scrape]bool
+	// fresh is the time up to which a leader that keeps up has sent its samples.
+	fresh int64
+	// overdue is set for samples that have been postponed already.
+	overdue bool
+}
+
+// judge decides on a sample, given the stored ones just before and after it. With drop or postpone it returns
+// the one that stands for it, which is always within an interval.
+func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict, point) {
+	for _, p := range [...]point{before, after} {
+		if h.showsFalseReset(p, s) {
+			return drop, p
+		}
+	}
+	leads := h.group.leads(h.from, s.T)
+	switch {
+	case h.straddles(before, after) && !(leads && s.Stale()):
+		return drop, before
+	case leads:
+		return store, noPoint
+	}
+	begins := before.Stale() || s.T-before.T > maxInterval
+	// A replica that has restarted cannot end the series that it knew before. So what begins or ends in its first scrape is left to the leader.
+	if h.group.back == (scrape{h.group, h.from, s.T}) && s.Stale() != begins {
+		switch {
+		case h.covers(after, s, before) && after.Stale() == s.Stale():
+			return drop, after
+		case after.T == never && h.interval > 0 && s.T-h.group.frontier < h.interval && h.group.frontier < s.T+h.interval &&
+			!h.track.unled && !h.overdue && h.group.last().Leader != h.from:
+			return holdLonger, noPoint
+		}
+	}
+	if s.Stale() {
+		return h.judgeMarker(before, s, after)
+	}
+	// The replica that first sees a series begin is believed, like the one that first sees it end.
+	// So a label that changes leaves neither two series nor none.
+	switch {
+	case !begins && h.covers(before, s, before):
+		return drop, before
+	case !begins && !after.Stale() && h.covers(after, s, before) && after.T-before.T <= 2*h.interval:
+		return drop, after
+	}
+	return h.uncovered(before, s, after), noPoint
+}
+
+// judgeMarker decides on a staleness marker of a replica that does not lead. The series may have ended,
+// or that replica alone may have lost the target.
+func (h *hearing) judgeMarker(before point, s rawclient.Sample, after point) (verdict, point) {
+	cover := before
+	if !h.covers(before, s, before) {
+		cover = after
+	}
+	goesOn, this := after.T != never && after.T-s.T <= 2*h.interval, scrape{h.group, h.from, s.T}
+	switch {
+	case !h.covers(cover, s, before):
+		return h.uncovered(before, s, after), noPoint
+	case before.Stale(), goesOn && !after.Stale():
+		return drop, cover
+	case before.by == h.from, h.succeeded[this], h.group.succeeded == this: // The target answered, without the series.
+		return store, noPoint
+	case h.overdue, after.T != never, h.track.unled:
+		return store, noPoint
+	case s.T+h.interval >= h.fresh: // The leader's next scrape is not yet due.
+		return postpone, cover
+	}
+	return hold, noPoint
+}
+
+// uncovered decides on a sample of a replica that does not lead, for which no stored one stands.
+func (h *hearing) uncovered(before point, s rawclient.Sample, after point) verdict {
+	g, t := h.group, h.track
+	term := g.last()
+	ours := !before.Stale() && s.T-before.T <= maxInterval
+	led := ours && (before.by == term.Leader || before.by == nobody)
+	switch {
+	case h.overdue, term.Leader == h.from, s.T < term.From, after.T != never && after.T-s.T <= maxInterval:
+		return store // It fills a gap that the leader has left behind.
+	case h.interval == 0 && led:
+		return usurp // Nothing tells how long to wait. A new term keeps this scrape whole, and the next will tell.
+	case h.interval > 0 && s.T-g.frontier >= max(h.interval, g.Interval):
+		return challenge // No part of the leader's scrape has come.
+	case !ours, t.unled:
+		return store // The leader does not have the series.
+	case led && before.T != t.shared && !t.cadenceOf(h.from).uneven && !t.cadenceOf(term.Leader).uneven:
+		return challenge // The leader's scrape has come in part.
+	}
+	return hold
+}
+
+// covers reports whether a stored sample is known to be another replica's, and is near enough to stand for s.
+func (h *hearing) covers(p point, s rawclient.Sample, before point) bool {
+	reach := h.interval
+	switch {
+	case p.by == nobody || p.by == h.from:
+		return false
+	case before.T == h.track.shared:
+		// The exporter stamps its own samples, or a rule made them. The gaps are then no scrape interval, and each time is a point of its own.
+		reach /= 10
+	case p.read:
+		reach -= reach / 10 // It may be this replica's own last one, which filled a gap.
+	}
+	return distance(p, s) < reach
+}
+
+// straddles reports whether two stored samples are too close together for this replica's to belong between them.
+func (h *hearing) straddles(before, after point) bool {
+	return h.mayBeAnothers(before) && h.mayBeAnothers(after) && after.T != never &&
+		!before.Stale() && !after.Stale() && after.T-before.T <= h.interval+h.interval/50
+}
+
+// showsFalseReset reports whether a counter would seem to go back between s and what may be another replica's sample,
+// only because their clocks differ. That would add the counter's whole value to its rate.
+func (h *hearing) showsFalseReset(p point, s rawclient.Sample) bool {
+	if p.T == never || p.T < s.T && !(level(s) < level(p.Sample)) || p.T > s.T && !(level(p.Sample) < level(s)) {
+		return false
+	}
+	counter, skew := isCounter(h.labels, s), h.interval*7/20
+	if skew == 0 {
+		if skew = assumedSkew; counter {
+			skew = assumedCounterSkew
+		}
+	}
+	anothers := h.group.Paired && (p.by != h.from || p.read && counter) || p.by == nobody && counter
+	return anothers && distance(p, s) <= skew
+}
+
+// mayBeAnothers reports whether another replica may have sent a stored sample.
+func (h *hearing) mayBeAnothers(p point) bool { return h.group.Paired && (p.by != h.from || p.read) }
+
+func distance(p point, s rawclient.Sample) int64 { return max(p.T-s.T, s.T-p.T) }
+
+// isCounter goes by the conventions for names, since senders seldom give the type.
+func isCounter(series labels.Labels, s rawclient.Sample) bool {
+	name := series.Get(model.MetricNameLabel)
+	return s.H != nil || slices.Contains([]string{"_total", "_count", "_sum", "_bucket"}, name[max(strings.LastIndexByte(name, '_'), 0):])
+}
+
+// isReport reports whether a scraper writes a series even when the scrape fails.
+func isReport(series labels.Labels) bool {
+	name := series.Get(model.MetricNameLabel)
+	return name == "up" || strings.HasPrefix(name, "scrape_")
+}

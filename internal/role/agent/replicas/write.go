@@ -1,0 +1,196 @@
+package replicas
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// patience is how long a leader may be silent while a sample waits for it: twice the 5 s that Prometheus keeps a batch.
+	patience = 10 * time.Second
+	// longestHold is how long a sample waits for a leader that is sending others. It is within a sender's usual 30 s.
+	longestHold = 2 * patience
+	// holdCheck is how often a request that is held looks for news of its leaders.
+	holdCheck = 50 * time.Millisecond
+)
+
+// entry is one series of a share, until all its samples are stored or dropped.
+type entry struct {
+	hearing
+	// place indexes the share.
+	place    int
+	metadata metadata.Metadata
+	// rest are the samples that are not stored, and markers those of them that are to be postponed.
+	rest, markers []rawclient.Sample
+	// waits is the verdict on the sample at waitsAt, the first that cannot be decided yet. It is store if there is none.
+	waits   verdict
+	waitsAt int64
+}
+
+// wait is what a request waits for in one group.
+type wait struct {
+	until time.Duration
+	// heard is the group's at the time. Nothing can have been decided until that changes.
+	heard time.Duration
+}
+
+// writeShare stores or drops each sample of one replica. It takes rounds, of which each stores all that can be decided.
+// Only between them does it wait, so two replicas that each lead some of the groups do not hold each other up.
+func (f *Filter) writeShare(ctx context.Context, s *share) (refusals []rawclient.Refusal, err error) {
+	ids := make([]controlapi.Group, len(s.series))
+	for i, series := range s.series {
+		ids[i] = f.groupOf(series.Labels)
+	}
+	tenures, leave, err := f.lease.enter(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	all := f.enter(s, ids, tenures)
+	for pending := slices.Clone(all); len(pending) > 0; {
+		waits := map[*group]wait{}
+		refused, err := f.round(ctx, s, pending, waits)
+		if err != nil {
+			return nil, err
+		}
+		refusals = append(refusals, refused...)
+		// What was dropped of a group stays open too, since it is stored after all if its scrape begins a term.
+		pending = slices.DeleteFunc(pending, func(e *entry) bool { return len(e.rest) == 0 || waits[e.group] == wait{} })
+		for len(pending) > 0 && !f.hasNews(waits) {
+			if !await.Sleep(ctx, holdCheck) {
+				return nil, fmt.Errorf("waiting for the leading replica's samples; retry: %w", ctx.Err())
+			}
+		}
+	}
+	f.setAside(all)
+	return refusals, nil
+}
+
+func (f *Filter) hasNews(waits map[*group]wait) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := f.now()
+	for g, w := range waits {
+		if now >= w.until || g.heard != w.heard {
+			return true
+		}
+	}
+	return false
+}
+
+// enter finds the group of each series, and the scrapes that the share shows to have succeeded.
+func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*entry {
+	spans := map[controlapi.Group]pane.Span{}
+	for i := range s.series {
+		span := rawclient.Hull(s.series[i : i+1])
+		if others, ok := spans[ids[i]]; ok {
+			span = pane.Span{From: min(span.From, others.From), To: max(span.To, others.To)}
+		}
+		spans[ids[i]] = span
+	}
+	entries, pointers, succeeded := make([]entry, len(ids)), make([]*entry, len(ids)), map[scrape]bool{}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now, fresh := f.now(), f.env.Clock().Add(-patience).UnixMilli()
+	for i, series := range s.series {
+		g := f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From)
+		g.note(s.replica, spans[ids[i]])
+		if g.last().Leader == s.replica {
+			g.heard = now
+		}
+		if g.Paired && !isReport(series.Labels) {
+			for _, sample := range series.Samples {
+				if this := (scrape{g, s.replica, sample.T}); !sample.Stale() {
+					succeeded[this] = true
+					if g.last().Leader != s.replica {
+						g.succeeded = this
+					}
+				}
+			}
+		}
+		h := hearing{from: s.replica, group: g, labels: series.Labels, succeeded: succeeded, fresh: fresh, overdue: s.overdue}
+		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, rest: series.Samples}
+		pointers[i] = &entries[i]
+	}
+	return pointers
+}
+
+// round stores the samples that need wait no longer, and returns the refusals among them. It adds to waits.
+func (f *Filter) round(ctx context.Context, s *share, entries []*entry, waits map[*group]wait) ([]rawclient.Refusal, error) {
+	done := f.takeTurn(entries)
+	defer done()
+	kept, err := f.decide(ctx, entries, waits)
+	var refusals []rawclient.Refusal
+	if err == nil && slices.ContainsFunc(kept, func(s rawclient.Series) bool { return len(s.Samples) > 0 }) {
+		if err = f.save(); err == nil {
+			err = f.lease.check() // The wait for a turn, and the read, may have outlasted it.
+		}
+		if err == nil {
+			refusals, err = f.env.Write(ctx, kept)
+		}
+	}
+	if err != nil {
+		// The tracks count on samples that may or may not come to be stored.
+		for _, e := range entries {
+			e.track.forget()
+			e.track.inDoubt = true
+		}
+		return nil, err
+	}
+	for i, r := range refusals {
+		e := entries[r.Series]
+		e.track.forget()
+		refusals[i].Series = e.place
+		refusals[i].Times = slices.DeleteFunc(slices.Clone(r.Times), func(t int64) bool {
+			_, sent := rawclient.Find(s.series[e.place].Samples, t)
+			return !sent
+		})
+	}
+	return slices.DeleteFunc(refusals, func(r rawclient.Refusal) bool { return len(r.Times) == 0 }), nil
+}
+
+// takeTurn waits for the earlier writes of any of the series, whose tracks are then the caller's until done.
+// So no sample is dropped for one that is yet to be stored. The queues of one sender share no series, and do not wait.
+func (f *Filter) takeTurn(entries []*entry) (done func()) {
+	mine, earlier := make(chan struct{}), map[chan struct{}]bool{}
+	f.mu.Lock()
+	for _, e := range entries {
+		hash := e.labels.Hash()
+		t := f.tracks[hash]
+		if t == nil {
+			t = new(track)
+			f.tracks[hash] = t
+		}
+		if t.turn != nil && t.turn != mine {
+			earlier[t.turn] = true
+		}
+		e.track, t.turn, t.swept = t, mine, f.sweeps
+	}
+	f.mu.Unlock()
+	for turn := range earlier {
+		<-turn // Later writes wait only for this one, so it cannot leave early. Each earlier one has a deadline.
+	}
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		now := f.now()
+		for _, e := range entries {
+			if e.track.turn == mine {
+				e.track.turn = nil
+			}
+			if e.group.last().Leader == e.from {
+				e.group.heard = now
+			}
+		}
+		close(mine)
+	}
+}
