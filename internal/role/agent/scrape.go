@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
-	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent/scraper"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -34,7 +34,7 @@ func (a *Agent) startScraping(ctx context.Context, group *errgroup.Group, n *nod
 	if cfg.ScrapeConfig != "" {
 		s, err := scraper.New(ctx, scraper.Options{
 			Config: cfg.ScrapeConfig, Dir: filepath.Join(n.Dir, scrapesFolder), BufferBytes: cmp.Or(int64(cfg.ScrapeBuffer), defaultScrapeBuffer),
-			SourceLabel: a.scrapedSourceLabel, Receiver: remotewrite.Handler(a.writeScraped, remotewrite.Limits{}),
+			SourceLabel: a.scrapedSourceLabel, Write: a.writeScraped, Newest: a.newestScraped,
 			Log: n.Log, Metrics: n.Metrics,
 		})
 		if err != nil {
@@ -85,12 +85,36 @@ func (a *Agent) scrapedSourceLabel() string {
 	return plan.DefaultSourceLabels()[0]
 }
 
-// writeScraped is Write for the agent's own scrapes. Every host may have a target called localhost:9100,
-// so only the first source label names another source here. A series without it is the agent's own.
+// writeScraped is Write for the agent's own scrapes.
 func (a *Agent) writeScraped(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
 	if err := a.awaitRecovery(ctx); err != nil {
 		return nil, err
 	}
+	return a.Write(ctx, a.withOwnSource(series))
+}
+
+// newestScraped implements scraper.Options.Newest from the agent's own copy, which recovery brings level with its log.
+func (a *Agent) newestScraped(ctx context.Context, series []rawclient.Series) ([]int64, error) {
+	if err := a.awaitRecovery(ctx); err != nil {
+		return nil, err
+	}
+	newest, span := make([]int64, len(series)), pane.Span{From: rawclient.Hull(series).From, To: rawclient.EndOfTime}
+	err := a.local.use(func(store Samples) error {
+		held, err := rawclient.Compare(ctx, store, a.withOwnSource(series), span, true)
+		for i, h := range held {
+			newest[i] = h.Newest
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the newest samples of scraped series: %w", err)
+	}
+	return newest, nil
+}
+
+// withOwnSource names the source of scraped series. Every host may have a target called localhost:9100,
+// so only the first source label names another source here. A series without it is the agent's own.
+func (a *Agent) withOwnSource(series []rawclient.Series) []rawclient.Series {
 	series = slices.Clone(series)
 	name, builder := a.scrapedSourceLabel(), labels.NewBuilder(labels.EmptyLabels())
 	for i, s := range series {
@@ -99,10 +123,5 @@ func (a *Agent) writeScraped(ctx context.Context, series []rawclient.Series) ([]
 			series[i].Labels = builder.Set(name, a.ownSource()).Labels()
 		}
 	}
-	refusals, err := a.Write(ctx, series)
-	// Scrapes wait in one queue, so waiting for the store to take one series would cost all the others.
-	for i := range refusals {
-		refusals[i].ForNow = false
-	}
-	return refusals, err
+	return series
 }

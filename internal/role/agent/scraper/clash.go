@@ -35,9 +35,14 @@ func noteChosenLabels(job *config.ScrapeConfig) {
 	if job.HonorLabels {
 		names = []string{allChosen}
 	}
+	giveTargets(job, chosenLabel, strings.Join(names, separator))
+}
+
+// giveTargets has a job give each of its targets a label.
+func giveTargets(job *config.ScrapeConfig, name, value string) {
 	rule := relabel.DefaultRelabelConfig
 	rule.NameValidationScheme = model.UTF8Validation
-	rule.TargetLabel, rule.Replacement = chosenLabel, strings.ReplaceAll(strings.Join(names, separator), "$", "$$")
+	rule.TargetLabel, rule.Replacement = name, strings.ReplaceAll(value, "$", "$$")
 	job.RelabelConfigs = append(job.RelabelConfigs, &rule)
 }
 
@@ -48,8 +53,13 @@ func isChosen(ctx context.Context, name string) bool {
 	if !ok {
 		return false
 	}
+	return target.GetValue(name) != "" || !isOwnLabel(target, name)
+}
+
+// isOwnLabel reports whether a target's job leaves no way for the exporter to decide a label.
+func isOwnLabel(target *scrape.Target, name string) bool {
 	chosen := target.GetValue(chosenLabel)
-	return target.GetValue(name) != "" || chosen == allChosen || slices.Contains(strings.Split(chosen, separator), name)
+	return chosen != allChosen && !slices.Contains(strings.Split(chosen, separator), name)
 }
 
 // moveAside renames a label, with as many prefixes as it takes to find a free name.

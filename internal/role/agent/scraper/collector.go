@@ -3,30 +3,42 @@ package scraper
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
+	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// reportRoom is what a write keeps free for the series that report on a scrape, such as up.
+	reportRoom = 16
+	// sampleBytes is about what a float sample adds to a write besides its labels.
+	sampleBytes = 32
 )
 
 // collector is the storage that scrape loops append to. It makes each scrape one write.
 type collector struct {
 	order       *order
 	sourceLabel func() string
-	put         func([]rawclient.Series)
-	external    atomic.Pointer[labels.Labels]
+	put         func(lane, []rawclient.Series)
+	// limits has the size of the largest write.
+	limits remotewrite.Limits
 }
 
 // AppenderV2 implements storage.AppendableV2.
 func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
-	a := &appender{collector: c, began: time.Now()}
-	if name := c.sourceLabel(); !isChosen(ctx, name) {
+	a := &appender{collector: c, began: time.Now(), external: externalLabels(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
+	name := c.sourceLabel()
+	if a.lane = laneOf(ctx, name); !isChosen(ctx, name) {
 		a.reserved = name
 	}
 	return a
@@ -35,21 +47,32 @@ func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 type appender struct {
 	*collector
 	began time.Time
+	lane  lane
 	// reserved is the label that the exporter may not set, if any.
 	reserved string
-	scraped  []scraped
+	external labels.Labels
+	builder  *labels.Builder
+
+	scraped []scraped
+	bytes   int
 }
 
 type scraped struct {
 	rawclient.Series
-	ref storage.SeriesRef
+	key uint64
 }
 
 func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
-	// A loop tracks staleness by reference, and only for one that is not zero.
-	ref := storage.SeriesRef(series.Hash() | 1)
-	if a.order.goesBack(ref, t, a.began) {
+	// Two loops may give one exported series different labels, as across a reload. Those are two series, each with its own order.
+	series = a.label(series)
+	key := series.Hash()
+	ref := storage.SeriesRef(key | 1) // A loop tracks staleness by reference, and only for one that is not zero.
+	back, known := a.order.goesBack(key, t, a.began)
+	if back {
 		return 0, storage.ErrOutOfOrderSample // The loop counts it, logs it and goes on.
+	}
+	if !known && value.IsStaleNaN(v) {
+		return ref, nil // It ends a series of a scrape that failed, of which nothing was stored.
 	}
 	sample := rawclient.Sample{T: t, F: v}
 	if h != nil {
@@ -65,13 +88,19 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 		if err != nil {
 			return 0, fmt.Errorf("invalid native histogram %s: %w", series, err)
 		}
+		a.bytes += sample.H.Size()
 	}
-	a.scraped = append(a.scraped, scraped{rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}, Metadata: opts.Metadata}, ref})
+	// The loop then fails the scrape, as it does at a sample_limit: it ends the target's series, and sets up to 0.
+	a.bytes += int(series.ByteSize()) + 4*series.Len() + sampleBytes
+	if full := len(a.scraped) >= a.limits.Series-reportRoom || a.bytes > a.limits.DecodedBytes; full && !isReport(series) {
+		return 0, fmt.Errorf("a scrape may have about %d series and %d MiB; drop some with metric_relabel_configs", a.limits.Series, a.limits.DecodedBytes>>20)
+	}
+	a.scraped = append(a.scraped, scraped{rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}, Metadata: opts.Metadata}, key})
 	return ref, nil
 }
 
 func (a *appender) Rollback() error {
-	a.scraped = nil
+	a.scraped, a.bytes = nil, 0
 	return nil
 }
 
@@ -81,32 +110,31 @@ func (a *appender) Commit() error {
 	a.order.mu.Lock()
 	defer a.order.mu.Unlock()
 	batch := make([]rawclient.Series, 0, len(a.scraped))
-	builder, ownTimes := labels.NewBuilder(labels.EmptyLabels()), false
 	for _, s := range a.scraped {
-		taken, describe := a.order.advance(s.ref, s.Samples[0].T, a.began)
+		taken, describe := a.order.advance(s.key, s.Samples[0].T, a.began)
 		if !taken {
 			continue
 		}
 		if !describe {
 			s.Metadata = metadata.Metadata{}
 		}
-		// The loop's own series come last, at the time of the scrape.
-		ownTimes = ownTimes || s.Samples[0].T != a.scraped[len(a.scraped)-1].Samples[0].T
-		s.Labels = a.label(s.Labels, builder)
 		batch = append(batch, s.Series)
 	}
 	if a.scraped = nil; len(batch) > 0 {
-		a.put(batch)
-	}
-	if ownTimes {
-		a.order.unsaved.Send()
+		a.put(a.lane, batch)
 	}
 	return nil
 }
 
+// isReport reports whether a loop writes a series even when the scrape fails.
+func isReport(series labels.Labels) bool {
+	name := series.Get(model.MetricNameLabel)
+	return name == "up" || strings.HasPrefix(name, "scrape_")
+}
+
 // label frees the reserved label, and adds the external ones.
-func (a *appender) label(series labels.Labels, builder *labels.Builder) labels.Labels {
-	external, clashes := *a.external.Load(), series.Has(a.reserved)
+func (a *appender) label(series labels.Labels) labels.Labels {
+	external, builder, clashes := a.external, a.builder, series.Has(a.reserved)
 	if external.IsEmpty() && !clashes {
 		return series
 	}

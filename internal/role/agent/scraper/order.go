@@ -2,18 +2,13 @@ package scraper
 
 import (
 	"context"
-	"errors"
-	"io/fs"
-	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/storage"
-
-	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
-	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -21,47 +16,36 @@ const (
 	describeEvery = 10 * time.Minute
 	// forgetAfter frees the series that are no longer scraped.
 	forgetAfter = time.Hour
-	// saveEvery is the shortest time between two saves.
-	saveEvery = 5 * time.Second
 )
 
 // order has the newest time of each scraped series. The raw store takes samples in any order, so after a clock is set back,
 // a counter's new values would land between its old ones and read as resets. Like Prometheus, the agent drops them.
 //
+// It checks twice. A scrape is checked against the earlier ones of this process, so that its loop learns what is dropped.
+// A write is checked against what is stored, which by then includes all that earlier processes scraped, however they ended.
+//
 // It is shared by all loops, because a series can move from one to another.
 type order struct {
-	file statefile.File[map[storage.SeriesRef]int64]
-	log  *slog.Logger
-	// unsaved is sent after a scrape that had an exporter's own timestamps. The agent's clock seldom goes back
-	// while it is down, so for other scrapes it is enough to save at the end.
-	unsaved await.Signal
-
-	mu     sync.Mutex
-	series map[storage.SeriesRef]seen
+	mu sync.Mutex
+	// series is keyed by the hash of the labels that are sent.
+	series map[uint64]seen
 	swept  time.Time
 }
 
-// seen has the time of a series' newest sample, and when it was last described and last scraped, in Unix milliseconds.
-type seen struct{ newest, described, scraped int64 }
-
-func openOrder(path string, log *slog.Logger) *order {
-	o := &order{
-		file: statefile.File[map[storage.SeriesRef]int64](path), log: log, unsaved: await.NewSignal(),
-		series: map[storage.SeriesRef]seen{}, swept: time.Now(),
-	}
-	saved, err := o.file.Load()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		log.Warn("starting without the newest times of scraped series", "err", err)
-	}
-	for ref, newest := range saved {
-		o.series[ref] = seen{newest: newest, scraped: o.swept.UnixMilli()}
-	}
-	return o
+// seen is what is known of a series. Times are in Unix milliseconds.
+type seen struct {
+	// newest is the time of its newest scraped sample, or -1. It was last described and last scraped at the other two.
+	newest, described, scraped int64
+	// stored is the time of its newest sample, or 0, before the first scrape of a process was sent. No process is 0.
+	stored  int64
+	process int
 }
 
+func newOrder() *order { return &order{series: map[uint64]seen{}, swept: time.Now()} }
+
 // visit returns what is known of a series that is being scraped. The caller holds mu.
-func (o *order) visit(ref storage.SeriesRef, now time.Time) seen {
-	s, known := o.series[ref]
+func (o *order) visit(key uint64, now time.Time) seen {
+	s, known := o.series[key]
 	// A time so far ahead came from a clock that has since been set right, and the raw store refused its sample.
 	if !known || s.newest > now.Add(remotewrite.DefaultFuture).UnixMilli() {
 		s.newest = -1
@@ -70,55 +54,72 @@ func (o *order) visit(ref storage.SeriesRef, now time.Time) seen {
 	return s
 }
 
-// goesBack reports whether a sample is older than its series' newest.
-func (o *order) goesBack(ref storage.SeriesRef, t int64, now time.Time) bool {
+// goesBack reports whether a sample is older than its series' newest, and whether the series has one.
+func (o *order) goesBack(key uint64, t int64, now time.Time) (back, known bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	s := o.visit(ref, now)
+	s := o.visit(key, now)
 	if t < s.newest {
-		o.series[ref] = s
+		o.series[key] = s
 	}
-	return t < s.newest
+	return t < s.newest, s.newest >= 0
 }
 
 // advance takes a sample if it is its series' newest, and says whether it should carry metadata. The caller holds mu.
-func (o *order) advance(ref storage.SeriesRef, t int64, now time.Time) (taken, describe bool) {
-	s := o.visit(ref, now)
+func (o *order) advance(key uint64, t int64, now time.Time) (taken, describe bool) {
+	s := o.visit(key, now)
 	if taken = t > s.newest; taken {
 		s.newest = t
 		if describe = now.UnixMilli()-s.described >= describeEvery.Milliseconds(); describe {
 			s.described = now.UnixMilli()
 		}
 	}
-	o.series[ref] = s
+	o.series[key] = s
 	if now.Sub(o.swept) > forgetAfter/4 {
 		o.swept = now
-		maps.DeleteFunc(o.series, func(_ storage.SeriesRef, s seen) bool { return s.scraped < now.Add(-forgetAfter).UnixMilli() })
+		maps.DeleteFunc(o.series, func(_ uint64, s seen) bool { return s.scraped < now.Add(-forgetAfter).UnixMilli() })
 	}
 	return taken, describe
 }
 
-// keepSaved returns when ctx ends.
-func (o *order) keepSaved(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-o.unsaved:
-			o.save()
-			await.Sleep(ctx, saveEvery)
+// ahead returns the series of one process's scrapes without the samples that are no newer than what was stored before
+// that process's first, and how many those were. lookUp is Options.Newest.
+func (o *order) ahead(ctx context.Context, process int, series []rawclient.Series, lookUp newestFunc) (_ []rawclient.Series, behind int, _ error) {
+	stored := make([]int64, len(series))
+	var unknown []rawclient.Series
+	var places []int
+	o.mu.Lock()
+	for i, s := range series {
+		if known := o.series[s.Labels.Hash()]; known.process == process {
+			stored[i] = known.stored
+		} else if len(s.Samples) > 0 {
+			unknown, places = append(unknown, s), append(places, i)
 		}
 	}
-}
-
-func (o *order) save() {
-	o.mu.Lock()
-	newest := make(map[storage.SeriesRef]int64, len(o.series))
-	for ref, s := range o.series {
-		newest[ref] = s.newest
-	}
 	o.mu.Unlock()
-	if err := o.file.Save(newest); err != nil {
-		o.log.Warn("cannot save the newest times of scraped series", "err", err)
+	if len(unknown) > 0 {
+		found, err := lookUp(ctx, unknown)
+		if err != nil {
+			return nil, 0, err
+		}
+		now := time.Now()
+		o.mu.Lock()
+		for k, i := range places {
+			// A time before the samples says that none is stored among them, and nothing about earlier ones.
+			if found[k] >= series[i].Samples[0].T {
+				stored[i] = found[k]
+			}
+			key := series[i].Labels.Hash()
+			s := o.visit(key, now)
+			s.stored, s.process = stored[i], process
+			o.series[key] = s
+		}
+		o.mu.Unlock()
 	}
+	series = slices.Clone(series)
+	for i, s := range series {
+		n, _ := rawclient.Find(s.Samples, stored[i]+1)
+		series[i].Samples, behind = s.Samples[n:], behind+n
+	}
+	return series, behind, nil
 }

@@ -5,14 +5,17 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/common/model"
 	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -21,19 +24,33 @@ const (
 	// maxJoined bounds a write of several scrapes, uncompressed. A backlog sent one scrape at a time would cost
 	// the raw store a marker and a sync for each, just as the whole fleet returns.
 	maxJoined = 2 << 20
+	// roomWait is how long all scrapes wait for room for some series, and roomRest how long after that they do not.
+	// Most wait in one lane, so waiting without end for one series would cost all the others.
+	roomWait, roomRest = time.Minute, 10 * time.Minute
 )
 
 // outbox does for scrapes what a sender does for its samples: it keeps them until they are acknowledged.
 // A scrape loop never waits for a write.
 type outbox struct {
-	spool    *spool
-	receiver http.Handler
-	log      *slog.Logger
-	rejected prometheus.Counter
-	arrived  await.Signal
+	spool     *spool
+	order     *order
+	describer *describer
+	opts      Options
+	receiver  http.Handler
+	log       *slog.Logger
+	// rejected counts writes, and behind samples.
+	rejected, behind prometheus.Counter
+	arrived          await.Signal
+
+	// The rest belongs to run. shortSince and shortUntil are the first and last of a run of writes with series that found no room.
+	shortSince, shortUntil time.Time
+	// alone is the place before which scrapes are sent one at a time.
+	alone uint64
+	// process made the scrapes that are being sent.
+	process int
 }
 
-func newOutbox(opts Options) (*outbox, error) {
+func newOutbox(opts Options, order *order) (*outbox, error) {
 	with := promauto.With(opts.Metrics)
 	dropped := with.NewCounter(prometheus.CounterOpts{
 		Name: "terrace_agent_scrapes_dropped_total", Help: "Scrapes lost because writes failed for longer than they could wait.",
@@ -47,54 +64,139 @@ func newOutbox(opts Options) (*outbox, error) {
 		return nil, err
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "terrace_agent_scrapes_waiting_bytes", Help: "The size of the scrapes that are not stored yet."}, spool.bytes)
-	return &outbox{
-		spool: spool, receiver: opts.Receiver, log: opts.Log, arrived: await.NewSignal(),
+	o := &outbox{
+		behind: with.NewCounter(prometheus.CounterOpts{
+			Name: "terrace_agent_scraped_samples_behind_total", Help: "Scraped samples that were dropped because their series had a stored one as new.",
+		}),
+		spool: spool, order: order, describer: newDescriber(opts), opts: opts, log: opts.Log, arrived: await.NewSignal(),
 		rejected: with.NewCounter(prometheus.CounterOpts{
 			Name: "terrace_agent_scrapes_rejected_total", Help: "Writes of scrapes of which some samples were refused for good.",
 		}),
-	}, nil
+	}
+	o.receiver = remotewrite.Handler(o.write, opts.Limits)
+	return o, nil
 }
 
-func (o *outbox) put(series []rawclient.Series) {
-	o.spool.put(rawclient.Encode(series))
+// write stores the samples that are in order.
+func (o *outbox) write(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
+	o.describer.add(series)
+	series, behind, err := o.order.ahead(ctx, o.process, series, o.opts.Newest)
+	if err != nil {
+		return nil, err
+	}
+	var sampled []rawclient.Series
+	var places []int
+	for i, s := range series {
+		if len(s.Samples) > 0 {
+			sampled, places = append(sampled, s), append(places, i)
+		}
+	}
+	refusals, err := o.opts.Write(ctx, sampled)
+	if err != nil {
+		return nil, err
+	}
+	for i := range refusals {
+		refusals[i].Series = places[refusals[i].Series]
+	}
+	if slices.ContainsFunc(refusals, func(r rawclient.Refusal) bool { return r.ForNow && !r.AtSeriesLimit() }) {
+		now := time.Now()
+		if now.Sub(o.shortUntil) > roomRest {
+			o.shortSince = now
+		}
+		if o.shortUntil = now; now.Sub(o.shortSince) < roomWait {
+			return refusals, nil
+		}
+		for i := range refusals {
+			refusals[i].ForNow = false
+		}
+	}
+	o.behind.Add(float64(behind))
+	return refusals, nil
+}
+
+func (o *outbox) put(in lane, series []rawclient.Series) {
+	o.spool.put(in, rawclient.Encode(series))
 	o.arrived.Send()
 }
 
 func (o *outbox) run(ctx context.Context) {
 	refusals, failures := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
+	var lanes lanes
 	for ctx.Err() == nil {
-		body, before := o.oldest()
-		if body == nil {
-			select {
-			case <-o.arrived:
-			case <-ctx.Done():
-			}
+		wanted, trial := lanes.next()
+		body, sent := o.oldest(wanted)
+		switch {
+		case body == nil && trial:
+			lanes.succeeded(nil, trial)
+			continue
+		case body == nil:
+			o.idle(ctx, &lanes)
 			continue
 		}
+		o.process = sent[0].process
 		answer := o.send(ctx, body)
 		if answer.status >= http.StatusBadRequest && ctx.Err() == nil {
 			refusals.Do(func() { o.log.Warn("a scrape was not stored whole", "status", answer.status, "err", answer.String()) })
 		}
+		tooLarge := answer.status == http.StatusRequestEntityTooLarge
+		if tooLarge && len(sent) > 1 {
+			o.alone = sent[len(sent)-1].number + 1
+			continue
+		}
+		if tooLarge {
+			answer = o.send(ctx, asFailed(body))
+		}
 		if answer.status >= http.StatusInternalServerError {
+			lanes.failed(sent, trial)
+		} else {
+			lanes.succeeded(sent, trial)
+			if o.spool.done(sent); tooLarge || answer.status >= http.StatusBadRequest {
+				o.rejected.Inc()
+			}
+		}
+		if len(lanes.aside) > 0 {
 			if err := o.spool.sync(); err != nil {
 				failures.Do(func() { o.log.Warn("some scrapes wait only in memory", "err", err) })
 			}
-			await.Sleep(ctx, retryPause)
-			continue
-		}
-		if o.spool.done(before); answer.status >= http.StatusBadRequest {
-			o.rejected.Inc()
 		}
 	}
 }
 
-// oldest returns the body of the next write, which is nil if no scrape waits.
-func (o *outbox) oldest() (body []byte, before uint64) {
+// idle waits for a scrape, or for the next trial of a lane.
+func (o *outbox) idle(ctx context.Context, l *lanes) {
+	if len(l.aside) > 0 {
+		await.SleepUnless(ctx, time.Until(l.tryAt), o.arrived)
+		return
+	}
+	select {
+	case <-o.arrived:
+	case <-ctx.Done():
+	}
+}
+
+// asFailed returns what is left of a scrape that is too large to store: the series that report on it, with up at 0.
+func asFailed(body []byte) []byte {
+	series, _ := remotewrite.Decode(body) // Encode made it.
+	series = slices.DeleteFunc(series, func(s rawclient.Series) bool { return !isReport(s.Labels) || len(s.Samples) == 0 })
+	for _, s := range series {
+		if s.Labels.Get(model.MetricNameLabel) == "up" && !s.Samples[0].Stale() {
+			s.Samples[0].F = 0
+		}
+	}
+	return rawclient.Encode(series)
+}
+
+// oldest returns the body of the next write of some lanes, which is nil if no scrape waits, and its scrapes.
+func (o *outbox) oldest(wanted func(lane) bool) (body []byte, scrapes []spooled) {
 	var bodies [][]byte
+	var first spooled
 	size := 0
-	before = o.spool.peek(func(body []byte) bool {
+	scrapes = o.spool.peek(wanted, func(scrape spooled, body []byte) bool {
 		more, _ := snappy.DecodedLen(body) // Encode made it.
-		if size += more; len(bodies) > 0 && size > maxJoined {
+		// A write sorts its samples by time. That would hide a clock that went back between two processes' scrapes.
+		if size += more; len(bodies) == 0 {
+			first = scrape
+		} else if size > maxJoined || scrape.process != first.process || first.number < o.alone {
 			return false
 		}
 		bodies = append(bodies, body)
@@ -102,9 +204,9 @@ func (o *outbox) oldest() (body []byte, before uint64) {
 	})
 	switch len(bodies) {
 	case 0:
-		return nil, 0
+		return nil, nil
 	case 1:
-		return bodies[0], before
+		return bodies[0], scrapes
 	}
 	// Remote Write 1.0 messages in a row are one message with all their series.
 	var joined []byte
@@ -112,7 +214,7 @@ func (o *outbox) oldest() (body []byte, before uint64) {
 		message, _ := snappy.Decode(nil, body)
 		joined = append(joined, message...)
 	}
-	return snappy.Encode(nil, joined), before
+	return snappy.Encode(nil, joined), scrapes
 }
 
 func (o *outbox) send(ctx context.Context, body []byte) *response {

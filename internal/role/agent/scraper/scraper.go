@@ -3,29 +3,37 @@
 package scraper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"net/http"
+	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	commonconfig "github.com/prometheus/common/config"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
 	_ "github.com/prometheus/prometheus/discovery/file" // registers file_sd_configs
-	_ "github.com/prometheus/prometheus/discovery/http" // registers http_sd_configs
+	httpsd "github.com/prometheus/prometheus/discovery/http"
 	"github.com/prometheus/prometheus/scrape"
 	"github.com/prometheus/prometheus/util/logging"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // targetDelay is the longest that a change of targets takes to be acted on, at each of two steps.
 const targetDelay = time.Second
+
+// maxSeries and maxBytes bound a scrape. They are the limits on any write.
+const maxSeries, maxBytes = 500_000, 128 << 20
 
 // Options are a scraper's settings, and what it needs of its agent.
 type Options struct {
@@ -34,12 +42,20 @@ type Options struct {
 	// Dir is the scraper's own folder, where up to BufferBytes of scrapes wait until they are stored.
 	Dir         string
 	BufferBytes int64
-	// SourceLabel returns the label that Receiver sets to the agent's id on each series that lacks it.
+	// SourceLabel returns the label that Write sets to the agent's id on each series that lacks it.
 	SourceLabel func() string
-	Receiver    http.Handler
-	Log         *slog.Logger
-	Metrics     prometheus.Registerer
+	// Write is given what remotewrite.Handler has checked.
+	Write func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
+	// Newest returns the time of the newest sample that Write has stored of each series, in this process or an earlier one.
+	// Any earlier time than the series' first sample may stand for one that is earlier than that.
+	Newest newestFunc
+	// Limits has the size of the largest write. It is for tests.
+	Limits  remotewrite.Limits
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
 }
+
+type newestFunc = func(context.Context, []rawclient.Series) ([]int64, error)
 
 // Scraper scrapes once it runs.
 type Scraper struct {
@@ -50,8 +66,9 @@ type Scraper struct {
 	scrapes   *scrape.Manager
 	reloaded  prometheus.Gauge
 
-	// mu is held for a reload, and guards stopped.
+	// mu is held for a reload, and guards the fields below.
 	mu      sync.Mutex
+	inForce *config.Config
 	stopped bool
 }
 
@@ -64,10 +81,14 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	s := &Scraper{opts: opts, reloaded: promauto.With(opts.Metrics).NewGauge(prometheus.GaugeOpts{
 		Name: "terrace_agent_scrape_config_last_reload_successful", Help: "Whether the scrape configuration was taken up when it was last read.",
 	})}
-	if s.outbox, err = newOutbox(opts); err != nil {
+	opts.Limits.Series, opts.Limits.DecodedBytes = cmp.Or(opts.Limits.Series, maxSeries), cmp.Or(opts.Limits.DecodedBytes, maxBytes)
+	opts.Limits.BodyBytes = opts.Limits.DecodedBytes
+	order := newOrder()
+	if s.outbox, err = newOutbox(opts, order); err != nil {
 		return nil, err
 	}
-	s.collector = &collector{order: openOrder(filepath.Join(opts.Dir, "newest"), opts.Log), sourceLabel: opts.SourceLabel, put: s.outbox.put}
+	_ = os.Remove(filepath.Join(opts.Dir, "newest")) // Earlier releases kept it.
+	s.collector = &collector{order: order, sourceLabel: opts.SourceLabel, put: s.outbox.put, limits: opts.Limits}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
 		return nil, err
@@ -103,9 +124,32 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 	}
 	for _, job := range jobs {
 		noteChosenLabels(job)
+		if err := noteExternalLabels(job, cfg.GlobalConfig.ExternalLabels); err != nil {
+			return nil, fmt.Errorf("%s: job %q: %w", path, job.JobName, err)
+		}
 	}
 	cfg.ScrapeConfigs, cfg.ScrapeConfigFiles = jobs, nil
 	return cfg, nil
+}
+
+// tryJob makes what a job needs at run time. The managers find such faults only job by job, with some jobs changed already,
+// or only log them, and the job then scrapes nothing.
+func tryJob(job *config.ScrapeConfig) error {
+	clients := []commonconfig.HTTPClientConfig{job.HTTPClientConfig}
+	for _, source := range job.ServiceDiscoveryConfigs {
+		if overHTTP, ok := source.(*httpsd.SDConfig); ok {
+			clients = append(clients, overHTTP.HTTPClientConfig)
+		}
+	}
+	for _, cfg := range clients {
+		client, err := commonconfig.NewClientFromConfig(cfg, job.JobName)
+		if err != nil {
+			return err
+		}
+		client.CloseIdleConnections()
+	}
+	_, err := config.ToEscapingScheme(job.MetricNameEscapingScheme, job.MetricNameValidationScheme)
+	return err
 }
 
 func (s *Scraper) apply(cfg *config.Config) error {
@@ -113,9 +157,12 @@ func (s *Scraper) apply(cfg *config.Config) error {
 	for _, job := range cfg.ScrapeConfigs {
 		sources[job.JobName] = job.ServiceDiscoveryConfigs
 	}
-	s.collector.external.Store(new(cfg.GlobalConfig.ExternalLabels))
-	err := errors.Join(s.scrapes.ApplyConfig(cfg), s.targets.ApplyConfig(sources))
+	err := s.scrapes.ApplyConfig(cfg)
 	if err == nil {
+		err = s.targets.ApplyConfig(sources)
+	}
+	if err == nil {
+		s.inForce = cfg
 		s.reloaded.Set(1)
 	}
 	return err
@@ -129,8 +176,16 @@ func (s *Scraper) Reload() error {
 		return errors.New("the agent is stopping")
 	}
 	cfg, err := load(s.opts.Config, s.opts.Log)
+	for i := 0; err == nil && i < len(cfg.ScrapeConfigs); i++ {
+		if err = tryJob(cfg.ScrapeConfigs[i]); err != nil {
+			err = fmt.Errorf("%s: job %q: %w", s.opts.Config, cfg.ScrapeConfigs[i].JobName, err)
+		}
+	}
 	if err == nil {
-		err = s.apply(cfg)
+		// A file that the jobs need may have gone since it was tried.
+		if err = s.apply(cfg); err != nil {
+			err = errors.Join(err, s.apply(s.inForce))
+		}
 	}
 	if err != nil {
 		s.reloaded.Set(0)
@@ -146,7 +201,7 @@ func (s *Scraper) Run(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { _ = s.targets.Run(); return nil }) // it returns the context's error
 	group.Go(func() error { return s.scrapes.Run(s.targets.SyncCh()) })
-	group.Go(func() error { s.collector.order.keepSaved(ctx); return nil })
+	group.Go(func() error { s.outbox.describer.run(ctx); return nil })
 	s.outbox.run(ctx)
 
 	s.mu.Lock()
@@ -157,6 +212,5 @@ func (s *Scraper) Run(ctx context.Context) error {
 	if err := s.outbox.spool.sync(); err != nil {
 		s.opts.Log.Error("some scrapes that were waiting may be lost", "err", err)
 	}
-	s.collector.order.save()
 	return err
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -34,6 +35,9 @@ type bench struct {
 	// scrapes counts the pages served, and down makes writes fail.
 	scrapes atomic.Int64
 	down    atomic.Bool
+	limits  remotewrite.Limits
+	// refuse, if it is set, may turn a write away.
+	refuse func([]rawclient.Series) ([]rawclient.Refusal, error)
 
 	mu sync.Mutex
 	// stored is by series, less its job and instance. Samples are in the order of arrival, without repeats.
@@ -63,10 +67,15 @@ func (b *bench) write(_ context.Context, series []rawclient.Series) ([]rawclient
 	if b.down.Load() {
 		return nil, errors.New("down")
 	}
+	if b.refuse != nil {
+		if refusals, err := b.refuse(series); refusals != nil || err != nil {
+			return refusals, err
+		}
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, s := range series {
-		key := labels.NewBuilder(s.Labels).Del("job", "instance").Labels().String()
+		key := keyOf(s)
 		for _, sample := range s.Samples {
 			if !slices.ContainsFunc(b.stored[key], func(old rawclient.Sample) bool { return old.T == sample.T }) {
 				b.stored[key] = append(b.stored[key], sample)
@@ -76,11 +85,33 @@ func (b *bench) write(_ context.Context, series []rawclient.Series) ([]rawclient
 	return nil, nil
 }
 
+func keyOf(s rawclient.Series) string {
+	return labels.NewBuilder(s.Labels).Del("job", "instance").Labels().String()
+}
+
+func (b *bench) newest(_ context.Context, series []rawclient.Series) ([]int64, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	newest := make([]int64, len(series))
+	for i, s := range series {
+		for _, sample := range b.stored[keyOf(s)] {
+			newest[i] = max(newest[i], sample.T)
+		}
+	}
+	return newest, nil
+}
+
+func (b *bench) hasEnded(series string) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.ContainsFunc(b.stored[series], rawclient.Sample.Stale)
+}
+
 func (b *bench) start(dir string) (s *Scraper, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s, err := New(ctx, Options{
 		Config: b.config, Dir: dir, BufferBytes: 1 << 30, SourceLabel: func() string { return "host" },
-		Receiver: remotewrite.Handler(b.write, remotewrite.Limits{}), Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Write: b.write, Newest: b.newest, Limits: b.limits, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(b.t, err)
 	var running sync.WaitGroup
@@ -162,35 +193,43 @@ func TestAnExportersHostLabel(t *testing.T) {
 }
 
 func TestTimestampsThatGoBackAreDropped(t *testing.T) {
-	for _, when := range []string{"while it runs", "while it is down"} {
+	for _, when := range []string{"while it runs", "while it is down", "after it is killed", "while scrapes wait"} {
 		t.Run(when, func(t *testing.T) {
 			var back atomic.Int64
 			first, dir := time.Now().Add(-time.Hour).UnixMilli(), t.TempDir()
 			b := newBench(t, func(n int64) string { return fmt.Sprint("n ", n, " ", first+1000*n-back.Load()) })
+			b.down.Store(when == "while scrapes wait")
 			_, stop := b.start(dir)
-			b.awaitScrapes(8)
-			if when == "while it is down" {
-				stop()
+			b.await(func() bool { return b.scrapes.Load() > 8 })
+			if when != "while it runs" {
+				if stop(); when == "after it is killed" {
+					dir = t.TempDir() // Nothing that it had written was synced.
+				}
 				back.Store(5500)
 				_, stop = b.start(dir)
 			}
 			back.Store(5500)
-			b.await(func() bool { return len(b.values(counter)) >= 12 })
+			b.await(func() bool { return b.scrapes.Load() > 16 })
+			b.down.Store(false)
+			b.await(func() bool { return len(b.values(counter)) >= 16 })
 			stop()
-			require.True(t, slices.IsSortedFunc(b.stored[counter], func(a, b rawclient.Sample) int { return int(a.T - b.T) }), "%v", b.stored[counter])
+			slices.SortFunc(b.stored[counter], func(a, b rawclient.Sample) int { return int(a.T - b.T) })
+			require.IsIncreasing(t, b.values(counter), "a false reset")
 		})
 	}
 }
 
 func TestAClockThatWasFarAheadStopsNoScrapes(t *testing.T) {
-	o, now := openOrder(filepath.Join(t.TempDir(), "newest"), slog.New(slog.DiscardHandler)), time.Now()
+	o, now := newOrder(), time.Now()
 	ahead := now.Add(2 * time.Hour)
 	taken, _ := o.advance(1, ahead.UnixMilli(), ahead)
 	require.True(t, taken)
-	require.False(t, o.goesBack(1, now.UnixMilli(), now))
+	back, _ := o.goesBack(1, now.UnixMilli(), now)
+	require.False(t, back)
 	taken, _ = o.advance(1, now.UnixMilli(), now)
 	require.True(t, taken)
-	require.True(t, o.goesBack(1, now.UnixMilli()-1, now))
+	back, _ = o.goesBack(1, now.UnixMilli()-1, now)
+	require.True(t, back)
 }
 
 func TestReload(t *testing.T) {
@@ -209,4 +248,136 @@ func TestReload(t *testing.T) {
 		defer b.mu.Unlock()
 		return b.stored[`{__name__="n", zone="z"}`] != nil && slices.ContainsFunc(b.stored[counter], rawclient.Sample.Stale)
 	})
+}
+
+func (b *bench) prepend(text string) {
+	old, err := os.ReadFile(b.config)
+	require.NoError(b.t, err)
+	require.NoError(b.t, os.WriteFile(b.config, append([]byte(text+"\n"), old...), 0o600))
+}
+
+func TestAReloadThatRenamesASeriesEndsTheOldOne(t *testing.T) {
+	for renamed, change := range map[string]func(*bench){
+		`{__name__="n", host="db"}`:                      func(b *bench) { b.configure("honor_labels: true", "") },
+		`{__name__="n", exported_host="db", zone="a$1"}`: func(b *bench) { b.prepend(`global: {external_labels: {zone: a$$1}}`) },
+	} {
+		t.Run(renamed, func(t *testing.T) {
+			b := newBench(t, func(int64) string { return `n{host="db"} 1` })
+			s, _ := b.start(t.TempDir())
+			b.awaitScrapes(1)
+			change(b)
+			require.NoError(t, s.Reload())
+			b.await(func() bool { return b.values(renamed) != nil && b.hasEnded(`{__name__="n", exported_host="db"}`) })
+			require.False(t, b.hasEnded(renamed))
+		})
+	}
+}
+
+func TestAReloadThatFailsChangesNothing(t *testing.T) {
+	const missing = "tls_config: {ca_file: /no/such/file}"
+	for name, job := range map[string]string{
+		"a job's file is missing":         missing,
+		"its discovery's file is missing": "http_sd_configs: [{url: 'https://127.0.0.1:1', " + missing + "}]",
+		"its log cannot be opened":        "scrape_failure_log_file: /no/such/file",
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, func(int64) string { return "n 1" })
+			s, stop := b.start(t.TempDir())
+			b.awaitScrapes(1)
+			b.configure(job, "")
+			b.prepend("global: {external_labels: {zone: z}}")
+			require.Error(t, s.Reload())
+			b.awaitScrapes(5)
+			stop()
+			require.NotContains(t, fmt.Sprint(b.stored), "zone")
+		})
+	}
+}
+
+func TestAScrapeThatIsTooLargeIsDown(t *testing.T) {
+	b := newBench(t, func(n int64) string {
+		page := fmt.Sprintln("n", n)
+		for i := range 100 {
+			if n == 2 {
+				page += fmt.Sprintf("m{i=\"%d\"} 1\n", i)
+			}
+		}
+		return page
+	})
+	b.limits.Series = 50
+	_, stop := b.start(t.TempDir())
+	b.await(func() bool { return b.scrapes.Load() > 2 })
+	b.awaitScrapes(2)
+	stop()
+	require.Contains(t, b.values(up), 0.0)
+	require.NotContains(t, b.values(counter), 2.0)
+	require.NotContains(t, fmt.Sprint(b.stored), `"m"`)
+}
+
+func TestAScrapeThatFindsNoRoomIsSentAgain(t *testing.T) {
+	b := newBench(t, func(n int64) string { return fmt.Sprint("n ", n) })
+	var refused []rawclient.Sample
+	b.refuse = func(series []rawclient.Series) (refusals []rawclient.Refusal, _ error) {
+		if refused != nil {
+			return nil, nil
+		}
+		for i, s := range series {
+			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: "no room", ForNow: true})
+			if keyOf(s) == up {
+				refused = append(refused, s.Samples...)
+			}
+		}
+		return refusals, nil
+	}
+	_, stop := b.start(t.TempDir())
+	b.awaitScrapes(3)
+	stop()
+	require.Subset(t, b.stored[up], refused)
+}
+
+func TestAScrapeThatTheStoreFindsTooLargeIsDown(t *testing.T) {
+	b := newBench(t, func(n int64) string { return fmt.Sprint("n ", n) })
+	b.refuse = func(series []rawclient.Series) ([]rawclient.Refusal, error) {
+		for _, s := range series {
+			if keyOf(s) == counter && slices.ContainsFunc(s.Samples, func(s rawclient.Sample) bool { return s.F == 2 }) {
+				return nil, errors.Join(rawclient.ErrNothingStored, wire.Errorf(wire.TooLarge, "too large"))
+			}
+		}
+		return nil, nil
+	}
+	b.down.Store(true) // So several scrapes are sent together.
+	_, stop := b.start(t.TempDir())
+	b.await(func() bool { return b.scrapes.Load() > 4 })
+	b.down.Store(false)
+	b.awaitScrapes(4)
+	stop()
+	require.Contains(t, b.values(up), 0.0)
+	require.NotContains(t, b.values(counter), 2.0)
+	require.Len(t, b.values(counter), len(slices.DeleteFunc(b.values(up), func(v float64) bool { return v == 0 })))
+}
+
+func TestOneFailureHoldsUpNoOtherScrapes(t *testing.T) {
+	const far = `{__name__="n", host="far"}`
+	b := newBench(t, func(n int64) string { return fmt.Sprint("# TYPE n counter\nn ", n) })
+	var mended, described atomic.Bool
+	b.refuse = func(series []rawclient.Series) ([]rawclient.Refusal, error) {
+		for _, s := range series {
+			if len(s.Samples) == 0 {
+				described.Store(true)
+				return nil, errors.New("the ring of this metadata is lost")
+			}
+			if s.Labels.Has("host") && !mended.Load() {
+				return nil, errors.New("this source cannot be claimed")
+			}
+		}
+		return nil, nil
+	}
+	b.configure("", fmt.Sprintf("}, {targets: [%q], labels: {host: far}", b.target))
+	b.start(t.TempDir())
+	b.awaitScrapes(10)
+	require.Empty(t, b.values(far))
+	mended.Store(true)
+	held := float64(b.scrapes.Load())
+	b.await(func() bool { return described.Load() && b.values(far) != nil })
+	require.Less(t, b.values(far)[0], held, "the scrapes that waited are stored")
 }

@@ -2,6 +2,7 @@ package scraper
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -29,7 +31,11 @@ const (
 
 var errNoRoom = errors.New("the agent's disk is nearly full")
 
-// spool is a queue of scrapes, each in a file named for its place. It is safe for concurrent use.
+// lane names scrapes that must be stored in order. Those of another lane may overtake them if they are held up.
+// It is 0 for targets whose series all have the agent as their source.
+type lane uint64
+
+// spool is a queue of scrapes, each in a file named for its place and lane. It is safe for concurrent use.
 //
 // A scrape is written at once, so it survives the end of the process. It is synced only if it has to wait:
 // nearly all are sent and deleted within milliseconds, and never reach the disk.
@@ -45,20 +51,24 @@ type spool struct {
 	mu               sync.Mutex
 	waiting          []spooled
 	next             uint64
+	process          int
 	onDisk, inMemory int64
 }
 
 type spooled struct {
 	number uint64
-	size   int64
+	lane   lane
+	// process is the same only for scrapes that one process made. It is never 0.
+	process int
+	size    int64
 	// body is set while the scrape is in no file.
 	body   []byte
 	synced bool
 }
 
-// openSpool takes up the scrapes that an earlier process left.
+// openSpool takes up the scrapes that an earlier process left. It leaves a gap in the numbers after them.
 func openSpool(dir string, limit int64, lost func(error)) (*spool, error) {
-	s := &spool{dir: dir, limit: limit, lost: lost, free: func() (uint64, error) {
+	s := &spool{dir: dir, process: 1, limit: limit, lost: lost, free: func() (uint64, error) {
 		var stat syscall.Statfs_t
 		err := syscall.Statfs(dir, &stat)
 		return stat.Bavail * uint64(stat.Bsize), err
@@ -69,23 +79,37 @@ func openSpool(dir string, limit int64, lost func(error)) (*spool, error) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		number, err := strconv.ParseUint(entry.Name(), 16, 64)
-		if err != nil || filepath.Join(dir, entry.Name()) != s.path(number) {
+		digits, suffix, _ := strings.Cut(entry.Name(), "-")
+		number, _ := strconv.ParseUint(digits, 16, 64) // The name is checked as a whole.
+		in, _ := strconv.ParseUint(suffix, 16, 64)
+		scrape := spooled{number: number, lane: lane(in)}
+		if filepath.Join(dir, entry.Name()) != s.path(scrape) {
 			continue
 		}
 		info, err := entry.Info()
 		if err != nil {
 			return nil, err
 		}
-		size := inBlocks(info.Size())
-		s.waiting, s.next, s.onDisk = append(s.waiting, spooled{number: number, size: size}), number+1, s.onDisk+size
+		if number != s.next {
+			s.process++
+		}
+		scrape.process, scrape.size = s.process, inBlocks(info.Size())
+		s.waiting, s.next, s.onDisk = append(s.waiting, scrape), number+1, s.onDisk+scrape.size
 	}
+	s.next++
+	s.process++
 	return s, nil
 }
 
 func inBlocks(size int64) int64 { return (size + diskBlock - 1) / diskBlock * diskBlock }
 
-func (s *spool) path(number uint64) string { return filepath.Join(s.dir, fmt.Sprintf("%016x", number)) }
+func (s *spool) path(scrape spooled) string {
+	name := fmt.Sprintf("%016x", scrape.number)
+	if scrape.lane != 0 {
+		name += fmt.Sprintf("-%016x", scrape.lane)
+	}
+	return filepath.Join(s.dir, name)
+}
 
 func spoolPrefix(body []byte) []byte {
 	return binary.BigEndian.AppendUint32([]byte(spoolHeader), durable.Checksum(body))
@@ -94,10 +118,10 @@ func spoolPrefix(body []byte) []byte {
 var prefixBytes = len(spoolPrefix(nil))
 
 // put adds a scrape.
-func (s *spool) put(body []byte) {
+func (s *spool) put(in lane, body []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	scrape := spooled{number: s.next, size: inBlocks(int64(prefixBytes + len(body))), body: body}
+	scrape := spooled{number: s.next, lane: in, process: s.process, size: inBlocks(int64(prefixBytes + len(body))), body: body}
 	s.next++
 	s.inMemory += scrape.size
 	for s.onDisk > 0 && s.onDisk+scrape.size > s.limit {
@@ -118,7 +142,7 @@ func (s *spool) write(scrape *spooled) error {
 	if free, err := s.free(); err == nil && free < uint64(diskReserve+scrape.size) {
 		return errNoRoom
 	}
-	path := s.path(scrape.number)
+	path := s.path(*scrape)
 	if err := os.WriteFile(path, append(spoolPrefix(scrape.body), scrape.body...), 0o600); err != nil {
 		_ = os.Remove(path) // What is left would be found damaged.
 		return err
@@ -143,52 +167,59 @@ func (s *spool) release(scrape spooled) {
 		return
 	}
 	s.onDisk -= scrape.size
-	_ = os.Remove(s.path(scrape.number)) // If it stays, the next process sends it again, which is harmless.
+	_ = os.Remove(s.path(scrape)) // If it stays, the next process sends it again, which is harmless.
 }
 
-// peek shows the oldest scrapes to take until that returns false, and returns what to give done once those taken are sent.
-func (s *spool) peek(take func(body []byte) bool) (before uint64) {
+// peek shows the oldest scrapes of some lanes to take until that returns false, and returns those taken.
+func (s *spool) peek(wanted func(lane) bool, take func(spooled, []byte) bool) (taken []spooled) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := 0; i < len(s.waiting); {
-		body, err := s.read(s.waiting[i])
+	for i := 0; i < len(s.waiting); i++ {
+		scrape := s.waiting[i]
+		if !wanted(scrape.lane) {
+			continue
+		}
+		body, err := s.read(scrape)
 		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
 			break // The file is sound, and can be read later.
 		} else if err != nil {
 			s.drop(i, err)
+			i--
 			continue
 		}
-		if !take(body) {
+		if !take(scrape, body) {
 			break
 		}
-		before = s.waiting[i].number + 1
-		i++
+		taken = append(taken, scrape)
 	}
-	return before
+	return taken
 }
 
 func (s *spool) read(scrape spooled) ([]byte, error) {
 	if scrape.body != nil {
 		return scrape.body, nil
 	}
-	data, err := os.ReadFile(s.path(scrape.number))
+	data, err := os.ReadFile(s.path(scrape))
 	if err != nil {
 		return nil, err
 	}
 	if len(data) < prefixBytes || !bytes.HasPrefix(data, spoolPrefix(data[prefixBytes:])) {
-		return nil, fmt.Errorf("%s is damaged, or of an unknown version", s.path(scrape.number))
+		return nil, fmt.Errorf("%s is damaged, or of an unknown version", s.path(scrape))
 	}
 	return data[prefixBytes:], nil
 }
 
-// done removes the scrapes that peek showed.
-func (s *spool) done(before uint64) {
+// done removes scrapes that peek returned.
+func (s *spool) done(sent []spooled) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.waiting) > 0 && s.waiting[0].number < before {
-		s.release(s.waiting[0])
-		s.waiting[0], s.waiting = spooled{}, s.waiting[1:]
-	}
+	s.waiting = slices.DeleteFunc(s.waiting, func(w spooled) bool {
+		_, found := slices.BinarySearchFunc(sent, w, func(a, b spooled) int { return cmp.Compare(a.number, b.number) })
+		if found {
+			s.release(w)
+		}
+		return found
+	})
 }
 
 // sync makes the waiting scrapes survive a loss of power. Those in memory get another try at the disk.
@@ -201,7 +232,7 @@ func (s *spool) sync() (err error) {
 			err = s.write(scrape)
 		}
 		if scrape.body == nil && !scrape.synced {
-			scrape.synced, paths = true, append(paths, s.path(scrape.number))
+			scrape.synced, paths = true, append(paths, s.path(*scrape))
 		}
 	}
 	s.mu.Unlock()

@@ -25,13 +25,13 @@ func openTestSpool(t *testing.T, dir string, limit int64) *testSpool {
 
 func (s *testSpool) add(names string, size int) {
 	for _, name := range []byte(names) {
-		s.put(bytes.Repeat([]byte{name}, size))
+		s.put(lane(name%2), bytes.Repeat([]byte{name}, size))
 	}
 }
 
-func (s *testSpool) names() (names string, before uint64) {
-	before = s.peek(func(body []byte) bool { names += string(body[0]); return true })
-	return names, before
+func (s *testSpool) names() (names string, all []spooled) {
+	all = s.peek(func(lane) bool { return true }, func(_ spooled, body []byte) bool { names += string(body[0]); return true })
+	return names, all
 }
 
 func (s *testSpool) expect(t *testing.T, names string, losses int) {
@@ -48,9 +48,9 @@ func TestTheOldestScrapesGiveWay(t *testing.T) {
 	s.expect(t, "cde", 2)
 
 	s = openTestSpool(t, dir, 3*diskBlock)
-	_, before := s.names()
+	_, sent := s.names()
 	s.add("f", 100) // It arrives during the write of the others.
-	s.done(before)
+	s.done(sent)
 	s.expect(t, "f", 1)
 	files, err := os.ReadDir(dir)
 	require.NoError(t, err)
@@ -61,8 +61,8 @@ func TestADamagedScrapeCostsNoOthers(t *testing.T) {
 	dir := t.TempDir()
 	s := openTestSpool(t, dir, 1<<20)
 	s.add("abcd", 100)
-	require.NoError(t, os.Truncate(s.path(1), 50))
-	require.NoError(t, os.Truncate(s.path(3), 0))
+	require.NoError(t, os.Truncate(s.path(s.waiting[1]), 50))
+	require.NoError(t, os.Truncate(s.path(s.waiting[3]), 0))
 	openTestSpool(t, dir, 1<<20).expect(t, "ac", 2)
 }
 

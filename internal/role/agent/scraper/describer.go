@@ -1,0 +1,69 @@
+package scraper
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	describeAgain = 15 * time.Second
+	// mostDescriptions bounds those that wait. Others come again with a later scrape.
+	mostDescriptions = 10_000
+)
+
+// describer stores the metadata of scrapes apart from their samples. Metadata is placed by its metric's name, so in any ring
+// of the raw store, and samples must not wait for a ring that holds none of them.
+type describer struct {
+	write   func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
+	arrived await.Signal
+
+	mu      sync.Mutex
+	waiting map[description]rawclient.Series
+}
+
+type description struct {
+	family string
+	metadata.Metadata
+}
+
+func newDescriber(opts Options) *describer {
+	return &describer{write: opts.Write, arrived: await.NewSignal(), waiting: map[description]rawclient.Series{}}
+}
+
+// add takes the series that have only metadata.
+func (d *describer) add(series []rawclient.Series) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range series {
+		if len(s.Samples) == 0 && len(d.waiting) < mostDescriptions {
+			d.waiting[description{s.Family(), s.Metadata}] = s
+			d.arrived.Send()
+		}
+	}
+}
+
+// run returns when ctx ends.
+func (d *describer) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-d.arrived:
+		}
+		d.mu.Lock()
+		series := slices.Collect(maps.Values(d.waiting))
+		clear(d.waiting)
+		d.mu.Unlock()
+		if _, err := d.write(ctx, series); err != nil && await.Sleep(ctx, describeAgain) {
+			d.add(series)
+		}
+	}
+}
