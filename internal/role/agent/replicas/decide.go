@@ -145,7 +145,7 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 				t.shared = s.T
 			}
 			// Otherwise it is a resend, or a conflict for the writer to refuse.
-			if e.mayBeAnothers(after) && !(after.read && after.Same(s)) {
+			if e.mayBeAnothers(after) && (!after.read || !after.Same(s)) {
 				v, cover = drop, after
 			}
 		case recalled && after.T > s.T: // It lies within one replica's unbroken run.

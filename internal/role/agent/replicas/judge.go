@@ -58,7 +58,7 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 	}
 	leads := h.group.leads(h.from, s.T)
 	switch {
-	case h.straddles(before, after) && !(leads && s.Stale()):
+	case h.straddles(before, after) && (!leads || !s.Stale()):
 		return drop, before
 	case leads:
 		return store, noPoint
