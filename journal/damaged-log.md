@@ -9,7 +9,8 @@ One flipped bit in an older segment, and a restart. Raw answered 145 of 200 samp
 ## Cause
 
 A start took damage anywhere for a torn end, and dropped the rest of that segment. The pulses in later segments survived, so the controller saw no loss.
-In a segment too old to be rewritten, the TSDB deleted all that followed. By reading, it did the same after a read error that would have passed.
+In a segment too old to be rewritten, the TSDB deleted all that followed. It did the same after a read error that would have passed:
+the independent check of the core lost 2,380 of 2,400 late samples to one EIO.
 
 ## Fix
 

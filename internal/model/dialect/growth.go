@@ -34,6 +34,9 @@ func (p *Patterns) Add(pattern string) error {
 	return nil
 }
 
+// Bytes returns about what compiling the repeats and classes so far takes, beyond what their text accounts for.
+func (p *Patterns) Bytes() int64 { return 200 * int64(p.size) }
+
 // CheckPatterns takes every string in some texts of PromQL for a pattern. It must come before parsing, which compiles them.
 func CheckPatterns(texts ...string) error {
 	var patterns Patterns

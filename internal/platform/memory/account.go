@@ -32,9 +32,9 @@ var ErrTooLarge = errors.New("the request needs more than the node can ever spar
 type Use int
 
 const (
-	// Query is a request from a user, or a read of the raw store.
+	// Query is a request from a user, or a read of samples from the raw store.
 	Query Use = iota
-	// Upkeep is a write, or a call between nodes.
+	// Upkeep is a write, a read of markers, or a call between nodes.
 	Upkeep
 )
 
@@ -62,8 +62,6 @@ type Account struct {
 	mu sync.Mutex
 	// kept is the memory that outlives requests, and held the sum of all holds.
 	kept, held int64
-	// surelyKept is the least that kept can be, going by the last collection that was asked for.
-	surelyKept int64
 	// mostHeld is the peak of held since the last measurement.
 	mostHeld int64
 	holds    map[*Hold]struct{}
@@ -87,35 +85,6 @@ func (a *Account) AddCache(c Cache) {
 		a.caches = append(a.caches, c)
 	}
 }
-
-// Keep admits data that will outlive its request and cannot be dropped, such as a new series. Such data may fill half of
-// the ceiling. The rest is for writing and reading it, and for loading it again after a restart.
-func (a *Account) Keep(bytes int64) bool {
-	if a == nil {
-		return true
-	}
-	if a.keep(bytes, false) {
-		return true
-	}
-	// A sender drops the series that are refused, so a query's garbage must not pass for data.
-	a.relieving.Lock()
-	defer a.relieving.Unlock()
-	a.remeasure()
-	return a.keep(bytes, true)
-}
-
-func (a *Account) keep(bytes int64, remeasured bool) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	fits := a.kept+bytes <= a.ceiling/2 || remeasured && a.surelyKept+bytes <= a.ceiling/2 && a.kept+bytes <= a.level(Query)
-	if fits {
-		a.kept, a.surelyKept = a.kept+bytes, a.surelyKept+bytes
-	}
-	return fits
-}
-
-// Crowded reports whether what outlives requests has taken more than Keep would admit.
-func (a *Account) Crowded() bool { return a != nil && a.Usage().Kept > a.ceiling/2 }
 
 // Usage is the state of an account, in bytes.
 type Usage struct {
@@ -154,8 +123,10 @@ func (a *Account) charge(h *Hold, bytes int64) (lacking int64) {
 func (a *Account) makeRoom(h *Hold, bytes int64) error {
 	a.relieving.Lock()
 	defer a.relieving.Unlock()
-	need := h.Bytes() + bytes
-	if most := (a.level(h.use) - min(a.Usage().Kept, runtimeBytes)) / 9 * 8; need > most {
+	a.mu.Lock()
+	need, level, kept := h.bytes+bytes, a.level(h.use), a.kept
+	a.mu.Unlock()
+	if most := (level - min(kept, runtimeBytes)) / 9 * 8; need > most {
 		a.refusals.Add(1)
 		return fmt.Errorf("%w: %w, at least %s of its %s; ask for less at once, or raise --max-memory", ErrShort, ErrTooLarge, size(need), size(a.ceiling))
 	}
@@ -210,11 +181,7 @@ func (a *Account) dropGarbage(lacking int64) {
 // refused, it takes at most a tenth of the time. The caller holds relieving.
 func (a *Account) remeasure() {
 	if began := time.Now(); a.collect != nil && began.After(a.nextCollect) {
-		live := a.collect()
-		a.measured(live)
-		a.mu.Lock()
-		a.surelyKept = max(live-a.held, 0)
-		a.mu.Unlock()
+		a.measured(a.collect())
 		a.nextCollect = time.Now().Add(max(9*time.Since(began), time.Second))
 	}
 }

@@ -117,17 +117,13 @@ func TestAHeapThatOutgrowsItsChargesEndsHeavyQueries(t *testing.T) {
 	require.NoError(t, write.stopped)
 }
 
-func TestDataMayFillHalfAndGarbageIsNotData(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		a, data := New(ceiling), int64(100*mib)
-		a.collect = func() int64 { return data }
-		a.measured(700 * mib) // A pool still has the buffers of a query that has ended.
-		for ; a.Keep(mib); data += mib {
-			time.Sleep(100 * time.Millisecond)
-		}
-		require.EqualValues(t, ceiling/2, data)
-		open(t, a, Upkeep, 300*mib)
-	})
+func TestALoweredHoldIsRefusedAsAQueryIs(t *testing.T) {
+	a := New(ceiling)
+	a.measured(a.level(Query))
+	h := a.Open(Upkeep, func(error) {})
+	require.NoError(t, h.Add(mib))
+	h.Lower()
+	require.ErrorIs(t, h.Add(mib), ErrShort)
 }
 
 func TestTheProcessIsMeasuredAfterEachCollection(t *testing.T) {

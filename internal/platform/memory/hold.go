@@ -12,9 +12,9 @@ const stallAfter = time.Second
 // Hold is the memory of one request. It is safe for concurrent use.
 type Hold struct {
 	account *Account
-	use     Use
 	stop    func(error)
-	// bytes is guarded by the account's mutex.
+	// use and bytes are guarded by the account's mutex.
+	use   Use
 	bytes int64
 	// waitingSince is when the request began to wait for its client, or nil.
 	waitingSince atomic.Pointer[time.Time]
@@ -39,6 +39,15 @@ func (h *Hold) Add(bytes int64) error {
 		return nil
 	}
 	return h.account.makeRoom(h, bytes)
+}
+
+// Lower makes the request count as a query from now on.
+func (h *Hold) Lower() {
+	if h != nil {
+		h.account.mu.Lock()
+		defer h.account.mu.Unlock()
+		h.use = Query
+	}
 }
 
 // Bytes returns what is charged.

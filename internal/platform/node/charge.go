@@ -60,7 +60,8 @@ var healthPaths = []string{"/metrics", "/-/healthy", "/-/ready"}
 func isWrite(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/v1/write") }
 
 func useOf(r *http.Request) memory.Use {
-	if wire.IsCall(r) || isWrite(r) {
+	// The store lowers a read to a query unless it is of markers, without which no write goes on.
+	if wire.IsCall(r) || isWrite(r) || r.URL.Path == "/api/v1/read" {
 		return memory.Upkeep
 	}
 	return memory.Query

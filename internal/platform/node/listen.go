@@ -131,8 +131,9 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 			http.Error(w, "this port serves only /metrics and health; ask an engine, or give this node a web_config of its own", http.StatusForbidden)
 			return
 		}
-		if r.URL.Path == "/api/v1/write" && r.Header.Get("Origin") != "" {
-			http.Error(w, "a web page may not write samples", http.StatusForbidden)
+		// A browser names the origin of each request that is not a GET. Calls and the admin API have checks of their own.
+		if r.Header.Get("Origin") != "" && (isWrite(r) || r.URL.Path == "/-/reload") {
+			http.Error(w, "a web page may not write samples, or reload a node", http.StatusForbidden)
 			return
 		}
 		handler.ServeHTTP(w, r.WithContext(wire.WithCaller(r.Context(), anyone)))

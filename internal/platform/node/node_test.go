@@ -123,7 +123,9 @@ func TestWebPagesAreKeptOut(t *testing.T) {
 	require.Equal(t, 403, status("GET", n.URL+"/-/healthy", "Host", "localhost.localdomain.example."))
 	require.Equal(t, 200, status("GET", n.URL+"/debug/pprof/", "Host", "localhost.localdomain:9201"))
 	require.Equal(t, 200, status("GET", n.URL+"/-/healthy", "Host", "localhost.localdomain"))
-	require.Equal(t, 403, status("POST", n.URL+"/api/v1/write", "Origin", "http://page.example"))
+	for _, path := range []string{"/api/v1/write", "/terrace/v1/write", "/terrace/v1/%77rite", "/-/reload"} {
+		require.Equal(t, 403, status("POST", n.URL+path, "Origin", "http://page.example"), path)
+	}
 	require.Equal(t, 415, status("POST", n.URL+"/peer/v1/ping", "Content-Type", "text/plain"))
 	_, text := send("POST", n.URL+"/peer/v1/ping", "Content-Type", "application/cbor", "Host", "rebound.example")
 	require.Contains(t, text, wire.Denied)

@@ -35,6 +35,9 @@ func (r reading) carried(to time.Time) time.Time { return r.wall.Add(to.Sub(r.at
 // that is the time before the step, carried on by the monotonic clock.
 func (c *Clock) Read(wall time.Time) time.Time { return c.read(wall, Hold) }
 
+// ReadAfter is Read with another hold.
+func (c *Clock) ReadAfter(wall time.Time, hold time.Duration) time.Time { return c.read(wall, hold) }
+
 // Doubt is Read for a caller who has no evidence that the wall clock is right. It believes no step, however long that has lasted.
 func (c *Clock) Doubt(wall time.Time) time.Time { return c.read(wall, math.MaxInt64) }
 

@@ -3,7 +3,6 @@ package remotewrite
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"mime"
 	"net/http"
@@ -124,37 +123,6 @@ func statusOf(refusals []rawclient.Refusal) int {
 	return status
 }
 
-// Forwarded returns the handler of rawclient.ForwardPath, which shares the receiver's limits and metrics.
-// It leaves the age of samples to write, because one that is too old to add may be stored already.
-func (r *Receiver) Forwarded(write func(context.Context, []rawclient.Series, *rawclient.Marker) ([]rawclient.Refusal, error)) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		var reply rawclient.ForwardReply
-		err := r.receive(w, req, func(b *batch) error {
-			var marker *rawclient.Marker
-			if m, ok, err := rawclient.MarkerOf(req.URL.Query()); err != nil {
-				return &failure{http.StatusBadRequest, err.Error()}
-			} else if ok {
-				marker = &m
-			}
-			refusals, err := write(req.Context(), b.series, marker)
-			if err != nil {
-				return err
-			}
-			r.settle(b, refusals)
-			for _, p := range b.problems {
-				if len(p.times) > 0 {
-					reply.Refusals = append(reply.Refusals, rawclient.Refusal{Series: p.origin, Times: p.times, Cause: p.cause, ForNow: p.forNow})
-				}
-			}
-			return nil
-		})
-		w.Header().Set("Content-Type", "application/json")
-		if r.answer(w, http.StatusOK, err); err == nil {
-			_ = json.NewEncoder(w).Encode(reply)
-		}
-	})
-}
-
 func (r *Receiver) settle(b *batch, refusals []rawclient.Refusal) tally {
 	written := b.settle(refusals)
 	refused := 0
@@ -196,8 +164,8 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 	if err != nil {
 		return err
 	}
-	body := buffers.Get().(*bytes.Buffer)
-	defer recycle(body)
+	// The node charges the body as it arrives, so its buffer must grow no sooner. One from the pool would be large already.
+	body := new(bytes.Buffer)
 	size, err := r.readBody(w, req, body)
 	if err != nil {
 		return err
@@ -231,10 +199,10 @@ func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *byte
 	if req.ContentLength > int64(r.limits.BodyBytes) {
 		return 0, tooLarge("bytes", r.limits.BodyBytes)
 	}
-	body.Grow(int(min(req.ContentLength, smallBody)) + bytes.MinRead)
+	body.Grow(int(min(req.ContentLength, firstBytes)) + bytes.MinRead)
 	most := req.ContentLength
 	if most < 0 {
-		most = int64(r.limits.BodyBytes)
+		most = int64(min(r.limits.BodyBytes, defaultBodyBytes))
 	}
 	if err := readAll(body, http.MaxBytesReader(w, req.Body, int64(r.limits.BodyBytes)), most, memory.HoldOf(req.Context())); err != nil {
 		if _, over := errors.AsType[*http.MaxBytesError](err); over {

@@ -17,6 +17,9 @@ var errBusy = failf(http.StatusServiceUnavailable, "too many writes are in progr
 // smallBody is far above what senders put in a request by default.
 const smallBody = 1 << 20
 
+// firstBytes is the buffer that a body gets before it has begun. The charge for any request covers it.
+const firstBytes = 8 << 10
+
 // writeCopies is how many times over a decoded request is in memory while it is written: beside its own message,
 // in the batch for the log and the raw store, and in the store that takes it.
 const writeCopies = 3

@@ -17,7 +17,10 @@ const (
 	DefaultFuture = 10 * time.Minute
 )
 
-const clockTimeout = 3 * time.Second
+const (
+	clockTimeout     = 3 * time.Second
+	defaultBodyBytes = 32 << 20
+)
 
 // Limits bounds what a receiver accepts. A zero field means its default.
 type Limits struct {
@@ -42,7 +45,7 @@ type Limits struct {
 func (l Limits) withDefaults() Limits {
 	return Limits{
 		Past: cmp.Or(l.Past, DefaultPast), Future: cmp.Or(l.Future, DefaultFuture), SecondClock: l.SecondClock,
-		BodyBytes: cmp.Or(l.BodyBytes, 32<<20), DecodedBytes: cmp.Or(l.DecodedBytes, 128<<20),
+		BodyBytes: cmp.Or(l.BodyBytes, defaultBodyBytes), DecodedBytes: cmp.Or(l.DecodedBytes, 128<<20),
 		Series: cmp.Or(l.Series, 500_000), Samples: cmp.Or(l.Samples, 5_000_000),
 		Labels: cmp.Or(l.Labels, 256), LabelBytes: cmp.Or(l.LabelBytes, 64<<10),
 		InFlightBytes: cmp.Or(l.InFlightBytes, 128<<20),

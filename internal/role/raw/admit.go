@@ -1,24 +1,110 @@
 package raw
 
 import (
-	"github.com/prometheus/prometheus/storage"
+	"math"
+	"sync/atomic"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// seriesBytes is what a series takes in the head besides its labels: its record, its postings and a full chunk.
-const seriesBytes = 1500
+// The head is admitted by count, at the size that it will grow to. What the heap holds now would not do: a series triples as its
+// chunk fills, and a backlog or a query would pass for series.
 
-// full is worded so that Refusal.AtSeriesLimit knows it.
-const full = "the raw store is at its series limit, which is half of its memory ceiling; send fewer series, or raise its --max-memory"
+// shares divides a ceiling, in bytes. The rest is for requests and garbage.
+type shares struct {
+	series int64
+	// late is for samples that wait to move to blocks, and gaps for what stripes remember.
+	late, gaps int64
+	// hidden is for the late writes that a read hides.
+	hidden   int64
+	metadata int64
+}
 
-// admit returns the head's reference to a series, or 0 for a new one. It reports false if there is no memory for that.
-// Known series are always admitted, so a flood of new ones does not stop the writes of the rest.
-func (w *write) admit(app storage.AppenderV2, s rawclient.Series) (storage.SeriesRef, bool) {
-	head, ok := app.(storage.GetRef)
-	if !ok || w.account == nil || len(s.Samples) == 0 {
-		return 0, true
+// sharesOf takes 0 for no ceiling.
+func sharesOf(ceiling int64) shares {
+	if ceiling == 0 {
+		ceiling = math.MaxInt64 / 2
 	}
-	ref, _ := head.GetRef(s.Labels, s.Labels.Hash())
-	return ref, ref != 0 || w.account.Keep(seriesBytes+2*int64(s.Labels.ByteSize()))
+	const emptyStore = 32 << 20
+	return shares{
+		series: (ceiling - emptyStore) / 2, late: ceiling / 10, gaps: ceiling / 40,
+		hidden: min(ceiling/16, 128<<20), metadata: min(ceiling/16, 64<<20),
+	}
+}
+
+// These are what a series takes at most besides its labels, with values that do not compress: its record, its postings, and a
+// chunk that is full. A native histogram takes more, and that much again for each bucket.
+const seriesBytes, histogramBytes, bucketBytes = 2100, 1000, 150
+
+const (
+	// full is worded so that Refusal.AtSeriesLimit knows it, and crowded so that it does not.
+	full    = "the raw store is at its series limit, which is about half of its memory ceiling; send fewer series, or raise its --max-memory"
+	crowded = "the raw store must move late samples to disk before it has room for this series; retry"
+)
+
+// census counts the bytes of the head's series. It is the TSDB's SeriesLifecycleCallback.
+type census struct {
+	// made is for those that exist, and promised for those that writes under way may yet make.
+	made, promised atomic.Int64
+	// passing is the part of made that has only late samples, and leaves the head with them.
+	passing atomic.Int64
+	// crowded is set when a series is turned away until those have left.
+	crowded atomic.Bool
+}
+
+func sizeOfSeries(series labels.Labels) int64 { return seriesBytes + 2*int64(series.ByteSize()) }
+
+func (*census) PreCreation(labels.Labels) error { return nil }
+
+func (c *census) PostCreation(series labels.Labels) { c.made.Add(sizeOfSeries(series)) }
+
+func (c *census) PostDeletion(deleted map[chunks.HeadSeriesRef]labels.Labels) {
+	for _, series := range deleted {
+		c.made.Add(-sizeOfSeries(series))
+	}
+}
+
+func (c *census) bytes(head *tsdb.Head) int64 {
+	return c.made.Load() + histogramBytes*int64(head.NumNativeHistogramSeries()) + bucketBytes*int64(head.NumNativeHistogramBuckets())
+}
+
+// admit makes room for a series that the head lacks, or refuses its samples for now. Known series need no room, so a flood of
+// new ones does not stop the writes of the rest. floor is the oldest time that is taken in order.
+//
+// A sender drops what is refused as full, so that is said only if neither other writes nor a move of late samples would change it.
+func (w *write) admit(s pending, floor int64) bool {
+	refuse := func(cause string) bool {
+		w.refusals = append(w.refusals, rawclient.Refusal{Series: s.index, Times: rawclient.Times(s.Samples), Cause: cause, ForNow: true})
+		return false
+	}
+	c, limit := &w.db.census, w.db.shares.series
+	newest := s.Samples[len(s.Samples)-1]
+	size, used, lasts := sizeOfSeries(s.Labels), c.bytes(w.db.Head()), newest.T >= floor
+	if h := newest.H; h != nil && lasts {
+		size += histogramBytes + bucketBytes*int64(len(h.PositiveBuckets)+len(h.NegativeBuckets))
+	}
+	if used-c.passing.Load()+w.lasting+size > limit {
+		return refuse(full)
+	}
+	if used+c.promised.Add(size) > limit+limit/8 {
+		c.promised.Add(-size)
+		c.crowded.Store(true)
+		w.db.lateSamples.hurry.Send()
+		return refuse(crowded)
+	}
+	if w.promised += size; lasts {
+		w.lasting += size
+	}
+	return true
+}
+
+// made takes back the promise for a series in order, which the census now counts.
+func (w *write) made(series labels.Labels) {
+	size := sizeOfSeries(series)
+	w.db.census.promised.Add(-size)
+	w.promised, w.lasting = w.promised-size, w.lasting-size
 }

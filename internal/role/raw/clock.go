@@ -18,6 +18,17 @@ var errClockInDoubt = errors.New("the raw store's clock has just been set forwar
 type clock struct {
 	wall   func() time.Time
 	steady steady.Clock
+	slow   steady.Clock
+}
+
+// settleAfter is how long a step forward must last before the head follows it, which cannot be undone.
+// If the step was right, the wait costs as much more time in the head.
+const settleAfter = time.Hour
+
+// settled is horizon without the steps forward that have not lasted for settleAfter.
+func (c *clock) settled() int64 {
+	wall := c.wall()
+	return min(c.steady.Read(wall).UnixMilli(), c.slow.ReadAfter(wall, settleAfter).UnixMilli()) + remotewrite.DefaultFuture.Milliseconds()
 }
 
 // horizon returns the latest time that a sample may have. One far ahead would make all the others too old.

@@ -16,32 +16,44 @@ import (
 )
 
 const (
-	// Out-of-order samples move to blocks once there are lateHigh, or lateLow and a pause, or sooner if memory is short.
-	// That bounds their index in memory, and the log that a restart reads.
+	// Out-of-order samples move to blocks once there are lateHigh, or lateLow and a pause, or sooner if they crowd their share
+	// of memory. That bounds the log that a restart reads.
 	lateHigh, lateLow = 25_000_000, 1_000_000
 
 	compactTick, compactEvery = 5 * time.Second, time.Minute
+	// mapEvery is how often the head's full chunks go to disk. A backlog that is in order fills many a second.
+	mapEvery = time.Second
 )
 
 // compactLoop stands in for the TSDB's own, which moves out-of-order samples to blocks only every two hours.
-func (db *database) compactLoop(ctx context.Context, hasRoom, crowded func() bool) {
-	tick := time.NewTicker(compactTick)
+func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
+	tick, mapping := time.NewTicker(compactTick), time.NewTicker(mapEvery)
 	defer tick.Stop()
+	defer mapping.Stop()
 	var before int64
 	var due, notBefore time.Time
+	canWrite := func() bool { return db.logs.failure() == nil && hasRoom() }
 	for {
+		var flush bool
 		select {
 		case <-ctx.Done():
 			return
+		case <-mapping.C:
+			if canWrite() {
+				db.ForceHeadMMap()
+			}
+			continue
+		case <-db.lateSamples.hurry:
+			flush = db.census.crowded.Swap(false) && db.census.passing.Load() > 0
 		case <-tick.C:
+			late := db.late.Load()
+			flush, before = late >= lateHigh || late >= lateLow && late-before < lateLow/10, late
 		}
-		late := db.late.Load()
-		flush := late >= lateHigh || late >= lateLow && late-before < lateLow/10 || late >= lateLow/10 && crowded()
-		before = late
-		if now := time.Now(); now.Before(notBefore) || !flush && now.Before(due) || db.logs.failure() != nil || !hasRoom() {
+		crowding, _, _ := db.lateSamples.state()
+		if now := time.Now(); now.Before(notBefore) || !flush && !crowding && now.Before(due) || !canWrite() {
 			continue
 		}
-		err := db.compact(ctx, flush)
+		err := db.compact(ctx, flush || crowding)
 		before = db.late.Load()
 		due = time.Now().Add(compactEvery)
 		if err != nil && ctx.Err() == nil {
@@ -58,14 +70,9 @@ func (db *database) compactLoop(ctx context.Context, hasRoom, crowded func() boo
 // the head's did or late is set.
 func (db *database) compact(ctx context.Context, late bool) error {
 	db.ForceHeadMMap()
-	// The head takes no sample in order that is over half a block older than its newest.
-	const block = tsdb.DefaultBlockDuration
 	var failed error
-	for head := db.Head(); failed == nil && head.MinTime() <= head.MaxTime() && head.MaxTime()-head.MinTime() > block/2*3; {
-		// A write in progress may lower the head's oldest time, and what lies before the block is deleted with it.
-		head.WaitForAppendersOverlapping(head.MinTime()/block*block + block - 1)
-		failed = db.cutHead(head.MinTime())
-		db.lateDue = true
+	for failed == nil && db.window.hasBlockToCut() {
+		failed, db.lateDue = db.cutHead(ctx), true
 	}
 	if (late || db.lateDue) && db.logs.failure() == nil {
 		if err := db.moveLate(ctx); err != nil {
@@ -79,10 +86,22 @@ func (db *database) compact(ctx context.Context, late bool) error {
 	return db.Compact(ctx)
 }
 
-// cutHead moves the head's samples to a block, from a time to the next multiple of a block's length.
-func (db *database) cutHead(from int64) error {
-	end := (from/tsdb.DefaultBlockDuration + 1) * tsdb.DefaultBlockDuration
-	err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(db.Head(), from, end-1))
+// cutHead moves the head's oldest samples to a block, up to the next multiple of a block's length.
+func (db *database) cutHead(ctx context.Context) error {
+	endOf := func(t int64) int64 { return (t/tsdb.DefaultBlockDuration + 1) * tsdb.DefaultBlockDuration }
+	done, err := db.window.prepareCut(ctx, endOf(db.Head().MinTime())-1)
+	defer done()
+	if err != nil {
+		return err
+	}
+	// A write in progress may have an older floor. It may also lower the head's oldest time, and what lies before the block is deleted with it.
+	for i := range db.stripes {
+		db.stripes[i].await()
+	}
+	db.Head().WaitForAppendersOverlapping(endOf(db.Head().MinTime()) - 1)
+	from := db.Head().MinTime()
+	end := endOf(from)
+	err = db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(db.Head(), from, end-1))
 	if failure := db.rewriter().secureCheckpoint(); failure != nil {
 		db.logs.fail(failure) // Opening the database again undoes the checkpoint.
 		return failure
@@ -107,13 +126,20 @@ func (db *database) rewriter() rewriter {
 // unwritten. So late writes wait until the first block is begun, or else until the move has ended.
 func (db *database) moveLate(ctx context.Context) error {
 	db.lateWrites.Lock()
-	moving := db.late.Load()
+	moving, passing := db.late.Load(), db.census.passing.Load()
 	admit := sync.OnceFunc(db.lateWrites.Unlock)
-	db.admitLate.Store(&admit)
 	defer admit()
+	walked := sync.OnceFunc(func() {
+		db.lateSamples.free()
+		admit()
+	})
+	db.walked.Store(&walked)
+	defer db.walked.Store(nil)
 	err := db.CompactOOOHead(ctx)
 	if err == nil {
+		walked()
 		db.late.Add(-moving)
+		db.census.passing.Add(-passing)
 	}
 	return err
 }
@@ -133,8 +159,8 @@ func (db *database) newCompactor(ctx context.Context, r prometheus.Registerer, l
 
 // Write is first called by a move of late samples once its walk has ended. A block from the head is followed by a checkpoint.
 func (c compactor) Write(dest string, b tsdb.BlockReader, from, to int64, base *tsdb.BlockMeta) ([]ulid.ULID, error) {
-	if admit := c.db.admitLate.Load(); admit != nil {
-		(*admit)()
+	if walked := c.db.walked.Load(); walked != nil {
+		(*walked)()
 	}
 	written, err := c.Compactor.Write(dest, b, from, to, base)
 	if _, fromHead := b.(*tsdb.RangeHead); fromHead && err == nil {

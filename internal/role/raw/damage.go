@@ -66,7 +66,7 @@ func (r rewriter) lostSince(segment string) (int64, error) {
 	if start == never {
 		start = first
 	}
-	if err != nil || start == never {
+	if err != nil || start == never || start > time.Now().UnixMilli() {
 		return never, err
 	}
 	return start - remotewrite.DefaultFuture.Milliseconds(), nil
@@ -127,11 +127,7 @@ func (db *database) withdrawPulses(ctx context.Context) error {
 	if err := db.moveLate(ctx); err != nil {
 		return err
 	}
-	var matchers []*labels.Matcher
-	pulse.Series().Labels.Range(func(l labels.Label) {
-		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
-	})
-	if err := errors.Join(db.Delete(ctx, max(since, 0)+1, rawclient.EndOfTime, matchers...), db.logs.sync()); err != nil {
+	if err := errors.Join(db.Delete(ctx, max(since, 0)+1, rawclient.EndOfTime, exactly(pulse.Series().Labels)...), db.logs.sync()); err != nil {
 		return err
 	}
 	return errors.Join(os.Remove(path), durable.Sync(db.Dir()))

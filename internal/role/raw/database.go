@@ -31,11 +31,15 @@ const (
 // database is one opening of the TSDB.
 type database struct {
 	*tsdb.DB
-	log     *slog.Logger
-	logs    *logs
-	metrics *prometheus.Registry
-	users   sync.WaitGroup
-	stripes [1024]stripe
+	log         *slog.Logger
+	logs        *logs
+	metrics     *prometheus.Registry
+	users       sync.WaitGroup
+	stripes     [1024]stripe
+	window      *window
+	shares      shares
+	census      census
+	lateSamples *lateSamples
 	// snapshots hides late writes from reads until they are whole.
 	snapshots snapshots
 	// padding is shared by readers while they find a series, and held to commit late gauge histograms. A reader pads those in
@@ -52,9 +56,9 @@ type database struct {
 	lateDue bool
 	// late counts the samples added out of order since the last move to blocks.
 	late atomic.Int64
-	// lateWrites is shared by writers of out-of-order samples. moveLate holds it until admitLate is called.
+	// lateWrites is shared by writers of out-of-order samples. moveLate holds it until walked is called.
 	lateWrites sync.RWMutex
-	admitLate  atomic.Pointer[func()]
+	walked     atomic.Pointer[func()]
 }
 
 // tsdbOptions are those of a store on a disk of so many bytes.
@@ -102,7 +106,15 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 
 	db := &database{log: s.log, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))}
 	db.snapshots.writes, db.snapshots.reads = map[*lateWrite]struct{}{}, map[*snapshot]struct{}{}
+	db.shares = sharesOf(s.account.Usage().Ceiling)
+	db.lateSamples, db.snapshots.room = newLateSamples(db.shares.late), int(db.shares.hidden)
+	gaps := new(atomic.Int64)
+	gaps.Store(db.shares.gaps)
+	for i := range db.stripes {
+		db.stripes[i].room = gaps
+	}
 	options := tsdbOptions(s.retention, total)
+	options.SeriesLifecycleCallback = &db.census
 	options.NewCompactorFunc = db.newCompactor
 	log := tsdbLog{Handler: s.log.With("part", "tsdb").Handler(), fail: db.logs.fail, skipsBlock: func() { db.blind.Store(true) },
 		cutsLog: func() error { return repairs.noteDamage("") }}
@@ -124,6 +136,8 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	// The out-of-order log may name series whose records the crash took. Their numbers are about
 	// to be used again, so it must be emptied before the first write.
 	if err = db.moveLate(ctx); err == nil {
+		db.window = newWindow(db.DB, s.clock.settled)
+		db.window.advance()
 		err = db.withdrawPulses(ctx)
 	}
 	if err == nil {

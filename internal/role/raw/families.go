@@ -15,15 +15,12 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-const (
-	// maxFamilyBytes bounds all metadata. Past it, new families go without.
-	maxFamilyBytes = 64 << 20
-	// maxVariants is how many different descriptions of one family are kept. The oldest gives way.
-	maxVariants = 8
-)
+// maxVariants is how many different descriptions of one family are kept. The oldest gives way.
+const maxVariants = 8
 
 // families is the metadata of metrics. It is saved within a second or so, not before the
 // acknowledgement, since senders repeat it.
@@ -62,7 +59,8 @@ func sizeOf(name string, variants ...metadata.Metadata) (size int) {
 	return size
 }
 
-func (f *families) add(series []rawclient.Series) {
+// add takes the metadata of series. Past a limit on all bytes, new families go without.
+func (f *families) add(series []rawclient.Series, limit int64) {
 	for _, s := range series {
 		if s.Metadata.IsEmpty() {
 			continue
@@ -72,36 +70,47 @@ func (f *families) add(series []rawclient.Series) {
 		variants := f.byName[name]
 		f.mu.RUnlock()
 		if len(variants) == 0 || variants[len(variants)-1] != s.Metadata {
-			f.addVariant(strings.Clone(name), s.Metadata)
+			f.addVariant(strings.Clone(name), s.Metadata, limit)
 		}
 	}
 }
 
-func (f *families) addVariant(name string, m metadata.Metadata) {
+func (f *families) addVariant(name string, m metadata.Metadata, limit int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	old := f.byName[name]
 	others := slices.DeleteFunc(slices.Clone(old), func(other metadata.Metadata) bool { return other == m })
 	variants := append(others[max(len(others)-maxVariants+1, 0):], m)
-	if bytes := f.bytes - sizeOf(name, old...) + sizeOf(name, variants...); bytes <= maxFamilyBytes {
+	if bytes := f.bytes - sizeOf(name, old...) + sizeOf(name, variants...); int64(bytes) <= limit || bytes <= f.bytes {
 		// A new order alone is not worth a save: two senders that disagree change it with every write.
 		f.byName[name], f.bytes, f.changed = variants, bytes, f.changed || len(others) == len(old)
 	}
 }
 
 // get lists the description that was sent last first, since Grafana reads only that one.
-func (f *families) get(_ context.Context, metric string) (map[string][]metadata.Metadata, error) {
+func (f *families) get(ctx context.Context, metric string) (map[string][]metadata.Metadata, error) {
+	if metric == "" {
+		f.mu.RLock()
+		bytes := f.bytes
+		f.mu.RUnlock()
+		// That covers the copy, the sorted names and the answer.
+		if err := memory.HoldOf(ctx).Add(2 * int64(bytes)); err != nil {
+			return nil, err
+		}
+	}
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	found := map[string][]metadata.Metadata{}
 	if metric == "" {
-		maps.Copy(found, f.byName)
+		found = maps.Clone(f.byName)
 	} else if variants, ok := f.byName[metric]; ok {
 		found[metric] = variants
 	}
 	for name, variants := range found {
-		found[name] = slices.Clone(variants)
-		slices.Reverse(found[name])
+		if len(variants) > 1 {
+			found[name] = slices.Clone(variants)
+			slices.Reverse(found[name])
+		}
 	}
 	return found, nil
 }

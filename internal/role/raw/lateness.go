@@ -15,15 +15,9 @@ func (ignored) Observe(float64) {}
 // All writers contend for it, and it took a third of the CPU time of loading history. The TSDB has no option
 // for this. Nothing but speed rests on it: if a later version lacks the field, the result is false.
 func stopMeasuringLateness(head *tsdb.Head) bool {
-	metrics := reflect.Indirect(reflect.ValueOf(head).Elem().FieldByName("metrics"))
-	if metrics.Kind() != reflect.Struct {
-		return false
+	histogram := private[prometheus.Histogram](reflect.ValueOf(head).Elem().FieldByName("metrics"), "oooHistogram")
+	if histogram != nil {
+		*histogram = ignored{*histogram}
 	}
-	field := metrics.FieldByName("oooHistogram")
-	if !field.CanAddr() || field.Type() != reflect.TypeFor[prometheus.Histogram]() {
-		return false
-	}
-	histogram := (*prometheus.Histogram)(field.Addr().UnsafePointer())
-	*histogram = ignored{*histogram}
-	return true
+	return histogram != nil
 }

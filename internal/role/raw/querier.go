@@ -10,6 +10,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // Querier shows markers too.
@@ -25,13 +27,14 @@ func (s *store) Querier(from, to int64) (storage.Querier, error) {
 		db.users.Done()
 		return nil, err
 	}
-	return querier{Querier: q, head: head, late: late, release: sync.OnceFunc(db.users.Done)}, nil
+	return querier{Querier: q, db: db, from: from, to: to, late: late, release: sync.OnceFunc(db.users.Done)}, nil
 }
 
 // querier keeps its database open, and finds the labels of late samples.
 type querier struct {
 	storage.Querier
-	head *tsdb.Head
+	db       *database
+	from, to int64
 	// late is set if the head may have out-of-order samples in the querier's range.
 	late    bool
 	release func()
@@ -40,6 +43,14 @@ type querier struct {
 func (q querier) Close() error {
 	defer q.release()
 	return q.Querier.Close()
+}
+
+// Select charges the request until it ends, since a query opens all its selectors before it reads one.
+func (q querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if err := q.db.chargeSelect(ctx, selection{from: q.from, to: q.to, matchers: matchers}, &memory.Share{Hold: memory.HoldOf(ctx)}); err != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	return q.Querier.Select(ctx, sorted, hints, matchers...)
 }
 
 func (q querier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
@@ -61,7 +72,7 @@ func (q querier) lookUp(hints *storage.LabelHints, ask func(storage.Querier) ([]
 	if err != nil || !q.late {
 		return found, notes, err
 	}
-	head, err := tsdb.NewBlockQuerier(tsdb.NewRangeHeadWithIsolationDisabled(q.head, math.MinInt64, math.MaxInt64), math.MinInt64, math.MaxInt64)
+	head, err := tsdb.NewBlockQuerier(tsdb.NewRangeHeadWithIsolationDisabled(q.db.Head(), math.MinInt64, math.MaxInt64), math.MinInt64, math.MaxInt64)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -51,7 +51,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s}, node.Gauge("terrace_raw_disk_room_bytes",
 		"Free space less the reserve. At 0 the store refuses writes.", s.room))
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(receiver), wire.Admin))
-	n.Public.Handle(rawclient.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.write)), wire.Agent, wire.Controller))
+	n.Public.Handle(rawclient.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.forward)), wire.Agent, wire.Controller))
 	answerer := query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics)
 	n.Public.Handle("POST /api/v1/read", newReadHandler(s, answerer.Scheduler.Processor, n.Log))
 	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {

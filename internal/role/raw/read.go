@@ -4,29 +4,23 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/snappy"
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
-	maxReadRequest = 16 << 20
 	// maxUnstreamed bounds the answer to a client that cannot stream.
 	maxUnstreamed = 10_000_000
 	frameBytes    = 1 << 20
@@ -53,28 +47,10 @@ func newReadHandler(s *store, turns *schedule.Queue, log *slog.Logger) *readHand
 	return &readHandler{store: s, log: log, turns: turns}
 }
 
-// selection is one query of a request.
-type selection struct {
-	from, to int64
-	matchers []*labels.Matcher
-	// onlyLabels is set by the hint that Prometheus uses for its series API.
-	onlyLabels bool
-}
-
-// hull returns the range of one querier for all the queries of a request. They then share its snapshot,
-// so a write that ends while they are answered shows in none of them.
-func hull(selections []selection) (from, to int64) {
-	from, to = math.MaxInt64, math.MinInt64
-	for _, s := range selections {
-		from, to = min(from, s.from), max(to, s.to)
-	}
-	return from, to
-}
-
 func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	selections, streamed, err := decodeRead(http.MaxBytesReader(w, r.Body, maxReadRequest))
+	selections, streamed, err := decodeRead(w, r)
 	if err != nil {
-		http.Error(w, "not a valid Remote Read request: "+err.Error(), http.StatusBadRequest)
+		refuseRead(w, err)
 		return
 	}
 	db, err := h.store.acquire()
@@ -83,7 +59,7 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer db.users.Done()
-	out := &sender{w: w, turns: h.turns, spare: &h.spare, sorted: !r.URL.Query().Has(rawclient.AnyOrder)}
+	out := &sender{w: w, turns: h.turns, spare: &h.spare, sorted: !r.URL.Query().Has(rawclient.AnyOrder), ended: r.URL.Query().Has(rawclient.Ended)}
 	defer out.endTurn()
 	ctx, cancel := schedule.Receive(r.Context(), r.Header)
 	defer cancel()
@@ -106,55 +82,13 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func decodeRead(body io.Reader) (selections []selection, streamed bool, err error) {
-	compressed, err := io.ReadAll(body)
-	if err != nil {
-		return nil, false, err
-	}
-	if size, _ := snappy.DecodedLen(compressed); size > maxReadRequest {
-		return nil, false, fmt.Errorf("it is larger than %d bytes", maxReadRequest)
-	}
-	message, err := snappy.Decode(nil, compressed)
-	if err != nil {
-		return nil, false, err
-	}
-	var request prompb.ReadRequest
-	if err := request.Unmarshal(message); err != nil {
-		return nil, false, err
-	}
-	var patterns dialect.Patterns
-	for _, q := range request.Queries {
-		s := selection{from: q.StartTimestampMs, to: q.EndTimestampMs, onlyLabels: q.Hints.GetFunc() == "series"}
-		forMarkers := false
-		for _, m := range q.Matchers {
-			if m.Type < prompb.LabelMatcher_EQ || m.Type > prompb.LabelMatcher_NRE {
-				return nil, false, fmt.Errorf("unknown matcher type %d", m.Type)
-			}
-			if err := patterns.Add(m.Value); err != nil {
-				return nil, false, err
-			}
-			matcher, err := labels.NewMatcher(labels.MatchType(m.Type), m.Name, m.Value)
-			if err != nil {
-				return nil, false, err
-			}
-			s.matchers = append(s.matchers, matcher)
-			forMarkers = forMarkers || m.Type == prompb.LabelMatcher_EQ && m.Name == model.MetricNameLabel && m.Value == rawclient.MarkerName
-		}
-		if !forMarkers {
-			s.matchers = rawclient.WithoutMarkers(s.matchers)
-		}
-		selections = append(selections, s)
-	}
-	types := request.AcceptedResponseTypes
-	return selections, len(types) > 0 && types[0] != prompb.ReadRequest_SAMPLES && slices.Contains(types, prompb.ReadRequest_STREAMED_XOR_CHUNKS), nil
-}
-
 // sender writes one response.
 type sender struct {
 	w       http.ResponseWriter
 	turns   *schedule.Queue
 	spare   *sync.Mutex
 	sorted  bool
+	ended   bool
 	turn    *schedule.Turn
 	sent    int
 	buffer  []byte
@@ -181,6 +115,9 @@ func (s *sender) stream(ctx context.Context, db *database, selections []selectio
 		return err
 	}
 	s.w.Header().Set("Content-Type", "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse")
+	if s.ended {
+		s.w.Header().Set(rawclient.EndedHeader, "frame")
+	}
 	q, snapshot, err := db.chunkQuerier(hull(selections))
 	if err != nil {
 		return err
@@ -188,12 +125,35 @@ func (s *sender) stream(ctx context.Context, db *database, selections []selectio
 	defer snapshot.end()
 	defer q.Close()
 	for i, selection := range selections {
+		charged := memory.Share{Hold: memory.HoldOf(ctx)}
+		if err := s.chargeSelect(ctx, db, selection, &charged); err != nil {
+			return err
+		}
 		if err := s.streamOne(ctx, q, snapshot, int64(i), selection); err != nil {
 			return err
 		}
 		s.endFrame()
+		charged.Release()
+	}
+	if s.ended {
+		s.buffer = rawclient.AppendFrame(s.buffer, nil)
 	}
 	return s.flush()
+}
+
+// chargeSelect takes a turn, since counting a label's values lists them. That list is the one thing that is not charged first.
+func (s *sender) chargeSelect(ctx context.Context, db *database, selection selection, charged *memory.Share) error {
+	if !slices.ContainsFunc(selection.matchers, listsValues) {
+		return nil
+	}
+	s.endTurn()
+	if err := s.takeTurn(ctx); err != nil {
+		return err
+	}
+	if s.sent < lightBytes {
+		defer s.endTurn()
+	}
+	return db.chargeSelect(ctx, selection, charged)
 }
 
 func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, snapshot *snapshot, index int64, selection selection) error {
@@ -278,10 +238,15 @@ func (s *sender) sample(ctx context.Context, db *database, selections []selectio
 	var response prompb.ReadResponse
 	room := maxUnstreamed
 	for _, selection := range selections {
+		charged := memory.Share{Hold: memory.HoldOf(ctx)}
+		if err := db.chargeSelect(ctx, selection, &charged); err != nil {
+			return err
+		}
 		result, err := sampleOne(ctx, q, selection, &room)
 		if err != nil {
 			return err
 		}
+		charged.Release()
 		response.Results = append(response.Results, result)
 	}
 	message, err := response.Marshal()

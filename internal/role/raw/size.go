@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/index"
 	"github.com/prometheus/prometheus/tsdb/tombstones"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -34,8 +35,12 @@ func (u users) Size(ctx context.Context, from, to int64, matchers []*labels.Matc
 }
 
 func (s *store) serveSize(w http.ResponseWriter, r *http.Request) {
-	selections, _, err := decodeRead(http.MaxBytesReader(w, r.Body, maxReadRequest))
-	if err != nil || len(selections) != 1 {
+	selections, _, err := decodeRead(w, r)
+	if err != nil {
+		refuseRead(w, err)
+		return
+	}
+	if len(selections) != 1 {
 		http.Error(w, "send a Remote Read request of one query", http.StatusBadRequest)
 		return
 	}
@@ -57,6 +62,11 @@ func (s *store) size(ctx context.Context, selection selection) (size rawclient.S
 		return size, err
 	}
 	defer db.users.Done()
+	charged := memory.Share{Hold: memory.HoldOf(ctx)}
+	defer charged.Release()
+	if err := db.chargeSelect(ctx, selection, &charged); err != nil {
+		return size, err
+	}
 	// While a querier is open, the head keeps its chunks.
 	q, err := db.ChunkQuerier(selection.from, selection.to)
 	if err != nil {

@@ -2,7 +2,7 @@ package raw
 
 import (
 	"cmp"
-	"fmt"
+	"errors"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -14,10 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// maxHiddenBytes bounds what is remembered for one read. It is about 4 million series of late writes.
-const maxHiddenBytes = 128 << 20
-
-var errOvertaken = fmt.Errorf("so many late samples arrived during this read that hiding them takes over %d MiB; try again, or ask for less", maxHiddenBytes>>20)
+var errOvertaken = errors.New("more late samples arrived during this read than the raw store has the memory to hide from it; try again, or ask for less")
 
 // snapshots isolates reads from late writes, as the TSDB does for writes that are in order.
 //
@@ -25,6 +22,8 @@ var errOvertaken = fmt.Errorf("so many late samples arrived during this read tha
 // and not its last. A late write is therefore announced before it adds anything, and a read leaves out the
 // samples of every write that had not ended when the read began.
 type snapshots struct {
+	// room bounds the bytes that are remembered for one read.
+	room int
 	// beginning is shared by reads while they open their querier, and held to end a write. Otherwise a late write
 	// could end and the next one commit in between, and the read would show the second without the first.
 	beginning sync.RWMutex
@@ -112,7 +111,7 @@ func (s *snapshots) begin(span pane.Span, open func() error) (*snapshot, error) 
 	if err := open(); err != nil {
 		return nil, err
 	}
-	read := &snapshot{of: s, span: span, room: maxHiddenBytes}
+	read := &snapshot{of: s, span: span, room: s.room}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reads[read] = struct{}{}

@@ -46,6 +46,9 @@ type store struct {
 	// space returns the free and total bytes of the disk.
 	space func() (free, total uint64, err error)
 
+	// writers are the turns of forward, by the hash of a writer's name.
+	writers [4096]sync.Mutex
+
 	mu sync.RWMutex
 	db *database
 }
@@ -125,7 +128,7 @@ func (s *store) tend(ctx context.Context, db *database) {
 	defer compactor.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	compactor.Go(func() { db.compactLoop(ctx, func() bool { return s.hasRoom(4) == nil }, s.account.Crowded) })
+	compactor.Go(func() { db.compactLoop(ctx, func() bool { return s.hasRoom(4) == nil }) })
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {

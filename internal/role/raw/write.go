@@ -5,74 +5,29 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"runtime/debug"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// lookBehind is how far before a late write the store looks for free time. Ahead, it looks to the end.
-const lookBehind = 2 * time.Hour
-
-var (
-	stripeSeed = maphash.MakeSeed()
-	tooOld     = fmt.Sprintf("too old: the raw store takes samples up to %v before its newest", oldest)
-	tooNew     = fmt.Sprintf("too far in the future: the limit is %v ahead of the raw store's clock", remotewrite.DefaultFuture)
+const (
+	// lookBehind is how far before a late write the store looks for free time. Ahead, it looks to the end.
+	lookBehind = 2 * time.Hour
+	// moveWait is how long a write waits for late samples to move to disk. It is less than an agent waits for the store.
+	moveWait = 3 * time.Second
 )
 
-// stripe admits one writer at a time to the series of some origins. Otherwise two values for one
-// time could both pass their check, and the TSDB would drop one of them without a word.
-type stripe struct {
-	sync.Mutex
-	// gaps spares a load of history from reading the store before each write. It is keyed by labels' hash.
-	gaps map[uint64]gaps
-	used bool
-}
-
-// gaps is times at which a series has no samples, and at which the TSDB takes none in order.
-type gaps struct {
-	series labels.Labels
-	free   pane.Spans
-}
-
-func (s *stripe) forgetIdle() {
-	s.Lock()
-	defer s.Unlock()
-	if !s.used {
-		s.gaps = nil
-	}
-	s.used = false
-}
-
-// take reports whether span is known to be free. Afterwards it is not.
-func (s *stripe) take(series labels.Labels, span pane.Span) bool {
-	hash := series.Hash()
-	g := s.gaps[hash]
-	at := slices.IndexFunc(g.free, func(free pane.Span) bool { return free.Has(span.From) && free.Has(span.To) })
-	if at < 0 || len(g.free) > 8 || !labels.Equal(g.series, series) {
-		delete(s.gaps, hash)
-		return false
-	}
-	g.free = g.free.Subtract(pane.Spans{span})
-	s.gaps[hash], s.used = g, true
-	return true
-}
-
-func (s *stripe) remember(series labels.Labels, free ...pane.Span) {
-	if s.gaps == nil {
-		s.gaps = map[uint64]gaps{}
-	}
-	s.gaps[series.Hash()], s.used = gaps{series, pane.Set(free...)}, true
-}
+var (
+	tooOld = fmt.Sprintf("too old: the raw store takes samples up to %v before its newest", oldest)
+	tooNew = fmt.Sprintf("too far in the future: the limit is %v ahead of the raw store's clock", remotewrite.DefaultFuture)
+)
 
 // write is rawclient.Store's Write, for series that are distinct and whose samples rise.
 func (s *store) write(ctx context.Context, series []rawclient.Series, marker *rawclient.Marker) ([]rawclient.Refusal, error) {
@@ -88,11 +43,18 @@ func (s *store) write(ctx context.Context, series []rawclient.Series, marker *ra
 	if err = cmp.Or(err, checkMarker(marker, horizon, db.Head().MaxTime())); err != nil {
 		return nil, err
 	}
-	w := write{db: db, series: series, horizon: horizon, account: s.account}
-	if err := w.apply(ctx); err != nil {
-		return nil, err
+	var w write
+	for deadline := time.Now().Add(moveWait); ; {
+		_, _, freed := db.lateSamples.state()
+		w = write{db: db, series: series, horizon: horizon, limited: true}
+		if err = w.apply(ctx); err == nil {
+			break
+		}
+		if !errors.Is(err, errLateFull) || time.Now().After(deadline) || !await.SleepUnless(ctx, time.Until(deadline), freed) {
+			return nil, err
+		}
 	}
-	s.families.add(series)
+	s.families.add(series, db.shares.metadata)
 	if marker != nil {
 		// Late samples are in a log of their own, which a crash could lose while it keeps the marker.
 		if w.late {
@@ -120,10 +82,12 @@ type write struct {
 	db      *database
 	series  []rawclient.Series
 	horizon int64
-	// account admits new series. A marker has none, since no write can be acknowledged without it.
-	account *memory.Account
+	// limited is set if the write must fit in the store's shares. A marker need not, since no write can be acknowledged without it.
+	limited bool
 
-	refusals []rawclient.Refusal
+	// promised is what the write has added to the census's, and lasting the part of it for series that will stay in the head.
+	promised, lasting int64
+	refusals          []rawclient.Refusal
 	// late is set if any series was not in order.
 	late bool
 }
@@ -147,14 +111,21 @@ func (w *write) apply(ctx context.Context) (err error) {
 		w.db.stripes[i].Lock()
 		defer w.db.stripes[i].Unlock()
 	}
+	defer func() { w.db.census.promised.Add(-w.promised) }()
 	late, err := w.addInOrder(ctx)
 	if w.late = len(late) > 0; err != nil || !w.late {
 		return err
 	}
-	if err := w.dropHeld(ctx, late); err != nil {
-		return err
+	if err = w.dropHeld(ctx, late); err == nil {
+		err = w.addLate(ctx, late)
 	}
-	return w.addLate(ctx, late)
+	if err != nil {
+		// The time before a sample is out of order only once that sample is stored.
+		for _, p := range late {
+			w.db.stripes[w.db.stripeOf(p.Labels)].forget(p.Labels.Hash())
+		}
+	}
+	return err
 }
 
 // endOnPanic refuses this write and all others, and ends the process once those answers have had time to leave.
@@ -169,34 +140,36 @@ func (db *database) endOnPanic(err *error) {
 	}
 }
 
-func (db *database) stripeOf(series labels.Labels) int {
-	return int(maphash.String(stripeSeed, rawclient.Origin(series)) % uint64(len(db.stripes)))
-}
-
 // addInOrder adds the series if the samples of each follow its newest. Otherwise it adds none and returns them all,
 // since a read must find a write whole, and so it takes one transaction.
 func (w *write) addInOrder(ctx context.Context) (late []pending, err error) {
-	app := w.db.AppenderV2(ctx)
-	inOrder := true
+	app, floor := w.db.window.appender(ctx)
+	head, inOrder := app.(storage.GetRef), true
 	var leftOut []int
 	for i, s := range w.series {
 		due := w.due(s.Samples)
 		for _, sample := range s.Samples[len(due):] {
 			w.refuse(i, sample.T, tooNew)
 		}
-		s.Samples = due
-		ref, admitted := w.admit(app, s)
-		if !admitted {
-			w.refusals = append(w.refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: full, ForNow: true})
+		if s.Samples = due; len(due) == 0 || !inOrder {
+			continue
+		}
+		// Trying would make the series, though its samples may all be in blocks.
+		if inOrder = due[0].T > w.db.doubtful && due[0].T >= floor; !inOrder {
+			continue
+		}
+		ref, _ := head.GetRef(s.Labels, s.Labels.Hash())
+		isNew := ref == 0 && w.limited
+		if isNew && !w.admit(pending{s, i}, floor) {
 			leftOut = append(leftOut, i)
 			continue
 		}
-		for j := 0; inOrder && j < len(s.Samples); j++ {
-			sample := s.Samples[j]
-			if inOrder = sample.T > w.db.doubtful; inOrder {
-				ref, err = app.Append(ref, s.Labels, 0, sample.T, sample.F, nil, sample.H, storage.AOptions{RejectOutOfOrder: true})
-				inOrder = err == nil
-			}
+		for j := 0; inOrder && j < len(due); j++ {
+			ref, err = app.Append(ref, s.Labels, 0, due[j].T, due[j].F, nil, due[j].H, storage.AOptions{RejectOutOfOrder: true})
+			inOrder = err == nil
+		}
+		if isNew {
+			w.made(s.Labels)
 		}
 	}
 	if inOrder {
@@ -241,7 +214,7 @@ func (w *write) dropHeld(ctx context.Context, late []pending) error {
 	if err != nil {
 		return err
 	}
-	inOrderFrom, _ := w.db.Head().AppendableMinValidTime()
+	_, inOrderFrom := w.db.window.advance()
 	for i, h := range held {
 		p := places[i]
 		if h.After > span.To {
@@ -258,30 +231,67 @@ func (w *write) dropHeld(ctx context.Context, late []pending) error {
 }
 
 func (w *write) addLate(ctx context.Context, late []pending) error {
+	if !slices.ContainsFunc(late, func(p pending) bool { return len(p.Samples) > 0 }) {
+		return nil
+	}
 	w.db.lateWrites.RLock()
 	defer w.db.lateWrites.RUnlock()
-	defer w.db.snapshots.announce(newLateWrite(late))()
-	app := w.db.AppenderV2(ctx)
-	for _, p := range late {
-		var ref storage.SeriesRef
-		for _, sample := range p.Samples {
-			added, err := app.Append(ref, p.Labels, 0, sample.T, sample.F, nil, sample.H, storage.AOptions{})
-			switch {
-			case err == nil:
-				ref = added
-			case errors.Is(err, storage.ErrTooOldSample):
-				w.refuse(p.index, sample.T, tooOld)
-			default:
-				return errors.Join(fmt.Errorf("series %s: %w", p.Labels, err), w.db.logs.rollBack(app))
-			}
-		}
-		w.db.late.Add(int64(len(p.Samples)))
+	if _, full, _ := w.db.lateSamples.state(); full && w.limited {
+		return errLateFull
 	}
+	app, floor := w.db.window.appender(ctx)
+	// Repeats are gone by now, so they need no room.
+	for i, p := range late {
+		if ref, _ := app.(storage.GetRef).GetRef(p.Labels, p.Labels.Hash()); ref == 0 && w.limited && len(p.Samples) > 0 && !w.admit(p, floor) {
+			late[i].Samples = nil
+			w.db.stripes[w.db.stripeOf(p.Labels)].forget(p.Labels.Hash())
+		}
+	}
+	defer w.db.snapshots.announce(newLateWrite(late))()
+	var runs []lateRun
+	for _, p := range late {
+		run, err := w.addSeries(app, floor, p)
+		if err != nil {
+			return errors.Join(fmt.Errorf("series %s: %w", p.Labels, err), w.db.logs.rollBack(app))
+		}
+		if len(run.samples) > 0 {
+			runs = append(runs, run)
+			w.db.late.Add(int64(len(run.samples)))
+		}
+	}
+	w.db.lateSamples.add(runs)
 	if slices.ContainsFunc(late, mayBePadded) {
 		w.db.padding.Lock()
 		defer w.db.padding.Unlock()
 	}
 	return w.db.logs.commit(app)
+}
+
+// addSeries appends samples that the store lacks, and returns the first ones, which are out of order.
+func (w *write) addSeries(app storage.AppenderV2, floor int64, p pending) (run lateRun, _ error) {
+	if len(p.Samples) == 0 {
+		return run, nil
+	}
+	if run.series, _ = app.(storage.GetRef).GetRef(p.Labels, p.Labels.Hash()); run.series == 0 && p.Samples[len(p.Samples)-1].T < floor {
+		w.db.census.passing.Add(sizeOfSeries(p.Labels))
+	}
+	for i, sample := range p.Samples {
+		add := func(options storage.AOptions) error {
+			ref, err := app.Append(run.series, p.Labels, 0, sample.T, sample.F, nil, sample.H, options)
+			run.series = cmp.Or(ref, run.series)
+			return err
+		}
+		if sample.T >= floor && add(storage.AOptions{RejectOutOfOrder: true}) == nil {
+			continue
+		}
+		run.samples = p.Samples[:i+1]
+		if err := add(storage.AOptions{}); errors.Is(err, storage.ErrTooOldSample) {
+			w.refuse(p.index, sample.T, tooOld)
+		} else if err != nil {
+			return run, err
+		}
+	}
+	return run, nil
 }
 
 func (w *write) refuse(series int, t int64, cause string) {

@@ -84,9 +84,9 @@ func (r *jointRead) send() {
 		return
 	}
 	r.sent = true
-	options := AnyOrder
-	if r.sorted {
-		options = ""
+	options := Ended
+	if !r.sorted {
+		options += "&" + AnyOrder
 	}
 	first := r.querier.fetch(r.ctx, options, r.queries...)
 	if r.answer, _ = first.(*stream); r.answer != nil {

@@ -32,6 +32,10 @@ const maxSampledBytes = 256 << 20
 // and put several in a frame. Sorting them takes longer than sending a chunk of each.
 const AnyOrder = "any_order"
 
+// Ended is the parameter by which a request asks the embedded store to end its stream with an empty frame. It answers with
+// EndedHeader if it will. Behind a proxy that speaks HTTP/1.0, nothing else tells the end of an answer from the store's death.
+const Ended, EndedHeader = "ended", "Terrace-Ended"
+
 type remoteQuerier struct {
 	remote   *Remote
 	from, to int64
@@ -97,7 +101,9 @@ func (q *remoteQuerier) fetchOnce(ctx context.Context, u route, queries []*promp
 		if err := q.closeLater(resp.Body); err != nil {
 			return storage.ErrSeriesSet(err)
 		}
-		return newStream(resp.Body, from, to)
+		s := newStream(resp.Body, from, to)
+		s.awaitsEnd = resp.Header.Get(EndedHeader) != ""
+		return s
 	}
 	defer resp.Body.Close()
 	_, room := withRoom(ctx)

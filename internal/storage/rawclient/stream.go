@@ -42,6 +42,8 @@ type stream struct {
 	// ahead is read but not yet returned. Its last series may go on in the next frame.
 	ahead []*chunkSeries
 	err   error
+	// awaitsEnd is set until the empty frame that the store has promised.
+	awaitsEnd bool
 }
 
 func newStream(body io.Reader, from, to int64) *stream {
@@ -78,10 +80,12 @@ func (s *stream) At() storage.Series              { return s.current }
 func (s *stream) Err() error                      { return s.err }
 func (*stream) Warnings() annotations.Annotations { return nil }
 
-// readFrame returns io.EOF only between frames.
+// readFrame returns io.EOF only between frames, and after the last.
 func (s *stream) readFrame() ([]byte, error) {
 	size, err := binary.ReadUvarint(s.body)
-	if err != nil {
+	if s.awaitsEnd && errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
 		return nil, err
 	}
 	if size > maxFrameBytes {
@@ -96,6 +100,7 @@ func (s *stream) readFrame() ([]byte, error) {
 	if binary.BigEndian.Uint32(frame) != durable.Checksum(frame[4:]) {
 		return nil, errors.New("a frame has the wrong checksum")
 	}
+	s.awaitsEnd = s.awaitsEnd && size > 0
 	return frame[4:], nil
 }
 

@@ -1,0 +1,38 @@
+# A store at its series limit came to refuse everything, and gave 429s below it
+
+Found by the independent checks of overload and of the write path.
+
+## How it showed
+
+| Load on a store of 256 MiB | Outcome |
+|---|---|
+| New series until the 429, and then only their ordinary samples | From about the 35th scrape, every write and read got 503, for good. |
+| 96,000 late histograms | The same, far below the limit. |
+| A backlog of late samples | Other senders' new series got 429, which Prometheus drops. A retry succeeded. |
+| A repeat of acknowledged history, at the limit | 429, with every sample in the store. |
+
+## Cause
+
+Series were admitted while the heap was under half of the ceiling. A reservation for growth lasted only until the next collection, so they were admitted at their size at birth.
+Anything else on the heap passed for series. Late samples, which wait decoded, moved to disk by their number and not their size. And admission looked only in the head, before it looked for repeats.
+
+## Fix
+
+The ceiling is divided into shares, and each is counted.
+
+- **Series** are counted as the TSDB makes and deletes them, at their full-grown size. We measured 820 bytes at birth and 2,400 with a full chunk of random values, for 110 bytes of labels.
+  A gauge histogram of 160 random buckets reached about 26,000.
+- **A 429** needs the series that will stay to fill that share. One with only late samples leaves at the next move, so if those are in the way the answer is a 503, and a move starts.
+  Repeats are dropped before admission. Our first version compared only the series that it had turned away. The repeats then took all the room at each retry, and a large load never ended.
+- **Late samples** are counted in bytes, chunk by chunk. A move starts at half of their share. When it is full, a late write waits up to 3 s and then gets a 503.
+- The head's full chunks go to disk every second, not every minute. A read of markers counts as a write does, so queries cannot starve an agent's checks.
+
+Cutting the head early would free no live series, so we did not.
+
+## Tests and cost
+
+`TestSeriesAreAdmittedByCount`, `TestARepeatIsTakenAtTheSeriesLimit`, `TestHistoryOfMoreSeriesThanFitIsTakenByRetrying` and `TestLateHistogramsStayWithinTheirShare`.
+The script for late histograms no longer fits in its store, so we ran a copy with fewer series and more late samples.
+
+About a third as many series fit: 53,000 in 256 MiB, where 154,000 were admitted. A store that an earlier version overfilled opens, and its series go on, but it needs a higher ceiling before they have grown.
+Known series are never refused, so histograms that gain very many buckets can still fill it.
