@@ -116,3 +116,24 @@ func TestLateHistogramsStayWithinTheirShare(t *testing.T) {
 	require.Greater(t, moved, uint64(100*(writes-15)))
 	require.Len(t, storetest.Read(t, s, "h")["rpc0"], writes)
 }
+
+func TestAMergeWaitsForMemory(t *testing.T) {
+	s, now := open(t, t.TempDir(), ceiling(64)), time.Now().UnixMilli()
+	s.take(t, storetest.Series("live", "h", rawclient.Sample{T: now}))
+	for i := range int64(2) {
+		s.take(t, many("late", 2000, rawclient.Sample{T: now/hour*hour - 10*hour + i})...)
+		require.NoError(t, s.db.moveLate(t.Context()))
+	}
+	var others []*memory.Hold
+	for room := true; room; {
+		others = append(others, s.account.Open(memory.Query, func(error) {}))
+		room = others[len(others)-1].Add(256<<10) == nil
+	}
+	require.NoError(t, s.db.compact(t.Context(), false))
+	require.Len(t, s.db.Blocks(), 2)
+	for _, hold := range others {
+		hold.Close()
+	}
+	require.NoError(t, s.db.compact(t.Context(), false))
+	require.Len(t, s.db.Blocks(), 1)
+}

@@ -85,9 +85,11 @@ func TestAnAddedBlockHidesNothingInTheLog(t *testing.T) {
 func TestAnAddedBlockKeepsItsValues(t *testing.T) {
 	dir, now := t.TempDir(), time.Now().UnixMilli()
 	addBlock(t, dir, "h", now-hour, now)
-	refusals, err := open(t, dir).write(t.Context(), []rawclient.Series{storetest.Series("added", "h", rawclient.Sample{T: now, F: -1})}, nil)
-	require.NoError(t, err)
-	require.Len(t, refusals, 1)
+	s := open(t, dir)
+	require.Len(t, s.writeOne(t, "added", time.UnixMilli(now), -1), 1)
+	require.Empty(t, s.writeOne(t, "added", time.UnixMilli(now+1), 1))
+	require.Empty(t, s.writeOne(t, "added", time.UnixMilli(now+2), 1))
+	require.Len(t, s.writeOne(t, "added", time.UnixMilli(now+1), 2), 1)
 }
 
 func TestARestartReadsNoMoreOfTheLogThanTheHeadHad(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/tsdb/wlog"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 const (
@@ -83,6 +86,9 @@ func (db *database) compact(ctx context.Context, late bool) error {
 	if failed != nil {
 		return failed
 	}
+	// A merge is charged as a query is, so that it leaves room for writes.
+	db.merging = memory.Share{Hold: db.account.Open(memory.Query, func(error) {})}
+	defer db.merging.Hold.Close()
 	return db.Compact(ctx)
 }
 
@@ -169,6 +175,25 @@ func (c compactor) Write(dest string, b tsdb.BlockReader, from, to int64, base *
 		}
 	}
 	return written, err
+}
+
+// Plan puts off a merge that there is no memory for, since it cannot be stopped once it has begun. Reads are only slower without it.
+func (c compactor) Plan(dir string) ([]string, error) {
+	merge, err := c.Compactor.Plan(dir)
+	// A merge holds the symbols and the postings of the new index.
+	const postingsBytes, symbolCopies = 192, 3
+	var bytes uint64
+	for _, b := range c.db.Blocks() {
+		if slices.Contains(merge, b.Dir()) {
+			bytes += postingsBytes*b.Meta().Stats.NumSeries + symbolCopies*b.GetSymbolTableSize()
+		}
+	}
+	c.db.merging.Release()
+	if short := c.db.merging.Cover(int64(bytes)); short != nil {
+		c.db.log.Warn("Blocks are left unmerged for now", "err", short)
+		return nil, err
+	}
+	return merge, err
 }
 
 // Compact does not tell the TSDB which block it has made. The TSDB finds it all the same, and wants its name only to delete

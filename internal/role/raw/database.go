@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/util/compression"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
@@ -51,7 +52,10 @@ type database struct {
 	// wrecked is set once the TSDB has panicked. Only a new process can open it again.
 	wrecked atomic.Bool
 	// blind is set once the TSDB has passed over a block that it could not read.
-	blind atomic.Bool
+	blind   atomic.Bool
+	account *memory.Account
+	// merging is the memory of the merge under way. Only compact uses it.
+	merging memory.Share
 	// lateDue is set from a cut of the head until late samples have moved too. Only compact uses it.
 	lateDue bool
 	// late counts the samples added out of order since the last move to blocks.
@@ -104,7 +108,7 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		return nil, err
 	}
 
-	db := &database{log: s.log, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))}
+	db := &database{log: s.log, account: s.account, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))}
 	db.snapshots.writes, db.snapshots.reads = map[*lateWrite]struct{}{}, map[*snapshot]struct{}{}
 	db.shares = sharesOf(s.account.Usage().Ceiling)
 	db.lateSamples, db.snapshots.room = newLateSamples(db.shares.late), int(db.shares.hidden)

@@ -54,20 +54,27 @@ func (q querier) Select(ctx context.Context, sorted bool, hints *storage.SelectH
 }
 
 func (q querier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	return q.lookUp(hints, func(in storage.Querier) ([]string, annotations.Annotations, error) {
+	return q.lookUp(ctx, hints, matchers, func(in storage.Querier) ([]string, annotations.Annotations, error) {
 		return in.LabelNames(ctx, hints, matchers...)
 	})
 }
 
 func (q querier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	return q.lookUp(hints, func(in storage.Querier) ([]string, annotations.Annotations, error) {
+	return q.lookUp(ctx, hints, matchers, func(in storage.Querier) ([]string, annotations.Annotations, error) {
 		return in.LabelValues(ctx, name, hints, matchers...)
 	})
 }
 
 // lookUp adds the head's labels for a range that has late samples. The TSDB asks the head's index only if the range meets
 // its in-order samples. As for any range that it does ask, series with samples only at other times are listed too.
-func (q querier) lookUp(hints *storage.LabelHints, ask func(storage.Querier) ([]string, annotations.Annotations, error)) ([]string, annotations.Annotations, error) {
+func (q querier) lookUp(ctx context.Context, hints *storage.LabelHints, matchers []*labels.Matcher,
+	ask func(storage.Querier) ([]string, annotations.Annotations, error),
+) ([]string, annotations.Annotations, error) {
+	charged := memory.Share{Hold: memory.HoldOf(ctx)}
+	defer charged.Release()
+	if err := q.db.chargeSelect(ctx, selection{from: q.from, to: q.to, matchers: matchers}, &charged); err != nil {
+		return nil, nil, err
+	}
 	found, notes, err := ask(q.Querier)
 	if err != nil || !q.late {
 		return found, notes, err

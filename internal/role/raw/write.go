@@ -218,7 +218,7 @@ func (w *write) dropHeld(ctx context.Context, late []pending) error {
 	for i, h := range held {
 		p := places[i]
 		if h.After > span.To {
-			h.After = inOrderFrom
+			h.After = max(inOrderFrom, 0) // An empty head takes anything in order.
 		}
 		w.db.stripes[w.db.stripeOf(p.Labels)].remember(p.Labels,
 			pane.Span{From: h.Before + 1, To: p.Samples[0].T - 1}, pane.Span{From: p.Samples[len(p.Samples)-1].T + 1, To: h.After - 1})
