@@ -56,3 +56,5 @@ Closing that needs digests from the store, which Cortex does not compute. Firewa
 The agent's half of the audit first counted through `Select`, which holds every series of the source. With 250,000 series that was 76 to 78 MB of live heap, and two tests
 of the budget failed with agents at 130 to 152 MiB, where 112 are allowed. They failed only when an audit fell within the test, so it first looked like noise from the new scheduler's
 extra slots. A heap profile at the peak named it. Counting one series at a time brought the same tests to 67 and 79 MiB.
+
+The marking of strays' history that is described here [missed writes](bug-direct-writes-missed.md), and has been replaced. The embedded store now does report them.

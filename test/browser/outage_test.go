@@ -43,6 +43,12 @@ func TestWithNoAggregatorNothingIsKnownOfTheAgents(t *testing.T) {
 	require.Contains(t, string(status), "Late agents: unknown")
 }
 
+func TestAFrozenRawStoreShowsOnTheFleetPage(t *testing.T) {
+	b, c := openServing(t)
+	c.Pause("raw")
+	b.expect(section("Problems"), "The raw store does not answer")
+}
+
 func TestALateAgentIsNotSaidToBeHarmless(t *testing.T) {
 	b, c := openServing(t)
 	c.Pause("agent-0")

@@ -2,15 +2,20 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
@@ -77,5 +82,26 @@ func TestWaitDoesNotSucceedForTheOldGenerationWhenTheControllerHasJustGone(t *te
 		require.NoError(s.t, err)
 		require.True(s.t, planned.Fits)
 		require.ErrorContains(s.t, s.wait(engine), "the plans have changed")
+	})
+}
+
+func TestWaitAndStatusSayThatALoweredRetentionHasCutAPlan(t *testing.T) {
+	tell(t, func(s *story) {
+		const expr = "sum(sum_over_time(m[7d]))"
+		s.installQueries(s.rng, []plan.Query{{Name: "q", Expr: expr, History: time.Hour.Milliseconds(), Forms: []plan.Form{{Expr: expr, Steps: []int64{60_000}}}}})
+		require.NoError(s.t, s.wait(s.all("engine")[0]))
+		for _, m := range s.all("controller") {
+			s.crash(m, s.rng)
+			l := s.newLife(m.id, m.address())
+			n := &node.Node{ID: m.id, URL: m.id, Peers: l, Transport: l, Log: s.log, Metrics: prometheus.NewRegistry()}
+			s.running.Go(func() {
+				_ = controller.Serve(l.ctx, n, rawClient{l, s.raw, s.sharded}, s.catalog, controller.Options{RawRetention: 72 * time.Hour})
+			})
+		}
+		time.Sleep(time.Minute)
+		require.ErrorContains(s.t, s.wait(s.all("engine")[0]), "served from raw at all times")
+		status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
+		require.NoError(s.t, err)
+		require.True(s.t, slices.ContainsFunc(status.Problems, func(p admin.Problem) bool { return p.Code == "beyond_retention" }), status.Problems)
 	})
 }

@@ -91,3 +91,32 @@ func Present(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceL
 	}
 	return false, nil
 }
+
+// Slot is some time of one source.
+type Slot struct {
+	Source plan.Source
+	Start  int64
+}
+
+// CountSlots is Count for each source and each slot of some length that has any samples.
+func CountSlots(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, span pane.Span, length int64) (map[Slot]int, error) {
+	querier, err := q.Querier(span.From, span.To)
+	if err != nil {
+		return nil, err
+	}
+	defer querier.Close()
+	var it chunkenc.Iterator
+	counts := map[Slot]int{}
+	return counts, visitAll(ctx, selectAll(ctx, querier, newSourceSet(sourceLabels, sources), span, nil), func(s storage.Series) error {
+		source := sourceLabels.Of(s.Labels())
+		it = s.Iterator(it)
+		for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; {
+			slot, n := Slot{source, it.AtT() / length * length}, 0
+			for ; kind != chunkenc.ValNone && it.AtT() < slot.Start+length; kind = it.Next() {
+				n++
+			}
+			counts[slot] += n
+		}
+		return it.Err()
+	})
+}

@@ -1,6 +1,9 @@
 package plan
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // Position is a place in one writer's sequence of markers: the timestamp of a marker in the raw store.
 // A writer's positions only rise, across restarts, lost disks and clock steps. Zero is before them all.
@@ -37,6 +40,10 @@ type Catalog struct {
 	Forgotten int64 `json:"forgotten,omitempty"`
 	// Retention is how long the raw store keeps samples, in milliseconds, or 0 while that is unknown.
 	Retention int64 `json:"retention,omitempty"`
+	// Recounted means that summaries learn of some direct writes only for as long as a controller runs, and counts them.
+	Recounted bool `json:"recounted,omitempty"`
+	// Scattered are the hosts and instances that have series in another ring than their own, sorted. EverySource stands for too many.
+	Scattered []Source `json:"scattered,omitempty"`
 	// Losses are those of the raw store that agents have not wholly mended, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
 	// Generations are the recent ones, oldest first. At most one is active and at most one is staged.
@@ -44,6 +51,14 @@ type Catalog struct {
 	Shards      []Shard      `json:"shards"`
 	// Nodes are the aggregators and engines, sorted by id.
 	Nodes []Node `json:"nodes"`
+}
+
+// EverySource is no source's name.
+const EverySource Source = "*"
+
+// IsScattered reports whether a read of a source must ask every ring.
+func (c *Catalog) IsScattered(source Source) bool {
+	return slices.Contains(c.Scattered, source) || slices.Contains(c.Scattered, EverySource)
 }
 
 // Generation returns the number of the newest generation in the given state, or 0.

@@ -71,6 +71,9 @@ func NewFollower(controller *controlapi.Client, raw rawclient.Store, keeper stat
 		state = State{Catalog: &plan.Catalog{}}
 	}
 	f := &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: await.NewSignal()}
+	if store, ok := raw.(interface{ Scatter(func(plan.Source) bool) }); ok {
+		store.Scatter(func(source plan.Source) bool { return f.Catalog().IsScattered(source) })
+	}
 	if store, ok := raw.(guardedStore); ok {
 		f.losses = newLossGuard(store, func() []plan.Loss { return f.Catalog().Losses },
 			func(ctx context.Context, request controlapi.CheckedRequest) (controlapi.CheckedReply, error) {
@@ -202,7 +205,7 @@ func (f *Follower) Vouch(ctx context.Context) (state State, clock int64, err err
 	case len(later) > 0:
 		return state, 0, fmt.Errorf("hosts have enrolled that this node does not know, and the controller does not answer (%w); restore it", err)
 	}
-	return state, 0, nil
+	return state, 0, f.checkDirect(reading, state.Catalog)
 }
 
 // KnowsGenerations fails unless the copy has every generation that was staged before the call.

@@ -37,8 +37,6 @@ type auditor struct {
 	// suspects are the sources that have had direct writes lately. They get every other turn.
 	all, suspects turns
 	turn          int
-	// counted is what the store last had in an older span of each source that only stand-ins read.
-	counted map[plan.Source]counted
 }
 
 type counted struct {
@@ -55,7 +53,7 @@ type turns struct {
 }
 
 func (c *controller) newAuditor() *auditor {
-	return &auditor{controller: c, random: rand.New(rand.NewPCG(uint64(c.now()), 0)), counted: map[plan.Source]counted{}}
+	return &auditor{controller: c, random: rand.New(rand.NewPCG(uint64(c.now()), 0))}
 }
 
 // next returns the source whose turn it is, or nothing.
@@ -100,12 +98,12 @@ func (a *auditor) run(ctx context.Context) error {
 		if one.reach, planned = s.Reach(a.now()); planned {
 			one.labels, one.source = s.Catalog().SourceLabels, a.next(s)
 			one.copy, one.keep = s.CopyOf(one.source), s.Keep()
+			if one.copy.Direct && s.Catalog().IsScattered(one.source) {
+				one.copy = rules.Copy{} // its agent cannot take it back
+			}
 		}
 	})
-	if !one.copy.Direct {
-		delete(a.counted, one.source)
-	}
-	if one.copy.Direct || one.copy.Name != "" || one.copy.Last != 0 {
+	if one.copy.Name != "" || one.copy.Last != 0 {
 		if err := one.check(ctx); err != nil {
 			a.log.Debug("Cannot audit a source", "source", one.source, "err", err)
 		}
@@ -138,7 +136,7 @@ func (a audit) check(ctx context.Context) error {
 	}
 	// There is always room for this one. A fence would not last, since no sweep can see what it is for.
 	a.direct.live.Add(1)
-	return a.takeIn(ctx, []plan.Source{a.source}, a.reach)
+	return a.takeIn(ctx, []plan.Source{a.source}, a.sinceReach())
 }
 
 // checkRetired takes in a retired source that has samples after its end. They may have been written while no plan reached them.
@@ -146,32 +144,20 @@ func (a audit) checkRetired(ctx context.Context) error {
 	sources := []plan.Source{a.source}
 	later, err := evaluate.Count(ctx, a.raw, a.labels, sources, onward(a.copy.Last+1), 1)
 	if err == nil && later > 0 || wire.Is(err, wire.TooLarge) {
-		return a.takeIn(ctx, sources, a.reach)
+		return a.takeIn(ctx, sources, a.sinceReach())
 	}
 	return err
 }
 
-// checkDirect gives a source back to its agent if only that has written it lately, and notices if its history grows.
+func (a audit) sinceReach() pane.Span { return pane.Span{From: a.reach, To: a.now()} }
+
+// checkDirect gives a source back to its agent if only that has written it lately.
 func (a audit) checkDirect(ctx context.Context, recent counted) error {
-	if was, ok := a.counted[a.source]; ok {
-		now, err := a.count(ctx, was)
-		if err == nil && now.samples > was.samples {
-			a.direct.remark.CompareAndSwap(0, a.now())
-		} else if err != nil && !wire.Is(err, wire.TooLarge) {
-			return err
-		}
-		delete(a.counted, a.source)
+	held, err := a.ask(ctx, recent)
+	if err != nil || held.Samples < recent.samples {
+		return err
 	}
-	if a.copy.Name != "" {
-		if held, err := a.ask(ctx, recent); err == nil && held.Samples >= recent.samples {
-			return a.do(ctx, func(ch *rules.Change) { ch.ReleaseDirect([]plan.Source{a.source}) })
-		}
-	}
-	older, err := a.count(ctx, a.olderThan(recent))
-	if err == nil {
-		a.counted[a.source] = older
-	}
-	return err
+	return a.do(ctx, func(ch *rules.Change) { ch.ReleaseDirect([]plan.Source{a.source}) })
 }
 
 // olderThan picks a span before a recent one, at random. For a source of few series it is all that plans read.

@@ -95,6 +95,9 @@ func newController(n *node.Node, raw rawclient.Store, options Options) *controll
 	if store, ok := raw.(bindable); ok {
 		store.Bind(c.storeIdentity)
 	}
+	if store, ok := raw.(ringed); ok {
+		store.Scatter(func(plan.Source) bool { return true }) // it is the one to find those that are
+	}
 	return c
 }
 

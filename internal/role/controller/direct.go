@@ -20,7 +20,8 @@ import (
 // Summaries learn of a write from its agent. This file deals with the writes that had none: a sender that was pointed
 // at the raw store, or history that was there before the cluster. The leader lists the store's sources, claims the
 // strays for plan.DirectWriter, and writes that member's markers, so stand-ins evaluate them like any shared source.
-// If they are too many for that, it fences off the times that they have samples in. journal/direct-writes.md has the reasons.
+// If they are too many for that, it fences off the times that they have samples in. listed.go and recount.go say how it learns
+// of their later writes, and scatter.go of those to the wrong ring. journal/direct-writes.md has the reasons.
 
 const (
 	// A sweep lists the sources of the last recentSpan, or those of all the time that plans reach.
@@ -30,8 +31,8 @@ const (
 	sweepTimeout = 5 * time.Minute
 	// Markers of live strays cover the last minute in each round, and the last lateSpan each minute.
 	lateSpan = 15 * time.Minute
-	// remarkHistoryAfter is when a stray's history is marked once more. From then on the audit notices if it grows.
-	remarkHistoryAfter = 4 * time.Minute
+	// maxAhead is how far a sample may be ahead of the clock.
+	maxAhead = int64(10 * time.Minute / time.Millisecond)
 )
 
 // direct is the leader's memory of direct writes.
@@ -39,8 +40,11 @@ type direct struct {
 	sweeping, marking await.Gate
 	// live is how many of the sources that plan.DirectWriter holds were in the last sweep of recent time.
 	live atomic.Int64
-	// remark is when history is next to be marked, or 0.
-	remark atomic.Int64
+	// listed is set once the store has shown that it lists its direct writes, and fences counts the times that the list had too many.
+	listed atomic.Bool
+	fences atomic.Int64
+	// scattered is when a source was found in the wrong ring, until the recount has begun afresh.
+	scattered atomic.Pointer[time.Time]
 }
 
 // onward returns the span from a time on. An end would hide late samples from some stores' look-ups.
@@ -152,6 +156,7 @@ func (c *controller) sweepRecent(ctx context.Context) error {
 
 // sweepAll finds the history that no agent wrote. It alone sees enough to let go of sources, and to lower the fence.
 func (c *controller) sweepAll(ctx context.Context) error {
+	fences := c.direct.fences.Load()
 	return c.sweep(ctx, 0, func(ctx context.Context, s *sweep) error {
 		var fence int64
 		_, fits, err := s.takeStrays(ctx)
@@ -163,6 +168,9 @@ func (c *controller) sweepAll(ctx context.Context) error {
 		}
 		return c.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
 			ch.ReleaseDirect(s.unlisted)
+			if c.direct.fences.Load() != fences { // that may be for a write which this sweep has not seen
+				fence = max(fence, ch.Fenced())
+			}
 			ch.Fence(fence)
 			return nil
 		})
@@ -194,15 +202,20 @@ func (s *sweep) takeStrays(ctx context.Context) (taken int, fits bool, err error
 	if len(found) == 0 {
 		return 0, true, nil
 	}
+	return len(found), true, s.takeInNew(ctx, s.labels, found, s.reach.From, s.now())
+}
+
+// takeInNew is takeIn for sources that panes have been built without, from reach up to a time.
+func (c *controller) takeInNew(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, reach, through int64) error {
 	// Marking history has engines build it again, which a sender that has only just begun does not call for.
-	changed := pane.Span{From: s.reach.From, To: s.now() - lateSpan.Milliseconds()}
-	older, err := evaluate.Count(ctx, s.raw, s.labels, found, changed, 1)
+	history := pane.Span{From: reach, To: c.now() - lateSpan.Milliseconds()}
+	older, err := evaluate.Count(ctx, c.raw, labels, sources, history, 1)
 	if err != nil && !wire.Is(err, wire.TooLarge) {
-		return 0, false, err
+		return err
 	} else if err == nil && older == 0 {
-		changed.From = changed.To
+		history.From = history.To
 	}
-	return len(found), true, s.takeIn(ctx, found, changed.From)
+	return c.takeIn(ctx, sources, pane.Span{From: history.From, To: max(through, c.now())})
 }
 
 // batches yields the strays, each with the span in which a sample would be news. A batch is taken in whole.
@@ -256,10 +269,10 @@ func (s *sweep) newestStray(ctx context.Context) (int64, error) {
 	return times[0], nil
 }
 
-// takeIn claims sources for plan.DirectWriter, and has the panes since a time built again.
+// takeIn claims sources for plan.DirectWriter, and has the panes of a span built again.
 // The marker goes first: a claim without one, as after a crash between the two, would leave those panes as they were for good.
-func (c *controller) takeIn(ctx context.Context, sources []plan.Source, since int64) error {
-	marked, err := c.markDirect(ctx, since)
+func (c *controller) takeIn(ctx context.Context, sources []plan.Source, changed pane.Span) error {
+	marked, err := c.markDirect(ctx, changed)
 	if err != nil {
 		return err
 	}
@@ -272,14 +285,11 @@ func (c *controller) takeIn(ctx context.Context, sources []plan.Source, since in
 		return err
 	}
 	c.log.Warn("Taking in sources that were written straight to the raw store", "count", len(sources), "first", sources[0])
-	if since < c.now()-2*lateSpan.Milliseconds() {
-		c.direct.remark.Store(c.now() + remarkHistoryAfter.Milliseconds()) // it may still be being loaded
-	}
 	return c.mark(ctx, position)
 }
 
-// markDirect writes a marker of plan.DirectWriter that covers a time and all since.
-func (c *controller) markDirect(ctx context.Context, since int64) (plan.Position, error) {
+// markDirect writes a marker of plan.DirectWriter.
+func (c *controller) markDirect(ctx context.Context, changed pane.Span) (plan.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
 	if err := c.direct.marking.Enter(ctx); err != nil {
@@ -292,32 +302,23 @@ func (c *controller) markDirect(ctx context.Context, since int64) (plan.Position
 	if err != nil {
 		return 0, err
 	}
-	marker := rawclient.Marker{Writer: plan.DirectWriter, Position: max(plan.Position(now), newest+1), Changed: pane.Span{From: since, To: now}}
+	marker := rawclient.Marker{Writer: plan.DirectWriter, Position: max(plan.Position(now), newest+1), Changed: changed}
 	_, err = c.raw.Write(ctx, nil, &marker)
 	return marker.Position, err
 }
 
-// keepMarkingDirect returns the check that writes the markers which live strays' senders do not.
+// keepMarkingDirect returns the check that writes the markers which live strays' senders do not, unless the store lists their writes.
 func (c *controller) keepMarkingDirect() func(context.Context) error {
 	var lateMarked time.Time
 	return func(ctx context.Context) (err error) {
-		now, due := c.now(), c.direct.remark.Load()
-		switch {
-		case due != 0 && due <= now:
-			var since int64
-			if err = c.replica.peek(func(s *rules.State) { since, _ = s.Reach(now) }); err == nil {
-				_, err = c.markDirect(ctx, since)
-			}
-			if err == nil {
-				c.direct.remark.CompareAndSwap(due, 0)
-			}
-		case c.direct.live.Load() == 0:
+		switch now := c.now(); {
+		case c.direct.live.Load() == 0, c.direct.listed.Load():
 		case time.Since(lateMarked) >= time.Minute:
-			if _, err = c.markDirect(ctx, now-lateSpan.Milliseconds()); err == nil {
+			if _, err = c.markDirect(ctx, pane.Span{From: now - lateSpan.Milliseconds(), To: now}); err == nil {
 				lateMarked = time.Now()
 			}
 		default:
-			_, err = c.markDirect(ctx, now-time.Minute.Milliseconds())
+			_, err = c.markDirect(ctx, pane.Span{From: now - time.Minute.Milliseconds(), To: now})
 		}
 		return err
 	}
@@ -332,6 +333,9 @@ func (c *controller) describeDirect(status *admin.Status, s *rules.State) {
 			times = "nothing up to " + time.UnixMilli(fence).UTC().Format(time.RFC3339)
 		}
 		problem(status, "direct_writes", remedy, "the raw store has over %d sources that no agent wrote, so %s is served from summaries", rules.MaxDirect, times)
+	} else if uncounted := s.Uncounted(); uncounted != 0 {
+		problem(status, "direct_writes", remedy, "the samples of the sources that no agent wrote cannot be counted quickly enough, so nothing up to %s is served from summaries",
+			time.UnixMilli(uncounted).UTC().Format(time.RFC3339))
 	} else if direct := s.Direct(); len(direct) > 0 && c.direct.live.Load() > 0 {
 		problem(status, "direct_writes", remedy, "%d sources were written straight to the raw store, such as %.80q, and are read from there", len(direct), direct[0])
 	}

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
 // leastRetention is how far out of order the store must take samples.
@@ -52,4 +54,23 @@ func beyondRetention(p *plan.Plan, retention int64) string {
 		}
 	}
 	return ""
+}
+
+// describeForgotten adds to a status why the active plan serves less than its history. Engines count what is left as whole.
+func describeForgotten(status *admin.Status, s *rules.State) {
+	active, catalog := s.Installed(s.Basis().Active), s.Catalog()
+	if active == nil {
+		return
+	}
+	if why := beyondRetention(active.Plan, catalog.Retention); why != "" {
+		problem(status, "beyond_retention", "Panes that reach further back are left to raw. Install a shorter plan, or raise the retention.", "%s", why)
+		return
+	}
+	i := slices.IndexFunc(active.Plan.Summaries, func(summary *plan.Summary) bool { return catalog.Forgotten+summary.Reach >= status.Time })
+	if i >= 0 && catalog.Forgotten != max(s.Fenced(), s.Uncounted()) { // describeDirect tells of those
+		summary := active.Plan.Summaries[i]
+		problem(status, "summary_forgotten", "Nothing: its queries are served from raw until then.",
+			"the summary of %.120s serves nothing before %s, since its window reaches samples or sources that are gone", summary.Input,
+			time.UnixMilli(catalog.Forgotten+summary.Reach).UTC().Format(time.RFC3339))
+	}
 }

@@ -110,6 +110,7 @@ func (c *controller) status(ctx context.Context, _ wire.Empty) (admin.Status, er
 		c.describeCertificates(&status, s.reports)
 		describeLosses(&status, s.Catalog().Losses)
 		c.describeDirect(&status, s.State)
+		describeForgotten(&status, s.State)
 		for _, g := range s.Catalog().Generations {
 			s.describeGeneration(&status, g)
 		}

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +32,10 @@ func (c *controller) storeChecks() []storeCheck {
 		{"Cannot learn what the raw store has deleted", time.Minute, c.watchOldestStamp, nil},
 		{"Cannot list the raw store's recent sources", time.Second, paced(60, 15*time.Second, 3*time.Minute, c.sweepRecent), nil},
 		{"Cannot list the raw store's sources", time.Second, paced(100, time.Minute, time.Hour, c.sweepAll), nil},
+		{"Cannot take in the raw store's direct writes", time.Second, c.keepTakingListed(), nil},
+		{"Cannot count direct writes", 5 * time.Second, (&recounter{controller: c}).run, nil},
+		{"Cannot look for recent writes to the wrong ring", time.Second, paced(60, 15*time.Second, 3*time.Minute, c.findScatteredLately), nil},
+		{"Cannot look for writes to the wrong ring", time.Second, paced(100, time.Minute, time.Hour, c.findAllScattered), nil},
 		{"Cannot mark direct writes", 2 * time.Second, c.keepMarkingDirect(), nil},
 		{"The raw store is not known to keep tenants apart", time.Minute, c.checkTenant, nil},
 		{"Cannot look for dormant agents", dormantEvery, c.watchSilences((*rules.State).Sharers, c.lull), nil},
@@ -63,7 +69,11 @@ func (c *controller) watchStore(ctx context.Context) {
 func (c *controller) describeStore(status *admin.Status) {
 	for _, check := range c.storeChecks() {
 		if err, failing := c.storeFailures.Load(check.failure); failing {
-			problem(status, "raw_store", "Check the raw store. The controller keeps trying.", "%s: %v", check.failure, err)
+			failure := check.failure
+			if cause, _ := err.(error); errors.As(cause, new(net.Error)) {
+				failure = "The raw store does not answer"
+			}
+			problem(status, "raw_store", "Check the raw store. The controller keeps trying.", "%s: %v", failure, err)
 			return
 		}
 	}

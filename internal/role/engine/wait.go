@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -57,9 +58,24 @@ func (e *Engine) Wait(ctx context.Context) (uint64, error) {
 		newest := serving[len(engines)]
 		agreed := !slices.ContainsFunc(serving, func(g uint64) bool { return g != newest && g != passedOver })
 		if agreed && slices.Equal(built, serving) && slices.Equal(engines, e.otherEngines()) {
-			return newest, nil
+			return newest, e.checkServes(newest)
 		}
 	}
+}
+
+// checkServes fails if a generation has a summary that serves no time, for a cause that will not pass by itself.
+func (e *Engine) checkServes(generation uint64) error {
+	state, now := e.follower.State(), e.clock.now().UnixMilli()
+	catalog, p := state.Catalog, state.Plans[generation]
+	if p == nil {
+		return nil
+	}
+	for _, s := range p.Summaries {
+		if catalog.Forgotten == rawclient.EndOfTime || catalog.Forgotten+s.Reach >= now && catalog.Retention != 0 && s.Reach+s.History > catalog.Retention {
+			return wire.Errorf(wire.Invalid, "generation %d is active, but %s is served from raw at all times; terrace status says why", generation, s.Input)
+		}
+	}
+	return nil
 }
 
 type waitRequest struct {

@@ -34,6 +34,10 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if retention < oldest {
 		return fmt.Errorf("--retention is %v, but writes are accepted back to %v: set it to that or more", retention, oldest)
 	}
+	direct, err := serveDirectList(ctx, n)
+	if err != nil {
+		return err
+	}
 	horizon := nextHorizon(n.Dir, retention, time.Now())
 	unsaved := horizonFile(n.Dir).Save(horizon)
 	s, err := openStore(n.Dir, retention, n.Log)
@@ -45,9 +49,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}
 	n.Public.Handle("GET "+rawclient.DeletedPath, horizon)
 	s.account = n.Memory
-	receiver := remotewrite.Handler(func(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
+	receiver := remotewrite.Handler(direct.noting(func(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
 		return s.write(ctx, series, nil)
-	}, remotewrite.Limits{})
+	}), remotewrite.Limits{})
 	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s}, node.Gauge("terrace_raw_disk_room_bytes",
 		"Free space less the reserve. At 0 the store refuses writes.", s.room))
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(receiver), wire.Admin))
@@ -61,5 +65,11 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, s.families.get)
 	n.Public.Handle("/api/v1/", s.clock.dated(queries))
-	return s.run(ctx, func() { n.SetReady(s.ready) })
+	if err := s.run(ctx, func() { n.SetReady(s.ready) }); err != nil {
+		return err
+	}
+	if err := recordBlocks(n.Dir); err != nil {
+		n.Log.Warn("Cannot record which blocks the store has", "err", err)
+	}
+	return nil
 }

@@ -33,6 +33,10 @@ func RegisterEngine(mux *http.ServeMux, e Engine) {
 		ctx, cancel := context.WithTimeout(r.Context(), timeout)
 		defer cancel()
 		generation, err := e.Wait(ctx)
+		if wire.Is(err, wire.Invalid) { // waiting longer would not help
+			refuse(w, http.StatusConflict, wire.ErrorOf(err))
+			return
+		}
 		if err != nil {
 			refuse(w, http.StatusServiceUnavailable, wire.Errorf(wire.NotReady, "%v", err))
 			return

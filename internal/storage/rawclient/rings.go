@@ -37,6 +37,8 @@ type ring struct {
 	stamp pane.Span
 	// verified is when they were last found right, or nil.
 	verified atomic.Pointer[time.Time]
+	// scattered, unless it is nil, reports whether a source may have series here though this is not its ring.
+	scattered func(plan.Source) bool
 }
 
 func dialRings(cfg Config) (*Remote, error) {
@@ -76,7 +78,9 @@ func (rs rings) holding(matchers []*labels.Matcher) rings {
 			}
 			if (m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp) && len(values) > 0 && !m.Matches("") {
 				return slices.DeleteFunc(slices.Clone(rs), func(r *ring) bool {
-					return !slices.ContainsFunc(values, func(value string) bool { return rs.of(value) == r })
+					return !slices.ContainsFunc(values, func(value string) bool {
+						return rs.of(value) == r || name != writerLabel && r.scattered != nil && r.scattered(plan.Source(name+"="+value))
+					})
 				})
 			}
 		}

@@ -16,11 +16,7 @@ const (
 
 // Reach returns the oldest time that a pane of any generation in use can depend on, or false if there is no such generation.
 func (s *State) Reach(now int64) (from int64, planned bool) {
-	forgotten := s.head.Catalog.Forgotten
-	if s.head.Fence != 0 {
-		forgotten = s.head.Expired
-	}
-	return max(now-int64(s.horizon()), forgotten+1), s.Basis().Newest() != 0
+	return max(now-int64(s.horizon()), s.expired()+1), s.Basis().Newest() != 0
 }
 
 // Strays returns those of some sources that no member can have written since a time.
@@ -39,6 +35,47 @@ func (s *State) Direct() []plan.Source {
 		_, held := s.sources[name].held(plan.DirectWriter)
 		return !held
 	})
+}
+
+// SortDirect divides some sources into those that plan.DirectWriter holds, the others that are in a roster, and the rest.
+func (s *State) SortDirect(sources []plan.Source) (held, enrolled, unknown []plan.Source) {
+	for _, name := range sources {
+		src := s.sources[name]
+		if _, ok := src.held(plan.DirectWriter); ok {
+			held = append(held, name)
+		} else if src != nil && (len(src.Claims) > 0 || src.retired()) {
+			enrolled = append(enrolled, name)
+		} else {
+			unknown = append(unknown, name)
+		}
+	}
+	return held, enrolled, unknown
+}
+
+// Uncounted returns the time last given to Recount.
+func (s *State) Uncounted() int64 { return s.head.Uncounted }
+
+// Recount records whether summaries depend on the leader's counts of strays, and keeps them from serving any pane
+// that reaches back to a time which those have not covered lately. Zero lifts that.
+func (c *Change) Recount(needed bool, uncounted int64) {
+	if c.Current() {
+		c.head.Expired, c.head.Uncounted, c.head.Catalog.Recounted = c.expired(), uncounted, needed
+		c.head.Catalog.Forgotten = max(c.head.Expired, c.head.Fence, c.head.Uncounted)
+	}
+}
+
+// Scatter records which sources have series in other rings than their own, and reports whether that adds any.
+func (c *Change) Scatter(sources []plan.Source) (added bool) {
+	if !c.Current() {
+		return false
+	}
+	added = slices.ContainsFunc(sources, func(s plan.Source) bool { return !c.head.Catalog.IsScattered(s) })
+	sources = slices.Compact(slices.Sorted(slices.Values(sources)))
+	if len(sources) > MaxDirect || slices.ContainsFunc(sources, func(s plan.Source) bool { return len(s) > plan.MaxSourceBytes || s == plan.EverySource }) {
+		sources = []plan.Source{plan.EverySource}
+	}
+	c.head.Catalog.Scattered = sources
+	return added
 }
 
 // OnceDirect is Direct, with the sources that it has released in the last two days.

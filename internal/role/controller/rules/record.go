@@ -66,6 +66,8 @@ type head struct {
 	Rings map[int]Ring `cbor:",omitempty"`
 	// Expired is the part of Catalog.Forgotten that is for good, and Fence the part that is lifted again.
 	Expired, Fence int64
+	// Uncounted is a third part: how far strays' samples have not been counted lately.
+	Uncounted int64 `cbor:",omitempty"`
 }
 
 // member is the record of an agent as a writer.

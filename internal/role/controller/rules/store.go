@@ -82,9 +82,8 @@ func (c *Change) SawOldestStamp(oldest plan.Position, synced Age) {
 
 // forget keeps summaries from serving any pane that reaches back to a time, for good.
 func (c *Change) forget(through int64) {
-	c.Fence(c.head.Fence)
-	c.head.Expired = max(c.head.Expired, through)
-	c.head.Catalog.Forgotten = max(c.head.Expired, c.head.Fence)
+	c.head.Expired = max(c.expired(), through)
+	c.head.Catalog.Forgotten = max(c.head.Expired, c.head.Fence, c.head.Uncounted)
 }
 
 // Fenced returns the time last given to Fence.
@@ -92,9 +91,14 @@ func (s *State) Fenced() int64 { return s.head.Fence }
 
 // Fence keeps summaries from serving any pane that reaches back to a time, until the next call. Zero lifts it.
 func (c *Change) Fence(through int64) {
-	if c.head.Fence == 0 {
-		c.head.Expired = c.head.Catalog.Forgotten // format 1 had no other record of it
+	c.head.Expired, c.head.Fence = c.expired(), through
+	c.head.Catalog.Forgotten = max(c.head.Expired, c.head.Fence, c.head.Uncounted)
+}
+
+// expired returns the part of Catalog.Forgotten that is for good. Format 1 had no other record of it.
+func (s *State) expired() int64 {
+	if s.head.Fence == 0 && s.head.Uncounted == 0 {
+		return s.head.Catalog.Forgotten
 	}
-	c.head.Fence = through
-	c.head.Catalog.Forgotten = max(c.head.Expired, through)
+	return s.head.Expired
 }

@@ -1,0 +1,35 @@
+# Direct writes never reached summaries
+
+**Found by** the check that kept a record of requests, and the independent checks of the tiers and of Cortex.
+
+**How it showed.** Summaries lacked samples that raw had, with error 0 and for good, when a sender without an agent:
+
+- loaded its past just after it had been found, or while the leader changed;
+- had 1,500 series, and loaded 8 minutes of them an hour late;
+- wrote on while the controller was down;
+- wrote to another ring than its own. A raw read of that host missed it too.
+
+**Cause.** A stray's past was marked once more 4 minutes after it was found, and after that only if two counts of one random span differed. Both lived in the leader's memory. Only the leader wrote markers, and nothing noticed that none came. And a read of one host asked one ring.
+
+**Fix.** The timer and the random span are gone.
+
+- **The embedded store lists direct writes,** by source and time (`raw/direct.go`). A line is synced before the samples, and offered after them. The store forgets it when the leader says that it is marked, so the catalog needs no cursor, and a restored store offers its list again. This is exact, also for a source that an agent writes too. A start lists the blocks that were added since a clean stop.
+- **On another store, the leader counts** all of the strays' samples in plans' reach, by quarter hours, and marks what has changed after counting it (`controller/recount.go`). It has a minute for each pass, newest first. What it has not reached for 3 minutes is fenced off.
+- **With no controller,** an engine stops its rounds once a listed write has waited 3 minutes. On another store it does so after 3 minutes if there are strays at all. Queries go to raw.
+- **Hosts in the wrong ring** are listed in the catalog, and read from all rings. They are not given back to an agent, which would refill from one.
+
+**Not chosen.**
+
+- Marking once after a first count misses the large stray.
+- Not evaluating ahead for strays still keeps panes that lack samples which arrive seconds later.
+- The store writing markers itself puts two writers in one sequence, and names no source.
+- Leaving out series in the wrong ring hides stored data. Reading every stray from all rings would make each depend on all of them.
+- Marking every first count on the embedded store too. Each restart of a cluster with imported history would have built its summaries again.
+
+**What is left.** On Cortex, a direct write to a source that an agent writes too is still found only by the audit's sample, and a new stray only while a controller runs. Cortex has no log of changes and no digests, so finding the first takes reading everything. On the embedded store, the same goes for a block of an agent's source that is added while the store runs, or after a crash.
+
+**Tests.** `TestAStraysPastIsMarkedWheneverItIsLoaded`, `TestWhatCannotBeCountedInTimeIsFencedOff`, `TestADirectWriteIsListedFromItsEndUntilItIsMarked`, `TestABlockThatIsAddedWhileTheStoreIsStoppedIsListed`,
+`TestSummariesStopWhileDirectWritesWaitForAController`, `TestAScatteredHostIsReadFromEveryRing`, and `TestABriefDirectWriteToAnAgentsSourceReachesSummaries` in `test/cluster`.
+
+**Cost.** On the embedded store, a sync for each direct source every 10 to 20 minutes, and two files. On Cortex with strays, one reader for up to half of the time, and a new leader has their panes built again.
+Strays that cannot be counted in a minute leave older panes to raw. With several rings, each sweep has a twin that looks for misplaced hosts. None of that was measured.

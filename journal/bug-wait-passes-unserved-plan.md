@@ -1,0 +1,13 @@
+# `terrace wait` and status passed a plan that served nothing
+
+**Found by** the second independent check of the operator's tools.
+
+**How it showed.** `--retention 3d` under a window of 7 days left its query to raw for good. `terrace wait` said that the generation serves, and status listed no problem.
+
+**Cause.** A summary's history begins after what is forgotten, and an empty one counts as whole. It has to, or one such summary would keep a plan from becoming active.
+
+**Fix.** Status names a plan that reaches past the retention, and a summary that serves nothing until some time. `terrace wait` fails if a summary serves nothing for a cause that will not pass: the retention, or too many live strays. It does not wait out the others, which can take as long as the window.
+
+**Test.** `TestWaitAndStatusSayThatALoweredRetentionHasCutAPlan` in `test/simulation`.
+
+**Cost.** None.
