@@ -102,7 +102,11 @@ func (c controllerCommand) Run(ctx context.Context) error {
 			return err
 		}
 		if own := n.Credential; own != nil {
-			c.Config.TLS = replica.TLS{CertFile: own.File, KeyFile: own.File, CAFile: own.CAFile, Name: certs.HostName(wire.Controller), Authorities: own.Authorities}
+			pair, authorities, err := own.UsableFiles()
+			if err != nil {
+				return err
+			}
+			c.Config.TLS = replica.TLS{CertFile: pair, KeyFile: pair, CAFile: authorities, Name: certs.HostName(wire.Controller), Authorities: own.Authorities}
 		}
 		return controller.Run(ctx, n, store, c.Config)
 	})

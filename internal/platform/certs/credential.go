@@ -40,6 +40,14 @@ type Credential struct {
 	read      time.Time
 	// complaint is the last one logged.
 	complaint string
+	// mirrors, once UsableFiles has made them, follow the version.
+	mirrors *mirrors
+}
+
+type mirrors struct{ own, authorities mirror }
+
+func (m *mirrors) set(v *version) error {
+	return cmp.Or(m.own.set(v.own), m.authorities.set(v.authorities))
 }
 
 // version is what the files held at one time. Each has its own TLS sessions, because a resumed
@@ -107,6 +115,11 @@ func (c *Credential) reread() (changed bool, _ error) {
 	if holder := holderOf(v.pair.Leaf); holder != c.holder {
 		return false, fmt.Errorf("%s belongs to %s", c.File, holder)
 	}
+	if c.mirrors != nil {
+		if err := c.mirrors.set(v); err != nil {
+			return false, err
+		}
+	}
 	v.server = v.serverConfig()
 	c.version.Store(v)
 	return true, nil
@@ -123,6 +136,21 @@ func (v *version) verify(leaf *x509.Certificate) ([]*x509.Certificate, error) {
 
 // Expires returns when the certificate ends.
 func (c *Credential) Expires() time.Time { return endOf(c.current().chain) }
+
+// UsableFiles returns paths that always have the last usable contents of File and CAFile, for a library that reads files itself.
+// They are renewed as the credential is used.
+func (c *Credential) UsableFiles() (own, authorities string, _ error) {
+	c.rereading.Lock()
+	defer c.rereading.Unlock()
+	if c.mirrors == nil {
+		m := new(mirrors)
+		if err := m.set(c.version.Load()); err != nil {
+			return "", "", err
+		}
+		c.mirrors = m
+	}
+	return c.mirrors.own.path(c.File), c.mirrors.authorities.path(c.CAFile), nil
+}
 
 // Authorities returns the contents of CAFile that are in use.
 func (c *Credential) Authorities() string { return c.current().authorities }

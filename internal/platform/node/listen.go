@@ -142,6 +142,7 @@ func (l *listeners) serve(n *Node, role wire.Role, cfg Config, stop func(error))
 	if role == wire.Engine || role == wire.Agent {
 		limitConnections(public, maxConnections, n.Metrics)
 	}
+	keepLimitedWrites(public)
 	go func() {
 		stop(web.Serve(chargeConnections(l.public, n.Memory), public, &web.FlagConfig{WebConfigFile: &cfg.WebConfig}, n.Log))
 	}()
