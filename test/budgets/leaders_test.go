@@ -59,12 +59,12 @@ func requireLeaders(t *testing.T, groups int, args ...string) {
 	c.Write(0, counter(2, 0, 1e6))
 	requireRanked()
 	require.Equal(t, "0", c.ask(top, at, "summary").Data.Result[0].Metric["k"])
-	// An engine without a copy reads another's leaders.
+	// An engine without a copy reads another's leaders, since a graph with end() is not forwarded.
 	for _, url := range c.Query {
-		r := load.Instant("count("+top+") + count(x{k=\"1\"})", at)
+		r := load.Range("count("+top+") + 0 * end()", at, 0, 15*time.Second)
 		_, answer := c.Try(url, r)
-		require.Equal(t, "mixed", answer.Terrace.Source)
-		require.InDelta(t, 22, answer.Data.Result[0].Value.V, 0)
+		require.Equal(t, "summary", answer.Terrace.Source)
+		require.InDelta(t, 20, answer.Data.Result[0].Values[0].V, 0)
 	}
 	filtered := c.ask(`topk(20, sum by (k) (rate(x{k="1"}[5m])))`, at, "")
 	require.Equal(t, "raw", filtered.Terrace.Source)

@@ -23,6 +23,16 @@ type budget struct {
 	// growth bounds the calls that hold more than their share.
 	growth *semaphore.Weighted
 	used   atomic.Int64
+	// node is the node's summary memory, or 0 if it has room for the usual shares.
+	node int64
+}
+
+// within returns so many bytes, or one part in so many of the node's memory if that is less.
+func (b *budget) within(bytes, parts int64) int64 {
+	if b.node == 0 {
+		return bytes
+	}
+	return min(bytes, b.node/parts)
 }
 
 // account is one call's part of a budget.
@@ -47,10 +57,10 @@ func (a *account) setScratch(bytes int64) {
 
 // open returns the account of a call that may grow to so many bytes.
 func (b *budget) open(ctx context.Context, reserved int64) *account {
-	a := &account{budget: b, turn: schedule.TurnOf(ctx), limit: LongBytes, ceiling: max(LongBytes, reserved)}
+	a := &account{budget: b, turn: schedule.TurnOf(ctx), limit: b.within(LongBytes, 8), ceiling: max(b.within(LongBytes, 2), reserved)}
 	priority := schedule.PriorityOf(ctx)
 	if a.timed = !priority.Newest(); priority == schedule.Live {
-		a.limit = LiveBytes
+		a.limit = b.within(LiveBytes, 24)
 	}
 	return a
 }

@@ -52,7 +52,7 @@ type Evaluator struct {
 func Prepare(p *plan.Plan) (*Evaluator, error) {
 	// The caller's context is the only timeout: any other would pass for an error of PromQL.
 	e := &Evaluator{plan: p, engine: sync.OnceValue(func() *promql.Engine {
-		return dialect.NewEngineOver(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour}, sumsOfLeaf)
+		return dialect.NewPartialEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour}, sumsOfLeaf)
 	})}
 	e.SetGrowing(1)
 	e.memos.slots, e.rounds.byName = map[string]*slot{}, map[string]*round{}
@@ -75,6 +75,9 @@ func Prepare(p *plan.Plan) (*Evaluator, error) {
 // SetGrowing sets how many calls of Panes may hold more than their share at once. Others wait to grow.
 // The default of one suits an agent. It must be called before Panes.
 func (e *Evaluator) SetGrowing(calls int) { e.budget.growth = semaphore.NewWeighted(int64(calls)) }
+
+// FitWithin lowers the shares of calls, which suit 48 MiB of summary memory, for a node that has less. It must be called before Panes.
+func (e *Evaluator) FitWithin(bytes int64) { e.budget.node = bytes }
 
 // Bytes returns the memory that memos and running evaluations hold.
 func (e *Evaluator) Bytes() int64 { return e.budget.used.Load() + e.memos.used.Load() }

@@ -219,7 +219,7 @@ func TestPanesThatMergeAcrossTimeTakeTheirSamples(t *testing.T) {
 				}
 			}
 			if s == increase {
-				b.AddSamples(ref, run.T, run.V)
+				b.AddSamples(ref, summary.Plain, run.T, run.V)
 			}
 		}
 		expected, err := b.Block()

@@ -207,7 +207,7 @@ func (j *job) increase(f *feed, s *series, run *samples.Run) {
 	}
 	if len(run.T) > 0 {
 		if ref, ok := f.ref(s, false); ok {
-			j.builder.AddSamples(ref, run.T, run.V)
+			j.builder.AddSamples(ref, s.variant, run.T, run.V)
 		}
 	}
 }

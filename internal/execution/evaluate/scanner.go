@@ -134,9 +134,8 @@ func (r *scanner) match(key samples.Key) bool {
 			r.matched = append(r.matched, t)
 		}
 	}
-	for _, slot := range r.typeSlots {
-		r.sawTyped = r.sawTyped || len(s.values[slot]) > 0
-	}
+	s.variant = summary.VariantOf(s.values[r.typeSlots[0]], s.values[r.typeSlots[1]])
+	r.sawTyped = r.sawTyped || s.variant != summary.Plain
 	return len(r.matched) > 0
 }
 

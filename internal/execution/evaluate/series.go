@@ -24,6 +24,7 @@ type series struct {
 	values [][]byte
 	// sourceLabel is the label that names the source, or "" for plan.Unlabelled.
 	sourceLabel string
+	variant     summary.Variant
 	run         samples.Run
 	span        pane.Span
 	// number counts the series of a call.

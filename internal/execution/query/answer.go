@@ -78,10 +78,16 @@ type Answer struct {
 
 // Close gives the answer's memory to later queries.
 func (a *Answer) Close() {
-	for _, cleanup := range a.cleanups {
+	a.releaseFrom(0)
+	a.cleanups, a.Value = nil, nil
+}
+
+// releaseFrom runs all but the first n cleanups.
+func (a *Answer) releaseFrom(n int) {
+	for _, cleanup := range a.cleanups[n:] {
 		cleanup()
 	}
-	a.cleanups, a.Value = nil, nil
+	a.cleanups = a.cleanups[:n]
 }
 
 // Failure is a kind of error that callers treat differently from a failed evaluation.

@@ -20,7 +20,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
@@ -117,11 +116,11 @@ func (e *Answerer) Query(ctx context.Context, req Request) (*Answer, error) {
 			return nil, failure{Unavailable, err}
 		}
 	}
-	parsed := memory.Share{Hold: memory.HoldOf(ctx)}
-	defer parsed.Release()
-	if err := parsed.Grow(parsedBytes * int64(len(req.Query))); err != nil {
-		return nil, noRoom(err)
+	release, err := ChargeParsing(ctx, req.Query)
+	if err != nil {
+		return nil, err
 	}
+	defer release()
 	began := time.Now()
 	answer, err := e.try(ctx, req, began, true)
 	if errors.Is(err, errRecovered) {

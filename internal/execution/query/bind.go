@@ -107,7 +107,8 @@ func (g *generation) bind(text string, s steps, now int64) (*prepared, error) {
 	b.Binding = g.bindSettled(expr, asked)
 	b.recorded = s.step == 0 && g.index.ReadsRecorded(expr)
 	if !pinned {
-		g.bindings.Put(key, b, 4096+32*len(text))
+		patterns, _ := dialect.PatternsOf(text) // Parsing has checked them.
+		g.bindings.Put(key, b, 4096+32*len(text)+int(patterns.Bytes()/2))
 	}
 	return b, nil
 }

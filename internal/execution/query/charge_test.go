@@ -96,3 +96,16 @@ func TestALongListOfValuesIsChargedBeforeItIsParsed(t *testing.T) {
 	require.ErrorIs(t, err, memory.ErrShort)
 	require.Zero(t, hold.Bytes())
 }
+
+func TestAPatternIsChargedForItsRepeats(t *testing.T) {
+	e, req := untidy(t)
+	req.Query = `nothing{host=~"` + strings.Repeat("[a-f]{1000}", 100) + `"}`
+	ctx := memory.With(t.Context(), memory.New(16<<20).Open(memory.Query, func(error) {}))
+	_, err := e.Query(ctx, req)
+	require.ErrorIs(t, err, memory.ErrShort)
+	_, err = ParseSelectors(ctx, []string{req.Query})
+	require.ErrorIs(t, err, memory.ErrShort)
+	_, err = Format(ctx, req.Query)
+	require.ErrorIs(t, err, memory.ErrShort)
+	require.Zero(t, memory.HoldOf(ctx).Bytes())
+}

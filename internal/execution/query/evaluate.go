@@ -90,6 +90,7 @@ func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool)
 			operands[operand] = t
 		}
 	}
+	ev.doubtResets(expr, operands)
 	if apply != nil {
 		if t, err := apply(operands[needs[0]], operands[needs[len(needs)-1]]); !errors.Is(err, kernel.ErrDeclined) {
 			return t, err

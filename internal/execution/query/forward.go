@@ -54,6 +54,11 @@ func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
 //
 // Offer gets each chunk as soon as it is rendered, on any goroutine, so that it can travel while the rest is evaluated.
 func (e *Answerer) AnswerPeer(ctx context.Context, req Request, offer func(*render.Chunk)) (answer *Answer) {
+	release, err := ChargeParsing(ctx, req.Query)
+	if err != nil {
+		return nil
+	}
+	defer release()
 	req.Origin = FromSummary
 	_ = e.withReader(ctx, req.kind, func(ctx context.Context, reader *rawReader) error {
 		r := e.newRequest(req, reader)

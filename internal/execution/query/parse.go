@@ -1,9 +1,13 @@
 package query
 
 import (
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // A query's bytes are mostly the values of variables, and cost little beside its tokens.
@@ -12,17 +16,92 @@ const maxQueryBytes = 1 << 20
 // parsedBytes is what a byte of a query takes while it is parsed. A list of hosts keeps 33 as a regular expression, and makes more garbage.
 const parsedBytes = 64
 
+var (
+	errTooLong       = failf(Invalid, "the query is longer than %d bytes: use a shorter pattern in place of a list of values", maxQueryBytes)
+	errTooManyTokens = failf(Invalid, "the query has more than %d tokens: split it into several", dialect.MaxTokens)
+)
+
 // Parse parses a query that a user sent, and refuses one that is too large.
 func Parse(text string) (parser.Expr, error) {
 	if len(text) > maxQueryBytes {
-		return nil, failf(Invalid, "the query is longer than %d bytes: use a shorter pattern in place of a list of values", maxQueryBytes)
+		return nil, errTooLong
 	}
 	if len(text) > dialect.MaxTokens && dialect.Tokens(text) > dialect.MaxTokens {
-		return nil, failf(Invalid, "the query has more than %d tokens: split it into several", dialect.MaxTokens)
+		return nil, errTooManyTokens
 	}
 	expr, err := dialect.Parse(text)
 	if err != nil {
 		return nil, failure{Invalid, err}
 	}
 	return expr, nil
+}
+
+// ChargeParsing charges a request for parsing some texts of PromQL, until release is called. It refuses patterns that are too large.
+func ChargeParsing(ctx context.Context, texts ...string) (release func(), err error) {
+	var bytes int64
+	for _, text := range texts {
+		bytes += int64(len(text))
+	}
+	if bytes > maxQueryBytes {
+		return nil, errTooLong
+	}
+	share := &memory.Share{Hold: memory.HoldOf(ctx)}
+	if err := share.Grow(parsedBytes * bytes); err != nil {
+		return nil, noRoom(err)
+	}
+	patterns, err := dialect.PatternsOf(texts...)
+	if err != nil {
+		share.Release()
+		return nil, failure{Invalid, err}
+	}
+	if err := share.Grow(patterns.Bytes()); err != nil {
+		share.Release()
+		return nil, noRoom(err)
+	}
+	return share.Release, nil
+}
+
+// ParseSelectors parses those of a look-up, which together have the limits of one query. They stay charged until the request ends.
+func ParseSelectors(ctx context.Context, texts []string) ([][]*labels.Matcher, error) {
+	if _, err := ChargeParsing(ctx, texts...); err != nil {
+		return nil, err
+	}
+	tokens := 0
+	for _, text := range texts {
+		if tokens += dialect.Tokens(text); tokens > dialect.MaxTokens {
+			return nil, errTooManyTokens
+		}
+	}
+	selectors, err := dialect.Parser().ParseMetricSelectors(texts)
+	if err != nil {
+		return nil, failure{Invalid, err}
+	}
+	return selectors, nil
+}
+
+// mostFormatting bounds a query's bytes times the square of its depth. Prometheus prints each subtree again at every level above it.
+const mostFormatting = 1 << 28
+
+// Format returns a query as Prometheus formats it.
+func Format(ctx context.Context, text string) (string, error) {
+	release, err := ChargeParsing(ctx, text)
+	if err != nil {
+		return "", err
+	}
+	defer release()
+	expr, err := Parse(text)
+	if err != nil {
+		return "", err
+	}
+	if depth := depthOf(expr); depth*depth*len(text) > mostFormatting {
+		return "", failf(Invalid, "the query is nested %d deep, which at its length is too deep to format; it can still be evaluated", depth)
+	}
+	return expr.Pretty(0), nil
+}
+
+func depthOf(node parser.Node) (depth int) {
+	for child := range parser.ChildrenIter(node) {
+		depth = max(depth, depthOf(child))
+	}
+	return depth + 1
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
-	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
 
 // request is the state of one query while it is answered.
@@ -87,6 +86,12 @@ func (r *request) run(ctx context.Context) error {
 			return r.forbidden(why.reason)
 		}
 		r.answer.Origin, r.answer.Generation, r.answer.Reason = FromSummary, r.active.plan.Generation, ""
+	}
+	if !readsSeries { // It will take no turn at the store.
+		return r.compute(ctx, r.asked, func(ctx context.Context) (err error) {
+			r.answer.Value, err = r.fromRaw(ctx, clone(expr), r.asked)
+			return err
+		})
 	}
 	r.countSourcesBehindInStore(ctx, expr)
 	r.answer.Value, err = r.fromRaw(ctx, expr, r.asked)
@@ -217,12 +222,15 @@ type piece struct {
 }
 
 // evaluate reads the leaves at steps that they all hold, and evaluates what is above them.
-func (r *request) evaluate(ctx context.Context, s steps) (*piece, error) {
-	turn, err := enter(ctx, r.Scheduler.Processor, schedule.Work{}, "add engines")
-	if err != nil {
-		return nil, err
-	}
-	defer turn.Leave()
+func (r *request) evaluate(ctx context.Context, s steps) (p *piece, err error) {
+	err = r.compute(ctx, s, func(ctx context.Context) (err error) {
+		p, err = r.evaluateInTurn(ctx, s)
+		return err
+	})
+	return p, err
+}
+
+func (r *request) evaluateInTurn(ctx context.Context, s steps) (_ *piece, err error) {
 	run := kernel.NewRun(r.layouts, s.times(0), r.limits.Points)
 	r.answer.cleanups = append(r.answer.cleanups, run.Release)
 	tables := r.newShare(ctx)

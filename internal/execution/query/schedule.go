@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ const (
 	// A raw query that has not been seen before gets trialLimit to show that it is quick. One that ended within
 	// quickLimit last time gets that. One that outlasts shortLimit is long.
 	trialLimit, quickLimit, shortLimit = 50 * time.Millisecond, 100 * time.Millisecond, 2 * time.Second
+	// The same for an evaluation from summaries, of which a wide graph takes a fifth of a second.
+	plannedTrialLimit, plannedLimit = 250 * time.Millisecond, time.Second
 	// plannedQueue is how many evaluations from summaries may wait: some seconds' worth.
 	plannedQueue = 4096
 )
@@ -30,22 +33,41 @@ func newScheduler(l Limits) *schedule.Scheduler {
 			{Slots: max(1, l.RawConcurrency/4), Limit: shortLimit},
 			{Slots: l.RawConcurrency},
 		}},
-		// The first lane bounds the tables that queries hold. The second keeps merges of panes, and slices
-		// of long Remote Reads, to half of the cores: hundreds come together, and a query would queue behind them all.
-		Processor: schedule.Resource{Backlog: plannedQueue, Lanes: []schedule.Lane{
-			{Slots: max(8, 2*cores), Serves: []schedule.Priority{schedule.Query}, Limit: time.Millisecond},
-			{Slots: max(1, cores/2)},
+		// Summaries can serve queries that take minutes, so these have lanes by cost too.
+		Evaluations: schedule.Resource{Backlog: plannedQueue, Lanes: []schedule.Lane{
+			{Slots: max(8, 2*cores), Limit: plannedLimit, Known: true},
+			{Slots: max(4, cores), Limit: plannedTrialLimit},
+			{Slots: max(2, cores)},
 		}},
+		// Merges of panes, and slices of long Remote Reads, keep to half of the cores: hundreds come together.
+		Processor: schedule.Resource{Backlog: plannedQueue, Lanes: []schedule.Lane{{Slots: max(1, cores/2)}}},
 	})
 }
 
 // enter waits for a turn. The remedy completes a refusal.
 func enter(ctx context.Context, q *schedule.Queue, w schedule.Work, remedy string) (*schedule.Turn, error) {
 	turn, err := q.Enter(schedule.With(ctx, schedule.Query), w)
+	return turn, overloaded(err, remedy)
+}
+
+func overloaded(err error, remedy string) error {
 	if errors.Is(err, schedule.ErrOverloaded) {
-		err = failf(Unavailable, "this node is %v: try again shortly, or %s", err, remedy)
+		return failf(Unavailable, "this node is %v: try again shortly, or %s", err, remedy)
 	}
-	return turn, err
+	return err
+}
+
+// compute runs an evaluation over some steps that reads no raw samples. One that outlasts its lane is stopped,
+// gives back what it has made, and is run again in a lane for longer work.
+func (r *request) compute(ctx context.Context, s steps, f func(context.Context) error) (err error) {
+	kind, made := fmt.Sprint(s.step, s.count(), r.Request.Query), len(r.answer.cleanups)
+	refusal := r.Scheduler.Evaluations.Do(schedule.With(ctx, schedule.Query), schedule.Work{Kind: kind}, func(ctx context.Context) {
+		r.answer.releaseFrom(made)
+		if err = f(ctx); err != nil {
+			r.answer.releaseFrom(made)
+		}
+	})
+	return cmp.Or(overloaded(refusal, "add engines"), err)
 }
 
 // kind is the same for requests that cost about the same, such as the refreshes of one panel.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
@@ -47,20 +46,13 @@ func distrust(ctx context.Context, run *kernel.Run, err error) error {
 // subquery returns the operand of e at all the times that e reads. The table has those times, not the run's.
 func (ev *evaluation) subquery(ctx context.Context, e *parser.SubqueryExpr) (*table.Table, error) {
 	sub := fragment.SubqueryOf(e)
-	window := func(from, to int64) pane.Span {
-		// Only an instant query still has start() or end() here, and both are its time.
-		if e.Timestamp != nil {
-			from, to = *e.Timestamp, *e.Timestamp
-		}
-		return sub.Span(pane.Span{From: from, To: to})
-	}
-	all := window(ev.steps.start, ev.steps.last())
+	all := windowOf(e, ev.steps.start, ev.steps.last())
 	t, run, err := ev.inner(ctx, e.Expr, steps{all.From, all.To, sub.Step}, false, false)
 	if err != nil || run.Undecided == nil {
 		return t, err
 	}
 	for i, at := range ev.run.Times {
-		if w := window(at, at); slices.Contains(run.Undecided[(w.From-all.From)/sub.Step:(w.To-all.From)/sub.Step+1], true) {
+		if w := windowOf(e, at, at); slices.Contains(run.Undecided[(w.From-all.From)/sub.Step:(w.To-all.From)/sub.Step+1], true) {
 			ev.run.Undecide(i, run.Why)
 		}
 	}

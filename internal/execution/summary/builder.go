@@ -100,7 +100,7 @@ func (b *Builder) AddHistogram(ref Ref, i int, h *histogram.FloatHistogram, merg
 
 // AddSamples takes all of one series' float samples for Increase, in order and without staleness markers,
 // from times[0]-Reach on. Call it once for each series.
-func (b *Builder) AddSamples(ref Ref, ts []int64, vs []float64) {
+func (b *Builder) AddSamples(ref Ref, variant Variant, ts []int64, vs []float64) {
 	if b.scanner == nil {
 		clear(b.panes)
 		return
@@ -109,6 +109,7 @@ func (b *Builder) AddSamples(ref Ref, ts []int64, vs []float64) {
 	for i, t := range b.times {
 		if a, ok := b.panes[i].(*increases); ok {
 			if c := b.scanner.pane(t); c != (rises{}) {
+				c.variant = variant
 				a.resize(len(b.keys))
 				a.groups[ref].add(&c)
 				b.checkBytes()

@@ -14,7 +14,7 @@ import (
 
 // The format is described in docs/formats/block.md.
 const (
-	blockVersion = 3
+	blockVersion = 4
 	// oldestVersion is the first that can be read. Before columnVersion, values were a list of numbers.
 	oldestVersion, columnVersion = 1, 3
 	// maxShared caps the prefix that a key takes from the one before, and so how far input can expand.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
@@ -71,9 +72,41 @@ const (
 type rises struct {
 	term  [terms]float64
 	marks uint8
+	// variant is that of the series with samples in the cell.
+	variant Variant
+}
+
+// Variant stands for a series' __type__ and __unit__. PromQL drops those with the name, and fails if two series
+// in one window are then the same, as they are after an exporter has begun to state a unit. The two may be hours
+// apart, so no pane sees both. A window in which a group has several variants is therefore left to raw.
+type Variant uint32
+
+// Plain is the variant of a series with neither label.
+const Plain, severalVariants Variant = 0, 1
+
+// VariantOf takes the values of the two labels.
+func VariantOf(metricType, unit []byte) Variant {
+	if len(metricType)+len(unit) == 0 {
+		return Plain
+	}
+	return max(Variant(xxhash.Sum64(metricType)*31+xxhash.Sum64(unit)), severalVariants+1)
+}
+
+// hasSamples is false for a cell that only says that series have been silent.
+func (c *rises) hasSamples() bool { return c.marks&^hasLost != 0 || c.term[newcomers] > 0 }
+
+// meet is called before samples of a variant are added.
+func (c *rises) meet(v Variant) {
+	if v != c.variant && c.hasSamples() {
+		v = severalVariants
+	}
+	c.variant = v
 }
 
 func (c *rises) add(o *rises) {
+	if o.hasSamples() {
+		c.meet(o.variant)
+	}
 	most := max(c.term[largest], o.term[largest])
 	for i := range c.term {
 		c.term[i] += o.term[i]
@@ -82,7 +115,10 @@ func (c *rises) add(o *rises) {
 	c.marks |= o.marks
 }
 
-// A payload is a uvarint with the marks and a bit for each term that is not zero, then those terms.
+// hasVariant is the bit of a payload's header that follows those of the terms.
+const hasVariant, variantBytes = 1 << (markBits + terms), 4
+
+// A payload is a uvarint with the marks and a bit for each term that is not zero, then any variant but Plain, then those terms.
 // From largest on they only ever raise the upper bound, so they are ceilings.
 func (c *rises) append(b []byte) []byte {
 	header := uint64(c.marks)
@@ -91,7 +127,11 @@ func (c *rises) append(b []byte) []byte {
 			header |= 1 << (markBits + i)
 		}
 	}
-	b = binary.AppendUvarint(b, header)
+	if c.variant == Plain {
+		b = binary.AppendUvarint(b, header)
+	} else {
+		b = binary.LittleEndian.AppendUint32(binary.AppendUvarint(b, header|hasVariant), uint32(c.variant))
+	}
 	for i, v := range c.term {
 		switch {
 		case v == 0:
@@ -121,6 +161,12 @@ func readCeiling(b []byte) float64 {
 func (c *rises) addPayload(payload []byte, follows bool) {
 	header, at := uvarintAt(payload, 0)
 	marks := uint8(header & (1<<markBits - 1))
+	if header&hasVariant != 0 {
+		c.meet(Variant(binary.LittleEndian.Uint32(payload[at:])))
+		header, at = header&^hasVariant, at+variantBytes
+	} else if c.variant != Plain && (marks&^hasLost != 0 || header&(1<<(markBits+newcomers)) != 0) {
+		c.meet(Plain)
+	}
 	if follows && marks&hasEntering != 0 {
 		marks = marks&^hasEntering | hasInside
 	}
@@ -152,7 +198,14 @@ func (c *rises) addPayload(payload []byte, follows bool) {
 
 func validRises(payload []byte) bool {
 	r := varint.Reader{Rest: payload}
-	for set := uint(r.UpTo(1<<(markBits+terms)-1)) >> markBits; set != 0; set &= set - 1 {
+	header := uint(r.UpTo(2*hasVariant - 1))
+	if header&hasVariant != 0 {
+		if len(r.Rest) < variantBytes {
+			return false
+		}
+		r.Rest = r.Rest[variantBytes:]
+	}
+	for set := header &^ hasVariant >> markBits; set != 0; set &= set - 1 {
 		v := math.NaN()
 		if bits.TrailingZeros(set) < largest {
 			v = readNumber(&r)
@@ -181,7 +234,7 @@ func (c *rises) doubt(partial rises) {
 func (c *rises) bound(window int64) (estimate, presence) {
 	returns := c.marks&hasLost != 0 && c.term[newcomers] > 0
 	switch {
-	case c.marks&hasBad != 0:
+	case c.marks&hasBad != 0, c.variant == severalVariants:
 		return estimate{}, open
 	case c.marks&hasInside != 0:
 	case c.marks&hasLoose != 0, returns && (c.term[newcomers] > 1 || c.marks&hasEntering != 0):

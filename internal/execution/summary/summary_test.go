@@ -52,7 +52,7 @@ func feedHost(b *Builder, host, first, n int) {
 			for i := range vs {
 				vs[i] = float64(i) + rng.Float64()
 			}
-			b.AddSamples(ref, ts, vs)
+			b.AddSamples(ref, Plain, ts, vs)
 		default:
 			for i := range b.times {
 				b.Add(ref, i, math.Exp2(16*rng.Float64()-10))
@@ -297,7 +297,7 @@ func TestIncreasePaneDependsOnlyOnItsReach(t *testing.T) {
 		build := func(times []int64, from, to int) *Block {
 			b := NewBuilder(s, times, 0)
 			ref, _ := b.Series(seriesOf(0, 0))
-			b.AddSamples(ref, ts[from:to], vs[from:to])
+			b.AddSamples(ref, Plain, ts[from:to], vs[from:to])
 			return finish(t, b.fold)
 		}
 		all := build(times, 0, len(ts))

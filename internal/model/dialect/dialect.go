@@ -50,7 +50,7 @@ func Parser() parser.Parser { return shared }
 
 // Parse parses an expression. It refuses one that could exhaust memory whatever the samples are.
 func Parse(query string) (parser.Expr, error) {
-	if err := CheckPatterns(query); err != nil {
+	if _, err := PatternsOf(query); err != nil {
 		return nil, err
 	}
 	expr, err := shared.ParseExpr(query)
@@ -66,11 +66,17 @@ func Parse(query string) (parser.Expr, error) {
 // NewEngine returns a Prometheus engine that evaluates the dialect. It sets the parser and enables the
 // @ modifier and negative offsets. A zero lookback, subquery step, sample limit or timeout in opts
 // becomes that of a Prometheus server.
-func NewEngine(opts promql.EngineOpts) *promql.Engine { return NewEngineOver(opts, nil) }
+func NewEngine(opts promql.EngineOpts) *promql.Engine {
+	return newEngine(opts, func(expr parser.Expr) { SettleTies(expr, nil) })
+}
 
-// NewEngineOver is NewEngine for queries whose selectors stand for expressions. See SettleTies.
-func NewEngineOver(opts promql.EngineOpts, standIn func(*parser.VectorSelector) Sums) *promql.Engine {
-	return newEngine(opts, func(expr parser.Expr) { SettleTies(expr, standIn) })
+// NewPartialEngine is NewEngine for a part of a query, over some of the sources. Its selectors stand for expressions.
+// See SettleTies and RequireUnique.
+func NewPartialEngine(opts promql.EngineOpts, standIn func(*parser.VectorSelector) Sums) *promql.Engine {
+	return newEngine(opts, func(expr parser.Expr) {
+		SettleTies(expr, standIn)
+		RequireUnique(expr)
+	})
 }
 
 // NewPlainEngine is NewEngine without the rule for ties, for tests that hold Terrace to Prometheus's own answers.

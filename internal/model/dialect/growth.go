@@ -34,13 +34,25 @@ func (p *Patterns) Add(pattern string) error {
 	return nil
 }
 
-// Bytes returns about what compiling the repeats and classes so far takes, beyond what their text accounts for.
+// Bytes returns about the most memory that compiling the patterns takes, beyond what goes with the length of their text.
 func (p *Patterns) Bytes() int64 { return 200 * int64(p.size) }
 
-// CheckPatterns takes every string in some texts of PromQL for a pattern. It must come before parsing, which compiles them.
-func CheckPatterns(texts ...string) error {
-	var patterns Patterns
+// mayRepeat reports whether a string in text may have a counted repeat or a Unicode class. It spares most queries the lexer.
+func mayRepeat(text string) bool {
+	for i := range len(text) - 1 {
+		if text[i] == '\\' || text[i] == '{' && '0' <= text[i+1] && text[i+1] <= '9' {
+			return true
+		}
+	}
+	return false
+}
+
+// PatternsOf takes every string in some texts of PromQL for a pattern. It must come before parsing, which compiles them.
+func PatternsOf(texts ...string) (patterns Patterns, err error) {
 	for _, text := range texts {
+		if !mayRepeat(text) {
+			continue
+		}
 		lexer := parser.Lex(text)
 		for item := (parser.Item{Typ: parser.COMMENT}); item.Typ != parser.EOF && item.Typ != parser.ERROR; {
 			if lexer.NextItem(&item); item.Typ != parser.STRING {
@@ -48,11 +60,11 @@ func CheckPatterns(texts ...string) error {
 			}
 			pattern, _ := strutil.Unquote(item.Val) // the parser reports any error
 			if err := patterns.Add(pattern); err != nil {
-				return err
+				return patterns, err
 			}
 		}
 	}
-	return nil
+	return patterns, nil
 }
 
 func patternSize(re *syntax.Regexp) int {

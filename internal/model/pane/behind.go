@@ -21,6 +21,8 @@ type Progress struct {
 type Lag struct {
 	Spans   Spans
 	Metrics Metrics `cbor:",omitempty"`
+	// Backlog marks times at which only the arrival of old samples shows the series to be live.
+	Backlog bool `cbor:",omitempty"`
 }
 
 // Through returns the progress of the sources that are behind at some time up to t, less what falls due later.
@@ -30,7 +32,7 @@ func Through(all []Progress, t int64) (behind []Progress) {
 		var lags []Lag
 		for _, lag := range p.Lags {
 			if due := sort.Search(len(lag.Spans), func(i int) bool { return lag.Spans[i].From > t }); due > 0 {
-				lags = append(lags, Lag{lag.Spans[:due], lag.Metrics})
+				lags = append(lags, Lag{lag.Spans[:due], lag.Metrics, lag.Backlog})
 			}
 		}
 		if p.Lags = lags; len(lags) > 0 {
@@ -38,6 +40,32 @@ func Through(all []Progress, t int64) (behind []Progress) {
 		}
 	}
 	return behind
+}
+
+// KeepBacklogs returns newer progress, with the older for the sources that have a backlog at t and of which the newer
+// shows nothing that recent. Only an agent sees samples arrive, so progress that is read from the raw store has no backlogs.
+func KeepBacklogs(older, newer []Progress, t int64) []Progress {
+	reaches := func(lag Lag) bool { return len(lag.Spans) > 0 && lag.Spans.Hull().To >= t }
+	kept := map[string]Progress{}
+	for _, p := range older {
+		if slices.ContainsFunc(p.Lags, func(lag Lag) bool { return lag.Backlog && reaches(lag) }) {
+			kept[p.Source] = p
+		}
+	}
+	if len(kept) == 0 {
+		return newer
+	}
+	var all []Progress
+	for _, p := range newer {
+		if _, had := kept[p.Source]; !had || slices.ContainsFunc(p.Lags, reaches) {
+			all = append(all, p)
+			delete(kept, p.Source)
+		}
+	}
+	for _, source := range slices.Sorted(maps.Keys(kept)) {
+		all = append(all, kept[source])
+	}
+	return all
 }
 
 // Selector is the matchers of one selector of a query. Without any, it reads every series.

@@ -96,11 +96,11 @@ func (c *Census) Count(t int64, selectors ...Selector) (n int) {
 	return n
 }
 
-// Sources names those that Count counts.
-func (c *Census) Sources(t int64, selectors ...Selector) (sources []string) {
+// Behind returns the progress of those that Count counts.
+func (c *Census) Behind(t int64, selectors ...Selector) (sources []Progress) {
 	for i, word := range c.behind(t, selectors) {
 		for ; word != 0; word &= word - 1 {
-			sources = append(sources, c.all[64*i+bits.TrailingZeros64(word)].Source)
+			sources = append(sources, c.all[64*i+bits.TrailingZeros64(word)])
 		}
 	}
 	return sources

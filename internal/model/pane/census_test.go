@@ -37,7 +37,7 @@ func TestACensusFindsWhatAScanWould(t *testing.T) {
 			for range rng.IntN(3) {
 				from := rng.Int64N(10)
 				metrics := MetricsOf([]string{word("m", 4), word("m", 4)}[:rng.IntN(3)]...)
-				p.Lags = append(p.Lags, Lag{Set(Span{from, from + 2}, Span{from + 5, from + 6}), metrics})
+				p.Lags = append(p.Lags, Lag{Spans: Set(Span{from, from + 2}, Span{from + 5, from + 6}), Metrics: metrics})
 			}
 		}
 		census := NewCensus(all)
@@ -50,13 +50,13 @@ func TestACensusFindsWhatAScanWould(t *testing.T) {
 					selectors[i] = append(selectors[i], labels.MustNewMatcher(labels.MatchType(rng.IntN(4)), name, value))
 				}
 			}
-			var want []string
+			var want []Progress
 			for _, p := range all {
 				if slices.ContainsFunc(selectors, func(s Selector) bool { return isBehind(p, at, s) }) {
-					want = append(want, p.Source)
+					want = append(want, p)
 				}
 			}
-			require.Equal(t, want, census.Sources(at, selectors...), "seed %d: %v at %d", seed, selectors, at)
+			require.Equal(t, want, census.Behind(at, selectors...), "seed %d: %v at %d", seed, selectors, at)
 			require.Equal(t, len(want), census.Count(at, selectors...))
 			found += len(want)
 		}

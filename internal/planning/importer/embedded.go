@@ -38,7 +38,7 @@ func (r *reader) readEmbedded(plain, encoded []value) error {
 		}
 		hasQueries := exprKey.MatchString(text) && listKey.MatchString(text)
 		if err == nil {
-			if !hasQueries && !strings.Contains(text, "datasources") {
+			if !hasQueries && !strings.Contains(text, "datasources") && !strings.Contains(strings.ToLower(text), "librarypanel") {
 				continue
 			}
 			r.file = fmt.Sprintf("%s:%d", outer, file.line())

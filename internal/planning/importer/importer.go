@@ -192,6 +192,9 @@ func (r *reader) readDocument(d value) error {
 		return r.readQueryFile(d)
 	case d.get("groups").isList():
 		return r.readRules(d)
+	case hasExpr(d.get("groups")):
+		r.note(d.get("groups"), `skipped the rules: "groups" must be a list, each starting with "- name:"`)
+		return nil
 	case d.get("panels").isList(), d.get("rows").isList(), d.has("elements") && d.has("layout"):
 		r.readDashboard(d)
 		return nil

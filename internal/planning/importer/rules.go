@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -12,7 +13,10 @@ func (r *reader) readRules(file value) error {
 	groups := file.get("groups").items()
 	related := len(groups) == 0
 	for _, group := range groups {
-		related = related || group.has("rules")
+		if related = related || group.has("rules"); !group.get("rules").isList() && (!group.get("rules").isNull() || hasExpr(group)) {
+			related = true
+			r.note(group, `skipped group %q: its rules must be a list under "rules", each starting with "- record:" or "- alert:"`, group.get("name").text())
+		}
 		for _, rule := range group.get("rules").items() {
 			q := plan.Query{
 				Name:    cmp.Or(rule.get("record").text(), rule.get("alert").text(), group.get("name").text(), "rule"),
@@ -33,4 +37,10 @@ func (r *reader) readRules(file value) error {
 		return errUnrelated
 	}
 	return nil
+}
+
+// hasExpr reports whether group is a rule, or has any under some key.
+func hasExpr(group value) bool {
+	isRule := func(v value) bool { return v.has("expr") && (v.has("record") || v.has("alert")) }
+	return isRule(group) || slices.ContainsFunc(group.values(), func(v value) bool { return slices.ContainsFunc(v.list(), isRule) })
 }

@@ -40,6 +40,8 @@ type Queue struct {
 	meter   meter
 	// ceding is the turn that was evicted for another client and has yet to leave.
 	ceding *Turn
+	// shedding is set while a timer is due to run shed.
+	shedding bool
 }
 
 type lane struct {
@@ -228,6 +230,9 @@ func (q *Queue) evict(t *Turn) {
 func (q *Queue) finish(t *Turn) {
 	if t.timer != nil {
 		t.timer.Stop()
+	}
+	if t.lane.Limit == 0 && !t.evicted {
+		t.user.lastLong = time.Since(t.began)
 	}
 	t.lane.running, t.lane = without(t.lane.running, t), nil
 	q.stats[t.priority].Running--

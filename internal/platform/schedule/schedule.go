@@ -46,7 +46,7 @@ type Resource struct {
 }
 
 // Config describes a node's resources. One with no lanes must not be used.
-type Config struct{ Processor, Store, Calls Resource }
+type Config struct{ Processor, Evaluations, Store, Calls Resource }
 
 // Scheduler is the queues of one node. Work may hold turns in several, which it takes in the order of these fields.
 type Scheduler struct {
@@ -54,13 +54,18 @@ type Scheduler struct {
 	Calls *Queue
 	// Store is for work that reads the raw store.
 	Store *Queue
-	// Processor is for work that only computes.
+	// Evaluations is for queries that read no raw samples.
+	Evaluations *Queue
+	// Processor is for other work that only computes.
 	Processor *Queue
 }
 
 // New returns a node's scheduler. It is a prometheus.Collector.
 func New(c Config) *Scheduler {
-	return &Scheduler{Calls: newQueue("calls", c.Calls), Store: newQueue("store", c.Store), Processor: newQueue("processor", c.Processor)}
+	return &Scheduler{
+		Calls: newQueue("calls", c.Calls), Store: newQueue("store", c.Store),
+		Evaluations: newQueue("evaluations", c.Evaluations), Processor: newQueue("processor", c.Processor),
+	}
 }
 
 func describe(name, help string) *prometheus.Desc {
@@ -85,7 +90,7 @@ func (s *Scheduler) Describe(out chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector. It leaves out the priorities that a queue has never seen.
 func (s *Scheduler) Collect(out chan<- prometheus.Metric) {
-	for _, q := range []*Queue{s.Calls, s.Store, s.Processor} {
+	for _, q := range []*Queue{s.Calls, s.Store, s.Evaluations, s.Processor} {
 		for p := range Priority(priorities) {
 			stats := q.Stats(p)
 			if stats == (Stats{}) {

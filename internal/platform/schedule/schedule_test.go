@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -287,4 +288,39 @@ func TestACallCarriesItsPriorityDeadlineAndClient(t *testing.T) {
 		require.False(t, limited)
 		require.Equal(t, Repair, PriorityOf(got))
 	})
+}
+
+// The lanes are those of an engine with four cores. Until a heavy query has ended, nothing says how heavy it is.
+func TestAStormOfUnknownCostIsRefusedQuickly(t *testing.T) {
+	engine := Resource{Backlog: 1024, Lanes: []Lane{{Slots: 4, Limit: 100 * ms, Known: true}, {Slots: 1, Limit: 50 * ms}, {Slots: 1, Limit: 2 * time.Second}, {Slots: 2}}}
+	for name, test := range map[string]struct {
+		queries, kinds, leastServed int
+		needs, timeout              time.Duration
+	}{
+		"one heavy query":         {queries: 300, kinds: 1, needs: 7 * time.Second, timeout: 30 * time.Second, leastServed: 4},
+		"all different":           {queries: 300, kinds: 300, needs: 7 * time.Second, timeout: 30 * time.Second, leastServed: 4},
+		"a dashboard is no storm": {queries: 100, kinds: 100, needs: 200 * ms, timeout: 2 * time.Minute, leastServed: 100},
+		"nor are many rules":      {queries: 500, kinds: 500, needs: 20 * ms, timeout: 30 * time.Second, leastServed: 500},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				q := newQueue("", engine)
+				ctx, cancel := context.WithTimeout(query(t, "a", ""), test.timeout)
+				defer cancel()
+				var jobs []*job
+				for i := range test.queries {
+					jobs = append(jobs, begin(ctx, q, Work{Kind: fmt.Sprint(i % test.kinds)}, test.needs))
+				}
+				served := 0
+				for _, j := range jobs {
+					if errors.Is(j.wait().err, ErrOverloaded) {
+						require.LessOrEqual(t, j.took, 2500*ms)
+					} else if j.took < test.timeout {
+						served++
+					}
+				}
+				require.GreaterOrEqual(t, served, test.leastServed)
+			})
+		})
+	}
 }

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -14,6 +13,9 @@ type share struct {
 	present, running int
 	// served is the queue's count of turns when the share last got one.
 	served uint64
+	// lastLong is how long its last turn in the lane for the longest work took, and refused when one was last refused.
+	lastLong time.Duration
+	refused  time.Time
 }
 
 type shareKey struct {
@@ -82,53 +84,4 @@ func holdsSeveral(l *lane, s *share) bool {
 		}
 	}
 	return held > 1
-}
-
-// shed refuses the waiting queries that there is no room or no time for.
-func (q *Queue) shed() {
-	if q.backlog == 0 {
-		return
-	}
-	if waiting := q.waiting[Query]; len(waiting) > q.backlog {
-		// The client with the most in the queue loses its costliest, so a flood cannot keep others out.
-		newestFirst := slices.Clone(waiting)
-		slices.Reverse(newestFirst)
-		q.refuse(slices.MaxFunc(newestFirst, func(a, b *Turn) int {
-			return cmp.Or(cmp.Compare(a.origin.present, b.origin.present), cmp.Compare(a.user.present, b.user.present), a.due().Compare(b.due()))
-		}), fmt.Sprintf("%d queries are already waiting", q.backlog))
-	}
-
-	// Only a client's own earlier work is sure to go first, so the wait is at least that shared among the slots.
-	type line struct {
-		user *share
-		lane int
-	}
-	ahead, now := map[line]time.Duration{}, time.Now()
-	for i := 0; i < len(q.waiting[Query]); i++ {
-		t := q.waiting[Query][i]
-		if t.cost == 0 {
-			continue
-		}
-		own, slots := line{t.user, q.firstFit(t)}, 0
-		for _, l := range q.lanes {
-			if l.fits(t) {
-				slots += l.Slots
-			}
-		}
-		wait := ahead[own] / time.Duration(slots)
-		if deadline, ok := t.ctx.Deadline(); ok && wait > 0 && now.Add(wait+t.cost).After(deadline) {
-			q.refuse(t, fmt.Sprintf("this client's earlier queries will take %v or more, which leaves too little time for this one", wait.Round(time.Millisecond)))
-			i--
-			continue
-		}
-		ahead[own] += t.cost
-	}
-}
-
-func (q *Queue) refuse(t *Turn, why string) {
-	q.dequeue(t)
-	q.part(t)
-	q.stats[t.priority].Refused++
-	t.refusal = fmt.Errorf("%w: %s", ErrOverloaded, why)
-	close(t.decided)
 }

@@ -80,8 +80,9 @@ type ChangesRequest struct {
 	// Member guards against another agent answering at the same address.
 	Member string
 	After  plan.Position
-	// Sources are those whose progress to report.
+	// Sources are those whose progress to report, and Epochs has that of each.
 	Sources []plan.Source
+	Epochs  []uint64 `cbor:",omitempty"`
 }
 
 // ChangesReply covers every write that was acknowledged before the request was sent.

@@ -44,6 +44,7 @@ func (p *plans) prepare(request pull.PrepareRequest) error {
 	if err != nil {
 		return wire.Errorf(wire.Invalid, "generation %d: %v", number, err)
 	}
+	evaluator.FitWithin(p.budget)
 	added := &generation{plan: request.Plan, evaluator: evaluator, reserved: request.Plan.ReservedWithin(plan.Agent, "", p.budget/2), used: map[pane.Key]int64{}}
 
 	p.mu.Lock()
@@ -68,7 +69,7 @@ func (p *plans) prepare(request pull.PrepareRequest) error {
 	if !request.DryRun {
 		p.generations = next
 		for _, g := range next { // memos live in what is not reserved
-			g.evaluator.SetMemoBytes(min(evaluate.MemoBytes, (p.budget-reservedBy(next))/int64(len(next))))
+			g.evaluator.SetMemoBytes(min(evaluate.MemoBytes, p.budget/12, (p.budget-reservedBy(next))/int64(len(next))))
 		}
 	}
 	return nil

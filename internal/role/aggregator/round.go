@@ -28,6 +28,7 @@ type question struct {
 	// through is a position that the answer must reach. The view may have it from a marker that the member has yet to publish.
 	through plan.Position
 	sources []plan.Source
+	epochs  []uint64
 	// progressKnown means that a stand-in need not read the sources' progress unless they changed.
 	progressKnown bool
 	// released is when the member gave up the last of its claims in the roster, or 0 if it holds any.
@@ -138,6 +139,9 @@ func (s *shard) questions(next view) []question {
 		questions[i] = question{member: next.roster.Members[i], quiet: w.quiet, after: pull.Now, through: w.position, released: released[w.Name]}
 		if c := owned[w]; c != nil {
 			questions[i].sources, questions[i].progressKnown = c.sourceNames(), c.progressKnown
+			for _, owned := range c.sources {
+				questions[i].epochs = append(questions[i].epochs, owned.Epoch)
+			}
 		}
 		if position, ok := after[w.Name]; ok {
 			questions[i].after = position
@@ -170,7 +174,7 @@ func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, err
 func (s *shard) askMember(ctx context.Context, q question) (answer, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), changesTimeout)
 	defer cancel()
-	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources})
+	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources, Epochs: q.epochs})
 	if err == nil {
 		q.quiet.end()
 	}
@@ -214,5 +218,6 @@ func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]
 	default:
 		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.now())
 	}
+	n.behind = pane.KeepBacklogs(c.behind, n.behind, s.now().UnixMilli())
 	return n, err
 }

@@ -88,16 +88,16 @@ func (e *Engine) SourcesBehindInStore(ctx context.Context, selectors []pane.Sele
 		return n
 	}
 	defer e.rechecks.Leave()
-	suspects := last.Sources(at, selectors...)
+	suspects := last.Behind(at, selectors...)
 	sources := make([]plan.Source, len(suspects))
-	for i, name := range suspects {
-		sources[i] = plan.Source(name)
+	for i, suspect := range suspects {
+		sources[i] = plan.Source(suspect.Source)
 	}
 	progress, err := evaluate.Progress(ctx, e.raw, e.follower.Catalog().SourceLabels, sources, min(at, e.clock.now().UnixMilli()), selectors...)
 	if err != nil {
 		return len(suspects)
 	}
-	return pane.NewCensus(pane.Through(progress, last.through)).Count(at, nil)
+	return pane.NewCensus(pane.Through(pane.KeepBacklogs(suspects, progress, at), last.through)).Count(at, nil)
 }
 
 // rawCensus finds in the raw store which sources are behind for some selectors, or returns last if it cannot in time.
@@ -117,6 +117,7 @@ func (e *Engine) rawCensus(ctx context.Context, selectors []pane.Selector, last 
 	e.rawCensuses.Put(key, last, len(key)+last.Bytes())
 	progress, err := evaluate.ProgressOfAll(ctx, e.raw, e.follower.Catalog().SourceLabels, last.asOf, selectors...)
 	if err == nil {
+		progress = pane.KeepBacklogs(last.Behind(last.through, selectors...), progress, last.asOf)
 		last.through = now.Add(-sealDelay).UnixMilli()
 		last.Census = pane.NewCensus(pane.Through(progress, last.through))
 		e.rawCensuses.Put(key, last, len(key)+last.Bytes())

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
@@ -26,12 +29,16 @@ type Checkpoint struct {
 	Fresh   []Held
 	// Written is the newest sample time behind the cursors, whose pane a wait must still see.
 	Written int64
+	// ListsFiles is set in all but the checkpoints of earlier releases, whose files are taken as they are.
+	ListsFiles bool
 }
 
 // Held is the fresh panes of one summary.
 type Held struct {
 	Key   pane.Key
 	Spans pane.Spans
+	// Files are those that have these panes.
+	Files columns.Checksums
 }
 
 // restore takes up a checkpoint, before the first round.
@@ -43,13 +50,26 @@ func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
 	if err != nil || c.clock.now().Sub(time.UnixMilli(saved.AsOf)) > checkpointLife {
 		return
 	}
-	c.begun, c.written, c.restored = true, saved.Written, map[pane.Key]pane.Spans{}
+	c.begun, c.written, c.restored = true, saved.Written, &saved
 	for id, cursor := range saved.Cursors {
 		c.shards[id] = &shard{cursor: cursor, cache: c.pool.NewCache()}
 	}
-	for _, held := range saved.Fresh {
-		c.restored[held.Key] = held.Spans
+}
+
+// load reads a summary's files, and returns the panes that the checkpoint vouches for.
+func (c *collector) load(s *plan.Summary) pane.Spans {
+	loaded := c.store.Load(s)
+	if c.restored == nil {
+		return nil
 	}
+	i := slices.IndexFunc(c.restored.Fresh, func(held Held) bool { return held.Key == s.Key })
+	if i < 0 {
+		return nil
+	}
+	if c.restored.ListsFiles {
+		loaded = loaded.Subtract(c.store.Unlike(s.Key, c.restored.Fresh[i].Files))
+	}
+	return loaded.Intersect(c.restored.Fresh[i].Spans)
 }
 
 // keepSaving saves a checkpoint now and then, and when ctx ends.
@@ -66,12 +86,12 @@ func (c *collector) keepSaving(ctx context.Context, keeper statefile.Keeper[Chec
 // pane at least as fresh as the checkpoint says.
 func (c *collector) save(keeper statefile.Keeper[Checkpoint]) error {
 	c.mu.RLock()
-	checkpoint := Checkpoint{AsOf: c.asOf, Written: c.written, Cursors: map[int]pull.Cursor{}}
+	checkpoint := Checkpoint{AsOf: c.asOf, Written: c.written, ListsFiles: true, Cursors: map[int]pull.Cursor{}}
 	for id, s := range c.shards {
 		checkpoint.Cursors[id] = s.cursor
 	}
 	for l := range c.ledgers {
-		checkpoint.Fresh = append(checkpoint.Fresh, Held{l.summary.Key, l.fresh})
+		checkpoint.Fresh = append(checkpoint.Fresh, Held{Key: l.summary.Key, Spans: l.fresh})
 	}
 	vouched := c.vouched > 0
 	c.mu.RUnlock()
@@ -80,6 +100,9 @@ func (c *collector) save(keeper statefile.Keeper[Checkpoint]) error {
 	}
 	if err := c.store.Flush(); err != nil {
 		return err
+	}
+	for i := range checkpoint.Fresh {
+		checkpoint.Fresh[i].Files = c.store.Saved(checkpoint.Fresh[i].Key)
 	}
 	return keeper.Save(checkpoint)
 }

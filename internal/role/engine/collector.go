@@ -28,8 +28,6 @@ const (
 	sealDelay    = 5 * time.Second
 	retryAfter   = time.Second
 	roundTimeout = time.Minute
-	// linger is how long a retired generation stays readable, for engines that have not heard yet.
-	linger = 10 * time.Second
 )
 
 // Store holds an engine's panes. It is a *columns.Store outside simulations.
@@ -39,6 +37,8 @@ type Store interface {
 	CacheBytes() int64
 	Load(s *plan.Summary) pane.Spans
 	Flush() error
+	Saved(pane.Key) columns.Checksums
+	Unlike(pane.Key, columns.Checksums) pane.Spans
 	Trim(s *plan.Summary, before int64)
 	Drop(keep func(generation uint64) bool)
 	Bytes(pane.Key) int64
@@ -57,6 +57,7 @@ type collector struct {
 	received pull.Remembered
 	room     *pull.Room
 	clock    *clock
+	started  time.Time
 	rawClock func(context.Context) (time.Time, error)
 	log      *slog.Logger
 	hurry    await.Signal
@@ -84,8 +85,8 @@ type collector struct {
 	// censuses are those of the last few rounds, oldest first.
 	censuses []census
 	problem  error
-	// restored holds the panes that were fresh at the saved cursors, until the first round takes them up.
-	restored map[pane.Key]pane.Spans
+	// restored is the saved checkpoint, until the first round takes up its panes.
+	restored *Checkpoint
 }
 
 type generation struct {
@@ -121,6 +122,14 @@ func (c *collector) run(ctx context.Context) {
 		}
 		await.SleepUnless(ctx, pause, c.hurry)
 	}
+}
+
+// lag returns how far as_of is behind. Until the first round, nothing is known of any write since the start. The caller holds the lock.
+func (c *collector) lag() time.Duration {
+	if c.vouched == 0 {
+		return time.Since(c.started)
+	}
+	return c.clock.now().Sub(time.UnixMilli(c.asOf))
 }
 
 // roundSoon has a round begin without waiting for the next grid time.
@@ -272,44 +281,6 @@ func (c *collector) apply(id int, reply pull.ShardChangesReply) {
 	for l := range c.ledgers {
 		l.touch(reply.Changed, c.asOf)
 	}
-}
-
-// adopt starts collecting the generations in state, and lets go of the others.
-func (c *collector) adopt(ctx context.Context, state catalog.State) {
-	// Only rounds change the set of generations, so this one may read it without the lock.
-	for _, number := range slices.Sorted(maps.Keys(state.Plans)) {
-		if c.generations[number] != nil {
-			continue
-		}
-		g := &generation{plan: state.Plans[number], ledgers: make([]*ledger, len(state.Plans[number].Summaries))}
-		for i, s := range g.plan.Summaries {
-			if slices.Contains(s.Engines, c.id) {
-				g.ledgers[i] = &ledger{summary: s, forgotten: state.Catalog.Forgotten, fresh: c.store.Load(s).Intersect(c.restored[s.Key])}
-				g.ledgers[i].panes = c.store.Pin(s.Key)
-			}
-		}
-		var lanes context.Context
-		lanes, g.stop = context.WithCancel(ctx)
-		c.update(func() { c.generations[number] = g })
-		c.startLanes(lanes, g)
-	}
-	c.update(func() {
-		c.restored = nil
-		for l := range c.ledgers {
-			l.forgotten = state.Catalog.Forgotten
-		}
-		for number, g := range c.generations {
-			if state.Plans[number] == nil && g.retired.IsZero() {
-				g.retired = time.Now()
-				g.stop()
-			}
-			if !g.retired.IsZero() && time.Since(g.retired) > linger {
-				delete(c.generations, number)
-			}
-		}
-	})
-	c.received.Keep(state.Plans)
-	c.store.Drop(func(number uint64) bool { return c.generations[number] != nil })
 }
 
 // trim frees the panes that have aged out. It keeps a minute more than coverage offers, for reads under way.

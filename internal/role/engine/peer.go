@@ -10,10 +10,12 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/columns"
 )
@@ -75,7 +77,7 @@ func newReadRequest(read plan.Read, times []int64, coverage pane.Coverage) readR
 	return request
 }
 
-func (e *Engine) read(_ context.Context, request readRequest) (readReply, error) {
+func (e *Engine) read(ctx context.Context, request readRequest) (readReply, error) {
 	e.mu.RLock()
 	l := e.ledger(request.Key)
 	var held pane.Coverage
@@ -106,6 +108,17 @@ func (e *Engine) read(_ context.Context, request readRequest) (readReply, error)
 		return readReply{}, wire.Errorf(wire.Invalid, "engine %s keeps other groups of the summary than were asked for: run the same version on all nodes", e.id)
 	}
 	read := plan.Read{Summary: l.summary, Grouping: request.Grouping, Quantile: request.Quantile, Window: request.Window}
+	var patterns dialect.Patterns
+	for _, m := range request.Matchers {
+		if err := patterns.Add(m.Value); err != nil {
+			return readReply{}, wire.Errorf(wire.Invalid, "%v", err)
+		}
+	}
+	compiling := memory.Share{Hold: memory.HoldOf(ctx)}
+	defer compiling.Release()
+	if err := compiling.Grow(patterns.Bytes()); err != nil {
+		return readReply{}, err
+	}
 	for _, m := range request.Matchers {
 		compiled, err := labels.NewMatcher(m.Type, m.Name, m.Value)
 		if err != nil {

@@ -73,6 +73,14 @@ func badParameter(name string, err error) error {
 	return badData{fmt.Errorf("invalid parameter %q: %w", name, err)}
 }
 
+// ofQuery blames the parameter for an invalid query, and leaves any other error as it is.
+func ofQuery(err error) error {
+	if query.FailureOf(err) == query.Invalid {
+		return badParameter("query", err)
+	}
+	return err
+}
+
 // unavailable is a failure of the raw store.
 type unavailable struct{ error }
 

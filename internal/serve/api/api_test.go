@@ -143,7 +143,9 @@ func TestRefusals(t *testing.T) {
 		`series`:                     `400 bad_data no match[]`,
 		`series?match[]={job=~".*"}`: `400 bad_data invalid parameter "match[]"`,
 		`labels?match[]={job=~"("}`:  `400 bad_data invalid parameter "match[]"`,
-		`label/%ff/values`:           `400 bad_data invalid label name`,
+		`labels?match[]={` + strings.Repeat(`a=~"b",`, 2600) + `}`:                          `400 bad_data invalid parameter "match[]": the query has more than 10000 tokens`,
+		`format_query?query=` + strings.Repeat("(", 4900) + "1" + strings.Repeat(")", 4900): `400 bad_data invalid parameter "query": the query is nested`,
+		`label/%ff/values`: `400 bad_data invalid label name`,
 		`query?query=` + strings.Repeat("1", maxBody+1): `400 bad_data error parsing form`,
 	} {
 		status, got := call(t, mux, http.MethodPost, request)

@@ -33,8 +33,8 @@ func lookup(r *http.Request) (l query.Lookup, limit int, err error) {
 	}
 	l.Start, l.End = p.timeOr("start", minTime), p.timeOr("end", maxTime)
 	l.MaxLag, l.Origin = p.freshness()
-	if err = dialect.CheckPatterns(r.Form["match[]"]...); err == nil {
-		l.Selectors, err = dialect.Parser().ParseMetricSelectors(r.Form["match[]"])
+	if l.Selectors, err = query.ParseSelectors(r.Context(), r.Form["match[]"]); query.FailureOf(err) == query.Unavailable {
+		return l, limit, err
 	}
 	p.fail("match[]", err)
 	for _, matchers := range l.Selectors {
@@ -139,11 +139,11 @@ func (s *server) metricMetadata(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (s *server) formatQuery(w http.ResponseWriter, r *http.Request) error {
-	expr, err := query.Parse(r.Form.Get("query"))
+	formatted, err := query.Format(r.Context(), r.Form.Get("query"))
 	if err != nil {
-		return badParameter("query", err)
+		return ofQuery(err)
 	}
-	respond(w, s.rawAnswer(), "", func(out *encoder) { out.string(expr.Pretty(0)) })
+	respond(w, s.rawAnswer(), "", func(out *encoder) { out.string(formatted) })
 	return nil
 }
 
@@ -174,7 +174,12 @@ func (s *server) exemplars(w http.ResponseWriter, r *http.Request) error {
 	if p.timeOr("start", minTime) > p.timeOr("end", maxTime) {
 		p.fail("end", errors.New("end timestamp must not be before start timestamp"))
 	}
-	_, err := query.Parse(p.get("query"))
+	release, err := query.ChargeParsing(r.Context(), p.get("query"))
+	if err != nil {
+		return ofQuery(err)
+	}
+	defer release()
+	_, err = query.Parse(p.get("query"))
 	if p.fail("query", err); p.err != nil {
 		return p.err
 	}

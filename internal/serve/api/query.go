@@ -90,10 +90,8 @@ func (s *server) answer(w http.ResponseWriter, p *params, req query.Request) err
 	}
 
 	answer, err := s.answerer.Query(ctx, req)
-	if query.FailureOf(err) == query.Invalid {
-		return badParameter("query", err)
-	} else if err != nil {
-		return err
+	if err != nil {
+		return ofQuery(err)
 	}
 	defer answer.Close()
 	value, cut := truncate(answer.Value, limit)

@@ -34,7 +34,7 @@ func fill(t testing.TB, st *Store, s *plan.Summary, groups int, hours int64) sum
 				for i, t := range ts {
 					vs[i] = float64((t-epoch+hour)/100 + (t/15_000*int64(g+1))%97)
 				}
-				b.AddSamples(ref, ts, vs)
+				b.AddSamples(ref, summary.Plain, ts, vs)
 				continue
 			}
 			for i := range len(times) * values {

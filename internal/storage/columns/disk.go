@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
@@ -102,7 +103,43 @@ func (sh *shelf) loadTile(path string, end int64) error {
 	if len(b.Times) == 0 || ceil(b.Times[0], sh.width) != end || b.Times[len(b.Times)-1] > end {
 		return errors.New("the file holds other times than its name says")
 	}
+	sh.noteFile(end, data)
 	return sh.put([][]*summary.Block{{&b}}, false)
+}
+
+// Checksums identify the files of a summary, by the ends of their tiles. A file may be whole and yet older than it should be:
+// after a folder was copied file by file, or a disk dropped a write.
+type Checksums map[int64]uint32
+
+// noteFile records what a tile's file holds. Nil says that there is none.
+func (sh *shelf) noteFile(end int64, data []byte) {
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	if delete(sh.checksums, end); data != nil {
+		sh.checksums[end] = binary.LittleEndian.Uint32(data[len(data)-crc32.Size:])
+	}
+}
+
+// Saved returns the checksums of a summary's files, as they were loaded or last flushed.
+func (st *Store) Saved(key pane.Key) Checksums {
+	sh := st.shelf(key)
+	if sh == nil {
+		return nil
+	}
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	return maps.Clone(sh.checksums)
+}
+
+// Unlike returns the snapped spans of a loaded summary whose files are not those that Saved once described.
+func (st *Store) Unlike(key pane.Key, saved Checksums) (spans pane.Spans) {
+	sh := st.shelf(key)
+	for end, checksum := range st.Saved(key) {
+		if was, listed := saved[end]; !listed || was != checksum {
+			spans = spans.Union(pane.Set(sh.summary.Grid.Snap(pane.Span{From: end - sh.width + 1, To: end})))
+		}
+	}
+	return spans
 }
 
 func (sh *shelf) markDirty(ends ...int64) {
@@ -137,7 +174,7 @@ func (st *Store) flush(sh *shelf) error {
 	if len(ends) == 0 && !unlisted {
 		return nil
 	}
-	if err := st.writeTiles(sh.summary, snap, ends, unlisted); err != nil {
+	if err := st.writeTiles(sh, snap, ends, unlisted); err != nil {
 		sh.markDirty(ends...)
 		return err
 	}
@@ -147,8 +184,8 @@ func (st *Store) flush(sh *shelf) error {
 	return nil
 }
 
-func (st *Store) writeTiles(s *plan.Summary, snap *snapshot, ends []int64, afresh bool) error {
-	dir := st.dirOf(s)
+func (st *Store) writeTiles(sh *shelf, snap *snapshot, ends []int64, afresh bool) error {
+	dir := st.dirOf(sh.summary)
 	if afresh {
 		if err := os.RemoveAll(dir); err != nil {
 			return err
@@ -161,8 +198,9 @@ func (st *Store) writeTiles(s *plan.Summary, snap *snapshot, ends []int64, afres
 	var errs []error
 	for _, end := range ends {
 		path := filepath.Join(dir, tileName(end))
+		sh.noteFile(end, nil)
 		if at, held := snap.search(end); held {
-			errs = append(errs, writeTile(path, s, snap.tiles[at]))
+			errs = append(errs, sh.writeTile(path, snap.tiles[at]))
 		} else if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 			errs = append(errs, err)
 		}
@@ -173,7 +211,8 @@ func (st *Store) writeTiles(s *plan.Summary, snap *snapshot, ends []int64, afres
 	return errors.Join(append(errs, durable.Sync(dir))...)
 }
 
-func writeTile(path string, s *plan.Summary, t *tile) error {
+func (sh *shelf) writeTile(path string, t *tile) error {
+	s := sh.summary
 	times, panes := make([]int64, len(t.panes)), make([]summary.Pane, len(t.panes))
 	for i, e := range t.panes {
 		times[i], panes[i] = e.time, *e.pane
@@ -191,6 +230,7 @@ func writeTile(path string, s *plan.Summary, t *tile) error {
 		return err
 	}
 	data = binary.LittleEndian.AppendUint32(data, durable.Checksum(data))
+	sh.noteFile(t.end, data)
 	return renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 

@@ -146,7 +146,7 @@ func feed(b *summary.Builder, s *plan.Summary, series promql.Series, times []int
 		}
 	}
 	if s.Kind == plan.Increase {
-		b.AddSamples(ref, ts, vs)
+		b.AddSamples(ref, summary.Plain, ts, vs)
 	}
 	for _, p := range series.Histograms {
 		if i, ok := slices.BinarySearch(times, s.Grid.Next(p.T-1)); ok {

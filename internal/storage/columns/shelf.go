@@ -25,6 +25,8 @@ type shelf struct {
 	mu sync.Mutex
 	// dirty has the ends of the tiles whose files are out of date, or should be gone.
 	dirty map[int64]bool
+	// checksums has that of each tile's file, as it was read or written.
+	checksums Checksums
 	// unlisted says that the disk may have files which could not even be listed.
 	unlisted bool
 }
@@ -39,7 +41,7 @@ type snapshot struct {
 }
 
 func newShelf(s *plan.Summary, l *lender) *shelf {
-	sh := &shelf{summary: s, lender: l, width: tileWidth(s), dirty: map[int64]bool{}}
+	sh := &shelf{summary: s, lender: l, width: tileWidth(s), dirty: map[int64]bool{}, checksums: Checksums{}}
 	sh.snapshot.Store(&snapshot{})
 	return sh
 }

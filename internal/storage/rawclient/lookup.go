@@ -48,7 +48,11 @@ func (q *remoteQuerier) LabelNames(ctx context.Context, hints *storage.LabelHint
 
 func (q *remoteQuerier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
 	// The escaped form has only letters, digits and underscores, so a name cannot alter the path.
-	return q.strings(ctx, http.MethodGet, "/api/v1/label/"+model.EscapeName(name, model.ValueEncodingEscaping)+"/values", hints, matchers)
+	escaped := model.EscapeName(name, model.ValueEncodingEscaping)
+	if escaped == name && strings.HasPrefix(name, "U__") { // The store would take it for an escaped one.
+		escaped = "U__" + strings.ReplaceAll(name, "_", "__")
+	}
+	return q.strings(ctx, http.MethodGet, "/api/v1/label/"+escaped+"/values", hints, matchers)
 }
 
 func (q *remoteQuerier) strings(ctx context.Context, method, path string, hints *storage.LabelHints, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {

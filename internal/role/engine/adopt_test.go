@@ -1,0 +1,39 @@
+package engine
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
+)
+
+func TestQuickInstallsLeaveAtMostTwoGenerations(t *testing.T) {
+	store, err := columns.Open(t.TempDir(), slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	c := &collector{store: store, received: pull.NewRemembered(1 << 20), moved: make(chan struct{}), generations: map[uint64]*generation{}}
+	adopt := func(numbers ...uint64) []uint64 {
+		state := catalog.State{Catalog: &plan.Catalog{}, Plans: map[uint64]*plan.Plan{}}
+		for _, number := range numbers {
+			state.Plans[number] = &plan.Plan{Generation: number}
+		}
+		c.adopt(t.Context(), state)
+		return slices.Sorted(maps.Keys(c.generations))
+	}
+	adopt(1, 2)
+	require.Equal(t, []uint64{1, 2}, adopt(2), "other engines may still read the first")
+	require.Equal(t, []uint64{2, 3}, adopt(2, 3))
+	require.Equal(t, []uint64{2, 4}, adopt(2, 4), "the third was aborted")
+	require.Equal(t, []uint64{4, 5}, adopt(5))
+}
+
+func TestAnEngineWithNoRoundLagsByItsAge(t *testing.T) {
+	require.GreaterOrEqual(t, (&collector{started: time.Now().Add(-75 * time.Second)}).lag(), 75*time.Second)
+}

@@ -1,0 +1,55 @@
+package engine
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/columns"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+)
+
+func TestAnOlderTileIsNotFresh(t *testing.T) {
+	const hour = 3_600_000
+	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
+	s := &plan.Summary{Key: pane.Key{Generation: 1}, Kind: plan.Sum, Input: "x", Grid: pane.Grid{hour}}
+	s.Reserved = map[plan.Tier]plan.Reservation{plan.Agent: {Bytes: 1 << 20}, plan.Engine: {Bytes: 1 << 20}}
+	keeper := statefile.File[Checkpoint](filepath.Join(dir, "checkpoint"))
+	start := func() *collector {
+		store, err := columns.Open(filepath.Join(dir, "columns"), log)
+		require.NoError(t, err)
+		c := &collector{store: store, log: log, clock: newClock(func() time.Time { return time.UnixMilli(3 * hour) }), vouched: 1, asOf: 3 * hour}
+		c.restore(keeper)
+		return c
+	}
+	both := pane.Spans{{From: 1, To: 2 * hour}}
+	save := func(c *collector, value float64, times ...int64) {
+		b := summary.NewBuilder(s, times, 0)
+		ref, _ := b.Series(labels.EmptyLabels())
+		for i := range times {
+			b.Add(ref, i, value)
+		}
+		block, err := b.Block()
+		require.NoError(t, err)
+		require.NoError(t, c.store.Put(s, [][]*summary.Block{{block}}))
+		c.generations = map[uint64]*generation{1: {ledgers: []*ledger{{summary: s, fresh: both}}}}
+		require.NoError(t, c.save(keeper))
+	}
+	save(start(), 5, hour, 2*hour)
+	path := filepath.Join(dir, "columns", "1", "0", "3600000.tile")
+	older, err := os.ReadFile(path)
+	require.NoError(t, err)
+	save(start(), 6, hour)
+	require.Equal(t, both, start().load(s))
+
+	require.NoError(t, os.WriteFile(path, older, 0o600))
+	require.Equal(t, pane.Spans{{From: hour + 1, To: 2 * hour}}, start().load(s))
+}
