@@ -2,6 +2,7 @@ package query
 
 import (
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/stretchr/testify/require"
@@ -26,4 +27,25 @@ func TestAnswersThatReachAnUnmendedLossWarnOfIt(t *testing.T) {
 	require.Len(t, warnings("m offset 110m"), 1)
 	loss.State = plan.Covered
 	require.Empty(t, warnings("sum_over_time(m[2h])"))
+}
+
+func TestLookUpsAndOlderAnswersWarnOfALossToo(t *testing.T) {
+	e := New(nil, promqltest.LoadedStorage(t, "load 1m\n  m 1x120\n"), Limits{}, nil)
+	loss := plan.Loss{Arrived: pane.Span{From: 600_000, To: 900_000}, State: plan.Overdue, Silent: 2}
+	e.Losses = func() []plan.Loss { return []plan.Loss{loss} }
+	_, notes, err := e.LabelNames(t.Context(), Lookup{End: 7_200_000})
+	require.NoError(t, err)
+	require.Len(t, notes, 1)
+
+	warnings := func() int {
+		answer, err := e.Query(t.Context(), Request{Query: "m", Start: 7_200_000, End: 7_200_000, Lookback: 2 * time.Hour})
+		require.NoError(t, err)
+		defer answer.Close()
+		return len(answer.Annotations)
+	}
+	require.Equal(t, 1, warnings())
+	loss.State, loss.Ended = plan.Mended, time.Now().Add(time.Hour).UnixMilli()
+	require.Equal(t, 1, warnings(), "the answer is as of before then")
+	loss.Ended = time.Now().Add(-time.Hour).UnixMilli()
+	require.Zero(t, warnings())
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
@@ -24,6 +25,8 @@ type Lookup struct {
 	MaxLag time.Duration
 	Origin Origin
 }
+
+func (l Lookup) span() pane.Span { return pane.Span{From: l.Start, To: l.End} }
 
 // LabelNames returns the sorted label names of the series.
 func (e *Answerer) LabelNames(ctx context.Context, l Lookup) ([]string, annotations.Annotations, error) {
@@ -39,6 +42,7 @@ func (e *Answerer) LabelValues(ctx context.Context, name string, l Lookup) ([]st
 	defer cancel()
 	values, err := r.presentValues(limited, name, l)
 	if err == nil {
+		e.warnOfLosses(&r.answer.Annotations, r.answer.AsOf, l.span)
 		return values, r.answer, nil
 	} else if l.Origin == FromSummary {
 		return nil, nil, r.forbidden(err.Error())
@@ -55,7 +59,7 @@ func (e *Answerer) lookUpStrings(ctx context.Context, what string, l Lookup, ask
 		l.Selectors = [][]*labels.Matcher{nil}
 	}
 	const stringBytes = 32
-	charged := memory.Share{Hold: memory.HoldOf(ctx)}
+	charged, began := memory.Share{Hold: memory.HoldOf(ctx)}, e.Now().UnixMilli()
 	err = e.lookUp(ctx, what, l, func(ctx context.Context, q storage.Querier) error {
 		all, notes = nil, nil
 		charged.Release()
@@ -74,12 +78,14 @@ func (e *Answerer) lookUpStrings(ctx context.Context, what string, l Lookup, ask
 		}
 		return nil
 	})
+	e.warnOfLosses(&notes, began, l.span)
 	slices.Sort(all)
 	return slices.Compact(all), notes, err
 }
 
 // Series returns the label sets of the series. As in Prometheus, those of one selector are in the store's order.
 func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, notes annotations.Annotations, err error) {
+	began := e.Now().UnixMilli()
 	err = e.lookUp(ctx, "series", l, func(ctx context.Context, q storage.Querier) error {
 		all, notes = nil, nil
 		for _, matchers := range l.Selectors {
@@ -94,6 +100,7 @@ func (e *Answerer) Series(ctx context.Context, l Lookup) (all []labels.Labels, n
 		}
 		return nil
 	})
+	e.warnOfLosses(&notes, began, l.span)
 	if len(l.Selectors) > 1 {
 		slices.SortFunc(all, labels.Compare)
 		all = slices.CompactFunc(all, labels.Equal)

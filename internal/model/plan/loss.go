@@ -14,8 +14,15 @@ type Loss struct {
 	// Machine is the one that restarted, if it was alone.
 	Machine string    `json:"machine,omitempty"`
 	State   LossState `json:"state"`
-	// Silent counts the agents that have not confirmed an overdue loss.
+	// Silent counts the agents that have not confirmed a loss that is overdue, or about to be.
 	Silent int `json:"silent,omitempty"`
+	// Short means that some of the writes are in no agent's copy, so the loss will end as a lasting one.
+	Short bool `json:"short,omitempty"`
+	// Unwatched means that there is no sign of a loss, but that the embedded store started while no leader was watching.
+	// Agents only look for their own markers, which takes seconds, and readers wait for that.
+	Unwatched bool `json:"unwatched,omitempty"`
+	// Ended is when it became lasting or mended. Panes that were made before then may differ from the store.
+	Ended int64 `json:"ended,omitempty"`
 }
 
 // LossState says what a Loss means for readers.
@@ -29,8 +36,10 @@ const (
 	// Overdue is an open loss that some agents have not mended in time. They may never come back, so reads go on,
 	// and answers that reach into it carry a warning.
 	Overdue LossState = "overdue"
-	// Lasting is the part of a loss that was older than what agents must keep. Answers that reach into it carry a warning.
+	// Lasting is a loss, or the oldest part of one, that nobody can mend any more. Answers that reach into it carry a warning.
 	Lasting LossState = "lasting"
+	// Mended is in no catalog. It is how a reader remembers an overdue loss that has gone, for answers that are as of before then.
+	Mended LossState = "mended"
 )
 
 // Is reports whether two records are of the same loss.
@@ -38,6 +47,10 @@ func (l Loss) Is(other Loss) bool { return l.Ring == other.Ring && l.Arrived.To 
 
 // Awaited reports whether the agents still have time to mend the loss.
 func (l Loss) Awaited() bool { return l.State == Covered || l.State == Open }
+
+// Warns reports whether answers that reach into the loss must say so. That starts just before reads go on,
+// since a stand-in may hear of that before an engine does.
+func (l Loss) Warns() bool { return !l.Awaited() || l.State == Open && (l.Silent > 0 || l.Short) }
 
 // Samples returns the times that the lost samples may have. Agents take them from 50 hours late to 10 minutes early.
 func (l Loss) Samples() pane.Span {

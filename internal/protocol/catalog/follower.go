@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/whole"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
@@ -47,7 +48,7 @@ type Follower struct {
 	log        *slog.Logger
 	nudge      await.Signal
 	// losses is nil for a store in memory.
-	losses *lossGuard
+	losses *whole.Guard
 	// took is how long the last call to the controller took, or 0 if it failed.
 	took atomic.Int64
 	// clock is the controller's, as of its last reply.
@@ -74,13 +75,21 @@ func NewFollower(controller *controlapi.Client, raw rawclient.Store, keeper stat
 	if store, ok := raw.(interface{ Scatter(func(plan.Source) bool) }); ok {
 		store.Scatter(func(source plan.Source) bool { return f.Catalog().IsScattered(source) })
 	}
-	if store, ok := raw.(guardedStore); ok {
-		f.losses = newLossGuard(store, func() []plan.Loss { return f.Catalog().Losses },
+	if store, ok := raw.(whole.Store); ok {
+		f.losses = whole.NewGuard(store, func() []plan.Loss { return f.Catalog().Losses },
 			func(ctx context.Context, request controlapi.CheckedRequest) (controlapi.CheckedReply, error) {
 				return controlapi.Ask(ctx, controller, controlapi.Checked, request)
 			})
 	}
 	return f
+}
+
+// Losses returns those of the raw store that answers may have to warn of.
+func (f *Follower) Losses() []plan.Loss {
+	if f.losses == nil {
+		return f.Catalog().Losses
+	}
+	return f.losses.Losses()
 }
 
 // State returns the newest copy.
@@ -308,7 +317,7 @@ func (f *Follower) Run(ctx context.Context, report func() controlapi.NodeReport,
 	if f.losses != nil {
 		var guard sync.WaitGroup
 		defer guard.Wait()
-		guard.Go(func() { f.losses.run(ctx) })
+		guard.Go(func() { f.losses.Run(ctx) })
 	}
 	reachable, saved := true, true
 	for {

@@ -24,6 +24,8 @@ type CheckedReply struct {
 	Rings []RingCheck
 	// Open has each loss that those checks found, until agents have mended it.
 	Open []plan.Loss
+	// Warned has those that answers must warn of. They come with the end of a refusal, so no answer falls between the two.
+	Warned []plan.Loss `json:",omitempty"`
 }
 
 // RingCheck is the last check of one ring.

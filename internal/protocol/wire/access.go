@@ -134,9 +134,11 @@ func callersOf(method string) []Role {
 		return NodeRoles
 	case "controller/enrol", "controller/lease", "controller/owns", "controller/marker", "agent/process":
 		return []Role{Agent}
-	case "controller/catalog", "controller/checked", "controller/plan", "controller/rosters", "controller/report":
+	case "controller/checked":
+		return []Role{Agent, Aggregator, Engine}
+	case "controller/catalog", "controller/plan", "controller/rosters", "controller/report":
 		return []Role{Aggregator, Engine}
-	case "controller/admit", "controller/grant", "controller/clock", "agent/count":
+	case "controller/admit", "controller/grant", "controller/clock", "agent/count", "agent/share":
 		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":
 		return []Role{Controller, Engine, Aggregator}

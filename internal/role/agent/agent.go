@@ -52,6 +52,8 @@ type Options struct {
 	Enrol func(context.Context, controlapi.EnrolRequest) (controlapi.EnrolReply, error)
 	// Owns calls controlapi.Owns. Without it, late samples are always compared with a foreign raw store.
 	Owns func(context.Context, controlapi.OwnsRequest) (bool, error)
+	// Gate may be nil, if Raw never loses a write.
+	Gate Gate
 	// Lease calls controlapi.Lease. It is needed only if Replicas names a label.
 	Lease    func(context.Context, controlapi.LeaseRequest) (controlapi.LeaseReply, error)
 	Replicas replicas.Labels
@@ -162,13 +164,14 @@ func (a *Agent) Run(ctx context.Context) error {
 // newWriter needs the disk to be open.
 func (a *Agent) newWriter() *writer {
 	var raw upstream = embedded{a.opts.Raw, a.member}
+	ownership := &ownership{member: a.member, claims: a.claims, owns: a.opts.Owns}
 	if a.opts.Foreign {
-		raw = &foreign{Store: a.opts.Raw, member: a.member, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, owns: a.opts.Owns}
+		raw = &foreign{Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
 	}
 	return &writer{writerEnv: writerEnv{
 		member: a.member, sourceLabels: a.sourceLabels,
 		intake: a.intake, log: a.log, raw: raw, own: &a.ownCopy, claims: a.claims, claim: a.claim, ahead: a.ahead,
-		wall: a.wall, logger: a.opts.Log, metrics: a.metrics,
+		store: a.opts.Raw, gate: a.opts.Gate, ownership: ownership, wall: a.wall, logger: a.opts.Log, metrics: a.metrics,
 	}}
 }
 

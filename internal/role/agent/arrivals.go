@@ -16,9 +16,26 @@ const latePeriod = int64(10 * time.Minute / time.Millisecond)
 // finds samples by their timestamps, so this is what turns one into the other. Arrivals are timed by their markers' positions.
 type arrivals struct {
 	// Late has the times of the samples that were not live when they arrived, for each latePeriod that had any, oldest first.
+	// However young, a sample is not live if it came behind a newer one of its series: Cortex keeps it in its log of
+	// late samples, and a power cut hours later can take that whole log.
 	Late []lateSamples
+	// Copied is the same for samples whose arrival is not known, such as those of a refill. They count as having just arrived.
+	Copied []lateSamples
+	// Complete is false in the note of an earlier release, which may lack some of both.
+	Complete bool
+	// Former are the members that have had this disk in the last two days.
+	Former []former
 	// Expected are the markers that the store has yet to be seen to hold for good, and always the newest, in rising order.
 	Expected []plan.Position
+}
+
+type former struct {
+	Member string
+	// Marker is the last that the disk knows of. Checked means that the present member's stand for it now.
+	Marker  plan.Position
+	Checked bool
+	// Left is when the disk got another name.
+	Left int64
 }
 
 type lateSamples struct {
@@ -33,7 +50,7 @@ func liveAt(arrived pane.Span) pane.Span {
 
 // add notes a batch that the store has acknowledged, with all the markers that were issued for it. A batch that was in doubt
 // may have arrived at any time from the first of those to the last.
-func (a *arrivals) add(times pane.Spans, markers []rawclient.Marker) {
+func (a *arrivals) add(times, overtaken pane.Spans, markers []rawclient.Marker) {
 	if len(markers) == 0 {
 		return
 	}
@@ -42,39 +59,51 @@ func (a *arrivals) add(times pane.Spans, markers []rawclient.Marker) {
 		a.Expected = slices.Insert(a.Expected, i, last)
 	}
 	// With the ends swapped, that leaves what was live all the while.
-	if late := times.Subtract(pane.Set(liveAt(pane.Span{From: int64(last), To: int64(first)}))); len(late) > 0 {
-		a.addLate(int64(first)/latePeriod, late)
-		a.addLate(int64(last)/latePeriod, late)
+	if late := times.Subtract(pane.Set(liveAt(pane.Span{From: int64(last), To: int64(first)}))).Union(overtaken); len(late) > 0 {
+		a.Late = noted(noted(a.Late, int64(first), late), int64(last), late)
 	}
 }
 
-// addResent notes that all of a batch was late, however young. Samples that are sent again arrive behind newer ones of
-// their series, so Cortex keeps them in its log of late samples, and a second power cut can take that whole log.
-func (a *arrivals) addResent(times pane.Spans, markers []rawclient.Marker) {
-	if len(markers) > 0 && len(times) > 0 {
-		a.addLate(int64(markers[len(markers)-1].Position)/latePeriod, times)
+// addCopied notes samples that arrived at some time up to now.
+func (a *arrivals) addCopied(now int64, times pane.Spans) { a.Copied = noted(a.Copied, now, times) }
+
+// addFormer notes a marker of a member that had this disk before.
+func (a *arrivals) addFormer(member string, marker plan.Position, now int64) {
+	if n := len(a.Former); n > 0 && a.Former[n-1].Member == member {
+		a.Former[n-1].Marker = max(a.Former[n-1].Marker, marker)
+	} else {
+		a.Former = append(a.Former, former{Member: member, Marker: marker, Left: now})
 	}
 }
 
-func (a *arrivals) addLate(period int64, times pane.Spans) {
-	if n := len(a.Late); n > 0 && a.Late[n-1].Period == period {
-		a.Late[n-1].Times = coarsen(a.Late[n-1].Times.Union(times))
-		return
+func noted(list []lateSamples, arrived int64, times pane.Spans) []lateSamples {
+	period := arrived / latePeriod
+	if n := len(list); len(times) == 0 {
+		return list
+	} else if n > 0 && list[n-1].Period == period {
+		list[n-1].Times = coarsen(list[n-1].Times.Union(times))
+		return list
 	}
-	a.Late = slices.DeleteFunc(append(a.Late, lateSamples{period, times}), func(l lateSamples) bool {
+	return slices.DeleteFunc(append(list, lateSamples{period, times}), func(l lateSamples) bool {
 		return l.Period < period-(accepted+retentionMargin)/latePeriod
 	})
 }
 
-// times returns the times of all samples that arrived in a span, and of the late ones from so much longer before.
-func (a *arrivals) times(arrived pane.Span, longer time.Duration) pane.Spans {
-	times := pane.Set(liveAt(arrived))
-	for _, l := range a.Late {
-		if l.Period >= (arrived.From-longer.Milliseconds())/latePeriod && l.Period <= arrived.To/latePeriod {
+// since returns the times of the samples in a list that may have arrived at a time or later.
+func since(list []lateSamples, arrived int64) (times pane.Spans) {
+	for _, l := range list {
+		if l.Period >= arrived/latePeriod {
 			times = times.Union(l.Times)
 		}
 	}
 	return times
+}
+
+// times returns the times of all samples that arrived in a span, and of the late ones from so much longer before.
+// Those that were noted after it count too: their note may be of a refill or a resend, and later than their first arrival.
+func (a *arrivals) times(arrived pane.Span, longer time.Duration) pane.Spans {
+	from := arrived.From - longer.Milliseconds()
+	return pane.Set(liveAt(arrived)).Union(since(a.Late, from)).Union(since(a.Copied, from))
 }
 
 // forget stops expecting the markers before a position.

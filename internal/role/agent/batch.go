@@ -65,6 +65,14 @@ type batch struct {
 	unchecked []plan.Source
 	// epochs are those of the holdings that the batch was checked against. It is nil unless they were whole.
 	epochs []controlapi.Epoch
+	// overtaken covers the live samples that may have reached a foreign store behind newer ones of their series.
+	overtaken pane.Spans
+	// intended means that the raw store has its intent, or needs none.
+	intended bool
+	// vetted means that no hole in the raw store can hide a conflict with it. See writer.vet.
+	vetted bool
+	// owned is when the controller last said that the member has its sources to itself.
+	owned time.Time
 	// again is that of its one request.
 	again bool
 	// doubted means that an attempt had no answer, so the raw store may hold samples that a later one was refused.

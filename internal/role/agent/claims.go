@@ -55,6 +55,8 @@ type state struct {
 	Place *place
 	// Cloned means that the disk came from another machine, which may still run under the agent's id.
 	Cloned bool
+	// Emptied means that the member had claims when it began on this disk, and so may have written what the disk never had.
+	Emptied bool
 	// Forgot is the newest marker that the disk was ever found not to know.
 	Forgot plan.Position
 	Claims map[plan.Source]claim

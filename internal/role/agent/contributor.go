@@ -25,6 +25,7 @@ func (a *Agent) Serve(s wire.Server) {
 	pull.AgentPrepare.Handle(s, a.Prepare)
 	pull.AgentMeasure.Handle(s, a.Measure)
 	pull.AgentCount.Handle(s, a.Count)
+	pull.AgentShare.Handle(s, a.Share)
 }
 
 // answersFor fails unless the agent is that member, and has issued every position up to the one given.

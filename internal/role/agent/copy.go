@@ -54,6 +54,19 @@ func (o *ownCopy) check(b *batch) pane.Spans {
 	return spans
 }
 
+// overtaken covers those of a batch's samples since a time that are older than a held one of their series.
+func (o *ownCopy) overtaken(b *batch, since int64) pane.Spans {
+	var span pane.Span
+	err := o.local.use(func(store Samples) (err error) {
+		span, err = store.Overtaken(b.series, since)
+		return err
+	})
+	if err != nil {
+		return clusters(b.series)
+	}
+	return pane.Set(span)
+}
+
 // isResend reports whether all the batch's samples of a span were marked before, and so need no marker now.
 // That the sample store has them is not enough: a refill also copies batches that never got their marker.
 func (o *ownCopy) isResend(ctx context.Context, b *batch, span pane.Span) bool {
@@ -94,6 +107,7 @@ func (o *ownCopy) store(series []rawclient.Series) {
 	defer o.mu.Unlock()
 	if err != nil {
 		o.holdings.lose(clusters(series))
+		o.holdings.Lacked = o.holdings.wall.now()
 	}
 	if o.unsynced += n; err != nil || o.unsynced >= checkpointSamples {
 		o.chores.Send()

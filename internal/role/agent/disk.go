@@ -40,6 +40,7 @@ type Disk interface {
 type Samples interface {
 	storage.Queryable
 	Check([]rawclient.Series) ([]rawclient.Refusal, error)
+	Overtaken(batch []rawclient.Series, since int64) (pane.Span, error)
 	Add([]rawclient.Series) error
 	Progress([]plan.Source) []pane.Progress
 	// Oldest returns a time that no sample is older than.

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -100,6 +102,9 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 		longGone := cl.Released != 0 && a.wall.now()-cl.Released > staleRelease.Milliseconds()
 		switch held, ok := a.holdings.Sources[e.Source]; {
 		case e.Owner != a.member:
+			if now := a.wall.now(); ok && a.opts.Foreign { // It has gone by that copy to tell which samples were in order.
+				a.arrivals.addCopied(now, pane.Set(liveAt(pane.Span{From: now - rawclient.LateSyncDelay.Milliseconds(), To: now})))
+			}
 			delete(a.holdings.Sources, e.Source) // others write it too, so no copy stays complete
 		case !ok || held.Epoch != e.Epoch || longGone:
 			a.holdings.reset(e.Source, e.Epoch)

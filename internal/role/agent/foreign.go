@@ -10,33 +10,21 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-)
-
-const (
-	// ownsTimeout is how long a write waits for the controller in the hope of saving two reads.
-	ownsTimeout = 2 * time.Second
-	// ownsPause is how long a controller that failed to answer is left alone.
-	ownsPause = 30 * time.Second
 )
 
 // foreign is a standard store, such as Cortex. It may split a request between machines, acknowledge before it syncs,
 // and answer 2xx to a conflicting value that it does not keep.
 type foreign struct {
 	rawclient.Store
-	member       string
 	sourceLabels plan.SourceLabels
 	wall         wall
 	own          *ownCopy
-	// owns is Options.Owns.
-	owns func(context.Context, controlapi.OwnsRequest) (bool, error)
+	ownership    *ownership
 
 	// last is the last batch, if the store took all of it.
 	last receipt
-	// ownsFailed is when the controller last failed to say who owns a source.
-	ownsFailed time.Time
 }
 
 // canonicalize turns -0 into 0, as Cortex does on the way to its ingesters. Otherwise the agent's copy would
@@ -57,6 +45,12 @@ func (*foreign) canonicalize(series []rawclient.Series) {
 
 // send stores no marker, since one could arrive before its samples. It reads the store only if a conflict could be hiding there.
 func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker, _ plan.Position) (_ []rawclient.Marker, err error) {
+	if b.again {
+		b.overtaken = clusters(b.series)
+	} else {
+		// A marker's position, by which arrivals tells what was live, can be that far behind the clock.
+		b.overtaken = b.overtaken.Union(f.own.overtaken(b, min(f.wall.now(), b.newest)-oldAge-markerLife))
+	}
 	checked := f.isChecked(ctx, b)
 	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
 		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
@@ -79,12 +73,12 @@ func (f *foreign) repeats(b *batch) bool { return f.last.covers(b) }
 
 // exposure has looks a minute apart. Each is a read that the store fans out to all its nodes, and 40,000 agents make one each.
 func (*foreign) exposure() exposure {
-	return exposure{any: rawclient.SyncDelay, late: rawclient.LateSyncDelay, lookEvery: time.Minute}
+	return exposure{any: rawclient.SyncDelay, late: rawclient.LateSyncDelay, firstLook: 2 * time.Second, lookEvery: time.Minute}
 }
 
 // isChecked reports whether the check against the sample store has ruled out every conflict that reading a foreign
-// raw store is meant to find. That leaves a second writer of the source, of which an owner is not told. Live samples
-// run that risk. For old ones the controller is asked, which costs far less than a read of every replica.
+// raw store is meant to find. That leaves a second writer of the source, of which the controller tells an owner if it can.
+// Live samples go by that. For old ones the controller is asked, which costs far less than a read of every replica.
 func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
 	if b.again {
 		return true // the store itself took these values once
@@ -92,19 +86,11 @@ func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
 	if b.epochs == nil || len(b.unchecked) > 0 {
 		return false
 	}
-	if rawclient.Hull(b.series).From > f.wall.now()-oldAge {
+	if rawclient.Hull(b.series).From > f.wall.now()-oldAge && f.ownership.claims.alone(b.sources) {
 		return true
 	}
-	if f.owns == nil || time.Since(f.ownsFailed) < ownsPause {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, ownsTimeout)
-	defer cancel()
-	owns, err := f.owns(ctx, controlapi.OwnsRequest{Member: f.member, Epochs: b.epochs})
-	if err != nil {
-		f.ownsFailed = time.Now()
-	}
-	return owns && err == nil
+	owns, _ := f.ownership.of(ctx, b, b.epochs)
+	return owns
 }
 
 // readBack finds the conflicts that the sample store could not have known. A foreign raw store need not
@@ -113,6 +99,8 @@ func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
 // Old samples are read back even if the holdings are whole, because a second member may be writing their
 // source. The store's client reads before it writes, so it misses a value that
 // the other member stores in between.
+//
+// The same read shows which live samples came behind newer ones that the sample store lacks.
 func (f *foreign) readBack(ctx context.Context, b *batch) error {
 	var doubtful []rawclient.Series
 	var places []int
@@ -121,15 +109,23 @@ func (f *foreign) readBack(ctx context.Context, b *batch) error {
 			continue
 		}
 		source := f.sourceLabels.Of(series.Labels)
-		if _, unchecked := slices.BinarySearch(b.unchecked, source); unchecked || series.Samples[0].T <= f.wall.now()-oldAge {
+		if _, unchecked := slices.BinarySearch(b.unchecked, source); unchecked || !f.ownership.claims.alone([]plan.Source{source}) || series.Samples[0].T <= f.wall.now()-oldAge {
 			doubtful, places = append(doubtful, series), append(places, i)
 		}
 	}
 	if len(doubtful) == 0 {
 		return nil
 	}
-	held, err := rawclient.Compare(ctx, f.Store, doubtful, rawclient.Hull(doubtful), false)
+	span := rawclient.Hull(doubtful)
+	live := span.To > f.wall.now()-oldAge
+	if live {
+		span.To = rawclient.EndOfTime
+	}
+	held, err := rawclient.Compare(ctx, f.Store, doubtful, span, live)
 	for i, h := range held {
+		if live && h.Newest > doubtful[i].Samples[0].T {
+			b.overtaken = coarsen(b.overtaken.Union(clusters(doubtful[i : i+1])))
+		}
 		if len(h.Conflicts) > 0 {
 			b.refusals = append(b.refusals, rawclient.Refusal{Series: places[i], Times: h.Conflicts, Cause: rawclient.Conflict})
 		}

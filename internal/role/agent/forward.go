@@ -49,8 +49,11 @@ func (w *writer) logMarkers(b *batch, r record) error {
 
 // forward is the first attempt at a batch.
 func (w *writer) forward(ctx context.Context, b *batch) error {
-	ctx, cancel := w.intake.attempt(ctx, timeoutFor(countSamples(b.series)))
+	ctx, cancel := w.intake.attempt(ctx, timeoutFor(b.weight()))
 	defer cancel()
+	if err := w.intend(ctx, b, len(b.latest)); err != nil {
+		return err
+	}
 	rest, err := w.raw.send(ctx, b, b.latest, w.issued())
 	if errors.Is(err, rawclient.ErrNothingStored) {
 		b.refuse(err)
@@ -61,6 +64,32 @@ func (w *writer) forward(ctx context.Context, b *batch) error {
 	}
 	b.stored = true
 	return w.finish(ctx, b, rest)
+}
+
+// weight is how many floats would take as long to store as the batch.
+func (b *batch) weight() (floats int) {
+	for _, series := range b.series {
+		for _, s := range series.Samples {
+			floats += s.Bytes() / rawclient.FloatBytes
+		}
+	}
+	return floats
+}
+
+// intend stores an intent for a batch that has old samples, unless an attempt with so many markers stores it all at once.
+func (w *writer) intend(ctx context.Context, b *batch, markers int) error {
+	if b.intended || b.again || len(b.markers) == 0 || len(b.series) == 0 || markers == 1 && !w.intake.shared {
+		return nil
+	}
+	hull := rawclient.Hull(b.series)
+	if hull.From > int64(b.markers[0].Position)-halfStored/2 {
+		return nil
+	}
+	_, err := w.raw.Write(ctx, nil, &rawclient.Marker{Writer: rawclient.IntentWriter(w.member), Position: b.markers[0].Position, Changed: hull})
+	if b.intended = err == nil || errors.Is(err, rawclient.ErrMarkerRefused); b.intended {
+		return nil // A store at its limit on series must still take late samples of those that it has.
+	}
+	return err
 }
 
 // issued returns the position of an attempt. Any marker that is issued afterwards keeps that attempt out of the embedded store.
@@ -102,7 +131,7 @@ func (w *writer) settle(ctx context.Context, b *batch) error {
 		return ctx.Err()
 	}
 	rejections := 0
-	return w.intake.persist(ctx, countSamples(b.series), func(ctx context.Context) (err error) {
+	return w.intake.persist(ctx, b.weight(), func(ctx context.Context) (err error) {
 		if len(w.claims.touch(b.sources, b.newest)) > 0 {
 			// Another member may have written these sources meanwhile.
 			b.stored, b.latest, b.unchecked = false, nil, b.sources
@@ -115,12 +144,18 @@ func (w *writer) settle(ctx context.Context, b *batch) error {
 		}
 		// Markers that were tried for a batch that is to be given up may have been stored, and would not cover this attempt.
 		b.latest, b.failure = nil, nil
-		if _, err = w.raw.send(ctx, b, nil, w.issued()); err == nil {
+		err = w.vet(ctx, b)
+		if err == nil {
+			_ = w.intend(ctx, b, 0) // Its position may be from a wrong clock, and never be taken.
+			_, err = w.raw.send(ctx, b, nil, w.issued())
+		}
+		if err == nil {
 			b.stored = true
 			return w.markAgain(ctx, b)
 		}
 		b.doubted, err = true, fmt.Errorf("writing to the raw store: %w", err)
-		if rejections++; !w.raw.rejects(err) {
+		// A hole must not stall the writer either: the agent that is to fill it may have such a batch too.
+		if rejections++; !w.raw.rejects(err) && !errors.Is(err, errHole) {
 			rejections = 0
 		}
 		if rejections < maxRejections || !w.answers(ctx) || w.markAgain(ctx, b) != nil {

@@ -28,6 +28,8 @@ type holding struct {
 	Have pane.Spans
 	// Copied covers the samples that came from the raw store and not from a write. No marker need cover those.
 	Copied pane.Spans
+	// Filled is when any of Have was last read from the raw store.
+	Filled int64
 	// Used is when the source was last claimed, written or asked for.
 	Used int64
 
@@ -46,6 +48,8 @@ type holdings struct {
 	// Unsure is the times at which a foreign raw store may show samples that no write was acknowledged for,
 	// and that the sample store lacks whatever Have says. One that it refused may be on some of its replicas.
 	Unsure pane.Spans
+	// Lacked is when the sample store was last found to lack samples that the member had acknowledged, or 0.
+	Lacked int64
 
 	wall   wall
 	rounds uint64
@@ -145,6 +149,11 @@ func (h *holdings) epochs(sources []plan.Source, spans pane.Spans) []controlapi.
 	if len(h.Unsure.Intersect(spans)) > 0 {
 		return nil
 	}
+	return h.held(sources, spans)
+}
+
+// held is epochs for the samples that were acknowledged.
+func (h *holdings) held(sources []plan.Source, spans pane.Spans) []controlapi.Epoch {
 	epochs := make([]controlapi.Epoch, len(sources))
 	for i, source := range sources {
 		if !h.has(source, spans...) {

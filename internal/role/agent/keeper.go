@@ -66,6 +66,7 @@ func (a *Agent) mend() error {
 	return a.local.replace(func() (Samples, error) {
 		a.mu.Lock()
 		a.holdings.lose(pane.Set(pane.Span{From: -rawclient.EndOfTime, To: rawclient.EndOfTime}))
+		a.holdings.Lacked = a.wall.now()
 		a.mu.Unlock()
 		return a.wipeSamples(errWiping)
 	})

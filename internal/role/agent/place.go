@@ -103,7 +103,10 @@ func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
 		if err := errors.Join(a.opts.Disk.RemoveSamples(), a.log.truncate(math.MaxUint64)); err != nil {
 			return s, err
 		}
-		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels}
+		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels, Emptied: len(reply.Held) > 0, Claims: map[plan.Source]claim{}}
+		for _, source := range reply.Held {
+			s.Claims[source] = claim{Status: unconfirmed}
+		}
 	case reply.Member != s.Member:
 		a.opts.Log.Warn("the data folder was written on another machine or at another address, so the agent is a new member", "was", s.Member, "is", reply.Member)
 		s.Member, s.Forgot, s.Cloned = reply.Member, 0, s.Cloned || s.Place != nil && s.Place.Machine.Differs(&here.Machine)

@@ -52,7 +52,8 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	a.member, a.sourceLabels, a.claims = s.Member, s.SourceLabels, newClaims(disk, a.wall, s)
 
 	store, err := disk.OpenSamples(a.sourceLabels)
-	if errors.Is(err, samples.ErrCorrupt) {
+	wiped := errors.Is(err, samples.ErrCorrupt)
+	if wiped {
 		store, err = a.wipeSamples(err)
 	}
 	if err != nil {
@@ -62,12 +63,27 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	n, err := unseal[note](store.Note())
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.arrivals.Complete, a.holdings.Lacked = true, n.Holdings.Lacked
 	if err == nil && n.Member == a.member {
 		a.holdings.Sources, a.holdings.Retention = n.Holdings.Sources, n.Holdings.Retention
 		a.holdings.Unsure, a.holdings.Older, a.arrivals = n.Holdings.Unsure, n.Holdings.Older, n.Arrivals
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
 	} else if err == nil { // the note of the member that had this disk before; see takeName
-		a.arrivals.Late, a.sequence.applied = n.Arrivals.Late, n.Batch
+		a.arrivals, a.sequence.applied = n.Arrivals, n.Batch
+		a.arrivals.Expected = nil
+		a.arrivals.addFormer(n.Member, n.Position, a.wall.now())
+		if !a.arrivals.Complete {
+			a.arrivals.addCopied(a.wall.now(), pane.Set(a.holdings.wanted()))
+			a.arrivals.Complete = true
+		}
+	}
+	if err == nil && !n.Arrivals.Complete {
+		for _, held := range n.Holdings.Sources {
+			a.arrivals.addCopied(a.wall.now(), held.Copied)
+		}
+	}
+	if err != nil && (wiped || s.Emptied) {
+		a.holdings.Lacked = a.wall.now()
 	}
 	for source, cl := range s.Claims { // some may be newer than the note
 		if cl.Status == confirmed && cl.Epoch > 0 {
@@ -97,20 +113,23 @@ func (w *writer) recover(ctx context.Context) error {
 		w.batches = max(w.batches, l.number)
 		// The markers of the member that had this disk before are no part of this one's sequence.
 		inherited := len(l.markers) > 0 && l.markers[len(l.markers)-1].Writer != w.member
+		if inherited && l.number > synced.applied {
+			last := l.markers[len(l.markers)-1]
+			w.own.arrivals.addFormer(last.Writer, last.Position, w.wall.now())
+		}
 		switch {
 		case l.number <= synced.applied:
 			return nil
 		case l.decided && inherited:
 			w.own.store(without(l.series, l.refusals))
-			w.own.arrivals.addLate(int64(l.markers[0].Position)/latePeriod, clusters(l.series))
+			w.own.arrivals.Late = noted(w.own.arrivals.Late, int64(l.markers[0].Position), clusters(l.series))
 			return nil
 		case l.decided:
 			w.own.store(without(l.series, l.refusals))
 			w.raw.noteRefusals(l.refusals)
 			w.own.holdings.loseRefused(w.sourceLabels, l.series, l.refusals) // The log does not say whether it was in doubt.
-			w.own.arrivals.add(clusters(l.series), l.markers)                // no other goroutine uses them yet
-			// The log does not say whether the batch was sent again.
-			w.own.arrivals.addResent(clusters(l.series), l.markers)
+			// The log does not say which samples were in order. No other goroutine uses the arrivals yet.
+			w.own.arrivals.add(clusters(l.series), clusters(l.series), l.markers)
 			decided = append(decided, l.markers...)
 		default:
 			b := new(batch)
@@ -122,6 +141,7 @@ func (w *writer) recover(ctx context.Context) error {
 			b.add(r)
 			l.markers = slices.DeleteFunc(l.markers, func(m rawclient.Marker) bool { return m.Writer != w.member })
 			b.number, b.markers, b.requests, b.unchecked, b.doubted = l.number, l.markers, nil, b.sources, true
+			b.vetted = true // It may have been acknowledged, and be the only copy.
 			inDoubt = append(inDoubt, b)
 		}
 		own = append(own, l.markers...)
@@ -133,7 +153,7 @@ func (w *writer) recover(ctx context.Context) error {
 		if stored, err = w.raw.Markers(ctx, w.member, synced.published); err != nil {
 			return fmt.Errorf("reading markers from the raw store: %w", err)
 		}
-		return nil
+		return w.completeArrivals(ctx, synced.published)
 	})
 	if err != nil {
 		return err
@@ -155,7 +175,14 @@ func (w *writer) recover(ctx context.Context) error {
 	w.claims.marked(int64(last), 0)
 	var unmarked pane.Spans
 	if len(unknown) > 0 || damaged {
-		unmarked = w.fallBehind(unknown, last)
+		var intended pane.Spans
+		if err := w.intake.persist(ctx, 0, func(ctx context.Context) (err error) {
+			intended, err = w.lastIntent(ctx, last)
+			return err
+		}); err != nil {
+			return err
+		}
+		unmarked = w.fallBehind(unknown, last, intended)
 	}
 
 	for _, b := range inDoubt {
@@ -176,12 +203,44 @@ func (w *writer) recover(ctx context.Context) error {
 	return nil
 }
 
+// completeArrivals makes up for the note of an earlier release, which has a position. The member's markers say what arrived when.
+// Taking all for late would be simpler, but after an upgrade one replica's restart would have a whole fleet send two days again.
+func (w *writer) completeArrivals(ctx context.Context, position plan.Position) error {
+	a, now := &w.own.arrivals, w.wall.now() // no other goroutine uses them yet
+	if a.Complete {
+		return nil
+	}
+	from := plan.Position(now - accepted - retentionMargin)
+	markers, err := w.raw.Markers(ctx, w.member, from)
+	if err != nil {
+		return fmt.Errorf("reading markers from the raw store: %w", err)
+	}
+	for _, m := range markers {
+		a.addCopied(int64(m.Position), pane.Set(m.Changed).Subtract(pane.Set(liveAt(pane.Span{From: int64(m.Position), To: int64(m.Position)}))))
+	}
+	if position > from && !rawclient.HasMarker(markers, position) { // The store has lost some already.
+		a.addCopied(now, pane.Set(pane.Span{From: int64(from), To: now}))
+		a.add(nil, nil, []rawclient.Marker{{Position: position}})
+	}
+	a.Complete = true
+	return nil
+}
+
 func byPosition(a, b rawclient.Marker) int { return cmp.Compare(a.Position, b.Position) }
 
-// fallBehind gives up what the disk cannot vouch for, given markers that it did not know and the last one of all.
+// lastIntent returns the times of the old samples that the member was storing at about its last marker, if it was.
+func (w *writer) lastIntent(ctx context.Context, last plan.Position) (pane.Spans, error) {
+	intents, err := w.raw.Markers(ctx, rawclient.IntentWriter(w.member), max(last-plan.Position(retentionMargin), 0))
+	if err != nil {
+		return nil, fmt.Errorf("reading markers from the raw store: %w", err)
+	}
+	return changedBy(intents[max(len(intents)-1, 0):]), nil
+}
+
+// fallBehind gives up what the disk cannot vouch for, given markers that it did not know, the last one of all, and the last intent.
 // It returns the times at which a lost life may have stored a batch without a marker.
-func (w *writer) fallBehind(unknown []rawclient.Marker, last plan.Position) pane.Spans {
-	unmarked := pane.Set(pane.Span{From: w.wall.now() - halfStored, To: w.wall.now()})
+func (w *writer) fallBehind(unknown []rawclient.Marker, last plan.Position, intended pane.Spans) pane.Spans {
+	unmarked := intended.Union(pane.Set(pane.Span{From: w.wall.now() - halfStored, To: w.wall.now()}))
 	if last > 0 {
 		unmarked = unmarked.Union(pane.Set(pane.Span{From: int64(last) - halfStored, To: min(w.wall.now(), int64(last)+halfStored)}))
 	}
@@ -192,6 +251,9 @@ func (w *writer) fallBehind(unknown []rawclient.Marker, last plan.Position) pane
 	}
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
+	if len(unknown) > 0 {
+		w.own.holdings.Lacked = w.wall.now()
+	}
 	w.own.holdings.lose(coarsen(changedBy(unknown).Union(unmarked)))
 	w.own.holdings.distrust(pane.Set(pane.Span{From: 0, To: w.wall.now()})) // an unmarked batch may have been history
 	w.own.chores.Send()
@@ -208,8 +270,8 @@ func (w *writer) catchUp(ctx context.Context) {
 		return
 	}
 	limited, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
 	unknown, err := w.raw.Markers(limited, w.member, s.published)
-	cancel()
 	if err != nil {
 		return
 	}
@@ -217,7 +279,11 @@ func (w *writer) catchUp(ctx context.Context) {
 	if len(unknown) > 0 {
 		last = unknown[len(unknown)-1].Position
 	}
-	unmarked := w.fallBehind(unknown, last)
+	intended, err := w.lastIntent(limited, last)
+	if err != nil {
+		return
+	}
+	unmarked := w.fallBehind(unknown, last, intended)
 	w.own.mu.Lock()
 	w.own.sequence.publish(unknown)
 	// The raw store may have lost or expired the marker that the reader saw. The next one must still pass it.

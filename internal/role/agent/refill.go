@@ -53,6 +53,9 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(b.span.To, a.span.To) })
 	gaps = gaps[:min(len(gaps), max(1, refillSources>>a.refillCuts))]
 
+	if a.opts.Gate != nil { // A copy of a hole would outlast it.
+		ctx = a.opts.Gate.Guarded(ctx)
+	}
 	copied, err := a.copySlice(ctx, sourcesOf(gaps), metrics, slice)
 	if wire.Is(err, wire.TooLarge) && a.refillCuts < maxCuts {
 		if a.refillCuts++; len(gaps) == 1 {
@@ -67,6 +70,11 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 	}
 	for _, g := range gaps {
 		a.holdings.gain(g.source, g.round, slice, copied[g.source]...)
+		a.arrivals.addCopied(a.wall.now(), copied[g.source])
+		if held, ok := a.holdings.Sources[g.source]; ok {
+			held.Filled = a.wall.now()
+			a.holdings.Sources[g.source] = held
+		}
 	}
 	return true, nil
 }

@@ -63,11 +63,13 @@ func (w *world) announce(since int64) rawclient.Notice {
 	return n
 }
 
-func (h *host) confirmed(n rawclient.Notice) bool {
-	confirmed, err := n.Confirmed(h.t.Context(), h.store(), h.id)
-	require.NoError(h.t, err)
-	return confirmed
+func (w *world) receipt(member string, n rawclient.Notice) rawclient.Receipt {
+	receipt, err := n.Confirmed(w.t.Context(), w.store(), member)
+	require.NoError(w.t, err)
+	return receipt
 }
+
+func (h *host) confirmed(n rawclient.Notice) bool { return h.receipt(h.id, n) == rawclient.Whole }
 
 // The log is long gone, one sample was late, and one source's claim has been released.
 func TestAStoreThatIsRestoredFromABackupIsMended(t *testing.T) {
@@ -308,5 +310,58 @@ func TestWhatWasSentAgainSurvivesASecondLoss(t *testing.T) {
 		w.announce(now() - 1000)
 		pass(time.Minute)
 		require.Equal(t, want, w.dump(w.store(), "one"))
+	})
+}
+
+// Order, and not age, puts a sample in Cortex's log of late samples. The newer sample may have gone through another agent.
+func TestAYoungSampleThatWasOutOfOrderIsSentAgainAnHourLater(t *testing.T) {
+	for _, c := range []struct {
+		name, newer, older string
+		shared             time.Duration
+	}{
+		{name: "one agent", newer: "a", older: "a"},
+		{name: "through the second agent", newer: "a", older: "b"},
+		{name: "through an owner that has yet to hear of the second", newer: "b", older: "a"},
+		{name: "through an owner that has heard", newer: "b", older: "a", shared: 30 * time.Minute},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign = true
+				hosts := map[string]*host{"a": w.host("a"), "b": w.host("b")}
+				hosts["a"].steady("one", 20*time.Minute)
+				hosts[c.newer].write(point("y", "one", now(), 1))
+				hosts["a"].steady("one", c.shared)
+				pass(time.Second)
+				hosts[c.newer].write(point("y", "one", now(), 3))
+				lacking := w.backUp()
+				hosts[c.older].write(point("y", "one", now()-500, 2))
+				want := w.dump(w.raw, "one")
+
+				pass(time.Hour)
+				w.loseSamples(lacking)
+				w.announce(now() - 1000)
+				pass(time.Minute)
+				require.Equal(t, want, w.dump(w.store(), "one"))
+			})
+		})
+	}
+}
+
+// A sender's queues overtake each other all the time, while each series stays in order.
+func TestSeriesThatOvertakeEachOtherAreNotSentAgain(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		for range 240 {
+			h.write(point("fast", "one", now(), 1))
+			h.write(point("slow", "one", ago(20*time.Second), 1))
+			pass(scrape)
+		}
+		pass(5 * time.Minute)
+		calls := w.count(nil)
+		notice := w.announce(now() - 1000)
+		pass(time.Minute)
+		require.True(t, h.confirmed(notice))
+		require.Zero(t, calls()["raw series"])
 	})
 }

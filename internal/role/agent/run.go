@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/protocol/whole"
 	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -30,10 +31,14 @@ type Config struct {
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	syncer, ok := raw.(interface{ Syncs() bool })
 	twins := newTwinCheck(n.ID, n.URL)
+	var gate Gate
+	if remote, ok := raw.(*rawclient.Remote); ok {
+		gate = whole.NewGate(controller, remote)
+	}
 	a := New(Options{
 		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), DiskBudget: int64(cfg.Disk), Account: n.Memory,
 		Disk: Folder{Path: n.Dir, Log: n.Log},
-		Raw:  raw, Foreign: ok && !syncer.Syncs(),
+		Raw:  raw, Foreign: ok && !syncer.Syncs(), Gate: gate,
 		Enrol: enrolThrough(controller, cfg.Lineage),
 		Owns: func(ctx context.Context, request controlapi.OwnsRequest) (bool, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Owns, request)

@@ -29,7 +29,8 @@ type upstream interface {
 }
 
 // exposure is how long a write that the store has acknowledged can still be lost with its power, and how often to check for a loss.
-type exposure struct{ any, late, lookEvery time.Duration }
+// After trouble it is checked sooner, from firstLook on.
+type exposure struct{ any, late, firstLook, lookEvery time.Duration }
 
 // embedded is Terrace's own store. It takes samples and a marker at once, syncs them, and names every sample that it refuses.
 type embedded struct {
@@ -59,4 +60,6 @@ func (embedded) rejects(err error) bool {
 func (embedded) committed(*batch)                 {}
 func (embedded) repeats(*batch) bool              { return false }
 func (embedded) noteRefusals([]rawclient.Refusal) {}
-func (embedded) exposure() exposure               { return exposure{lookEvery: 10 * time.Second} }
+func (embedded) exposure() exposure {
+	return exposure{firstLook: 250 * time.Millisecond, lookEvery: 10 * time.Second}
+}

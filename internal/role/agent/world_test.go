@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -45,6 +46,8 @@ type world struct {
 	down map[string]bool
 	// full makes the store refuse every sample for now.
 	full atomic.Bool
+	// crowded does the same for the metric that it names.
+	crowded string
 	// longestRead, if set, is the most milliseconds of the past that the store gives at once.
 	longestRead atomic.Int64
 	// skew is how far the agents' wall clocks are ahead.
@@ -53,6 +56,9 @@ type world struct {
 	markers []rawclient.Marker
 	arrived map[sampleID]int
 	sources map[plan.Source]*plan.Enrolment
+	// losses are those that the controller knows of, and restarted is when the last one was.
+	losses    []rawclient.Notice
+	restarted time.Time
 	// suffix renames every member.
 	suffix string
 	fences map[string]plan.Position
@@ -168,7 +174,7 @@ func (h *host) boot() {
 	ctx, cancel := context.WithCancel(l.alive)
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
-		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Log: slog.New(slog.DiscardHandler),
+		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Gate: l, Log: slog.New(slog.DiscardHandler),
 		Machine: h.machine,
 		Clock:   func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:    h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
@@ -263,7 +269,7 @@ func (l *life) Write(ctx context.Context, batch []rawclient.Series, marker *rawc
 		}
 		w.locked(func() {
 			source := plan.DefaultSourceLabels().Of(series.Labels)
-			if w.full.Load() {
+			if w.full.Load() || series.Labels.Get("__name__") == w.crowded {
 				refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(series.Samples), Cause: "series limit", ForNow: true})
 				return
 			}
@@ -296,6 +302,10 @@ func (w *world) storeMarker(ctx context.Context, marker rawclient.Marker) error 
 	if int64(marker.Position) > time.Now().Add(10*time.Minute).UnixMilli() {
 		return errors.New("too far in the future")
 	}
+	if strings.HasSuffix(marker.Writer, rawclient.IntentWriter("")) { // no reader follows those
+		_, err := w.raw.Write(ctx, nil, &marker)
+		return err
+	}
 	if slices.Contains(w.markers, marker) {
 		return nil
 	}
@@ -321,7 +331,8 @@ func (l *life) Querier(from, to int64) (storage.Querier, error) {
 	if most := l.host.longestRead.Load(); most > 0 && min(to, now())-from > most {
 		return nil, wire.Errorf(wire.TooLarge, "too long")
 	}
-	return l.host.store().Querier(from, to)
+	q, err := l.host.store().Querier(from, to)
+	return gated{q, l}, err
 }
 
 type sampleID struct {

@@ -29,7 +29,7 @@ var errUnclaimed = errors.New("the agent must confirm its claims at the controll
 // The steps for a batch are:
 //
 //  1. gather merges the requests that are waiting.
-//  2. ownCopy.check takes out the samples that conflict with earlier ones.
+//  2. ownCopy.check takes out the samples that conflict with earlier ones, and vet makes sure that the raw store can tell the rest.
 //  3. open issues markers, and syncs them to the log with the samples.
 //  4. forward stores the samples, and then the markers. If that fails the senders are told to retry,
 //     and settle keeps on until the store has decided, or shows that it takes all but this batch. No other batch starts meanwhile.
@@ -52,7 +52,12 @@ type writerEnv struct {
 	log    *writeLog
 	raw    upstream
 	own    *ownCopy
-	claims *claims
+	// store is what raw wraps.
+	store rawclient.Store
+	// gate may be nil.
+	gate      Gate
+	ownership *ownership
+	claims    *claims
 	// claim returns once the controller has confirmed a claim on each source.
 	claim func(ctx context.Context, sources []plan.Source, newest int64) error
 	// ahead says that a reader knows of a later position than the agent.
@@ -115,6 +120,10 @@ func (w *writer) commit(ctx context.Context, b *batch) {
 		b.reply(nil)
 		return
 	}
+	if err := w.vet(ctx, b); err != nil {
+		b.reply(err)
+		return
+	}
 	b.onlyOwn = len(b.spans) == 0
 	for _, span := range spans {
 		if !w.own.isResend(ctx, b, span) {
@@ -173,10 +182,7 @@ func (w *writer) apply(b *batch) {
 		w.own.holdings.loseRefused(w.sourceLabels, b.series, b.refusals)
 		w.own.chores.Send()
 	}
-	w.own.arrivals.add(times, b.markers)
-	if b.again {
-		w.own.arrivals.addResent(times, b.markers)
-	}
+	w.own.arrivals.add(times, b.overtaken, b.markers)
 	w.own.sequence.publishOf(b.markers, metrics)
 	w.own.sequence.applied = max(w.own.sequence.applied, b.number)
 }

@@ -84,6 +84,7 @@ func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a ad
 	err = c.replica.peek(func(s *rules.State) {
 		a = admission{Reply: s.Enrolled(part.Member, r.Claim), Position: s.Catalog().Position}
 	})
+	c.tellOwners(ctx, a.Reply)
 	return a, err
 }
 

@@ -1,11 +1,13 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -20,27 +22,29 @@ const (
 	pulseEvery = time.Second
 	// recentPulses is how many are remembered, which is about an hour's.
 	recentPulses = 3600
-	// saveEvery bounds how far back a new leader's knowledge of the rings is. A restore that takes the store back by less
-	// than this, while no controller runs, is left to the agents' own markers.
+	// saveEvery bounds how far back a new leader's knowledge of the rings is.
 	saveEvery = 5 * time.Second
-	// Agents are reminded of a loss every remindEvery, and their receipts are counted every countEvery.
-	// Once it is overdue, both happen every overdueEvery.
-	remindEvery, countEvery, overdueEvery = 5 * time.Second, time.Second, 30 * time.Second
-	// overdueAfter is how long reads are refused for the sake of agents that may never come back.
-	overdueAfter = 5 * time.Minute
+	// A leader whose looks at a ring began further apart than watchedWithin has not seen all that happened to it.
+	watchedWithin = 4 * time.Second
+	// latePulseEvery is for rings whose machines are not listed.
+	latePulseEvery = 10 * time.Second
 )
 
 // pulsedStore is what watching for lost writes needs of rawclient.Remote.
 type pulsedStore interface {
 	Rings() int
 	Syncs() bool
-	Pulse(ctx context.Context, ring int, at plan.Position) error
+	Pulse(ctx context.Context, ring int, v rawclient.Verdict) error
 	LastPulse(ctx context.Context, ring int, upTo plan.Position) (plan.Position, error)
+	LatePulse(ctx context.Context, ring int, at, acknowledged plan.Position) error
+	LacksLatePulse(ctx context.Context, ring int, after plan.Position) (bool, error)
 	FirstMissing(ctx context.Context, ring int, pulses []plan.Position) plan.Position
 	Machines(ctx context.Context, ring int, afresh bool) []rawclient.Machine
+	Tell(ctx context.Context, standing rawclient.Standing) error
 	Restamp(ctx context.Context, ring int, at plan.Position) error
 	Announce(ctx context.Context, loss plan.Loss, at plan.Position) error
-	Receipts(ctx context.Context, loss plan.Loss) (map[string]bool, error)
+	KeepNoticesAlive(ctx context.Context, at plan.Position) error
+	Receipts(ctx context.Context, loss plan.Loss) (map[string]rawclient.Receipt, error)
 }
 
 // lossWatch finds out when the raw store may have lost acknowledged writes, and follows the agents as they send them again.
@@ -51,8 +55,9 @@ type lossWatch struct {
 	rings  []*ringWatch
 
 	// These belong to chase. announced is the position of the last notice.
-	chased    map[plan.Loss]*chased
+	chased    map[lossID]*chased
 	announced plan.Position
+	keptAlive time.Time
 }
 
 type ringWatch struct {
@@ -65,6 +70,14 @@ type ringWatch struct {
 	failed bool
 	// recent are the last pulses that the ring acknowledged to this leader, less those of the spans that agents send again anyway.
 	recent []plan.Position
+	// looked is when the last probe began. unwatched says that this leader has missed something since the last that got through.
+	looked    time.Time
+	unwatched bool
+	// latePulse is the last that the ring acknowledged to this leader, and lateLooked when one was last tried.
+	latePulse  plan.Position
+	lateLooked time.Time
+	// reported, unless 0, is the start of a loss that an agent has found.
+	reported atomic.Int64
 
 	mu    sync.Mutex
 	known rules.Ring
@@ -74,15 +87,9 @@ type ringWatch struct {
 	probed chan struct{}
 }
 
-type chased struct {
-	// told is when this leader first reached all agents with the notice, or zero.
-	told, reminded, counted time.Time
-	confirmed               map[string]bool
-}
-
 // newLossWatch watches no rings if the store is one in memory.
 func newLossWatch(c *controller) *lossWatch {
-	w := &lossWatch{controller: c, chased: map[plan.Loss]*chased{}}
+	w := &lossWatch{controller: c}
 	if store, ok := c.raw.(pulsedStore); ok {
 		w.pulsed = store
 		for i := range store.Rings() {
@@ -100,36 +107,54 @@ func (w *lossWatch) checks() (checks []storeCheck) {
 		})
 	}
 	if len(w.rings) > 0 {
-		checks = append(checks, storeCheck{failure: "Cannot have lost writes sent again", every: countEvery, run: w.chase})
+		checks = append(checks, storeCheck{failure: "Cannot have lost writes sent again", every: chaseEvery, run: w.chase},
+			storeCheck{failure: "Cannot rebuild summaries after a loss", every: saveEvery, run: w.rebuild})
 	}
 	return checks
 }
 
 // probe looks at a ring once, and records any loss.
 func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
+	if err := w.rebind(ctx); err != nil {
+		return err
+	}
 	began, known := time.Now(), ring.known // only this goroutine changes it
-	var unmended []plan.Loss
+	ring.unwatched, ring.looked = ring.unwatched || began.Sub(ring.looked) > watchedWithin, began
+	var losses []plan.Loss
+	strays := false
 	if err := w.replica.peek(func(s *rules.State) {
-		if saved := s.Ring(ring.index); saved.Pulse > known.Pulse || saved.LastLoss > known.LastLoss || ring.saved.IsZero() {
-			known = saved // another replica has led meanwhile
+		saved := s.Ring(ring.index)
+		if saved.Pulse > known.Pulse || saved.LastLoss > known.LastLoss || ring.saved.IsZero() {
+			known, ring.recent, ring.unwatched = saved, nil, true // another replica has led meanwhile, or the store was replaced
 		}
-		unmended = slices.DeleteFunc(slices.Clone(s.Catalog().Losses), func(l plan.Loss) bool { return !l.Awaited() })
+		known.Store, losses, strays = s.Binding().ID, s.Catalog().Losses, ring.unwatched && len(s.OnceDirect()) > 0
 	}); err != nil {
 		return err
 	}
-	sighting, writeErr, readErr := w.look(ctx, ring, known.Pulse)
-	if slices.ContainsFunc(unmended, func(l plan.Loss) bool { return l.Ring == ring.index }) {
+	unmended := slices.DeleteFunc(slices.Clone(losses), func(l plan.Loss) bool { return !l.Awaited() || l.Ring != ring.index })
+	sighting, writeErr, readErr := w.look(ctx, ring, known, losses)
+	if sighting.Strays = strays; len(unmended) > 0 {
 		// A machine can lose more than rawclient.SyncDelay, as when its kernel writes back late or its log is damaged further up.
 		// The last pulse does not show how much if the read happens to ask the replica that lost least.
 		sighting.Missing = w.pulsed.FirstMissing(ctx, ring.index, ring.recent)
 	}
+	if sighting.Missing == 0 && sighting.Wrote > 0 && w.lacksLatePulse(ctx, ring, known) {
+		sighting.Missing = plan.Position(sighting.Now) // agents go hours further back for late samples
+	}
+	reported := ring.reported.Load()
+	if reported > 0 {
+		sighting.Missing = min(cmp.Or(sighting.Missing, plan.Position(reported)), plan.Position(reported))
+	}
 	next, loss := known.Observe(sighting, unmended)
-	if loss != nil {
+	if loss != nil && !loss.Unwatched {
 		w.log.Warn("The raw store may have lost acknowledged writes; agents will send them again", "ring", ring.index+1,
 			"since", time.UnixMilli(loss.Arrived.From).UTC(), "reads_refused", loss.State == plan.Open)
 	}
-	if loss != nil || time.Since(ring.saved) >= saveEvery {
+	if news := loss != nil || w.pulsed.Syncs() && next.Started() != known.Started(); news || next.Direct > known.Direct+saveEvery.Milliseconds() || time.Since(ring.saved) >= saveEvery {
 		err := w.do(ctx, func(ch *rules.Change) {
+			if ch.Binding().ID != next.Store || ch.Ring(ring.index).LastLoss > next.LastLoss {
+				return // the store was replaced meanwhile
+			}
 			if ch.SaveRing(ring.index, next); loss != nil {
 				ch.RecordLoss(*loss)
 			}
@@ -137,34 +162,60 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		if err != nil {
 			return err // the next probe finds the same loss
 		}
-		ring.saved = time.Now()
+		if ring.saved = time.Now(); news {
+			ring.hurry.Send() // its pulse tells readers
+		}
 	}
+	ring.reported.CompareAndSwap(reported, 0)
 	if loss != nil {
 		ring.recent = slices.DeleteFunc(ring.recent, func(p plan.Position) bool { return loss.Arrived.Has(int64(p)) })
 	} else if sighting.Wrote > 0 {
 		ring.recent = append(ring.recent[max(0, len(ring.recent)-recentPulses):], sighting.Wrote)
 	}
+	// Machines that are cut off from two others may take themselves for the whole ring.
+	silent := len(slices.DeleteFunc(slices.Clone(sighting.Machines), func(m rawclient.Machine) bool { return !m.Silent }))
 	ring.mu.Lock()
 	defer ring.mu.Unlock()
-	if ring.known = next; readErr == nil {
-		ring.checked = began
+	if ring.known = next; readErr == nil && (silent == 0 || silent == 1 && !w.pulsed.Syncs()) {
+		ring.checked, ring.unwatched = began, false
 	}
 	close(ring.probed)
 	ring.probed = make(chan struct{})
 	return errors.Join(writeErr, readErr)
 }
 
+// rebind opens a loss on every ring if the store has replaced another.
+func (w *lossWatch) rebind(ctx context.Context) error {
+	replaced := false
+	if err := w.replica.peek(func(s *rules.State) { replaced = s.Replaced(len(w.rings)) }); err != nil || !replaced {
+		return err
+	}
+	// A replica with another list of rings must change nothing. The store's client refuses this read for it.
+	if _, err := w.pulsed.LastPulse(ctx, 0, plan.Position(w.now())); err != nil {
+		return err
+	}
+	return w.do(ctx, func(ch *rules.Change) { ch.Rebind(len(w.rings)) })
+}
+
 // look writes a new pulse before it reads the last one. The other way round, a loss between the two would be hidden for good.
 // It reads even if it cannot write, since a store with a full disk still answers queries.
-func (w *lossWatch) look(ctx context.Context, ring *ringWatch, last plan.Position) (s rules.Sighting, writeErr, readErr error) {
-	s = rules.Sighting{Ring: ring.index, Kept: last}
-	if !w.pulsed.Syncs() {
-		s.SyncDelay = rawclient.SyncDelay
-	}
+//
+// The pulse has the verdict of the look before, which names the start that was checked then. So it vouches for no later one.
+func (w *lossWatch) look(ctx context.Context, ring *ringWatch, known rules.Ring, losses []plan.Loss) (s rules.Sighting, writeErr, readErr error) {
+	last, syncs := known.Pulse, w.pulsed.Syncs()
+	s = rules.Sighting{Ring: ring.index, Kept: last, Syncs: syncs}
 	limited, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
+	if syncs {
+		_ = w.pulsed.Tell(limited, rawclient.Standing{Started: known.Started(), Losses: losses}) // each look tells it anew
+		// It is the pulse that clears a start of this store, so the start is read first.
+		s.Machines = w.pulsed.Machines(ctx, ring.index, false)
+	} else {
+		s.SyncDelay = rawclient.SyncDelay
+	}
 	ring.tried = max(plan.Position(w.now()), last+1, ring.tried+1)
-	if writeErr = w.pulsed.Pulse(limited, ring.index, ring.tried); writeErr == nil {
+	open := slices.ContainsFunc(losses, func(l plan.Loss) bool { return l.Ring == ring.index && l.State == plan.Open })
+	if writeErr = w.pulsed.Pulse(limited, ring.index, rawclient.Verdict{Clear: !open, Started: known.Started(), Position: ring.tried}); writeErr == nil {
 		s.Wrote = ring.tried
 	} else {
 		ring.tried = last // a clock that was far ahead must not block pulses until that time
@@ -173,106 +224,32 @@ func (w *lossWatch) look(ctx context.Context, ring *ringWatch, last plan.Positio
 		var kept plan.Position
 		if kept, readErr = w.pulsed.LastPulse(limited, ring.index, last); readErr == nil {
 			s.Kept = kept
-		} else {
-			s.Wrote = 0 // the last pulse is still to be looked for
+		} else if s.Wrote = 0; syncs { // the last pulse is still to be looked for
+			s.Machines = nil
 		}
 	}
 	failed := writeErr != nil || readErr != nil
-	s.Machines = w.pulsed.Machines(ctx, ring.index, ring.failed && !failed)
-	s.Now, ring.failed = w.now(), failed
+	if !syncs {
+		s.Machines = w.pulsed.Machines(ctx, ring.index, ring.failed && !failed)
+	}
+	s.Now, s.Unwatched, ring.failed = w.now(), ring.unwatched, failed
 	return s, writeErr, readErr
 }
 
-// chase tells the agents of each loss, and settles it once they have all answered or have had their time.
-func (w *lossWatch) chase(ctx context.Context) error {
-	var losses []plan.Loss
-	var retention int64
-	if err := w.replica.peek(func(s *rules.State) { losses, retention = s.Catalog().Losses, s.Catalog().Retention }); err != nil {
-		return err
+// lacksLatePulse reports whether a ring has lost late samples. Behind a balancer, its replicas can do so one by one with no other sign.
+func (w *lossWatch) lacksLatePulse(ctx context.Context, ring *ringWatch, known rules.Ring) bool {
+	if w.pulsed.Syncs() || len(known.Machines) >= rawclient.Replicated || time.Since(ring.lateLooked) < latePulseEvery {
+		return false
 	}
-	current := map[plan.Loss]*chased{}
-	var failed error
-	for _, loss := range losses {
-		if loss.State == plan.Lasting {
-			if retention > 0 && loss.Arrived.To < w.now()-retention {
-				failed = errors.Join(failed, w.do(ctx, func(ch *rules.Change) { ch.Settle(loss, 0) }))
-			}
-			continue
-		}
-		if current[loss] = w.chased[loss]; current[loss] == nil {
-			current[loss] = &chased{confirmed: map[string]bool{}}
-		}
-		failed = errors.Join(failed, w.chaseOne(ctx, loss, current[loss]))
-	}
-	w.chased = current
-	return failed
-}
-
-func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) error {
-	if loss.State == plan.Overdue && time.Since(c.counted) < overdueEvery {
-		return nil
-	}
+	ring.lateLooked = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
-	var errs []error
-	if time.Since(c.reminded) >= remindEvery {
-		errs = append(errs, w.remind(ctx, loss, c))
+	at := plan.Position(w.now() / 1000 * 1000)
+	if w.pulsed.LatePulse(ctx, ring.index, at, ring.latePulse) == nil {
+		ring.latePulse = at
 	}
-	confirmed, err := w.pulsed.Receipts(ctx, loss)
-	c.counted = time.Now()
-	for member := range confirmed {
-		c.confirmed[member] = true
-	}
-	var silent []string
-	// An agent that was gone before the loss is not waited for. It is still warned of, if the loss can reach its last late samples.
-	allGone, exposed := false, loss.Arrived.From
-	if !w.pulsed.Syncs() {
-		exposed -= rawclient.LateSyncDelay.Milliseconds()
-	}
-	if err := w.replica.peek(func(s *rules.State) {
-		silent = slices.DeleteFunc(s.Debtors(loss), func(member string) bool { return c.confirmed[member] || s.LapsedBy(member, exposed) })
-		allGone = !slices.ContainsFunc(silent, func(member string) bool { return !s.LapsedBy(member, loss.Arrived.From) })
-	}); err != nil {
-		return err
-	}
-	switch {
-	case c.told.IsZero():
-		return errors.Join(append(errs, err)...)
-	case len(silent) == 0:
-		w.log.Info("All agents have sent the raw store again what it may have lost", "ring", loss.Ring+1, "took", time.Duration(w.now()-loss.Noticed)*time.Millisecond)
-	case loss.Awaited() && (allGone || time.Since(c.told) >= overdueAfter):
-		w.log.Warn("Some agents have not sent the raw store again what it may have lost; they will if they come back",
-			"ring", loss.Ring+1, "agents", len(silent), "such_as", slices.Min(silent))
-	case loss.Awaited() || len(silent) == loss.Silent:
-		return errors.Join(append(errs, err)...)
-	}
-	return w.do(ctx, func(ch *rules.Change) { ch.Settle(loss, len(silent)) })
-}
-
-// remind announces a loss. The first time, it also mends the controller's own markers.
-func (w *lossWatch) remind(ctx context.Context, loss plan.Loss, c *chased) error {
-	w.announced = max(w.announced+1, plan.Position(max(w.now(), loss.Noticed)))
-	if c.told.IsZero() {
-		if err := w.pulsed.Restamp(ctx, loss.Ring, w.announced); err != nil {
-			return err
-		}
-		w.marks.forget()
-	}
-	if err := w.pulsed.Announce(ctx, loss, w.announced); err != nil {
-		return err
-	}
-	if c.reminded = time.Now(); c.told.IsZero() {
-		c.told = c.reminded
-	}
-	return nil
-}
-
-// forget has keepMarked write the catalog's markers again.
-func (m *marks) forget() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.newest = 0
-	m.generation.Store(0)
+	lacks, err := w.pulsed.LacksLatePulse(ctx, ring.index, plan.Position(max(known.LastLoss, w.now()-rawclient.LateSyncDelay.Milliseconds())))
+	return lacks && err == nil
 }
 
 // checked implements controlapi.Checked.
@@ -297,6 +274,10 @@ func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (r
 	// The catalog is read last, so it has whatever those probes found.
 	err = w.replica.peek(func(s *rules.State) {
 		reply.Open = slices.DeleteFunc(slices.Clone(s.Catalog().Losses), func(l plan.Loss) bool { return l.State != plan.Open })
+		reply.Warned = slices.DeleteFunc(slices.Clone(s.Catalog().Losses), func(l plan.Loss) bool { return !l.Warns() })
+		if s.Replaced(len(w.rings)) {
+			clear(reply.Rings)
+		}
 	})
 	return reply, err
 }
@@ -323,10 +304,13 @@ func describeLosses(status *admin.Status, losses []plan.Loss) {
 		what := fmt.Sprintf("ring %d of the raw store may have lost writes that it took after %s", loss.Ring+1, time.UnixMilli(loss.Arrived.From).UTC().Format(time.RFC3339))
 		switch loss.State {
 		case plan.Open:
+			if loss.Unwatched {
+				continue
+			}
 			problem(status, "raw_loss", "Wait. Agents are sending them again.", "%s, and its reads are refused", what)
 		case plan.Overdue:
-			problem(status, "raw_loss", "Start them on their own disks. The controller's log names one.", "%s, and %d agents have not sent them again", what, loss.Silent)
-		case plan.Covered, plan.Lasting: // there is nothing to do
+			problem(status, "raw_loss", "Start them on their own disks. If one has only moved, remove its former self with terrace node remove. The controller's log names one.", "%s, and %d agents have not sent them again", what, loss.Silent)
+		case plan.Covered, plan.Lasting, plan.Mended: // there is nothing to do
 		}
 	}
 }

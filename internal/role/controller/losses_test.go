@@ -25,14 +25,18 @@ import (
 // lossyRaw is a raw store of one ring that can go back in time, and a reader's client of it.
 type lossyRaw struct {
 	rawclient.Store
-	check rawclient.WholeCheck
+	check  rawclient.WholeCheck
+	reader *catalog.Follower
 
 	mu        sync.Mutex
 	pulses    []plan.Position
 	connected time.Time
 	announced time.Time
 	unsynced  atomic.Bool
-	receipts  map[string]bool
+	lateLost  atomic.Bool
+	receipts  map[string]rawclient.Receipt
+	started   time.Time
+	verdict   rawclient.Verdict
 	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
 	twoLackFrom, twoLackTo plan.Position
 }
@@ -43,15 +47,33 @@ func (r *lossyRaw) locked(f func()) {
 	f()
 }
 
-func (*lossyRaw) Rings() int                                              { return 1 }
-func (r *lossyRaw) Syncs() bool                                           { return !r.unsynced.Load() }
-func (*lossyRaw) Machines(context.Context, int, bool) []rawclient.Machine { return nil }
-func (*lossyRaw) Restamp(context.Context, int, plan.Position) error       { return nil }
-func (r *lossyRaw) CheckWhole(check rawclient.WholeCheck)                 { r.check = check }
+func (*lossyRaw) Rings() int                                                         { return 1 }
+func (r *lossyRaw) Syncs() bool                                                      { return !r.unsynced.Load() }
+func (*lossyRaw) Tell(context.Context, rawclient.Standing) error                     { return nil }
+func (*lossyRaw) KeepNoticesAlive(context.Context, plan.Position) error              { return nil }
+func (*lossyRaw) LatePulse(context.Context, int, plan.Position, plan.Position) error { return nil }
+func (r *lossyRaw) LacksLatePulse(context.Context, int, plan.Position) (bool, error) {
+	return r.lateLost.Swap(false), nil
+}
+func (*lossyRaw) Restamp(context.Context, int, plan.Position) error { return nil }
+func (r *lossyRaw) CheckWhole(check rawclient.WholeCheck)           { r.check = check }
 
-func (r *lossyRaw) Pulse(_ context.Context, _ int, at plan.Position) error {
-	r.locked(func() { r.pulses = append(r.pulses, at) })
+func (r *lossyRaw) Machines(context.Context, int, bool) (machines []rawclient.Machine) {
+	r.locked(func() {
+		machines = []rawclient.Machine{{Started: r.started.UnixMilli(), Uptime: time.Since(r.started)}}
+	})
+	return machines
+}
+
+func (r *lossyRaw) Pulse(_ context.Context, _ int, v rawclient.Verdict) error {
+	v.Given = true
+	r.locked(func() { r.pulses, r.verdict = append(r.pulses, v.Position), v })
 	return nil
+}
+
+func (r *lossyRaw) Verdict(context.Context, int, plan.Position) (v rawclient.Verdict, _ error) {
+	r.locked(func() { v = r.verdict })
+	return v, nil
 }
 
 func (r *lossyRaw) LastPulse(_ context.Context, _ int, upTo plan.Position) (last plan.Position, _ error) {
@@ -77,7 +99,7 @@ func (r *lossyRaw) Announce(context.Context, plan.Loss, plan.Position) error {
 	return nil
 }
 
-func (r *lossyRaw) Receipts(context.Context, plan.Loss) (receipts map[string]bool, _ error) {
+func (r *lossyRaw) Receipts(context.Context, plan.Loss) (receipts map[string]rawclient.Receipt, _ error) {
 	r.locked(func() { receipts = maps.Clone(r.receipts) })
 	return receipts, nil
 }
@@ -87,7 +109,7 @@ func (r *lossyRaw) restart(lose time.Duration) {
 	time.Sleep(time.Millisecond)
 	r.locked(func() {
 		r.pulses = slices.DeleteFunc(r.pulses, func(p plan.Position) bool { return int64(p) > time.Now().Add(-lose).UnixMilli() })
-		r.connected, r.receipts = time.Now(), map[string]bool{}
+		r.connected, r.started, r.receipts = time.Now(), time.Now(), map[string]rawclient.Receipt{}
 	})
 	time.Sleep(time.Millisecond)
 }
@@ -108,7 +130,7 @@ func withLossyRaw(t *testing.T, story func(c *cluster, raw *lossyRaw, start func
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		raw, log := &lossyRaw{Store: c.raw}, slog.New(slog.DiscardHandler)
+		raw, log := &lossyRaw{Store: c.raw, started: time.Now()}, slog.New(slog.DiscardHandler)
 		start := func() {
 			c.stop(replicas...)
 			for _, id := range replicas {
@@ -122,9 +144,9 @@ func withLossyRaw(t *testing.T, story func(c *cluster, raw *lossyRaw, start func
 			_, err := controlapi.Ask(t.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: id, URL: id, Claim: []plan.Source{plan.Source("host=" + id)}})
 			require.NoError(t, err)
 		}
-		reader := catalog.NewFollower(c.client, raw, noDisk{}, log)
+		raw.reader = catalog.NewFollower(c.client, raw, noDisk{}, log)
 		c.spawn("reader", func(ctx context.Context) {
-			reader.Run(ctx, func() controlapi.NodeReport {
+			raw.reader.Run(ctx, func() controlapi.NodeReport {
 				return controlapi.NodeReport{Node: plan.Node{ID: "reader", URL: "reader", Tier: plan.Engine, Budget: 1 << 30}}
 			}, func(catalog.State) {})
 		})
@@ -144,10 +166,10 @@ func TestReadsAreRefusedFromTheMomentOfALossUntilAllAgentsConfirm(t *testing.T) 
 		raw.restart(20 * time.Second)
 		require.ErrorContains(c, raw.read(c.Context()), "may have lost writes")
 		require.InDelta(c, time.Now().Add(-20*time.Second).UnixMilli(), c.state().Catalog().Losses[0].Arrived.From, 2000)
-		raw.locked(func() { raw.receipts["a"] = true })
+		raw.locked(func() { raw.receipts["a"] = rawclient.Whole })
 		time.Sleep(time.Minute)
 		require.Error(c, raw.read(c.Context()))
-		raw.locked(func() { raw.receipts["b"] = true })
+		raw.locked(func() { raw.receipts["b"] = rawclient.Whole })
 		time.Sleep(3 * time.Second)
 		require.NoError(c, raw.read(c.Context()))
 		require.Empty(c, c.state().Catalog().Losses)
@@ -157,7 +179,7 @@ func TestReadsAreRefusedFromTheMomentOfALossUntilAllAgentsConfirm(t *testing.T) 
 func TestAnAgentThatDoesNotComeBackTurnsTheRefusalIntoAWarning(t *testing.T) {
 	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
 		raw.restart(20 * time.Second)
-		raw.locked(func() { raw.receipts["a"] = true })
+		raw.locked(func() { raw.receipts["a"] = rawclient.Whole })
 		time.Sleep(overdueAfter - time.Second)
 		require.Error(c, raw.read(c.Context()))
 		time.Sleep(10 * time.Second)
@@ -169,7 +191,7 @@ func TestAnAgentThatDoesNotComeBackTurnsTheRefusalIntoAWarning(t *testing.T) {
 		time.Sleep(20 * time.Minute)
 		raw.locked(func() {
 			require.LessOrEqual(c, time.Since(raw.announced), 2*overdueEvery, "it must still hear of the loss when it does")
-			raw.receipts["b"] = true
+			raw.receipts["b"] = rawclient.Whole
 		})
 		time.Sleep(2 * overdueEvery)
 		require.Empty(c, c.state().Catalog().Losses)
@@ -214,7 +236,7 @@ func TestALossWaitsForNoAgentThatWasGoneLongBefore(t *testing.T) {
 		})
 		refuses := func() bool {
 			raw.restart(20 * time.Second)
-			raw.locked(func() { raw.receipts["a"] = true })
+			raw.locked(func() { raw.receipts["a"] = rawclient.Whole })
 			time.Sleep(5 * time.Second)
 			return raw.read(c.Context()) != nil
 		}
@@ -232,5 +254,80 @@ func TestALossWaitsForNoAgentThatWasGoneLongBefore(t *testing.T) {
 		_, err := controlapi.Ask(c.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: "b", URL: "b"})
 		require.NoError(c, err)
 		require.True(c, refuses(), "it is back")
+	})
+}
+
+func (r *lossyRaw) sign(receipt rawclient.Receipt, members ...string) {
+	r.locked(func() {
+		for _, member := range members {
+			r.receipts[member] = receipt
+		}
+	})
+}
+
+func TestALossThatAnAgentCannotMendIsWarnedOfForGood(t *testing.T) {
+	for _, b := range []rawclient.Receipt{rawclient.Short, 0} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+			raw.restart(20 * time.Second)
+			raw.sign(rawclient.Whole, "a")
+			raw.sign(b, "b")
+			for raw.read(c.Context()) != nil {
+				time.Sleep(50 * time.Millisecond)
+			}
+			require.Len(c, raw.reader.Losses(), 1, "the warning begins no later than the reads")
+			time.Sleep(3 * time.Second)
+			want := map[rawclient.Receipt]plan.LossState{rawclient.Short: plan.Lasting, 0: plan.Overdue}
+			require.Equal(c, want[b], c.state().Catalog().Losses[0].State)
+
+			raw.sign(rawclient.Whole, "b")
+			time.Sleep(2 * overdueEvery)
+			want[0] = plan.Mended
+			require.Equal(c, want[b], raw.reader.Losses()[0].State)
+		})
+	}
+}
+
+func TestAMovedAgentsFormerSelfIsNotWaitedFor(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.restart(20 * time.Second)
+		raw.sign(rawclient.Whole, "a")
+		raw.sign(rawclient.Inherited, "b")
+		time.Sleep(unwatchedPatience + 10*time.Second)
+		require.NoError(c, raw.read(c.Context()))
+		require.Equal(c, plan.Overdue, c.state().Catalog().Losses[0].State, "it may be a clone's original")
+	})
+}
+
+// A backup that was taken while no controller ran has the last pulse.
+func TestAStartThatNoLeaderWatchedIsTrustedOnlyOnTheAgentsWord(t *testing.T) {
+	for _, b := range []rawclient.Receipt{rawclient.Whole, rawclient.Short} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+			c.stop(replicas...)
+			time.Sleep(time.Minute)
+			raw.restart(0)
+			require.ErrorContains(c, raw.read(c.Context()), "no controller has checked it")
+			start()
+			time.Sleep(3 * time.Second)
+			time.AfterFunc(2*time.Second, func() {
+				raw.sign(rawclient.Whole, "a")
+				raw.sign(b, "b")
+			})
+			if b == rawclient.Whole {
+				require.ErrorIs(c, raw.read(c.Context()), rawclient.ErrReadAgain, "the read waits for them")
+				require.NoError(c, raw.read(c.Context()))
+				require.Empty(c, c.state().Catalog().Losses)
+			} else {
+				require.ErrorContains(c, raw.read(c.Context()), "agents are sending them again")
+			}
+		})
+	}
+}
+
+func TestALatePulseThatIsGoneOpensALoss(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.unsynced.Store(true)
+		raw.lateLost.Store(true)
+		time.Sleep(2 * latePulseEvery)
+		require.Error(c, raw.read(c.Context()))
 	})
 }

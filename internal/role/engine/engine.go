@@ -145,7 +145,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	n.Memory.AddCache(memory.Cache{Bytes: e.received.Used, Clear: e.received.Clear})
 	n.Memory.AddCache(memory.Cache{Bytes: e.Queries.CacheBytes, Clear: e.Queries.ClearCaches})
 	e.Queries.CheckClock = e.clock.check
-	e.Queries.Losses = func() []plan.Loss { return e.follower.Catalog().Losses }
+	e.Queries.Losses = e.follower.Losses
 	e.lacking.Store(&errFirstRound)
 	e.restore(env.Checkpoint)
 	e.servePeers(n.Peers)

@@ -44,7 +44,7 @@ func (o opened) lastPulse(t *testing.T) (last int64) {
 
 func TestTheStoreKnowsTheControllersPulse(t *testing.T) {
 	s, now := start(t, t.TempDir()), plan.Position(time.Now().UnixMilli())
-	require.NoError(t, s.Pulse(t.Context(), 0, now))
+	require.NoError(t, s.Pulse(t.Context(), 0, rawclient.Verdict{Position: now}))
 	markers, err := s.Markers(t.Context(), pulse.Writer, 0)
 	require.NoError(t, err)
 	require.Len(t, markers, 1)

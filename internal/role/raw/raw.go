@@ -54,17 +54,21 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}), remotewrite.Limits{})
 	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s}, node.Gauge("terrace_raw_disk_room_bytes",
 		"Free space less the reserve. At 0 the store refuses writes.", s.room))
-	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(receiver), wire.Admin))
+	standing := &standing{store: s, started: time.Now()}
+	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(standing.count(receiver)), wire.Admin))
 	n.Public.Handle(rawclient.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.forward)), wire.Agent, wire.Controller))
 	answerer := query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics)
-	n.Public.Handle("POST /api/v1/read", newReadHandler(s, answerer.Scheduler.Processor, n.Log))
+	answerer.Losses = standing.losses
+	n.Public.HandleFunc("GET "+rawclient.StandingPath, standing.serveStart)
+	n.Public.Handle("PUT "+rawclient.StandingPath, wire.Only(http.HandlerFunc(standing.serveStanding), wire.Controller))
+	n.Public.Handle("POST /api/v1/read", standing.guard(newReadHandler(s, answerer.Scheduler.Processor, n.Log)))
 	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
 	})
 	n.Public.HandleFunc("POST "+rawclient.SizePath, s.serveSize)
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, s.families.get)
-	n.Public.Handle("/api/v1/", s.clock.dated(queries))
+	n.Public.Handle("/api/v1/", standing.guard(s.clock.dated(queries)))
 	if err := s.run(ctx, func() { n.SetReady(s.ready) }); err != nil {
 		return err
 	}

@@ -78,8 +78,7 @@ func TestWhatAStoreDoesNotShowIsNotAcknowledged(t *testing.T) {
 	}
 
 	s.hidesAfter.Store(int64(13 * time.Hour))
-	s.server.CloseClientConnections() // as by the restart that a new setting takes
-	require.NoError(t, writeAged(t, r, time.Hour, nil))
+	require.NoError(t, writeAged(t, r, time.Hour, nil), "the setting has changed with no restart")
 	err := writeAged(t, r, 14*time.Hour, nil)
 	require.ErrorIs(t, err, ErrUnfit)
 	require.ErrorContains(t, err, "query_ingesters_within")

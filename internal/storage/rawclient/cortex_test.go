@@ -24,7 +24,15 @@ func TestCortex(t *testing.T) {
 	now := time.Now().UnixMilli()
 	t.Run("pulses", func(t *testing.T) {
 		at := plan.Position(now)
-		require.NoError(t, store.Pulse(t.Context(), 0, at))
+		require.NoError(t, store.Pulse(t.Context(), 0, rawclient.Verdict{Position: at}))
+		second := at / 1000 * 1000
+		require.NoError(t, store.LatePulse(t.Context(), 0, second-2000, 0))
+		for i, named := range []plan.Position{second - 2000, second - 5000} {
+			require.NoError(t, store.LatePulse(t.Context(), 0, second+plan.Position(1000*i), named))
+			lacks, err := store.LacksLatePulse(t.Context(), 0, second-60_000)
+			require.NoError(t, err)
+			require.Equal(t, i == 1, lacks)
+		}
 		require.Zero(t, store.FirstMissing(t.Context(), 0, []plan.Position{at}))
 		require.Eventually(t, func() bool { // a busy machine may miss the deadline
 			return store.FirstMissing(t.Context(), 0, []plan.Position{at, at + 1, at + 2}) == at+1

@@ -18,8 +18,8 @@ const probeAge = 50 * time.Hour
 
 // echoes is which kinds of sample a store other than Terrace's own has been seen to show after a 2xx.
 //
-// Such a store may be set to drop native histograms, or to hide late samples, and says nothing of it. So the first
-// sample of each kind is read back before its write counts, and again whenever the store may have changed.
+// Such a store may be set to drop native histograms, or to hide late samples, and says nothing of it. A setting can change
+// with no restart, so each write with either has one read back before it counts. A live float is read back whenever the store may have changed.
 type echoes struct {
 	check
 	histogram bool
@@ -36,22 +36,32 @@ func (g *guard) echo(ctx context.Context, series []Series) error {
 	g.mu.Lock()
 	seen := g.echoes
 	g.mu.Unlock()
-	ctx, cancel := seen.limit(ctx, era)
-	defer cancel()
-	routine := seen.spans(era) && !seen.holds(era)
-	if !seen.holds(era) {
-		seen = echoes{check: check{era, now}}
-	}
 	oldest, firstHistogram := picks(series, now.UnixMilli())
-	var err error
+	var hours int64
 	if oldest != nil {
-		if hours := 1 + (now.UnixMilli()-oldest.Samples[0].T)/time.Hour.Milliseconds(); hours > seen.hours {
-			err, seen.hours = g.readBack(ctx, *oldest, now), hours
-		}
+		hours = 1 + (now.UnixMilli()-oldest.Samples[0].T)/time.Hour.Milliseconds()
 	}
-	if firstHistogram != nil && !seen.histogram && err == nil {
-		err, seen.histogram = g.readBack(ctx, *firstHistogram, now), true
+	// A check is routine if it is only of a kind that this same store has shown before.
+	routine := seen.spans(era) && hours <= seen.hours && (firstHistogram == nil || seen.histogram)
+	if routine {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, routinePatience)
+		defer cancel()
 	}
+	var err error
+	if oldest != nil && (hours > 1 || hours > seen.hours || !seen.holds(era)) {
+		err = g.readBack(ctx, *oldest, now)
+	}
+	if firstHistogram != nil && err == nil {
+		err = g.readBack(ctx, *firstHistogram, now)
+	}
+	if !seen.spans(era) {
+		seen = echoes{}
+	}
+	if !seen.holds(era) {
+		seen.check = check{era, now}
+	}
+	seen.hours, seen.histogram = max(seen.hours, hours), seen.histogram || firstHistogram != nil
 	// As in verify, a routine check that cannot be made stops nothing.
 	if err != nil && (!routine || errors.Is(err, ErrUnfit)) {
 		return err

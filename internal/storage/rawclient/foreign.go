@@ -54,6 +54,9 @@ const (
 	throttlePause = time.Second
 )
 
+// ErrMarkerRefused means that a store which is up would not take a marker.
+var ErrMarkerRefused = errors.New("the raw store refused marker")
+
 const tooLarge = "the raw store, or a proxy before it, takes no request as large as this sample; raise its limit on bodies"
 
 // Some 400s are about a store's present state, not about the data. With overloaded the whole request fails,
@@ -136,7 +139,7 @@ func (f *foreign) write(ctx context.Context, series []Series, marker *Marker, ch
 			return nil, err
 		}
 		if len(refused) > 0 {
-			return nil, fmt.Errorf("the raw store refused marker %d of %q: %s; check this machine's clock and the store's limits", marker.Position, marker.Writer, refused[0].Cause)
+			return nil, fmt.Errorf("%w %d of %q: %s; check this machine's clock and the store's limits", ErrMarkerRefused, marker.Position, marker.Writer, refused[0].Cause)
 		}
 	}
 	return slices.Concat(refusals, conflicts, refused), nil

@@ -2,6 +2,7 @@ package rawclient
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -33,6 +34,12 @@ type Machine struct {
 	// Started is by the machine's clock, in Unix milliseconds, and Uptime is good to a second.
 	Started int64
 	Uptime  time.Duration
+	// Unready means that it takes no writes yet, as while it reads its logs.
+	Unready bool
+	// Empty means that it is a Cortex ingester which had no block when it became ready: its disk is new, or its ring is.
+	Empty bool
+	// Direct is that of the embedded store's Start.
+	Direct int64
 }
 
 // process follows whatever runs at one address. Its metrics are costly to gather, so they are read only
@@ -46,18 +53,28 @@ type process struct {
 	// asking is closed when the open question has its answer. It is nil if there is none.
 	asking chan struct{}
 	silent bool
-	// conn is the connection on which started was read, and since is that moment on this process's clock.
-	conn    net.Conn
+	// conn is the connection on which life was read.
+	conn net.Conn
+	life life
+}
+
+// life is what a process has said of itself.
+type life struct {
 	started int64
-	since   time.Time
+	// since is that moment on this process's clock.
+	since          time.Time
+	unready, empty bool
 }
 
 // Machines asks each address of a ring when its process started. With afresh it does not go by connections,
-// which a load balancer keeps open across a restart behind it. Terrace's own store syncs, and is not asked.
+// which a load balancer keeps open across a restart behind it.
 func (r *Remote) Machines(ctx context.Context, ring int, afresh bool) []Machine {
-	all := r.stores()[ring].machines
 	ctx, cancel := context.WithTimeout(ctx, rollCall)
 	defer cancel()
+	if r.Syncs() {
+		return []Machine{r.ownMachine(ctx)}
+	}
+	all := r.stores()[ring].machines
 	answers, wasSilent := make([]chan struct{}, len(all)), make([]bool, len(all))
 	for i, m := range all {
 		answers[i], wasSilent[i] = m.ask(afresh)
@@ -92,7 +109,7 @@ func (r *Remote) FirstMissing(ctx context.Context, ring int, pulses []plan.Posit
 	var reads sync.WaitGroup
 	for i, m := range all {
 		reads.Go(func() {
-			held, err := readMarkers(ctx, m.remote.withMarkers(), pulseWriter, pulses[0]-1)
+			held, err := readMarkers(ctx, m.remote.withMarkers(), PulseWriter, pulses[0]-1)
 			missing[i] = slices.IndexFunc(pulses, func(p plan.Position) bool { return err == nil && !HasMarker(held, p) })
 		})
 	}
@@ -131,52 +148,77 @@ func (m *process) question(known net.Conn) {
 	defer cancel()
 	var conn net.Conn
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn = info.Conn }})
-	var started int64
-	var since time.Time
-	answers := m.remote.ping(ctx, m.url) != 0
+	status := m.remote.ping(ctx, m.url)
+	answers := status != 0 && status < http.StatusBadGateway // a proxy answers for a machine that is down
+	m.mu.Lock()
+	found := m.life
+	m.mu.Unlock()
 	changed := answers && conn != known
-	if changed {
-		var err error
-		started, since, err = m.readStart(ctx)
-		answers = !Unavailable(err) && ctx.Err() == nil // any other failure is that of a store without such a metric
+	if answers && (changed || found.unready) {
+		// Readiness comes first, since the metrics say nothing of the disk before then.
+		if unready := m.isUnready(ctx); changed || !unready {
+			var err error
+			found, err = m.readLife(ctx)
+			found.unready = unready
+			answers = !Unavailable(err) && ctx.Err() == nil // any other failure is that of a store without such a metric
+		}
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.silent = !answers; answers && changed {
-		m.conn, m.started, m.since = conn, started, since
+	if m.silent = !answers; answers {
+		m.conn, m.life = conn, found
+	} else {
+		m.conn = nil // a proxy keeps it open
 	}
 	close(m.asking)
 	m.asking = nil
 }
 
-func (m *process) readStart(ctx context.Context) (started int64, since time.Time, err error) {
+func (m *process) get(ctx context.Context, path string) (*http.Response, error) {
 	u := *m.url
-	u.Path, u.RawPath = "/metrics", ""
-	resp, err := m.remote.exchange(ctx, http.MethodGet, &u, nil, http.Header{})
+	u.Path, u.RawPath = path, ""
+	return m.remote.exchange(ctx, http.MethodGet, &u, nil, http.Header{})
+}
+
+func (m *process) isUnready(ctx context.Context) bool {
+	resp, err := m.get(ctx, "/ready")
+	if err == nil {
+		discard(resp)
+	}
+	refusal, refused := errors.AsType[*statusError](err)
+	return refused && refusal.status == http.StatusServiceUnavailable
+}
+
+func (m *process) readLife(ctx context.Context) (found life, err error) {
+	resp, err := m.get(ctx, "/metrics")
 	if err != nil {
-		return 0, since, err
+		return found, err
 	}
 	defer discard(resp)
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(resp.Body)
 	if len(families[startMetric].GetMetric()) == 0 {
-		return 0, since, err
+		return found, err
 	}
-	started = int64(families[startMetric].GetMetric()[0].GetGauge().GetValue() * 1000)
+	found.started = int64(families[startMetric].GetMetric()[0].GetGauge().GetValue() * 1000)
+	found.empty = families["cortex_build_info"] != nil && families["cortex_ingester_memory_users"] != nil
+	for _, blocks := range families["cortex_ingester_tsdb_blocks_loaded"].GetMetric() {
+		found.empty = found.empty && blocks.GetGauge().GetValue() == 0
+	}
 	// The machine's own clock says how long ago that was. Without it, the start passes for recent.
-	since = time.Now()
+	found.since = time.Now()
 	if now, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
-		since = since.Add(time.UnixMilli(started).Sub(now))
+		found.since = found.since.Add(time.UnixMilli(found.started).Sub(now))
 	}
-	return started, since, nil
+	return found, nil
 }
 
 func (m *process) report(late bool) Machine {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.silent = m.silent || late && m.asking != nil
-	if m.silent || m.started == 0 {
+	if m.silent || m.life.started == 0 {
 		return Machine{Address: m.url.Host, Silent: m.silent}
 	}
-	return Machine{Address: m.url.Host, Started: m.started, Uptime: time.Since(m.since)}
+	return Machine{Address: m.url.Host, Started: m.life.started, Uptime: time.Since(m.life.since), Unready: m.life.unready, Empty: m.life.empty && !m.life.unready}
 }

@@ -129,3 +129,7 @@ func HasMarker(markers []Marker, position plan.Position) bool {
 func equal(name, value string) *labels.Matcher {
 	return &labels.Matcher{Type: labels.MatchEqual, Name: name, Value: value}
 }
+
+// IntentWriter returns the writer of a member's intents: markers that it stores before old samples, and not after them.
+// If it loses its disk in between, they say where the store may have samples that no reader has heard of.
+func IntentWriter(member string) string { return member + "~intent" }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/storage"
@@ -16,6 +17,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
 )
+
+// UserAgent is that of a node's calls to the store.
+const UserAgent = "terrace"
 
 // Config says where the raw store is.
 type Config struct {
@@ -37,6 +41,8 @@ type Remote struct {
 	foreign *foreign
 	markers markerReads
 	guard   *guard
+	// connections counts those that are open.
+	connections atomic.Int64
 	// whole is nil unless CheckWhole was called.
 	whole func(context.Context, time.Time) error
 	// machines has one for each address of a foreign store.
@@ -54,12 +60,10 @@ func Dial(cfg Config) (*Remote, error) {
 	if err != nil {
 		return nil, err
 	}
-	guard := newGuard()
-	client, err := cfg.client(base, guard.dialing(dialer))
-	if err != nil {
+	r, guard := &Remote{base: base, tenant: cfg.Tenant}, newGuard()
+	if r.client, err = cfg.client(base, r.counting(guard.dialing(dialer))); err != nil {
 		return nil, err
 	}
-	r := &Remote{client: client, base: base, tenant: cfg.Tenant}
 	guard.protect(r, cfg)
 	if cfg.WriteURL != "" {
 		write, err := parsePool("--raw-write-url", cfg.WriteURL)
@@ -180,7 +184,7 @@ func (r *Remote) exchange(ctx context.Context, method string, u *url.URL, body [
 		return nil, err
 	}
 	req.Header = header
-	req.Header.Set("User-Agent", "terrace")
+	req.Header.Set("User-Agent", UserAgent)
 	if r.Syncs() { // Only Terrace's own store has a scheduler.
 		schedule.Send(ctx, req.Header)
 	}

@@ -45,6 +45,42 @@ func (s *Store) Check(batch []rawclient.Series) ([]rawclient.Refusal, error) {
 	return refusals, nil
 }
 
+// Overtaken returns a span that holds each of a batch's samples since a time that is older than a held one of its series.
+// Like Check, it reads the disk only for a series that may be out of order.
+func (s *Store) Overtaken(batch []rawclient.Series, since int64) (pane.Span, error) {
+	overtaken := pane.Span{From: math.MaxInt64, To: math.MinInt64}
+	suspects := s.tails.notNewer(batch)
+	if len(suspects) == 0 {
+		return overtaken, s.Err()
+	}
+	snapshot, err := s.snapshot(allTime)
+	if err != nil {
+		return overtaken, err
+	}
+	defer release(snapshot.segments)
+	var key []byte
+	var held Run
+	for _, i := range suspects {
+		sent := batch[i].Samples
+		first, _ := rawclient.Find(sent, since)
+		if first == len(sent) {
+			continue
+		}
+		key = KeyOf(key, batch[i].Labels)
+		err := snapshot.lookup(key, pane.Span{From: sent[first].T + 1, To: rawclient.EndOfTime}, func(series *Series) error {
+			err := series.Read(&held, nil)
+			if newest := held.Span().To; newest > sent[first].T {
+				overtaken = hull(overtaken, pane.Span{From: sent[first].T, To: min(newest, sent[len(sent)-1].T)})
+			}
+			return err
+		})
+		if err != nil {
+			return overtaken, err
+		}
+	}
+	return overtaken, nil
+}
+
 func conflicts(held *Run, sent []rawclient.Sample) (times []int64) {
 	it := iterator{run: held}
 	for _, sample := range sent {

@@ -159,6 +159,25 @@ func TestStoreEqualsAMap(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, expected, refusals)
 
+			since := (round - 30) * 2 * 60_000
+			overtaken, err := s.Overtaken(batch, since)
+			timesOf := map[string][]int64{}
+			for at, sample := range values {
+				series, _, _ := strings.Cut(at, "@")
+				timesOf[series] = append(timesOf[series], sample.T)
+			}
+			require.NoError(t, err)
+			var behind []pane.Span
+			for _, series := range batch {
+				for _, sample := range series.Samples {
+					if sample.T >= since && slices.ContainsFunc(timesOf[strings.TrimSuffix(place(series.Labels, 0), "@0")], func(t int64) bool { return t > sample.T }) {
+						behind = append(behind, pane.Span{From: sample.T, To: sample.T})
+					}
+				}
+			}
+			require.Empty(t, pane.Set(behind...).Subtract(pane.Set(overtaken)))
+			require.Equal(t, len(behind) == 0, overtaken.Empty())
+
 			before, err := s.Querier(allTime.From, allTime.To)
 			require.NoError(t, err)
 			heldBefore := maps.Clone(held)

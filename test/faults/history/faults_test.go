@@ -92,6 +92,7 @@ func paused(w *world, n *rig.Node) harm {
 
 // withDisk restarts a node at once on a changed disk.
 func withDisk(w *world, n *rig.Node, end syscall.Signal, change func() error) harm {
+	w.agentDiskLost = w.agentDiskLost || slices.Contains(w.all("agent"), n)
 	return harm{down: rig.Nodes{n}, begin: func() { w.Must(n.Restart(w.T.Context(), end, change)) }}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -205,11 +206,17 @@ func (w *world) awaitWholeStore(back time.Time) {
 		}
 		return nil
 	}))
-	// An agent that was destroyed just before may have had writes among those lost, and nobody can say that it had none.
-	// Terrace waits for it as for any other, and must then answer again, with a warning.
-	deadline, inDoubt := back.Add(mendWithin), w.faultBegan.Sub(w.agentDestroyed) < mendWithin
-	if inDoubt {
-		deadline = deadline.Add(time.Minute)
+	// An agent that was destroyed may have had writes among those lost: until its claims lapse, after 80 minutes, nobody can say that
+	// it had none. Terrace waits for it as for any other, and must then answer again, with a warning. Nor can anybody send direct
+	// writes again. Cortex can lose the late samples of four hours, so there any earlier direct write or lost disk may count.
+	deadline := back.Add(mendWithin)
+	if !w.agentDestroyed.IsZero() {
+		deadline, w.inDoubt = deadline.Add(time.Minute), true
+	}
+	if w.faultBegan.Sub(w.wroteStraight) < 2*time.Minute || len(w.Rings) > 0 && (w.agentDiskLost || !w.wroteStraight.IsZero()) {
+		w.inDoubt = true
+	}
+	if w.inDoubt {
 		w.MayWarn()
 	}
 	w.Must(cluster.AwaitUntil(deadline, "every engine reads the raw store", func() error {
@@ -218,7 +225,7 @@ func (w *world) awaitWholeStore(back time.Time) {
 		for _, engine := range w.Engines() {
 			if answer, err := w.Ask(engine, r); err != nil {
 				return err
-			} else if len(answer.Warnings) > 0 && !inDoubt {
+			} else if slices.ContainsFunc(answer.Warnings, func(text string) bool { return !w.inDoubt || !strings.Contains(text, "the raw store may lack samples") }) {
 				return fmt.Errorf("%s warns: %v", engine, answer.Warnings)
 			}
 		}
@@ -312,6 +319,7 @@ func straightToStore(w *world, ago time.Duration, agent *rig.Node) harm {
 		},
 		mend: func() {
 			host.Leave()
+			w.wroteStraight = time.Now()
 			total := load.Instant("sum(increase(http_requests_total[1h]))", time.Now().Truncate(15*time.Second))
 			w.Must(cluster.AwaitUntil(began.Add(mendWithin), "every answer has the host", func() error { return w.agree(total) }))
 			w.T.Logf("%s the host is in, %v after its first write", time.Now().Format(time.TimeOnly), time.Since(began).Round(time.Second))

@@ -71,6 +71,21 @@ func (s store) Check(batch []rawclient.Series) (refusals []rawclient.Refusal, er
 	return refusals, err
 }
 
+func (s store) Overtaken(batch []rawclient.Series, since int64) (pane.Span, error) {
+	var times []pane.Span
+	err := s.disk.read(s.whole(func() {
+		for _, series := range batch {
+			held := s.disk.held[series.Labels.String()].Samples
+			for _, sample := range series.Samples {
+				if sample.T >= since && len(held) > 0 && sample.T < held[len(held)-1].T {
+					times = append(times, pane.Span{From: sample.T, To: sample.T})
+				}
+			}
+		}
+	}))
+	return pane.Set(times...).Hull(), err
+}
+
 func (s store) Add(batch []rawclient.Series) error {
 	return s.disk.change("add samples", s.whole(func() {
 		for _, series := range batch {

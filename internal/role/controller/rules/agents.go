@@ -63,7 +63,11 @@ func (s *State) Agents(late map[string]bool) (count int, budget int64) {
 // RemoveAgent has an agent that has stopped count no more. An unknown id is already removed.
 func (c *Change) RemoveAgent(id string, late map[string]bool) error {
 	names := c.membersOfAgent.sorted(id)
-	if slices.ContainsFunc(names, func(name string) bool { return c.members[name].Budget != removed && c.working(name, late) }) {
+	working := func(name string) bool { return c.members[name].Budget != removed && c.working(name, late) }
+	if slices.ContainsFunc(names, working) { // An agent that has moved has former members, which can go.
+		names = slices.DeleteFunc(names, func(name string) bool { return working(name) || c.Removed(name) })
+	}
+	if len(names) == 0 && slices.ContainsFunc(c.membersOfAgent.sorted(id), working) {
 		return wire.Errorf(wire.Invalid, "the agent %s still answers for its sources; stop it, and remove it once terrace status lists it as late", id)
 	}
 	for _, name := range names {

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -14,7 +15,15 @@ const (
 	second = int64(time.Second / time.Millisecond)
 	// lastGasp is how long after it stopped answering the controller a machine may still have taken writes.
 	lastGasp = 600 * second
-	// maxWarnings bounds the losses that are only warned of. The oldest go first.
+	// missesAfter is how long a replica is silent before it is taken to miss writes. Until then they wait for it.
+	missesAfter = 5 * second
+	// directPause is more than a sender usually leaves between two writes.
+	directPause = 65 * second
+	// unshipped is how long the writes that a replica has taken can be on replicas' disks alone.
+	unshipped = 4 * 3600 * second
+	// mendable is how long an overdue loss can still be mended.
+	mendable = plan.AgentsKeep - unshipped
+	// maxWarnings bounds the losses that are only warned of. The oldest are merged.
 	maxWarnings = 32
 )
 
@@ -26,12 +35,30 @@ type Ring struct {
 	Machines map[string]Machine `cbor:",omitempty"`
 	// LastLoss is the end of its newest loss. Each ends later, since agents tell them apart by that.
 	LastLoss int64 `cbor:",omitempty"`
+	// Direct is the last time at which the embedded store may have taken a write without an agent, or 0.
+	Direct int64 `cbor:",omitempty"`
+	// Store is the identity that the store had.
+	Store string `cbor:",omitempty"`
+}
+
+// Started returns the latest start of its machines.
+func (r Ring) Started() (started int64) {
+	for _, m := range r.Machines {
+		started = max(started, m.Started)
+	}
+	return started
 }
 
 // Machine is one process of a ring.
 type Machine struct {
 	// Started is by its own clock. Seen is when it last answered, and Missed when it first did not after that, or 0.
 	Started, Seen, Missed int64
+	// Behind is since when it may lack writes that the ring has acknowledged without it, or 0.
+	Behind int64 `cbor:",omitempty"`
+	// Direct is its count of writes without an agent.
+	Direct int64 `cbor:",omitempty"`
+	// Starting means that it has restarted, and is not ready yet.
+	Starting bool `cbor:",omitempty"`
 }
 
 // Sighting is one look at a ring.
@@ -45,68 +72,164 @@ type Sighting struct {
 	// Missing is the oldest acknowledged pulse that some read did not show, and that no earlier loss accounts for, or 0.
 	Missing  plan.Position
 	Machines []rawclient.Machine
-	// SyncDelay is how long the ring may keep an acknowledged write in memory alone.
+	// SyncDelay is how long the ring may keep an acknowledged write in memory alone, unless it Syncs.
+	Syncs     bool
 	SyncDelay time.Duration
+	// Unwatched means that the ring may have taken writes since its last pulse, for longer than between two looks.
+	Unwatched bool
+	// Strays means that some source is known to be written without an agent.
+	Strays bool
 }
 
 // Observe returns what is known of a ring after a sighting, and the loss that this reveals, if any.
 // earlier are the losses that agents have yet to mend.
 //
 // A missing pulse proves a loss. A restart only suggests one, but must count too: the last pulse can reach a disk
-// just before the power fails, or survive on a third replica. A ring that was only frozen or out of reach has lost nothing.
+// just before the power fails, or survive on a third replica. A ring that was only frozen or out of reach has lost nothing,
+// but a replica that the others went on without must be filled, or the next one's loss would show.
 func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
-	next := Ring{Pulse: max(s.Wrote, s.Kept), LastLoss: r.LastLoss}
-	var arrived pane.Spans
-	var restarted []string
-	silent := 0
+	next := Ring{Pulse: max(s.Wrote, s.Kept), LastLoss: r.LastLoss, Store: r.Store, Direct: r.Direct, Machines: r.Machines}
+	var found roll
 	if len(s.Machines) > 0 {
-		next.Machines = map[string]Machine{}
+		next.Machines, found = r.call(s)
 	}
+	lost, unwatched := found.died, false
+	if s.Syncs { // A restart takes nothing from such a store. Only a restore does.
+		lost, unwatched = nil, s.Unwatched && len(found.restarted) > 0 && r.Pulse > 0
+		if found.direct || unwatched && s.Strays {
+			next.Direct = s.Now
+		}
+	}
+	if s.Kept < r.Pulse {
+		lost = lost.Union(pane.Set(pane.Span{From: int64(s.Kept), To: max(s.Now, int64(r.Pulse))}))
+	}
+	if s.Missing > 0 {
+		lost = lost.Union(pane.Set(pane.Span{From: int64(s.Missing), To: max(s.Now, int64(s.Missing))}))
+	}
+	loss := &plan.Loss{Ring: s.Ring, Noticed: s.Now, State: plan.Open}
+	switch {
+	case len(lost) > 0:
+		since := lost.Hull().From - s.SyncDelay.Milliseconds()
+		if len(found.restarted) == 1 && found.absent == 0 && s.Kept == r.Pulse && s.Missing == 0 && len(s.Machines) >= rawclient.Replicated {
+			// Every read asks a second replica, which has what this one lost unless it lost or missed writes at about the same time.
+			loss.Machine = found.restarted[0]
+			if !slices.ContainsFunc(earlier, func(e plan.Loss) bool {
+				return e.Ring == s.Ring && e.Machine != loss.Machine && (e.Noticed >= since || found.emptied)
+			}) {
+				loss.State = plan.Covered
+			}
+		}
+	case len(found.missed) > 0:
+		loss.State, loss.Machine = plan.Covered, found.returned
+	case unwatched:
+		lost, loss.Unwatched = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now}), true
+	default:
+		return next, nil
+	}
+	hull := lost.Union(found.missed).Hull()
+	hull.From = max(hull.From-s.SyncDelay.Milliseconds(), 0) / second * second
+	hull.To = max(hull.To/second*second, r.LastLoss) + second
+	if loss.State == plan.Covered { // The others have uploaded what is older.
+		hull.From = max(hull.From, hull.To-unshipped)
+	}
+	// A sender that was at work just before may have written again since the last look.
+	loss.Short = !loss.Unwatched && next.Direct > 0 && next.Direct >= hull.From-directPause
+	loss.Arrived, next.LastLoss = hull, hull.To
+	return next, loss
+}
+
+// roll is what a look has found of a ring's machines.
+type roll struct {
+	// died is when those that have restarted went down, and missed when those that are back took no writes.
+	died, missed pane.Spans
+	restarted    []string
+	// returned is the one that is back, if it is alone. emptied says that one is back without its disk.
+	returned string
+	emptied  bool
+	// direct says that one has been written without an agent.
+	direct bool
+	// absent counts the others that are silent, or lack writes.
+	absent int
+}
+
+func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
+	machines = map[string]Machine{}
+	replicated := len(s.Machines) >= rawclient.Replicated
 	for _, m := range s.Machines {
 		known, ok := r.Machines[m.Address]
 		if m.Silent {
-			if silent++; ok && known.Missed == 0 {
-				known.Missed = s.Now
-			}
-			if ok {
-				next.Machines[m.Address] = known
+			if found.absent++; ok {
+				known.Missed = cmp.Or(known.Missed, s.Now)
+				if replicated && s.Wrote > 0 && s.Now-known.Missed >= missesAfter {
+					known.Behind = cmp.Or(known.Behind, known.Seen)
+				}
+				machines[m.Address] = known
 			}
 			continue
 		}
+		if !ok && s.Syncs { // An earlier release did not ask this store.
+			known.Seen, ok = int64(r.Pulse), m.Uptime.Milliseconds() < s.Now-int64(r.Pulse)
+		}
+		now := Machine{Started: m.Started, Seen: s.Now, Behind: known.Behind, Starting: known.Starting, Direct: m.Direct}
+		found.direct = found.direct || m.Direct > 0 && (m.Direct != known.Direct || m.Started != known.Started)
 		// Behind a load balancer the start changes with the process that answers, but is then not recent.
-		if ok && m.Started != 0 && m.Started != known.Started && m.Uptime.Milliseconds() <= s.Now-known.Seen+5*second {
+		recent := s.Syncs || m.Uptime.Milliseconds() <= s.Now-known.Seen+5*second
+		if ok && m.Started != 0 && m.Started != known.Started && recent {
 			died := pane.Span{From: min(known.Seen, s.Now), To: s.Now}
 			if known.Missed != 0 {
 				died.To = max(died.From, min(s.Now, known.Missed+lastGasp))
 			}
-			arrived, restarted = arrived.Union(pane.Set(died)), append(restarted, m.Address)
+			found.died, found.restarted = found.died.Union(pane.Set(died)), append(found.restarted, m.Address)
+			if now.Starting = replicated; m.Unready && replicated { // What is sent again now does not reach it.
+				now.Behind = cmp.Or(now.Behind, died.From)
+			}
+		} else if now.Behind != 0 {
+			found.absent++
 		}
-		next.Machines[m.Address] = Machine{Started: m.Started, Seen: s.Now}
+		if !m.Unready {
+			if now.Starting && m.Empty {
+				now.Behind, found.emptied = max(s.Now-unshipped, 1), true
+			}
+			if now.Behind != 0 {
+				if found.returned = m.Address; len(found.missed) > 0 {
+					found.returned = ""
+				}
+				found.missed = found.missed.Union(pane.Set(pane.Span{From: min(now.Behind, s.Now), To: s.Now}))
+			}
+			now.Behind, now.Starting = 0, false
+		}
+		machines[m.Address] = now
 	}
-	if s.Kept < r.Pulse {
-		arrived = arrived.Union(pane.Set(pane.Span{From: int64(s.Kept), To: max(s.Now, int64(r.Pulse))}))
-	}
-	if s.Missing > 0 {
-		arrived = arrived.Union(pane.Set(pane.Span{From: int64(s.Missing), To: max(s.Now, int64(s.Missing))}))
-	}
-	if len(arrived) == 0 {
-		return next, nil
-	}
-	hull := arrived.Hull()
-	hull.From = max(hull.From-s.SyncDelay.Milliseconds(), 0) / second * second
-	hull.To = max(hull.To/second*second, r.LastLoss) + second
-	loss := &plan.Loss{Ring: s.Ring, Arrived: hull, Noticed: s.Now, State: plan.Open}
-	next.LastLoss = hull.To
-	if len(restarted) == 1 && silent == 0 && s.Kept == r.Pulse && s.Missing == 0 && len(s.Machines) >= rawclient.Replicated {
-		// Every read asks a second replica, which has what this one lost unless it restarted at about the same time.
-		loss.Machine = restarted[0]
-		if !slices.ContainsFunc(earlier, func(e plan.Loss) bool {
-			return e.Ring == s.Ring && e.Machine != loss.Machine && e.Noticed >= hull.From
-		}) {
-			loss.State = plan.Covered
+	return machines, found
+}
+
+// Replaced reports whether what is known of the rings is of another store than the present one, which has so many.
+func (s *State) Replaced(rings int) bool {
+	for i, r := range s.head.Rings {
+		if r.Store != "" && r.Store != s.head.Binding.ID || i >= rings {
+			return true
 		}
 	}
-	return next, loss
+	return false
+}
+
+// Rebind starts afresh if the store has been replaced. Each of its rings then lacks all that was ever written.
+func (c *Change) Rebind(rings int) {
+	if !c.Replaced(rings) {
+		return
+	}
+	var last int64
+	for _, r := range c.head.Rings {
+		last = max(last, r.LastLoss)
+	}
+	// Those of the former store, which may have had other rings, are taken over by these.
+	c.head.Rings = nil
+	c.head.Catalog.Losses = slices.DeleteFunc(slices.Clone(c.head.Catalog.Losses), func(l plan.Loss) bool { return l.State != plan.Lasting })
+	for ring := range rings {
+		end := max(c.now/second*second, last) + second
+		c.SaveRing(ring, Ring{LastLoss: end, Store: c.head.Binding.ID})
+		c.RecordLoss(plan.Loss{Ring: ring, Arrived: pane.Span{To: end}, Noticed: c.now, State: plan.Open})
+	}
 }
 
 // Ring returns what was last saved of a ring.
@@ -144,27 +267,76 @@ func (s *State) Debtors(loss plan.Loss) (members []string) {
 	return members
 }
 
-// Settle ends the wait for a loss, with so many agents yet to confirm it. What may still be missing stays, to be warned of.
-func (c *Change) Settle(loss plan.Loss, silent int) {
+// Reachable returns where a member is.
+func (s *State) Reachable(name string) (m plan.Member) {
+	if s.members[name] != nil {
+		m = s.members[name].Member
+	}
+	return m
+}
+
+// Removed reports whether an operator has said that a member has stopped for good.
+func (s *State) Removed(member string) bool {
+	return s.members[member] != nil && s.members[member].Budget == removed
+}
+
+// HadDirectWrites reports whether a loss may have taken samples that no agent has a copy of, going by the claims alone.
+func (s *State) HadDirectWrites(loss plan.Loss) bool {
+	return slices.ContainsFunc(s.OnceDirect(), func(source plan.Source) bool {
+		src := s.sources[source]
+		i, found := src.find(plan.DirectWriter)
+		if !found {
+			return false
+		}
+		// The claim ends when an agent has copied the samples, and also when a source has merely fallen silent.
+		released := src.Claims[i].Released
+		return released == 0 || released >= loss.Arrived.To || released >= loss.Arrived.From-rawclient.LateSyncDelay.Milliseconds() && src.Owner == ""
+	})
+}
+
+// Warn has answers warn of an open loss that is about to be settled so.
+func (c *Change) Warn(loss plan.Loss, silent int, short bool) {
+	if i := slices.IndexFunc(c.head.Catalog.Losses, loss.Is); i >= 0 {
+		c.head.Catalog.Losses = slices.Clone(c.head.Catalog.Losses)
+		c.head.Catalog.Losses[i].Silent, c.head.Catalog.Losses[i].Short = silent, short
+	}
+}
+
+// Settle ends the wait for a loss, with so many agents yet to confirm it. short says that one has not had all that it wrote.
+// The loss goes only if all is known to be back. What may still be missing stays, to be warned of.
+func (c *Change) Settle(loss plan.Loss, silent int, short bool) {
 	losses := slices.Clone(c.head.Catalog.Losses)
 	i := slices.IndexFunc(losses, loss.Is)
-	switch oldest := loss.Noticed - plan.AgentsKeep; {
-	case i < 0:
+	if i < 0 {
 		return
-	case silent > 0 && loss.State != plan.Covered:
-		losses[i].State, losses[i].Silent = plan.Overdue, silent
-	case loss.Arrived.From < oldest && loss.State != plan.Covered && loss.State != plan.Lasting && c.hadWritersBy(oldest):
-		losses[i].State, losses[i].Silent, losses[i].Arrived.To = plan.Lasting, 0, min(loss.Arrived.To, oldest)
+	}
+	l, oldest := &losses[i], c.now-plan.AgentsKeep // the last receipt may have come just now
+	l.Short = l.Short || short
+	switch {
+	case l.State == plan.Covered || l.State == plan.Lasting || l.Unwatched:
+		losses = slices.Delete(losses, i, i+1)
+	case silent > 0 && !Unmendable(loss, c.now):
+		l.State, l.Silent = plan.Overdue, silent
+	case silent > 0 || l.Short:
+		l.State, l.Silent, l.Ended = plan.Lasting, 0, c.now
+	case l.Arrived.From < oldest && c.hadWritersBy(oldest):
+		l.State, l.Silent, l.Ended, l.Arrived.To = plan.Lasting, 0, c.now, min(l.Arrived.To, oldest)
 	default:
 		losses = slices.Delete(losses, i, i+1)
 	}
 	warned := func(l plan.Loss) bool { return !l.Awaited() }
 	if len(slices.DeleteFunc(slices.Clone(losses), plan.Loss.Awaited)) > maxWarnings {
 		i := slices.IndexFunc(losses, warned)
+		first := losses[i].Arrived
 		losses = slices.Delete(losses, i, i+1)
+		l := &losses[slices.IndexFunc(losses, warned)]
+		l.State, l.Silent, l.Ended, l.Arrived = plan.Lasting, 0, c.now, pane.Set(first, l.Arrived).Hull()
 	}
 	c.head.Catalog.Losses = losses
 }
+
+// Unmendable reports whether agents that have not answered a loss by now will no longer have all its samples.
+func Unmendable(loss plan.Loss, now int64) bool { return now-loss.Noticed > mendable }
 
 // hadWritersBy reports whether the cluster is known to have been taking writes at a time.
 func (s *State) hadWritersBy(t int64) bool {

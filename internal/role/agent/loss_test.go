@@ -1,0 +1,266 @@
+package agent_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+type guardedKey struct{}
+
+func (*life) Guarded(ctx context.Context) context.Context {
+	return context.WithValue(ctx, guardedKey{}, true)
+}
+
+// Whole answers as the controller does: a loss is open until each member with a claim has a receipt.
+func (l *life) Whole(ctx context.Context, _ int, _ int64) (err error) {
+	w := l.host.world
+	w.locked(func() {
+		for _, e := range w.sources {
+			for _, n := range w.losses {
+				if slices.ContainsFunc(e.Claims, func(c plan.Claim) bool {
+					receipt, _ := n.Confirmed(ctx, w.raw, c.Member)
+					return receipt == 0
+				}) {
+					err = errors.New("a loss is open")
+				}
+			}
+		}
+	})
+	return err
+}
+
+func (l *life) Connected(int) (at time.Time) {
+	l.host.locked(func() { at = l.host.restarted })
+	return at
+}
+
+// gated fails the guarded reads of a store with an open loss.
+type gated struct {
+	storage.Querier
+	life *life
+}
+
+func (q gated) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if err := q.life.Whole(ctx, 0, 0); err != nil && ctx.Value(guardedKey{}) != nil {
+		return storage.ErrSeriesSet(err)
+	}
+	return q.Querier.Select(ctx, sorted, hints, matchers...)
+}
+
+// cutPower takes the store back to a copy, and has the controller find that it lost what arrived since a time.
+func (w *world) cutPower(backup *rawclient.Memory, since int64) rawclient.Notice {
+	w.loseSamples(backup)
+	n := w.announce(since)
+	w.locked(func() { w.losses, w.restarted = append(w.losses, n), time.Now() })
+	return n
+}
+
+// moveHost has a write a sample that the returned copy of the store lacks. Then a stops, and the host goes on through b.
+func moveHost(w *world) (a, b *host, sample rawclient.Series, lacking *rawclient.Memory) {
+	a, b = w.host("a"), w.host("b")
+	a.steady("one", time.Minute)
+	lacking, sample = w.backUp(), point("x", "one", now(), 1)
+	a.write(sample)
+	a.stop()
+	pass(2 * time.Minute)
+	b.write(point("y", "one", now(), 1))
+	return a, b, sample, lacking
+}
+
+func (w *world) requireHolds(sample rawclient.Series) {
+	w.t.Helper()
+	series := []rawclient.Series{sample}
+	held, err := rawclient.Compare(w.t.Context(), w.store(), series, rawclient.Hull(series), false)
+	require.NoError(w.t, err)
+	require.Empty(w.t, held[0].Absent)
+	require.Empty(w.t, held[0].Conflicts)
+}
+
+func onBothStores(t *testing.T, story func(*testing.T, *world)) {
+	for name, foreign := range map[string]bool{"embedded": false, "foreign": true} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign = foreign
+				story(t, w)
+			})
+		})
+	}
+}
+
+func TestAConflictIsNotMissedWhileAnotherAgentOwesTheSample(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		a, b, sample, lacking := moveHost(w)
+		b.write(point("x", "two", now(), 1))
+		notice := w.cutPower(lacking, w.start)
+		other := point("x", "one", sample.Samples[0].T, 2)
+		b.refuse(other)
+		b.write(point("x", "two", ago(time.Hour), 1)) // A source with one writer does not wait.
+
+		a.boot()
+		pass(2 * time.Minute)
+		require.True(t, a.confirmed(notice))
+		refusals, err := b.try(other)
+		require.NoError(t, err)
+		require.Len(t, refusals, 1)
+		w.requireHolds(sample)
+	})
+}
+
+// Each has a batch in doubt that conflicts with what the other owes, and needs its writer to send what it owes itself.
+func TestTwoWritersWithBatchesInDoubtMendALoss(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		a, b := w.host("a"), w.host("b")
+		lacking, at := w.backUp(), now()
+		a.write(point("x", "one", at, 1))
+		b.write(point("y", "one", at, 1))
+		pass(2 * time.Minute)
+		w.setDown("raw", true)
+		a.refuse(point("y", "one", at, 2))
+		b.refuse(point("x", "one", at, 2))
+		pass(20 * time.Second)
+		notice := w.cutPower(lacking, w.start)
+		w.setDown("raw", false)
+		pass(3 * time.Minute)
+		require.True(t, a.confirmed(notice) && b.confirmed(notice))
+		w.requireHolds(point("x", "one", at, 1))
+		w.requireHolds(point("y", "one", at, 1))
+	})
+}
+
+func TestARefillDoesNotCopyWhatAnotherAgentOwes(t *testing.T) {
+	onBothStores(t, func(_ *testing.T, w *world) {
+		a, b, _, lacking := moveHost(w)
+		w.locked(func() { w.setClaim("host=one", "a", 0, now()) }) // b now answers for the host
+		w.cutPower(lacking, w.start)
+		request := b.request("one", now())
+		b.requireNotReady(request)
+		pass(2 * time.Minute)
+		b.requireNotReady(request)
+
+		w.locked(func() { w.sources["host=one"].Claims[0].Released = 0 })
+		a.boot()
+		pass(2 * time.Minute)
+		b.requireLevel("one")
+	})
+}
+
+func TestAnAgentThatHasRefilledItsDiskSendsLateSamplesAgain(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		backup, since, late := w.backUp(), now(), point("late", "one", ago(9*time.Hour), 1)
+		h.write(late)
+		h.reboot(memdisk.New())
+		h.steady("one", 30*time.Minute)
+		notice := w.cutPower(backup, since)
+		pass(2 * time.Minute)
+		require.True(t, h.confirmed(notice))
+		w.requireHolds(late)
+	})
+}
+
+func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
+	for name, story := range map[string]func(h *host, lose func()){
+		"its disk is emptied after the loss": func(h *host, lose func()) {
+			h.stop()
+			lose()
+			h.reboot(memdisk.New())
+		},
+		"the sample has aged out": func(h *host, lose func()) {
+			h.steady("one", 3*time.Hour)
+			lose()
+		},
+		"the store has another value": func(h *host, lose func()) {
+			h.stop()
+			lose()
+			_, err := h.store().Write(h.t.Context(), []rawclient.Series{point("late", "one", h.start-(49*time.Hour).Milliseconds(), 2)}, nil)
+			require.NoError(h.t, err)
+			h.boot()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				h := w.host("a")
+				backup := w.backUp()
+				h.write(point("late", "one", ago(49*time.Hour), 1))
+				var notice rawclient.Notice
+				story(h, func() { notice = w.cutPower(backup, w.start) })
+				pass(2 * time.Minute)
+				require.Equal(t, rawclient.Short, w.receipt("a", notice))
+			})
+		})
+	}
+}
+
+func TestANoticeThatOnlyAsksHasNothingSentUnlessAMarkerIsGone(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		backup := w.backUp()
+		h.write(point("late", "one", ago(time.Hour), 1))
+		ask := func() rawclient.Receipt {
+			n := rawclient.Notice{Arrived: pane.Span{From: now() / 1000 * 1000, To: now() / 1000 * 1000}}
+			_, err := w.store().Write(t.Context(), nil, &rawclient.Marker{Writer: "@loss-0", Position: plan.Position(now()), Changed: n.Arrived})
+			require.NoError(t, err)
+			pass(time.Minute)
+			return w.receipt("a", n)
+		}
+		calls := w.count(nil)
+		require.Equal(t, rawclient.Whole, ask())
+		require.Zero(t, calls()["raw series"])
+		w.restore(backup)
+		require.Equal(t, rawclient.Short, ask())
+	})
+}
+
+func TestAnAgentUnderANewNameAnswersForItsFormerOne(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		w.locked(func() { h.card = "old" })
+		h.reboot(memdisk.New())
+		h.steady("one", time.Minute)
+		backup := w.backUp()
+		h.steady("one", time.Minute)
+		want := w.dump(w.raw, "one")
+		h.stop()
+		w.restore(backup)
+		w.locked(func() { w.suffix, h.card = "~2", "new" })
+		h.boot()
+		pass(time.Minute)
+		require.Equal(t, want, w.dump(w.store(), "one"), "no notice is needed")
+
+		notice := w.announce(w.start)
+		pass(time.Minute)
+		require.Equal(t, rawclient.Whole, w.receipt("a~2", notice))
+		require.Equal(t, rawclient.Inherited, w.receipt("a", notice))
+	})
+}
+
+func TestAResendPassesOverSeriesThatTheStoreHasNoRoomFor(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		backup, old, recent := w.backUp(), point("old", "one", ago(time.Hour), 1), point("crowded", "one", now(), 1)
+		h.write(old, recent)
+		w.locked(func() { w.crowded = "crowded" })
+		notice := w.cutPower(backup, w.start)
+		pass(2 * time.Minute)
+		w.requireHolds(old)
+		require.Zero(t, w.receipt("a", notice))
+		w.locked(func() { w.crowded = "" })
+		pass(time.Minute)
+		w.requireHolds(recent)
+		require.True(t, h.confirmed(notice))
+	})
+}

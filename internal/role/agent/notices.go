@@ -1,0 +1,287 @@
+package agent
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// noticeAge is how far back an agent looks for notices. The controller repeats them far more often,
+	// and the rest is for clocks that differ.
+	noticeAge = int64(15 * time.Minute / time.Millisecond)
+	// blankEvery is how often a blank notice is answered. Cortex forgets a series after two hours or more without a sample.
+	blankEvery = time.Hour
+)
+
+// resender sends the raw store again, from the agent's own samples, the writes that it may have lost.
+//
+// It learns of a loss in two ways, from one read. The controller watches the store, and writes a notice: that covers an
+// agent that was idle or paused, or whose markers survived on another machine. And a marker of its own may be missing:
+// that covers a loss too short for the controller to see, or one at a time when no controller ran.
+//
+// It does not ask what the store still has. A sample that one replica of three has kept shows in some reads and not in others.
+type resender struct {
+	*Agent
+	exposure exposure
+	// confirmed has the notices for which the store has a receipt.
+	confirmed map[noticeID]bool
+	// mendedAt is when a marker of the agent's own was last found gone, and blankAt when it last answered a blank notice.
+	mendedAt, blankAt time.Time
+	// rest is what a resend has had to pass over.
+	rest rest
+}
+
+type noticeID struct {
+	ring int
+	end  int64
+}
+
+func idOf(n rawclient.Notice) noticeID { return noticeID{n.Ring, n.Arrived.To} }
+
+// run looks often after a start and after any trouble, when a notice is likeliest, and each later look waits twice as long.
+func (r *resender) run(ctx context.Context) {
+	first, pause := r.exposure.firstLook, r.exposure.lookEvery
+	r.mu.Lock()
+	if !r.shared && (r.sequence.published > 0 || len(r.arrivals.Former) > 0) {
+		pause = first
+	}
+	r.mu.Unlock()
+	for ; ; pause = min(2*pause, r.exposure.lookEvery) {
+		mended, err := r.look(ctx)
+		switch {
+		case mended:
+			pause = first // the machines of a ring come back one by one, each with a notice
+		case err != nil && ctx.Err() == nil:
+			r.opts.Log.Debug("could not check the raw store for lost writes", "err", err)
+			if !r.shared && len(r.rest.series) == 0 {
+				pause = min(pause, 4*first)
+			}
+		}
+		// Agents that an outage has brought into step must not stay so.
+		wait, began := pause-r.spread(pause/4), time.Now()
+		if await.SleepUnless(ctx, wait, r.resumed) && time.Since(began) < wait {
+			pause = first
+			await.Sleep(ctx, r.spread(first))
+		}
+		if ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// look mends whatever the store is now known to have lost, and reports whether there was anything.
+func (r *resender) look(ctx context.Context) (mended bool, err error) {
+	r.mu.Lock()
+	r.arrivals.forget(plan.Position(r.wall.now() - accepted)) // the store may have expired those
+	r.arrivals.Former = slices.DeleteFunc(r.arrivals.Former, func(f former) bool { return f.Left < r.wall.now()-accepted })
+	expected, formers := slices.Clone(r.arrivals.Expected), slices.Clone(r.arrivals.Former)
+	r.mu.Unlock()
+	// The store has taken the agent's markers, so they tell its time better than a clock that may be far ahead.
+	after := plan.Position(r.wall.now() - noticeAge)
+	if len(expected) > 0 {
+		after = min(after, expected[0]-plan.Position(noticeAge))
+	}
+	limited, cancel := r.attempt(ctx, attemptTimeout)
+	defer cancel()
+	held, notices, err := rawclient.ReadNotices(limited, r.opts.Raw, r.member, after)
+	if err != nil {
+		return false, err
+	}
+	r.answerBlanks(ctx, notices)
+	if notices, err = r.unconfirmed(limited, slices.DeleteFunc(notices, rawclient.Notice.IsBlank)); err != nil {
+		return false, err
+	}
+	lost := map[int]pane.Spans{} // by ring, when the writes arrived
+	for _, n := range notices {
+		if !n.OnlyAsks() {
+			lost[n.Ring] = lost[n.Ring].Union(pane.Set(r.byOwnClock(n)))
+		}
+	}
+	missing := slices.IndexFunc(expected, func(p plan.Position) bool { return !rawclient.HasMarker(held, p) })
+	if missing >= 0 {
+		err = r.addLostWith(limited, lost, r.member, expected[missing])
+	}
+	formers = slices.DeleteFunc(formers, func(f former) bool { return f.Checked || f.Marker == 0 })
+	for i := 0; i < len(formers) && err == nil; i++ {
+		f := formers[i]
+		if held, err = r.opts.Raw.Markers(limited, f.Member, f.Marker-1); err == nil && !rawclient.HasMarker(held, f.Marker) {
+			err = r.addLostWith(limited, lost, f.Member, f.Marker)
+		}
+	}
+	if err != nil {
+		return false, err
+	}
+	if len(lost) > 0 || len(formers) > 0 {
+		// The store may have taken the samples of the batch under way, and lost them. They reach the agent's copy only when
+		// that batch ends, and a request that waits its turn behind it shows that it has. Its marker stands for a former member's too.
+		if err := r.mark(ctx, nil); err != nil {
+			return false, err
+		}
+	}
+	refused, err := r.mend(ctx, lost)
+	if err != nil {
+		return false, err
+	}
+	r.mu.Lock()
+	if len(expected) > 0 {
+		settled := expected[len(expected)-1] - plan.Position(r.exposure.any.Milliseconds())
+		if missing >= 0 {
+			settled = expected[len(expected)-1] + 1 // the markers of what was just sent stand for them
+		}
+		r.arrivals.forget(settled)
+	}
+	for i := range r.arrivals.Former {
+		r.arrivals.Former[i].Checked = true
+	}
+	r.mu.Unlock()
+	for _, n := range notices {
+		if err := r.sign(ctx, n, refused[n.Ring]); err != nil {
+			return false, err
+		}
+	}
+	return len(lost) > 0 || len(notices) > 0, nil
+}
+
+// byOwnClock returns a notice's span, which is by the controller's clock, and was given a short while ago by that clock.
+func (r *resender) byOwnClock(n rawclient.Notice) pane.Span {
+	skew := r.wall.now() - int64(n.Position)
+	return pane.Span{From: n.Arrived.From + min(skew, 0), To: n.Arrived.To + max(skew, 0)}
+}
+
+// answerBlanks keeps the series of the agent's receipts in a store that may come to take no new one.
+func (r *resender) answerBlanks(ctx context.Context, notices []rawclient.Notice) {
+	if time.Since(r.blankAt) < blankEvery {
+		return
+	}
+	ctx, cancel := r.attempt(ctx, attemptTimeout)
+	defer cancel()
+	for _, n := range notices {
+		if n.IsBlank() {
+			r.blankAt = time.Now()
+			_ = n.Confirm(ctx, r.opts.Raw, r.member, rawclient.Whole) // the next hour's may do
+		}
+	}
+}
+
+// unconfirmed returns the notices that still call for work.
+func (r *resender) unconfirmed(ctx context.Context, notices []rawclient.Notice) (open []rawclient.Notice, _ error) {
+	if !slices.ContainsFunc(notices, func(n rawclient.Notice) bool { return !r.confirmed[idOf(n)] }) {
+		return nil, nil
+	}
+	// A new loss may have taken the receipts for earlier ones, and what was sent before those receipts.
+	clear(r.confirmed)
+	for _, n := range notices {
+		receipt, err := n.Confirmed(ctx, r.opts.Raw, r.member)
+		if err != nil {
+			return nil, err
+		}
+		if r.confirmed[idOf(n)] = receipt != 0; receipt == 0 {
+			open = append(open, n)
+		}
+	}
+	return open, nil
+}
+
+// addLostWith adds when the writes arrived that may have been lost with a member's marker: since the last one before it that is left.
+func (r *resender) addLostWith(ctx context.Context, lost map[int]pane.Spans, member string, missing plan.Position) error {
+	r.mendedAt = time.Now()
+	r.mu.Lock()
+	arrived := pane.Span{From: r.holdings.wanted().From, To: max(r.wall.now(), int64(r.sequence.issued))}
+	r.mu.Unlock()
+	for _, from := range []int64{int64(missing) - noticeAge, arrived.From} { // the long read is seldom needed
+		markers, err := r.opts.Raw.Markers(ctx, member, plan.Position(from))
+		if err != nil {
+			return err
+		}
+		if i, _ := slices.BinarySearchFunc(markers, rawclient.Marker{Position: missing}, byPosition); i > 0 {
+			arrived.From = int64(markers[i-1].Position) - r.exposure.any.Milliseconds()
+			break
+		}
+	}
+	ring := rawclient.RingOf(r.opts.Raw, member)
+	lost[ring] = lost[ring].Union(pane.Set(arrived))
+	return nil
+}
+
+// sign stores the receipts for a notice: the agent's own last, since that one ends its work.
+func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) error {
+	own := rawclient.Whole
+	if n.OnlyAsks() && time.Since(r.mendedAt).Milliseconds() < noticeAge || !n.OnlyAsks() && (refused || r.mayLack(n)) {
+		own = rawclient.Short
+	}
+	r.mu.Lock()
+	formers := slices.Clone(r.arrivals.Former)
+	r.mu.Unlock()
+	err := r.insist(ctx, func(ctx context.Context) error {
+		ctx, cancel := r.attempt(ctx, attemptTimeout)
+		defer cancel()
+		for _, f := range formers {
+			// One that has written on is a clone's original, and the disk does not speak for it.
+			if later, err := r.opts.Raw.Markers(ctx, f.Member, f.Marker); err == nil && len(later) == 0 {
+				_ = n.Confirm(ctx, r.opts.Raw, f.Member, rawclient.Inherited) // without it the controller only waits longer
+			}
+		}
+		return n.Confirm(ctx, r.opts.Raw, r.member, own)
+	})
+	if r.confirmed[idOf(n)] = err == nil; own == rawclient.Short && n.OnlyAsks() {
+		r.mendedAt = time.Time{}
+	} else if own == rawclient.Short {
+		r.opts.Log.Error("the raw store may have lost writes of this agent that it cannot send again", "ring", n.Ring+1)
+	}
+	return err
+}
+
+// mayLack reports whether the agent's copy may lack a sample that it acknowledged, and that a loss took.
+func (r *resender) mayLack(n rawclient.Notice) bool {
+	arrived := r.byOwnClock(n)
+	sources, from := r.sourcesSince(arrived.From), arrived.From-r.exposure.late.Milliseconds()
+	sources = slices.DeleteFunc(sources, func(s plan.Source) bool { return !rawclient.InRing(r.opts.Raw, r.sourceLabels, s, n.Ring) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if late := since(r.arrivals.Late, from); len(sources) > 0 && len(late) > 0 && late[0].From < r.holdings.whole().From {
+		return true // They have aged out.
+	}
+	// A refill makes up for a lost disk, unless it read the hole. No refill reads a ring from its loss until that is noticed and settled.
+	noticed := n.Arrived.To + arrived.From - n.Arrived.From
+	return r.holdings.Lacked >= from && r.holdings.Lacked > 0 && slices.ContainsFunc(sources, func(s plan.Source) bool {
+		return !r.holdings.has(s, r.holdings.whole()) || r.holdings.Sources[s].Filled > noticed
+	})
+}
+
+// mend sends each ring the samples that arrived in its spans, and returns the rings that refused some for good.
+func (r *resender) mend(ctx context.Context, lost map[int]pane.Spans) (refused map[int]bool, _ error) {
+	if len(lost) == 0 {
+		return nil, nil
+	}
+	// While the same losses wait for room in the store, only the series that lacked it are sent.
+	starts := map[int]int64{}
+	for ring, arrived := range lost {
+		starts[ring] = arrived[0].From
+	}
+	only := r.rest
+	if r.rest = (rest{starts: starts, refused: map[int]bool{}, series: map[uint64]bool{}}); only.covers(starts, r.confirmed) {
+		r.rest.refused = only.refused
+	} else {
+		only = rest{}
+	}
+	r.rest.notices = maps.Clone(r.confirmed)
+	shared := r.exposure.late > 0 && r.hasRivals(ctx, slices.Min(slices.Collect(maps.Values(starts))))
+	for _, ring := range slices.Sorted(maps.Keys(lost)) {
+		if err := r.resend(ctx, ring, lost[ring], shared, only.series); err != nil {
+			r.rest = only
+			return nil, err
+		}
+	}
+	if len(r.rest.series) > 0 {
+		r.opts.Log.Warn("the raw store has no room for some series that it may have lost; they will be sent once it has", "series", len(r.rest.series))
+		return nil, errNoRoom
+	}
+	return r.rest.refused, nil
+}

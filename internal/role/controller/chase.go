@@ -1,0 +1,213 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// Agents are reminded of a loss every remindEvery, and their receipts are counted every countEvery.
+	// Once it is overdue, both happen every overdueEvery. Readers wait for an unwatched one, which is counted every chaseEvery.
+	chaseEvery, remindEvery, countEvery, overdueEvery = 200 * time.Millisecond, 5 * time.Second, time.Second, 30 * time.Second
+	// overdueAfter is how long reads are refused for the sake of agents that may never come back.
+	overdueAfter = 5 * time.Minute
+	// unwatchedPatience is more than an idle agent takes to look at the embedded store.
+	unwatchedPatience = 12 * time.Second
+	// foreignLook is the same for another store.
+	foreignLook = 75 * time.Second
+	// warnFirst is how long engines have to hear of a warning before reads go on.
+	warnFirst = 1500 * time.Millisecond
+	// keepAliveEvery is less than how far back agents look for notices.
+	keepAliveEvery = 10 * time.Minute
+)
+
+type lossID struct {
+	ring int
+	end  int64
+}
+
+type chased struct {
+	// told is when this leader first reached all agents with the notice, or was refused that, or zero.
+	told, reminded, counted, warned time.Time
+	// restored says that the controller's own markers have been mended.
+	restored bool
+	receipts map[string]rawclient.Receipt
+	// failure is that of the last count.
+	failure error
+}
+
+// chase tells the agents of each loss, and settles it once they have all answered or have had their time.
+func (w *lossWatch) chase(ctx context.Context) error {
+	var catalog *plan.Catalog
+	replaced := false
+	if err := w.replica.peek(func(s *rules.State) { catalog, replaced = s.Catalog(), s.Replaced(len(w.rings)) }); err != nil || replaced {
+		return err
+	}
+	current := map[lossID]*chased{}
+	var failed error
+	for _, loss := range catalog.Losses {
+		if loss.State == plan.Lasting || loss.Ring >= len(w.rings) {
+			if catalog.Retention > 0 && loss.Arrived.To < w.now()-catalog.Retention {
+				failed = errors.Join(failed, w.do(ctx, func(ch *rules.Change) { ch.Settle(loss, 0, false) }))
+			}
+			continue
+		}
+		id := lossID{loss.Ring, loss.Arrived.To}
+		if current[id] = w.chased[id]; current[id] == nil {
+			current[id] = &chased{receipts: map[string]rawclient.Receipt{}}
+		}
+		failed = errors.Join(failed, w.chaseOne(ctx, loss, current[id]))
+	}
+	w.chased = current
+	if !w.pulsed.Syncs() && time.Since(w.keptAlive) >= keepAliveEvery {
+		ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+		defer cancel()
+		w.keptAlive = time.Now()
+		_ = w.pulsed.KeepNoticesAlive(ctx, w.nextNotice(0)) // the probe reports a store that is down
+	}
+	return failed
+}
+
+func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) error {
+	if since := time.Since(c.counted); loss.State == plan.Overdue && since < overdueEvery || !loss.Unwatched && since < countEvery {
+		return c.failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	c.failure = nil
+	if time.Since(c.reminded) >= remindEvery {
+		c.failure = w.remind(ctx, loss, c)
+	}
+	receipts, err := w.pulsed.Receipts(ctx, loss)
+	c.counted, c.failure = time.Now(), errors.Join(c.failure, err)
+	maps.Copy(c.receipts, receipts)
+	var t debts
+	if err := w.replica.peek(func(s *rules.State) { t = w.count(s, loss, c) }); err != nil || c.told.IsZero() {
+		return errors.Join(c.failure, err)
+	}
+	settle := func(ch *rules.Change) { ch.Settle(loss, len(t.silent), t.short) }
+	switch waited := time.Since(c.told); {
+	case loss.Unwatched && t.short && !t.superseded:
+		w.rings[loss.Ring].reported.Store(max(loss.Arrived.From, 1))
+		w.rings[loss.Ring].hurry.Send()
+		return c.failure
+	case loss.Unwatched && (t.superseded || !t.awaited || waited >= unwatchedPatience):
+		return w.do(ctx, settle)
+	case loss.Awaited() && t.awaited && waited < overdueAfter:
+		return c.failure
+	case loss.State == plan.Overdue && len(t.silent) == loss.Silent && t.short == loss.Short && !rules.Unmendable(loss, w.now()):
+		return c.failure
+	case loss.State == plan.Open && (len(t.silent) > 0 || t.short) && c.warned.IsZero():
+		if err = w.do(ctx, func(ch *rules.Change) { ch.Warn(loss, len(t.silent), t.short) }); err == nil {
+			c.warned = time.Now()
+		}
+		return err
+	case time.Since(c.warned) < warnFirst:
+		return c.failure
+	case len(t.silent) > 0:
+		w.log.Warn("Some agents have not sent the raw store again what it may have lost; they will if they come back",
+			"ring", loss.Ring+1, "agents", len(t.silent), "such_as", slices.Min(t.silent))
+	case t.short && loss.State != plan.Covered:
+		w.log.Warn("The raw store may have lost writes of which no agent has a copy; answers that reach into them will say so", "ring", loss.Ring+1)
+	default:
+		w.log.Info("All agents have sent the raw store again what it may have lost", "ring", loss.Ring+1, "took", time.Duration(w.now()-loss.Noticed)*time.Millisecond)
+	}
+	return w.do(ctx, settle)
+}
+
+// debts is what is still owed for a loss.
+type debts struct {
+	// silent are the debtors without a receipt that counts. awaited says that one of them may yet give it soon.
+	silent  []string
+	awaited bool
+	short   bool
+	// superseded says that a later loss asks for all that this one does.
+	superseded bool
+}
+
+func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
+	receipts := c.receipts
+	// An agent that was gone before the loss is not waited for. It is still warned of, if the loss can reach its last late samples.
+	exposed, oneLook := loss.Arrived.From, unwatchedPatience
+	if !w.pulsed.Syncs() {
+		exposed, oneLook = exposed-rawclient.LateSyncDelay.Milliseconds(), foreignLook
+	}
+	// One whose disk another agent has signed for is waited for only as long as it would take if it ran.
+	mayRun := !loss.Unwatched && time.Since(c.told) < oneLook
+	for _, member := range s.Debtors(loss) {
+		receipt := receipts[member]
+		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || receipt == rawclient.Inherited && s.Removed(member) {
+			continue
+		}
+		t.silent = append(t.silent, member)
+		t.awaited = t.awaited || (receipt == 0 || mayRun) && !s.LapsedBy(member, loss.Arrived.From) && !s.Removed(member)
+	}
+	t.short = loss.Short || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
+		// The embedded store says when it was written so, unless it is one that has been replaced.
+		loss.State == plan.Open && (!w.pulsed.Syncs() || loss.Arrived.From == 0) && s.HadDirectWrites(loss)
+	t.superseded = slices.ContainsFunc(s.Catalog().Losses, func(l plan.Loss) bool {
+		return !l.Unwatched && l.Ring == loss.Ring && l.Arrived.From <= loss.Arrived.From && l.Arrived.To > loss.Arrived.To
+	})
+	return t
+}
+
+// nextNotice returns a position for a notice. Each leaves room for those of the kinds of receipt.
+func (w *lossWatch) nextNotice(least int64) plan.Position {
+	w.announced = max(w.announced+plan.Position(rawclient.Inherited), plan.Position(max(w.now(), least)))
+	return w.announced
+}
+
+// remind announces a loss. The first time, it also mends the controller's own markers.
+func (w *lossWatch) remind(ctx context.Context, loss plan.Loss, c *chased) error {
+	at := w.nextNotice(loss.Noticed)
+	if !c.restored {
+		if err := w.pulsed.Restamp(ctx, loss.Ring, at); err != nil {
+			return err
+		}
+		w.marks.forget()
+		c.restored = true
+	}
+	err := w.pulsed.Announce(ctx, loss, at)
+	// A store that refuses the notice, as at its limit on series, may do so for days.
+	if c.told.IsZero() && (err == nil || errors.Is(err, rawclient.ErrMarkerRefused)) {
+		c.told = time.Now()
+	}
+	if err == nil {
+		c.reminded = time.Now()
+	}
+	return err
+}
+
+// rebuild stages the plan again if it is older than a lasting loss, since its panes may count samples that the store has lost.
+func (w *lossWatch) rebuild(ctx context.Context) error {
+	var stale *rules.Installed
+	var reason string
+	if err := w.replica.peek(func(s *rules.State) {
+		catalog, newest := s.Catalog(), s.Basis().Newest()
+		i := slices.IndexFunc(catalog.Generations, func(g plan.Generation) bool { return g.Number == newest })
+		for _, loss := range catalog.Losses {
+			if i >= 0 && loss.State == plan.Lasting && loss.Ended > catalog.Generations[i].Installed && loss.Ended <= w.now() {
+				stale, reason = s.Installed(newest), fmt.Sprintf("the raw store may have lost samples for good that generation %d counts", newest)
+			}
+		}
+	}); err != nil || stale == nil {
+		return err
+	}
+	return w.replan(ctx, stale, reason, nil, nil)
+}
+
+// forget has keepMarked write the catalog's markers again.
+func (m *marks) forget() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.newest = 0
+	m.generation.Store(0)
+}

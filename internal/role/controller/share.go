@@ -1,0 +1,49 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+// shareTimeout is how long a second writer's claim waits for the first to be told. That one is often dead.
+const shareTimeout = time.Second
+
+// tellOwners tells the members that have had some sources to themselves that another has just claimed them. A store such as Cortex
+// takes a second value for a sample, and an owner goes by its own copy to refuse one. From now on it must read the store.
+func (c *controller) tellOwners(ctx context.Context, reply controlapi.EnrolReply) {
+	if c.losses.pulsed == nil || c.losses.pulsed.Syncs() {
+		return
+	}
+	shared := map[plan.Member][]plan.Source{}
+	_ = c.replica.peek(func(s *rules.State) { // The reply has just been read from it.
+		for _, e := range reply.Claimed {
+			others := slices.DeleteFunc(slices.Clone(e.Claims), func(c plan.Claim) bool {
+				return c.Released != 0 || c.Member == reply.Member || c.Member == plan.DirectWriter
+			})
+			if len(others) == 1 { // Several know of each other.
+				owner := s.Reachable(others[0].Member)
+				shared[owner] = append(shared[owner], e.Source)
+			}
+		}
+	})
+	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for owner, sources := range shared {
+		calls.Go(func() {
+			_, err := pull.AgentShare.Call(ctx, c.node.Transport, wire.Peer{ID: owner.Agent, URL: owner.URL}, pull.ShareRequest{Member: owner.Name, Sources: sources})
+			if err != nil {
+				c.log.Debug("Cannot tell an agent that another writes its sources", "member", owner.Name, "err", err)
+			}
+		})
+	}
+	calls.Wait()
+}

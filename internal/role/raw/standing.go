@@ -1,0 +1,104 @@
+package raw
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// standingWait is how long a request waits for the leader, and then the agents, to find that a start has lost nothing.
+const standingWait = 20 * time.Second
+
+// standing keeps the store's own APIs from passing a hole off as whole. The store cannot tell that it was restored from a backup,
+// so after each start it waits to hear from the cluster's leader, if it has one.
+type standing struct {
+	store   storage.Queryable
+	started time.Time
+	direct  atomic.Int64
+	// unwatched is set once the store is found to have no pulse with a verdict, until a leader calls.
+	unwatched atomic.Bool
+	// told is nil until the leader has checked this start.
+	told atomic.Pointer[rawclient.Standing]
+}
+
+func (s *standing) serveStart(w http.ResponseWriter, _ *http.Request) {
+	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: time.Since(s.started), Direct: s.direct.Load()})
+}
+
+func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {
+	var told rawclient.Standing
+	s.unwatched.Store(false)
+	if err := json.NewDecoder(http.MaxBytesReader(w, r.Body, 1<<20)).Decode(&told); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	} else if told.Started == s.started.UnixMilli() {
+		s.told.Store(&told)
+	}
+}
+
+// count tells the leader of writes without an agent, which nobody could send again after a restore.
+func (s *standing) count(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		s.direct.Add(1)
+		defer s.direct.Add(1)
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (s *standing) losses() []plan.Loss {
+	if told := s.told.Load(); told != nil {
+		return told.Losses
+	}
+	return nil
+}
+
+// doubt says why the store may have a hole, and whether that is likely to pass in seconds.
+func (s *standing) doubt(ctx context.Context) (why string, brief bool) {
+	if s.told.Load() == nil {
+		if s.unwatched.Load() {
+			return "", false
+		}
+		// A store that no leader watches, or only one of an earlier release, would wait for ever.
+		verdict, err := rawclient.ReadVerdict(ctx, s.store, plan.Position(time.Now().UnixMilli()))
+		if err == nil && !verdict.Given {
+			s.unwatched.Store(true)
+			return "", false
+		} else if err != nil {
+			return "the raw store cannot be read for now; retry: " + err.Error(), false
+		}
+		return "the raw store has restarted, and no controller has checked it for lost writes; retry, and check the controllers", true
+	}
+	open := slices.DeleteFunc(slices.Clone(s.losses()), func(l plan.Loss) bool { return l.State != plan.Open })
+	if len(open) == 0 {
+		return "", false
+	}
+	return "the raw store may have lost writes, and agents are sending them again; retry in a minute",
+		!slices.ContainsFunc(open, func(l plan.Loss) bool { return !l.Unwatched })
+}
+
+// guard refuses users' reads while there is doubt. Nodes make the same check themselves, where they need it.
+func (s *standing) guard(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for began := time.Now(); r.UserAgent() != rawclient.UserAgent; {
+			why, brief := s.doubt(r.Context())
+			if why == "" {
+				break
+			}
+			if !brief || time.Since(began) > standingWait || !await.Sleep(r.Context(), 100*time.Millisecond) {
+				w.Header().Set("Content-Type", "application/json")
+				w.WriteHeader(http.StatusServiceUnavailable)
+				_ = json.NewEncoder(w).Encode(map[string]string{"status": "error", "errorType": "unavailable", "error": why})
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}

@@ -1,0 +1,72 @@
+package raw
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// pulses is a store with one pulse.
+type pulses struct {
+	storage.Querier
+	rawclient.Marker
+}
+
+func (p pulses) Select(context.Context, bool, *storage.SelectHints, ...*labels.Matcher) storage.SeriesSet {
+	series := p.Series()
+	return &oneSeries{series: promql.NewStorageSeries(promql.Series{Metric: series.Labels, Floats: []promql.FPoint{{T: series.Samples[0].T, F: series.Samples[0].F}}})}
+}
+
+type oneSeries struct {
+	series storage.Series
+	read   bool
+}
+
+func (s *oneSeries) Next() bool                      { s.read = !s.read; return s.read }
+func (s *oneSeries) At() storage.Series              { return s.series }
+func (*oneSeries) Err() error                        { return nil }
+func (*oneSeries) Warnings() annotations.Annotations { return nil }
+
+func TestTheStoresOwnAPIWaitsForTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := func(verdict pane.Span) *standing {
+			return &standing{started: time.Now(), store: storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
+				return pulses{storage.NoopQuerier(), rawclient.Marker{Writer: rawclient.PulseWriter, Position: 1, Changed: verdict}}, nil
+			})}
+		}
+		ask := func(s *standing) int {
+			reply := httptest.NewRecorder()
+			s.guard(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil))
+			return reply.Code
+		}
+		require.Equal(t, http.StatusOK, ask(start(pane.Span{From: 1})), "a leader of an earlier release tells it nothing")
+
+		s := start(pane.Span{})
+		tell := func(started time.Time, losses ...plan.Loss) {
+			body, _ := json.Marshal(rawclient.Standing{Started: started.UnixMilli(), Losses: losses})
+			s.serveStanding(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPut, "/", bytes.NewReader(body)))
+		}
+		tell(s.started.Add(-time.Hour))
+		require.Equal(t, http.StatusServiceUnavailable, ask(s), "that was of the start before")
+		tell(s.started, plan.Loss{State: plan.Open})
+		require.Equal(t, http.StatusServiceUnavailable, ask(s))
+		tell(s.started, plan.Loss{State: plan.Open, Unwatched: true})
+		time.AfterFunc(time.Second, func() { tell(s.started) })
+		require.Equal(t, http.StatusOK, ask(s))
+	})
+}

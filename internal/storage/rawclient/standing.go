@@ -1,0 +1,63 @@
+package rawclient
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+// StandingPath is where Terrace's own store answers a GET with its Start, and takes a PUT of its Standing.
+const StandingPath = "/terrace/v1/standing"
+
+// Start tells one run of Terrace's own store from another.
+type Start struct {
+	// Started is by its clock, in Unix milliseconds.
+	Started int64         `json:"started"`
+	Uptime  time.Duration `json:"uptime"`
+	// Direct counts the writes without an agent that it has been sent.
+	Direct int64 `json:"direct"`
+}
+
+// Standing is what the leader knows of Terrace's own store, whose query API goes by it.
+type Standing struct {
+	// Started is that of the run which the leader has checked.
+	Started int64       `json:"started"`
+	Losses  []plan.Loss `json:"losses"`
+}
+
+// ownMachine has no address, since a store may be resumed on another port. A store of an earlier release does not tell its start.
+func (r *Remote) ownMachine(ctx context.Context) Machine {
+	resp, err := r.reach(ctx, http.MethodGet, route{pool: r.base, path: StandingPath}, nil, http.Header{})
+	if err != nil {
+		return Machine{Silent: !isUnknown(err)}
+	}
+	defer discard(resp)
+	var start Start
+	if json.NewDecoder(io.LimitReader(resp.Body, 1024)).Decode(&start) != nil {
+		return Machine{Silent: ctx.Err() != nil}
+	}
+	return Machine{Started: start.Started, Uptime: start.Uptime, Direct: start.Direct}
+}
+
+// Tell gives Terrace's own store its standing.
+func (r *Remote) Tell(ctx context.Context, standing Standing) error {
+	body, err := json.Marshal(standing)
+	if err != nil {
+		return err
+	}
+	resp, err := r.reach(ctx, http.MethodPut, route{pool: r.base, path: StandingPath}, body, http.Header{"Content-Type": {"application/json"}})
+	if err == nil {
+		discard(resp)
+	}
+	return err
+}
+
+func isUnknown(err error) bool {
+	status, ok := errors.AsType[*statusError](err)
+	return ok && status.status == http.StatusNotFound
+}
