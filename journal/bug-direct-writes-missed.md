@@ -15,6 +15,7 @@
 
 - **The embedded store lists direct writes,** by source and time (`raw/direct.go`). A line is synced before the samples, and offered after them. The store forgets it when the leader says that it is marked, so the catalog needs no cursor, and a restored store offers its list again. This is exact, also for a source that an agent writes too. A start lists the blocks that were added since a clean stop.
 - **On another store, the leader counts** all of the strays' samples in plans' reach, by quarter hours, and marks what has changed after counting it (`controller/recount.go`). It has a minute for each pass, newest first. What it has not reached for 3 minutes is fenced off.
+- **There the audit's spare turns comb** the whole past of the large sources that agents write too (`controller/comb.go`), about 120,000 samples a second. One random span in 2 minutes took hours to meet a brief write.
 - **With no controller,** an engine stops its rounds once a listed write has waited 3 minutes. On another store it does so after 3 minutes if there are strays at all. Queries go to raw.
 - **Hosts in the wrong ring** are listed in the catalog, and read from all rings. They are not given back to an agent, which would refill from one.
 
@@ -26,10 +27,10 @@
 - Leaving out series in the wrong ring hides stored data. Reading every stray from all rings would make each depend on all of them.
 - Marking every first count on the embedded store too. Each restart of a cluster with imported history would have built its summaries again.
 
-**What is left.** On Cortex, a direct write to a source that an agent writes too is still found only by the audit's sample, and a new stray only while a controller runs. Cortex has no log of changes and no digests, so finding the first takes reading everything. On the embedded store, the same goes for a block of an agent's source that is added while the store runs, or after a crash.
+**What is left.** On Cortex, a direct write to a source that an agent writes too is found within 5 minutes only in a small cluster. By arithmetic a comb takes 2.5 minutes for each host of 1,500 series, and from 240 sources on there is no spare turn. Cortex has no log of changes and no digests, so finding such a write takes reading everything. `TestABriefDirectWriteIsFoundInAFleet` is marked as expected to fail. A new stray is found only while a controller runs. On the embedded store, only the audit's sample finds a block of an agent's source that is added while the store runs, or after a crash.
 
 **Tests.** `TestAStraysPastIsMarkedWheneverItIsLoaded`, `TestWhatCannotBeCountedInTimeIsFencedOff`, `TestADirectWriteIsListedFromItsEndUntilItIsMarked`, `TestABlockThatIsAddedWhileTheStoreIsStoppedIsListed`,
-`TestSummariesStopWhileDirectWritesWaitForAController`, `TestAScatteredHostIsReadFromEveryRing`, and `TestABriefDirectWriteToAnAgentsSourceReachesSummaries` in `test/cluster`.
+`TestSummariesStopWhileDirectWritesWaitForAController`, `TestABriefDirectWriteToALargeSourceIsFound`, `TestAScatteredHostIsReadFromEveryRing`, and `TestABriefDirectWriteToAnAgentsSourceReachesSummaries` in `test/cluster`. The six scripts hold.
 
 **Cost.** On the embedded store, a sync for each direct source every 10 to 20 minutes, and two files. On Cortex with strays, one reader for up to half of the time, and a new leader has their panes built again.
 Strays that cannot be counted in a minute leave older panes to raw. With several rings, each sweep has a twin that looks for misplaced hosts. None of that was measured.

@@ -28,6 +28,9 @@ func (k *Tracker) Claimed(marker plan.Position) error {
 	return k.Save()
 }
 
+// HasWitness is false until Claimed is called. An agent that has just been upgraded has claims all the same.
+func (k *Tracker) HasWitness() bool { return k == nil || k.current().Witness != 0 }
+
 // Vouch is a rawclient.Witness. If the store has lost the marker of the agent's claims, only a controller can say that they stand.
 func (k *Tracker) Vouch(ctx context.Context, has func(context.Context, plan.Position) (bool, error)) error {
 	witness := k.current().Witness

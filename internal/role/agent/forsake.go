@@ -36,7 +36,7 @@ func Forsake(disk Disk) error {
 func enrolThrough(controller *controlapi.Client, tracker *lineage.Tracker) func(context.Context, controlapi.EnrolRequest) (controlapi.EnrolReply, error) {
 	return func(ctx context.Context, request controlapi.EnrolRequest) (controlapi.EnrolReply, error) {
 		reply, err := controlapi.Ask(ctx, controller, controlapi.Enrol, request)
-		if err == nil && len(request.Claim) > 0 {
+		if err == nil && (len(request.Claim) > 0 || !tracker.HasWitness()) {
 			err = tracker.Claimed(reply.Marker)
 		}
 		return reply, err

@@ -37,6 +37,8 @@ type auditor struct {
 	// suspects are the sources that have had direct writes lately. They get every other turn.
 	all, suspects turns
 	turn          int
+	// combs get the turns that are left.
+	combs []comb
 }
 
 type counted struct {
@@ -93,8 +95,8 @@ func (a *auditor) run(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	one := audit{auditor: a}
+	var planned bool
 	_ = a.replica.peek(func(s *rules.State) { // without a catalog there is no source
-		var planned bool
 		if one.reach, planned = s.Reach(a.now()); planned {
 			one.labels, one.source = s.Catalog().SourceLabels, a.next(s)
 			one.copy, one.keep = s.CopyOf(one.source), s.Keep()
@@ -103,10 +105,14 @@ func (a *auditor) run(ctx context.Context) error {
 			}
 		}
 	})
+	var err error
 	if one.copy.Name != "" || one.copy.Last != 0 {
-		if err := one.check(ctx); err != nil {
-			a.log.Debug("Cannot audit a source", "source", one.source, "err", err)
-		}
+		err = one.check(ctx)
+	} else if planned && len(a.combs) > 0 {
+		err = one.comb(ctx)
+	}
+	if err != nil {
+		a.log.Debug("Cannot audit a source", "source", one.source, "err", err)
 	}
 	return nil
 }
@@ -134,7 +140,11 @@ func (a audit) check(ctx context.Context) error {
 	if err != nil || !surplus {
 		return err
 	}
-	// There is always room for this one. A fence would not last, since no sweep can see what it is for.
+	return a.takeInSurplus(ctx)
+}
+
+// takeInSurplus always has room. A fence would not last, since no sweep can see what it is for.
+func (a audit) takeInSurplus(ctx context.Context) error {
 	a.direct.live.Add(1)
 	return a.takeIn(ctx, []plan.Source{a.source}, a.sinceReach())
 }
@@ -161,23 +171,23 @@ func (a audit) checkDirect(ctx context.Context, recent counted) error {
 }
 
 // olderThan picks a span before a recent one, at random. For a source of few series it is all that plans read.
-func (a audit) olderThan(recent counted) (older counted) {
+func (a audit) olderThan(recent counted) counted {
 	span := pane.Span{From: a.reach + time.Hour.Milliseconds(), To: recent.span.From} // agents keep a margin of their own
+	pasts := []counted{{span: pane.Span{From: max(span.From, a.now()-a.keep.All), To: span.To}}}
 	// Agents keep only some metrics for a long plan, so half the audits are of those, and half of the time that has all.
-	if len(a.keep.Metrics) > 0 && a.random.IntN(2) == 0 {
-		older.metrics = a.keep.Metrics
-	} else {
-		span.From = max(span.From, a.now()-a.keep.All)
+	if len(a.keep.Metrics) > 0 {
+		pasts = append(pasts, counted{span: span, metrics: a.keep.Metrics})
 	}
 	length := auditSpan
 	if recent.samples > 0 { // a source that has ended may have had any number of series
 		length = max(length, auditSpan*auditSamples/int64(recent.samples))
 	}
-	if spare := span.To - span.From - length; spare > 0 {
-		span.From += a.random.Int64N(spare)
-		span.To = span.From + length
+	a.planCombs(length, pasts)
+	older := pasts[a.random.IntN(len(pasts))]
+	if spare := older.span.To - older.span.From - length; spare > 0 {
+		older.span.From += a.random.Int64N(spare)
+		older.span.To = older.span.From + length
 	}
-	older.span = span
 	return older
 }
 
