@@ -252,7 +252,7 @@ func (d *dashboard) readTarget(panel, options, target value, refID, plugin strin
 	t.panelMin, t.stepMin = d.interval(options.get("interval").text()), d.interval(minStep)
 	t.stepIsRate, t.stepIsInterval = strings.Contains(minStep, "__rate_interval"), strings.Contains(minStep, "__interval")
 	t.points, t.factor = options.get("maxDataPoints").number(), min(target.get("intervalFactor").number(), maxFactor)
-	t.instant = target.get("instant").isTrue()
+	t.instant, t.alsoGraph = target.get("instant").isTrue(), target.get("range").isTrue()
 	q.Unplanned = t.override(d.saved(options.get("timeFrom").text()), d.saved(options.get("timeShift").text()))
 	d.addTarget(q, target.get("expr"), t, source)
 }

@@ -191,6 +191,7 @@ func TestPanelTiming(t *testing.T) {
 		{rate, `"maxDataPoints": 1000,`, `"instant": true,`, []string{"rate(x[1m]) for 12h", "rate(x[1m15s])"}},
 		{"max_over_time(x[$__interval])", `"interval": "1h",`, `"intervalFactor": 2,`, []string{"max_over_time(x[2h]) step 30m for 1d2h"}},
 		{"x", `"maxDataPoints": 1000,`, `"interval": "10s",`, []string{"x step 10s for 3h", "x"}},
+		{"x", `"maxDataPoints": 1000,`, `"interval": "10s", "instant": true, "range": true,`, []string{"x step 10s for 3h", "x"}},
 	} {
 		require.Equal(t, c.forms, forms(t, read(t, panel(c.expr, c.inPanel, c.inTarget)).Queries[0]))
 	}

@@ -58,7 +58,7 @@ func (r Result) Requests(q plan.Query, choose func(multi bool) string) (all []Re
 		if len(a.groupings) > 0 {
 			request.Expr = grouped(request.Expr, a.groupings[0])
 		}
-		if !a.timing.instant {
+		if a.timing.isGraph() {
 			request.Range, request.Step = asked.span, asked.step
 		}
 		if !slices.ContainsFunc(all, func(o Request) bool { return o.Expr == request.Expr && o.Step == request.Step }) {

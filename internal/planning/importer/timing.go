@@ -49,6 +49,8 @@ type timing struct {
 	// points is a panel's "Max data points", and factor the divisor of an old query's "Resolution".
 	points, factor int64
 	instant        bool
+	// alsoGraph is for Grafana's type "Both", which sends an instant query and a range.
+	alsoGraph bool
 	// scrape is the data source's scrape interval.
 	scrape int64
 	// ranges are asked for beside the picker's, and shift is how far a panel moves every range back.
@@ -202,7 +204,7 @@ func (t timing) forms(text string) []plan.Form {
 		expr := substitute(text, r.macro)
 		if len(t.steps) > 0 && r.step == 0 {
 			add(expr, t.steps, r.history)
-		} else if len(t.steps) > 0 || r.step >= finestStep && !t.instant {
+		} else if len(t.steps) > 0 || r.step >= finestStep && t.isGraph() {
 			add(expr, pane.Grid{r.step}, r.history)
 		}
 		// An instant query needs a recent pane, whatever the step.
@@ -245,3 +247,5 @@ func reduce(steps pane.Grid) pane.Grid {
 	}
 	return kept
 }
+
+func (t timing) isGraph() bool { return !t.instant || t.alsoGraph }

@@ -61,8 +61,9 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 	if request.After != pull.Now {
 		reply.Changed, remembered = a.sequence.changed(request.After)
 	}
-	for _, source := range request.Sources {
-		if a.holdings.current(source) {
+	for i, source := range request.Sources {
+		// At a new epoch, the agent's copy lacks what other writers have stored.
+		if a.holdings.current(source) && (i >= len(request.Epochs) || a.holdings.Sources[source].Epoch >= request.Epochs[i]) {
 			held = append(held, source)
 		} else {
 			lacking = append(lacking, source)
@@ -249,7 +250,9 @@ func lastLive(progress []pane.Progress, now int64) int64 {
 	var behind []pane.Span
 	for _, p := range progress {
 		for _, lag := range p.Lags {
-			behind = append(behind, lag.Spans...)
+			if !lag.Backlog {
+				behind = append(behind, lag.Spans...)
+			}
 		}
 	}
 	if len(behind) == 0 {

@@ -52,6 +52,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *
 	if err != nil {
 		return err
 	}
+	store.LimitGeneration(int64(cfg.Memory) / 8 * 3) // the planner's share, which the running plan passes if --memory was lowered
 	store.LimitCache(int64(cfg.Memory) / 64)
 	e := New(n, Env{
 		Follower:   catalog.NewFollower(controller, raw, lineage.Keeper(cfg.Lineage, statefile.File[catalog.State](filepath.Join(n.Dir, catalogFile))), n.Log),
@@ -125,6 +126,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 			pool:        pull.NewPool(int64(cfg.Memory)/16, pull.Recent),
 			received:    pull.NewRemembered(int64(cfg.Memory) / 16),
 			clock:       newClock(env.Clock),
+			started:     time.Now(),
 			rawClock:    env.RawClock,
 			batchBytes:  min(int64(cfg.Memory)/256, mostBatchBytes),
 			log:         n.Log,
@@ -188,9 +190,7 @@ func (e *Engine) report() controlapi.NodeReport {
 	report := controlapi.NodeReport{Node: e.self, Certificates: e.credential.Endings(), Process: e.account.Figure(), Memory: max(e.pool.Used(), e.received.Used()) + e.room.Used() + e.store.CacheBytes() + e.Queries.CacheBytes()}
 	e.mu.RLock()
 	defer e.mu.RUnlock()
-	if e.vouched > 0 {
-		report.Lag = e.clock.now().UnixMilli() - e.asOf
-	}
+	report.Lag = e.lag().Milliseconds()
 	for _, number := range slices.Sorted(maps.Keys(e.generations)) {
 		generation := controlapi.GenerationReport{Generation: number}
 		for _, l := range e.generations[number].ledgers {

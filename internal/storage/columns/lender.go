@@ -9,8 +9,11 @@ import (
 
 // lender counts what the summaries of one generation hold beyond their own bytes.
 type lender struct {
-	mu   sync.Mutex
-	lent int64
+	// limit, unless 0, caps what they hold in all, whatever was reserved.
+	limit int64
+
+	mu         sync.Mutex
+	lent, held int64
 }
 
 func borrowed(s *plan.Summary, bytes int64) int64 { return max(bytes-s.Reserved[plan.Engine].Bytes, 0) }
@@ -23,7 +26,10 @@ func (l *lender) settle(s *plan.Summary, from, to int64) error {
 	if limit := s.Reserved[plan.Engine].Cap(others); limit > 0 && to > max(limit, from) {
 		return summary.OverBytes(s, plan.Engine, limit)
 	}
-	l.lent = others + borrowed(s, to)
+	if room := l.limit - (l.held - from); l.limit > 0 && to > max(room, from) {
+		return summary.OverBytes(s, plan.Engine, max(room, 0))
+	}
+	l.lent, l.held = others+borrowed(s, to), l.held+to-from
 	return nil
 }
 
@@ -32,4 +38,5 @@ func (l *lender) record(s *plan.Summary, from, to int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.lent += borrowed(s, to) - borrowed(s, from)
+	l.held += to - from
 }

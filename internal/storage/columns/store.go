@@ -27,6 +27,8 @@ type Store struct {
 	dir   string
 	log   *slog.Logger
 	cache cache
+	// generationBytes is 0 for no limit.
+	generationBytes int64
 
 	// disk is held to write or remove files, other than by a shelf that is loading. It comes before any other lock.
 	disk sync.Mutex
@@ -60,7 +62,7 @@ func (st *Store) loaded(s *plan.Summary) *shelf {
 		st.mu.Lock()
 		if sh = st.shelves[s.Key]; sh == nil {
 			if st.lenders[s.Key.Generation] == nil {
-				st.lenders[s.Key.Generation] = &lender{}
+				st.lenders[s.Key.Generation] = &lender{limit: st.generationBytes}
 			}
 			sh = newShelf(summary.Stored(s), st.lenders[s.Key.Generation])
 			st.shelves[s.Key] = sh
@@ -197,6 +199,9 @@ func (st *Store) CacheBytes() int64 { return int64(st.cache.Bytes()) }
 
 // LimitCache caps CacheBytes. The default is DefaultCacheBytes.
 func (st *Store) LimitCache(bytes int64) { st.cache.SetBudget(int(bytes)) }
+
+// LimitGeneration caps the Bytes of one generation's summaries together. It must be called before any is loaded or put.
+func (st *Store) LimitGeneration(bytes int64) { st.generationBytes = bytes }
 
 // Close flushes the store.
 func (st *Store) Close() error { return st.Flush() }

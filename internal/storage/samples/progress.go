@@ -92,7 +92,8 @@ func newSource() *source {
 
 // family is the series of one source and one metric.
 type family struct {
-	source *source
+	source  *source
+	advance advance
 	// overdue and kept are scratch space for a pass over all tails.
 	overdue pane.Spans
 	kept    bool
@@ -139,16 +140,20 @@ func (t *Tails) Sources() []plan.Source {
 
 // lags groups the metrics by when they are overdue. Those of one scrape make one group.
 func (t *Tails) lags(s *source) (lags []pane.Lag) {
-	for _, metric := range slices.Sorted(maps.Keys(s.families)) {
-		overdue := t.families[s.families[metric]].overdue
+	add := func(metric pane.Metric, overdue pane.Spans, backlog bool) {
 		if len(overdue) == 0 {
-			continue
+			return
 		}
-		i := slices.IndexFunc(lags, func(lag pane.Lag) bool { return slices.Equal(lag.Spans, overdue) })
+		i := slices.IndexFunc(lags, func(lag pane.Lag) bool { return lag.Backlog == backlog && slices.Equal(lag.Spans, overdue) })
 		if i < 0 {
-			i, lags = len(lags), append(lags, pane.Lag{Spans: slices.Clone(overdue)})
+			i, lags = len(lags), append(lags, pane.Lag{Spans: slices.Clone(overdue), Backlog: backlog})
 		}
 		lags[i].Metrics = append(lags[i].Metrics, metric)
+	}
+	for _, metric := range slices.Sorted(maps.Keys(s.families)) {
+		f := &t.families[s.families[metric]]
+		add(metric, f.overdue, false)
+		add(metric, f.backlog(), true)
 	}
 	return lags
 }

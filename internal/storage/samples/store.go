@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
@@ -205,7 +206,7 @@ func (s *Store) Add(batch []rawclient.Series) error {
 		}
 	}
 	// Tails go first, so that Check never takes a held sample for a new one.
-	s.tails.Observe(batch...)
+	s.tails.observe(batch, time.Now().UnixMilli())
 	since := s.tails.punctual()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -19,7 +20,7 @@ const (
 	// recentTime is the same for the store's newest sample, which may be ten minutes ahead of the clock.
 	recentTime = 2*Silence + sourceTime
 	// Estimates of memory, for a series, for a metric of a source, and for a source with its labels.
-	tailBytes, familyBytes, sourceBytes = 48, 96, 2048
+	tailBytes, familyBytes, sourceBytes = 48, 120, 2048
 )
 
 // Tails is all that the store remembers of a series between flushes, and only while the series is active.
@@ -46,7 +47,10 @@ func NewTails(sourceLabels plan.SourceLabels) *Tails {
 }
 
 // Observe takes in samples, which may come in any order and more than once. It keeps no reference to them.
-func (t *Tails) Observe(batch ...rawclient.Series) {
+func (t *Tails) Observe(batch ...rawclient.Series) { t.observe(batch, 0) }
+
+// observe takes the time at which a write brought the batch, or 0.
+func (t *Tails) observe(batch []rawclient.Series, now int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, series := range batch {
@@ -61,6 +65,7 @@ func (t *Tails) Observe(batch ...rawclient.Series) {
 		for _, sample := range series.Samples {
 			tail.observe(sample)
 		}
+		t.families[tail.family].advance.note(tail.newest, now)
 		source := t.families[tail.family].source
 		t.byHash[hash], t.newest, source.newest = tail, max(t.newest, tail.newest), max(source.newest, tail.newest)
 	}
@@ -110,16 +115,21 @@ func (t *Tails) notNewer(batch []rawclient.Series) (indexes []int) {
 func (t *Tails) forget() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	newest, before := int64(math.MinInt64), len(t.byHash)
+	newest, before, now := int64(math.MinInt64), len(t.byHash), time.Now().UnixMilli()
 	for _, s := range t.sources {
 		newest = max(newest, s.newest)
 	}
 	for hash, tail := range t.byHash {
-		if tail.stale || tail.newest < max(newest-recentTime, t.families[tail.family].source.newest-sourceTime) {
+		f := &t.families[tail.family]
+		oldest := max(newest-recentTime, f.source.newest-sourceTime)
+		if f.advance.liveUntil() >= now {
+			oldest = min(oldest, f.advance.newest-sourceTime)
+		}
+		if tail.stale || tail.newest < oldest {
 			t.floor = max(t.floor, tail.newest)
 			delete(t.byHash, hash)
 		} else {
-			t.families[tail.family].kept = true
+			f.kept = true
 		}
 	}
 	maps.DeleteFunc(t.sources, func(_ plan.Source, s *source) bool {

@@ -1,0 +1,48 @@
+package samples
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+func TestASenderWithABacklogIsBehindWhileItWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, t.TempDir())
+		progress := func() []pane.Progress { return s.Progress([]plan.Source{"host=a"}) }
+		behind := func() bool { return overdueAt(progress()).Has(time.Now().UnixMilli()) }
+		write := func(value float64) {
+			time.Sleep(time.Second)
+			require.NoError(t, s.Add([]rawclient.Series{one(0, time.Now().Add(-time.Hour).UnixMilli(), value)}))
+		}
+		write(1)
+		write(1)
+		require.False(t, behind(), "a quick load of history")
+		for range 10 {
+			write(1)
+		}
+		require.True(t, behind())
+
+		// The raw store shows nothing recent of the source, so a stand-in or an engine goes by what was known.
+		require.True(t, overdueAt(pane.KeepBacklogs(progress(), nil, time.Now().UnixMilli())).Has(time.Now().UnixMilli()))
+		caughtUp := []pane.Progress{{Source: "host=a", Lags: []pane.Lag{{Spans: pane.Spans{{From: time.Now().UnixMilli() + 1, To: time.Now().UnixMilli() + Silence}}}}}}
+		require.Equal(t, caughtUp, pane.KeepBacklogs(progress(), caughtUp, time.Now().UnixMilli()))
+
+		time.Sleep(4 * time.Minute)
+		require.True(t, behind())
+		time.Sleep(time.Minute)
+		require.False(t, behind(), "it has fallen silent")
+		require.Empty(t, pane.KeepBacklogs(progress(), nil, time.Now().UnixMilli()))
+		for range 12 {
+			write(1)
+		}
+		write(stale)
+		require.False(t, behind(), "it has ended")
+	})
+}

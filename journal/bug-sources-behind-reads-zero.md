@@ -1,0 +1,24 @@
+# `sources_behind` was 0 for a sender with a backlog, and as a deputy took over
+
+**Found by** the independent checks of clients and of the tiers.
+
+**How it showed.** One of two hosts wrote every second, with samples 7 minutes old. Answers had half the true rate, `sources_behind` 0 and no notice.
+And in the round in which an agent became the deputy for a dead one, the count fell from 1 to 0.
+
+**Causes.** A series was overdue only until five minutes after its newest sample, by sample time alone. So the further behind a sender was, the less was said.
+A new deputy reported progress from its own copy, which still lacked the other writer's series: the call for changes named no epochs.
+
+**Fix.** An agent notes when writes move each metric's newest sample. If old samples have kept coming for 10 s, the metric stays overdue until five minutes after the last.
+Such times are marked as a backlog. Aggregators and engines keep them when they read progress from the raw store, which cannot show them.
+The call for changes now has each source's epoch, and an agent whose copy is of an earlier one reads the raw store.
+
+**Not chosen.** Counting from the first old sample would mark every retired host in a load of history. Reading the raw store at the times of each late write would reach every source,
+but after an outage that is a read for each host and round, while the store takes the whole fleet's backlog.
+
+**What is left.** A backlog of over five minutes is not seen for a source that two agents write or that is written straight to the store, nor for one queue while the sender's others keep the same metrics current.
+
+**Not happening.** The documents also said that an engine with no rounds hears of no newly late source. It reads them [from the raw store](sources-behind.md).
+
+**Tests.** `TestASenderWithABacklogIsBehindWhileItWrites` in `internal/storage/samples`, and `TestANewDeputyReportsTheOtherWritersSeriesAsOverdue` in `internal/role/agent`.
+
+**Cost.** 24 bytes for each metric of each source. Two optional fields between tiers, which older nodes ignore. A slow load of history that ends in the past counts as behind for five minutes.
