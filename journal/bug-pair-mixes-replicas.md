@@ -45,6 +45,9 @@ Two real Prometheus servers scraped six targets with 40 histograms each, every 5
 The 44 came from a paused server, which scrapes as it resumes and then again on time. That one short gap had passed for its interval. A second run, at 15 s, counted one series too many
 for 11 s: a restarted server began a series, and could not end the one before. Both are mended, and have a story each.
 
+Two more runs then had wrong points only where a server was killed with part of a scrape in its queues, and only for that target, in the minute that followed. At 5 s that was 240 raw points,
+the worst 0.26 s for 5 ms. At 15 s it was 540 raw points and 40 from summaries, the worst 24 ms, and a ratio of 0.13 for 0.1.
+
 **What remains.** A server that dies with half of a scrape sent leaves that half, since a request does not say where a scrape ends. A successor agent does not know whose the last samples are, and may store a few scrapes of both.
 So may a dead agent's batch in doubt, if the replica that sent it has died too. Samples that are set aside are only in memory; the contract holds without them.
 

@@ -61,7 +61,7 @@ func replacePlan(ctx context.Context, engine engineFlags, request func(admin.Cli
 		return err
 	}
 	if planned.Generation == before.Generation {
-		fmt.Printf("Generation %d has these queries already, so nothing changes. To plan and build them afresh, give --rebuild.\n", planned.Generation)
+		fmt.Printf("Generation %d has these queries already, so nothing is built. To plan and build them afresh, give --rebuild.\n", planned.Generation)
 		return sayHowServed(planned)
 	}
 	fmt.Printf("Generation %d is admitted. It serves once its history is built; terrace wait returns then.\n", planned.Generation)

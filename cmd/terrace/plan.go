@@ -125,7 +125,14 @@ func (c suggestCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return suggest.Write(os.Stdout, fallbacks)
+	return suggest.Write(os.Stdout, fallbacks, func(queries []plan.Query) (*planner.Report, error) {
+		planned, err := client.Check(ctx, admin.PlanRequest{Queries: queries, Beside: true})
+		report := new(planner.Report)
+		if err == nil {
+			err = json.Unmarshal(planned.Report, report)
+		}
+		return report, err
+	})
 }
 
 func printJSON[T any](value T) error {

@@ -199,31 +199,16 @@ func (ev *evaluation) prometheus(ctx context.Context, expr parser.Expr, operands
 	return tableOf(ev.run, value, ev.steps)
 }
 
-// These never fall as a value of their first operand rises, and which series they give does not depend on
-// those values. So does any aggregation in the second list.
-var (
-	monotoneFunctions = strings.Fields(`absent asinh atan ceil clamp clamp_max clamp_min deg exp floor label_join
-		label_replace ln log10 log2 rad round scalar sgn sinh sort sort_by_label sort_by_label_desc sort_desc sqrt tanh timestamp
-		absent_over_time avg_over_time count_over_time first_over_time last_over_time max_over_time min_over_time present_over_time sum_over_time`)
-	monotoneAggregations = []parser.ItemType{parser.SUM, parser.AVG, parser.MIN, parser.MAX, parser.QUANTILE, parser.COUNT, parser.GROUP}
-)
-
 // enclose carries bounds through a monotone operator by evaluating it three times: on its operand's values,
 // and on each bound. Prometheus's own code thus decides what the operator means.
 func (ev *evaluation) enclose(ctx context.Context, expr parser.Expr, operands map[parser.Expr]*table.Table) (*table.Table, error) {
-	var first parser.Expr
+	first := fragment.Monotone(expr)
 	var refusal unbounded
 	switch e := expr.(type) {
 	case *parser.Call:
-		if refusal.operator = e.Func.Name; slices.Contains(monotoneFunctions, e.Func.Name) {
-			first = e.Args[0]
-		} else if e.Func.Name == "quantile_over_time" || e.Func.Name == dialect.PooledQuantile {
-			first = e.Args[1]
-		}
+		refusal.operator = e.Func.Name
 	case *parser.AggregateExpr:
-		if refusal.operator = e.Op.String(); slices.Contains(monotoneAggregations, e.Op) {
-			first = e.Expr
-		}
+		refusal.operator = e.Op.String()
 	case *parser.BinaryExpr:
 		refusal.operator = "this use of " + e.Op.String()
 	default:

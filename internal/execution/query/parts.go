@@ -94,7 +94,10 @@ func (rd *renderer) render(ctx context.Context, which run) error {
 	if r.replaced {
 		rd.replaced.Store(true)
 	}
-	if err != nil {
+	if isTooLarge(err) && len(parts) > 1 {
+		r.answer.Close()
+		return rd.inTurn(ctx, singly(which))
+	} else if err != nil {
 		return err
 	}
 	if p.run.Undecided != nil || kernel.HasHistograms(p.table) {

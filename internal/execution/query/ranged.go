@@ -48,11 +48,17 @@ func (r *request) ranged(ctx context.Context) error {
 		return err
 	}
 
-	served := runsOf(fromRaw, false)
+	served, before := runsOf(fromRaw, false), len(r.answer.cleanups)
+	inSlices := func(steps int) error {
+		r.answer.release(before)
+		return r.inSlices(ctx, fromRaw, reason, (steps+1)/2)
+	}
 	pieces := make([]*piece, len(served))
 	for n, run := range served {
 		var err error
-		if pieces[n], err = r.evaluate(ctx, s.slice(run.from, run.to)); err != nil {
+		if pieces[n], err = r.evaluate(ctx, s.slice(run.from, run.to)); isTooLarge(err) && run.to-run.from > 1 {
+			return inSlices(run.to - run.from)
+		} else if err != nil {
 			return err
 		}
 		copy(fromRaw[run.from:], pieces[n].run.Undecided)
@@ -60,7 +66,9 @@ func (r *request) ranged(ctx context.Context) error {
 	}
 	if reason == "" {
 		var err error
-		r.answer.Value, err = r.take(pieces[0], nil)
+		if r.answer.Value, err = r.take(pieces[0], nil); isTooLarge(err) && len(fromRaw) > 1 {
+			return inSlices(len(fromRaw))
+		}
 		return err
 	}
 	if closeGaps(fromRaw); r.Origin == FromSummary || !slices.Contains(fromRaw, false) {
@@ -71,13 +79,20 @@ func (r *request) ranged(ctx context.Context) error {
 	var parts []parser.Value
 	for n, run := range served {
 		part, err := r.take(pieces[n], fromRaw[run.from:run.to])
-		if err != nil {
+		if isTooLarge(err) && run.to-run.from > 1 {
+			return inSlices(run.to - run.from)
+		} else if err != nil {
 			return err
 		}
 		parts = append(parts, Plain(part))
 	}
+	return r.fillFromRaw(ctx, parts, fromRaw)
+}
+
+// fillFromRaw makes the answer of some parts from summaries, and of the marked steps from raw.
+func (r *request) fillFromRaw(ctx context.Context, parts []parser.Value, fromRaw []bool) error {
 	for _, run := range runsOf(fromRaw, true) {
-		part, err := r.fromRaw(ctx, clone(r.prepared.whole), s.slice(run.from, run.to))
+		part, err := r.fromRaw(ctx, clone(r.prepared.whole), r.asked.slice(run.from, run.to))
 		if err != nil {
 			return err
 		}

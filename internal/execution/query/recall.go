@@ -87,8 +87,13 @@ func (r *request) recall(ctx context.Context, s steps) (bool, error) {
 	if errors.Is(err, errNoText) {
 		r.prepared.plainUntil.Store(r.arrival + plainFor)
 		return false, nil
+	} else if isTooLarge(err) && s.count() > 1 {
+		return false, nil // It may fit in shorter slices.
 	} else if err != nil {
 		return false, err
+	}
+	if points > r.limits.Points {
+		return false, promql.ErrTooManySamples("query execution")
 	}
 	r.prepared.points.Store(&points)
 
@@ -99,9 +104,6 @@ func (r *request) recall(ctx context.Context, s steps) (bool, error) {
 		}
 	}
 	text := render.Join(chunks, s.step == 0)
-	if text.Len()*s.count() > r.limits.Points {
-		return false, promql.ErrTooManySamples("query execution")
-	}
 	r.weaken(s, worst)
 	r.answer.Value = text
 	return true, nil

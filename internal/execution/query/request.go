@@ -54,6 +54,8 @@ type unserved struct {
 	reason string
 	// soon is set if a pane that is about to come would serve the request.
 	soon bool
+	// tooLarge is set if fewer steps at a time might be served.
+	tooLarge bool
 }
 
 func (u unserved) Error() string { return u.reason }

@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // Operands of a subquery, and those with @, have times of their own. Each is an evaluation inside the query's.
@@ -38,7 +39,7 @@ func distrust(ctx context.Context, run *kernel.Run, err error) error {
 	if _, ok := errors.AsType[unbounded](err); ok {
 		return unserved{reason: err.Error()}
 	} else if err != nil && run.Undecided != nil && ctx.Err() == nil && FailureOf(err) == 0 {
-		return unserved{reason: run.Why}
+		return unserved{reason: run.Why, tooLarge: isTooLarge(err)}
 	}
 	return err
 }
@@ -103,7 +104,7 @@ func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
 	t, err := l.view.Read(ctx, l.Read, times)
 	if err != nil {
 		ev.request.replaced = errors.Is(err, ErrReplaced)
-		return nil, cmp.Or[error](ctx.Err(), unserved{reason: fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err)})
+		return nil, cmp.Or[error](ctx.Err(), unserved{reason: fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err), tooLarge: wire.Is(err, wire.TooLarge)})
 	}
 	if err := run.Charge(int64(8 * len(t.Series) * (len(t.Values) + len(t.Low) + len(t.High)))); err != nil {
 		return nil, err

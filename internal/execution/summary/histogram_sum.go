@@ -49,13 +49,14 @@ type histogramAdder struct {
 
 // add reports false if Prometheus would refuse the sum, or if its result would depend on the order of terms.
 // The coarsest schema and the common custom bounds do not. A widened zero bucket does: it snaps to the
-// edges of whichever buckets are in use at that point. So does a bucket within the zero bucket.
+// edges of whichever buckets are in use at that point, unless none is near it. So does a bucket within the zero bucket.
 func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, merges native.Merges) bool {
-	if native.OverlapsZero(h) || t.begun && h.ZeroThreshold != t.zeroThreshold {
+	widens, widest := t.begun && h.ZeroThreshold != t.zeroThreshold, max(h.ZeroThreshold, t.zeroThreshold)
+	if native.OverlapsZero(h) || widens && !(clearOf(h, widest) && clearOf(a.resultOf(t), widest)) {
 		return false
 	}
 	term := h.Sum
-	if t.merges |= merges; t.begun && (h.Schema != t.schema || !histogram.CustomBucketBoundsMatch(h.CustomValues, t.bounds)) {
+	if t.merges |= merges; t.begun && (widens || h.Schema != t.schema || !histogram.CustomBucketBoundsMatch(h.CustomValues, t.bounds)) {
 		// Prometheus brings the two to one layout, and the total begins again from their sum.
 		sum := a.resultOf(t).Copy()
 		_, _, merged, err := sum.Add(h)
@@ -87,6 +88,18 @@ func (a *histogramAdder) add(t *histogramTotal, h *histogram.FloatHistogram, mer
 	a.insertFresh(t)
 	// Panes carry no compensation, so a sum of observations that all but cancels may have lost what is left.
 	return len(t.buckets) <= native.MaxBuckets && !(math.Abs(t.sum.sum) < 1e-9*math.Abs(term))
+}
+
+// clearOf reports whether no bucket of h would reach down to a zero threshold, at any schema that a sum may come to have.
+// That is the usual case for the defaults of client libraries, such as 2^-128 and 1e-128.
+func clearOf(h *histogram.FloatHistogram, threshold float64) bool {
+	const widestBucket = 1 << 16 // at the coarsest schema
+	for _, side := range []histogram.BucketIterator[float64]{h.PositiveBucketIterator(), h.NegativeBucketIterator()} {
+		if side.Next() && !(min(math.Abs(side.At().Lower), math.Abs(side.At().Upper))/widestBucket > threshold) {
+			return false
+		}
+	}
+	return true
 }
 
 // addSide adds counts to those of buckets that have their places, and the rest to fresh. It returns the buckets after them.

@@ -29,7 +29,7 @@ func randomHistogram(rng *rand.Rand, custom bool, layouts int) *histogram.FloatH
 		h.PositiveSpans, h.PositiveBuckets = side(0)
 		return h
 	}
-	h.Schema, h.ZeroThreshold, h.ZeroCount = int32(rng.IntN(layouts)), 1e-9, float64(rng.IntN(9))
+	h.Schema, h.ZeroThreshold, h.ZeroCount = int32(rng.IntN(layouts)), []float64{1e-128, 0x1p-128, 0}[rng.IntN(layouts)], float64(rng.IntN(9))
 	h.PositiveSpans, h.PositiveBuckets = side(-4)
 	h.NegativeSpans, h.NegativeBuckets = side(-4)
 	return h

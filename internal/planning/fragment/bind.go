@@ -173,6 +173,8 @@ type binder struct {
 	// timing is that of the operand being bound, and under is the ranking directly above it.
 	timing Timing
 	under  ranking
+	// exact names an operator above it that error bounds do not carry through, if there is one.
+	exact string
 	// target is negative unless the expression is one of the plan's.
 	target float64
 }
@@ -219,14 +221,15 @@ func (b *binder) bind(expr parser.Expr) (parser.Expr, error) {
 		}
 	}
 	var inner error
-	outer, under := b.timing, b.under
+	outer, under, exact := b.timing, b.under, b.exact
 	b.timing, b.under = outer.within(expr), under.within(expr)
 	bound, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
+		b.exact = cmp.Or(needsExact(expr, operand), exact)
 		bound, err := b.bind(operand)
 		inner = cmp.Or(inner, err)
 		return bound
 	})
-	b.timing, b.under = outer, under
+	b.timing, b.under, b.exact = outer, under, exact
 	if err != nil {
 		inner = err
 	}
@@ -272,6 +275,9 @@ func (b *binder) find(need *Fragment) (Leaf, *missing) {
 	timing, ok := b.timing.at(need.Input.at).resolve(b.steps)
 	if !ok {
 		return best, &missing{need: need, cause: errFixedTime}
+	}
+	if b.exact != "" && Approximate(need.Kind) {
+		return best, &missing{need: need, cause: Unbounded(b.exact)}
 	}
 	back := b.back(timing, need.Offset+need.Window)
 	entries := b.index.shapes[need.Input.Shape]

@@ -1,6 +1,7 @@
 package fragment
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -38,6 +39,8 @@ type Site struct {
 	Inner []Site
 	// InnerRaw is set if the operands would still read raw data with all of Inner served.
 	InnerRaw bool
+	// Exact names an operator above the part that error bounds do not carry through, if there is one.
+	Exact string
 }
 
 // Cut returns the outermost sites of expr. There are none if it does not aggregate.
@@ -45,13 +48,13 @@ func Cut(expr parser.Expr, sources plan.SourceLabels) []Site {
 	if screen(expr) != nil {
 		return nil
 	}
-	sites, _ := cut(expr, sources, Timing{}, ranking{})
+	sites, _ := cut(expr, sources, Timing{}, ranking{}, "")
 	return sites
 }
 
-func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranking) (sites []Site, raw bool) {
+func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranking, exact string) (sites []Site, raw bool) {
 	_, err := mapOperands(expr, func(operand parser.Expr) parser.Expr {
-		inner, innerRaw := cut(operand, sources, timing.within(expr), under.within(expr))
+		inner, innerRaw := cut(operand, sources, timing.within(expr), under.within(expr), cmp.Or(needsExact(expr, operand), exact))
 		sites, raw = append(sites, inner...), raw || innerRaw
 		return operand
 	})
@@ -71,7 +74,7 @@ func cut(expr parser.Expr, sources plan.SourceLabels, timing Timing, under ranki
 			w.Fragments[i].Timing = timing
 		}
 	}
-	return []Site{{Ways: all, Inner: sites, InnerRaw: raw}}, false
+	return []Site{{Ways: all, Inner: sites, InnerRaw: raw, Exact: exact}}, false
 }
 
 var (

@@ -224,18 +224,26 @@ func (e *expander) values(u use, before, after string) []string {
 			window, _ := duration(option)
 			return window > day
 		})...)
+	case v.free && ranks(before): // A viewer may type any number.
+		return append(slices.DeleteFunc(slices.Clone(v.options), func(option string) bool { return option == "" }), unlistedK)
 	case len(v.options) > 0:
 		return v.options
 	case u.inBraces && (strings.HasPrefix(strings.TrimSpace(after), "}") || strings.HasPrefix(strings.TrimSpace(after), ",")):
 		return []string{""} // Extra matchers, of which there are none yet.
 	case selecting.MatchString(after):
 		return nil
-	case parameter.MatchString(before) && parameter.FindStringSubmatch(before)[1] != "":
+	case ranks(before):
 		return []string{unlistedK}
 	case parameter.MatchString(before), !u.nested && arithmetic.MatchString(before):
 		return []string{"1"} // A number above the aggregation, so that any value needs the same summaries.
 	}
 	return nil
+}
+
+// ranks reports whether what follows some text is the k of a topk or a bottomk.
+func ranks(before string) bool {
+	match := parameter.FindStringSubmatch(before)
+	return match != nil && match[1] != ""
 }
 
 // scan returns the first use in text. If there is none, it returns text as a choice.

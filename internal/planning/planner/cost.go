@@ -31,7 +31,7 @@ const (
 	networkPerCore = 50e6      // bytes a second
 )
 
-// Seconds of CPU, fitted to benchmarks as docs/planning.md describes. They rank alternatives, and no budget depends on them.
+// Seconds of CPU, fitted to benchmarks as docs/planning.md describes. An agent's are a budget. The others only rank alternatives.
 const (
 	paneCPU   = 5.4e-6 // one pane of one summary, on each node that handles it
 	seriesCPU = 0.6e-6 // one input series in one pane
@@ -48,6 +48,7 @@ const (
 	standIns = 4
 	// cachedShare is the part of an aggregator's budget that its cache has for the arriving blocks of one summary.
 	cachedShare = 1.0 / 32
+	mostParts   = 64
 	// partSkew is how much larger than the mean a part may be.
 	partSkew = 1.2
 	// typicalPoints is the steps of a dashboard's range request, and windowPieces the panes of its first window.
@@ -83,6 +84,8 @@ type load struct {
 	memory, cores, network perTier
 	// groups is the most that the node sees in a pane.
 	groups perTier
+	// live is the part of an agent's cores that is budgeted.
+	live float64
 	// healthy is the memory of an aggregator while no node has failed.
 	healthy float64
 	// history is the bytes of panes that an engine keeps, in memory and on disk.
@@ -127,7 +130,7 @@ func sketch(kind plan.Kind) bool { return kind == plan.Quantile || kind == plan.
 func (m *model) placements(c *candidate) []placement {
 	all := []placement{onAgents}
 	for _, tier := range tiers {
-		for _, parts := range []int{4, 16, 64} {
+		for _, parts := range []int{4, 16, mostParts} {
 			// A part of a handful of groups saves nothing, and their hashes would not spread evenly.
 			if sketch(c.Kind) != (tier == plan.Agent) && float64(parts*64) <= max(c.size.groups, c.peak) {
 				all = append(all, placement{tier: tier, parts: parts})
@@ -222,7 +225,16 @@ func (m *model) load(c *candidate, s spec, at placement, factor float64) load {
 	}
 
 	parts, window := float64(at.parts), float64(max(c.Input.Reach, slices.Min(s.grid)))/float64(second)
-	l.cores[agents] = rate * (parts*(paneCPU+size.agentSeries*seriesCPU) + size.agentSeries*window*size.rate*sampleCPU)
+	onAgent := func(series, window float64) float64 {
+		return rate * (parts*(paneCPU+series*seriesCPU) + series*window*size.rate*sampleCPU)
+	}
+	l.cores[agents] = onAgent(size.agentSeries, window)
+	// A guess must not refuse a plan. And memos spare the newest panes most of a window of over an hour.
+	if recent := min(window, float64(hour/second)); !c.unknown() {
+		l.live = onAgent(steady.agentSeries, recent)
+	} else if c.peak > 0 { // It has been seen to be large, and nothing says that it is smaller now.
+		l.live = onAgent(size.agentSeries, recent)
+	}
 	l.cores[aggregators] = rate*parts*paneCPU*m.shardAgents*shards + l.network[aggregators]*mergeCPU
 	l.cores[engines] = rate*parts*paneCPU*float64(m.Shards) + l.network[engines]*mergeCPU
 

@@ -156,7 +156,7 @@ func (p *problem) read(index int) string {
 		r.grid, r.history = gridOf(form), cmp.Or(form.History, q.History, defaultHistory)
 		sites := fragment.Cut(p.forms[index][i], p.topology.SourceLabels)
 		for _, s := range sites {
-			if fragment.Approximate(s.Ways[0].Fragments[0].Kind) {
+			if s.Exact == "" && fragment.Approximate(s.Ways[0].Fragments[0].Kind) {
 				r.sketches++
 			}
 		}
@@ -209,7 +209,9 @@ func (p *problem) demand(r *request, s, twin fragment.Site) {
 		return
 	}
 	if len(open) == 0 {
-		p.notes[r.index].raw = obstacle(r, direct)
+		if p.notes[r.index].raw = obstacle(r, direct); s.Exact != "" && fragment.Approximate(direct.Kind) {
+			p.notes[r.index].raw = fragment.Unbounded(s.Exact).Error()
+		}
 		return
 	}
 	for _, l := range filters {
@@ -237,7 +239,7 @@ func (p *problem) demand(r *request, s, twin fragment.Site) {
 		}
 		p.demands = append(p.demands, &demand{query: r.index, form: r, options: filtered})
 	}
-	if last := s.Ways[len(s.Ways)-1].Fragments[0]; r.query.AnyWindow && last.Kind == plan.Increase && r.target > 0 {
+	if last := s.Ways[len(s.Ways)-1].Fragments[0]; r.query.AnyWindow && last.Kind == plan.Increase && r.target > 0 && s.Exact == "" {
 		p.anyWindow(r, last)
 	}
 }
@@ -279,6 +281,9 @@ func (p *problem) options(r *request, s fragment.Site, keep []string) []option {
 		// An offset beyond the history would keep panes that nobody reads.
 		if f := &w.Fragments[0]; f.Kind == plan.Sum && strings.HasPrefix(f.Input.Shape, "increase(") && strings.HasPrefix(direct.Input.Shape, "rate(") ||
 			f.Offset > r.history && !f.Kind.AcrossTime() {
+			continue
+		}
+		if s.Exact != "" && fragment.Approximate(w.Fragments[0].Kind) {
 			continue
 		}
 		o := option{drawback: p.drawbackOf(&w.Fragments[0], direct)}

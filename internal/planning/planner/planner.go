@@ -49,9 +49,15 @@ func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Rep
 		return &Report{Reason: reason, Queries: unplanned(queries)}
 	}
 	s, all, fits := p.place(running)
+	if !fits {
+		s.lower()
+		all = s.kept()
+	}
 	r := newReport(s, all, running, fits)
 	if !fits {
 		r.refuse(s, all, running)
+	} else if r.Reason = s.beyondDisk(all, r.Plan); r.Reason != "" {
+		r.Fits, r.Plan = false, nil
 	}
 	return r
 }

@@ -22,6 +22,8 @@ type Refusal struct {
 	Needed     int64 `json:"needed"`
 	Free       int64 `json:"free"`
 	AllEngines bool  `json:"all_engines,omitempty"`
+	// Cores is set if the plan lacks not memory but an agent's processor time. It is what the plan needs of that.
+	Cores float64 `json:"cores,omitempty"`
 	// Changes would each make the plan fit, as planning it again has shown. The one that gives up least is first.
 	Changes []string `json:"changes"`
 }
@@ -34,7 +36,12 @@ func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
 			tier = t
 		}
 	}
-	worst := slices.MaxFunc(all, func(a, b *kept) int { return cmp.Compare(a.load.memory[tier], b.load.memory[tier]) })
+	taken := func(k *kept) float64 { return k.load.memory[tier] }
+	slow := s.cores > s.room.cores
+	if slow {
+		tier, taken = agents, func(k *kept) float64 { return k.load.live }
+	}
+	worst := slices.MaxFunc(all, func(a, b *kept) int { return cmp.Compare(taken(a), taken(b)) })
 	culprit := worst.queries[0]
 	if i := slices.IndexFunc(worst.queries, func(q int) bool { return s.queries[q].Groups+s.queries[q].GroupsPerAgent > 0 }); i >= 0 {
 		culprit = worst.queries[i]
@@ -56,8 +63,19 @@ func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
 		"The plan needs %s (%d bytes) on %s, and %s (%d bytes) is free for one generation.",
 		f.Query, f.Tier, worst.describe(), count(worst.size.groups), count(worst.size.agentGroups), size(float64(f.QueryBytes)), f.Tier,
 		size(float64(f.Needed)), f.Needed, where, size(float64(f.Free)), f.Free)
+	if slow {
+		f.Cores = s.cores
+		r.Reason = fmt.Sprintf("query %q does not fit the agent tier: its summary %s has %s groups of %s series on the worst agent, which would not keep up. "+
+			"The plan needs %.2g of an agent's cores, and %.2g is free for one generation.",
+			f.Query, worst.describe(), count(worst.size.agentGroups), count(worst.size.agentSeries), s.cores, s.room.cores)
+	} else if tier != engines && s.cores+3*worst.load.live > s.room.cores && worst.placements[worst.placed].parts < mostParts {
+		r.Reason += " In more parts it would take less memory, but each part reads all its series, and that agent would not keep up."
+	}
 	if held := worst.working.Reserve(worst.size.agentSeries*growth, worst.size.rate); held > 0 && !worst.unknown() && tier != engines {
 		r.Reason += fmt.Sprintf(" Its subquery or join holds %s of the %s series on that agent while it makes one pane.", size(held), count(worst.size.agentSeries))
+	}
+	if worst.unknown() {
+		r.Reason += " That size is only assumed, since no series of it were measured. If it is wrong, give the query its groups."
 	}
 	if len(f.Changes) > 0 {
 		r.Reason += " It would fit if you " + strings.Join(f.Changes, ", or ") + "."
@@ -103,7 +121,14 @@ func edits(whom string) []edit {
 		q.Filters, q.Pinned = nil, nil
 		return had
 	}}
-	return []edit{history(12 * hour), history(6 * hour), steps, filters, history(hour), history(15 * minute), history(5 * minute)}
+	target := edit{"set the error target of " + whom + " to 2%", func(q *plan.Query) bool {
+		tighter := fragment.Target(*q) > 0 && fragment.Target(*q) < 0.02
+		if tighter {
+			q.Error = new(0.02)
+		}
+		return tighter
+	}}
+	return []edit{history(12 * hour), target, history(6 * hour), steps, filters, history(hour), history(15 * minute), history(5 * minute)}
 }
 
 // remedies returns the least change to the queries that makes the plan fit, and the least change to the budgets.
@@ -143,8 +168,8 @@ func remedies(s *search, worst *kept, tier int, running *plan.Plan) []string {
 			edited[q].Forms = slices.Clone(edited[q].Forms)
 			changed = e.apply(&edited[q]) || changed
 		}
-		// History and steps cost memory on engines alone.
-		if changed && (tier == engines || strings.HasPrefix(e.text, "drop")) && fits(edited) {
+		// History costs memory on engines alone.
+		if changed && (tier == engines || !strings.HasPrefix(e.text, "set the history")) && fits(edited) {
 			changes = append(changes, e.text)
 			break
 		}

@@ -190,7 +190,7 @@ func newReport(s *search, all []*kept, running *plan.Plan, fits bool) *Report {
 		if row.Reason = s.notes[i].settled; row.Reason != "" {
 			continue
 		}
-		read := append(reads[i], s.serve(index, i, row)...)
+		read := append(reads[i], s.serve(index, i, row, all)...)
 		if row.Served != FromSummary {
 			row.Reason = cmp.Or(gaps[i], s.notes[i].raw, row.Reason)
 		} else if row.Reason = cmp.Or(s.notes[i].leftRaw, s.queries[i].Unplanned, s.unservedFilter(index, i)); row.Reason != "" {
@@ -210,12 +210,12 @@ func newReport(s *search, all []*kept, running *plan.Plan, fits bool) *Report {
 
 // serve binds each form of a query as an engine will, so that the report cannot promise what no engine does.
 // It returns the summaries read.
-func (s *search) serve(index *fragment.Index, query int, row *QueryReport) (read []int) {
+func (s *search) serve(index *fragment.Index, query int, row *QueryReport, all []*kept) (read []int) {
 	q := &s.queries[query]
 	for i, form := range fragment.Forms(*q) {
 		for _, step := range gridOf(form) {
 			b := index.Bind(s.forms[query][i], fragment.Steps{Start: step, End: step + cmp.Or(form.History, q.History, defaultHistory), Step: step, RawAt: true})
-			row.Reason = cmp.Or(row.Reason, b.Reason)
+			row.Reason = cmp.Or(row.Reason, b.Reason, leavesOpen(b), tooManyPoints(b, cmp.Or(form.History, q.History, defaultHistory)/step+1, all))
 			if row.Reason == "" && !q.GraphOnly && !q.DropDown && index.ReadsRecorded(s.forms[query][i]) {
 				row.Reason = fragment.ErrRecorded.Error()
 			}

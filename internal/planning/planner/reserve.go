@@ -14,6 +14,10 @@ import (
 // aggregator its cache of half its budget, and an engine a quarter for its caches and the panes that it is merging.
 var generationShare = perTier{1.0 / 4, 1.0 / 4, 3.0 / 8}
 
+// agentCores is the processor time that one generation's newest panes may take on an agent: a quarter of the two cores that it
+// ever uses. The next generation takes as much again. Writes, history and the estimate's own error need the rest.
+const agentCores = 0.5
+
 const (
 	// Each copy of a summary pulls every shard's panes, and only saves some requests a hop. So there are more than
 	// two only while engines times shards is at most fewPulls, and in everywhereShare of an engine's spare room.
@@ -28,6 +32,8 @@ type room struct {
 	// engines has the room on each, and engine is the most that one summary can have on enough of them.
 	engines []float64
 	engine  float64
+	// cores is the processor time on one agent.
+	cores float64
 }
 
 // heldBy returns what the running plan keeps from a new one on a node. Only engines store panes. A lower tier with no
@@ -47,6 +53,7 @@ func roomOf(t *Topology, running *plan.Plan) room {
 		return math.Floor(max(0, min(share, 2*share-float64(heldBy(running, tier, budget, engine)))))
 	}
 	r := room{bytes: perTier{free(agents, t.Agents.Memory, ""), free(aggregators, t.Aggregators.Memory, "")}}
+	r.cores = max(agentCores, t.AgentCores)
 	for _, e := range t.Engines {
 		r.engines = append(r.engines, free(engines, e.Budget, e.ID))
 		r.bytes[engines] += r.engines[len(r.engines)-1]

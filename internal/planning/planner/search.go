@@ -11,6 +11,8 @@ const (
 	// The price of a whole budget's worth of overflow starts at the plan's own cost, and rises by this factor a round.
 	pressureStep = 4
 	maxRounds    = 12
+	// slowWeight makes the closest plan one that keeps up, if any does. A refusal can then ask for memory, which can be added.
+	slowWeight = 1000
 	// epsilon keeps rounding from passing for progress, or for overflow.
 	epsilon = 1e-9
 )
@@ -22,6 +24,8 @@ type search struct {
 	cost float64
 	// memory is what the open candidates need on one agent, on one aggregator and on all engines together.
 	memory perTier
+	// cores is what they take of one agent.
+	cores float64
 	// oversize is how far single summaries exceed one engine.
 	oversize float64
 	// pressure is the price of overflow. At infinity, no move may add to it.
@@ -50,7 +54,7 @@ func newSearch(p *problem, r room) *search {
 
 // overflow is how far the plan is over, in budgets.
 func (s *search) overflow() float64 {
-	over := s.oversize / max(s.room.engine, 1)
+	over := s.oversize/max(s.room.engine, 1) + slowWeight*max(s.cores-s.room.cores, 0)/s.room.cores
 	for tier, bytes := range s.memory {
 		over += max(bytes-s.room.bytes[tier], 0) / max(s.room.bytes[tier], 1)
 	}
@@ -101,6 +105,7 @@ func (s *search) count(d *demand, n int) {
 func (s *search) reload(c *candidate) {
 	add := func(sign float64) {
 		s.cost += sign * c.load.cost
+		s.cores += sign * c.load.live
 		s.memory[agents] += sign * c.load.memory[agents]
 		s.memory[aggregators] += sign * c.load.memory[aggregators]
 		s.memory[engines] += sign * c.load.memory[engines] * s.model.copies
@@ -253,4 +258,23 @@ func (s *search) together(c *candidate, allowed func(*option) bool) bool {
 		s.choose(st.demand, st.from)
 	}
 	return false
+}
+
+// lower moves the summaries of a plan that does not fit back down, unless that makes its overflow much worse.
+// Under pressure any relief wins, and a refusal would give a move that saved a few bytes as its cause.
+func (s *search) lower() {
+	most := 1.05 * s.overflow()
+	for _, c := range s.candidates {
+		if !c.open() {
+			continue
+		}
+		from, memory := c.placed, s.memory
+		for i := 0; i <= from; i++ {
+			s.place(c, i)
+			within := func(tier int) bool { return s.memory[tier] <= max(memory[tier], s.room.bytes[tier]) }
+			if c.placements[i].guess == c.placements[from].guess && s.overflow() <= most && within(agents) && within(aggregators) {
+				break
+			}
+		}
+	}
 }

@@ -20,6 +20,9 @@ const (
 	DefaultEngineMemory     = 12 << 30
 )
 
+// DefaultAgentDisk is an agent's room for samples past the two days that it always keeps.
+const DefaultAgentDisk = 4 << 30
+
 // Limits of a topology file.
 const (
 	maxNodes       = 10_000_000
@@ -37,6 +40,10 @@ type Topology struct {
 	SourceLabels    plan.SourceLabels
 	// Labels has the number of values that some labels are known to take.
 	Labels map[string]int
+	// AgentCores, if it is more than one generation's part of an agent's processor time, takes its place.
+	AgentCores float64
+	// AgentDisk is an agent's --disk. It is 0 for a running cluster, whose agents check a plan against what they are sent.
+	AgentDisk int64
 }
 
 // Nodes is a tier of like nodes. Memory is the summary memory of the smallest, in bytes.
@@ -52,6 +59,7 @@ func DefaultTopology() Topology {
 		Aggregators:  Nodes{160, DefaultAggregatorMemory},
 		Engines:      likeEngines(12, DefaultEngineMemory),
 		SourceLabels: plan.DefaultSourceLabels(),
+		AgentDisk:    DefaultAgentDisk,
 	}
 }
 
@@ -118,13 +126,18 @@ func (t Topology) complete() Topology {
 }
 
 type topologyFile struct {
-	Agents       tierKeys                  `yaml:"agents"`
+	Agents       agentKeys                 `yaml:"agents"`
 	Aggregators  tierKeys                  `yaml:"aggregators"`
 	Engines      tierKeys                  `yaml:"engines"`
 	Shards       textfile.Count            `yaml:"shards"`
 	Sources      textfile.Count            `yaml:"sources"`
 	SourceLabels []string                  `yaml:"source_labels"`
 	Labels       map[string]textfile.Count `yaml:"labels"`
+}
+
+type agentKeys struct {
+	Tier tierKeys          `yaml:",inline"`
+	Disk textfile.ByteSize `yaml:"disk"`
 }
 
 type tierKeys struct {
@@ -148,12 +161,12 @@ func ReadTopology(path string) (Topology, error) {
 func parseTopology(text []byte) (Topology, error) {
 	t := DefaultTopology()
 	f := topologyFile{
-		Agents:      tierKeys{textfile.Count(t.Agents.Count), DefaultAgentMemory},
+		Agents:      agentKeys{tierKeys{textfile.Count(t.Agents.Count), DefaultAgentMemory}, DefaultAgentDisk},
 		Aggregators: tierKeys{textfile.Count(t.Aggregators.Count), DefaultAggregatorMemory},
 		Engines:     tierKeys{textfile.Count(len(t.Engines)), DefaultEngineMemory},
 	}
 	if err := textfile.DecodeYAML(bytes.NewReader(text), &f); err != nil {
-		return t, fmt.Errorf("%w; the keys are agents, aggregators and engines, each with count and memory, and shards, sources, source_labels and labels", err)
+		return t, fmt.Errorf("%w; the keys are agents, aggregators and engines, each with count and memory, agents also with disk, and shards, sources, source_labels and labels", err)
 	}
 	var problems []error
 	within := func(key string, n, least, most textfile.Count) {
@@ -161,7 +174,7 @@ func parseTopology(text []byte) (Topology, error) {
 			problems = append(problems, fmt.Errorf("%s is %d; it must be from %d to %d", key, n, least, most))
 		}
 	}
-	within("agents.count", f.Agents.Count, 1, maxNodes)
+	within("agents.count", f.Agents.Tier.Count, 1, maxNodes)
 	within("aggregators.count", f.Aggregators.Count, 1, maxNodes)
 	within("engines.count", f.Engines.Count, 1, maxEngines)
 	within("shards", f.Shards, 0, maxNodes)
@@ -181,12 +194,13 @@ func parseTopology(text []byte) (Topology, error) {
 		return t, errors.Join(problems...)
 	}
 	return Topology{
-		Agents:       Nodes{int(f.Agents.Count), int64(f.Agents.Memory)},
+		Agents:       Nodes{int(f.Agents.Tier.Count), int64(f.Agents.Tier.Memory)},
 		Aggregators:  Nodes{int(f.Aggregators.Count), int64(f.Aggregators.Memory)},
 		Engines:      likeEngines(int(f.Engines.Count), int64(f.Engines.Memory)),
 		Shards:       int(f.Shards),
 		Sources:      int(f.Sources),
 		SourceLabels: f.SourceLabels,
 		Labels:       labels,
+		AgentDisk:    int64(f.Agents.Disk),
 	}.complete(), nil
 }

@@ -18,7 +18,7 @@ func TestReadTopology(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Topology{
 		Agents: Nodes{250, 16 << 20}, Aggregators: Nodes{160, 2 << 30}, Engines: likeEngines(2, 12<<30),
-		Shards: 160, Sources: 250, SourceLabels: plan.SourceLabels{"node"}, Labels: map[string]int{"service": 500},
+		Shards: 160, Sources: 250, SourceLabels: plan.SourceLabels{"node"}, Labels: map[string]int{"service": 500}, AgentDisk: 4 << 30,
 	}, got)
 	require.EqualValues(t, 500*12, Plan(exprs(`sum by (service, le) (x)`), got, Measured{}, nil).Summaries[0].Groups)
 

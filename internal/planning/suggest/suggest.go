@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -15,10 +16,14 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 )
 
 const defaultHistory = 24 * time.Hour
+
+// mostChecks bounds how often the fleet is measured and planned for. The last few tries leave out half of what is left.
+const mostChecks = 10
 
 // entry is one query of a query file.
 type entry struct {
@@ -26,16 +31,43 @@ type entry struct {
 	Expr    string           `yaml:"expr"`
 	Steps   []model.Duration `yaml:"steps,flow,omitempty"`
 	History model.Duration   `yaml:"history,omitempty"`
+
+	fallback query.Fallback
+	query    plan.Query
 }
 
-// Write prints the fallbacks that a plan could serve, the most time-consuming first, each with what it cost.
-func Write(w io.Writer, fallbacks []query.Fallback) error {
+// Check plans queries beside those that are installed.
+type Check func([]plan.Query) (*planner.Report, error)
+
+// Write prints the fallbacks that a plan could serve and has room for, the most time-consuming first, each with what it cost.
+func Write(w io.Writer, fallbacks []query.Fallback, check Check) error {
+	entries, leftOut, err := admitted(entriesOf(fallbacks), check)
+	if err != nil { // The caller may lack the admin's certificate, or the controller be down.
+		leftOut = append(leftOut, fmt.Sprintf("It could not be checked whether these fit: %.300q", err))
+	}
 	list := &yaml.Node{Kind: yaml.SequenceNode}
-	for _, f := range total(fallbacks) {
-		if !f.Unplanned || len(planner.Candidates([]plan.Query{{Expr: f.Query}}, plan.DefaultSourceLabels())) == 0 {
-			continue
+	for _, e := range entries {
+		var node yaml.Node
+		if err := node.Encode(e); err != nil {
+			return err
 		}
-		e := entry{Name: fmt.Sprintf("suggested_%d", len(list.Content)+1), Expr: f.Query}
+		node.HeadComment = fmt.Sprintf("%d requests took %.2f s in all, and read about %d samples.", e.fallback.Count, e.fallback.Seconds, e.fallback.Samples)
+		list.Content = append(list.Content, &node)
+	}
+	comments := append([]string{"An install replaces the whole plan, so install this together with the files now in use."}, leftOut...)
+	out := yaml.NewEncoder(w)
+	out.SetIndent(2)
+	return out.Encode(&yaml.Node{
+		Kind:        yaml.MappingNode,
+		HeadComment: strings.Join(comments, "\n"),
+		Content:     []*yaml.Node{{Kind: yaml.ScalarNode, Value: "queries"}, list},
+	})
+}
+
+// entriesOf returns those that a query file can state, and that some summary could serve.
+func entriesOf(fallbacks []query.Fallback) (entries []entry) {
+	for _, f := range total(fallbacks) {
+		e := entry{Name: fmt.Sprintf("suggested_%d", len(entries)+1), Expr: f.Query, fallback: f}
 		if !slices.ContainsFunc(pane.DefaultGrid(), func(step int64) bool { return f.Step%step == 0 }) {
 			for _, step := range append(pane.DefaultGrid(), f.Step) {
 				e.Steps = append(e.Steps, model.Duration(step)*model.Duration(time.Millisecond))
@@ -44,20 +76,40 @@ func Write(w io.Writer, fallbacks []query.Fallback) error {
 		if length := time.Duration(f.Range) * time.Millisecond; length > defaultHistory {
 			e.History = model.Duration(length)
 		}
-		var node yaml.Node
-		if err := node.Encode(e); err != nil {
-			return err
+		text, _ := yaml.Marshal(map[string][]entry{"queries": {e}}) // What fails to encode fails to be read.
+		read, err := importer.Parse(e.Name, text)
+		if f.Unplanned && err == nil && len(planner.Candidates(read.Queries, plan.DefaultSourceLabels())) > 0 {
+			e.query = read.Queries[0]
+			entries = append(entries, e)
 		}
-		node.HeadComment = fmt.Sprintf("%d requests took %.2f s in all, and read about %d samples.", f.Count, f.Seconds, f.Samples)
-		list.Content = append(list.Content, &node)
 	}
-	out := yaml.NewEncoder(w)
-	out.SetIndent(2)
-	return out.Encode(&yaml.Node{
-		Kind:        yaml.MappingNode,
-		HeadComment: "An install replaces the whole plan, so install this together with the files now in use.",
-		Content:     []*yaml.Node{{Kind: yaml.ScalarNode, Value: "queries"}, list},
-	})
+	return entries
+}
+
+// admitted leaves out entries until the rest fit, and says why. It begins with those that a refusal blames.
+func admitted(entries []entry, check Check) (_ []entry, leftOut []string, _ error) {
+	for try := 1; len(entries) > 0; try++ {
+		queries := make([]plan.Query, len(entries))
+		for i, e := range entries {
+			queries[i] = e.query
+		}
+		report, err := check(queries)
+		if err != nil || report.Fits {
+			return entries, leftOut, err
+		}
+		blamed := slices.IndexFunc(entries, func(e entry) bool { return report.Refusal != nil && e.Name == report.Refusal.Query })
+		from, to := blamed, blamed+1
+		if try == mostChecks {
+			from, to = 0, len(entries)
+		} else if blamed < 0 || try > mostChecks/2 {
+			from, to = len(entries)/2, len(entries)
+		}
+		for _, e := range entries[from:to] {
+			leftOut = append(leftOut, fmt.Sprintf("Left out, since the plan would be refused: %.300q", e.Expr))
+		}
+		entries = slices.Delete(entries, from, to)
+	}
+	return nil, leftOut, nil
 }
 
 // total adds up each query's records from all engines, and orders them.

@@ -7,11 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
 )
 
 func TestSuggestionsAreAQueryFileOfWhatAPlanWouldHelp(t *testing.T) {
 	const quoted = `sum by (job) (rate(b{path="a: #1"}[5m]))`
+	topology := planner.DefaultTopology()
+	topology.Labels = map[string]int{"id": 100_000_000}
+	check := func(queries []plan.Query) (*planner.Report, error) {
+		return planner.Plan(queries, topology, planner.Measured{}, nil), nil
+	}
 	var out strings.Builder
 	require.NoError(t, Write(&out, []query.Fallback{
 		{Query: `max(a)`, Unplanned: true, Count: 1, Seconds: 3, Step: 7000, Range: 48 * 3600_000},
@@ -19,11 +26,16 @@ func TestSuggestionsAreAQueryFileOfWhatAPlanWouldHelp(t *testing.T) {
 		{Query: quoted, Unplanned: true, Count: 5, Seconds: 2},
 		{Query: `up{host="h1"}`, Unplanned: true, Count: 9, Seconds: 9},
 		{Query: `sum(planned_but_late)`, Count: 9, Seconds: 9},
-	}))
+		{Query: `sum(odd_step)`, Unplanned: true, Count: 1, Seconds: 1, Step: 7500},
+		{Query: `sum(years)`, Unplanned: true, Count: 1, Seconds: 1, Range: 400 * 24 * 3600_000},
+		{Query: `sum by (id) (huge)`, Unplanned: true, Count: 1, Seconds: 8},
+	}, check))
+	require.Contains(t, out.String(), `# Left out, since the plan would be refused: "sum by (id) (huge)"`)
 	require.Contains(t, out.String(), "7 requests took 4.00 s")
 
 	read, err := importer.Parse("suggested.yaml", []byte(out.String()))
 	require.NoError(t, err)
+	require.True(t, planner.Plan(read.Queries, topology, planner.Measured{}, nil).Fits)
 	require.Len(t, read.Queries, 2)
 	require.Equal(t, quoted, read.Queries[0].Expr)
 	require.EqualValues(t, 48*3600_000, read.Queries[1].History)

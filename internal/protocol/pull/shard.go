@@ -74,10 +74,21 @@ type ShardPrepareRequest struct {
 }
 
 // MeasureTime is how long an aggregator measures before it answers with what it has.
-const MeasureTime = 15 * time.Second
+// Both together are within the time that a caller allows a plan.
+const MeasureTime, PatientMeasureTime = 15 * time.Second, 45 * time.Second
 
 // ShardMeasureRequest asks how large some summaries would be over the given shards.
 type ShardMeasureRequest struct {
 	Shards    []int
 	Summaries []*plan.Summary
+	// Patient allows PatientMeasureTime.
+	Patient bool `json:",omitempty"`
+}
+
+// Time is how long the aggregator may take.
+func (r ShardMeasureRequest) Time() time.Duration {
+	if r.Patient {
+		return PatientMeasureTime
+	}
+	return MeasureTime
 }

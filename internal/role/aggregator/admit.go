@@ -50,7 +50,7 @@ func (a *Aggregator) prepare(ctx context.Context, request pull.ShardPrepareReque
 // measure merges the sizes of the contributors that can be measured in time, and counts the rest. One that is
 // left out can only make a reservation too small, which run-time caps then catch.
 func (a *Aggregator) measure(ctx context.Context, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, pull.MeasureTime)
+	ctx, cancel := context.WithTimeout(ctx, request.Time())
 	defer cancel()
 	total := pull.NewMeasurement(len(request.Summaries))
 	err := each(ctx, len(request.Shards), func(ctx context.Context, i int) error {

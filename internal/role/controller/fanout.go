@@ -17,15 +17,19 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
-// An install waits at most two measurements and one veto for nodes that do not answer.
+// An install waits at most two measurements and one veto for aggregators that do not answer.
 const (
-	measureTimeout = pull.MeasureTime + 3*time.Second
+	// measureSlack is how much longer than an aggregator the controller waits.
+	measureSlack   = 3 * time.Second
 	measureRounds  = 2
 	prepareTimeout = 5 * time.Second
 )
 
 // measure returns each candidate's size over all shards, and notes on what could not be measured.
 // A shard that its first aggregator does not measure goes to its second, and counts once.
+//
+// An aggregator that runs out of time for some agents is asked again with more. The slowest agent to
+// measure is the one with the most series, which is the one that a plan is least likely to fit.
 func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candidates []*plan.Summary) (_ []summary.Size, notes []string) {
 	if len(candidates) == 0 {
 		return nil, nil
@@ -35,10 +39,13 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 	total, missing := pull.NewMeasurement(len(candidates)), catalog.Shards
 	for choice := 0; choice < measureRounds && len(missing) > 0; choice++ {
 		shardsOf, measured := byAggregator(missing, choice), map[int]bool{}
-		for _, a := range askEach(ctx, catalog, shardsOf, measureTimeout, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
-			reply, err := pull.ShardMeasure.Call(ctx, t, to, pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates})
-			if err == nil && len(reply.Sizes) != len(candidates) {
-				err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(candidates))
+		for _, a := range askEach(ctx, catalog, shardsOf, pull.MeasureTime+pull.PatientMeasureTime+2*measureSlack, func(ctx context.Context, to wire.Peer) (wire.Empty, error) {
+			request, began := pull.ShardMeasureRequest{Shards: shardsOf[to.ID], Summaries: candidates}, time.Now()
+			reply, err := measureAt(ctx, t, to, request)
+			if request.Patient = err == nil && reply.LeftOut > 0 && time.Since(began) >= pull.MeasureTime; request.Patient {
+				if again, err := measureAt(ctx, t, to, request); err == nil && again.LeftOut <= reply.LeftOut {
+					reply = again
+				}
 			}
 			if err == nil {
 				total.Add(reply)
@@ -66,6 +73,16 @@ func measure(ctx context.Context, t wire.Transport, catalog *plan.Catalog, candi
 		notes = append(notes, fmt.Sprintf("the sources of %s could not be measured, so sizes may be too small: %s", english.Plural(sum.LeftOut, "agent", ""), sum.Why))
 	}
 	return sum.Sizes, notes
+}
+
+func measureAt(ctx context.Context, t wire.Transport, to wire.Peer, request pull.ShardMeasureRequest) (pull.MeasureReply, error) {
+	ctx, cancel := context.WithTimeout(ctx, request.Time()+measureSlack)
+	defer cancel()
+	reply, err := pull.ShardMeasure.Call(ctx, t, to, request)
+	if err == nil && len(reply.Sizes) != len(request.Summaries) {
+		err = fmt.Errorf("it gave %d sizes for %d summaries", len(reply.Sizes), len(request.Summaries))
+	}
+	return reply, err
 }
 
 // prepare is the first phase of an install. It returns a node's veto, or else a note on those that were not heard.

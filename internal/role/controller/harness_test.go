@@ -112,9 +112,13 @@ type cluster struct {
 	mu sync.Mutex
 	// groups is the cardinality that aggregators measure for a metric.
 	groups map[string]int
-	veto   error
+	// scrapedEachMinute gives each measured series one sample a minute.
+	scrapedEachMinute bool
+	veto              error
 	// leftOut is how many agents each aggregator fails to measure.
 	leftOut int
+	// measuringTakes is how long an aggregator's agents take to measure.
+	measuringTakes time.Duration
 	// judge is what an engine says of a summary that it holds.
 	judge func(engine string, s *plan.Summary) controlapi.SummaryReport
 }
@@ -243,7 +247,11 @@ func (c *cluster) generationReports(ctx context.Context, catalog *plan.Catalog, 
 }
 
 func (c *cluster) measure(_ context.Context, r pull.ShardMeasureRequest) (reply pull.MeasureReply, _ error) {
-	c.script(func() { reply.LeftOut = c.leftOut })
+	var takes time.Duration
+	c.script(func() { reply.LeftOut, takes = c.leftOut, c.measuringTakes })
+	if time.Sleep(min(takes, r.Time())); takes > r.Time() {
+		return pull.MeasureReply{LeftOut: 1, Sizes: make([]summary.Size, len(r.Summaries))}, nil
+	}
 	if reply.LeftOut > 0 {
 		reply.Why = "host=a: it does not answer"
 	}
@@ -259,7 +267,13 @@ func (c *cluster) measure(_ context.Context, r pull.ShardMeasureRequest) (reply 
 		if err != nil {
 			return reply, err
 		}
-		reply.Sizes = append(reply.Sizes, block.Size())
+		size := block.Size()
+		c.script(func() {
+			if c.scrapedEachMinute {
+				size.Series, size.AgentSeries, size.Samples = int64(groups), int64(groups), int64(groups)
+			}
+		})
+		reply.Sizes = append(reply.Sizes, size)
 	}
 	return reply, nil
 }

@@ -27,6 +27,8 @@ type groundwork struct {
 	topology planner.Topology
 	// running is the active plan, or nil.
 	running *plan.Plan
+	// newest is the record of the staged generation, or else of the active one, or nil.
+	newest *rules.Installed
 	// candidates and sizes are what was measured.
 	candidates []*plan.Summary
 	sizes      []summary.Size
@@ -49,6 +51,14 @@ func (c *controller) check(ctx context.Context, r admin.PlanRequest) (admin.Plan
 		return admin.Planned{}, err
 	}
 	defer c.planning.Leave()
+	if err := c.read(ctx, func(s *rules.State) error {
+		if newest := s.Installed(s.Basis().Newest()); r.Beside && newest != nil {
+			r.Queries = slices.Concat(effective(newest.Intent), r.Queries)
+		}
+		return nil
+	}); err != nil {
+		return admin.Planned{}, err
+	}
 	g, err := c.groundworkAsked(ctx, r.Queries)
 	if err != nil {
 		return admin.Planned{}, err
@@ -60,7 +70,7 @@ func (c *controller) check(ctx context.Context, r admin.PlanRequest) (admin.Plan
 func (c *controller) install(ctx context.Context, r admin.PlanRequest) (admin.Planned, error) {
 	return c.stageRequest(ctx, r.Token, func(s *rules.State) (request, error) {
 		if newest := s.Installed(s.Basis().Newest()); r.IfChanged && newest.Serves(r.Queries) {
-			return request{done: newest}, nil
+			return request{done: newest, queries: r.Queries}, nil
 		}
 		return request{queries: r.Queries, reason: "install"}, nil
 	})
@@ -124,6 +134,14 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 			return err
 		}); err != nil {
 			return admin.Planned{}, err
+		}
+		if r.done != nil && r.queries != nil {
+			var err error
+			if r.done, err = c.rename(ctx, basis, r.done, r.queries); errors.Is(err, rules.ErrOvertaken) {
+				continue
+			} else if err != nil {
+				return admin.Planned{}, err
+			}
 		}
 		if r.done != nil {
 			return planned(r.done), c.answer(ctx, token, r.done.Plan.Generation)
@@ -197,6 +215,7 @@ func (c *controller) groundwork(ctx context.Context, queries []plan.Query) (*gro
 	g := &groundwork{}
 	if err := c.read(ctx, func(s *rules.State) error {
 		g.basis, g.catalog = s.Basis(), s.Catalog()
+		g.newest = s.Installed(g.basis.Newest())
 		if active := s.Installed(g.basis.Active); active != nil {
 			g.running = active.Plan
 		}
@@ -242,17 +261,26 @@ func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Inte
 		outcome.Unseen = planner.Unseen(g.candidates, g.sizes)
 	}
 	d := draft{Planned: outcome, bytes: map[int]int64{}}
-	readers := make([][]int, len(report.Summaries))
 	for i, q := range report.Queries {
 		for _, op := range q.Operators {
 			d.bytes[i] += op.Bytes
-			readers[op.Summary] = slices.Compact(append(readers[op.Summary], i))
 		}
 	}
 	if report.Fits {
-		d.record = &rules.Installed{Plan: report.Plan, Intent: intent, Engines: engines, Readers: readers, Report: d.Report, Text: d.Text}
+		d.record = &rules.Installed{Plan: report.Plan, Intent: intent, Engines: engines, Readers: readers(report), Report: d.Report, Text: d.Text}
 	}
 	return d, nil
+}
+
+// readers returns, for each summary of a report, the queries that read it.
+func readers(report *planner.Report) [][]int {
+	all := make([][]int, len(report.Summaries))
+	for i, q := range report.Queries {
+		for _, op := range q.Operators {
+			all[op.Summary] = slices.Compact(append(all[op.Summary], i))
+		}
+	}
+	return all
 }
 
 // stage commits a draft if it fits, and notes its number.

@@ -168,6 +168,46 @@ func TestInstallsAreSerialisedAndIdempotent(t *testing.T) {
 	})
 }
 
+func TestRenamingQueriesBuildsNothing(t *testing.T) {
+	serving(t, func(c *cluster) {
+		renamed := summing("b", "a")
+		renamed.IfChanged, renamed.Queries[1].Name = true, "first"
+		installed := ask(c, admin.InstallMethod, renamed)
+		require.EqualValues(c, 1, installed.Generation)
+		require.Regexp(c, `(?s)^b: summary.*\nfirst: summary`, installed.Text)
+
+		c.script(func() { c.groups["a"] = 100_000 })
+		c.outgrow(100_000)
+		time.Sleep(4 * time.Second)
+		require.Contains(c, c.status().Problems[0].Message, `query "first" from raw`)
+
+		renamed.Queries[0].Error = new(0.0)
+		renamed.Queries = renamed.Queries[:1]
+		require.EqualValues(c, 3, ask(c, admin.InstallMethod, renamed).Generation)
+	})
+}
+
+func TestPanesThatAreTooShortForTheScrapesAreWidened(t *testing.T) {
+	serving(t, func(c *cluster) {
+		zoomed := admin.PlanRequest{Queries: []plan.Query{{Name: "z", Expr: `sum(increase(a[24h]))`, AnyWindow: true}}}
+		increase := func() *plan.Summary {
+			summaries := c.plan(plan.Active).Summaries
+			return summaries[slices.IndexFunc(summaries, func(s *plan.Summary) bool { return s.Kind == plan.Increase })]
+		}
+		require.True(c, ask(c, admin.InstallMethod, zoomed).Fits)
+		time.Sleep(4 * time.Second)
+		require.EqualValues(c, 30_000, increase().Grid[0])
+		c.script(func() {
+			c.groups["a"], c.scrapedEachMinute = 10, true
+			c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
+				return controlapi.SummaryReport{Ready: true, Crossed: s.Kind == plan.Increase && s.Grid[0] < 60_000}
+			}
+		})
+		time.Sleep(10 * time.Second)
+		require.EqualValues(c, 60_000, increase().Grid[0])
+	})
+}
+
 func TestRollbackSkipsGenerationsWithTheSameQueries(t *testing.T) {
 	serving(t, func(c *cluster) {
 		for range 20 {
@@ -249,6 +289,14 @@ func TestAQueryThatFitsNowhereGoesToRawAlone(t *testing.T) {
 		status := c.status()
 		require.Equal(c, []string{"query_demoted"}, problemCodes(status))
 		require.Contains(c, status.Problems[0].Message, `query "a" from raw`)
+
+		time.Sleep(5 * time.Minute)
+		require.Len(c, c.states(), 2, "it is no smaller")
+		c.script(func() { c.groups["a"] = 10 })
+		c.outgrow(10)
+		time.Sleep(5 * time.Minute)
+		require.Len(c, c.plan(plan.Active).Summaries, 2, "the flood is over")
+		require.Empty(c, c.status().Problems)
 	})
 }
 

@@ -81,3 +81,10 @@ func TestAnInstallSaysWhoWasNotMeasured(t *testing.T) {
 			ask(c, admin.InstallMethod, summing("x")).Notes)
 	})
 }
+
+func TestAnAgentThatIsSlowToMeasureStillCounts(t *testing.T) {
+	serving(t, func(c *cluster) {
+		c.script(func() { c.groups["x"], c.measuringTakes = 100_000, 40*time.Second })
+		require.False(c, ask(c, admin.InstallMethod, summing("x")).Fits)
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	engineLost = 5 * time.Minute
 	// The gap between automatic plans doubles from minGap to maxGap, until there has been no need of one for maxGap.
 	minGap, maxGap = 4 * time.Second, 5 * time.Minute
+	// What a plan could not mend is tried again after firstRetry, and then half as often each time, down to lastRetry.
+	firstRetry, lastRetry = time.Minute, time.Hour
 )
 
 // replanWhenNeeded is the duty that stages the same queries again when the newest plan no longer suits the cluster.
@@ -33,6 +36,7 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		gap                     time.Duration
 		// hopeless are the crossed joins for which planning again found no other summary.
 		hopeless = map[string]bool{}
+		hopes    retries
 	)
 	for await.Sleep(ctx, 500*time.Millisecond) {
 		var (
@@ -58,10 +62,17 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		if reason == "" {
 			if crossed = crossedJoins(newest.Plan, catalog, reports, hopeless); len(crossed) > 0 {
 				reason = fmt.Sprintf("summary %d of generation %d has a join that crosses sources", crossed[0].Key.Summary, newest.Plan.Generation)
+				if crossed[0].Kind == plan.Increase {
+					reason = fmt.Sprintf("summary %d of generation %d has panes that are too short for its scrapes", crossed[0].Key.Summary, newest.Plan.Generation)
+				}
 			}
 		}
 		if reason == "" {
 			c.replanFailure.Store(nil)
+			if hopes.due(newest, catalog, len(hopeless) > 0) {
+				clear(hopeless)
+				c.warn(ctx, "Cannot plan again for the queries that were sent to raw", guard.Run(func() error { return c.promote(ctx, newest, hopes.waited()) }))
+			}
 			if time.Since(needed) > maxGap {
 				gap = 0
 			}
@@ -90,7 +101,8 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 
 var errNoBetter = errors.New("a new plan would be no better")
 
-// crossedJoins returns the summaries that answer nothing because their join was pushed down in vain.
+// crossedJoins returns the summaries that answer nothing because their join was pushed down in vain,
+// or because they were planned for samples that come more often.
 func crossedJoins(p *plan.Plan, catalog *plan.Catalog, reports rules.Reports, hopeless map[string]bool) (crossed []*plan.Summary) {
 	for i, state := range rules.Assess(p, catalog, reports).Summaries {
 		if s := p.Summaries[i]; state.Crossed && !hopeless[s.Input] {
@@ -152,24 +164,26 @@ func (c *controller) replan(ctx context.Context, from *rules.Installed, reason s
 	if err != nil {
 		return err
 	}
-	if g.basis.Newest() != from.Plan.Generation {
+	if g.basis.Newest() != from.Plan.Generation || !reflect.DeepEqual(g.newest.Queries, from.Queries) {
 		return rules.ErrOvertaken
 	}
 	intent, blamed := grown(from, outgrown, g.basis.Staged != 0)
 	if slices.ContainsFunc(g.topology.Engines, func(n plan.Node) bool { return !slices.Contains(from.Engines, n.ID) }) {
 		// There may be room now for what was sent to raw.
-		hopeful := rules.Intent{Queries: intent.Queries, Grown: map[int]rules.Growth{}}
-		for i, growth := range intent.Grown {
-			growth.Raw = ""
-			hopeful.Grown[i] = growth
-		}
-		if d, err := c.draft(ctx, g, hopeful); err == nil && d.Fits {
+		if d, err := c.draft(ctx, g, hopeful(intent, 0)); err == nil && d.Fits {
 			return c.stage(ctx, g, &d, "", reason)
 		}
 	}
 	d, err := c.draft(ctx, g, intent)
+	if err == nil && !d.Fits && len(outgrown) == 0 {
+		// The agents run these queries already. A change of engines must not wait for them to have time to spare.
+		g.topology.AgentCores = math.MaxInt32
+		d, err = c.draft(ctx, g, intent)
+	}
 	gone := func(s *plan.Summary) bool {
-		return !slices.ContainsFunc(d.record.Plan.Summaries, func(kept *plan.Summary) bool { return kept.Input == s.Input })
+		return !slices.ContainsFunc(d.record.Plan.Summaries, func(kept *plan.Summary) bool {
+			return kept.Input == s.Input && (s.Kind != plan.Increase || kept.Kind == s.Kind && slices.Equal(kept.Grid, s.Grid))
+		})
 	}
 	if err == nil && len(crossed) > 0 && (!d.Fits || !slices.ContainsFunc(crossed, gone)) {
 		return errNoBetter

@@ -31,8 +31,10 @@ var (
 // PlanRequest is the whole set of queries to serve.
 type PlanRequest struct {
 	Queries []plan.Query `json:"queries"`
-	// IfChanged installs nothing if the newest generation in use has the same queries.
+	// IfChanged installs nothing if the newest generation in use has the same queries, but takes their new names and order.
 	IfChanged bool `json:"if_changed,omitempty"`
+	// Beside has a check plan the queries together with those of the newest generation in use.
+	Beside bool `json:"beside,omitempty"`
 	// Token makes a repeat of the request return the first one's result. The engine sets it if it is empty.
 	Token string `json:"token,omitempty"`
 }

@@ -3,10 +3,10 @@ package rules
 import (
 	"cmp"
 	"crypto/sha256"
-	"reflect"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/planning/planner"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -167,12 +167,18 @@ func (s *State) Previous() uint64 {
 	return 0
 }
 
-// Serves reports whether g was made from exactly these queries, wherever their files lay. g may be nil.
+// Serves reports whether g was made from these queries, whatever their names, their order and their files. g may be nil.
 func (g *Installed) Serves(queries []plan.Query) bool {
-	return g != nil && slices.EqualFunc(g.Queries, queries, func(a, b plan.Query) bool {
-		a.Origin = b.Origin
-		return reflect.DeepEqual(a, b)
-	})
+	return g != nil && planner.SameNeeds(g.Queries, queries)
+}
+
+// Rename replaces the record of the newest generation with one that has the same plan.
+func (c *Change) Rename(basis Basis, g *Installed) error {
+	if basis != c.Basis() {
+		return ErrOvertaken
+	}
+	c.putGeneration(basis.Newest(), g)
+	return nil
 }
 
 // InstalledBy returns the generation that a request with the given token installed or found installed, or nil.

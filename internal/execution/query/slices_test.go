@@ -1,0 +1,37 @@
+package query
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql/promqltest"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+func TestASmallAnswerOfManyGroupsIsEvaluatedInSlices(t *testing.T) {
+	var load strings.Builder
+	for i := range 40 {
+		fmt.Fprintf(&load, "  c_total{service=\"%d\"} 0+%dx120\n", i, i+1)
+	}
+	store := promqltest.LoadedStorage(t, "load 30s\n"+load.String())
+	graph := steps{600_000, 3_600_000, 30_000}
+	for source, undecided := range map[Origin]pane.Spans{FromSummary: nil, FromBoth: pane.Set(seconds(1500, 1560))} {
+		w := &world{t: t, store: store, plan: newPlan(7), undecided: undecided, coverage: pane.Coverage{
+			Runs: []pane.Run{{Spans: pane.Set(seconds(600, 3600)), AsOf: now - 5000}},
+		}}
+		e := New(w, w, Limits{Points: 1000}, nil)
+		request := Request{Query: "count(" + rates + " * 2 > 1)", Start: graph.start, End: graph.end, Step: graph.step, MaxLag: DefaultMaxLag}
+		a, err := e.Query(t.Context(), request)
+		require.NoError(t, err, source)
+		require.Equal(t, source, a.Origin)
+		requireClose(t, oracle(t, defaultEngine, store, request.Query, graph), outcomeOf(a.Value, nil, nil), 1e-12, request.Query)
+		a.Close()
+
+		request.Query = rates
+		_, err = e.Query(t.Context(), request)
+		require.ErrorContains(t, err, "too many samples", "the answer itself is too large")
+	}
+}

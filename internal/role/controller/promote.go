@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+)
+
+// retries times the plans that try again what earlier ones gave up. A flood of groups often ends as its release is rolled back.
+// The pause grows across generations, so a query that fits only until its history is built costs ever fewer rebuilds.
+type retries struct {
+	// since is when something was last given up after a time without. tried is the last try, and needed the last need of one.
+	since, tried, needed time.Time
+	pause                time.Duration
+}
+
+// due reports whether to try now. It does not while a generation is being built.
+func (r *retries) due(newest *rules.Installed, catalog *plan.Catalog, hopeless bool) bool {
+	now := time.Now()
+	if !hopeless && !hasDemoted(newest.Intent) {
+		return false
+	}
+	if now.Sub(r.needed) > lastRetry {
+		r.since, r.tried, r.pause = now, now, firstRetry
+	}
+	if r.needed = now; now.Sub(r.tried) < r.pause || catalog.Generation(plan.Staged) != 0 {
+		return false
+	}
+	r.tried, r.pause = now, min(2*r.pause, lastRetry)
+	return true
+}
+
+func (r *retries) waited() time.Duration { return time.Since(r.since) }
+
+func hasDemoted(intent rules.Intent) bool {
+	for _, growth := range intent.Grown {
+		if growth.Raw != "" {
+			return true
+		}
+	}
+	return false
+}
+
+// hopeful returns an intent with no query sent to raw. Of those that were, it also forgets the sizes
+// which are older than their history, and so are in none of their panes.
+func hopeful(intent rules.Intent, age time.Duration) rules.Intent {
+	out := rules.Intent{Queries: intent.Queries, Grown: map[int]rules.Growth{}}
+	for i, growth := range intent.Grown {
+		history := cmp.Or(time.Duration(intent.Queries[i].History)*time.Millisecond, 24*time.Hour)
+		if growth.Raw == "" || age < history+time.Hour {
+			growth.Raw = ""
+			out.Grown[i] = growth
+		}
+	}
+	return out
+}
+
+// promote stages a generation's queries again if those that were sent to raw, some time ago, now fit.
+func (c *controller) promote(ctx context.Context, from *rules.Installed, age time.Duration) error {
+	if !hasDemoted(from.Intent) {
+		return nil
+	}
+	if err := c.planning.Enter(ctx); err != nil {
+		return err
+	}
+	defer c.planning.Leave()
+	g, err := c.groundwork(ctx, from.Queries)
+	// A measurement that missed some agents may have missed the very groups that did not fit.
+	if err != nil || len(g.notes) > 0 || g.basis.Newest() != from.Plan.Generation || !hasDemoted(g.newest.Intent) {
+		return err
+	}
+	d, err := c.draft(ctx, g, hopeful(g.newest.Intent, age))
+	if err != nil || !d.Fits {
+		return err
+	}
+	return c.stage(ctx, g, &d, "", "there is room again for the queries that were sent to raw")
+}
