@@ -17,6 +17,8 @@ const CheckedPatience = time.Second
 type CheckedRequest struct {
 	Ring   *int
 	Within time.Duration
+	// Pulse is the last that the caller was told of for the first ring. A store that was restored with its catalog lacks it.
+	Pulse plan.Position `json:",omitempty"`
 }
 
 // CheckedReply has no rings if the controller checks none, as in the middle of an upgrade.

@@ -99,6 +99,7 @@ func (g *Guard) consult(ctx context.Context, request controlapi.CheckedRequest) 
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	asked := time.Now()
+	request.Pulse = g.ring(0).pulse
 	reply, err := g.ask(ctx, request)
 	g.mu.Lock()
 	defer g.mu.Unlock()

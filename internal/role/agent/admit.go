@@ -30,9 +30,13 @@ func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals 
 	// Metadata is no part of any pane, so it needs no claim, log or marker.
 	if slices.ContainsFunc(series, isEmpty) {
 		described := slices.DeleteFunc(slices.Clone(series), func(s rawclient.Series) bool { return !isEmpty(s) })
-		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
+		writer := a.opts.ID
+		if a.isRecovered() {
+			writer = a.member
+		}
+		limited, cancel := a.attempt(ctx, attemptTimeout)
 		defer cancel()
-		if _, err := a.opts.Raw.Write(limited, described, nil); err != nil {
+		if err := rawclient.Describe(limited, a.opts.Raw, writer, described); err != nil {
 			return nil, fmt.Errorf("the raw store did not take the metadata; retry: %w", err)
 		}
 	}

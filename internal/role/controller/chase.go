@@ -93,6 +93,11 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 	if err := w.replica.peek(func(s *rules.State) { t = w.count(s, loss, c) }); err != nil || c.told.IsZero() {
 		return errors.Join(c.failure, err)
 	}
+	if loss.Unwatched && !t.short {
+		if t.short, err = w.isWitnessed(ctx, loss); err != nil {
+			return err
+		}
+	}
 	settle := func(ch *rules.Change) { ch.Settle(loss, len(t.silent), t.short) }
 	switch waited := time.Since(c.told); {
 	case loss.Unwatched && t.short && !t.superseded:
@@ -121,6 +126,19 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 		w.log.Info("All agents have sent the raw store again what it may have lost", "ring", loss.Ring+1, "took", time.Duration(w.now()-loss.Noticed)*time.Millisecond)
 	}
 	return w.do(ctx, settle)
+}
+
+// isWitnessed reports whether some node that ran on knows that the store and the catalog have gone back together.
+func (w *lossWatch) isWitnessed(ctx context.Context, loss plan.Loss) (bool, error) {
+	if w.diverged.Load() >= loss.Noticed-unwatchedPatience.Milliseconds() {
+		return true, nil
+	}
+	pulse := plan.Position(w.witnessed.Load())
+	if !loss.Arrived.Has(int64(pulse)) {
+		return false, nil
+	}
+	kept, err := w.pulsed.LastPulse(ctx, loss.Ring, pulse)
+	return err == nil && kept < pulse, err
 }
 
 // debts is what is still owed for a loss.

@@ -90,7 +90,10 @@ func (c *controller) judge(ctx context.Context, theirs lineage.Mark, papers *wir
 	if err := c.replaceFor(ctx, theirs.Cluster); err != nil {
 		return err
 	}
-	return c.read(ctx, verdict) // this replica may only be behind
+	if err = c.read(ctx, verdict); wire.Is(err, wire.Diverged) { // this replica may only have been behind
+		c.losses.diverged.Store(c.now())
+	}
+	return err
 }
 
 // marker stores a marker of the catalog's position again, for an agent that has missed an earlier one.

@@ -58,6 +58,10 @@ type lossWatch struct {
 	chased    map[lossID]*chased
 	announced plan.Position
 	keptAlive time.Time
+
+	// witnessed is the newest pulse that a reader knows of and this leader did not write: one before firstPulse.
+	// diverged is when a caller last knew of changes that the catalog lacks.
+	witnessed, firstPulse, diverged atomic.Int64
 }
 
 type ringWatch struct {
@@ -217,6 +221,9 @@ func (w *lossWatch) look(ctx context.Context, ring *ringWatch, known rules.Ring,
 	open := slices.ContainsFunc(losses, func(l plan.Loss) bool { return l.Ring == ring.index && l.State == plan.Open })
 	if writeErr = w.pulsed.Pulse(limited, ring.index, rawclient.Verdict{Clear: !open, Started: known.Started(), Position: ring.tried}); writeErr == nil {
 		s.Wrote = ring.tried
+		if ring.index == 0 {
+			w.firstPulse.CompareAndSwap(0, int64(ring.tried))
+		}
 	} else {
 		ring.tried = last // a clock that was far ahead must not block pulses until that time
 	}
@@ -257,6 +264,9 @@ func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (r
 	upgraded := false
 	if err := w.replica.peek(func(s *rules.State) { upgraded = s.Upgraded() }); err != nil || !upgraded {
 		return reply, err
+	}
+	if first := w.firstPulse.Load(); int64(r.Pulse) > w.witnessed.Load() && (first == 0 || int64(r.Pulse) < first) {
+		w.witnessed.Store(int64(r.Pulse))
 	}
 	asked := time.Now()
 	if r.Ring != nil && *r.Ring >= 0 && *r.Ring < len(w.rings) {

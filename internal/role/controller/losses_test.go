@@ -331,3 +331,18 @@ func TestALatePulseThatIsGoneOpensALoss(t *testing.T) {
 		require.Error(c, raw.read(c.Context()))
 	})
 }
+
+// The store and the catalog are restored together, and the agent that could tell is away.
+func TestAReadersPulseShowsThatAnUnwatchedStartLostWrites(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		for int64(c.state().Ring(0).Pulse) > time.Now().Add(-4*time.Second).UnixMilli() {
+			time.Sleep(100 * time.Millisecond)
+		}
+		c.stop(replicas...)
+		raw.restart(3500 * time.Millisecond)
+		raw.sign(rawclient.Whole, "a")
+		start()
+		time.Sleep(2 * unwatchedPatience)
+		require.ErrorContains(c, raw.read(c.Context()), "agents are sending them again")
+	})
+}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/stretchr/testify/require"
 
@@ -111,4 +112,15 @@ func TestLookUpsOfAnotherStoreReachItsBlocksAndItsLateSamples(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, q.Select(t.Context(), false, &storage.SelectHints{End: to, Func: "series"}, equal("host", "h")).Err())
 	require.Equal(t, "0.001..", <-asked)
+}
+
+func TestMetadataNeedsOnlyTheRingOfItsWriter(t *testing.T) {
+	stores := []*standard{newStandard(t), newStandard(t)}
+	r := dialStandard(t, stores...)
+	stores[1-RingOf(r, "agent")].down.Store(true)
+	var described []Series
+	for i := range 10 {
+		described = append(described, Series{Labels: labels.FromStrings("__name__", fmt.Sprint("m", i)), Metadata: metadata.Metadata{Help: "help"}})
+	}
+	require.NoError(t, Describe(t.Context(), r, "agent", described))
 }

@@ -21,7 +21,9 @@ const (
 	// rollCall is how long Machines waits for answers, and machineTimeout how long a question stays open.
 	rollCall       = 2 * time.Second
 	machineTimeout = 10 * time.Second
-	startMetric    = "process_start_time_seconds"
+	// lifeEvery is how often metrics are read on the same connection. It is well within SyncDelay.
+	lifeEvery   = time.Minute
+	startMetric = "process_start_time_seconds"
 	// Replicated is the least number of machines among which the others can cover for one.
 	Replicated = 3
 )
@@ -38,12 +40,14 @@ type Machine struct {
 	Unready bool
 	// Empty means that it is a Cortex ingester which had no block when it became ready: its disk is new, or its ring is.
 	Empty bool
+	// Damaged means that it has failed to write its log, as on a full disk. Its next start may drop all that follows.
+	Damaged bool
 	// Direct is that of the embedded store's Start.
 	Direct int64
 }
 
-// process follows whatever runs at one address. Its metrics are costly to gather, so they are read only
-// on a new connection: a process cannot restart and keep the old one.
+// process follows whatever runs at one address. Its metrics are costly to gather, so they are read once a minute,
+// and on a new connection: a process cannot restart and keep the old one.
 type process struct {
 	url *url.URL
 	// remote has a client of its own, and so one connection.
@@ -62,8 +66,10 @@ type process struct {
 type life struct {
 	started int64
 	// since is that moment on this process's clock.
-	since          time.Time
-	unready, empty bool
+	since                   time.Time
+	unready, empty, damaged bool
+	// read is when it said so.
+	read time.Time
 }
 
 // Machines asks each address of a ring when its process started. With afresh it does not go by connections,
@@ -153,7 +159,7 @@ func (m *process) question(known net.Conn) {
 	m.mu.Lock()
 	found := m.life
 	m.mu.Unlock()
-	changed := answers && conn != known
+	changed := answers && (conn != known || time.Since(found.read) > lifeEvery)
 	if answers && (changed || found.unready) {
 		// Readiness comes first, since the metrics say nothing of the disk before then.
 		if unready := m.isUnready(ctx); changed || !unready {
@@ -190,6 +196,7 @@ func (m *process) isUnready(ctx context.Context) bool {
 }
 
 func (m *process) readLife(ctx context.Context) (found life, err error) {
+	found.read = time.Now()
 	resp, err := m.get(ctx, "/metrics")
 	if err != nil {
 		return found, err
@@ -204,6 +211,9 @@ func (m *process) readLife(ctx context.Context) (found life, err error) {
 	found.empty = families["cortex_build_info"] != nil && families["cortex_ingester_memory_users"] != nil
 	for _, blocks := range families["cortex_ingester_tsdb_blocks_loaded"].GetMetric() {
 		found.empty = found.empty && blocks.GetGauge().GetValue() == 0
+	}
+	for _, failures := range families["cortex_ingester_tsdb_wal_writes_failed_total"].GetMetric() {
+		found.damaged = found.damaged || failures.GetCounter().GetValue() > 0
 	}
 	// The machine's own clock says how long ago that was. Without it, the start passes for recent.
 	found.since = time.Now()
@@ -220,5 +230,8 @@ func (m *process) report(late bool) Machine {
 	if m.silent || m.life.started == 0 {
 		return Machine{Address: m.url.Host, Silent: m.silent}
 	}
-	return Machine{Address: m.url.Host, Started: m.life.started, Uptime: time.Since(m.life.since), Unready: m.life.unready, Empty: m.life.empty && !m.life.unready}
+	return Machine{
+		Address: m.url.Host, Started: m.life.started, Uptime: time.Since(m.life.since),
+		Unready: m.life.unready, Empty: m.life.empty && !m.life.unready, Damaged: m.life.damaged,
+	}
 }

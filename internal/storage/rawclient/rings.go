@@ -174,6 +174,17 @@ func (rs rings) write(ctx context.Context, series []Series, marker *Marker, chec
 	return slices.Concat(refusals...), nil
 }
 
+// Describe stores series that have only metadata, in the ring that a writer needs anyway. Reads of metadata ask all rings.
+func Describe(ctx context.Context, store Store, writer string, series []Series) (err error) {
+	if r, ok := store.(*Remote); ok {
+		if store, err = r.ring(ctx, RingOf(r, writer)); err != nil {
+			return err
+		}
+	}
+	_, err = store.Write(ctx, series, nil)
+	return err
+}
+
 func (rs rings) markers(ctx context.Context, writer string, after plan.Position) ([]Marker, error) {
 	remote, err := rs.of(writer).open(ctx)
 	if err != nil {

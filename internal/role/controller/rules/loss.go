@@ -57,6 +57,8 @@ type Machine struct {
 	Behind int64 `cbor:",omitempty"`
 	// Direct is its count of writes without an agent.
 	Direct int64 `cbor:",omitempty"`
+	// Damaged is when it was found to have failed to write its log, or 0.
+	Damaged int64 `cbor:",omitempty"`
 	// Starting means that it has restarted, and is not ready yet.
 	Starting bool `cbor:",omitempty"`
 }
@@ -176,6 +178,9 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 		recent := s.Syncs || m.Uptime.Milliseconds() <= s.Now-known.Seen+5*second
 		if ok && m.Started != 0 && m.Started != known.Started && recent {
 			died := pane.Span{From: min(known.Seen, s.Now), To: s.Now}
+			if known.Damaged != 0 { // It has acknowledged writes behind half a record, and this start has cut them off.
+				died.From = min(died.From, max(known.Damaged, known.Seen-unshipped))
+			}
 			if known.Missed != 0 {
 				died.To = max(died.From, min(s.Now, known.Missed+lastGasp))
 			}
@@ -185,6 +190,11 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 			}
 		} else if now.Behind != 0 {
 			found.absent++
+		}
+		if m.Damaged {
+			if now.Damaged = s.Now; m.Started == known.Started && known.Damaged != 0 {
+				now.Damaged = known.Damaged
+			}
 		}
 		if !m.Unready {
 			if now.Starting && m.Empty {

@@ -67,6 +67,16 @@ func TestAReplicaIsFilledOnceItIsReady(t *testing.T) {
 	}
 }
 
+func TestARestartCostsAllSinceALogFailed(t *testing.T) {
+	r := newThree()
+	failed := r.now
+	r.machines[0].Damaged = true
+	r.run(1800)
+	r.machines[0] = rawclient.Machine{Address: "a", Started: r.now}
+	r.run(1)
+	require.True(t, r.losses[0].Arrived.Has(failed))
+}
+
 func TestAStoreThatReplacesAnotherLacksEverythingInEachRing(t *testing.T) {
 	for _, rings := range []int{1, 3} {
 		w := newWorld(t)
