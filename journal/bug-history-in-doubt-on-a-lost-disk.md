@@ -7,6 +7,6 @@
 **Fix.** Before old samples that are not stored with their marker at once, an agent stores an *intent* with their times. A process that finds its disk behind marks its last intent too.
 Marking all history would have needed no new series, but each lost disk would have had its shard rebuilt.
 
-**Test.** `TestOldSamplesThatALostDiskHadInDoubtAreMarked` in `internal/role/agent`.
+**Test.** `TestOldSamplesThatALostDiskHadInDoubtAreMarked` in `internal/role/agent`. The script that first showed it had to be taught to let intents through, or it held up the batch itself.
 
 **Cost.** On Cortex, one more push for each batch with samples over 5 minutes old.

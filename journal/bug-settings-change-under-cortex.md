@@ -5,6 +5,7 @@
 **Cause.** A kind of sample was read back once for each connection, and every 10 minutes. A runtime setting needs no restart.
 
 **Fix.** Each push with a native histogram, or a sample over an hour old, has one read back before it counts.
+So has the first marker on each connection: a repeated sample, which the right store already had, could vouch for a wrong `--raw-write-url`.
 
 **Test.** `TestWhatAStoreDoesNotShowIsNotAcknowledged` in `internal/storage/rawclient`.
 

@@ -64,6 +64,15 @@ func (a *arrivals) add(times, overtaken pane.Spans, markers []rawclient.Marker) 
 	}
 }
 
+// addResent is add for samples that were sent again. Those that were sent only because their arrival was not known stay so.
+// The oldest of a refill age out within minutes, and would pass for a loss that the agent cannot mend.
+func (a *arrivals) addResent(times, overtaken pane.Spans, markers []rawclient.Marker) {
+	copied := times.Intersect(since(a.Copied, 0)).Subtract(since(a.Late, 0))
+	if a.add(times.Subtract(copied), overtaken.Subtract(copied), markers); len(markers) > 0 {
+		a.addCopied(int64(markers[len(markers)-1].Position), copied)
+	}
+}
+
 // addCopied notes samples that arrived at some time up to now.
 func (a *arrivals) addCopied(now int64, times pane.Spans) { a.Copied = noted(a.Copied, now, times) }
 

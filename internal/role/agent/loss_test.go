@@ -264,3 +264,19 @@ func TestAResendPassesOverSeriesThatTheStoreHasNoRoomFor(t *testing.T) {
 		require.True(t, h.confirmed(notice))
 	})
 }
+
+func TestARefillThatAgesOutMakesNoReceiptShort(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		h.write(point("x", "one", ago(45*time.Hour), 1))
+		h.steady("one", 5*time.Hour+50*time.Minute)
+		h.reboot(memdisk.New())
+		for range 2 {
+			h.steady("one", 8*time.Minute)
+			notice := w.announce(now())
+			pass(time.Minute)
+			require.True(t, h.confirmed(notice))
+		}
+	})
+}

@@ -182,7 +182,11 @@ func (w *writer) apply(b *batch) {
 		w.own.holdings.loseRefused(w.sourceLabels, b.series, b.refusals)
 		w.own.chores.Send()
 	}
-	w.own.arrivals.add(times, b.overtaken, b.markers)
+	if b.again {
+		w.own.arrivals.addResent(times, b.overtaken, b.markers)
+	} else {
+		w.own.arrivals.add(times, b.overtaken, b.markers)
+	}
 	w.own.sequence.publishOf(b.markers, metrics)
 	w.own.sequence.applied = max(w.own.sequence.applied, b.number)
 }

@@ -219,7 +219,10 @@ func (w *lossWatch) rebuild(ctx context.Context) error {
 	}); err != nil || stale == nil {
 		return err
 	}
-	return w.replan(ctx, stale, reason, nil, nil)
+	if w.rebuildFailure == nil || time.Since(w.rebuilt) >= time.Minute { // planning measures the fleet
+		w.rebuildFailure, w.rebuilt = w.replan(ctx, stale, reason, nil, nil), time.Now()
+	}
+	return w.rebuildFailure
 }
 
 // forget has keepMarked write the catalog's markers again.

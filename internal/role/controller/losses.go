@@ -58,6 +58,9 @@ type lossWatch struct {
 	chased    map[lossID]*chased
 	announced plan.Position
 	keptAlive time.Time
+	// These belong to rebuild.
+	rebuilt        time.Time
+	rebuildFailure error
 
 	// witnessed is the newest pulse that a reader knows of and this leader did not write: one before firstPulse.
 	// diverged is when a caller last knew of changes that the catalog lacks.

@@ -91,3 +91,19 @@ func TestWritesThatGoToAnotherStoreThanReadsAreNotAcknowledged(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, writeAged(t, bound(r, "ours"), 0, nil), "name one store")
 }
+
+func TestARepeatedSampleDoesNotVouchForTheWriteAddress(t *testing.T) {
+	read, written := newStandard(t), newStandard(t)
+	repeat := []Series{named("x", Sample{T: time.Now().UnixMilli() - 1000})}
+	_, err := stampedStore(t, read).Write(t.Context(), repeat, nil)
+	require.NoError(t, err)
+	r, err := Dial(Config{URL: read.url, WriteURL: written.url + "/push"})
+	require.NoError(t, err)
+	r = bound(r, "ours")
+	for range 3 { // until it has all its connections
+		_, err = r.Write(t.Context(), repeat, nil)
+		require.NoError(t, err)
+	}
+	_, err = r.Write(t.Context(), nil, &Marker{Writer: "a", Position: plan.Position(time.Now().UnixMilli() - 1)})
+	require.ErrorIs(t, err, ErrUnfit)
+}

@@ -22,7 +22,8 @@ const probeAge = 50 * time.Hour
 // with no restart, so each write with either has one read back before it counts. A live float is read back whenever the store may have changed.
 type echoes struct {
 	check
-	histogram bool
+	// A marker is always new, so unlike a repeated sample it shows that reads and writes reach one store.
+	histogram, marker bool
 	// hours is 1 more than the age of the oldest sample shown, in whole hours. It is 0 if none was.
 	hours int64
 }
@@ -41,15 +42,16 @@ func (g *guard) echo(ctx context.Context, series []Series) error {
 	if oldest != nil {
 		hours = 1 + (now.UnixMilli()-oldest.Samples[0].T)/time.Hour.Milliseconds()
 	}
+	marker := len(series) == 1 && series[0].Labels.Has(writerLabel)
 	// A check is routine if it is only of a kind that this same store has shown before.
-	routine := seen.spans(era) && hours <= seen.hours && (firstHistogram == nil || seen.histogram)
+	routine := seen.spans(era) && hours <= seen.hours && (firstHistogram == nil || seen.histogram) && (!marker || seen.marker)
 	if routine {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, routinePatience)
 		defer cancel()
 	}
 	var err error
-	if oldest != nil && (hours > 1 || hours > seen.hours || !seen.holds(era)) {
+	if oldest != nil && (hours > 1 || hours > seen.hours || !seen.holds(era) || marker && !seen.marker) {
 		err = g.readBack(ctx, *oldest, now)
 	}
 	if firstHistogram != nil && err == nil {
@@ -61,6 +63,7 @@ func (g *guard) echo(ctx context.Context, series []Series) error {
 	if !seen.holds(era) {
 		seen.check = check{era, now}
 	}
+	seen.marker = seen.marker || marker && oldest != nil
 	seen.hours, seen.histogram = max(seen.hours, hours), seen.histogram || firstHistogram != nil
 	// As in verify, a routine check that cannot be made stops nothing.
 	if err != nil && (!routine || errors.Is(err, ErrUnfit)) {
