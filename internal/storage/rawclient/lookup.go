@@ -43,7 +43,12 @@ func (r *Remote) Metadata(ctx context.Context, metric string) (map[string][]meta
 }
 
 func (q *remoteQuerier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	return q.strings(ctx, http.MethodPost, "/api/v1/labels", hints, matchers)
+	if q.remote.foreign == nil || hints == nil || hints.Limit <= 0 {
+		return q.strings(ctx, http.MethodPost, "/api/v1/labels", hints, matchers)
+	}
+	// Cortex would apply the limit to the series that it looks at, and leave out the names of the others.
+	names, notes, err := q.strings(ctx, http.MethodPost, "/api/v1/labels", nil, matchers)
+	return names[:min(len(names), hints.Limit)], notes, err
 }
 
 func (q *remoteQuerier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
