@@ -6,8 +6,8 @@
 
 **Cause.** With a selector, Cortex finds names by listing series, and applies the limit to those. The names then seemed to be under the limit.
 
-**Fix.** A foreign store is asked with no limit, and the names are cut afterwards. A setting of Cortex's would also do, but only for rings that have it.
+**Fix.** A foreign store is asked with no limit, and the names are cut afterwards. The shipped file also has ingesters find the names themselves. That alone would mend only the rings that take the new file.
 
 **Test.** `TestALimitOnLabelNamesIsNoLimitOnSeries`.
 
-**Cost.** Such a look-up lists all its series inside Cortex, and past `max_fetched_series_per_query` is refused as too costly.
+**Cost.** With an older file, such a look-up lists all its series inside Cortex, and past `max_fetched_series_per_query` is refused as too costly.

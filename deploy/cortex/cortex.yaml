@@ -98,6 +98,11 @@ querier:
   max_concurrent: 100
   # Late samples are only in ingesters, however old their timestamps, so every read must ask them.
   query_ingesters_within: 0s
+  # A frozen store gateway holds a read for up to 30 s, so writes and live reads must not need one. Ingesters have
+  # these hours even on a new disk, to which agents send the last four again.
+  query_store_after: 3h
+  # Otherwise a look-up of label names gathers every series of its selector.
+  ingester_label_names_with_matchers: true
   store_gateway_client:
     tls_enabled: ${TLS:false}
     tls_cert_path: "${CERT}"
