@@ -27,12 +27,18 @@ The ceiling is divided into shares, and each is counted.
 - **Late samples** are counted in bytes, chunk by chunk. A move starts at half of their share. When it is full, a late write waits up to 3 s and then gets a 503.
 - The head's full chunks go to disk every second, not every minute. A read of markers counts as a write does, so queries cannot starve an agent's checks.
 
-Cutting the head early would free no live series, so we did not.
-
 ## Tests and cost
 
 `TestSeriesAreAdmittedByCount`, `TestARepeatIsTakenAtTheSeriesLimit`, `TestHistoryOfMoreSeriesThanFitIsTakenByRetrying` and `TestLateHistogramsStayWithinTheirShare`.
 The script for late histograms no longer fits in its store, so we ran a copy with fewer series and more late samples.
 
-About a third as many series fit: 53,000 in 256 MiB, where 154,000 were admitted. A store that an earlier version overfilled opens, and its series go on, but it needs a higher ceiling before they have grown.
-Known series are never refused, so histograms that gain very many buckets can still fill it.
+About a third as many series fit: 53,000 in 256 MiB, where 154,000 were admitted.
+
+## A store that is overfull all the same
+
+An earlier version may have filled it, its ceiling may have been lowered, or its histograms may have gained many buckets. It opens, and its series go on while they fit.
+If for 15 s they are past their share and keep queries out too, nothing would ever free memory. The store then moves its whole head to a block, which ends every series, and admits them afresh.
+Writes wait meanwhile, and older samples are late from then on. Which series get the 429s afterwards is a matter of who comes first, but the alternative was a 503 for all.
+
+We let 3e0808c wedge a store of 256 MiB with 160,000 series, and started the new version on it. It shed them once, and took the remaining 80 scrapes.
+`TestAnOverfullStoreShedsItsSeriesAndKeepsTheirSamples` shows that no sample is lost or replaced.

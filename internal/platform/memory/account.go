@@ -86,6 +86,9 @@ func (a *Account) AddCache(c Cache) {
 	}
 }
 
+// Crowded reports whether what outlives requests leaves next to no room for queries.
+func (a *Account) Crowded() bool { return a != nil && a.Usage().Kept > a.level(Query)/20*19 }
+
 // Usage is the state of an account, in bytes.
 type Usage struct {
 	Ceiling, Kept, Held int64

@@ -108,3 +108,30 @@ func (w *write) made(series labels.Labels) {
 	w.db.census.promised.Add(-size)
 	w.promised, w.lasting = w.promised-size, w.lasting-size
 }
+
+// overfull reports whether the series are past their share, and what they really take keeps queries out.
+func (db *database) overfull() bool {
+	return db.census.bytes(db.Head())-db.census.passing.Load() > db.shares.series+db.shares.series/8 && db.account.Crowded()
+}
+
+// shed moves the whole head to a block, which ends all its series. They are then admitted afresh, up to the limit.
+//
+// It is for a store whose series were let in under another limit, or have grown since, and now leave no memory for requests.
+// Nothing else would free any, since the head moves on only with writes.
+func (db *database) shed() error {
+	db.log.Error("The raw store's series leave no memory for requests. It moves them all to disk, and will refuse those past its limit; raise its --max-memory")
+	for i := range db.stripes {
+		db.stripes[i].Lock()
+		defer db.stripes[i].Unlock()
+	}
+	db.lateDue = true
+	present, _ := db.window.advance()
+	if present < db.Head().MinTime() {
+		return nil
+	}
+	err := db.cut(db.Head().MinTime(), present+1)
+	if cutAt, ok := db.Head().AppendableMinValidTime(); ok && cutAt > present {
+		db.window.raise(present + 1)
+	}
+	return err
+}

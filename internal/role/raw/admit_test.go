@@ -137,3 +137,22 @@ func TestAMergeWaitsForMemory(t *testing.T) {
 	require.NoError(t, s.db.compact(t.Context(), false))
 	require.Len(t, s.db.Blocks(), 1)
 }
+
+func TestAnOverfullStoreShedsItsSeriesAndKeepsTheirSamples(t *testing.T) {
+	dir, now := t.TempDir(), time.Now().UnixMilli()
+	s := open(t, dir)
+	s.take(t, many("filler", 5000, rawclient.Sample{T: now - 2*hour}, rawclient.Sample{T: now, F: 1})...)
+	want := storetest.Read(t, s, "h")
+	s.stop()
+
+	s = open(t, dir, ceiling(40))
+	require.NoError(t, s.db.shed())
+	require.Zero(t, s.db.Head().NumSeries())
+	s.take(t, many("filler", 5000, rawclient.Sample{T: now, F: 1})...)
+	require.Len(t, s.writeOne(t, "filler0", time.UnixMilli(now), 2), 1)
+	storetest.RequireSame(t, want, storetest.Read(t, s, "h"))
+	require.InDelta(t, 1950, s.fill(t, rawclient.Sample{T: now + 1}), 50)
+	want = storetest.Read(t, s, "h")
+	s.stop()
+	storetest.RequireSame(t, want, storetest.Read(t, open(t, dir), "h"))
+}

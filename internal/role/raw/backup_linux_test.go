@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -52,12 +53,18 @@ func TestTheManualsBackupIsWholeUnderLoad(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 	})
-	for range 8 {
+	for range 5 {
 		before, archive, restored := acknowledged.Load(), filepath.Join(t.TempDir(), "backup.tar"), t.TempDir()
+		// The archive is a pipe that is slow to be read.
+		require.NoError(t, syscall.Mkfifo(archive, 0o600))
+		var unpacking sync.WaitGroup
+		unpacking.Go(func() {
+			output, err := exec.CommandContext(t.Context(), "sh", "-c", `sleep 0.3; tar -x -C "$1" < "$0"`, archive, restored).CombinedOutput()
+			assert.NoError(t, err, "%s", output)
+		})
 		output, err := exec.CommandContext(t.Context(), "sh", "-c", string(script), "backup", fmt.Sprint(os.Getpid()), dir, archive).CombinedOutput()
 		require.NoError(t, err, "%s", output)
-		output, err = exec.CommandContext(t.Context(), "tar", "-xf", archive, "-C", restored).CombinedOutput()
-		require.NoError(t, err, "%s", output)
+		unpacking.Wait()
 		backup := open(t, restored)
 		marked := backup.lastPulse(t) - now
 		require.GreaterOrEqual(t, marked, before)

@@ -87,9 +87,9 @@ func TestAnAddedBlockKeepsItsValues(t *testing.T) {
 	addBlock(t, dir, "h", now-hour, now)
 	s := open(t, dir)
 	require.Len(t, s.writeOne(t, "added", time.UnixMilli(now), -1), 1)
-	require.Empty(t, s.writeOne(t, "added", time.UnixMilli(now+1), 1))
-	require.Empty(t, s.writeOne(t, "added", time.UnixMilli(now+2), 1))
-	require.Len(t, s.writeOne(t, "added", time.UnixMilli(now+1), 2), 1)
+	require.Empty(t, s.writeOne(t, "added", time.UnixMilli(now+10), 1))
+	require.Empty(t, s.writeOne(t, "added", time.UnixMilli(now+20), 1))
+	require.Len(t, s.writeOne(t, "added", time.UnixMilli(now+10), 2), 1)
 }
 
 func TestARestartReadsNoMoreOfTheLogThanTheHeadHad(t *testing.T) {

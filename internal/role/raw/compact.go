@@ -24,6 +24,8 @@ const (
 	lateHigh, lateLow = 25_000_000, 1_000_000
 
 	compactTick, compactEvery = 5 * time.Second, time.Minute
+	// shedAfter is for how many ticks a store must be overfull, though its late samples have moved.
+	shedAfter = 3
 	// mapEvery is how often the head's full chunks go to disk. A backlog that is in order fills many a second.
 	mapEvery = time.Second
 )
@@ -34,6 +36,7 @@ func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
 	defer tick.Stop()
 	defer mapping.Stop()
 	var before int64
+	var overfull int // for how many ticks
 	var due, notBefore time.Time
 	canWrite := func() bool { return db.logs.failure() == nil && hasRoom() }
 	for {
@@ -51,12 +54,22 @@ func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
 		case <-tick.C:
 			late := db.late.Load()
 			flush, before = late >= lateHigh || late >= lateLow && late-before < lateLow/10, late
+			if overfull++; !db.overfull() {
+				overfull = 0
+			}
 		}
 		crowding, _, _ := db.lateSamples.state()
+		crowding = crowding || overfull > 0 && db.late.Load() > 0 || overfull >= shedAfter
 		if now := time.Now(); now.Before(notBefore) || !flush && !crowding && now.Before(due) || !canWrite() {
 			continue
 		}
-		err := db.compact(ctx, flush || crowding)
+		var err error
+		if overfull >= shedAfter {
+			overfull, err = 0, db.shed()
+		}
+		if err == nil {
+			err = db.compact(ctx, flush || crowding)
+		}
 		before = db.late.Load()
 		due = time.Now().Add(compactEvery)
 		if err != nil && ctx.Err() == nil {
@@ -106,8 +119,12 @@ func (db *database) cutHead(ctx context.Context) error {
 	}
 	db.Head().WaitForAppendersOverlapping(endOf(db.Head().MinTime()) - 1)
 	from := db.Head().MinTime()
-	end := endOf(from)
-	err = db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(db.Head(), from, end-1))
+	return db.cut(from, endOf(from))
+}
+
+// cut moves the head's samples from its oldest up to an end to a block. No write before that end may be under way.
+func (db *database) cut(from, end int64) error {
+	err := db.CompactHead(tsdb.NewRangeHeadWithIsolationDisabled(db.Head(), from, end-1))
 	if failure := db.rewriter().secureCheckpoint(); failure != nil {
 		db.logs.fail(failure) // Opening the database again undoes the checkpoint.
 		return failure

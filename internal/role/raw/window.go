@@ -78,6 +78,13 @@ func (w *window) appender(ctx context.Context) (_ storage.AppenderV2, floor int6
 	return app, floor
 }
 
+// raise has the floor follow a cut that was above it.
+func (w *window) raise(floor int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.floor = max(w.floor, floor)
+}
+
 // hasBlockToCut reports whether the head's oldest block of time lies wholly below the floor.
 func (w *window) hasBlockToCut() bool {
 	present, _ := w.advance()
