@@ -10,4 +10,5 @@ The TSDB panics on that error while it holds a series' lock, and has no hook for
 | Leave that database behind, and open another | It keeps a whole head in memory, past the ceiling, and opening needs the disk that has just failed. |
 | The TSDB's queue for chunk writes | The same panic, in a goroutine where nothing can answer the write first. |
 
-These were judged by reading. `TestReadsGoOnAfterAFailedChunkWrite` shows the bug, and is marked as expected to fail.
+These were judged by reading. A compaction now first proves that there is room, as a start does, so a quota more often shows in a log write, from which the store recovers.
+`TestReadsGoOnAfterAFailedChunkWrite` shows the bug, and is marked as expected to fail.

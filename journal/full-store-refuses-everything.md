@@ -25,7 +25,8 @@ The ceiling is divided into shares, and each is counted.
 - **A 429** needs the series that will stay to fill that share. One with only late samples leaves at the next move, so if those are in the way the answer is a 503, and a move starts.
   Repeats are dropped before admission. Our first version compared only the series that it had turned away. The repeats then took all the room at each retry, and a large load never ended.
 - **Late samples** are counted in bytes, chunk by chunk. A move starts at half of their share. When it is full, a late write waits up to 3 s and then gets a 503.
-- The head's full chunks go to disk every second, not every minute. A read of markers counts as a write does, so queries cannot starve an agent's checks.
+- The head's full chunks go to disk within a second while a backlog fills them. Doing so every second regardless made a failing disk end the process sooner, which a test caught.
+- A read of markers counts as a write does, so queries cannot starve an agent's checks.
 
 ## Tests and cost
 
@@ -33,6 +34,8 @@ The ceiling is divided into shares, and each is counted.
 The script for late histograms no longer fits in its store, so we ran a copy with fewer series and more late samples.
 
 About a third as many series fit: 53,000 in 256 MiB, where 154,000 were admitted.
+
+In two runs each of `BenchmarkWrite` on 4 busy cores, with the round's other changes to the store, live writes were 3 to 7% slower, and history 7 to 9%.
 
 ## A store that is overfull all the same
 

@@ -135,3 +135,15 @@ func (db *database) shed() error {
 	}
 	return err
 }
+
+// encodedBytes is about the most that series take in chunks.
+func encodedBytes(series []rawclient.Series) (bytes int64) {
+	for _, s := range series {
+		each := 10
+		if len(s.Samples) > 0 && s.Samples[0].H != nil {
+			each = s.Samples[0].H.Size()
+		}
+		bytes += int64(each * len(s.Samples))
+	}
+	return bytes
+}

@@ -26,7 +26,7 @@ const (
 	compactTick, compactEvery = 5 * time.Second, time.Minute
 	// shedAfter is for how many ticks a store must be overfull, though its late samples have moved.
 	shedAfter = 3
-	// mapEvery is how often the head's full chunks go to disk. A backlog that is in order fills many a second.
+	// mapEvery is how often the head's full chunks go to disk while a backlog that is in order fills them. Otherwise each compaction sees to that.
 	mapEvery = time.Second
 )
 
@@ -45,8 +45,8 @@ func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
 		case <-ctx.Done():
 			return
 		case <-mapping.C:
-			if canWrite() {
-				db.ForceHeadMMap()
+			if db.unmapped.Load() > db.shares.late/4 && canWrite() {
+				db.mapChunks()
 			}
 			continue
 		case <-db.lateSamples.hurry:
@@ -82,10 +82,15 @@ func (db *database) compactLoop(ctx context.Context, hasRoom func() bool) {
 	}
 }
 
+func (db *database) mapChunks() {
+	db.unmapped.Store(0)
+	db.ForceHeadMMap()
+}
+
 // compact moves the head's oldest hours to blocks, and merges blocks. Late samples move too, if
 // the head's did or late is set.
 func (db *database) compact(ctx context.Context, late bool) error {
-	db.ForceHeadMMap()
+	db.mapChunks()
 	var failed error
 	for failed == nil && db.window.hasBlockToCut() {
 		failed, db.lateDue = db.cutHead(ctx), true

@@ -58,6 +58,8 @@ type database struct {
 	merging memory.Share
 	// lateDue is set from a cut of the head until late samples have moved too. Only compact uses it.
 	lateDue bool
+	// unmapped is about the most bytes that chunks have gained since the full ones last went to disk.
+	unmapped atomic.Int64
 	// late counts the samples added out of order since the last move to blocks.
 	late atomic.Int64
 	// lateWrites is shared by writers of out-of-order samples. moveLate holds it until walked is called.

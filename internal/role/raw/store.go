@@ -128,7 +128,7 @@ func (s *store) tend(ctx context.Context, db *database) {
 	defer compactor.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	compactor.Go(func() { db.compactLoop(ctx, func() bool { return s.hasRoom(4) == nil }) })
+	compactor.Go(func() { db.compactLoop(ctx, func() bool { return s.proveRoom() == nil }) })
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
@@ -171,7 +171,7 @@ func (s *store) hasRoom(divisor uint64) error {
 	return err
 }
 
-// proveRoom is hasRoom for opening or closing the database, which panics if it cannot write a chunk.
+// proveRoom is hasRoom for opening, compacting or closing the database, which panics if it cannot write a chunk.
 // It takes the space for a moment, because the count of free bytes leaves out quotas.
 func (s *store) proveRoom() error {
 	if err := s.hasRoom(4); err != nil {

@@ -54,6 +54,7 @@ func (s *store) write(ctx context.Context, series []rawclient.Series, marker *ra
 			return nil, err
 		}
 	}
+	db.unmapped.Add(encodedBytes(series))
 	s.families.add(series, db.shares.metadata)
 	if marker != nil {
 		// Late samples are in a log of their own, which a crash could lose while it keeps the marker.
