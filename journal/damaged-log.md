@@ -28,7 +28,9 @@ The TSDB has no way to decline its own repair, but it logs first. The store's lo
 | Drop all later segments, so that the pulses go too | It destroys good samples, and nobody can send direct writes again. |
 | Report the span in a call of its own | Every reader that looks for the last pulse would have to ask for it too. |
 
-Not noticed: a log whose last records have turned into zeros, if it is the late one.
+We then damaged the logs and checkpoints of six random stores about 240 times, by a bit, a sector of zeros or a run of noise. Five cases passed unreported, all of them zeros that the reader
+took for padding. A page that starts with zeros, or padding with data after it, now counts too. A second run, with ten stores, had no such case.
+Not noticed: zeros from exactly the start of a record to the end of its segment. In the newest segment that is what a crash can leave.
 
 ## Tests and cost
 

@@ -120,6 +120,12 @@ func TestNoFlippedBitPassesForACrash(t *testing.T) {
 		require.NoError(t, err)
 		return found, kept
 	}
+	zeroed, _ := read(append(make([]byte, 20), data[20:]...))
+	require.Equal(t, damaged, zeroed)
+	zeroed, _ = read(append(make([]byte, pageBytes), data...))
+	require.Equal(t, damaged, zeroed)
+	zeroed, _ = read(make([]byte, pageBytes))
+	require.Equal(t, unfinished, zeroed, "which is damage unless the segment is the newest")
 	for at := range data {
 		found, _ := read(data[:at])
 		require.NotEqual(t, damaged, found, "cut at %d", at)

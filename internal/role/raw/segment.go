@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/prometheus/prometheus/tsdb/record"
@@ -63,7 +64,22 @@ func readSegment(path string, use func(rec []byte, afterDamage bool) error) (fla
 		}
 		found = damaged
 	}
-	if found == damaged || reader.Err() == nil {
+	if found == damaged {
+		return found, nil
+	}
+	// The reader takes a page of zeros for padding, but the log writes none.
+	var kind [1]byte
+	for page := int64(0); page < info.Size(); page += pageBytes {
+		if _, err := file.ReadAt(kind[:], page); err != nil {
+			return found, err
+		}
+		if kind[0] == 0 && page < good {
+			return damaged, nil
+		} else if kind[0] == 0 {
+			found = unfinished
+		}
+	}
+	if reader.Err() == nil {
 		return found, nil
 	}
 	tail := make([]byte, info.Size()-max(good, (info.Size()-1)/pageBytes*pageBytes))
@@ -81,6 +97,9 @@ func readSegment(path string, use func(rec []byte, afterDamage bool) error) (fla
 func hidesRecords(tail []byte) bool {
 	if len(tail) <= fragmentHeader {
 		return false
+	}
+	if tail[0] == 0 { // Padding has nothing after it.
+		return slices.Max(tail) > 0
 	}
 	length, sum, data := int(binary.BigEndian.Uint16(tail[1:])), binary.BigEndian.Uint32(tail[3:]), tail[fragmentHeader:]
 	for n := 1; n <= len(data); n++ {
