@@ -13,6 +13,6 @@ That made raw differ from Prometheus, by far more than a tie does elsewhere, so 
 Terms that cancel inside one sum, as in `sum(x) > 0` over 0.1, 0.2 and -0.3, can also fall either way. A tie there depends on the magnitudes summed, which no pane carries.
 In both cases the answer is Prometheus's for sums within 1e-9 of those magnitudes, which is the definition of exact. So it is wherever the rule makes a raw answer differ from a Prometheus server's.
 
-**Test.** `TestAFallInTheLastDigitOfASumIsNoReset` in `internal/execution/query`.
+**Test.** `TestAFallInTheLastDigitOfASumIsNoReset` in `internal/execution/query`. `TestTermsThatCancelFallTheSameWayOnEveryPath` in `internal/planning/planner` is marked as expected to fail.
 
 **Cost.** Those steps need raw.

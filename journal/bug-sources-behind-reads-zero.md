@@ -10,15 +10,17 @@ A new deputy reported progress from its own copy, which still lacked the other w
 
 **Fix.** An agent notes when writes move each metric's newest sample. If old samples have kept coming for 10 s, the metric stays overdue until five minutes after the last.
 Such times are marked as a backlog. Aggregators and engines keep them when they read progress from the raw store, which cannot show them.
+The agents of a source with several writers report its backlog too.
 The call for changes now has each source's epoch, and an agent whose copy is of an earlier one reads the raw store.
 
 **Not chosen.** Counting from the first old sample would mark every retired host in a load of history. Reading the raw store at the times of each late write would reach every source,
 but after an outage that is a read for each host and round, while the store takes the whole fleet's backlog.
 
-**What is left.** A backlog of over five minutes is not seen for a source that two agents write or that is written straight to the store, nor for one queue while the sender's others keep the same metrics current.
+**What is left.** A backlog of over five minutes is not seen for a source that is written straight to the store, nor for one queue while the sender's others keep the source current.
+Its old samples cannot be told from a backfill of series that have ended.
 
 **Not happening.** The documents also said that an engine with no rounds hears of no newly late source. It reads them [from the raw store](sources-behind.md).
 
-**Tests.** `TestASenderWithABacklogIsBehindWhileItWrites` in `internal/storage/samples`, and `TestANewDeputyReportsTheOtherWritersSeriesAsOverdue` in `internal/role/agent`.
+**Tests.** `TestASenderWithABacklogIsCounted` in `test/cluster`, `TestASenderWithABacklogIsBehindWhileItWrites` in `internal/storage/samples`, and `TestANewDeputyReportsTheOtherWritersSeriesAsOverdue` in `internal/role/agent`.
 
-**Cost.** 24 bytes for each metric of each source. Two optional fields between tiers, which older nodes ignore. A slow load of history that ends in the past counts as behind for five minutes.
+**Cost.** 24 bytes for each metric of each source. Optional fields between tiers, which older nodes ignore. A slow load of history that ends in the past counts as behind for five minutes.

@@ -37,4 +37,4 @@ These follow from the design, and were not measured.
 - A pair that is not in one bundle is up to one round further behind. `terrace wait` ends with one more round for that reason.
 - A stand-in's memo can lack a write that its plain read has. So a stand-in of a bundle with a long window reads the markers once more.
 
-The promise is for one time. Publishing a repair of a 24-hour window in one step would hold a second copy of the day.
+The promise is for one value, which now [includes offsets and parts](bug-half-a-write-in-one-value.md). Publishing a repair of a 24-hour window in one step would hold a second copy of the day.

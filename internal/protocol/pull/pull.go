@@ -83,6 +83,8 @@ type ChangesRequest struct {
 	// Sources are those whose progress to report, and Epochs has that of each.
 	Sources []plan.Source
 	Epochs  []uint64 `cbor:",omitempty"`
+	// Shared are the sources that the member writes beside others.
+	Shared []plan.Source `cbor:",omitempty"`
 }
 
 // ChangesReply covers every write that was acknowledged before the request was sent.
@@ -93,6 +95,8 @@ type ChangesReply struct {
 	Changed pane.Changes
 	// Progress has that of each of Sources that sent lately and has not ended.
 	Progress []pane.Progress
+	// Backlogs has the progress of those of Shared that are sending the member a backlog, as far as it knows.
+	Backlogs []pane.Progress `cbor:",omitempty"`
 	// Memory is the summary memory in use, in bytes.
 	Memory int64
 	// Process is the memory of the whole process.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -29,6 +30,7 @@ type question struct {
 	through plan.Position
 	sources []plan.Source
 	epochs  []uint64
+	shared  []plan.Source
 	// progressKnown means that a stand-in need not read the sources' progress unless they changed.
 	progressKnown bool
 	// released is when the member gave up the last of its claims in the roster, or 0 if it holds any.
@@ -130,13 +132,17 @@ func (s *shard) questions(next view) []question {
 	if s.view.roster != nil {
 		after = rewind(next.roster, s.view.cursor())
 	}
-	owned := map[*writer]*contributor{}
+	owned, shared := map[*writer]*contributor{}, map[*writer][]plan.Source{}
 	for _, c := range next.contributors {
-		owned[c.owner] = c
+		if owned[c.owner] = c; c.owner == nil {
+			for _, w := range c.writers {
+				shared[w] = append(shared[w], c.sourceNames()...)
+			}
+		}
 	}
 	questions, released := make([]question, len(next.writers)), releases(next.roster)
 	for i, w := range next.writers {
-		questions[i] = question{member: next.roster.Members[i], quiet: w.quiet, after: pull.Now, through: w.position, released: released[w.Name]}
+		questions[i] = question{member: next.roster.Members[i], quiet: w.quiet, after: pull.Now, through: w.position, released: released[w.Name], shared: shared[w]}
 		if c := owned[w]; c != nil {
 			questions[i].sources, questions[i].progressKnown = c.sourceNames(), c.progressKnown
 			for _, owned := range c.sources {
@@ -174,7 +180,7 @@ func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, err
 func (s *shard) askMember(ctx context.Context, q question) (answer, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), changesTimeout)
 	defer cancel()
-	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources, Epochs: q.epochs})
+	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources, Epochs: q.epochs, Shared: q.shared})
 	if err == nil {
 		q.quiet.end()
 	}
@@ -218,6 +224,19 @@ func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]
 	default:
 		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.now())
 	}
-	n.behind = pane.KeepBacklogs(c.behind, n.behind, s.now().UnixMilli())
+	n.behind = pane.KeepBacklogs(c.knownProgress(answers), n.behind, s.now().UnixMilli())
 	return n, err
+}
+
+// knownProgress returns the last round's, and then the backlogs that the writers of shared sources have just reported.
+func (c *contributor) knownProgress(answers map[*writer]answer) []pane.Progress {
+	known := slices.Clip(c.behind)
+	for _, w := range c.writers {
+		for _, p := range answers[w].Backlogs {
+			if slices.ContainsFunc(c.sources, func(owned pull.Owned) bool { return string(owned.Source) == p.Source }) {
+				known = append(known, p)
+			}
+		}
+	}
+	return known
 }

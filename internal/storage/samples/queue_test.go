@@ -1,0 +1,25 @@
+package samples
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
+)
+
+func TestOneQueueWithABacklogIsBehind(t *testing.T) {
+	xfail.Always(t, "a queue that is over five minutes behind its sender's others is not counted as behind")
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, t.TempDir())
+		for range 30 {
+			time.Sleep(time.Second)
+			require.NoError(t, s.Add([]rawclient.Series{one(0, time.Now().UnixMilli(), 1), one(1, time.Now().Add(-7*time.Minute).UnixMilli(), 1)}))
+		}
+		require.True(t, overdueAt(s.Progress([]plan.Source{"host=a"})).Has(time.Now().UnixMilli()))
+	})
+}
