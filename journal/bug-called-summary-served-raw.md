@@ -10,6 +10,7 @@
 | A day of 150 short-lived pods at a time got a 422 | The limit counted series times steps, 62 million for 216,000 points | It counts points. |
 | A graph of every one of 40,000 known groups can never be answered | | Reported as `mixed`, with the steps that fit. |
 | A k from a text box was raw above its saved value | Only that value was planned | It is planned up to 100. |
+| Grafana's "All" over 40,000 hosts got a 400 | Their names passed the limit on a query's text | The limit is 2 MiB. |
 | With scrapes a minute apart, a zoomed range was raw if the plan came before the data | Panes of 30 s were chosen for an unknown rate, and nothing planned again | An engine reports those panes as undecided, and the controller measures again. |
 
 Panes of a minute for every unknown rate would also have mended the last, but would have sent instant queries of the usual 15 s scrapes to raw for some seconds of each minute.

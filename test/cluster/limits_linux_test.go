@@ -117,7 +117,7 @@ func engineAttempts(base string) []attempt {
 	}
 	return []attempt{
 		{"query body", instant, form, fixed(strings.Repeat("a", 4<<20+1)), http.StatusBadRequest, ""},
-		{"query text", instant, form, query(strings.Repeat("a", 1<<20+1)), http.StatusBadRequest, "1048576 bytes"},
+		{"query text", instant, form, query(strings.Repeat("a", 2<<20+1)), http.StatusBadRequest, "2097152 bytes"},
 		{"query tokens", instant, form, query(strings.Repeat("(", 500_000)), http.StatusBadRequest, "10000 tokens"},
 		{"steps", instant + "_range", form, query("1", "&start=0&end=1000000000&step=1"), http.StatusBadRequest, "11,000"},
 		{"subquery steps", instant, form, query("count_over_time(vector(1)[100y:1ms])"), http.StatusBadRequest, "limit is 1000000"},

@@ -10,8 +10,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
-// A query's bytes are mostly the values of variables, and cost little beside its tokens.
-const maxQueryBytes = 1 << 20
+// A query's bytes are mostly the values of variables, and cost little beside its tokens. The limit has room for the names of 40,000 hosts.
+const maxQueryBytes = 2 << 20
 
 // parsedBytes is what a byte of a query takes while it is parsed. A list of hosts keeps 33 as a regular expression, and makes more garbage.
 const parsedBytes = 64

@@ -129,6 +129,8 @@ type Node struct {
 	Region string `json:"region,omitempty"`
 	// URL is where other nodes reach it.
 	URL string `json:"url"`
+	// Kernel is the same for engines in containers of one machine, whatever their addresses, or 0 if it is unknown.
+	Kernel uint32 `json:"kernel,omitempty"`
 	// Budget is its summary memory in bytes.
 	Budget   int64 `json:"budget"`
 	Draining bool  `json:"draining,omitempty"`

@@ -34,7 +34,7 @@ const (
 // repacks is how many times the engines' room is cut back when the summaries fit their sum but not the engines.
 const repacks = 8
 
-// Plan plans all queries together, beside the running plan if there is one. It changes none of its arguments.
+// Plan plans all queries together. The report compares the plan with the running one, if there is one. It changes none of its arguments.
 func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Report {
 	t = t.complete()
 	if err := validate(queries); err != nil {
@@ -48,14 +48,14 @@ func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Rep
 		reason := fmt.Sprintf("the queries could be served by more than %d different summaries, which is the limit; leave some out", maxCandidates)
 		return &Report{Reason: reason, Queries: unplanned(queries)}
 	}
-	s, all, fits := p.place(running)
+	s, all, fits := p.place()
 	if !fits {
 		s.lower()
 		all = s.kept()
 	}
 	r := newReport(s, all, running, fits)
 	if !fits {
-		r.refuse(s, all, running)
+		r.refuse(s, all)
 	} else if r.Reason = s.beyondDisk(all, r.Plan); r.Reason != "" {
 		r.Fits, r.Plan = false, nil
 	}
@@ -63,9 +63,9 @@ func Plan(queries []plan.Query, t Topology, m Measured, running *plan.Plan) *Rep
 }
 
 // place searches for a plan. If none fits, it returns the one that comes closest.
-func (p *problem) place(running *plan.Plan) (*search, []*kept, bool) {
+func (p *problem) place() (*search, []*kept, bool) {
 	p.model = newModel(&p.topology)
-	s := newSearch(p, roomOf(&p.topology, running))
+	s := newSearch(p, roomOf(&p.topology))
 	for range repacks {
 		if !s.solve() {
 			break

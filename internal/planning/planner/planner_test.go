@@ -344,19 +344,23 @@ func TestAGuessNeitherRefusesAPlanNorDropsItsFilters(t *testing.T) {
 	require.GreaterOrEqual(t, r.Plan.Summaries[0].Reserved[plan.Engine].Shared, r.Tiers[engines].Free/2)
 }
 
-func TestTheRunningGenerationCounts(t *testing.T) {
+// An engine holds no more of the running plan than its share, so a new one has the other.
+func TestAPlanThatPassesALoweredBudgetIsReplaceable(t *testing.T) {
 	queries, smaller := []plan.Query{{Expr: `sum by (a) (x)`, Groups: 5000}}, laptop()
 	running := Plan(queries, laptop(), Measured{}, nil).Plan
 	for i := range smaller.Engines {
 		smaller.Engines[i].Budget = running.Summaries[0].Reserved[plan.Engine].Bytes * 4 / 3
 	}
-	small := exprs(`sum(x)`)
-	requireSound(t, Plan(small, smaller, Measured{}, nil), smaller, nil)
-	r := Plan(small, smaller, Measured{}, running)
-	require.False(t, r.Fits)
-	require.Equal(t, plan.Engine, r.Refusal.Tier)
-	require.Zero(t, r.Refusal.Free)
-	require.Contains(t, r.Reason, "first install a plan with no queries")
+	requireSound(t, Plan(exprs(`sum(x)`), smaller, Measured{}, running), smaller, nil)
+}
+
+func TestCopiesLieInContainersOfDifferentMachines(t *testing.T) {
+	topology := DefaultTopology()
+	topology.Engines = likeEngines(4, DefaultEngineMemory)
+	for i := range topology.Engines {
+		topology.Engines[i].URL, topology.Engines[i].Kernel = fmt.Sprintf("http://10.0.0.%d:9090", i), []uint32{1, 1, 2, 2}[i]
+	}
+	require.Equal(t, []string{"engine-0", "engine-2"}, Plan(exprs(`sum(x)`), topology, Measured{}, nil).Summaries[0].Engines)
 }
 
 func TestALoweredBudgetLeavesASmallPlanReplaceable(t *testing.T) {

@@ -29,7 +29,7 @@ type Refusal struct {
 }
 
 // refuse fills in why the closest plan does not fit, and what would.
-func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
+func (r *Report) refuse(s *search, all []*kept) {
 	tier := engines
 	for t := aggregators; t >= agents; t-- {
 		if s.memory[t] > s.room.bytes[t] {
@@ -57,7 +57,7 @@ func (r *Report) refuse(s *search, all []*kept, running *plan.Plan) {
 	case tier == engines:
 		where = "the engines together, counting copies"
 	}
-	f.Changes = remedies(s, worst, tier, running)
+	f.Changes = remedies(s, worst, tier)
 	r.Refusal = f
 	r.Reason = fmt.Sprintf("query %q does not fit the %s tier: its summary %s has %s groups, %s on the worst agent, and needs %s on one %s. "+
 		"The plan needs %s (%d bytes) on %s, and %s (%d bytes) is free for one generation.",
@@ -132,13 +132,13 @@ func edits(whom string) []edit {
 }
 
 // remedies returns the least change to the queries that makes the plan fit, and the least change to the budgets.
-func remedies(s *search, worst *kept, tier int, running *plan.Plan) []string {
+func remedies(s *search, worst *kept, tier int) []string {
 	fits := func(queries []plan.Query) bool {
 		p := newProblem(queries, s.topology, s.measured)
 		if p.overgrown {
 			return false
 		}
-		_, _, ok := p.place(running)
+		_, _, ok := p.place()
 		return ok
 	}
 	names := make([]string, len(worst.queries))
@@ -175,13 +175,8 @@ func remedies(s *search, worst *kept, tier int, running *plan.Plan) []string {
 		}
 	}
 	edited := len(changes) > 0
-	if text, ok := largerBudgets(s, running); ok {
+	if text, ok := largerBudgets(s); ok {
 		changes = append(changes, text)
-	}
-	if running != nil && tier == engines {
-		if _, _, fits := newProblem(s.queries, s.topology, s.measured).place(nil); fits {
-			changes = append(changes, "first install a plan with no queries, which frees what the running one holds")
-		}
 	}
 	if alone && !edited {
 		changes = append(changes, "remove "+whom)
@@ -190,7 +185,7 @@ func remedies(s *search, worst *kept, tier int, running *plan.Plan) []string {
 }
 
 // largerBudgets raises each tier that overflows until the plan fits.
-func largerBudgets(s *search, running *plan.Plan) (string, bool) {
+func largerBudgets(s *search) (string, bool) {
 	t := s.topology.complete()
 	var budgets [len(tiers)]int64
 	for range 4 {
@@ -200,18 +195,14 @@ func largerBudgets(s *search, running *plan.Plan) (string, bool) {
 			if s.memory[tier] <= s.room.bytes[tier] && (tier != engines || s.oversize < 1) {
 				continue
 			}
-			bytes := need[tier]
-			for _, e := range t.Engines {
-				bytes = max(bytes, (need[tier]+float64(heldBy(running, tier, 0, e.ID)))/2)
-			}
-			budgets[tier] = max(roundUp(1.001*bytes/generationShare[tier]), roundUp(1.1*float64(budgets[tier])))
+			budgets[tier] = max(roundUp(1.001*need[tier]/generationShare[tier]), roundUp(1.1*float64(budgets[tier])))
 		}
 		t.Agents.Memory, t.Aggregators.Memory = max(t.Agents.Memory, budgets[agents]), max(t.Aggregators.Memory, budgets[aggregators])
 		for i := range t.Engines {
 			t.Engines[i].Budget = max(t.Engines[i].Budget, budgets[engines])
 		}
 		var fits bool
-		if s, _, fits = newProblem(s.queries, t, s.measured).place(running); fits {
+		if s, _, fits = newProblem(s.queries, t, s.measured).place(); fits {
 			var texts []string
 			for tier, bytes := range budgets {
 				if bytes > 0 {

@@ -325,7 +325,7 @@ func (s *search) operators(k *kept, out *plan.Summary) []Operator {
 }
 
 func (s *search) tierReports(all []*kept, operators [][]Operator, running *plan.Plan) []TierReport {
-	t, r := &s.topology, roomOf(&s.topology, running)
+	t, r := &s.topology, roomOf(&s.topology)
 	node := func(tier, count int, budget int64, id string, free float64) TierReport {
 		return TierReport{Tier: tiers[tier], Nodes: count, Budget: budget, Running: heldBy(running, tier, budget, id), Free: whole(free)}
 	}

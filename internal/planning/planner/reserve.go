@@ -36,26 +36,19 @@ type room struct {
 	cores float64
 }
 
-// heldBy returns what the running plan keeps from a new one on a node. Only engines store panes. A lower tier with no
-// room for both plans gives up the old one, so there it never takes more than its own share.
+// heldBy returns what the running plan keeps from a new one on a node. That is never more than its own share: an engine
+// whose budget was lowered holds no more, and a lower tier with no room for both plans gives up the old one.
 func heldBy(running *plan.Plan, tier int, budget int64, engine string) int64 {
 	share := int64(generationShare[tier] * float64(budget))
-	held := running.ReservedWithin(tiers[tier], engine, share)
-	if tier != engines {
-		return min(held, share)
-	}
-	return held
+	return min(running.ReservedWithin(tiers[tier], engine, share), share)
 }
 
-func roomOf(t *Topology, running *plan.Plan) room {
-	free := func(tier int, budget int64, engine string) float64 {
-		share := generationShare[tier] * float64(budget)
-		return math.Floor(max(0, min(share, 2*share-float64(heldBy(running, tier, budget, engine)))))
-	}
-	r := room{bytes: perTier{free(agents, t.Agents.Memory, ""), free(aggregators, t.Aggregators.Memory, "")}}
+func roomOf(t *Topology) room {
+	free := func(tier int, budget int64) float64 { return math.Floor(generationShare[tier] * float64(budget)) }
+	r := room{bytes: perTier{free(agents, t.Agents.Memory), free(aggregators, t.Aggregators.Memory)}}
 	r.cores = max(agentCores, t.AgentCores)
 	for _, e := range t.Engines {
-		r.engines = append(r.engines, free(engines, e.Budget, e.ID))
+		r.engines = append(r.engines, free(engines, e.Budget))
 		r.bytes[engines] += r.engines[len(r.engines)-1]
 	}
 	if n := len(r.engines); n > 0 {
@@ -193,16 +186,21 @@ func clusters(all []*kept, limit, engine float64) [][]*kept {
 // are up come first, then those of a machine that has no copy yet, and then those of such a region.
 func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
 	nodes := s.topology.Engines
-	rank := func(e int) int {
-		switch {
-		case nodes[e].Down:
-			return 3
-		case len(chosen) > 0 && machineOf(nodes[e]) == machineOf(nodes[chosen[0]]):
-			return 2
-		case len(chosen) > 0 && nodes[e].Region == nodes[chosen[0]].Region:
-			return 1
+	rank := func(e int) (rank int) {
+		if nodes[e].Down {
+			return 8
 		}
-		return 0
+		if len(chosen) == 0 {
+			return 0
+		}
+		// Machines that a test runs on one kernel still differ by their addresses.
+		a, b := nodes[e], nodes[chosen[0]]
+		for _, same := range []bool{machineOf(a) == machineOf(b), a.Kernel != 0 && a.Kernel == b.Kernel, a.Region == b.Region} {
+			if rank *= 2; same {
+				rank++
+			}
+		}
+		return rank
 	}
 	for range int(s.model.copies) {
 		best := -1

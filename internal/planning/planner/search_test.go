@@ -42,7 +42,7 @@ func smallCase(seed uint64) *search {
 		return groups, math.Ceil(math.Pow(groups, 0.8))
 	}))
 	p.model = newModel(&p.topology)
-	return newSearch(p, roomOf(&t, nil))
+	return newSearch(p, roomOf(&t))
 }
 
 // exhaustive returns the least cost of any choice of options and placements that fits.

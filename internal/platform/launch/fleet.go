@@ -162,6 +162,10 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		controllers = append(controllers, c.peerURL(secure))
 		replicas = append(replicas, c.ID+"="+scheme+join(c.machine.address, c.ports()[2]))
 	}
+	aggregators := map[string]int{}
+	for _, a := range f.WithRole(wire.Aggregator) {
+		aggregators[a.machine.keys.Region]++
+	}
 	raws := f.WithRole(wire.Raw)
 	processes := Describe(machine.Members)
 	for i, m := range machine.Members {
@@ -191,6 +195,7 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			}
 			p.flag("replica-url", scheme+join(host, ports[2]))
 			p.flag("cluster", strings.Join(replicas, ","))
+			p.flag("aggregators", aggregatorsFlag(aggregators))
 			p.flag("source-labels", strings.Join(f.SourceLabels, ","))
 		default:
 			// Each node asks another replica first, which spreads the handshakes and reads.
@@ -227,4 +232,13 @@ func checkOwnStore(dir, id string) error {
 	}
 	return fmt.Errorf("%s has the raw store %s, but the description calls this machine's %s; give the machine its former name, or rename that folder to carry on with its samples",
 		dir, stores[0].Name(), id)
+}
+
+// aggregatorsFlag tells a controller how many aggregators each region will have, whenever they start.
+func aggregatorsFlag(byRegion map[string]int) string {
+	var entries []string
+	for _, region := range slices.Sorted(maps.Keys(byRegion)) {
+		entries = append(entries, fmt.Sprintf("%s=%d", strings.ReplaceAll(region, ",", `\,`), byRegion[region]))
+	}
+	return strings.Join(entries, ",")
 }

@@ -126,6 +126,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 		id, _, _ := strings.Cut(replica, "=")
 		p, peerURL := add(wire.Controller, id, 0)
 		p.flag("cluster", strings.Join(replicas, ","))
+		p.flag("aggregators", aggregatorsFlag(map[string]int{"": saved.Aggregators}))
 		p.flag("raw-retention", retention)
 		p.flag("replace-store", l.ReplaceStore)
 		if l.AbandonCatalog != 0 {

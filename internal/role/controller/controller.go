@@ -32,10 +32,11 @@ import (
 
 // Options are the settings that do not depend on the store.
 type Options struct {
-	SourceLabels   []string      `name:"source-labels" placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed when the cluster first starts. The default is host,instance."`
-	AbandonCatalog int64         `name:"abandon-catalog" placeholder:"POSITION" help:"Carry on from a catalog that has lost its changes up to this position. A controller that needs this says so, and gives the position."`
-	ReplaceStore   string        `name:"replace-store" placeholder:"IDENTITY" help:"Carry on with another raw store than the one with this identity, which is gone for good. A controller that needs this says so, and gives the identity."`
-	RawRetention   time.Duration `name:"raw-retention" placeholder:"35d" help:"How long a store other than Terrace's own keeps samples. No plan may reach further back. The default is the last one given, or 35d."`
+	SourceLabels   []string       `name:"source-labels" placeholder:"LABEL" help:"Labels that name a series' source, in order of preference. Fixed when the cluster first starts. The default is host,instance."`
+	AbandonCatalog int64          `name:"abandon-catalog" placeholder:"POSITION" help:"Carry on from a catalog that has lost its changes up to this position. A controller that needs this says so, and gives the position."`
+	ReplaceStore   string         `name:"replace-store" placeholder:"IDENTITY" help:"Carry on with another raw store than the one with this identity, which is gone for good. A controller that needs this says so, and gives the identity."`
+	RawRetention   time.Duration  `name:"raw-retention" placeholder:"35d" help:"How long a store other than Terrace's own keeps samples. No plan may reach further back. The default is the last one given, or 35d."`
+	Aggregators    map[string]int `name:"aggregators" mapsep:"," placeholder:"REGION=N,..." help:"How many aggregators each region will have, so that agents which start first leave work for all. terrace start and terrace up set it."`
 }
 
 // controller is one replica.

@@ -74,6 +74,7 @@ func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a ad
 		part.Claim, claim = take(claim, &s)
 		var name string
 		if err := c.change(ctx, s, func(ch *rules.Change) error {
+			ch.Expect(c.options.Aggregators)
 			name = ch.Enrol(part)
 			return nil
 		}); err != nil {

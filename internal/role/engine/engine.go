@@ -4,8 +4,10 @@ package engine
 import (
 	"context"
 	"errors"
+	"hash/crc32"
 	"maps"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -61,6 +63,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *
 		Checkpoint: lineage.Keeper(cfg.Lineage, statefile.File[Checkpoint](filepath.Join(n.Dir, checkpointFile))),
 		Clock:      time.Now,
 		RawClock:   raw.Now,
+		Kernel:     kernel(),
 	}, cfg)
 	api.Register(n.Public, e.Queries, raw.Metadata)
 	admin.Register(n.Public, controller)
@@ -71,8 +74,15 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw *
 	return store.Close()
 }
 
+// kernel returns plan.Node.Kernel.
+func kernel() uint32 {
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Other systems have none, whose checksum is 0.
+	return crc32.ChecksumIEEE(boot)
+}
+
 // Env is what an engine needs of the world.
 type Env struct {
+	Kernel     uint32
 	Follower   *catalog.Follower
 	Raw        rawclient.Store
 	Store      Store
@@ -108,7 +118,7 @@ type Engine struct {
 // New registers an engine's methods on n.
 func New(n *node.Node, env Env, cfg Config) *Engine {
 	e := &Engine{
-		self:        plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory)},
+		self:        plan.Node{ID: n.ID, Tier: plan.Engine, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), Kernel: env.Kernel},
 		credential:  n.Credential,
 		account:     n.Memory,
 		peers:       wire.NewWatcher(n.Transport),
@@ -199,7 +209,7 @@ func (e *Engine) report() controlapi.NodeReport {
 			}
 			held, progress := e.holdingOf(l)
 			summary := controlapi.SummaryReport{Key: l.summary.Key, Ready: held.whole, Coarse: held.coarse, Progress: progress, Bytes: e.store.Bytes(l.summary.Key), Problem: l.lastProblem()}
-			summary.Crossed = l.summary.Local != nil && e.store.EndsUndecided(l.summary.Key)
+			summary.Crossed = (l.summary.Local != nil || l.summary.Kind == plan.Increase) && e.store.EndsUndecided(l.summary.Key)
 			if summary.Problem != nil && summary.Problem.Code == wire.OverBudget {
 				summary.Ready, summary.Coarse = false, false
 			}

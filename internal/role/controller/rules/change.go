@@ -22,6 +22,8 @@ type Change struct {
 	position plan.Position
 	// reassign is set when shards or aggregators have changed.
 	reassign bool
+	// expected is how many aggregators each region is known to be getting.
+	expected map[string]int
 
 	// These hold the record that each edited key had before.
 	oldMembers     map[string]*member

@@ -129,7 +129,11 @@ func (c *Change) touchSourcesOf(name string) {
 	}
 }
 
-// homeIn picks the emptiest shard of a region, or makes one.
+// Expect says how many aggregators each region will have, for the enrolments of this change.
+func (c *Change) Expect(aggregators map[string]int) { c.expected = aggregators }
+
+// homeIn picks the emptiest shard of a region, or makes one. A source never changes shard, so the shards
+// must suit the aggregators that the region will have, and not those that happened to start before this agent.
 func (c *Change) homeIn(region string) int {
 	catalog, homes := &c.head.Catalog, c.head.Homes
 	aggregators, shards, emptiest := 0, 0, -1
@@ -145,7 +149,7 @@ func (c *Change) homeIn(region string) int {
 			}
 		}
 	}
-	if shards >= max(minShards, 2*aggregators) && homes[emptiest] < shardMembers {
+	if shards >= max(minShards, 2*aggregators, 2*c.expected[region]) && homes[emptiest] < shardMembers {
 		return emptiest
 	}
 	return c.addShard(region)

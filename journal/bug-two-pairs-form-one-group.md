@@ -1,0 +1,17 @@
+# Two HA pairs form one group, and a takeover can take over two minutes
+
+**Found by** reading, and shown by the independent check of clients and connectors. **Not fixed.**
+
+**How it shows.** Two pairs differ in a label such as `region`, but not in `cluster`, `prometheus` or `job`, and write to two agents. Each has a recorded series with no `instance`.
+The second gets 503 for every request that holds one, with a message that names the labels and the other agent. Nothing is acknowledged and lost.
+
+**Cause.** A request does not say which labels are the sender's own, so series with no source form one group for each value of the group labels.
+
+**Tried on paper.**
+
+- A group for each label set of such series, less name, `le` and `quantile`. Every new alert or recorded series would then need the controller, and stop all of a pair's writes while it is down. A pair with many would pass the 200,000 groups of a lease.
+- Those small groups only where the large one is taken. A replica at the wrong agent would then get them, while its partner writes under the large one, and both would be stored.
+
+Neither helps two pairs that both scrape `localhost:9090`. The remedy is to add the label to `--replica-group-labels`. `TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents` is marked as expected to fail.
+
+A new leader of the controllers starts the two minutes again, because it times them by its own monotonic clock. Going by the time of the last renewal would let a step of the wall clock give one group to two agents.
