@@ -11,9 +11,10 @@
 | A graph of every one of 40,000 known groups can never be answered | | Reported as `mixed`, with the steps that fit. |
 | A k from a text box was raw above its saved value | Only that value was planned | It is planned up to 100. |
 | Grafana's "All" over 40,000 hosts got a 400 | Their names passed the limit on a query's text | The limit is 2 MiB. |
-| With scrapes a minute apart, a zoomed range was raw if the plan came before the data | Panes of 30 s were chosen for an unknown rate, and nothing planned again | An engine reports those panes as undecided, and the controller measures again. |
+| With scrapes a minute apart, a zoomed range was raw if the plan came before the data | Panes of 30 s were chosen for an unknown rate, and nothing planned again | The controller measures such summaries again, 5 s after the first source and then half as often each time, and plans again if they are slow. |
 
-Panes of a minute for every unknown rate would also have mended the last, but would have sent instant queries of the usual 15 s scrapes to raw for some seconds of each minute.
+The first attempt at the last had engines report undecided panes. It did nothing: the panes are decided, and only a window's bound is open.
+Panes of a minute for every unknown rate would also have mended it, but would have sent instant queries of the usual 15 s scrapes to raw for some seconds of each minute.
 
 Slicing at first missed two paths. A graph that is kept as parts failed before it was reached, and an evaluation with undecided steps reported those in place of its size.
 

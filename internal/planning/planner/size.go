@@ -57,6 +57,16 @@ func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
 	return m
 }
 
+// DependsOnRate reports whether a summary would have wider panes if its series were scraped once a minute.
+func DependsOnRate(s *plan.Summary) bool {
+	return s.Kind == plan.Increase && slices.Min(s.Grid) < minute
+}
+
+// IsSlow reports whether measured series are scraped so seldom.
+func IsSlow(size summary.Size) bool {
+	return size.Series > 0 && size.Samples > 0 && float64(size.Samples)/float64(size.Series)/60 < slowRate
+}
+
 // identity names a summary apart from its grid, history, resolution and placement.
 func identity(kind plan.Kind, g plan.Grouping, input string) string {
 	return strings.Join(append([]string{fragment.Describe(kind, plan.Grouping{Without: g.Without}, 0, input)}, g.Labels...), "\xff")

@@ -128,7 +128,7 @@ type SummaryReport struct {
 	// Progress is the share of the history that is held, from 0 to 1.
 	Progress float64 `json:"progress"`
 	Bytes    int64   `json:"bytes"`
-	// Crossed is set if the summary has a join on named labels or is of increases, and its newest pane is left to raw.
+	// Crossed is set if the summary has a join on named labels, and its newest pane is left to raw.
 	Crossed bool `json:"crossed,omitempty"`
 	// Problem is the last failure to build panes. wire.OverBudget calls for a new plan.
 	Problem *wire.Error `json:"problem,omitempty"`

@@ -197,12 +197,7 @@ func TestPanesThatAreTooShortForTheScrapesAreWidened(t *testing.T) {
 		require.True(c, ask(c, admin.InstallMethod, zoomed).Fits)
 		time.Sleep(4 * time.Second)
 		require.EqualValues(c, 30_000, increase().Grid[0])
-		c.script(func() {
-			c.groups["a"], c.scrapedEachMinute = 10, true
-			c.judge = func(_ string, s *plan.Summary) controlapi.SummaryReport {
-				return controlapi.SummaryReport{Ready: true, Crossed: s.Kind == plan.Increase && s.Grid[0] < 60_000}
-			}
-		})
+		c.script(func() { c.scrapedEachMinute = true })
 		time.Sleep(10 * time.Second)
 		require.EqualValues(c, 60_000, increase().Grid[0])
 	})

@@ -37,6 +37,7 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		// hopeless are the crossed joins for which planning again found no other summary.
 		hopeless = map[string]bool{}
 		hopes    retries
+		rates    rateChecks
 	)
 	for await.Sleep(ctx, 500*time.Millisecond) {
 		var (
@@ -62,9 +63,8 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		if reason == "" {
 			if crossed = crossedJoins(newest.Plan, catalog, reports, hopeless); len(crossed) > 0 {
 				reason = fmt.Sprintf("summary %d of generation %d has a join that crosses sources", crossed[0].Key.Summary, newest.Plan.Generation)
-				if crossed[0].Kind == plan.Increase {
-					reason = fmt.Sprintf("summary %d of generation %d has panes that are too short for its scrapes", crossed[0].Key.Summary, newest.Plan.Generation)
-				}
+			} else if crossed = c.tooFine(ctx, &rates, newest, catalog); len(crossed) > 0 {
+				reason = fmt.Sprintf("summary %d of generation %d has panes that are too short for its scrapes", crossed[0].Key.Summary, newest.Plan.Generation)
 			}
 		}
 		if reason == "" {
@@ -101,8 +101,7 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 
 var errNoBetter = errors.New("a new plan would be no better")
 
-// crossedJoins returns the summaries that answer nothing because their join was pushed down in vain,
-// or because they were planned for samples that come more often.
+// crossedJoins returns the summaries that answer nothing because their join was pushed down in vain.
 func crossedJoins(p *plan.Plan, catalog *plan.Catalog, reports rules.Reports, hopeless map[string]bool) (crossed []*plan.Summary) {
 	for i, state := range rules.Assess(p, catalog, reports).Summaries {
 		if s := p.Summaries[i]; state.Crossed && !hopeless[s.Input] {
@@ -153,8 +152,8 @@ func unsuited(g *rules.Installed, catalog *plan.Catalog, reports rules.Reports, 
 }
 
 // replan stages a generation's queries again. If summaries have outgrown it and the whole no longer fits,
-// queries go to raw, the likeliest first, until the rest does. A plan for the sake of crossed joins is staged
-// only if it is rid of one.
+// queries go to raw, the likeliest first, until the rest does. A plan for the sake of summaries that
+// answer nothing, such as crossed joins, is staged only if it is rid of one.
 func (c *controller) replan(ctx context.Context, from *rules.Installed, reason string, outgrown []overrun, crossed []*plan.Summary) error {
 	if err := c.planning.Enter(ctx); err != nil {
 		return err

@@ -209,7 +209,7 @@ func (e *Engine) report() controlapi.NodeReport {
 			}
 			held, progress := e.holdingOf(l)
 			summary := controlapi.SummaryReport{Key: l.summary.Key, Ready: held.whole, Coarse: held.coarse, Progress: progress, Bytes: e.store.Bytes(l.summary.Key), Problem: l.lastProblem()}
-			summary.Crossed = (l.summary.Local != nil || l.summary.Kind == plan.Increase) && e.store.EndsUndecided(l.summary.Key)
+			summary.Crossed = l.summary.Local != nil && e.store.EndsUndecided(l.summary.Key)
 			if summary.Problem != nil && summary.Problem.Code == wire.OverBudget {
 				summary.Ready, summary.Coarse = false, false
 			}

@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -12,7 +11,9 @@ import (
 
 func TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents(t *testing.T) {
 	xfail.Always(t, "pairs that differ only in a label that names no group share the group of their sourceless series")
-	recorded := func(region string) labels.Labels { return labels.FromStrings("__name__", "job:up:sum", "region", region) }
+	recorded := func(region string) labels.Labels {
+		return labels.FromStrings("__name__", "job:up:sum", "region", region)
+	}
 	b := newBench(t)
 	require.NotEqual(t, b.groupOf(recorded("eu")), b.groupOf(recorded("us")))
 }
