@@ -13,6 +13,8 @@ Overflow in time weighs a thousand times more, so the plan that a refusal descri
 
 - Counting every summary refused a public rule file for three agents, on guessed sizes and 30-day windows. Guesses now count for nothing, and a window for an hour at most, since memos spare the rest.
   All 20 public files and a service dashboard get the verdict that they had, on the default fleet and on three agents.
+- The simulation declares 400,000 groups on each agent to get summaries in parts, and its plans were now refused, rightly. Its controller has no such budget, so it runs the plans that it ran before.
+  Counting only measured sizes would have kept it as it was, and admitted the cascade whenever it is declared before its data comes.
 - With equal weights, a refusal for small aggregators lost its advice: more memory there only moved the overflow to the agents' time.
 - On a busy machine the plan was still admitted, and was replaced five times in four minutes. The agent had not finished measuring its 500,000 series in 15 s, so sizes were guessed.
   An aggregator that runs out of time is now asked again with 45 s.

@@ -225,7 +225,8 @@ func (w *world) start(m *machine) {
 	run := func() error { return nil }
 	switch m.role {
 	case "controller":
-		run = func() error { return controller.Serve(l.ctx, n, raw, w.catalog, controller.Options{}) }
+		// Some stories declare far more groups than they write, to have many parts. No real agent would keep up with so many.
+		run = func() error { return controller.Serve(l.ctx, n, raw, w.catalog, controller.Options{AgentCores: 1e9}) }
 	case "agent":
 		a := agent.New(agent.Options{
 			ID: m.id, URL: m.address(), Budget: int64(48 * units.MiB), Disk: m.disk.agent.Mount(nil), Raw: raw, Foreign: w.sharded, Log: n.Log, Clock: m.clock,

@@ -37,6 +37,8 @@ type Options struct {
 	ReplaceStore   string         `name:"replace-store" placeholder:"IDENTITY" help:"Carry on with another raw store than the one with this identity, which is gone for good. A controller that needs this says so, and gives the identity."`
 	RawRetention   time.Duration  `name:"raw-retention" placeholder:"35d" help:"How long a store other than Terrace's own keeps samples. No plan may reach further back. The default is the last one given, or 35d."`
 	Aggregators    map[string]int `name:"aggregators" mapsep:"," placeholder:"REGION=N,..." help:"How many aggregators each region will have, so that agents which start first leave work for all. terrace start and terrace up set it."`
+	// AgentCores is planner.Topology's. It is for simulations, in which evaluating takes no time.
+	AgentCores float64 `kong:"-"`
 }
 
 // controller is one replica.

@@ -223,7 +223,7 @@ func (c *controller) groundwork(ctx context.Context, queries []plan.Query) (*gro
 		up.Nodes = slices.DeleteFunc(slices.Clone(up.Nodes), func(n plan.Node) bool { return n.Tier == plan.Engine && n.Down })
 		agents, budget := s.Agents(c.reports.within(recent).Late())
 		g.topology = planner.TopologyOf(&up, agents, budget)
-		g.topology.Sources = max(g.topology.Sources, s.Sources())
+		g.topology.Sources, g.topology.AgentCores = max(g.topology.Sources, s.Sources()), c.options.AgentCores
 		return nil
 	}); err != nil {
 		return nil, err
