@@ -17,6 +17,9 @@
 - An agent's refills pass the same guard. So does a write of samples from before the store's last start, unless the agent is the source's only writer and has a whole copy. It is refused before it is logged.
 - A batch in doubt that meets the guard is given up, since the other agent may have one too, and each needs its writer to mend the loss. One that was read from the log is not: it may have been acknowledged.
 
+The first version had a reader wait 2 s for a frozen machine, after the 5 s that it takes to leave that address. The history checker failed it for 15 refusals.
+The last machine of three now gets half a second, beside the reads of the pulses.
+
 An earlier attempt asked the leader whether another member still owed those very sources, and kept postponed batches in memory. It let more writes through, but did nothing while no controller ran.
 
 **Tests.** In `internal/role/agent`: `TestAConflictIsNotMissedWhileAnotherAgentOwesTheSample`, `TestTwoWritersWithBatchesInDoubtMendALoss` and `TestARefillDoesNotCopyWhatAnotherAgentOwes`.

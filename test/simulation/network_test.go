@@ -270,7 +270,7 @@ func (c rawClient) Write(ctx context.Context, series []rawclient.Series, marker 
 		return refusals, err
 	}
 	method := "write"
-	if marker != nil {
+	if marker != nil && !strings.HasSuffix(marker.Writer, rawclient.IntentWriter("")) { // no reader follows an intent
 		method = markerWrite
 	}
 	return remote(ctx, c, method, rawclient.Encode(series), func(ctx context.Context) ([]rawclient.Refusal, error) {

@@ -259,6 +259,8 @@ func (g *Guard) renew(ctx context.Context, ring int, after time.Time) error {
 	if known.at.After(after) {
 		return nil
 	}
+	machines := make(chan []rawclient.Machine, 1)
+	go func() { machines <- g.store.Machines(ctx, ring, false) }()
 	if known.pulse > 0 && time.Since(time.UnixMilli(int64(known.pulse))) < pulseLife {
 		kept, err := g.store.LastPulse(ctx, ring, known.pulse)
 		if err != nil {
@@ -272,7 +274,7 @@ func (g *Guard) renew(ctx context.Context, ring int, after time.Time) error {
 	if err != nil {
 		return err
 	}
-	if why := doubt(verdict, g.store.Machines(ctx, ring, false)); why != "" {
+	if why := doubt(verdict, <-machines); why != "" {
 		return wire.Errorf(wire.Unavailable, "the raw store may have lost writes: %s; retry, and check it and the controllers", why)
 	}
 	g.mu.Lock()

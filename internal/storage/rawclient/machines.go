@@ -19,7 +19,9 @@ import (
 
 const (
 	// rollCall is how long Machines waits for answers, and machineTimeout how long a question stays open.
-	rollCall       = 2 * time.Second
+	rollCall = 2 * time.Second
+	// lastCall is how long it waits for the last of three or more.
+	lastCall       = 500 * time.Millisecond
 	machineTimeout = 10 * time.Second
 	// lifeEvery is how often metrics are read on the same connection. It is well within SyncDelay.
 	lifeEvery   = time.Minute
@@ -85,19 +87,28 @@ func (r *Remote) Machines(ctx context.Context, ring int, afresh bool) []Machine 
 	for i, m := range all {
 		answers[i], wasSilent[i] = m.ask(afresh)
 	}
-	// One machine that is known to be down is not waited for: the ring serves without it, and readers are waiting.
-	spare := len(all) >= Replicated && count(wasSilent) == 1
+	// One machine is not waited for long, nor at all if it is known to be down: the ring serves without it, and readers are waiting.
+	spare := len(all) >= Replicated
+	known := spare && count(wasSilent) == 1
+	answered, waiting := make(chan struct{}, len(all)), 0
+	for i, answer := range answers {
+		if !known || !wasSilent[i] {
+			waiting++
+			go func() { <-answer; answered <- struct{}{} }() // a question ends by itself
+		}
+	}
+	for ; waiting > 0 && ctx.Err() == nil; waiting-- {
+		if waiting == 1 && spare && !known {
+			defer time.AfterFunc(lastCall, cancel).Stop()
+		}
+		select {
+		case <-answered:
+		case <-ctx.Done():
+		}
+	}
 	found := make([]Machine, len(all))
 	for i, m := range all {
-		late := false
-		if !spare || !wasSilent[i] {
-			select {
-			case <-answers[i]:
-			case <-ctx.Done():
-				late = true
-			}
-		}
-		found[i] = m.report(late)
+		found[i] = m.report(ctx.Err() != nil)
 	}
 	return found
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,4 +47,28 @@ func TestAMachinesMetricsAreReadOnlyOnANewConnection(t *testing.T) {
 	require.Equal(t, started.Load()*1000, ask(false).Started)
 	server.Close()
 	require.True(t, store.Machines(t.Context(), 0, false)[0].Silent)
+}
+
+func TestARollCallDoesNotWaitOutOneFrozenMachineOfThree(t *testing.T) {
+	frozen := make(chan struct{})
+	var urls []string
+	for i := range Replicated {
+		server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+			if i == 0 {
+				<-frozen
+			}
+		}))
+		defer server.Close()
+		urls = append(urls, server.URL)
+	}
+	defer close(frozen)
+	quickest := time.Hour
+	for try := 0; try < 20 && quickest >= rollCall; try++ { // the machine may be busy
+		store, err := Dial(Config{URL: strings.Join(urls, ","), WriteURL: urls[0]})
+		require.NoError(t, err)
+		began := time.Now()
+		require.True(t, slices.ContainsFunc(store.Machines(t.Context(), 0, false), func(m Machine) bool { return m.Silent }))
+		quickest = min(quickest, time.Since(began))
+	}
+	require.Less(t, quickest, rollCall)
 }
