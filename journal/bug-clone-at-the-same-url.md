@@ -8,8 +8,11 @@
 
 **Fix.** An agent calls its own URL before its first write, and then each minute, or each second while that does not reach it. If another process with its id answers, it refuses writes and names the remedy. The controller could not tell: a clone looks like a restart, which must work without it.
 
-**What is left.** Two networks in which one URL leads each copy to itself, while aggregators reach only one. And up to a minute after a URL is moved from a running agent to its copy.
+**The first fix** took silence for no twin, and the independent check of it paused the original for 3 s as the copy started. But some networks never let a machine reach its own outside address. So the disk records that its URL has led home,
+and from then on a start takes writes only once it has reached itself, or nothing listens there.
+
+**What is left.** A copy whose disk has no such record, while its original is paused. The second in which an original starts after its copy. Two networks in which one URL leads each copy to itself, while aggregators reach only one. And up to a minute after a URL is moved from a running agent to its copy.
 
 **Test.** `TestACopyOfAnAgentAtTheSameURLTakesNoWrites`. The script's write to the clone now gets that 503, so the script stops there.
 
-**Cost.** One call a minute. An agent whose URL is silent to itself holds its first write for a second.
+**Cost.** One call a minute. An agent whose URL is silent to itself holds its first write for a second, or refuses writes if it was not so before.

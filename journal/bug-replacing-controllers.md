@@ -14,6 +14,8 @@
 **Fix.** A joiner names its URL, and a move is refused while the member still runs at its former one. A working replica records its own new URL, and removes a member that has stopped and that no running replica lists.
 It asks the others because its own `--cluster` may be the old one. The leader drops such a replica from the catalog. `terrace up` has the flag, and `node remove` refuses a controller and says what to do.
 
+The independent check of this fix came down from three replicas to one, and the last had no majority that could remove the others. A replica that is alone in `--cluster`, and finds for 5 s that no other member runs, now carries on as a cluster of one (`TestThreeReplicasComeDownToOne`).
+
 **Not done.** Three disks that all come back at new addresses cannot reach each other to record that. The manual says to keep one and empty the others.
 
 **Tests.** `TestAReplicaIsReplacedUnderAnotherName`, `TestTheOnlyDiskComesBackAtAnotherAddress` and `TestAReplicaMovesWhileTheOthersKeepRunning`. The three scripts hold.

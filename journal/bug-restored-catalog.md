@@ -18,6 +18,10 @@ A controller refuses a node that has seen more of some life than it has. That no
 - An agent does not call the controller to write. So after each new connection to the store it looks for the catalog's marker of its last claim. While the store has that, no controller would serve an older catalog.
 - Epochs after the first are positions, so none repeats.
 
+**Two holes in the first fix,** both found by the independent check of it. An agent that had been upgraded, and had claimed nothing since, had no marker to look for. It now takes that of its greeting.
+And after an abandon the store has lost nothing, so an agent that the catalog lacked was never told: nobody calls it, and it calls nobody. The leader now leaves a marker in every ring, which agents look for every 2 minutes.
+That is well within the 10 minutes for which summaries serve nothing. Polling the controller would have missed an agent that is cut off from it. `TestAnAgentLearnsOfAnAbandonInWhicheverRingItWrites` shows it.
+
 **Not chosen.**
 
 - Comparing positions with witnesses: they follow the clock, so a restored catalog's first commit overtakes them all.
@@ -30,5 +34,5 @@ A controller refuses a node that has seen more of some life than it has. That no
 
 **Tests.** `TestNodesDropWhatARestoredCatalogHasLost`, which also checks that a restart drops nothing, and `TestNodesFollowAnEmptyCoreOnlyWhenTold`, in `test/cluster`. Those of `protocol/lineage`, and `TestARestoredCatalogGivesNoEpochAgain`. The six scripts of restores and of the empty core failed on the old binary, and hold.
 
-**Cost.** Format 3 of the catalog, and a new state file. A restore that loses a change, or `--replace-store`, rebuilds all summaries and restarts every node that had seen it. An agent makes one more small read for each new connection to the store.
+**Cost.** Format 3 of the catalog, and a new state file. A restore that loses a change, or `--replace-store`, rebuilds all summaries and restarts every node that had seen it. An agent makes one more small read for each new connection to the store, and one every 2 minutes.
 If the store loses the marker of an agent's claim while no controller runs, that agent answers 503 until one does. A controller that goes back without a restart, as from a snapshot of memory, is found out only while its position is still behind.

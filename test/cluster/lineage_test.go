@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -131,11 +132,20 @@ func TestACopyOfAnAgentAtTheSameURLTakesNoWrites(t *testing.T) {
 	original, copied, address := c.Node(c.Agents[0].ID), t.TempDir(), LoopbackAddress()+":9201"
 	require.NoError(t, original.Restart(c.Context(), syscall.SIGTERM, func() error { return original.Disk.CopyTo(rig.Disk(copied)) }))
 	c.Write(0, constant("later", "web", 1, at))
+	require.NoError(t, original.Pause())
 	Spawn(t, "agent", "--id", original.ID, "--data", copied, "--listen", address, "--advertise", original.URL,
 		"--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", c.RawQuery)
 	require.NoError(t, Await("the copy starts", func() error { return Ready("http://" + address) }))
 	c.Agents[0].Write = "http://" + address + "/api/v1/write"
 	status, text := c.sendOnce(c.Context(), 0, constant("unheard", "web", 1, at))
 	require.Equal(t, http.StatusServiceUnavailable, status)
-	require.Contains(t, text, "give each its own --advertise")
+	require.Contains(t, text, "does not reach itself")
+	require.NoError(t, original.Resume())
+	require.NoError(t, Await("the copy finds its original", func() error {
+		status, text := c.sendOnce(c.Context(), 0, constant("unheard", "web", 1, at))
+		if require.Equal(t, http.StatusServiceUnavailable, status); !strings.Contains(text, "give each its own --advertise") {
+			return errors.New(text)
+		}
+		return nil
+	}))
 }

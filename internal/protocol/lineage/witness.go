@@ -2,12 +2,14 @@ package lineage
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // An agent acknowledges writes under its claims without calling the controller, so it would not learn that a restored catalog
@@ -48,6 +50,9 @@ func (k *Tracker) Vouch(ctx context.Context, has func(context.Context, plan.Posi
 		k.record.Witness = max(k.record.Witness, marker)
 		k.moved.Send()
 		return nil
+	}
+	if errors.Is(unknown, rawclient.ErrAbandoned) {
+		return fmt.Errorf("%w, and no controller has confirmed them: %w", unknown, err)
 	}
 	if _, forsaken := k.show(); forsaken == nil && time.Since(time.UnixMilli(int64(witness))) > witnessLife {
 		return nil

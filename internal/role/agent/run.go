@@ -30,7 +30,7 @@ type Config struct {
 // Run is the agent role. It returns when ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	syncer, ok := raw.(interface{ Syncs() bool })
-	twins := newTwinCheck(n.ID, n.URL)
+	twins := newTwinCheck(n.ID, n.URL, Folder{Path: n.Dir, Log: n.Log})
 	var gate Gate
 	if remote, ok := raw.(*rawclient.Remote); ok {
 		gate = whole.NewGate(controller, remote)

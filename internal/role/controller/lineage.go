@@ -5,11 +5,13 @@ import (
 	"context"
 	"crypto/rand"
 	"strings"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 func newLife() string { return rand.Text()[:10] }
@@ -108,4 +110,20 @@ func (c *controller) marker(ctx context.Context, _ wire.Empty) (position plan.Po
 		return 0, err
 	}
 	return c.writeMarker(ctx, position)
+}
+
+// keepAbandonMarked returns the check that tells the agents which an abandoned catalog lacks. It repeats the marker, which a ring may lose.
+func (c *controller) keepAbandonMarked() func(context.Context) error {
+	return paced(0, 10*time.Second, time.Minute, func(ctx context.Context) error {
+		store, ok := c.raw.(interface {
+			MarkAbandoned(context.Context, plan.Position) error
+		})
+		var at plan.Position
+		if err := c.replica.peek(func(s *rules.State) { at = s.Abandoned() }); err != nil || !ok || c.now()-int64(at) > rawclient.AbandonLife.Milliseconds() {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+		defer cancel()
+		return store.MarkAbandoned(ctx, at)
+	})
 }

@@ -50,9 +50,13 @@ func (r *Remote) Bind(identity Identity) {
 // Witness fails unless what a node has been told by the controller still stands. has looks for one marker of plan.CatalogWriter.
 type Witness func(ctx context.Context, has func(context.Context, plan.Position) (bool, error)) error
 
-// Consult makes the calls of a bound client depend on a witness, whenever the store may have been restored.
+// Consult makes the calls of a bound client depend on a witness, whenever the store may have been restored or the catalog abandoned.
 // It is called before the client is used.
-func (r *Remote) Consult(witness Witness) { r.catalogStore().guard.witness = witness }
+func (r *Remote) Consult(witness Witness) {
+	for _, one := range r.stores() {
+		one.guard.witness, one.guard.hasCatalog = witness, one == r.catalogStore()
+	}
+}
 
 func (r *Remote) catalogStore() *Remote { return r.stores()[RingOf(r, plan.CatalogWriter)] }
 
@@ -138,8 +142,11 @@ type guard struct {
 	address string
 	// identity is nil in a client that is not bound, which checks nothing.
 	identity Identity
-	// witness is nil but in an agent's client of the ring that has the catalog's markers.
-	witness Witness
+	// witness is nil but in an agent's client, and hasCatalog set in that of the ring with the catalog's markers.
+	witness    Witness
+	hasCatalog bool
+	// abandonSought is when lookForAbandon last found nothing wrong.
+	abandonSought atomic.Int64
 	// place tells the rings apart, so that a node which lists them in another order, or only one of them, is refused too.
 	place string
 	// era counts the events after which the store may be another.
@@ -215,7 +222,10 @@ func (g *guard) RoundTrip(req *http.Request) (*http.Response, error) {
 	case resp.StatusCode >= http.StatusBadGateway:
 		g.newEra()
 	default:
-		if err := g.verify(ctx, host); err != nil {
+		if err = g.verify(ctx, host); err == nil {
+			err = g.lookForAbandon(ctx)
+		}
+		if err != nil {
 			_ = resp.Body.Close()
 			return nil, err
 		}
@@ -250,7 +260,7 @@ func (g *guard) verify(ctx context.Context, host string) error {
 	if errors.Is(err, ErrOtherStore) && g.identify(ctx, true) == nil {
 		err = nil // the operator has replaced the store
 	}
-	if err == nil && g.witness != nil && !last.spans(era) {
+	if err == nil && g.hasCatalog && !last.spans(era) {
 		err = g.witness(ctx, g.hasCatalogMarker)
 	}
 	g.mu.Lock()

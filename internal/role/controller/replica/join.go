@@ -110,6 +110,9 @@ func (r *Replica) join(ctx context.Context) (*server, error) {
 			return nil, ctx.Err()
 		}
 		next := decide(d, others, time.Since(began))
+		if next == resume && r.alone {
+			next = salvage
+		}
 		if unreadable != nil && next != renew { // only a copy from the others can take the place of such a disk
 			return nil, unreadable
 		}
@@ -120,7 +123,7 @@ func (r *Replica) join(ctx context.Context) (*server, error) {
 		case resume:
 			return r.start(resume, r.Cluster)
 		case salvage:
-			r.Log.Warn("Every other replica has lost its disk; carrying on from this one")
+			r.Log.Warn("Every other replica has lost its disk, or is gone; carrying on from this one")
 			return r.start(salvage, r.Cluster)
 		case renew:
 			i := slices.IndexFunc(others, func(s standing) bool { return s.Working && (s.Vouched || d == empty) })
@@ -275,6 +278,9 @@ func (r *Replica) supervise(ctx context.Context, s *server) error {
 			r.keepTidy(ctx, s)
 			worked = time.Now()
 			continue
+		}
+		if r.alone = time.Since(worked) > patience && r.isLast(ctx, s); r.alone {
+			return errors.New("--cluster lists no other replica, and the other members have stopped")
 		}
 		// Stopping helps only if joining again would do something other than resume.
 		if _, others := r.askOthers(ctx); time.Since(worked) > patience && decide(usable, others, patience) != resume && !s.working(ctx) {

@@ -50,3 +50,12 @@ func (r *Replica) keepTidy(ctx context.Context, s *server) {
 		r.Log.Debug("Cannot change the members yet", "err", err)
 	}
 }
+
+// isLast reports whether this is the only replica in --cluster, and the disk has other members, none of which runs.
+// No majority is left that could remove them.
+func (r *Replica) isLast(ctx context.Context, s *server) bool {
+	members := s.Cluster().Members()
+	return len(r.Cluster) == 1 && len(members) > 1 && !slices.ContainsFunc(members, func(m *membership.Member) bool {
+		return m.ID != s.MemberID() && r.ask(ctx, address{m.Name, m.PeerURLs[0]}).Running
+	})
+}

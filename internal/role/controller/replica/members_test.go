@@ -43,3 +43,13 @@ func TestTheOnlyDiskComesBackAtAnotherAddress(t *testing.T) {
 	c.start("a", "b", "c")
 	c.holdsAll("a", "b", "c")
 }
+
+func TestThreeReplicasComeDownToOne(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.start("a", "b", "c")
+	c.holdsAll("b", "c", "a")
+	c.stop("a", "b", "c")
+	c.urls = map[string]string{"a": c.urls["a"]}
+	c.start("a")
+	c.holdsAll("a")
+}

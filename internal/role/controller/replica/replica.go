@@ -65,6 +65,8 @@ type Replica struct {
 	server  *server
 	started chan struct{}
 	disk    disk
+	// alone says that the last run ended because isLast. Only Run's goroutine uses it.
+	alone bool
 	// replacing is held while this replica changes the membership for another.
 	replacing sync.Mutex
 }

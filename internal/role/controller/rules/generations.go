@@ -194,6 +194,9 @@ func (s *State) InstalledBy(token string) *Installed {
 	return nil
 }
 
+// Abandoned returns the position of the last Abandon, or 0.
+func (s *State) Abandoned() plan.Position { return s.head.Abandoned }
+
 // Abandon carries on from a catalog that lacks the changes up to a marked position.
 // What those changes enrolled is forgotten, and the generation numbers they may have used are skipped.
 func (c *Change) Abandon(marked plan.Position) {
@@ -202,6 +205,7 @@ func (c *Change) Abandon(marked plan.Position) {
 	}
 	c.position = max(c.position, marked+1)
 	c.Advance()
+	c.head.Abandoned = c.position
 	for shard := range c.head.Catalog.Shards {
 		c.touch(shard)
 	}

@@ -56,6 +56,8 @@ type head struct {
 	Upgraded bool `cbor:",omitempty"`
 	// Lives are the catalog's, newest first. A head that has any is stored in Format. The newest one's position is not kept.
 	Lives []lineage.Life `cbor:",omitempty"`
+	// Abandoned is the position of the last Abandon, or 0.
+	Abandoned plan.Position `cbor:",omitempty"`
 	// Former are the identities whose nodes may take that of Binding, sorted.
 	Former []string `cbor:",omitempty"`
 	// Binding is what only the controller needs to know of the raw store.
