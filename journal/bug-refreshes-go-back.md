@@ -11,16 +11,18 @@ vmalert stamps values with the answer's time and staleness markers with the time
 **Fix.** `query/floor.go`: an engine remembers the times that it served for each panel, on any path, and evaluates no request before the newest of them that is not after the time asked for.
 A ruler's floor is the time asked for. Below the floor, a request waits for a pane that is about to come, and otherwise goes to raw. An engine also stops preferring its own copy while that lacks a pane which it has served from another.
 
+That first broke another promise: just after `terrace wait`, a query that had been raw during an outage stayed raw. So a wait now also stays until the time of the pane after the newest raw answer.
+
 **Not chosen.**
 
 - Raw at the pane's time breaks "raw has no lag".
 - Raw until panes catch up never ends under quick refreshes, since each raises the floor. Hence the wait.
 - Holding to the floor after a holder has failed. `TestARefreshDoesNotGoBackInTime` caught that: the query went to raw, which a fleet would refuse, while the other copy could serve.
 - One time for each panel: a viewer whose clock is ahead would hide the floor of the others.
-- Knowing rulers by a planned rule's expression: a panel with the same expression as an alert would be raw at every refresh. vmalert is known by its `step`.
+- Knowing rulers by a planned rule's expression: a panel with the same expression as an alert would be raw at every refresh. vmalert is known by its `step`, which Grafana's client does not send with an instant query.
 - Waiting whenever a boundary lies between the floor and the time asked for: while summaries are far behind or undecided, every refresh would wait in vain. A request waits only if the pane that it has decides the answer, and is at most two steps short.
 
-**Tests.** `TestRefreshesDoNotGoBack`, `TestAGraphKeepsTheStepsThatItHad`, `TestARulerGetsTheTimeThatItAskedFor` and `TestTheEndOfARangeIsWaitedFor` in `internal/execution/query`.
+**Tests.** `TestRefreshesDoNotGoBack`, `TestAGraphKeepsTheStepsThatItHad`, `TestARulerGetsTheTimeThatItAskedFor` and `TestTheEndOfARangeIsWaitedFor` in `internal/execution/query`, and `TestAWaitOutlastsARawAnswer` in `test/simulation`.
 
 **Cost.** After a raw answer, quick refreshes stay raw until the next pane's time, and one then waits about 5 s. With `source=summary`, a request below its floor gets a 503.
 A rule whose times are off the grid is evaluated from raw. An engine keeps up to 4 MiB of floors, and forgets them when it restarts.

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -49,6 +50,7 @@ type panel struct {
 	maxLag     time.Duration
 	origin     Origin
 	generation uint64
+	punctual   bool
 }
 
 // servedTime is a time that was evaluated, and when that was first done.
@@ -61,10 +63,19 @@ type servedTime struct {
 type floors struct {
 	mu      sync.Mutex
 	byPanel *lru.Cache[panel, []servedTime]
+	// pastPanes is the newest time, up to its own present, that raw has served for a panel.
+	pastPanes int64
+}
+
+// NewestFloor returns the time that summaries must reach before they serve every panel again.
+func (e *Answerer) NewestFloor() int64 {
+	e.floors.mu.Lock()
+	defer e.floors.mu.Unlock()
+	return e.floors.pastPanes
 }
 
 func (r *request) panel() panel {
-	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, r.tried[0].Generation}
+	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, cmp.Or(r.tried[0], r.active.plan).Generation, r.Punctual}
 }
 
 // findFloor returns the time before which the request must not be evaluated. Answers from the ignored origin do not count.
@@ -107,6 +118,9 @@ func (r *request) raiseFloor() {
 	}
 	r.floors.mu.Lock()
 	defer r.floors.mu.Unlock()
+	if r.answer.Origin != FromSummary && !r.Punctual {
+		r.floors.pastPanes = max(r.floors.pastPanes, min(r.answer.EvaluatedAt, r.arrival))
+	}
 	served, _ := r.floors.byPanel.Get(r.panel())
 	if !slices.ContainsFunc(served, func(s servedTime) bool { return s.evaluated == r.answer.EvaluatedAt }) {
 		served = slices.Concat(served[max(0, len(served)+1-timesKept):], []servedTime{{r.answer.EvaluatedAt, r.arrival, r.answer.Origin}})

@@ -166,6 +166,8 @@ func (e *Engine) waitHere(ctx context.Context, request waitRequest) (uint64, err
 	e.mu.RUnlock()
 	e.roundSoon()
 	var goal goal
+	// Refreshes that were raw stay so until the time of the next pane. From then on they wait for it, wherever it is held.
+	resumes := pane.DefaultGrid().Next(min(e.Queries.NewestFloor(), e.clock.now().UnixMilli()) - 1)
 	pending := "no round has ended yet"
 	for {
 		now := e.clock.now().UnixMilli()
@@ -181,6 +183,9 @@ func (e *Engine) waitHere(ctx context.Context, request waitRequest) (uint64, err
 			pending = e.pending(state.Catalog, goal, now)
 		}
 		e.mu.Unlock()
+		if pending == "" && !request.RoundOnly && now < resumes {
+			pending = "queries that were answered from raw return to summaries with the next pane"
+		}
 		if goal.asOf != 0 && request.RoundOnly {
 			pending = e.unreadable(ctx)
 		}
