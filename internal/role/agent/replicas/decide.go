@@ -211,12 +211,12 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 		t.unled = true
 	default:
 		g.pass(e.from, e.waitsAt)
-		g.heard = now
+		g.hear(now)
 		f.edits++
 		f.restore(g)
 	}
 	if w, ok := waits[g]; ok {
 		until = min(until, w.until)
 	}
-	waits[g] = wait{until: max(until, 1), heard: g.heard}
+	waits[g] = wait{until: max(until, 1), news: g.news}
 }

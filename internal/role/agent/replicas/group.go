@@ -53,6 +53,8 @@ type group struct {
 	spares []postponed
 	// heard is when a write of the last leader last began or ended.
 	heard time.Duration
+	// news counts those moments.
+	news uint64
 	// newest has the newest scrape of up to two replicas, and back the last that followed a break in a replica's scrapes.
 	newest [2]scrape
 	back   scrape
@@ -83,6 +85,8 @@ func (g *group) leads(r replica, t int64) bool {
 	term := g.termAt(t)
 	return term.Leader == r && t >= term.Whole
 }
+
+func (g *group) hear(now time.Duration) { g.heard, g.news = now, g.news+1 }
 
 // advance notes that the last leader has sent a sample.
 func (g *group) advance(t int64) {

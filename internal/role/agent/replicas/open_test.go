@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -16,4 +17,17 @@ func TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents(t *testing.T) {
 	}
 	b := newBench(t)
 	require.NotEqual(t, b.groupOf(recorded("eu")), b.groupOf(recorded("us")))
+}
+
+func TestASuccessorKnowsWhoseTheLastSamplesAre(t *testing.T) {
+	xfail.Always(t, "an agent that takes a group over may store a few scrapes of both replicas")
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.send("a", 0, 15, 30, 45)
+		b.send("b", 7, 22)
+		b.held, b.saved = nil, nil
+		b.restart()
+		b.send("b", 37, 52, 67)
+		b.requireStored(0, 15, 30, 45, 67)
+	})
 }

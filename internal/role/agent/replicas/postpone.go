@@ -108,9 +108,9 @@ func (f *Filter) settlePostponed(ctx context.Context) bool {
 		for some := range slices.Chunk(slices.Collect(maps.Values(all)), postponedAtOnce) {
 			s := &share{replica: from, overdue: true}
 			for _, p := range some {
-				s.series = append(s.series, p.series)
+				s.series, s.places = append(s.series, p.series), append(s.places, len(s.places))
 			}
-			if _, err := f.writeShare(ctx, s); err != nil && now-some[0].due < idleAfter {
+			if _, err := f.writeShares(ctx, s); err != nil && now-some[0].due < idleAfter {
 				failed = append(failed, some...)
 			}
 		}

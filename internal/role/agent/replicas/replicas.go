@@ -159,23 +159,21 @@ func (f *Filter) Write(ctx context.Context, series []rawclient.Series) (refusals
 	if !slices.ContainsFunc(series, func(s rawclient.Series) bool { return f.replicaOf(s.Labels) != nobody }) {
 		return f.env.Write(ctx, series)
 	}
-	// A request has several shares only if a proxy has merged the requests of several senders.
-	for _, s := range f.split(series) {
-		var refused []rawclient.Refusal
-		if s.replica == nobody {
-			refused, err = f.env.Write(ctx, s.series)
-		} else {
-			refused, err = f.writeShare(ctx, s)
-		}
-		if err != nil {
+	shares := f.split(series)
+	if i := slices.IndexFunc(shares, func(s *share) bool { return s.replica == nobody }); i >= 0 {
+		if refusals, err = f.env.Write(ctx, shares[i].series); err != nil {
 			return nil, err
 		}
-		for _, r := range refused {
-			r.Series = s.places[r.Series]
-			refusals = append(refusals, r)
+		for k, r := range refusals {
+			refusals[k].Series = shares[i].places[r.Series]
 		}
+		shares = slices.Delete(shares, i, i+1)
 	}
-	return refusals, nil
+	refused, err := f.writeShares(ctx, shares...)
+	if err != nil {
+		return nil, err
+	}
+	return append(refusals, refused...), nil
 }
 
 func (f *Filter) replicaOf(series labels.Labels) (r replica) {

@@ -185,6 +185,14 @@ func TestStories(t *testing.T) {
 			require.NoError(t, err)
 			b.requireStored(0, 15, 37)
 		},
+		"and the leader's samples come last in it": func(t *testing.T, b *bench) {
+			b.send("a", 0, 15)
+			began := time.Now()
+			_, err := b.Write(t.Context(), []rawclient.Series{from("b", at(37)...), from("a", at(30)...)})
+			require.NoError(t, err)
+			b.requireStored(0, 15, 30)
+			require.Zero(t, time.Since(began))
+		},
 		"a sender without a partner loses nothing, in any order": func(_ *testing.T, b *bench) {
 			b.send("a", 3600, 3660)
 			b.send("a", 0, 60)

@@ -39,40 +39,58 @@ type entry struct {
 // wait is what a request waits for in one group.
 type wait struct {
 	until time.Duration
-	// heard is the group's at the time. Nothing can have been decided until that changes.
-	heard time.Duration
+	// news is the group's at the time. Nothing more can be decided until that changes.
+	news uint64
 }
 
-// writeShare stores or drops each sample of one replica. It takes rounds, of which each stores all that can be decided.
+// writeShares stores or drops each sample of some replicas. It takes rounds, of which each stores all that can be decided.
 // Only between them does it wait, so two replicas that each lead some of the groups do not hold each other up.
-func (f *Filter) writeShare(ctx context.Context, s *share) (refusals []rawclient.Refusal, err error) {
-	ids := make([]controlapi.Group, len(s.series))
-	for i, series := range s.series {
-		ids[i] = f.groupOf(series.Labels)
-	}
-	tenures, leave, err := f.lease.enter(ctx, ids)
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
-	all := f.enter(s, ids, tenures)
-	for pending := slices.Clone(all); len(pending) > 0; {
-		waits := map[*group]wait{}
-		refused, err := f.round(ctx, s, pending, waits)
+//
+// A request has several shares if a proxy has merged several senders', or if the agent scrapes several replicas.
+func (f *Filter) writeShares(ctx context.Context, shares ...*share) (refusals []rawclient.Refusal, err error) {
+	var all []*entry
+	pending := make([][]*entry, len(shares))
+	for n, s := range shares {
+		ids := make([]controlapi.Group, len(s.series))
+		for i, series := range s.series {
+			ids[i] = f.groupOf(series.Labels)
+		}
+		tenures, leave, err := f.lease.enter(ctx, ids)
 		if err != nil {
 			return nil, err
 		}
-		refusals = append(refusals, refused...)
-		// What was dropped of a group stays open too, since it is stored after all if its scrape begins a term.
-		pending = slices.DeleteFunc(pending, func(e *entry) bool { return len(e.rest) == 0 || waits[e.group] == wait{} })
-		for len(pending) > 0 && !f.hasNews(waits) {
+		defer leave()
+		pending[n] = f.enter(s, ids, tenures)
+		all = append(all, pending[n]...)
+	}
+	for {
+		var waiting []map[*group]wait
+		for n, s := range shares {
+			if len(pending[n]) == 0 {
+				continue
+			}
+			waits := map[*group]wait{}
+			refused, err := f.round(ctx, s, pending[n], waits)
+			if err != nil {
+				return nil, err
+			}
+			refusals = append(refusals, refused...)
+			// What was dropped of a group stays open too, since it is stored after all if its scrape begins a term.
+			pending[n] = slices.DeleteFunc(pending[n], func(e *entry) bool { return len(e.rest) == 0 || waits[e.group] == wait{} })
+			if len(pending[n]) > 0 {
+				waiting = append(waiting, waits)
+			}
+		}
+		if len(waiting) == 0 {
+			f.setAside(all)
+			return refusals, nil
+		}
+		for !slices.ContainsFunc(waiting, f.hasNews) {
 			if !await.Sleep(ctx, holdCheck) {
 				return nil, fmt.Errorf("waiting for the leading replica's samples; retry: %w", ctx.Err())
 			}
 		}
 	}
-	f.setAside(all)
-	return refusals, nil
 }
 
 func (f *Filter) hasNews(waits map[*group]wait) bool {
@@ -80,7 +98,7 @@ func (f *Filter) hasNews(waits map[*group]wait) bool {
 	defer f.mu.Unlock()
 	now := f.now()
 	for g, w := range waits {
-		if now >= w.until || g.heard != w.heard {
+		if now >= w.until || g.news != w.news {
 			return true
 		}
 	}
@@ -105,7 +123,7 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 		g := f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From)
 		g.note(s.replica, spans[ids[i]])
 		if g.last().Leader == s.replica {
-			g.heard = now
+			g.hear(now)
 		}
 		if g.Paired && !isReport(series.Labels) {
 			for _, sample := range series.Samples {
@@ -149,7 +167,7 @@ func (f *Filter) round(ctx context.Context, s *share, entries []*entry, waits ma
 	for i, r := range refusals {
 		e := entries[r.Series]
 		e.track.forget()
-		refusals[i].Series = e.place
+		refusals[i].Series = s.places[e.place]
 		refusals[i].Times = slices.DeleteFunc(slices.Clone(r.Times), func(t int64) bool {
 			_, sent := rawclient.Find(s.series[e.place].Samples, t)
 			return !sent
@@ -188,7 +206,7 @@ func (f *Filter) takeTurn(entries []*entry) (done func()) {
 				e.track.turn = nil
 			}
 			if e.group.last().Leader == e.from {
-				e.group.heard = now
+				e.group.hear(now)
 			}
 		}
 		close(mine)
