@@ -15,4 +15,7 @@ Considered: a larger limit is a weaker test. Sampling `RssAnon` misses peaks. A 
 **Test.** `TestAPeakBetweenTwoReadingsIsSeen` touches and returns 128 MiB between two readings. With three copies on 2 cores of a busy machine, all five ceiling tests passed 6 times each.
 The other two failures did not come back, so that they had the same cause is likely and not shown.
 
+An independent check of the change saw peaks of 2, 8 and 64 MiB to within 0.5 MiB, and found it as strict. It named one gap: a file that is unmapped and mapped again within
+the 20 ms between two readings hides a peak of its size.
+
 **Cost.** A node that runs away is no longer killed, only reported.

@@ -6,11 +6,12 @@
 
 **Cause.** The old `authority.pem` was still in the folder. Issuing added it back to `ca.pem`, and replaced each certificate that it had not signed.
 
-**Fix.** An authority that a `ca.pem` lacks, beside a newer one, was removed. Issuing then keeps the certificates that are there, and refuses with the remedy if one must be made.
+**Fix.** Issuing never changes a `ca.pem` that lists an authority. It keeps every certificate that this list trusts, and refuses with the remedy if it must make one and is not listed.
 
-The first attempt treated every unlisted authority as removed. `TestAMoveToANewAuthorityShutsOutAConnectedKey` failed, rightly: a new authority joins the list in just that way.
-Their ages tell the two cases apart.
+That was the first attempt, less the kept certificates. A unit test then failed, since it let a new authority add itself to the list. So the second attempt told new from removed by age.
+The independent check of that fix broke it twice: with a successor that was made earlier, and with a restart between two steps of the move, which issued all certificates
+again under the old authority. The manual never let an authority add itself, so the test now takes the manual's steps.
 
-**Test.** `TestARemovedAuthorityStaysRemoved`. The first script passes, and the cluster starts.
+**Test.** `TestAMoveToANewAuthorityIsNeverUndone`. All three scripts pass.
 
 **Cost.** The move has a fourth step, which is due before the next renewal.

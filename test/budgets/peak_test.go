@@ -18,7 +18,8 @@ import (
 // peak finds the most anonymous memory that a process has had resident, however briefly.
 //
 // The kernel keeps the peak of all resident memory, and brings it up to date before it frees any page. Less the mapped files,
-// that is an upper bound on the anonymous part at every moment. The files are taken at the lower of two successive readings.
+// that is an upper bound on the anonymous part. The files are taken at the lower of two successive readings, so only a file that
+// is unmapped and mapped again between those can hide anything.
 type peak struct {
 	pid   int
 	files uint64

@@ -56,16 +56,25 @@ func TestARunningClusterMovesToNewCertificatesAndANewAuthority(t *testing.T) {
 	t.Log("A second authority issues the certificates, and the first is then removed from ca.pem.")
 	other := t.TempDir()
 	certs(other)
+	for _, folder := range []string{"nodes", "admin"} {
+		list := filepath.Join(dir, folder, "ca.pem")
+		require.NoError(t, os.WriteFile(list+".new", []byte(readFile(t, list)+readFile(t, filepath.Join(other, "admin", "ca.pem"))), 0o600))
+		require.NoError(t, os.Rename(list+".new", list))
+	}
 	require.NoError(t, os.Rename(filepath.Join(other, "authority.pem"), filepath.Join(dir, "authority.pem")))
 	certs(dir)
 	awaitStatus("the warning to end", func(status string) bool { return !strings.Contains(status, "near their end") })
 	writeNewHost()
+	before := map[string]int{}
+	for id := range urls {
+		before[id] = strings.Count(readFile(t, filepath.Join(data, "logs", id+".log")), "Took up new certificates")
+	}
 	require.NoError(t, os.Rename(filepath.Join(other, "admin", "ca.pem"), filepath.Join(dir, "nodes", "ca.pem")))
 	for id, url := range urls {
 		require.NoError(t, Await(id+" to drop the first authority", func() error {
 			request(t, http.DefaultClient, http.MethodGet, url+"/metrics")
 			log, err := os.ReadFile(filepath.Join(data, "logs", id+".log"))
-			if strings.Count(string(log), "Took up new certificates") < 3 {
+			if strings.Count(string(log), "Took up new certificates") <= before[id] {
 				return errors.Join(errors.New("it has not"), err)
 			}
 			require.Equal(t, 1, strings.Count(string(log), "msg=starting"), "%s restarted", id)

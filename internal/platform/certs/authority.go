@@ -117,21 +117,17 @@ func encode(kind string, der []byte) []byte {
 }
 
 // Issue fills a folder with what its holders need, and returns how many certificates it made.
-// It keeps those that this authority signed and that are still valid at keepUntil.
+// It keeps those that the folder trusts and that are still valid at keepUntil.
 //
-// A folder that has moved to another authority must not be brought back to this one, whose keys may be stolen.
-// Its certificates are kept, and it is an error if one is needed.
+// Only an operator changes whom a folder trusts: one that is moving to another authority must not be brought back to this one,
+// whose keys may be stolen.
 func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duration, keepUntil time.Time) (made int, _ error) {
 	if err := os.MkdirAll(dir, 0o750); err != nil {
 		return 0, err
 	}
-	trusted, err := a.beTrusted(filepath.Join(dir, caFile))
+	trusted, err := a.trustedIn(filepath.Join(dir, caFile))
 	if err != nil {
 		return 0, err
-	}
-	removed, signers := !slices.ContainsFunc(trusted, a.pair.Leaf.Equal), []*x509.Certificate{a.pair.Leaf}
-	if removed {
-		signers = trusted
 	}
 	for _, who := range holders {
 		if err := CheckName(who.ID); err != nil {
@@ -139,11 +135,11 @@ func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duratio
 		}
 		path := fileOf(dir, who)
 		if old, err := tls.LoadX509KeyPair(path, path); err == nil && old.Leaf.NotAfter.After(keepUntil) &&
-			slices.ContainsFunc(signers, func(signer *x509.Certificate) bool { return old.Leaf.CheckSignatureFrom(signer) == nil }) {
+			slices.ContainsFunc(trusted, func(signer *x509.Certificate) bool { return old.Leaf.CheckSignatureFrom(signer) == nil }) {
 			continue
 		}
-		if removed {
-			return made, fmt.Errorf("%s needs a new certificate, but the %s beside it does not list this authority; replace %s with that of the authority to which the cluster has moved",
+		if !slices.ContainsFunc(trusted, a.pair.Leaf.Equal) {
+			return made, fmt.Errorf("%s needs a new certificate, but the %s beside it does not list this authority; replace %s with that of the authority to which the cluster has moved, or append this one to %[2]s",
 				path, caFile, authorityFile)
 		}
 		template := &x509.Certificate{
@@ -166,9 +162,8 @@ func (a *Authority) Issue(dir string, holders []wire.Identity, life time.Duratio
 	return made, nil
 }
 
-// beTrusted adds the authority to a list of them, and returns the list. Others in it stay, since a move to a new authority needs both.
-// If the list has a newer one and lacks this, then this was removed, and stays out.
-func (a *Authority) beTrusted(path string) (trusted []*x509.Certificate, _ error) {
+// trustedIn returns a list of authorities. One that is missing, or that a crash has left with none, is made with this one.
+func (a *Authority) trustedIn(path string) (trusted []*x509.Certificate, _ error) {
 	list, err := os.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -178,16 +173,10 @@ func (a *Authority) beTrusted(path string) (trusted []*x509.Certificate, _ error
 			trusted = append(trusted, authority)
 		}
 	}
-	if slices.ContainsFunc(trusted, func(c *x509.Certificate) bool {
-		return c.Equal(a.pair.Leaf) || c.NotBefore.After(a.pair.Leaf.NotBefore)
-	}) {
+	if len(trusted) > 0 {
 		return trusted, nil
 	}
-	trusted, list = append(trusted, a.pair.Leaf), nil
-	for _, authority := range trusted {
-		list = append(list, encode("CERTIFICATE", authority.Raw)...)
-	}
-	return trusted, replace(path, list, 0o644)
+	return []*x509.Certificate{a.pair.Leaf}, replace(path, encode("CERTIFICATE", a.pair.Leaf.Raw), 0o644)
 }
 
 // Issued returns the holders of the certificates in each folder beside an authority, by the folder's name.

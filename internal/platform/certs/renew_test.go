@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -112,6 +111,7 @@ func TestAMoveToANewAuthorityShutsOutAConnectedKey(t *testing.T) {
 	}
 	require.True(t, served(honest))
 
+	alsoTrust(t, dir, next)
 	reissue(t, next, dir, year, caller)
 	lookAgain(callee)
 	require.True(t, served(honest), "ca.pem has both authorities")
@@ -124,21 +124,30 @@ func TestAMoveToANewAuthorityShutsOutAConnectedKey(t *testing.T) {
 	require.True(t, served(honest))
 }
 
-func TestARemovedAuthorityStaysRemoved(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		dir := cluster(t, year)
-		old, _, err := OpenAuthority(filepath.Dir(dir))
-		require.NoError(t, err)
-		time.Sleep(time.Hour)
-		next := cluster(t, year)
-		require.NoError(t, os.RemoveAll(dir))
-		require.NoError(t, os.CopyFS(dir, os.DirFS(next)))
-
+func TestAMoveToANewAuthorityIsNeverUndone(t *testing.T) {
+	next := cluster(t, year) // It may be the older one.
+	dir := cluster(t, year)
+	old, _, err := OpenAuthority(filepath.Dir(dir))
+	require.NoError(t, err)
+	restart := func() {
 		made, err := old.Issue(dir, []wire.Identity{agentA}, year, time.Now())
-		require.NoError(t, err, "a restart needs no new certificate")
+		require.NoError(t, err)
 		require.Zero(t, made)
-		_, err = old.Issue(dir, []wire.Identity{agentA}, year, time.Now().Add(2*year))
-		require.ErrorContains(t, err, "replace authority.pem")
-		require.Equal(t, load(t, next, agentA).Authorities(), load(t, dir, agentA).Authorities())
-	})
+	}
+	alsoTrust(t, dir, next)
+	require.NoError(t, os.Rename(fileOf(next, agentA), fileOf(dir, agentA)))
+	restart()
+
+	moved := load(t, next, agentB).Authorities()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, caFile), []byte(moved), 0o600))
+	restart()
+	_, err = old.Issue(dir, []wire.Identity{agentA}, year, time.Now().Add(2*year))
+	require.ErrorContains(t, err, "replace authority.pem")
+	require.Equal(t, moved, load(t, dir, agentA).Authorities())
+}
+
+// alsoTrust is the first step of a move to the authority of another folder.
+func alsoTrust(t *testing.T, dir, other string) {
+	both := load(t, dir, agentB).Authorities() + load(t, other, agentB).Authorities()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, caFile), []byte(both), 0o600))
 }

@@ -125,6 +125,9 @@ func (o options) plant(dir string) error {
 	}
 	unwanted := func(b bug) bool { return !only.MatchString(b.name) }
 	bugs, rareBugs = slices.DeleteFunc(bugs, unwanted), slices.DeleteFunc(rareBugs, unwanted)
+	if len(bugs)+len(rareBugs) == 0 {
+		return fmt.Errorf("no bug matches %q", o.Only)
+	}
 	missed := o.plantRare(dir)
 	binary := filepath.Join(dir, "planted")
 	for _, bug := range bugs {

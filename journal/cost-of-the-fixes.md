@@ -1,0 +1,19 @@
+# What the fixes to writes and answers cost together
+
+3e0808c and the fixed code were timed in turn, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
+
+    terrace-fleet run --hosts 100 --history 2h --rate 200 --duration 30s --share 0.05 --audit 0.01
+    go test ./internal/role/raw -run - -bench Write -benchtime 1x
+
+| | 3e0808c | c75690b |
+|---|---|---|
+| Planned queries, p99 | 4.2, 3.8, 4.1 ms | 4.0, 3.4, 4.0 ms |
+| The slowest query | 10.8, 11.8, 12.1 ms | 12.9, 16.6, 13.9 ms |
+| Acknowledgement, median | 15, 15, 13 ms | 14, 13, 14 ms |
+| Acknowledgement, p99 | 50, 46, 24 ms | 40, 39, 30 ms |
+| Loading 90 million samples | 20.3, 15.2, 14.7 s | 15.7, 14.6, 17.0 s |
+| The store alone, live, in million samples a second | 2.13, 1.83, 1.91 | 1.86, 1.88, 1.82 |
+| The store alone, history | 5.55, 5.33, 5.60 | 5.29, 5.19, 5.26 |
+
+The store takes history 5% more slowly, and the slowest of 5,960 queries is 2 to 5 ms slower. The other ranges overlap. Every answer was right.
+These runs have the embedded store, no fault and no HA pair, so they say nothing of the extra reads and pushes on Cortex.
