@@ -3,6 +3,7 @@ package cluster
 import (
 	"encoding/json"
 	"errors"
+	"net/http"
 	"os/exec"
 	"strconv"
 	"syscall"
@@ -100,6 +101,12 @@ func TestUpRestartsStopsAndResumes(t *testing.T) {
 	require.Equal(t, c.Query, restarted.Query)
 	require.Equal(t, c.Agents, restarted.Agents)
 	require.Equal(t, c.RawQuery, restarted.RawQuery)
+	require.NoError(t, Await("the store has read its logs", func() error {
+		if status, response := c.Try(c.RawQuery, load.Instant("c", at)); status == http.StatusServiceUnavailable {
+			return errors.New(response.Error)
+		}
+		return nil
+	}))
 	require.Len(t, c.Stored(`c`)[0].Values, 241)
 
 	c.Write(1, Steady(at.Add(-time.Hour), at, "__name__", "c", "host", "b"))

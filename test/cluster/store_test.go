@@ -113,7 +113,8 @@ func TestTimesWithTooManyStraysComeFromRaw(t *testing.T) {
 	require.InDelta(t, 601, c.Value("sum(m)", at, ""), 0)
 	out, err := c.Terrace("status")
 	require.NoError(t, err)
-	require.Contains(t, string(out), "nothing is served from summaries")
+	// The store's list of direct writes fences their times at once, and the next sweep all times.
+	require.Regexp(t, `over 500 sources that no agent wrote, so nothing (up to \S+ )?is served from summaries`, string(out))
 }
 
 func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {

@@ -18,7 +18,8 @@ import (
 
 func TestCortexAtItsSeriesLimit(t *testing.T) {
 	t.Parallel()
-	const limit, count = 10, `sum(count_over_time(c[5m]))`
+	// The limit holds for the series of markers too, of which this cluster has about a dozen.
+	const limit, count = 20, `sum(count_over_time(c[5m]))`
 	cortex := cortextest.Start(t, fmt.Sprint("-ingester.max-series-per-metric=", limit))
 	c := cluster.Start(t, rig.Config{Queries: []string{cluster.QueryFile(t, count)}, Args: []string{"--raw-url", cortex.Config.URL, "--raw-write-url", cortex.Config.WriteURL}})
 	at := time.Now().Add(-time.Minute).Truncate(time.Minute)

@@ -324,3 +324,19 @@ func TestAStormOfUnknownCostIsRefusedQuickly(t *testing.T) {
 		})
 	}
 }
+
+// Planned queries whose summaries are away wait 5 s for a turn. One slow read must not pass for a storm.
+func TestAShortWaitIsNotRefusedOnAGuess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueue("", Resource{Backlog: 1024, Lanes: []Lane{{Slots: 1, Limit: 50 * ms}, {Slots: 2}}})
+		ctx, cancel := context.WithTimeout(query(t, "a", ""), 5*time.Second)
+		defer cancel()
+		var jobs []*job
+		for i := range 12 {
+			jobs = append(jobs, begin(ctx, q, Work{Kind: fmt.Sprint(i)}, 500*ms))
+		}
+		for _, j := range jobs {
+			require.NoError(t, j.wait().err)
+		}
+	})
+}

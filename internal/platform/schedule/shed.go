@@ -12,6 +12,8 @@ import (
 
 const (
 	decideWithin = time.Second
+	// A query that gives up within shortWait learns soon enough by waiting, so no guess turns it away.
+	shortWait = 5 * time.Second
 	// shedEvery is how often the guesses are brought up to date while queries wait.
 	shedEvery = decideWithin / 10
 	// Work that has not ended is taken to need guessFactor times as long as it has had, up to longestGuess.
@@ -68,16 +70,18 @@ func (q *Queue) shed() {
 	for i := 0; i < len(q.waiting[Query]); i++ {
 		t := q.waiting[Query][i]
 		waited := now.Sub(t.arrived) + t.least // An evicted query has run for that long before it came back.
+		deadline, limited := t.ctx.Deadline()
+		guessing := !limited || deadline.Sub(t.arrived) > shortWait
 		if t.cost == 0 {
 			// New kinds are tried one at a time, so a flood of them would take long to be found heavy.
-			if waited >= decideWithin && t.user.refused.After(t.arrived) {
+			if guessing && waited >= decideWithin && t.user.refused.After(t.arrived) {
 				q.refuse(t, "this client's earlier queries leave no time to try this one")
 				i--
 			}
 			continue
 		}
 		cost := t.cost
-		if !t.known {
+		if guessing && !t.known {
 			cost = max(cost, q.guess(t.user, now))
 		}
 		expected := &Turn{priority: t.priority, cost: cost, known: t.known}
@@ -90,6 +94,7 @@ func (q *Queue) shed() {
 		wait := ahead[own] / time.Duration(slots)
 		need := wait + cost
 		switch young := waited <= decideWithin; {
+		case !guessing:
 		case young && t.known:
 			need += need / 8 // so that one that only just fits is not refused later, when costs have drifted
 		case young:
@@ -98,7 +103,7 @@ func (q *Queue) shed() {
 		case !t.known:
 			need = time.Duration(int64(wait/cost)) * t.cost // It was let in on a guess, and only what is certain can now turn it away.
 		}
-		if deadline, ok := t.ctx.Deadline(); ok && wait > 0 && now.Add(need).After(deadline) {
+		if limited && wait > 0 && now.Add(need).After(deadline) {
 			q.refuse(t, fmt.Sprintf("this client's earlier queries may take %v, which leaves too little time for this one", wait.Round(time.Millisecond)))
 			i--
 			continue

@@ -246,10 +246,13 @@ func (c *cluster) generationReports(ctx context.Context, catalog *plan.Catalog, 
 	}
 }
 
-func (c *cluster) measure(_ context.Context, r pull.ShardMeasureRequest) (reply pull.MeasureReply, _ error) {
+func (c *cluster) measure(ctx context.Context, r pull.ShardMeasureRequest) (reply pull.MeasureReply, _ error) {
 	var takes time.Duration
 	c.script(func() { reply.LeftOut, takes = c.leftOut, c.measuringTakes })
-	if time.Sleep(min(takes, r.Time())); takes > r.Time() {
+	if takes > 0 && !await.Sleep(ctx, min(takes, r.Time())) {
+		return reply, ctx.Err()
+	}
+	if takes > r.Time() {
 		return pull.MeasureReply{LeftOut: 1, Sizes: make([]summary.Size, len(r.Summaries))}, nil
 	}
 	if reply.LeftOut > 0 {
