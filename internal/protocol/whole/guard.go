@@ -129,6 +129,9 @@ func (g *Guard) consult(ctx context.Context, request controlapi.CheckedRequest) 
 	}
 	g.open, g.warned = append(g.open, reply.Open...), append(g.warned, reply.Warned...)
 	g.heard, g.unanswered = time.Now(), time.Time{}
+	for i := range g.rings {
+		g.rings[i].cleared = 0 // Pulses can run ahead of the clock by which a later loss is noticed.
+	}
 	for i, check := range reply.Rings[:min(len(reply.Rings), len(g.rings))] {
 		// The request arrived after it was sent, so this is no later than the check.
 		if check.Before != nil && asked.Add(-*check.Before).After(g.rings[i].at) {

@@ -112,7 +112,9 @@ func since(list []lateSamples, arrived int64) (times pane.Spans) {
 // Those that were noted after it count too: their note may be of a refill or a resend, and later than their first arrival.
 func (a *arrivals) times(arrived pane.Span, longer time.Duration) pane.Spans {
 	from := arrived.From - longer.Milliseconds()
-	return pane.Set(liveAt(arrived)).Union(since(a.Late, from)).Union(since(a.Copied, from))
+	// A refill for a long query goes back further than any write, and than the store would take.
+	writable := pane.Set(pane.Span{From: arrived.To - accepted - retentionMargin, To: rawclient.EndOfTime})
+	return pane.Set(liveAt(arrived)).Union(since(a.Late, from)).Union(since(a.Copied, from).Intersect(writable))
 }
 
 // forget stops expecting the markers before a position.

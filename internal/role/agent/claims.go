@@ -43,6 +43,8 @@ type claim struct {
 	// Released is when the claim was given up.
 	Released int64
 
+	// asked means that this process has heard from the controller who else writes the source.
+	asked bool
 	// written is the last attempt to write the source, or else when this process learnt of the claim.
 	written time.Time
 }
@@ -76,6 +78,8 @@ type claims struct {
 	dirty bool
 	// doubts counts the times that all claims fell into doubt. A reply from before one confirms nothing.
 	doubts uint64
+	// shares counts the times that the member was told of another writer. A reply from before one may be wrong that it is alone.
+	shares uint64
 	// alive and aliveWall are when a marker was last stored, and newest the latest sample time seen up to then.
 	alive     time.Time
 	aliveWall int64

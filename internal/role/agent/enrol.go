@@ -79,7 +79,7 @@ func (a *Agent) claimWanted(ctx context.Context) error {
 func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	c := a.claims
 	c.mu.Lock()
-	doubts := c.doubts
+	doubts, shares := c.doubts, c.shares
 	// After the loss of a disk, sources are seldom new, and writes should not wait for a probe that may not count.
 	likelyNew := slices.DeleteFunc(slices.Clone(sources), func(s plan.Source) bool { return c.Claims[s].Probed || c.Forgot != 0 })
 	c.mu.Unlock()
@@ -130,11 +130,11 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	}
 	if c.doubts == doubts {
 		for i, e := range reply.Claimed {
-			if e.Owner != a.member {
+			if e.Owner != a.member || c.shares != shares {
 				e.Epoch = 0
 			}
 			c.update(sources[i:i+1], func(cl *claim) {
-				*cl = claim{Status: confirmed, Epoch: e.Epoch, Probed: true, Found: cl.Found, written: time.Now()}
+				*cl = claim{Status: confirmed, Epoch: e.Epoch, Probed: true, Found: cl.Found, asked: true, written: time.Now()}
 			})
 		}
 	}

@@ -86,11 +86,12 @@ func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
 	if b.epochs == nil || len(b.unchecked) > 0 {
 		return false
 	}
-	if rawclient.Hull(b.series).From > f.wall.now()-oldAge && f.ownership.claims.alone(b.sources) {
+	trusted := rawclient.Hull(b.series).From > f.wall.now()-oldAge && f.ownership.claims.alone(b.sources)
+	if trusted && f.ownership.claims.asked(b.sources) {
 		return true
 	}
-	owns, _ := f.ownership.of(ctx, b, b.epochs)
-	return owns
+	owns, answered := f.ownership.of(ctx, b, b.epochs)
+	return owns || trusted && !answered
 }
 
 // readBack finds the conflicts that the sample store could not have known. A foreign raw store need not

@@ -17,7 +17,7 @@ func (a *Agent) Share(_ context.Context, request pull.ShareRequest) (wire.Empty,
 	}
 	c := a.claims
 	c.mu.Lock()
-	c.doubts++ // The reply to a claim that is under way may say that the member is alone.
+	c.shares++
 	c.update(slices.DeleteFunc(request.Sources, func(s plan.Source) bool { return c.Claims[s].Epoch == 0 }), func(cl *claim) { cl.Epoch = 0 })
 	c.mu.Unlock()
 	return wire.Empty{}, c.save()
@@ -30,13 +30,26 @@ func (c *claims) alone(sources []plan.Source) bool {
 	return !slices.ContainsFunc(sources, func(s plan.Source) bool { return c.Claims[s].Epoch == 0 })
 }
 
-// regain records that the controller has said that the member owns sources, unless it has been told anything since it asked.
-func (c *claims) regain(epochs []controlapi.Epoch, doubts uint64) {
+// asked reports whether that was during this process's life. Nobody could tell it of a second writer while it was down.
+func (c *claims) asked(sources []plan.Source) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(sources, func(s plan.Source) bool { return !c.Claims[s].asked })
+}
+
+// heard records whether the member owns all of some sources, as the controller said when it had been told of so many writers.
+func (c *claims) heard(epochs []controlapi.Epoch, owns bool, shares uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, e := range epochs {
-		if cl := c.Claims[e.Source]; c.doubts == doubts && cl.Status == confirmed && cl.Epoch == 0 {
-			c.update([]plan.Source{e.Source}, func(cl *claim) { cl.Epoch = e.Number })
+		cl, known := c.Claims[e.Source]
+		if !owns || c.shares != shares {
+			e.Number = 0
+		}
+		if known && cl.Status == confirmed {
+			c.dirty = c.dirty || cl.Epoch != e.Number
+			cl.Epoch, cl.asked = e.Number, true
+			c.Claims[e.Source] = cl
 		}
 	}
 }

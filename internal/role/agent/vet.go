@@ -101,14 +101,15 @@ func (o *ownership) of(ctx context.Context, b *batch, epochs []controlapi.Epoch)
 	ctx, cancel := context.WithTimeout(ctx, ownsTimeout)
 	defer cancel()
 	o.claims.mu.Lock()
-	doubts := o.claims.doubts
+	shares := o.claims.shares
 	o.claims.mu.Unlock()
 	owns, err := o.owns(ctx, controlapi.OwnsRequest{Member: o.member, Epochs: epochs})
 	if err != nil {
 		o.failed = time.Now()
-	} else if owns {
-		b.owned = time.Now()
-		o.claims.regain(epochs, doubts)
+		return false, false
 	}
-	return owns && err == nil, err == nil
+	if o.claims.heard(epochs, owns, shares); owns {
+		b.owned = time.Now()
+	}
+	return owns, true
 }
