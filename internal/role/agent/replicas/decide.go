@@ -197,6 +197,9 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	if g.heard != 0 {
 		until = min(max(since, g.heard)+patience, since+longestHold)
 	}
+	if e.waits == challenge && g.heard != 0 && g.frontier > e.waitsAt {
+		until = min(max(since, g.heard)+time.Duration(e.interval)*time.Millisecond+patience, since+overtakenHold)
+	}
 	if e.waits == holdLonger {
 		until = since + time.Duration(e.interval)*time.Millisecond + patience
 	}

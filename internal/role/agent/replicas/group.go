@@ -12,6 +12,9 @@ import (
 // keptTerms is how many of a group's terms are remembered. Nobody is known to have sent the samples before them.
 const keptTerms = 8
 
+// rememberFor is how long a group is remembered after its tenure. Prometheus gives up a backlog after two hours.
+const rememberFor = 3 * time.Hour
+
 // replica is the hash of a replica's labels.
 type replica uint32
 
@@ -45,6 +48,8 @@ type group struct {
 	tenure tenure
 	// inherited means that the terms account for samples which an earlier process stored.
 	inherited bool
+	// left is when the tenure was found to have ended, or 0.
+	left time.Duration
 	// frontier is the time of the last leader's newest sample in any series.
 	frontier int64
 	// challenged is the earliest time past the frontier at which a sample has waited for it. An earlier time means none.
@@ -132,7 +137,9 @@ func (g *group) pass(to replica, waiting int64) {
 func (f *Filter) join(id controlapi.Group, t tenure, r replica, first int64) *group {
 	g := f.groups[id]
 	if g == nil || g.tenure != t { // Another agent may have written the group in between.
-		g = &group{Record: Record{Terms: []Term{{From: first, Leader: r}}}, tenure: t}
+		// Whose the stored samples are is then unknown, but not that they may be another replica's.
+		paired := g != nil && (g.Paired || g.last().Leader != r)
+		g = &group{Record: Record{Terms: []Term{{From: first, Leader: r}}, Paired: paired}, tenure: t}
 		f.groups[id] = g
 		f.edits++
 	}

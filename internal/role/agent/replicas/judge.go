@@ -150,7 +150,7 @@ func (h *hearing) covers(p point, s rawclient.Sample, before point) bool {
 // straddles reports whether two stored samples are too close together for this replica's to belong between them.
 func (h *hearing) straddles(before, after point) bool {
 	return h.mayBeAnothers(before) && h.mayBeAnothers(after) && after.T != never &&
-		!before.Stale() && !after.Stale() && after.T-before.T <= h.interval+h.interval/50
+		!before.Stale() && (!after.Stale() || before.by == nobody) && after.T-before.T <= h.interval+h.interval/50
 }
 
 // showsFalseReset reports whether a counter would seem to go back between s and what may be another replica's sample,

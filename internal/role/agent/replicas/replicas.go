@@ -126,7 +126,12 @@ func (f *Filter) sweep() int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sweeps++
-	maps.DeleteFunc(f.groups, func(id controlapi.Group, g *group) bool { return !f.lease.holds(id, g.tenure) })
+	maps.DeleteFunc(f.groups, func(id controlapi.Group, g *group) bool {
+		if g.left == 0 && !f.lease.holds(id, g.tenure) {
+			g.left, g.spares = f.now(), nil
+		}
+		return g.left != 0 && f.now()-g.left > rememberFor
+	})
 	maps.DeleteFunc(f.gaveUp, func(_ replica, at time.Duration) bool { return f.now()-at > longestHold })
 	before := len(f.tracks)
 	maps.DeleteFunc(f.tracks, func(_ uint64, t *track) bool { return t.turn == nil && f.sweeps-t.swept > uint32(idleAfter/renewEvery) })

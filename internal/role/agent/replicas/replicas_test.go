@@ -256,6 +256,28 @@ func TestStories(t *testing.T) {
 			b.send("b", 112)
 			b.requireStored(0, 15, 30, 45, 60, 75, 90, 105, 120)
 		},
+		"a backlog comes after its group has been idle": func(_ *testing.T, b *bench) {
+			b.run()
+			b.send("a", 0, 15, 30, 45, -60)
+			time.Sleep(idleAfter + 3*renewEvery)
+			b.send("b", 7, 22, 37, 52)
+			b.requireStored(0, 15, 30, 45, -60)
+		},
+		"one request of the leader hangs while its others go on": func(_ *testing.T, b *bench) {
+			b.send("a", 0, 5, 10)
+			var both sync.WaitGroup
+			both.Go(func() { b.send("b", 17) })
+			for second := int64(15); second < 50; second += 5 {
+				s := from("a", at(second)...)
+				s.Labels = labels.NewBuilder(s.Labels).Set("queue", "other").Labels()
+				_, err := b.Write(b.tb.Context(), []rawclient.Series{s})
+				assert.NoError(b.tb, err)
+				time.Sleep(5 * time.Second)
+			}
+			b.send("a", 15, 20)
+			both.Wait()
+			b.requireStored(0, 5, 10, 15, 20)
+		},
 		"a lone replica loses nothing to a restart": func(t *testing.T, b *bench) {
 			b.send("a", 0, 15, 30, 45)
 			for i, s := range []rawclient.Sample{{T: epoch + 48_000, F: 48}, {T: epoch + 51_000, F: 1}, {T: epoch + 54_000, F: stale}} {

@@ -19,6 +19,9 @@ const (
 	patience = 10 * time.Second
 	// longestHold is how long a sample waits for a leader that is sending others. It is within a sender's usual 30 s.
 	longestHold = 2 * patience
+	// overtakenHold is how long it waits once the leader has sent later scrapes of other series. One of the leader's requests
+	// has then hung, and comes again after its 30 s. A new term would begin past those scrapes, and leave them mixed.
+	overtakenHold = 75 * time.Second
 	// holdCheck is how often a request that is held looks for news of its leaders.
 	holdCheck = 50 * time.Millisecond
 )

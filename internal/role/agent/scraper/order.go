@@ -90,7 +90,8 @@ func (o *order) ahead(ctx context.Context, process int, series []rawclient.Serie
 	var places []int
 	o.mu.Lock()
 	for i, s := range series {
-		if known := o.series[s.Labels.Hash()]; known.process == process {
+		// A later process's scrapes may have overtaken these in another lane. What they stored must not count.
+		if known := o.series[s.Labels.Hash()]; known.process >= process {
 			stored[i] = known.stored
 		} else if len(s.Samples) > 0 {
 			unknown, places = append(unknown, s), append(places, i)

@@ -232,6 +232,18 @@ func TestAClockThatWasFarAheadStopsNoScrapes(t *testing.T) {
 	require.True(t, back)
 }
 
+func TestScrapesThatALaterProcessOvertookAreKept(t *testing.T) {
+	o, newest := newOrder(), int64(0)
+	lookUp := func(context.Context, []rawclient.Series) ([]int64, error) { return []int64{newest}, nil }
+	for _, process := range []int{2, 1} {
+		at := int64(1000 * process)
+		_, behind, err := o.ahead(t.Context(), process, []rawclient.Series{{Labels: labels.FromStrings("a", "b"), Samples: []rawclient.Sample{{T: at}}}}, lookUp)
+		require.NoError(t, err)
+		require.Zero(t, behind)
+		newest = max(newest, at)
+	}
+}
+
 func TestReload(t *testing.T) {
 	b := newBench(t, func(int64) string { return "n 1" })
 	s, _ := b.start(t.TempDir())
