@@ -90,6 +90,10 @@ func decodeDuration(ctx *kong.DecodeContext, into reflect.Value) error {
 	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
 		return err
 	}
+	if text == "" && !ctx.Value.HasDefault { // clears a setting
+		into.SetZero()
+		return nil
+	}
 	d, err := time.ParseDuration(text)
 	if long, longErr := model.ParseDuration(text); err != nil && longErr == nil {
 		d, err = time.Duration(long), nil

@@ -32,6 +32,9 @@ func TestOnlyWhatIsGivenAnewChangesASetting(t *testing.T) {
 	require.Equal(t, changed, up("--raw-tenant=", "--http-config=", "--shared-log=false"))
 	require.Equal(t, changed, up())
 
+	changed.Retention = 0
+	require.Equal(t, changed, up("--retention="))
+
 	up("--demo", "--queries", "q", "--replace-store", "id")
 	require.Equal(t, changed, up(), "these act once")
 }
