@@ -28,6 +28,8 @@ const (
 	timesKept = 32
 	// A pane is due 5 seconds after its time. One that a second round must confirm can take a step more.
 	paneWait = 12 * time.Second
+	// A viewer who asks for times further ahead than aheadBy has a clock of their own, and sets no floor for those who do not.
+	aheadBy = 5_000
 )
 
 // Filling is Summaries to which new panes keep coming.
@@ -90,7 +92,7 @@ func (r *request) findFloor(ignored Origin) int64 {
 	}
 	served, _ := r.floors.byPanel.Get(r.panel())
 	for _, s := range served {
-		if s.from == ignored {
+		if s.from == ignored || s.evaluated-s.at > aheadBy && asked-r.arrival <= aheadBy {
 			continue
 		}
 		// To ask again for one time in the past is no refresh.

@@ -74,3 +74,9 @@ func TestARulerGetsTheTimeThatItAskedFor(t *testing.T) {
 func TestTheEndOfARangeIsWaitedFor(t *testing.T) {
 	require.Equal(t, []any{FromSummary, 3600, 3}, newTicking(t).ask(3602, Request{Query: stableTop, Start: 3_000_000, End: 3_600_000, Step: 15_000}))
 }
+
+func TestAViewerWhoseClockIsAheadSetsNoFloorForOthers(t *testing.T) {
+	w := newTicking(t)
+	require.Equal(t, []any{FromRaw, 3609, 0}, w.ask(3519, Request{Query: rates, Start: 3_609_000, End: 3_609_000}))
+	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3610, Request{Query: rates}))
+}
