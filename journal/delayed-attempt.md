@@ -18,6 +18,9 @@ so once a marker is stored no earlier attempt can add anything. It reads the mar
 
 A failure that stored nothing says so in a header, and the route takes four times what a sender may send. So an agent can send each write whole, and take such a refusal as the store's decision.
 
+Whole writes first broke the store: 5 million samples in one transaction of the TSDB killed one that was held to 1 GiB, in the tests at the edge of each limit.
+A large write is now committed in parts of about 400,000 samples, and [hidden from reads](late-write-shows-in-part.md) until the last. `TestAWriteOfSeveralTransactionsShowsWhole` shows both.
+
 ## Tests and cost
 
 `TestAnAttemptOlderThanItsSendersMarkerIsRefused` and `TestAForwardedWriteMayPassTheLimitsOfASender`. Each write costs the store one more look-up. Earlier agents send no attempt, and are not fenced.

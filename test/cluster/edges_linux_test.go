@@ -29,12 +29,17 @@ var edges = flag.Bool("edges", false, "try the most that each limit lets in")
 
 // atTheEdge runs a test on a cluster of its own, in which no node may die. These tests send the most that a limit lets in.
 func atTheEdge(t *testing.T, name string, test func(*testing.T, *Cluster, time.Time)) {
+	atTheEdgeWith(t, name, 1, test)
+}
+
+// atTheEdgeWith is for series that are past the limit of a store of 1 GiB.
+func atTheEdgeWith(t *testing.T, name string, storeGiB uint64, test func(*testing.T, *Cluster, time.Time)) {
 	if !*edges {
 		t.Skip("takes minutes; pass -edges")
 	}
 	t.Run(name, func(t *testing.T) {
 		ShrinkThreadStacks(t)
-		c := startCapped(t)
+		c := startCappedWith(t, storeGiB)
 		defer requireWell(t, c)
 		test(t, c, time.Now().Add(-2*time.Minute).Truncate(time.Minute))
 	})
@@ -100,7 +105,7 @@ func TestWritesAtTheEdge(t *testing.T) {
 		requireRefusedAlone(t, c, at, histogramOf(1<<20, at, "larger"), "1048576 bytes")
 		requireRefusedAlone(t, c, at, histogramOf(buckets+1, at, "more"), "32768 buckets")
 	})
-	atTheEdge(t, "many histograms", func(t *testing.T, c *Cluster, at time.Time) {
+	atTheEdgeWith(t, "many histograms", 2, func(t *testing.T, c *Cluster, at time.Time) {
 		var series []prompb.TimeSeries
 		for i := range 120 {
 			series = append(series, histogramOf(1<<20-64, at, fmt.Sprint("h", i)))
@@ -116,7 +121,7 @@ func TestWritesAtTheEdge(t *testing.T) {
 		c.Write(0, series...)
 		require.InDelta(t, 160*native.MaxBuckets, c.Value(`sum(histogram_count(label_replace({__name__=~"h.+"}, "i", "$1", "__name__", "(.*)")))`, at, "raw"), 0)
 	})
-	atTheEdge(t, "series", func(t *testing.T, c *Cluster, at time.Time) {
+	atTheEdgeWith(t, "series", 3, func(t *testing.T, c *Cluster, at time.Time) {
 		c.Write(0, several(500_000, at, "jobs")...)
 		c.Wait()
 		require.InDelta(t, 500_000*1000, c.Value("sum(jobs)", at, "summary"), 0)

@@ -169,10 +169,17 @@ func TestInputPastALimitIsRefusedUnderAMemoryCap(t *testing.T) {
 	requireWell(t, c)
 }
 
-func startCapped(t *testing.T) *Cluster {
-	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}, Args: []string{"--engine-memory=512MiB", "--max-memory=raw=1GiB,controller=1GiB"}})
+func startCapped(t *testing.T) *Cluster { return startCappedWith(t, 1) }
+
+// startCappedWith gives the raw store so many times the cap of other nodes.
+func startCappedWith(t *testing.T, store uint64) *Cluster {
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(jobs)")}, Args: []string{"--engine-memory=512MiB", fmt.Sprintf("--max-memory=raw=%dGiB,controller=1GiB", store)}})
 	for _, p := range c.Processes {
-		require.NoError(t, unix.Prlimit(p.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: memoryCap, Max: memoryCap}, nil))
+		limit := uint64(memoryCap)
+		if p.Role == "raw" {
+			limit *= store
+		}
+		require.NoError(t, unix.Prlimit(p.PID, unix.RLIMIT_DATA, &unix.Rlimit{Cur: limit, Max: limit}, nil))
 	}
 	return c
 }

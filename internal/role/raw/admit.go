@@ -139,11 +139,14 @@ func (db *database) shed() error {
 // encodedBytes is about the most that series take in chunks.
 func encodedBytes(series []rawclient.Series) (bytes int64) {
 	for _, s := range series {
-		each := 10
-		if len(s.Samples) > 0 && s.Samples[0].H != nil {
-			each = s.Samples[0].H.Size()
-		}
-		bytes += int64(each * len(s.Samples))
+		bytes += int64(encodedEach(s.Samples) * len(s.Samples))
 	}
 	return bytes
+}
+
+func encodedEach(samples []rawclient.Sample) int {
+	if len(samples) > 0 && samples[0].H != nil {
+		return samples[0].H.Size()
+	}
+	return 10
 }

@@ -69,8 +69,8 @@ func (s paddingChunkSet) Next() bool {
 	return s.ChunkSeriesSet.Next()
 }
 
-// mayBePadded reports whether a series has a gauge histogram. A counter's never lacks a bucket of the one before it in a chunk,
+// mayBePadded reports whether a run has a gauge histogram. A counter's never lacks a bucket of the one before it in a chunk,
 // since no empty buckets are written.
-func mayBePadded(p pending) bool {
-	return slices.ContainsFunc(p.Samples, func(s rawclient.Sample) bool { return s.H != nil && s.H.CounterResetHint == histogram.GaugeType })
+func mayBePadded(run lateRun) bool {
+	return slices.ContainsFunc(run.samples, func(s rawclient.Sample) bool { return s.H != nil && s.H.CounterResetHint == histogram.GaugeType })
 }

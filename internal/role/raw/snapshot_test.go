@@ -3,6 +3,7 @@ package raw
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -120,4 +121,34 @@ func TestAReadThatCannotHideMoreFails(t *testing.T) {
 	require.NoError(t, q.Close())
 	require.Empty(t, s.db.snapshots.reads)
 	require.Empty(t, s.db.snapshots.writes)
+}
+
+func TestAWriteOfSeveralTransactionsShowsWhole(t *testing.T) {
+	const series, each = 100, 13_000
+	s, now := open(t, t.TempDir()), time.Now().UnixMilli()
+	var writer errgroup.Group
+	var ended atomic.Bool
+	writer.Go(func() error {
+		defer ended.Store(true)
+		_, err := s.write(t.Context(), many("m", series, every(1, now-each+1, now)...), nil)
+		return err
+	})
+	for last := false; !last; {
+		last = ended.Load()
+		q, err := s.Querier(0, now)
+		require.NoError(t, err)
+		seen := countSamples(t, q.Select(t.Context(), false, nil, hostH))
+		require.NoError(t, q.Close())
+		if delete(seen, 0); len(seen) > 0 || last {
+			require.Equal(t, map[int]int{each: series}, seen)
+		}
+	}
+	require.NoError(t, writer.Wait())
+	segments, err := allSegments(filepath.Join(s.db.Dir(), "wal"))
+	require.NoError(t, err)
+	_, err = readSegment(segments[0], func(rec []byte, _ bool) error {
+		require.Less(t, len(rec), 2*transactionBytes)
+		return nil
+	})
+	require.NoError(t, err)
 }

@@ -22,6 +22,8 @@ const (
 	lookBehind = 2 * time.Hour
 	// moveWait is how long a write waits for late samples to move to disk. It is less than an agent waits for the store.
 	moveWait = 3 * time.Second
+	// transactionBytes bounds a transaction, by encodedBytes. The TSDB takes ten times that for it, and keeps the buffers.
+	transactionBytes = 4 << 20
 )
 
 var (
@@ -141,11 +143,11 @@ func (db *database) endOnPanic(err *error) {
 	}
 }
 
-// addInOrder adds the series if the samples of each follow its newest. Otherwise it adds none and returns them all,
-// since a read must find a write whole, and so it takes one transaction.
+// addInOrder adds the series if the samples of each follow its newest, and fit in one transaction. Otherwise it adds none
+// and returns them all, since only a snapshot can then hide the write until it is whole.
 func (w *write) addInOrder(ctx context.Context) (late []pending, err error) {
 	app, floor := w.db.window.appender(ctx)
-	head, inOrder := app.(storage.GetRef), true
+	head, inOrder := app.(storage.GetRef), encodedBytes(w.series) <= transactionBytes
 	var leftOut []int
 	for i, s := range w.series {
 		due := w.due(s.Samples)
@@ -250,18 +252,36 @@ func (w *write) addLate(ctx context.Context, late []pending) error {
 	}
 	defer w.db.snapshots.announce(newLateWrite(late))()
 	var runs []lateRun
+	var bytes int
 	for _, p := range late {
-		run, err := w.addSeries(app, floor, p)
-		if err != nil {
-			return errors.Join(fmt.Errorf("series %s: %w", p.Labels, err), w.db.logs.rollBack(app))
-		}
-		if len(run.samples) > 0 {
-			runs = append(runs, run)
-			w.db.late.Add(int64(len(run.samples)))
+		each := encodedEach(p.Samples)
+		for some := range slices.Chunk(p.Samples, max(transactionBytes/each, 1)) {
+			if bytes += each * len(some); bytes > transactionBytes {
+				if err := w.commit(app, runs); err != nil {
+					return err
+				}
+				app, floor = w.db.window.appender(ctx)
+				runs, bytes = nil, each*len(some)
+			}
+			p.Samples = some
+			run, err := w.addSeries(app, floor, p)
+			if err != nil {
+				return errors.Join(fmt.Errorf("series %s: %w", p.Labels, err), w.db.logs.rollBack(app))
+			}
+			if len(run.samples) > 0 {
+				runs = append(runs, run)
+			}
 		}
 	}
-	w.db.lateSamples.add(runs)
-	if slices.ContainsFunc(late, mayBePadded) {
+	return w.commit(app, runs)
+}
+
+// commit ends a transaction that has some runs of late samples.
+func (w *write) commit(app storage.AppenderV2, runs []lateRun) error {
+	for _, run := range runs {
+		w.db.late.Add(int64(len(run.samples)))
+	}
+	if w.db.lateSamples.add(runs); slices.ContainsFunc(runs, mayBePadded) {
 		w.db.padding.Lock()
 		defer w.db.padding.Unlock()
 	}
@@ -270,9 +290,6 @@ func (w *write) addLate(ctx context.Context, late []pending) error {
 
 // addSeries appends samples that the store lacks, and returns the first ones, which are out of order.
 func (w *write) addSeries(app storage.AppenderV2, floor int64, p pending) (run lateRun, _ error) {
-	if len(p.Samples) == 0 {
-		return run, nil
-	}
 	if run.series, _ = app.(storage.GetRef).GetRef(p.Labels, p.Labels.Hash()); run.series == 0 && p.Samples[len(p.Samples)-1].T < floor {
 		w.db.census.passing.Add(sizeOfSeries(p.Labels))
 	}
