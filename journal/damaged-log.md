@@ -30,6 +30,9 @@ The TSDB has no way to decline its own repair, but it logs first. The store's lo
 
 We then damaged the logs and checkpoints of six random stores about 240 times, by a bit, a sector of zeros or a run of noise. Five cases passed unreported, all of them zeros that the reader
 took for padding. A page that starts with zeros, or padding with data after it, now counts too. A second run, with ten stores, had no such case.
+The independent check of these fixes then cut the synced half off the newest late segment, which passed as a crash: 241 of 501 samples. After each sync the store now notes that log's length in a file.
+The note is not synced, so it can only say too little. `TestALateLogThatHasLostItsEndIsReportedAsALoss` shows it.
+
 Not noticed: zeros from exactly the start of a record to the end of its segment. In the newest segment that is what a crash can leave.
 
 ## Tests and cost

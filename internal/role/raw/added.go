@@ -10,17 +10,18 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
+	"github.com/oklog/ulid/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb"
-	"github.com/prometheus/prometheus/tsdb/index"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
-// A block that is put beside the store's own is a direct write too. A clean stop records which blocks there are,
+// A block that is put beside the store's own is a direct write too. A clean stop records which blocks are its own,
 // and the next start lists the sources of any others.
 
 func blocksFile(dir string) statefile.File[[]string] {
@@ -36,13 +37,38 @@ func blockNames(dir string) (map[string]tsdb.BlockMeta, error) {
 	return byName, err
 }
 
-// recordBlocks is called once the store has closed.
-func recordBlocks(dir string) error {
+// ownBlocks has the names of the blocks that were there at the start, and of those made since from nothing else.
+type ownBlocks struct{ names sync.Map }
+
+func (o *ownBlocks) has(path string) bool {
+	_, own := o.names.Load(filepath.Base(path))
+	return own
+}
+
+func (o *ownBlocks) add(blocks []ulid.ULID, parents []string) {
+	for _, id := range blocks {
+		if !slices.ContainsFunc(parents, func(path string) bool { return !o.has(path) }) {
+			o.names.Store(id.String(), true)
+		}
+	}
+}
+
+func findOwnBlocks(dir string) *ownBlocks {
+	own := &ownBlocks{}
+	blocks, _ := blockNames(dir) // opening the store reports what is wrong
+	for name := range blocks {
+		own.names.Store(name, true)
+	}
+	return own
+}
+
+// record is called once the store has closed.
+func (o *ownBlocks) record(dir string) error {
 	blocks, err := blockNames(dir)
 	if err != nil {
 		return err
 	}
-	return blocksFile(dir).Save(slices.Sorted(maps.Keys(blocks)))
+	return blocksFile(dir).Save(slices.DeleteFunc(slices.Sorted(maps.Keys(blocks)), func(name string) bool { return !o.has(name) }))
 }
 
 // listAddedBlocks is called before the store opens.
@@ -81,8 +107,7 @@ func sourcesOfBlock(ctx context.Context, path string, sourceLabels plan.SourceLa
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, reader.Close()) }()
-	name, value := index.AllPostingsKey()
-	all, err := reader.Postings(ctx, name, value)
+	all, err := allSeries(ctx, reader)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package raw
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -54,6 +55,11 @@ type census struct {
 	passing atomic.Int64
 	// crowded is set when a series is turned away until those have left.
 	crowded atomic.Bool
+
+	mu sync.Mutex
+	// lateOnly has the series of passing, and left those that were among them until the head let them go.
+	lateOnly map[chunks.HeadSeriesRef]labels.Labels
+	left     map[chunks.HeadSeriesRef]labels.Labels
 }
 
 func sizeOfSeries(series labels.Labels) int64 { return seriesBytes + 2*int64(series.ByteSize()) }
@@ -63,8 +69,13 @@ func (*census) PreCreation(labels.Labels) error { return nil }
 func (c *census) PostCreation(series labels.Labels) { c.made.Add(sizeOfSeries(series)) }
 
 func (c *census) PostDeletion(deleted map[chunks.HeadSeriesRef]labels.Labels) {
-	for _, series := range deleted {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for ref, series := range deleted {
 		c.made.Add(-sizeOfSeries(series))
+		if c.unmark(ref) {
+			c.left[ref] = series
+		}
 	}
 }
 
@@ -120,10 +131,7 @@ func (db *database) overfull() bool {
 // Nothing else would free any, since the head moves on only with writes.
 func (db *database) shed() error {
 	db.log.Error("The raw store's series leave no memory for requests. It moves them all to disk, and will refuse those past its limit; raise its --max-memory")
-	for i := range db.stripes {
-		db.stripes[i].Lock()
-		defer db.stripes[i].Unlock()
-	}
+	defer db.holdWrites()()
 	db.lateDue = true
 	present, _ := db.window.advance()
 	if present < db.Head().MinTime() {

@@ -114,3 +114,19 @@ func TestABlockThatCannotBeReadIsNotLeftOutOfAnswers(t *testing.T) {
 	require.Error(t, err)
 	require.NoError(t, os.Rename(meta+".away", meta))
 }
+
+func TestAnAddedBlockKeepsItsValuesWheneverItWasLoaded(t *testing.T) {
+	dir, now := t.TempDir(), time.Now().UnixMilli()
+	s := open(t, dir)
+	s.take(t, storetest.Series("live", "h", rawclient.Sample{T: now}))
+	addBlock(t, dir, "h", now-hour, now-minute)
+	require.NoError(t, s.db.moveLate(t.Context()))
+	for range 3 {
+		require.Len(t, s.writeOne(t, "added", time.UnixMilli(now-minute), -1), 1)
+		s.stop()
+		s = open(t, dir)
+	}
+	s.take(t, storetest.Series("live", "h", rawclient.Sample{T: now - 1}))
+	s.stop()
+	require.LessOrEqual(t, open(t, dir).db.doubtful.Load(), time.Now().UnixMilli(), "a block of late samples puts no future time in doubt")
+}

@@ -154,7 +154,7 @@ func (db *database) rewriter() rewriter {
 // unwritten. So late writes wait until the first block is begun, or else until the move has ended.
 func (db *database) moveLate(ctx context.Context) error {
 	db.lateWrites.Lock()
-	moving, passing := db.late.Load(), db.census.passing.Load()
+	moving := db.late.Load()
 	admit := sync.OnceFunc(db.lateWrites.Unlock)
 	defer admit()
 	walked := sync.OnceFunc(func() {
@@ -164,12 +164,12 @@ func (db *database) moveLate(ctx context.Context) error {
 	db.walked.Store(&walked)
 	defer db.walked.Store(nil)
 	err := db.CompactOOOHead(ctx)
-	if err == nil {
-		walked()
-		db.late.Add(-moving)
-		db.census.passing.Add(-passing)
+	if err != nil {
+		return err
 	}
-	return err
+	walked()
+	db.late.Add(-moving)
+	return db.settlePassing(ctx)
 }
 
 // compactor is the TSDB's own, kept from losing samples.
@@ -190,7 +190,12 @@ func (c compactor) Write(dest string, b tsdb.BlockReader, from, to int64, base *
 	if walked := c.db.walked.Load(); walked != nil {
 		(*walked)()
 	}
+	if base != nil && base.Compaction.FromSelectedSeries() { // Such blocks would never be merged with the others.
+		base = &tsdb.BlockMeta{}
+		base.Compaction.SetOutOfOrder()
+	}
 	written, err := c.Compactor.Write(dest, b, from, to, base)
+	c.db.know(written, nil)
 	if _, fromHead := b.(*tsdb.RangeHead); fromHead && err == nil {
 		if err := c.db.rewriter().holdLog(); err != nil { // as on a file system without hard links
 			c.db.log.Warn("Cannot keep the log until its checkpoint is known to be on disk", "err", err)
@@ -221,6 +226,7 @@ func (c compactor) Plan(dir string) ([]string, error) {
 // Compact does not tell the TSDB which block it has made. The TSDB finds it all the same, and wants its name only to delete
 // it if anything then fails. By that time it may have deleted the blocks that were merged, too.
 func (c compactor) Compact(dest string, dirs []string, open []*tsdb.Block) ([]ulid.ULID, error) {
-	_, err := c.Compactor.Compact(dest, dirs, open)
+	merged, err := c.Compactor.Compact(dest, dirs, open)
+	c.db.know(merged, dirs)
 	return nil, err
 }

@@ -12,8 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/oklog/ulid/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/prometheus/prometheus/util/compression"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
@@ -46,9 +49,12 @@ type database struct {
 	// padding is shared by readers while they find a series, and held to commit late gauge histograms. A reader pads those in
 	// place with the buckets of their neighbours, and the TSDB logs them only after they have come within its reach.
 	padding sync.RWMutex
-	// doubtful is the newest out-of-order sample that the logs held, or the end of a block that was added. A crash may have taken
-	// the samples that made it so, and then the TSDB would take its time for a free one.
-	doubtful int64
+	// doubtful is a time up to which the TSDB may take a sample in order though the store has one. It checks only the head,
+	// so this is the newest sample of the blocks that it found, or of the late log.
+	doubtful atomic.Int64
+	// known has the blocks that the TSDB has loaded or written. It is used only under the TSDB's lock for compactions.
+	known map[ulid.ULID]bool
+	own   *ownBlocks
 	// wrecked is set once the TSDB has panicked. Only a new process can open it again.
 	wrecked atomic.Bool
 	// blind is set once the TSDB has passed over a block that it could not read.
@@ -70,7 +76,7 @@ type database struct {
 // tsdbOptions are those of a store on a disk of so many bytes.
 func tsdbOptions(retention time.Duration, disk uint64) *tsdb.Options {
 	options := tsdb.DefaultOptions()
-	options.RetentionDuration, options.BlocksToDelete = retention.Milliseconds(), expiring(retention)
+	options.RetentionDuration = retention.Milliseconds()
 	options.MaxBlockDuration = min(retention/10, 31*24*time.Hour).Milliseconds()
 	options.MaxBlockChunkSegmentSize = int64(max(reserve(disk)/4, 64<<10)) // Each is allocated in full before it is written.
 	// A start copies segments, and must find room for one in the reserve.
@@ -105,12 +111,11 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	if err := repairs.repair(); err != nil {
 		return nil, fmt.Errorf("repairing the logs: %w", err)
 	}
-	added, err := keepLogInReach(dir)
-	if err != nil {
+	if err := keepLogInReach(dir); err != nil {
 		return nil, err
 	}
 
-	db := &database{log: s.log, account: s.account, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, filepath.Join(dir, "wal"), filepath.Join(dir, "wbl"))}
+	db := &database{log: s.log, own: s.own, account: s.account, metrics: prometheus.NewRegistry(), logs: newLogs(s.syncSeconds, dir)}
 	db.snapshots.writes, db.snapshots.reads = map[*lateWrite]struct{}{}, map[*snapshot]struct{}{}
 	db.shares = sharesOf(s.account.Usage().Ceiling)
 	db.lateSamples, db.snapshots.room = newLateSamples(db.shares.late), int(db.shares.hidden)
@@ -120,7 +125,15 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		db.stripes[i].room = gaps
 	}
 	options := tsdbOptions(s.retention, total)
+	db.census.lateOnly, db.census.left = map[chunks.HeadSeriesRef]labels.Labels{}, map[chunks.HeadSeriesRef]labels.Labels{}
 	options.SeriesLifecycleCallback = &db.census
+	db.doubtful.Store(never)
+	db.known = map[ulid.ULID]bool{}
+	// The TSDB asks this of the blocks that it is about to load.
+	options.BlocksToDelete = func(blocks []*tsdb.Block) map[ulid.ULID]struct{} {
+		db.doubtStrangers(blocks)
+		return expiring(s.retention)(blocks)
+	}
 	options.NewCompactorFunc = db.newCompactor
 	log := tsdbLog{Handler: s.log.With("part", "tsdb").Handler(), fail: db.logs.fail, skipsBlock: func() { db.blind.Store(true) },
 		cutsLog: func() error { return repairs.noteDamage("") }}
@@ -138,13 +151,18 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		}
 		return s.openDatabase(ctx)
 	}
-	db.doubtful = max(db.Head().MaxOOOTime(), added)
+	db.doubt(db.Head().MaxOOOTime())
 	// The out-of-order log may name series whose records the crash took. Their numbers are about
 	// to be used again, so it must be emptied before the first write.
 	if err = db.moveLate(ctx); err == nil {
 		db.window = newWindow(db.DB, s.clock.settled)
 		db.window.advance()
 		err = db.withdrawPulses(ctx)
+	}
+	if err == nil {
+		if err := db.evictIdle(ctx); err != nil {
+			s.log.Warn("Series that have ended count against the limit until the head moves on", "err", err)
+		}
 	}
 	if err == nil {
 		err = errors.Join(durable.Sync(dir), durable.Sync(filepath.Dir(dir)), db.logs.sync())

@@ -65,8 +65,9 @@ func TestABlockThatIsAddedWhileTheStoreIsStoppedIsListed(t *testing.T) {
 		require.NoError(t, err)
 	}
 	add("own")
-	require.NoError(t, recordBlocks(dir))
-	add("added")
+	own := findOwnBlocks(dir)
+	add("added") // while the store runs
+	require.NoError(t, own.record(dir))
 	l, err := openDirectList(dir)
 	require.NoError(t, err)
 	require.NoError(t, l.listAddedBlocks(t.Context(), dir, log))

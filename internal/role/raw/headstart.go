@@ -53,27 +53,24 @@ func headStart(dir string) (int64, error) {
 }
 
 // keepLogInReach marks each block of a closed TSDB that ends after the head's start as one of late samples.
-// It returns the end of the newest that it marked, or never.
-func keepLogInReach(dir string) (int64, error) {
+func keepLogInReach(dir string) error {
 	start, err := headStart(dir)
 	if err != nil {
-		return never, err
+		return err
 	}
 	blocks, err := listBlocks(dir)
 	if err != nil {
-		return never, err
+		return err
 	}
-	end := never
 	for path, meta := range blocks {
 		if meta.MaxTime <= start || meta.Compaction.FromOutOfOrder() {
 			continue
 		}
 		if err := markLate(filepath.Join(path, "meta.json")); err != nil {
-			return never, fmt.Errorf("the block %s would hide the newest samples unless the store changes its meta.json; let the store's user write to it: %w", path, err)
+			return fmt.Errorf("the block %s would hide the newest samples unless the store changes its meta.json; let the store's user write to it: %w", path, err)
 		}
-		end = max(end, meta.MaxTime)
 	}
-	return end, nil
+	return nil
 }
 
 // markLate keeps the fields that other programs add to a block's description.

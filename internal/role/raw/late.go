@@ -76,6 +76,14 @@ func (l *lateSamples) add(runs []lateRun) {
 	}
 }
 
+// has reports whether a series has late samples that no move has listed.
+func (l *lateSamples) has(series storage.SeriesRef) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, open := l.open[series]
+	return open
+}
+
 // state reports whether a move is due, and whether writes must wait for freed.
 func (l *lateSamples) state() (due, full bool, freed <-chan struct{}) {
 	l.mu.Lock()

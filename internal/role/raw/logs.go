@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -39,12 +40,11 @@ type round struct {
 	err     error
 }
 
-func newLogs(seconds prometheus.Observer, paths ...string) *logs {
-	l := &logs{seconds: seconds, next: &round{}}
-	for _, path := range paths {
-		l.dirs = append(l.dirs, &logDir{path: path, index: -1})
-	}
-	return l
+func newLogs(seconds prometheus.Observer, dir string) *logs {
+	return &logs{seconds: seconds, next: &round{}, dirs: []*logDir{
+		{path: filepath.Join(dir, "wal"), index: -1},
+		{path: filepath.Join(dir, "wbl"), index: -1, notePath: filepath.Join(dir, lateSyncedName)},
+	}}
 }
 
 // commit ends a transaction by writing it to the logs, unless they have failed.
@@ -86,7 +86,13 @@ func (l *logs) sync() error {
 		start := time.Now()
 		var group errgroup.Group
 		for _, dir := range l.dirs {
-			group.Go(dir.sync)
+			group.Go(func() error {
+				err := dir.sync()
+				if err == nil && l.failure() == nil {
+					dir.noteSynced()
+				}
+				return err
+			})
 		}
 		if err := group.Wait(); err != nil {
 			l.fail(err)
@@ -127,6 +133,8 @@ type logDir struct {
 	index int
 	file  *os.File
 	size  int64
+	// notePath, if set, is the file that says so, and noted its text.
+	notePath, noted string
 }
 
 func (d *logDir) sync() error {

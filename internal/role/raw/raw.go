@@ -72,7 +72,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if err := s.run(ctx, func() { n.SetReady(s.ready) }); err != nil {
 		return err
 	}
-	if err := recordBlocks(n.Dir); err != nil {
+	if err := s.own.record(n.Dir); err != nil {
 		n.Log.Warn("Cannot record which blocks the store has", "err", err)
 	}
 	return nil

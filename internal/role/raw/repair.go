@@ -52,6 +52,9 @@ func (r rewriter) repair() error {
 	if err := r.secureCheckpoint(); err != nil {
 		return err
 	}
+	if err := r.checkLateLog(); err != nil {
+		return err
+	}
 	inOrder, err := r.inOrderLog()
 	if err != nil {
 		return err

@@ -37,6 +37,18 @@ func (db *database) stripeOf(series labels.Labels) int {
 	return int(maphash.String(stripeSeed, rawclient.Origin(series)) % uint64(len(db.stripes)))
 }
 
+// holdWrites waits for the writes in progress, and lets none begin until release is called.
+func (db *database) holdWrites() (release func()) {
+	for i := range db.stripes {
+		db.stripes[i].Lock()
+	}
+	return func() {
+		for i := range db.stripes {
+			db.stripes[i].Unlock()
+		}
+	}
+}
+
 // await returns once the write in progress, if any, has ended.
 func (s *stripe) await() {
 	s.Lock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -158,7 +159,7 @@ func (w *write) addInOrder(ctx context.Context) (late []pending, err error) {
 			continue
 		}
 		// Trying would make the series, though its samples may all be in blocks.
-		if inOrder = due[0].T > w.db.doubtful && due[0].T >= floor; !inOrder {
+		if inOrder = due[0].T > w.db.doubtful.Load() && due[0].T >= floor; !inOrder {
 			continue
 		}
 		ref, _ := head.GetRef(s.Labels, s.Labels.Hash())
@@ -291,7 +292,10 @@ func (w *write) commit(app storage.AppenderV2, runs []lateRun) error {
 // addSeries appends samples that the store lacks, and returns the first ones, which are out of order.
 func (w *write) addSeries(app storage.AppenderV2, floor int64, p pending) (run lateRun, _ error) {
 	if run.series, _ = app.(storage.GetRef).GetRef(p.Labels, p.Labels.Hash()); run.series == 0 && p.Samples[len(p.Samples)-1].T < floor {
-		w.db.census.passing.Add(sizeOfSeries(p.Labels))
+		defer func() {
+			ref, _ := app.(storage.GetRef).GetRef(p.Labels, p.Labels.Hash())
+			w.db.census.mark(chunks.HeadSeriesRef(ref), p.Labels)
+		}()
 	}
 	for i, sample := range p.Samples {
 		add := func(options storage.AOptions) error {
