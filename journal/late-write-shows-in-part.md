@@ -11,7 +11,8 @@ that were in order apart from its late ones.
 
 A write with any late sample takes one transaction, and first lists the times that it adds. Each read hides those of the writes that had not ended when it began.
 Samples that the write only repeats are not listed, since they were there before. A lock would have let one slow reader stop all late writes. Instead a read
-that would have to hide too much fails with a 503.
+that would have to hide too much fails with a 503. So that one late series in each batch does not bring that about, a read that is already open lists only the samples that are out of order.
+The TSDB hides the others from it.
 
 ## Tests and cost
 

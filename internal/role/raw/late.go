@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -33,6 +34,7 @@ type openChunk struct{ samples, bytes int32 }
 // lateRun is the samples that a write adds out of order to one series.
 type lateRun struct {
 	series  storage.SeriesRef
+	labels  labels.Labels
 	samples []rawclient.Sample
 }
 

@@ -87,14 +87,31 @@ func (w *lateWrite) timesOf(key uint64) []int64 {
 	return nil
 }
 
-// announce hides a write from the reads that are open, and from those that begin before end is called.
+// hideFromOpen hides samples that are about to be added out of order from the reads that are open. The TSDB hides the others from those.
+func (s *snapshots) hideFromOpen(runs []lateRun) {
+	s.mu.Lock()
+	open := len(s.reads) > 0
+	s.mu.Unlock()
+	if !open || len(runs) == 0 {
+		return // A read that begins now hides all of the write.
+	}
+	late := make([]pending, len(runs))
+	for i, run := range runs {
+		late[i].Labels, late[i].Samples = run.labels, run.samples
+	}
+	w := newLateWrite(late)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for read := range s.reads {
+		read.hide(w)
+	}
+}
+
+// announce hides a write from the reads that begin before end is called.
 func (s *snapshots) announce(w *lateWrite) (end func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.writes[w] = struct{}{}
-	for read := range s.reads {
-		read.hide(w)
-	}
 	return func() {
 		s.beginning.Lock()
 		defer s.beginning.Unlock()

@@ -152,3 +152,16 @@ func TestAWriteOfSeveralTransactionsShowsWhole(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+func TestOneLateSeriesInEachWriteOvertakesNoRead(t *testing.T) {
+	s, now := open(t, t.TempDir()), time.Now().UnixMilli()
+	s.take(t, scrape(1000, func(int) int64 { return now })...)
+	q, err := s.db.Querier(0, rawclient.EndOfTime)
+	require.NoError(t, err)
+	defer q.Close()
+	q.(isolatedQuerier).snapshot.room = 10_000
+	for i := range int64(10) {
+		s.take(t, scrape(1000, func(b int) int64 { return now + (i+1)*int64(min(b, 1)*2-1) })...)
+	}
+	require.Equal(t, map[int]int{1: 1000}, countSamples(t, q.Select(t.Context(), false, nil, hostH)))
+}

@@ -282,6 +282,7 @@ func (w *write) commit(app storage.AppenderV2, runs []lateRun) error {
 	for _, run := range runs {
 		w.db.late.Add(int64(len(run.samples)))
 	}
+	w.db.snapshots.hideFromOpen(runs)
 	if w.db.lateSamples.add(runs); slices.ContainsFunc(runs, mayBePadded) {
 		w.db.padding.Lock()
 		defer w.db.padding.Unlock()
@@ -306,7 +307,7 @@ func (w *write) addSeries(app storage.AppenderV2, floor int64, p pending) (run l
 		if sample.T >= floor && add(storage.AOptions{RejectOutOfOrder: true}) == nil {
 			continue
 		}
-		run.samples = p.Samples[:i+1]
+		run.labels, run.samples = p.Labels, p.Samples[:i+1]
 		if err := add(storage.AOptions{}); errors.Is(err, storage.ErrTooOldSample) {
 			w.refuse(p.index, sample.T, tooOld)
 		} else if err != nil {
