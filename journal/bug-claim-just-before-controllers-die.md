@@ -6,7 +6,10 @@
 
 **Cause.** A claim is acknowledged once its marker is in the raw store, and engines and aggregators poll the catalog each second. A node that missed the claim sees the marker, and rightly stops. Only the controllers have the roster.
 
-**Not fixed.** None of these was built.
+**An attempt.** Before each marker, the controller had every engine and aggregator fetch the change, waiting up to 200 ms, for a burst of 10 markers and then one in 4 s. The test below passed.
+But 60 seeds of the simulation then missed two of its planted bugs, which both need a node that is behind on its rosters. It would have hidden that state from the tests without removing it, and was not kept.
+
+**Not built.**
 
 - Holding each claim until every node has it would add a second or two to each new source's first write, and make it depend on the slowest node.
 - Waking the nodes at each change narrows the window and does not close it, and multiplies what a starting fleet costs the controllers.

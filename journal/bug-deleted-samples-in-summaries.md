@@ -11,6 +11,8 @@ Always forgetting on a raise would have kept a young cluster's long windows off 
 
 Another store has been stamped every 10 minutes. Each minute the leader looks for the oldest stamp that it knows, and if that has gone, forgets up to the next.
 
+At its first look the leader knows no stamp, and estimates the first from the cluster's age. The independent check of this fix saw that the age grows in steps, so that an old cluster could forget all before its first stamp. The estimate now has an hour's slack (`TestAFirstLookAtStampsThatAreAllThereForgetsNothing`).
+
 **What is left.** On Cortex, a deletion shows in summaries up to a minute late, and that of history older than the cluster does not show, unless `--raw-retention` is true.
 
 **Tests.** `TestTheStoreRemembersWhatAShorterRetentionDeleted` and `TestTheLossOfTheOldestStampShowsWhatTheStoreHasDeleted`. The script holds in both of its cases.

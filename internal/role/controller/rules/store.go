@@ -71,8 +71,8 @@ func (s *State) OldestStamp() plan.Position { return s.head.OldestStamp }
 // But one that was so young that the store may not have synced it has gone in a loss of power, which agents mend.
 func (c *Change) SawOldestStamp(oldest plan.Position, synced Age) {
 	first := int64(c.head.OldestStamp)
-	if first == 0 { // the store was first stamped this long ago, or longer
-		first = c.now - int64(c.head.Age-c.head.Binding.Since)
+	if first == 0 { // The store was first stamped by then. The age grows in steps, and one may have begun before the binding.
+		first = c.now - int64(c.head.Age-c.head.Binding.Since) + int64(hour)
 	}
 	if first < int64(oldest) && Age(c.now-first) > 2*synced {
 		c.forget(int64(oldest))

@@ -22,3 +22,11 @@ func TestTheLossOfTheOldestStampShowsWhatTheStoreHasDeleted(t *testing.T) {
 	require.Zero(t, see(1))
 	require.Equal(t, began+25*int64(hour), see(25))
 }
+
+func TestAFirstLookAtStampsThatAreAllThereForgetsNothing(t *testing.T) {
+	w, _ := twins(t)
+	stamped := w.now + int64(hour)/6 // within a step of the age
+	w.idle(100)
+	w.do(func(c *Change) { c.SawOldestStamp(plan.Position(stamped), 3*hour) })
+	require.Zero(t, w.Catalog().Forgotten)
+}
