@@ -66,6 +66,9 @@ func requireLeaders(t *testing.T, groups int, args ...string) {
 		require.Equal(t, "summary", answer.Terrace.Source)
 		require.InDelta(t, 20, answer.Data.Result[0].Values[0].V, 0)
 	}
+	joined := c.ask("count("+top+") + count(x{k=\"1\"})", at, "")
+	require.Equal(t, "raw", joined.Terrace.Source, "one operand has no summary")
+	require.InDelta(t, 22, joined.Data.Result[0].Value.V, 0)
 	filtered := c.ask(`topk(20, sum by (k) (rate(x{k="1"}[5m])))`, at, "")
 	require.Equal(t, "raw", filtered.Terrace.Source)
 	require.Len(t, filtered.Data.Result, 1)

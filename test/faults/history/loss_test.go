@@ -210,7 +210,7 @@ func (w *world) awaitWholeStore(back time.Time) {
 	// it had none. Terrace waits for it as for any other, and must then answer again, with a warning. Nor can anybody send direct
 	// writes again. Cortex can lose the late samples of four hours, so there any earlier direct write or lost disk may count.
 	deadline := back.Add(mendWithin)
-	if !w.agentDestroyed.IsZero() {
+	if w.faultBegan.Sub(w.agentDestroyed) < 80*time.Minute {
 		deadline, w.inDoubt = deadline.Add(time.Minute), true
 	}
 	if w.faultBegan.Sub(w.wroteStraight) < 2*time.Minute || len(w.Rings) > 0 && (w.agentDiskLost || !w.wroteStraight.IsZero()) {

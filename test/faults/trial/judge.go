@@ -69,7 +69,7 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 		return string(r.Verdict)
 	case !r.Checked:
 		return "not checked"
-	case len(r.Envelope.Warnings) > 0 && !mayRefuse && !d.mayWarn:
+	case !mayRefuse && slices.ContainsFunc(r.Envelope.Warnings, func(text string) bool { return !d.mayWarn || !strings.Contains(text, "the raw store may lack samples") }):
 		return "a warning"
 	}
 	t := r.Envelope.Terrace
