@@ -66,6 +66,7 @@ var embedded = storeKind{
 	start: (*world).BootEmbeddedStore,
 	faults: append(rollbackFaults("restore raw", rawRestored),
 		[]fault{
+			{name: "restore raw and the catalog", prepare: coreRestored},
 			{name: "kill raw", prepare: func(w *world) harm { return outage(w, killed(w, w.one("raw"))) }},
 			{name: "pause raw", prepare: func(w *world) harm { return outage(w, paused(w, w.one("raw"))) }},
 			{name: "isolate raw", prepare: func(w *world) harm { return outage(w, isolated(w, w.one("raw"))) }},
@@ -92,7 +93,6 @@ func paused(w *world, n *rig.Node) harm {
 
 // withDisk restarts a node at once on a changed disk.
 func withDisk(w *world, n *rig.Node, end syscall.Signal, change func() error) harm {
-	w.agentDiskLost = w.agentDiskLost || slices.Contains(w.all("agent"), n)
 	return harm{down: rig.Nodes{n}, begin: func() { w.Must(n.Restart(w.T.Context(), end, change)) }}
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -102,6 +101,9 @@ func rollbackFaults(name string, of func(*world, *trial.Host) rollback) (all []f
 	return append(all, fault{name: name + " for a moment", prepare: func(w *world) harm {
 		host := w.liveHost()
 		return restartedAtOnce(w, host, of(w, host))
+	}}, fault{name: name + " after an agent's refill", prepare: func(w *world) harm {
+		host := w.liveHost()
+		return lostAfterRefill(w, host, of(w, host))
 	}})
 }
 
@@ -145,6 +147,7 @@ const awayLonger = 20 * time.Second
 
 // writeTail gives a store something to lose: live samples, and the backlog of a new host, whose timestamps are far older than the loss.
 func (w *world) writeTail(host *trial.Host, store rollback) (backlog *trial.Host) {
+	w.lossFrom = time.Now()
 	store.mark()
 	w.Must(host.AwaitWrite(time.Now()))
 	backlog = w.NewHost(host.Agents()[0], time.Now())
@@ -206,26 +209,23 @@ func (w *world) awaitWholeStore(back time.Time) {
 		}
 		return nil
 	}))
-	// An agent that was destroyed may have had writes among those lost: until its claims lapse, after 80 minutes, nobody can say that
-	// it had none. Terrace waits for it as for any other, and must then answer again, with a warning. Nor can anybody send direct
-	// writes again. Cortex can lose the late samples of four hours, so there any earlier direct write or lost disk may count.
-	deadline := back.Add(mendWithin)
-	if w.faultBegan.Sub(w.agentDestroyed) < 80*time.Minute {
-		deadline, w.inDoubt = deadline.Add(time.Minute), true
-	}
-	if w.faultBegan.Sub(w.wroteStraight) < 2*time.Minute || len(w.Rings) > 0 && (w.agentDiskLost || !w.wroteStraight.IsZero()) {
-		w.inDoubt = true
-	}
-	if w.inDoubt {
-		w.MayWarn()
+	// The store has everything, but Terrace cannot always know that, and must then warn of this loss. An agent that was destroyed
+	// looks just like one that is cut off from all but the store, and whose writes were lost with their markers. It is waited for as
+	// any other is. Nobody can send direct writes again: those from about the start of the loss on, and on Cortex four hours of late ones.
+	doubt, deadline := trial.Doubt{From: w.faultBegan, AgentGone: !w.agentDestroyed.IsZero()}, back.Add(mendWithin)
+	doubt.Unsent = !w.wroteStraight.IsZero() && (len(w.Rings) > 0 || w.lossFrom.Sub(w.wroteStraight) < 70*time.Second)
+	if doubt.AgentGone {
+		deadline = deadline.Add(time.Minute)
 	}
 	w.Must(cluster.AwaitUntil(deadline, "every engine reads the raw store", func() error {
+		doubt.To = time.Now().Add(2 * time.Second)
+		w.MayWarn(doubt)
 		r := load.Instant("sum(count_over_time(up[1h]))", time.Now())
 		r.Source = "raw"
 		for _, engine := range w.Engines() {
 			if answer, err := w.Ask(engine, r); err != nil {
 				return err
-			} else if slices.ContainsFunc(answer.Warnings, func(text string) bool { return !w.inDoubt || !strings.Contains(text, "the raw store may lack samples") }) {
+			} else if slices.ContainsFunc(answer.Warnings, func(text string) bool { return !w.Explains(text) }) {
 				return fmt.Errorf("%s warns: %v", engine, answer.Warnings)
 			}
 		}

@@ -64,10 +64,20 @@ func ringFaults() (all []fault) {
 			}},
 		)
 	}
-	all = append(all, fault{name: "cut the power of all rings twice", prepare: powerCutTwice})
-	return slices.Concat(all, rollbackFaults("cut the power of all rings", allRingsLosePower),
+	all = append(all, fault{name: "cut the power of all rings twice", prepare: powerCutTwice},
+		fault{name: "cut a replica's power after another froze", prepare: func(w *world) harm { return lostAfterFreeze(w, true) }},
+		fault{name: "lose a replica's disk after another froze", prepare: func(w *world) harm { return lostAfterFreeze(w, false) }})
+	all = slices.Concat(all, rollbackFaults("cut the power of all rings", allRingsLosePower),
 		rollbackFaults("cut the power of a ring", func(w *world, h *trial.Host) rollback { return ringsLosePower(w, w.Rings[hostRing(h)]) }))
+	for _, f := range all {
+		if alsoWithBlocks.MatchString(f.name) {
+			all = append(all, withBlocks(f))
+		}
+	}
+	return all
 }
+
+var alsoWithBlocks = regexp.MustCompile(`a replica of a ring$|a replica under a stand-in|power of (a ring|all rings)$|another froze`)
 
 // ringOf follows docs/formats/rings.md.
 func ringOf(origin string) int { return int(crc32.ChecksumIEEE([]byte(origin)) % ringCount) }

@@ -36,11 +36,8 @@ type world struct {
 	rollouts int
 	// faultBegan is when the present fault did, and agentDestroyed when an agent last went for good, with its disk.
 	faultBegan, agentDestroyed time.Time
-	// wroteStraight is when a host last wrote straight to the store, and agentDiskLost says that an agent has ever lost part of its disk.
-	wroteStraight time.Time
-	agentDiskLost bool
-	// inDoubt is set from the first loss of the store that nobody can prove mended.
-	inDoubt bool
+	// lossFrom is the moment that the store last went back to, and wroteStraight when a host last wrote past the agents.
+	lossFrom, wroteStraight time.Time
 }
 
 var stepped struct {

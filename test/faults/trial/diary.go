@@ -2,6 +2,7 @@ package trial
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -20,11 +21,17 @@ type Diary struct {
 	// oldUntil is when the last engine of the release was upgraded.
 	oldUntil time.Time
 	// agentsOnly says that no sender has written past the agents so far.
-	agentsOnly bool
-	// mayWarn says that the raw store may lack samples for good, with nobody left to say so.
-	mayWarn     bool
+	agentsOnly  bool
+	doubts      []Doubt
 	generations map[uint64]*generation
+	restores    []*restore
 	statuses    int
+}
+
+// restore has the generations of a catalog up to its loss.
+type restore struct {
+	until       time.Time
+	generations map[uint64]*generation
 }
 
 type generation struct {
@@ -73,11 +80,30 @@ func (d *Diary) hasOldEngines() bool {
 	return time.Now().Before(d.oldUntil)
 }
 
-// MayWarn notes that answers may carry a warning to the end, because the raw store may have lost the writes of an agent that is gone.
-func (d *Diary) MayWarn() {
+// CatalogRestored notes that the controllers have gone back to a backup, in which a generation was the newest.
+// The numbers after it will be given out again, so what was noted of them holds only until every engine has followed.
+func (d *Diary) CatalogRestored(newest uint64) (followed func()) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.mayWarn = true
+	r := &restore{time.Now().Add(time.Hour), d.generations}
+	d.restores = append(d.restores, r)
+	d.generations = maps.Clone(d.generations)
+	maps.DeleteFunc(d.generations, func(number uint64, _ *generation) bool { return number > newest })
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		r.until = time.Now()
+	}
+}
+
+// generationAt returns what was noted of the generation that had a number at some Unix microsecond, or nil.
+func (d *Diary) generationAt(number uint64, at int64) *generation {
+	for _, r := range d.restores {
+		if at < r.until.UnixMicro() {
+			return r.generations[number]
+		}
+	}
+	return d.generations[number]
 }
 
 func (d *Diary) setAgentsOnly(only bool) {

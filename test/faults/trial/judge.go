@@ -69,7 +69,7 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 		return string(r.Verdict)
 	case !r.Checked:
 		return "not checked"
-	case !mayRefuse && slices.ContainsFunc(r.Envelope.Warnings, func(text string) bool { return !d.mayWarn || !strings.Contains(text, "the raw store may lack samples") }):
+	case !mayRefuse && slices.ContainsFunc(r.Envelope.Warnings, func(text string) bool { return !d.explainsLocked(text) }):
 		return "a warning"
 	}
 	t := r.Envelope.Terrace
@@ -85,7 +85,7 @@ func (d *Diary) broken(r *check.Result, record *fleet.Record) string {
 	if t.Generation == nil {
 		return ""
 	}
-	if g := d.generations[*t.Generation]; g != nil && (g.aborted || r.Ended < g.stagedUntil.UnixMicro()) {
+	if g := d.generationAt(*t.Generation, r.Sent); g != nil && (g.aborted || r.Ended < g.stagedUntil.UnixMicro()) {
 		return "from a generation that was not active"
 	}
 	if least, most := behind(record, r); t.Source == "summary" && !future(r) && (t.SourcesBehind < least || t.SourcesBehind > most) {

@@ -1,0 +1,44 @@
+package trial
+
+import (
+	"regexp"
+	"slices"
+	"time"
+)
+
+// Doubt is one loss of the raw store that nobody can prove mended. Answers may warn of it, and of no other.
+// A warning never excuses a value: every answer is still held against all that was acknowledged.
+type Doubt struct {
+	// From and To hold the end of the span that the warning names, which is when the loss was noticed.
+	From, To time.Time
+	// AgentGone says that an agent that may have written in the span will never answer. Unsent says that writes may be in no agent's copy.
+	AgentGone, Unsent bool
+}
+
+var lossWarning = regexp.MustCompile(`the raw store may lack samples that it took between \S+ and (\S+): (\d+ agents have not come back)?`)
+
+// MayWarn notes a loss that answers may warn of from now on.
+func (d *Diary) MayWarn(doubt Doubt) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.doubts = append(d.doubts, doubt)
+}
+
+// Explains reports whether a warning names a loss that is in doubt, and gives a true reason.
+func (d *Diary) Explains(warning string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.explainsLocked(warning)
+}
+
+func (d *Diary) explainsLocked(warning string) bool {
+	match := lossWarning.FindStringSubmatch(warning)
+	if match == nil {
+		return false
+	}
+	end, err := time.Parse(time.RFC3339, match[1])
+	blamesAgent := match[2] != ""
+	return err == nil && slices.ContainsFunc(d.doubts, func(doubt Doubt) bool {
+		return !end.Before(doubt.From.Truncate(time.Second)) && !end.After(doubt.To) && (blamesAgent && doubt.AgentGone || !blamesAgent && doubt.Unsent)
+	})
+}
