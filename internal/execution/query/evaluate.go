@@ -27,6 +27,10 @@ type evaluation struct {
 	leaves []*table.Table
 	// fixed is set for the one step that stands for all, in an operand whose leaves have an @.
 	fixed bool
+	// met is shared with the evaluations inside this one, and says what sums they have read.
+	met *sumsMet
+	// blurred is set for the second evaluation of doubtCancelled, whose sums are intervals.
+	blurred bool
 }
 
 // unbounded says that an operator was given approximate values, and nothing is known of its result.
@@ -71,7 +75,9 @@ func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool)
 	if ev.isFixed(expr) {
 		return ev.once(ctx, expr, maySwap)
 	}
-	if i, ok := leafIndex(expr); ok {
+	if i, ok := leafIndex(expr); ok && ev.blurred {
+		return ev.blurredLeaf(ctx, i)
+	} else if ok {
 		return ev.leaf(ctx, i)
 	}
 	if subquery, ok := expr.(*parser.SubqueryExpr); ok {
@@ -98,7 +104,11 @@ func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool)
 	}
 	for _, t := range operands {
 		if t.Low != nil {
-			return ev.enclose(ctx, expr, operands)
+			t, err := ev.enclose(ctx, expr, operands)
+			if err == nil && ev.blurred {
+				ev.doubtSteps(expr, t)
+			}
+			return t, err
 		}
 	}
 	return ev.prometheus(ctx, expr, operands)

@@ -237,7 +237,7 @@ func (r *request) evaluateInTurn(ctx context.Context, s steps) (_ *piece, err er
 	r.answer.cleanups = append(r.answer.cleanups, run.Release)
 	tables := r.newShare(ctx)
 	run.Charge = func(bytes int64) error { return noRoom(tables.Grow(bytes)) }
-	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves))}}
+	p := &piece{evaluation: evaluation{request: r, run: run, steps: s, leaves: make([]*table.Table, len(r.leaves)), met: &sumsMet{}}}
 	// These are read first, so that what they leave undecided is known whichever operand fails.
 	for n := range r.leaves {
 		if !r.leaves[n].Own() {
@@ -249,6 +249,9 @@ func (r *request) evaluateInTurn(ctx context.Context, s steps) (_ *piece, err er
 
 	if p.table, err = p.evaluation.table(ctx, r.prepared.Expr, true); err != nil {
 		return nil, distrust(ctx, run, err)
+	}
+	if err := p.doubtCancelled(ctx); err != nil {
+		return nil, err
 	}
 	if p.table.Low != nil {
 		p.errors = make([]float64, len(run.Times))

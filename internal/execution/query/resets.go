@@ -12,7 +12,7 @@ import (
 )
 
 // doubtResets leaves to raw the steps at which a function of a counter reads two neighbouring values that differ only
-// in their last digits. Raw adds in another order, so it may see a fall there and summaries none, and a fall counts the whole value anew.
+// in their last digits, or are equal but not exact. Raw adds in another order, so it may see a fall there and summaries none, and a fall counts the whole value anew.
 func (ev *evaluation) doubtResets(expr parser.Expr, operands map[parser.Expr]*table.Table) {
 	call, ok := expr.(*parser.Call)
 	if !ok || !slices.Contains([]string{"rate", "increase", "irate"}, call.Func.Name) {
@@ -28,7 +28,7 @@ func (ev *evaluation) doubtResets(expr parser.Expr, operands map[parser.Expr]*ta
 		before := table.Absent()
 		for i, at := range t.Times {
 			if v := floatAt(t, i, row); !table.IsAbsent(v) {
-				if v != before && dialect.Below(before) <= v && v <= dialect.Above(before) {
+				if (v != before || v != 0 && ev.met.inexact) && dialect.Below(before) <= v && v <= dialect.Above(before) {
 					ties = append(ties, pane.Span{From: at, To: at})
 				}
 				before = v
@@ -38,7 +38,7 @@ func (ev *evaluation) doubtResets(expr parser.Expr, operands map[parser.Expr]*ta
 	tied := pane.Set(ties...)
 	for i := 0; i < len(ev.run.Times) && len(tied) > 0; i++ {
 		if len(tied.Intersect(pane.Spans{windowOf(subquery, ev.run.Times[i], ev.run.Times[i])})) > 0 {
-			ev.run.Undecide(i, "a sum changes only in its last digits, which "+call.Func.Name+" may take for a reset; write sum(rate(...)) in place of a rate of sums")
+			ev.run.Undecide(i, "a sum stays the same but for its last digits, which "+call.Func.Name+" may take for a reset; write sum(rate(...)) in place of a rate of sums")
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (ev *evaluation) inner(ctx context.Context, expr parser.Expr, s steps, fixe
 	}
 	ev.run.Inner(s.times(0), func(inner *kernel.Run) {
 		run = inner
-		t, err = (&evaluation{request: ev.request, run: run, steps: s, leaves: make([]*table.Table, len(ev.leaves)), fixed: fixed}).table(ctx, expr, maySwap)
+		t, err = (&evaluation{request: ev.request, run: run, steps: s, leaves: make([]*table.Table, len(ev.leaves)), fixed: fixed, met: ev.met, blurred: ev.blurred}).table(ctx, expr, maySwap)
 	})
 	return t, run, distrust(ctx, run, err)
 }
@@ -109,6 +109,7 @@ func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
 	if err := run.Charge(int64(8 * len(t.Series) * (len(t.Values) + len(t.Low) + len(t.High)))); err != nil {
 		return nil, err
 	}
+	ev.met.note(t)
 	if t.Merges != 0 {
 		tellMerges(&run.Annotations, ev.request.prepared.Expr, n, t.Merges)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
@@ -21,6 +22,15 @@ const (
 	maxShared = 512
 	// maxTime keeps arithmetic on decoded times from overflowing.
 	maxTime = 1 << 60
+)
+
+// The flags of a pane. One that is undecided has no others.
+const (
+	undecidedFlag = 1 << iota
+	fractionsFlag
+	cancelledFlag
+	negativeFlag
+	allFlags = 2*negativeFlag - 1
 )
 
 // kinds is indexed by a kind's number on the wire. Only append to it.
@@ -43,7 +53,7 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	}
 	size := 32 + b.keys.bytes()
 	for _, p := range b.panes {
-		size += 12 + mostColumnBytes(len(p.values)) + len(p.cells)
+		size += 16 + mostColumnBytes(len(p.values)) + len(p.cells)
 	}
 	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
 	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary)} {
@@ -60,7 +70,7 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	for i, p := range b.panes {
 		out, before = binary.AppendVarint(out, b.Times[i]-before), b.Times[i]
 		if p.undecided {
-			out = append(out, 1)
+			out = append(out, undecidedFlag)
 			continue
 		}
 		cells := p.cells
@@ -68,10 +78,38 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 			reference = patch.reference(b.Times[i], reference)
 			cells = patch.elide(cells, reference)
 		}
-		out = appendColumn(append(out, 0), p.values, reference.values)
+		out = appendColumn(appendTerms(out, p.terms), p.values, reference.values)
 		out, reference = append(binary.AppendUvarint(out, uint64(len(cells))), cells...), p
 	}
 	return out, nil
+}
+
+// appendTerms appends the flags of a decided pane, and what they call for.
+func appendTerms(out []byte, t table.Terms) []byte {
+	var flags byte
+	if t.Fractions {
+		flags |= fractionsFlag
+	}
+	if t.Cancelled {
+		flags |= cancelledFlag
+	}
+	if t.Negative == 0 {
+		return append(out, flags)
+	}
+	return binary.LittleEndian.AppendUint32(append(out, flags|negativeFlag), math.Float32bits(t.Negative))
+}
+
+func readTerms(r *varint.Reader, flags int) table.Terms {
+	t := table.Terms{Fractions: flags&fractionsFlag != 0, Cancelled: flags&cancelledFlag != 0}
+	if flags&negativeFlag != 0 {
+		if bits := r.Take(4); !r.Bad {
+			t.Negative = math.Float32frombits(binary.LittleEndian.Uint32(bits))
+		}
+	}
+	if flags&undecidedFlag != 0 || flags&negativeFlag != 0 && !(t.Negative > 0) {
+		r.Fail()
+	}
+	return t
 }
 
 // appendKeys appends the keys from one index up to another.
@@ -160,13 +198,14 @@ func (b *keyListBuilder) read(r *varint.Reader) {
 }
 
 func (r *decoder) pane(t int64) Pane {
-	if r.UpTo(1) == 1 {
+	flags := r.UpTo(allFlags)
+	if flags == undecidedFlag {
 		return Pane{undecided: true}
 	}
 	if r.patch != nil {
 		r.reference = r.patch.reference(t, r.reference)
 	}
-	var p Pane
+	p := Pane{terms: readTerms(&r.Reader, flags)}
 	most := r.block.Len()
 	if !dense(r.block.kind) {
 		most = 0

@@ -49,6 +49,9 @@ func Lead(s *plan.Summary, times []int64, panes [][]Part) *Block {
 			out[i].undecided = true
 			continue
 		}
+		for _, p := range parts {
+			out[i].terms = out[i].terms.Join(p.Pane.terms)
+		}
 		taken := map[GroupKey]bool{}
 		for _, l := range slices.Concat(best(parts, s.Leaders.Top, 1, sums), best(parts, s.Leaders.Bottom, -1, sums)) {
 			if taken[l.key] {

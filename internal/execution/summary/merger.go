@@ -51,6 +51,7 @@ func (m *Merger) Add(b *Block) error {
 		a, p := m.panes[i], b.panes[j]
 		if m.totals != nil && len(p.values) > 0 {
 			if m.at, m.columns, p.values = append(m.at, i), append(m.columns, p.values), nil; len(p.cells) == 0 {
+				m.totals.terms[i] = m.totals.terms[i].Join(p.terms)
 				continue
 			}
 		}

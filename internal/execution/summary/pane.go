@@ -21,6 +21,8 @@ type Pane struct {
 	// cells hold all that is sparse or of varying size, as on the wire: index, length, payload.
 	// They are checked on arrival, so readers trust them.
 	cells []byte
+	// terms are those of a Sum's floats.
+	terms table.Terms
 	// undecided panes hold nothing else.
 	undecided bool
 }
@@ -83,6 +85,7 @@ func Join(parts []Pane, to [][]int32) Pane {
 	// Grow rounds a capacity up to what the allocator really hands out, which keeps Bytes honest.
 	out := Pane{values: absentColumn(width), cells: slices.Grow([]byte(nil), size)}
 	for p, part := range parts {
+		out.terms = out.terms.Join(part.terms)
 		scatter(out.values, part.values, to[p])
 		for rest := part.cells; len(rest) > 0; {
 			i, payload, next := nextCell(rest)

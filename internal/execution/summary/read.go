@@ -60,6 +60,7 @@ type reading struct {
 // calls for, and its mappings have already applied r's filters and grouping.
 func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*table.Table, error) {
 	rd := reading{r, source, &table.Table{Times: times, Series: series, Values: make([][]float64, len(times))}, make([]bool, len(times)), make([]native.Merges, len(times))}
+	rd.out.Terms = make([]table.Terms, len(times))
 	if err := guard.Run(rd.fill); err != nil {
 		return nil, err
 	}
@@ -68,6 +69,9 @@ func Read(r plan.Read, series []labels.Labels, times []int64, source Source) (*t
 		if rd.out.Merges |= rd.merges[i]; rd.undecided[i] {
 			undecided = append(undecided, r.Summary.Grid.Snap(pane.Span{From: t, To: t}))
 		}
+	}
+	if !slices.ContainsFunc(rd.out.Terms, func(t table.Terms) bool { return t != table.Terms{} }) {
+		rd.out.Terms = nil
 	}
 	rd.out.Undecided = pane.Set(undecided...)
 	return rd.out, nil
@@ -157,7 +161,7 @@ func (rd *reading) columns(from, to int) {
 		if rd.undecided[i] = p.undecided; p.undecided {
 			continue
 		}
-		if rd.out.Values[i] = p.values; !m.Identity {
+		if rd.out.Values[i], rd.out.Terms[i] = p.values, p.terms; !m.Identity {
 			column := absentColumn(n)
 			for group, v := range m.values(p.values) {
 				column[group] = v
@@ -186,7 +190,7 @@ func (rd *reading) ranked() error {
 	bytes := 0
 	for i, t := range rd.out.Times {
 		p, m := rd.source.Pane(t)
-		rd.undecided[i] = p.undecided
+		rd.undecided[i], rd.out.Terms[i] = p.undecided, p.terms
 		for series := range m.cells(p.cells) {
 			if _, ok := position[series]; !ok {
 				position[series], rd.out.Series = len(position), append(rd.out.Series, all[series])

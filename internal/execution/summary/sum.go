@@ -30,13 +30,14 @@ func (t *total) add(v float64) {
 	t.sum = sum
 }
 
-// take is add for a total that is Absent until it has a term.
-func (t *total) take(v float64) {
+// take is add for a total that is Absent until it has a term. It reports whether v has cancelled the terms before it.
+func (t *total) take(v float64) bool {
 	if table.IsAbsent(t.sum) {
 		t.sum = v
-	} else {
-		t.add(v)
+		return false
 	}
+	t.add(v)
+	return v != 0 && t.sum == -t.compensation
 }
 
 func (t total) value() float64 {
@@ -66,6 +67,8 @@ type sums struct {
 	pages  [][]total
 	shift  uint
 	groups int
+	// terms has those of each time.
+	terms []table.Terms
 	// histograms has a row for each group that has had one.
 	histograms [][]histogramTotal
 	stripe     [][stripeRows]float64
@@ -74,7 +77,7 @@ type sums struct {
 }
 
 func newSums(m *meter, counting bool, times int) *sums {
-	return &sums{meter: m, counting: counting, times: times, shift: uint(bits.Len(uint((pageTotals - 1) / max(times, 1)))), adder: histogramAdder{meter: m}}
+	return &sums{meter: m, counting: counting, times: times, terms: make([]table.Terms, times), shift: uint(bits.Len(uint((pageTotals - 1) / max(times, 1)))), adder: histogramAdder{meter: m}}
 }
 
 func (a *sums) row(group int) []total {
@@ -89,6 +92,7 @@ func (a *sums) resize(n int) {
 }
 
 func (a *sums) reset() {
+	clear(a.terms)
 	for _, page := range a.pages {
 		for i := range page {
 			page[i] = total{sum: table.Absent()}
@@ -103,18 +107,26 @@ func (a *sums) reset() {
 
 // addRun adds one series' values from a time on. It returns how many it took before one that leaves its pane undecided.
 func (a *sums) addRun(group, from int, values []float64) int {
-	row := a.row(group)[from:][:len(values)]
+	row, terms := a.row(group)[from:][:len(values)], a.terms[from:][:len(values)]
 	for i, v := range values {
 		switch {
 		case a.counting:
 			v = 1
 		case math.Abs(v) < huge:
+			if v < 0 {
+				terms[i].Negative += max(float32(min(-v, math.MaxFloat32)), math.SmallestNonzeroFloat32)
+			}
+			if !terms[i].Fractions && v != math.Trunc(v) {
+				terms[i].Fractions = true
+			}
 		case math.IsNaN(v):
 			v = math.NaN() // never the one that means absent
 		case isHuge(v):
 			return i
 		}
-		row[i].take(v)
+		if row[i].take(v) {
+			terms[i].Cancelled = true
+		}
 	}
 	return len(values)
 }
@@ -131,16 +143,16 @@ func (a *sums) mergeColumns(at []int, columns [][]float64, to []int32) {
 				}
 			}
 			for i, group := range to[from:min(from+stripeRows, len(to))] {
-				addDown(a.row(int(group)), at, stripe, i)
+				a.addDown(a.row(int(group)), at, stripe, i)
 			}
 		}
 	}
 }
 
-func addDown(row []total, at []int, stripe [][stripeRows]float64, i int) {
+func (a *sums) addDown(row []total, at []int, stripe [][stripeRows]float64, i int) {
 	for j, at := range at[:len(stripe)] {
-		if v := stripe[j][i%stripeRows]; !table.IsAbsent(v) {
-			row[at].take(v)
+		if v := stripe[j][i%stripeRows]; !table.IsAbsent(v) && row[at].take(v) {
+			a.terms[at].Cancelled = true
 		}
 	}
 }
@@ -199,7 +211,7 @@ func (a *sums) fill(panes []Pane, order []int32) {
 	var cells, payload []byte
 	for at := range panes {
 		p := &panes[at]
-		p.values, cells = trimAbsent(p.values), cells[:0]
+		p.values, p.terms, cells = trimAbsent(p.values), a.terms[at], cells[:0]
 		for key := 0; key < len(order) && len(a.histograms) > 0; key++ {
 			if group := int(order[key]); a.hasHistogram(group, at) {
 				// Prometheus drops a group of both floats and histograms, and warns.
@@ -243,9 +255,10 @@ func (a *sumsAt) addHistogram(group int, h *histogram.FloatHistogram, merges nat
 }
 
 func (a *sumsAt) merge(p Pane, m Mapping) bool {
+	a.terms[a.at] = a.terms[a.at].Join(p.terms)
 	for group, v := range m.values(p.values) {
-		if !table.IsAbsent(v) {
-			a.row(int(group))[a.at].take(v)
+		if !table.IsAbsent(v) && a.row(int(group))[a.at].take(v) {
+			a.terms[a.at].Cancelled = true
 		}
 	}
 	for group, payload := range m.cells(p.cells) {

@@ -118,10 +118,26 @@ func settleBinary(e *parser.BinaryExpr) {
 	}
 }
 
-// settleDifference is for an operand that is compared with zero. Nothing ties with zero but a difference of two values that tie.
+// settleDifference is for an operand that is compared with zero. Nothing ties with zero but a difference of two values that tie,
+// or a multiple of one.
 func settleDifference(expr parser.Expr) {
-	if e, ok := Unparen(expr).(*parser.BinaryExpr); ok && e.Op == parser.SUB {
-		e.LHS, e.RHS = toSettled.around(e.LHS), toSettled.around(e.RHS)
+	switch e := Unparen(expr).(type) {
+	case *parser.UnaryExpr:
+		settleDifference(e.Expr)
+	case *parser.Call:
+		if e.Func.Name == "abs" {
+			settleDifference(e.Args[0])
+		}
+	case *parser.BinaryExpr:
+		switch e.Op {
+		case parser.SUB:
+			e.LHS, e.RHS = toSettled.around(e.LHS), toSettled.around(e.RHS)
+		case parser.MUL:
+			settleDifference(e.LHS)
+			settleDifference(e.RHS)
+		case parser.DIV:
+			settleDifference(e.LHS)
+		}
 	}
 }
 

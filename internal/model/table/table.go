@@ -28,6 +28,8 @@ type Table struct {
 	// Low and High are nil for an exact table. Otherwise they have the shape of Values,
 	// and the exact value lies between them, whatever the data.
 	Low, High [][]float64
+	// Terms is nil, or has those of the sums of each time.
+	Terms []Terms
 	// Undecided holds the times for which the summary cannot vouch. They must come from raw.
 	Undecided pane.Spans
 }

@@ -142,13 +142,14 @@ type readReply struct {
 	Values, Low, High [][]byte
 	Histograms        [][]*histogram.FloatHistogram
 	Merges            native.Merges `cbor:",omitempty"`
+	Terms             []table.Terms `cbor:",omitempty"`
 	Undecided         pane.Spans
 	// Landed is no earlier than the landing of any pane that was read, by the holder's clock.
 	Landed int64
 }
 
 func newReadReply(t *table.Table) readReply {
-	reply := readReply{Values: pack(t.Values), Low: pack(t.Low), High: pack(t.High), Histograms: t.Histograms, Merges: t.Merges, Undecided: t.Undecided}
+	reply := readReply{Values: pack(t.Values), Low: pack(t.Low), High: pack(t.High), Histograms: t.Histograms, Merges: t.Merges, Terms: t.Terms, Undecided: t.Undecided}
 	reply.Series = make([][]string, len(t.Series))
 	for i, series := range t.Series {
 		series.Range(func(l labels.Label) { reply.Series[i] = append(reply.Series[i], l.Name, l.Value) })
@@ -158,7 +159,7 @@ func newReadReply(t *table.Table) readReply {
 
 // table refuses a reply that does not have the shape of a table at those times.
 func (r readReply) table(times []int64) (*table.Table, error) {
-	t := &table.Table{Times: times, Values: unpack(r.Values), Low: unpack(r.Low), High: unpack(r.High), Histograms: r.Histograms, Merges: r.Merges, Undecided: r.Undecided}
+	t := &table.Table{Times: times, Values: unpack(r.Values), Low: unpack(r.Low), High: unpack(r.High), Histograms: r.Histograms, Merges: r.Merges, Terms: r.Terms, Undecided: r.Undecided}
 	if !wellShaped(t, len(r.Series)) || slices.ContainsFunc(r.Series, notLabels) {
 		return nil, wire.Errorf(wire.Invalid, "another engine's reply is not a table of %d times", len(times))
 	}
@@ -178,7 +179,7 @@ func wellShaped(t *table.Table, series int) bool {
 	likeValues := func(columns [][]float64) bool {
 		return slices.EqualFunc(columns, t.Values, func(a, b []float64) bool { return len(a) == len(b) })
 	}
-	return len(t.Values) == len(t.Times) && columnsWithin(t.Values, series) &&
+	return len(t.Values) == len(t.Times) && columnsWithin(t.Values, series) && (t.Terms == nil || len(t.Terms) == len(t.Times)) &&
 		(t.Histograms == nil || len(t.Histograms) == len(t.Times) && columnsWithin(t.Histograms, series)) &&
 		(t.Low == nil && t.High == nil || likeValues(t.Low) && likeValues(t.High))
 }

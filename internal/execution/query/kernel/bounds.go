@@ -96,3 +96,19 @@ func (r *Run) Side(in *table.Table, bounds [][]float64) (*table.Table, error) {
 	}
 	return out, nil
 }
+
+// Blur returns the sums of in, each with the bounds that it has whatever the order of its terms.
+func (r *Run) Blur(in *table.Table) (*table.Table, error) {
+	out, err := r.NewEmptyTable(in.Series, true)
+	if err != nil {
+		return nil, err
+	}
+	out.Histograms = in.Histograms
+	for i, column := range in.Values {
+		for row, v := range column {
+			blur := in.Terms[i].Blur(v)
+			setPoint(out, i, int32(row), point{v, v - blur, v + blur})
+		}
+	}
+	return out, nil
+}

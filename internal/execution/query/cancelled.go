@@ -1,0 +1,110 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+)
+
+// The rule for ties allows for an error that is small beside a sum. Where terms cancel, the error is small only beside
+// the terms: 0.1 + 0.2 - 0.3 may be above zero, at it or below it. So a query that has a jump above such sums is evaluated
+// a second time, with each as the interval that any order of additions gives. The steps which that leaves open come from raw.
+
+const whyCancelled = "a sum has terms of both signs, and the order in which they are added may decide the result; compare it with a small threshold, not with zero"
+
+// sumsMet says what the sums of an evaluation's leaves were made of.
+type sumsMet struct {
+	// inexact is set if the last digits of some sum depend on the order of its terms, and signed if it may have had negative ones.
+	inexact, signed bool
+}
+
+func (m *sumsMet) note(t *table.Table) {
+	for i, terms := range t.Terms {
+		// Whole terms give an exact sum unless it is very large.
+		if terms.Fractions || slices.ContainsFunc(t.Values[i], func(v float64) bool { return terms.Blur(v) > 0 }) {
+			m.inexact, m.signed = true, m.signed || terms.Negative > 0
+		}
+	}
+}
+
+// doubtCancelled leaves to raw the steps whose result may depend on how terms cancel.
+func (ev *evaluation) doubtCancelled(ctx context.Context) error {
+	expr := ev.request.prepared.Expr
+	if !ev.met.signed || !dialect.Contains(expr, ev.jumps) {
+		return nil
+	}
+	var err error
+	var open []bool
+	ev.run.Inner(ev.run.Times, func(run *kernel.Run) {
+		again := *ev
+		again.run, again.blurred = run, true
+		_, err = again.table(ctx, expr, true)
+		open = run.Undecided
+	})
+	if _, ok := errors.AsType[unbounded](err); ok {
+		return unserved{reason: whyCancelled}
+	}
+	for i := range open {
+		if open[i] {
+			ev.run.Undecide(i, whyCancelled)
+		}
+	}
+	return distrust(ctx, ev.run, err)
+}
+
+// jumps reports whether node is an operator above a sum whose result can change by much when that changes by little.
+func (ev *evaluation) jumps(node parser.Node) bool {
+	above := node
+	switch e := node.(type) {
+	case *parser.BinaryExpr:
+		if e.Op == parser.DIV {
+			above = e.RHS
+		} else if !e.Op.IsComparisonOperator() && e.Op != parser.MOD {
+			return false
+		}
+	case *parser.AggregateExpr:
+		if e.Op != parser.COUNT_VALUES {
+			return false
+		}
+	case *parser.Call:
+		if !isStepFunction(e) && !slices.Contains([]string{"changes", "resets", "rate", "increase", "irate", "sqrt", "ln", "log2", "log10"}, e.Func.Name) {
+			return false
+		}
+	default:
+		return false
+	}
+	return dialect.Contains(above, func(node parser.Node) bool {
+		i, ok := leafIndex(node)
+		return ok && ev.request.leaves[i].Summary.Kind == plan.Sum
+	})
+}
+
+func isStepFunction(expr parser.Expr) bool {
+	call, ok := expr.(*parser.Call)
+	return ok && slices.Contains([]string{"floor", "ceil", "round", "sgn"}, call.Func.Name)
+}
+
+// blurredLeaf is leaf with bounds on the sums that had negative terms.
+func (ev *evaluation) blurredLeaf(ctx context.Context, n int) (*table.Table, error) {
+	t, err := ev.leaf(ctx, n)
+	if err != nil || !slices.ContainsFunc(t.Terms, func(terms table.Terms) bool { return terms.Negative > 0 }) {
+		return t, err
+	}
+	return ev.run.Blur(t)
+}
+
+// doubtSteps marks the times at which the bounds of a step function's result t lie on different steps.
+func (ev *evaluation) doubtSteps(expr parser.Expr, t *table.Table) {
+	for i := 0; i < len(t.Times) && isStepFunction(expr); i++ {
+		if kernel.RelativeError(t, i) != 0 {
+			ev.run.Undecide(i, whyCancelled)
+		}
+	}
+}
