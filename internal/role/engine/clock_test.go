@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestClockFollowsTheMajority(t *testing.T) {
@@ -46,6 +48,16 @@ func TestClockFollowsTheMajority(t *testing.T) {
 			require.Equal(t, c.want, time.Until(clock.now()), name)
 		})
 	}
+}
+
+func TestTheClockIsRightThoughMostAreAhead(t *testing.T) {
+	xfail.Always(t, "as_of is off if most clocks are wrong alike")
+	synctest.Test(t, func(t *testing.T) {
+		clock := newClock(time.Now)
+		ahead := clock.opinion(clock.now(), time.Now().Add(5*time.Minute).UnixMilli())
+		clock.vote([]time.Duration{ahead, ahead})
+		require.Zero(t, time.Until(clock.now()))
+	})
 }
 
 func TestADelayBetweenReadingsDoesNotMoveTheClock(t *testing.T) {
