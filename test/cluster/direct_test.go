@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"testing"
@@ -20,6 +21,13 @@ func TestABriefDirectWriteToAnAgentsSourceReachesSummaries(t *testing.T) {
 		c.Write(0, one(at.Add(-10*time.Minute), at, "host", "a", "n", fmt.Sprint(i)))
 	}
 	c.Wait()
+	// The store takes direct writes for half a minute after the leader has known of one.
+	require.NoError(t, Await("the store takes direct writes", func() error {
+		if status, text := postOnce(t, c.RawQuery+"/api/v1/write?direct=true"); status != http.StatusNoContent {
+			return errors.New(text)
+		}
+		return nil
+	}))
 	for _, id := range c.IDs("controller") {
 		c.Pause(id)
 	}

@@ -18,9 +18,11 @@ type Loss struct {
 	Silent int `json:"silent,omitempty"`
 	// Short means that some of the writes are in no agent's copy, so the loss will end as a lasting one.
 	Short bool `json:"short,omitempty"`
-	// Unwatched means that there is no sign of a loss, but that the embedded store started while no leader was watching.
+	// Unwatched means that there is no sign of a loss, but that the embedded store may have come back with an older disk.
 	// Agents only look for their own markers, which takes seconds, and readers wait for that.
 	Unwatched bool `json:"unwatched,omitempty"`
+	// Copied means that it is known to have come back with a copy of its folder. An agent that does not look is then warned of.
+	Copied bool `json:"copied,omitempty"`
 	// Ended is when it became lasting or mended. Panes that were made before then may differ from the store.
 	Ended int64 `json:"ended,omitempty"`
 }
@@ -44,6 +46,9 @@ const (
 
 // Is reports whether two records are of the same loss.
 func (l Loss) Is(other Loss) bool { return l.Ring == other.Ring && l.Arrived.To == other.Arrived.To }
+
+// Lapses reports whether the loss goes even if some agents never answer.
+func (l Loss) Lapses() bool { return l.Unwatched && !l.Copied }
 
 // Awaited reports whether the agents still have time to mend the loss.
 func (l Loss) Awaited() bool { return l.State == Covered || l.State == Open }

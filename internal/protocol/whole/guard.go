@@ -150,7 +150,7 @@ func (g *Guard) Losses() []plan.Loss {
 	all := slices.Concat(g.warned, g.mended, g.open, listed)
 	for i := range all {
 		// Stand-ins that can reach the controller may be reading the hole by now.
-		if all[i].State == plan.Open && !all[i].Unwatched && time.Since(g.heard) > checkLife && int64(g.cleared(all[i].Ring)) <= all[i].Noticed {
+		if all[i].State == plan.Open && !all[i].Lapses() && time.Since(g.heard) > checkLife && int64(g.cleared(all[i].Ring)) <= all[i].Noticed {
 			all[i].Silent = max(all[i].Silent, 1)
 		}
 	}

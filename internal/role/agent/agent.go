@@ -168,7 +168,7 @@ func (a *Agent) newWriter() *writer {
 	if a.opts.Foreign {
 		raw = &foreign{Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
 	}
-	return &writer{writerEnv: writerEnv{
+	return &writer{foundWhole: map[int]time.Time{}, writerEnv: writerEnv{
 		member: a.member, sourceLabels: a.sourceLabels,
 		intake: a.intake, log: a.log, raw: raw, own: &a.ownCopy, claims: a.claims, claim: a.claim, ahead: a.ahead,
 		store: a.opts.Raw, gate: a.opts.Gate, ownership: ownership, wall: a.wall, logger: a.opts.Log, metrics: a.metrics,

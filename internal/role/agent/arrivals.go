@@ -34,6 +34,8 @@ type former struct {
 	// Marker is the last that the disk knows of. Checked means that the present member's stand for it now.
 	Marker  plan.Position
 	Checked bool
+	// Outgrown means that the raw store has shown a later marker. The disk then speaks for that member no more.
+	Outgrown bool `cbor:",omitempty"`
 	// Left is when the disk got another name.
 	Left int64
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
 const (
@@ -45,6 +46,8 @@ type claim struct {
 
 	// asked means that this process has heard from the controller who else writes the source.
 	asked bool
+	// checked is when it last asked, whether or not it heard.
+	checked time.Time
 	// written is the last attempt to write the source, or else when this process learnt of the claim.
 	written time.Time
 }
@@ -57,8 +60,14 @@ type state struct {
 	Place *place
 	// Cloned means that the disk came from another machine, which may still run under the agent's id.
 	Cloned bool
+	// Ended are the last members that had this very folder, and so cannot be running any more.
+	Ended []string `cbor:",omitempty"`
 	// Emptied means that the member had claims when it began on this disk, and so may have written what the disk never had.
 	Emptied bool
+	// Origin is that of the folder which the file was written in.
+	Origin durable.Origin `cbor:",omitzero"`
+	// Restored is when the folder was found to be a copy, and 0 once a whole raw store has shown how much that lacks.
+	Restored int64 `cbor:",omitempty"`
 	// Forgot is the newest marker that the disk was ever found not to know.
 	Forgot plan.Position
 	Claims map[plan.Source]claim

@@ -29,6 +29,8 @@ type Disk interface {
 	// Replace writes a whole file, atomically and durably.
 	Replace(name string, data []byte) error
 	Remove(name string) error
+	// Origin tells the disk from its copies. See durable.OriginOf.
+	Origin() (durable.Origin, error)
 
 	// OpenSamples fails with samples.ErrCorrupt if the store is damaged.
 	OpenSamples(plan.SourceLabels) (Samples, error)
@@ -107,6 +109,9 @@ func (f Folder) Replace(name string, data []byte) error {
 
 // Remove implements Disk.
 func (f Folder) Remove(name string) error { return os.RemoveAll(f.path(name)) }
+
+// Origin implements Disk.
+func (f Folder) Origin() (durable.Origin, error) { return durable.OriginOf(f.Path) }
 
 // OpenSamples implements Disk.
 func (f Folder) OpenSamples(sourceLabels plan.SourceLabels) (Samples, error) {

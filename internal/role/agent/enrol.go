@@ -79,7 +79,7 @@ func (a *Agent) claimWanted(ctx context.Context) error {
 func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	c := a.claims
 	c.mu.Lock()
-	doubts, shares := c.doubts, c.shares
+	doubts, shares, began := c.doubts, c.shares, time.Now()
 	// After the loss of a disk, sources are seldom new, and writes should not wait for a probe that may not count.
 	likelyNew := slices.DeleteFunc(slices.Clone(sources), func(s plan.Source) bool { return c.Claims[s].Probed || c.Forgot != 0 })
 	c.mu.Unlock()
@@ -134,7 +134,7 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 				e.Epoch = 0
 			}
 			c.update(sources[i:i+1], func(cl *claim) {
-				*cl = claim{Status: confirmed, Epoch: e.Epoch, Probed: true, Found: cl.Found, asked: true, written: time.Now()}
+				*cl = claim{Status: confirmed, Epoch: e.Epoch, Probed: true, Found: cl.Found, asked: true, checked: began, written: time.Now()}
 			})
 		}
 	}

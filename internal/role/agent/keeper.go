@@ -72,9 +72,18 @@ func (a *Agent) mend() error {
 	})
 }
 
+// checkpointSoon has the keeper save the note.
+func (o *ownCopy) checkpointSoon() {
+	o.mu.Lock()
+	o.unsynced = checkpointSamples
+	o.mu.Unlock()
+	o.chores.Send()
+}
+
 // checkpoint trims and syncs the sample store, and then truncates the log.
 func (a *Agent) checkpoint() {
 	_, diskFailure := a.troubles()
+	_, _ = a.opts.Disk.Origin() // so that a restore of an earlier backup shows; the start has reported any failure
 	a.mu.Lock()
 	before := a.holdings.trim()
 	n := note{Member: a.member, Batch: a.sequence.applied, Position: a.sequence.published, Holdings: a.holdings, Arrivals: a.arrivals}

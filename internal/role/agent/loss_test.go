@@ -62,6 +62,11 @@ func (q gated) Select(ctx context.Context, sorted bool, hints *storage.SelectHin
 // cutPower takes the store back to a copy, and has the controller find that it lost what arrived since a time.
 func (w *world) cutPower(backup *rawclient.Memory, since int64) rawclient.Notice {
 	w.loseSamples(backup)
+	return w.open(since)
+}
+
+// open has the controller find that the store has restarted, and lost what arrived since a time.
+func (w *world) open(since int64) rawclient.Notice {
 	n := w.announce(since)
 	w.locked(func() { w.losses, w.restarted = append(w.losses, n), time.Now() })
 	return n
@@ -114,6 +119,29 @@ func TestAConflictIsNotMissedWhileAnotherAgentOwesTheSample(t *testing.T) {
 		refusals, err := b.try(other)
 		require.NoError(t, err)
 		require.Len(t, refusals, 1)
+		w.requireHolds(sample)
+	})
+}
+
+func TestASampleThatWasStampedAheadIsNotReplacedWhileItIsOwed(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		a, b := w.host("a"), w.host("b")
+		b.write(point("y", "one", now(), 1), point("y", "two", now(), 1))
+		lacking, sample := w.backUp(), point("x", "one", ago(-9*time.Minute), 1)
+		a.write(sample)
+		a.stop()
+		pass(time.Second)
+		w.cutPower(lacking, w.start)
+		pass(time.Second)
+		b.refuse(point("x", "one", sample.Samples[0].T, 2))
+		b.write(point("y", "two", now(), 1))
+		pass(2 * time.Minute)
+		calls := w.count(nil)
+		b.steady("two", time.Minute)
+		require.Zero(t, calls()["controller owns"], "a source with one writer asks once")
+
+		a.boot()
+		pass(2 * time.Minute)
 		w.requireHolds(sample)
 	})
 }

@@ -34,6 +34,8 @@ type resender struct {
 	confirmed map[noticeID]bool
 	// mendedAt is when a marker of the agent's own was last found gone, and blankAt when it last answered a blank notice.
 	mendedAt, blankAt time.Time
+	// lookedAt is when it last read the markers of its former members.
+	lookedAt time.Time
 	// rest is what a resend has had to pass over.
 	rest rest
 }
@@ -108,17 +110,13 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 	if missing >= 0 {
 		err = r.addLostWith(limited, lost, r.member, expected[missing])
 	}
-	formers = slices.DeleteFunc(formers, func(f former) bool { return f.Checked || f.Marker == 0 })
 	for i := 0; i < len(formers) && err == nil; i++ {
-		f := formers[i]
-		if held, err = r.opts.Raw.Markers(limited, f.Member, f.Marker-1); err == nil && !rawclient.HasMarker(held, f.Marker) {
-			err = r.addLostWith(limited, lost, f.Member, f.Marker)
-		}
+		err = r.checkFormer(limited, lost, formers[i], after)
 	}
 	if err != nil {
 		return false, err
 	}
-	if len(lost) > 0 || len(formers) > 0 {
+	if r.lookedAt = time.Now(); len(lost) > 0 || slices.ContainsFunc(formers, func(f former) bool { return !f.Checked && f.Marker != 0 }) {
 		// The store may have taken the samples of the batch under way, and lost them. They reach the agent's copy only when
 		// that batch ends, and a request that waits its turn behind it shows that it has. Its marker stands for a former member's too.
 		if err := r.mark(ctx, nil); err != nil {
@@ -146,7 +144,36 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 			return false, err
 		}
 	}
+	if len(notices) == 0 {
+		r.trustRestored(ctx)
+	}
 	return len(lost) > 0 || len(notices) > 0, nil
+}
+
+// checkFormer adds what was lost with a former member's last marker, and notes whether that member has written on.
+// It must do so while the store is whole, since a loss can take the later markers too.
+func (r *resender) checkFormer(ctx context.Context, lost map[int]pane.Spans, f former, lately plan.Position) error {
+	if f.Checked && f.Outgrown {
+		return nil
+	}
+	from := f.Marker - 1
+	if f.Checked && time.Since(r.lookedAt).Milliseconds() < noticeAge/2 { // the long read is seldom needed
+		from = max(from, lately)
+	}
+	held, err := r.opts.Raw.Markers(ctx, f.Member, from)
+	if err != nil {
+		return err
+	}
+	if len(held) > 0 && held[len(held)-1].Position > f.Marker {
+		r.mu.Lock()
+		r.arrivals.Former[slices.Index(r.arrivals.Former, f)].Outgrown = true
+		r.mu.Unlock()
+		r.checkpointSoon()
+	}
+	if f.Checked || f.Marker == 0 || rawclient.HasMarker(held, f.Marker) {
+		return nil
+	}
+	return r.addLostWith(ctx, lost, f.Member, f.Marker)
 }
 
 // byOwnClock returns a notice's span, which is by the controller's clock, and was given a short while ago by that clock.
@@ -208,51 +235,6 @@ func (r *resender) addLostWith(ctx context.Context, lost map[int]pane.Spans, mem
 	ring := rawclient.RingOf(r.opts.Raw, member)
 	lost[ring] = lost[ring].Union(pane.Set(arrived))
 	return nil
-}
-
-// sign stores the receipts for a notice: the agent's own last, since that one ends its work.
-func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) error {
-	own := rawclient.Whole
-	if n.OnlyAsks() && time.Since(r.mendedAt).Milliseconds() < noticeAge || !n.OnlyAsks() && (refused || r.mayLack(n)) {
-		own = rawclient.Short
-	}
-	r.mu.Lock()
-	formers := slices.Clone(r.arrivals.Former)
-	r.mu.Unlock()
-	err := r.insist(ctx, func(ctx context.Context) error {
-		ctx, cancel := r.attempt(ctx, attemptTimeout)
-		defer cancel()
-		for _, f := range formers {
-			// One that has written on is a clone's original, and the disk does not speak for it.
-			if later, err := r.opts.Raw.Markers(ctx, f.Member, f.Marker); err == nil && len(later) == 0 {
-				_ = n.Confirm(ctx, r.opts.Raw, f.Member, rawclient.Inherited) // without it the controller only waits longer
-			}
-		}
-		return n.Confirm(ctx, r.opts.Raw, r.member, own)
-	})
-	if r.confirmed[idOf(n)] = err == nil; own == rawclient.Short && n.OnlyAsks() {
-		r.mendedAt = time.Time{}
-	} else if own == rawclient.Short {
-		r.opts.Log.Error("the raw store may have lost writes of this agent that it cannot send again", "ring", n.Ring+1)
-	}
-	return err
-}
-
-// mayLack reports whether the agent's copy may lack a sample that it acknowledged, and that a loss took.
-func (r *resender) mayLack(n rawclient.Notice) bool {
-	arrived := r.byOwnClock(n)
-	sources, from := r.sourcesSince(arrived.From), arrived.From-r.exposure.late.Milliseconds()
-	sources = slices.DeleteFunc(sources, func(s plan.Source) bool { return !rawclient.InRing(r.opts.Raw, r.sourceLabels, s, n.Ring) })
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if late := since(r.arrivals.Late, from); len(sources) > 0 && len(late) > 0 && late[0].From < r.holdings.whole().From {
-		return true // They have aged out.
-	}
-	// A refill makes up for a lost disk, unless it read the hole. No refill reads a ring from its loss until that is noticed and settled.
-	noticed := n.Arrived.To + arrived.From - n.Arrived.From
-	return r.holdings.Lacked >= from && r.holdings.Lacked > 0 && slices.ContainsFunc(sources, func(s plan.Source) bool {
-		return !r.holdings.has(s, r.holdings.whole()) || r.holdings.Sources[s].Filled > noticed
-	})
 }
 
 // mend sends each ring the samples that arrived in its spans, and returns the rings that refused some for good.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 )
 
@@ -20,13 +21,14 @@ const (
 	// takes longer than that to get onto the network under its own address.
 	placeTrusted = int64(5 * time.Second / time.Millisecond)
 	maxCards     = 64
+	maxEnded     = 32
 )
 
 var errMoved = errors.New("this agent is no longer on the machine that it started on; it will enrol under a new name when restarted")
 
 // place is where a member runs. Its name is valid only there.
 //
-// A disk may have been moved, or it may have been copied while the original runs on, and nothing on it says which.
+// A disk may have been moved, or it may have been copied while the original runs on, and often nothing says which.
 // Two processes under one name would mix their markers, and readers would ask only one of them for both their sources.
 // So a disk that finds itself elsewhere gets a new name before it acknowledges anything.
 type place struct {
@@ -85,7 +87,7 @@ func (a *Agent) checkPlace() error {
 // A disk that says nothing is emptied, and is then an old disk like any other: one that knows none of its markers.
 // One that was another member's keeps its samples and its log, which may be the only copy of writes that the raw
 // store has lost. The new member vouches for none of them, and holds the claims as released, so that it can send them again.
-func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
+func (a *Agent) takeName(ctx context.Context, s state, origin durable.Origin) (state, error) {
 	var request controlapi.EnrolRequest
 	if s.Place == nil {
 		request.Member = s.Member // The controller knows where that member was.
@@ -109,17 +111,32 @@ func (a *Agent) takeName(ctx context.Context, s state) (state, error) {
 		}
 	case reply.Member != s.Member:
 		a.opts.Log.Warn("the data folder was written on another machine or at another address, so the agent is a new member", "was", s.Member, "is", reply.Member)
+		if s.Ended = slices.DeleteFunc(s.Ended, func(name string) bool { return name == reply.Member }); s.isStill(origin, here) {
+			s.Ended = append(s.Ended[max(0, len(s.Ended)-maxEnded):], s.Member)
+		}
 		s.Member, s.Forgot, s.Cloned = reply.Member, 0, s.Cloned || s.Place != nil && s.Place.Machine.Differs(&here.Machine)
 		for source := range s.Claims {
 			s.Claims[source] = claim{Status: released, Released: a.wall.now()}
 		}
 	}
-	s.Place = here
+	s.Place, s.Origin = here, origin
 	file, err := seal(s)
 	if err != nil {
 		return s, err
 	}
 	return s, a.opts.Disk.Replace(stateFile, file)
+}
+
+// isStill reports whether the state is read in the folder that it was written in, whose lock only one process can have.
+// A snapshot of the disk is on another device, or on another machine.
+func (s state) isStill(origin durable.Origin, here *place) bool {
+	switch {
+	case origin.Folder == "" || origin.Folder != s.Origin.Folder || s.Place == nil || s.Place.Machine.Differs(&here.Machine):
+		return false
+	case origin.Boot != "" && origin.Boot == s.Origin.Boot:
+		return origin.Device == s.Origin.Device
+	}
+	return len(s.Place.Machine.Hardware) > 0 && len(here.Machine.Hardware) > 0
 }
 
 // ownSource is the value of the source label on what the agent scrapes. A clone has the id of its original, and

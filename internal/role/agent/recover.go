@@ -44,11 +44,19 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	if err != nil || s.Agent != a.opts.ID || len(s.SourceLabels) == 0 {
 		s = state{}
 	}
+	origin, err := disk.Origin()
+	if err != nil {
+		a.opts.Log.Warn("cannot tell the data folder from a copy", "err", err)
+	}
+	if origin.IsCopyOf(s.Origin) {
+		s.Restored = a.wall.now()
+	}
 	if !a.isAt(s.Place) {
-		if s, err = a.takeName(ctx, s); err != nil {
+		if s, err = a.takeName(ctx, s, origin); err != nil {
 			return err
 		}
 	}
+	s.Origin = origin
 	a.member, a.sourceLabels, a.claims = s.Member, s.SourceLabels, newClaims(disk, a.wall, s)
 
 	store, err := disk.OpenSamples(a.sourceLabels)

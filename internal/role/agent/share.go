@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -35,6 +36,25 @@ func (c *claims) asked(sources []plan.Source) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return !slices.ContainsFunc(sources, func(s plan.Source) bool { return !c.Claims[s].asked })
+}
+
+// checkedAfter reports whether the member has tried to learn who else writes some sources after a time.
+func (c *claims) checkedAfter(sources []plan.Source, t time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !slices.ContainsFunc(sources, func(s plan.Source) bool { return !c.Claims[s].checked.After(t) })
+}
+
+// check records such a try.
+func (c *claims) check(sources []plan.Source, at time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, source := range sources {
+		if cl, known := c.Claims[source]; known {
+			cl.checked = at
+			c.Claims[source] = cl
+		}
+	}
 }
 
 // heard records whether the member owns all of some sources, as the controller said when it had been told of so many writers.

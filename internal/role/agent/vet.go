@@ -48,36 +48,49 @@ func (w *writer) vet(ctx context.Context, b *batch) error {
 			oldest[ring] = s.Samples[0].T
 		}
 	}
-	asked := false
 	for ring, t := range oldest {
-		if t > w.wall.now()-max(time.Since(w.gate.Connected(ring)).Milliseconds(), 0) && t > w.wall.now()-oldAge {
-			continue // It was taken after the ring's last start.
+		// A sample that is stamped after the ring's last start can have been taken before it, if it was stamped ahead.
+		// That needs one check for each start, and not one for each batch.
+		began, connected := time.Now(), w.gate.Connected(ring)
+		started := w.wall.now() - max(began.Sub(connected).Milliseconds(), 0)
+		live := t > started && t > w.wall.now()-oldAge
+		if live && (t > started+maxAhead+oldAge || w.foundWhole[ring].After(connected)) {
+			continue
 		}
-		if !asked {
-			if asked = true; w.isAlone(ctx, b) {
-				b.vetted = true
+		if !live {
+			connected = began
+		}
+		if w.isAlone(ctx, b, connected) {
+			if b.vetted = !live; b.vetted {
 				return nil
 			}
+			continue
 		}
 		ctx, cancel := w.intake.attempt(ctx, attemptTimeout)
-		err := w.gate.Whole(ctx, ring, t-oldAge)
+		err := w.gate.Whole(ctx, ring, t-maxAhead-oldAge)
 		cancel()
 		if err != nil {
 			return fmt.Errorf("%w; retry: %v", errHole, err) //nolint:errorlint // its status would pass for the answer to the write
 		}
+		w.foundWhole[ring] = began
 	}
 	return nil
 }
 
-// isAlone reports whether the agent's copy has all that was ever acknowledged at a batch's times.
-func (w *writer) isAlone(ctx context.Context, b *batch) bool {
+// isAlone reports whether the agent's copy has all that was acknowledged at a batch's times, up to some moment.
+func (w *writer) isAlone(ctx context.Context, b *batch, upTo time.Time) bool {
 	w.own.mu.Lock()
 	epochs := w.own.holdings.held(b.sources, clusters(b.series))
 	w.own.mu.Unlock()
 	if epochs == nil {
 		return false
 	}
+	if w.claims.alone(b.sources) && w.claims.checkedAfter(b.sources, upTo) {
+		return true
+	}
+	began := time.Now()
 	owns, answered := w.ownership.of(ctx, b, epochs)
+	w.claims.check(b.sources, began)
 	return owns || !answered && w.claims.alone(b.sources)
 }
 

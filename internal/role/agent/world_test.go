@@ -147,6 +147,8 @@ type host struct {
 	disk *memdisk.Disk
 	// card is the address of its network card. It is guarded by mu.
 	card string
+	// port ends its URL.
+	port string
 	*life
 }
 
@@ -174,7 +176,7 @@ func (h *host) boot() {
 	ctx, cancel := context.WithCancel(l.alive)
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
-		ID: h.id, URL: "http://" + h.id, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Gate: l, Log: slog.New(slog.DiscardHandler),
+		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Gate: l, Log: slog.New(slog.DiscardHandler),
 		Machine: h.machine,
 		Clock:   func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:    h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),

@@ -41,6 +41,8 @@ type writer struct {
 	// clockAhead means that positions go by the samples' times. See clock.
 	clockAhead bool
 	steady     steady.Clock
+	// foundWhole is when the gate last let a batch pass, by ring.
+	foundWhole map[int]time.Time
 }
 
 // writerEnv is all that a writer needs from outside.

@@ -39,6 +39,8 @@ type chased struct {
 	told, reminded, counted, warned time.Time
 	// restored says that the controller's own markers have been mended.
 	restored bool
+	// reported says that a loss which only asks has been found to be a real one.
+	reported bool
 	receipts map[string]rawclient.Receipt
 	// failure is that of the last count.
 	failure error
@@ -77,7 +79,7 @@ func (w *lossWatch) chase(ctx context.Context) error {
 }
 
 func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) error {
-	if since := time.Since(c.counted); loss.State == plan.Overdue && since < overdueEvery || !loss.Unwatched && since < countEvery {
+	if since := time.Since(c.counted); loss.State == plan.Overdue && !c.reported && since < overdueEvery || !loss.Unwatched && since < countEvery {
 		return c.failure
 	}
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
@@ -93,21 +95,27 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 	if err := w.replica.peek(func(s *rules.State) { t = w.count(s, loss, c) }); err != nil || c.told.IsZero() {
 		return errors.Join(c.failure, err)
 	}
-	if loss.Unwatched && !t.short {
+	if loss.Unwatched && loss.State == plan.Open && !t.short {
 		if t.short, err = w.isWitnessed(ctx, loss); err != nil {
 			return err
 		}
 	}
-	settle := func(ch *rules.Change) { ch.Settle(loss, len(t.silent), t.short) }
+	settle, patience := func(ch *rules.Change) { ch.Settle(loss, len(t.silent), t.short) }, overdueAfter
+	if loss.Unwatched {
+		patience = unwatchedPatience
+	}
 	switch waited := time.Since(c.told); {
 	case loss.Unwatched && t.short && !t.superseded:
+		c.reported = true
 		w.rings[loss.Ring].reported.Store(max(loss.Arrived.From, 1))
 		w.rings[loss.Ring].hurry.Send()
 		return c.failure
-	case loss.Unwatched && (t.superseded || !t.awaited || waited >= unwatchedPatience):
-		return w.do(ctx, settle)
-	case loss.Awaited() && t.awaited && waited < overdueAfter:
+	case loss.Unwatched && t.superseded:
+		return w.do(ctx, func(ch *rules.Change) { ch.Settle(loss, 0, false) })
+	case loss.Awaited() && t.awaited && waited < patience:
 		return c.failure
+	case loss.Lapses() || loss.Unwatched && len(t.silent) == 0:
+		return w.do(ctx, settle)
 	case loss.State == plan.Overdue && len(t.silent) == loss.Silent && t.short == loss.Short && !rules.Unmendable(loss, w.now()):
 		return c.failure
 	case loss.State == plan.Open && (len(t.silent) > 0 || t.short) && c.warned.IsZero():
@@ -159,10 +167,10 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 		exposed, oneLook = exposed-rawclient.LateSyncDelay.Milliseconds(), foreignLook
 	}
 	// One whose disk another agent has signed for is waited for only as long as it would take if it ran.
-	mayRun := !loss.Unwatched && time.Since(c.told) < oneLook
+	mayRun := time.Since(c.told) < oneLook
 	for _, member := range s.Debtors(loss) {
 		receipt := receipts[member]
-		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || receipt == rawclient.Inherited && s.Removed(member) {
+		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || receipt == rawclient.Inherited && (loss.Unwatched || s.Removed(member)) {
 			continue
 		}
 		t.silent = append(t.silent, member)

@@ -134,7 +134,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		if saved.Pulse > known.Pulse || saved.LastLoss > known.LastLoss || ring.saved.IsZero() {
 			known, ring.recent, ring.unwatched = saved, nil, true // another replica has led meanwhile, or the store was replaced
 		}
-		known.Store, losses, strays = s.Binding().ID, s.Catalog().Losses, ring.unwatched && len(s.OnceDirect()) > 0
+		known.Store, losses, strays = s.Binding().ID, s.Catalog().Losses, w.pulsed.Syncs() && known.Started() == 0 && len(s.OnceDirect()) > 0
 	}); err != nil {
 		return err
 	}
@@ -157,7 +157,8 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		w.log.Warn("The raw store may have lost acknowledged writes; agents will send them again", "ring", ring.index+1,
 			"since", time.UnixMilli(loss.Arrived.From).UTC(), "reads_refused", loss.State == plan.Open)
 	}
-	if news := loss != nil || w.pulsed.Syncs() && next.Started() != known.Started(); news || next.Direct > known.Direct+saveEvery.Milliseconds() || time.Since(ring.saved) >= saveEvery {
+	news := loss != nil || w.pulsed.Syncs() && next.Started() != known.Started() || next.Direct > known.Direct+saveEvery.Milliseconds()
+	if news || time.Since(ring.saved) >= saveEvery {
 		err := w.do(ctx, func(ch *rules.Change) {
 			if ch.Binding().ID != next.Store || ch.Ring(ring.index).LastLoss > next.LastLoss {
 				return // the store was replaced meanwhile
@@ -170,7 +171,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 			return err // the next probe finds the same loss
 		}
 		if ring.saved = time.Now(); news {
-			ring.hurry.Send() // its pulse tells readers
+			ring.hurry.Send() // the next look tells readers and the store
 		}
 	}
 	ring.reported.CompareAndSwap(reported, 0)
@@ -214,7 +215,7 @@ func (w *lossWatch) look(ctx context.Context, ring *ringWatch, known rules.Ring,
 	limited, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
 	if syncs {
-		_ = w.pulsed.Tell(limited, rawclient.Standing{Started: known.Started(), Losses: losses}) // each look tells it anew
+		_ = w.pulsed.Tell(limited, rawclient.Standing{Started: known.Started(), Losses: losses, DirectKnown: known.Machines[""].DirectKnown}) // each look tells it anew
 		// It is the pulse that clears a start of this store, so the start is read first.
 		s.Machines = w.pulsed.Machines(ctx, ring.index, false)
 	} else {

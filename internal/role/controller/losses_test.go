@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -36,6 +37,9 @@ type lossyRaw struct {
 	lateLost  atomic.Bool
 	receipts  map[string]rawclient.Receipt
 	started   time.Time
+	origin    durable.Origin
+	direct    int64
+	told      rawclient.Standing
 	verdict   rawclient.Verdict
 	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
 	twoLackFrom, twoLackTo plan.Position
@@ -49,7 +53,6 @@ func (r *lossyRaw) locked(f func()) {
 
 func (*lossyRaw) Rings() int                                                         { return 1 }
 func (r *lossyRaw) Syncs() bool                                                      { return !r.unsynced.Load() }
-func (*lossyRaw) Tell(context.Context, rawclient.Standing) error                     { return nil }
 func (*lossyRaw) KeepNoticesAlive(context.Context, plan.Position) error              { return nil }
 func (*lossyRaw) LatePulse(context.Context, int, plan.Position, plan.Position) error { return nil }
 func (r *lossyRaw) LacksLatePulse(context.Context, int, plan.Position) (bool, error) {
@@ -58,9 +61,14 @@ func (r *lossyRaw) LacksLatePulse(context.Context, int, plan.Position) (bool, er
 func (*lossyRaw) Restamp(context.Context, int, plan.Position) error { return nil }
 func (r *lossyRaw) CheckWhole(check rawclient.WholeCheck)           { r.check = check }
 
+func (r *lossyRaw) Tell(_ context.Context, standing rawclient.Standing) error {
+	r.locked(func() { r.told = standing })
+	return nil
+}
+
 func (r *lossyRaw) Machines(context.Context, int, bool) (machines []rawclient.Machine) {
 	r.locked(func() {
-		machines = []rawclient.Machine{{Started: r.started.UnixMilli(), Uptime: time.Since(r.started)}}
+		machines = []rawclient.Machine{{Started: r.started.UnixMilli(), Uptime: time.Since(r.started), Origin: r.origin, Direct: r.direct}}
 	})
 	return machines
 }
@@ -109,6 +117,7 @@ func (r *lossyRaw) restart(lose time.Duration) {
 	time.Sleep(time.Millisecond)
 	r.locked(func() {
 		r.pulses = slices.DeleteFunc(r.pulses, func(p plan.Position) bool { return int64(p) > time.Now().Add(-lose).UnixMilli() })
+		r.direct = 0
 		r.connected, r.started, r.receipts = time.Now(), time.Now(), map[string]rawclient.Receipt{}
 	})
 	time.Sleep(time.Millisecond)
@@ -130,7 +139,7 @@ func withLossyRaw(t *testing.T, story func(c *cluster, raw *lossyRaw, start func
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		raw, log := &lossyRaw{Store: c.raw, started: time.Now()}, slog.New(slog.DiscardHandler)
+		raw, log := &lossyRaw{Store: c.raw, started: time.Now(), origin: durable.Origin{Folder: "first", Boot: "first"}}, slog.New(slog.DiscardHandler)
 		start := func() {
 			c.stop(replicas...)
 			for _, id := range replicas {

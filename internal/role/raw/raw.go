@@ -13,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -55,7 +56,10 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s}, node.Gauge("terrace_raw_disk_room_bytes",
 		"Free space less the reserve. At 0 the store refuses writes.", s.room))
 	standing := &standing{store: s, started: time.Now()}
-	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(standing.count(receiver)), wire.Admin))
+	if standing.origin, err = durable.OriginOf(n.Dir); err != nil {
+		n.Log.Warn("Cannot tell the store's folder from a copy", "err", err)
+	}
+	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(standing.announce(receiver)), wire.Admin))
 	n.Public.Handle(rawclient.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.forward)), wire.Agent, wire.Controller))
 	answerer := query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics)
 	answerer.Losses = standing.losses

@@ -12,17 +12,23 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// standingWait is how long a request waits for the leader, and then the agents, to find that a start has lost nothing.
-const standingWait = 20 * time.Second
+const (
+	// standingWait is how long a request waits for the leader, and then the agents, to find that a start has lost nothing.
+	standingWait = 20 * time.Second
+	// directWait is how long a write without an agent waits for the leader. It covers an election.
+	directWait = 10 * time.Second
+)
 
-// standing keeps the store's own APIs from passing a hole off as whole. The store cannot tell that it was restored from a backup,
+// standing keeps the store's own APIs from passing a hole off as whole. The store cannot tell what a restore has taken,
 // so after each start it waits to hear from the cluster's leader, if it has one.
 type standing struct {
 	store   storage.Queryable
 	started time.Time
+	origin  durable.Origin
 	direct  atomic.Int64
 	// unwatched is set once the store is found to have no pulse with a verdict, until a leader calls.
 	unwatched atomic.Bool
@@ -31,7 +37,7 @@ type standing struct {
 }
 
 func (s *standing) serveStart(w http.ResponseWriter, _ *http.Request) {
-	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: time.Since(s.started), Direct: s.direct.Load()})
+	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: time.Since(s.started), Direct: s.direct.Load(), Origin: s.origin})
 }
 
 func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {
@@ -44,13 +50,31 @@ func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// count tells the leader of writes without an agent, which nobody could send again after a restore.
-func (s *standing) count(next http.Handler) http.Handler {
+// announce holds writes without an agent until the catalog knows that there are some. Nobody could send them again after a restore,
+// and only the catalog outlasts that, to have answers warn.
+func (s *standing) announce(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s.direct.Add(1)
+		for began := time.Now(); ; {
+			s.direct.Add(1) // again and again, since the leader that saw it may be gone
+			if s.mayTakeDirect(r.Context()) {
+				break
+			}
+			if time.Since(began) > directWait || !await.Sleep(r.Context(), 20*time.Millisecond) {
+				http.Error(w, "the raw store takes a write without an agent only once a controller knows of it; retry, and check the controllers", http.StatusServiceUnavailable)
+				return
+			}
+		}
 		defer s.direct.Add(1)
 		next.ServeHTTP(w, r)
 	})
+}
+
+func (s *standing) mayTakeDirect(ctx context.Context) bool {
+	if told := s.told.Load(); told != nil {
+		return told.DirectKnown > 0 && time.Since(s.started) < told.DirectKnown+rawclient.DirectLease
+	}
+	why, _ := s.doubt(ctx)
+	return why == ""
 }
 
 func (s *standing) losses() []plan.Loss {

@@ -70,3 +70,21 @@ func TestTheStoresOwnAPIWaitsForTheLeader(t *testing.T) {
 		require.Equal(t, http.StatusOK, ask(s))
 	})
 }
+
+func TestADirectWriteWaitsUntilTheCatalogKnowsOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &standing{started: time.Now()}
+		write := func() int {
+			reply := httptest.NewRecorder()
+			s.announce(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(reply, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", nil))
+			return reply.Code
+		}
+		s.told.Store(&rawclient.Standing{})
+		require.Equal(t, http.StatusServiceUnavailable, write())
+		require.NotZero(t, s.direct.Load())
+		time.AfterFunc(time.Second, func() { s.told.Store(&rawclient.Standing{DirectKnown: time.Since(s.started)}) })
+		require.Equal(t, http.StatusOK, write())
+		time.Sleep(rawclient.DirectLease)
+		require.Equal(t, http.StatusServiceUnavailable, write())
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
 const (
@@ -44,8 +45,9 @@ type Machine struct {
 	Empty bool
 	// Damaged means that it has failed to write its log, as on a full disk. Its next start may drop all that follows.
 	Damaged bool
-	// Direct is that of the embedded store's Start.
+	// Direct and Origin are those of the embedded store's Start.
 	Direct int64
+	Origin durable.Origin
 }
 
 // process follows whatever runs at one address. Its metrics are costly to gather, so they are read once a minute,

@@ -9,10 +9,14 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
 // StandingPath is where Terrace's own store answers a GET with its Start, and takes a PUT of its Standing.
 const StandingPath = "/terrace/v1/standing"
+
+// DirectLease is how long after Standing.DirectKnown Terrace's own store goes on taking writes without an agent.
+const DirectLease = 30 * time.Second
 
 // Start tells one run of Terrace's own store from another.
 type Start struct {
@@ -21,6 +25,8 @@ type Start struct {
 	Uptime  time.Duration `json:"uptime"`
 	// Direct counts the writes without an agent that it has been sent.
 	Direct int64 `json:"direct"`
+	// Origin is that of its folder.
+	Origin durable.Origin `json:"origin"`
 }
 
 // Standing is what the leader knows of Terrace's own store, whose query API goes by it.
@@ -28,6 +34,8 @@ type Standing struct {
 	// Started is that of the run which the leader has checked.
 	Started int64       `json:"started"`
 	Losses  []plan.Loss `json:"losses"`
+	// DirectKnown is the Uptime of the last Start whose direct writes the catalog knows of, or 0.
+	DirectKnown time.Duration `json:"direct_known,omitempty"`
 }
 
 // ownMachine has no address, since a store may be resumed on another port. A store of an earlier release does not tell its start.
@@ -41,7 +49,7 @@ func (r *Remote) ownMachine(ctx context.Context) Machine {
 	if json.NewDecoder(io.LimitReader(resp.Body, 1024)).Decode(&start) != nil {
 		return Machine{Silent: ctx.Err() != nil}
 	}
-	return Machine{Started: start.Started, Uptime: start.Uptime, Direct: start.Direct}
+	return Machine{Started: start.Started, Uptime: start.Uptime, Direct: start.Direct, Origin: start.Origin}
 }
 
 // Tell gives Terrace's own store its standing.

@@ -4,13 +4,16 @@ package memdisk
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -18,11 +21,15 @@ import (
 // ErrCrashed is what a mount returns once its process has crashed.
 var ErrCrashed = errors.New("the process has crashed")
 
+var disks atomic.Uint64
+
 // Disk outlives the processes that mount it. It is safe for concurrent use.
 type Disk struct {
-	mu    sync.Mutex
-	life  int
-	files map[string]file
+	mu   sync.Mutex
+	life int
+	// number is another in each copy.
+	number uint64
+	files  map[string]file
 	// held is the sample store, and synced what is left of it after a power loss.
 	held, synced seriesMap
 	note         []byte
@@ -38,13 +45,13 @@ type file struct {
 }
 
 // New returns an empty disk.
-func New() *Disk { return &Disk{files: map[string]file{}, held: seriesMap{}} }
+func New() *Disk { return &Disk{number: disks.Add(1), files: map[string]file{}, held: seriesMap{}} }
 
 // Snapshot returns a copy of the disk as it is now.
 func (d *Disk) Snapshot() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return &Disk{files: maps.Clone(d.files), held: maps.Clone(d.held), synced: d.synced, note: d.note, corrupt: d.corrupt}
+	return &Disk{number: disks.Add(1), files: maps.Clone(d.files), held: maps.Clone(d.held), synced: d.synced, note: d.note, corrupt: d.corrupt}
 }
 
 // Crash ends every mount, and keeps an arbitrary part of what was not synced.
@@ -168,6 +175,10 @@ func (m mount) Remove(name string) error {
 		delete(m.files, name)
 		return nil
 	})
+}
+
+func (m mount) Origin() (durable.Origin, error) {
+	return durable.Origin{Folder: fmt.Sprintf("%016x", m.number), Boot: "the only one"}, nil
 }
 
 func (m mount) OpenSamples(sourceLabels plan.SourceLabels) (agent.Samples, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -17,8 +18,9 @@ const (
 	lastGasp = 600 * second
 	// missesAfter is how long a replica is silent before it is taken to miss writes. Until then they wait for it.
 	missesAfter = 5 * second
-	// directPause is more than a sender usually leaves between two writes.
-	directPause = 65 * second
+	// directPause is how long after the catalog's Ring.Direct the embedded store may still have taken a write without an agent.
+	// That is its lease, the time between two saves, and the write itself.
+	directPause = int64(rawclient.DirectLease/time.Millisecond) + 35*second
 	// unshipped is how long the writes that a replica has taken can be on replicas' disks alone.
 	unshipped = 4 * 3600 * second
 	// mendable is how long an overdue loss can still be mended.
@@ -55,8 +57,11 @@ type Machine struct {
 	Started, Seen, Missed int64
 	// Behind is since when it may lack writes that the ring has acknowledged without it, or 0.
 	Behind int64 `cbor:",omitempty"`
-	// Direct is its count of writes without an agent.
-	Direct int64 `cbor:",omitempty"`
+	// Direct is its count of writes without an agent, and DirectKnown its uptime when that was last seen to have grown.
+	Direct      int64         `cbor:",omitempty"`
+	DirectKnown time.Duration `cbor:",omitempty"`
+	// Origin is that of the embedded store's folder.
+	Origin durable.Origin `cbor:",omitzero"`
 	// Damaged is when it was found to have failed to write its log, or 0.
 	Damaged int64 `cbor:",omitempty"`
 	// Starting means that it has restarted, and is not ready yet.
@@ -79,7 +84,7 @@ type Sighting struct {
 	SyncDelay time.Duration
 	// Unwatched means that the ring may have taken writes since its last pulse, for longer than between two looks.
 	Unwatched bool
-	// Strays means that some source is known to be written without an agent.
+	// Strays means that some source is known to be written without an agent. It matters only for a store that has not counted those writes.
 	Strays bool
 }
 
@@ -97,9 +102,15 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	}
 	lost, unwatched := found.died, false
 	if s.Syncs { // A restart takes nothing from such a store. Only a restore does.
-		lost, unwatched = nil, s.Unwatched && len(found.restarted) > 0 && r.Pulse > 0
-		if found.direct || unwatched && s.Strays {
+		lost, unwatched = nil, (s.Unwatched || found.rebooted || found.copied) && len(found.restarted) > 0 && r.Pulse > 0
+		if unwatched && s.Strays && r.Started() == 0 {
+			r.Direct, next.Direct = s.Now, s.Now
+		}
+		if found.direct {
 			next.Direct = s.Now
+		}
+		if found.copied && r.Direct > 0 && r.Direct >= int64(r.Pulse)-directPause { // No agent can look for those.
+			lost = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now})
 		}
 	}
 	if s.Kept < r.Pulse {
@@ -124,7 +135,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	case len(found.missed) > 0:
 		loss.State, loss.Machine = plan.Covered, found.returned
 	case unwatched:
-		lost, loss.Unwatched = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now}), true
+		lost, loss.Unwatched, loss.Copied = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now}), true, found.copied
 	default:
 		return next, nil
 	}
@@ -134,8 +145,8 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	if loss.State == plan.Covered { // The others have uploaded what is older.
 		hull.From = max(hull.From, hull.To-unshipped)
 	}
-	// A sender that was at work just before may have written again since the last look.
-	loss.Short = !loss.Unwatched && next.Direct > 0 && next.Direct >= hull.From-directPause
+	// What this look has found is of the store as it is now, and so is not lost.
+	loss.Short = !loss.Unwatched && r.Direct > 0 && r.Direct >= hull.From-directPause
 	loss.Arrived, next.LastLoss = hull, hull.To
 	return next, loss
 }
@@ -150,6 +161,8 @@ type roll struct {
 	emptied  bool
 	// direct says that one has been written without an agent.
 	direct bool
+	// copied says that the embedded store runs on a copy of its folder, and rebooted that its machine has restarted.
+	copied, rebooted bool
 	// absent counts the others that are silent, or lack writes.
 	absent int
 }
@@ -172,8 +185,15 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 		if !ok && s.Syncs { // An earlier release did not ask this store.
 			known.Seen, ok = int64(r.Pulse), m.Uptime.Milliseconds() < s.Now-int64(r.Pulse)
 		}
-		now := Machine{Started: m.Started, Seen: s.Now, Behind: known.Behind, Starting: known.Starting, Direct: m.Direct}
-		found.direct = found.direct || m.Direct > 0 && (m.Direct != known.Direct || m.Started != known.Started)
+		now := Machine{Started: m.Started, Seen: s.Now, Behind: known.Behind, Starting: known.Starting, Direct: m.Direct, Origin: m.Origin}
+		if m.Direct > 0 && (m.Direct != known.Direct || m.Started != known.Started) {
+			found.direct, now.DirectKnown = true, m.Uptime
+		} else if m.Started == known.Started {
+			now.DirectKnown = known.DirectKnown
+		}
+		if known.Origin != (durable.Origin{}) {
+			found.copied, found.rebooted = m.Origin.IsCopyOf(known.Origin), m.Origin.Boot != known.Origin.Boot
+		}
 		// Behind a load balancer the start changes with the process that answers, but is then not recent.
 		recent := s.Syncs || m.Uptime.Milliseconds() <= s.Now-known.Seen+5*second
 		if ok && m.Started != 0 && m.Started != known.Started && recent {
@@ -323,7 +343,7 @@ func (c *Change) Settle(loss plan.Loss, silent int, short bool) {
 	l, oldest := &losses[i], c.now-plan.AgentsKeep // the last receipt may have come just now
 	l.Short = l.Short || short
 	switch {
-	case l.State == plan.Covered || l.State == plan.Lasting || l.Unwatched:
+	case l.State == plan.Covered || l.State == plan.Lasting || l.Lapses() || l.Unwatched && silent == 0:
 		losses = slices.Delete(losses, i, i+1)
 	case silent > 0 && !Unmendable(loss, c.now):
 		l.State, l.Silent = plan.Overdue, silent

@@ -1,0 +1,16 @@
+package durable
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// locate goes by a file's time of birth, which no program can set, since the numbers of inodes are used again.
+func locate(path string) (Origin, error) {
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
+		return Origin{}, fmt.Errorf("statx %s: %w", path, err)
+	}
+	return Origin{Folder: fmt.Sprintf("%d@%d.%09d", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor)}, nil
+}

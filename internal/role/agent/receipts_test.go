@@ -1,0 +1,80 @@
+package agent_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+func TestAnAgentThatGoesBackWithTheStoreSignsShort(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		h.stop()
+		disk, store, since := h.disk.Snapshot(), w.backUp(), now()
+		h.boot()
+		h.steady("one", time.Minute)
+		h.crash()
+		w.restore(store)
+		w.setDown("raw", true)
+		h.reboot(disk)
+		h.reboot(nil)
+		notice := w.open(since)
+		w.setDown("raw", false)
+		pass(2 * time.Minute)
+		require.Equal(t, rawclient.Short, w.receipt("a", notice))
+	})
+}
+
+func TestACopyOfADiskThatHasMetAWholeStoreSignsWhole(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		h := w.host("a")
+		store := w.backUp()
+		h.steady("one", time.Minute)
+		h.stop()
+		h.reboot(h.disk.Snapshot())
+		h.steady("one", 2*time.Minute)
+		notice := w.cutPower(store, w.start)
+		pass(2 * time.Minute)
+		require.Equal(t, rawclient.Whole, w.receipt("a", notice))
+	})
+}
+
+func TestWhatAnAgentAtANewAddressSignsForItsFormerSelf(t *testing.T) {
+	for name, c := range map[string]struct {
+		move func(*host)
+		want rawclient.Receipt
+	}{
+		"it has the very folder": {func(*host) {}, rawclient.Whole},
+		"it has a copy":          {func(h *host) { h.disk = h.disk.Snapshot() }, rawclient.Inherited},
+		"it has an old copy": {func(h *host) {
+			old := h.disk.Snapshot()
+			h.boot()
+			h.steady("one", time.Minute)
+			h.stop()
+			h.disk = old
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				h := w.host("a")
+				store := w.backUp()
+				h.steady("one", time.Minute)
+				h.stop()
+				c.move(h)
+				w.locked(func() { w.suffix, h.port = "~2", ":2" })
+				h.boot()
+				pass(time.Minute)
+				h.reboot(nil)
+				w.restore(store)
+				notice := w.announce(w.start)
+				pass(time.Minute)
+				require.Equal(t, rawclient.Whole, w.receipt("a~2", notice))
+				require.Equal(t, c.want, w.receipt("a", notice))
+			})
+		})
+	}
+}

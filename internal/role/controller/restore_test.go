@@ -1,0 +1,67 @@
+package controller
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// restoreFresh brings the store back on a copy of its folder that has the last pulse.
+func (r *lossyRaw) restoreFresh() {
+	r.locked(func() { r.origin.Folder += "'" })
+	r.restart(0)
+}
+
+func TestACopyOfTheStoreIsWarnedOfUntilEachAgentHasLooked(t *testing.T) {
+	for _, b := range []rawclient.Receipt{rawclient.Whole, rawclient.Short} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+			raw.restoreFresh()
+			raw.sign(rawclient.Whole, "a")
+			for raw.read(c.Context()) != nil {
+				time.Sleep(50 * time.Millisecond)
+			}
+			require.Len(c, raw.reader.Losses(), 1)
+			time.Sleep(time.Hour)
+			require.Equal(c, plan.Overdue, c.state().Catalog().Losses[0].State)
+
+			raw.sign(b, "b")
+			time.Sleep(2 * overdueEvery)
+			if b == rawclient.Short {
+				require.Len(c, c.state().Catalog().Losses, 1)
+				require.False(c, c.state().Catalog().Losses[0].Unwatched, "a real loss has taken its place")
+			} else {
+				require.Empty(c, c.state().Catalog().Losses)
+			}
+		})
+	}
+}
+
+func TestAgentsLookAfterTheStoresMachineHasRestarted(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.locked(func() { raw.origin.Boot = "second" })
+		raw.restart(0)
+		raw.sign(rawclient.Short, "a")
+		require.ErrorContains(c, raw.read(c.Context()), "agents are sending them again")
+	})
+}
+
+func TestADirectWriteThatTheStoreWasAllowedIsWarnedOfAfterARestore(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		raw.locked(func() { raw.direct++ })
+		for allowed := false; !allowed; time.Sleep(10 * time.Millisecond) {
+			raw.locked(func() { allowed = raw.told.DirectKnown > 0 })
+		}
+		c.stop(replicas...)
+		time.Sleep(rawclient.DirectLease)
+		raw.restoreFresh()
+		raw.sign(rawclient.Whole, "a", "b")
+		start()
+		time.Sleep(time.Minute)
+		require.Equal(c, plan.Lasting, c.state().Catalog().Losses[0].State)
+		raw.locked(func() { require.Zero(c, raw.told.DirectKnown, "that was for the run before") })
+	})
+}
