@@ -86,6 +86,8 @@ type EnrolReply struct {
 	Claimed []plan.Enrolment
 	// Held lists all the sources on which the member has an unreleased claim.
 	Held []plan.Source
+	// Released has when each of its other claims ended, for those of the last plan.AgentsKeep.
+	Released map[plan.Source]int64 `cbor:",omitempty"`
 	// Leased is set if the member has a Lease, which it may have forgotten in a restart.
 	Leased bool
 	// Marker is the position of a marker of plan.CatalogWriter that the raw store has, and that follows this enrolment.

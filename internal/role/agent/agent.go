@@ -150,7 +150,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	close(a.stopped)
 	background.Wait()
 	if errors.Is(context.Cause(ctx), errRenamed) {
-		return errors.Join(errRenamed, a.opts.Disk.Remove(stateFile))
+		return errors.Join(errRenamed, a.claims.disown())
 	}
 	if errors.Is(context.Cause(ctx), errMoved) {
 		return errMoved

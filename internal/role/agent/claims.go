@@ -68,6 +68,8 @@ type state struct {
 	Origin durable.Origin `cbor:",omitzero"`
 	// Restored is when the folder was found to be a copy, and 0 once a whole raw store has shown how much that lacks.
 	Restored int64 `cbor:",omitempty"`
+	// Relabelled means that the disk may have samples of sources that Claims lacks, since SourceLabels have changed.
+	Relabelled bool `cbor:",omitempty"`
 	// Forgot is the newest marker that the disk was ever found not to know.
 	Forgot plan.Position
 	Claims map[plan.Source]claim
@@ -192,6 +194,15 @@ func (c *claims) takeUp(held []plan.Source) {
 		cl, known := c.Claims[source]
 		return known && cl.Status != released
 	}), func(cl *claim) { cl.Status = unconfirmed })
+}
+
+// recall notes released claims that the disk does not know. A loss may take what was written under them. The caller holds mu.
+func (c *claims) recall(ended map[plan.Source]int64) {
+	for source, at := range ended {
+		if _, known := c.Claims[source]; !known && at >= c.wall.now()-accepted {
+			c.Claims[source], c.dirty = claim{Status: released, Released: at}, true
+		}
+	}
 }
 
 // doubt makes every source need the controller again. The caller holds mu.

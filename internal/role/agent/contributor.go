@@ -72,8 +72,8 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 	a.mu.Unlock()
 
 	if !remembered {
-		// Every marker up to the published position was stored before this read began.
-		markers, err := a.opts.Raw.Markers(ctx, a.member, request.After)
+		// Every marker up to the published position was stored before this read began, though a hole may have taken some.
+		markers, err := a.opts.Raw.Markers(a.guarded(ctx), a.member, request.After)
 		if err != nil {
 			return pull.ChangesReply{}, err
 		}

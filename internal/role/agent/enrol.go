@@ -194,6 +194,7 @@ func (a *Agent) enrol(ctx context.Context, request controlapi.EnrolRequest) (con
 		return cl.Status == confirmed && !listed
 	}), func(cl *claim) { cl.Status = unconfirmed })
 	c.takeUp(held)
+	c.recall(reply.Released)
 	return reply, nil
 }
 

@@ -13,6 +13,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -184,6 +186,46 @@ func TestARefillDoesNotCopyWhatAnotherAgentOwes(t *testing.T) {
 	})
 }
 
+func TestChangesAreNotReadFromAHole(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		w.host("b").write(point("x", "two", now(), 1))
+		h.write(point("x", "one", now(), 1))
+		lacking, before := w.backUp(), h.changes(pull.Now).Position
+		h.write(point("late", "one", ago(time.Hour), 1))
+		h.stop()
+		w.restore(lacking)
+		w.open(w.start)
+		w.setFault(func(_ *host, step string) error {
+			if step == "raw series" {
+				return errDown
+			}
+			return nil
+		})
+		h.boot()
+		_, err := h.agent.Changes(t.Context(), pull.ChangesRequest{Member: "a", After: before})
+		require.ErrorContains(t, err, "a loss is open")
+	})
+}
+
+func TestAnAgentKeepsItsSamplesWhenTheSourceLabelsChange(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		lacking, sample := w.backUp(), point("x", "one", now(), 1)
+		h.write(sample)
+		h.stop()
+		w.restore(lacking)
+		w.locked(func() { w.sourceLabels, w.sources = plan.SourceLabels{"__name__"}, map[plan.Source]*plan.Enrolment{} })
+		require.NoError(t, agent.Forsake(h.disk.Mount(nil)))
+		h.boot()
+		<-h.done
+		require.ErrorContains(t, h.exit, "other source labels")
+		h.boot()
+		pass(time.Minute)
+		w.requireHolds(sample)
+	})
+}
+
 func TestAnAgentThatHasRefilledItsDiskSendsLateSamplesAgain(t *testing.T) {
 	onBothStores(t, func(t *testing.T, w *world) {
 		h := w.host("a")
@@ -205,6 +247,12 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 			h.stop()
 			lose()
 			h.reboot(memdisk.New())
+		},
+		"its disk is emptied after it has released the source": func(h *host, lose func()) {
+			pass(20 * time.Minute)
+			h.reboot(memdisk.New())
+			pass(time.Minute)
+			lose()
 		},
 		"the sample has aged out": func(h *host, lose func()) {
 			h.steady("one", 3*time.Hour)

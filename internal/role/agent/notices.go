@@ -80,6 +80,9 @@ func (r *resender) run(ctx context.Context) {
 
 // look mends whatever the store is now known to have lost, and reports whether there was anything.
 func (r *resender) look(ctx context.Context) (mended bool, err error) {
+	if err := r.findSources(ctx); err != nil {
+		return false, err
+	}
 	r.mu.Lock()
 	r.arrivals.forget(plan.Position(r.wall.now() - accepted)) // the store may have expired those
 	r.arrivals.Former = slices.DeleteFunc(r.arrivals.Former, func(f former) bool { return f.Left < r.wall.now()-accepted })

@@ -11,9 +11,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -101,13 +106,16 @@ func (a *Agent) takeName(ctx context.Context, s state, origin durable.Origin) (s
 	}
 	here := &place{URL: a.opts.URL, Machine: a.machine()}
 	switch {
-	case s.Member == "" || !slices.Equal(s.SourceLabels, reply.SourceLabels):
+	case s.Member == "":
 		if err := errors.Join(a.opts.Disk.RemoveSamples(), a.log.truncate(math.MaxUint64)); err != nil {
 			return s, err
 		}
-		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels, Emptied: len(reply.Held) > 0, Claims: map[plan.Source]claim{}}
+		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels, Emptied: len(reply.Held)+len(reply.Released) > 0, Claims: map[plan.Source]claim{}}
 		for _, source := range reply.Held {
 			s.Claims[source] = claim{Status: unconfirmed}
+		}
+		for source, at := range reply.Released {
+			s.Claims[source] = claim{Status: released, Released: at}
 		}
 	case reply.Member != s.Member:
 		a.opts.Log.Warn("the data folder was written on another machine or at another address, so the agent is a new member", "was", s.Member, "is", reply.Member)
@@ -118,6 +126,10 @@ func (a *Agent) takeName(ctx context.Context, s state, origin durable.Origin) (s
 		for source := range s.Claims {
 			s.Claims[source] = claim{Status: released, Released: a.wall.now()}
 		}
+	}
+	if !slices.Equal(s.SourceLabels, reply.SourceLabels) {
+		a.opts.Log.Warn("the cluster has other source labels than the data folder", "were", s.SourceLabels, "are", reply.SourceLabels)
+		s.SourceLabels, s.Relabelled, s.Claims = reply.SourceLabels, true, nil
 	}
 	s.Place, s.Origin = here, origin
 	file, err := seal(s)
@@ -137,6 +149,40 @@ func (s state) isStill(origin durable.Origin, here *place) bool {
 		return origin.Device == s.Origin.Device
 	}
 	return len(s.Place.Machine.Hardware) > 0 && len(here.Machine.Hardware) > 0
+}
+
+// disown has the next start ask the controller who the agent is. The samples stay: they may be the only copy.
+func (c *claims) disown() error {
+	c.mu.Lock()
+	c.Place, c.dirty = nil, true
+	c.mu.Unlock()
+	return c.save()
+}
+
+// findSources lets the agent send again what it wrote under other source labels.
+func (a *Agent) findSources(ctx context.Context) error {
+	c := a.claims
+	c.mu.Lock()
+	relabelled := c.Relabelled
+	c.mu.Unlock()
+	if !relabelled {
+		return nil
+	}
+	found, all := map[plan.Source]int64{}, [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")}}
+	if err := a.local.use(func(store Samples) error {
+		return scan(ctx, store, all, storage.SelectHints{End: rawclient.EndOfTime, Func: "series"}, func(series storage.Series) error {
+			found[a.sourceLabels.Of(series.Labels())] = a.wall.now()
+			return nil
+		})
+	}); err != nil {
+		return err
+	}
+	a.checkpointSoon() // the note is of the old labels
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recall(found)
+	c.Relabelled, c.dirty = false, true
+	return nil
 }
 
 // ownSource is the value of the source label on what the agent scrapes. A clone has the id of its original, and

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
@@ -90,6 +91,9 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 			a.arrivals.addCopied(a.wall.now(), held.Copied)
 		}
 	}
+	if s.Relabelled {
+		a.holdings.Sources = nil
+	}
 	if err != nil && (wiped || s.Emptied) {
 		a.holdings.Lacked = a.wall.now()
 	}
@@ -147,6 +151,7 @@ func (w *writer) recover(ctx context.Context) error {
 				r.mark = append(r.mark, m.Changed)
 			}
 			b.add(r)
+			b.body = remotewrite.Encode(b.series)
 			l.markers = slices.DeleteFunc(l.markers, func(m rawclient.Marker) bool { return m.Writer != w.member })
 			b.number, b.markers, b.requests, b.unchecked, b.doubted = l.number, l.markers, nil, b.sources, true
 			b.vetted = true // It may have been acknowledged, and be the only copy.
@@ -198,7 +203,11 @@ func (w *writer) recover(ctx context.Context) error {
 		if err := w.settle(ctx, b); err != nil {
 			return err
 		}
-		w.apply(b)
+		if w.apply(b); b.failure != nil {
+			w.own.mu.Lock()
+			w.own.holdings.Lacked = w.wall.now() // It may have been acknowledged.
+			w.own.mu.Unlock()
+		}
 	}
 	if len(unmarked) > 0 {
 		if err := w.mark(ctx, unmarked...); err != nil {

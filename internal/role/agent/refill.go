@@ -53,10 +53,7 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 	slices.SortStableFunc(gaps, func(a, b gap) int { return cmp.Compare(b.span.To, a.span.To) })
 	gaps = gaps[:min(len(gaps), max(1, refillSources>>a.refillCuts))]
 
-	if a.opts.Gate != nil { // A copy of a hole would outlast it.
-		ctx = a.opts.Gate.Guarded(ctx)
-	}
-	copied, err := a.copySlice(ctx, sourcesOf(gaps), metrics, slice)
+	copied, err := a.copySlice(a.guarded(ctx), sourcesOf(gaps), metrics, slice) // A copy of a hole would outlast it.
 	if wire.Is(err, wire.TooLarge) && a.refillCuts < maxCuts {
 		if a.refillCuts++; len(gaps) == 1 {
 			a.refillCuts = max(a.refillCuts, sourceCuts+1)

@@ -27,6 +27,14 @@ type Gate interface {
 	Connected(ring int) time.Time
 }
 
+// guarded returns a context whose reads fail unless the raw store is whole.
+func (a *Agent) guarded(ctx context.Context) context.Context {
+	if a.opts.Gate == nil {
+		return ctx
+	}
+	return a.opts.Gate.Guarded(ctx)
+}
+
 var errHole = errors.New("the raw store cannot be checked for conflicts with these samples")
 
 // vet fails if a hole in the raw store could hide a conflict with a batch.

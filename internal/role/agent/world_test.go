@@ -61,7 +61,9 @@ type world struct {
 	restarted time.Time
 	// suffix renames every member.
 	suffix string
-	fences map[string]plan.Position
+	// sourceLabels, if set, replace the default ones.
+	sourceLabels plan.SourceLabels
+	fences       map[string]plan.Position
 }
 
 func simulate(t *testing.T, seed uint64, story func(*testing.T, *world)) {
@@ -233,7 +235,9 @@ func (l *life) enrol(_ context.Context, r controlapi.EnrolRequest) (controlapi.E
 	}
 	w := l.host.world
 	w.locked(func() {
-		reply.Member += w.suffix
+		if reply.Member += w.suffix; w.sourceLabels != nil {
+			reply.SourceLabels = w.sourceLabels
+		}
 		for _, source := range r.Release {
 			if holds(w.sources[source], r.Agent) && r.Position > w.fences[r.Agent+string(source)] {
 				w.setClaim(source, r.Agent, 0, now())
@@ -245,6 +249,12 @@ func (l *life) enrol(_ context.Context, r controlapi.EnrolRequest) (controlapi.E
 			e := *w.sources[source]
 			e.Claims = slices.Clone(e.Claims)
 			reply.Claimed = append(reply.Claimed, e)
+		}
+		reply.Released = map[plan.Source]int64{}
+		for source, e := range w.sources {
+			if i := slices.IndexFunc(e.Claims, func(c plan.Claim) bool { return c.Member == r.Agent && c.Released != 0 }); i >= 0 {
+				reply.Released[source] = e.Claims[i].Released
+			}
 		}
 		reply.Held = slices.DeleteFunc(slices.Sorted(maps.Keys(w.sources)), func(s plan.Source) bool { return !holds(w.sources[s], r.Agent) })
 	})
@@ -270,7 +280,7 @@ func (l *life) Write(ctx context.Context, batch []rawclient.Series, marker *rawc
 			return nil, err
 		}
 		w.locked(func() {
-			source := plan.DefaultSourceLabels().Of(series.Labels)
+			source := append(slices.Clone(w.sourceLabels), plan.DefaultSourceLabels()...).Of(series.Labels)
 			if w.full.Load() || series.Labels.Get("__name__") == w.crowded {
 				refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(series.Samples), Cause: "series limit", ForNow: true})
 				return
@@ -322,6 +332,11 @@ func (w *world) storeMarker(ctx context.Context, marker rawclient.Marker) error 
 func (l *life) Markers(ctx context.Context, writer string, after plan.Position) ([]rawclient.Marker, error) {
 	if err := l.step("raw", "markers"); err != nil {
 		return nil, err
+	}
+	if ctx.Value(guardedKey{}) != nil {
+		if err := l.Whole(ctx, 0, 0); err != nil {
+			return nil, err
+		}
 	}
 	return l.host.store().Markers(ctx, writer, after)
 }

@@ -61,8 +61,14 @@ func (s *State) Enrolled(name string, claimed []plan.Source) controlapi.EnrolRep
 		reply.Claimed = append(reply.Claimed, s.enrolment(src))
 	}
 	for _, src := range s.sourcesOfMember.sorted(name) {
-		if _, ok := s.sources[src].held(name); ok {
+		i, _ := s.sources[src].find(name)
+		if c := s.sources[src].Claims[i]; c.Released == 0 {
 			reply.Held = append(reply.Held, src)
+		} else if s.head.Age-c.ReleasedAt < Age(plan.AgentsKeep) {
+			if reply.Released == nil {
+				reply.Released = map[plan.Source]int64{}
+			}
+			reply.Released[src] = c.Released
 		}
 	}
 	return reply
