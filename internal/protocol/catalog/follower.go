@@ -212,7 +212,7 @@ func (f *Follower) Vouch(ctx context.Context) (state State, clock int64, err err
 	case rawErr != nil:
 		return state, 0, fmt.Errorf("neither the controller (%w) nor the raw store (%w) answers; restore either", err, rawErr)
 	case len(later) > 0:
-		return state, 0, fmt.Errorf("hosts have enrolled that this node does not know, and the controller does not answer (%w); restore it", err)
+		return state, 0, fmt.Errorf("this node has missed a change of the hosts or times that summaries cover, and the controller does not answer (%w); restore it", err)
 	}
 	return state, 0, f.checkDirect(reading, state.Catalog)
 }

@@ -170,7 +170,7 @@ func TestVouch(t *testing.T) {
 	}{
 		"the controller is enough":           {failing: "raw", marked: 10, clock: 7},
 		"so is a raw store with nothing new": {failing: "controller", marked: 10},
-		"but not one with a later marker":    {failing: "controller", marked: 11, failure: "hosts have enrolled"},
+		"but not one with a later marker":    {failing: "controller", marked: 11, failure: "has missed a change"},
 		"neither":                            {failing: "controller raw", marked: 10, failure: "neither"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -288,7 +288,7 @@ func TestASlowControllerIsWaitedForAndASilentOneIsNot(t *testing.T) {
 		_, err := vouchAfterAnEnrolment(8 * time.Second)
 		require.NoError(t, err)
 		took, err := vouchAfterAnEnrolment(time.Hour)
-		require.ErrorContains(t, err, "hosts have enrolled")
+		require.ErrorContains(t, err, "has missed a change")
 		require.Equal(t, callTimeout, took)
 	})
 }

@@ -183,3 +183,19 @@ func TestStatusQuotesASourcesLabel(t *testing.T) {
 		require.Contains(t, text.String(), `a\x1b[2J\nProblem: forged`)
 	})
 }
+
+// A node that no controller answers goes on serving summaries unless the store has a marker of the catalog that it lacks.
+func TestANodeThatHasMissedAFenceCanTell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := plannedCluster(t)
+		known := c.catalog().Position
+		for i := range rules.MaxDirect + 1 {
+			c.put(c.raw, 3*time.Hour, "host", fmt.Sprint(i))
+		}
+		time.Sleep(2 * time.Minute)
+		require.NotZero(t, c.catalog().Forgotten)
+		later, err := c.raw.Markers(c.Context(), plan.CatalogWriter, known)
+		require.NoError(t, err)
+		require.NotEmpty(t, later)
+	})
+}

@@ -88,7 +88,19 @@ func (c *controller) takeListed(ctx context.Context, labels plan.SourceLabels, c
 		errs = append(errs, c.takeInNew(ctx, labels, unknown, reach, hull(unknown).To))
 	default:
 		c.direct.fences.Add(1)
-		errs = append(errs, c.do(ctx, func(ch *rules.Change) { ch.Fence(max(hull(unknown).To, ch.Fenced())) }))
+		errs = append(errs, c.fence(ctx, hull(unknown).To))
 	}
 	return errors.Join(errs...)
+}
+
+// fence returns once no node serves a pane that reaches back to a time, even if it cannot reach a controller.
+func (c *controller) fence(ctx context.Context, through int64) error {
+	if err := c.do(ctx, func(ch *rules.Change) { ch.Fence(max(through, ch.Fenced())) }); err != nil {
+		return err
+	}
+	var position plan.Position
+	if err := c.replica.peek(func(s *rules.State) { position = s.Catalog().Position }); err != nil {
+		return err
+	}
+	return c.mark(ctx, position)
 }

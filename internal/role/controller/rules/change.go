@@ -55,6 +55,9 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 	if c.reassign {
 		assign(draft.Catalog.Shards, draft.Catalog.Nodes)
 	}
+	if narrowed(&before.Catalog, &draft.Catalog) {
+		c.Advance()
+	}
 	if decided(&before.Catalog, &draft.Catalog) {
 		draft.Staged, draft.Catalog.Decided = c.position, c.position
 	}
@@ -164,6 +167,11 @@ func (c *Change) Upgrade(life string) {
 	if !c.Current() {
 		c.head.Upgraded, c.head.Lives = true, []lineage.Life{{ID: life}}
 	}
+}
+
+// narrowed reports whether a commit lets summaries serve less. A node that has missed that must not go on with its copy.
+func narrowed(before, after *plan.Catalog) bool {
+	return after.Forgotten > before.Forgotten || after.Recounted && !before.Recounted
 }
 
 // decided reports whether a commit makes a decision that an old disk must not undo unnoticed, other than a change of a roster.
