@@ -20,6 +20,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 )
 
@@ -96,6 +97,7 @@ func Survey(ctx context.Context, record *fleet.Record, rawQuery string) (*AuditR
 // audit reads each group of hosts together: the series of those names. Without names, it reads all series of a group of one.
 func audit(ctx context.Context, record *fleet.Record, rawQuery string, groups [][]fleet.HostRecord, names []string) (*AuditReport, error) {
 	client := load.NewClient()
+	client.UserAgent = rawclient.UserAgent // The embedded store shows a node what it has, even while a loss is open.
 	defer client.Close()
 	acknowledged := func(hosts []fleet.HostRecord) (scrapes int64) {
 		for i := range hosts {
