@@ -16,6 +16,8 @@ import (
 	"github.com/prometheus/prometheus/tsdb/record"
 	"github.com/prometheus/prometheus/tsdb/wlog"
 	"github.com/prometheus/prometheus/util/compression"
+
+	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 )
 
 // A TSDB files late samples (wbl) and full chunks (chunks_head) under the numbers of their series, but only its main log (wal) says
@@ -24,8 +26,8 @@ import (
 
 var quiet = slog.New(slog.DiscardHandler)
 
-// mendLogs makes sure that the main log of the TSDB in dir ends well, and has a number above any that its other files use.
-// Cortex would repair a torn log itself, but would then not read the late samples at all.
+// mendLogs makes sure that both logs of the TSDB in dir can be read to their ends, and that the main one has a number above any
+// that its other files use. Cortex would repair a log itself, but would drop all that follows the damage, and not read the late samples.
 func mendLogs(dir string, out io.Writer) (err error) {
 	main := filepath.Join(dir, "wal")
 	if logs, err := fs.Glob(os.DirFS(dir), "w[ab]l"); len(logs) == 0 {
@@ -34,57 +36,96 @@ func mendLogs(dir string, out io.Writer) (err error) {
 	if err := os.MkdirAll(main, 0o750); err != nil {
 		return err
 	}
-	used, err := highestInUse(dir)
+	inOrder, err := headlog.InOrder(main)
 	if err != nil {
 		return err
 	}
-	known, torn, err := highestKnown(main)
-	if err != nil || torn == nil && known >= used {
+	late, err := headlog.All(filepath.Join(dir, wlog.WblDirName))
+	if err != nil {
 		return err
 	}
+	known, err := mendSegments(dir, inOrder, false, out)
+	if err != nil {
+		return err
+	}
+	used, err := mendSegments(dir, late, true, out)
+	if err != nil {
+		return err
+	}
+	inChunks, err := highestInChunks(dir)
+	if used = max(used, inChunks); err != nil || known >= used {
+		return err
+	}
+	_, _ = fmt.Fprintf(out, "%s has lost the series after number %d. Reserving the numbers up to %d, under which samples remain.\n", main, known, used)
 	log, err := wlog.New(quiet, nil, main, compression.Snappy)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, log.Close()) }() // Close syncs.
-	if torn != nil {
-		_, _ = fmt.Fprintf(out, "Cutting off the torn end of a log: %v\n", torn)
-		if err := log.Repair(torn); err != nil {
-			return err
-		}
-	}
-	if known >= used {
-		return nil
-	}
-	_, _ = fmt.Fprintf(out, "%s has lost the series after number %d. Reserving the numbers up to %d, under which samples remain.\n", main, known, used)
 	// A series without samples is dropped from memory once the log has been read.
 	reserved := record.RefSeries{Ref: used + 1, Labels: labels.FromStrings(model.MetricNameLabel, "__terrace_reserved")}
 	return log.Log(new(record.Encoder).Series([]record.RefSeries{reserved}, nil))
 }
 
-// highestKnown returns the highest number that a start would read in the main log, and the damage at which it would stop.
-func highestKnown(main string) (highest chunks.HeadSeriesRef, torn *wlog.CorruptionErr, _ error) {
-	checkpoint, through, err := wlog.LastCheckpoint(main)
-	if errors.Is(err, record.ErrNotFound) {
-		through = -1
-	} else if err != nil {
-		return 0, nil, err
-	} else if highest, err = highestIn(checkpoint, 0); err != nil {
-		return 0, nil, err
+// mendSegments replaces those that have a flaw by their whole records. It returns the highest number of a series that a main log
+// declares, or that a log of late samples uses.
+//
+// Cortex tears the record of a late gauge histogram that is read while it is logged. The main log has a good copy.
+func mendSegments(dir string, segments []string, late bool, out io.Writer) (highest chunks.HeadSeriesRef, _ error) {
+	decoder, scratch := record.NewDecoder(labels.NewSymbolTable(), quiet), filepath.Join(dir, "repair")
+	for _, segment := range segments {
+		torn := map[headlog.Key]bool{}
+		// usable reports whether a record can be decoded, and whether it was changed for that.
+		usable := func(rec []byte) (ok, changed bool) {
+			changed, isTorn := headlog.MendHistograms(rec, nil)
+			if isTorn {
+				headlog.MendHistograms(rec, func(key headlog.Key) { torn[key] = true })
+				return false, true
+			}
+			if !late && decoder.Type(rec) != record.Series {
+				return true, changed
+			}
+			ref, err := highestOf(&decoder, rec)
+			highest = max(highest, ref)
+			return err == nil, changed || err != nil
+		}
+		flawed := false
+		found, err := headlog.Read(segment, func(rec []byte, _ bool) error {
+			_, changed := usable(rec)
+			flawed = flawed || changed
+			return nil
+		})
+		if err != nil {
+			return 0, err
+		} else if found == headlog.Whole && !flawed {
+			continue
+		}
+		_, _ = fmt.Fprintf(out, "Mending %s, and keeping each of its whole records.\n", segment)
+		if err := os.RemoveAll(scratch); err != nil {
+			return 0, err
+		}
+		err = headlog.Replace(quiet, segment, scratch, func(keep func([]byte) error) error {
+			keepUsable := func(rec []byte) error {
+				if ok, _ := usable(rec); !ok {
+					return nil
+				}
+				return keep(rec)
+			}
+			_, err := headlog.Read(segment, func(rec []byte, _ bool) error { return keepUsable(rec) })
+			if err == nil && late && len(torn) > 0 { // After any restart, agents send again what neither log has.
+				_, err = headlog.FindHistograms(filepath.Join(dir, "wal"), torn, keepUsable)
+			}
+			return err
+		})
+		if err := errors.Join(err, os.RemoveAll(scratch)); err != nil {
+			return 0, err
+		}
 	}
-	after, err := highestIn(main, through+1)
-	if torn, _ = errors.AsType[*wlog.CorruptionErr](err); torn != nil {
-		err = nil
-	}
-	return max(highest, after), torn, err
+	return highest, nil
 }
 
-// highestInUse returns the highest number under which samples lie outside the main log. A start drops what follows any damage.
-func highestInUse(dir string) (highest chunks.HeadSeriesRef, err error) {
-	highest, err = highestIn(filepath.Join(dir, wlog.WblDirName), 0)
-	if _, torn := errors.AsType[*wlog.CorruptionErr](err); err != nil && !torn && !os.IsNotExist(err) {
-		return 0, err
-	}
+// highestInChunks returns the highest number under which full chunks lie. A start drops what follows any damage.
+func highestInChunks(dir string) (highest chunks.HeadSeriesRef, err error) {
 	files, err := chunks.NewChunkDiskMapper(nil, filepath.Join(dir, "chunks_head"), chunkenc.NewPool(), chunks.DefaultWriteBufferSize, 0)
 	if err != nil {
 		return 0, err
@@ -97,35 +138,6 @@ func highestInUse(dir string) (highest chunks.HeadSeriesRef, err error) {
 		err = nil
 	}
 	return highest, errors.Join(err, files.Close())
-}
-
-// highestIn reads a log from a segment on. Of a main log it takes the series, and of a log of late samples their numbers.
-func highestIn(dir string, first int) (highest chunks.HeadSeriesRef, _ error) {
-	lowest, last, err := wlog.Segments(dir)
-	if err != nil {
-		return 0, err
-	}
-	late, decoder := filepath.Base(dir) == wlog.WblDirName, record.NewDecoder(labels.NewSymbolTable(), quiet)
-	for i := max(first, lowest, 0); i <= last; i++ {
-		segment, err := wlog.OpenReadSegment(wlog.SegmentName(dir, i))
-		if err != nil {
-			return highest, err
-		}
-		records := wlog.NewReader(wlog.NewSegmentBufReader(segment))
-		for err == nil && records.Next() {
-			var ref chunks.HeadSeriesRef
-			if late || decoder.Type(records.Record()) == record.Series {
-				if ref, err = highestOf(&decoder, records.Record()); err != nil {
-					err = &wlog.CorruptionErr{Dir: dir, Segment: i, Offset: records.Offset(), Err: err}
-				}
-			}
-			highest = max(highest, ref)
-		}
-		if err := errors.Join(err, records.Err(), segment.Close()); err != nil {
-			return highest, err
-		}
-	}
-	return highest, nil
 }
 
 func highestOf(d *record.Decoder, data []byte) (chunks.HeadSeriesRef, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/wlog"
 
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 )
 
 // After each block from its head, the TSDB may condense the older segments of its log into a checkpoint, and delete them.
@@ -66,7 +67,7 @@ func (r rewriter) secureCheckpoint() error {
 		return err
 	}
 	if dir != "" {
-		segments, err := allSegments(dir)
+		segments, err := headlog.All(dir)
 		if err == nil {
 			err = r.rewrite(segments)
 		}

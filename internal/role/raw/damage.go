@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -74,14 +75,14 @@ func (r rewriter) lostSince(segment string) (int64, error) {
 
 // pulsesBeforeDamage reads the in-order log up to the damage in a segment, and reports whether that is one of its own.
 func (r rewriter) pulsesBeforeDamage(damagedSegment string) (first, last int64, found bool, err error) {
-	segments, err := r.inOrderLog()
+	segments, err := headlog.InOrder(r.wal())
 	first, last = never, never
 	decoder, wanted, refs := record.NewDecoder(nil, r.log), pulse.Series().Labels, map[chunks.HeadSeriesRef]bool{}
 	var series []record.RefSeries
 	var samples []record.RefSample
 	for i := 0; i < len(segments) && err == nil && !found; i++ {
 		found = segments[i] == damagedSegment
-		_, err = readSegment(segments[i], func(rec []byte, afterDamage bool) error {
+		_, err = headlog.Read(segments[i], func(rec []byte, afterDamage bool) error {
 			// A record that cannot be decoded has no pulse.
 			switch kind := decoder.Type(rec); {
 			case found && afterDamage:

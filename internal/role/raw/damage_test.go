@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
@@ -114,25 +115,25 @@ func TestNoFlippedBitPassesForACrash(t *testing.T) {
 	data, err := os.ReadFile(wlog.SegmentName(log.Dir(), 0))
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "segment")
-	read := func(data []byte) (found flaw, kept int) {
+	read := func(data []byte) (found headlog.Flaw, kept int) {
 		require.NoError(t, os.WriteFile(path, data, 0o644))
-		found, err := readSegment(path, func([]byte, bool) error { kept++; return nil })
+		found, err := headlog.Read(path, func([]byte, bool) error { kept++; return nil })
 		require.NoError(t, err)
 		return found, kept
 	}
 	zeroed, _ := read(append(make([]byte, 20), data[20:]...))
-	require.Equal(t, damaged, zeroed)
-	zeroed, _ = read(append(make([]byte, pageBytes), data...))
-	require.Equal(t, damaged, zeroed)
-	zeroed, _ = read(make([]byte, pageBytes))
-	require.Equal(t, unfinished, zeroed, "which is damage unless the segment is the newest")
+	require.Equal(t, headlog.Damaged, zeroed)
+	zeroed, _ = read(append(make([]byte, headlog.PageBytes), data...))
+	require.Equal(t, headlog.Damaged, zeroed)
+	zeroed, _ = read(make([]byte, headlog.PageBytes))
+	require.Equal(t, headlog.Unfinished, zeroed, "which is damage unless the segment is the newest")
 	for at := range data {
 		found, _ := read(data[:at])
-		require.NotEqual(t, damaged, found, "cut at %d", at)
+		require.NotEqual(t, headlog.Damaged, found, "cut at %d", at)
 		for bit := range 8 {
 			data[at] ^= 1 << bit
 			if found, kept := read(data); kept < records {
-				require.Equal(t, damaged, found, "bit %d of byte %d", bit, at)
+				require.Equal(t, headlog.Damaged, found, "bit %d of byte %d", bit, at)
 			}
 			data[at] ^= 1 << bit
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/util/compression"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
@@ -45,11 +46,11 @@ func TestAStalenessMarkerLosesItsGaugeHint(t *testing.T) {
 	_, err := s.Write(t.Context(), []rawclient.Series{endingGauge("g", now)}, nil)
 	require.NoError(t, err)
 	s.stop()
-	segments, err := allSegments(filepath.Join(dir, "tsdb", "wal"))
+	segments, err := headlog.All(filepath.Join(dir, "tsdb", "wal"))
 	require.NoError(t, err)
 	histograms := 0
-	_, err = readSegment(segments[0], func(rec []byte, _ bool) error {
-		mended, _ := mendHistograms(rec, func(sampleKey) { histograms++ })
+	_, err = headlog.Read(segments[0], func(rec []byte, _ bool) error {
+		mended, _ := headlog.MendHistograms(rec, func(headlog.Key) { histograms++ })
 		require.False(t, mended)
 		return nil
 	})
@@ -105,11 +106,11 @@ func TestAReadDoesNotTearTheRecordOfALateHistogram(t *testing.T) {
 	s.stop()
 
 	// A record that was logged before any reader came has no empty bucket.
-	segments, err := allSegments(filepath.Join(dir, "tsdb", "wbl"))
+	segments, err := headlog.All(filepath.Join(dir, "tsdb", "wbl"))
 	require.NoError(t, err)
 	var decoder record.Decoder
-	_, err = readSegment(segments[0], func(rec []byte, _ bool) error {
-		_, torn := mendHistograms(rec, nil)
+	_, err = headlog.Read(segments[0], func(rec []byte, _ bool) error {
+		_, torn := headlog.MendHistograms(rec, nil)
 		require.False(t, torn)
 		if decoder.Type(rec) == record.FloatHistogramSamples {
 			samples, err := decoder.FloatHistogramSamples(rec, nil)
@@ -137,12 +138,12 @@ func TestATornLateHistogramIsTakenFromTheOtherLog(t *testing.T) {
 			want := storetest.Read(t, s, "h")
 			s.stop()
 
-			segments, err := allSegments(filepath.Join(dir, "tsdb", "wbl"))
+			segments, err := headlog.All(filepath.Join(dir, "tsdb", "wbl"))
 			require.NoError(t, err)
 			torn, err := wlog.New(nil, nil, t.TempDir(), compression.Snappy)
 			require.NoError(t, err)
 			var decoder record.Decoder
-			_, err = readSegment(segments[0], func(rec []byte, _ bool) error {
+			_, err = headlog.Read(segments[0], func(rec []byte, _ bool) error {
 				if samples, err := decoder.FloatHistogramSamples(rec, nil); err == nil {
 					tear(samples[1].FH)
 					rec, _ = new(record.Encoder).FloatHistogramSamples(samples, nil)

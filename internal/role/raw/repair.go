@@ -2,9 +2,7 @@ package raw
 
 import (
 	"errors"
-	"io/fs"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -13,10 +11,9 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/record"
 	"github.com/prometheus/prometheus/tsdb/wlog"
-	"github.com/prometheus/prometheus/util/compression"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 )
 
 // unsyncedBytes is more of the in-order log than the writes in progress can add between two syncs.
@@ -55,15 +52,15 @@ func (r rewriter) repair() error {
 	if err := r.checkLateLog(); err != nil {
 		return err
 	}
-	inOrder, err := r.inOrderLog()
+	inOrder, err := headlog.InOrder(r.wal())
 	if err != nil {
 		return err
 	}
-	unsynced, err := newestSegments(r.wal(), unsyncedBytes)
+	unsynced, err := headlog.Newest(r.wal(), unsyncedBytes)
 	if err != nil {
 		return err
 	}
-	late, err := allSegments(filepath.Join(r.dir, "wbl"))
+	late, err := headlog.All(filepath.Join(r.dir, "wbl"))
 	if err != nil {
 		return err
 	}
@@ -74,12 +71,12 @@ func (r rewriter) repair() error {
 	checks.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range flawed {
 		checks.Go(func() error {
-			found, err := readSegment(inOrder[i], func(rec []byte, _ bool) error {
-				mended, _ := mendHistograms(rec, nil)
+			found, err := headlog.Read(inOrder[i], func(rec []byte, _ bool) error {
+				mended, _ := headlog.MendHistograms(rec, nil)
 				flawed[i] = flawed[i] || mended
 				return nil
 			})
-			flawed[i] = flawed[i] || found != whole
+			flawed[i] = flawed[i] || found != headlog.Whole
 			return err
 		})
 	}
@@ -94,46 +91,6 @@ func (r rewriter) repair() error {
 	return r.rewrite(append(unsynced, late...))
 }
 
-// inOrderLog returns the segments that the TSDB reads at a start, in that order: those of the newest checkpoint, and the later ones.
-func (r rewriter) inOrderLog() ([]string, error) {
-	segments, err := allSegments(r.wal())
-	if err != nil {
-		return nil, err
-	}
-	checkpoint, through, err := wlog.LastCheckpoint(r.wal())
-	if errors.Is(err, record.ErrNotFound) || errors.Is(err, fs.ErrNotExist) {
-		return segments, nil
-	} else if err != nil {
-		return nil, err
-	}
-	condensed, err := allSegments(checkpoint)
-	return append(condensed, slices.DeleteFunc(segments, func(path string) bool { return path <= wlog.SegmentName(r.wal(), through) })...), err
-}
-
-func allSegments(dir string) ([]string, error) { return newestSegments(dir, math.MaxInt64) }
-
-// newestSegments returns the paths of the segments that hold a log's last so many bytes, oldest first.
-func newestSegments(dir string, bytes int64) (paths []string, err error) {
-	first, last, err := wlog.Segments(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	}
-	for index := last; index >= max(first, 0) && bytes > 0; index-- {
-		path := wlog.SegmentName(dir, index)
-		info, err := os.Stat(path)
-		if err != nil {
-			return nil, err
-		}
-		if info.Size() > 0 {
-			paths, bytes = append(paths, path), bytes-info.Size()
-		}
-	}
-	slices.Reverse(paths)
-	return paths, nil
-}
-
 func (r rewriter) rewrite(segments []string) error {
 	scratch := filepath.Join(r.dir, "repair")
 	if err := os.RemoveAll(scratch); err != nil {
@@ -142,41 +99,23 @@ func (r rewriter) rewrite(segments []string) error {
 	var group errgroup.Group
 	group.SetLimit(r.workers)
 	for i, segment := range segments {
-		group.Go(func() error { return r.rewriteSegment(segment, filepath.Join(scratch, strconv.Itoa(i))) })
+		group.Go(func() error {
+			return headlog.Replace(r.log, segment, filepath.Join(scratch, strconv.Itoa(i)), func(keep func([]byte) error) error { return r.copySegment(segment, keep) })
+		})
 	}
 	return errors.Join(group.Wait(), os.RemoveAll(scratch))
 }
 
-// rewriteSegment replaces a segment by a synced copy of its whole records, less those that point to chunks.
-// It goes record by record: a file system may answer a plain copy by sharing the blocks that were never written.
-func (r rewriter) rewriteSegment(segment, scratch string) error {
-	// One segment of this size holds any of the TSDB's, however well its records compress this time.
-	copied, err := wlog.NewSize(r.log, nil, scratch, 8*wlog.DefaultSegmentSize, compression.Snappy)
-	if err != nil {
-		return err
-	}
-	// Close only logs a failure to sync. A descriptor that was open by then is told of it too.
-	file, err := os.Open(wlog.SegmentName(scratch, 0))
-	if err != nil {
-		return errors.Join(err, copied.Close())
-	}
-	err = r.copySegment(segment, func(rec []byte) error { return copied.Log(rec) })
-	if err := errors.Join(err, copied.Close(), file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(file.Name(), segment), durable.Sync(filepath.Dir(segment)))
-}
-
-// copySegment passes on the records of a segment that are to be kept. If any that may have been acknowledged are lost, it notes that.
+// copySegment passes on the whole records of a segment, less those that point to chunks. If any that may have been acknowledged are lost, it notes that.
 func (r rewriter) copySegment(segment string, keep func([]byte) error) error {
 	var decoder record.Decoder
-	torn := map[sampleKey]bool{}
-	found, err := readSegment(segment, func(rec []byte, _ bool) error {
+	torn := map[headlog.Key]bool{}
+	found, err := headlog.Read(segment, func(rec []byte, _ bool) error {
 		if decoder.Type(rec) == record.MmapMarkers {
 			return nil
 		}
-		if _, isTorn := mendHistograms(rec, nil); isTorn {
-			mendHistograms(rec, func(key sampleKey) { torn[key] = true })
+		if _, isTorn := headlog.MendHistograms(rec, nil); isTorn {
+			headlog.MendHistograms(rec, func(key headlog.Key) { torn[key] = true })
 			return nil
 		}
 		return keep(rec)
@@ -185,22 +124,22 @@ func (r rewriter) copySegment(segment string, keep func([]byte) error) error {
 		return err
 	}
 	if len(torn) > 0 {
-		if all, err := r.findHistograms(torn, keep); err != nil {
+		if all, err := headlog.FindHistograms(r.wal(), torn, keep); err != nil {
 			return err
 		} else if !all {
-			found = damaged
+			found = headlog.Damaged
 		}
 	}
-	if found == unfinished {
-		newest, err := newestSegments(filepath.Dir(segment), 1)
+	if found == headlog.Unfinished {
+		newest, err := headlog.Newest(filepath.Dir(segment), 1)
 		if err != nil {
 			return err
 		}
 		if isCheckpoint := filepath.Dir(filepath.Dir(segment)) == r.wal(); isCheckpoint || !slices.Contains(newest, segment) {
-			found = damaged
+			found = headlog.Damaged
 		}
 	}
-	if found == damaged {
+	if found == headlog.Damaged {
 		return r.noteDamage(segment)
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
@@ -144,9 +145,9 @@ func TestAWriteOfSeveralTransactionsShowsWhole(t *testing.T) {
 		}
 	}
 	require.NoError(t, writer.Wait())
-	segments, err := allSegments(filepath.Join(s.db.Dir(), "wal"))
+	segments, err := headlog.All(filepath.Join(s.db.Dir(), "wal"))
 	require.NoError(t, err)
-	_, err = readSegment(segments[0], func(rec []byte, _ bool) error {
+	_, err = headlog.Read(segments[0], func(rec []byte, _ bool) error {
 		require.Less(t, len(rec), 2*transactionBytes)
 		return nil
 	})

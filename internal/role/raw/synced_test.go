@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
@@ -25,7 +26,7 @@ func TestALateLogThatHasLostItsEndIsReportedAsALoss(t *testing.T) {
 	} {
 		dir := filepath.Join(t.TempDir(), "copy")
 		require.NoError(t, os.CopyFS(dir, os.DirFS(s.dir)))
-		segments, err := allSegments(filepath.Join(dir, "tsdb", "wbl"))
+		segments, err := headlog.All(filepath.Join(dir, "tsdb", "wbl"))
 		require.NoError(t, err)
 		require.NoError(t, harm(segments[len(segments)-1]))
 		require.Equal(t, name == "none", open(t, dir).lastPulse(t) == now, name)

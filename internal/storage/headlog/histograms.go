@@ -1,4 +1,4 @@
-package raw
+package headlog
 
 import (
 	"maps"
@@ -9,21 +9,23 @@ import (
 	"github.com/prometheus/prometheus/tsdb/record"
 )
 
-// Earlier versions could log two kinds of record that have a good checksum and still stop the TSDB, or change values:
+// Cortex, and earlier versions of the embedded store, can log two kinds of record that have a good checksum and still stop the TSDB, or change values:
 //
 //   - A staleness marker with the gauge hint. The TSDB adds it to a gauge's chunk, and can then not cut that chunk.
 //   - A torn late histogram, whose spans and buckets disagree because a reader padded it while it was being logged.
 
-// sampleKey names a sample in the logs.
-type sampleKey struct{ series, t int64 }
+// Key names a sample in the logs.
+type Key struct{ series, t int64 }
 
-// mendHistograms takes the hints off the staleness markers of a record, in place, and reports whether it had any or is torn.
+// MendHistograms takes the hints off the staleness markers of a record, in place, and reports whether it had any or is torn.
 // It calls visit, unless that is nil, for each histogram.
 //
 // The TSDB's decoder would not do, since it allocates whatever a torn record says.
-func mendHistograms(rec []byte, visit func(sampleKey)) (mended, torn bool) {
+func MendHistograms(rec []byte, visit func(Key)) (mended, torn bool) {
 	d := encoding.Decbuf{B: rec}
-	if kind := record.Type(d.Byte()); kind != record.FloatHistogramSamples && kind != record.CustomBucketsFloatHistogramSamples || d.Len() == 0 {
+	kind := record.Type(d.Byte())
+	integers := kind == record.HistogramSamples || kind == record.CustomBucketsHistogramSamples
+	if !integers && kind != record.FloatHistogramSamples && kind != record.CustomBucketsFloatHistogramSamples || d.Len() == 0 {
 		return false, false
 	}
 	spanned := func() (buckets uint64) {
@@ -38,17 +40,32 @@ func mendHistograms(rec []byte, visit func(sampleKey)) (mended, torn bool) {
 		d.Skip(8 * int(min(n, uint64(len(rec)))))
 		return n
 	}
-	first := sampleKey{d.Be64int64(), d.Be64int64()}
+	counts := floats
+	if integers {
+		counts = func() uint64 {
+			n := d.Uvarint64()
+			for i := uint64(0); i < n && d.Err() == nil; i++ {
+				d.Varint64()
+			}
+			return n
+		}
+	}
+	first := Key{d.Be64int64(), d.Be64int64()}
 	for d.Len() > 0 && d.Err() == nil {
-		key := sampleKey{first.series + d.Varint64(), first.t + d.Varint64()}
+		key := Key{first.series + d.Varint64(), first.t + d.Varint64()}
 		hint := len(rec) - d.Len()
 		d.Byte()
 		schema := d.Varint64()
-		d.Skip(3 * 8) // the zero bucket and the count
+		if d.Skip(8); integers { // the zero bucket's width, its count and the whole count
+			d.Uvarint64()
+			d.Uvarint64()
+		} else {
+			d.Skip(2 * 8)
+		}
 		if value.IsStaleNaN(d.Be64Float64()) && d.Err() == nil && rec[hint] != byte(histogram.UnknownCounterReset) {
 			rec[hint], mended = byte(histogram.UnknownCounterReset), true
 		}
-		if spans, buckets := [2]uint64{spanned(), spanned()}, [2]uint64{floats(), floats()}; spans != buckets {
+		if spans, buckets := [2]uint64{spanned(), spanned()}, [2]uint64{counts(), counts()}; spans != buckets {
 			torn = true
 		}
 		if histogram.IsCustomBucketsSchema(int32(schema)) {
@@ -61,19 +78,19 @@ func mendHistograms(rec []byte, visit func(sampleKey)) (mended, torn bool) {
 	return mended, torn || d.Err() != nil
 }
 
-// findHistograms calls use for the records of the in-order log that have some histograms, and reports whether it found them all.
+// FindHistograms calls use for the records of the in-order log in dir that have some histograms, and reports whether it found them all.
 // That log has a copy of each late sample, made before any reader could reach it. The other samples of those records are
 // stored too, so it does no harm to store them again.
-func (r rewriter) findHistograms(wanted map[sampleKey]bool, use func([]byte) error) (bool, error) {
-	segments, err := r.inOrderLog()
+func FindHistograms(dir string, wanted map[Key]bool, use func([]byte) error) (bool, error) {
+	segments, err := InOrder(dir)
 	if err != nil {
 		return false, err
 	}
 	missing := maps.Clone(wanted)
 	for _, segment := range segments {
-		_, err := readSegment(segment, func(rec []byte, _ bool) error {
+		_, err := Read(segment, func(rec []byte, _ bool) error {
 			before := len(missing)
-			if mendHistograms(rec, func(key sampleKey) { delete(missing, key) }); len(missing) == before {
+			if MendHistograms(rec, func(key Key) { delete(missing, key) }); len(missing) == before {
 				return nil
 			}
 			return use(rec)

@@ -1,4 +1,5 @@
-package raw
+// Package headlog reads and mends the two logs of a closed TSDB, for the embedded store and for Cortex.
+package headlog
 
 import (
 	"bufio"
@@ -16,31 +17,36 @@ import (
 )
 
 // A segment of a log is pages of fragments. Each fragment starts with its type, its length and its checksum.
-const pageBytes, fragmentHeader = 32 << 10, 7
-
-// flaw is what is wrong with a segment.
-type flaw int
-
 const (
-	whole flaw = iota
-	// unfinished is a segment that stops short, as a crash or a full disk leaves the newest. In any other it is damage.
-	unfinished
-	damaged
+	// PageBytes is the size of a page.
+	PageBytes      = 32 << 10
+	fragmentHeader = 7
 )
 
-// readSegment calls use for each whole record, and tells it whether some were lost before that one.
+// Flaw is what is wrong with a segment.
+type Flaw int
+
+// A segment is one of these.
+const (
+	Whole Flaw = iota
+	// Unfinished is a segment that stops short, as a crash or a full disk leaves the newest. In any other it is damage.
+	Unfinished
+	Damaged
+)
+
+// Read calls use for each whole record, and tells it whether some were lost before that one.
 // Its errors are those of use and of the disk, and say nothing of the segment.
-func readSegment(path string, use func(rec []byte, afterDamage bool) error) (flaw, error) {
+func Read(path string, use func(rec []byte, afterDamage bool) error) (Flaw, error) {
 	file, err := os.Open(path)
 	if err != nil {
-		return whole, err
+		return Whole, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return whole, err
+		return Whole, err
 	}
-	found, reader := whole, wlog.NewReader(bufio.NewReaderSize(io.LimitReader(file, info.Size()), 1<<20))
+	found, reader := Whole, wlog.NewReader(bufio.NewReaderSize(io.LimitReader(file, info.Size()), 1<<20))
 	var decoder record.Decoder
 	var good int64
 	// After a bad fragment the reader goes on from where that ended, and falls into step at the next good one or page.
@@ -49,8 +55,8 @@ func readSegment(path string, use func(rec []byte, afterDamage bool) error) (fla
 		if reader.Next() {
 			// No checksum covers the bit that says whether a record is compressed.
 			if good = reader.Offset(); decoder.Type(reader.Record()) == record.Unknown {
-				found = damaged
-			} else if err := use(reader.Record(), found == damaged); err != nil {
+				found = Damaged
+			} else if err := use(reader.Record(), found == Damaged); err != nil {
 				return found, err
 			}
 			continue
@@ -62,34 +68,34 @@ func readSegment(path string, use func(rec []byte, afterDamage bool) error) (fla
 		if err == nil || errors.Is(err, io.ErrUnexpectedEOF) || err.Error() == "last record is torn" {
 			break
 		}
-		found = damaged
+		found = Damaged
 	}
-	if found == damaged {
+	if found == Damaged {
 		return found, nil
 	}
 	// The reader takes a page of zeros for padding, but the log writes none.
 	var kind [1]byte
-	for page := int64(0); page < info.Size(); page += pageBytes {
+	for page := int64(0); page < info.Size(); page += PageBytes {
 		if _, err := file.ReadAt(kind[:], page); err != nil {
 			return found, err
 		}
 		if kind[0] == 0 && page < good {
-			return damaged, nil
+			return Damaged, nil
 		} else if kind[0] == 0 {
-			found = unfinished
+			found = Unfinished
 		}
 	}
 	if reader.Err() == nil {
 		return found, nil
 	}
-	tail := make([]byte, info.Size()-max(good, (info.Size()-1)/pageBytes*pageBytes))
+	tail := make([]byte, info.Size()-max(good, (info.Size()-1)/PageBytes*PageBytes))
 	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
 		return found, err
 	}
 	if hidesRecords(tail) {
-		return damaged, nil
+		return Damaged, nil
 	}
-	return unfinished, nil
+	return Unfinished, nil
 }
 
 // hidesRecords tells a fragment that was cut off from one whose header is wrong, so that it only seems to reach past the end.
