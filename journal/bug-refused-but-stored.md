@@ -9,4 +9,8 @@ A resend no longer waits at the first series that has no room. It passes over th
 
 **Tests.** `TestSamplesThatAnEarlierAttemptStoredAreCopiedThoughRefused` and `TestAResendPassesOverSeriesThatTheStoreHasNoRoomFor` in `internal/role/agent`.
 
-**Left.** Cortex cannot be fenced, so a push that has timed out may still land after the refill.
+**On Cortex,** which cannot be fenced, such a push could still land after the refill, and summaries then lacked it for good. The agent now remembers the refused times
+of a batch that was in doubt, on its disk too. For 20 minutes it gives them up, refills and marks them every 30 s (`agent/stragglers.go`). Linux gives up a connection's unsent data sooner.
+The test is `TestAPushThatLandsAfterItsRefusalReachesTheAgentsCopy`. The cost is 40 refills and markers after a timeout or a restart at the limit, and the panes of those times are built again as often.
+
+**Left.** For up to 30 s after it lands, raw has a sample that was never acknowledged and summaries do not. A proxy that holds a push for over 20 minutes leaves it to the audit.

@@ -28,8 +28,8 @@ type ownCopy struct {
 }
 
 // check takes out the samples that conflict with held ones, and notes the sources for which it cannot tell.
-// It returns the times of the samples that are left.
-func (o *ownCopy) check(b *batch) pane.Spans {
+// It also takes out those that the raw store must not get, and returns the times of the samples that are left.
+func (o *ownCopy) check(b *batch, raw upstream) pane.Spans {
 	// The holdings come first: a refill that ends after the check has not informed it.
 	spans := clusters(b.series)
 	o.mu.Lock()
@@ -48,6 +48,7 @@ func (o *ownCopy) check(b *batch) pane.Spans {
 	if err != nil {
 		conflicts, b.unchecked = nil, b.sources
 	}
+	conflicts = append(conflicts, raw.screen(b, conflicts)...)
 	if b.drop(conflicts); len(conflicts) > 0 {
 		return clusters(b.series)
 	}

@@ -42,6 +42,7 @@ type Disk interface {
 type Samples interface {
 	storage.Queryable
 	Check([]rawclient.Series) ([]rawclient.Refusal, error)
+	Types([]rawclient.Series) (map[int]samples.Types, error)
 	Overtaken(batch []rawclient.Series, since int64) (pane.Span, error)
 	Add([]rawclient.Series) error
 	Progress([]plan.Source) []pane.Progress

@@ -68,6 +68,7 @@ func (*foreign) rejects(err error) bool {
 	return wire.Is(err, wire.TooLarge) || errors.Is(err, rawclient.ErrAnswered) && !rawclient.Unavailable(err)
 }
 
+func (*foreign) fences() bool            { return false }
 func (f *foreign) committed(b *batch)    { f.last = receiptFor(b) }
 func (f *foreign) repeats(b *batch) bool { return f.last.covers(b) }
 

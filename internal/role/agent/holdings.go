@@ -48,6 +48,8 @@ type holdings struct {
 	// Unsure is the times at which a foreign raw store may show samples that no write was acknowledged for,
 	// and that the sample store lacks whatever Have says. One that it refused may be on some of its replicas.
 	Unsure pane.Spans
+	// Stragglers is empty with the embedded store.
+	Stragglers stragglers `cbor:",omitzero"`
 	// Lacked is when the sample store was last found to lack samples that the member had acknowledged, or 0.
 	Lacked int64
 
@@ -130,14 +132,25 @@ func (h *holdings) lose(spans pane.Spans) {
 }
 
 // loseRefused records that the raw store may hold samples of a batch though it refused them, from an earlier attempt.
-func (h *holdings) loseRefused(sourceLabels plan.SourceLabels, batch []rawclient.Series, refusals []rawclient.Refusal) {
-	h.rounds++
+// Unless that attempt is fenced off, it may also store them later.
+func (h *holdings) loseRefused(sourceLabels plan.SourceLabels, batch []rawclient.Series, refusals []rawclient.Refusal, fenced bool) {
 	for _, r := range refusals {
-		source := sourceLabels.Of(batch[r.Series].Labels)
-		if held, ok := h.Sources[source]; ok && r.Cause != rawclient.Conflict && len(r.Times) > 0 {
-			held.Have, held.round = held.Have.Subtract(pane.Spans{{From: slices.Min(r.Times), To: slices.Max(r.Times)}}), h.rounds
-			h.Sources[source] = held
+		if r.Cause == rawclient.Conflict || len(r.Times) == 0 {
+			continue
 		}
+		source, span := sourceLabels.Of(batch[r.Series].Labels), pane.Span{From: slices.Min(r.Times), To: slices.Max(r.Times)}
+		if h.loseOf(source, span); r.ForNow && !fenced {
+			h.Stragglers.expect(source, span, h.wall.now())
+		}
+	}
+}
+
+// loseOf is lose for one source.
+func (h *holdings) loseOf(source plan.Source, span pane.Span) {
+	if held, ok := h.Sources[source]; ok {
+		h.rounds++
+		held.Have, held.round = held.Have.Subtract(pane.Spans{span}), h.rounds
+		h.Sources[source] = held
 	}
 }
 

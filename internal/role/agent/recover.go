@@ -74,7 +74,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	defer a.mu.Unlock()
 	a.arrivals.Complete, a.holdings.Lacked = true, n.Holdings.Lacked
 	if err == nil && n.Member == a.member {
-		a.holdings.Sources, a.holdings.Retention = n.Holdings.Sources, n.Holdings.Retention
+		a.holdings.Sources, a.holdings.Retention, a.holdings.Stragglers = n.Holdings.Sources, n.Holdings.Retention, n.Holdings.Stragglers
 		a.holdings.Unsure, a.holdings.Older, a.arrivals = n.Holdings.Unsure, n.Holdings.Older, n.Arrivals
 		a.sequence = sequence{issued: n.Position, published: n.Position, recentAfter: n.Position, applied: n.Batch}
 	} else if err == nil { // the note of the member that had this disk before; see takeName
@@ -139,7 +139,7 @@ func (w *writer) recover(ctx context.Context) error {
 		case l.decided:
 			w.own.store(without(l.series, l.refusals))
 			w.raw.noteRefusals(l.refusals)
-			w.own.holdings.loseRefused(w.sourceLabels, l.series, l.refusals) // The log does not say whether it was in doubt.
+			w.own.holdings.loseRefused(w.sourceLabels, l.series, l.refusals, w.raw.fences()) // The log does not say whether it was in doubt.
 			// The log does not say which samples were in order. No other goroutine uses the arrivals yet.
 			w.own.arrivals.add(clusters(l.series), clusters(l.series), l.markers)
 			decided = append(decided, l.markers...)

@@ -15,6 +15,10 @@ type upstream interface {
 	rawclient.Store
 	// canonicalize gives series the values that the store would hold. It replaces their samples, and does not edit them.
 	canonicalize([]rawclient.Series)
+	// screen returns the samples of a batch that the store must not get, beside its conflicts.
+	screen(b *batch, conflicts []rawclient.Refusal) []rawclient.Refusal
+	// fences reports whether a marker keeps all earlier attempts out of the store.
+	fences() bool
 	// send has the store decide on a batch's samples, and sets the batch's refusals. If the store can take
 	// some of the markers in the same request, it stores those too. It returns the others.
 	send(ctx context.Context, b *batch, markers []rawclient.Marker, attempt plan.Position) ([]rawclient.Marker, error)
@@ -39,6 +43,10 @@ type embedded struct {
 }
 
 func (embedded) canonicalize([]rawclient.Series) {}
+
+func (embedded) screen(*batch, []rawclient.Refusal) []rawclient.Refusal { return nil }
+
+func (embedded) fences() bool { return true }
 
 func (e embedded) send(ctx context.Context, b *batch, markers []rawclient.Marker, attempt plan.Position) (_ []rawclient.Marker, err error) {
 	var first *rawclient.Marker

@@ -117,7 +117,7 @@ func (w *writer) commit(ctx context.Context, b *batch) {
 		return
 	}
 	start := time.Now()
-	spans := w.own.check(b)
+	spans := w.own.check(b, w.raw)
 	if b.body = remotewrite.Encode(b.series); w.raw.repeats(b) {
 		b.reply(nil)
 		return
@@ -181,7 +181,7 @@ func (w *writer) apply(b *batch) {
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
 	if b.doubted {
-		w.own.holdings.loseRefused(w.sourceLabels, b.series, b.refusals)
+		w.own.holdings.loseRefused(w.sourceLabels, b.series, b.refusals, w.raw.fences())
 		w.own.chores.Send()
 	}
 	if b.again {

@@ -27,6 +27,8 @@ type tail struct {
 	// family is an index of Tails.families. A pointer would make the tail a third larger.
 	family      uint32
 	seen, stale bool
+	// histogram says that the newest is one.
+	histogram bool
 }
 
 // observe takes in a sample of the series. Samples may come in any order, and more than once.
@@ -47,7 +49,7 @@ func (t *tail) observe(s rawclient.Sample) {
 		}
 		return
 	}
-	t.newest, t.stale = s.T, IsStale(s)
+	t.newest, t.stale, t.histogram = s.T, IsStale(s), s.H != nil
 }
 
 // interval is the shorter of the last two gaps, so that an outage does not pass for a slow scrape.

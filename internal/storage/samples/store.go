@@ -39,9 +39,10 @@ var (
 // Store is a storage.Queryable over one agent's samples. It is safe for concurrent use, and reads never
 // wait for the disk writes of others. Locks are taken in the order of the fields.
 type Store struct {
-	dir    string
-	tails  *Tails
-	damage atomic.Pointer[error]
+	dir        string
+	tails      *Tails
+	histograms histogramMetrics
+	damage     atomic.Pointer[error]
 
 	// syncing is held throughout a Sync.
 	syncing sync.Mutex
@@ -208,6 +209,7 @@ func (s *Store) Add(batch []rawclient.Series) error {
 	// Tails go first, so that Check never takes a held sample for a new one.
 	s.tails.observe(batch, time.Now().UnixMilli())
 	since := s.tails.punctual()
+	defer s.histograms.observe(batch) // After the head has them, so that a set which is made meanwhile misses none.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	span := s.head.add(batch)

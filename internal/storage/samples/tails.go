@@ -111,6 +111,14 @@ func (t *Tails) notNewer(batch []rawclient.Series) (indexes []int) {
 	return indexes
 }
 
+// continues reports whether samples of one type follow the newest held one of their series, and that has their type.
+func (t *Tails) continues(series rawclient.Series, histogram bool) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	tail, ok := t.byHash[series.Labels.Hash()]
+	return ok && !tail.stale && tail.histogram == histogram && series.Samples[0].T > max(t.floor, tail.newest)
+}
+
 // forget drops the series that have ended or fallen silent, and the metrics and sources that have none left.
 func (t *Tails) forget() {
 	t.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // seriesMap is keyed by labels. Its runs of samples are never changed in place.
@@ -84,6 +85,19 @@ func (s store) Overtaken(batch []rawclient.Series, since int64) (pane.Span, erro
 		}
 	}))
 	return pane.Set(times...).Hull(), err
+}
+
+func (s store) Types(batch []rawclient.Series) (map[int]samples.Types, error) {
+	found := map[int]samples.Types{}
+	err := s.disk.read(s.whole(func() {
+		for i, series := range batch {
+			held := samples.NoTypes().With(s.disk.held[series.Labels.String()].Samples...)
+			if !held.With(series.Samples...).Histograms.Empty() {
+				found[i] = held
+			}
+		}
+	}))
+	return found, err
 }
 
 func (s store) Add(batch []rawclient.Series) error {

@@ -1,0 +1,25 @@
+# Floats among native histograms kept Cortex from compacting
+
+**Found by** the model test of the store's client, and reproduced by the independent check of Cortex.
+
+**How it showed.** The history of 100 series that mixed floats, histograms and staleness markers was loaded out of order. A replica's compaction failed with "chunk maxT is less than minT". A start compacts too.
+
+**Cause.** When Prometheus 0.308 merges overlapping chunks, it does not clear the variable that says a histogram has begun a new chunk. A float that follows is put in a chunk that is then dropped, and the histograms' is listed twice.
+Later versions clear it, and no later Cortex is out.
+
+**Fix.** A chunk has one type, so chunks of two types overlap only if a sample of one lies between two of the other. An agent refuses a series of a request that would cause that, with a 400 (`agent/types.go`).
+One change of type in 51 hours is taken, in any order. A staleness marker that comes alone gets its series' type from the agent's copy. Before, that was remembered only in memory.
+
+The sample store answers from its digests, and only for metrics that have histograms, and samples that do not simply continue their series.
+
+| Not chosen | Why |
+|---|---|
+| Refuse only late samples | A resend, or a replica with a gap, makes live ones overlap too. |
+| Store the other type in a twin series | Cortex's own API would no longer show series as they were written. |
+| Put a staleness marker before each such float | It stores a sample that nobody wrote. |
+
+**Tests.** `types_test.go` in `internal/role/agent` and `internal/storage/samples`. The check's script holds: 840 of its samples are acknowledged and kept, the other requests are refused, and no compaction fails.
+
+**Cost.** On Cortex, a series that goes from floats to histograms and back is refused for up to 51 hours. An agent's first write reads all the digests of its copy.
+
+**Left.** An agent does not know what others wrote to the series, nor its own past while it refills.
