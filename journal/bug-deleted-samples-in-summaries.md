@@ -13,7 +13,11 @@ Another store has been stamped every 10 minutes. Each minute the leader looks fo
 
 At its first look the leader knows no stamp, and estimates the first from the cluster's age. The independent check of this fix saw that the age grows in steps, so that an old cluster could forget all before its first stamp. The estimate now has an hour's slack (`TestAFirstLookAtStampsThatAreAllThereForgetsNothing`).
 
-**What is left.** On Cortex, a deletion shows in summaries up to a minute late, and that of history older than the cluster does not show, unless `--raw-retention` is true.
+Stamps show a deletion a minute late, and say nothing of history that is older than the cluster. But Cortex reports its retention at `/config`, and a tenant's own at `/runtime_config`.
+The leader now reads both from each machine once a minute, and goes by the shortest, or by `--raw-retention` if that is shorter still. So it knows before the deletion
+(`TestAStoresRetentionIsTheShortestThatAMachineReports`, and on real Cortex `TestCortexReportsItsRetentionAndTheWritesThatAReplicaMissed`).
+
+**What is left.** A store that reports no retention, as behind a proxy that hides those paths, has only the stamps and the flag.
 
 **Tests.** `TestTheStoreRemembersWhatAShorterRetentionDeleted` and `TestTheLossOfTheOldestStampShowsWhatTheStoreHasDeleted`. The script holds in both of its cases.
 

@@ -15,4 +15,4 @@ hide the fault until a disk is replaced. Refusing by address would refuse shared
 
 **Test.** `TestABucketForEachMachineIsRefused`. The first script can no longer set up its ring: through the launcher no replica starts.
 
-**Cost.** At a ring's first start, the first replica waits for the second. A ring that is started directly is not checked.
+**Cost.** At a ring's first start, the first replica waits for the second. The shipped file [does not load](cortex-moves-samples-after-a-power-cut.md) without the launcher.

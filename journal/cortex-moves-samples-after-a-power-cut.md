@@ -19,7 +19,9 @@ Considered, and not built:
 - *Delete `wbl` and `chunks_head` after an unclean stop.* It throws away good samples at every kill, and needs a record of how the last stop went.
 - *Have the controller flush a restarted replica.* A second restart before the flush has the same effect, and the admin call may not be reachable.
 - *`flush_blocks_on_shutdown`.* It does nothing for two cuts in a row.
-- *Make the shipped file refuse to load without the launcher.* It would stop every existing ring at its next restart. So a ring that is started directly still has the bug, and the README says so.
+
+A ring that was started directly, as the earlier manuals said, still had the bug. So the shipped file has a line that only the launcher turns into a comment. Without it Cortex
+stops with "field put terrace cortex before the command that starts Cortex not found" (`TestCortexDoesNotStartWithoutItsChecks`). A ring that keeps an earlier file starts as before, and has the bug as before.
 
 **Test.** `TestAPowerCutMovesNoSampleToAnotherSeries`. Without the repair a series of one sample had 3 (late samples) and 469 (full chunks), which confirms the guess that `chunks_head` has the same flaw.
 With real Cortex the first case gave 0 wrong answers of 30, in two runs. Its script had to start Cortex through the launcher, and is otherwise unchanged.

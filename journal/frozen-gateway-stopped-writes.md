@@ -6,11 +6,12 @@
 
 **Cause.** Any read that overlaps a block also asks one store gateway, and waits for it until the connection is given up. That included the reads of markers on which writes depend.
 
-**Fix, in part.** The shipped file has `query_store_after: 3h`, so writes and reads of the last 3 hours need no gateway. More is not safe: a replica on a new disk is sent only the last 4 hours.
+**First fix.** The shipped file has `query_store_after: 3h`, so writes and reads of the last 3 hours need no gateway. More is not safe: a replica on a new disk is sent only its last hours.
 Cortex's health checks for gateways were read, and not used: they do not end a call that is under way.
 
-**Test.** The first script then had no failure in 300 writes and 194 queries. There is no Go test, since a ring needs minutes to discover its first block.
+**Test.** The first script then had no failure in 300 writes and 194 queries.
 
-**Left.** A read that reaches further back can still wait for the frozen gateway, and be refused, in the first half minute. So can a new source's first write.
+**Second fix.** A read that reached further back could still wait for the frozen gateway. In a ring of three each gateway has every block anyway, so each querier now asks only its own.
+A frozen replica then holds up only the calls to its own address, which Terrace moves elsewhere. The last part of `TestCortexHidesNoStoredSampleBehindABlockOfLateOnes` tests it.
 
-**Cost.** None.
+**Cost.** In a ring of more than three, each gateway loads the index headers of all blocks.

@@ -19,11 +19,11 @@ func (c cortexCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := cortex.Prepare(ctx, c.Command[1:], os.Stderr); err != nil {
+	if err := cortex.Prepare(ctx, c.Command[1:], os.Environ(), os.Stderr); err != nil {
 		return err
 	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return syscall.Exec(program, c.Command, os.Environ())
+	return syscall.Exec(program, c.Command, append(os.Environ(), cortex.Prepared))
 }

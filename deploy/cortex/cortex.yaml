@@ -3,7 +3,6 @@
 #   terrace cortex cortex -config.file=cortex.yaml -config.expand-env
 #
 # and these variables. terrace cortex checks the set-up, mends what a power cut left in the logs, and then becomes Cortex.
-# Started without it, Cortex can show samples in the wrong series after a power cut.
 #
 # On separate machines give blocks_storage an object store, and set GOGC=200 and GOMEMLIMIT to three quarters of the memory.
 # For more load, run more such rings of three, each with its own PEERS and its own bucket.
@@ -24,6 +23,10 @@
 #
 #   TLS                                true
 #   CERT, CA                           the paths of cortex/cortex.raw.pem and cortex/ca.pem
+
+# terrace cortex turns the next line into a comment. Started without it, Cortex stops here, since it could show samples
+# in the wrong series after a power cut, or answer from a part of its blocks.
+${TERRACE_CORTEX:put terrace cortex before the command that starts Cortex}: true
 
 # No query frontend: its cache would hide late samples.
 target: distributor,ingester,querier,store-gateway,compactor
@@ -98,9 +101,12 @@ querier:
   max_concurrent: 100
   # Late samples are only in ingesters, however old their timestamps, so every read must ask them.
   query_ingesters_within: 0s
-  # A frozen store gateway holds a read for up to 30 s, so writes and live reads must not need one. Ingesters have
-  # these hours even on a new disk, to which agents send the last four again.
+  # Otherwise a replica whose clock is behind cuts each read short, and calls it a success.
+  max_query_into_future: 0s
+  # Writes and live reads need no bucket. Ingesters have these hours even on a new disk, which agents fill.
   query_store_after: 3h
+  # Only this replica's own gateway. Another's, if it were frozen, would hold a read for 30 s.
+  store_gateway_addresses: "${ADDRESS:127.0.0.1}:${GRPC_PORT}"
   # Otherwise a look-up of label names gathers every series of its selector.
   ingester_label_names_with_matchers: true
   store_gateway_client:
@@ -113,7 +119,16 @@ querier:
 blocks_storage:
   backend: filesystem
   filesystem: {dir: "${DATA}/blocks"}
-  bucket_store: {sync_dir: "${DATA}/${NAME}/sync"}
+  # A gateway does not merge blocks that overlap: it skips samples. So it must read only what the compactor has merged, and
+  # leave the rest to the ingesters.
+  bucket_store:
+    sync_dir: ${DATA}/${NAME}/sync
+    sync_interval: 5m
+    # An ingester's block is left out for this long, by when it has been merged and is ignored. The compactor's are read at once.
+    consistency_delay: 2h30m
+    ignore_deletion_mark_delay: 45m
+    # The index does not say which blocks are the compactor's. A ring has few enough to list.
+    bucket_index: {enabled: false}
   tsdb:
     dir: ${DATA}/${NAME}/tsdb
     # Longer than the out-of-order window. Otherwise an ingester drops a block of late samples as soon
@@ -123,15 +138,10 @@ blocks_storage:
     wal_compression_type: snappy
 
 store_gateway:
-  sharding_enabled: true
-  sharding_ring:
-    instance_id: ${NAME}
-    instance_addr: ${ADDRESS:127.0.0.1}
-    replication_factor: 3
-    wait_stability_min_duration: 0s
-    kvstore: {store: memberlist}
+  sharding_enabled: false
 
 compactor:
+  compaction_interval: 15m
   data_dir: ${DATA}/${NAME}/compactor
   sharding_enabled: true
   sharding_ring:

@@ -4,20 +4,26 @@ package cortex
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
-// Prepare returns once Cortex may be started with args. It reports to out what it does and waits for.
-func Prepare(ctx context.Context, args []string, out io.Writer) error {
-	s, err := readSettings(args)
+// Prepared is the variable without which Cortex does not load the shipped file. It is for a start that has passed Prepare.
+const Prepared = "TERRACE_CORTEX=#"
+
+// Prepare returns once Cortex may be started with args, and with env and Prepared. It reports to out what it does and waits for.
+func Prepare(ctx context.Context, args, env []string, out io.Writer) error {
+	s, err := readSettings(args, append(slices.Clip(env), Prepared))
 	if err != nil {
 		return err
 	}
@@ -36,7 +42,9 @@ func Prepare(ctx context.Context, args []string, out io.Writer) error {
 	tenants, err := folders(s.Storage.TSDB.Dir)
 	for _, tenant := range tenants {
 		dir := filepath.Join(s.Storage.TSDB.Dir, tenant)
-		if err := mendLogs(dir, out); err != nil {
+		if err := mendLogs(dir, out); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			return fmt.Errorf("%s: %w; nothing is lost, and the replica starts once its disk has room", dir, err)
+		} else if err != nil {
 			return fmt.Errorf("%s: %w; to go on, move that folder away, and the other replicas will cover for it", dir, err)
 		}
 	}

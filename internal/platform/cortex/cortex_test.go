@@ -35,7 +35,7 @@ func replica(t *testing.T, others ...string) (data string) {
 func prepare(t *testing.T, flags ...string) error {
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	return Prepare(ctx, append(shipped, flags...), io.Discard)
+	return Prepare(ctx, append(shipped, flags...), os.Environ(), io.Discard)
 }
 
 func TestABucketForEachMachineIsRefused(t *testing.T) {
@@ -55,7 +55,7 @@ func TestAnAddressBeyondLoopbackNeedsCertificates(t *testing.T) {
 			replica(t)
 			t.Setenv("ADDRESS", address)
 			t.Setenv("CERT", cert)
-			s, err := readSettings(shipped)
+			s, err := readSettings(shipped, os.Environ())
 			require.NoError(t, err)
 			require.Equal(t, open && cert == "", s.checkGuarded() != nil, "%q with %q", address, cert)
 		}

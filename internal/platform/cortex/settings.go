@@ -39,7 +39,7 @@ type folder struct {
 }
 
 // readSettings reads them as Cortex does: from its file, and then from its flags.
-func readSettings(args []string) (s settings, _ error) {
+func readSettings(args, env []string) (s settings, _ error) {
 	path, given := flagValue(args, "config.file")
 	if !given {
 		return s, errors.New("give Cortex its file with -config.file")
@@ -50,9 +50,14 @@ func readSettings(args []string) (s settings, _ error) {
 	}
 	text := string(data)
 	if value, given := flagValue(args, "config.expand-env"); given && value != "false" {
+		variables := map[string]string{}
+		for _, variable := range env {
+			name, value, _ := strings.Cut(variable, "=")
+			variables[name] = value
+		}
 		text = os.Expand(text, func(key string) string {
 			name, otherwise, _ := strings.Cut(key, ":")
-			return cmp.Or(os.Getenv(name), otherwise)
+			return cmp.Or(variables[name], otherwise)
 		})
 	}
 	if err := yaml.Unmarshal([]byte(text), &s); err != nil {

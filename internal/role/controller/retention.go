@@ -30,7 +30,10 @@ func (c *controller) recordRetention(ctx context.Context) error {
 		asking, cancel := context.WithTimeout(ctx, storeTimeout)
 		defer cancel()
 		if said, err := store.Retention(asking); err == nil {
-			retention = said
+			// Beneath another store, a bucket's own rules may delete sooner.
+			if pulsed := c.losses.pulsed; retention == 0 || said < retention || pulsed == nil || pulsed.Syncs() {
+				retention = said
+			}
 		} else if !errors.Is(err, errors.ErrUnsupported) {
 			return err
 		}

@@ -38,6 +38,17 @@ func TestCortex(t *testing.T) {
 			return store.FirstMissing(t.Context(), 0, []plan.Position{at, at + 1, at + 2}) == at+1
 		}, time.Minute, 100*time.Millisecond)
 	})
+	t.Run("a read does not end at the replica's clock", func(t *testing.T) {
+		cluster := cortextest.Start(t, "-validation.create-grace-period=1h")
+		store, err := rawclient.Dial(cluster.Direct)
+		require.NoError(t, err)
+		ahead := plan.Position(time.Now().Add(30 * time.Minute).UnixMilli())
+		_, err = store.Write(t.Context(), nil, &rawclient.Marker{Writer: "w", Position: ahead})
+		require.NoError(t, err)
+		markers, err := store.Markers(t.Context(), "w", 0)
+		require.NoError(t, err)
+		require.Len(t, markers, 1)
+	})
 	t.Run("a second writer", func(t *testing.T) {
 		other, err := rawclient.Dial(cluster.Direct)
 		require.NoError(t, err)
@@ -96,6 +107,10 @@ func TestCortex(t *testing.T) {
 	require.Error(t, err, "one replica is no quorum")
 	_, err = store.Markers(t.Context(), "nobody", 0)
 	require.Error(t, err, "one replica is no quorum")
+}
+
+func TestCortexDoesNotStartWithoutItsChecks(t *testing.T) {
+	require.Contains(t, cortextest.StartDirectly(t), "put terrace cortex before the command")
 }
 
 func TestCortexRings(t *testing.T) {

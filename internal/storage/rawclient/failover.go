@@ -24,7 +24,7 @@ var errSilent = errors.New("it answers nothing")
 // An address that answers with a failure is left, but the call is not repeated: the whole store may be overloaded.
 func (r *Remote) reach(ctx context.Context, method string, to route, body []byte, header http.Header) (resp *http.Response, err error) {
 	if len(to.pool.urls) == 1 {
-		return r.exchange(ctx, method, to.at(0), body, header)
+		return r.exchangeAt(ctx, method, to, 0, body, header)
 	}
 	for range min(maxTries, len(to.pool.urls)) {
 		at, look := to.pool.pick()
@@ -37,7 +37,7 @@ func (r *Remote) reach(ctx context.Context, method string, to route, body []byte
 		}
 		start := time.Now()
 		resp, err = r.watch(ctx, to.pool.urls[at], func(ctx context.Context) (*http.Response, error) {
-			return r.exchange(ctx, method, to.at(at), body, header.Clone())
+			return r.exchangeAt(ctx, method, to, at, body, header.Clone())
 		})
 		if err == nil {
 			return resp, nil
@@ -45,11 +45,12 @@ func (r *Remote) reach(ctx context.Context, method string, to route, body []byte
 		status, answered := errors.AsType[*statusError](err)
 		// A 400 to a write is about its data. Cortex also gives one to any read that it could not serve.
 		refused := answered && status.status/100 == 4 && status.status != http.StatusNotFound && (to.pool != r.base || overLimit.MatchString(status.text))
+		behind := answered && says(status.text, early) // That may be about this machine's clock.
 		withdrawn := errors.Is(ctx.Err(), context.Canceled) && time.Since(start) < hungAfter
-		if !refused && !withdrawn {
+		if behind || !refused && !withdrawn {
 			to.pool.leave(at)
 		}
-		if answered || ctx.Err() != nil {
+		if answered && !behind || ctx.Err() != nil {
 			break
 		}
 	}

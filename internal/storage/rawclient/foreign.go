@@ -64,7 +64,8 @@ const tooLarge = "the raw store, or a proxy before it, takes no request as large
 // A body that could not be read gets a 400 too.
 var (
 	overloaded = regexp.MustCompile(`(?i)rate limit|too many (requests|inflight|HA replica)|unexpected EOF|i/o timeout|connection reset|deadline exceeded|context canceled`)
-	selective  = regexp.MustCompile(seriesLimit.String() + `|too far in the future|timestamp too new`)
+	selective  = regexp.MustCompile(seriesLimit.String() + "|" + early.String())
+	early      = regexp.MustCompile(`too far in the future|timestamp too new`)
 )
 
 func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {

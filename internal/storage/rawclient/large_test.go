@@ -101,7 +101,9 @@ func TestARepeatThatTheStoreRefusesIsConfirmedOverSeveralAttempts(t *testing.T) 
 func TestLookUpsOfAnotherStoreReachItsBlocksAndItsLateSamples(t *testing.T) {
 	asked := make(chan string, 2)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		asked <- r.FormValue("start") + ".." + r.FormValue("end")
+		if r.URL.Path != "/ready" {
+			asked <- r.FormValue("start") + ".." + r.FormValue("end")
+		}
 		_, _ = io.WriteString(w, `{"data": []}`)
 	}))
 	defer server.Close()

@@ -122,7 +122,8 @@ func lookUp[T any](ctx context.Context, r *Remote, method, path string, query ur
 	var reply struct {
 		Data T `json:"data"`
 	}
-	u, header := route{pool: r.base, path: path}, http.Header{}
+	start, _ := strconv.ParseFloat(query.Get("start"), 64) // 0 if there is none
+	u, header := route{pool: r.base, path: path, old: start > 0 && r.needsBlocks(int64(start*1000))}, http.Header{}
 	var body []byte
 	if method == http.MethodPost {
 		body = []byte(query.Encode())

@@ -45,6 +45,8 @@ type Machine struct {
 	Empty bool
 	// Damaged means that it has failed to write its log, as on a full disk. Its next start may drop all that follows.
 	Damaged bool
+	// Tally is nil unless it is one of several replicas of Cortex.
+	Tally *Tally
 	// Direct and Origin are those of the embedded store's Start.
 	Direct int64
 	Origin durable.Origin
@@ -56,6 +58,9 @@ type process struct {
 	url *url.URL
 	// remote has a client of its own, and so one connection.
 	remote *Remote
+	// aside has another, for the questions that no roll call waits for.
+	aside    *Remote
+	tallying tallying
 
 	mu sync.Mutex
 	// asking is closed when the open question has its answer. It is nil if there is none.
@@ -110,7 +115,9 @@ func (r *Remote) Machines(ctx context.Context, ring int, afresh bool) []Machine 
 	}
 	found := make([]Machine, len(all))
 	for i, m := range all {
-		found[i] = m.report(ctx.Err() != nil)
+		if found[i] = m.report(ctx.Err() != nil); spare && found[i].Started != 0 {
+			found[i].Tally = m.tally(found[i].Started)
+		}
 	}
 	return found
 }
@@ -193,24 +200,14 @@ func (m *process) question(known net.Conn) {
 	m.asking = nil
 }
 
-func (m *process) get(ctx context.Context, path string) (*http.Response, error) {
-	u := *m.url
-	u.Path, u.RawPath = path, ""
-	return m.remote.exchange(ctx, http.MethodGet, &u, nil, http.Header{})
-}
-
 func (m *process) isUnready(ctx context.Context) bool {
-	resp, err := m.get(ctx, "/ready")
-	if err == nil {
-		discard(resp)
-	}
-	refusal, refused := errors.AsType[*statusError](err)
+	refusal, refused := errors.AsType[*statusError](m.remote.ready(ctx, m.url))
 	return refused && refusal.status == http.StatusServiceUnavailable
 }
 
 func (m *process) readLife(ctx context.Context) (found life, err error) {
 	found.read = time.Now()
-	resp, err := m.get(ctx, "/metrics")
+	resp, err := m.remote.getRoot(ctx, m.url, "/metrics")
 	if err != nil {
 		return found, err
 	}

@@ -73,6 +73,8 @@ func (p *pool) goHome() {
 type route struct {
 	pool        *pool
 	path, query string
+	// old marks a read that may need the blocks of a store such as Cortex.
+	old bool
 }
 
 func (r route) at(i int) *url.URL {

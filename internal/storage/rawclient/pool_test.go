@@ -25,6 +25,8 @@ type machine struct {
 	status, writes atomic.Int64
 	// slow delays the answers to writes.
 	slow atomic.Bool
+	// behind makes it say that a sample is from the future.
+	behind atomic.Bool
 }
 
 // machines returns a client of n addresses, and those in the order that it tries them for writes.
@@ -42,6 +44,10 @@ func machines(t *testing.T, n int) (write func(context.Context) error, p *pool, 
 			}
 			if m.status.Load() == 0 {
 				<-ended
+				return
+			}
+			if m.behind.Load() {
+				http.Error(w, `timestamp too new: 1 metric: "up"`, http.StatusBadRequest)
 				return
 			}
 			w.WriteHeader(int(m.status.Load()))
@@ -94,6 +100,15 @@ func TestAFailingAddressIsLeftWithoutRepeatingTheCall(t *testing.T) {
 	m[0].status.Store(http.StatusOK)
 	p.looked = time.Now().Add(-homeInterval)
 	require.Eventually(t, func() bool { return write(t.Context()) == nil && m[0].writes.Load() > 2 }, time.Minute, time.Millisecond)
+}
+
+func TestAnAddressWhoseClockMayBeBehindIsLeft(t *testing.T) {
+	write, _, m := machines(t, 3)
+	m[0].behind.Store(true)
+	require.NoError(t, write(t.Context()))
+	m[1].behind.Store(true)
+	m[2].behind.Store(true)
+	require.ErrorContains(t, write(t.Context()), "too new")
 }
 
 func TestASilentAddressLosesTheCallAndASlowOneKeepsIt(t *testing.T) {

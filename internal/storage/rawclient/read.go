@@ -73,7 +73,7 @@ func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.
 
 // fetch makes one request, with options as its URL's query, and makes it again if it is cut short.
 func (q *remoteQuerier) fetch(ctx context.Context, options string, queries ...*prompb.Query) storage.SeriesSet {
-	u := route{pool: q.remote.base, path: "/api/v1/read", query: options}
+	u := route{pool: q.remote.base, path: "/api/v1/read", query: options, old: q.remote.needsBlocks(queries[0].StartTimestampMs)}
 	set := q.fetchOnce(ctx, u, queries)
 	if cutShort(set.Err()) {
 		set = q.fetchOnce(ctx, u, queries)

@@ -71,11 +71,15 @@ func Dial(cfg Config) (*Remote, error) {
 			return nil, err
 		}
 		for _, u := range base.urls {
-			own, err := cfg.client(base, dialer.DialContext)
-			if err != nil {
-				return nil, err
+			m := &process{url: u}
+			for _, remote := range []**Remote{&m.remote, &m.aside} {
+				own, err := cfg.client(base, dialer.DialContext)
+				if err != nil {
+					return nil, err
+				}
+				*remote = &Remote{client: own, base: &pool{urls: []*url.URL{u}}, tenant: cfg.Tenant, foreign: new(foreign)}
 			}
-			r.machines = append(r.machines, &process{url: u, remote: &Remote{client: own, base: &pool{urls: []*url.URL{u}}, tenant: cfg.Tenant, foreign: new(foreign)}})
+			r.machines = append(r.machines, m)
 		}
 		r.foreign = newForeign(r.withMarkers(), func(ctx context.Context, series []Series) error {
 			resp, err := r.post(ctx, route{pool: write}, Encode(series), "X-Prometheus-Remote-Write-Version")
@@ -125,7 +129,7 @@ func (r *Remote) Now(ctx context.Context) (time.Time, error) {
 	if r.rings != nil {
 		return r.rings.now(ctx)
 	}
-	u := route{r.base, metadataPath, "metric=" + MarkerName}
+	u := route{pool: r.base, path: metadataPath, query: "metric=" + MarkerName}
 	resp, err := r.do(ctx, http.MethodGet, u, nil, http.Header{"Cache-Control": {"no-store"}})
 	if err != nil {
 		return time.Time{}, err

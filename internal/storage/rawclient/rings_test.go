@@ -35,6 +35,9 @@ type standard struct {
 func newStandard(t *testing.T) *standard {
 	s := &standard{Memory: NewMemory()}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/ready" {
+			return
+		}
 		if s.requests.Add(1); s.down.Load() {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return

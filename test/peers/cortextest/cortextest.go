@@ -1,7 +1,8 @@
-// Package cortextest runs three replicas of Cortex on loopback, as deploy/cortex configures them.
+// Package cortextest runs three replicas of Cortex on loopback, as deploy/cortex configures them and terrace cortex starts them.
 package cortextest
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -19,6 +21,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/cortex"
 	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/peers"
@@ -67,6 +70,18 @@ func StartRings(t testing.TB, n int, flags ...string) []*Cluster {
 		rings[i].run()
 	}
 	return rings
+}
+
+// StartDirectly starts a replica without terrace cortex, expects it to fail, and returns what it printed.
+func StartDirectly(t testing.TB) string {
+	binary := build(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	process := exec.CommandContext(ctx, binary, "-config.file", repository("deploy", "cortex", "cortex.yaml"), "-config.expand-env")
+	process.Env = append(os.Environ(), "NAME=a", "DATA="+t.TempDir(), "HTTP_PORT=0", "GRPC_PORT=0", "GOSSIP_PORT=0")
+	output, err := process.CombinedOutput()
+	require.Error(t, err)
+	return string(output)
 }
 
 func build(t testing.TB) string {
@@ -153,6 +168,9 @@ func (c *Cluster) Signal(s os.Signal, replicas ...int) {
 // Restart starts replicas that are down, and waits until each sees all three in the ring. All must then be up.
 func (c *Cluster) Restart(replicas ...int) {
 	c.t.Helper()
+	for _, i := range replicas { // Prepare waits for the others' folders, and they are started one after another.
+		require.NoError(c.t, os.MkdirAll(filepath.Join(c.dir, fmt.Sprint("replica-", i), "tsdb"), 0o750))
+	}
 	for _, i := range replicas {
 		c.start(i)
 	}
@@ -171,7 +189,6 @@ func (c *Cluster) start(i int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	r, name := &c.replicas[i], fmt.Sprint("replica-", i)
-	require.NoError(c.t, os.MkdirAll(filepath.Join(c.dir, name), 0o755))
 	log, err := os.OpenFile(c.logPath(i), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	require.NoError(c.t, err)
 	defer log.Close()
@@ -181,6 +198,8 @@ func (c *Cluster) start(i int) {
 	process.Env = append(os.Environ(), "NAME="+name, "DATA="+c.dir, "PEERS="+c.peers,
 		fmt.Sprint("HTTP_PORT=", r.http), fmt.Sprint("GRPC_PORT=", r.grpc), fmt.Sprint("GOSSIP_PORT=", r.gossip))
 	process.Env = append(process.Env, c.env...)
+	require.NoError(c.t, cortex.Prepare(c.t.Context(), process.Args[1:], process.Env, log))
+	process.Env = append(process.Env, cortex.Prepared)
 	process.SysProcAttr = dieWithParent()
 	require.NoError(c.t, process.Start())
 	r.process = process
@@ -214,3 +233,9 @@ func (c *Cluster) stop() {
 		}
 	}
 }
+
+// AddFlags holds for each later start. Of two values for a flag, the later counts.
+func (c *Cluster) AddFlags(flags ...string) { c.flags = slices.Concat(c.flags, flags) }
+
+// Bucket returns the folder that the replicas upload their blocks to.
+func (c *Cluster) Bucket() string { return filepath.Join(c.dir, "blocks") }

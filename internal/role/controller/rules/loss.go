@@ -23,6 +23,8 @@ const (
 	directPause = int64(rawclient.DirectLease/time.Millisecond) + 35*second
 	// unshipped is how long the writes that a replica has taken can be on replicas' disks alone.
 	unshipped = 4 * 3600 * second
+	// unmerged is how long it can take until reads find them in the bucket. deploy/cortex has gateways wait for the compactor.
+	unmerged = 6 * 3600 * second
 	// mendable is how long an overdue loss can still be mended.
 	mendable = plan.AgentsKeep - unshipped
 	// maxWarnings bounds the losses that are only warned of. The oldest are merged.
@@ -39,6 +41,10 @@ type Ring struct {
 	LastLoss int64 `cbor:",omitempty"`
 	// Direct is the last time at which the embedded store may have taken a write without an agent, or 0.
 	Direct int64 `cbor:",omitempty"`
+	// Watched is when its machines were first asked.
+	Watched int64 `cbor:",omitempty"`
+	// Emptied is the last replica to lose blocks, or to join without them.
+	Emptied Emptied `cbor:",omitzero"`
 	// Store is the identity that the store had.
 	Store string `cbor:",omitempty"`
 }
@@ -65,7 +71,8 @@ type Machine struct {
 	// Damaged is when it was found to have failed to write its log, or 0.
 	Damaged int64 `cbor:",omitempty"`
 	// Starting means that it has restarted, and is not ready yet.
-	Starting bool `cbor:",omitempty"`
+	Starting bool  `cbor:",omitempty"`
+	Tally    Tally `cbor:",omitzero"`
 }
 
 // Sighting is one look at a ring.
@@ -97,8 +104,12 @@ type Sighting struct {
 func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	next := Ring{Pulse: max(s.Wrote, s.Kept), LastLoss: r.LastLoss, Store: r.Store, Direct: r.Direct, Machines: r.Machines}
 	var found roll
+	r, exposed := r.tally(s, earlier)
 	if len(s.Machines) > 0 {
 		next.Machines, found = r.call(s)
+	}
+	if next.Watched, next.Emptied = r.Watched, cmp.Or(found.bereft, r.Emptied); len(s.Machines) > 0 && !s.Syncs {
+		next.Watched = cmp.Or(r.Watched, s.Now)
 	}
 	lost, unwatched := found.died, false
 	if s.Syncs { // A restart takes nothing from such a store. Only a restore does.
@@ -119,15 +130,19 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	if s.Missing > 0 {
 		lost = lost.Union(pane.Set(pane.Span{From: int64(s.Missing), To: max(s.Now, int64(s.Missing))}))
 	}
+	if len(found.emptied) > 1 || len(found.emptied) == 1 && r.uncovered(next, found.emptied[0], s, earlier) {
+		exposed = exposed.Union(pane.Set(pane.Span{From: max(s.Now-unmerged, 1), To: s.Now}))
+	}
+	lost = lost.Union(exposed)
 	loss := &plan.Loss{Ring: s.Ring, Noticed: s.Now, State: plan.Open}
 	switch {
 	case len(lost) > 0:
 		since := lost.Hull().From - s.SyncDelay.Milliseconds()
-		if len(found.restarted) == 1 && found.absent == 0 && s.Kept == r.Pulse && s.Missing == 0 && len(s.Machines) >= rawclient.Replicated {
+		if len(found.restarted) == 1 && found.absent == 0 && s.Kept == r.Pulse && s.Missing == 0 && len(exposed) == 0 && len(s.Machines) >= rawclient.Replicated {
 			// Every read asks a second replica, which has what this one lost unless it lost or missed writes at about the same time.
 			loss.Machine = found.restarted[0]
 			if !slices.ContainsFunc(earlier, func(e plan.Loss) bool {
-				return e.Ring == s.Ring && e.Machine != loss.Machine && (e.Noticed >= since || found.emptied)
+				return e.Ring == s.Ring && e.Machine != loss.Machine && e.Noticed >= since
 			}) {
 				loss.State = plan.Covered
 			}
@@ -143,7 +158,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	hull.From = max(hull.From-s.SyncDelay.Milliseconds(), 0) / second * second
 	hull.To = max(hull.To/second*second, r.LastLoss) + second
 	if loss.State == plan.Covered { // The others have uploaded what is older.
-		hull.From = max(hull.From, hull.To-unshipped)
+		hull.From = max(hull.From, hull.To-unmerged)
 	}
 	// What this look has found is of the store as it is now, and so is not lost.
 	loss.Short = !loss.Unwatched && r.Direct > 0 && r.Direct >= hull.From-directPause
@@ -156,9 +171,11 @@ type roll struct {
 	// died is when those that have restarted went down, and missed when those that are back took no writes.
 	died, missed pane.Spans
 	restarted    []string
-	// returned is the one that is back, if it is alone. emptied says that one is back without its disk.
+	// returned is the one that is back, if it is alone.
 	returned string
-	emptied  bool
+	// emptied are those that are back without a block, or new. bereft is one of them, unless the ring never had blocks.
+	emptied []string
+	bereft  Emptied
 	// direct says that one has been written without an agent.
 	direct bool
 	// copied says that the embedded store runs on a copy of its folder, and rebooted that its machine has restarted.
@@ -185,7 +202,7 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 		if !ok && s.Syncs { // An earlier release did not ask this store.
 			known.Seen, ok = int64(r.Pulse), m.Uptime.Milliseconds() < s.Now-int64(r.Pulse)
 		}
-		now := Machine{Started: m.Started, Seen: s.Now, Behind: known.Behind, Starting: known.Starting, Direct: m.Direct, Origin: m.Origin}
+		now := Machine{Started: m.Started, Seen: s.Now, Behind: known.Behind, Starting: known.Starting, Direct: m.Direct, Origin: m.Origin, Tally: known.Tally}
 		if m.Direct > 0 && (m.Direct != known.Direct || m.Started != known.Started) {
 			found.direct, now.DirectKnown = true, m.Uptime
 		} else if m.Started == known.Started {
@@ -205,6 +222,7 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 				died.To = max(died.From, min(s.Now, known.Missed+lastGasp))
 			}
 			found.died, found.restarted = found.died.Union(pane.Set(died)), append(found.restarted, m.Address)
+			now.Tally.Restarted = s.Now
 			if now.Starting = replicated; m.Unready && replicated { // What is sent again now does not reach it.
 				now.Behind = cmp.Or(now.Behind, died.From)
 			}
@@ -216,19 +234,26 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 				now.Damaged = known.Damaged
 			}
 		}
-		if !m.Unready {
-			if now.Starting && m.Empty {
-				now.Behind, found.emptied = max(s.Now-unshipped, 1), true
+		joined := !ok && replicated && r.joined(m, s)
+		if joined || now.Starting && m.Empty && !m.Unready {
+			if now.Behind, found.emptied = max(s.Now-unmerged, 1), append(found.emptied, m.Address); joined || now.Tally.Stocked {
+				found.bereft = Emptied{m.Address, s.Now}
 			}
-			if now.Behind != 0 {
+		}
+		if !m.Unready {
+			now.Tally.Stocked = replicated && !m.Empty
+			if now.Starting = false; now.Behind != 0 && s.Now-now.Tally.Unreached >= calmAfter {
 				if found.returned = m.Address; len(found.missed) > 0 {
 					found.returned = ""
 				}
 				found.missed = found.missed.Union(pane.Set(pane.Span{From: min(now.Behind, s.Now), To: s.Now}))
+				now.Behind = 0
 			}
-			now.Behind, now.Starting = 0, false
 		}
 		machines[m.Address] = now
+	}
+	if r.shrank(s) {
+		found.missed, found.returned = found.missed.Union(pane.Set(pane.Span{From: max(s.Now-unmerged, 1), To: s.Now})), ""
 	}
 	return machines, found
 }

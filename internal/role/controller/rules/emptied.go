@@ -1,0 +1,39 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Emptied is a replica that lacks all that the ring took before some time.
+type Emptied struct {
+	Address string `cbor:",omitempty"`
+	At      int64  `cbor:",omitempty"`
+}
+
+// joined reports whether a machine at an address that was not known may lack writes: it is younger than the watch over its ring.
+func (r Ring) joined(m rawclient.Machine, s Sighting) bool {
+	age := m.Uptime.Milliseconds()
+	return r.Watched != 0 && m.Started != 0 && age < min(s.Now-r.Watched-second, unmerged)
+}
+
+// shrank reports whether a machine has left with none in its place. Its series have moved to others, which lack their past.
+func (r Ring) shrank(s Sighting) bool {
+	return len(s.Machines) >= rawclient.Replicated && len(s.Machines) < len(r.Machines)
+}
+
+// uncovered reports whether a replica that is back without its disk may have a second beside it that lacks the same writes.
+// That is one which has yet to be filled, or one that was emptied before gateways showed what agents cannot send again.
+func (r Ring) uncovered(next Ring, emptied string, s Sighting, earlier []plan.Loss) bool {
+	if last := r.Emptied; next.Emptied != last && last.Address != emptied && last.At > max(s.Now-unmerged, 0) {
+		return true
+	}
+	for address, m := range next.Machines {
+		if address != emptied && m.Behind != 0 {
+			return true
+		}
+	}
+	return slices.ContainsFunc(earlier, func(e plan.Loss) bool { return e.Ring == s.Ring && e.Machine != emptied })
+}

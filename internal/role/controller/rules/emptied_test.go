@@ -1,0 +1,91 @@
+package rules
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+func TestAnEmptiedReplicaGetsAllThatGatewaysMayNotShow(t *testing.T) {
+	text, err := os.ReadFile("../../../../deploy/cortex/cortex.yaml")
+	require.NoError(t, err)
+	var shipped struct {
+		Distributor struct {
+			Timeout time.Duration `yaml:"remote_timeout"`
+		}
+		Storage struct {
+			Gateway struct {
+				Delay time.Duration `yaml:"consistency_delay"`
+				Sync  time.Duration `yaml:"sync_interval"`
+			} `yaml:"bucket_store"`
+		} `yaml:"blocks_storage"`
+	}
+	require.NoError(t, yaml.Unmarshal([]byte(os.Expand(string(text), func(string) string { return "x" })), &shipped))
+	require.Equal(t, rawclient.PushLife, shipped.Distributor.Timeout)
+	const head = 3 * time.Hour
+	r := newThree()
+	r.machines[0].Started, r.machines[0].Empty = r.now, true
+	r.run(1)
+	require.True(t, r.losses[0].Arrived.Has(r.now-(head+shipped.Storage.Gateway.Delay+3*shipped.Storage.Gateway.Sync).Milliseconds()))
+}
+
+func TestASecondEmptiedDiskIsNotCoveredByTheFirst(t *testing.T) {
+	for name, c := range map[string]struct {
+		apart         int64
+		mended, young bool
+		want          plan.LossState
+	}{
+		"which is still being filled":           {apart: 4 * 60, young: true, want: plan.Open},
+		"which lacks what agents did not write": {apart: 3600, mended: true, want: plan.Open},
+		"unless the bucket has that by now":     {apart: 7 * 3600, mended: true, want: plan.Covered},
+		"or the ring has never had a block":     {apart: 3600, mended: true, young: true, want: plan.Covered},
+	} {
+		r := &three{now: 100 * int64(hour)}
+		for _, address := range []string{"a", "b", "c"} {
+			r.machines = append(r.machines, rawclient.Machine{Address: address, Started: 1, Empty: c.young})
+		}
+		r.run(1)
+		for i := range 2 {
+			r.machines[i].Started, r.machines[i].Unready, r.machines[i].Empty = r.now, true, false
+			r.run(5)
+			r.machines[i].Unready, r.machines[i].Empty = false, true
+			if r.run(1); i == 1 {
+				break
+			}
+			require.Equal(t, plan.Covered, r.losses[len(r.losses)-1].State, name)
+			if r.run(int(c.apart)); c.mended {
+				r.losses = nil
+			}
+		}
+		last := r.losses[len(r.losses)-1]
+		require.Equal(t, c.want, last.State, name)
+		require.True(t, last.Arrived.Has(r.now-5*int64(hour)), name)
+	}
+}
+
+func TestAMachineAtANewAddressIsFilled(t *testing.T) {
+	r := newThree()
+	r.run(3600)
+	for i, want := range []plan.LossState{plan.Covered, plan.Open} {
+		r.losses, r.machines[i] = nil, rawclient.Machine{Address: fmt.Sprint("new", i), Started: r.now, Uptime: 10 * time.Minute}
+		r.run(150)
+		require.Len(t, r.losses, 1)
+		require.Equal(t, want, r.losses[0].State)
+		require.True(t, r.losses[0].Arrived.Has(r.now-5*int64(hour)))
+	}
+
+	r.losses, r.machines = nil, append(r.machines, rawclient.Machine{Address: "old", Started: 1, Uptime: 2 * time.Hour})
+	r.run(10)
+	require.Empty(t, r.losses, "it was there before the ring was watched")
+	r.machines = r.machines[1:]
+	r.run(10)
+	require.Len(t, r.losses, 1, "the series of one that has left move to the others")
+	require.True(t, r.losses[0].Arrived.Has(r.now-5*int64(hour)))
+}

@@ -1,0 +1,29 @@
+# Cortex's gateways skipped samples where blocks overlap
+
+**Found by** the independent check of Cortex.
+
+**How it showed.** After a ring's machines were replaced by empty ones, half of the answers had 40 of 60 samples, with no warning.
+
+**Cause.** When one gateway serves blocks that overlap, the querier skips what overlaps in place of merging it. Ingesters keep 60 hours and merge properly, which hides that until two of them are new.
+Filling a new replica with the last hours is not enough. A later block of two late samples hides all the stored ones between them, however old, until it is merged and then ignored: 7 hours by default.
+
+**Fix.** Gateways no longer read what the compactor has yet to merge.
+
+- `consistency_delay` leaves an ingester's block out for 2.5 hours. The compactor runs every 15 minutes, and its sources are ignored 45 minutes later. Its own blocks are exempt from the delay,
+  but only without the bucket index, which does not record who made a block. Two of the compactor's blocks that overlap do no harm: the newer has all of the older.
+- An emptied replica gets 6 hours from the agents in place of 4, which covers the head and that delay even if no compactor runs.
+- The querier does not insist on blocks younger than the delay. So a gateway that is still loading would leave them out in silence, and Terrace asks `/ready` before any read that may need blocks.
+- A second replica that is emptied within those 6 hours [opens a loss](replica-lacked-writes-unseen.md), so direct writes that no agent can send again are warned of.
+
+| Not chosen | Why |
+|---|---|
+| Only a quicker compactor | Each late write would still hide old samples for an hour. |
+| The launcher copies 60 hours of blocks from the bucket | It needs a client for each kind of object store. |
+| Agents send 51 hours again | All three replicas would take two days of late samples. |
+
+**Test.** `TestCortexHidesNoStoredSampleBehindABlockOfLateOnes`, on real Cortex. Without the delay it got 131 of 402 samples. Also `TestAReplicaThatIsLoadingItsBlocksGetsNoOldRead`.
+
+**Cost.** Half as much again to send to an emptied replica. Each replica lists the bucket twice every 5 minutes. One more small request for each read that reaches back over 2 hours.
+
+**Left.** If the compactor merges nothing for over 90 minutes, overlapping blocks are read again. A gateway that fails to load a new block leaves it out for up to 2.75 hours with no error, where it was 45 minutes.
+Either shows only in samples that the ingesters lack.
