@@ -12,8 +12,10 @@ costs ever fewer rebuilds. Once the flood is older than the query's history, its
 
 Zero thresholds that differ are added if every bucket is at least 65,536 times the wider. That is one bucket at the coarsest schema, so no order of terms can widen the zero bucket.
 
+A group that truly cannot be added up is marked in its own cell. It used to leave its whole pane to raw, and with it the panels of all other services. Reads that include it are still raw.
+
 In one run of the first case, the panel was back on summaries 144 s after the rollback.
 
-**Tests.** `TestAQueryThatFitsNowhereGoesToRawAlone` in `internal/role/controller`, and the random sums in `internal/execution/summary/histogram_sum_test.go`.
+**Tests.** `TestAQueryThatFitsNowhereGoesToRawAlone` in `internal/role/controller`, and in `internal/execution/summary` the random sums and `TestAGroupThatCannotBeAddedUpSparesTheOthers`.
 
-**Cost.** A measurement of the fleet at each try. One group that truly cannot be added up still leaves its whole pane to raw: the answers are right, and a pane has no way to list the groups that it lacks.
+**Cost.** A measurement of the fleet at each try. A new kind of cell in block version 4.

@@ -245,6 +245,9 @@ func (r *decoder) pane(t int64) Pane {
 func (r *decoder) checkCell(payload []byte) (valid, usable bool) {
 	switch r.block.kind {
 	case plan.Sum, plan.Series:
+		if r.block.kind == plan.Sum && isOpen(payload) {
+			return true, true
+		}
 		return checkHistogram(payload, &r.histogram)
 	case plan.TopK, plan.BottomK:
 		r := varint.Reader{Rest: payload}

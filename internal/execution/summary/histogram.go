@@ -14,6 +14,11 @@ import (
 // hintBits is the room for the counter reset hint in a histogram's first byte. Its merges take the rest.
 const hintBits = 2
 
+// openSum is the whole payload of a group that cannot be added up. A read of that group is undecided, and those of the others are not.
+const openSum = byte(native.AllMerges+1) << hintBits
+
+func isOpen(payload []byte) bool { return len(payload) == 1 && payload[0] == openSum }
+
 func appendHistogram(b []byte, h *histogram.FloatHistogram, merges native.Merges) []byte {
 	b = binary.AppendVarint(append(b, byte(merges)<<hintBits|byte(h.CounterResetHint)), int64(h.Schema))
 	for _, v := range []float64{h.ZeroThreshold, h.ZeroCount, h.Count, h.Sum} {

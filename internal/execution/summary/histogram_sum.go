@@ -18,7 +18,8 @@ func summable(h *histogram.FloatHistogram) bool {
 // histogramTotal is a compensated sum of native histograms. Prometheus's own takes two histograms of five
 // allocations each, and allocates for every term.
 type histogramTotal struct {
-	begun            bool
+	// open is set for a sum that only raw can give. Nothing else then counts.
+	begun, open      bool
 	hint             histogram.CounterResetHint
 	merges           native.Merges
 	schema           int32
@@ -38,6 +39,12 @@ type bucketTotal struct {
 const negativePlaces = 1 << 40
 
 func (t *histogramTotal) reset() { *t = histogramTotal{buckets: t.buckets[:0], bounds: t.bounds[:0]} }
+
+// leaveOpen gives up the sum.
+func (t *histogramTotal) leaveOpen() {
+	t.reset()
+	t.begun, t.open = true, true
+}
 
 // histogramAdder works on totals, and has the scratch for that.
 type histogramAdder struct {
@@ -170,5 +177,8 @@ func appendSide(spans []histogram.Span, counts []float64, next int64, buckets []
 }
 
 func (a *histogramAdder) appendTotal(b []byte, t *histogramTotal) []byte {
+	if t.open {
+		return append(b, openSum)
+	}
 	return appendHistogram(b, a.resultOf(t), t.merges)
 }

@@ -211,16 +211,19 @@ func (a *sums) fill(panes []Pane, order []int32) {
 	var cells, payload []byte
 	for at := range panes {
 		p := &panes[at]
-		p.values, p.terms, cells = trimAbsent(p.values), a.terms[at], cells[:0]
+		p.terms, cells = a.terms[at], cells[:0]
 		for key := 0; key < len(order) && len(a.histograms) > 0; key++ {
 			if group := int(order[key]); a.hasHistogram(group, at) {
 				// Prometheus drops a group of both floats and histograms, and warns.
-				p.undecided = p.undecided || key < len(p.values) && !table.IsAbsent(p.values[key])
+				if p.Has(key) {
+					p.values[key] = table.Absent()
+					a.histograms[group][at].leaveOpen()
+				}
 				payload = a.adder.appendTotal(payload[:0], &a.histograms[group][at])
 				cells = appendCell(cells, key, payload)
 			}
 		}
-		if p.undecided {
+		if p.values = trimAbsent(p.values); p.undecided {
 			*p = Pane{undecided: true}
 		} else if len(cells) > 0 {
 			p.cells = slices.Clone(cells)
@@ -251,7 +254,10 @@ func (a *sumsAt) addHistogram(group int, h *histogram.FloatHistogram, merges nat
 	if a.counting {
 		return a.add(group, 1)
 	}
-	return summable(h) && a.adder.add(a.histogramAt(group, a.at), h, merges)
+	if t := a.histogramAt(group, a.at); !t.open && (!summable(h) || !a.adder.add(t, h, merges)) {
+		t.leaveOpen()
+	}
+	return true
 }
 
 func (a *sumsAt) merge(p Pane, m Mapping) bool {
@@ -262,8 +268,10 @@ func (a *sumsAt) merge(p Pane, m Mapping) bool {
 		}
 	}
 	for group, payload := range m.cells(p.cells) {
-		if merges := readHistogram(&varint.Reader{Rest: payload}, &a.term); !a.adder.add(a.histogramAt(group, a.at), &a.term, merges) {
-			return false
+		if t := a.histogramAt(group, a.at); isOpen(payload) {
+			t.leaveOpen()
+		} else if merges := readHistogram(&varint.Reader{Rest: payload}, &a.term); !t.open && !a.adder.add(t, &a.term, merges) {
+			t.leaveOpen()
 		}
 	}
 	return true

@@ -198,9 +198,43 @@ func TestWhatDependsOnOrderIsUndecided(t *testing.T) {
 			}
 			return finish(t, b.fold)
 		}
-		require.True(t, build(c.first, c.second).Pane(0).Undecided(), c.name)
-		require.True(t, merged(t, s, plan.Aggregator, build(c.first), build(c.second)).Pane(0).Undecided(), c.name)
+		require.True(t, readsUndecided(t, s, build(c.first, c.second), Mapping{Identity: true}), c.name)
+		require.True(t, readsUndecided(t, s, merged(t, s, plan.Aggregator, build(c.first), build(c.second)), Mapping{Identity: true}), c.name)
 	}
+}
+
+// onePane is a Source with the same pane at every time.
+type onePane struct {
+	pane    Pane
+	mapping Mapping
+}
+
+func (s onePane) Pane(int64) (Pane, Mapping)              { return s.pane, s.mapping }
+func (s onePane) Merge(_, _ int64, f func(Pane, Mapping)) { f(s.pane, s.mapping) }
+func (s onePane) Undecided(pane.Span) bool                { return s.pane.undecided }
+
+func readsUndecided(t *testing.T, s *plan.Summary, b *Block, m Mapping) bool {
+	read, err := Read(plan.Read{Summary: s}, make([]labels.Labels, b.Len()), b.Times, onePane{b.Pane(0), m})
+	require.NoError(t, err)
+	return len(read.Undecided) > 0
+}
+
+func TestAGroupThatCannotBeAddedUpSparesTheOthers(t *testing.T) {
+	s := newSummary(plan.Sum)
+	build := func(host int, threshold float64) *Block {
+		b := NewBuilder(s, oneTime, 0)
+		for group, threshold := range []float64{1, threshold} {
+			h := tsdbutil.GenerateTestFloatHistogram(1)
+			h.ZeroThreshold *= threshold
+			ref, _ := b.Series(seriesOf(host, group))
+			b.AddHistogram(ref, 0, h, 0)
+		}
+		return finish(t, b.fold)
+	}
+	all := merged(t, s, plan.Engine, merged(t, s, plan.Aggregator, build(0, 1), build(1, 2)), build(2, 1))
+	require.False(t, readsUndecided(t, s, all, Mapping{From: []int32{0}, To: []int32{0}, Keys: 2}))
+	require.True(t, readsUndecided(t, s, all, Mapping{From: []int32{1}, To: []int32{0}, Keys: 2}))
+	require.True(t, readsUndecided(t, s, all, Mapping{To: []int32{0, 0}, Merges: true, Keys: 2}))
 }
 
 func TestStaleNaNIsNotTakenForAbsence(t *testing.T) {

@@ -178,8 +178,7 @@ func TestInstantKindsAgreeWithPrometheus(t *testing.T) {
 				for step, at := range times {
 					about := fmt.Sprintf("seed %d, step %d: %s", seed, step, expr)
 					want, warned := exact(t, data, expr, at)
-					_, warnedOnAll := exact(t, data, fmt.Sprintf("sum %s (x)", clause(s.Grouping)), at)
-					require.Equal(t, warned || warnedOnAll && kind == plan.Sum, tb.Undecided.Has(at), about)
+					require.Equal(t, warned, tb.Undecided.Has(at), about)
 					switch {
 					case tb.Undecided.Has(at):
 					case kind == plan.TopK || kind == plan.BottomK:
