@@ -13,6 +13,3 @@ Moving sources when aggregators arrive was rejected. An engine could get one sha
 **Tests.** `TestAggregatorsThatStartAfterTheAgentsGetShards` in `internal/role/controller`. `TestCopiesLieInContainersOfDifferentMachines` and `TestAPlanThatPassesALoweredBudgetIsReplaceable` in `internal/planning/planner`.
 
 **Cost.** One more field of a node in the catalog, and one flag of the controller.
-
-**Not fixed.** An engine cannot be drained if the plan does not fit the others. Status says so, with the changes that would make it fit. Admitting only plans that survive the loss of an engine would refuse plans that run today,
-and keeping one copy would quietly halve their availability. `TestAnEngineOfAFullClusterCanBeDrained` is marked as expected to fail.

@@ -112,6 +112,9 @@ func newModel(t *Topology) *model {
 		shardsEach:  min(2*math.Ceil(float64(t.Shards)/float64(t.Aggregators.Count)), float64(t.Shards)),
 		engineCost:  float64(DefaultEngineMemory) / memoryPerCore,
 	}
+	if t.OneCopy {
+		m.copies = 1
+	}
 	for _, e := range t.Engines {
 		m.engineCost = max(m.engineCost, float64(e.Budget)/memoryPerCore)
 	}

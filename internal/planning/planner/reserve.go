@@ -94,12 +94,13 @@ func (s *search) pack(all []*kept) bool {
 	free := slices.Clone(s.room.engines)
 	// Whatever an engine does not set aside is its summaries' room to grow, so none is to be far fuller than the rest.
 	limit := s.room.engine * min(1, max(1.5*s.memory[engines]/max(s.room.bytes[engines], 1), 1.0/8))
-	for _, cluster := range clusters(all, limit, s.room.engine) {
+	together, copies := clusters(all, limit, s.room.engine), int(s.model.copies)
+	for _, cluster := range together {
 		bytes := engineBytes(cluster)
-		chosen := s.emptiest(free, bytes)
+		chosen := s.emptiest(free, bytes, nil, copies)
 		for _, k := range cluster {
 			if k.engines = slices.Clone(chosen); chosen == nil {
-				if k.engines = s.emptiest(free, k.load.memory[engines]); k.engines == nil {
+				if k.engines = s.emptiest(free, k.load.memory[engines], nil, copies); k.engines == nil {
 					return false
 				}
 			}
@@ -107,6 +108,9 @@ func (s *search) pack(all []*kept) bool {
 				free[e] -= k.load.memory[engines]
 			}
 		}
+	}
+	if s.topology.OneCopy {
+		s.copyAgain(together, free)
 	}
 	for e := range free {
 		if free[e] *= everywhereShare; len(free)*s.topology.Shards > fewPulls {
@@ -122,6 +126,21 @@ func (s *search) pack(all []*kept) bool {
 		slices.Sort(k.engines)
 	}
 	return true
+}
+
+// copyAgain gives a second engine to the clusters that lie on one and find room, the smallest first.
+func (s *search) copyAgain(together [][]*kept, free []float64) {
+	for _, cluster := range slices.Backward(together) {
+		first, bytes := cluster[0].engines, engineBytes(cluster)
+		both := s.emptiest(free, bytes, first, 2)
+		if both == nil || slices.ContainsFunc(cluster, func(k *kept) bool { return !slices.Equal(k.engines, first) }) {
+			continue
+		}
+		free[both[1]] -= bytes
+		for _, k := range cluster {
+			k.engines = slices.Clone(both)
+		}
+	}
 }
 
 func smaller(a, b *kept) int { return cmp.Compare(a.load.memory[engines], b.load.memory[engines]) }
@@ -182,9 +201,10 @@ func clusters(all []*kept, limit, engine float64) [][]*kept {
 	return out
 }
 
-// emptiest returns the engines for the copies of so many bytes, or nil if too few have room. Engines that
+// emptiest adds engines to those chosen, up to a number of copies of so many bytes. It returns nil if too few have room. Engines that
 // are up come first, then those of a machine that has no copy yet, and then those of such a region.
-func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
+func (s *search) emptiest(free []float64, bytes float64, chosen []int, copies int) []int {
+	chosen = slices.Clone(chosen)
 	nodes := s.topology.Engines
 	rank := func(e int) (rank int) {
 		if nodes[e].Down {
@@ -202,7 +222,7 @@ func (s *search) emptiest(free []float64, bytes float64) (chosen []int) {
 		}
 		return rank
 	}
-	for range int(s.model.copies) {
+	for len(chosen) < copies {
 		best := -1
 		for e := range free {
 			if free[e] >= bytes && !slices.Contains(chosen, e) && (best < 0 || cmp.Or(cmp.Compare(rank(e), rank(best)), cmp.Compare(free[best], free[e])) < 0) {

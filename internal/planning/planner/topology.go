@@ -42,6 +42,8 @@ type Topology struct {
 	Labels map[string]int
 	// AgentCores, if it is more than one generation's part of an agent's processor time, takes its place.
 	AgentCores float64
+	// OneCopy admits a plan whose summaries fit the engines only once. As many as have room get a second copy.
+	OneCopy bool
 	// AgentDisk is an agent's --disk. It is 0 for a running cluster, whose agents check a plan against what they are sent.
 	AgentDisk int64
 }

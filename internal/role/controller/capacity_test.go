@@ -11,7 +11,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAggregatorsThatStartAfterTheAgentsGetShards(t *testing.T) {
@@ -32,7 +31,6 @@ func TestAggregatorsThatStartAfterTheAgentsGetShards(t *testing.T) {
 }
 
 func TestAnEngineOfAFullClusterCanBeDrained(t *testing.T) {
-	xfail.Always(t, "a plan that needs all the engines keeps any of them from being drained")
 	serving(t, func(c *cluster) {
 		c.addEngines("e2")
 		time.Sleep(10 * time.Second)
@@ -51,5 +49,11 @@ func TestAnEngineOfAFullClusterCanBeDrained(t *testing.T) {
 		for _, s := range c.plan(plan.Active).Summaries {
 			require.NotContains(c, s.Engines, "e0", "%v", c.status().Problems)
 		}
+		require.Equal(c, []string{"single_copy"}, problemCodes(c.status()))
+
+		c.addEngines("e3")
+		time.Sleep(time.Minute)
+		require.Len(c, c.plan(plan.Active).Summaries, 3)
+		require.Empty(c, c.status().Problems)
 	})
 }

@@ -179,6 +179,11 @@ func (c *controller) replan(ctx context.Context, from *rules.Installed, reason s
 		g.topology.AgentCores = math.MaxInt32
 		d, err = c.draft(ctx, g, intent)
 	}
+	if err == nil && !d.Fits && (len(g.topology.Engines) < len(from.Engines) || from.LoneCopies() > 0) {
+		// An engine that leaves takes its copies along either way. The plan that follows a new one has two again.
+		g.topology.OneCopy = true
+		d, err = c.draft(ctx, g, intent)
+	}
 	gone := func(s *plan.Summary) bool {
 		return !slices.ContainsFunc(d.record.Plan.Summaries, func(kept *plan.Summary) bool {
 			return kept.Input == s.Input && (s.Kind != plan.Increase || kept.Kind == s.Kind && slices.Equal(kept.Grid, s.Grid))

@@ -265,6 +265,10 @@ func describeSummaries(status *admin.Status, g *rules.Installed, assessment rule
 		}
 		listed++
 	}
+	if n := g.LoneCopies(); n > 0 {
+		problem(status, "single_copy", "Add an engine, or install fewer queries.",
+			"generation %d has %d summaries on only one engine, since the others have no room for a second copy", g.Plan.Generation, n)
+	}
 	for _, i := range slices.Sorted(maps.Keys(g.Grown)) {
 		if why := g.Grown[i].Raw; why != "" {
 			problem(status, "query_demoted", "Narrow the query or add memory, then install again.",

@@ -217,3 +217,13 @@ func (c *Change) Abandon(marked plan.Position) {
 	c.head.LastGeneration = max(c.head.LastGeneration, uint64(c.position/1000))
 	c.forget(int64(c.position) + maxAhead)
 }
+
+// LoneCopies counts the summaries that have one engine, though the plan was made for more.
+func (g *Installed) LoneCopies() (n int) {
+	for _, s := range g.Plan.Summaries {
+		if len(s.Engines) < min(len(g.Engines), 2) {
+			n++
+		}
+	}
+	return n
+}
