@@ -2,14 +2,18 @@ package planner
 
 import (
 	"fmt"
+	"strconv"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // Parts trade an agent's memory for its time, since each reads the whole input.
@@ -92,4 +96,17 @@ func TestAKFromATextBoxMayBeRaised(t *testing.T) {
 	typed, err := dialect.Parse(`bottomk(50, rate(x[5m]))`)
 	require.NoError(t, err)
 	require.Empty(t, fragment.NewIndex(r.Plan).Bind(typed, fragment.Steps{Start: minute, End: hour, Step: minute}).Reason)
+}
+
+func TestAPlanThatIsAdmittedBeforeItsDataStillFits(t *testing.T) {
+	xfail.Always(t, "the sizes of a plan that is installed before its data are guessed")
+	var series []rawclient.Series
+	for customer := range 5000 {
+		series = append(series, rawclient.Series{
+			Labels: labels.FromStrings("__name__", "x", "host", "a", "customer", strconv.Itoa(customer)), Samples: []rawclient.Sample{{T: hour, F: 0.5}},
+		})
+	}
+	planned, small := exprs(`sum by (customer) (x)`), laptop()
+	small.Engines = likeEngines(2, 128<<20)
+	require.Equal(t, Plan(planned, small, newRig(t, series, hour).measure(planned), nil).Fits, Plan(planned, small, Measured{}, nil).Fits)
 }
