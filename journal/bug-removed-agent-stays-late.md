@@ -8,6 +8,9 @@
 
 **Fix.** A roster marks a removed member, and an aggregator leaves one that is late out of its report. If it enrols again, the mark goes. A late agent is not ready.
 
-**Test.** `TestAStoppedAgentIsNotReadyAndOnceRemovedNotLate` in `test/simulation`. The script holds.
+An agent that had only been paused or cut off came back without enrolling. It then kept the mark: status hid it when it was next late, plans ignored its budget, and a repair did not wait for it.
+Now its aggregator tells it of the mark in each round, and it enrols.
+
+**Tests.** `TestAStoppedAgentIsNotReadyAndOnceRemovedNotLate` and `TestARemovedAgentThatReturnsCountsAgain` in `test/simulation`. The script holds.
 
 **Cost.** A removal changes the rosters that list the agent. One that an earlier release removed must be removed again.

@@ -50,6 +50,26 @@ func TestAStoppedAgentIsNotReadyAndOnceRemovedNotLate(t *testing.T) {
 	})
 }
 
+func TestARemovedAgentThatReturnsCountsAgain(t *testing.T) {
+	tell(t, func(s *story) {
+		away := s.all("agent")[1]
+		s.scrape(0, 1)
+		s.pause(true, away)
+		s.scrape(0)
+		_, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.DrainMethod, admin.DrainRequest{Node: away.id, Action: admin.Remove})
+		require.NoError(s.t, err)
+		s.scrape(0)
+		s.pause(false, away)
+		s.scrape(0, 1)
+
+		s.crash(away, s.rng)
+		s.scrape(0)
+		status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
+		require.NoError(s.t, err)
+		require.Equal(s.t, []string{away.id}, status.LateAgents)
+	})
+}
+
 func TestAnAggregatorsWrongClockHidesNoDeadHost(t *testing.T) {
 	tell(t, func(s *story) {
 		for _, m := range s.all("aggregator")[1:] {

@@ -85,6 +85,8 @@ type ChangesRequest struct {
 	Epochs  []uint64 `cbor:",omitempty"`
 	// Shared are the sources that the member writes beside others.
 	Shared []plan.Source `cbor:",omitempty"`
+	// Removed says that the catalog takes the member to have stopped for good.
+	Removed bool `cbor:",omitempty"`
 }
 
 // ChangesReply covers every write that was acknowledged before the request was sent.

@@ -82,6 +82,8 @@ type claims struct {
 	// enrolling is held across each call to the controller and the changes that follow from its reply.
 	enrolling await.Gate
 	saving    await.Gate
+	// removed tells the clerk that the catalog takes the agent for gone.
+	removed await.Signal
 
 	mu sync.Mutex
 	state
@@ -102,7 +104,7 @@ type claims struct {
 }
 
 func newClaims(disk Disk, wall wall, s state) *claims {
-	c := &claims{disk: disk, wall: wall, enrolling: await.NewGate(1), saving: await.NewGate(1), state: s, alive: time.Now()}
+	c := &claims{disk: disk, wall: wall, enrolling: await.NewGate(1), saving: await.NewGate(1), removed: await.NewSignal(), state: s, alive: time.Now()}
 	// The file may have been read from the page cache, after an earlier process failed to sync it. So it is written anew
 	// before any marker relies on it.
 	c.dirty = true

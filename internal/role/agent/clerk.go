@@ -21,6 +21,8 @@ func (a *Agent) runClerk(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
+		case <-a.claims.removed:
+			greeted = false
 		case <-timer.C:
 		}
 		var err error

@@ -54,6 +54,9 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 	if err := a.answersFor(request.Member, request.After); err != nil {
 		return pull.ChangesReply{}, err
 	}
+	if request.Removed {
+		a.claims.removed.Send()
+	}
 	reply, remembered := pull.ChangesReply{Memory: a.plans.used(), Process: a.opts.Account.Figure()}, true
 	var held, lacking []plan.Source
 	a.mu.Lock()

@@ -180,7 +180,7 @@ func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, err
 func (s *shard) askMember(ctx context.Context, q question) (answer, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), changesTimeout)
 	defer cancel()
-	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources, Epochs: q.epochs, Shared: q.shared})
+	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources, Epochs: q.epochs, Shared: q.shared, Removed: q.member.Removed})
 	if err == nil {
 		q.quiet.end()
 	}
