@@ -8,16 +8,18 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 // answerPointBytes is what a point of a slice takes until the answer is closed: once as it is kept, and once stitched.
 const answerPointBytes = 32
 
-// isTooLarge reports whether an evaluation failed for the number of its points.
+// isTooLarge reports whether an evaluation failed for the number of its points, or for the memory that they take.
 func isTooLarge(err error) bool {
 	_, tooMany := errors.AsType[promql.ErrTooManySamples](err)
 	why, _ := errors.AsType[unserved](err)
-	return tooMany || why.tooLarge
+	return tooMany || why.tooLarge || errors.Is(err, memory.ErrShort)
 }
 
 // inSlices is the rest of ranged for a graph whose operands are too large to hold at all its steps at once, though its answer may

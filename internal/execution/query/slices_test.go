@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
 func TestASmallAnswerOfManyGroupsIsEvaluatedInSlices(t *testing.T) {
@@ -34,4 +35,20 @@ func TestASmallAnswerOfManyGroupsIsEvaluatedInSlices(t *testing.T) {
 		_, err = e.Query(t.Context(), request)
 		require.ErrorContains(t, err, "too many samples", "the answer itself is too large")
 	}
+}
+
+func TestAGraphThatHasNoRoomAtOnceIsEvaluatedInSlices(t *testing.T) {
+	var load strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&load, "  c_total{service=\"%d\"} 0+%dx120\n", i, i+1)
+	}
+	store, graph := promqltest.LoadedStorage(t, "load 30s\n"+load.String()), steps{600_000, 3_600_000, 30_000}
+	w := &world{t: t, store: store, plan: newPlan(7), coverage: pane.Coverage{Runs: []pane.Run{{Spans: pane.Set(seconds(600, 3600)), AsOf: now - 5000}}}}
+	request := Request{Query: `count(count_values("v", round(` + rates + ` * time() + 0.25)))`, Start: graph.start, End: graph.end, Step: graph.step, MaxLag: DefaultMaxLag}
+	hold := memory.New(4<<20).Open(memory.Query, func(error) {})
+	a, err := New(w, w, Limits{}, nil).Query(memory.With(t.Context(), hold), request)
+	require.NoError(t, err)
+	defer a.Close()
+	require.Equal(t, FromSummary, a.Origin)
+	requireClose(t, oracle(t, defaultEngine, store, request.Query, graph), outcomeOf(a.Value, nil, nil), 1e-12, request.Query)
 }
