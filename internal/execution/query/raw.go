@@ -22,6 +22,9 @@ import (
 // keep meeting the same bucket of a histogram.
 const countEvery = 61
 
+// freeTurn is the wait that is left to a request whose patience has run out: enough to take a turn that is free.
+const freeTurn = 50 * time.Millisecond
+
 // rawReader is one request's use of the raw store. It waits for its turn only when the store is first
 // read, meters what is fetched, and marks the store's errors as Unavailable. One goroutine uses it.
 type rawReader struct {
@@ -31,8 +34,10 @@ type rawReader struct {
 	// kind and cost describe the request to the scheduler. An eviction raises the cost.
 	kind func() string
 	cost time.Duration
-	// patience, unless 0, is the longest wait for a turn. A request that expects a longer one is refused at once.
+	// patience, unless 0, is how long after queued the request still waits for a turn. One that expects a longer wait is refused at once.
 	patience time.Duration
+	// queued is when the request first wanted a turn. Like the cost, it outlasts an eviction.
+	queued time.Time
 	// attempt is the request's context, which giveUp ends.
 	attempt context.Context
 	giveUp  context.CancelCauseFunc
@@ -56,10 +61,13 @@ func (r *rawReader) enter(metered bool) (err error) {
 	if r.turn != nil {
 		return nil
 	}
+	if r.queued.IsZero() {
+		r.queued = time.Now()
+	}
 	waiting := r.attempt
 	if r.patience > 0 {
 		var cancel context.CancelFunc
-		waiting, cancel = context.WithTimeout(waiting, r.patience)
+		waiting, cancel = context.WithTimeout(waiting, max(r.patience-time.Since(r.queued), freeTurn))
 		context.AfterFunc(r.attempt, cancel) // The queue needs it until the turn ends.
 	}
 	r.turn, err = enter(waiting, r.queue, schedule.Work{Kind: r.kind(), Cost: r.cost, Metered: metered, Evict: func(cost time.Duration) {

@@ -80,9 +80,10 @@ var errEvicted = errors.New("the query gave way to others")
 func (e *Answerer) withReader(ctx context.Context, kind func() string, f func(context.Context, *rawReader) error) error {
 	ctx, end := context.WithTimeout(schedule.With(ctx, schedule.Query), e.limits.Timeout)
 	defer end()
+	var queued time.Time
 	for cost := time.Duration(0); ; {
 		attempt, giveUp := context.WithCancelCause(ctx)
-		reader := &rawReader{watcher: &e.raw, queue: e.Scheduler.Store, kind: kind, cost: cost, limits: &e.limits, attempt: attempt, giveUp: giveUp}
+		reader := &rawReader{watcher: &e.raw, queue: e.Scheduler.Store, kind: kind, cost: cost, queued: queued, limits: &e.limits, attempt: attempt, giveUp: giveUp}
 		reader.fetched.Hold = memory.HoldOf(ctx)
 		err := func() error {
 			defer reader.close()
@@ -95,6 +96,6 @@ func (e *Answerer) withReader(ctx context.Context, kind func() string, f func(co
 		if !evicted {
 			return err
 		}
-		cost = reader.cost
+		cost, queued = reader.cost, reader.queued
 	}
 }

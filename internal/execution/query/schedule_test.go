@@ -114,3 +114,25 @@ func TestAQueryThatCannotRunInTimeIsRefusedAtOnce(t *testing.T) {
 		storm.Wait()
 	})
 }
+
+// Each lane of the store is taken for 4 seconds, and the request is evicted whenever it has a turn.
+func TestAnEvictionDoesNotRenewTheWaitForRaw(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := New(nil, newSlowStore(t), Limits{}, nil)
+		e.Scheduler = schedule.New(schedule.Config{Store: schedule.Resource{Backlog: 8, Lanes: []schedule.Lane{{Slots: 1}}}})
+		began := time.Now()
+		err := e.withReader(t.Context(), func() string { return "" }, func(_ context.Context, reader *rawReader) error {
+			other, err := e.Scheduler.Store.Enter(t.Context(), schedule.Work{})
+			require.NoError(t, err)
+			time.AfterFunc(4*time.Second, other.Leave)
+			reader.patience = awayPatience
+			if err = reader.enter(false); err == nil {
+				reader.giveUp(errEvicted)
+			}
+			return err
+		})
+		require.Equal(t, Unavailable, FailureOf(err), "%v", err)
+		require.LessOrEqual(t, time.Since(began), awayPatience)
+		time.Sleep(4 * time.Second)
+	})
+}
