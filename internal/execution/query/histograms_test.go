@@ -2,13 +2,16 @@ package query
 
 import (
 	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -42,4 +45,24 @@ func TestAStoredHistogramThatCannotBeEvaluatedFailsOnlyItsOwnQuery(t *testing.T)
 	require.NoError(t, err)
 	defer answer.Close()
 	require.InDelta(t, 0.5, answer.Value.(promql.Vector)[0].F, 0)
+}
+
+// Two samples whose buckets alternate take the longest to subtract. All these steps would take many minutes.
+func TestAQueryOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
+	series := rawclient.Series{Labels: labels.FromStrings("__name__", "h")}
+	for i := range 2 {
+		h := &histogram.FloatHistogram{
+			CounterResetHint: histogram.GaugeType, Schema: 8, Count: native.MaxBuckets,
+			PositiveSpans: slices.Repeat([]histogram.Span{{Offset: 3, Length: 1}}, native.MaxBuckets), PositiveBuckets: slices.Repeat([]float64{1}, native.MaxBuckets),
+		}
+		h.PositiveSpans[0].Offset = int32(2 * i)
+		series.Samples = append(series.Samples, rawclient.Sample{T: int64(i), H: h})
+	}
+	store := rawclient.NewMemory()
+	_, err := store.Write(t.Context(), []rawclient.Series{series}, nil)
+	require.NoError(t, err)
+	began := time.Now()
+	_, err = New(nil, store, Limits{Timeout: time.Second}, nil).Query(t.Context(), Request{Query: `histogram_quantile(0.5, delta(h[1m]))`, Start: 1, End: 10_000, Step: 1})
+	require.ErrorAs(t, err, new(promql.ErrQueryTimeout))
+	require.Less(t, time.Since(began), time.Minute)
 }

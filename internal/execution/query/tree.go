@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -139,6 +140,12 @@ func (r *request) prometheus(ctx context.Context, expr parser.Expr, over storage
 	if over, err = r.metered(ctx, expr, over, s); err != nil {
 		return nil, err
 	}
+	dialect.Interrupt(expr, func() error {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			return promql.ErrQueryTimeout("expression evaluation")
+		}
+		return ctx.Err()
+	})
 	// The engine takes only text. Giving it the tree in place of a stand-in's saves printing and parsing,
 	// and keeps annotations pointing into what the user wrote.
 	const standIn = "0"
