@@ -7,14 +7,14 @@
 | An agent was upgraded or reconfigured during an outage, and most targets lost the scrapes that had waited | A series moved to another lane, the new process's scrapes overtook the old one's, and those then seemed to go back in time | What a later process has stored does not count against an earlier one's scrapes. |
 | A replica's backlog of an ended target was stored beside the other's samples: 73 for 39 | An idle group was forgotten with its lease, so the backlog founded it anew, as a sender with no partner | For three hours the agent remembers that the group has had another replica. The same case then read 40, with one sample of each at the seam. |
 | One request of the leader hung for its 30 s, and several scrapes in a row had buckets of both replicas | The other replica took over after 20 s, with a term that began past the leader's other queues | Once the leader has sent later scrapes, and goes on sending, a sample waits up to 75 s. |
-| A label value that lasted under an interval counted beside its successor | The other replica's begin is stored, and only its own next scrape ends it | **Not fixed.** |
-| As the leader regained a target, one scrape of the other was stored in part | Those samples are stored series by series, and nothing remembers that a scrape was begun | **Not fixed.** |
+| A label value that lasted under an interval counted beside its successor | The other replica's begin is stored, and only its own next scrape ends it | [Fixed later.](bug-short-lived-label-counts-twice.md) |
+| As the leader regained a target, one scrape of the other was stored in part | Those samples are stored series by series, and nothing remembers that a scrape was begun | [Fixed later.](bug-pair-scrape-stored-in-part.md) |
 
-The last two were found too late for an attempt that could be tested. Both are older than the new design.
+The last two are older than the new design.
 
 **Tests.** `TestScrapesThatALaterProcessOvertookAreKept` in `internal/role/agent/scraper`, and two stories of `TestStories` in `internal/role/agent/replicas`.
 
 **What remains.** If the agent restarts once more between the overtaking and the old scrapes' turn, those are still dropped. A backlog at an agent that has never seen the other replica, after an upgrade
-or a takeover, is still stored whole. A request that hangs while the leader sends nothing else of its group still passes the lead after 10 s.
+or a takeover, is still stored whole.
 
 **Cost.** A series that the leader stops sending without a marker can hold the other replica up for 75 s, once.

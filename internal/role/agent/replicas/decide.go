@@ -44,16 +44,17 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 		e := entries[i]
 		stored[i] = e.track.learn(e.group, e.rest[0].T, found[i])
 	}
-	kept := make([]rawclient.Series, len(entries))
+	kept, now := make([]rawclient.Series, len(entries)), f.now()
 	for i, e := range entries {
-		e.interval = e.track.interval(e.from, e.group, e.rest)
+		e.interval, e.now = e.track.interval(e.from, e.group, e.rest), now
 		kept[i] = rawclient.Series{Labels: e.labels, Samples: e.sift(stored[i]), Metadata: e.metadata}
 	}
-	now := f.now()
 	for _, e := range entries {
 		if e.waits != store {
 			f.hold(e, now, waits)
 		}
+		f.postpone(e.group.early...)
+		e.group.early = nil
 	}
 	return kept, ctx.Err()
 }
@@ -67,7 +68,9 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 		if t.tenure != g.tenure {
 			t.reset(g.tenure)
 		}
-		t.pace(e.from, e.rest)
+		if !e.early {
+			t.pace(e.from, e.rest)
+		}
 		if c := t.cadenceOf(e.from); c.steady() || g.Interval == 0 && c.interval > 0 {
 			if g.Interval == 0 {
 				f.edits++
@@ -77,11 +80,19 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 		switch {
 		case !t.known:
 			far = append(far, i)
-		case !t.recalls(e.from, g, e.rest[0].T, t.interval(e.from, g, e.rest)):
+		case !t.recalls(e.from, g, e.rest[0].T, t.interval(e.from, g, e.rest)), e.cutsIn():
 			near = append(near, i)
 		}
 	}
 	return near, far
+}
+
+// cutsIn reports whether a sample may have to be stored within another replica's run.
+func (e *entry) cutsIn() bool {
+	newest := e.track.newest
+	return e.group.Paired && (newest.by != e.from || e.early) && slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
+		return s.T < newest.T && (e.early || e.group.wants(e.from, e.labels, s) || e.isUp(s) && newest.F == 0)
+	})
 }
 
 // read finds the stored samples around those of the chosen entries, and the newest one up to a time.
@@ -125,7 +136,7 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 	}
 	var rest []rawclient.Sample
 	before, resent := noPoint, false
-	e.markers, e.waits = nil, store
+	e.markers, e.takings, e.waits = nil, nil, store
 	for i, s := range e.rest {
 		for ; len(stored) > 0 && stored[0].T < s.T; stored = stored[1:] {
 			before = stored[0]
@@ -134,12 +145,15 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 		if len(stored) > 0 {
 			after = stored[0]
 		}
-		if g.last().Leader == e.from {
-			g.advance(s.T)
-			t.unled = s.Stale()
+		if g.last().Leader == e.from && !e.early {
+			if g.frontier, t.unled, t.endedBy = max(g.frontier, s.T), s.Stale(), nobody; s.Stale() {
+				t.endedBy = e.from
+			}
 		}
 		v, cover := store, noPoint
 		switch {
+		case e.early:
+			v = e.judgeEarly(before, s, after)
 		case after.T == s.T:
 			if after.by != e.from && after.by != nobody {
 				t.shared = s.T
@@ -163,9 +177,16 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 			break
 		}
 		if v == store {
+			// A sample that was read may be there by a write that failed.
+			if x := e.extentOf(before, s); x != itself && (after.T != s.T || after.read) {
+				e.takings = append(e.takings, taking{s.T, x})
+			}
 			if out = append(out, s); after.T != s.T {
+				e.noteChange(before, s, after)
+				if t.keep(e.from, s, e.interval); s.F != before.F && e.isUpSeries() {
+					t.since, t.widest = t.newest.T, 0 // A run must not hide a failed scrape.
+				}
 				before = point{Sample: s, by: e.from}
-				t.keep(e.from, s, e.interval)
 			}
 			continue
 		}
@@ -216,7 +237,9 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 		g.pass(e.from, e.waitsAt)
 		g.hear(now)
 		f.edits++
-		f.restore(g)
+	}
+	if now-since >= patience || until-since > longestHold {
+		g.driftsUntil = max(g.driftsUntil, until+patience)
 	}
 	if w, ok := waits[g]; ok {
 		until = min(until, w.until)

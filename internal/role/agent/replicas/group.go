@@ -54,8 +54,6 @@ type group struct {
 	frontier int64
 	// challenged is the earliest time past the frontier at which a sample has waited for it. An earlier time means none.
 	challenged int64
-	// spares are other replicas' samples past the frontier that were dropped, in case their scrape comes to begin a term.
-	spares []postponed
 	// heard is when a write of the last leader last began or ended.
 	heard time.Duration
 	// news counts those moments.
@@ -63,15 +61,18 @@ type group struct {
 	// newest has the newest scrape of up to two replicas, and back the last that followed a break in a replica's scrapes.
 	newest [2]scrape
 	back   scrape
-	// succeeded is the last scrape of another replica that the target is known to have answered.
-	succeeded scrape
-}
 
-// scrape names the samples that a replica has of one time.
-type scrape struct {
-	group *group
-	by    replica
-	at    int64
+	// fates and spares are described in scrape.go. noted has the keys of fates, in the order in which they came.
+	// owes means that some spares may have come to be wanted.
+	fates  map[scrape]*fate
+	noted  []scrape
+	spares map[*track]*spare
+	owes   bool
+	// driftsUntil is a little after the end of the last long wait or backlog, in which a replica's queues drift apart.
+	driftsUntil time.Duration
+	// changes is keyed by metric, and described in changes.go. early are the markers that the current round has made.
+	changes map[string]*changes
+	early   []postponed
 }
 
 func (g *group) last() Term { return g.Terms[len(g.Terms)-1] }
@@ -85,6 +86,17 @@ func (g *group) termAt(t int64) Term {
 	return g.Terms[i]
 }
 
+// senderAt returns whose a stored sample of a time is, unless it filled a gap that is no longer remembered.
+func (g *group) senderAt(t int64) replica {
+	leader := g.termAt(t).Leader
+	for _, other := range g.newest {
+		if g.isWhole(scrape{other.by, t}) && !g.isWhole(scrape{leader, t}) {
+			return other.by
+		}
+	}
+	return leader
+}
+
 // leads reports whether a replica's scrape of a time is to be stored whole.
 func (g *group) leads(r replica, t int64) bool {
 	term := g.termAt(t)
@@ -92,16 +104,6 @@ func (g *group) leads(r replica, t int64) bool {
 }
 
 func (g *group) hear(now time.Duration) { g.heard, g.news = now, g.news+1 }
-
-// advance notes that the last leader has sent a sample.
-func (g *group) advance(t int64) {
-	if t > g.frontier {
-		g.frontier = t
-		if g.spares = slices.DeleteFunc(g.spares, func(p postponed) bool { return p.series.Samples[0].T <= t }); len(g.spares) == 0 {
-			g.spares = nil
-		}
-	}
-}
 
 // note takes in the times of a request of any replica.
 func (g *group) note(r replica, sent pane.Span) {
@@ -111,10 +113,10 @@ func (g *group) note(r replica, sent pane.Span) {
 		if i = 0; g.newest[1].at < g.newest[0].at {
 			i = 1
 		}
-		g.newest[i] = scrape{g, r, 0}
+		g.newest[i] = scrape{r, 0}
 	}
 	if (known || !g.inherited) && sent.From-g.newest[i].at > g.Interval*3/2 {
-		g.back = scrape{g, r, sent.From}
+		g.back = scrape{r, sent.From}
 	}
 	g.newest[i].at = max(g.newest[i].at, sent.To)
 }
@@ -131,6 +133,7 @@ func (g *group) pass(to replica, waiting int64) {
 	from := max(g.frontier, g.last().From) + 1
 	term := Term{From: from, Leader: to, Whole: max(from, min(g.challenged, waiting))}
 	g.Terms, g.challenged = append(slices.Clone(g.Terms[max(0, len(g.Terms)-keptTerms+1):]), term), 0
+	g.owes = true
 }
 
 // join returns the group that a replica is writing. The first to write one leads it. The caller holds mu.

@@ -3,6 +3,7 @@ package replicas
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -40,12 +41,12 @@ type hearing struct {
 	labels labels.Labels
 	// interval is 0 if it is unknown.
 	interval int64
-	// succeeded has the scrapes of which the request has live samples.
-	succeeded map[scrape]bool
+	// now is the moment of the round.
+	now time.Duration
 	// fresh is the time up to which a leader that keeps up has sent its samples.
 	fresh int64
-	// overdue is set for samples that have been postponed already.
-	overdue bool
+	// overdue and early are the share's.
+	overdue, early bool
 }
 
 // judge decides on a sample, given the stored ones just before and after it. With drop or postpone it returns
@@ -56,16 +57,25 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 			return drop, p
 		}
 	}
-	leads := h.group.leads(h.from, s.T)
+	g, this := h.group, scrape{h.from, s.T}
+	leads := g.leads(h.from, s.T)
 	switch {
-	case h.straddles(before, after) && (!leads || !s.Stale()):
+	case !leads && h.isUp(s) && before.F == 0 && h.covers(before, s, before): // The other replica failed to scrape the target.
+		last := g.previous(this)
+		if last != nil && last.whole && s.T > g.frontier && g.last().Leader != h.from {
+			return usurp, noPoint
+		}
+		return store, noPoint
+	case h.interval > 0 && g.isTaken(this, h.labels):
+		return store, noPoint
+	case h.straddles(before, after) && (!s.Stale() || !leads && !g.isAnswered(this)):
 		return drop, before
 	case leads:
 		return store, noPoint
 	}
-	begins := before.Stale() || s.T-before.T > maxInterval
+	begins := !goesOnFrom(before, s)
 	// A replica that has restarted cannot end the series that it knew before. So what begins or ends in its first scrape is left to the leader.
-	if h.group.back == (scrape{h.group, h.from, s.T}) && s.Stale() != begins {
+	if g.back == this && s.Stale() != begins {
 		switch {
 		case h.covers(after, s, before) && after.Stale() == s.Stale():
 			return drop, after
@@ -80,6 +90,8 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 	// The replica that first sees a series begin is believed, like the one that first sees it end.
 	// So a label that changes leaves neither two series nor none.
 	switch {
+	case after.T != never && after.T-before.T > 2*h.interval && after.T-s.T <= h.interval+skewWithin(h.interval):
+		// The replica's next sample may show a false reset, and then only this one can close the gap.
 	case !begins && h.covers(before, s, before):
 		return drop, before
 	case !begins && !after.Stale() && h.covers(after, s, before) && after.T-before.T <= 2*h.interval:
@@ -95,15 +107,15 @@ func (h *hearing) judgeMarker(before point, s rawclient.Sample, after point) (ve
 	if !h.covers(before, s, before) {
 		cover = after
 	}
-	goesOn, this := after.T != never && after.T-s.T <= 2*h.interval, scrape{h.group, h.from, s.T}
+	goesOn := after.T != never && after.T-s.T <= 2*h.interval
 	switch {
+	case !before.Stale() && h.group.isAnswered(scrape{h.from, s.T}): // The target answered, without the series.
+		return store, noPoint
 	case !h.covers(cover, s, before):
 		return h.uncovered(before, s, after), noPoint
 	case before.Stale(), goesOn && !after.Stale():
 		return drop, cover
-	case before.by == h.from, h.succeeded[this], h.group.succeeded == this: // The target answered, without the series.
-		return store, noPoint
-	case h.overdue, after.T != never, h.track.unled:
+	case before.by == h.from, h.overdue, after.T != never, h.track.unled:
 		return store, noPoint
 	case s.T+h.interval >= h.fresh: // The leader's next scrape is not yet due.
 		return postpone, cover
@@ -115,7 +127,7 @@ func (h *hearing) judgeMarker(before point, s rawclient.Sample, after point) (ve
 func (h *hearing) uncovered(before point, s rawclient.Sample, after point) verdict {
 	g, t := h.group, h.track
 	term := g.last()
-	ours := !before.Stale() && s.T-before.T <= maxInterval
+	ours := goesOnFrom(before, s)
 	led := ours && (before.by == term.Leader || before.by == nobody)
 	switch {
 	case h.overdue, term.Leader == h.from, s.T < term.From, after.T != never && after.T-s.T <= maxInterval:
@@ -132,6 +144,18 @@ func (h *hearing) uncovered(before point, s rawclient.Sample, after point) verdi
 	return hold
 }
 
+// goesOnFrom reports whether a stored sample keeps its series live until s.
+func goesOnFrom(before point, s rawclient.Sample) bool {
+	return !before.Stale() && s.T-before.T <= maxInterval
+}
+
+// isUp reports whether a sample says that its scrape succeeded.
+func (h *hearing) isUp(s rawclient.Sample) bool {
+	return s.F == 1 && h.isUpSeries()
+}
+
+func (h *hearing) isUpSeries() bool { return h.labels.Get(model.MetricNameLabel) == "up" }
+
 // covers reports whether a stored sample is known to be another replica's, and is near enough to stand for s.
 func (h *hearing) covers(p point, s rawclient.Sample, before point) bool {
 	reach := h.interval
@@ -141,7 +165,7 @@ func (h *hearing) covers(p point, s rawclient.Sample, before point) bool {
 	case before.T == h.track.shared:
 		// The exporter stamps its own samples, or a rule made them. The gaps are then no scrape interval, and each time is a point of its own.
 		reach /= 10
-	case p.read:
+	case p.read && !h.group.isWhole(scrape{p.by, p.T}):
 		reach -= reach / 10 // It may be this replica's own last one, which filled a gap.
 	}
 	return distance(p, s) < reach
@@ -159,15 +183,18 @@ func (h *hearing) showsFalseReset(p point, s rawclient.Sample) bool {
 	if p.T == never || p.T < s.T && !(level(s) < level(p.Sample)) || p.T > s.T && !(level(p.Sample) < level(s)) {
 		return false
 	}
-	counter, skew := isCounter(h.labels, s), h.interval*7/20
+	counter, skew := isCounter(h.labels, s), skewWithin(h.interval)
 	if skew == 0 {
 		if skew = assumedSkew; counter {
 			skew = assumedCounterSkew
 		}
 	}
 	anothers := h.group.Paired && (p.by != h.from || p.read && counter) || p.by == nobody && counter
-	return anothers && distance(p, s) <= skew
+	return anothers && distance(p, s) <= skew && !isReport(h.labels)
 }
+
+// skewWithin is a little more than the third of an interval by which the replicas' clocks may differ.
+func skewWithin(interval int64) int64 { return interval * 7 / 20 }
 
 // mayBeAnothers reports whether another replica may have sent a stored sample.
 func (h *hearing) mayBeAnothers(p point) bool { return h.group.Paired && (p.by != h.from || p.read) }

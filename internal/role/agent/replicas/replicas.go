@@ -3,7 +3,8 @@
 // It removes the label that names the replica. Each group of series has one leading replica at each sample time
 // (group.go), so the buckets of a histogram, and the two sides of a ratio or a join, come from the same scrapes.
 // Another replica's sample is dropped if the leader's stands for it (judge.go). If none does yet, its request is held
-// (write.go), and if the leader stays away the whole group passes to that replica.
+// (write.go), and if the leader stays away the whole group passes to that replica. If one sample of its scrape has to be stored,
+// so is the rest (scrape.go). A series that one replica alone has seen ends at the other's next scrape (changes.go).
 //
 // That takes one agent that sees all the replicas, so the agent holds a lease on each group (lease.go). It keeps the
 // leaders on disk, remembers the newest samples of each series (track.go), and reads the raw store for the rest.
@@ -126,15 +127,17 @@ func (f *Filter) sweep() int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.sweeps++
+	isIdle := func(t *track) bool { return t.turn == nil && f.sweeps-t.swept > uint32(idleAfter/renewEvery) }
 	maps.DeleteFunc(f.groups, func(id controlapi.Group, g *group) bool {
 		if g.left == 0 && !f.lease.holds(id, g.tenure) {
 			g.left, g.spares = f.now(), nil
 		}
+		g.forgetOld(f.now(), isIdle)
 		return g.left != 0 && f.now()-g.left > rememberFor
 	})
 	maps.DeleteFunc(f.gaveUp, func(_ replica, at time.Duration) bool { return f.now()-at > longestHold })
 	before := len(f.tracks)
-	maps.DeleteFunc(f.tracks, func(_ uint64, t *track) bool { return t.turn == nil && f.sweeps-t.swept > uint32(idleAfter/renewEvery) })
+	maps.DeleteFunc(f.tracks, func(_ uint64, t *track) bool { return isIdle(t) })
 	if len(f.tracks) < before/2 { // a map never shrinks by itself
 		f.tracks = maps.Collect(maps.All(f.tracks))
 	}
@@ -156,6 +159,8 @@ type share struct {
 	places []int
 	// overdue marks postponed samples, whose wait is over.
 	overdue bool
+	// early marks those that the filter made: see changes.go.
+	early bool
 }
 
 // Write is Env.Write for series that may have a replica label. Without an error, the raw store has each sample

@@ -394,7 +394,8 @@ func TestStories(t *testing.T) {
 // the agent restarts and its writes fail with either outcome. Their clocks differ by up to a third of an interval.
 func TestRandomPairsKeepThePromises(t *testing.T) {
 	seeds := []uint64{539, 5240, 15339, 15882, 16228, 16644} // These once lost a sample, or showed a false reset.
-	for seed := range uint64(500) {
+	seeds = append(seeds, 942, 9841)                         // These once left a gap.
+	for seed := range 500 + *moreSeeds {
 		seeds = append(seeds, seed)
 	}
 	for _, seed := range seeds {

@@ -75,6 +75,8 @@ type track struct {
 	known, inDoubt bool
 	// unled means that the leader has ended the series or has not sent it in time, and has sent none of it since.
 	unled bool
+	// endedBy is the leader whose last sample was a staleness marker, or nobody.
+	endedBy replica
 
 	tenure   tenure
 	cadences [3]cadence
@@ -98,7 +100,7 @@ func (t *track) forget() { t.known = false }
 
 // reset forgets all, since another agent may have written the series.
 func (t *track) reset(to tenure) {
-	t.known, t.unled, t.tenure, t.found, t.waiting = false, false, to, 0, 0
+	t.known, t.unled, t.endedBy, t.tenure, t.found, t.waiting = false, false, nobody, to, 0, 0
 }
 
 // pace notes the times at which a replica has sent the series.
@@ -122,6 +124,16 @@ func (t *track) cadenceOf(r replica) cadence {
 		return t.cadences[i]
 	}
 	return cadence{}
+}
+
+// hasOther reports whether another replica has sent the series lately, as of a time.
+func (t *track) hasOther(r replica, at int64) bool {
+	return slices.ContainsFunc(t.cadences[:], func(c cadence) bool { return c.replica != r && at-c.last <= maxInterval })
+}
+
+// wasSent reports whether one of a replica's last two live samples was of a time.
+func (t *track) wasSent(at int64) bool {
+	return slices.ContainsFunc(t.cadences[:], func(c cadence) bool { return c.last == at || c.last-int64(c.gap) == at })
 }
 
 // interval returns the series' scrape interval, or 0 if it is unknown.
@@ -176,7 +188,7 @@ func (t *track) learn(g *group, from int64, found []rawclient.Sample) []point {
 		case t.known && t.newest.by != nobody && !t.newest.read && s.T >= t.since:
 			points[i].by, points[i].read = t.newest.by, false
 		case s.T > t.found && (!g.Paired || s.T >= g.Terms[0].From), g.inherited && s.T >= g.Terms[0].From:
-			points[i].by = g.termAt(s.T).Leader
+			points[i].by = g.senderAt(s.T)
 		}
 		if i > 1 && alike(s.T-found[i-1].T, found[i-1].T-found[i-2].T) {
 			t.storedGap = min(gap(found[i-1].T, s.T), gap(found[i-2].T, found[i-1].T))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -26,18 +27,22 @@ type server struct {
 	// phases has the moment of each target's scrape within the interval.
 	phases []time.Duration
 	queues int
+	// batch is the most samples that a request has, or 0 for any number.
+	batch int
 	// page returns the value of each of a target's series at a moment.
 	page func(target int, at time.Time) map[string]float64
 	send func(context.Context, []rawclient.Series) error
 
 	mu sync.Mutex
-	// pausedUntil freezes its queues.
-	pausedUntil  time.Time
-	acknowledged map[string][]rawclient.Sample
+	// pausedUntil freezes its queues, and hungUntil the first of them.
+	pausedUntil, hungUntil time.Time
+	acknowledged           map[string][]rawclient.Sample
 }
 
+// nameOf takes a metric, and perhaps a label, as in "seconds_bucket,le=1".
 func nameOf(target int, name string) labels.Labels {
-	return labels.FromStrings("__name__", name, "instance", fmt.Sprint("web-", target))
+	words := strings.FieldsFunc(name, func(r rune) bool { return r == ',' || r == '=' })
+	return labels.FromStrings(append([]string{"instance", fmt.Sprint("web-", target), "__name__"}, words...)...)
 }
 
 // run scrapes and sends until ctx ends. What is then in the queues is lost.
@@ -48,7 +53,7 @@ func (s *server) run(ctx context.Context, rng *rand.Rand) {
 	for i := range queues {
 		queues[i] = make(chan rawclient.Series, 10_000)
 		phase := time.Duration(rng.Int64N(int64(5 * time.Second)))
-		all.Go(func() { s.drain(ctx, queues[i], phase) })
+		all.Go(func() { s.drain(ctx, queues[i], i == 0, phase) })
 	}
 	for target, phase := range s.phases {
 		all.Go(func() {
@@ -72,17 +77,20 @@ func (s *server) run(ctx context.Context, rng *rand.Rand) {
 	}
 }
 
-// drain sends a batch every 5 s, each until it is acknowledged.
-func (s *server) drain(ctx context.Context, queue chan rawclient.Series, phase time.Duration) {
-	for pause := phase; await.Sleep(ctx, pause); pause = 5 * time.Second {
+// drain sends a batch every 5 s, or sooner if it is full, each until it is acknowledged.
+func (s *server) drain(ctx context.Context, queue chan rawclient.Series, first bool, phase time.Duration) {
+	for pause := phase; await.Sleep(ctx, pause); {
 		s.mu.Lock()
 		until := s.pausedUntil
+		if first && s.hungUntil.After(until) {
+			until = s.hungUntil
+		}
 		s.mu.Unlock()
 		if !await.Sleep(ctx, time.Until(until)) {
 			return
 		}
 		var batch []rawclient.Series
-		for len(queue) > 0 {
+		for n := 0; len(queue) > 0 && (s.batch == 0 || n < s.batch); n++ {
 			next := <-queue
 			if i := slices.IndexFunc(batch, func(s rawclient.Series) bool { return labels.Equal(s.Labels, next.Labels) }); i >= 0 {
 				batch[i].Samples = append(batch[i].Samples, next.Samples...)
@@ -101,6 +109,9 @@ func (s *server) drain(ctx context.Context, queue chan rawclient.Series, phase t
 			s.acknowledged[key] = append(s.acknowledged[key], series.Samples...)
 		}
 		s.mu.Unlock()
+		if pause = 5 * time.Second; s.batch > 0 && len(queue) >= s.batch {
+			pause = time.Millisecond
+		}
 	}
 }
 
@@ -292,7 +303,7 @@ func TestScrapesAreStoredWhole(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(12) {
+			for seed := range 12 + *moreSeeds {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					synctest.Test(t, func(t *testing.T) {
 						f, began, story := newFleet(t, seed), time.Now(), fmt.Sprint("seed ", seed)

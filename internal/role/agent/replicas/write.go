@@ -34,6 +34,8 @@ type entry struct {
 	metadata metadata.Metadata
 	// rest are the samples that are not stored, and markers those of them that are to be postponed.
 	rest, markers []rawclient.Sample
+	// takings are those of the current round.
+	takings []taking
 	// waits is the verdict on the sample at waitsAt, the first that cannot be decided yet. It is store if there is none.
 	waits   verdict
 	waitsAt int64
@@ -78,7 +80,7 @@ func (f *Filter) writeShares(ctx context.Context, shares ...*share) (refusals []
 				return nil, err
 			}
 			refusals = append(refusals, refused...)
-			// What was dropped of a group stays open too, since it is stored after all if its scrape begins a term.
+			// What was dropped of a group stays open too, since it is stored after all if its scrape is taken or begins a term.
 			pending[n] = slices.DeleteFunc(pending[n], func(e *entry) bool { return len(e.rest) == 0 || waits[e.group] == wait{} })
 			if len(pending[n]) > 0 {
 				waiting = append(waiting, waits)
@@ -118,27 +120,22 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 		}
 		spans[ids[i]] = span
 	}
-	entries, pointers, succeeded := make([]entry, len(ids)), make([]*entry, len(ids)), map[scrape]bool{}
+	entries, pointers := make([]entry, len(ids)), make([]*entry, len(ids))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now, fresh := f.now(), f.env.Clock().Add(-patience).UnixMilli()
 	for i, series := range s.series {
 		g := f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From)
-		g.note(s.replica, spans[ids[i]])
-		if g.last().Leader == s.replica {
-			g.hear(now)
-		}
-		if g.Paired && !isReport(series.Labels) {
-			for _, sample := range series.Samples {
-				if this := (scrape{g, s.replica, sample.T}); !sample.Stale() {
-					succeeded[this] = true
-					if g.last().Leader != s.replica {
-						g.succeeded = this
-					}
-				}
+		if !s.overdue {
+			g.note(s.replica, spans[ids[i]])
+			if g.last().Leader == s.replica {
+				g.hear(now)
 			}
 		}
-		h := hearing{from: s.replica, group: g, labels: series.Labels, succeeded: succeeded, fresh: fresh, overdue: s.overdue}
+		if g.Paired {
+			g.receive(s.replica, series, now)
+		}
+		h := hearing{from: s.replica, group: g, labels: series.Labels, fresh: fresh, overdue: s.overdue, early: s.early}
 		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, rest: series.Samples}
 		pointers[i] = &entries[i]
 	}
@@ -167,6 +164,7 @@ func (f *Filter) round(ctx context.Context, s *share, entries []*entry, waits ma
 		}
 		return nil, err
 	}
+	f.conclude(entries, waits)
 	for i, r := range refusals {
 		e := entries[r.Series]
 		e.track.forget()
@@ -208,7 +206,7 @@ func (f *Filter) takeTurn(entries []*entry) (done func()) {
 			if e.track.turn == mine {
 				e.track.turn = nil
 			}
-			if e.group.last().Leader == e.from {
+			if e.group.last().Leader == e.from && !e.early {
 				e.group.hear(now)
 			}
 		}

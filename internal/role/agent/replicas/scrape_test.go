@@ -1,0 +1,202 @@
+package replicas
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+var moreSeeds = flag.Uint64("seeds", 0, "how many seeds to run beyond the usual ones")
+
+// site is a fleet whose targets have two histograms and a state, and can be out of reach of either server.
+// Its servers' requests end in the middle of scrapes.
+type site struct {
+	*fleet
+	interval time.Duration
+	began    time.Time
+	blind    [2]atomic.Bool
+}
+
+func newSite(t *testing.T, seed uint64, state func(*site, time.Time) string) *site {
+	s := &site{fleet: &fleet{bench: newBench(t), rng: rand.New(rand.NewPCG(seed, 2))}, began: time.Now()}
+	s.interval = []time.Duration{5 * time.Second, 15 * time.Second, time.Minute}[s.rng.IntN(3)]
+	s.startAgent()
+	for i := range s.servers {
+		server := &server{
+			name: fmt.Sprint(i), interval: s.interval, queues: 1 + s.rng.IntN(4), batch: 3 + s.rng.IntN(20), send: s.send,
+			acknowledged: map[string][]rawclient.Sample{},
+		}
+		for range targets {
+			server.phases = append(server.phases, time.Duration(s.rng.Int64N(s.interval.Milliseconds()))*time.Millisecond)
+		}
+		server.page = func(_ int, at time.Time) map[string]float64 {
+			if s.blind[i].Load() {
+				return map[string]float64{"up": 0}
+			}
+			page := map[string]float64{"up": 1, "state,is=" + state(s, at): 1}
+			for b := range buckets {
+				page[fmt.Sprint("old_bucket,le=", b)], page[fmt.Sprint("twin_bucket,le=", b)] = at.Sub(s.began).Seconds(), at.Sub(s.began).Seconds()
+				if at.Sub(s.began) > 200*time.Second {
+					page[fmt.Sprint("new_bucket,le=", b)] = at.Sub(s.began).Seconds()
+				}
+			}
+			return page
+		}
+		s.servers[i] = server
+		s.start(i)
+	}
+	return s
+}
+
+func steadyState(*site, time.Time) string { return "running" }
+
+// some is a random time of up to a number of intervals.
+func (s *site) some(intervals int64) time.Duration {
+	return time.Duration(s.rng.Int64N(intervals*s.interval.Milliseconds())) * time.Millisecond
+}
+
+// stop ends the story, and returns the time up to which everything has been sent.
+func (s *site) stop() (end int64) {
+	end = time.Now().UnixMilli()
+	time.Sleep(4 * time.Minute)
+	s.kill[0]()
+	s.kill[1]()
+	s.killAgent()
+	s.tb.Log("leaders:", s.saved, s.interval, s.servers[0].phases, s.servers[1].phases)
+	return end
+}
+
+// requireWhole checks that the buckets of some histograms have the same times, and that each acknowledged sample has one to stand for it.
+// It returns how many scrapes are stored.
+func (s *site) requireWhole(target int, end int64, histograms ...string) int {
+	scrapes := map[int64]int{}
+	for _, name := range histograms {
+		for b := range buckets {
+			series := nameOf(target, fmt.Sprint(name, "_bucket,le=", b))
+			run := slices.DeleteFunc(s.read(series), rawclient.Sample.Stale)
+			for _, sample := range run {
+				scrapes[sample.T]++
+			}
+			for _, server := range s.servers {
+				for _, sent := range server.acknowledged[series.String()] {
+					near := func(o rawclient.Sample) bool { return max(o.T-sent.T, sent.T-o.T) < s.interval.Milliseconds() }
+					if !sent.Stale() && !slices.ContainsFunc(run, near) {
+						s.tb.Fatalf("nothing stands for %v of %v", sent, series)
+					}
+				}
+			}
+		}
+	}
+	maps.DeleteFunc(scrapes, func(at int64, _ int) bool { return at > end })
+	for _, at := range slices.Sorted(maps.Keys(scrapes)) {
+		require.Equal(s.tb, buckets*len(histograms), scrapes[at], "target %d has a part of %v at %d", target, histograms, at)
+	}
+	return len(scrapes)
+}
+
+// requireOneState checks that a target shows one state at each sample's time, as it does on each server.
+func (s *site) requireOneState(target int, end int64, states ...string) {
+	var all []string
+	var times []int64
+	runs := map[string][]rawclient.Sample{}
+	for _, state := range states {
+		runs[state] = s.read(nameOf(target, "state,is="+state))
+		times, all = append(times, rawclient.Times(runs[state])...), append(all, fmt.Sprint(state, runs[state]))
+	}
+	for _, at := range slices.Sorted(slices.Values(times)) {
+		live := slices.DeleteFunc(slices.Clone(states), func(state string) bool {
+			i, _ := rawclient.Find(runs[state], at+1)
+			return i == 0 || runs[state][i-1].Stale()
+		})
+		if at <= end && len(live) != 1 {
+			s.tb.Fatalf("target %d is %v at %d:\n%s", target, live, at, strings.Join(all, "\n"))
+		}
+	}
+}
+
+func forSeeds(t *testing.T, story func(*testing.T, uint64)) {
+	t.Parallel()
+	for seed := range 12 + *moreSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { synctest.Test(t, func(t *testing.T) { story(t, seed) }) })
+	}
+}
+
+// If every part of a scrape is sent in the end, in whatever order, the store has all of it or none.
+func TestAScrapeThatIsBegunIsCompleted(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(s *site, server int)
+		// extra is how many more scrapes than one server's may be stored, for each fault.
+		extra int
+	}{
+		"a histogram begins": {fault: func(*site, int) {}},
+		"one server loses the targets": {extra: 2, fault: func(s *site, server int) {
+			s.blind[server].Store(true)
+			time.Sleep(s.some(5))
+			s.blind[server].Store(false)
+		}},
+		"the targets are down": {extra: 1, fault: func(s *site, _ int) {
+			s.blind[0].Store(true)
+			s.blind[1].Store(true)
+			time.Sleep(s.some(5))
+			s.blind[0].Store(false)
+			s.blind[1].Store(false)
+		}},
+		"a server hangs between two requests": {extra: 3, fault: func(s *site, server int) {
+			s.pause(server, time.Duration(s.rng.IntN(120))*time.Second)
+		}},
+		"one queue of a server hangs": {extra: 20, fault: func(s *site, server int) {
+			s.servers[server].mu.Lock()
+			defer s.servers[server].mu.Unlock()
+			s.servers[server].hungUntil = time.Now().Add(time.Duration(s.rng.IntN(120)) * time.Second)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forSeeds(t, func(t *testing.T, seed uint64) {
+				s := newSite(t, seed, steadyState)
+				for server := range s.servers {
+					time.Sleep(5*time.Minute + s.some(1))
+					t.Log("the fault begins at", time.Now().UnixMilli())
+					c.fault(s, server)
+				}
+				time.Sleep(3 * time.Minute)
+				end := s.stop()
+				for target := range targets {
+					s.requireWhole(target, end, "new")
+					ones := int((end-epoch)/s.interval.Milliseconds()) + 1
+					require.LessOrEqual(t, s.requireWhole(target, end, "old", "twin"), ones+1+2*c.extra, "both servers' scrapes are stored")
+				}
+			})
+		})
+	}
+}
+
+// States come and go faster than the servers scrape, so each sees some that the other does not. That costs the other series nothing.
+func TestAStateThatOneServerSawEndsAtTheOthersScrape(t *testing.T) {
+	states := []string{"running", "draining", "starting", "stopped"}
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		s := newSite(t, seed, func(s *site, at time.Time) string {
+			tenth := int(at.Sub(s.began) / (s.interval / 10))
+			if phase := tenth % 47; phase < 9 && tenth > 47 {
+				return states[1+phase/3]
+			}
+			return states[0]
+		})
+		time.Sleep(60 * s.interval)
+		end := s.stop()
+		for target := range targets {
+			s.requireOneState(target, end, states...)
+			require.LessOrEqual(t, s.requireWhole(target, end, "old", "twin"), 62, "both servers' scrapes are stored")
+		}
+	})
+}
