@@ -153,12 +153,16 @@ func (sh *shelf) markDirty(ends ...int64) {
 // Flush writes the tiles that changed. After it succeeds, a reopened store holds each pane of the summaries
 // loaded or put so far at least as new as at the call, or not at all. After it fails, the next one tries again.
 func (st *Store) Flush() error {
-	st.disk.Lock()
-	defer st.disk.Unlock()
+	// The keys are listed and not the shelves, so that one which is dropped meanwhile is freed.
+	st.mu.RLock()
+	keys := slices.Collect(maps.Keys(st.shelves))
+	st.mu.RUnlock()
 	var group errgroup.Group
 	group.SetLimit(flushers)
-	for _, sh := range st.all() {
-		group.Go(func() error { return st.flush(st.loaded(sh.summary)) })
+	for _, key := range keys {
+		if sh := st.shelf(key); sh != nil {
+			group.Go(func() error { return st.flush(sh) })
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return fmt.Errorf("save panes: %w", err)
@@ -167,6 +171,12 @@ func (st *Store) Flush() error {
 }
 
 func (st *Store) flush(sh *shelf) error {
+	sh.load.Do(func() { st.loadFiles(sh) })
+	sh.disk.Lock()
+	defer sh.disk.Unlock()
+	if sh.dropped {
+		return nil
+	}
 	sh.mu.Lock()
 	snap, unlisted, ends := sh.snapshot.Load(), sh.unlisted, slices.Sorted(maps.Keys(sh.dirty))
 	clear(sh.dirty)

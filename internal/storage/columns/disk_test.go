@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,4 +127,31 @@ func TestFilesOfTheFirstReleaseAreNotHeld(t *testing.T) {
 	data := append(append(header(s), 1), block[1:]...)
 	require.NoError(t, os.WriteFile(path(2), binary.LittleEndian.AppendUint32(data, durable.Checksum(data)), 0o600))
 	require.Equal(t, pane.Spans{spanOf(1, 60), spanOf(121, 180)}, open(t, dir).Load(s))
+}
+
+// Each round of an engine calls Drop, so one that waited for all of a large plan's files would stop the rounds.
+func TestADropDoesNotWaitForAnotherGenerationsFlush(t *testing.T) {
+	st, kept, retired := open(t, t.TempDir()), newSummary(plan.Sum, by("g")), newSummary(plan.Sum, by("g"))
+	retired.Key.Generation++
+	for _, s := range []*plan.Summary{kept, retired} {
+		require.NoError(t, put(st, s, blockOf(t, s, minutes(1, 180), 0, 1, constant(1))))
+	}
+	stuck, flushed, dropped := st.shelf(kept.Key), make(chan error), make(chan struct{})
+	stuck.mu.Lock()
+	go func() { flushed <- st.Flush() }()
+	require.Eventually(t, func() bool { _, err := os.Stat(st.dirOf(retired)); return err == nil }, time.Minute, time.Millisecond)
+	go func() {
+		defer close(dropped)
+		st.Drop(func(generation uint64) bool { return generation == kept.Key.Generation })
+	}()
+	select {
+	case <-dropped:
+	case <-time.After(30 * time.Second):
+		t.Error("Drop waits for the flush")
+	}
+	stuck.mu.Unlock()
+	require.NoError(t, <-flushed)
+	<-dropped
+	require.NoDirExists(t, st.dirOf(retired))
+	require.Equal(t, pane.Spans{spanOf(1, 180)}, open(t, st.dir).Load(kept))
 }

@@ -21,6 +21,10 @@ type shelf struct {
 	load     sync.Once
 	snapshot atomic.Pointer[snapshot]
 
+	// disk is held to write or remove the shelf's files, other than while it is loading. It comes before mu, and guards dropped.
+	disk    sync.Mutex
+	dropped bool
+
 	// mu orders changes. It is never held across I/O.
 	mu sync.Mutex
 	// dirty has the ends of the tiles whose files are out of date, or should be gone.

@@ -30,9 +30,6 @@ type Store struct {
 	// generationBytes is 0 for no limit.
 	generationBytes int64
 
-	// disk is held to write or remove files, other than by a shelf that is loading. It comes before any other lock.
-	disk sync.Mutex
-
 	mu      sync.RWMutex
 	shelves map[pane.Key]*shelf
 	// lenders has one for each generation with a shelf.
@@ -154,12 +151,13 @@ func (st *Store) Revision(key pane.Key, span pane.Span) uint64 { return st.Pin(k
 // Trim forgets the panes of s before a time.
 func (st *Store) Trim(s *plan.Summary, before int64) { st.loaded(s).trim(before) }
 
-// Drop forgets the generations that keep rejects, in memory and on disk.
+// Drop forgets the generations that keep rejects, in memory and on disk. It waits for no file of the others.
 func (st *Store) Drop(keep func(generation uint64) bool) {
-	st.disk.Lock()
-	defer st.disk.Unlock()
 	for _, sh := range st.all() {
 		if key := sh.summary.Key; !keep(key.Generation) {
+			sh.disk.Lock()
+			sh.dropped = true
+			sh.disk.Unlock()
 			st.mu.Lock()
 			delete(st.shelves, key)
 			delete(st.lenders, key.Generation)
