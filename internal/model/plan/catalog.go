@@ -46,6 +46,8 @@ type Catalog struct {
 	Scattered []Source `json:"scattered,omitempty"`
 	// Losses are those of the raw store that agents have not wholly mended, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
+	// Setbacks are by ring.
+	Setbacks map[int]Setback `json:"setbacks,omitempty"`
 	// Generations are the recent ones, oldest first. At most one is active and at most one is staged.
 	Generations []Generation `json:"generations"`
 	Shards      []Shard      `json:"shards"`

@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/pellucid-freight/terrace/internal/model/pane"
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
 
 // Loss records that a ring of the raw store may have lost writes that it had acknowledged, as when its machines lose
 // power or its folder is restored from a backup. It stays in the catalog until every agent has sent those writes again.
@@ -23,8 +27,21 @@ type Loss struct {
 	Unwatched bool `json:"unwatched,omitempty"`
 	// Copied means that it is known to have come back with a copy of its folder. An agent that does not look is then warned of.
 	Copied bool `json:"copied,omitempty"`
+	// Setback means that the catalog may have gone back too. It may then lack agents that wrote, and their claims.
+	Setback bool `json:"setback,omitempty"`
 	// Ended is when it became lasting or mended. Panes that were made before then may differ from the store.
 	Ended int64 `json:"ended,omitempty"`
+}
+
+// Setback is a sign that the catalog may have gone back together with a ring of the raw store. The next look at that ring acts on it.
+type Setback struct {
+	// Since, unless 0, is when the writes began to arrive that the ring is known to have lost.
+	Since int64 `json:"since,omitempty"`
+}
+
+// MayLackClaims reports whether agents may have acknowledged writes under claims that the catalog has lost, and have yet to make again.
+func (c *Catalog) MayLackClaims() bool {
+	return len(c.Setbacks) > 0 || slices.ContainsFunc(c.Losses, func(l Loss) bool { return l.Setback && l.State == Open })
 }
 
 // LossState says what a Loss means for readers.

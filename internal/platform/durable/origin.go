@@ -17,6 +17,8 @@ const originFile = "origin"
 type Origin struct {
 	// Folder stays as long as the folder's files do, through renames and restarts of the machine.
 	Folder string `json:"folder,omitempty" cbor:",omitempty"`
+	// Born is when the folder got this Origin, in Unix milliseconds, or 0 where the system does not tell.
+	Born int64 `json:"born,omitempty" cbor:",omitempty"`
 	// Boot changes when the machine starts. It is empty where the system does not tell.
 	Boot string `json:"boot,omitempty" cbor:",omitempty"`
 	// Device tells a snapshot from its original while both are mounted. It may change with Boot.

@@ -2,6 +2,7 @@ package durable
 
 import (
 	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,5 +13,6 @@ func locate(path string) (Origin, error) {
 	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &stat); err != nil {
 		return Origin{}, fmt.Errorf("statx %s: %w", path, err)
 	}
-	return Origin{Folder: fmt.Sprintf("%d@%d.%09d", stat.Ino, stat.Btime.Sec, stat.Btime.Nsec), Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor)}, nil
+	born := time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec))
+	return Origin{Folder: fmt.Sprintf("%d@%d", stat.Ino, born.UnixNano()), Born: born.UnixMilli(), Device: unix.Mkdev(stat.Dev_major, stat.Dev_minor)}, nil
 }

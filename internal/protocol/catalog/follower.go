@@ -195,7 +195,16 @@ func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 
 // Vouch returns a copy whose shards and roster positions cover every write acknowledged before the call.
 // It needs either the controller or the raw store. The clock is the controller's, or 0.
-func (f *Follower) Vouch(ctx context.Context) (state State, clock int64, err error) {
+func (f *Follower) Vouch(ctx context.Context) (State, int64, error) {
+	state, clock, err := f.current(ctx)
+	if err == nil && state.Catalog.MayLackClaims() {
+		err = errors.New("the catalog may have been restored with the raw store, and agents are claiming their sources again; retry in a minute")
+	}
+	return state, clock, err
+}
+
+// current returns a copy that has every claim which the controller has.
+func (f *Follower) current(ctx context.Context) (state State, clock int64, err error) {
 	clock, err = within(ctx, callTimeout, func() (int64, error) { return f.refresh(ctx) })
 	if state = f.State(); err == nil {
 		return state, clock, nil

@@ -23,6 +23,8 @@ var (
 	Store = wire.Method[wire.Empty, string]{Name: "controller/store"}
 	// Marker has the raw store take a marker of the catalog's position again, and returns that position.
 	Marker = wire.Method[wire.Empty, plan.Position]{Name: "controller/marker"}
+	// Recall names the members of rosters that an aggregator has dropped with a lost history of the catalog. They may owe the raw store writes.
+	Recall = wire.Method[RecallRequest, wire.Empty]{Name: "controller/recall"}
 	// Report registers an aggregator or engine, and is its heartbeat.
 	Report = wire.Method[NodeReport, wire.Empty]{Name: "controller/report"}
 )
@@ -39,6 +41,9 @@ type CatalogReply struct {
 	// Clock is the controller's wall clock.
 	Clock int64
 }
+
+// RecallRequest has, for each member, when its last claim was released, or 0 if it held one.
+type RecallRequest struct{ Members map[string]int64 }
 
 // PlanRequest asks for the plan of a generation in the catalog.
 type PlanRequest struct{ Generation uint64 }

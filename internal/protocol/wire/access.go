@@ -138,6 +138,8 @@ func callersOf(method string) []Role {
 		return []Role{Agent, Aggregator, Engine}
 	case "controller/catalog", "controller/plan", "controller/rosters", "controller/report":
 		return []Role{Aggregator, Engine}
+	case "controller/recall":
+		return []Role{Aggregator}
 	case "controller/admit", "controller/grant", "controller/clock", "agent/count", "agent/share":
 		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":

@@ -226,6 +226,24 @@ func TestAnAgentKeepsItsSamplesWhenTheSourceLabelsChange(t *testing.T) {
 	})
 }
 
+func TestAnAgentThatIsUpgradedDuringALossSendsLateSamplesAgain(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		h := w.host("a")
+		lacking, late := w.backUp(), point("late", "one", ago(9*time.Hour), 1)
+		h.write(late)
+		pass(time.Second)
+		w.restore(lacking)
+		h.write(point("x", "one", now(), 1)) // It has not looked yet.
+		h.stop()
+		require.NoError(t, agent.ForgetArrivals(h.disk.Mount(nil)))
+		notice := w.open(w.start)
+		h.boot()
+		pass(2 * time.Minute)
+		require.True(t, h.confirmed(notice))
+		w.requireHolds(late)
+	})
+}
+
 func TestAnAgentThatHasRefilledItsDiskSendsLateSamplesAgain(t *testing.T) {
 	onBothStores(t, func(t *testing.T, w *world) {
 		h := w.host("a")

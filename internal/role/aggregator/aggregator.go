@@ -8,7 +8,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -52,14 +51,12 @@ type Config struct {
 // Run runs an aggregator until ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	follower := catalog.NewFollower(controller, raw, lineage.Keeper(cfg.Lineage, statefile.File[catalog.State](filepath.Join(n.Dir, catalogFile))), n.Log)
+	var recalling sync.WaitGroup
+	defer recalling.Wait()
+	recalling.Go(func() { recall(ctx, controller, n.Dir) })
 	New(n, follower, raw, cfg, time.Now).Run(ctx)
 	return nil
 }
-
-const catalogFile = "catalog"
-
-// Forsake deletes from the folder of a stopped aggregator all that it has derived from the catalog.
-func Forsake(dir string) error { return os.RemoveAll(filepath.Join(dir, catalogFile)) }
 
 // Aggregator serves the aggregator's methods of package pull.
 type Aggregator struct {

@@ -112,7 +112,7 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 		return c.failure
 	case loss.Unwatched && t.superseded:
 		return w.do(ctx, func(ch *rules.Change) { ch.Settle(loss, 0, false) })
-	case loss.Awaited() && t.awaited && waited < patience:
+	case loss.Awaited() && t.awaited && waited < patience, loss.State == plan.Open && loss.Setback && waited < w.oneLook():
 		return c.failure
 	case loss.Lapses() || loss.Unwatched && len(t.silent) == 0:
 		return w.do(ctx, settle)
@@ -138,9 +138,6 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 
 // isWitnessed reports whether some node that ran on knows that the store and the catalog have gone back together.
 func (w *lossWatch) isWitnessed(ctx context.Context, loss plan.Loss) (bool, error) {
-	if w.diverged.Load() >= loss.Noticed-unwatchedPatience.Milliseconds() {
-		return true, nil
-	}
 	pulse := plan.Position(w.witnessed.Load())
 	if !loss.Arrived.Has(int64(pulse)) {
 		return false, nil
@@ -162,12 +159,12 @@ type debts struct {
 func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 	receipts := c.receipts
 	// An agent that was gone before the loss is not waited for. It is still warned of, if the loss can reach its last late samples.
-	exposed, oneLook := loss.Arrived.From, unwatchedPatience
+	exposed := loss.Arrived.From
 	if !w.pulsed.Syncs() {
-		exposed, oneLook = exposed-rawclient.LateSyncDelay.Milliseconds(), foreignLook
+		exposed -= rawclient.LateSyncDelay.Milliseconds()
 	}
 	// One whose disk another agent has signed for is waited for only as long as it would take if it ran.
-	mayRun := time.Since(c.told) < oneLook
+	mayRun := time.Since(c.told) < w.oneLook()
 	for _, member := range s.Debtors(loss) {
 		receipt := receipts[member]
 		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || receipt == rawclient.Inherited && (loss.Unwatched || s.Removed(member)) {
@@ -180,9 +177,17 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 		// The embedded store says when it was written so, unless it is one that has been replaced.
 		loss.State == plan.Open && (!w.pulsed.Syncs() || loss.Arrived.From == 0) && s.HadDirectWrites(loss)
 	t.superseded = slices.ContainsFunc(s.Catalog().Losses, func(l plan.Loss) bool {
-		return !l.Unwatched && l.Ring == loss.Ring && l.Arrived.From <= loss.Arrived.From && l.Arrived.To > loss.Arrived.To
+		return !l.Unwatched && (l.Setback || !loss.Setback) && l.Ring == loss.Ring && l.Arrived.From <= loss.Arrived.From && l.Arrived.To > loss.Arrived.To
 	})
 	return t
+}
+
+// oneLook is more than a running agent takes to hear of a loss.
+func (w *lossWatch) oneLook() time.Duration {
+	if w.pulsed.Syncs() {
+		return unwatchedPatience
+	}
+	return foreignLook
 }
 
 // nextNotice returns a position for a notice. Each leaves room for those of the kinds of receipt.

@@ -146,6 +146,7 @@ func (c *controller) handle() {
 	admin.PlansMethod.Handle(local, c.plans)
 
 	controlapi.Checked.Handle(c.leader, c.losses.checked)
+	controlapi.Recall.Handle(c.leader, c.losses.recall)
 	admitMethod.Handle(c.leader, c.admit)
 	grantMethod.Handle(c.leader, c.grant)
 	controlapi.Report.Handle(ownReports{c.leader}, c.report)

@@ -93,7 +93,7 @@ func (c *controller) judge(ctx context.Context, theirs lineage.Mark, papers *wir
 		return err
 	}
 	if err = c.read(ctx, verdict); wire.Is(err, wire.Diverged) { // this replica may only have been behind
-		c.losses.diverged.Store(c.now())
+		return cmp.Or(c.losses.witness(ctx, theirs), err)
 	}
 	return err
 }

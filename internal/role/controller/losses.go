@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -44,6 +45,8 @@ type pulsedStore interface {
 	Restamp(ctx context.Context, ring int, at plan.Position) error
 	Announce(ctx context.Context, loss plan.Loss, at plan.Position) error
 	KeepNoticesAlive(ctx context.Context, at plan.Position) error
+	SaveWarned(ctx context.Context, losses []pane.Span, at plan.Position) (plan.Position, error)
+	Warned(ctx context.Context, ran plan.Position) ([]pane.Span, error)
 	Receipts(ctx context.Context, loss plan.Loss) (map[string]rawclient.Receipt, error)
 }
 
@@ -58,13 +61,16 @@ type lossWatch struct {
 	chased    map[lossID]*chased
 	announced plan.Position
 	keptAlive time.Time
+	// These belong to saveWarned: the last list, when it was stored, and the position for the next.
+	warned     []pane.Span
+	warnedAt   time.Time
+	nextWarned plan.Position
 	// These belong to rebuild.
 	rebuilt        time.Time
 	rebuildFailure error
 
 	// witnessed is the newest pulse that a reader knows of and this leader did not write: one before firstPulse.
-	// diverged is when a caller last knew of changes that the catalog lacks.
-	witnessed, firstPulse, diverged atomic.Int64
+	witnessed, firstPulse atomic.Int64
 }
 
 type ringWatch struct {
@@ -80,6 +86,8 @@ type ringWatch struct {
 	// looked is when the last probe began. unwatched says that this leader has missed something since the last that got through.
 	looked    time.Time
 	unwatched bool
+	// inherited is the last pulse that the ring had before this catalog's first, once that has been read.
+	inherited *plan.Position
 	// latePulse is the last that the ring acknowledged to this leader, and lateLooked when one was last tried.
 	latePulse  plan.Position
 	lateLooked time.Time
@@ -115,6 +123,7 @@ func (w *lossWatch) checks() (checks []storeCheck) {
 	}
 	if len(w.rings) > 0 {
 		checks = append(checks, storeCheck{failure: "Cannot have lost writes sent again", every: chaseEvery, run: w.chase},
+			storeCheck{failure: "Cannot list lasting losses in the raw store", every: pulseEvery, run: w.saveWarned},
 			storeCheck{failure: "Cannot rebuild summaries after a loss", every: saveEvery, run: w.rebuild})
 	}
 	return checks
@@ -128,19 +137,34 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 	began, known := time.Now(), ring.known // only this goroutine changes it
 	ring.unwatched, ring.looked = ring.unwatched || began.Sub(ring.looked) > watchedWithin, began
 	var losses []plan.Loss
-	strays := false
+	var setback plan.Setback
+	strays, setBack := false, false
 	if err := w.replica.peek(func(s *rules.State) {
 		saved := s.Ring(ring.index)
 		if saved.Pulse > known.Pulse || saved.LastLoss > known.LastLoss || ring.saved.IsZero() {
 			known, ring.recent, ring.unwatched = saved, nil, true // another replica has led meanwhile, or the store was replaced
 		}
+		setback, setBack = s.Catalog().Setbacks[ring.index]
 		known.Store, losses, strays = s.Binding().ID, s.Catalog().Losses, w.pulsed.Syncs() && known.Started() == 0 && len(s.OnceDirect()) > 0
 	}); err != nil {
 		return err
 	}
+	adopted, err := w.adopt(ctx, ring, &known)
+	if err != nil {
+		return err
+	}
+	if ring.index == 0 && (adopted || setBack) {
+		if err := w.loadWarned(ctx, known.Pulse); err != nil {
+			return err
+		}
+	}
 	unmended := slices.DeleteFunc(slices.Clone(losses), func(l plan.Loss) bool { return !l.Awaited() || l.Ring != ring.index })
 	sighting, writeErr, readErr := w.look(ctx, ring, known, losses)
-	if sighting.Strays = strays; len(unmended) > 0 {
+	// The store takes the pulse before it can be read, so only a look that gets through has seen what there is to see.
+	if (adopted || setBack) && (readErr != nil || len(sighting.Machines) == 0 || isCutOff(sighting)) {
+		return errors.Join(writeErr, readErr, errors.New("it does not say when it started"))
+	}
+	if sighting.Strays, sighting.Adopted, sighting.Setback = strays, adopted, setBack; len(unmended) > 0 {
 		// A machine can lose more than rawclient.SyncDelay, as when its kernel writes back late or its log is damaged further up.
 		// The last pulse does not show how much if the read happens to ask the replica that lost least.
 		sighting.Missing = w.pulsed.FirstMissing(ctx, ring.index, ring.recent)
@@ -149,15 +173,17 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		sighting.Missing = plan.Position(sighting.Now) // agents go hours further back for late samples
 	}
 	reported := ring.reported.Load()
-	if reported > 0 {
-		sighting.Missing = min(cmp.Or(sighting.Missing, plan.Position(reported)), plan.Position(reported))
+	for _, since := range []plan.Position{plan.Position(reported), plan.Position(setback.Since)} {
+		if since > 0 {
+			sighting.Missing = min(cmp.Or(sighting.Missing, since), since)
+		}
 	}
 	next, loss := known.Observe(sighting, unmended)
 	if loss != nil && !loss.Unwatched {
 		w.log.Warn("The raw store may have lost acknowledged writes; agents will send them again", "ring", ring.index+1,
 			"since", time.UnixMilli(loss.Arrived.From).UTC(), "reads_refused", loss.State == plan.Open)
 	}
-	news := loss != nil || w.pulsed.Syncs() && next.Started() != known.Started() || next.Direct > known.Direct+saveEvery.Milliseconds()
+	news := loss != nil || setBack || adopted || w.pulsed.Syncs() && next.Started() != known.Started() || next.Direct > known.Direct+saveEvery.Milliseconds()
 	if news || time.Since(ring.saved) >= saveEvery {
 		err := w.do(ctx, func(ch *rules.Change) {
 			if ch.Binding().ID != next.Store || ch.Ring(ring.index).LastLoss > next.LastLoss {
@@ -165,6 +191,9 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 			}
 			if ch.SaveRing(ring.index, next); loss != nil {
 				ch.RecordLoss(*loss)
+			}
+			if setBack {
+				ch.ClearSetback(ring.index, setback)
 			}
 		})
 		if err != nil {
@@ -180,16 +209,20 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 	} else if sighting.Wrote > 0 {
 		ring.recent = append(ring.recent[max(0, len(ring.recent)-recentPulses):], sighting.Wrote)
 	}
-	// Machines that are cut off from two others may take themselves for the whole ring.
-	silent := len(slices.DeleteFunc(slices.Clone(sighting.Machines), func(m rawclient.Machine) bool { return !m.Silent }))
 	ring.mu.Lock()
 	defer ring.mu.Unlock()
-	if ring.known = next; readErr == nil && (silent == 0 || silent == 1 && !w.pulsed.Syncs()) {
+	if ring.known = next; readErr == nil && !isCutOff(sighting) {
 		ring.checked, ring.unwatched = began, false
 	}
 	close(ring.probed)
 	ring.probed = make(chan struct{})
 	return errors.Join(writeErr, readErr)
+}
+
+// isCutOff reports whether too many machines are silent. Those that are cut off from two others may take themselves for the whole ring.
+func isCutOff(s rules.Sighting) bool {
+	silent := len(slices.DeleteFunc(slices.Clone(s.Machines), func(m rawclient.Machine) bool { return !m.Silent }))
+	return silent > 1 || silent == 1 && s.Syncs
 }
 
 // rebind opens a loss on every ring if the store has replaced another.
@@ -291,6 +324,9 @@ func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (r
 		reply.Warned = slices.DeleteFunc(slices.Clone(s.Catalog().Losses), func(l plan.Loss) bool { return !l.Warns() })
 		if s.Replaced(len(w.rings)) {
 			clear(reply.Rings)
+		}
+		for ring, setback := range s.Catalog().Setbacks { // until the next look, which is at most a second away
+			reply.Open = append(reply.Open, plan.Loss{Ring: ring, Arrived: pane.Span{From: setback.Since, To: w.now()}, Noticed: w.now(), State: plan.Open, Unwatched: true})
 		}
 	})
 	return reply, err

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
@@ -40,6 +41,7 @@ type lossyRaw struct {
 	origin    durable.Origin
 	direct    int64
 	told      rawclient.Standing
+	warned    []pane.Span
 	verdict   rawclient.Verdict
 	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
 	twoLackFrom, twoLackTo plan.Position
@@ -64,6 +66,16 @@ func (r *lossyRaw) CheckWhole(check rawclient.WholeCheck)           { r.check = 
 func (r *lossyRaw) Tell(_ context.Context, standing rawclient.Standing) error {
 	r.locked(func() { r.told = standing })
 	return nil
+}
+
+func (r *lossyRaw) SaveWarned(_ context.Context, losses []pane.Span, at plan.Position) (plan.Position, error) {
+	r.locked(func() { r.warned = losses })
+	return at, nil
+}
+
+func (r *lossyRaw) Warned(context.Context, plan.Position) (losses []pane.Span, _ error) {
+	r.locked(func() { losses = r.warned })
+	return losses, nil
 }
 
 func (r *lossyRaw) Machines(context.Context, int, bool) (machines []rawclient.Machine) {

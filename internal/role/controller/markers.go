@@ -205,7 +205,7 @@ func (c *controller) vouch(ctx context.Context) error {
 		}
 		// The first bind mends or refuses a catalog's store, and the second ties a catalog that register has just made.
 		var err error
-		for _, step := range []func(context.Context) error{live, c.bind, c.compare, c.probeStore, c.requireTenant, c.register, c.bind} {
+		for _, step := range []func(context.Context) error{live, c.bind, c.compare, c.losses.noteCopy, c.probeStore, c.requireTenant, c.register, c.bind} {
 			if err = step(ctx); err != nil {
 				break
 			}

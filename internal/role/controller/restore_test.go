@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -63,5 +64,36 @@ func TestADirectWriteThatTheStoreWasAllowedIsWarnedOfAfterARestore(t *testing.T)
 		time.Sleep(time.Minute)
 		require.Equal(c, plan.Lasting, c.state().Catalog().Losses[0].State)
 		raw.locked(func() { require.Zero(c, raw.told.DirectKnown, "that was for the run before") })
+	})
+}
+
+// An agent that joined after the backup is no debtor, and its hosts are in no roster, until it has looked.
+func TestACatalogThatMayHaveGoneBackIsNotVouchedForUntilAgentsHaveLooked(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		vouch := func() error {
+			_, _, err := raw.reader.Vouch(c.Context())
+			return err
+		}
+		c.stop(replicas...)
+		raw.restart(0)
+		raw.sign(rawclient.Whole, "a", "b")
+		start()
+		require.NoError(c, vouch(), "a plain restart costs nothing")
+
+		c.stop(replicas...)
+		raw.restoreFresh()
+		raw.sign(rawclient.Whole, "a", "b")
+		start()
+		_, err := controlapi.Ask(c.Context(), c.client, controlapi.Recall, controlapi.RecallRequest{Members: map[string]int64{"a": 0, "new": 0, "long gone": 1}})
+		require.NoError(c, err)
+		time.Sleep(unwatchedPatience - 4*time.Second)
+		require.ErrorContains(c, vouch(), "claiming their sources again")
+		time.Sleep(unwatchedPatience)
+		require.NoError(c, vouch())
+		require.Equal(c, 1, c.state().Catalog().Losses[0].Silent)
+
+		raw.sign(rawclient.Whole, "new")
+		time.Sleep(2 * overdueEvery)
+		require.Empty(c, c.state().Catalog().Losses)
 	})
 }

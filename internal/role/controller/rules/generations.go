@@ -206,6 +206,7 @@ func (c *Change) Abandon(marked plan.Position) {
 	c.position = max(c.position, marked+1)
 	c.Advance()
 	c.head.Abandoned = c.position
+	c.abandonLives()
 	for shard := range c.head.Catalog.Shards {
 		c.touch(shard)
 	}

@@ -23,6 +23,7 @@ func (s *State) Mark() lineage.Mark {
 func (c *Change) BeginLife(id string) {
 	if lives := c.Mark().Lives; c.Current() && (len(lives) == 0 || lives[0].ID != id) {
 		c.head.Lives = append([]lineage.Life{{ID: id}}, lives[:min(len(lives), keptLives-1)]...)
+		c.endLives()
 	}
 }
 

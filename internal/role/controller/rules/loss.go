@@ -2,7 +2,6 @@ package rules
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -93,6 +92,10 @@ type Sighting struct {
 	Unwatched bool
 	// Strays means that some source is known to be written without an agent. It matters only for a store that has not counted those writes.
 	Strays bool
+	// Adopted means that the catalog is new to the ring, and that Ring.Pulse is the last of an earlier one.
+	Adopted bool
+	// Setback means that the catalog may have gone back since that pulse.
+	Setback bool
 }
 
 // Observe returns what is known of a ring after a sighting, and the loss that this reveals, if any.
@@ -134,7 +137,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 		exposed = exposed.Union(pane.Set(pane.Span{From: max(s.Now-unmerged, 1), To: s.Now}))
 	}
 	lost = lost.Union(exposed)
-	loss := &plan.Loss{Ring: s.Ring, Noticed: s.Now, State: plan.Open}
+	loss := &plan.Loss{Ring: s.Ring, Noticed: s.Now, State: plan.Open, Setback: s.Setback || s.Adopted}
 	switch {
 	case len(lost) > 0:
 		since := lost.Hull().From - s.SyncDelay.Milliseconds()
@@ -199,7 +202,8 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 			}
 			continue
 		}
-		if !ok && s.Syncs { // An earlier release did not ask this store.
+		if !ok && (s.Syncs || s.Adopted) { // An earlier release did not ask this store, or a lost catalog did.
+			found.copied = s.Adopted && m.Origin.Born > int64(r.Pulse)
 			known.Seen, ok = int64(r.Pulse), m.Uptime.Milliseconds() < s.Now-int64(r.Pulse)
 		}
 		now := Machine{Started: m.Started, Seen: s.Now, Behind: known.Behind, Starting: known.Starting, Direct: m.Direct, Origin: m.Origin, Tally: known.Tally}
@@ -278,12 +282,13 @@ func (c *Change) Rebind(rings int) {
 		last = max(last, r.LastLoss)
 	}
 	// Those of the former store, which may have had other rings, are taken over by these.
-	c.head.Rings = nil
+	c.head.Rings, c.head.Catalog.Setbacks = nil, nil
+	setback := len(c.sources) == 0 || c.now-int64(c.head.Abandoned) < plan.AgentsKeep && c.head.Abandoned > 0
 	c.head.Catalog.Losses = slices.DeleteFunc(slices.Clone(c.head.Catalog.Losses), func(l plan.Loss) bool { return l.State != plan.Lasting })
 	for ring := range rings {
 		end := max(c.now/second*second, last) + second
 		c.SaveRing(ring, Ring{LastLoss: end, Store: c.head.Binding.ID})
-		c.RecordLoss(plan.Loss{Ring: ring, Arrived: pane.Span{To: end}, Noticed: c.now, State: plan.Open})
+		c.RecordLoss(plan.Loss{Ring: ring, Arrived: pane.Span{To: end}, Noticed: c.now, State: plan.Open, Setback: setback})
 	}
 }
 
@@ -292,15 +297,14 @@ func (s *State) Ring(ring int) Ring { return s.head.Rings[ring] }
 
 // SaveRing keeps what is known of a ring for the next leader.
 func (c *Change) SaveRing(ring int, r Ring) {
-	rings := map[int]Ring{}
-	maps.Copy(rings, c.head.Rings)
-	rings[ring] = r
-	c.head.Rings = rings
+	c.head.Rings = with(c.head.Rings, ring, r)
 }
 
 // RecordLoss adds a loss to the catalog, unless it is there.
 func (c *Change) RecordLoss(loss plan.Loss) {
 	if !slices.ContainsFunc(c.head.Catalog.Losses, loss.Is) {
+		// It may take the place of one that only asks.
+		loss.Setback = loss.Setback || slices.ContainsFunc(c.head.Catalog.Losses, func(l plan.Loss) bool { return l.Setback && l.Unwatched && l.State != plan.Lasting })
 		c.head.Catalog.Losses = append(slices.Clone(c.head.Catalog.Losses), loss)
 	}
 }
@@ -319,7 +323,13 @@ func (s *State) Debtors(loss plan.Loss) (members []string) {
 			members = append(members, name)
 		}
 	}
-	return members
+	for name, until := range s.head.Recalled {
+		if loss.Setback && until >= loss.Arrived.From-rawclient.LateSyncDelay.Milliseconds() {
+			members = append(members, name)
+		}
+	}
+	slices.Sort(members)
+	return slices.Compact(members)
 }
 
 // Reachable returns where a member is.
@@ -387,7 +397,9 @@ func (c *Change) Settle(loss plan.Loss, silent int, short bool) {
 		l := &losses[slices.IndexFunc(losses, warned)]
 		l.State, l.Silent, l.Ended, l.Arrived = plan.Lasting, 0, c.now, pane.Set(first, l.Arrived).Hull()
 	}
-	c.head.Catalog.Losses = losses
+	if c.head.Catalog.Losses = losses; !c.isSetBack() {
+		c.head.Recalled = nil
+	}
 }
 
 // Unmendable reports whether agents that have not answered a loss by now will no longer have all its samples.

@@ -56,6 +56,10 @@ type head struct {
 	Upgraded bool `cbor:",omitempty"`
 	// Lives are the catalog's, newest first. A head that has any is stored in Format. The newest one's position is not kept.
 	Lives []lineage.Life `cbor:",omitempty"`
+	// Ends has what the catalog knew as each of the earlier Lives ended.
+	Ends map[string]lifeEnd `cbor:",omitempty"`
+	// Recalled has the members that held claims in a lost history of the catalog, and until when.
+	Recalled map[string]int64 `cbor:",omitempty"`
 	// Abandoned is the position of the last Abandon, or 0.
 	Abandoned plan.Position `cbor:",omitempty"`
 	// Former are the identities whose nodes may take that of Binding, sorted.

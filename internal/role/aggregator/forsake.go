@@ -1,0 +1,59 @@
+package aggregator
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+)
+
+const (
+	catalogFile = "catalog"
+	recallEvery = 500 * time.Millisecond
+)
+
+func recallFile(dir string) statefile.File[controlapi.RecallRequest] {
+	return statefile.File[controlapi.RecallRequest](filepath.Join(dir, "recall"))
+}
+
+// Forsake deletes from the folder of a stopped aggregator all that it has derived from the catalog.
+// It keeps the names of its rosters' members for the controller, which may have lost them with writes that they alone still have.
+func Forsake(dir string) error {
+	path := filepath.Join(dir, catalogFile)
+	state, _ := statefile.File[catalog.State](path).Load() // one that is damaged names nobody
+	members := map[string]int64{}
+	if earlier, err := recallFile(dir).Load(); err == nil && earlier.Members != nil {
+		members = earlier.Members
+	}
+	for _, roster := range state.Rosters {
+		for _, source := range roster.Sources {
+			for _, c := range source.Claims {
+				if until, known := members[c.Member]; !known || until != 0 && (c.Released == 0 || c.Released > until) {
+					members[c.Member] = c.Released
+				}
+			}
+		}
+	}
+	if len(members) > 0 {
+		if err := recallFile(dir).Save(controlapi.RecallRequest{Members: members}); err != nil {
+			return err
+		}
+	}
+	return os.RemoveAll(path)
+}
+
+// recall passes on what Forsake has kept.
+func recall(ctx context.Context, controller *controlapi.Client, dir string) {
+	request, err := recallFile(dir).Load()
+	for ok := err == nil; ok; ok = await.Sleep(ctx, recallEvery) {
+		if _, err := controlapi.Ask(ctx, controller, controlapi.Recall, request); err == nil {
+			_ = os.Remove(string(recallFile(dir))) // telling it again is harmless
+			return
+		}
+	}
+}

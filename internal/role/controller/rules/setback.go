@@ -1,0 +1,144 @@
+package rules
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
+)
+
+// A catalog that is restored with its raw store cannot list all who owe that store writes: an agent may have joined since the backup.
+// So such a loss stays open for as long as a running agent takes to look, and aggregators name the members of the rosters that they drop.
+
+const (
+	// maxRecalled bounds the head's size. Past it, tooMany stands for the others, and never signs.
+	maxRecalled = 5000
+	tooMany     = "@others"
+)
+
+// lifeEnd is the end of one of the catalog's lives.
+type lifeEnd struct {
+	// Pulse is the oldest of the rings' last pulses then.
+	Pulse plan.Position
+	// Forked means that another history is known to have gone on from there, and that this has been acted on.
+	Forked bool `cbor:",omitempty"`
+}
+
+// endLives gives each life but the present one an end, and drops those of lives that are no longer kept.
+func (c *Change) endLives() {
+	var now lifeEnd
+	for _, r := range c.head.Rings {
+		now.Pulse = min(cmp.Or(now.Pulse, r.Pulse), r.Pulse)
+	}
+	var ends map[string]lifeEnd
+	for _, life := range c.head.Lives[1:] {
+		ends = with(ends, life.ID, cmp.Or(c.head.Ends[life.ID], now))
+	}
+	c.head.Ends = ends
+}
+
+// abandonLives is for a catalog that has gone back alone, as far as anybody knows. Every node will have seen a lost history.
+func (c *Change) abandonLives() {
+	for id, end := range c.head.Ends {
+		c.head.Ends = with(c.head.Ends, id, lifeEnd{end.Pulse, true})
+	}
+	c.SetBack(0)
+}
+
+// fork returns the last life that the catalog shares with a mark of a lost history, unless that has been acted on.
+func (s *State) fork(theirs lineage.Mark) (life lineage.Life, found bool) {
+	mine := s.Mark()
+	i := slices.IndexFunc(mine.Lives, func(l lineage.Life) bool {
+		return slices.ContainsFunc(theirs.Lives, func(other lineage.Life) bool { return other.ID == l.ID })
+	})
+	if i < 0 || mine.Foreign(theirs) || mine.Descends(theirs) || len(s.head.Rings) == 0 {
+		return life, false
+	}
+	return mine.Lives[i], !s.head.Ends[mine.Lives[i].ID].Forked
+}
+
+// IsNews reports whether Witness would change anything.
+func (s *State) IsNews(theirs lineage.Mark) bool {
+	_, found := s.fork(theirs)
+	return found
+}
+
+// Witness acts on a node that has seen changes which the catalog lacks. A catalog that is older than its store is not served,
+// so the store has lost them too, and all that it took since.
+func (c *Change) Witness(theirs lineage.Mark) {
+	if life, found := c.fork(theirs); found {
+		since := cmp.Or(c.head.Ends[life.ID].Pulse, life.Position, 1)
+		c.head.Ends = with(c.head.Ends, life.ID, lifeEnd{since, true})
+		c.SetBack(int64(since))
+	}
+}
+
+// SetBack has the next look at each ring allow for a catalog that has gone back. See plan.Setback.
+func (c *Change) SetBack(since int64) {
+	for ring := range c.head.Rings {
+		earlier := c.head.Catalog.Setbacks[ring].Since
+		c.head.Catalog.Setbacks = with(c.head.Catalog.Setbacks, ring, plan.Setback{Since: min(cmp.Or(since, earlier), cmp.Or(earlier, since))})
+	}
+}
+
+// ClearSetback records that a look has acted on one, unless there is news since.
+func (c *Change) ClearSetback(ring int, acted plan.Setback) {
+	if pending, ok := c.head.Catalog.Setbacks[ring]; ok && pending == acted {
+		c.head.Catalog.Setbacks = maps.Clone(c.head.Catalog.Setbacks)
+		if delete(c.head.Catalog.Setbacks, ring); len(c.head.Catalog.Setbacks) == 0 {
+			c.head.Catalog.Setbacks = nil
+		}
+	}
+}
+
+// isSetBack reports whether a loss is waiting for agents that the catalog may lack.
+func (s *State) isSetBack() bool {
+	return slices.ContainsFunc(s.head.Catalog.Losses, func(l plan.Loss) bool { return l.Setback && l.State != plan.Lasting })
+}
+
+// Recall adds debtors to the losses of a setback: members, and when their last claim ended in a lost history, or 0 if it had not.
+// It reports false if it is too early to tell whether there is such a loss.
+func (c *Change) Recall(members map[string]int64, rings int) bool {
+	if len(c.head.Catalog.Setbacks) > 0 || len(c.head.Rings) < rings || c.Replaced(rings) {
+		return false
+	}
+	if !c.isSetBack() {
+		return true
+	}
+	recalled := map[string]int64{}
+	maps.Copy(recalled, c.head.Recalled)
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		until := cmp.Or(members[name], c.now)
+		if name == plan.DirectWriter || len(name) > 2*MaxNameBytes || c.working(name, nil) {
+			continue
+		}
+		if _, known := recalled[name]; !known && len(recalled) >= maxRecalled {
+			name = tooMany
+		}
+		recalled[name] = max(recalled[name], until)
+	}
+	if len(recalled) > 0 {
+		c.head.Recalled = recalled
+	}
+	return true
+}
+
+// Inherit adds the losses that a lost history warned of. Nothing says any more who could mend them.
+func (c *Change) Inherit(arrived []pane.Span) {
+	for _, span := range arrived {
+		if !slices.ContainsFunc(c.head.Catalog.Losses, func(l plan.Loss) bool { return l.Arrived.To == span.To }) {
+			c.RecordLoss(plan.Loss{Arrived: span, Noticed: span.To, State: plan.Lasting, Ended: c.now})
+		}
+	}
+}
+
+// with returns a copy of a map that has one more entry. The maps of the head are shared with its last version.
+func with[K comparable, V any](m map[K]V, key K, value V) map[K]V {
+	more := map[K]V{}
+	maps.Copy(more, m)
+	more[key] = value
+	return more
+}

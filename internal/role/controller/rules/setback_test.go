@@ -1,0 +1,53 @@
+package rules
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+func TestANodeThatHasSeenALostHistoryOpensALossOnce(t *testing.T) {
+	for _, abandoned := range []bool{false, true} {
+		w := newWorld(t)
+		w.claim("a", 10, "host=s")
+		w.do(func(c *Change) {
+			c.Upgrade("first")
+			c.SaveRing(0, Ring{Pulse: 700})
+		})
+		seen := w.Mark()
+		w.do(func(c *Change) { c.BeginLife("second") })
+		require.False(t, w.IsNews(seen), "a restart loses nothing")
+		w.do(func(c *Change) { c.SaveRing(0, Ring{Pulse: 900}) })
+		seen.Lives[0].Position++
+		want := plan.Setback{Since: 700}
+		if abandoned { // The store may be whole.
+			w.do(func(c *Change) { c.Abandon(seen.Lives[0].Position) })
+			want.Since = 0
+		}
+		w.do(func(c *Change) { c.Witness(seen) })
+		require.Equal(t, map[int]plan.Setback{0: want}, w.Catalog().Setbacks)
+		w.do(func(c *Change) { c.ClearSetback(0, want) })
+		require.False(t, w.IsNews(seen))
+		require.False(t, w.Catalog().MayLackClaims())
+	}
+}
+
+func TestANewCatalogChecksAStoreThatHasStartedSinceTheLastPulse(t *testing.T) {
+	const pulse, now = 1_000_000, 1_060_000
+	look := func(syncs bool, m rawclient.Machine) *plan.Loss {
+		_, loss := Ring{Pulse: pulse}.Observe(Sighting{Now: now, Kept: pulse, Syncs: syncs, Adopted: true, Unwatched: true, Machines: []rawclient.Machine{m}}, nil)
+		return loss
+	}
+	ranOn, started := rawclient.Machine{Started: 1, Uptime: time.Hour}, rawclient.Machine{Started: now - 1000, Uptime: time.Second}
+	require.Nil(t, look(true, ranOn))
+	require.Nil(t, look(false, ranOn))
+	require.True(t, look(false, started).Setback)
+	require.True(t, look(true, started).Lapses())
+	started.Origin = durable.Origin{Folder: "copy", Born: now - 2000}
+	require.False(t, look(true, started).Lapses())
+}

@@ -1,0 +1,107 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// These are the ways in which a controller learns that its catalog may have gone back with the raw store. See rules/setback.go.
+
+// noteCopy is a step of a replica's start. If the store has come back as a copy meanwhile, so may the catalog.
+// That must be on record before the first reply, since an engine takes any catalog to have every claim.
+func (w *lossWatch) noteCopy(ctx context.Context) error {
+	if w.pulsed == nil || !w.pulsed.Syncs() || w.replica.trouble() == nil {
+		return nil
+	}
+	store, copied := w.pulsed.Machines(ctx, 0, false)[0], false
+	if store.Silent {
+		return errors.New("the controller cannot check its catalog against the raw store, which does not say when it started")
+	}
+	if err := w.replica.peek(func(s *rules.State) { copied = store.Origin.IsCopyOf(s.Ring(0).Machines[store.Address].Origin) }); err != nil || !copied {
+		return err
+	}
+	return w.commit(ctx, w.catchUp, func(ch *rules.Change) { ch.SetBack(0) })
+}
+
+// witness records that a caller has seen a lost history, before that caller is told to forget it.
+func (w *lossWatch) witness(ctx context.Context, theirs lineage.Mark) error {
+	news := false
+	if err := w.replica.peek(func(s *rules.State) { news = s.IsNews(theirs) }); err != nil || !news {
+		return err
+	}
+	return w.commit(ctx, w.catchUp, func(ch *rules.Change) { ch.Witness(theirs) })
+}
+
+// adopt gives a catalog that has no pulse of a ring the last one of the catalog before it, and reports whether there was one.
+// The store may have been restored as that catalog was lost.
+func (w *lossWatch) adopt(ctx context.Context, ring *ringWatch, known *rules.Ring) (bool, error) {
+	if known.Pulse > 0 || known.LastLoss > 0 {
+		return false, nil
+	}
+	if ring.inherited == nil {
+		ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+		defer cancel()
+		last, err := w.pulsed.LastPulse(ctx, ring.index, plan.Position(w.now()))
+		if err != nil {
+			return false, fmt.Errorf("looking for an earlier catalog's pulses: %w", err)
+		}
+		ring.inherited = &last
+	}
+	known.Pulse = *ring.inherited
+	return known.Pulse > 0, nil
+}
+
+// recall implements controlapi.Recall.
+func (w *lossWatch) recall(ctx context.Context, r controlapi.RecallRequest) (_ wire.Empty, err error) {
+	return wire.Empty{}, w.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
+		if !ch.Recall(r.Members, len(w.rings)) {
+			return wire.Errorf(wire.Busy, "the controller has yet to look at the raw store")
+		}
+		return nil
+	})
+}
+
+// saveWarned keeps a list of the losses that are warned of in the store, where it outlasts the catalog.
+func (w *lossWatch) saveWarned(ctx context.Context) error {
+	var spans []pane.Span
+	loaded := false
+	if err := w.replica.peek(func(s *rules.State) {
+		loaded = s.Ring(0).Pulse > 0 && len(s.Catalog().Setbacks) == 0
+		for _, l := range s.Catalog().Losses {
+			if !l.Awaited() {
+				spans = append(spans, l.Arrived)
+			}
+		}
+	}); err != nil || !loaded || slices.Equal(spans, w.warned) && (len(spans) == 0 || time.Since(w.warnedAt) < rawclient.WarnedEvery) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	var err error
+	if w.nextWarned, err = w.pulsed.SaveWarned(ctx, spans, max(w.nextWarned, plan.Position(w.now()))); err == nil {
+		w.warned, w.warnedAt = spans, time.Now()
+	}
+	return err
+}
+
+// loadWarned takes over the list of a lost catalog that wrote a pulse.
+func (w *lossWatch) loadWarned(ctx context.Context, pulse plan.Position) error {
+	limited, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	spans, err := w.pulsed.Warned(limited, pulse)
+	if err != nil || len(spans) == 0 {
+		return err
+	}
+	return w.do(ctx, func(ch *rules.Change) { ch.Inherit(spans) })
+}

@@ -1,0 +1,139 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+const countAll = `sum(count_over_time(c[30m]))`
+
+// writeCounted sends an agent five minutes of a series that countAll counts, and returns the number of samples.
+func (c *Cluster) writeCounted(agent int, name string, end time.Time) int {
+	series := Steady(end.Add(-5*time.Minute), end, "__name__", "c", "host", fmt.Sprint("h", agent), "n", name)
+	c.Write(agent, series)
+	return len(series.Samples)
+}
+
+// askCounted fails the test if an answer passes a hole off as whole. It returns a refusal.
+func (c *Cluster) askCounted(source string, at time.Time, all int) (warned bool, _ error) {
+	c.t.Helper()
+	r := load.Instant(countAll, at)
+	r.Source = source
+	status, response := c.Try(c.Query[0], r)
+	if status != http.StatusOK {
+		return false, errors.New(response.Error)
+	}
+	if len(response.Warnings) == 0 {
+		require.Len(c.t, response.Data.Result, 1)
+		require.InDelta(c.t, all, response.Data.Result[0].Value.V, 0, "a hole has no warning, from %s", source)
+	}
+	return len(response.Warnings) > 0, nil
+}
+
+// awaitCounted waits for a raw answer that has a warning, or one that has none.
+func (c *Cluster) awaitCounted(at time.Time, all int, warning bool) {
+	c.t.Helper()
+	require.NoError(c.t, Await("it is answered", func() error {
+		warned, err := c.askCounted("raw", at, all)
+		if err == nil && warned != warning {
+			err = fmt.Errorf("it has a warning: %v", warned)
+		}
+		return err
+	}))
+}
+
+// The backup has the last pulse, and the only agent that could tell is away.
+func TestARestoreThatNoPulseShowsIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
+	all, store, controllers := c.writeCounted(0, "before", at), c.Nodes().Of("raw"), c.Nodes().Of("controller")
+	c.awaitCounted(at, all, false)
+	for _, n := range controllers {
+		require.NoError(t, n.Pause())
+	}
+	require.NoError(t, store[0].Paused(store[0].Disk.BackUp))
+	all += c.writeCounted(0, "after", at)
+	c.Pause(c.Agents[0].ID)
+	c.together(store, rig.Disk.Restore)
+	for _, n := range controllers {
+		require.NoError(t, n.Resume())
+	}
+	c.awaitCounted(at, all, true)
+	require.NoError(t, c.ResumeAll())
+	require.NoError(t, Await("all is back", func() error {
+		r := load.Instant(`c{n="after"}`, at)
+		if _, response := c.Try(c.Query[0], r); len(response.Data.Result) == 0 {
+			return fmt.Errorf("the answer is %+v", response)
+		}
+		return nil
+	}))
+}
+
+// Later the catalog is lost too, and with it the only other record of that.
+func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
+	all, machine := c.writeCounted(0, "before", at), append(c.Nodes().Of("raw"), c.Nodes().Of("agent")...)
+	c.together(machine, rig.Disk.BackUp)
+	all += c.writeCounted(0, "after", at)
+	c.awaitCounted(at, all, false)
+	time.Sleep(3 * time.Second) // so that the backup lacks a pulse
+	c.together(machine, rig.Disk.Restore)
+	c.awaitCounted(at, all, true)
+
+	time.Sleep(5 * time.Second) // The leader lists it in the store within a second of its becoming a lasting one.
+	c.together(c.Nodes().Of("controller"), rig.Disk.Wipe)
+	var advice string
+	require.NoError(t, Await("the controller gives the remedy", func() error {
+		_, err := c.Terrace("status")
+		if advice = regexp.MustCompile(`--abandon-catalog=\d+`).FindString(fmt.Sprint(err)); advice == "" {
+			return errors.Join(errors.New("it says something else"), err)
+		}
+		return nil
+	}))
+	require.NoError(t, c.Stop())
+	c.Config.Args = append(c.Config.Args, advice)
+	c.Resume()
+	c.awaitCounted(at, all, true)
+}
+
+func TestARestoredCatalogWaitsForAnAgentThatItLacks(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, countAll)}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
+	all := c.writeCounted(0, "before", at)
+	c.Wait()
+	c.together(c.core(), rig.Disk.BackUp)
+	all += c.writeCounted(1, "after", at)
+	c.Wait()
+	time.Sleep(3 * time.Second) // Aggregators save their rosters each second.
+	c.Pause(c.Agents[1].ID)
+	c.together(c.core(), rig.Disk.Restore)
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+		_, _ = c.askCounted("summary", at, all) // a refusal will do
+		_, _ = c.askCounted("raw", at, all)
+	}
+	require.NoError(t, c.ResumeAll())
+	c.awaitCounted(at, all, false)
+}
+
+func TestABatchInDoubtIsFinishedByTheNextProcess(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
+	c.Write(0, Steady(at, at, "__name__", "c", "host", "h", "n", "first"))
+	store := c.Nodes().Of("raw")[0]
+	require.NoError(t, store.Pause())
+	status, _ := c.sendOnce(c.Context(), 0, Steady(time.Now(), time.Now(), "__name__", "c", "host", "h", "n", "doubted"))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+	c.together(append(c.Nodes().Of("agent"), store), func(rig.Disk) error { return nil })
+	c.Write(0, Steady(at, at, "__name__", "c", "host", "h", "n", "next"))
+	require.InDelta(t, 1, c.Value(`count_over_time(c{n="doubted"}[1h])`, time.Now(), "raw"), 0)
+}
