@@ -283,7 +283,7 @@ func (c *Change) Rebind(rings int) {
 	}
 	// Those of the former store, which may have had other rings, are taken over by these.
 	c.head.Rings, c.head.Catalog.Setbacks = nil, nil
-	setback := len(c.sources) == 0 || c.now-int64(c.head.Abandoned) < plan.AgentsKeep && c.head.Abandoned > 0
+	setback := len(c.sources) == 0 && len(c.head.Former) > 0 || c.now-int64(c.head.Abandoned) < plan.AgentsKeep && c.head.Abandoned > 0
 	c.head.Catalog.Losses = slices.DeleteFunc(slices.Clone(c.head.Catalog.Losses), func(l plan.Loss) bool { return l.State != plan.Lasting })
 	for ring := range rings {
 		end := max(c.now/second*second, last) + second
