@@ -11,4 +11,10 @@ So has the first marker on each connection: a repeated sample, which the right s
 
 **Cost.** One read of one series for each such push. If that read fails, or takes over 2 s, the write still counts, so that a slow read path stops no writes.
 
-**Left.** Another store that is swapped in behind a proxy, with no failed call, is still found only by its missing pulse, and by the stamp within 10 minutes.
+**A swap behind a proxy** makes no new connection and no failed call, so another store took acknowledged writes for up to 10 minutes. The embedded store now names its run in each answer, and a change
+has the stamp looked for again. On any other store, one read after each marker must show both that marker and the last stamp (`rawclient/swap.go`). With rings, the samples' ring is asked for its stamp too.
+The tests are `TestAStoreThatIsSwappedBehindAProxyAcknowledgesNoWrite` and `TestAnotherRunOfTheEmbeddedStoreIsCheckedAfresh`.
+
+That costs a write on Cortex one more round trip, and two with rings. At the measured 7 ms a read, the brief's 2,700 writes a second would take 38 more cores, a quarter on top of their samples'. That was not run.
+
+**Left.** As above, a read that fails or takes over 2 s lets the write count.

@@ -124,7 +124,7 @@ func (s *sourceSet) selectors() [][]*labels.Matcher {
 // selectAll asks for the series of some sources that satisfy the matchers.
 func selectAll(ctx context.Context, querier storage.Querier, sources *sourceSet, span pane.Span, matchers []*labels.Matcher) (sets []storage.SeriesSet) {
 	for _, selector := range sources.selectors() {
-		sets = append(sets, querier.Select(ctx, false, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...))
+		sets = append(sets, rawclient.SelectInParts(ctx, querier, &storage.SelectHints{Start: span.From, End: span.To}, slices.Concat(matchers, selector)...))
 	}
 	return sets
 }

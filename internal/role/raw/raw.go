@@ -60,19 +60,19 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		n.Log.Warn("Cannot tell the store's folder from a copy", "err", err)
 	}
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(standing.announce(receiver)), wire.Admin))
-	n.Public.Handle(rawclient.ForwardPath, wire.Only(ownMarkers(receiver.Forwarded(s.forward)), wire.Agent, wire.Controller))
+	n.Public.Handle(rawclient.ForwardPath, wire.Only(standing.signed(ownMarkers(receiver.Forwarded(s.forward))), wire.Agent, wire.Controller))
 	answerer := query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics)
 	answerer.Losses = standing.losses
 	n.Public.HandleFunc("GET "+rawclient.StandingPath, standing.serveStart)
 	n.Public.Handle("PUT "+rawclient.StandingPath, wire.Only(http.HandlerFunc(standing.serveStanding), wire.Controller))
-	n.Public.Handle("POST /api/v1/read", standing.guard(newReadHandler(s, answerer.Scheduler.Processor, n.Log)))
+	n.Public.Handle("POST /api/v1/read", standing.signed(standing.guard(newReadHandler(s, answerer.Scheduler.Processor, n.Log))))
 	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
 	})
 	n.Public.HandleFunc("POST "+rawclient.SizePath, s.serveSize)
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, s.families.get)
-	n.Public.Handle("/api/v1/", standing.guard(s.clock.dated(queries)))
+	n.Public.Handle("/api/v1/", standing.signed(standing.guard(s.clock.dated(queries))))
 	if err := s.run(ctx, func() { n.SetReady(s.ready) }); err != nil {
 		return err
 	}

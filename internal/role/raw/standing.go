@@ -126,3 +126,12 @@ func (s *standing) guard(next http.Handler) http.Handler {
 		next.ServeHTTP(w, r)
 	})
 }
+
+// signed tells a client behind a proxy which run of the store has answered.
+func (s *standing) signed(next http.Handler) http.Handler {
+	run := s.started.UTC().Format(time.RFC3339Nano)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(rawclient.RunHeader, run)
+		next.ServeHTTP(w, r)
+	})
+}

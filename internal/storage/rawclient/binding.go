@@ -44,6 +44,7 @@ type Identity func(ctx context.Context, wrong bool) (string, error)
 func (r *Remote) Bind(identity Identity) {
 	for i, one := range r.stores() {
 		one.guard.identity, one.guard.place = identity, fmt.Sprintf("%d-of-%d", i+1, len(r.stores()))
+		one.guard.oneOfSeveral = r.rings != nil
 	}
 }
 
@@ -134,7 +135,7 @@ func unguarded(ctx context.Context) context.Context {
 //
 // A store cannot be swapped or reconfigured under an open connection, so a check holds until the client makes a new one.
 // The check follows the answer that came over it: if it came first, the swap could fall between the two.
-// A proxy keeps connections open, so its errors end a check too, and so does time.
+// A proxy keeps connections open, so its errors end a check too, and so do time and the signs in swap.go.
 type guard struct {
 	remote *Remote
 	next   http.RoundTripper
@@ -148,7 +149,8 @@ type guard struct {
 	// abandonSought is when lookForAbandon last found nothing wrong.
 	abandonSought atomic.Int64
 	// place tells the rings apart, so that a node which lists them in another order, or only one of them, is refused too.
-	place string
+	place        string
+	oneOfSeveral bool
 	// era counts the events after which the store may be another.
 	era   atomic.Int64
 	began atomic.Pointer[time.Time]
@@ -159,6 +161,9 @@ type guard struct {
 	// checks has the last one that passed, by host.
 	checks map[string]check
 	echoes echoes
+	// stamp is the newest that was found, and run the last RunHeader.
+	stamp Marker
+	run   string
 }
 
 // check is when something was last found right. The zero value is never.
@@ -222,6 +227,7 @@ func (g *guard) RoundTrip(req *http.Request) (*http.Response, error) {
 	case resp.StatusCode >= http.StatusBadGateway:
 		g.newEra()
 	default:
+		g.noteRun(resp)
 		if err = g.verify(ctx, host); err == nil {
 			err = g.lookForAbandon(ctx)
 		}
@@ -290,8 +296,14 @@ func (g *guard) writer(id string) string { return identityPrefix + id + "/" + g.
 // stamped looks for a recent stamp first, because a read of all time touches every block that the store has.
 func (g *guard) stamped(ctx context.Context, id string) error {
 	for _, after := range []int64{time.Now().Add(-3 * StampEvery).UnixMilli(), 0} {
-		if stamps, err := readMarkers(ctx, g.remote.withMarkers(), g.writer(id), plan.Position(after)); err != nil || len(stamps) > 0 {
+		stamps, err := readMarkers(ctx, g.remote.withMarkers(), g.writer(id), plan.Position(after))
+		if err != nil {
 			return err
+		} else if len(stamps) > 0 {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.stamp = stamps[len(stamps)-1]
+			return nil
 		}
 	}
 	return ErrOtherStore

@@ -2,6 +2,11 @@ package rawclient
 
 import (
 	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +62,64 @@ func TestAStoreThatIsSwappedUnderAClientIsRefused(t *testing.T) {
 	clear(s.series)
 	s.mu.Unlock()
 	s.server.CloseClientConnections()
+	_, err = r.Markers(t.Context(), "w", 0)
+	require.ErrorIs(t, err, ErrOtherStore)
+}
+
+func TestAStoreThatIsSwappedBehindAProxyAcknowledgesNoWrite(t *testing.T) {
+	for _, swapped := range []string{"/", "/push"} { // all that the proxy passes on, or only writes
+		ours, other := newStandard(t), newStandard(t)
+		var swap atomic.Bool
+		proxy := httptest.NewServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "http", ours.server.Listener.Addr().String()
+			if swap.Load() && strings.HasPrefix(r.In.URL.Path, swapped) {
+				r.Out.URL.Host = other.server.Listener.Addr().String()
+			}
+		}})
+		defer proxy.Close()
+		stampedStore(t, ours)
+		r, err := Dial(Config{URL: proxy.URL, WriteURL: proxy.URL + "/push"})
+		require.NoError(t, err)
+		r, at := bound(r, "ours"), plan.Position(time.Now().UnixMilli()-1000)
+		write := func() error {
+			at++
+			series := []Series{named("m", Sample{T: int64(at)})}
+			if _, err := r.WriteChecked(t.Context(), series, Encode(series)); err != nil {
+				return err
+			}
+			_, err := r.Write(t.Context(), nil, &Marker{Writer: "a", Position: at})
+			return err
+		}
+		for range 3 { // until it has all its connections
+			require.NoError(t, write())
+		}
+		swap.Store(true)
+		for range 3 {
+			require.Error(t, write(), swapped)
+		}
+		swap.Store(false)
+		require.NoError(t, write())
+	}
+}
+
+func TestAnotherRunOfTheEmbeddedStoreIsCheckedAfresh(t *testing.T) {
+	ours, other := newStandard(t), newStandard(t)
+	stampedStore(t, ours)
+	var behind atomic.Pointer[standard]
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set(RunHeader, behind.Load().url)
+		behind.Load().server.Config.Handler.ServeHTTP(w, r)
+	}))
+	defer proxy.Close()
+	r, err := Dial(Config{URL: proxy.URL})
+	require.NoError(t, err)
+	r = bound(r, "ours")
+	behind.Store(ours)
+	for range 3 {
+		_, err = r.Markers(t.Context(), "w", 0)
+		require.NoError(t, err)
+	}
+	behind.Store(other)
 	_, err = r.Markers(t.Context(), "w", 0)
 	require.ErrorIs(t, err, ErrOtherStore)
 }

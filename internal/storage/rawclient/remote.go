@@ -93,7 +93,10 @@ func Dial(cfg Config) (*Remote, error) {
 				}
 			}
 			discard(resp) // so that the read below needs no other connection
-			return guard.echo(ctx, series)
+			if err := guard.echo(ctx, series); err != nil {
+				return err
+			}
+			return guard.confirm(ctx, series)
 		})
 	}
 	return r, nil

@@ -1,0 +1,107 @@
+package rawclient
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	// mostCuts allows 64 times a store's limit on series, if the halves are even.
+	mostCuts = 6
+	// cutDepth is how many characters at the end of a label's values are tried for a cut.
+	cutDepth = 8
+)
+
+var tooManySeries = regexp.MustCompile(`max number of series|exceeded series limit`)
+
+// SelectInParts is Select for a reader that takes one series at a time, in any order, and has no way to ask for less.
+// If the store refuses the read for its number of series, it is made in halves.
+func SelectInParts(ctx context.Context, q storage.Querier, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	return &partsSet{SeriesSet: q.Select(ctx, false, hints, matchers...), ctx: ctx, querier: q, hints: hints, whole: len(matchers), matchers: matchers}
+}
+
+type partsSet struct {
+	storage.SeriesSet
+	ctx     context.Context
+	querier storage.Querier
+	hints   *storage.SelectHints
+	// matchers are those of the present part, of which the first whole are the caller's. begun means that it has yielded a series.
+	matchers []*labels.Matcher
+	whole    int
+	begun    bool
+	rest     [][]*labels.Matcher
+}
+
+func (s *partsSet) Next() bool {
+	for !s.SeriesSet.Next() {
+		if err := s.Err(); err != nil {
+			if s.begun || len(s.matchers)-s.whole >= mostCuts || !wire.Is(err, wire.TooLarge) || !tooManySeries.MatchString(err.Error()) {
+				return false
+			}
+			halves := s.cut()
+			if halves == nil {
+				return false
+			}
+			s.rest = append(halves, s.rest...)
+		} else if len(s.rest) == 0 || len(s.Warnings()) > 0 {
+			return false
+		}
+		s.matchers, s.rest, s.begun = s.rest[0], s.rest[1:], false
+		s.SeriesSet = s.querier.Select(s.ctx, false, s.hints, s.matchers...)
+	}
+	s.begun = true
+	return true
+}
+
+// cut returns two selectors for the present part, or nil. One is the other's complement, so they miss no series, whatever the look-ups do.
+// It goes by a character of the label with the most values, since a list of values could be too long for the store.
+func (s *partsSet) cut() [][]*labels.Matcher {
+	names, _, err := s.querier.LabelNames(s.ctx, nil, s.matchers...)
+	var name string
+	var values []string
+	for i := 0; i < len(names) && err == nil; i++ {
+		var some []string
+		if some, _, err = s.querier.LabelValues(s.ctx, names[i], nil, s.matchers...); len(some) > len(values) {
+			name, values = names[i], some
+		}
+	}
+	pattern := halving(values)
+	if err != nil || pattern == "" {
+		return nil
+	}
+	return [][]*labels.Matcher{
+		append(slices.Clip(s.matchers), labels.MustNewMatcher(labels.MatchRegexp, name, pattern)),
+		append(slices.Clip(s.matchers), labels.MustNewMatcher(labels.MatchNotRegexp, name, pattern)),
+	}
+}
+
+// halving returns a pattern that matches some of the values and at most half, or "".
+func halving(values []string) (pattern string) {
+	best := 0
+	for back := range cutDepth {
+		counts := map[rune]int{}
+		for _, value := range values {
+			if runes := []rune(value); back < len(runes) {
+				counts[runes[len(runes)-1-back]]++
+			}
+		}
+		class, matched := "", 0
+		for _, r := range slices.Sorted(maps.Keys(counts)) {
+			if matched+counts[r] <= len(values)/2 {
+				class, matched = class+fmt.Sprintf(`\x{%x}`, r), matched+counts[r]
+			}
+		}
+		if matched > best {
+			best, pattern = matched, fmt.Sprintf(".*[%s].{%d}", class, back)
+		}
+	}
+	return pattern
+}
