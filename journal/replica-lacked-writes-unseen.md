@@ -1,6 +1,6 @@
 # A replica of Cortex lacked writes, and nothing knew
 
-**Found by** a review of the fixes for lost writes, and by the independent checks of Cortex and of the clients.
+**Found by** a review of the fixes for lost writes, the history checker, and the independent checks of Cortex and of the clients.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -8,14 +8,16 @@
 | By reading: what was sent again never reached a restarted replica. | It was ready before the others had connected to it. | The same. |
 | Two machines were replaced at new addresses. 47 of 100 answers had 2,970 of 3,270 samples. | An address that was not known was only noted. | A machine that is younger than the watch over its ring is filled as an empty one is. So is a ring that has shrunk. |
 | By reading: a second disk was emptied while the first was being filled, and counted as covered. | That was checked only if the replica was ready at the first look. | It is checked whenever one turns out empty. Two within 6 hours open a loss. |
+| One replica thawed as another came back empty. Two raw answers lacked samples. | Readers trust a look for 3 s, and a restart shows only to those connected to that machine. The others' queriers ask it at once. | `terrace cortex` announces the start for 6 s at the replica's port, and whether it is empty. A mere pause would not do, since the leader sees only silence meanwhile. |
+| By reading: an agent was away while one replica was filled, and later another lost its disk. | A covered loss was dropped after 5 minutes, whoever had not answered. | The ring remembers it for 6 hours, and the emptied disk then opens a loss. |
 
 A miss can be learnt after another replica's restart was called covered. The times of the miss then open a loss.
 
 Refusing reads at each restart would need no counters, but one replica's restart must not fail queries. Comparing each distributor's counts of writes to the three replicas cannot tell a miss from a write in flight.
 
-**Tests.** `tally_test.go` and `emptied_test.go` in `internal/role/controller/rules`. `TestCortexReportsItsRetentionAndTheWritesThatAReplicaMissed` checks the counters on real Cortex.
+**Tests.** `tally_test.go` and `emptied_test.go` in `internal/role/controller/rules`. `TestTheLeaderLearnsOfAStartBeforeCortexRuns`. `TestCortexReportsItsRetentionAndTheWritesThatAReplicaMissed` checks the counters on real Cortex.
 
-**Cost.** Two requests to each replica every 10 s. A replica is filled 20 to 30 s later than before. Each spell of overload in which an ingester refuses pushes is followed by a resend.
+**Cost.** Each start takes 6 s at least. Two requests to each replica every 10 s. A replica is filled 20 to 30 s later than before. Each spell of overload in which an ingester refuses pushes is followed by a resend.
 
 **Left.** A push that hangs is counted only after 20 s, and read up to 10 s later. If another replica loses its writes and is back within that time, reads can lack them until then.
 Behind a balancer no replica can be asked.

@@ -9,8 +9,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -18,27 +18,49 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
-// Prepared is the variable without which Cortex does not load the shipped file. It is for a start that has passed Prepare.
-const Prepared = "TERRACE_CORTEX=#"
+// prepared is the variable without which Cortex does not load the shipped file.
+const prepared = "TERRACE_CORTEX=#"
 
-// Prepare returns once Cortex may be started with args, and with env and Prepared. It reports to out what it does and waits for.
-func Prepare(ctx context.Context, args, env []string, out io.Writer) error {
-	s, err := readSettings(args, append(slices.Clip(env), Prepared))
+// Start readies a replica, and then becomes the command, so that a supervisor's signals reach Cortex. It returns only an error,
+// and reports to out what it does and waits for.
+func Start(ctx context.Context, command []string, out io.Writer) error {
+	program, err := exec.LookPath(command[0])
 	if err != nil {
 		return err
 	}
+	env := append(os.Environ(), prepared)
+	s, err := readSettings(command[1:], env)
+	if err != nil {
+		return err
+	}
+	if err := s.prepare(ctx, announceFor, out); err != nil {
+		return err
+	}
+	return syscall.Exec(program, command, env)
+}
+
+// prepare returns once Cortex may be started, and its start has been announced for some time.
+func (s settings) prepare(ctx context.Context, announced time.Duration, out io.Writer) error {
 	if err := s.checkGuarded(); err != nil {
 		return err
 	}
 	if err := s.awaitSharedBucket(ctx, out); err != nil {
 		return err
 	}
-	// Cortex does not lock its folders. Its port stands in for that.
-	port, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort(s.Server.HTTPAddress, s.Server.HTTPPort))
+	stop, err := s.announce(ctx)
 	if err != nil {
-		return fmt.Errorf("%w; is this replica still running?", err)
+		return err
 	}
-	defer port.Close()
+	defer stop()
+	began := time.Now()
+	if err := s.mendTenants(out); err != nil {
+		return err
+	}
+	await.Sleep(ctx, announced-time.Since(began))
+	return ctx.Err()
+}
+
+func (s settings) mendTenants(out io.Writer) error {
 	tenants, err := folders(s.Storage.TSDB.Dir)
 	for _, tenant := range tenants {
 		dir := filepath.Join(s.Storage.TSDB.Dir, tenant)

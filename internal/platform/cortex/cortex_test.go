@@ -33,9 +33,14 @@ func replica(t *testing.T, others ...string) (data string) {
 }
 
 func prepare(t *testing.T, flags ...string) error {
+	s, err := readSettings(append(shipped, flags...), os.Environ())
+	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
 	defer cancel()
-	return Prepare(ctx, append(shipped, flags...), os.Environ(), io.Discard)
+	if err := s.awaitSharedBucket(ctx, io.Discard); err != nil { // It would wait for ever.
+		return err
+	}
+	return s.prepare(t.Context(), 0, io.Discard)
 }
 
 func TestABucketForEachMachineIsRefused(t *testing.T) {

@@ -32,6 +32,8 @@ type settings struct {
 
 type serverTLS struct {
 	Cert string `yaml:"cert_file"`
+	Key  string `yaml:"key_file"`
+	CA   string `yaml:"client_ca_file"`
 }
 
 type folder struct {
@@ -65,6 +67,7 @@ func readSettings(args, env []string) (s settings, _ error) {
 	}
 	for name, setting := range map[string]*string{
 		"server.http-listen-address": &s.Server.HTTPAddress, "server.http-listen-port": &s.Server.HTTPPort, "server.http-tls-cert-path": &s.Server.HTTPTLS.Cert,
+		"server.http-tls-key-path": &s.Server.HTTPTLS.Key, "server.http-tls-ca-path": &s.Server.HTTPTLS.CA,
 		"server.grpc-listen-address": &s.Server.GRPCAddress, "server.grpc-tls-cert-path": &s.Server.GRPCTLS.Cert,
 		"blocks-storage.backend": &s.Storage.Backend, "blocks-storage.filesystem.dir": &s.Storage.Filesystem.Dir, "blocks-storage.tsdb.dir": &s.Storage.TSDB.Dir,
 	} {

@@ -137,10 +137,12 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 	began, known := time.Now(), ring.known // only this goroutine changes it
 	ring.unwatched, ring.looked = ring.unwatched || began.Sub(ring.looked) > watchedWithin, began
 	var losses []plan.Loss
+	var unfilled rules.Emptied
 	var setback plan.Setback
 	strays, setBack := false, false
 	if err := w.replica.peek(func(s *rules.State) {
 		saved := s.Ring(ring.index)
+		unfilled = saved.Unfilled
 		if saved.Pulse > known.Pulse || saved.LastLoss > known.LastLoss || ring.saved.IsZero() {
 			known, ring.recent, ring.unwatched = saved, nil, true // another replica has led meanwhile, or the store was replaced
 		}
@@ -164,6 +166,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 	if (adopted || setBack) && (readErr != nil || len(sighting.Machines) == 0 || isCutOff(sighting)) {
 		return errors.Join(writeErr, readErr, errors.New("it does not say when it started"))
 	}
+	sighting.Unfilled = unfilled
 	if sighting.Strays, sighting.Adopted, sighting.Setback = strays, adopted, setBack; len(unmended) > 0 {
 		// A machine can lose more than rawclient.SyncDelay, as when its kernel writes back late or its log is damaged further up.
 		// The last pulse does not show how much if the read happens to ask the replica that lost least.

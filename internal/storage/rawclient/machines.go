@@ -41,7 +41,7 @@ type Machine struct {
 	Uptime  time.Duration
 	// Unready means that it takes no writes yet, as while it reads its logs.
 	Unready bool
-	// Empty means that it is a Cortex ingester which had no block when it became ready: its disk is new, or its ring is.
+	// Empty means that it is a Cortex ingester which had no block when its start was announced, or when it became ready: its disk is new, or its ring is.
 	Empty bool
 	// Damaged means that it has failed to write its log, as on a full disk. Its next start may drop all that follows.
 	Damaged bool
@@ -77,6 +77,8 @@ type life struct {
 	// since is that moment on this process's clock.
 	since                   time.Time
 	unready, empty, damaged bool
+	// announced means that terrace cortex has answered, which knows the disk before Cortex does.
+	announced bool
 	// read is when it said so.
 	read time.Time
 }
@@ -222,6 +224,9 @@ func (m *process) readLife(ctx context.Context) (found life, err error) {
 	for _, blocks := range families["cortex_ingester_tsdb_blocks_loaded"].GetMetric() {
 		found.empty = found.empty && blocks.GetGauge().GetValue() == 0
 	}
+	for _, announced := range families["terrace_cortex_empty"].GetMetric() {
+		found.empty, found.announced = announced.GetGauge().GetValue() > 0, true
+	}
 	for _, failures := range families["cortex_ingester_tsdb_wal_writes_failed_total"].GetMetric() {
 		found.damaged = found.damaged || failures.GetCounter().GetValue() > 0
 	}
@@ -242,6 +247,6 @@ func (m *process) report(late bool) Machine {
 	}
 	return Machine{
 		Address: m.url.Host, Started: m.life.started, Uptime: time.Since(m.life.since),
-		Unready: m.life.unready, Empty: m.life.empty && !m.life.unready, Damaged: m.life.damaged,
+		Unready: m.life.unready, Empty: m.life.empty && (!m.life.unready || m.life.announced), Damaged: m.life.damaged,
 	}
 }

@@ -21,7 +21,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/platform/cortex"
 	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/peers"
@@ -168,9 +167,6 @@ func (c *Cluster) Signal(s os.Signal, replicas ...int) {
 // Restart starts replicas that are down, and waits until each sees all three in the ring. All must then be up.
 func (c *Cluster) Restart(replicas ...int) {
 	c.t.Helper()
-	for _, i := range replicas { // Prepare waits for the others' folders, and they are started one after another.
-		require.NoError(c.t, os.MkdirAll(filepath.Join(c.dir, fmt.Sprint("replica-", i), "tsdb"), 0o750))
-	}
 	for _, i := range replicas {
 		c.start(i)
 	}
@@ -192,14 +188,15 @@ func (c *Cluster) start(i int) {
 	log, err := os.OpenFile(c.logPath(i), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	require.NoError(c.t, err)
 	defer log.Close()
-	process := exec.CommandContext(c.t.Context(), c.binary, "-config.file", repository("deploy", "cortex", "cortex.yaml"), "-config.expand-env")
+	self, err := os.Executable()
+	require.NoError(c.t, err)
+	process := exec.CommandContext(c.t.Context(), self, c.binary, "-config.file", repository("deploy", "cortex", "cortex.yaml"), "-config.expand-env")
 	process.Args = append(process.Args, c.flags...)
 	process.Dir, process.Stdout, process.Stderr = c.dir, log, log
 	process.Env = append(os.Environ(), "NAME="+name, "DATA="+c.dir, "PEERS="+c.peers,
 		fmt.Sprint("HTTP_PORT=", r.http), fmt.Sprint("GRPC_PORT=", r.grpc), fmt.Sprint("GOSSIP_PORT=", r.gossip))
 	process.Env = append(process.Env, c.env...)
-	require.NoError(c.t, cortex.Prepare(c.t.Context(), process.Args[1:], process.Env, log))
-	process.Env = append(process.Env, cortex.Prepared)
+	process.Env = append(process.Env, launching+"=1")
 	process.SysProcAttr = dieWithParent()
 	require.NoError(c.t, process.Start())
 	r.process = process

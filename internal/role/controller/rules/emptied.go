@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -25,9 +26,12 @@ func (r Ring) shrank(s Sighting) bool {
 }
 
 // uncovered reports whether a replica that is back without its disk may have a second beside it that lacks the same writes.
-// That is one which has yet to be filled, or one that was emptied before gateways showed what agents cannot send again.
+// That is one which has not been filled, or one that was emptied before gateways showed what agents cannot send again.
 func (r Ring) uncovered(next Ring, emptied string, s Sighting, earlier []plan.Loss) bool {
 	if last := r.Emptied; next.Emptied != last && last.Address != emptied && last.At > max(s.Now-unmerged, 0) {
+		return true
+	}
+	if s.Unfilled.Address != emptied && s.Unfilled.At > max(s.Now-unmerged, 0) {
 		return true
 	}
 	for address, m := range next.Machines {
@@ -36,4 +40,17 @@ func (r Ring) uncovered(next Ring, emptied string, s Sighting, earlier []plan.Lo
 		}
 	}
 	return slices.ContainsFunc(earlier, func(e plan.Loss) bool { return e.Ring == s.Ring && e.Machine != emptied })
+}
+
+// leaveUnfilled remembers a covered loss that ends though some agents have not answered.
+func (c *Change) leaveUnfilled(loss plan.Loss) {
+	ring, ok := c.head.Rings[loss.Ring]
+	if !ok {
+		return
+	}
+	if ring.Unfilled.Address != loss.Machine && ring.Unfilled.At > max(c.now-unmerged, 0) {
+		loss.Machine = "" // There are several.
+	}
+	ring.Unfilled, c.head.Rings = Emptied{loss.Machine, c.now}, maps.Clone(c.head.Rings)
+	c.head.Rings[loss.Ring] = ring
 }

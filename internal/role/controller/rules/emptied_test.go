@@ -89,3 +89,22 @@ func TestAMachineAtANewAddressIsFilled(t *testing.T) {
 	require.Len(t, r.losses, 1, "the series of one that has left move to the others")
 	require.True(t, r.losses[0].Arrived.Has(r.now-5*int64(hour)))
 }
+
+func TestAReplicaThatSomeAgentsDidNotFillCoversForNoEmptiedOne(t *testing.T) {
+	for silent, want := range []plan.LossState{plan.Covered, plan.Open} {
+		r, w := newThree(), newWorld(t)
+		w.now = r.now
+		fill := plan.Loss{Machine: "b", State: plan.Covered, Noticed: r.now}
+		w.do(func(c *Change) {
+			c.SaveRing(0, r.Ring)
+			c.RecordLoss(fill)
+			c.Settle(fill, silent, false)
+			c.SaveRing(0, r.Ring)
+		})
+		r.run(3600)
+		// The launcher says that the disk is empty before the replica can answer any read.
+		r.machines[0] = rawclient.Machine{Address: "a", Started: r.now, Unready: true, Empty: true}
+		_, loss := r.Observe(Sighting{Now: r.now + second, Kept: r.Pulse, Machines: r.machines, Unfilled: w.Ring(0).Unfilled}, nil)
+		require.Equal(t, want, loss.State)
+	}
+}

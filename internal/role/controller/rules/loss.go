@@ -44,6 +44,8 @@ type Ring struct {
 	Watched int64 `cbor:",omitempty"`
 	// Emptied is the last replica to lose blocks, or to join without them.
 	Emptied Emptied `cbor:",omitzero"`
+	// Unfilled is the last replica that some agents failed to fill. Only Settle changes it.
+	Unfilled Emptied `cbor:",omitzero"`
 	// Store is the identity that the store had.
 	Store string `cbor:",omitempty"`
 }
@@ -90,6 +92,8 @@ type Sighting struct {
 	SyncDelay time.Duration
 	// Unwatched means that the ring may have taken writes since its last pulse, for longer than between two looks.
 	Unwatched bool
+	// Unfilled is the catalog's Ring.Unfilled.
+	Unfilled Emptied
 	// Strays means that some source is known to be written without an agent. It matters only for a store that has not counted those writes.
 	Strays bool
 	// Adopted means that the catalog is new to the ring, and that Ring.Pulse is the last of an earlier one.
@@ -239,7 +243,7 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 			}
 		}
 		joined := !ok && replicated && r.joined(m, s)
-		if joined || now.Starting && m.Empty && !m.Unready {
+		if joined || now.Starting && m.Empty && (!m.Unready || now.Tally.Restarted == s.Now) {
 			if now.Behind, found.emptied = max(s.Now-unmerged, 1), append(found.emptied, m.Address); joined || now.Tally.Stocked {
 				found.bereft = Emptied{m.Address, s.Now}
 			}
@@ -297,6 +301,7 @@ func (s *State) Ring(ring int) Ring { return s.head.Rings[ring] }
 
 // SaveRing keeps what is known of a ring for the next leader.
 func (c *Change) SaveRing(ring int, r Ring) {
+	r.Unfilled = c.head.Rings[ring].Unfilled
 	c.head.Rings = with(c.head.Rings, ring, r)
 }
 
@@ -376,7 +381,9 @@ func (c *Change) Settle(loss plan.Loss, silent int, short bool) {
 		return
 	}
 	l, oldest := &losses[i], c.now-plan.AgentsKeep // the last receipt may have come just now
-	l.Short = l.Short || short
+	if l.Short = l.Short || short; l.State == plan.Covered && silent > 0 {
+		c.leaveUnfilled(*l)
+	}
 	switch {
 	case l.State == plan.Covered || l.State == plan.Lasting || l.Lapses() || l.Unwatched && silent == 0:
 		losses = slices.Delete(losses, i, i+1)
