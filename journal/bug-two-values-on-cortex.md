@@ -14,4 +14,19 @@ Asking the controller for every batch was rejected: the brief's fleet makes 2,70
 
 **Cost.** A second writer's first write waits up to 1 s for an owner that is silent.
 
-**Left.** An owner that the leader cannot reach at that moment, while it can still write. And two writes that overlap in time, since Cortex has no conditional write.
+## An owner that cannot be told, and two writes at once
+
+Both were left at first, since Cortex has no conditional write. RESULT
+
+- If the call to the owner fails, the leader leaves word in the store, and an owner looks for that before each write (`agent/rivals.go`).
+  Making the second writer wait until the owner's knowledge has expired would need fewer reads, but would hold up every failover from a dead machine.
+- Agents that share a source take turns at the leader (`controller/reserve.go`). Each names its series with a digest of their samples, and waits only while another has other samples of one of them
+  at overlapping times. So shards of one sender, and a repeat at another agent, wait for nothing. A lock for each source would have put all of a balanced sender's requests in one line.
+- In its turn an agent always reads first. The store's client had skipped that for a live sample that followed its own last one.
+
+**Tests.** `rivals_test.go` in `internal/role/agent`, `reserve_test.go` in `internal/role/controller`, and `TestTwoAgentsOnCortexAcknowledgeOneValue` in `test/cluster`.
+
+**Cost.** One more read of markers for each write on Cortex: by arithmetic 19 cores for the brief's fleet. A write to a shared source makes two calls to the controller.
+
+**Left.** Writes go on without a controller, and so without turns: while none answers, in an election, or past 500 turns a second. Two that overlap in time can then both be acknowledged.
+So can the owner's one write that is under way when the second agent first claims the source.

@@ -54,6 +54,8 @@ type Options struct {
 	Owns func(context.Context, controlapi.OwnsRequest) (bool, error)
 	// Gate may be nil, if Raw never loses a write.
 	Gate Gate
+	// Reserve calls controlapi.Reserve. It may be nil.
+	Reserve func(context.Context, controlapi.ReserveRequest) (bool, error)
 	// Lease calls controlapi.Lease. It is needed only if Replicas names a label.
 	Lease    func(context.Context, controlapi.LeaseRequest) (controlapi.LeaseReply, error)
 	Replicas replicas.Labels
@@ -167,7 +169,8 @@ func (a *Agent) newWriter() *writer {
 	var raw upstream = embedded{a.opts.Raw, a.member}
 	ownership := &ownership{member: a.member, claims: a.claims, owns: a.opts.Owns}
 	if a.opts.Foreign {
-		raw = &foreign{Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
+		rivals := &rivals{agent: a.opts.ID, member: a.member, store: a.opts.Raw, claims: a.claims, wall: a.wall, reserve: a.opts.Reserve}
+		raw = &foreign{rivals: rivals, Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
 	}
 	return &writer{foundWhole: map[int]time.Time{}, writerEnv: writerEnv{
 		member: a.member, sourceLabels: a.sourceLabels,

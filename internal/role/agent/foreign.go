@@ -22,6 +22,7 @@ type foreign struct {
 	wall         wall
 	own          *ownCopy
 	ownership    *ownership
+	rivals       *rivals
 
 	// last is the last batch, if the store took all of it.
 	last receipt
@@ -51,8 +52,26 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 		// A marker's position, by which arrivals tells what was live, can be that far behind the clock.
 		b.overtaken = b.overtaken.Union(f.own.overtaken(b, min(f.wall.now(), b.newest)-oldAge-markerLife))
 	}
+	if !b.again && len(b.series) > 0 && f.ownership.claims.alone(b.sources) {
+		f.rivals.listen(ctx)
+	}
 	checked := f.isChecked(ctx, b)
-	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
+	remote, isRemote := f.Store.(*rawclient.Remote)
+	if !checked && len(b.series) > 0 && !f.ownership.claims.alone(b.sources) {
+		var endTurn func()
+		if endTurn, err = f.rivals.awaitTurn(ctx, b.series); err != nil {
+			return markers, err
+		}
+		defer func() {
+			if err == nil {
+				endTurn()
+			}
+		}()
+		if isRemote {
+			remote.Forget(b.series)
+		}
+	}
+	if isRemote && checked {
 		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
 	} else {
 		b.refusals, err = f.Write(ctx, b.series, nil)
@@ -78,7 +97,7 @@ func (*foreign) exposure() exposure {
 }
 
 // isChecked reports whether the check against the sample store has ruled out every conflict that reading a foreign
-// raw store is meant to find. That leaves a second writer of the source, of which the controller tells an owner if it can.
+// raw store is meant to find. That leaves a second writer of the source, of which the controller tells an owner, if need be through the store.
 // Live samples go by that. For old ones the controller is asked, which costs far less than a read of every replica.
 func (f *foreign) isChecked(ctx context.Context, b *batch) bool {
 	if b.again {

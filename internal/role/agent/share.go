@@ -24,6 +24,14 @@ func (a *Agent) Share(_ context.Context, request pull.ShareRequest) (wire.Empty,
 	return wire.Empty{}, c.save()
 }
 
+// shareAll is Share for word that names no source.
+func (c *claims) shareAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shares++
+	c.update(c.where(func(_ plan.Source, cl claim) bool { return cl.Epoch != 0 }), func(cl *claim) { cl.Epoch = 0 })
+}
+
 // alone reports whether the member was the only writer of some sources when it last heard.
 func (c *claims) alone(sources []plan.Source) bool {
 	c.mu.Lock()

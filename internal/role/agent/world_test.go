@@ -36,6 +36,8 @@ type world struct {
 	start int64
 	// foreign makes the store hide conflicts, as Cortex does.
 	foreign bool
+	// reserve is agent.Options.Reserve.
+	reserve func(context.Context, controlapi.ReserveRequest) (bool, error)
 
 	mu  sync.Mutex
 	rng *rand.Rand
@@ -179,9 +181,9 @@ func (h *host) boot() {
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
 		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Gate: l, Log: slog.New(slog.DiscardHandler),
-		Machine: h.machine,
-		Clock:   func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
-		Disk:    h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
+		Machine: h.machine, Reserve: h.reserve,
+		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
+		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
 	})
 	h.life = l
 	go func() {

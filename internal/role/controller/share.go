@@ -6,11 +6,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // shareTimeout is how long a second writer's claim waits for the first to be told. That one is often dead.
@@ -34,12 +36,17 @@ func (c *controller) tellOwners(ctx context.Context, reply controlapi.EnrolReply
 			}
 		}
 	})
-	ctx, cancel := context.WithTimeout(ctx, shareTimeout)
+	calling, cancel := context.WithTimeout(ctx, shareTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
 	for owner, sources := range shared {
 		calls.Go(func() {
-			_, err := pull.AgentShare.Call(ctx, c.node.Transport, wire.Peer{ID: owner.Agent, URL: owner.URL}, pull.ShareRequest{Member: owner.Name, Sources: sources})
+			_, err := pull.AgentShare.Call(calling, c.node.Transport, wire.Peer{ID: owner.Agent, URL: owner.URL}, pull.ShareRequest{Member: owner.Name, Sources: sources})
+			if err != nil { // It may still reach the store, and looks there before each write.
+				writing, cancel := context.WithTimeout(ctx, rawTimeout)
+				defer cancel()
+				_, err = c.raw.Write(writing, nil, &rawclient.Marker{Writer: rawclient.SharedWriter(owner.Name), Position: plan.Position(c.now()), Changed: pane.Span{From: 1}})
+			}
 			if err != nil {
 				c.log.Debug("Cannot tell an agent that another writes its sources", "member", owner.Name, "err", err)
 			}

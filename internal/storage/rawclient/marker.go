@@ -133,3 +133,6 @@ func equal(name, value string) *labels.Matcher {
 // IntentWriter returns the writer of a member's intents: markers that it stores before old samples, and not after them.
 // If it loses its disk in between, they say where the store may have samples that no reader has heard of.
 func IntentWriter(member string) string { return member + "~intent" }
+
+// SharedWriter returns the writer of the controller's word to a member that it could not reach: another has claimed one of its sources.
+func SharedWriter(member string) string { return member + "~shared" }

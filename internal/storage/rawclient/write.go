@@ -59,6 +59,19 @@ func (r *Remote) WriteChecked(ctx context.Context, series []Series, body []byte)
 	return r.write(ctx, series, nil, true)
 }
 
+// Forget makes the next Write of some series compare them with a foreign store, even if they follow all that this client has sent.
+func (r *Remote) Forget(series []Series) {
+	for _, one := range r.stores() {
+		if f := one.foreign; f != nil {
+			f.mu.Lock()
+			for _, s := range series {
+				delete(f.newest, s.Labels.Hash())
+			}
+			f.mu.Unlock()
+		}
+	}
+}
+
 func fits(body []byte) bool {
 	size, err := snappy.DecodedLen(body)
 	return err == nil && size <= RequestBytes
