@@ -1,9 +1,11 @@
 package cluster
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -56,4 +58,30 @@ func TestDirectWritesToCortexAreTakenIn(t *testing.T) {
 	c.Wait()
 	require.InDelta(t, 3, c.Value("sum(m)", at, "summary"), 0)
 	require.InDelta(t, 2, c.Value("sum(m)", earlier, "summary"), 0)
+}
+
+func TestTwoAgentsOnCortexAcknowledgeOneValue(t *testing.T) {
+	t.Parallel()
+	store := cortextest.Start(t).Direct
+	c := Start(t, rig.Config{Agents: 2, Args: []string{"--raw-url", store.URL, "--raw-write-url", store.WriteURL}})
+	at := pastMinute()
+	for agent := range 2 {
+		c.Write(agent, one(at, at, "host", "shared", "via", fmt.Sprint(agent)))
+	}
+	for round := range 40 {
+		series := []string{"__name__", "rival", "host", "shared", "round", fmt.Sprint(round)}
+		c.Write(round%2, Series(at, at, func(time.Duration) float64 { return 0 }, series...)) // so the rivals are late
+		earlier := at.Add(-time.Second)
+		var statuses [2]int
+		var writes sync.WaitGroup
+		for agent := range statuses {
+			writes.Go(func() {
+				statuses[agent], _ = c.Send(agent, Series(earlier, earlier, func(time.Duration) float64 { return float64(agent) }, series...))
+			})
+		}
+		writes.Wait()
+		require.ElementsMatch(t, []int{http.StatusNoContent, http.StatusBadRequest}, statuses[:], "round %d", round)
+		stored := c.Value(fmt.Sprintf(`rival{round="%d"}`, round), earlier, "store")
+		require.Equal(t, http.StatusNoContent, statuses[int(stored)], "round %d", round)
+	}
 }

@@ -245,7 +245,7 @@ func TestASeriesOfFloatsAndHistogramsIsSentOnlyWhatItLacks(t *testing.T) {
 	})
 }
 
-func TestAHealthyStoreIsReadOnceAMinute(t *testing.T) {
+func TestAHealthyStoreIsReadOnlyForMarkers(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		w.foreign = true
 		h := w.host("a")
@@ -253,7 +253,7 @@ func TestAHealthyStoreIsReadOnceAMinute(t *testing.T) {
 		calls := w.count(nil)
 		h.steady("one", time.Hour)
 		got := calls()
-		require.InDelta(t, 2*68, got["raw markers"], 12, "a store in memory takes two calls for the one read")
+		require.InDelta(t, 240+2*68, got["raw markers"], 12, "one before each write, and one a minute, for which a store in memory takes two calls")
 		require.Equal(t, 240, got["raw series"])
 		require.Zero(t, got["raw read"])
 	})
