@@ -16,7 +16,7 @@ Asking the controller for every batch was rejected: the brief's fleet makes 2,70
 
 ## An owner that cannot be told, and two writes at once
 
-Both were left at first, since Cortex has no conditional write. RESULT
+Both were left at first, since Cortex has no conditional write. Two agents that were sent rival values together showed it within 7 tries: the value that stayed was the one that got the 400.
 
 - If the call to the owner fails, the leader leaves word in the store, and an owner looks for that before each write (`agent/rivals.go`).
   Making the second writer wait until the owner's knowledge has expired would need fewer reads, but would hold up every failover from a dead machine.

@@ -145,7 +145,10 @@ func (a *Agent) Run(ctx context.Context) error {
 			background.Go(func() { a.replicas.Run(ctx) })
 			background.Go(func() { a.runKeeper(ctx) })
 			background.Go(func() { a.runClerk(ctx) })
-			background.Go(func() { a.runStragglers(ctx) })
+			if a.opts.Foreign {
+				background.Go(func() { a.runStragglers(ctx) })
+				background.Go(func() { a.runSurplus(ctx) })
+			}
 			background.Go(func() { (&resender{Agent: a, exposure: w.raw.exposure(), confirmed: map[noticeID]bool{}}).run(ctx) })
 			w.run(ctx)
 		}

@@ -245,7 +245,7 @@ func TestASeriesOfFloatsAndHistogramsIsSentOnlyWhatItLacks(t *testing.T) {
 	})
 }
 
-func TestAHealthyStoreIsReadOnlyForMarkers(t *testing.T) {
+func TestAHealthyStoreIsSeldomReadButForMarkers(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		w.foreign = true
 		h := w.host("a")
@@ -255,7 +255,7 @@ func TestAHealthyStoreIsReadOnlyForMarkers(t *testing.T) {
 		got := calls()
 		require.InDelta(t, 240+2*68, got["raw markers"], 12, "one before each write, and one a minute, for which a store in memory takes two calls")
 		require.Equal(t, 240, got["raw series"])
-		require.Zero(t, got["raw read"])
+		require.InDelta(t, 22, got["raw read"], 2, "one count every three minutes or so")
 	})
 }
 

@@ -43,6 +43,9 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 		Owns: func(ctx context.Context, request controlapi.OwnsRequest) (bool, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Owns, request)
 		},
+		Reserve: func(ctx context.Context, request controlapi.ReserveRequest) (bool, error) {
+			return controlapi.Ask(ctx, controller, controlapi.Reserve, request)
+		},
 		Lease: func(ctx context.Context, request controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Lease, request)
 		},

@@ -40,20 +40,31 @@ func (a *Agent) runStragglers(ctx context.Context) {
 	for await.Sleep(ctx, stragglerEvery) {
 		a.mu.Lock()
 		expected, until, last := maps.Clone(a.holdings.Stragglers.Spans), a.holdings.Stragglers.Until, a.wall.now() > a.holdings.Stragglers.Until
-		for source, span := range expected {
-			a.holdings.loseOf(source, span)
-		}
 		a.mu.Unlock()
-		if len(expected) == 0 {
+		if len(expected) == 0 || a.copyAgain(ctx, expected) != nil {
 			continue
 		}
-		a.chores.Send()
-		// The marker follows the loss, so no pane that is built for it comes from the copy as it was.
-		_, err := a.submit(ctx, &request{mark: pane.Set(slices.Collect(maps.Values(expected))...)})
 		a.mu.Lock()
-		if err == nil && last && a.holdings.Stragglers.Until == until {
+		if last && a.holdings.Stragglers.Until == until {
 			a.holdings.Stragglers = stragglers{}
 		}
 		a.mu.Unlock()
+	}
+}
+
+// copyAgain has the keeper refill a span of each source, and tells readers that the samples there have changed.
+// The marker follows the loss, so no pane that is built for it comes from the copy as it was. Only ctx makes it give up.
+func (a *Agent) copyAgain(ctx context.Context, spans map[plan.Source]pane.Span) error {
+	a.mu.Lock()
+	for source, span := range spans {
+		a.holdings.loseOf(source, span)
+	}
+	a.mu.Unlock()
+	a.chores.Send()
+	for {
+		_, err := a.submit(ctx, &request{mark: pane.Set(slices.Collect(maps.Values(spans))...)})
+		if err == nil || !await.Sleep(ctx, troublePause) {
+			return err
+		}
 	}
 }

@@ -43,6 +43,6 @@ func requireBriefWriteFound(t *testing.T, otherSources int) {
 func TestABriefDirectWriteToALargeSourceIsFound(t *testing.T) { requireBriefWriteFound(t, 0) }
 
 func TestABriefDirectWriteIsFoundInAFleet(t *testing.T) {
-	xfail.OnRequest(t, "on a store such as Cortex, only reading everything finds a brief direct write to an agent's source")
+	xfail.OnRequest(t, "on a store such as Cortex, only reading everything finds a brief direct write of old samples to an agent's source")
 	requireBriefWriteFound(t, 1000)
 }

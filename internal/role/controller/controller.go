@@ -143,6 +143,7 @@ func (c *controller) handle() {
 	controlapi.Marker.Handle(local, c.marker)
 	controlapi.Enrol.Handle(local, c.enrol)
 	controlapi.Lease.Handle(local, c.lease)
+	c.handleReserves()
 	admin.PlansMethod.Handle(local, c.plans)
 
 	controlapi.Checked.Handle(c.leader, c.losses.checked)
