@@ -132,7 +132,7 @@ func callersOf(method string) []Role {
 	switch method {
 	case "ping", "controller/ping", "controller/store":
 		return NodeRoles
-	case "controller/enrol", "controller/lease", "controller/owns", "controller/marker", "agent/process":
+	case "controller/enrol", "controller/lease", "controller/owns", "controller/reserve", "controller/marker", "agent/process":
 		return []Role{Agent}
 	case "controller/checked":
 		return []Role{Agent, Aggregator, Engine}
@@ -140,7 +140,7 @@ func callersOf(method string) []Role {
 		return []Role{Aggregator, Engine}
 	case "controller/recall":
 		return []Role{Aggregator}
-	case "controller/admit", "controller/grant", "controller/clock", "agent/count", "agent/share":
+	case "controller/admit", "controller/grant", "controller/turn", "controller/clock", "agent/count", "agent/share":
 		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":
 		return []Role{Controller, Engine, Aggregator}

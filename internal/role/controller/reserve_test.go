@@ -43,7 +43,7 @@ func TestAnOwnerThatCannotBeReachedIsToldThroughTheStore(t *testing.T) {
 		raw.unsynced.Store(true)
 		ask(c, controlapi.Enrol, claiming("first", "host=shared"))
 		ask(c, controlapi.Enrol, claiming("second", "host=shared"))
-		word, err := raw.Markers(c.T.Context(), rawclient.SharedWriter("first"), 0)
+		word, err := raw.Markers(c.Context(), rawclient.SharedWriter("first"), 0)
 		require.NoError(c.T, err)
 		require.Len(c.T, word, 1)
 	})

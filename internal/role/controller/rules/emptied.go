@@ -1,7 +1,6 @@
 package rules
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -51,6 +50,6 @@ func (c *Change) leaveUnfilled(loss plan.Loss) {
 	if ring.Unfilled.Address != loss.Machine && ring.Unfilled.At > max(c.now-unmerged, 0) {
 		loss.Machine = "" // There are several.
 	}
-	ring.Unfilled, c.head.Rings = Emptied{loss.Machine, c.now}, maps.Clone(c.head.Rings)
-	c.head.Rings[loss.Ring] = ring
+	ring.Unfilled = Emptied{loss.Machine, c.now}
+	c.head.Rings = with(c.head.Rings, loss.Ring, ring)
 }
