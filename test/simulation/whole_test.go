@@ -139,3 +139,35 @@ func TestALateHostLeavesOffsetsOnSummaries(t *testing.T) {
 		}
 	})
 }
+
+// A repair of history lands between rounds, and until the next its panes cannot be joined with those of other times.
+func TestAGraphAcrossAnOffsetWaitsForARepairToBeConfirmed(t *testing.T) {
+	const (
+		level  = `sum(max_over_time(x[5m]))`
+		growth = level + ` - sum(max_over_time(x[5m] offset 10m))`
+	)
+	for name, remote := range map[string]bool{"here": false, "on another engine": true} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				asker, _ := s.twoEngines(remote)
+				s.installQueries(s.rng, []plan.Query{{Name: "level", Expr: level, History: time.Hour.Milliseconds()}})
+				time.Sleep(90 * time.Second)
+				life, agent, _ := s.process(s.all("agent")[0])
+				for n := range 120 {
+					if n%20 == 0 {
+						late := []rawclient.Sample{{T: time.Now().Add(-25 * time.Minute).UnixMilli(), F: 1}}
+						_, err := agent.Write(life.ctx, []rawclient.Series{{Labels: labels.FromStrings("__name__", "x", "host", "h0"), Samples: late}})
+						require.NoError(s.t, err)
+					}
+					time.Sleep(time.Second)
+					_, _, engine := s.process(asker)
+					end := time.Now().Truncate(time.Minute).UnixMilli()
+					a, err := engine.Queries.Query(s.ctx, query.Request{Query: growth, Start: end - 30*60_000, End: end, Step: 60_000, MaxLag: time.Minute})
+					require.NoError(s.t, err)
+					a.Close()
+					require.Equal(s.t, query.FromSummary, a.Origin, a.Reason)
+				}
+			})
+		})
+	}
+}

@@ -75,6 +75,8 @@ type prepared struct {
 	recorded bool
 	// plainUntil is when a request may next try for a *render.Text.
 	plainUntil atomic.Int64
+	// tornUntil is when a request may next wait for a round to confirm its panes.
+	tornUntil atomic.Int64
 	// points is how many the last rendered result had, or nil before the first.
 	points atomic.Pointer[int]
 }

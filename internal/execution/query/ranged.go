@@ -40,8 +40,12 @@ func (r *request) ranged(ctx context.Context) error {
 		for i := 0; reason == ""; i++ {
 			reason = r.leaves[i].whyNot(s.at(first), r.arrival)
 		}
-		if r.Origin == FromSummary {
-			return unserved{reason: reason}
+		onlyTorn := true
+		for i := first; i < len(fromRaw) && onlyTorn; i++ {
+			onlyTorn = !fromRaw[i] || r.isTorn(s.at(i))
+		}
+		if soon := onlyTorn && r.awaitsRound(); soon || r.Origin == FromSummary {
+			return unserved{reason: reason, soon: soon}
 		}
 		closeGaps(fromRaw)
 	} else if done, err := r.recall(ctx, s.slice(0, len(fromRaw))); done || err != nil || r.fromPeer {

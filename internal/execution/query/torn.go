@@ -34,10 +34,39 @@ type Confirmer interface {
 	// If it can, those are the panes that the last round found. The newer ones are of no use to such a query
 	// until the next round, and while one host stays late they replace the newest panes in every round.
 	Confirmed() View
+	// Reconfirm has the holder begin a round soon. It does not wait.
+	Reconfirm()
 }
 
 // ErrReplaced means that the panes of a view are no longer to be had. The query starts again.
 var ErrReplaced = errors.New("its panes keep being replaced while they are read; try again shortly")
+
+// A request waits tornPatience for a round to confirm its panes. After a wait in vain, as while late hosts keep touching
+// them, the query does not wait again for tornPause. Both are in milliseconds.
+const tornPatience, tornPause = 4_000, 30_000
+
+// isTorn reports whether some leaf cannot serve t because its panes may disagree with another's.
+func (r *request) isTorn(t int64) bool {
+	return slices.ContainsFunc(r.leaves, func(l leaf) bool { return l.tornAt.Has(t) || len(l.torn.Intersect(pane.Spans{l.needs(t)})) > 0 })
+}
+
+// awaitsRound asks for a round that may confirm the request's panes, and reports whether it is worth a wait.
+func (r *request) awaitsRound() bool {
+	now := r.Now().UnixMilli()
+	if _, fills := r.summaries.(Filling); !fills || r.waited || r.arrival < r.prepared.tornUntil.Load() {
+		return false
+	}
+	if now-r.arrival >= tornPatience {
+		r.prepared.tornUntil.Store(now + tornPause)
+		return false
+	}
+	for _, l := range r.leaves {
+		if view, ok := l.view.(Confirmer); ok {
+			view.Reconfirm()
+		}
+	}
+	return true
+}
 
 // mostRestarts bounds how often one query starts again.
 const mostRestarts = 3

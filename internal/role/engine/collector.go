@@ -61,7 +61,9 @@ type collector struct {
 	rawClock func(context.Context) (time.Time, error)
 	log      *slog.Logger
 	hurry    await.Signal
-	lanes    sync.WaitGroup
+	// reconfirming spaces the rounds that queries ask for.
+	reconfirming spacing
+	lanes        sync.WaitGroup
 	// batchBytes is about the most that one pull brings from one shard.
 	batchBytes int64
 
