@@ -29,7 +29,7 @@ type Ending struct {
 }
 
 // Endings returns those of this holder and of the nodes that it has lately called. Every node is called by an aggregator,
-// an engine or a controller, so their reports cover the cluster. A nil credential has none.
+// an engine or the leader, so their reports cover the cluster. A nil credential has none.
 func (c *Credential) Endings() []Ending {
 	if c == nil {
 		return nil

@@ -81,6 +81,9 @@ type EnrolRequest struct {
 	// It also orders requests: a release that could be older than a claim of that source is ignored.
 	Position       plan.Position
 	Claim, Release []plan.Source
+	// ClaimsFirst says that the agent claims a source before it reads its samples. One of an earlier release that takes over
+	// a replica group does not.
+	ClaimsFirst bool `cbor:",omitempty"`
 }
 
 // EnrolReply is sent once the change is committed, and marked in the raw store under plan.CatalogWriter.

@@ -134,6 +134,8 @@ func callersOf(method string) []Role {
 		return NodeRoles
 	case "controller/enrol", "controller/lease", "controller/owns", "controller/reserve", "controller/marker", "agent/process":
 		return []Role{Agent}
+	case "controller/scope":
+		return []Role{Raw}
 	case "controller/checked":
 		return []Role{Agent, Aggregator, Engine}
 	case "controller/catalog", "controller/plan", "controller/rosters", "controller/report":

@@ -54,14 +54,7 @@ func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals 
 
 // admit claims the sources of series whose labels are final, and hands them to the writer.
 func (a *Agent) admit(ctx context.Context, series []rawclient.Series) (refusals []rawclient.Refusal, err error) {
-	r := &request{series: series}
-	unfit := a.unclaimable(r.series)
-	r.series = without(r.series, unfit)
-	r.sources, r.newest = describe(a.sourceLabels, r.series)
-	if crowded := a.crowdedOut(r.series, r.sources); len(crowded) > 0 {
-		r.series, unfit = without(r.series, crowded), append(unfit, crowded...)
-		r.sources, r.newest = describe(a.sourceLabels, r.series)
-	}
+	r, unfit := a.claimable(series)
 	if len(r.sources) == 0 {
 		return unfit, nil
 	}
@@ -74,10 +67,29 @@ func (a *Agent) admit(ctx context.Context, series []rawclient.Series) (refusals 
 	return append(refusals, unfit...), nil
 }
 
+// claimToRead claims the sources that admit would. With certificates, the embedded store shows an agent no others.
+func (a *Agent) claimToRead(ctx context.Context, series []rawclient.Series) error {
+	r, _ := a.claimable(series)
+	return a.claim(ctx, r.sources, r.newest)
+}
+
+// claimable returns a request for the series whose sources can be claimed, and refuses the rest.
+func (a *Agent) claimable(series []rawclient.Series) (*request, []rawclient.Refusal) {
+	r := &request{series: series}
+	unfit := a.unclaimable(r.series)
+	r.series = without(r.series, unfit)
+	r.sources, r.newest = describe(a.sourceLabels, r.series)
+	if crowded := a.crowdedOut(r.series, r.sources); len(crowded) > 0 {
+		r.series, unfit = without(r.series, crowded), append(unfit, crowded...)
+		r.sources, r.newest = describe(a.sourceLabels, r.series)
+	}
+	return r, unfit
+}
+
 // newFilter needs the disk to be open.
 func (a *Agent) newFilter() *replicas.Filter {
 	return replicas.New(replicas.Env{
-		Labels: a.opts.Replicas, SourceLabels: a.sourceLabels, Raw: a.opts.Raw, Write: a.admit,
+		Labels: a.opts.Replicas, SourceLabels: a.sourceLabels, Raw: a.opts.Raw, Write: a.admit, Claim: a.claimToRead,
 		Settle: func(ctx context.Context) error {
 			_, err := a.submit(ctx, &request{mark: []pane.Span{nothing}}) // it waits its turn behind any batch in doubt
 			return err

@@ -202,6 +202,6 @@ func (a *Agent) call(ctx context.Context, request controlapi.EnrolRequest) (cont
 	ctx, cancel := context.WithTimeout(ctx, enrolTimeout)
 	defer cancel()
 	request.Agent, request.Region, request.URL, request.Budget = a.opts.ID, a.opts.Region, a.opts.URL, a.opts.Budget
-	request.Machine = new(a.machine())
+	request.Machine, request.ClaimsFirst = new(a.machine()), true
 	return a.opts.Enrol(ctx, request)
 }

@@ -1,16 +1,54 @@
 package controller
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/common/model"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
+
+// visitAgents is the duty that calls each agent in turn, and each time those whose certificates were found near their end.
+// A call shows the callee's certificate, and no other node calls an agent that has no source, or any while there is no plan.
+func (c *controller) visitAgents(ctx context.Context) {
+	const every, atOnce = 5 * time.Second, 10
+	var rest []plan.Member
+	ending := map[wire.Identity]plan.Member{}
+	for c.node.Credential != nil && await.Sleep(ctx, every) {
+		if !c.leads() || len(rest) == 0 && c.replica.peek(func(s *rules.State) { rest = s.Members() }) != nil {
+			continue
+		}
+		visited := maps.Clone(ending)
+		for range min(atOnce, len(rest)) {
+			visited[wire.Identity{Role: wire.Agent, ID: rest[0].Agent}], rest = rest[0], rest[1:]
+		}
+		var calls sync.WaitGroup
+		for _, m := range visited {
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, every)
+				defer cancel()
+				_, _ = wire.Ping.Call(ctx, c.node.Transport, wire.Peer{ID: m.Agent, URL: m.URL}, wire.Empty{}) // it may be gone
+			})
+		}
+		calls.Wait()
+		clear(ending)
+		for _, e := range c.node.Credential.Endings() {
+			if m, ok := visited[e.Holder]; ok {
+				ending[e.Holder] = m
+			}
+		}
+	}
+}
 
 // describeCertificates adds to a status the certificates that this replica, or a node that reports, has found near their end.
 func (c *controller) describeCertificates(status *admin.Status, reports rules.Reports) {

@@ -120,7 +120,7 @@ func (c *controller) serve(ctx context.Context, s store.Store) error {
 	group.Go(func() error { return c.follow(running) })
 	group.Go(func() error { return c.vouch(running) })
 	var duties sync.WaitGroup
-	for _, duty := range []func(context.Context){c.commitEdits, c.writeMarkers, c.watchPeers, c.watchNodes, c.keepMarked, c.replanWhenNeeded, c.expire, c.watchStore} {
+	for _, duty := range []func(context.Context){c.commitEdits, c.writeMarkers, c.watchPeers, c.watchNodes, c.keepMarked, c.replanWhenNeeded, c.expire, c.watchStore, c.visitAgents} {
 		duties.Go(func() { duty(running) })
 	}
 	err := group.Wait()
@@ -139,6 +139,7 @@ func (c *controller) handle() {
 	controlapi.Plan.Handle(local, c.plan)
 	controlapi.Rosters.Handle(local, c.rosters)
 	controlapi.Owns.Handle(local, c.owns)
+	controlapi.ScopeOf.Handle(local, c.scope)
 	controlapi.Store.Handle(local, c.serveStoreIdentity)
 	controlapi.Marker.Handle(local, c.marker)
 	controlapi.Enrol.Handle(local, c.enrol)

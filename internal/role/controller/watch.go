@@ -28,6 +28,7 @@ func (c *controller) storeChecks() []storeCheck {
 	bound := storeCheck{"The raw store is not known to be this cluster's", 2 * time.Second, c.keepBound(), nil}
 	return slices.Concat([]storeCheck{bound}, c.losses.checks(), []storeCheck{
 		{"Cannot tell agents that the catalog was abandoned", time.Second, c.keepAbandonMarked(), nil},
+		{"Cannot tell the raw store where the controllers are", time.Second, c.introduce, nil},
 		{"Cannot learn the raw store's retention", 5 * time.Second, c.recordRetention, nil},
 		{"Cannot record what the raw store has deleted", 5 * time.Second, c.recordDeleted, nil},
 		{"Cannot learn what the raw store has deleted", time.Minute, c.watchOldestStamp, nil},

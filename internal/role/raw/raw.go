@@ -65,14 +65,14 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	answerer.Losses = standing.losses
 	n.Public.HandleFunc("GET "+rawclient.StandingPath, standing.serveStart)
 	n.Public.Handle("PUT "+rawclient.StandingPath, wire.Only(http.HandlerFunc(standing.serveStanding), wire.Controller))
-	n.Public.Handle("POST /api/v1/read", standing.signed(standing.guard(newReadHandler(s, answerer.Scheduler.Processor, n.Log))))
+	n.Public.Handle("POST /api/v1/read", standing.signed(serveScopes(n).limit(standing.guard(newReadHandler(s, answerer.Scheduler.Processor, n.Log)))))
 	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
 	})
-	n.Public.HandleFunc("POST "+rawclient.SizePath, s.serveSize)
+	n.Public.Handle("POST "+rawclient.SizePath, notForAgents(http.HandlerFunc(s.serveSize)))
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, s.families.get)
-	n.Public.Handle("/api/v1/", standing.signed(standing.guard(s.clock.dated(queries))))
+	n.Public.Handle("/api/v1/", standing.signed(notForAgents(standing.guard(s.clock.dated(queries)))))
 	if err := s.run(ctx, func() { n.SetReady(s.ready) }); err != nil {
 		return err
 	}

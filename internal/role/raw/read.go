@@ -72,7 +72,9 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err == nil:
 	case errors.Is(err, errTooManySamples):
 		http.Error(w, err.Error(), http.StatusBadRequest)
-	case out.sent == 0 && (errors.Is(err, memory.ErrShort) || errors.Is(err, errOvertaken)):
+	case out.sent == 0 && errors.Is(err, errUnclaimed):
+		http.Error(w, err.Error(), http.StatusForbidden)
+	case out.sent == 0 && (errors.Is(err, memory.ErrShort) || errors.Is(err, errOvertaken) || errors.Is(err, errNoScope)):
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	case out.sent == 0:
 		http.Error(w, err.Error(), http.StatusInternalServerError)
@@ -165,8 +167,17 @@ func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, snapshot
 	set := q.Select(ctx, s.sorted, hints, selection.matchers...)
 	series := &prompb.ChunkedSeries{}
 	frame := &prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: index}
-	it := committed{snapshot: snapshot}
+	it, reader := committed{snapshot: snapshot}, readerOf(ctx)
 	for at := range seriesOf(set, s.spare) {
+		if reader != nil && selection.onlyLabels {
+			series.Labels = prompb.FromLabels(withheld, nil)
+			return s.add(ctx, frame)
+		}
+		if shown, err := reader.shows(ctx, selection, at.Labels()); err != nil {
+			return err
+		} else if !shown {
+			continue
+		}
 		series.Labels = prompb.FromLabels(at.Labels(), series.Labels)
 		if selection.onlyLabels {
 			if err := s.add(ctx, frame); err != nil {
@@ -264,7 +275,12 @@ func sampleOne(ctx context.Context, q storage.Querier, selection selection, room
 	var it chunkenc.Iterator
 	charged := memory.Share{Hold: memory.HoldOf(ctx)} // until the request ends
 	set := q.Select(ctx, true, &storage.SelectHints{Start: selection.from, End: selection.to}, selection.matchers...)
-	for set.Next() {
+	for reader := readerOf(ctx); set.Next(); {
+		if shown, err := reader.shows(ctx, selection, set.At().Labels()); err != nil {
+			return nil, err
+		} else if !shown {
+			continue
+		}
 		series := &prompb.TimeSeries{Labels: prompb.FromLabels(set.At().Labels(), nil)}
 		it = set.At().Iterator(it)
 		before := *room

@@ -37,6 +37,7 @@ type selection struct {
 	matchers []*labels.Matcher
 	// onlyLabels is set by the hint that Prometheus uses for its series API.
 	onlyLabels bool
+	forMarkers bool
 }
 
 // hull returns the range of one querier for all the queries of a request. They then share its snapshot,
@@ -59,10 +60,10 @@ func decodeRead(w http.ResponseWriter, r *http.Request) (selections []selection,
 	var patterns dialect.Patterns
 	for _, q := range request.Queries {
 		s := selection{from: q.StartTimestampMs, to: q.EndTimestampMs, onlyLabels: q.Hints.GetFunc() == "series"}
-		forMarkers := slices.ContainsFunc(q.Matchers, func(m *prompb.LabelMatcher) bool {
+		s.forMarkers = slices.ContainsFunc(q.Matchers, func(m *prompb.LabelMatcher) bool {
 			return m.Type == prompb.LabelMatcher_EQ && m.Name == model.MetricNameLabel && m.Value == rawclient.MarkerName
 		})
-		if !forMarkers {
+		if !s.forMarkers {
 			charged.Hold.Lower()
 		}
 		for _, m := range q.Matchers {
@@ -72,7 +73,7 @@ func decodeRead(w http.ResponseWriter, r *http.Request) (selections []selection,
 			}
 			s.matchers = append(s.matchers, matcher)
 		}
-		if !forMarkers {
+		if !s.forMarkers {
 			s.matchers = rawclient.WithoutMarkers(s.matchers)
 		}
 		selections = append(selections, s)

@@ -100,12 +100,17 @@ func (f *Filter) read(ctx context.Context, entries []*entry, chosen []int, to in
 	if len(chosen) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
 	some := make([]rawclient.Series, len(chosen))
 	for k, i := range chosen {
 		some[k] = rawclient.Series{Labels: entries[i].labels, Samples: entries[i].rest}
 	}
+	if f.env.Claim != nil {
+		if err := f.env.Claim(ctx, some); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	hull := rawclient.Hull(some)
 	span := pane.Span{From: hull.From - maxInterval, To: max(hull.To+maxInterval, to)}
 	err := rawclient.ReadEach(ctx, f.env.Raw, some, span, readsAtOnce, func(k int, it chunkenc.Iterator) error {

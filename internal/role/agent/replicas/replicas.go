@@ -42,6 +42,8 @@ type Env struct {
 	SourceLabels plan.SourceLabels
 	// Raw is read, and not the agent's own copy, which lacks what another agent wrote while it had the lease.
 	Raw storage.Queryable
+	// Claim, unless it is nil, gets the right to read some series in Raw.
+	Claim func(context.Context, []rawclient.Series) error
 	// Write stores series. After an error they may still come to be stored, but not after a later Settle has succeeded.
 	Write  func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
 	Settle func(context.Context) error

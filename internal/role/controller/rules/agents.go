@@ -2,8 +2,10 @@ package rules
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -58,6 +60,19 @@ func (s *State) Agents(late map[string]bool) (count int, budget int64) {
 		}
 	}
 	return count, cmp.Or(budget, ofAny)
+}
+
+// Members returns the member of each agent that was last heard from, unless it is removed.
+func (s *State) Members() (members []plan.Member) {
+	for _, names := range s.membersOfAgent {
+		last := slices.MaxFunc(slices.Collect(maps.Keys(names)), func(a, b string) int {
+			return cmp.Or(cmp.Compare(s.members[a].Heard, s.members[b].Heard), cmp.Compare(len(a), len(b)), cmp.Compare(a, b))
+		})
+		if m := s.members[last]; !m.Removed {
+			members = append(members, m.Member)
+		}
+	}
+	return members
 }
 
 // RemoveAgent has an agent that has stopped count no more. An unknown id is already removed.

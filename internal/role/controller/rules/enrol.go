@@ -123,6 +123,7 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 	}
 	m.Member = plan.Member{Name: name, Agent: r.Agent, URL: r.URL}
 	m.Region, m.Budget, m.Machine = r.Region, r.Budget, cmp.Or(r.Machine, m.Machine)
+	m.ClaimsFirst = m.ClaimsFirst || r.ClaimsFirst
 	m.Heard, m.Checked, m.Lapsed = c.head.Age, c.head.Age, 0
 	c.putMember(name, &m)
 	return name

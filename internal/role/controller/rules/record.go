@@ -89,6 +89,8 @@ type member struct {
 	Marker         plan.Position
 	// Lapsed is when it was found to have been silent for so long that it must enrol before it writes again, or 0.
 	Lapsed int64 `cbor:",omitempty"`
+	// ClaimsFirst stays set once an enrolment has had it, so that a stolen key cannot pass for an earlier release's.
+	ClaimsFirst bool `cbor:",omitempty"`
 }
 
 // source is the record of a source. With neither claims nor an end it is in no roster, and only pins the shard and the epoch.
