@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -68,9 +69,9 @@ type distinct struct {
 	buf      []byte
 }
 
-func (m *meter) newDistinct(e *parser.AggregateExpr) *distinct {
+func (m *meter) newDistinct(e parser.Expr, grouping []string, without bool) *distinct {
 	m.met[e] = new(shape)
-	return &distinct{shape: m.met[e], grouping: slices.Sorted(slices.Values(e.Grouping)), without: e.Without, seen: map[[2]uint64]struct{}{}}
+	return &distinct{shape: m.met[e], grouping: slices.Compact(slices.Sorted(slices.Values(grouping))), without: without, seen: map[[2]uint64]struct{}{}}
 }
 
 // isNew reports whether this is the first series of its group, or for a count_values the first with that value.
@@ -85,19 +86,35 @@ func (d *distinct) isNew(series labels.Labels, value uint64) bool {
 	return len(d.seen) > before
 }
 
-// groupsAbove returns a count for the aggregation above a selector, if that selector's labels alone decide its groups.
+// groupsAbove returns a count for the first operator above a selector that merges series, if that selector's labels alone decide its groups.
 func (m *meter) groupsAbove(path []parser.Node) *distinct {
+	var copied []string // the labels from which functions on the way make others
+	count := func(e parser.Expr, grouping []string, without bool) *distinct {
+		if !without {
+			return m.newDistinct(e, slices.Concat(grouping, copied), false)
+		} else if slices.Contains(copied, model.MetricNameLabel) {
+			return nil
+		}
+		return m.newDistinct(e, slices.DeleteFunc(slices.Clone(grouping), func(name string) bool { return slices.Contains(copied, name) }), true)
+	}
 	for _, node := range slices.Backward(path) {
 		switch e := node.(type) {
 		case *parser.AggregateExpr:
 			if e.Op != parser.COUNT_VALUES && (e.Without || len(e.Grouping) > 0) {
-				return m.newDistinct(e)
+				return count(e, e.Grouping, e.Without)
 			}
 			return nil
 		case *parser.BinaryExpr:
-			return nil
+			if e.LHS.Type() == e.RHS.Type() {
+				return nil
+			}
 		case *parser.Call:
-			if len(e.Args) > 1 { // such as label_replace
+			switch name := e.Func.Name; {
+			case name == "label_replace" || name == "label_join":
+				copied = append(copied, dialect.LabelSources(e)...)
+			case name == "histogram_quantile" || name == "histogram_fraction":
+				return count(e, []string{model.BucketLabel}, true)
+			case e.Type() != parser.ValueTypeVector, name == "info", name == "histogram_quantiles":
 				return nil
 			}
 		}
@@ -141,7 +158,7 @@ func (m *meter) charge() error {
 
 // countValues returns what sees each step's operand of a count_values, and counts the series that it is about to make.
 func (m *meter) countValues(e *parser.AggregateExpr) func(promql.Vector) error {
-	made, name := m.newDistinct(e), len(e.Param.String())
+	made, name := m.newDistinct(e, e.Grouping, e.Without), len(e.Param.String())
 	return func(in promql.Vector) error {
 		before := made.series
 		for _, sample := range in {

@@ -14,7 +14,9 @@ import (
 )
 
 // untidy has 50 series of m with a new value at each of 200 steps, and 2,000 of pods with one sample each.
-func untidy(t testing.TB) (*Answerer, Request) {
+func untidy(t testing.TB) (*Answerer, Request) { return untidyWithin(t, Limits{}) }
+
+func untidyWithin(t testing.TB, limits Limits) (*Answerer, Request) {
 	const steps, step = 200, 60_000
 	var series []rawclient.Series
 	for i := range 50 {
@@ -30,7 +32,7 @@ func untidy(t testing.TB) (*Answerer, Request) {
 	store := rawclient.NewMemory()
 	_, err := store.Write(t.Context(), series, nil)
 	require.NoError(t, err)
-	return New(nil, store, Limits{}, nil), Request{End: (steps - 1) * step, Step: step}
+	return New(nil, store, limits, nil), Request{End: (steps - 1) * step, Step: step}
 }
 
 func liveBytes() int64 {
@@ -75,6 +77,27 @@ func TestAQueryIsChargedForWhatItCreates(t *testing.T) {
 	}
 }
 
+func TestSeriesWithFewPointsAreChargedPastTheLimitOnPoints(t *testing.T) {
+	e, req := untidyWithin(t, Limits{Points: 30_000})
+	for _, query := range []string{
+		`sum by (a) (label_replace(pods, "a", "$1", "pod", "(.*)"))`,
+		`sum without (pod) (label_join(pods, "a", "", "pod"))`,
+		`histogram_quantile(0.5, label_replace(pods, "le", "+Inf", "", ""))`,
+	} {
+		t.Run(query, func(t *testing.T) {
+			req.Query = query
+			hold := memory.New(1<<30).Open(memory.Query, func(error) {})
+			before := liveBytes()
+			answer, err := e.Query(memory.With(t.Context(), hold), req)
+			require.NoError(t, err)
+			defer answer.Close()
+			held := liveBytes() - before
+			require.Greater(t, held, int64(4<<20))
+			require.GreaterOrEqual(t, hold.Bytes(), held)
+		})
+	}
+}
+
 func TestAFewGroupsOfManySeriesAreChargedAsFew(t *testing.T) {
 	e, req := untidy(t)
 	charge := func(query string) int64 {
@@ -86,6 +109,7 @@ func TestAFewGroupsOfManySeriesAreChargedAsFew(t *testing.T) {
 		return hold.Bytes()
 	}
 	require.Less(t, charge(`sum by (job) (pods) / count by (job) (pods)`), charge(`pods`)*5/4)
+	require.Less(t, charge(`sum by (a) (label_replace(pods, "a", "$1", "job", "(.*)"))`), charge(`pods`)*3/2)
 }
 
 func TestALongListOfValuesIsChargedBeforeItIsParsed(t *testing.T) {

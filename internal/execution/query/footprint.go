@@ -26,15 +26,13 @@ const (
 	usualInterval = 15_000
 )
 
-// shape describes the series of an expression.
+// shape describes the most series that an expression can have. A filter is taken to pass all, and an aggregation whose groups
+// were not counted to merge none.
 type shape struct {
 	series float64
 	// labels is the mean bytes of a series' labels, and widest the most.
 	labels, widest     float64
 	histograms, scalar bool
-	// atMost is set if there may be far fewer series, as after an aggregation whose groups were not counted.
-	// A filter is taken to pass all.
-	atMost bool
 }
 
 func (s *shape) add(labelBytes int) {
@@ -51,7 +49,7 @@ type footprint struct {
 
 // estimate sizes a tree that is ready for the engine.
 type estimate struct {
-	// met has the series that each selector and each count_values has had so far, and the groups of aggregations over one selector.
+	// met has the series that each selector and each count_values has had so far, and the groups of operators over one selector.
 	met map[parser.Expr]*shape
 	// mostPoints is the limit that the engine enforces by itself.
 	mostPoints float64
@@ -80,7 +78,7 @@ func (e *estimate) of(expr parser.Expr, span, step int64) footprint {
 		if n.Op == parser.COUNT_VALUES {
 			return e.made(e.seen(n), steps, true, in)
 		}
-		return e.made(e.grouped(n, in.shape), steps, true, e.of(n.Param, span, step), in)
+		return e.made(e.grouped(n, in.shape, steps), steps, true, e.of(n.Param, span, step), in)
 	case *parser.BinaryExpr:
 		left, right := e.of(n.LHS, span, step), e.of(n.RHS, span, step)
 		return e.made(joined(n, left.shape, right.shape), steps, true, left, right)
@@ -107,7 +105,7 @@ func (e *estimate) made(out shape, points float64, stepwise bool, operands ...fo
 		each = histogramBytes
 	}
 	f := footprint{shape: out, held: min(out.series*points*each, e.mostPoints*pointBytes)}
-	if stepwise && !out.atMost {
+	if stepwise {
 		f.held = max(f.held, out.series*min(points, mostStepsAhead)*pointBytes)
 	}
 	f.held += out.series * (seriesBytes + out.labels)
@@ -140,7 +138,11 @@ func (e *estimate) call(n *parser.Call, span, step int64, steps float64) footpri
 	case name == "scalar" || strings.HasPrefix(name, "absent"):
 		out = shape{series: 1}
 	case strings.HasPrefix(name, "histogram_"):
-		out.histograms, out.atMost = false, true
+		if out.histograms = false; e.met[n] != nil {
+			out.series = e.met[n].series
+		} else if name == "histogram_quantiles" {
+			out.series *= float64(len(n.Args) - 2)
+		}
 	}
 	out.scalar = n.Func.ReturnType == parser.ValueTypeScalar
 	return e.made(out, steps, stepwise, operands...)
@@ -153,19 +155,30 @@ func (f footprint) beside(operand footprint) footprint {
 	return f
 }
 
-func (e *estimate) grouped(n *parser.AggregateExpr, in shape) shape {
+func (e *estimate) grouped(n *parser.AggregateExpr, in shape, steps float64) shape {
 	switch groups := e.met[n]; {
 	case !merges(n):
-		// A topk gives at least one series for each group. With a group for each series it is a filter that passes all.
-		in.atMost = in.atMost || groups == nil || groups.series < in.series/2
+		// Each step may choose other members of each group.
+		if k, ok := positive(n.Param); ok && n.Op != parser.LIMIT_RATIO && groups != nil {
+			in.series = min(in.series, k*steps*groups.series)
+		} else if ok && n.Op != parser.LIMIT_RATIO && !n.Without && len(n.Grouping) == 0 {
+			in.series = min(in.series, k*steps)
+		}
 	case !n.Without && len(n.Grouping) == 0:
 		return shape{series: 1, histograms: in.histograms}
 	case groups != nil:
 		in.series = groups.series
-	default:
-		in.atMost = true
 	}
 	return in
+}
+
+// positive returns the value of a number that is written out, and positive.
+func positive(expr parser.Expr) (float64, bool) {
+	if once, ok := expr.(*parser.StepInvariantExpr); ok {
+		expr = once.Expr
+	}
+	value, ok := literal(expr)
+	return value, ok && value > 0
 }
 
 // merges reports whether an aggregation gives one series for each group.
@@ -184,7 +197,7 @@ func joined(n *parser.BinaryExpr, left, right shape) shape {
 	case n.Op == parser.LOR:
 		out.series, out.labels, out.widest = left.series+right.series, max(left.labels, right.labels), max(left.widest, right.widest)
 	case m.Card == parser.CardOneToOne:
-		out.series, out.atMost = min(left.series, right.series), left.atMost || right.atMost
+		out.series = min(left.series, right.series)
 	case len(m.Include) > 0:
 		// One series can hand its labels to all those of the other side.
 		out.labels, out.widest = out.labels+other.widest, out.widest+other.widest

@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -102,7 +103,9 @@ func (ev *evaluation) leaf(ctx context.Context, n int) (*table.Table, error) {
 		times = ev.steps.times(l.Offset)
 	}
 	t, err := l.view.Read(ctx, l.Read, times)
-	if err != nil {
+	if errors.Is(err, memory.ErrShort) { // Raw would need more.
+		return nil, noRoom(err)
+	} else if err != nil {
 		ev.request.replaced = errors.Is(err, ErrReplaced)
 		return nil, cmp.Or[error](ctx.Err(), unserved{reason: fmt.Sprintf("%s cannot be read: %v", describe(l.Summary), err), tooLarge: wire.Is(err, wire.TooLarge)})
 	}

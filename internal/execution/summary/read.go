@@ -29,8 +29,8 @@ type Source interface {
 }
 
 const (
-	// maxReadBytes caps the columns that one read makes. Columns shared with stored panes are free.
-	maxReadBytes = 1 << 30
+	// MaxReadBytes caps the columns that one read makes. Columns shared with stored panes are free.
+	MaxReadBytes = 1 << 30
 	// batchWork is about how many values are worth a goroutine of their own.
 	batchWork = 1 << 16
 	// maxReaders caps the goroutines of one read, so that a wide one leaves cores for the others.
@@ -93,11 +93,13 @@ func (rd *reading) fill() error {
 }
 
 func (rd *reading) checkBytes(bytes int) error {
-	if bytes <= maxReadBytes {
+	if bytes <= MaxReadBytes && rd.Afford != nil {
+		return rd.Afford(int64(bytes))
+	} else if bytes <= MaxReadBytes {
 		return nil
 	}
 	return wire.Errorf(wire.TooLarge, "reading %d series at %d times needs %d MiB, over the limit of %d: add a filter or use a longer step",
-		len(rd.out.Series), len(rd.out.Times), bytes>>20, maxReadBytes>>20)
+		len(rd.out.Series), len(rd.out.Times), bytes>>20, MaxReadBytes>>20)
 }
 
 // inBatches splits steps among goroutines, given about how many values they must touch in all.

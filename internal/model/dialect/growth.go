@@ -138,6 +138,17 @@ func LabelGrowth(call *parser.Call) (text, copies int) {
 	return len(stringArg(call, 1)) + len(stringArg(call, 2))*len(call.Args[3:]), copies
 }
 
+// LabelSources returns the labels that a label_replace or label_join reads.
+func LabelSources(call *parser.Call) (names []string) {
+	if call.Func.Name == "label_replace" {
+		return []string{stringArg(call, 3)}
+	}
+	for i := 3; i < len(call.Args); i++ {
+		names = append(names, stringArg(call, i))
+	}
+	return names
+}
+
 func stringArg(call *parser.Call, i int) string {
 	if literal, ok := Unparen(call.Args[i]).(*parser.StringLiteral); ok {
 		return literal.Val

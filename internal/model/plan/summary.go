@@ -166,4 +166,6 @@ type Read struct {
 	Quantile float64
 	// Window is the length of time that Pooled and Increase merge.
 	Window int64
+	// Afford, unless it is nil, is told the bytes that the read will hold before it allocates them, and may refuse.
+	Afford func(bytes int64) error `json:"-"`
 }

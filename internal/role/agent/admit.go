@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // Write stores series. Without an error the raw store holds every sample but those refused, and a marker.
@@ -78,6 +79,8 @@ func (a *Agent) claimable(series []rawclient.Series) (*request, []rawclient.Refu
 	r := &request{series: series}
 	unfit := a.unclaimable(r.series)
 	r.series = without(r.series, unfit)
+	unknown := a.tooMany(r.series)
+	r.series, unfit = without(r.series, unknown), append(unfit, unknown...)
 	r.sources, r.newest = describe(a.sourceLabels, r.series)
 	if crowded := a.crowdedOut(r.series, r.sources); len(crowded) > 0 {
 		r.series, unfit = without(r.series, crowded), append(unfit, crowded...)
@@ -130,6 +133,8 @@ const (
 	// tooManySources must not pass for the raw store's limit on series, which alone gets a 429.
 	tooManySources = "the agent has no room for another source: those of the last two days take a quarter of its memory ceiling; " +
 		"keep ids out of the label that names the source, send to more agents, or raise --max-memory"
+	tooManySeries = "the agent has no room for another series: those of the last 17 minutes take a quarter of its memory ceiling; " +
+		"send fewer, send to more agents, or raise --max-memory"
 )
 
 func bytesOf(source plan.Source) int64 { return sourceBytes + 4*int64(len(source)) }
@@ -153,6 +158,23 @@ func (a *Agent) crowdedOut(series []rawclient.Series, sources []plan.Source) (re
 			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: tooManySources, ForNow: true})
 		}
 	}
+	return refusals
+}
+
+// tooMany refuses new series while those that the agent remembers take a quarter of its ceiling.
+func (a *Agent) tooMany(series []rawclient.Series) (refusals []rawclient.Refusal) {
+	ceiling := a.opts.Account.Usage().Ceiling
+	if ceiling == 0 {
+		return nil
+	}
+	_ = a.local.use(func(store Samples) error { // a damaged store remembers nothing
+		if onDisk, ok := store.(*samples.Store); ok {
+			for _, i := range onDisk.Crowded(series, ceiling/4) {
+				refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(series[i].Samples), Cause: tooManySeries, ForNow: true})
+			}
+		}
+		return nil
+	})
 	return refusals
 }
 

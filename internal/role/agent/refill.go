@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -85,6 +86,9 @@ func (a *Agent) copySlice(ctx context.Context, sources []plan.Source, metrics []
 	defer patience.Stop()
 
 	out := portions{most: refillBytes, take: func(series []rawclient.Series) error {
+		if len(a.tooMany(series)) > 0 {
+			return errors.New(tooManySeries)
+		}
 		err := a.local.use(func(store Samples) error { return store.Add(series) })
 		a.metrics.refilled.Add(float64(countSamples(series)))
 		a.mu.Lock()

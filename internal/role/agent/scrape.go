@@ -35,7 +35,7 @@ func (a *Agent) startScraping(ctx context.Context, group *errgroup.Group, n *nod
 		s, err := scraper.New(ctx, scraper.Options{
 			Config: cfg.ScrapeConfig, Dir: filepath.Join(n.Dir, scrapesFolder), BufferBytes: cmp.Or(int64(cfg.ScrapeBuffer), defaultScrapeBuffer),
 			SourceLabel: a.scrapedSourceLabel, Write: a.writeScraped, Newest: a.newestScraped,
-			Log: n.Log, Metrics: n.Metrics,
+			Account: n.Memory, Log: n.Log, Metrics: n.Metrics,
 		})
 		if err != nil {
 			return fmt.Errorf("--scrape-config: %w", err)

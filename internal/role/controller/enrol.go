@@ -68,12 +68,16 @@ func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a ad
 	}
 	// A large request takes several commits. It is idempotent, so any prefix of it is a state that a retry completes.
 	part, release, claim := r, r.Release, r.Claim
+	reports := c.reports.within(rules.DownAfter)
 	for first := true; first || len(release)+len(claim) > 0; first = false {
 		s := size{records: 1}
 		part.Release, release = take(release, &s)
 		part.Claim, claim = take(claim, &s)
 		var name string
 		if err := c.change(ctx, s, func(ch *rules.Change) error {
+			if err := ch.CheckRoom(r.Agent, part.Claim, c.node.Memory.Usage().Ceiling, reports); err != nil {
+				return err
+			}
 			ch.Expect(c.options.Aggregators)
 			name = ch.Enrol(part)
 			return nil

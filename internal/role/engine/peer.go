@@ -126,7 +126,12 @@ func (e *Engine) read(ctx context.Context, request readRequest) (readReply, erro
 		}
 		read.Matchers = append(read.Matchers, compiled)
 	}
+	replying := memory.Share{Hold: memory.HoldOf(ctx)} // until the request ends
+	read.Afford = replying.Cover
 	t, err := panes.Read(read, request.Times)
+	if err == nil {
+		err = replying.Grow(replyBytes(t))
+	}
 	if err != nil {
 		return readReply{}, err
 	}
@@ -146,6 +151,17 @@ type readReply struct {
 	Undecided         pane.Spans
 	// Landed is no earlier than the landing of any pane that was read, by the holder's clock.
 	Landed int64
+}
+
+// replyBytes is what a table takes as a readReply, and again encoded. Even columns that it shares with panes are copied.
+func replyBytes(t *table.Table) (bytes int64) {
+	for _, column := range slices.Concat(t.Values, t.Low, t.High) {
+		bytes += 8 * int64(len(column))
+	}
+	for _, series := range t.Series {
+		bytes += int64(series.ByteSize()) + 32*int64(series.Len())
+	}
+	return 2 * bytes
 }
 
 func newReadReply(t *table.Table) readReply {

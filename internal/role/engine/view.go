@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -104,7 +105,11 @@ type localView struct {
 
 func (v localView) Coverage() pane.Coverage { return v.held.Coverage }
 
-func (v localView) Read(_ context.Context, read plan.Read, times []int64) (*table.Table, error) {
+// Read charges the request for the table while it is made. The caller then charges for keeping it.
+func (v localView) Read(ctx context.Context, read plan.Read, times []int64) (*table.Table, error) {
+	making := memory.Share{Hold: memory.HoldOf(ctx)}
+	defer making.Release()
+	read.Afford = making.Cover
 	return v.held.panes.Read(read, times)
 }
 

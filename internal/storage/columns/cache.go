@@ -57,6 +57,11 @@ func (c cache) read(r plan.Read, times []int64, src *source) (*table.Table, erro
 	slot := c.Slot(key)
 	e := slot.Value()
 	if src.view = e.builder.current.Load(); src.view == nil || !src.view.fresh(src.dictionaries) {
+		if r.Afford != nil {
+			if err := r.Afford(src.view.growth(r, src.dictionaries)); err != nil {
+				return nil, err
+			}
+		}
 		src.view = e.builder.update(r, src.dictionaries)
 		slot.Charge(int(key.bytes() + src.view.bytes))
 	}
@@ -69,6 +74,13 @@ func (c cache) read(r plan.Read, times []int64, src *source) (*table.Table, erro
 	key.window, key.quantile = r.Window, math.Float64bits(r.Quantile)
 	slot = c.Slot(key)
 	res := slot.Value().resultOf(times, src.revision(src.hull))
+	// The result is shared, so one caller's refusal must not become it.
+	if afford := r.Afford; afford != nil {
+		r.Afford = nil
+		if err := afford(min(3*8*int64(len(times)*len(series)), summary.MaxReadBytes)); err != nil {
+			return nil, err
+		}
+	}
 	res.once.Do(func() {
 		res.table, res.err = summary.Read(r, series, res.times, src)
 		slot.Charge(int(key.bytes() + src.view.seriesBytes + int64(len(times))*(96+3*8*int64(len(series)))))

@@ -31,6 +31,20 @@ func (v *view) fresh(dictionaries []*dictionary) bool {
 	return true
 }
 
+// growth returns about the most bytes that it takes to make v fresh. v may be nil.
+func (v *view) growth(r plan.Read, dictionaries []*dictionary) (bytes int64) {
+	for i, d := range dictionaries {
+		keys := d.published.Load().keys
+		if v != nil {
+			keys = keys[v.mappings[i].Keys:]
+		}
+		if bytes += 64 * int64(len(keys)); len(keys) > 0 && (regroups(r) || len(dictionaries) > 1) {
+			bytes += int64(len(keys) * (64 + 2*len(keys[0])))
+		}
+	}
+	return bytes
+}
+
 // viewBuilder keeps a view up with its dictionaries as they grow, at the cost of the new keys alone.
 type viewBuilder struct {
 	current atomic.Pointer[view]

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -34,7 +35,9 @@ type Tails struct {
 	// floor is no older than any held sample that is newer than its series' tail, or whose series has none.
 	floor int64
 	// newest is no older than any tail.
-	newest  int64
+	newest int64
+	// forgot is when Crowded last made room.
+	forgot  atomic.Int64
 	sources map[plan.Source]*source
 	// families has unused places, which free lists.
 	families []family
@@ -120,7 +123,10 @@ func (t *Tails) continues(series rawclient.Series, histogram bool) bool {
 }
 
 // forget drops the series that have ended or fallen silent, and the metrics and sources that have none left.
-func (t *Tails) forget() {
+func (t *Tails) forget() { t.forgetBefore(math.MinInt64) }
+
+// forgetBefore also drops the series with no sample from a time on.
+func (t *Tails) forgetBefore(limit int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	newest, before, now := int64(math.MinInt64), len(t.byHash), time.Now().UnixMilli()
@@ -133,7 +139,7 @@ func (t *Tails) forget() {
 		if f.advance.liveUntil() >= now {
 			oldest = min(oldest, f.advance.newest-sourceTime)
 		}
-		if tail.stale || tail.newest < oldest {
+		if tail.stale || tail.newest < max(oldest, limit) {
 			t.floor = max(t.floor, tail.newest)
 			delete(t.byHash, hash)
 		} else {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -31,7 +32,8 @@ type collector struct {
 	sourceLabel func() string
 	put         func(lane, []rawclient.Series)
 	// limits has the size of the largest write.
-	limits remotewrite.Limits
+	limits  remotewrite.Limits
+	account *memory.Account
 }
 
 // AppenderV2 implements storage.AppendableV2.
@@ -55,6 +57,8 @@ type appender struct {
 
 	scraped []scraped
 	bytes   int
+	// charged has a hold from the first series of a scrape to its end.
+	charged memory.Share
 }
 
 type scraped struct {
@@ -95,18 +99,32 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 	if full := len(a.scraped) >= a.limits.Series-reportRoom || a.bytes > a.limits.DecodedBytes; full && !isReport(series) {
 		return 0, fmt.Errorf("a scrape may have about %d series and %d MiB; drop some with metric_relabel_configs", a.limits.Series, a.limits.DecodedBytes>>20)
 	}
+	if a.charged.Hold == nil {
+		a.charged = memory.Share{Hold: a.account.Open(memory.Upkeep, func(error) {})}
+	}
+	// What ends a failed scrape's series, or reports on it, must get through.
+	if err := a.charged.Cover(int64(3*a.bytes + scrapedBytes*len(a.scraped))); err != nil && !isReport(series) && !value.IsStaleNaN(v) {
+		return 0, err
+	}
 	a.scraped = append(a.scraped, scraped{rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}, Metadata: opts.Metadata}, key})
 	return ref, nil
 }
 
 func (a *appender) Rollback() error {
 	a.scraped, a.bytes = nil, 0
+	a.release()
 	return nil
+}
+
+func (a *appender) release() {
+	a.charged.Hold.Close()
+	a.charged = memory.Share{}
 }
 
 // Commit checks the order again. A page may have a series twice, and the loop of a target that was removed
 // sends its staleness markers late, when a new loop may have taken up its series.
 func (a *appender) Commit() error {
+	defer a.release()
 	a.order.mu.Lock()
 	defer a.order.mu.Unlock()
 	batch := make([]rawclient.Series, 0, len(a.scraped))

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/alecthomas/units"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	commonconfig "github.com/prometheus/common/config"
@@ -25,6 +26,7 @@ import (
 	"github.com/prometheus/prometheus/util/logging"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -49,6 +51,8 @@ type Options struct {
 	// Newest returns the time of the newest sample that Write has stored of each series, in this process or an earlier one.
 	// Any earlier time than the series' first sample may stand for one that is earlier than that.
 	Newest newestFunc
+	// Account is charged for scrapes in progress. It may be nil.
+	Account *memory.Account
 	// Limits has the size of the largest write. It is for tests.
 	Limits  remotewrite.Limits
 	Log     *slog.Logger
@@ -88,7 +92,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 		return nil, err
 	}
 	_ = os.Remove(filepath.Join(opts.Dir, "newest")) // Earlier releases kept it.
-	s.collector = &collector{order: order, sourceLabel: opts.SourceLabel, put: s.outbox.put, limits: opts.Limits}
+	s.collector = &collector{order: order, sourceLabel: opts.SourceLabel, put: s.outbox.put, limits: opts.Limits, account: opts.Account}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
 		return nil, err
@@ -99,6 +103,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	options := &scrape.Options{
 		AppendMetadata: true, PassMetadataInContext: true, // The context then has the target.
 		DiscoveryReloadInterval: model.Duration(targetDelay), DiscoveryReloadOnStartup: true,
+		HTTPClientOptions: []commonconfig.HTTPClientOption{commonconfig.WithDialContextFunc(dialCharged(opts.Account))},
 	}
 	if s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics); err != nil {
 		return nil, err
@@ -156,6 +161,11 @@ func (s *Scraper) apply(cfg *config.Config) error {
 	sources := make(map[string]discovery.Configs, len(cfg.ScrapeConfigs))
 	for _, job := range cfg.ScrapeConfigs {
 		sources[job.JobName] = job.ServiceDiscoveryConfigs
+		// A page is charged as it arrives, which says nothing of a compressed one. The limit is for a target that compresses unasked.
+		job.EnableCompression = false
+		if most := units.Base2Bytes(s.opts.Account.Usage().Ceiling / 8); most > 0 && (job.BodySizeLimit <= 0 || job.BodySizeLimit > most) {
+			job.BodySizeLimit = most
+		}
 	}
 	err := s.scrapes.ApplyConfig(cfg)
 	if err == nil {

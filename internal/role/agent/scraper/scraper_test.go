@@ -22,6 +22,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -36,6 +37,7 @@ type bench struct {
 	scrapes atomic.Int64
 	down    atomic.Bool
 	limits  remotewrite.Limits
+	account *memory.Account
 	// refuse, if it is set, may turn a write away.
 	refuse func([]rawclient.Series) ([]rawclient.Refusal, error)
 
@@ -111,7 +113,7 @@ func (b *bench) start(dir string) (s *Scraper, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s, err := New(ctx, Options{
 		Config: b.config, Dir: dir, BufferBytes: 1 << 30, SourceLabel: func() string { return "host" },
-		Write: b.write, Newest: b.newest, Limits: b.limits, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
+		Write: b.write, Newest: b.newest, Limits: b.limits, Account: b.account, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(b.t, err)
 	var running sync.WaitGroup

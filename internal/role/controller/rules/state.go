@@ -26,6 +26,8 @@ type State struct {
 	sourcesOfMember index[string, plan.Source] // by any claim, released or not
 	sourcesOfShard  index[int, plan.Source]    // those with claims
 	retiredOfShard  index[int, plan.Source]
+	// bytesOfShard adds up the sourceSize of each shard's records.
+	bytesOfShard map[int]int64
 }
 
 // NewState returns the state of an empty store.
@@ -40,6 +42,7 @@ func NewState() *State {
 		sourcesOfMember: index[string, plan.Source]{},
 		sourcesOfShard:  index[int, plan.Source]{},
 		retiredOfShard:  index[int, plan.Source]{},
+		bytesOfShard:    map[int]int64{},
 	}
 }
 
@@ -101,11 +104,15 @@ func (s *State) setSource(name plan.Source, src *source) {
 	if old := s.sources[name]; old != nil {
 		s.sourcesOfShard.remove(old.Shard, name)
 		s.retiredOfShard.remove(old.Shard, name)
+		if s.bytesOfShard[old.Shard] -= sourceSize(name); s.bytesOfShard[old.Shard] == 0 {
+			delete(s.bytesOfShard, old.Shard)
+		}
 		for _, c := range old.Claims {
 			s.sourcesOfMember.remove(c.Member, name)
 		}
 	}
 	if src != nil {
+		s.bytesOfShard[src.Shard] += sourceSize(name)
 		if src.retired() {
 			s.retiredOfShard.add(src.Shard, name)
 		}

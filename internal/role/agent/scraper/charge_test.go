@@ -1,0 +1,53 @@
+package scraper
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+)
+
+func TestAScrapeWithoutRoomFails(t *testing.T) {
+	var many strings.Builder
+	for i := range 30_000 {
+		fmt.Fprintf(&many, "m{i=\"%d\"} 1\n", i)
+	}
+	for name, c := range map[string]struct {
+		page string
+		// taken is what other requests hold of 32 MiB.
+		taken int64
+	}{
+		"a page past an eighth of the ceiling": {page: strings.Repeat("# comment\n", 500_000)},
+		"a page while others have the memory":  {page: strings.Repeat("# comment\n", 300_000), taken: 18 << 20},
+		"many series":                          {page: many.String(), taken: 10 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var large atomic.Bool
+			b := newBench(t, func(int64) string {
+				if large.Load() {
+					return c.page + "n 2"
+				}
+				return "n 1"
+			})
+			b.account = memory.New(32 << 20)
+			for range c.taken >> 20 {
+				require.NoError(t, b.account.Open(memory.Upkeep, func(error) {}).Add(1<<20))
+			}
+			b.start(t.TempDir())
+			b.awaitScrapes(1)
+			large.Store(true)
+			b.await(func() bool {
+				return b.hasEnded(counter) && b.account.Usage().Refusals >= min(c.taken, 1) || slices.Contains(b.values(counter), 2)
+			})
+			require.NotContains(t, b.values(counter), 2.0)
+			large.Store(false)
+			b.awaitScrapes(2)
+			b.await(func() bool { return b.account.Usage().Held < c.taken+1<<20 })
+		})
+	}
+}

@@ -1,0 +1,39 @@
+package samples
+
+import (
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Crowded returns the indexes of those of a batch's series that the store does not know, and cannot remember within so many bytes.
+func (s *Store) Crowded(batch []rawclient.Series, room int64) []int {
+	const forgetEvery = 10 * time.Second
+	crowded := s.tails.crowded(batch, room)
+	// The store goes by its samples' times, which stand still while all senders are refused.
+	if now := time.Now().UnixMilli(); len(crowded) > 0 && now-s.tails.forgot.Load() > forgetEvery.Milliseconds() {
+		s.tails.forgot.Store(now)
+		s.tails.forgetBefore(now - recentTime)
+		return s.tails.crowded(batch, room)
+	}
+	return crowded
+}
+
+func (t *Tails) crowded(batch []rawclient.Series, room int64) (indexes []int) {
+	// Each series may be of a new metric.
+	const most = tailBytes + familyBytes
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	room -= int64(tailBytes*len(t.byHash) + familyBytes*(len(t.families)-len(t.free)))
+	if room >= most*int64(len(batch)) {
+		return nil
+	}
+	for i, series := range batch {
+		if _, known := t.byHash[series.Labels.Hash()]; !known && len(series.Samples) > 0 {
+			if room -= most; room < 0 {
+				indexes = append(indexes, i)
+			}
+		}
+	}
+	return indexes
+}
