@@ -55,6 +55,8 @@ type database struct {
 	// known has the blocks that the TSDB has loaded or written. It is used only under the TSDB's lock for compactions.
 	known map[ulid.ULID]bool
 	own   *ownBlocks
+	// chunksFailed is set once a chunk could not be written. No other can be, until the database is opened again.
+	chunksFailed atomic.Bool
 	// wrecked is set once the TSDB has panicked. Only a new process can open it again.
 	wrecked atomic.Bool
 	// blind is set once the TSDB has passed over a block that it could not read.
@@ -176,5 +178,6 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 func (db *database) close() error {
 	db.users.Wait()
 	db.logs.close()
+	db.abandonChunks()
 	return db.Close()
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -92,8 +91,8 @@ type write struct {
 	// promised is what the write has added to the census's, and lasting the part of it for series that will stay in the head.
 	promised, lasting int64
 	refusals          []rawclient.Refusal
-	// late is set if any series was not in order.
-	late bool
+	// late is set if any series was not in order, and torn if only a part of a transaction was stored.
+	late, torn bool
 }
 
 // pending is samples that may meet ones that the store holds.
@@ -130,18 +129,6 @@ func (w *write) apply(ctx context.Context) (err error) {
 		}
 	}
 	return err
-}
-
-// endOnPanic refuses this write and all others, and ends the process once those answers have had time to leave.
-// The TSDB panics if it cannot write a chunk, with locks held, so it can be neither used nor closed.
-func (db *database) endOnPanic(err *error) {
-	if cause := recover(); cause != nil {
-		db.wrecked.Store(true)
-		db.logs.fail(fmt.Errorf("%v", cause))
-		*err = db.logs.failure()
-		stack := debug.Stack()
-		time.AfterFunc(time.Second, func() { panic(fmt.Sprintf("%v\n\n%s", cause, stack)) })
-	}
 }
 
 // addInOrder adds the series if the samples of each follow its newest, and fit in one transaction. Otherwise it adds none
@@ -251,7 +238,12 @@ func (w *write) addLate(ctx context.Context, late []pending) error {
 			w.db.stripes[w.db.stripeOf(p.Labels)].forget(p.Labels.Hash())
 		}
 	}
-	defer w.db.snapshots.announce(newLateWrite(late))()
+	end := w.db.snapshots.announce(newLateWrite(late))
+	defer func() {
+		if !w.torn { // Otherwise it stays hidden until the database is opened again.
+			end()
+		}
+	}()
 	var runs []lateRun
 	var bytes int
 	for _, p := range late {
@@ -278,7 +270,7 @@ func (w *write) addLate(ctx context.Context, late []pending) error {
 }
 
 // commit ends a transaction that has some runs of late samples.
-func (w *write) commit(app storage.AppenderV2, runs []lateRun) error {
+func (w *write) commit(app storage.AppenderV2, runs []lateRun) (err error) {
 	for _, run := range runs {
 		w.db.late.Add(int64(len(run.samples)))
 	}
@@ -287,7 +279,8 @@ func (w *write) commit(app storage.AppenderV2, runs []lateRun) error {
 		w.db.padding.Lock()
 		defer w.db.padding.Unlock()
 	}
-	return w.db.logs.commit(app)
+	w.torn, err = w.db.commitLate(app, runs)
+	return err
 }
 
 // addSeries appends samples that the store lacks, and returns the first ones, which are out of order.

@@ -22,7 +22,7 @@ func TestAReadAsksBeforeItAllocates(t *testing.T) {
 		require.NoError(t, put(st, s, blockOf(t, s, times, 0, 3000, constant(1))))
 		r, short := plan.Read{Summary: s, Grouping: by("g"), Quantile: 0.5}, errors.New("short")
 		r.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "g", "group-000000")} // so that no column is shared
-		for _, room := range []int64{0, 1 << 20} { // for neither its labels nor its columns, and for its labels
+		for _, room := range []int64{0, 1 << 20} {                                                       // for neither its labels nor its columns, and for its labels
 			r.Afford = func(bytes int64) error {
 				if bytes > room {
 					return short
