@@ -36,7 +36,7 @@ since its samples are not yet decoded. The first guess was that filters and aggr
 So an aggregation over one selector has its groups counted, which keeps `sum by (service)` over many short-lived pods cheap. Only `count_values` needs a hidden
 function in the tree, because its series depend on values. Around every operator, such a function would have copied every operand.
 
-An aggregation above a join or a label function has no count of its groups, and is charged up to the limit on points. Beyond that only the last resort holds it.
+An aggregation above a join has no count of its groups, and is [taken to merge nothing](memory-that-was-only-measured.md).
 
 ## What failed under the kernel's cap
 

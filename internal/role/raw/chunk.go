@@ -19,8 +19,8 @@ import (
 // with that series locked. The series is as it was before the sample, and the chunks that were not flushed are still read
 // from memory. So once the lock is released, the database can serve reads as it does after a failed log write.
 
-// commitLate commits a transaction that has runs of late samples. torn means that only a part of it is in the head.
-func (db *database) commitLate(app storage.AppenderV2, runs []lateRun) (torn bool, err error) {
+// commitLate commits a transaction that has runs of late samples.
+func (db *database) commitLate(app storage.AppenderV2, runs []lateRun) (err error) {
 	defer func() {
 		cause := recover()
 		if cause == nil {
@@ -32,11 +32,11 @@ func (db *database) commitLate(app storage.AppenderV2, runs []lateRun) (torn boo
 		}
 		db.chunksFailed.Store(true)
 		db.logs.fail(failure)
-		if torn, err = true, db.logs.failure(); !unlockStuck(db.Head(), runs) {
+		if err = db.logs.failure(); !unlockStuck(db.Head(), runs) {
 			panic(cause)
 		}
 	}()
-	return false, db.logs.commit(app)
+	return db.logs.commit(app)
 }
 
 // unlockStuck releases the lock that a panic has left on the series of one run. Any other holder lets go in a moment.

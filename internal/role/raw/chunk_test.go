@@ -5,31 +5,45 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
 
 func TestReadsGoOnAfterAFailedChunkWrite(t *testing.T) {
 	t.Parallel()
-	dir, now, w := t.TempDir(), time.Now().UnixMilli(), newWriter(0)
+	const series, each = 5, 7
+	dir, now, acknowledged := t.TempDir(), time.Now().UnixMilli(), 0
 	c := startChild(t, dir)
+	_, err := c.Write(t.Context(), many("m", series, every(1, now, now)...), nil)
+	require.NoError(t, err)
+	writeLate := func() error {
+		from := now - hour + int64(acknowledged*each)
+		_, err := c.Write(t.Context(), many("m", series, every(1, from, from+each-1)...), nil)
+		if err == nil {
+			acknowledged++
+		}
+		return err
+	}
+	requireAcknowledged := func() {
+		q, err := c.Querier(0, now)
+		require.NoError(t, err)
+		defer q.Close()
+		require.Equal(t, map[int]int{1 + acknowledged*each: series}, countSamples(t, q.Select(t.Context(), false, nil, hostH)))
+	}
+
 	c.limitFiles(t, 20_000)
-	var err error
 	for err == nil {
-		err = w.write(t, c, now)
+		err = writeLate()
 	}
 	require.ErrorContains(t, err, "preallocate", "it is a chunk file that fails")
 	for range 30 {
-		_, err := c.Markers(t.Context(), w.host, 0)
-		require.NoError(t, err)
-		storetest.RequireSame(t, storetest.Read(t, w.model, w.host), storetest.Read(t, c, w.host)) // with no part of the failed write
-		require.ErrorContains(t, w.write(t, c, now), "503")
+		requireAcknowledged() // and no part of the write that failed
+		require.ErrorContains(t, writeLate(), "503")
 		time.Sleep(100 * time.Millisecond)
 	}
 
 	c.limitFiles(t, 1<<40)
-	require.Eventually(t, func() bool { return w.write(t, c, now) == nil }, time.Minute, 50*time.Millisecond, "the same process takes writes again")
-	w.check(t, c, now)
+	require.Eventually(t, func() bool { return writeLate() == nil }, time.Minute, 50*time.Millisecond, "the same process takes writes again")
+	requireAcknowledged()
 	c.kill()
-	w.check(t, startChild(t, dir), now)
+	c = startChild(t, dir)
+	requireAcknowledged()
 }

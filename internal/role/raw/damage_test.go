@@ -1,6 +1,7 @@
 package raw
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -157,4 +158,15 @@ func TestTheTSDBCutsNoLogUnnoted(t *testing.T) {
 	_, err = log.open(dir, nil, tsdbOptions(defaultRetention, 0))
 	require.ErrorIs(t, err, syscall.EISDIR)
 	require.FileExists(t, wlog.SegmentName(filepath.Dir(segment), 1), "the later segments stay")
+}
+
+func TestARecordThatACrashCutsAtAPagesEndIsNoDamage(t *testing.T) {
+	dir := t.TempDir()
+	log, err := wlog.New(nil, nil, dir, compression.None)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(log.Log(bytes.Repeat([]byte{1}, 3*headlog.PageBytes)), log.Close()))
+	require.NoError(t, os.Truncate(wlog.SegmentName(dir, 0), 2*headlog.PageBytes))
+	found, err := headlog.Read(wlog.SegmentName(dir, 0), func([]byte, bool) error { return nil })
+	require.NoError(t, err)
+	require.Equal(t, headlog.Unfinished, found)
 }

@@ -162,6 +162,9 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		err = db.withdrawPulses(ctx)
 	}
 	if err == nil {
+		err = db.redo(ctx)
+	}
+	if err == nil {
 		if err := db.evictIdle(ctx); err != nil {
 			s.log.Warn("Series that have ended count against the limit until the head moves on", "err", err)
 		}

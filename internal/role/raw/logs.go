@@ -43,7 +43,7 @@ type round struct {
 func newLogs(seconds prometheus.Observer, dir string) *logs {
 	return &logs{seconds: seconds, next: &round{}, dirs: []*logDir{
 		{path: filepath.Join(dir, "wal"), index: -1},
-		{path: filepath.Join(dir, "wbl"), index: -1, notePath: filepath.Join(dir, lateSyncedName)},
+		{path: filepath.Join(dir, "wbl"), index: -1},
 	}}
 }
 
@@ -86,13 +86,7 @@ func (l *logs) sync() error {
 		start := time.Now()
 		var group errgroup.Group
 		for _, dir := range l.dirs {
-			group.Go(func() error {
-				err := dir.sync()
-				if err == nil && l.failure() == nil {
-					dir.noteSynced()
-				}
-				return err
-			})
+			group.Go(func() error { return dir.sync(l.failure() == nil) })
 		}
 		if err := group.Wait(); err != nil {
 			l.fail(err)
@@ -133,11 +127,12 @@ type logDir struct {
 	index int
 	file  *os.File
 	size  int64
-	// notePath, if set, is the file that says so, and noted its text.
-	notePath, noted string
+	// opened counts the segments that have been followed.
+	opened int
 }
 
-func (d *logDir) sync() error {
+// sync notes how far it has got only for a log that is sound: after a failure, a sync that succeeds proves nothing.
+func (d *logDir) sync(sound bool) error {
 	// Listing comes first: a segment is complete once the next exists.
 	first, last, err := wlog.Segments(d.path)
 	if err != nil {
@@ -146,7 +141,7 @@ func (d *logDir) sync() error {
 			return err
 		}
 	}
-	if err := d.syncFile(); err != nil || d.index >= last {
+	if err := d.syncFile(sound); err != nil || d.index >= last {
 		return err
 	}
 	for index := max(d.index+1, first); index <= last; index++ {
@@ -157,15 +152,15 @@ func (d *logDir) sync() error {
 			return err
 		}
 		d.closeFile()
-		d.index, d.file, d.size = index, file, 0
-		if err := d.syncFile(); err != nil {
+		d.index, d.file, d.size, d.opened = index, file, 0, d.opened+1
+		if err := d.syncFile(sound); err != nil {
 			return err
 		}
 	}
 	return durable.Sync(d.path)
 }
 
-func (d *logDir) syncFile() error {
+func (d *logDir) syncFile(sound bool) error {
 	if d.file == nil {
 		return nil
 	}
@@ -174,7 +169,10 @@ func (d *logDir) syncFile() error {
 		return err
 	}
 	d.size = info.Size()
-	return d.file.Sync()
+	if err = d.file.Sync(); err == nil && sound {
+		d.noteSynced()
+	}
+	return err
 }
 
 func (d *logDir) closeFile() {

@@ -49,8 +49,10 @@ func (r rewriter) repair() error {
 	if err := r.secureCheckpoint(); err != nil {
 		return err
 	}
-	if err := r.checkLateLog(); err != nil {
-		return err
+	for _, log := range []string{r.wal(), filepath.Join(r.dir, "wbl")} {
+		if err := r.checkEnds(log); err != nil {
+			return err
+		}
 	}
 	inOrder, err := headlog.InOrder(r.wal())
 	if err != nil {

@@ -1,6 +1,7 @@
 package raw
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -22,7 +23,11 @@ func TestALateLogThatHasLostItsEndIsReportedAsALoss(t *testing.T) {
 	for name, harm := range map[string]func(segment string) error{
 		"none":      func(string) error { return nil },
 		"shortened": func(segment string) error { return os.Truncate(segment, 100) },
-		"deleted":   func(segment string) error { return os.RemoveAll(filepath.Dir(segment)) },
+		"zeroed": func(segment string) error {
+			data, err := os.ReadFile(segment)
+			return errors.Join(err, os.WriteFile(segment, make([]byte, len(data)), 0o600))
+		},
+		"deleted": func(segment string) error { return os.RemoveAll(filepath.Dir(segment)) },
 	} {
 		dir := filepath.Join(t.TempDir(), "copy")
 		require.NoError(t, os.CopyFS(dir, os.DirFS(s.dir)))
@@ -31,4 +36,20 @@ func TestALateLogThatHasLostItsEndIsReportedAsALoss(t *testing.T) {
 		require.NoError(t, harm(segments[len(segments)-1]))
 		require.Equal(t, name == "none", open(t, dir).lastPulse(t) == now, name)
 	}
+}
+
+func TestAnEarlierSegmentThatIsEmptiedIsReportedAsALoss(t *testing.T) {
+	dir, now := t.TempDir(), time.Now().UnixMilli()
+	for run := range int64(3) {
+		s := open(t, dir)
+		if s.pulseAt(t, now+run*60_000); run == 1 {
+			s.take(t, storetest.Series("m", "h", rawclient.Sample{T: now}))
+		}
+		s.stop()
+	}
+	segments, err := headlog.All(filepath.Join(dir, "tsdb", "wal"))
+	require.NoError(t, err)
+	require.Len(t, segments, 3)
+	require.NoError(t, os.Truncate(segments[1], 0))
+	require.LessOrEqual(t, open(t, dir).lastPulse(t), now)
 }

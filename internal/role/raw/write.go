@@ -46,6 +46,11 @@ func (s *store) write(ctx context.Context, series []rawclient.Series, marker *ra
 		return nil, err
 	}
 	var w write
+	defer func() {
+		if db.logs.failure() == nil { // Otherwise the database is opened again, which finishes the write.
+			w.dropRedo()
+		}
+	}()
 	for deadline := time.Now().Add(moveWait); ; {
 		_, _, freed := db.lateSamples.state()
 		w = write{db: db, series: series, horizon: horizon, limited: true}
@@ -91,8 +96,10 @@ type write struct {
 	// promised is what the write has added to the census's, and lasting the part of it for series that will stay in the head.
 	promised, lasting int64
 	refusals          []rawclient.Refusal
-	// late is set if any series was not in order, and torn if only a part of a transaction was stored.
-	late, torn bool
+	// late is set if any series was not in order.
+	late bool
+	// redo is the path of the file from which a start would finish the write, if it has one.
+	redo string
 }
 
 // pending is samples that may meet ones that the store holds.
@@ -163,7 +170,7 @@ func (w *write) addInOrder(ctx context.Context) (late []pending, err error) {
 			w.made(s.Labels)
 		}
 	}
-	if inOrder {
+	if inOrder && !mixesKinds(w.series) {
 		return nil, w.db.logs.commit(app)
 	}
 	for i, s := range w.series {
@@ -173,7 +180,21 @@ func (w *write) addInOrder(ctx context.Context) (late []pending, err error) {
 			}
 		}
 	}
-	return late, w.db.logs.rollBack(app)
+	if !inOrder {
+		return late, w.db.logs.rollBack(app)
+	}
+	if err := w.secure(seriesIn(late)); err != nil {
+		return nil, errors.Join(err, w.db.logs.rollBack(app))
+	}
+	return nil, w.db.logs.commit(app)
+}
+
+func seriesIn(some []pending) []rawclient.Series {
+	series := make([]rawclient.Series, len(some))
+	for i, p := range some {
+		series[i] = rawclient.Series{Labels: p.Labels, Samples: p.Samples}
+	}
+	return series
 }
 
 // due returns the samples that are not past the horizon.
@@ -238,9 +259,12 @@ func (w *write) addLate(ctx context.Context, late []pending) error {
 			w.db.stripes[w.db.stripeOf(p.Labels)].forget(p.Labels.Hash())
 		}
 	}
+	if err := w.secure(seriesIn(late)); err != nil {
+		return errors.Join(err, w.db.logs.rollBack(app))
+	}
 	end := w.db.snapshots.announce(newLateWrite(late))
 	defer func() {
-		if !w.torn { // Otherwise it stays hidden until the database is opened again.
+		if w.db.logs.failure() == nil { // Otherwise it may be stored in part, and stays hidden until the database is opened again.
 			end()
 		}
 	}()
@@ -270,7 +294,7 @@ func (w *write) addLate(ctx context.Context, late []pending) error {
 }
 
 // commit ends a transaction that has some runs of late samples.
-func (w *write) commit(app storage.AppenderV2, runs []lateRun) (err error) {
+func (w *write) commit(app storage.AppenderV2, runs []lateRun) error {
 	for _, run := range runs {
 		w.db.late.Add(int64(len(run.samples)))
 	}
@@ -279,8 +303,7 @@ func (w *write) commit(app storage.AppenderV2, runs []lateRun) (err error) {
 		w.db.padding.Lock()
 		defer w.db.padding.Unlock()
 	}
-	w.torn, err = w.db.commitLate(app, runs)
-	return err
+	return w.db.commitLate(app, runs)
 }
 
 // addSeries appends samples that the store lacks, and returns the first ones, which are out of order.

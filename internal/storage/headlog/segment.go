@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/prometheus/prometheus/tsdb/record"
@@ -65,7 +66,7 @@ func Read(path string, use func(rec []byte, afterDamage bool) error) (Flaw, erro
 		if _, unreadable := errors.AsType[syscall.Errno](err); unreadable {
 			return found, err
 		}
-		if err == nil || errors.Is(err, io.ErrUnexpectedEOF) || err.Error() == "last record is torn" {
+		if err == nil || errors.Is(err, io.ErrUnexpectedEOF) || strings.HasSuffix(err.Error(), "last record is torn") {
 			break
 		}
 		found = Damaged

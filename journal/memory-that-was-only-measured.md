@@ -1,0 +1,18 @@
+# Five kinds of memory were not charged in advance
+
+**Found by** reading, when the manual's limits were written.
+
+**Cause.** The account saw these only after a collection, when the node could already be past its ceiling.
+
+| Memory | Fix | Test |
+|---|---|---|
+| The fleet's sources | The controller refuses new ones past a third of its own ceiling, or of that of an engine or aggregator that would keep them. | `TestNewSourcesMustFitEveryNodeThatKeepsThem` |
+| A scrape | Its page is charged as it arrives, and its series as they are parsed. | `TestAScrapeWithoutRoomFails` |
+| An agent's series | New ones get 503 past a quarter of its ceiling. It then forgets silent ones by the clock, since its samples' times stand still while all are refused. | `TestNewSeriesFindRoomOnceOthersHaveFallenSilent` |
+| Many series with few points each | Groups are counted through label functions and for `histogram_quantile`. Where they cannot be, as above a join, an aggregation is taken to merge nothing. | `TestSeriesWithFewPointsAreChargedPastTheLimitOnPoints` |
+| A table from summaries | The read asks before it makes its labels and its columns, also for another engine. | `TestAReadAsksBeforeItAllocates` |
+
+Prometheus's scrape loop reads a page whole and shows no one the response, so the charge is at the connection. That says nothing about a compressed page, so agents no longer ask for one.
+A limit for each page alone would let many targets add up. Dividing it among the targets would refuse one large exporter beside many small ones.
+
+**Cost.** Scrapes are not compressed. An aggregation above a join may be charged twice what it was, once its series times its steps pass the limit on points.
