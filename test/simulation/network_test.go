@@ -37,6 +37,8 @@ type network struct {
 	rough float64
 	// slow has the nodes that are alive, but take their time.
 	slow map[string]slowness
+	// unheralded loses each call by which a controller has a node read the catalog at once, so nodes hear of claims only as they poll.
+	unheralded bool
 	// script, unless nil, may meddle with each call.
 	script func(message) fate
 	// trace, unless nil, gets a line for each call.
@@ -136,6 +138,7 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 		if n.script != nil {
 			scripted = n.script(message{l.id, to, method, body})
 		}
+		scripted.loseRequest = scripted.loseRequest || n.unheralded && strings.HasSuffix(method, "/herald")
 	})
 	stated := http.Header{}
 	schedule.Send(ctx, stated)

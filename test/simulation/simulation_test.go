@@ -96,6 +96,7 @@ func simulate(t *testing.T, seed uint64, emptyDir string, groups int, trace []st
 		rng := rand.New(rand.NewPCG(seed, 0))
 		fork := func() *rand.Rand { return rand.New(rand.NewPCG(rng.Uint64(), 0)) }
 		w, end := newWorld(t, rng, seed, emptyDir, trace)
+		w.net.change(func() { w.net.unheralded = seed%4 != 0 }) // Some bugs show only in a node that is behind on its rosters.
 		defer end()
 		w.groups, w.leaders = groups, groups == 0 && rng.IntN(6) == 0 // their many parts are slow to simulate
 		w.install(rng)

@@ -7,11 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestSummariesOutlastControllersThatDieJustAfterAClaim(t *testing.T) {
-	xfail.OnRequest(t, "engines hear of a claim up to a second after it is acknowledged, and without it send queries to raw")
 	tell(t, func(s *story) {
 		s.burst(0, 0)
 		s.writeOne(s.all("agent")[1], s.sent, sample{1, time.Now().Truncate(time.Minute).UnixMilli()})

@@ -45,3 +45,15 @@ func TestSummariesStopWhileDirectWritesWaitForAController(t *testing.T) {
 		})
 	}
 }
+
+func TestSummariesStopWhileControllersAnswerButMarkNoDirectWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(plan.Catalog{Revision: 1})
+		f := NewFollower(&controlapi.Client{Transport: w, URLs: []string{"c0"}}, listingStore{w, time.Now()}, w, slog.New(slog.DiscardHandler))
+		for waited := time.Duration(0); waited < 4*time.Minute; waited += 15 * time.Second {
+			_, _, err := f.Vouch(t.Context())
+			require.Equal(t, waited > unmarkedFor+15*time.Second, err != nil, waited)
+			time.Sleep(15 * time.Second)
+		}
+	})
+}

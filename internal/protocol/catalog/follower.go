@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -56,6 +58,9 @@ type Follower struct {
 	// fetched is set once the plans are the controller's own. The saved ones may have been written by an
 	// older release, which left out the fields that it did not know, such as a summary's bundle.
 	fetched atomic.Bool
+	// unmarked is set if direct writes had waited too long at the last of the peeks.
+	unmarked atomic.Bool
+	peeks    *rate.Limiter
 
 	mu      sync.Mutex
 	state   State
@@ -71,7 +76,7 @@ func NewFollower(controller *controlapi.Client, raw rawclient.Store, keeper stat
 		}
 		state = State{Catalog: &plan.Catalog{}}
 	}
-	f := &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: await.NewSignal()}
+	f := &Follower{controller: controller, raw: raw, keeper: keeper, log: log, state: state, nudge: await.NewSignal(), peeks: rate.NewLimiter(rate.Every(peekEvery), 1)}
 	if store, ok := raw.(interface{ Scatter(func(plan.Source) bool) }); ok {
 		store.Scatter(func(source plan.Source) bool { return f.Catalog().IsScattered(source) })
 	}
@@ -207,7 +212,7 @@ func (f *Follower) Vouch(ctx context.Context) (State, int64, error) {
 func (f *Follower) current(ctx context.Context) (state State, clock int64, err error) {
 	clock, err = within(ctx, callTimeout, func() (int64, error) { return f.refresh(ctx) })
 	if state = f.State(); err == nil {
-		return state, clock, nil
+		return state, clock, f.watchDirect(ctx)
 	}
 	reading, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -316,6 +321,17 @@ func (f *Follower) FetchAhead(ctx context.Context, aggregator string) error {
 		}
 	}
 	return f.fetchRostersWithin(ctx, callTimeout, stale)
+}
+
+// ServeHerald lets a controller have the node fetch what it would need if all controllers died.
+func (f *Follower) ServeHerald(s wire.Server, self plan.Node) {
+	controlapi.Herald(self.Tier).Handle(s, func(ctx context.Context, _ wire.Empty) (wire.Empty, error) {
+		ctx = context.WithoutCancel(ctx) // the controller waits only a moment
+		if _, err := f.Refresh(ctx); err != nil {
+			return wire.Empty{}, err
+		}
+		return wire.Empty{}, f.FetchAhead(ctx, self.ID)
+	})
 }
 
 // Nudge makes Run report without waiting for its next turn.

@@ -29,6 +29,11 @@ var (
 	Report = wire.Method[NodeReport, wire.Empty]{Name: "controller/report"}
 )
 
+// Herald is the method by which a controller has an aggregator or an engine read the catalog at once.
+func Herald(tier plan.Tier) wire.Method[wire.Empty, wire.Empty] {
+	return wire.Method[wire.Empty, wire.Empty]{Name: string(tier) + "/herald"}
+}
+
 // CatalogRequest asks for the catalog.
 type CatalogRequest struct {
 	// Have is the revision that the caller holds.

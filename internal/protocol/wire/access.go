@@ -142,7 +142,8 @@ func callersOf(method string) []Role {
 		return []Role{Aggregator, Engine}
 	case "controller/recall":
 		return []Role{Aggregator}
-	case "controller/admit", "controller/grant", "controller/turn", "controller/clock", "agent/count", "agent/share":
+	case "controller/admit", "controller/grant", "controller/turn", "controller/clock", "controller/reach", "aggregator/herald", "engine/herald",
+		"agent/count", "agent/share":
 		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":
 		return []Role{Controller, Engine, Aggregator}

@@ -116,6 +116,7 @@ func New(n *node.Node, follower *catalog.Follower, raw rawclient.Store, cfg Conf
 	pull.PartPanes.Handle(n.Peers, a.part)
 	pull.ShardPrepare.Handle(n.Peers, a.prepare)
 	pull.ShardMeasure.Handle(n.Peers, a.measure)
+	follower.ServeHerald(n.Peers, a.self)
 	a.register(n.Metrics)
 	n.SetReady(follower.Ready)
 	return a

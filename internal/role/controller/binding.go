@@ -98,6 +98,8 @@ func (c *controller) bind(ctx context.Context) error {
 	switch {
 	case err == nil && was.ID == "", other && c.options.ReplaceStore == name:
 		return c.rebind(ctx, store, was)
+	case err == nil && was.Inherited:
+		return c.commit(ctx, c.catchUp, (*rules.Change).NoteUnstamped)
 	case other && was.Address == store.Address() && !store.Syncs() && isYoung:
 		// A loss of power can empty a store that is this new. Agents still hold all that it had, and send it again.
 		c.log.Warn("The raw store has lost its stamp, which it may never have synced; stamping it again")

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"context"
+	"encoding/binary"
+	"io"
 	"log/slog"
 	"maps"
 	"slices"
@@ -10,13 +12,18 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -84,4 +91,45 @@ func TestAStoreFromBeforeItsStampIsRecognised(t *testing.T) {
 		require.NoError(t, bind(restored, own...))
 		require.True(t, restored[c.state().Binding().ID])
 	})
+}
+
+func TestAStoreFromBeforeItsStampIsRecognisedByACatalogThatWasBoundInFormat2(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		ask(c, controlapi.Enrol, claiming("a", "host=a"))
+		own := c.markers()
+		c.stop(replicas...)
+		c.rewriteHead(func(head map[string]any) {
+			head["Binding"] = map[string]any{"ID": "old", "Address": "here"}
+			delete(head, "Lives")
+		})
+		raw := &cuttable{stampedRaw: &stampedRaw{Store: c.raw, stamps: map[string]bool{"old": true}, markers: own}}
+		for _, id := range replicas {
+			n := &node.Node{ID: id, URL: id, Peers: endpoint{c.net, id}, Transport: c.net, Log: slog.New(slog.DiscardHandler)}
+			c.spawn(id, func(ctx context.Context) { assert.NoError(c, Serve(ctx, n, raw, c.store, Options{})) })
+		}
+		time.Sleep(time.Minute)
+		raw.mu.Lock()
+		clear(raw.stamps)
+		raw.mu.Unlock()
+		time.Sleep(10 * time.Second)
+		require.NoError(t, raw.Stamped(t.Context(), "old"))
+	})
+}
+
+// rewriteHead edits the catalog's head as docs/formats/catalog.md describes it, and stores it in format 2.
+func (c *cluster) rewriteHead(edit func(map[string]any)) {
+	var all store.Update
+	require.ErrorIs(c, c.store.Follow(c.Context(), func(u store.Update) error { all = u; return io.EOF }), io.EOF)
+	value := all.Writes[slices.IndexFunc(all.Writes, func(w store.Write) bool { return w.Key == "head" })].Value
+	body, err := snappy.Decode(nil, value[1:len(value)-4])
+	require.NoError(c, err)
+	var head map[string]any
+	require.NoError(c, cbor.Unmarshal(body, &head))
+	edit(head)
+	body, err = cbor.Marshal(head)
+	require.NoError(c, err)
+	value = append([]byte{2}, snappy.Encode(nil, body)...)
+	_, err = c.store.Commit(c.Context(), all.Revision, []store.Write{{Key: "head", Value: binary.BigEndian.AppendUint32(value, durable.Checksum(value))}})
+	require.NoError(c, err)
 }

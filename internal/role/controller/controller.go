@@ -84,7 +84,7 @@ func newController(n *node.Node, raw rawclient.Store, options Options) *controll
 		node: n, log: n.Log, raw: raw, options: options,
 		replica:    replicaState{changed: make(chan struct{})},
 		edits:      make(chan *edit),
-		marks:      marks{writing: await.NewGate(1), wanted: await.NewSignal()},
+		marks:      marks{writing: await.NewGate(1), wanted: await.NewSignal(), heralds: rate.NewLimiter(heraldsPerSecond, heraldsAtOnce)},
 		direct:     direct{sweeping: await.NewGate(1), marking: await.NewGate(1)},
 		agentCalls: rate.NewLimiter(agentCallsPerSecond, agentCallsAtOnce),
 		planning:   await.NewGate(1),
@@ -134,6 +134,7 @@ func (c *controller) serve(ctx context.Context, s store.Store) error {
 func (c *controller) handle() {
 	local := c.node.Peers
 	clockMethod.Handle(local, c.clock)
+	reachMethod.Handle(local, c.reach)
 	controlapi.Ping.Handle(local, func(ctx context.Context, _ wire.Empty) (wire.Empty, error) { return wire.Empty{}, c.sync(ctx) })
 	controlapi.Catalog.Handle(local, c.catalog)
 	controlapi.Plan.Handle(local, c.plan)

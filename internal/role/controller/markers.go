@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -29,8 +31,9 @@ type marks struct {
 	mu     sync.Mutex
 	newest plan.Position
 	// next is the marker that callers are waiting to have begun, or nil. wanted says that there is one.
-	next   *marking
-	wanted await.Signal
+	next    *marking
+	wanted  await.Signal
+	heralds *rate.Limiter
 
 	writing await.Gate // held while a generation's is written
 	// generation is the position of the newest marker of a generation.
@@ -88,6 +91,7 @@ func (c *controller) writeMarkers(ctx context.Context) {
 		c.marks.mu.Unlock()
 		writes.Go(func() {
 			if m.position > newest {
+				c.herald(ctx)
 				_, m.err = c.writeMarker(ctx, m.position)
 			}
 			close(m.done)

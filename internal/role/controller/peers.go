@@ -69,7 +69,10 @@ func (c *controller) upgrade(ctx context.Context) error {
 	if c.replica.peek(func(s *rules.State) { done = s.Current() }) != nil || done || !c.leads() || !c.peers.Load().upgradable {
 		return nil
 	}
-	return c.do(ctx, func(ch *rules.Change) { ch.Upgrade(newLife()) })
+	return c.do(ctx, func(ch *rules.Change) {
+		ch.InheritBinding()
+		ch.Upgrade(newLife())
+	})
 }
 
 func (c *controller) askPeers(ctx context.Context) {

@@ -23,10 +23,13 @@ type storeCheck struct {
 	hurry await.Signal
 }
 
+const unboundFailure = "The raw store is not known to be this cluster's"
+
 func (c *controller) storeChecks() []storeCheck {
 	// Status shows the first that fails, and another store fails them all.
-	bound := storeCheck{"The raw store is not known to be this cluster's", 2 * time.Second, c.keepBound(), nil}
+	bound := storeCheck{unboundFailure, 2 * time.Second, c.keepBound(), nil}
 	return slices.Concat([]storeCheck{bound}, c.losses.checks(), []storeCheck{
+		{"Cannot hand over the leadership", time.Second, c.keepInReach(), nil},
 		{"Cannot tell agents that the catalog was abandoned", time.Second, c.keepAbandonMarked(), nil},
 		{"Cannot tell the raw store where the controllers are", time.Second, c.introduce, nil},
 		{"Cannot learn the raw store's retention", 5 * time.Second, c.recordRetention, nil},

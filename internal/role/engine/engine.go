@@ -161,6 +161,7 @@ func New(n *node.Node, env Env, cfg Config) *Engine {
 	e.lacking.Store(&errFirstRound)
 	e.restore(env.Checkpoint)
 	e.servePeers(n.Peers)
+	env.Follower.ServeHerald(n.Peers, e.self)
 	e.register(n.Metrics)
 	return e
 }

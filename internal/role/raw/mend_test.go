@@ -153,6 +153,7 @@ func TestATornLateHistogramIsTakenFromTheOtherLog(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, torn.Close())
 			require.NoError(t, os.Rename(wlog.SegmentName(torn.Dir(), 0), segments[0]))
+			require.NoError(t, os.Remove(filepath.Dir(segments[0])+syncedSuffix)) // which describes the segment that was replaced
 
 			s = open(t, dir)
 			storetest.RequireSame(t, want, storetest.Read(t, s, "h"))

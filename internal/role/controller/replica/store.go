@@ -75,6 +75,18 @@ func (r *Replica) Leader() string {
 	return ""
 }
 
+// HandOver implements store.Store.
+func (r *Replica) HandOver(ctx context.Context, id string) error {
+	if s := r.running(); s != nil && s.Leader() == s.MemberID() {
+		for _, m := range s.Cluster().Members() {
+			if r.idOf(m) == id {
+				return s.MoveLeader(ctx, uint64(s.MemberID()), uint64(m.ID))
+			}
+		}
+	}
+	return nil
+}
+
 // Follow implements store.Store. It waits until the replica is a member and has caught up.
 func (r *Replica) Follow(ctx context.Context, apply func(store.Update) error) error {
 	s, err := r.awaitWorking(ctx)

@@ -18,6 +18,8 @@ type Binding struct {
 	Since   Age
 	// Unstamped is the catalog's position when it was first bound, if it had been used by then, as one from before stamps has.
 	Unstamped plan.Position `cbor:",omitempty"`
+	// Inherited is set in a binding of format 2, which had no Unstamped, until the store has been found to be the right one.
+	Inherited bool `cbor:",omitempty"`
 }
 
 // Binding returns the catalog's binding to its raw store.
@@ -28,12 +30,26 @@ func (s *State) Binding() Binding { return s.head.Binding }
 func (c *Change) Bind(from Binding, id, address string, former ...string) {
 	if c.head.Binding == from {
 		c.head.Binding = Binding{ID: id, Address: address, Since: c.head.Age}
-		if from.ID == "" && c.head.Catalog.Position != 0 {
-			c.head.Binding.Unstamped = c.head.Catalog.Position
-			c.Advance() // no marker up to there is written again
+		if from.ID == "" {
+			c.NoteUnstamped()
 		}
 		c.head.OldestStamp = 0
 		c.succeed(append(former, from.ID))
+	}
+}
+
+// InheritBinding is called as a catalog leaves an earlier format.
+func (c *Change) InheritBinding() {
+	if !c.Current() {
+		c.head.Binding.Inherited = c.head.Binding.ID != "" && c.head.Binding.Unstamped == 0
+	}
+}
+
+// NoteUnstamped records that only this cluster's store can have the markers so far. The caller has just found it to be that one.
+func (c *Change) NoteUnstamped() {
+	if c.head.Binding.Inherited = false; c.head.Binding.Unstamped == 0 && c.head.Catalog.Position != 0 {
+		c.head.Binding.Unstamped = c.head.Catalog.Position
+		c.Advance() // no marker up to there is written again
 	}
 }
 

@@ -36,6 +36,12 @@ func (m *Memory) SetLeader(id string) {
 	m.leader = id
 }
 
+// HandOver implements Store.
+func (m *Memory) HandOver(_ context.Context, id string) error {
+	m.SetLeader(id)
+	return nil
+}
+
 // Leader implements Store.
 func (m *Memory) Leader() string {
 	m.mu.Lock()

@@ -18,6 +18,8 @@ type Store interface {
 	Follow(ctx context.Context, apply func(Update) error) error
 	// Leader is the id of the replica that leads, or empty. It is a hint: Commit is safe from any replica.
 	Leader() string
+	// HandOver makes another replica the leader, if this one is.
+	HandOver(ctx context.Context, id string) error
 }
 
 // Write sets a record, or deletes it if Value is nil.
