@@ -56,7 +56,7 @@ Heap profiles of the spared nodes, 17 and 33 minutes apart, differed by caches a
 - **The head would move to a block at the planned minute.** It moved at the store's first restart. Late samples are in the ordinary log too, and a store
   that has no block from its head yet reads them back in order. So the kill that waits for the planned minute may find no block being written.
 - **A raw answer was wrong**: a p99 of 0.88112, where at most 0.88098 was possible. A batch of 6-hour-old samples with that point's time was in flight,
-  and the answer is right if it saw some of the batch's series and not others. The TSDB isolates reads only from in-order writes, as the guarantees say.
-  That limit stands. The soak gives the checker's second look only to an answer that met such a write, and to 1 in 2,000 at most.
+  and the answer is right if it saw some of the batch's series and not others. The TSDB isolates reads only from in-order writes.
+  The store now [hides late ones too](late-write-shows-in-part.md), and the soak excuses no such answer.
 - **A raw query over 24 hours passed the client's 30 s**, during a rollout, with two clusters and two checkers on 6 cores. One check took
   342 s. The time limit stayed, and the checker now gets half of the cores.

@@ -93,16 +93,6 @@ func (s *soak) query(ctx context.Context) {
 	}
 }
 
-// metOldWrite reports whether a write of samples over an hour old was unacknowledged between an answer's as_of and its end.
-// The embedded store may show part of such a write, and of no other.
-func metOldWrite(r *check.Result, record *fleet.Record) bool {
-	asOf := int64(*r.Envelope.Terrace.AsOf*1e6) - 1000
-	return slices.ContainsFunc(record.Hosts, func(h fleet.HostRecord) bool {
-		acked := h.AckedBefore(asOf)
-		return acked < h.SentBefore(r.Ended) && record.Model.Clock(h.Host).Time(acked+1) < r.Ended/1000-time.Hour.Milliseconds()
-	})
-}
-
 // ask sends the queries of one period and judges them. It keeps the answers, with the record, only if some broke a promise.
 func (s *soak) ask(ctx context.Context, config load.Config, dir string) error {
 	answers, err := load.CreateLog(dir)
@@ -114,16 +104,9 @@ func (s *soak) ask(ctx context.Context, config load.Config, dir string) error {
 		return err
 	}
 	record := s.Record()
-	options := check.DefaultOptions()
-	options.Torn = true
-	report, err := check.Check(s.T.Context(), record, []*load.Log{answers}, options)
+	report, err := check.Check(s.T.Context(), record, []*load.Log{answers}, check.DefaultOptions())
 	if err != nil {
 		return err
-	}
-	for _, r := range report.Results {
-		if r.Torn && r.Verdict == check.Right && !metOldWrite(r, record) {
-			r.Verdict, r.Detail = check.Wrong, "it saw part of a write that was in order"
-		}
 	}
 	s.mu.Lock()
 	s.results = append(s.results, report.Results...)

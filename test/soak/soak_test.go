@@ -150,9 +150,6 @@ func (s *soak) report() {
 	report := check.Summarize(s.results)
 	var right, late []*check.Result
 	for _, r := range s.results {
-		if r.Torn {
-			report.Torn++
-		}
 		if r.Verdict == check.Right && r.Source == "" && r.MaxLag == "" {
 			if right = append(right, r); r.Sent > s.began.Add(*duration*2/3).UnixMicro() {
 				late = append(late, r)
@@ -160,11 +157,10 @@ func (s *soak) report() {
 		}
 	}
 	plain := check.Summarize(right)
-	s.T.Logf("seed %d, %v\nevents: %v\nanswers: %v; %d from summaries of %d generations, %d of them from leaders; %d saw part of a write; %d points compared\n"+
+	s.T.Logf("seed %d, %v\nevents: %v\nanswers: %v; %d from summaries of %d generations, %d of them from leaders; %d points compared\n"+
 		"right answers with default parameters: %d, %d from summaries; %v; in the last third %v\nstatuses read: %d",
 		*seed, *duration, s.events, report.Verdicts, report.FromSummaries, len(report.Generations), report.Panels[leaders.Name].FromSummaries,
-		report.Torn, report.Points.Exact+report.Points.Interval, len(right), plain.FromSummaries, plain.Latency, check.Summarize(late).Latency,
+		report.Points.Exact+report.Points.Interval, len(right), plain.FromSummaries, plain.Latency, check.Summarize(late).Latency,
 		s.Statuses())
-	require.LessOrEqual(s.T, report.Torn, 1+report.Checked/2000, "too many answers are right only if they saw part of a write")
 	require.Positive(s.T, report.Panels[leaders.Name].FromSummaries)
 }
