@@ -121,6 +121,7 @@ func TestAStoreFromBeforeItsStampIsRecognisedByACatalogThatWasBoundInFormat2(t *
 func (c *cluster) rewriteHead(edit func(map[string]any)) {
 	var all store.Update
 	require.ErrorIs(c, c.store.Follow(c.Context(), func(u store.Update) error { all = u; return io.EOF }), io.EOF)
+	slices.Reverse(all.Writes)
 	value := all.Writes[slices.IndexFunc(all.Writes, func(w store.Write) bool { return w.Key == "head" })].Value
 	body, err := snappy.Decode(nil, value[1:len(value)-4])
 	require.NoError(c, err)

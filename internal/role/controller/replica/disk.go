@@ -18,6 +18,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
 // disk is what a replica knows of its data directory.
@@ -45,7 +47,14 @@ func (r *Replica) inspect() (disk, error) {
 	if !wal.Exist(datadir.ToWALDir(r.Dir)) {
 		return empty, r.setAside("damaged") // what is there, if anything, cannot be started from
 	}
-	err := verify(r.Dir)
+	newest, err := verify(r.Dir)
+	if err == nil {
+		if err = finishSnapshot(r.Dir, newest); err == nil {
+			_, err = verify(r.Dir)
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
 	if err == nil {
 		return usable, nil
 	}
@@ -77,12 +86,24 @@ func readable(path string) error {
 	return err
 }
 
-func verify(dir string) (err error) {
+// finishSnapshot puts in place the database that came with the log's newest snapshot, and fails with fs.ErrNotExist if that is done.
+//
+// etcd renames it without syncing the folder, and then records the snapshot's index in the database that it has replaced.
+// If a loss of power undoes the rename, etcd takes that one for current, and runs with no members or with an old catalog.
+func finishSnapshot(dir string, index uint64) error {
+	if err := os.Rename(filepath.Join(datadir.ToSnapDir(dir), fmt.Sprintf("%016x.snap.db", index)), datadir.ToBackendFileName(dir)); err != nil {
+		return err
+	}
+	return durable.Sync(datadir.ToSnapDir(dir))
+}
+
+// verify returns the index of the log's newest snapshot.
+func verify(dir string) (newest uint64, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer catch(&err)
 	db, err := bbolt.Open(datadir.ToBackendFileName(dir), 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer db.Close()
 	if err := db.View(func(tx *bbolt.Tx) error {
@@ -93,11 +114,14 @@ func verify(dir string) (err error) {
 			})
 		})
 	}); err != nil {
-		return err
+		return 0, err
 	}
 	// This checks the CRC of every record. It allows for a last one that a loss of power has torn.
-	_, err = wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
-	return err
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), datadir.ToWALDir(dir))
+	for _, s := range snapshots {
+		newest = max(newest, s.GetIndex())
+	}
+	return newest, err
 }
 
 // catch turns a panic into an error.
