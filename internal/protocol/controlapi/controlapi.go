@@ -23,6 +23,10 @@ var (
 	Store = wire.Method[wire.Empty, string]{Name: "controller/store"}
 	// Marker has the raw store take a marker of the catalog's position again, and returns that position.
 	Marker = wire.Method[wire.Empty, plan.Position]{Name: "controller/marker"}
+	// Lost says that the embedded store has lost an agent's marker at a position, and that no notice has told of it.
+	Lost = wire.Method[plan.Position, wire.Empty]{Name: "controller/lost"}
+	// Whois has the controller call AgentProcess at an agent's URL, which may lead elsewhere from the agent itself. The reply is empty if nobody answers.
+	Whois = wire.Method[WhoisRequest, Process]{Name: "controller/whois"}
 	// Recall names the members of rosters that an aggregator has dropped with a lost history of the catalog. They may owe the raw store writes.
 	Recall = wire.Method[RecallRequest, wire.Empty]{Name: "controller/recall"}
 	// Report registers an aggregator or engine, and is its heartbeat.
@@ -46,6 +50,15 @@ type CatalogReply struct {
 	// Clock is the controller's wall clock.
 	Clock int64
 }
+
+// AgentProcess is an agent's method. It returns what tells its process from any other.
+var AgentProcess = wire.Method[wire.Empty, Process]{Name: "agent/process"}
+
+// Process is one run of an agent.
+type Process struct{ Agent, Nonce string }
+
+// WhoisRequest names the agent that asks.
+type WhoisRequest struct{ Agent, URL string }
 
 // RecallRequest has, for each member, when its last claim was released, or 0 if it held one.
 type RecallRequest struct{ Members map[string]int64 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -40,6 +41,7 @@ type Store interface {
 	CheckWhole(rawclient.WholeCheck)
 	LastPulse(ctx context.Context, ring int, upTo plan.Position) (plan.Position, error)
 	Verdict(ctx context.Context, ring int, near plan.Position) (rawclient.Verdict, error)
+	Warned(ctx context.Context, ran plan.Position) ([]pane.Span, error)
 	Machines(ctx context.Context, ring int, afresh bool) []rawclient.Machine
 }
 
@@ -63,6 +65,8 @@ type Guard struct {
 	open  []plan.Loss
 	// warned are the losses that the controller last said to warn of, and mended those that have gone from there.
 	warned, mended []plan.Loss
+	// listed are those that the store itself has named since then.
+	listed []plan.Loss
 	// heard is when the controller last answered, and unanswered when a later call last got no answer.
 	heard, unanswered time.Time
 }
@@ -128,7 +132,7 @@ func (g *Guard) consult(ctx context.Context, request controlapi.CheckedRequest) 
 		}
 	}
 	g.open, g.warned = append(g.open, reply.Open...), append(g.warned, reply.Warned...)
-	g.heard, g.unanswered = time.Now(), time.Time{}
+	g.heard, g.unanswered, g.listed = time.Now(), time.Time{}, nil
 	for i := range g.rings {
 		g.rings[i].cleared = 0 // Pulses can run ahead of the clock by which a later loss is noticed.
 	}
@@ -157,6 +161,11 @@ func (g *Guard) Losses() []plan.Loss {
 	var warned []plan.Loss
 	for _, l := range all {
 		if l.Warns() && !slices.ContainsFunc(warned, l.Is) {
+			warned = append(warned, l)
+		}
+	}
+	for _, l := range g.listed {
+		if !slices.ContainsFunc(warned, func(known plan.Loss) bool { return known.Arrived.To == l.Arrived.To }) {
 			warned = append(warned, l)
 		}
 	}
@@ -280,8 +289,20 @@ func (g *Guard) renew(ctx context.Context, ring int, after time.Time) error {
 	if why := doubt(verdict, <-machines); why != "" {
 		return wire.Errorf(wire.Unavailable, "the raw store may have lost writes: %s; retry, and check it and the controllers", why)
 	}
+	// A ring is clear once agents have had their time, too. The store then lists what answers must warn of.
+	var listed []plan.Loss
+	if verdict.Given {
+		spans, err := g.store.Warned(ctx, verdict.Position)
+		if err != nil {
+			return err
+		}
+		for _, span := range spans {
+			listed = append(listed, plan.Loss{Arrived: span, State: plan.Lasting})
+		}
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.listed = listed
 	if g.rings[ring].at = began; verdict.Clear {
 		g.rings[ring].cleared = verdict.Position
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -64,3 +65,5 @@ func TestAReadThatBeganBeforeALossWasMendedIsRefused(t *testing.T) {
 		require.NoError(t, g.check(t.Context(), rawclient.Read{Began: time.Now()}))
 	})
 }
+
+func (oneRing) Warned(context.Context, plan.Position) ([]pane.Span, error) { return nil, nil }

@@ -132,8 +132,10 @@ func callersOf(method string) []Role {
 	switch method {
 	case "ping", "controller/ping", "controller/store":
 		return NodeRoles
-	case "controller/enrol", "controller/lease", "controller/owns", "controller/reserve", "controller/marker", "agent/process":
+	case "controller/enrol", "controller/lease", "controller/owns", "controller/reserve", "controller/marker", "controller/whois", "controller/lost":
 		return []Role{Agent}
+	case "agent/process":
+		return []Role{Agent, Controller}
 	case "controller/scope":
 		return []Role{Raw}
 	case "controller/checked":

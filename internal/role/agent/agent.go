@@ -52,6 +52,8 @@ type Options struct {
 	Enrol func(context.Context, controlapi.EnrolRequest) (controlapi.EnrolReply, error)
 	// Owns calls controlapi.Owns. Without it, late samples are always compared with a foreign raw store.
 	Owns func(context.Context, controlapi.OwnsRequest) (bool, error)
+	// Lost calls controlapi.Lost. It may be nil.
+	Lost func(context.Context, plan.Position) error
 	// Gate may be nil, if Raw never loses a write.
 	Gate Gate
 	// Reserve calls controlapi.Reserve. It may be nil.
@@ -141,6 +143,7 @@ func (a *Agent) Run(ctx context.Context) error {
 		defer a.local.close()
 		if w := a.newWriter(); w.recover(ctx) == nil {
 			a.replicas = a.newFilter()
+			a.watchForTwin(ctx, &background)
 			close(a.recovered)
 			background.Go(func() { a.replicas.Run(ctx) })
 			background.Go(func() { a.runKeeper(ctx) })

@@ -21,6 +21,8 @@ type arrivals struct {
 	Late []lateSamples
 	// Copied is the same for samples whose arrival is not known, such as those of a refill. They count as having just arrived.
 	Copied []lateSamples
+	// Marked is Late for the writes of an earlier disk, going by their markers. It tells when a copied sample has aged out.
+	Marked []lateSamples `cbor:",omitempty"`
 	// Complete is false in the note of an earlier release, which may lack some of both.
 	Complete bool
 	// Former are the members that have had this disk in the last two days.
@@ -72,6 +74,15 @@ func (a *arrivals) addResent(times, overtaken pane.Spans, markers []rawclient.Ma
 	copied := times.Intersect(since(a.Copied, 0)).Subtract(since(a.Late, 0))
 	if a.add(times.Subtract(copied), overtaken.Subtract(copied), markers); len(markers) > 0 {
 		a.addCopied(int64(markers[len(markers)-1].Position), copied)
+	}
+}
+
+// addMarked notes the late samples of markers that an earlier disk stored. A marker that reaches back further than a write can is of none.
+func (a *arrivals) addMarked(markers []rawclient.Marker) {
+	for _, m := range markers {
+		if at := int64(m.Position); m.Changed.From >= at-accepted {
+			a.Marked = noted(a.Marked, at, pane.Set(m.Changed).Intersect(pane.Set(pane.Span{To: at - oldAge})))
+		}
 	}
 }
 

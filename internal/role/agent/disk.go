@@ -51,6 +51,8 @@ type Samples interface {
 	Sync(note []byte) error
 	Note() []byte
 	Trim(before int64) error
+	// Fitting returns the time from which the samples before another take no more than so many bytes, or 0 if all do.
+	Fitting(before, bytes int64) int64
 	// Thin may delete all but some metrics before a time. Their names are sorted.
 	Thin(before int64, metrics []string) error
 	// Err returns samples.ErrCorrupt once any read has met damage.

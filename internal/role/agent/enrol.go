@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -114,7 +115,11 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 		// Panes made before a source joined its roster lack whatever the raw store had of it already.
 		// A claim older than a forgotten marker dates from an earlier disk, which dealt with that.
 		if (!cl.Probed || longGone) && e.Epoch <= 1 && isFirst(e.Claims, a.member, c.Forgot) {
-			fresh = append(fresh, gap{source: e.Source, round: a.holdings.Sources[e.Source].round})
+			round := a.holdings.Sources[e.Source].round
+			if slices.ContainsFunc(e.Claims, func(c plan.Claim) bool { return a.holdings.Lacked > 0 && int64(c.Added) < a.holdings.Lacked+markerLife }) {
+				round = math.MaxUint64 // A lost disk may have written it, so a blank may be a hole. Only a refill waits that out.
+			}
+			fresh = append(fresh, gap{source: e.Source, round: round})
 		}
 	}
 	a.mu.Unlock()

@@ -53,6 +53,9 @@ type holdings struct {
 	// Lacked is when the sample store was last found to lack samples that the member had acknowledged, or 0.
 	Lacked int64
 
+	// afforded is the oldest time that the disk budget has room for, or 0. It is found anew after a restart or for another plan.
+	afforded int64
+
 	wall   wall
 	rounds uint64
 }
@@ -60,13 +63,14 @@ type holdings struct {
 // wanted returns the times that every holding should have.
 func (h *holdings) wanted() pane.Span {
 	span := h.whole()
-	span.From = min(span.From, h.wall.now()-h.Older.Age-retentionMargin)
+	span.From = min(span.From, max(h.wall.now()-h.Older.Age-retentionMargin, h.afforded))
 	return span
 }
 
 // whole returns the times at which a holding should have every metric.
 func (h *holdings) whole() pane.Span {
-	return pane.Span{From: h.wall.now() - max(accepted, h.Retention) - retentionMargin, To: rawclient.EndOfTime}
+	from := h.wall.now() - retentionMargin
+	return pane.Span{From: min(from-accepted, max(from-h.Retention, h.afforded)), To: rawclient.EndOfTime}
 }
 
 // reset starts a source afresh at an epoch.

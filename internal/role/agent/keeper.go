@@ -101,6 +101,7 @@ func (a *Agent) checkpoint() {
 			if err := store.Sync(file); err != nil {
 				return err
 			}
+			defer a.afford(store)
 			if err := store.Trim(before); err != nil || len(n.Holdings.Older.Metrics) == 0 {
 				return err
 			}

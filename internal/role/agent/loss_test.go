@@ -276,6 +276,16 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 			h.steady("one", 3*time.Hour)
 			lose()
 		},
+		"the sample has aged out since a refill": func(h *host, lose func()) {
+			h.reboot(memdisk.New())
+			h.steady("one", 3*time.Hour)
+			lose()
+		},
+		"it is kept for a plan, and too old for the store": func(h *host, lose func()) {
+			require.NoError(h.t, h.prepare(reading(1, 96*time.Hour)))
+			h.steady("one", 9*time.Hour)
+			lose()
+		},
 		"the store has another value": func(h *host, lose func()) {
 			h.stop()
 			lose()

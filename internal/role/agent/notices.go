@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -111,6 +112,9 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 	}
 	missing := slices.IndexFunc(expected, func(p plan.Position) bool { return !rawclient.HasMarker(held, p) })
 	if missing >= 0 {
+		if len(lost) == 0 {
+			defer r.report(ctx, expected[missing])()
+		}
 		err = r.addLostWith(limited, lost, r.member, expected[missing])
 	}
 	for i := 0; i < len(formers) && err == nil; i++ {
@@ -151,6 +155,26 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 		r.trustRestored(ctx)
 	}
 	return len(lost) > 0 || len(notices) > 0, nil
+}
+
+// report tells the controller of a loss that it has not announced, so that reads wait while it is mended and other agents are asked.
+// It keeps trying until the returned function is called. On a foreign store the controller sees every restart by itself.
+func (r *resender) report(ctx context.Context, marker plan.Position) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var telling sync.WaitGroup
+	telling.Go(func() {
+		for ok := r.opts.Lost != nil && !r.opts.Foreign; ok; ok = await.Sleep(ctx, r.exposure.firstLook) {
+			limited, cancel := context.WithTimeout(ctx, enrolTimeout)
+			err := r.opts.Lost(limited, marker)
+			if cancel(); err == nil {
+				return
+			}
+		}
+	})
+	return func() {
+		cancel()
+		telling.Wait()
+	}
 }
 
 // checkFormer adds what was lost with a former member's last marker, and notes whether that member has written on.

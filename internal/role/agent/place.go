@@ -111,6 +111,7 @@ func (a *Agent) takeName(ctx context.Context, s state, origin durable.Origin) (s
 			return s, err
 		}
 		s = state{Agent: a.opts.ID, Member: reply.Member, SourceLabels: reply.SourceLabels, Emptied: len(reply.Held)+len(reply.Released) > 0, Claims: map[plan.Source]claim{}}
+		s.MayHaveTwin = s.Emptied
 		for _, source := range reply.Held {
 			s.Claims[source] = claim{Status: unconfirmed}
 		}
@@ -122,6 +123,7 @@ func (a *Agent) takeName(ctx context.Context, s state, origin durable.Origin) (s
 		if s.Ended = slices.DeleteFunc(s.Ended, func(name string) bool { return name == reply.Member }); s.isStill(origin, here) {
 			s.Ended = append(s.Ended[max(0, len(s.Ended)-maxEnded):], s.Member)
 		}
+		s.MayHaveTwin = s.MayHaveTwin && len(reply.Held) > 0 // A name that is new is nobody else's.
 		s.Member, s.Forgot, s.Cloned = reply.Member, 0, s.Cloned || s.Place != nil && s.Place.Machine.Differs(&here.Machine)
 		for source := range s.Claims {
 			s.Claims[source] = claim{Status: released, Released: a.wall.now()}

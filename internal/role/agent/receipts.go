@@ -82,8 +82,8 @@ func (r *resender) mayLack(n rawclient.Notice) bool {
 	sources = slices.DeleteFunc(sources, func(s plan.Source) bool { return !rawclient.InRing(r.opts.Raw, r.sourceLabels, s, n.Ring) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if late := since(r.arrivals.Late, from); len(sources) > 0 && len(late) > 0 && late[0].From < r.holdings.whole().From {
-		return true // They have aged out.
+	if late := since(r.arrivals.Late, from).Union(since(r.arrivals.Marked, from)); len(sources) > 0 && len(late) > 0 && late[0].From < r.wall.now()-accepted-retentionMargin {
+		return true // They have aged out, of the agent's copy or of what the store takes.
 	}
 	// A refill makes up for a lost disk, unless it read the hole. No refill reads a ring from its loss until that is noticed and settled.
 	noticed := n.Arrived.To + arrived.From - n.Arrived.From

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -77,4 +79,23 @@ func TestWhatAnAgentAtANewAddressSignsForItsFormerSelf(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEmptiedAgentTakesNoHoleForANewHostsBlankPast(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		store := w.backUp()
+		h.write(point("x", "one", now(), 1))
+		h.crash()
+		pass(time.Minute)
+		w.restore(store)
+		// The controller has found the loss, and has yet to announce it.
+		notice := rawclient.Notice{Arrived: pane.Span{From: w.start / 1000 * 1000, To: now()/1000*1000 + 1000}}
+		w.locked(func() { w.losses = append(w.losses, notice) })
+		h.reboot(memdisk.New())
+		_, _ = h.try(point("x", "one", now(), 1)) // It claims the source, whether or not it takes the write.
+		require.Equal(t, notice, w.announce(w.start))
+		pass(time.Minute)
+		require.Equal(t, rawclient.Short, w.receipt("a", notice))
+	})
 }

@@ -50,7 +50,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 		a.opts.Log.Warn("cannot tell the data folder from a copy", "err", err)
 	}
 	if origin.IsCopyOf(s.Origin) {
-		s.Restored = a.wall.now()
+		s.Restored, s.MayHaveTwin = a.wall.now(), true
 	}
 	if !a.isAt(s.Place) {
 		if s, err = a.takeName(ctx, s, origin); err != nil {
@@ -282,6 +282,7 @@ func (w *writer) fallBehind(unknown []rawclient.Marker, last plan.Position, inte
 	defer w.own.mu.Unlock()
 	if len(unknown) > 0 {
 		w.own.holdings.Lacked = w.wall.now()
+		w.own.arrivals.addMarked(unknown)
 	}
 	w.own.holdings.lose(coarsen(changedBy(unknown).Union(unmarked)))
 	w.own.holdings.distrust(pane.Set(pane.Span{From: 0, To: w.wall.now()})) // an unmarked batch may have been history

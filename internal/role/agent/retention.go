@@ -42,6 +42,9 @@ func (h *holdings) kept() plan.Keep {
 
 // keep changes what is kept. Whatever it now wants and may have deleted is struck from the holdings, and so refilled.
 func (h *holdings) keep(k plan.Keep) {
+	if was := h.kept(); was.All != k.All || was.Longest != max(k.All, k.Longest) || !slices.Equal(was.Metrics, k.Metrics) {
+		h.afforded = 0
+	}
 	if len(h.Older.Metrics) > 0 && !h.Older.covers(k.Metrics) {
 		h.lose(pane.Set(pane.Span{From: -rawclient.EndOfTime, To: h.Older.Before - 1}))
 		h.Older.Before = 0
@@ -61,6 +64,28 @@ func (h *holdings) moveOlder() {
 		h.Older.Before = before
 	} else {
 		h.Older.Before = max(h.Older.Before, before)
+	}
+}
+
+// afford gives up the oldest days if the history that plans call for has outgrown the disk budget. Stand-ins answer for those.
+// The next checkpoint deletes them, since samples go only after the note that gives them up.
+func (a *Agent) afford(store Samples) {
+	if a.opts.DiskBudget == 0 {
+		return
+	}
+	from := store.Fitting(a.wall.now()-accepted-retentionMargin, a.opts.DiskBudget)
+	a.mu.Lock()
+	first, more := a.holdings.afforded == 0, from > a.holdings.wanted().From
+	if more {
+		a.holdings.afforded = from
+	}
+	a.mu.Unlock()
+	if more && first {
+		a.opts.Log.Warn("the history that the plan calls for has outgrown --disk, so panes that reach further back are evaluated from the raw store; "+
+			"raise it, or shorten the longest queries", "kept_from", time.UnixMilli(from).UTC())
+	}
+	if more {
+		a.checkpointSoon()
 	}
 }
 

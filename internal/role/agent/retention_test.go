@@ -83,3 +83,25 @@ func TestAPlanMustFitTheDiskBudget(t *testing.T) {
 		require.NoError(t, admit(reading(2, 30*day, "c")))
 	})
 }
+
+func TestHistoryThatOutgrowsTheDiskBudgetGoesOldestFirst(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.write(point("c", "one", now(), 1))
+		h.diskBudget = 5 * int64(time.Hour/scrape) // an hour of one series
+		h.reboot(nil)
+		_, err := w.raw.Write(t.Context(), []rawclient.Series{w.counter("one", ago(54*time.Hour), ago(50*time.Hour))}, nil)
+		require.NoError(t, err)
+		require.NoError(t, h.prepare(reading(1, 54*time.Hour, "c")))
+		pass(10 * time.Minute)
+		store, err := h.disk.Mount(nil).OpenSamples(plan.DefaultSourceLabels())
+		require.NoError(t, err)
+		require.InDelta(t, ago(52*time.Hour), store.Oldest(), float64(20*time.Minute.Milliseconds()))
+		h.requireNotReady(h.request("one", ago(53*time.Hour)))
+		h.requireIncrease("one", w.start-(51*time.Hour+30*time.Minute).Milliseconds(), 300)
+
+		calls := w.count(nil)
+		pass(time.Hour)
+		require.Zero(t, calls()["raw read"], "what it has given up is not refilled")
+	})
+}

@@ -20,7 +20,7 @@ import (
 // Config is an agent's flags.
 type Config struct {
 	Memory       units.Base2Bytes `default:"48MiB" help:"Summary memory. A plan that reserves more on this agent is refused."`
-	Disk         units.Base2Bytes `default:"4GiB" help:"Disk space for samples past the two days that every agent keeps. A plan that needs more on this agent is refused."`
+	Disk         units.Base2Bytes `default:"4GiB" help:"Disk space for samples past the two days that every agent keeps. A plan that needs more on this agent is refused, and the oldest days go if one outgrows it."`
 	ScrapeConfig string           `placeholder:"FILE" help:"A Prometheus configuration file whose scrape_configs the agent scrapes. SIGHUP reads it again."`
 	ScrapeBuffer units.Base2Bytes `help:"Disk space in which scrapes wait while writes fail (default 256MiB). Past it the oldest are dropped."`
 	Replicas     replicas.Labels  `embed:""`
@@ -30,7 +30,7 @@ type Config struct {
 // Run is the agent role. It returns when ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	syncer, ok := raw.(interface{ Syncs() bool })
-	twins := newTwinCheck(n.ID, n.URL, Folder{Path: n.Dir, Log: n.Log})
+	twins := newTwinCheck(n.ID, n.URL, Folder{Path: n.Dir, Log: n.Log}, controller)
 	var gate Gate
 	if remote, ok := raw.(*rawclient.Remote); ok {
 		gate = whole.NewGate(controller, remote)
@@ -45,6 +45,10 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 		},
 		Reserve: func(ctx context.Context, request controlapi.ReserveRequest) (bool, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Reserve, request)
+		},
+		Lost: func(ctx context.Context, marker plan.Position) error {
+			_, err := controlapi.Ask(ctx, controller, controlapi.Lost, marker)
+			return err
 		},
 		Lease: func(ctx context.Context, request controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Lease, request)

@@ -11,13 +11,9 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
-
-// processMethod returns what tells an agent's process from any other.
-var processMethod = wire.Method[wire.Empty, process]{Name: "agent/process"}
-
-type process struct{ Agent, Nonce string }
 
 const (
 	// An agent calls its own URL again after heardFor if that reached it, and otherwise after unheardFor.
@@ -36,21 +32,32 @@ const (
 //
 // Silence may be a twin that is paused, or a network in which no machine reaches its own outside address.
 // It is taken for the second only if the disk does not say that this URL has led home before.
+//
+// One URL can also lead each twin to itself, as a host name does that both machines have. So an agent whose folder is a copy,
+// or is new under a name that has claims, also asks the controller where its URL leads.
 type twinCheck struct {
-	self process
+	self controlapi.Process
 	url  string
 	disk Disk
 	// checked is closed once there is a finding.
 	checked chan struct{}
 	found   atomic.Bool
+	// whois calls controlapi.Whois. unasked is set until the controller has answered that, and foundAfar if it met a twin.
+	whois              func(context.Context, controlapi.WhoisRequest) (controlapi.Process, error)
+	unasked, foundAfar atomic.Bool
 }
 
-func newTwinCheck(id, url string, disk Disk) *twinCheck {
-	return &twinCheck{self: process{id, rand.Text()}, url: url, disk: disk, checked: make(chan struct{})}
+func newTwinCheck(id, url string, disk Disk, controller *controlapi.Client) *twinCheck {
+	return &twinCheck{
+		self: controlapi.Process{Agent: id, Nonce: rand.Text()}, url: url, disk: disk, checked: make(chan struct{}),
+		whois: func(ctx context.Context, request controlapi.WhoisRequest) (controlapi.Process, error) {
+			return controlapi.Ask(ctx, controller, controlapi.Whois, request)
+		},
+	}
 }
 
 func (c *twinCheck) serve(s wire.Server) {
-	processMethod.Handle(s, func(context.Context, wire.Empty) (process, error) { return c.self, nil })
+	controlapi.AgentProcess.Handle(s, func(context.Context, wire.Empty) (controlapi.Process, error) { return c.self, nil })
 }
 
 func (c *twinCheck) run(ctx context.Context, t wire.Transport) {
@@ -74,10 +81,52 @@ func (c *twinCheck) run(ctx context.Context, t wire.Transport) {
 	}
 }
 
-func (c *twinCheck) call(ctx context.Context, t wire.Transport) (process, error) {
+func (c *twinCheck) call(ctx context.Context, t wire.Transport) (controlapi.Process, error) {
 	ctx, cancel := context.WithTimeout(ctx, twinTimeout)
 	defer cancel()
-	return processMethod.Call(ctx, t, wire.Peer{ID: c.self.Agent, URL: c.url}, wire.Empty{})
+	return controlapi.AgentProcess.Call(ctx, t, wire.Peer{ID: c.self.Agent, URL: c.url}, wire.Empty{})
+}
+
+// askAfar returns once the controller has reached this very process. It calls cleared when that has met no twin.
+func (c *twinCheck) askAfar(ctx context.Context, cleared func()) {
+	for pause := unheardFor / 4; ; pause = min(2*pause, heardFor) {
+		limited, cancel := context.WithTimeout(ctx, enrolTimeout)
+		other, err := c.whois(limited, controlapi.WhoisRequest{Agent: c.self.Agent, URL: c.url})
+		cancel()
+		if other.Agent == c.self.Agent { // a twin that has fallen silent is still there
+			c.foundAfar.Store(other != c.self)
+		}
+		if err == nil {
+			if !c.foundAfar.Load() {
+				cleared()
+			}
+			c.unasked.Store(false)
+		}
+		if c.unasked.Load() || c.foundAfar.Load() { // writes are waiting
+			pause = min(pause, 4*unheardFor)
+		}
+		if other == c.self || !await.Sleep(ctx, pause) {
+			return
+		}
+	}
+}
+
+// watchForTwin runs askAfar if the folder calls for it. It is called before the agent takes writes.
+func (a *Agent) watchForTwin(ctx context.Context, background *sync.WaitGroup) {
+	c := a.claims
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if a.opts.twins == nil || !c.MayHaveTwin {
+		return
+	}
+	a.opts.twins.unasked.Store(true)
+	background.Go(func() {
+		a.opts.twins.askAfar(ctx, sync.OnceFunc(func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.MayHaveTwin, c.dirty = false, true
+		}))
+	})
 }
 
 // err fails while another agent may have this one's place. A nil check never does.
@@ -95,7 +144,12 @@ func (c *twinCheck) err() error {
 				c.url, c.self.Agent, heardFile)
 		}
 	}
-	if c.found.Load() {
+	for began := time.Now(); c.unasked.Load(); time.Sleep(twinTimeout / 50) {
+		if time.Since(began) > twinWait {
+			return errors.New("the data folder is a copy or is new, so the controller must first say that no other agent has this one's place; retry, and check the controller")
+		}
+	}
+	if c.found.Load() || c.foundAfar.Load() {
 		return fmt.Errorf("another agent with the id %s answers at %s, so summaries would lack this one's writes; give each its own --advertise", c.self.Agent, c.url)
 	}
 	return nil

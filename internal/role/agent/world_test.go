@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -54,6 +55,8 @@ type world struct {
 	longestRead atomic.Int64
 	// skew is how far the agents' wall clocks are ahead.
 	skew atomic.Int64
+	// sharesClock has the store refuse markers by those clocks.
+	sharesClock bool
 	// markers are in order of arrival. arrived has how many there were when each sample was first stored.
 	markers []rawclient.Marker
 	arrived map[sampleID]int
@@ -151,6 +154,8 @@ type host struct {
 	disk *memdisk.Disk
 	// card is the address of its network card. It is guarded by mu.
 	card string
+	// diskBudget, if set, is that of its next process.
+	diskBudget int64
 	// port ends its URL.
 	port string
 	*life
@@ -180,7 +185,7 @@ func (h *host) boot() {
 	ctx, cancel := context.WithCancel(l.alive)
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
-		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: 1 << 20, Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Gate: l, Log: slog.New(slog.DiscardHandler),
+		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: cmp.Or(h.diskBudget, 1<<20), Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Gate: l, Log: slog.New(slog.DiscardHandler),
 		Machine: h.machine, Reserve: h.reserve,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
@@ -313,7 +318,11 @@ func (l *life) Write(ctx context.Context, batch []rawclient.Series, marker *rawc
 }
 
 func (w *world) storeMarker(ctx context.Context, marker rawclient.Marker) error {
-	if int64(marker.Position) > time.Now().Add(10*time.Minute).UnixMilli() {
+	limit := time.Now().Add(10 * time.Minute)
+	if w.sharesClock {
+		limit = limit.Add(time.Duration(w.skew.Load()))
+	}
+	if int64(marker.Position) > limit.UnixMilli() {
 		return errors.New("too far in the future")
 	}
 	if strings.HasSuffix(marker.Writer, rawclient.IntentWriter("")) { // no reader follows those

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -134,6 +136,27 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 		w.log.Info("All agents have sent the raw store again what it may have lost", "ring", loss.Ring+1, "took", time.Duration(w.now()-loss.Noticed)*time.Millisecond)
 	}
 	return w.do(ctx, settle)
+}
+
+// lost implements controlapi.Lost. The store has every pulse, or a loss would be known, so it has all that arrived before the last of them.
+func (w *lossWatch) lost(ctx context.Context, marker plan.Position) (none wire.Empty, _ error) {
+	if len(w.rings) != 1 || !w.pulsed.Syncs() {
+		return none, nil
+	}
+	ring, known := w.rings[0], false
+	ring.awaitProbe(ctx, time.Now())
+	if err := w.replica.peek(func(s *rules.State) {
+		known = slices.ContainsFunc(s.Catalog().Losses, func(l plan.Loss) bool { return !l.Unwatched && l.Arrived.Has(int64(marker)) })
+	}); err != nil || known {
+		return none, err
+	}
+	since, err := w.pulsed.LastPulse(ctx, 0, marker)
+	if err != nil {
+		return none, err
+	}
+	ring.reported.Store(int64(cmp.Or(since, marker)))
+	ring.awaitProbe(ctx, time.Now())
+	return none, nil
 }
 
 // isWitnessed reports whether some node that ran on knows that the store and the catalog have gone back together.

@@ -4,12 +4,13 @@ import (
 	"context"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/steady"
 )
 
 // clocked is a raw store that tells its time. One in memory does not.
 type clocked interface {
-	Now(context.Context) (time.Time, error)
+	CommonTime(ctx context.Context, writer string) (time.Time, error)
 }
 
 // bound keeps what the replicas' clocks say from running far ahead of the raw store's.
@@ -27,7 +28,7 @@ func (c *controller) bound(ctx context.Context, heard *peers) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	stores, err := store.Now(ctx)
+	stores, err := store.CommonTime(ctx, plan.CatalogWriter)
 	var instead int64
 	switch {
 	case err == nil && ahead(stores.UnixMilli()) <= steady.Tolerance:

@@ -20,7 +20,7 @@ type datedStore struct {
 	read atomic.Int64
 }
 
-func (s *datedStore) Now(context.Context) (time.Time, error) {
+func (s *datedStore) CommonTime(context.Context, string) (time.Time, error) {
 	if s.read.Add(1); s.down {
 		return time.Time{}, errRawDown
 	}

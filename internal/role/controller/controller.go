@@ -144,11 +144,13 @@ func (c *controller) handle() {
 	controlapi.Store.Handle(local, c.serveStoreIdentity)
 	controlapi.Marker.Handle(local, c.marker)
 	controlapi.Enrol.Handle(local, c.enrol)
+	controlapi.Whois.Handle(local, c.whois)
 	controlapi.Lease.Handle(local, c.lease)
 	c.handleReserves()
 	admin.PlansMethod.Handle(local, c.plans)
 
 	controlapi.Checked.Handle(c.leader, c.losses.checked)
+	controlapi.Lost.Handle(c.leader, c.losses.lost)
 	controlapi.Recall.Handle(c.leader, c.losses.recall)
 	admitMethod.Handle(c.leader, c.admit)
 	grantMethod.Handle(c.leader, c.grant)

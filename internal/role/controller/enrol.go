@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -60,6 +61,17 @@ func (c *controller) enrol(ctx context.Context, r controlapi.EnrolRequest) (cont
 		}
 		return nil
 	})
+}
+
+// whois implements controlapi.Whois.
+func (c *controller) whois(ctx context.Context, r controlapi.WhoisRequest) (controlapi.Process, error) {
+	if err := cmp.Or(wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: r.Agent}), wire.CheckURL(r.URL), c.takeAgentCall()); err != nil {
+		return controlapi.Process{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	found, _ := controlapi.AgentProcess.Call(ctx, c.node.Transport, wire.Peer{ID: r.Agent, URL: r.URL}, wire.Empty{}) // silence is an answer
+	return found, nil
 }
 
 func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a admission, err error) {

@@ -61,10 +61,10 @@ type lossWatch struct {
 	chased    map[lossID]*chased
 	announced plan.Position
 	keptAlive time.Time
-	// These belong to saveWarned: the last list, when it was stored, and the position for the next.
-	warned     []pane.Span
-	warnedAt   time.Time
-	nextWarned plan.Position
+	// warned is the list that the store has. The others belong to saveWarned: when it last stored one and last ran, and the position for the next.
+	warned               atomic.Pointer[[]pane.Span]
+	warnedAt, warnedSeen time.Time
+	nextWarned           plan.Position
 	// These belong to rebuild.
 	rebuilt        time.Time
 	rebuildFailure error
@@ -258,7 +258,9 @@ func (w *lossWatch) look(ctx context.Context, ring *ringWatch, known rules.Ring,
 		s.SyncDelay = rawclient.SyncDelay
 	}
 	ring.tried = max(plan.Position(w.now()), last+1, ring.tried+1)
-	open := slices.ContainsFunc(losses, func(l plan.Loss) bool { return l.Ring == ring.index && l.State == plan.Open })
+	open := slices.ContainsFunc(losses, func(l plan.Loss) bool { // A reader that is cut off can warn only of what the store lists.
+		return l.Ring == ring.index && (l.State == plan.Open || !l.Awaited() && !slices.Contains(w.listed(), l.Arrived))
+	})
 	if writeErr = w.pulsed.Pulse(limited, ring.index, rawclient.Verdict{Clear: !open, Started: known.Started(), Position: ring.tried}); writeErr == nil {
 		s.Wrote = ring.tried
 		if ring.index == 0 {

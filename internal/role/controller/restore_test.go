@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/whole"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -95,5 +97,35 @@ func TestACatalogThatMayHaveGoneBackIsNotVouchedForUntilAgentsHaveLooked(t *test
 		raw.sign(rawclient.Whole, "new")
 		time.Sleep(2 * overdueEvery)
 		require.Empty(c, c.state().Catalog().Losses)
+	})
+}
+
+func TestAReaderThatIsCutOffWarnsOfWhatTheStoreLists(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		cutOff := whole.NewGuard(raw, func() []plan.Loss { return nil }, func(context.Context, controlapi.CheckedRequest) (controlapi.CheckedReply, error) {
+			return controlapi.CheckedReply{}, errRawDown
+		})
+		raw.restart(20 * time.Second)
+		raw.sign(rawclient.Short, "a", "b")
+		for raw.read(c.Context()) != nil {
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.Len(c, cutOff.Losses(), 1)
+	})
+}
+
+// A snapshot of the store's disk has the last pulse, and passes for the same folder.
+func TestAMarkerThatAnAgentFindsGoneOpensALoss(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		marker := time.Now().UnixMilli()
+		raw.restart(0)
+		for range 2 {
+			_, err := controlapi.Ask(c.Context(), c.client, controlapi.Lost, plan.Position(marker))
+			require.NoError(c, err)
+			time.Sleep(3 * time.Second)
+		}
+		require.ErrorContains(c, raw.read(c.Context()), "agents are sending them again")
+		require.Len(c, c.state().Catalog().Losses, 1)
+		require.InDelta(c, marker, c.state().Catalog().Losses[0].Arrived.From, 2000)
 	})
 }

@@ -72,27 +72,45 @@ func (w *lossWatch) recall(ctx context.Context, r controlapi.RecallRequest) (_ w
 	})
 }
 
-// saveWarned keeps a list of the losses that are warned of in the store, where it outlasts the catalog.
+// saveWarned keeps a list of the losses that are warned of in the store, where it outlasts the catalog, and reaches readers that are cut off.
 func (w *lossWatch) saveWarned(ctx context.Context) error {
 	var spans []pane.Span
 	loaded := false
 	if err := w.replica.peek(func(s *rules.State) {
 		loaded = s.Ring(0).Pulse > 0 && len(s.Catalog().Setbacks) == 0
 		for _, l := range s.Catalog().Losses {
-			if !l.Awaited() {
+			if l.Warns() {
 				spans = append(spans, l.Arrived)
 			}
 		}
-	}); err != nil || !loaded || slices.Equal(spans, w.warned) && (len(spans) == 0 || time.Since(w.warnedAt) < rawclient.WarnedEvery) {
+	}); err != nil || !loaded {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
+	if time.Since(w.warnedSeen) > watchedWithin { // another replica may have led meanwhile
+		stored, err := w.pulsed.Warned(ctx, plan.Position(w.now()))
+		if err != nil {
+			return err
+		}
+		w.warned.Store(&stored)
+	}
+	if w.warnedSeen = time.Now(); slices.Equal(spans, w.listed()) && (len(spans) == 0 || time.Since(w.warnedAt) < rawclient.WarnedEvery) {
+		return nil
+	}
 	var err error
 	if w.nextWarned, err = w.pulsed.SaveWarned(ctx, spans, max(w.nextWarned, plan.Position(w.now()))); err == nil {
-		w.warned, w.warnedAt = spans, time.Now()
+		w.warned.Store(&spans)
+		w.warnedAt = time.Now()
 	}
 	return err
+}
+
+func (w *lossWatch) listed() []pane.Span {
+	if spans := w.warned.Load(); spans != nil {
+		return *spans
+	}
+	return nil
 }
 
 // loadWarned takes over the list of a lost catalog that wrote a pulse.

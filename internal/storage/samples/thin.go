@@ -73,3 +73,17 @@ func (s *Store) thinNext(before int64, metrics []string) (done bool, err error) 
 }
 
 var errMixed = errors.New("the partition has series to keep and series to delete")
+
+// Fitting returns the time from which the whole partitions before another take no more than so many bytes, or 0 if all do.
+func (s *Store) Fitting(before, bytes int64) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, segment := range slices.Backward(s.segments) {
+		if end := partitionSpan(segment.partition()).To; end < before {
+			if bytes -= segment.size(); bytes < 0 {
+				return end + 1
+			}
+		}
+	}
+	return 0
+}

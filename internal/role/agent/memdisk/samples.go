@@ -158,6 +158,23 @@ func (s store) Thin(before int64, metrics []string) error {
 	}))
 }
 
+// Fitting counts 5 bytes a sample.
+func (s store) Fitting(before, bytes int64) (from int64) {
+	var times []int64
+	_ = s.disk.read(func() error { // a store that has crashed is trimmed no more
+		for _, series := range s.disk.held {
+			times = append(times, rawclient.Times(series.Samples)...)
+		}
+		return nil
+	})
+	times = slices.DeleteFunc(times, func(t int64) bool { return t >= before })
+	slices.Sort(times)
+	if over := len(times) - int(bytes/5); over > 0 {
+		from = times[over-1] + 1
+	}
+	return from
+}
+
 func (s store) Err() error { return s.disk.read(s.disk.intact) }
 
 func (store) Bytes() (memory, disk int64) { return 0, 0 }

@@ -1,0 +1,40 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+)
+
+// Its URL leads the copy to itself, and the controller to its original.
+func TestACopyTakesNoWritesWhileTheControllerReachesItsOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTwinCheck("a", "http://a", nil, nil)
+		close(c.checked)
+		var there atomic.Pointer[controlapi.Process]
+		c.whois = func(context.Context, controlapi.WhoisRequest) (controlapi.Process, error) {
+			if found := there.Load(); found != nil {
+				return *found, nil
+			}
+			return controlapi.Process{}, errors.New("the controller is down")
+		}
+		c.unasked.Store(true)
+		go c.askAfar(t.Context(), func() {})
+		require.ErrorContains(t, c.err(), "check the controller")
+		for _, step := range []struct {
+			there   controlapi.Process
+			refused bool
+		}{{controlapi.Process{}, false}, {controlapi.Process{Agent: "a", Nonce: "original"}, true}, {controlapi.Process{}, true}, {c.self, false}} {
+			there.Store(&step.there)
+			time.Sleep(2 * heardFor)
+			require.Equal(t, step.refused, c.err() != nil, "%+v", step)
+		}
+	})
+}
