@@ -7,6 +7,7 @@
 | Memory | Fix | Test |
 |---|---|---|
 | The fleet's sources | The controller refuses new ones past a third of its own ceiling, or of that of an engine or aggregator that would keep them. | `TestNewSourcesMustFitEveryNodeThatKeepsThem` |
+| The raw store's replay under a lowered ceiling | It counts the log's series first. If they would pass the ceiling, it makes the logs into blocks, one share of the series at a time. If that fails it starts as before. | `TestAStartNeverHoldsMoreSeriesThanItsCeilingAllows` |
 | A scrape | Its page is charged as it arrives, and its series as they are parsed. | `TestAScrapeWithoutRoomFails` |
 | An agent's series | New ones get 503 past a quarter of its ceiling. It then forgets silent ones by the clock, since its samples' times stand still while all are refused. | `TestNewSeriesFindRoomOnceOthersHaveFallenSilent` |
 | Many series with few points each | Groups are counted through label functions and for `histogram_quantile`. Where they cannot be, as above a join, an aggregation is taken to merge nothing. | `TestSeriesWithFewPointsAreChargedPastTheLimitOnPoints` |
@@ -15,4 +16,4 @@
 Prometheus's scrape loop reads a page whole and shows no one the response, so the charge is at the connection. That says nothing about a compressed page, so agents no longer ask for one.
 A limit for each page alone would let many targets add up. Dividing it among the targets would refuse one large exporter beside many small ones.
 
-**Cost.** Scrapes are not compressed. An aggregation above a join may be charged twice what it was, once its series times its steps pass the limit on points.
+**Cost.** Each start of the raw store reads its log once more. Scrapes are not compressed. An aggregation above a join may be charged twice what it was, once its series times its steps pass the limit on points.

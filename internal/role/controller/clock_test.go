@@ -9,7 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // datedStore has a clock of its own, which can be read unless it is down.
@@ -56,4 +59,15 @@ func TestTheRawStoresClockBoundsAJumpOfTheReplicas(t *testing.T) {
 		}
 		require.EqualValues(t, 6, store.read.Load(), "only the start and the jumps cost a call")
 	})
+}
+
+func TestPositionsComeBackAfterAllClocksWereFarAhead(t *testing.T) {
+	xfail.Always(t, "a position that was issued while a lone controller and its Cortex were far ahead keeps new hosts out until that time")
+	state := rules.NewState()
+	for _, now := range []time.Time{time.Now().Add(2 * time.Hour), time.Now()} {
+		writes, err := state.Propose(now.UnixMilli(), (*rules.Change).Advance)
+		require.NoError(t, err)
+		require.NoError(t, state.Apply(store.Update{Revision: state.Revision() + 1, Writes: writes}))
+	}
+	require.Less(t, int64(state.Position()), time.Now().Add(10*time.Minute).UnixMilli(), "Cortex refuses a marker from further ahead")
 }

@@ -113,6 +113,15 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	if err := repairs.repair(); err != nil {
 		return nil, fmt.Errorf("repairing the logs: %w", err)
 	}
+	spilled, err := repairs.spill(ctx, s.account.Usage().Ceiling, *tsdbOptions(s.retention, total))
+	for _, name := range spilled {
+		s.own.names.Store(name, true)
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if err != nil {
+		s.log.Error("Cannot move the log's series to disk in parts, so the start may pass the memory ceiling", "err", err)
+	}
 	if err := keepLogInReach(dir); err != nil {
 		return nil, err
 	}
