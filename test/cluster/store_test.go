@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -143,6 +144,9 @@ func TestAnEmptyStoreIsRefusedUntilItIsAccepted(t *testing.T) {
 	c.Resume()
 	c.Write(0, one(at, at, "host", "a", "after", "wipe"))
 	require.NoError(t, Await("the agent has filled the new store", func() error {
+		if status, response := c.Try(c.RawQuery, load.Instant("m", at)); status == http.StatusServiceUnavailable {
+			return errors.New(response.Error) // as it must, until then
+		}
 		if stored := c.Stored("m"); len(stored) != 2 {
 			return fmt.Errorf("it has %v", stored)
 		}

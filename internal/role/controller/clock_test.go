@@ -62,7 +62,7 @@ func TestTheRawStoresClockBoundsAJumpOfTheReplicas(t *testing.T) {
 }
 
 func TestPositionsComeBackAfterAllClocksWereFarAhead(t *testing.T) {
-	xfail.Always(t, "a position that was issued while a lone controller and its Cortex were far ahead keeps new hosts out until that time")
+	xfail.Always(t, "a position that was issued while a lone controller and most of its ring were far ahead keeps new hosts out until that time")
 	state := rules.NewState()
 	for _, now := range []time.Time{time.Now().Add(2 * time.Hour), time.Now()} {
 		writes, err := state.Propose(now.UnixMilli(), (*rules.Change).Advance)
