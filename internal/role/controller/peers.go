@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -35,9 +36,14 @@ type peers struct {
 	bounded bool
 	// silent are the ids of those that did not answer, or cannot serve.
 	silent []string
-	// upgradable means that a majority read rules.Format, and that no replica which answered lacks it.
+	// agreed is since when a majority have read rules.Format, and no replica which answered has lacked it. Otherwise it is zero.
+	agreed time.Time
+	// upgradable means that they all read it, or that they have agreed for silentReplicaWait.
 	upgradable bool
 }
+
+// silentReplicaWait outlasts a replica that is slow or shutting down. One of an earlier release would fail on the new format.
+const silentReplicaWait = 30 * time.Second
 
 // now is the cluster's time. Positions follow it and never fall, and the raw store refuses a marker
 // from the future, so one replica's fast clock could otherwise stop enrolment until time caught up with it.
@@ -109,7 +115,10 @@ func (c *controller) askPeers(ctx context.Context) {
 		})
 	}
 	calls.Wait()
-	heard.upgradable = !older && len(skews) > len(urls)/2
+	if !older && len(skews) > len(urls)/2 {
+		heard.agreed = cmp.Or(c.peers.Load().agreed, heard.at)
+		heard.upgradable = len(skews) >= len(urls) || time.Since(heard.agreed) >= silentReplicaWait
+	}
 	slices.Sort(heard.silent)
 	slices.Sort(skews)
 	// Of two clocks the slower is taken: a position that is too low is only raised by one.

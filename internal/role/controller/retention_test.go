@@ -73,6 +73,12 @@ func TestTheFormatRisesOnlyOnceNoOlderReplicaRuns(t *testing.T) {
 		require.False(t, c.state().Upgraded())
 		require.Zero(t, c.catalog().Retention)
 
+		clockMethod.Handle(endpoint{c.net, "c2"}, func(context.Context, wire.Empty) (clockReply, error) {
+			return clockReply{}, wire.Errorf(wire.Unavailable, "shutting down")
+		})
+		time.Sleep(10 * time.Second)
+		require.False(t, c.state().Upgraded(), "one that is slow, or shutting down, still reads the catalog")
+
 		c.restart(former, Options{})
 		time.Sleep(10 * time.Second)
 		require.True(t, c.state().Upgraded())
