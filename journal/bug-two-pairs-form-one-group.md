@@ -1,6 +1,6 @@
 # Two HA pairs form one group, and a takeover can take over two minutes
 
-**Found by** reading, and shown by the independent check of clients and connectors. **Not fixed.**
+**Found by** reading, and shown by the independent check of clients and connectors. The takeover is fixed, and **the group is not**.
 
 **How it shows.** Two pairs differ in a label such as `region`, but not in `cluster`, `prometheus` or `job`, and write to two agents. Each has a recorded series with no `instance`.
 The second gets 503 for every request that holds one, with a message that names the labels and the other agent. Nothing is acknowledged and lost.
@@ -14,4 +14,6 @@ The second gets 503 for every request that holds one, with a message that names 
 
 Neither helps two pairs that both scrape `localhost:9090`. The remedy is to add the label to `--replica-group-labels`. `TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents` is marked as expected to fail.
 
-A new leader of the controllers starts the two minutes again, because it times them by its own monotonic clock. Going by the time of the last renewal would let a step of the wall clock give one group to two agents.
+**The takeover.** A new leader of the controllers started the two minutes again at the first request that it refused, because it times them by its own monotonic clock. Now every replica notes when it applies a renewal,
+so a follower that comes to lead goes on counting. `TestAReplicaTimesALeaseThatItDidNotGrant` in `internal/role/controller` shows it. A replica that has just started still counts from then:
+going by the time of the last renewal would let a step of the wall clock give one group to two agents.

@@ -28,6 +28,19 @@ type LeaseRequest struct {
 	// have been taken since, because a request that arrives late would otherwise drop one that is in use again.
 	Drop   []Group
 	Serial int64
+	// Notes are for whoever takes these groups next. There are at most MaxNotes, of MaxNoteBytes each.
+	// They are ignored unless Serial is that of the last renewal, so that one which arrives late replaces no newer one.
+	Notes map[Group][]byte `cbor:",omitempty"`
+}
+
+// MaxNotes and MaxNoteBytes bound the notes of a request.
+const MaxNotes, MaxNoteBytes = 1000, 512
+
+// Note is what the last holder of a group has said of it. Only agents read its body.
+type Note struct {
+	Body []byte
+	// LastHeard is the time of that holder's last renewal, if it then lost its lease. What it did later is unknown.
+	LastHeard int64 `cbor:",omitempty"`
 }
 
 // LeaseReply is sent once the renewal is committed.
@@ -40,4 +53,7 @@ type LeaseReply struct {
 	// Yield asks a refused member to drop its groups, because another is waiting for them. If each replica of a pair
 	// writes to an agent of its own, each agent gets some of the groups, and both senders would wait for ever.
 	Yield bool
+	// Notes are those on the groups of Take, if it was granted. Noted says that the request's are kept.
+	Notes map[Group]Note `cbor:",omitempty"`
+	Noted bool           `cbor:",omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 )
 
 // grantMethod is the leader's half of controlapi.Lease. The replica that was asked checks the caller.
@@ -19,11 +21,11 @@ var grantMethod = wire.Method[controlapi.LeaseRequest, controlapi.LeaseReply]{Na
 // wantedFor is how long a refused request counts as waiting. Senders retry every few seconds.
 const wantedFor = time.Minute
 
-// leaseWatch is what a leader has seen of leases. It goes by the monotonic clock, so a step of the wall clock ends no lease.
-// A new leader has seen nothing, which only puts a takeover off.
+// leaseWatch is what a replica has seen of leases. It goes by the monotonic clock, so a step of the wall clock ends no lease.
+// Followers watch too, so that a new leader need not begin the wait again. A replica that has just started must.
 type leaseWatch struct {
 	mu sync.Mutex
-	// renewals has each holder's last renewal, or the moment when this replica first learnt of it.
+	// renewals has the moment when this replica learnt of each holder's last renewal.
 	renewals map[string]renewal
 	// wanted is when each holder last stood in the way of a member with a lesser name.
 	wanted map[string]time.Time
@@ -45,6 +47,15 @@ func (w *leaseWatch) unrenewed(member string, serial int64) time.Duration {
 		w.renewals[member] = renewal{serial, time.Now()}
 	}
 	return time.Since(w.renewals[member].at)
+}
+
+// see takes in the renewals of an update that a state has just applied.
+func (w *leaseWatch) see(s *rules.State, u store.Update) {
+	for _, write := range u.Writes {
+		if member, serial, ok := s.Renewal(write); ok {
+			w.unrenewed(member, serial)
+		}
+	}
 }
 
 // refused notes that a member waits for rivals, and reports whether it should yield.
@@ -94,16 +105,27 @@ func (c *controller) grant(ctx context.Context, r controlapi.LeaseRequest) (repl
 			gone = append(gone, rival)
 		}
 	}
-	err = c.change(ctx, size{records: 1}, func(ch *rules.Change) (err error) {
+	err = c.change(ctx, size{records: 1 + len(r.Notes)}, func(ch *rules.Change) (err error) {
 		reply, err = ch.Lease(r, gone)
 		return err
 	})
 	if err != nil {
 		return reply, err
 	}
-	if len(reply.Held) > 0 {
-		c.leases.unrenewed(r.Member, reply.Serial)
-	}
 	reply.Yield = reply.Holder != nil && c.leases.refused(r.Member, rivals)
 	return reply, nil
+}
+
+// ageNotes lets go of the notes on groups that nobody has written for hours.
+func (c *controller) ageNotes(ctx context.Context) error {
+	var groups []controlapi.Group
+	if err := c.replica.peek(func(s *rules.State) { groups = s.AgeingNotes() }); err != nil {
+		return err
+	}
+	for some := range slices.Chunk(groups, batchRecords) {
+		if err := c.change(ctx, size{records: len(some)}, func(ch *rules.Change) error { ch.AgeNotes(some); return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
 }

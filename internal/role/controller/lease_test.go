@@ -53,6 +53,41 @@ func TestALeaseEndsAfterTwoMinutesWithoutARenewalOrAMarker(t *testing.T) {
 	})
 }
 
+func TestANoteReachesTheNextHolderOfItsGroup(t *testing.T) {
+	withMembers(t, func(t *testing.T, c *cluster) {
+		tell := func(serial int64, body string, drop ...controlapi.Group) controlapi.LeaseReply {
+			notes := map[controlapi.Group][]byte{1: []byte(body), 2: []byte(body), 3: []byte(body)}
+			return ask(c, controlapi.Lease, controlapi.LeaseRequest{Agent: "a", Member: "a", Serial: serial, Notes: notes, Drop: drop})
+		}
+		first := c.take("a", 1, 2).Serial
+		require.True(t, tell(first, "new").Noted)
+		late := tell(first, "old")
+		require.False(t, late.Noted, "a request that comes late")
+		last := tell(late.Serial, "new", 2).Serial
+		require.Equal(t, map[controlapi.Group]controlapi.Note{2: {Body: []byte("new")}}, c.take("b", 2, 3).Notes)
+		require.Empty(t, c.take("b", 1).Notes, "it is refused")
+
+		time.Sleep(controlapi.TakeoverAfter)
+		require.Equal(t, controlapi.Note{Body: []byte("new"), LastHeard: last}, c.take("b", 1).Notes[1])
+		time.Sleep(4 * time.Hour)
+		require.Empty(t, c.take("b", 1, 2).Notes, "nobody has renewed them")
+		huge := controlapi.LeaseRequest{Agent: "b", Member: "b", Notes: map[controlapi.Group][]byte{1: make([]byte, controlapi.MaxNoteBytes+1)}}
+		require.ErrorContains(t, refusal(c, controlapi.Lease, huge), "notes of")
+	})
+}
+
+// A follower grants nothing, and so sees a renewal only as a record, as a replica that starts does.
+func TestAReplicaTimesALeaseThatItDidNotGrant(t *testing.T) {
+	withMembers(t, func(t *testing.T, c *cluster) {
+		c.take("a", 1)
+		c.restart(c.store, Options{})
+		time.Sleep(controlapi.TakeoverAfter - 10*time.Second)
+		require.NotNil(t, c.take("b", 1).Holder)
+		time.Sleep(11 * time.Second)
+		require.Equal(t, groups{1}, c.take("b", 1).Held)
+	})
+}
+
 func TestALateDropSparesAGroupThatWasTakenAgain(t *testing.T) {
 	withMembers(t, func(t *testing.T, c *cluster) {
 		drop := controlapi.LeaseRequest{Agent: "a", Member: "a", Drop: groups{1}, Serial: c.take("a", 1, 2).Serial}

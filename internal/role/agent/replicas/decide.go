@@ -50,7 +50,9 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 		kept[i] = rawclient.Series{Labels: e.labels, Samples: e.sift(stored[i]), Metadata: e.metadata}
 	}
 	for _, e := range entries {
-		if e.waits != store {
+		if g := e.group; e.waits == holdForPartner {
+			waits[g] = wait{until: e.partnersDue, forPartner: true}
+		} else if e.waits != store {
 			f.hold(e, now, waits)
 		}
 		f.postpone(e.group.early...)
@@ -73,7 +75,7 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 		}
 		if c := t.cadenceOf(e.from); c.steady() || g.Interval == 0 && c.interval > 0 {
 			if g.Interval == 0 {
-				f.edits++
+				f.edit(g)
 			}
 			g.Interval = int64(c.interval)
 		}
@@ -241,7 +243,7 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	default:
 		g.pass(e.from, e.waitsAt)
 		g.hear(now)
-		f.edits++
+		f.edit(g)
 	}
 	if now-since >= patience || until-since > longestHold {
 		g.driftsUntil = max(g.driftsUntil, until+patience)

@@ -48,6 +48,10 @@ type group struct {
 	tenure tenure
 	// inherited means that the terms account for samples which an earlier process stored.
 	inherited bool
+	// doubtFrom is the time from which they may not account for another agent's, or 0.
+	doubtFrom int64
+	// edited means that the controller has not been told of the record as it is.
+	edited bool
 	// left is when the tenure was found to have ended, or 0.
 	left time.Duration
 	// frontier is the time of the last leader's newest sample in any series.
@@ -140,18 +144,23 @@ func (g *group) pass(to replica, waiting int64) {
 func (f *Filter) join(id controlapi.Group, t tenure, r replica, first int64) *group {
 	g := f.groups[id]
 	if g == nil || g.tenure != t { // Another agent may have written the group in between.
-		// Whose the stored samples are is then unknown, but not that they may be another replica's.
+		// Without its note, whose the stored samples are is unknown, but not that they may be another replica's.
 		paired := g != nil && (g.Paired || g.last().Leader != r)
-		g = &group{Record: Record{Terms: []Term{{From: first, Leader: r}}, Paired: paired}, tenure: t}
-		f.groups[id] = g
-		f.edits++
+		if g = f.lease.handedOver(id); g == nil {
+			g = &group{Record: Record{Terms: []Term{{From: first, Leader: r}}}}
+		}
+		g.tenure, g.Paired, f.groups[id] = t, g.Paired || paired, g
+		f.edit(g)
 	}
 	if !g.Paired && g.last().Leader != r {
 		g.Paired = true
-		f.edits++
+		f.edit(g)
 	}
 	return g
 }
+
+// edit notes a change of a group's record. The caller holds mu.
+func (f *Filter) edit(g *group) { f.edits, g.edited = f.edits+1, true }
 
 // save returns once the disk has the groups as they are now. No sample of a term is stored before the term is saved.
 func (f *Filter) save() error {
@@ -168,11 +177,14 @@ func (f *Filter) save() error {
 		f.mu.Unlock()
 		return nil
 	}
-	leaders, edits := make(Leaders, len(f.groups)), f.edits
+	leaders, edited, edits := make(Leaders, len(f.groups)), Leaders{}, f.edits
 	for id, g := range f.groups {
-		leaders[id] = g.Record
+		if leaders[id] = g.Record; g.edited {
+			edited[id], g.edited = g.Record, false
+		}
 	}
 	f.mu.Unlock()
+	f.lease.leave(edited)
 	if err := f.env.Save(leaders); err != nil {
 		return fmt.Errorf("the agent cannot record which replica leads; free some space on its disk, and retry: %w", err)
 	}

@@ -27,6 +27,8 @@ const (
 	hold
 	// holdLonger is hold, for as long as the leader's next scrape may take.
 	holdLonger
+	// holdForPartner waits for any other replica to show itself. If none does, this one has no partner, and loses nothing.
+	holdForPartner
 	// challenge waits too. If none comes, the group passes to the sender.
 	challenge
 	// usurp passes the group to the sender at once.
@@ -41,8 +43,8 @@ type hearing struct {
 	labels labels.Labels
 	// interval is 0 if it is unknown.
 	interval int64
-	// now is the moment of the round.
-	now time.Duration
+	// now is the moment of the round, and partnersDue the filter's.
+	now, partnersDue time.Duration
 	// fresh is the time up to which a leader that keeps up has sent its samples.
 	fresh int64
 	// overdue and early are the share's.
@@ -70,6 +72,8 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 		return store, noPoint
 	case h.straddles(before, after) && (!s.Stale() || !leads && !g.isAnswered(this)):
 		return drop, before
+	case h.now < h.partnersDue && !g.Paired && before.by == nobody && after.by == nobody && h.liesWithinRun(before, after):
+		return holdForPartner, noPoint
 	case leads:
 		return store, noPoint
 	}
@@ -171,10 +175,14 @@ func (h *hearing) covers(p point, s rawclient.Sample, before point) bool {
 	return distance(p, s) < reach
 }
 
-// straddles reports whether two stored samples are too close together for this replica's to belong between them.
+// straddles reports whether two stored samples may be another replica's, and leave no room for this one's.
 func (h *hearing) straddles(before, after point) bool {
-	return h.mayBeAnothers(before) && h.mayBeAnothers(after) && after.T != never &&
-		!before.Stale() && (!after.Stale() || before.by == nobody) && after.T-before.T <= h.interval+h.interval/50
+	return h.mayBeAnothers(before) && h.mayBeAnothers(after) && h.liesWithinRun(before, after)
+}
+
+// liesWithinRun reports whether two stored samples are too close together for a scrape to have been missed between them.
+func (h *hearing) liesWithinRun(before, after point) bool {
+	return after.T != never && !before.Stale() && (!after.Stale() || before.by == nobody) && after.T-before.T <= h.interval+h.interval/50
 }
 
 // showsFalseReset reports whether a counter would seem to go back between s and what may be another replica's sample,

@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,9 @@ type holding struct {
 	// used is the last write, and writes counts those under way.
 	used   time.Time
 	writes int
+	// asked means that the agent knows what the last holder has left, which is in note until it is used.
+	asked bool
+	note  *controlapi.Note
 }
 
 // lease is the agent's side of controlapi.Lease.
@@ -53,6 +57,9 @@ type lease struct {
 	unsure  bool
 	serial  int64
 	tenures tenure
+	// untold has the notes that the controller may lack. unheard means that the last call failed, or that its notes were not kept.
+	untold  map[controlapi.Group][]byte
+	unheard bool
 	// until is when the lease lapses. Both of its clocks count: the monotonic one stops in a suspended machine.
 	until, untilWall time.Time
 	// refusal is the last one, at refusedAt, of a call for the groups in refused.
@@ -64,7 +71,7 @@ type lease struct {
 func newLease(env Env) *lease {
 	return &lease{
 		env: env, calling: await.NewGate(1), wanted: await.NewSignal(),
-		held: map[controlapi.Group]*holding{}, dropping: map[controlapi.Group]bool{},
+		held: map[controlapi.Group]*holding{}, dropping: map[controlapi.Group]bool{}, untold: map[controlapi.Group][]byte{},
 	}
 }
 
@@ -80,7 +87,7 @@ func (l *lease) inherit(id controlapi.Group) tenure {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.tenures++
-	l.held[id] = &holding{tenure: l.tenures, used: time.Now()}
+	l.held[id] = &holding{tenure: l.tenures, used: time.Now(), asked: true}
 	l.wanted.Send()
 	return l.tenures
 }
@@ -91,6 +98,9 @@ func (l *lease) holds(id controlapi.Group, t tenure) bool {
 	defer l.mu.Unlock()
 	return l.held[id] != nil && l.held[id].tenure == t
 }
+
+// isReady reports whether a group can be written without a call, while the lease is valid. The caller holds mu.
+func (l *lease) isReady(id controlapi.Group) bool { return l.held[id] != nil && l.held[id].asked }
 
 func (l *lease) isEmpty() bool {
 	l.mu.Lock()
@@ -150,7 +160,7 @@ func (l *lease) enter(ctx context.Context, groups []controlapi.Group) (tenures [
 func (l *lease) tryEnter(groups []controlapi.Group) (tenures []tenure, leave func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.isValid() || slices.ContainsFunc(groups, func(g controlapi.Group) bool { return l.held[g] == nil }) {
+	if !l.isValid() || slices.ContainsFunc(groups, func(g controlapi.Group) bool { return !l.isReady(g) }) {
 		return nil, nil
 	}
 	entered, tenures := make([]*holding, len(groups)), make([]tenure, len(groups))
@@ -184,6 +194,7 @@ func (l *lease) renew(ctx context.Context) error {
 	if err := l.call(ctx, nil); err != nil {
 		return err
 	}
+	l.tellAll(ctx)
 	return l.drop(ctx, idleAfter)
 }
 
@@ -207,8 +218,8 @@ func (l *lease) drop(ctx context.Context, idle time.Duration) error {
 // call renews the lease, and takes those of the groups that it lacks. The caller holds the calling gate.
 func (l *lease) call(ctx context.Context, groups []controlapi.Group) error {
 	l.mu.Lock()
-	take := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(groups))), func(g controlapi.Group) bool { return l.held[g] != nil })
-	request := controlapi.LeaseRequest{Take: take, Drop: slices.Sorted(maps.Keys(l.dropping)), Serial: l.serial}
+	take := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(groups))), l.isReady)
+	request := controlapi.LeaseRequest{Take: take, Drop: slices.Sorted(maps.Keys(l.dropping)), Serial: l.serial, Notes: l.someUntold()}
 	if time.Since(l.refusedAt) < refusalLasts && slices.ContainsFunc(take, func(g controlapi.Group) bool { return contains(l.refused, g) }) {
 		defer l.mu.Unlock()
 		return l.refusal
@@ -220,6 +231,9 @@ func (l *lease) call(ctx context.Context, groups []controlapi.Group) error {
 	sent, sentWall := time.Now(), l.env.Clock().Round(0)
 	reply, err := l.env.Lease(ctx, request)
 	if err != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.unheard = true
 		return fmt.Errorf("a sender with replicas needs a lease from the controller; retry, and check the controller: %w", err)
 	}
 
@@ -235,6 +249,19 @@ func (l *lease) call(ctx context.Context, groups []controlapi.Group) error {
 			l.held[g] = &holding{tenure: l.tenures, used: sent}
 		}
 	}
+	for _, g := range take {
+		if h := l.held[g]; h != nil && !h.asked && reply.Holder == nil {
+			if note, ok := reply.Notes[g]; ok {
+				h.note = &note
+			}
+			h.asked = true
+		}
+	}
+	maps.DeleteFunc(l.untold, func(g controlapi.Group, body []byte) bool {
+		return l.held[g] == nil || reply.Noted && bytes.Equal(body, request.Notes[g])
+	})
+	// The first request of a process has no serial, and the next will do better.
+	l.unheard = len(request.Notes) > 0 && !reply.Noted && (request.Serial != 0 || reply.Serial == 0)
 	if h := reply.Holder; h != nil {
 		err = fmt.Errorf("agent %s (%s) takes the writes of this group of replicas; point all of them at that agent. "+
 			"This one takes over once that one has been gone for 2 minutes. Senders that are not replicas of each other must differ in one of the labels %v",

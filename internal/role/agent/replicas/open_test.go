@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"testing"
-	"testing/synctest"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -17,17 +16,4 @@ func TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents(t *testing.T) {
 	}
 	b := newBench(t)
 	require.NotEqual(t, b.groupOf(recorded("eu")), b.groupOf(recorded("us")))
-}
-
-func TestASuccessorKnowsWhoseTheLastSamplesAre(t *testing.T) {
-	xfail.Always(t, "an agent that takes a group over may store a few scrapes of both replicas")
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t)
-		b.send("a", 0, 15, 30, 45)
-		b.send("b", 7, 22)
-		b.held, b.saved = nil, nil
-		b.restart()
-		b.send("b", 37, 52, 67)
-		b.requireStored(0, 15, 30, 45, 67)
-	})
 }

@@ -7,7 +7,8 @@
 // so is the rest (scrape.go). A series that one replica alone has seen ends at the other's next scrape (changes.go).
 //
 // That takes one agent that sees all the replicas, so the agent holds a lease on each group (lease.go). It keeps the
-// leaders on disk, remembers the newest samples of each series (track.go), and reads the raw store for the rest.
+// leaders on disk and at the controller (handover.go),
+// remembers the newest samples of each series (track.go), and reads the raw store for the rest.
 package replicas
 
 import (
@@ -81,6 +82,8 @@ type Filter struct {
 	// gaveUp is when each replica last waited for a leader in vain.
 	gaveUp    map[replica]time.Duration
 	postponed []postponed
+	// partnersDue is when every live replica has had time to reach this process, as after an upgrade. The first write sets it.
+	partnersDue time.Duration
 }
 
 // New returns a filter that has no lease yet.
@@ -94,6 +97,7 @@ func New(env Env) *Filter {
 			f.groups[id] = &group{Record: record, tenure: f.lease.inherit(id), inherited: true}
 		}
 	}
+	f.lease.leave(env.Saved) // The last process may have ended before it had.
 	return f
 }
 

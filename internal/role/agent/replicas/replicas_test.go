@@ -48,11 +48,14 @@ type bench struct {
 	late []rawclient.Series
 	// held and saved outlast a restart, as the controller and the disk do.
 	held  []controlapi.Group
+	notes map[controlapi.Group]controlapi.Note
 	saved Leaders
+	// cutOff is when the agent was cut off from the controller, if it is.
+	cutOff time.Time
 }
 
 func newBench(tb testing.TB) *bench {
-	b := &bench{tb: tb, raw: rawclient.NewMemory()}
+	b := &bench{tb: tb, raw: rawclient.NewMemory(), notes: map[controlapi.Group]controlapi.Note{}}
 	b.restart()
 	return b
 }
@@ -86,8 +89,16 @@ func (b *bench) restart() {
 		},
 		Settle: settle,
 		Lease: func(_ context.Context, r controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
+			if !b.cutOff.IsZero() {
+				return controlapi.LeaseReply{}, errDown
+			}
+			for g, body := range r.Notes {
+				if slices.Contains(b.held, g) {
+					b.notes[g] = controlapi.Note{Body: body}
+				}
+			}
 			b.held = slices.DeleteFunc(slices.Sorted(slices.Values(append(b.held, r.Take...))), func(g controlapi.Group) bool { return slices.Contains(r.Drop, g) })
-			return controlapi.LeaseReply{Held: b.held}, nil
+			return controlapi.LeaseReply{Held: b.held, Notes: b.notes, Noted: true}, nil
 		},
 		Saved: b.saved, Save: func(l Leaders) error { b.saved = l; return nil },
 		Marked: time.Now, Clock: time.Now, Dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: "dropped"}), Log: slog.New(slog.DiscardHandler),
@@ -296,9 +307,10 @@ func TestStories(t *testing.T) {
 			b.send("b", 210)
 			b.requireStored(0, 60, 120, 150, 210)
 		},
-		"another agent has had the group": func(_ *testing.T, b *bench) {
+		"another agent has had the group, and left no note": func(_ *testing.T, b *bench) {
 			b.send("a", 0, 15, 30)
 			b.held = nil
+			clear(b.notes)
 			b.restart()
 			b.send("b", 37) // The sample at 30 may be its own by now.
 			b.send("a", 45)

@@ -187,7 +187,7 @@ func (t *track) learn(g *group, from int64, found []rawclient.Sample) []point {
 		switch points[i] = (point{Sample: s, read: true}); {
 		case t.known && t.newest.by != nobody && !t.newest.read && s.T >= t.since:
 			points[i].by, points[i].read = t.newest.by, false
-		case s.T > t.found && (!g.Paired || s.T >= g.Terms[0].From), g.inherited && s.T >= g.Terms[0].From:
+		case s.T > t.found && (!g.Paired || s.T >= g.Terms[0].From), g.inherited && s.T >= g.Terms[0].From && (g.doubtFrom == 0 || s.T < g.doubtFrom):
 			points[i].by = g.senderAt(s.T)
 		}
 		if i > 1 && alike(s.T-found[i-1].T, found[i-1].T-found[i-2].T) {

@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -46,6 +47,8 @@ type wait struct {
 	until time.Duration
 	// news is the group's at the time. Nothing more can be decided until that changes.
 	news uint64
+	// forPartner means that only a second replica is news.
+	forPartner bool
 }
 
 // writeShares stores or drops each sample of some replicas. It takes rounds, of which each stores all that can be decided.
@@ -103,7 +106,7 @@ func (f *Filter) hasNews(waits map[*group]wait) bool {
 	defer f.mu.Unlock()
 	now := f.now()
 	for g, w := range waits {
-		if now >= w.until || g.news != w.news {
+		if now >= w.until || w.forPartner && g.Paired || !w.forPartner && g.news != w.news {
 			return true
 		}
 	}
@@ -124,6 +127,7 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now, fresh := f.now(), f.env.Clock().Add(-patience).UnixMilli()
+	f.partnersDue = cmp.Or(f.partnersDue, now+longestHold)
 	for i, series := range s.series {
 		g := f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From)
 		if !s.overdue {
@@ -135,7 +139,7 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 		if g.Paired {
 			g.receive(s.replica, series, now)
 		}
-		h := hearing{from: s.replica, group: g, labels: series.Labels, fresh: fresh, overdue: s.overdue, early: s.early}
+		h := hearing{from: s.replica, group: g, labels: series.Labels, fresh: fresh, partnersDue: f.partnersDue, overdue: s.overdue, early: s.early}
 		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, rest: series.Samples}
 		pointers[i] = &entries[i]
 	}
@@ -150,6 +154,7 @@ func (f *Filter) round(ctx context.Context, s *share, entries []*entry, waits ma
 	var refusals []rawclient.Refusal
 	if err == nil && slices.ContainsFunc(kept, func(s rawclient.Series) bool { return len(s.Samples) > 0 }) {
 		if err = f.save(); err == nil {
+			f.lease.tell(ctx)
 			err = f.lease.check() // The wait for a turn, and the read, may have outlasted it.
 		}
 		if err == nil {

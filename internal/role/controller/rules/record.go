@@ -28,6 +28,7 @@ const (
 	memberPrefix     = "member/"
 	sourcePrefix     = "source/"
 	leasePrefix      = "lease/"
+	notePrefix       = "group/"
 	generationPrefix = "generation/"
 )
 
@@ -89,6 +90,8 @@ type member struct {
 	Marker         plan.Position
 	// Lapsed is when it was found to have been silent for so long that it must enrol before it writes again, or 0.
 	Lapsed int64 `cbor:",omitempty"`
+	// CutOff is the serial of its last renewal before its lease was last taken from it, or 0.
+	CutOff int64 `cbor:",omitempty"`
 	// ClaimsFirst stays set once an enrolment has had it, so that a stolen key cannot pass for an earlier release's.
 	ClaimsFirst bool `cbor:",omitempty"`
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 )
 
@@ -21,6 +22,7 @@ type State struct {
 	sources     map[plan.Source]*source
 	generations map[uint64]*Installed
 	leases      map[string]*lease // by member
+	notes       map[controlapi.Group]*note
 
 	membersOfAgent  index[string, string]
 	sourcesOfMember index[string, plan.Source] // by any claim, released or not
@@ -38,6 +40,7 @@ func NewState() *State {
 		sources:         map[plan.Source]*source{},
 		generations:     map[uint64]*Installed{},
 		leases:          map[string]*lease{},
+		notes:           map[controlapi.Group]*note{},
 		membersOfAgent:  index[string, string]{},
 		sourcesOfMember: index[string, plan.Source]{},
 		sourcesOfShard:  index[int, plan.Source]{},
@@ -71,6 +74,15 @@ func (s *State) apply(w store.Write) error {
 	if name, ok := strings.CutPrefix(w.Key, leasePrefix); ok {
 		l, err := decode[lease](w.Value)
 		set(s.leases, name, l)
+		return err
+	}
+	if digits, ok := strings.CutPrefix(w.Key, notePrefix); ok {
+		g, err := strconv.ParseUint(digits, 16, 64)
+		if err != nil {
+			return store.ErrDamaged
+		}
+		n, err := decode[note](w.Value)
+		set(s.notes, controlapi.Group(g), n)
 		return err
 	}
 	if digits, ok := strings.CutPrefix(w.Key, generationPrefix); ok {

@@ -1,0 +1,22 @@
+# An agent that took over an HA pair stored scrapes of both replicas
+
+**Found by** reading, and by the independent check of the fixes to HA pairs.
+
+**How it showed.** After a takeover or an upgrade, a few scrapes of both replicas lay side by side. If the agent had yet to see the other replica, one's whole backlog was stored, so `sum_over_time` doubled.
+
+**Cause.** The terms were only on the last agent's disk. To the next agent the first replica to write was a sender with no partner, which must lose nothing.
+
+**Fix.** The agent leaves each group's record at the controller, in a renewal of its lease, before it stores a new term's samples. The reply that grants a group has the record. A write waits at most 1 s for that,
+and not at all once a call has failed, so a failover needs no controller. The controller says when it last heard from a holder that lost its lease, and later samples count as nobody's.
+
+A release that kept no terms has nothing to hand over. So for 20 s from a process's first write, a sample that lies within a run of unknown origin waits for a second replica to show itself.
+
+**Rejected.** Putting the records in the lease: it is written again every 20 s, and it ends with the first takeover of any of its groups.
+Telling replicas apart by the phase of their scrapes: a sender with no partner may send in any order, and would lose samples.
+
+**Tests.** `TestASuccessorKnowsWhoseTheLastSamplesAre` and `TestATakeoverStoresNoScrapeOfBothReplicas` in `internal/role/agent/replicas`, and `TestANoteReachesTheNextHolderOfItsGroup` in `internal/role/controller`.
+
+**What remains.** One scrape of each replica at an upgrade, or if the last agent was cut off from the controller. A backlog after an upgrade, if the other replica stays away for those 20 s.
+A dead agent's batch in doubt is stored when it returns. It is the leader's, who keeps the lead and sends it again, so it adds samples only if that replica has died too.
+
+**Cost.** One record in the catalog for each group, and one commit for each request that founds a group, pairs it or passes its lead. The record is new in format 3.
