@@ -16,4 +16,18 @@
 | The store alone, history | 5.55, 5.33, 5.60 | 5.29, 5.19, 5.26 |
 
 The store takes history 5% more slowly, and the slowest of 5,960 queries is 2 to 5 ms slower. The other ranges overlap. Every answer was right.
-These runs have the embedded store, no fault and no HA pair, so they say nothing of the extra reads and pushes on Cortex.
+
+The same commands were run again once late and large writes had [a file of their own](killed-store-showed-half-a-write.md), and reads of tables were charged. Of the queries, only the figures for single panels were kept.
+
+| | 3e0808c | 1866e9b |
+|---|---|---|
+| The graph of each service's p99, 225 times: median | 2.3, 2.2, 2.1 ms | 2.2, 2.1, 2.2 ms |
+| Its p99 | 8.1, 7.3, 5.4 ms | 5.0, 9.3, 6.2 ms |
+| Its slowest | 16.4, 13.0, 11.9 ms | 7.5, 34.7, 10.0 ms |
+| Loading 90 million samples | 22.4, 14.7, 14.4 s | 16.9, 16.6, 15.7 s |
+| The store alone, live, in million samples a second | 1.82, 2.05, 1.97 | 1.70, 1.85, 1.93 |
+| The store alone, history | 5.28, 5.46, 5.64 | 4.61, 4.91, 4.94 |
+
+The store now takes history 10% more slowly. The first run of 3e0808c waited for its host's processors; beside the other two, loading takes about 13% longer.
+
+All these runs have the embedded store, no fault and no HA pair, so they say nothing of the extra reads and pushes on Cortex.
