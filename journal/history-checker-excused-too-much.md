@@ -18,4 +18,9 @@ Refreshes were compared only between answers from summaries. Values were never e
 **A false start.** The fault of a refill first cut the power as soon as `terrace_agent_sources_refilling` read 0. An emptied agent learns of its idle sources only in the next round, so that was too early,
 and 53,190 samples were lost with both their copies. Answers warned of it. The fault now waits for a round.
 
+**The independent review** of these changes found two more loosenings, which are undone. No audit asked the store as a user any more, so a refusal that never ended would have passed.
+And a warning's count of agents was not checked, so one destroyed agent excused a live one that never confirmed. It also had three other tests restored: the floor of 80 mixed answers in the conformance test,
+the largest writes to a store of 1 GiB, and the number of simulated seeds in which nodes fall behind on their rosters.
+The longer conformance run meets one tie, between sums that differ in their 16th digit. There it expects what Prometheus gives for equal sums.
+
 **Test.** `TestAWarningIsExcusedOnlyForItsOwnLossAndReason` in `test/faults/trial`.

@@ -121,6 +121,18 @@ func TestWritesAtTheEdge(t *testing.T) {
 		c.Write(0, series...)
 		require.InDelta(t, 160*native.MaxBuckets, c.Value(`sum(histogram_count(label_replace({__name__=~"h.+"}, "i", "$1", "__name__", "(.*)")))`, at, "raw"), 0)
 	})
+	atTheEdge(t, "too many for the store", func(t *testing.T, c *Cluster, at time.Time) {
+		var histograms []prompb.TimeSeries
+		for i := range 120 {
+			histograms = append(histograms, histogramOf(1<<20-64, at, fmt.Sprint("h", i)))
+		}
+		for _, series := range [][]prompb.TimeSeries{histograms, several(500_000, at, "jobs")} {
+			if status, text := c.Send(0, series...); status != http.StatusNoContent {
+				require.Equal(t, http.StatusTooManyRequests, status, text)
+				require.Contains(t, text, "limit")
+			}
+		}
+	})
 	atTheEdgeWith(t, "series", 3, func(t *testing.T, c *Cluster, at time.Time) {
 		c.Write(0, several(500_000, at, "jobs")...)
 		c.Wait()

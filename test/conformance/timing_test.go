@@ -28,7 +28,7 @@ func TestSubqueriesAndAt(t *testing.T) {
 	g := generator{random}
 	raw, c, server := promqltest.LoadedStorage(t, g.data()), newCluster(t), dialect.NewPlainEngine(promql.EngineOpts{})
 	counts := map[string]int{}
-	for round := range 1200 {
+	for round := range 3200 {
 		req := query.Request{Query: g.query(), End: 1_500_000 + 60_000*random.Int64N(5), MaxLag: query.DefaultMaxLag}
 		if req.Start = req.End; random.IntN(3) > 0 {
 			req.Step = []int64{15_000, 20_000, 60_000, 300_000}[random.IntN(4)]
@@ -62,23 +62,32 @@ func TestSubqueriesAndAt(t *testing.T) {
 			at = answer.EvaluatedAt
 		}
 		// Steps that are left out change nothing about the others: end() is still the end asked for.
-		q, invalid := server.NewRangeQuery(t.Context(), raw, nil, req.Query, time.UnixMilli(req.Start), time.UnixMilli(req.End), time.Duration(req.Step)*time.Millisecond)
-		if req.Step == 0 {
-			q, invalid = server.NewInstantQuery(t.Context(), raw, nil, req.Query, time.UnixMilli(at))
+		plain := func(expr string) *promql.Result {
+			q, invalid := server.NewRangeQuery(t.Context(), raw, nil, expr, time.UnixMilli(req.Start), time.UnixMilli(req.End), time.Duration(req.Step)*time.Millisecond)
+			if req.Step == 0 {
+				q, invalid = server.NewInstantQuery(t.Context(), raw, nil, expr, time.UnixMilli(at))
+			}
+			require.NoError(t, invalid, what)
+			return q.Exec(t.Context())
 		}
-		require.NoError(t, invalid, what)
-		exact := q.Exec(t.Context())
+		exact := plain(req.Query)
 		if err != nil {
 			require.Error(t, exact.Err, "%s: %v", what, err)
 			continue
 		}
 		if matrix, ok := exact.Value.(promql.Matrix); ok {
-			for i := range matrix {
-				matrix[i].Floats = slices.DeleteFunc(matrix[i].Floats, func(p promql.FPoint) bool { return p.T > at })
-				matrix[i].Histograms = slices.DeleteFunc(matrix[i].Histograms, func(p promql.HPoint) bool { return p.T > at })
+			exact.Value = upTo(matrix, at)
+		}
+		got := &promql.Result{Value: query.Plain(answer.Value)}
+		if left, right, compares := strings.Cut(req.Query, " > "); compares && differ(exact, got, answer.RelativeError) != "" {
+			// Sums that differ only in their last digits are a tie, which Prometheus settles by the order of its terms.
+			exact = plain(fmt.Sprintf("(%s) unless abs((%s) - (%s)) <= 1e-12 * abs(%[2]s)", req.Query, left, right))
+			counts["tied"]++
+			if matrix, ok := exact.Value.(promql.Matrix); ok {
+				exact.Value = upTo(matrix, at)
 			}
 		}
-		require.Empty(t, differ(exact, &promql.Result{Value: query.Plain(answer.Value)}, answer.RelativeError), what)
+		require.Empty(t, differ(exact, got, answer.RelativeError), what)
 		require.LessOrEqual(t, answer.RelativeError, 0.01, what)
 		require.GreaterOrEqual(t, answer.AsOf, c.now-req.MaxLag.Milliseconds(), what)
 		require.LessOrEqual(t, c.now-(at+req.Step), req.MaxLag.Milliseconds(), what)
@@ -97,9 +106,18 @@ func TestSubqueriesAndAt(t *testing.T) {
 		answer.Close()
 	}
 	t.Log(counts)
-	for name, floor := range map[string]int{"summary": 400, "mixed": 30, "subquery": 300, "@": 200, "approximate": 20, "cut short": 10} {
+	for name, floor := range map[string]int{"summary": 400, "mixed": 80, "subquery": 300, "@": 200, "approximate": 20, "cut short": 10} {
 		require.Greater(t, counts[name], floor, name)
 	}
+}
+
+// upTo drops the points after a time.
+func upTo(matrix promql.Matrix, at int64) promql.Matrix {
+	for i := range matrix {
+		matrix[i].Floats = slices.DeleteFunc(matrix[i].Floats, func(p promql.FPoint) bool { return p.T > at })
+		matrix[i].Histograms = slices.DeleteFunc(matrix[i].Histograms, func(p promql.HPoint) bool { return p.T > at })
+	}
+	return matrix
 }
 
 type generator struct{ *rand.Rand }

@@ -18,7 +18,9 @@ func TestMain(m *testing.M) { cluster.Main(m) }
 func TestOpenBugs(t *testing.T) {
 	scripts, err := filepath.Glob("*/*-*.py")
 	require.NoError(t, err)
-	require.NotEmpty(t, scripts)
+	if len(scripts) == 0 {
+		t.Skip("each open bug has a test in Go")
+	}
 	for _, script := range scripts {
 		t.Run(script, func(t *testing.T) {
 			xfail.OnRequest(t, script)

@@ -203,7 +203,7 @@ func rolledBackStore(w *world, host *trial.Host, store rollback, away harm) harm
 func (w *world) awaitWholeStore(back time.Time) {
 	w.T.Helper()
 	w.Must(cluster.AwaitUntil(back.Add(mendWithin), "the raw store is whole", func() error {
-		if _, err := w.Audit(w.RawQuery); err != nil {
+		if _, err := w.Inspect(w.RawQuery); err != nil {
 			time.Sleep(3 * time.Second) // An audit is costly.
 			return err
 		}
@@ -212,9 +212,9 @@ func (w *world) awaitWholeStore(back time.Time) {
 	// The store has everything, but Terrace cannot always know that, and must then warn of this loss. An agent that was destroyed
 	// looks just like one that is cut off from all but the store, and whose writes were lost with their markers. It is waited for as
 	// any other is. Nobody can send direct writes again: those from about the start of the loss on, and on Cortex four hours of late ones.
-	doubt, deadline := trial.Doubt{From: w.faultBegan, AgentGone: !w.agentDestroyed.IsZero()}, back.Add(mendWithin)
-	doubt.Unsent = !w.wroteStraight.IsZero() && (len(w.Rings) > 0 || w.lossFrom.Sub(w.wroteStraight) < 70*time.Second)
-	if doubt.AgentGone {
+	doubt, deadline := trial.Doubt{From: w.faultBegan, AgentsGone: w.agentsDestroyed}, back.Add(mendWithin)
+	doubt.Unsent = !w.wroteStraight.IsZero() && (len(w.Rings) > 0 || !w.lossFrom.IsZero() && w.lossFrom.Sub(w.wroteStraight) < 70*time.Second)
+	if doubt.AgentsGone > 0 {
 		deadline = deadline.Add(time.Minute)
 	}
 	w.Must(cluster.AwaitUntil(deadline, "every engine reads the raw store", func() error {
@@ -229,7 +229,7 @@ func (w *world) awaitWholeStore(back time.Time) {
 				return fmt.Errorf("%s warns: %v", engine, answer.Warnings)
 			}
 		}
-		return nil
+		return w.AskStore(w.RawQuery)
 	}))
 	w.T.Logf("%s the raw store is whole, %v after it was back", time.Now().Format(time.TimeOnly), time.Since(back).Round(time.Second))
 }

@@ -40,6 +40,7 @@ func call(step func()) {
 
 // play makes one fault, and keeps it up until all that it should spare has been seen to work.
 func (w *world) play(e episode) {
+	w.lossFrom = time.Time{}
 	h := e.prepare(w)
 	well := w.Nodes.Without(slices.Concat(h.down, h.cut)...)
 	// The victims either have the new plan and are building it, or never hear of it.

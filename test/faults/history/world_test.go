@@ -34,9 +34,10 @@ type world struct {
 	*trial.World
 	// rollouts counts the faults that met a generation that was still staged.
 	rollouts int
-	// faultBegan is when the present fault did, and agentDestroyed when an agent last went for good, with its disk.
-	faultBegan, agentDestroyed time.Time
-	// lossFrom is the moment that the store last went back to, and wroteStraight when a host last wrote past the agents.
+	// agentsDestroyed counts those that went for good, with their disks.
+	agentsDestroyed int
+	faultBegan      time.Time
+	// lossFrom is the moment that the present fault takes the store back to, and wroteStraight when a host last wrote past the agents.
 	lossFrom, wroteStraight time.Time
 }
 
@@ -105,7 +106,7 @@ func (w *world) region(name string) rig.Nodes {
 func (w *world) destroy(agent *rig.Node) {
 	w.Must(w.Stop(syscall.SIGKILL, agent))
 	w.Forget(agent)
-	w.agentDestroyed = time.Now()
+	w.agentsDestroyed++
 }
 
 // awaitWrites waits until each live host that passes a test has had a batch acknowledged that it first sent after a time.

@@ -3,6 +3,7 @@ package trial
 import (
 	"regexp"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -11,11 +12,13 @@ import (
 type Doubt struct {
 	// From and To hold the end of the span that the warning names, which is when the loss was noticed.
 	From, To time.Time
-	// AgentGone says that an agent that may have written in the span will never answer. Unsent says that writes may be in no agent's copy.
-	AgentGone, Unsent bool
+	// AgentsGone counts the agents that may have written in the span, and will never answer.
+	AgentsGone int
+	// Unsent says that writes may be in no agent's copy.
+	Unsent bool
 }
 
-var lossWarning = regexp.MustCompile(`the raw store may lack samples that it took between \S+ and (\S+): (\d+ agents have not come back)?`)
+var lossWarning = regexp.MustCompile(`the raw store may lack samples that it took between \S+ and (\S+): (?:(\d+) agents have not come back|agents no longer had them)`)
 
 // MayWarn notes a loss that answers may warn of from now on.
 func (d *Diary) MayWarn(doubt Doubt) {
@@ -37,8 +40,8 @@ func (d *Diary) explainsLocked(warning string) bool {
 		return false
 	}
 	end, err := time.Parse(time.RFC3339, match[1])
-	blamesAgent := match[2] != ""
+	blamed, _ := strconv.Atoi(match[2]) // none, for the other reason
 	return err == nil && slices.ContainsFunc(d.doubts, func(doubt Doubt) bool {
-		return !end.Before(doubt.From.Truncate(time.Second)) && !end.After(doubt.To) && (blamesAgent && doubt.AgentGone || !blamesAgent && doubt.Unsent)
+		return !end.Before(doubt.From.Truncate(time.Second)) && !end.After(doubt.To) && blamed <= doubt.AgentsGone && (blamed > 0 || doubt.Unsent)
 	})
 }
