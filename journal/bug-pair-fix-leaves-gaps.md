@@ -14,7 +14,7 @@ The last two are older than the new design.
 
 **Tests.** `TestScrapesThatALaterProcessOvertookAreKept` in `internal/role/agent/scraper`, and two stories of `TestStories` in `internal/role/agent/replicas`.
 
-**What remains.** If the agent restarts once more between the overtaking and the old scrapes' turn, those are still dropped. A backlog after an upgrade or a takeover
+**What remains.** If the agent restarts once more between the overtaking and the old scrapes' turn, those were still dropped, [which is fixed](bug-overtaken-scrapes-dropped.md). A backlog after an upgrade or a takeover
 has [its own fix](bug-successor-stores-both-replicas.md).
 
 **Cost.** A series that the leader stops sending without a marker can hold the other replica up for 75 s, once.

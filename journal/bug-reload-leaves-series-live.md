@@ -16,3 +16,6 @@ A reload first builds every HTTP client, and applies the old file again if the m
 **Tests.** `TestAReloadThatRenamesASeriesEndsTheOldOne` and `TestAReloadThatFailsChangesNothing` in `internal/role/agent/scraper`.
 
 **Cost.** As for any relabelled target in Prometheus, the old and the new series can both count for up to one interval.
+
+**A job that is renamed or removed.** The independent check suspected this too. Prometheus stops such a job's loops without staleness markers, so its series counted under both names for five minutes.
+Now the job stays without targets until a reload that comes after its markers. `TestAReloadThatRenamesAJobEndsItsSeries` shows it. A job that is renamed across a restart still gets no markers, as in Prometheus.

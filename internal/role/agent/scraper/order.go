@@ -39,6 +39,8 @@ type seen struct {
 	// stored is the time of its newest sample, or 0, before the first scrape of a process was sent. No process is 0.
 	stored  int64
 	process int
+	// passed is the time of its newest sample that has been checked, and may still be waiting.
+	passed int64
 }
 
 func newOrder() *order { return &order{series: map[uint64]seen{}, swept: time.Now()} }
@@ -82,6 +84,21 @@ func (o *order) advance(key uint64, t int64, now time.Time) (taken, describe boo
 	return taken, describe
 }
 
+// pass notes the samples of a scrape that waits, so that later processes' are checked against them too.
+func (o *order) pass(series []rawclient.Series) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := time.Now()
+	for _, one := range series {
+		if n := len(one.Samples); n > 0 {
+			key := one.Labels.Hash()
+			s := o.visit(key, now)
+			s.passed = max(s.passed, one.Samples[n-1].T)
+			o.series[key] = s
+		}
+	}
+}
+
 // ahead returns the series of one process's scrapes without the samples that are no newer than what was stored before
 // that process's first, and how many those were. lookUp is Options.Newest.
 func (o *order) ahead(ctx context.Context, process int, series []rawclient.Series, lookUp newestFunc) (_ []rawclient.Series, behind int, _ error) {
@@ -112,6 +129,9 @@ func (o *order) ahead(ctx context.Context, process int, series []rawclient.Serie
 			}
 			key := series[i].Labels.Hash()
 			s := o.visit(key, now)
+			if s.passed <= now.Add(remotewrite.DefaultFuture).UnixMilli() {
+				stored[i] = max(stored[i], s.passed)
+			}
 			s.stored, s.process = stored[i], process
 			o.series[key] = s
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -46,8 +47,11 @@ type outbox struct {
 	shortSince, shortUntil time.Time
 	// alone is the place before which scrapes are sent one at a time.
 	alone uint64
-	// process made the scrapes that are being sent.
-	process int
+	// first is the first of the scrapes that are being sent.
+	first spooled
+	// The scrapes before checked have been checked by some process. This one has noted the samples of those before walked.
+	checked, walked uint64
+	complaints      rate.Sometimes
 }
 
 func newOutbox(opts Options, order *order) (*outbox, error) {
@@ -69,6 +73,7 @@ func newOutbox(opts Options, order *order) (*outbox, error) {
 			Name: "terrace_agent_scraped_samples_behind_total", Help: "Scraped samples that were dropped because their series had a stored one as new.",
 		}),
 		spool: spool, order: order, describer: newDescriber(opts), opts: opts, log: opts.Log, arrived: await.NewSignal(),
+		checked: spool.checked, complaints: rate.Sometimes{Interval: time.Minute},
 		rejected: with.NewCounter(prometheus.CounterOpts{
 			Name: "terrace_agent_scrapes_rejected_total", Help: "Writes of scrapes of which some samples were refused for good.",
 		}),
@@ -80,9 +85,12 @@ func newOutbox(opts Options, order *order) (*outbox, error) {
 // write stores the samples that are in order.
 func (o *outbox) write(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
 	o.describer.add(series)
-	series, behind, err := o.order.ahead(ctx, o.process, series, o.opts.Newest)
-	if err != nil {
-		return nil, err
+	var behind int
+	if o.first.number >= o.checked {
+		var err error
+		if series, behind, err = o.order.ahead(ctx, o.first.process, series, o.opts.Newest); err != nil {
+			return nil, err
+		}
 	}
 	var sampled []rawclient.Series
 	var places []int
@@ -120,11 +128,20 @@ func (o *outbox) put(in lane, series []rawclient.Series) {
 }
 
 func (o *outbox) run(ctx context.Context) {
-	refusals, failures := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: time.Minute}
+	refusals := rate.Sometimes{Interval: time.Minute}
 	var lanes lanes
 	for ctx.Err() == nil {
 		wanted, trial := lanes.next()
-		body, sent := o.oldest(wanted)
+		end := uint64(math.MaxUint64)
+		if len(lanes.aside) > 0 {
+			var err error
+			if end, err = o.check(ctx); err != nil { // No write could succeed either.
+				o.sync()
+				await.Sleep(ctx, retryPause)
+				continue
+			}
+		}
+		body, sent := o.oldest(wanted, end)
 		switch {
 		case body == nil && trial:
 			lanes.succeeded(nil, trial)
@@ -133,7 +150,7 @@ func (o *outbox) run(ctx context.Context) {
 			o.idle(ctx, &lanes)
 			continue
 		}
-		o.process = sent[0].process
+		o.first = sent[0]
 		answer := o.send(ctx, body)
 		if answer.status >= http.StatusBadRequest && ctx.Err() == nil {
 			refusals.Do(func() { o.log.Warn("a scrape was not stored whole", "status", answer.status, "err", answer.String()) })
@@ -155,10 +172,14 @@ func (o *outbox) run(ctx context.Context) {
 			}
 		}
 		if len(lanes.aside) > 0 {
-			if err := o.spool.sync(); err != nil {
-				failures.Do(func() { o.log.Warn("some scrapes wait only in memory", "err", err) })
-			}
+			o.sync()
 		}
+	}
+}
+
+func (o *outbox) sync() {
+	if err := o.spool.sync(); err != nil {
+		o.complaints.Do(func() { o.log.Warn("some scrapes wait only in memory", "err", err) })
 	}
 }
 
@@ -186,17 +207,20 @@ func asFailed(body []byte) []byte {
 	return rawclient.Encode(series)
 }
 
-// oldest returns the body of the next write of some lanes, which is nil if no scrape waits, and its scrapes.
-func (o *outbox) oldest(wanted func(lane) bool) (body []byte, scrapes []spooled) {
+// oldest returns the body of the next write of some lanes, which is nil if no scrape before end waits, and its scrapes.
+func (o *outbox) oldest(wanted func(lane) bool, end uint64) (body []byte, scrapes []spooled) {
 	var bodies [][]byte
 	var first spooled
 	size := 0
 	scrapes = o.spool.peek(wanted, func(scrape spooled, body []byte) bool {
+		if scrape.number >= end {
+			return false
+		}
 		more, _ := snappy.DecodedLen(body) // Encode made it.
 		// A write sorts its samples by time. That would hide a clock that went back between two processes' scrapes.
 		if size += more; len(bodies) == 0 {
 			first = scrape
-		} else if size > maxJoined || scrape.process != first.process || first.number < o.alone {
+		} else if size > maxJoined || scrape.process != first.process || first.number < o.alone || first.number < o.checked && scrape.number >= o.checked {
 			return false
 		}
 		bodies = append(bodies, body)

@@ -72,7 +72,7 @@ type Scraper struct {
 
 	// mu is held for a reload, and guards the fields below.
 	mu      sync.Mutex
-	inForce *config.Config
+	inForce jobs
 	stopped bool
 }
 
@@ -108,7 +108,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	if s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics); err != nil {
 		return nil, err
 	}
-	return s, s.apply(cfg)
+	return s, s.apply(jobs{Config: cfg})
 }
 
 // load returns a configuration that has the jobs of its scrape_config_files as its own.
@@ -120,20 +120,20 @@ func load(path string, log *slog.Logger) (*config.Config, error) {
 	if len(cfg.RemoteWriteConfigs) > 0 {
 		return nil, fmt.Errorf("%s: remove remote_write, because the agent stores what it scrapes itself", path)
 	}
-	jobs, err := cfg.GetScrapeConfigs()
+	all, err := cfg.GetScrapeConfigs()
 	if err != nil {
 		return nil, err
 	}
-	if len(jobs) == 0 {
+	if len(all) == 0 {
 		return nil, fmt.Errorf("%s has no scrape_configs", path)
 	}
-	for _, job := range jobs {
+	for _, job := range all {
 		noteChosenLabels(job)
 		if err := noteExternalLabels(job, cfg.GlobalConfig.ExternalLabels); err != nil {
 			return nil, fmt.Errorf("%s: job %q: %w", path, job.JobName, err)
 		}
 	}
-	cfg.ScrapeConfigs, cfg.ScrapeConfigFiles = jobs, nil
+	cfg.ScrapeConfigs, cfg.ScrapeConfigFiles = all, nil
 	return cfg, nil
 }
 
@@ -157,17 +157,19 @@ func tryJob(job *config.ScrapeConfig) error {
 	return err
 }
 
-func (s *Scraper) apply(cfg *config.Config) error {
+func (s *Scraper) apply(cfg jobs) error {
 	sources := make(map[string]discovery.Configs, len(cfg.ScrapeConfigs))
 	for _, job := range cfg.ScrapeConfigs {
-		sources[job.JobName] = job.ServiceDiscoveryConfigs
+		if sources[job.JobName] = job.ServiceDiscoveryConfigs; !cfg.retired[job.JobName].IsZero() {
+			sources[job.JobName] = nil
+		}
 		// A page is charged as it arrives, which says nothing of a compressed one. The limit is for a target that compresses unasked.
 		job.EnableCompression = false
 		if most := units.Base2Bytes(s.opts.Account.Usage().Ceiling / 8); most > 0 && (job.BodySizeLimit <= 0 || job.BodySizeLimit > most) {
 			job.BodySizeLimit = most
 		}
 	}
-	err := s.scrapes.ApplyConfig(cfg)
+	err := s.scrapes.ApplyConfig(cfg.Config)
 	if err == nil {
 		err = s.targets.ApplyConfig(sources)
 	}
@@ -193,7 +195,7 @@ func (s *Scraper) Reload() error {
 	}
 	if err == nil {
 		// A file that the jobs need may have gone since it was tried.
-		if err = s.apply(cfg); err != nil {
+		if err = s.apply(s.inForce.succeed(cfg, time.Now())); err != nil {
 			err = errors.Join(err, s.apply(s.inForce))
 		}
 	}

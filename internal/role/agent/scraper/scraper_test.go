@@ -246,6 +246,54 @@ func TestScrapesThatALaterProcessOvertookAreKept(t *testing.T) {
 	}
 }
 
+// The target moves to another lane, whose scrapes overtake those that wait. Then the agent restarts once more.
+func TestScrapesThatWereOvertakenSurviveAnotherRestart(t *testing.T) {
+	b, dir := newBench(t, func(n int64) string { return fmt.Sprint("n ", n) }), t.TempDir()
+	b.down.Store(true)
+	s, stop := b.start(dir)
+	b.await(func() bool { return s.outbox.spool.bytes() >= 5*diskBlock })
+	stop()
+	moved, waiting := time.Now().UnixMilli(), len(s.outbox.spool.waiting)
+
+	b.refuse = func(series []rawclient.Series) ([]rawclient.Refusal, error) {
+		if len(series) > 0 && series[0].Samples[0].T <= moved {
+			return nil, errors.New("this lane is stuck")
+		}
+		return nil, nil
+	}
+	b.down.Store(false)
+	b.configure("honor_labels: true", "")
+	_, stop = b.start(dir)
+	b.awaitScrapes(2)
+	stop()
+
+	b.refuse = nil
+	s, stop = b.start(dir)
+	b.await(func() bool { return s.outbox.spool.bytes() == 0 })
+	stop()
+	require.Len(t, slices.DeleteFunc(b.stored[up], func(s rawclient.Sample) bool { return s.T > moved }), waiting)
+}
+
+func TestAReloadThatRenamesAJobEndsItsSeries(t *testing.T) {
+	b := newBench(t, func(int64) string { return "n 1" })
+	b.configure("", "labels: {name: old}")
+	s, _ := b.start(t.TempDir())
+	b.await(func() bool { return b.values(`{__name__="n", name="old"}`) != nil })
+	text, err := os.ReadFile(b.config)
+	require.NoError(t, err)
+	renamed := strings.NewReplacer("job_name: j", "job_name: k", "name: old", "name: new").Replace(string(text))
+	require.NoError(t, os.WriteFile(b.config, []byte(renamed), 0o600))
+	require.NoError(t, s.Reload())
+	require.NoError(t, s.Reload(), "a second reload must not cut it short")
+	b.await(func() bool {
+		return b.values(`{__name__="n", name="new"}`) != nil && b.hasEnded(`{__name__="n", name="old"}`)
+	})
+
+	cfg, err := load(b.config, s.opts.Log)
+	require.NoError(t, err)
+	require.Len(t, s.inForce.succeed(cfg, time.Now().Add(time.Hour)).ScrapeConfigs, 1, "the old job stays for good")
+}
+
 func TestReload(t *testing.T) {
 	b := newBench(t, func(int64) string { return "n 1" })
 	s, _ := b.start(t.TempDir())

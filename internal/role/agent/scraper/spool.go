@@ -47,6 +47,8 @@ type spool struct {
 	lost func(cause error)
 	// free returns the free bytes of the disk.
 	free func() (uint64, error)
+	// checked is the number that the folder has on record: see check.go.
+	checked uint64
 
 	mu               sync.Mutex
 	waiting          []spooled
@@ -79,6 +81,7 @@ func openSpool(dir string, limit int64, lost func(error)) (*spool, error) {
 		return nil, err
 	}
 	for _, entry := range entries {
+		s.checked = max(s.checked, checkedBy(entry.Name()))
 		digits, suffix, _ := strings.Cut(entry.Name(), "-")
 		number, _ := strconv.ParseUint(digits, 16, 64) // The name is checked as a whole.
 		in, _ := strconv.ParseUint(suffix, 16, 64)
@@ -96,9 +99,15 @@ func openSpool(dir string, limit int64, lost func(error)) (*spool, error) {
 		scrape.process, scrape.size = s.process, inBlocks(info.Size())
 		s.waiting, s.next, s.onDisk = append(s.waiting, scrape), number+1, s.onDisk+scrape.size
 	}
-	s.next++
+	s.next = max(s.next, s.checked) + 1
 	s.process++
 	return s, nil
+}
+
+// place returns the index of the first waiting scrape from a number on. The caller holds mu.
+func (s *spool) place(number uint64) int {
+	i, _ := slices.BinarySearchFunc(s.waiting, number, func(w spooled, number uint64) int { return cmp.Compare(w.number, number) })
+	return i
 }
 
 func inBlocks(size int64) int64 { return (size + diskBlock - 1) / diskBlock * diskBlock }
