@@ -48,7 +48,7 @@ for 11 s: a restarted server began a series, and could not end the one before. B
 Two more runs then had wrong points only where a server was killed with part of a scrape in its queues, and only for that target, in the minute that followed. At 5 s that was 240 raw points,
 the worst 0.26 s for 5 ms. At 15 s it was 540 raw points and 40 from summaries, the worst 24 ms, and a ratio of 0.13 for 0.1.
 
-**What remains.** A server that dies with half of a scrape sent leaves that half, since a request does not say where a scrape ends. A successor agent did not know whose the last samples are, [which is fixed](bug-successor-stores-both-replicas.md).
+**What remains.** A server that dies with half of a scrape sent leaves that half, since a request does not say where a scrape ends, and [the attempts at it](bug-dead-leader-leaves-half-a-scrape.md) failed. A successor agent did not know whose the last samples are, [which is fixed](bug-successor-stores-both-replicas.md).
 Samples that are set aside are only in memory; the contract holds without them.
 
 **Cost.** A replica that does not lead is held for up to the leader's batch deadline, and a failover takes 10 s longer to show. A series takes 230 to 450 bytes, where it took 180. One more file on the agent, synced for each new group and each change of leader. No protocol changes.

@@ -19,6 +19,7 @@ That replaces the spares that served only for the first scrape of a term.
 | A series that begins takes only its own histogram | By argument: a target whose series come and go would have both replicas stored. |
 | `up` at 1 takes its scrape if the other's was 0, and the second time takes the lead | A series that the leader had ended looked like one that comes and goes. |
 | Up to three scrapes after one that was taken follow it | The leader's queues regain a target one by one. With one, 13 of 152 seeds failed, some from other causes. |
+| A series that one replica has shown to fall is a gauge, and a gap that the leader had sent for takes nothing | The first version of this fix. A falling gauge looked like a false reset beside a taken scrape, and its gap took the next one, for ever: 50 scrapes for 30. `TestOneScrapeThatIsTakenLeadsToNoMore` shows it. |
 | 32 spares in a backlog or a long wait, otherwise 4 | One queue sent its whole backlog before the next began. |
 
 **Tests.** `TestAScrapeThatIsBegunIsCompleted` in `internal/role/agent/replicas`. Before the fix 13 of its 60 stories failed. `-seeds N` runs N more seeds of each property test there.

@@ -198,7 +198,7 @@ func (h *hearing) showsFalseReset(p point, s rawclient.Sample) bool {
 		}
 	}
 	anothers := h.group.Paired && (p.by != h.from || p.read && counter) || p.by == nobody && counter
-	return anothers && distance(p, s) <= skew && !isReport(h.labels)
+	return anothers && distance(p, s) <= skew && (counter || !h.track.falls && !isReport(h.labels))
 }
 
 // skewWithin is a little more than the third of an interval by which the replicas' clocks may differ.

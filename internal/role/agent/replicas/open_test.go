@@ -24,6 +24,7 @@ func TestALeaderThatDiesLeavesNoHalfOfAScrape(t *testing.T) {
 	xfail.Always(t, "the half of a scrape that a leader sent before it died stays in the store")
 	synctest.Test(t, func(t *testing.T) {
 		b, low, high := newBench(t), "seconds_bucket,le=1", "seconds_bucket,le=+Inf"
+		b.run()
 		send := func(replica string, second int64, names ...string) {
 			for _, name := range names {
 				series := labels.NewBuilder(nameOf(0, name)).Set("__replica__", replica).Labels()
@@ -33,11 +34,12 @@ func TestALeaderThatDiesLeavesNoHalfOfAScrape(t *testing.T) {
 		}
 		for second := int64(0); second < 60; second += 15 {
 			send("a", second, low, high)
-			send("b", second+7, low, high)
 		}
+		send("b", 52, low, high)
 		send("a", 60, low)
 		send("b", 67, low, high)
 		send("b", 82, low, high)
+		synctest.Wait()
 		require.Equal(t, rawclient.Times(b.read(nameOf(0, low))), rawclient.Times(b.read(nameOf(0, high))))
 	})
 }

@@ -141,6 +141,8 @@ func (h *hearing) extentOf(before point, s rawclient.Sample) extent {
 		return itsScrape
 	case goesOn && before.by == h.from && !t.hasOther(h.from, s.T): // Only this replica has the series.
 		return itself
+	case goesOn && before.by == h.from && g.last().Leader != h.from && t.sentWithin(g.last().Leader, before.T, s.T): // The leader's would have shown a false reset.
+		return itsFamily
 	case goesOn && !ended: // It fills a gap.
 		return itsScrape
 	}

@@ -7,11 +7,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -44,7 +47,7 @@ func newSite(t *testing.T, seed uint64, state func(*site, time.Time) string) *si
 			if s.blind[i].Load() {
 				return map[string]float64{"up": 0}
 			}
-			page := map[string]float64{"up": 1, "state,is=" + state(s, at): 1}
+			page := map[string]float64{"up": 1, "state,is=" + state(s, at): 1, "free_bytes": float64(1e6 - at.Sub(s.began)/time.Millisecond/10)}
 			for b := range buckets {
 				page[fmt.Sprint("old_bucket,le=", b)], page[fmt.Sprint("twin_bucket,le=", b)] = at.Sub(s.began).Seconds(), at.Sub(s.began).Seconds()
 				if at.Sub(s.began) > 200*time.Second {
@@ -199,4 +202,44 @@ func TestAStateThatOneServerSawEndsAtTheOthersScrape(t *testing.T) {
 			require.LessOrEqual(t, s.requireWhole(target, end, "old", "twin"), 62, "both servers' scrapes are stored")
 		}
 	})
+}
+
+// A gauge that falls between two replicas' scrapes is no false reset. If it were dropped, the next scrape would seem to fill a gap.
+func TestOneScrapeThatIsTakenLeadsToNoMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		series string
+		value  func(replica string, second int64) int64
+	}{
+		"a gauge falls": {"free_bytes", func(_ string, second int64) int64 { return 1e6 - second }},
+		"a counter is stamped late": {"late_total", func(replica string, second int64) int64 {
+			return second + map[string]int64{"b": 19}[replica]
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t)
+				var both sync.WaitGroup
+				for replica, phase := range map[string]int64{"a": 0, "b": 102} {
+					both.Go(func() {
+						for second := phase; second < 1800; second += 60 {
+							b.sleepUntil(second)
+							page := map[string]int64{"up": 1, "steady": 1, c.series: c.value(replica, second)}
+							if second == 600 {
+								page["up"] = 0
+							}
+							var scrape []rawclient.Series
+							for name, v := range page {
+								series := labels.NewBuilder(nameOf(0, name)).Set("__replica__", replica).Labels()
+								scrape = append(scrape, rawclient.Series{Labels: series, Samples: []rawclient.Sample{{T: epoch + second*1000, F: float64(v)}}})
+							}
+							_, err := b.Write(t.Context(), scrape)
+							assert.NoError(t, err)
+						}
+					})
+				}
+				both.Wait()
+				require.LessOrEqual(t, len(b.read(nameOf(0, "steady"))), 32)
+			})
+		})
+	}
 }

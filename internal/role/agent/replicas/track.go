@@ -75,6 +75,8 @@ type track struct {
 	known, inDoubt bool
 	// unled means that the leader has ended the series or has not sent it in time, and has sent none of it since.
 	unled bool
+	// falls means that one replica's samples have gone down. Unless its name says otherwise, the series is then a gauge.
+	falls bool
 	// endedBy is the leader whose last sample was a staleness marker, or nobody.
 	endedBy replica
 
@@ -129,6 +131,12 @@ func (t *track) cadenceOf(r replica) cadence {
 // hasOther reports whether another replica has sent the series lately, as of a time.
 func (t *track) hasOther(r replica, at int64) bool {
 	return slices.ContainsFunc(t.cadences[:], func(c cadence) bool { return c.replica != r && at-c.last <= maxInterval })
+}
+
+// sentWithin reports whether a replica's newest live sample lies between two times.
+func (t *track) sentWithin(r replica, from, to int64) bool {
+	last := t.cadenceOf(r).last
+	return from < last && last < to
 }
 
 // wasSent reports whether one of a replica's last two live samples was of a time.
@@ -207,6 +215,7 @@ func (t *track) learn(g *group, from int64, found []rawclient.Sample) []point {
 // keep notes that a replica's sample is to be stored.
 func (t *track) keep(r replica, s rawclient.Sample, interval int64) {
 	step := s.T - t.newest.T
+	t.falls = t.falls || step > 0 && r == t.newest.by && !t.newest.read && level(s) < level(t.newest.Sample)
 	switch {
 	case step < 0 && s.T >= t.since && (r != t.newest.by || s.Stale()):
 		t.since, t.widest = t.newest.T, 0

@@ -256,7 +256,7 @@ func TestScrapesThatWereOvertakenSurviveAnotherRestart(t *testing.T) {
 	moved, waiting := time.Now().UnixMilli(), len(s.outbox.spool.waiting)
 
 	b.refuse = func(series []rawclient.Series) ([]rawclient.Refusal, error) {
-		if len(series) > 0 && series[0].Samples[0].T <= moved {
+		if len(series) > 0 && len(series[0].Samples) > 0 && series[0].Samples[0].T <= moved {
 			return nil, errors.New("this lane is stuck")
 		}
 		return nil, nil
