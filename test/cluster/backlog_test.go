@@ -11,7 +11,8 @@ import (
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
-// Both hosts write every second, with samples that are an hour old. One writes through a balancer.
+// All hosts write every second, with samples that are an hour old. b writes through a balancer. c and d have a second queue
+// that is on time, and that of d goes to the other agent.
 func TestASenderWithABacklogIsCounted(t *testing.T) {
 	const expr = `sum(rate(c[1m]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}, Agents: 2})
@@ -24,10 +25,15 @@ func TestASenderWithABacklogIsCounted(t *testing.T) {
 		r.Source = source
 		return c.Ask(r).Terrace.SourcesBehind
 	}
-	for i, began := 0, time.Now(); i == 0 || behind("summary") != 2 || behind("raw") != 2; i++ {
+	for i, began := 0, time.Now(); i == 0 || behind("summary") != 4 || behind("raw") != 4; i++ {
 		require.Less(t, time.Since(began), 2*time.Minute, "%d sources are behind", behind("raw"))
 		c.Write(0, old("a"))
 		c.Write(i%2, old("b"))
+		for agent, host := range []string{"c", "d"} {
+			c.Write(0, old(host))
+			at := time.Now().Truncate(15 * time.Second)
+			c.Write(agent, Series(at.Add(-time.Minute), at.Add(30*time.Second), func(time.Duration) float64 { return 1 }, "__name__", "c", "host", host, "queue", "on time"))
+		}
 		c.Wait()
 		time.Sleep(time.Second)
 	}

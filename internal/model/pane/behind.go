@@ -23,6 +23,8 @@ type Lag struct {
 	Metrics Metrics `cbor:",omitempty"`
 	// Backlog marks times at which only the arrival of old samples shows the series to be live.
 	Backlog bool `cbor:",omitempty"`
+	// Partial marks a backlog of only some of the source's series, so that recent samples of the source do not show its end.
+	Partial bool `cbor:",omitempty"`
 }
 
 // Through returns the progress of the sources that are behind at some time up to t, less what falls due later.
@@ -32,7 +34,8 @@ func Through(all []Progress, t int64) (behind []Progress) {
 		var lags []Lag
 		for _, lag := range p.Lags {
 			if due := sort.Search(len(lag.Spans), func(i int) bool { return lag.Spans[i].From > t }); due > 0 {
-				lags = append(lags, Lag{lag.Spans[:due], lag.Metrics, lag.Backlog})
+				lag.Spans = lag.Spans[:due]
+				lags = append(lags, lag)
 			}
 		}
 		if p.Lags = lags; len(lags) > 0 {
@@ -42,6 +45,34 @@ func Through(all []Progress, t int64) (behind []Progress) {
 	return behind
 }
 
+// Shared returns the progress that one of a source's several writers has reported. Another may have its other series, and
+// keep those current. Or the sender has turned to that one and caught up, so the backlog is partial only for a minute after its last write.
+func (p Progress) Shared() Progress {
+	const early = 4 * 60_000 // a backlog lasts for five
+	lags := slices.Clone(p.Lags)
+	for _, lag := range p.Lags {
+		if lag.Backlog && !lag.Partial && len(lag.Spans) > 0 {
+			hull := lag.Spans.Hull()
+			lag.Spans, lag.Partial = Set(Span{From: hull.From, To: hull.To - early}), true
+			lags = append(lags, lag)
+		}
+	}
+	p.Lags = lags
+	return p
+}
+
+// WithoutPartial returns progress less its partial backlogs.
+func WithoutPartial(all []Progress) []Progress {
+	partial := func(lag Lag) bool { return lag.Partial }
+	all = slices.Clone(all)
+	for i, p := range all {
+		if slices.ContainsFunc(p.Lags, partial) {
+			all[i].Lags = slices.DeleteFunc(slices.Clone(p.Lags), partial)
+		}
+	}
+	return all
+}
+
 // KeepBacklogs returns newer progress, with the older for the sources that have a backlog at t and of which the newer
 // shows nothing that recent. Only an agent sees samples arrive, so progress that is read from the raw store has no backlogs.
 func KeepBacklogs(older, newer []Progress, t int64) []Progress {
@@ -49,6 +80,10 @@ func KeepBacklogs(older, newer []Progress, t int64) []Progress {
 	kept := map[string]Progress{}
 	for _, p := range older {
 		if slices.ContainsFunc(p.Lags, func(lag Lag) bool { return lag.Backlog && reaches(lag) }) {
+			p.Lags = slices.Clone(p.Lags)
+			if other, twice := kept[p.Source]; twice { // each of its writers may have reported it
+				p.Lags, p.Labels = append(p.Lags, other.Lags...), p.Labels.Union(other.Labels)
+			}
 			kept[p.Source] = p
 		}
 	}
@@ -57,7 +92,10 @@ func KeepBacklogs(older, newer []Progress, t int64) []Progress {
 	}
 	var all []Progress
 	for _, p := range newer {
-		if _, had := kept[p.Source]; !had || slices.ContainsFunc(p.Lags, reaches) {
+		if was, had := kept[p.Source]; !had || slices.ContainsFunc(p.Lags, reaches) {
+			if partial := slices.DeleteFunc(was.Lags, func(lag Lag) bool { return !lag.Partial || !reaches(lag) }); len(partial) > 0 {
+				p.Lags, p.Labels = slices.Concat(p.Lags, partial), p.Labels.Union(was.Labels)
+			}
 			all = append(all, p)
 			delete(kept, p.Source)
 		}
@@ -98,6 +136,26 @@ type LabelValues struct {
 	Values map[string][]string `cbor:",omitempty"`
 	// Open means that some names were left out of Values. Otherwise no series has a label that is not listed.
 	Open bool `cbor:",omitempty"`
+}
+
+// Union returns the values of the series of both.
+func (v LabelValues) Union(other LabelValues) LabelValues {
+	of := func(side LabelValues, name string) []string {
+		if values, listed := side.Values[name]; listed || side.Open {
+			return values
+		}
+		return []string{""}
+	}
+	both := LabelValues{Values: map[string][]string{}, Open: v.Open || other.Open}
+	for _, side := range []LabelValues{v, other} {
+		for name := range side.Values {
+			a, b := of(v, name), of(other, name)
+			if both.Values[name] = nil; len(a) > 0 && len(b) > 0 {
+				both.Values[name] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
+			}
+		}
+	}
+	return both
 }
 
 // Add takes in the labels of a series. It changes no map or list that an earlier copy of v can see.

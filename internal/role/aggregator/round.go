@@ -216,26 +216,32 @@ func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]
 	if len(n.changed) == 0 {
 		n.end = s.seekEnd(ctx, c)
 	}
+	last := pane.WithoutPartial(c.behind) // only an agent can say that those go on
 	switch {
 	case c.owner != nil && answers[c.owner].progress && !c.woken(func(w *writer) plan.Position { return answers[w].Position }):
 		n.behind = answers[c.owner].Progress
 	case c.progressKnown && len(n.changed) == 0:
-		n.behind = c.behind
+		n.behind = last
 	default:
 		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.now())
 	}
-	n.behind = pane.KeepBacklogs(c.knownProgress(answers), n.behind, s.now().UnixMilli())
+	n.behind = pane.KeepBacklogs(c.knownProgress(last, answers), n.behind, s.now().UnixMilli())
 	return n, err
 }
 
-// knownProgress returns the last round's, and then the backlogs that the writers of shared sources have just reported.
-func (c *contributor) knownProgress(answers map[*writer]answer) []pane.Progress {
-	known := slices.Clip(c.behind)
+// knownProgress returns the backlogs that the writers of shared sources have just reported, and the last round's progress of the others.
+func (c *contributor) knownProgress(last []pane.Progress, answers map[*writer]answer) (known []pane.Progress) {
 	for _, w := range c.writers {
 		for _, p := range answers[w].Backlogs {
 			if slices.ContainsFunc(c.sources, func(owned pull.Owned) bool { return string(owned.Source) == p.Source }) {
-				known = append(known, p)
+				known = append(known, p.Shared())
 			}
+		}
+	}
+	reported := known
+	for _, p := range last {
+		if !slices.ContainsFunc(reported, func(fresh pane.Progress) bool { return fresh.Source == p.Source }) {
+			known = append(known, p)
 		}
 	}
 	return known

@@ -22,12 +22,29 @@ func (a *advance) note(newest, now int64) {
 	if newest <= a.newest {
 		return
 	}
-	if a.newest = newest; now != 0 {
-		if now-a.last > Silence {
-			a.since = now
-		}
-		a.last = now
+	if now != 0 {
+		a.moved(newest, now)
 	}
+	a.newest = newest
+}
+
+func (a *advance) moved(to, now int64) {
+	if now-a.last > Silence {
+		a.since = now
+	}
+	a.newest, a.last = to, now
+}
+
+// follow takes in a series that a write has moved on. If one of a sender's queues is late, its series trail the family's others.
+func (f *family) follow(t *tail, now int64) {
+	if t.trails = !t.stale && t.newest <= f.advance.newest-Silence; t.trails {
+		f.trailing.moved(t.newest, now)
+	}
+}
+
+// awaits reports whether a series is in a queue that is still sending old samples. One that the queue has left behind has ended.
+func (f *family) awaits(t tail) bool {
+	return t.trails && f.trailing.liveUntil() != 0 && t.newest > f.trailing.newest-Silence
 }
 
 // liveUntil returns until when a family with a backlog counts as live, or 0 if it has none.

@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -44,5 +45,29 @@ func TestASenderWithABacklogIsBehindWhileItWrites(t *testing.T) {
 		}
 		write(stale)
 		require.False(t, behind(), "it has ended")
+	})
+}
+
+func TestOneQueueWithABacklogIsBehindUntilItCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, t.TempDir())
+		behind := func() bool { return overdueAt(s.Progress([]plan.Source{"host=a"})).Has(time.Now().UnixMilli()) }
+		write := func(seconds int, late time.Duration) {
+			for range seconds {
+				time.Sleep(time.Second)
+				now := time.Now().UnixMilli()
+				onTime, slow := one(0, now, 1), one(0, now-late.Milliseconds(), 1)
+				slow.Labels = labels.NewBuilder(slow.Labels).Set("queue", "slow").Labels()
+				require.NoError(t, s.Add([]rawclient.Series{onTime, slow}))
+			}
+		}
+		write(3, time.Hour)
+		require.False(t, behind(), "a quick load of history")
+		write(10, time.Hour)
+		require.True(t, behind())
+		s.tails.forget()
+		require.True(t, behind())
+		write(3, 0)
+		require.False(t, behind())
 	})
 }

@@ -29,6 +29,8 @@ type tail struct {
 	seen, stale bool
 	// histogram says that the newest is one.
 	histogram bool
+	// trails says that a write last moved it to a time long before its family's newest.
+	trails bool
 }
 
 // observe takes in a sample of the series. Samples may come in any order, and more than once.
@@ -94,10 +96,12 @@ func newSource() *source {
 
 // family is the series of one source and one metric.
 type family struct {
-	source  *source
-	advance advance
-	// overdue and kept are scratch space for a pass over all tails.
+	source *source
+	// advance is that of all its series, and trailing that of those which trail.
+	advance, trailing advance
+	// overdue, trail and kept are scratch space for a pass over all tails.
 	overdue pane.Spans
+	trail   pane.Span
 	kept    bool
 }
 
@@ -118,10 +122,13 @@ func (t *Tails) Progress(sources []plan.Source) (all []pane.Progress) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for i := range t.families {
-		t.families[i].overdue = t.families[i].overdue[:0]
+		t.families[i].overdue, t.families[i].trail = t.families[i].overdue[:0], pane.Span{From: math.MaxInt64}
 	}
 	for _, tail := range t.byHash {
-		t.families[tail.family].add(tail.overdue())
+		f := &t.families[tail.family]
+		if f.add(tail.overdue()); f.awaits(tail) {
+			f.trail = pane.Span{From: min(f.trail.From, tail.newest+Silence), To: f.trailing.liveUntil()}
+		}
 	}
 	for _, name := range sources {
 		if s := t.sources[name]; s != nil {
@@ -142,20 +149,27 @@ func (t *Tails) Sources() []plan.Source {
 
 // lags groups the metrics by when they are overdue. Those of one scrape make one group.
 func (t *Tails) lags(s *source) (lags []pane.Lag) {
-	add := func(metric pane.Metric, overdue pane.Spans, backlog bool) {
-		if len(overdue) == 0 {
+	add := func(metric pane.Metric, like pane.Lag) {
+		if len(like.Spans) == 0 {
 			return
 		}
-		i := slices.IndexFunc(lags, func(lag pane.Lag) bool { return lag.Backlog == backlog && slices.Equal(lag.Spans, overdue) })
+		i := slices.IndexFunc(lags, func(lag pane.Lag) bool {
+			return lag.Backlog == like.Backlog && lag.Partial == like.Partial && slices.Equal(lag.Spans, like.Spans)
+		})
 		if i < 0 {
-			i, lags = len(lags), append(lags, pane.Lag{Spans: slices.Clone(overdue), Backlog: backlog})
+			like.Spans = slices.Clone(like.Spans)
+			i, lags = len(lags), append(lags, like)
 		}
 		lags[i].Metrics = append(lags[i].Metrics, metric)
 	}
 	for _, metric := range slices.Sorted(maps.Keys(s.families)) {
 		f := &t.families[s.families[metric]]
-		add(metric, f.overdue, false)
-		add(metric, f.backlog(), true)
+		add(metric, pane.Lag{Spans: f.overdue})
+		// The source's other metrics may be in other queues, and keep it current.
+		add(metric, pane.Lag{Spans: f.backlog(), Backlog: true, Partial: f.advance.newest < s.newest-Silence})
+		if !f.trail.Empty() {
+			add(metric, pane.Lag{Spans: pane.Spans{f.trail}, Backlog: true, Partial: true})
+		}
 	}
 	return lags
 }

@@ -9,11 +9,9 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestOneQueueWithABacklogIsBehind(t *testing.T) {
-	xfail.Always(t, "a queue that is over five minutes behind its sender's others is not counted as behind")
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, t.TempDir())
 		for range 30 {

@@ -21,7 +21,7 @@ const (
 	// recentTime is the same for the store's newest sample, which may be ten minutes ahead of the clock.
 	recentTime = 2*Silence + sourceTime
 	// Estimates of memory, for a series, for a metric of a source, and for a source with its labels.
-	tailBytes, familyBytes, sourceBytes = 48, 120, 2048
+	tailBytes, familyBytes, sourceBytes = 48, 160, 2048
 )
 
 // Tails is all that the store remembers of a series between flushes, and only while the series is active.
@@ -65,8 +65,12 @@ func (t *Tails) observe(batch []rawclient.Series, now int64) {
 		if !ok {
 			tail.family = t.familyOf(series.Labels)
 		}
+		before := tail.newest
 		for _, sample := range series.Samples {
 			tail.observe(sample)
+		}
+		if ok && now != 0 && tail.newest > before {
+			t.families[tail.family].follow(&tail, now)
 		}
 		t.families[tail.family].advance.note(tail.newest, now)
 		source := t.families[tail.family].source
@@ -138,6 +142,9 @@ func (t *Tails) forgetBefore(limit int64) {
 		oldest := max(newest-recentTime, f.source.newest-sourceTime)
 		if f.advance.liveUntil() >= now {
 			oldest = min(oldest, f.advance.newest-sourceTime)
+		}
+		if f.awaits(tail) && f.trailing.liveUntil() >= now {
+			oldest = tail.newest
 		}
 		if tail.stale || tail.newest < max(oldest, limit) {
 			t.floor = max(t.floor, tail.newest)
