@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
@@ -89,6 +92,28 @@ func TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood(t *testing.T) {
 	time.Sleep(3 * time.Second) // so that the backup lacks a pulse
 	c.together(machine, rig.Disk.Restore)
 	c.awaitCounted(at, all, true)
+	for _, reader := range []string{c.Query[0], c.RawQuery} {
+		for _, lookUp := range []string{"labels", "label/host/values", "series?match[]=c"} {
+			require.NoError(t, Await(reader+" warns in "+lookUp, func() error {
+				body, err := Get(reader + "/api/v1/" + lookUp)
+				if err == nil && !bytes.Contains(body, []byte("may lack samples")) {
+					require.FailNow(t, "a look-up has no warning", "%s: %s", lookUp, body)
+				}
+				return err
+			}))
+		}
+	}
+	read, err := (&prompb.ReadRequest{Queries: []*prompb.Query{{EndTimestampMs: at.UnixMilli(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "c"}}}}}).Marshal()
+	require.NoError(t, err)
+	for query, want := range map[string]int{"": http.StatusServiceUnavailable, "?despite_loss=true": http.StatusOK} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, c.RawQuery+"/api/v1/read"+query, bytes.NewReader(snappy.Encode(nil, read)))
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", "application/x-protobuf")
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, want, response.StatusCode, "Remote Read%s", query)
+	}
 
 	time.Sleep(5 * time.Second) // The leader lists it in the store within a second of its becoming a lasting one.
 	c.together(c.Nodes().Of("controller"), rig.Disk.Wipe)

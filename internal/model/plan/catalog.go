@@ -204,6 +204,8 @@ type Claim struct {
 	Released int64 `json:"released,omitempty"`
 	// Dormant is the newest marker of a member that seems to have stopped, or 0. The claim is still good.
 	Dormant Position `json:"dormant,omitempty"`
+	// Found means that the source was new to its roster, and that the raw store had samples of it. The member marks those too, unless it dies first.
+	Found bool `json:"found,omitempty"`
 	// Resumed is the last time that the member took the claim up again after a release, if it ever did.
 	Resumed Resumption `json:"resumed,omitzero"`
 }

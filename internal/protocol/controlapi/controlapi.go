@@ -99,6 +99,8 @@ type EnrolRequest struct {
 	// It also orders requests: a release that could be older than a claim of that source is ignored.
 	Position       plan.Position
 	Claim, Release []plan.Source
+	// Found says that the raw store has samples of some source in Claim.
+	Found bool `cbor:",omitempty"`
 	// ClaimsFirst says that the agent claims a source before it reads its samples. One of an earlier release that takes over
 	// a replica group does not.
 	ClaimsFirst bool `cbor:",omitempty"`

@@ -84,10 +84,12 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	// After the loss of a disk, sources are seldom new, and writes should not wait for a probe that may not count.
 	likelyNew := slices.DeleteFunc(slices.Clone(sources), func(s plan.Source) bool { return c.Claims[s].Probed || c.Forgot != 0 })
 	c.mu.Unlock()
-	if _, err := a.probe(ctx, likelyNew); err != nil {
+	probes, err := a.probe(ctx, likelyNew)
+	if err != nil {
 		return err
 	}
-	reply, err := a.enrol(ctx, controlapi.EnrolRequest{Claim: sources})
+	found := slices.ContainsFunc(likelyNew, func(s plan.Source) bool { return probes[s].found })
+	reply, err := a.enrol(ctx, controlapi.EnrolRequest{Claim: sources, Found: found})
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAnAgentThatGoesBackWithTheStoreSignsShort(t *testing.T) {
@@ -95,6 +96,22 @@ func TestAnEmptiedAgentTakesNoHoleForANewHostsBlankPast(t *testing.T) {
 		h.reboot(memdisk.New())
 		_, _ = h.try(point("x", "one", now(), 1)) // It claims the source, whether or not it takes the write.
 		require.Equal(t, notice, w.announce(w.start))
+		pass(time.Minute)
+		require.Equal(t, rawclient.Short, w.receipt("a", notice))
+	})
+}
+
+func TestASnapshotOfAnAgentThatGoesBackWithTheStoreSignsShort(t *testing.T) {
+	xfail.Always(t, "an agent whose whole disk goes back to a snapshot together with the store's confirms a repair that it cannot make")
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		disk, store, since := h.disk.Snapshot().PassingFor(h.disk), w.backUp(), now()
+		h.steady("one", time.Minute)
+		h.crash()
+		w.restore(store)
+		notice := w.open(since)
+		h.reboot(disk)
 		pass(time.Minute)
 		require.Equal(t, rawclient.Short, w.receipt("a", notice))
 	})

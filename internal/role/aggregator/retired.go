@@ -96,13 +96,16 @@ func releases(roster *plan.Roster) map[string]int64 {
 	return last
 }
 
-// unheard returns what a reader at an earlier roster may have missed of claims that have been removed since.
-// That takes a reader that was away for days.
+// unheard returns what no marker need tell a reader at an earlier roster: the past of a source that has joined with one,
+// and the writes under claims that have been removed since. That takes a reader that was away for days.
 func unheard(roster *plan.Roster, since plan.Position) pane.Changes {
 	var spans []pane.Span
 	for _, e := range roster.Sources {
 		if e.Ended > since {
 			spans = append(spans, pane.Span{From: -rawclient.EndOfTime, To: e.LastSample()})
+		}
+		if slices.ContainsFunc(e.Claims, func(c plan.Claim) bool { return c.Found && c.Added > since }) {
+			spans = append(spans, pane.Span{From: -rawclient.EndOfTime, To: rawclient.EndOfTime})
 		}
 	}
 	return pane.OfAll(spans...)

@@ -11,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/whole"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // restoreFresh brings the store back on a copy of its folder that has the last pulse.
@@ -127,5 +128,17 @@ func TestAMarkerThatAnAgentFindsGoneOpensALoss(t *testing.T) {
 		require.ErrorContains(c, raw.read(c.Context()), "agents are sending them again")
 		require.Len(c, c.state().Catalog().Losses, 1)
 		require.InDelta(c, marker, c.state().Catalog().Losses[0].Arrived.From, 2000)
+	})
+}
+
+// A snapshot of a whole disk passes for the folder. After a plain restart of the machine, a warning for each dead agent would be false, and for good.
+func TestASnapshotThatHasTheLastPulseIsWarnedOfWhileAnAgentIsAway(t *testing.T) {
+	xfail.Always(t, "nothing warns of a restored snapshot of the store's disk that has the last pulse, until the agent whose writes it lacks is back")
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.locked(func() { raw.origin.Boot = "second" })
+		raw.restart(0)
+		raw.sign(rawclient.Whole, "a")
+		time.Sleep(time.Minute)
+		require.NotEmpty(c, raw.reader.Losses())
 	})
 }

@@ -65,7 +65,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	answerer.Losses = standing.losses
 	n.Public.HandleFunc("GET "+rawclient.StandingPath, standing.serveStart)
 	n.Public.Handle("PUT "+rawclient.StandingPath, wire.Only(http.HandlerFunc(standing.serveStanding), wire.Controller))
-	n.Public.Handle("POST /api/v1/read", standing.signed(serveScopes(n).limit(standing.guard(newReadHandler(s, answerer.Scheduler.Processor, n.Log)))))
+	reads := newReadHandler(s, answerer.Scheduler.Processor, n.Log)
+	reads.vet = standing.vetRead
+	n.Public.Handle("POST /api/v1/read", standing.signed(serveScopes(n).limit(standing.guard(reads))))
 	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
 	})

@@ -39,6 +39,8 @@ type readHandler struct {
 	store *store
 	log   *slog.Logger
 	turns *schedule.Queue
+	// vet, if set, may refuse a read of some times.
+	vet func(r *http.Request, from, to int64) error
 	// spare is one more core, for one read at a time.
 	spare sync.Mutex
 }
@@ -52,6 +54,12 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		refuseRead(w, err)
 		return
+	}
+	if from, to := hull(selections); h.vet != nil {
+		if err := h.vet(r, from, to); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 	}
 	db, err := h.store.acquire()
 	if err != nil {

@@ -3,6 +3,7 @@ package raw
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
@@ -134,4 +136,19 @@ func (s *standing) signed(next http.Handler) http.Handler {
 		w.Header().Set(rawclient.RunHeader, run)
 		next.ServeHTTP(w, r)
 	})
+}
+
+// vetRead refuses a user's Remote Read that reaches into a loss, since that protocol has no way to warn.
+func (s *standing) vetRead(r *http.Request, from, to int64) error {
+	if r.UserAgent() == rawclient.UserAgent || r.URL.Query().Get("despite_loss") == "true" {
+		return nil
+	}
+	for _, l := range s.losses() {
+		if l.Warns() && !l.Samples().Intersect(pane.Span{From: from, To: to}).Empty() {
+			at := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+			return fmt.Errorf("the raw store may lack samples that it took between %s and %s, and Remote Read cannot warn of that; "+
+				"to read what it has, add ?despite_loss=true to the URL", at(l.Arrived.From), at(l.Arrived.To))
+		}
+	}
+	return nil
 }

@@ -54,6 +54,12 @@ func (d *Disk) Snapshot() *Disk {
 	return &Disk{number: disks.Add(1), files: maps.Clone(d.files), held: maps.Clone(d.held), synced: d.synced, note: d.note, corrupt: d.corrupt}
 }
 
+// PassingFor gives a copy the origin of another disk, as a snapshot of a whole device has, and returns it.
+func (d *Disk) PassingFor(other *Disk) *Disk {
+	d.number = other.number
+	return d
+}
+
 // Crash ends every mount, and keeps an arbitrary part of what was not synced.
 func (d *Disk) Crash(rng *rand.Rand) {
 	d.mu.Lock()

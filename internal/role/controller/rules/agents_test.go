@@ -40,3 +40,12 @@ func TestOnlyAgentsThatWorkLimitAPlan(t *testing.T) {
 	enrol("small", 24)
 	requireAgents(nil, 2, 24)
 }
+
+func TestOnlyTheFirstClaimOfASourceSaysThatItHasAPast(t *testing.T) {
+	w := newWorld(t)
+	for _, agent := range []string{"b", "a", "b"} {
+		w.enrol(controlapi.EnrolRequest{Agent: agent, Claim: []plan.Source{"host=s"}, Found: true})
+	}
+	claims := w.enrolment("host=s").Claims
+	require.Equal(t, []bool{false, true}, []bool{claims[0].Found, claims[1].Found})
+}

@@ -49,7 +49,12 @@ func (c *Change) Enrol(r controlapi.EnrolRequest) string {
 		}
 	}
 	for _, s := range r.Claim {
-		c.claim(name, s, r.Position)
+		src := c.sources[s]
+		if c.claim(name, s, r.Position); r.Found && (src == nil || len(src.Claims) == 0 && !src.retired()) {
+			src = c.sources[s].clone()
+			src.Claims[0].Found = true
+			c.putSource(s, src)
+		}
 	}
 	return name
 }

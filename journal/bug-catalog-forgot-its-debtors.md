@@ -1,0 +1,18 @@
+# A catalog that went back with its store did not wait for the agents that it lacked
+
+**Found by** the history checker, and by the independent check of the operator's tools.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| For 2 to 6 s after store and controllers were restored, summaries left out the newest hosts, with an error of 0. | Engines took any catalog to have every claim. | A controller records a *setback* before it tells a node to drop a lost history, and before its first reply if the store is a copy. Engines make no round until the loss is settled, which takes at least one look. |
+| An agent that had joined since the backup was down: 21 for 41, with no warning. | Debtors came from the restored catalog. | Aggregators name the members of the rosters that they drop. |
+| After a restore and `--abandon-catalog`: 3 for 144,003. | A new catalog had no pulse to miss. | It goes on from the store's last one. A folder that was made after that is a copy. |
+| `--abandon-catalog` ended a lasting warning. | Only the catalog had it. | The leader lists such losses in the store. |
+| After `--abandon-catalog` without `--source-labels`, an agent deleted the only copy of 39 samples. | Other labels, or another name, emptied its disk. | It keeps its samples, and finds their sources under the new labels. |
+
+**Tests.** `TestARestoredCatalogWaitsForAnAgentThatItLacks` and `TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood` in `test/cluster`; `restore_test.go` in `internal/role/controller`, and `setback_test.go` in its `rules`;
+`TestAnAgentKeepsItsSamplesWhenTheSourceLabelsChange`.
+
+**Cost.** Summaries and raw reads wait 12 s, or 75 s on Cortex, after such a restore, and whenever the embedded store and the controllers start together on a copy. With a dead agent that is 5 minutes.
+
+**What remains.** An agent that the catalog lacks is not warned of while it and all its aggregators are away, or were restored too. It tells the controller when it returns.

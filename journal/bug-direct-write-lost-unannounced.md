@@ -1,0 +1,20 @@
+# A restore took direct writes that the catalog had never heard of
+
+**Found by** the independent check of the fixes for lost writes, and by reading.
+
+**How it showed.** History was loaded while no controller ran, and the store restarted. After a later restore raw had none of it, summaries had all, and nothing warned.
+A direct write in the last second before a restore went the same way.
+
+**Cause.** The store counted direct writes in memory, and the leader read that count afterwards.
+
+**Fix.** The order is turned round. The store holds a direct write until the leader has seen the count and saved that, and then takes them for 30 s.
+A restore that reaches within 65 s of that record is a lasting loss, also if the backup has every pulse. A store that no leader has ever watched takes them at once.
+
+Saving the count on the store's disk would have mended only the restart: a restore takes that file back too.
+
+**Tests.** `TestADirectWriteWaitsUntilTheCatalogKnowsOfIt` in `internal/role/raw`, and `TestADirectWriteThatTheStoreWasAllowedIsWarnedOfAfterARestore` in `internal/role/controller`.
+The script that showed it now gets 503 for its load.
+
+**Cost.** The first direct write waits about a second. They get 503 while no controller runs. Moving the store's folder by copying, within a minute of one, causes a lasting warning.
+
+**What remains.** Cortex cannot hold a write, so one that the sweep has yet to find is still lost unannounced. So is one that a restored catalog has forgotten.

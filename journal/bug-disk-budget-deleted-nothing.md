@@ -1,0 +1,14 @@
+# An agent's `--disk` deleted nothing
+
+**Found by** reading.
+
+**How it showed.** The budget was checked at an install only. History that grew afterwards, or a plan that was installed before its data, took any amount of disk.
+
+**Fix.** Each checkpoint measures the hours that are over 51 hours old. Those that do not fit are struck from the holdings, oldest first, and the next checkpoint deletes them.
+Stand-ins answer for them. The limit is found anew after a restart, or for another plan.
+
+**Test.** `TestHistoryThatOutgrowsTheDiskBudgetGoesOldestFirst`.
+
+**Cost.** Panes that reach that far back are evaluated from the raw store. A refill can pass the budget by one checkpoint's samples.
+
+**What remains.** The last 51 hours have no budget, since they may be the only copy. An agent whose disk is full answers 503.

@@ -1,0 +1,16 @@
+# After a restore, a rival replaced a sample that was stamped ahead
+
+**Found by** the independent check of the fixes for lost writes.
+
+**How it showed.** A sample that was stamped 2 minutes ahead was acknowledged, and a restore took it. A second agent then acknowledged another value, which stayed.
+
+**Cause.** The gate for writes let a sample pass if it was stamped after the store's last start. It may have arrived 10 minutes earlier.
+
+**Fix.** Samples up to 11 minutes after a start are checked too. For live ones the check is made once for each new connection, and not for each batch:
+whoever wrote before that start had claimed by then.
+
+**Test.** `TestASampleThatWasStampedAheadIsNotReplacedWhileItIsOwed`.
+
+**Cost.** While a loss is open, live writes of a source with several writers get 503, as do those of an agent that is refilling. Otherwise one call to the controller for each new connection to the store.
+
+**What remains.** Once a loss is overdue, writes go on. A rival that comes then stays, and the first agent's receipt turns the warning into a lasting one.
