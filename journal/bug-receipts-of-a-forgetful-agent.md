@@ -12,4 +12,4 @@
 
 The last two were leads, seen on a build with a stepped clock.
 
-**What remains.** By reading: an agent whose disk is full drops its log after a failed sync, and does not record that. If it crashes before its next checkpoint, and the store is restored before it starts, its receipt is whole.
+**What remains.** By reading: an agent whose disk is full drops its log after a failed sync, and does not record that. If it crashes before its next checkpoint, and the store is restored before it starts, only the leader's memory of its writes makes its receipt short.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
@@ -161,4 +163,20 @@ func TestABatchInDoubtIsFinishedByTheNextProcess(t *testing.T) {
 	c.together(append(c.Nodes().Of("agent"), store), func(rig.Disk) error { return nil })
 	c.Write(0, Steady(at, at, "__name__", "c", "host", "h", "n", "next"))
 	require.InDelta(t, 1, c.Value(`count_over_time(c{n="doubted"}[1h])`, time.Now(), "raw"), 0)
+}
+
+// A snapshot of a whole disk keeps the file by which a node knows its folder from a copy.
+func TestASnapshotOfTheStoreAndAnAgentIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
+	all, machine := c.writeCounted(0, "before", at), append(c.Nodes().Of("raw"), c.Nodes().Of("agent")...)
+	c.together(machine, rig.Disk.BackUp)
+	all += c.writeCounted(0, "after", at)
+	c.awaitCounted(at, all, false)
+	time.Sleep(5 * time.Second) // The leader asks the store for its writers each second.
+	c.together(machine, func(d rig.Disk) error {
+		origin, aside := filepath.Join(string(d), "origin"), string(d)+".origin"
+		return errors.Join(os.Rename(origin, aside), d.Restore(), os.Rename(aside, origin))
+	})
+	c.awaitCounted(at, all, true)
 }

@@ -25,6 +25,8 @@ var (
 	Marker = wire.Method[wire.Empty, plan.Position]{Name: "controller/marker"}
 	// Lost says that the embedded store has lost an agent's marker at a position, and that no notice has told of it.
 	Lost = wire.Method[plan.Position, wire.Empty]{Name: "controller/lost"}
+	// Wrote reports whether the leader has seen the embedded store take a write of a member between two positions.
+	Wrote = wire.Method[WroteRequest, bool]{Name: "controller/wrote"}
 	// Whois has the controller call AgentProcess at an agent's URL, which may lead elsewhere from the agent itself. The reply is empty if nobody answers.
 	Whois = wire.Method[WhoisRequest, Process]{Name: "controller/whois"}
 	// Recall names the members of rosters that an aggregator has dropped with a lost history of the catalog. They may owe the raw store writes.
@@ -56,6 +58,12 @@ var AgentProcess = wire.Method[wire.Empty, Process]{Name: "agent/process"}
 
 // Process is one run of an agent.
 type Process struct{ Agent, Nonce string }
+
+// WroteRequest has the last position that a member's disk knew at its start, and the first that it has issued since.
+type WroteRequest struct {
+	Member        string
+	After, Before plan.Position
+}
 
 // WhoisRequest names the agent that asks.
 type WhoisRequest struct{ Agent, URL string }

@@ -132,7 +132,7 @@ func callersOf(method string) []Role {
 	switch method {
 	case "ping", "controller/ping", "controller/store":
 		return NodeRoles
-	case "controller/enrol", "controller/lease", "controller/owns", "controller/reserve", "controller/marker", "controller/whois", "controller/lost":
+	case "controller/enrol", "controller/lease", "controller/owns", "controller/reserve", "controller/marker", "controller/whois", "controller/lost", "controller/wrote":
 		return []Role{Agent}
 	case "agent/process":
 		return []Role{Agent, Controller}

@@ -54,6 +54,8 @@ type Options struct {
 	Owns func(context.Context, controlapi.OwnsRequest) (bool, error)
 	// Lost calls controlapi.Lost. It may be nil.
 	Lost func(context.Context, plan.Position) error
+	// Wrote calls controlapi.Wrote. It may be nil.
+	Wrote func(context.Context, controlapi.WroteRequest) (bool, error)
 	// Gate may be nil, if Raw never loses a write.
 	Gate Gate
 	// Reserve calls controlapi.Reserve. It may be nil.

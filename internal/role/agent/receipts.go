@@ -1,12 +1,15 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -26,7 +29,7 @@ func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) e
 	// A clone's member is newer than its folder. It is the original's writes that the folder may lack.
 	renamed := slices.ContainsFunc(formers, func(f former) bool { return f.Left >= restored && !slices.Contains(ended, f.Member) })
 	own := rawclient.Whole
-	if n.OnlyAsks() && time.Since(r.mendedAt).Milliseconds() < noticeAge || !n.OnlyAsks() && (refused || r.mayLack(n)) || blind && !renamed {
+	if n.OnlyAsks() && time.Since(r.mendedAt).Milliseconds() < noticeAge || !n.OnlyAsks() && (refused || r.mayLack(n)) || blind && !renamed || r.forgot(ctx, n) {
 		own = rawclient.Short
 	}
 	err := r.insist(ctx, func(ctx context.Context) error {
@@ -52,6 +55,21 @@ func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) e
 		r.opts.Log.Error("the raw store may have lost writes of this agent that it cannot send again", "ring", n.Ring+1)
 	}
 	return err
+}
+
+// forgot reports whether the leader knows of a write in a loss that neither the disk nor the store had when this process started.
+// A snapshot of a whole disk shows in no other way. An agent that cannot ask goes by what it knows.
+func (r *resender) forgot(ctx context.Context, n rawclient.Notice) bool {
+	r.mu.Lock()
+	request := controlapi.WroteRequest{Member: r.member, After: r.sequence.known, Before: cmp.Or(r.sequence.first, math.MaxInt64)}
+	r.mu.Unlock()
+	if r.opts.Wrote == nil || r.opts.Foreign || r.byOwnClock(n).From >= int64(request.Before) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, ownsTimeout)
+	defer cancel()
+	wrote, err := r.opts.Wrote(ctx, request)
+	return wrote && err == nil
 }
 
 // trustRestored ends the doubt about a folder that is a copy, after a look that has found no notice to answer.

@@ -14,6 +14,7 @@ import (
 
 func TestAnAgentThatGoesBackWithTheStoreSignsShort(t *testing.T) {
 	onBothStores(t, func(t *testing.T, w *world) {
+		w.newLeader = true
 		h := w.host("a")
 		h.steady("one", time.Minute)
 		h.stop()
@@ -102,17 +103,27 @@ func TestAnEmptiedAgentTakesNoHoleForANewHostsBlankPast(t *testing.T) {
 }
 
 func TestASnapshotOfAnAgentThatGoesBackWithTheStoreSignsShort(t *testing.T) {
-	xfail.Always(t, "an agent whose whole disk goes back to a snapshot together with the store's confirms a repair that it cannot make")
+	simulate(t, 1, restoreSnapshots)
+}
+
+func TestASnapshotOfAnAgentIsFoundOutByANewLeader(t *testing.T) {
+	xfail.Always(t, "an agent whose whole disk goes back together with the store's confirms the repair, unless the leader that saw it write runs on")
 	simulate(t, 1, func(t *testing.T, w *world) {
-		h := w.host("a")
-		h.steady("one", time.Minute)
-		disk, store, since := h.disk.Snapshot().PassingFor(h.disk), w.backUp(), now()
-		h.steady("one", time.Minute)
-		h.crash()
-		w.restore(store)
-		notice := w.open(since)
-		h.reboot(disk)
-		pass(time.Minute)
-		require.Equal(t, rawclient.Short, w.receipt("a", notice))
+		w.newLeader = true
+		restoreSnapshots(t, w)
 	})
+}
+
+func restoreSnapshots(t *testing.T, w *world) {
+	h := w.host("a")
+	h.steady("one", time.Minute)
+	disk, store, since := h.disk.Snapshot().PassingFor(h.disk), w.backUp(), now()
+	h.steady("one", time.Minute)
+	h.crash()
+	w.restore(store)
+	pass(time.Second)
+	notice := w.open(since)
+	h.reboot(disk)
+	pass(time.Minute)
+	require.Equal(t, rawclient.Short, w.receipt("a", notice))
 }

@@ -184,6 +184,7 @@ func (w *writer) recover(ctx context.Context) error {
 		w.own.sequence.issued = max(w.own.sequence.issued, own[len(own)-1].Position)
 	}
 	last := w.own.sequence.published
+	w.own.sequence.known = w.own.sequence.issued
 	w.own.mu.Unlock()
 	w.claims.marked(int64(last), 0)
 	var unmarked pane.Spans

@@ -50,6 +50,9 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 			_, err := controlapi.Ask(ctx, controller, controlapi.Lost, marker)
 			return err
 		},
+		Wrote: func(ctx context.Context, request controlapi.WroteRequest) (bool, error) {
+			return controlapi.Ask(ctx, controller, controlapi.Wrote, request)
+		},
 		Lease: func(ctx context.Context, request controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Lease, request)
 		},

@@ -34,6 +34,8 @@ type sequence struct {
 	// recent has every marker in (recentAfter, published], oldest first.
 	recent      []published
 	recentAfter plan.Position
+	// known is the last position that the disk or the raw store had at the start, and first the first that has been issued since, or 0.
+	known, first plan.Position
 	// claimed is the latest position that a reader has named.
 	claimed plan.Position
 }
@@ -43,6 +45,9 @@ func (s *sequence) issue(writer string, spans []pane.Span, clock int64) []rawcli
 	markers := make([]rawclient.Marker, len(spans))
 	for i, span := range spans {
 		s.issued = max(s.issued+1, plan.Position(clock))
+		if s.first == 0 || s.issued < s.first { // one may have been withdrawn
+			s.first = s.issued
+		}
 		markers[i] = rawclient.Marker{Writer: writer, Position: s.issued, Changed: span}
 	}
 	return markers

@@ -64,6 +64,8 @@ type world struct {
 	// losses are those that the controller knows of, and restarted is when the last one was.
 	losses    []rawclient.Notice
 	restarted time.Time
+	// newLeader means that the controller remembers no member's writes.
+	newLeader bool
 	// suffix renames every member.
 	suffix string
 	// sourceLabels, if set, replace the default ones.
@@ -185,7 +187,7 @@ func (h *host) boot() {
 	ctx, cancel := context.WithCancel(l.alive)
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
-		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: cmp.Or(h.diskBudget, 1<<20), Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Gate: l, Log: slog.New(slog.DiscardHandler),
+		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: cmp.Or(h.diskBudget, 1<<20), Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Wrote: l.wrote, Gate: l, Log: slog.New(slog.DiscardHandler),
 		Machine: h.machine, Reserve: h.reserve,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
@@ -277,6 +279,15 @@ func (l *life) owns(_ context.Context, r controlapi.OwnsRequest) (bool, error) {
 		}
 	})
 	return owns, l.step("controller", "owns")
+}
+
+func (l *life) wrote(_ context.Context, r controlapi.WroteRequest) (wrote bool, _ error) {
+	l.host.locked(func() {
+		wrote = slices.ContainsFunc(l.host.markers, func(m rawclient.Marker) bool {
+			return m.Writer == r.Member && m.Position > r.After && m.Position < r.Before
+		})
+	})
+	return wrote && !l.host.newLeader, nil
 }
 
 // Write stores series by series, so that a fault can leave half a batch.

@@ -54,8 +54,9 @@ type pulsedStore interface {
 // Only the leader runs it. journal/lost-writes.md has the reasons for its design.
 type lossWatch struct {
 	*controller
-	pulsed pulsedStore
-	rings  []*ringWatch
+	pulsed  pulsedStore
+	rings   []*ringWatch
+	writers writerLog
 
 	// These belong to chase. announced is the position of the last notice.
 	chased    map[lossID]*chased
@@ -124,6 +125,7 @@ func (w *lossWatch) checks() (checks []storeCheck) {
 	if len(w.rings) > 0 {
 		checks = append(checks, storeCheck{failure: "Cannot have lost writes sent again", every: chaseEvery, run: w.chase},
 			storeCheck{failure: "Cannot list lasting losses in the raw store", every: pulseEvery, run: w.saveWarned},
+			storeCheck{failure: "Cannot follow the raw store's writers", every: pulseEvery, run: w.followWriters},
 			storeCheck{failure: "Cannot rebuild summaries after a loss", every: saveEvery, run: w.rebuild})
 	}
 	return checks

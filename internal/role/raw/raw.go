@@ -60,7 +60,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		n.Log.Warn("Cannot tell the store's folder from a copy", "err", err)
 	}
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(standing.announce(receiver)), wire.Admin))
-	n.Public.Handle(rawclient.ForwardPath, wire.Only(standing.signed(ownMarkers(receiver.Forwarded(s.forward))), wire.Agent, wire.Controller))
+	recent := &writers{}
+	n.Public.Handle("GET "+rawclient.WritersPath, wire.Only(recent, wire.Controller))
+	n.Public.Handle(rawclient.ForwardPath, wire.Only(standing.signed(ownMarkers(receiver.Forwarded(recent.noting(s.forward)))), wire.Agent, wire.Controller))
 	answerer := query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics)
 	answerer.Losses = standing.losses
 	n.Public.HandleFunc("GET "+rawclient.StandingPath, standing.serveStart)

@@ -52,6 +52,20 @@ func (r *Remote) ownMachine(ctx context.Context) Machine {
 	return Machine{Started: start.Started, Uptime: start.Uptime, Direct: start.Direct, Origin: start.Origin}
 }
 
+// WritersPath is where Terrace's own store answers Writers.
+const WritersPath = "/terrace/v1/writers"
+
+// Writers returns the newest marker of each member that has written samples to Terrace's own store since about the last call.
+func (r *Remote) Writers(ctx context.Context) (newest map[string]plan.Position, _ error) {
+	resp, err := r.reach(ctx, http.MethodGet, route{pool: r.base, path: WritersPath}, nil, http.Header{})
+	if err != nil {
+		return nil, err
+	}
+	defer discard(resp)
+	err = json.NewDecoder(io.LimitReader(resp.Body, 64<<20)).Decode(&newest)
+	return newest, err
+}
+
 // Tell gives Terrace's own store its standing.
 func (r *Remote) Tell(ctx context.Context, standing Standing) error {
 	body, err := json.Marshal(standing)
