@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -23,6 +24,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
 var edges = flag.Bool("edges", false, "try the most that each limit lets in")
@@ -120,18 +122,6 @@ func TestWritesAtTheEdge(t *testing.T) {
 		}
 		c.Write(0, series...)
 		require.InDelta(t, 160*native.MaxBuckets, c.Value(`sum(histogram_count(label_replace({__name__=~"h.+"}, "i", "$1", "__name__", "(.*)")))`, at, "raw"), 0)
-	})
-	atTheEdge(t, "too many for the store", func(t *testing.T, c *Cluster, at time.Time) {
-		var histograms []prompb.TimeSeries
-		for i := range 120 {
-			histograms = append(histograms, histogramOf(1<<20-64, at, fmt.Sprint("h", i)))
-		}
-		for _, series := range [][]prompb.TimeSeries{histograms, several(500_000, at, "jobs")} {
-			if status, text := c.Send(0, series...); status != http.StatusNoContent {
-				require.Equal(t, http.StatusTooManyRequests, status, text)
-				require.Contains(t, text, "limit")
-			}
-		}
 	})
 	atTheEdgeWith(t, "series", 3, func(t *testing.T, c *Cluster, at time.Time) {
 		c.Write(0, several(500_000, at, "jobs")...)
@@ -339,4 +329,35 @@ func TestTheTimeToSendAtTheEdge(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, string(reply), "503", "a sender drops what gets a 400")
 	})
+}
+
+// The two largest writes are past the series limit of a store of 1 GiB, and must leave it within that.
+func TestWritesPastTheStoresEdge(t *testing.T) {
+	if !*edges {
+		t.Skip("takes minutes; pass -edges")
+	}
+	at := time.Now().Add(-2 * time.Minute).Truncate(time.Minute)
+	writes := map[string][]prompb.TimeSeries{"series": several(500_000, at, "jobs")}
+	for i := range 160 {
+		writes["histograms"] = append(writes["histograms"], histogramOf(native.MaxBuckets, at, fmt.Sprint("h", i)))
+	}
+	for name, series := range writes {
+		t.Run(name, func(t *testing.T) {
+			c := Start(t, rig.Config{Args: []string{"--max-memory=raw=1GiB"}})
+			status, text := 0, ""
+			for ctx := c.Context(); ctx.Err() == nil && (status == 0 || status == http.StatusServiceUnavailable); {
+				status, text = c.sendOnce(ctx, 0, series...)
+			}
+			require.Equal(t, http.StatusTooManyRequests, status, text)
+			require.Contains(t, text, "series limit")
+			require.NotRegexp(t, "ended", readFile(t, c.Config.LogFile()), "a node died")
+			for _, p := range c.Processes {
+				process, err := procfs.NewProc(p.PID)
+				require.NoError(t, err)
+				memory, err := process.NewStatus()
+				require.NoError(t, err)
+				require.LessOrEqual(t, memory.VmHWM, uint64(memoryCap), p.ID)
+			}
+		})
+	}
 }
