@@ -26,6 +26,8 @@ type harm struct {
 	mend   func()
 	// down are the nodes that need not answer clients, and cut are those that need not take part in summaries.
 	down, cut rig.Nodes
+	// restarting are down only for a moment, as the fault is mended.
+	restarting rig.Nodes
 	// noRaw, noWrites, noSummaries and noController name what the whole cluster is without.
 	noRaw, noWrites, noSummaries, noController bool
 	// mayLose says that the raw store may have lost acknowledged samples. Until agents have sent them again, it may be taken for absent.
@@ -61,7 +63,7 @@ func (w *world) play(e episode) {
 	began := time.Now()
 	w.faultBegan = began
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
-	over := w.Begin(trial.Excuse{Fault: e.String(), Fail: h.down.URLs(), Refuse: h.cut.URLs(), AllEnginesRefuse: h.noRaw})
+	over := w.Begin(trial.Excuse{Fault: e.String(), Fail: slices.Concat(h.down, h.restarting).URLs(), Refuse: h.cut.URLs(), AllEnginesRefuse: h.noRaw})
 	h.begin()
 	if e.rollout && !installFirst {
 		install()

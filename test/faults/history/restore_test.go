@@ -45,7 +45,7 @@ func coreRestored(w *world) harm {
 	var followed func()
 	return harm{
 		// Each node that has seen the lost changes restarts itself.
-		down: slices.Concat(core, w.all("engine")), noRaw: true,
+		down: core, restarting: w.all("engine"), noRaw: true,
 		begin: func() {
 			w.Must(w.Stop(syscall.SIGKILL, core...))
 			each(func(n *rig.Node) error { return n.Disk.Restore() })
