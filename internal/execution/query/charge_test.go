@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // untidy has 50 series of m with a new value at each of 200 steps, and 2,000 of pods with one sample each.
@@ -96,6 +97,18 @@ func TestSeriesWithFewPointsAreChargedPastTheLimitOnPoints(t *testing.T) {
 			require.GreaterOrEqual(t, hold.Bytes(), held)
 		})
 	}
+}
+
+func TestAJoinIsChargedForALabelThatKeepsChanging(t *testing.T) {
+	xfail.Always(t, "a join that copies a label is charged for one series, however often that label changes")
+	e, req := untidy(t)
+	req.Query = `m * on () group_left (pod) topk(1, timestamp(pods))`
+	hold := memory.New(1<<30).Open(memory.Query, func(error) {})
+	before := liveBytes()
+	answer, err := e.Query(memory.With(t.Context(), hold), req)
+	require.NoError(t, err)
+	defer answer.Close()
+	require.GreaterOrEqual(t, hold.Bytes(), liveBytes()-before)
 }
 
 func TestAFewGroupsOfManySeriesAreChargedAsFew(t *testing.T) {
