@@ -13,6 +13,8 @@
 | Many series with few points each | Groups are counted through label functions and for `histogram_quantile`. Where they cannot be, as above a join, an aggregation is taken to merge nothing. | `TestSeriesWithFewPointsAreChargedPastTheLimitOnPoints` |
 | A table from summaries | The read asks before it makes its labels and its columns, also for another engine. | `TestAReadAsksBeforeItAllocates` |
 
+`TestNewSourcesAndSeriesAreRefusedOnceANodeHasNoRoomForThem` shows both refusals on real processes.
+
 Prometheus's scrape loop reads a page whole and shows no one the response, so the charge is at the connection. That says nothing about a compressed page, so agents no longer ask for one.
 A limit for each page alone would let many targets add up. Dividing it among the targets would refuse one large exporter beside many small ones.
 

@@ -38,7 +38,8 @@ func TestAScrapeWithoutRoomFails(t *testing.T) {
 			for range c.taken >> 20 {
 				require.NoError(t, b.account.Open(memory.Upkeep, func(error) {}).Add(1<<20))
 			}
-			b.start(t.TempDir())
+			s, _ := b.start(t.TempDir())
+			require.EqualValues(t, 4<<20, s.inForce.ScrapeConfigs[0].BodySizeLimit)
 			b.awaitScrapes(1)
 			large.Store(true)
 			b.await(func() bool {
