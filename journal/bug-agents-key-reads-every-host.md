@@ -18,6 +18,9 @@
 A selector that names an unclaimed source fails. Leaving the series out would let an agent whose catalog was restored take an empty copy for a whole one.
 Series that a selector only happens to match are left out, since agents look up series with wider selectors.
 
+**A regression**, found by the independent check of this fix: the store first asked only when a read found a series. A healthy pair's reads find none, so with the controllers down its backlog got 503s.
+The store now also asks when an agent writes a source that it does not know of. `TestAPairsAgentReadsWhileTheControllersAreDown` shows it.
+
 **What remains: the key can claim any source, and then read it.** That leaves a record in the catalog, and makes a live host a shared source. It cannot be closed under the contract,
 by which series may be sent to any agent: a thief's claim is, byte for byte, that of an agent to which a sender has just moved. These narrower rules were worked through, and not built.
 

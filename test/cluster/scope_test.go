@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -88,6 +90,39 @@ func TestAnAgentsKeyReadsNoOtherHost(t *testing.T) {
 	require.Contains(t, found, "salary")
 	_, err = read("", "host", "payroll")
 	require.ErrorContains(t, err, "cannot learn which sources")
+}
+
+func TestAPairsAgentReadsWhileTheControllersAreDown(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Args: []string{"--tls"}})
+	key, err := certs.Load(filepath.Join(c.Config.Dir, "data", "certs", "nodes"), wire.Identity{Role: wire.Agent, ID: "agent-0"})
+	require.NoError(t, err)
+	_, store := request(t, http.DefaultClient, http.MethodGet, publicURLs(t, c)["raw"]+node.PeerPath)
+	remote, err := rawclient.Dial(rawclient.Config{URL: store, Secure: key.SecureTo(wire.Raw)})
+	require.NoError(t, err)
+	require.NoError(t, Await("the store to hear from the leader", func() error {
+		_, err := os.Stat(filepath.Join(string(c.Config.Disk("raw")), "controllers"))
+		return err
+	}))
+	// The store learns of a claim beside the write, so each try gives it longer, with a host that has never been read.
+	try := 0
+	require.NoError(t, Await("a read without controllers", func() error {
+		try++
+		at, host := time.Now(), fmt.Sprint("h", try)
+		c.Write(0, Steady(at, at, "__name__", "m", "host", host, "__replica__", "a"))
+		time.Sleep(time.Duration(try) * time.Second)
+		return c.Node("controller-0").Paused(func() error {
+			return c.Node("controller-1").Paused(func() error {
+				q, err := remote.Querier(0, rawclient.EndOfTime)
+				require.NoError(t, err)
+				defer q.Close()
+				if set := q.Select(t.Context(), true, nil, labels.MustNewMatcher(labels.MatchEqual, "host", host)); !set.Next() {
+					return errors.Join(errors.New("no series"), set.Err())
+				}
+				return nil
+			})
+		})
+	}))
 }
 
 func TestStatusNamesTheEndingCertificateOfAnAgentWithNoSource(t *testing.T) {

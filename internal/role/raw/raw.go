@@ -62,14 +62,15 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(standing.announce(receiver)), wire.Admin))
 	recent := &writers{}
 	n.Public.Handle("GET "+rawclient.WritersPath, wire.Only(recent, wire.Controller))
-	n.Public.Handle(rawclient.ForwardPath, wire.Only(standing.signed(ownMarkers(receiver.Forwarded(recent.noting(s.forward)))), wire.Agent, wire.Controller))
+	scopes := serveScopes(n)
+	n.Public.Handle(rawclient.ForwardPath, wire.Only(standing.signed(ownMarkers(receiver.Forwarded(scopes.learning(recent.noting(s.forward))))), wire.Agent, wire.Controller))
 	answerer := query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics)
 	answerer.Losses = standing.losses
 	n.Public.HandleFunc("GET "+rawclient.StandingPath, standing.serveStart)
 	n.Public.Handle("PUT "+rawclient.StandingPath, wire.Only(http.HandlerFunc(standing.serveStanding), wire.Controller))
 	reads := newReadHandler(s, answerer.Scheduler.Processor, n.Log)
 	reads.vet = standing.vetRead
-	n.Public.Handle("POST /api/v1/read", standing.signed(serveScopes(n).limit(standing.guard(reads))))
+	n.Public.Handle("POST /api/v1/read", standing.signed(scopes.limit(standing.guard(reads))))
 	n.Public.HandleFunc("GET "+rawclient.RetentionPath, func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprintf(w, `{"data": %d}`, retention.Milliseconds())
 	})

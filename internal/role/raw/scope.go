@@ -14,11 +14,13 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
@@ -43,6 +45,8 @@ type scopes struct {
 	transport wire.Transport
 	file      statefile.File[[]string]
 	known     *lru.Cache[string, datedScope]
+	// ahead paces the calls that no read waits for, which a whole fleet causes after a start.
+	ahead *rate.Limiter
 
 	mu sync.Mutex
 	// controller is nil until a leader has first given its address, which those of earlier releases do not.
@@ -56,6 +60,7 @@ type datedScope struct {
 
 func serveScopes(n *node.Node) *scopes {
 	s := &scopes{transport: n.Transport, file: statefile.File[[]string](filepath.Join(n.Dir, "controllers"))}
+	s.ahead = rate.NewLimiter(200, 200)
 	s.known = lru.New[string, datedScope](int(max(n.Memory.Usage().Ceiling/64, 1<<20)))
 	if urls, err := s.file.Load(); !errors.Is(err, fs.ErrNotExist) { // after damage, agents wait for the leader's next call
 		s.controller = &controlapi.Client{Transport: n.Transport, URLs: urls}
@@ -87,14 +92,38 @@ type readerKey struct{}
 // limit gives an agent's Remote Read request its reader.
 func (s *scopes) limit(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		s.mu.Lock()
-		controller := s.controller
-		s.mu.Unlock()
-		if caller, _ := wire.Caller(r.Context()); caller.Role == wire.Agent && controller != nil {
-			r = r.WithContext(context.WithValue(r.Context(), readerKey{}, &reader{known: s.known, controller: controller, agent: caller.ID}))
-		}
-		next.ServeHTTP(w, r)
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), readerKey{}, s.readerFor(r.Context()))))
 	})
+}
+
+// readerFor returns nil unless the caller is an agent whose reads are limited.
+func (s *scopes) readerFor(ctx context.Context) *reader {
+	caller, _ := wire.Caller(ctx)
+	if caller.Role != wire.Agent {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.controller == nil {
+		return nil
+	}
+	return &reader{known: s.known, controller: s.controller, agent: caller.ID}
+}
+
+type forwardFunc = func(context.Context, remotewrite.Forward) ([]rawclient.Refusal, error)
+
+// learning asks for the scope of an agent that writes a source which is not known to be in it. An agent may go for days without
+// reading, and the controllers may be down when it must.
+func (s *scopes) learning(next forwardFunc) forwardFunc {
+	return func(ctx context.Context, f remotewrite.Forward) ([]rawclient.Refusal, error) {
+		if r := s.readerFor(ctx); r != nil {
+			r.scope, _ = r.known.Get(r.agent)
+			if slices.ContainsFunc(f.Series, func(s rawclient.Series) bool { return len(s.Samples) > 0 && !r.covers(s.Labels) }) && s.ahead.Allow() {
+				go r.ask(context.Background())
+			}
+		}
+		return next(ctx, f)
+	}
 }
 
 // notForAgents leaves an agent only the metadata, by whose Date it reads the store's clock.
@@ -163,6 +192,10 @@ func (r *reader) ask(ctx context.Context) {
 	var scope controlapi.Scope
 	scope, r.failure = controlapi.Ask(ctx, r.controller, controlapi.ScopeOf, r.agent)
 	if r.asked = true; r.failure != nil {
+		// Another request may have learnt more meanwhile.
+		if known, ok := r.known.Get(r.agent); ok {
+			r.scope = known
+		}
 		if scope = r.scope.Scope; r.scope.at.IsZero() {
 			return
 		}

@@ -83,6 +83,7 @@ func (r rewriter) replayBytes(segments []string) (most int64, _ error) {
 	var (
 		decoder = record.NewDecoder(nil, r.log)
 		sizes   = map[storage.SeriesRef]int32{}
+		buckets = map[storage.SeriesRef]int32{}
 		series  []record.RefSeries
 		bytes   int64
 	)
@@ -99,8 +100,17 @@ func (r rewriter) replayBytes(segments []string) (most int64, _ error) {
 				stones, _ := decoder.Tombstones(rec, nil)
 				for _, stone := range stones {
 					if len(stone.Intervals) == 1 && stone.Intervals[0].Mint == math.MinInt64 && stone.Intervals[0].Maxt == math.MaxInt64 {
-						bytes -= int64(sizes[stone.Ref])
+						bytes -= int64(sizes[stone.Ref]) + int64(buckets[stone.Ref])
 						delete(sizes, stone.Ref)
+						delete(buckets, stone.Ref)
+					}
+				}
+			} else if kind != record.Samples {
+				histograms, _ := decoder.FloatHistogramSamples(rec, nil) // none, from a record of another kind
+				for _, h := range histograms {
+					ref, size := storage.SeriesRef(h.Ref), int32(histogramBytes+bucketBytes*(len(h.FH.PositiveBuckets)+len(h.FH.NegativeBuckets)))
+					if sizes[ref] > 0 && size > buckets[ref] {
+						bytes, buckets[ref] = bytes+int64(size-buckets[ref]), size
 					}
 				}
 			}

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +48,21 @@ func TestAStartNeverHoldsMoreSeriesThanItsCeilingAllows(t *testing.T) {
 		s.writeRandom(t, random, model, now, 30)
 		s.stop()
 	}
+}
+
+func TestAStartCountsTheBucketsOfHistogramsAgainstItsCeiling(t *testing.T) {
+	t.Parallel()
+	const series = 3000
+	dir, now := t.TempDir(), time.Now().UnixMilli()
+	wide := &histogram.FloatHistogram{PositiveSpans: []histogram.Span{{Length: 100}}, PositiveBuckets: slices.Repeat([]float64{1}, 100), Count: 100}
+	s := open(t, dir)
+	s.take(t, many("wide", series, rawclient.Sample{T: now, H: wide})...)
+	s.stop()
+
+	s = open(t, dir, ceiling(48))
+	require.Less(t, s.db.census.bytes(s.db.Head()), s.db.shares.series)
+	q, err := s.Querier(0, now)
+	require.NoError(t, err)
+	defer q.Close()
+	require.Equal(t, map[int]int{1: series}, countSamples(t, q.Select(t.Context(), false, nil, hostH)))
 }

@@ -51,12 +51,9 @@ func (c *chargedConn) Read(into []byte) (int, error) {
 	return n, err
 }
 
-// Write begins another scrape, unless it is one of HTTP/2's small frames that ask for more of a page.
+// Write begins another scrape, since a connection of HTTP/1.1 carries one at a time.
 func (c *chargedConn) Write(data []byte) (int, error) {
-	const leastRequest = 128
-	if len(data) >= leastRequest {
-		c.release()
-	}
+	c.release()
 	return c.Conn.Write(data)
 }
 

@@ -2,6 +2,8 @@ package scraper
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -51,4 +53,20 @@ func TestAScrapeWithoutRoomFails(t *testing.T) {
 			b.await(func() bool { return b.account.Usage().Held < c.taken+1<<20 })
 		})
 	}
+}
+
+func TestEachPageOfATargetThatOffersHTTP2GivesBackItsCharge(t *testing.T) {
+	b := newBench(t, func(int64) string { return "" })
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+		fmt.Fprintln(w, strings.Repeat("# comment\n", 1000)+"n 1")
+	}))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	t.Cleanup(server.Close)
+	b.target, b.account = strings.TrimPrefix(server.URL, "https://"), memory.New(32<<20)
+	b.configure("scheme: https, tls_config: {insecure_skip_verify: true}", "")
+	b.start(t.TempDir())
+	b.awaitScrapes(20)
+	require.Less(t, b.account.Usage().Held, int64(300<<10))
 }

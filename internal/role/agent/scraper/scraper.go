@@ -163,8 +163,9 @@ func (s *Scraper) apply(cfg jobs) error {
 		if sources[job.JobName] = job.ServiceDiscoveryConfigs; !cfg.retired[job.JobName].IsZero() {
 			sources[job.JobName] = nil
 		}
-		// A page is charged as it arrives, which says nothing of a compressed one. The limit is for a target that compresses unasked.
-		job.EnableCompression = false
+		// A page is charged as it arrives, which says nothing if it is compressed or shares its connection.
+		// The limit is for a target that compresses unasked.
+		job.EnableCompression, job.HTTPClientConfig.EnableHTTP2 = false, false
 		if most := units.Base2Bytes(s.opts.Account.Usage().Ceiling / 8); most > 0 && (job.BodySizeLimit <= 0 || job.BodySizeLimit > most) {
 			job.BodySizeLimit = most
 		}
