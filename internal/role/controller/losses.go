@@ -306,7 +306,7 @@ func (w *lossWatch) lacksLatePulse(ctx context.Context, ring *ringWatch, known r
 // checked implements controlapi.Checked.
 func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (reply controlapi.CheckedReply, err error) {
 	upgraded := false
-	if err := w.replica.peek(func(s *rules.State) { upgraded = s.Upgraded() }); err != nil || !upgraded {
+	if err := w.replica.peek(func(s *rules.State) { upgraded = s.Upgraded() || len(s.Catalog().Setbacks) > 0 }); err != nil || !upgraded {
 		return reply, err
 	}
 	if first := w.firstPulse.Load(); int64(r.Pulse) > w.witnessed.Load() && (first == 0 || int64(r.Pulse) < first) {

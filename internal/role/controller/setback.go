@@ -31,16 +31,16 @@ func (w *lossWatch) noteCopy(ctx context.Context) error {
 	if err := w.replica.peek(func(s *rules.State) { copied = store.Origin.IsCopyOf(s.Ring(0).Machines[store.Address].Origin) }); err != nil || !copied {
 		return err
 	}
-	return w.commit(ctx, w.catchUp, func(ch *rules.Change) { ch.SetBack(0) })
+	return w.commit(ctx, w.catchUp, func(ch *rules.Change) { ch.SetBack(0, 1) })
 }
 
 // witness records that a caller has seen a lost history, before that caller is told to forget it.
 func (w *lossWatch) witness(ctx context.Context, theirs lineage.Mark) error {
 	news := false
-	if err := w.replica.peek(func(s *rules.State) { news = s.IsNews(theirs) }); err != nil || !news {
+	if err := w.replica.peek(func(s *rules.State) { news = s.IsNews(theirs) }); err != nil || !news || len(w.rings) == 0 {
 		return err
 	}
-	return w.commit(ctx, w.catchUp, func(ch *rules.Change) { ch.Witness(theirs) })
+	return w.commit(ctx, w.catchUp, func(ch *rules.Change) { ch.Witness(theirs, len(w.rings)) })
 }
 
 // adopt gives a catalog that has no pulse of a ring the last one of the catalog before it, and reports whether there was one.

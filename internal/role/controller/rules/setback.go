@@ -45,40 +45,47 @@ func (c *Change) abandonLives() {
 	for id, end := range c.head.Ends {
 		c.head.Ends = with(c.head.Ends, id, lifeEnd{end.Pulse, true})
 	}
-	c.SetBack(0)
+	c.SetBack(0, len(c.head.Rings))
 }
 
-// fork returns the last life that the catalog shares with a mark of a lost history, unless that has been acted on.
-func (s *State) fork(theirs lineage.Mark) (life lineage.Life, found bool) {
+// fork returns the last life that the catalog shares with a mark of a lost history, and the time up to which the two agree.
+// It reports false if that has been acted on. The life is empty if they share none, as when the catalog is from before an upgrade.
+func (s *State) fork(theirs lineage.Mark) (life string, at plan.Position, found bool) {
 	mine := s.Mark()
-	i := slices.IndexFunc(mine.Lives, func(l lineage.Life) bool {
-		return slices.ContainsFunc(theirs.Lives, func(other lineage.Life) bool { return other.ID == l.ID })
-	})
-	if i < 0 || mine.Foreign(theirs) || mine.Descends(theirs) || len(s.head.Rings) == 0 {
-		return life, false
+	if mine.Foreign(theirs) || mine.Descends(theirs) {
+		return "", 0, false
 	}
-	return mine.Lives[i], !s.head.Ends[mine.Lives[i].ID].Forked
+	for _, l := range mine.Lives {
+		if slices.ContainsFunc(theirs.Lives, func(other lineage.Life) bool { return other.ID == l.ID }) {
+			return l.ID, cmp.Or(s.head.Ends[l.ID].Pulse, l.Position, 1), !s.head.Ends[l.ID].Forked
+		}
+	}
+	if len(mine.Lives) > 1 {
+		at = s.head.Ends[mine.Lives[1].ID].Pulse
+	}
+	at = cmp.Or(at, s.head.Binding.Unstamped, s.Position())
+	// A node may also have missed all the lives that are kept.
+	return "", at, at > 0 && at <= theirs.Lives[0].Position && len(mine.Lives) < keptLives && s.head.Abandoned == 0 && !s.head.Ends[""].Forked
 }
 
 // IsNews reports whether Witness would change anything.
 func (s *State) IsNews(theirs lineage.Mark) bool {
-	_, found := s.fork(theirs)
+	_, _, found := s.fork(theirs)
 	return found
 }
 
 // Witness acts on a node that has seen changes which the catalog lacks. A catalog that is older than its store is not served,
-// so the store has lost them too, and all that it took since.
-func (c *Change) Witness(theirs lineage.Mark) {
-	if life, found := c.fork(theirs); found {
-		since := cmp.Or(c.head.Ends[life.ID].Pulse, life.Position, 1)
-		c.head.Ends = with(c.head.Ends, life.ID, lifeEnd{since, true})
-		c.SetBack(int64(since))
+// so the store's rings have lost them too, and all that they took since.
+func (c *Change) Witness(theirs lineage.Mark, rings int) {
+	if life, since, found := c.fork(theirs); found {
+		c.head.Ends = with(c.head.Ends, life, lifeEnd{since, true})
+		c.SetBack(int64(since), rings)
 	}
 }
 
 // SetBack has the next look at each ring allow for a catalog that has gone back. See plan.Setback.
-func (c *Change) SetBack(since int64) {
-	for ring := range c.head.Rings {
+func (c *Change) SetBack(since int64, rings int) {
+	for ring := range rings {
 		earlier := c.head.Catalog.Setbacks[ring].Since
 		c.head.Catalog.Setbacks = with(c.head.Catalog.Setbacks, ring, plan.Setback{Since: min(cmp.Or(since, earlier), cmp.Or(earlier, since))})
 	}

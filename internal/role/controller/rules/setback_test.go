@@ -8,6 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -29,7 +30,7 @@ func TestANodeThatHasSeenALostHistoryOpensALossOnce(t *testing.T) {
 			w.do(func(c *Change) { c.Abandon(seen.Lives[0].Position) })
 			want.Since = 0
 		}
-		w.do(func(c *Change) { c.Witness(seen) })
+		w.do(func(c *Change) { c.Witness(seen, 1) })
 		require.Equal(t, map[int]plan.Setback{0: want}, w.Catalog().Setbacks)
 		w.do(func(c *Change) { c.ClearSetback(0, want) })
 		require.False(t, w.IsNews(seen))
@@ -50,4 +51,12 @@ func TestANewCatalogChecksAStoreThatHasStartedSinceTheLastPulse(t *testing.T) {
 	require.True(t, look(true, started).Lapses())
 	started.Origin = durable.Origin{Folder: "copy", Born: now - 2000}
 	require.False(t, look(true, started).Lapses())
+}
+
+func TestACatalogFromBeforeAnUpgradeHasLostAllThatCameSince(t *testing.T) {
+	w := newWorld(t)
+	w.claim("a", 10, "host=s")
+	at := w.Position()
+	w.do(func(c *Change) { c.Witness(lineage.Mark{Lives: []lineage.Life{{ID: "upgraded", Position: at + 1}}}, 1) })
+	require.Equal(t, map[int]plan.Setback{0: {Since: int64(at)}}, w.Catalog().Setbacks)
 }
