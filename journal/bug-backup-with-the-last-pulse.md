@@ -10,6 +10,9 @@
 
 Warning of a silent agent after every unwatched start was rejected. Each resume of a cluster with a retired agent would warn for good, and rebuild the plan.
 
+The first fix had an agent report the markers that its log brought back after a crash, which opened a mended loss again. The independent check of it found that.
+An agent now reports none that a notice covers (`TestAMarkerThatIsGoneIsReportedUnlessItsLossWasAnnounced`).
+
 **Tests.** In `internal/role/controller`: `TestACopyOfTheStoreIsWarnedOfUntilEachAgentHasLooked`, `TestAgentsLookAfterTheStoresMachineHasRestarted` and `TestAMarkerThatAnAgentFindsGoneOpensALoss`.
 `TestARestoreThatNoPulseShowsIsWarnedOf` in `test/cluster`.
 

@@ -6,6 +6,7 @@
 |---|---|---|
 | For 2 to 6 s after store and controllers were restored, summaries left out the newest hosts, with an error of 0. | Engines took any catalog to have every claim. | A controller records a *setback* before it tells a node to drop a lost history, and before its first reply if the store is a copy. Engines make no round until the loss is settled, which takes at least one look. |
 | An agent that had joined since the backup was down: 21 for 41, with no warning. | Debtors came from the restored catalog. | Aggregators name the members of the rosters that they drop. |
+| Both went back to before an upgrade from the first release: 2 hosts of 4 for 4 s, from raw. | That catalog has no pulse, and shares no life with its nodes. | A node that is ahead of it counts all the same, from its last change on. |
 | After a restore and `--abandon-catalog`: 3 for 144,003. | A new catalog had no pulse to miss. | It goes on from the store's last one. A folder that was made after that is a copy. |
 | `--abandon-catalog` ended a lasting warning. | Only the catalog had it. | The leader lists such losses in the store. |
 | After `--abandon-catalog` without `--source-labels`, an agent deleted the only copy of 39 samples. | Other labels, or another name, emptied its disk. | It keeps its samples, and finds their sources under the new labels. |

@@ -15,6 +15,7 @@ Saving the count on the store's disk would have mended only the restart: a resto
 **Tests.** `TestADirectWriteWaitsUntilTheCatalogKnowsOfIt` in `internal/role/raw`, and `TestADirectWriteThatTheStoreWasAllowedIsWarnedOfAfterARestore` in `internal/role/controller`.
 The script that showed it now gets 503 for its load.
 
-**Cost.** The first direct write waits about a second. They get 503 while no controller runs. Moving the store's folder by copying, within a minute of one, causes a lasting warning.
+**Cost.** The first direct write waits about a second. They get 503 while no controller runs. Copying the folder of a store that was killed within a minute of one causes a lasting warning.
+The first fix did that after a clean stop too, which the independent check of it found. The store now records which run has stopped cleanly (`TestAFolderThatIsMovedAfterACleanStopHasLostNoDirectWrite`).
 
 **What remains.** Cortex cannot hold a write, so one that the sweep has yet to find is still lost unannounced. So is one that a restored catalog has forgotten.

@@ -9,8 +9,10 @@
 **Fix.** Samples up to 11 minutes after a start are checked too. For live ones the check is made once for each new connection, and not for each batch:
 whoever wrote before that start had claimed by then.
 
-**Test.** `TestASampleThatWasStampedAheadIsNotReplacedWhileItIsOwed`.
+A trial of that with no controller showed a second gap. On the embedded store an owner was never told of a second writer, and so passed the gate as the only one. It is now told, as on Cortex.
 
-**Cost.** While a loss is open, live writes of a source with several writers get 503, as do those of an agent that is refilling. Otherwise one call to the controller for each new connection to the store.
+**Tests.** `TestASampleThatWasStampedAheadIsNotReplacedWhileItIsOwed`, and `TestASharedSourceWaitsForAControllerAfterTheStoreRestarts` in `test/cluster`.
 
-**What remains.** Once a loss is overdue, writes go on. A rival that comes then stays, and the first agent's receipt turns the warning into a lasting one.
+**Cost.** While a loss is open, live writes of a source with several writers get 503, as do those of an agent that is refilling. So they do after a restart of the store, until a controller runs. Otherwise one call to the controller for each new connection to the store.
+
+**What remains.** An owner that could not be told goes by its own copy while it reaches no controller. Once a loss is overdue, writes go on. A rival that comes then stays, and the first agent's receipt turns the warning into a lasting one.

@@ -180,3 +180,24 @@ func TestASnapshotOfTheStoreAndAnAgentIsWarnedOf(t *testing.T) {
 	})
 	c.awaitCounted(at, all, true)
 }
+
+// The store may have been restored, and the other agent may owe it the very sample.
+func TestASharedSourceWaitsForAControllerAfterTheStoreRestarts(t *testing.T) {
+	t.Parallel()
+	c := Start(t, rig.Config{Agents: 2})
+	sample := func(host string) prompb.TimeSeries {
+		return Steady(time.Now(), time.Now(), "__name__", "c", "host", host)
+	}
+	c.Write(0, sample("own"), sample("shared"))
+	c.Write(1, sample("shared"))
+	c.awaitCounted(time.Now(), 3, false) // The leader has checked this start.
+	for _, id := range c.IDs("controller") {
+		c.Pause(id)
+	}
+	require.NoError(t, c.Kill(c.Context(), c.IDs("raw")[0]))
+	c.Write(0, sample("own"))
+	status, text := c.sendOnce(c.Context(), 0, sample("shared"))
+	require.Equal(t, http.StatusServiceUnavailable, status, text)
+	require.NoError(t, c.ResumeAll())
+	c.Write(0, sample("shared"))
+}

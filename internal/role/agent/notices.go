@@ -101,6 +101,7 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 		return false, err
 	}
 	r.answerBlanks(ctx, notices)
+	announced := slices.DeleteFunc(slices.Clone(notices), func(n rawclient.Notice) bool { return n.IsBlank() || n.OnlyAsks() })
 	if notices, err = r.unconfirmed(limited, slices.DeleteFunc(notices, rawclient.Notice.IsBlank)); err != nil {
 		return false, err
 	}
@@ -112,7 +113,8 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 	}
 	missing := slices.IndexFunc(expected, func(p plan.Position) bool { return !rawclient.HasMarker(held, p) })
 	if missing >= 0 {
-		if len(lost) == 0 {
+		// After a crash the log brings back markers that a mended loss has taken.
+		if len(lost) == 0 && !slices.ContainsFunc(announced, func(n rawclient.Notice) bool { return r.byOwnClock(n).Has(int64(expected[missing])) }) {
 			defer r.report(ctx, expected[missing])()
 		}
 		err = r.addLostWith(limited, lost, r.member, expected[missing])
@@ -146,6 +148,9 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 		r.arrivals.Former[i].Checked = true
 	}
 	r.mu.Unlock()
+	if missing >= 0 {
+		r.checkpointSoon() // so that the next process does not expect them either
+	}
 	for _, n := range notices {
 		if err := r.sign(ctx, n, refused[n.Ring]); err != nil {
 			return false, err

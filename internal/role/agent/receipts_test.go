@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/xfail"
@@ -126,4 +127,26 @@ func restoreSnapshots(t *testing.T, w *world) {
 	h.reboot(disk)
 	pass(time.Minute)
 	require.Equal(t, rawclient.Short, w.receipt("a", notice))
+}
+
+func TestAMarkerThatIsGoneIsReportedUnlessItsLossWasAnnounced(t *testing.T) {
+	for _, announced := range []bool{false, true} {
+		simulate(t, 1, func(t *testing.T, w *world) {
+			h := w.host("a")
+			h.steady("one", time.Minute)
+			store, since := w.backUp(), now()
+			h.steady("one", time.Minute)
+			h.crash()
+			pass(time.Second)
+			if w.restore(store); announced { // and mended, just before the crash
+				notice := w.announce(since)
+				notice.Position = plan.Position(now())
+				require.NoError(t, notice.Confirm(t.Context(), w.store(), "a", rawclient.Whole))
+			}
+			calls := w.count(nil)
+			h.boot()
+			pass(time.Minute)
+			require.Equal(t, announced, calls()["controller lost"] == 0)
+		})
+	}
 }

@@ -187,7 +187,7 @@ func (h *host) boot() {
 	ctx, cancel := context.WithCancel(l.alive)
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
-		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: cmp.Or(h.diskBudget, 1<<20), Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Wrote: l.wrote, Gate: l, Log: slog.New(slog.DiscardHandler),
+		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: cmp.Or(h.diskBudget, 1<<20), Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Wrote: l.wrote, Lost: l.lost, Gate: l, Log: slog.New(slog.DiscardHandler),
 		Machine: h.machine, Reserve: h.reserve,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
@@ -280,6 +280,8 @@ func (l *life) owns(_ context.Context, r controlapi.OwnsRequest) (bool, error) {
 	})
 	return owns, l.step("controller", "owns")
 }
+
+func (l *life) lost(context.Context, plan.Position) error { return l.step("controller", "lost") }
 
 func (l *life) wrote(_ context.Context, r controlapi.WroteRequest) (wrote bool, _ error) {
 	l.host.locked(func() {

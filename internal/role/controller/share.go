@@ -19,9 +19,9 @@ import (
 const shareTimeout = time.Second
 
 // tellOwners tells the members that have had some sources to themselves that another has just claimed them. A store such as Cortex
-// takes a second value for a sample, and an owner goes by its own copy to refuse one. From now on it must read the store.
+// takes a second value for a sample, as does any store with a hole, and an owner goes by its own copy to refuse one. From now on it must not.
 func (c *controller) tellOwners(ctx context.Context, reply controlapi.EnrolReply) {
-	if c.losses.pulsed == nil || c.losses.pulsed.Syncs() {
+	if c.losses.pulsed == nil {
 		return
 	}
 	shared := map[plan.Member][]plan.Source{}
@@ -42,7 +42,7 @@ func (c *controller) tellOwners(ctx context.Context, reply controlapi.EnrolReply
 	for owner, sources := range shared {
 		calls.Go(func() {
 			_, err := pull.AgentShare.Call(calling, c.node.Transport, wire.Peer{ID: owner.Agent, URL: owner.URL}, pull.ShareRequest{Member: owner.Name, Sources: sources})
-			if err != nil { // It may still reach the store, and looks there before each write.
+			if err != nil && !c.losses.pulsed.Syncs() { // It may still reach the store, and looks there before each write.
 				writing, cancel := context.WithTimeout(ctx, rawTimeout)
 				defer cancel()
 				_, err = c.raw.Write(writing, nil, &rawclient.Marker{Writer: rawclient.SharedWriter(owner.Name), Position: plan.Position(c.now()), Changed: pane.Span{From: 1}})

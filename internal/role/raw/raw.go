@@ -59,6 +59,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if standing.origin, err = durable.OriginOf(n.Dir); err != nil {
 		n.Log.Warn("Cannot tell the store's folder from a copy", "err", err)
 	}
+	standing.follows, _ = stoppedFile(n.Dir).Load() // a run that was killed has left that of an earlier one, or none
 	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(standing.announce(receiver)), wire.Admin))
 	recent := &writers{}
 	n.Public.Handle("GET "+rawclient.WritersPath, wire.Only(recent, wire.Controller))
@@ -80,6 +81,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.Public.Handle("/api/v1/", standing.signed(notForAgents(standing.guard(s.clock.dated(queries)))))
 	if err := s.run(ctx, func() { n.SetReady(s.ready) }); err != nil {
 		return err
+	}
+	if err := stoppedFile(n.Dir).Save(standing.started.UnixMilli()); err != nil {
+		n.Log.Warn("Cannot record that the store has stopped cleanly", "err", err)
 	}
 	if err := s.own.record(n.Dir); err != nil {
 		n.Log.Warn("Cannot record which blocks the store has", "err", err)

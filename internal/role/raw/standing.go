@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
 const (
@@ -31,6 +33,7 @@ type standing struct {
 	store   storage.Queryable
 	started time.Time
 	origin  durable.Origin
+	follows int64
 	direct  atomic.Int64
 	// unwatched is set once the store is found to have no pulse with a verdict, until a leader calls.
 	unwatched atomic.Bool
@@ -39,7 +42,7 @@ type standing struct {
 }
 
 func (s *standing) serveStart(w http.ResponseWriter, _ *http.Request) {
-	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: time.Since(s.started), Direct: s.direct.Load(), Origin: s.origin})
+	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: time.Since(s.started), Direct: s.direct.Load(), Follows: s.follows, Origin: s.origin})
 }
 
 func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {
@@ -151,4 +154,9 @@ func (s *standing) vetRead(r *http.Request, from, to int64) error {
 		}
 	}
 	return nil
+}
+
+// stoppedFile has the start of the run that has stopped cleanly. A copy of a folder with it lacks nothing of that run.
+func stoppedFile(dir string) statefile.File[int64] {
+	return statefile.File[int64](filepath.Join(dir, "stopped"))
 }

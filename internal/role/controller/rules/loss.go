@@ -127,7 +127,8 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 		if found.direct {
 			next.Direct = s.Now
 		}
-		if found.copied && r.Direct > 0 && r.Direct >= int64(r.Pulse)-directPause { // No agent can look for those.
+		// No agent can look for direct writes. A run that the leader never saw has taken none.
+		if found.copied && r.Direct > 0 && r.Direct >= int64(r.Pulse)-directPause && s.Machines[0].Follows != r.Started() {
 			lost = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now})
 		}
 	}

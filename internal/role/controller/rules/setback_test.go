@@ -60,3 +60,13 @@ func TestACatalogFromBeforeAnUpgradeHasLostAllThatCameSince(t *testing.T) {
 	w.do(func(c *Change) { c.Witness(lineage.Mark{Lives: []lineage.Life{{ID: "upgraded", Position: at + 1}}}, 1) })
 	require.Equal(t, map[int]plan.Setback{0: {Since: int64(at)}}, w.Catalog().Setbacks)
 }
+
+func TestAFolderThatIsMovedAfterACleanStopHasLostNoDirectWrite(t *testing.T) {
+	const pulse, now = 1_000_000, 1_060_000
+	known := Ring{Pulse: pulse, Direct: pulse, Machines: map[string]Machine{"": {Started: 7, Seen: pulse, Origin: durable.Origin{Folder: "first"}}}}
+	for follows, short := range map[int64]bool{7: false, 3: true, 0: true} {
+		copied := rawclient.Machine{Started: now, Follows: follows, Origin: durable.Origin{Folder: "copy"}}
+		_, loss := known.Observe(Sighting{Now: now, Kept: pulse, Syncs: true, Machines: []rawclient.Machine{copied}}, nil)
+		require.Equal(t, short, loss.Short)
+	}
+}
