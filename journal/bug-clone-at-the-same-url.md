@@ -11,8 +11,13 @@
 **The first fix** took silence for no twin, and the independent check of it paused the original for 3 s as the copy started. But some networks never let a machine reach its own outside address. So the disk records that its URL has led home,
 and from then on a start takes writes only once it has reached itself, or nothing listens there.
 
-**What is left.** A copy whose disk has no such record, while its original is paused. The second in which an original starts after its copy. Two networks in which one URL leads each copy to itself, while aggregators reach only one. And up to a minute after a URL is moved from a running agent to its copy.
+**One URL can lead each twin to itself.** Behind a proxy that did so, the clone got a 204, and summaries had 2 series of 3. An agent that finds its folder to be
+[a copy](bug-agent-restored-with-the-store.md), or emptied, now has the controller call its URL before its first write, and until that reaches it.
+A new name for every copy was rejected: each restored disk would leave a former member behind, with its stand-in and its warnings.
 
-**Test.** `TestACopyOfAnAgentAtTheSameURLTakesNoWrites`. The script's write to the clone now gets that 503, so the script stops there.
+**What is left.** Up to a minute after an original that was silent answers again, or after a URL is moved from a running agent to its copy. And a snapshot of a whole disk, on a machine
+with no cards of its own, whose URL leads it to itself.
 
-**Cost.** One call a minute. An agent whose URL is silent to itself holds its first write for a second, or refuses writes if it was not so before.
+**Test.** `TestACopyOfAnAgentAtTheSameURLTakesNoWrites`. The script's write to the clone now gets that 503, so the script stops there. `TestACopyTakesNoWritesWhileTheControllerReachesItsOriginal` is for the call from afar.
+
+**Cost.** One call a minute. An agent whose URL is silent to itself holds its first write for a second, or refuses writes if it was not so before. A copy needs the controller once.

@@ -20,5 +20,4 @@ The embedded store has one log, so an agent whose newest marker is there has not
 
 **Cost.** After a resume, reads wait for the agents, and for 12 s if one is gone. A replica's restart is followed by two resends, and a freeze by one. Each agent has one more series in Cortex for each ring.
 
-**Left.** After an unwatched start, an agent that is away for those 12 s, or that a restored catalog lacks, finds its loss only when it looks, and nothing warns until then.
-So does any agent if the backup is from the last second before a watched restart. For a write that reached only two replicas, see [replicas that lacked writes](replica-lacked-writes-unseen.md).
+**Left.** See [a backup with the last pulse](bug-backup-with-the-last-pulse.md) and [a catalog that forgot its debtors](bug-catalog-forgot-its-debtors.md). For a write that reached only two replicas, see [replicas that lacked writes](replica-lacked-writes-unseen.md).

@@ -31,4 +31,4 @@ The history checker allowed a warning only for 5 minutes after an agent was dest
 
 **Cost.** A rebuild, and warnings on answers that may be whole. With a moved agent, reads were refused for 15 s where they had been for 302.
 
-**Left.** A direct write in the last second before a restore, from a sender that had been quiet for over a minute, is lost with no warning. So is one on Cortex that the sweep has yet to find.
+**Left.** See [direct writes](bug-direct-write-lost-unannounced.md), [moved agents](bug-moved-agent-left-a-warning.md) and [more receipts](bug-receipts-of-a-forgetful-agent.md).

@@ -16,11 +16,14 @@ The call for changes now has each source's epoch, and an agent whose copy is of 
 **Not chosen.** Counting from the first old sample would mark every retired host in a load of history. Reading the raw store at the times of each late write would reach every source,
 but after an outage that is a read for each host and round, while the store takes the whole fleet's backlog.
 
-**What is left.** A backlog of over five minutes is not seen for a source that is written straight to the store, nor for one queue while the sender's others keep the source current.
-Its old samples cannot be told from a backfill of series that have ended.
+**One queue of a sender** stayed out, since its others kept the metric current. An agent now also notes the series that writes keep moving to times over five minutes before their metric's newest.
+Such a backlog is marked as partial, so that recent samples in the raw store do not end it. So is one that one of two agents reports, for a minute after its last write: the sender may have turned to the other.
+A slow backfill of series that have ended counts too. Nothing tells it from a late queue.
+
+**What is left.** A backlog of over five minutes is not seen for a source that is written straight to the store. `TestADirectSenderWithABacklogIsCounted` shows it.
 
 **Not happening.** The documents also said that an engine with no rounds hears of no newly late source. It reads them [from the raw store](sources-behind.md).
 
-**Tests.** `TestASenderWithABacklogIsCounted` in `test/cluster`, `TestASenderWithABacklogIsBehindWhileItWrites` in `internal/storage/samples`, and `TestANewDeputyReportsTheOtherWritersSeriesAsOverdue` in `internal/role/agent`.
+**Tests.** `TestASenderWithABacklogIsCounted` in `test/cluster`, `TestASenderWithABacklogIsBehindWhileItWrites` and `TestOneQueueWithABacklogIsBehindUntilItCatchesUp` in `internal/storage/samples`, and `TestANewDeputyReportsTheOtherWritersSeriesAsOverdue` in `internal/role/agent`.
 
-**Cost.** 24 bytes for each metric of each source. Optional fields between tiers, which older nodes ignore. A slow load of history that ends in the past counts as behind for five minutes.
+**Cost.** 64 bytes for each metric of each source. Optional fields between tiers, which older nodes ignore. A slow load of history that ends in the past counts as behind for five minutes.

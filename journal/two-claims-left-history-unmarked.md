@@ -10,6 +10,8 @@ two claims can share one. Then neither marked. The sweep passes over a claimed s
 
 **Fix.** A claim is first if no other is older. Both of a tie mark. Having every claimant mark was rejected: each host that moves would have its shard summarised again.
 
-**Test.** `TestTheFirstOfTwoClaimsMarksTheHistory`.
+**A first claimant that died before its marker** left the same hole on Cortex, where no list has the load. The claim itself now says that the store has samples, and an aggregator that meets it takes all panes for changed.
 
-**Cost.** None.
+**Tests.** `TestTheFirstOfTwoClaimsMarksTheHistory`, `TestOnlyTheFirstClaimOfASourceSaysThatItHasAPast` and `TestASourceThatJoinsWithAPastChangesAllPanes`.
+
+**Cost.** The shard may be summarised twice.
