@@ -1,15 +1,13 @@
-# A clock that was far ahead on a Cortex machine stopped its agent
+# A clock that is far ahead on a Cortex machine
 
-**Found by** reading. [A clock that is hours ahead](wrong-clocks.md) has the background.
+**Found by** reading. [A clock that is hours ahead](wrong-clocks.md) has the background. The fear was that the replica on that machine takes a marker from the future, after which its writer can store none.
 
-**How it showed.** An agent, its samples and the replica that it wrote to shared a clock that was 2 hours ahead for over 45 s. The replica took its markers. Once the clock was right, every write got 503.
+**For an agent it does not happen on a ring of separate machines.** An agent, its samples and the one replica that it wrote to were put 2 hours ahead for 70 s. That replica took the others' heartbeats for stale,
+and refused every write. The agent's writes resumed 13 s after the clocks were set right. A bound on agents' positions was built and then removed, since it mended nothing.
 
-**Cause.** All that the agent compared its clock with was the same clock. A lone controller asked one address of the store, which could be its own machine's.
+**A lone controller** commits a position before any replica sees it, and compared its clock with one address of the store, which could be its own machine's.
+It now asks every listed machine of the ring, and goes by two that agree. That case is from reading, and was not run.
 
-**Fix.** Before a position jumps by over 6 minutes, both ask every listed machine of the ring for its time, and go by two that agree.
+**Test.** `TestOneReplicasClockDoesNotSetTheCommonTime`.
 
-**Test.** `TestAClockThatIsFarAheadOfMostReplicasLeavesNoPositionInTheFuture`.
-
-**Cost.** Three small calls at an agent's first write, and at one after 6 idle minutes.
-
-**What remains.** Most of a ring's clocks being wrong alike, or a ring behind one address. The cure would be a new series of markers.
+**What remains.** Most of a ring sharing the wrong clock, as on one machine. The cure would be a new series of markers. `TestWritesResumeAfterAClockThatTheRingSharesWasFarAhead` shows it.

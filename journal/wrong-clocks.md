@@ -29,6 +29,6 @@ when nothing had happened. Now it also wants samples that agree, so an agent who
 
 ## What is left
 
-Agents and controllers now hold a step against the clocks of most machines of their ring. If those are as far ahead for longer than the hold, as a ring of one on the same machine is,
-they can still stop until that time comes. `TestPositionsComeBackAfterAllClocksWereFarAhead` shows it for the controller.
+Controllers [now hold](bug-clock-ahead-beside-cortex.md) a step against the clocks of most machines of their ring. If those are as far ahead for longer than the hold, as a ring of one on the same machine is,
+they and agents can still stop until that time comes. `TestPositionsComeBackAfterAllClocksWereFarAhead` shows it for the controller.
 The cure would be a new marker series, which for an agent is a new member name.

@@ -1,15 +1,15 @@
 package agent_test
 
 import (
-	"context"
 	"testing"
 	"time"
+
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
-func (*life) CommonTime(context.Context, string) (time.Time, error) { return time.Now(), nil }
-
-// The agent scrapes its host, and writes to the replica on that host, so all three have the wrong time.
-func TestAClockThatIsFarAheadOfMostReplicasLeavesNoPositionInTheFuture(t *testing.T) {
+// The agent scrapes its host, and most of the ring runs there too, so all have the wrong time.
+func TestWritesResumeAfterAClockThatTheRingSharesWasFarAhead(t *testing.T) {
+	xfail.Always(t, "an agent takes no writes until the time that it and most of a Cortex ring once took for the present")
 	for name, atStart := range map[string]bool{"a step": false, "a start": true} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, w *world) {

@@ -198,6 +198,23 @@ func (w *writer) markAgain(ctx context.Context, b *batch) (err error) {
 	return err
 }
 
+// clock returns the time to issue a batch's positions at.
+//
+// A step of the wall clock counts once it has lasted, and the samples agree with it. A store on the same machine would take
+// a position from the wrong time, and refuse the next ones once the clock is set right.
+// A raw store refuses markers from its future, so an agent whose clock seems to be ahead goes by the samples, which the store took.
+func (w *writer) clock(b *batch) int64 {
+	wall, read := w.wall(), w.steady.Doubt
+	if wall.Sub(time.UnixMilli(b.newest)).Abs() <= steady.Tolerance {
+		read = w.steady.Read
+	}
+	now := read(wall).UnixMilli()
+	if w.clockAhead {
+		return min(now, b.newest)
+	}
+	return now
+}
+
 // withdraw takes back positions that were issued while the clock was far ahead, if the raw store never took
 // them. A store that refuses markers from the future would otherwise block writes until that time came.
 func (w *writer) withdraw(ctx context.Context, b *batch) error {

@@ -86,6 +86,7 @@ func TestWhatAnAgentAtANewAddressSignsForItsFormerSelf(t *testing.T) {
 
 func TestAnEmptiedAgentTakesNoHoleForANewHostsBlankPast(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
+		w.newLeader = true
 		h := w.host("a")
 		store := w.backUp()
 		h.write(point("x", "one", now(), 1))

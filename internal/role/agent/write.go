@@ -41,7 +41,6 @@ type writer struct {
 	// clockAhead means that positions go by the samples' times. See clock.
 	clockAhead bool
 	steady     steady.Clock
-	storeTime  storeTime
 	// foundWhole is when the gate last let a batch pass, by ring.
 	foundWhole map[int]time.Time
 }

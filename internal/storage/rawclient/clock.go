@@ -7,7 +7,7 @@ import (
 )
 
 // CommonTime is Now for a writer of markers, by the clocks of most machines of its ring. One of them may share the writer's wrong clock,
-// and would take a position that all refuse once that clock is set right. If no two agree, it is the earliest.
+// and would pass a position that the others refuse. If no two agree, it is the earliest.
 func (r *Remote) CommonTime(ctx context.Context, writer string) (time.Time, error) {
 	machines := r.stores()[RingOf(r, writer)].machines
 	if len(machines) < Replicated {
