@@ -20,26 +20,78 @@ func TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents(t *testing.T) {
 	require.NotEqual(t, b.groupOf(recorded("eu")), b.groupOf(recorded("us")))
 }
 
+const low, high = "seconds_bucket,le=1", "seconds_bucket,le=+Inf"
+
 func TestALeaderThatDiesLeavesNoHalfOfAScrape(t *testing.T) {
 	xfail.Always(t, "the half of a scrape that a leader sent before it died stays in the store")
 	synctest.Test(t, func(t *testing.T) {
-		b, low, high := newBench(t), "seconds_bucket,le=1", "seconds_bucket,le=+Inf"
+		b := newBench(t)
 		b.run()
-		send := func(replica string, second int64, names ...string) {
-			for _, name := range names {
-				series := labels.NewBuilder(nameOf(0, name)).Set("__replica__", replica).Labels()
-				_, err := b.Write(t.Context(), []rawclient.Series{{Labels: series, Samples: at(second)}})
-				require.NoError(t, err)
-			}
-		}
 		for second := int64(0); second < 60; second += 15 {
-			send("a", second, low, high)
+			b.sendNamed("a", second, low, high)
 		}
-		send("b", 52, low, high)
-		send("a", 60, low)
-		send("b", 67, low, high)
-		send("b", 82, low, high)
+		b.sendNamed("b", 52, low, high)
+		b.sendNamed("a", 60, low)
+		b.sendNamed("b", 67, low, high)
+		b.sendNamed("b", 82, low, high)
 		synctest.Wait()
 		require.Equal(t, rawclient.Times(b.read(nameOf(0, low))), rawclient.Times(b.read(nameOf(0, high))))
+	})
+}
+
+// sendNamed sends one sample of each of some series of one target.
+func (b *bench) sendNamed(replica string, second int64, names ...string) {
+	var request []rawclient.Series
+	for _, name := range names {
+		series := labels.NewBuilder(nameOf(0, name)).Set("__replica__", replica).Labels()
+		request = append(request, rawclient.Series{Labels: series, Samples: at(second)})
+	}
+	_, err := b.Write(b.tb.Context(), request)
+	require.NoError(b.tb, err)
+}
+
+func TestAScrapeIsCompletedAcrossARestart(t *testing.T) {
+	xfail.Always(t, "a scrape that fills a gap can be stored in part if the agent restarts between its parts")
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, low, high)
+		}
+		b.sendNamed("a", -60, low, high)
+		b.sendNamed("b", 67, low, high)
+		b.sendNamed("a", 75, "scrape_duration_seconds")
+		b.sendNamed("b", 82, low)
+		b.restart()
+		b.sendNamed("a", 90, low, high)
+		b.sendNamed("b", 82, high)
+		require.Equal(t, rawclient.Times(b.read(nameOf(0, low))), rawclient.Times(b.read(nameOf(0, high))))
+	})
+}
+
+func TestAShortStateNeverCountsBesideTheNext(t *testing.T) {
+	xfail.Always(t, "a label value that one replica alone saw counts beside the next until 10 s after that replica has ended it")
+	synctest.Test(t, func(t *testing.T) {
+		b, running, draining := newBench(t), "state,is=running", "state,is=draining"
+		b.run()
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, running)
+		}
+		b.sendNamed("b", 37, running)
+		b.sendNamed("b", 52, draining)
+		b.sendNamed("b", -52, running)
+		b.sendNamed("a", 60, running)
+		synctest.Wait()
+		require.Equal(t, []int64{epoch + 52_000, epoch + 60_000}, rawclient.Times(b.read(nameOf(0, draining))))
+	})
+}
+
+func TestAnUpgradeStoresNoScrapeOfBothReplicas(t *testing.T) {
+	xfail.Always(t, "after an upgrade from a release that kept no leaders, one scrape of each replica may be stored")
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.sendOnTime("a", 0, 15, 30, 45)
+		b.upgrade()
+		b.sendOnTime("b", 52, 67)
+		b.requireStored(0, 15, 30, 45, 67)
 	})
 }
