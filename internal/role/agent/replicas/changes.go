@@ -27,13 +27,14 @@ type beginning struct {
 	noted time.Duration
 }
 
-// ending is a staleness marker that is at most an interval after the series' last sample.
+// ending is a staleness marker after a live sample.
 type ending struct {
 	series labels.Labels
 	by     replica
-	last   int64
-	marker rawclient.Sample
-	noted  time.Duration
+	// last is the time of that sample. Up to reach it stands for one that the marker would keep out.
+	last, reach int64
+	marker      rawclient.Sample
+	noted       time.Duration
 }
 
 // forget forgets what was noted before a moment, and reports whether nothing is left.
@@ -53,12 +54,10 @@ func (h *hearing) noteChange(before point, s rawclient.Sample, after point) {
 		if after.T != never && !after.Stale() && after.T-s.T < h.interval {
 			h.noteBeginning(scrape{nobody, after.T}) // It is too near to be this replica's.
 		}
-		if s.T-before.T <= max(h.interval, h.group.Interval)*11/10 {
-			c, e := h.changes(), ending{h.labels, h.from, before.T, s, h.now}
-			c.ends = append(c.ends, e)
-			for _, b := range c.begins {
-				h.group.bringForward(e, b.scrape, h.now)
-			}
+		c, e := h.changes(), ending{h.labels, h.from, before.T, before.T + max(h.interval, h.group.Interval), s, h.now}
+		c.ends = append(c.ends, e)
+		for _, b := range c.begins {
+			h.group.bringForward(e, b.scrape, h.now)
 		}
 	}
 }
@@ -87,7 +86,7 @@ func (h *hearing) changes() *changes {
 
 // bringForward makes a marker for the time of another replica's scrape. It is judged once the rest of that scrape has had time to come.
 func (g *group) bringForward(e ending, to scrape, now time.Duration) {
-	if to.by != e.by && e.last < to.at && to.at < e.marker.T {
+	if to.by != e.by && e.last < to.at && to.at < min(e.marker.T, e.reach) {
 		e.marker.T = to.at
 		series := rawclient.Series{Labels: e.series, Samples: []rawclient.Sample{e.marker}}
 		g.early = append(g.early, postponed{sender: sender{from: e.by, early: true}, series: series, due: now + patience})

@@ -217,8 +217,10 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	t, g := e.track, e.group
 	t.waiting = cmp.Or(t.waiting, now)
 	since := t.waiting
-	if gaveUp, ok := f.gaveUp[e.from]; ok && now-gaveUp <= longestHold {
+	silent, keepsUp := g.heard == 0 || now-g.heard >= patience, g.frontier+e.interval >= e.fresh
+	if gaveUp, ok := f.gaveUp[e.from]; ok && now-gaveUp <= longestHold && (silent || keepsUp && e.waits < challenge) {
 		// A large sender meets a dead leader in one request after another. The time that a sample spent behind them counts.
+		// Against a leader that is sending a backlog it must not: each replica would give up on the other with every request.
 		since = min(since, now-f.env.Clock().Sub(time.UnixMilli(e.waitsAt)))
 	}
 	until := since + patience

@@ -140,3 +140,23 @@ func TestATakeoverStoresNoScrapeOfBothReplicas(t *testing.T) {
 		}
 	})
 }
+
+// Both replicas send a successor their backlogs. One has just waited in vain for another group's leader.
+func TestABacklogWaitsForALeaderThatIsSendingItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.sleepUntil(300)
+		b.send("a", 0, 15, 30, 45)
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, low)
+		}
+		b.sendNamed("b", 67, low)
+		b.send("a", 60)
+		var both sync.WaitGroup
+		both.Go(func() { b.send("b", 67, 82, 97) })
+		time.Sleep(time.Second)
+		b.send("a", 75, 90, 105)
+		both.Wait()
+		b.requireStored(0, 15, 30, 45, 60, 75, 90, 105)
+	})
+}

@@ -243,3 +243,20 @@ func TestOneScrapeThatIsTakenLeadsToNoMore(t *testing.T) {
 		})
 	}
 }
+
+func TestAStateEndsThoughTheServerThatSawItStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, running, draining := newBench(t), "state,is=running", "state,is=draining"
+		b.run()
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, running)
+		}
+		b.sendNamed("b", 52, running)
+		b.sendNamed("a", 60, draining)
+		b.sendNamed("a", -60, running)
+		b.sendNamed("b", 67, running)
+		b.sendNamed("a", -110, draining)
+		time.Sleep(2 * patience)
+		require.Equal(t, fmt.Sprint(at(60, -67, -110)), fmt.Sprint(b.read(nameOf(0, draining))))
+	})
+}
