@@ -12,4 +12,8 @@
 
 **Cost.** An upgrade from that release builds summaries twice: once the aggregators are upgraded, mostly by stand-ins, and again under the new plan.
 
+**The second release.** Its panes can be wrong too: a long window may lack [series that ended during a rollout](bug-memo-of-coarse-panes.md). They were kept, and the changelog told operators to rebuild.
+Plans now have version 2, so the controller does that. Those agents do answer, and a rollout is just what their fault needs, so it waits until none of them does. A plan that is installed earlier gets the old version, and is made again as well.
+`TestAPlanOfAMixedFleetIsMadeAgainAfterTheUpgrade` shows it. The cost is one rebuild for each upgrade. Until it ends, that release's panes are served, as they were before the upgrade.
+
 **Not changed.** A sender whose labels the upgrade changes has both series for 5 minutes, from summaries and from raw alike. They are different series, as they would be in Prometheus. The changelog says how to keep the labels.

@@ -22,6 +22,11 @@ That first broke another promise: just after `terrace wait`, a query that had be
 - Knowing rulers by a planned rule's expression: a panel with the same expression as an alert would be raw at every refresh. vmalert is known by its `step`, which Grafana's client does not send with an instant query.
 - Waiting whenever a boundary lies between the floor and the time asked for: while summaries are far behind or undecided, every refresh would wait in vain. A request waits only if the pane that it has decides the answer, and is at most two steps short.
 
+**Checked since.** On a cluster whose aggregator ran for 1.5 s in every 30, refreshes every 2 s went to raw and returned to summaries, and none went back. Nor did any of 5,218 under 44 kills and pauses.
+
+**What remains.** With panes that are steadily 20 s late, a panel returned to summaries within 4 refreshes. At 30 s it stays on raw, whose answers are exact: to return, one request would have to wait for nearly that long, and a dashboard gives up by then.
+A refusal from raw sets no floor, so that ends it too. Those figures are from `TestRefreshesReturnToSummariesThatAreSteadilyLate`, marked as expected to fail, with other delays.
+
 **Tests.** `TestRefreshesDoNotGoBack`, `TestAGraphKeepsTheStepsThatItHad`, `TestARulerGetsTheTimeThatItAskedFor` and `TestTheEndOfARangeIsWaitedFor` in `internal/execution/query`, and `TestAWaitOutlastsARawAnswer` in `test/simulation`.
 
 **Cost.** After a raw answer, quick refreshes stay raw until the next pane's time, and one then waits about 5 s. With `source=summary`, a request below its floor gets a 503.

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/promqltest"
@@ -10,13 +11,14 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
-// ticking is a world whose panes land 5 seconds after their time. Its clock moves only while a query waits.
+// ticking is a world whose panes land 5 seconds after their time, or later by late seconds. Its clock moves only while a query waits.
 type ticking struct {
 	*world
-	answerer *Answerer
-	clock    int64
+	answerer    *Answerer
+	clock, late int64
 }
 
 func newTicking(t *testing.T) *ticking {
@@ -31,7 +33,7 @@ func (w *ticking) Open(context.Context, *plan.Summary) (View, error) { return w,
 func (w *ticking) AwaitPanes(context.Context) bool                   { w.clock += 100; return true }
 
 func (w *ticking) Coverage() pane.Coverage {
-	return pane.Coverage{Runs: []pane.Run{{Spans: pane.Set(seconds(600, w.clock/1000-5)), AsOf: w.clock}}}
+	return pane.Coverage{Runs: []pane.Run{{Spans: pane.Set(seconds(600, w.clock/1000-5-w.late)), AsOf: w.clock}}}
 }
 
 // ask sends a request at some second, and returns the answer's source and time, and how many seconds it took.
@@ -55,6 +57,29 @@ func TestRefreshesDoNotGoBack(t *testing.T) {
 	require.Equal(t, []any{FromRaw, 3614, 0}, w.ask(3614, panel))
 	require.Equal(t, []any{FromSummary, 3615, 4}, w.ask(3616, panel), "quick refreshes return to summaries")
 	require.Equal(t, []any{FromSummary, 3615, 0}, w.ask(3621, panel))
+}
+
+// slowly is ticking with waits that take time.
+type slowly struct{ *ticking }
+
+func (w slowly) AwaitPanes(ctx context.Context) bool {
+	time.Sleep(100 * time.Millisecond)
+	return w.ticking.AwaitPanes(ctx)
+}
+
+func TestRefreshesReturnToSummariesThatAreSteadilyLate(t *testing.T) {
+	xfail.Always(t, "quick refreshes that have been raw stay so while panes are 30 seconds late")
+	w := newTicking(t)
+	synctest.Test(t, func(t *testing.T) {
+		w.t, w.answerer, w.late = t, New(slowly{w}, w, Limits{}, nil), 100
+		require.Equal(t, FromRaw, w.ask(3001, Request{Query: rates})[0])
+		w.late = 25
+		var origins []any
+		for at := int64(3006); at < 3300; at = max(at+5, w.clock/1000) {
+			origins = append(origins, w.ask(at, Request{Query: rates})[0])
+		}
+		require.Contains(t, origins, FromSummary)
+	})
 }
 
 func TestAGraphKeepsTheStepsThatItHad(t *testing.T) {

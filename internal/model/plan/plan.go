@@ -11,7 +11,8 @@ import (
 
 // Version rises when plans made before should be made again, and their panes with them. Plans of version 0 have no
 // bundles, may have both copies of a summary on one machine, and may have saved native histograms in the wrong bucket.
-const Version = 1
+// The panes of version 1 may lack series that ended during their rollout, and do not say what the terms of their sums were.
+const Version = 2
 
 // Plan is one generation: the summaries that every tier computes, and the queries they are for.
 type Plan struct {

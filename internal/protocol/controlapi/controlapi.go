@@ -178,6 +178,8 @@ type ShardReport struct {
 	Agents int `json:"agents"`
 	// Late names the members that a stand-in answers for.
 	Late []string `json:"late,omitempty"`
+	// Outdated counts the agents that answer, and would build panes of an earlier plan.Version.
+	Outdated int `json:"outdated,omitempty"`
 	// Shared counts the sources that have several writers, which a stand-in evaluates too.
 	Shared int `json:"shared,omitempty"`
 	// Prepared counts, for each generation, the agents that have delivered panes of it.

@@ -183,7 +183,9 @@ func (s *shard) report() controlapi.ShardReport {
 		if c.owner.Removed && c.owner.late {
 			continue
 		}
-		report.Agents++
+		if report.Agents++; c.owner.outdated {
+			report.Outdated++
+		}
 		report.AgentMemory = max(report.AgentMemory, c.owner.memory)
 		report.AgentProcess = report.AgentProcess.Fuller(c.owner.process)
 		if c.owner.late {

@@ -43,6 +43,8 @@ type writer struct {
 	quiet   *silence
 	memory  int64
 	process memory.Figure
+	// outdated is set if the member last answered with an earlier plan.Version.
+	outdated bool
 	rest
 }
 

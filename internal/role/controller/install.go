@@ -247,6 +247,9 @@ func (c *controller) draft(ctx context.Context, g *groundwork, intent rules.Inte
 		report.Fits, report.Reason = false, beyondRetention(report.Plan, g.retention)
 	case report.Fits:
 		report.Plan.SetGeneration(g.basis.Last + 1)
+		if c.reports.within(recent).Outdated() {
+			report.Plan.Version-- // Nodes of an earlier release will build it, so it is made again after the upgrade.
+		}
 		veto, unasked := prepare(ctx, c.node.Transport, g.catalog, report.Plan)
 		if notes = slices.Concat(notes, unasked); veto != "" {
 			report.Fits, report.Reason = false, veto

@@ -1,15 +1,46 @@
 package rules
 
-import "github.com/pellucid-freight/terrace/internal/model/plan"
+import (
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+)
+
+// Outdated reports whether some node is known to build panes of an earlier plan.Version.
+func (r Reports) Outdated() bool {
+	for _, node := range r {
+		if node.PlanVersion < plan.Version || slices.ContainsFunc(node.Shards, func(s controlapi.ShardReport) bool { return s.Outdated > 0 }) {
+			return true
+		}
+	}
+	return false
+}
 
 // FleetUpgraded reports whether an upgrade has gone far enough to build a plan of this version: every engine and
-// aggregator that is up runs it, and so do three agents in four. The history of the rest is read from the raw store.
-// Waiting for all of them would wait for hosts that are gone.
+// aggregator that is up runs it, and so does every agent that answers. Those of the first release never do, and their history
+// is read from the raw store, so they may be one in four. Waiting for all of them would wait for hosts that are gone.
 func (s *State) FleetUpgraded(reports Reports) bool {
+	reported := map[int]bool{}
 	for _, n := range s.Catalog().Nodes {
-		if !n.Down && (reports[n.ID] == nil || reports[n.ID].PlanVersion < plan.Version) {
+		if n.Down {
+			continue
+		} else if reports[n.ID] == nil {
 			return false
 		}
+		for _, shard := range reports[n.ID].Shards {
+			reported[shard.Shard] = reported[shard.Shard] || shard.Lag < time.Minute.Milliseconds()
+		}
+	}
+	// An aggregator that has just started has yet to hear its agents.
+	for shard := range s.Catalog().Shards {
+		if _, sources := s.ShardSize(shard); sources > 0 && !reported[shard] {
+			return false
+		}
+	}
+	if reports.Outdated() {
+		return false
 	}
 	working, old := 0, 0
 	for name, m := range s.members {
