@@ -21,7 +21,8 @@ Nor could an engine tell an exact sum from a rounded one, so two equal neighbour
 - Intervals for all sums. They would catch `a - b` in any form, but two sums of the same terms are then never surely equal, and every error ratio with no errors would be raw.
 - Snapping a small sum to zero on every path. Raw would need a second aggregation, and would differ from Prometheus more often.
 
-**What remains.** A zero made above the sums in another way than by one difference, such as `-a + b > 0`, still goes by the last digit. So do panes that an earlier release built, until they are replaced.
+**What remains.** A zero made above the sums in another way than by one difference, such as `-a + b > 0`, still goes by the last digit. The independent check of this fix showed five more, among them `sum(a - b) != 0` over two sums,
+and `delta` of a subquery of sums: `test/known/answers/sums-that-cancel-in-the-engine.py`. Intervals for all sums would end that, at the price above.
 Either answer is Prometheus's for sums within 1e-9, which is the definition of exact.
 
 **Test.** `TestTermsThatCancelFallTheSameWayOnEveryPath` in `internal/planning/planner`.
