@@ -16,3 +16,16 @@ With a write every 10 ms, none of 2,431 answers from an engine in 10 s was torn.
 
 This does not reach everything. The TSDB has no snapshot of late samples. Cortex has none at all, so its selectors still go apart,
 which keeps each answer that it gathers in memory smaller.
+
+## Why Cortex still shows half of a write
+
+`TestCortexShowsAWriteWholeOrNotAtAll` is marked as expected to fail. Of 2,317 reads that aimed at the scrape being written, 2 saw a part of it.
+
+A sample in Cortex does not say which write brought it. Take an agent that dies when half of a request is stored, and another whose sender really sent just that half, and got a 2xx.
+The two stores hold the same samples. Only a marker can tell them apart, and a marker has times and no series. So if the same host also has an acknowledged write at those times, as with a sender of several queues,
+a reader must show the half, hide acknowledged samples, or refuse until the agent is back. The last would end stand-ins for dead agents. A marker that listed its series would be a second copy of each write.
+
+| Short of that | Why not |
+|---|---|
+| Hide what is newer than the source's last marker | It covers only in-order writes of an agent with one host. It hides direct writes, and a query across the fleet would first read 40,000 series of markers. |
+| Read until two reads agree | A write can stall halfway, and across a fleet no two reads agree. |

@@ -10,6 +10,7 @@
 | By reading: a second disk was emptied while the first was being filled, and counted as covered. | That was checked only if the replica was ready at the first look. | It is checked whenever one turns out empty. Two within 6 hours open a loss. |
 | One replica thawed as another came back empty. Two raw answers lacked samples. | Readers trust a look for 3 s, and a restart shows only to those connected to that machine. The others' queriers ask it at once. | `terrace cortex` announces the start for 6 s at the replica's port, and whether it is empty. A mere pause would not do, since the leader sees only silence meanwhile. |
 | By reading: an agent was away while one replica was filled, and later another lost its disk. | A covered loss was dropped after 5 minutes, whoever had not answered. | The ring remembers it for 6 hours, and the emptied disk then opens a loss. |
+| By reading: a replica came back on a snapshot of its disk, and got only 2 minutes. | It has blocks, so it passed for one that had only restarted. | The announcement has the time of its log's newest sample, and it gets all since then. |
 
 A miss can be learnt after another replica's restart was called covered. The times of the miss then open a loss.
 

@@ -18,7 +18,10 @@ import (
 func TestTheLeaderLearnsOfAStartBeforeCortexRuns(t *testing.T) {
 	for _, empty := range []bool{true, false} {
 		block := filepath.Join(replica(t, "b"), "a", "tsdb", "tenant", "block")
+		var logged int64
 		if !empty {
+			run(t, filepath.Dir(block), map[string][]time.Duration{"up": {now, now + time.Second}})
+			logged = (now + time.Second).Milliseconds()
 			require.NoError(t, os.MkdirAll(block, 0o750))
 			require.NoError(t, os.WriteFile(filepath.Join(block, "meta.json"), nil, 0o600))
 		}
@@ -39,6 +42,7 @@ func TestTheLeaderLearnsOfAStartBeforeCortexRuns(t *testing.T) {
 		require.NotZero(t, seen.Started)
 		require.True(t, seen.Unready)
 		require.Equal(t, empty, seen.Empty)
+		require.Equal(t, logged, seen.Logged)
 		_, err = store.Markers(t.Context(), "w", 0)
 		require.True(t, rawclient.Unavailable(err), "%v", err)
 		require.NotErrorIs(t, err, rawclient.ErrAnswered, "so the call would go to another address")

@@ -45,6 +45,8 @@ type Machine struct {
 	Empty bool
 	// Damaged means that it has failed to write its log, as on a full disk. Its next start may drop all that follows.
 	Damaged bool
+	// Logged is the time of the newest sample in its log, while its start is announced. It is 0 otherwise.
+	Logged int64
 	// Tally is nil unless it is one of several replicas of Cortex.
 	Tally *Tally
 	// Direct, Follows and Origin are those of the embedded store's Start.
@@ -79,6 +81,7 @@ type life struct {
 	unready, empty, damaged bool
 	// announced means that terrace cortex has answered, which knows the disk before Cortex does.
 	announced bool
+	logged    int64
 	// read is when it said so.
 	read time.Time
 }
@@ -227,6 +230,9 @@ func (m *process) readLife(ctx context.Context) (found life, err error) {
 	for _, announced := range families["terrace_cortex_empty"].GetMetric() {
 		found.empty, found.announced = announced.GetGauge().GetValue() > 0, true
 	}
+	for _, logged := range families["terrace_cortex_logged_timestamp_seconds"].GetMetric() {
+		found.logged = int64(logged.GetGauge().GetValue() * 1000)
+	}
 	for _, failures := range families["cortex_ingester_tsdb_wal_writes_failed_total"].GetMetric() {
 		found.damaged = found.damaged || failures.GetCounter().GetValue() > 0
 	}
@@ -247,6 +253,6 @@ func (m *process) report(late bool) Machine {
 	}
 	return Machine{
 		Address: m.url.Host, Started: m.life.started, Uptime: time.Since(m.life.since),
-		Unready: m.life.unready, Empty: m.life.empty && (!m.life.unready || m.life.announced), Damaged: m.life.damaged,
+		Unready: m.life.unready, Empty: m.life.empty && (!m.life.unready || m.life.announced), Damaged: m.life.damaged, Logged: m.life.logged,
 	}
 }

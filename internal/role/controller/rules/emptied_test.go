@@ -108,3 +108,16 @@ func TestAReplicaThatSomeAgentsDidNotFillCoversForNoEmptiedOne(t *testing.T) {
 		require.Equal(t, want, loss.State)
 	}
 }
+
+func TestAReplicaOnAnOldDiskGetsAllThatCameSince(t *testing.T) {
+	for _, age := range []int64{30 * second, 2 * int64(hour)} {
+		r := newThree()
+		r.machines[0] = rawclient.Machine{Address: "a", Started: r.now, Unready: true, Logged: r.now - age}
+		r.run(5)
+		r.machines[0].Unready, r.machines[0].Logged = false, 0
+		r.run(5)
+		filled := r.losses[len(r.losses)-1]
+		require.Equal(t, plan.Covered, filled.State)
+		require.InDelta(t, age, r.now-filled.Arrived.From, float64(150*second))
+	}
+}

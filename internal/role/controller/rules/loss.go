@@ -227,6 +227,9 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 			if known.Damaged != 0 { // It has acknowledged writes behind half a record, and this start has cut them off.
 				died.From = min(died.From, max(known.Damaged, known.Seen-unshipped))
 			}
+			if m.Logged != 0 && m.Logged < died.From-s.SyncDelay.Milliseconds() { // Its disk is an old one.
+				died.From = max(m.Logged, died.From-unmerged)
+			}
 			if known.Missed != 0 {
 				died.To = max(died.From, min(s.Now, known.Missed+lastGasp))
 			}
