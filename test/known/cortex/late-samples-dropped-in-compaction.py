@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The history of new series is loaded through an agent while Cortex moves late samples to blocks.
 
-Blocks are cut every 20 s in place of every 2 hours, so that a few minutes meet many compactions. With `control` none is cut.
+Blocks are cut every 20 s in place of every 2 hours, and by all replicas at once, so that a few minutes meet many compactions. With `control` none is cut.
 """
 import threading, time
 from rings import CONTROL, encode_samples, main, now_ms, say, until
@@ -10,7 +10,7 @@ OTHERS, EACH, SECONDS = 60_000, 250, 150
 
 
 def play(scene):
-    ring = scene.ring(*[] if CONTROL else ["-blocks-storage.tsdb.block-ranges-period=20s", "-blocks-storage.tsdb.head-compaction-interval=1s"])
+    ring = scene.ring(*[] if CONTROL else ["-blocks-storage.tsdb.block-ranges-period=20s", "-blocks-storage.tsdb.head-compaction-interval=100ms"])
     cluster = scene.terrace(ring, agents=2)
     end = time.time() + SECONDS
 
