@@ -49,4 +49,20 @@ Prometheus takes it. One that held a sample older than all others then fell befo
 takes a head that moves three hours during one write, as it can when several hosts load history into an empty store.
 The range is now taken after the wait.
 
-A store built on the same TSDB, such as Cortex, may have the first race. That was not tested.
+## Cortex has the first race
+
+With blocks cut every 10 s, and about 100 direct writes a second that each filled a chunk, a lone replica lost 31,200 of 1,157,500 samples. A ring of three that compacted at once showed 832,840 to 842,560 of 850,000.
+Four runs through one agent, at about 20 writes a second, lost nothing. As shipped, a replica walks its series once in two hours, and an answer lacks a chunk only if two walks overlap.
+
+An agent now sends late samples a second time, one to two minutes later, if a series may have had a chunk's worth within two minutes (`agent/twice.go`). Each replica then gets one of the two outside its walk.
+The second goes straight from the agent's copy, with no marker, so no pane is built again. No run through agents has met the race, with the fix or without, so only a simulated loss shows that it mends one. The quick test is `TestLateSamplesThatCanFillAChunkGoToAForeignStoreTwice`.
+
+| Not chosen | Why |
+|---|---|
+| Cortex's slots for compaction, one for each zone | A walk follows the writing of a block, which takes any time. |
+| A covered loss after each compaction | What is sent again is late too, so a load of history would be repeated every two hours. |
+| Read back later | A read asks two replicas, and may not pick the two that lack it. |
+
+**Cost.** Loading history costs Cortex twice the pushes, and twice the memory until its next compaction.
+
+**Left.** Direct writes, which `test/known/cortex/late-samples-dropped-in-compaction.py` shows. Also what an agent took in the two minutes before it stopped, and what it sends again after a loss.

@@ -101,6 +101,8 @@ type Agent struct {
 	// ahead tells the writer that a reader knows of a later position.
 	ahead await.Signal
 
+	twice twice
+
 	// refillCuts belongs to the keeper. It is how often its reads have been halved.
 	refillCuts int
 }
@@ -153,6 +155,7 @@ func (a *Agent) Run(ctx context.Context) error {
 			if a.opts.Foreign {
 				background.Go(func() { a.runStragglers(ctx) })
 				background.Go(func() { a.runSurplus(ctx) })
+				background.Go(func() { a.runTwice(ctx) })
 			}
 			background.Go(func() { (&resender{Agent: a, exposure: w.raw.exposure(), confirmed: map[noticeID]bool{}}).run(ctx) })
 			w.run(ctx)
@@ -178,7 +181,7 @@ func (a *Agent) newWriter() *writer {
 	ownership := &ownership{member: a.member, claims: a.claims, owns: a.opts.Owns}
 	if a.opts.Foreign {
 		rivals := &rivals{agent: a.opts.ID, member: a.member, store: a.opts.Raw, claims: a.claims, wall: a.wall, reserve: a.opts.Reserve}
-		raw = &foreign{rivals: rivals, Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
+		raw = &foreign{rivals: rivals, twice: &a.twice, Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
 	}
 	return &writer{foundWhole: map[int]time.Time{}, writerEnv: writerEnv{
 		member: a.member, sourceLabels: a.sourceLabels,

@@ -22,6 +22,7 @@ type foreign struct {
 	wall         wall
 	own          *ownCopy
 	ownership    *ownership
+	twice        *twice
 	rivals       *rivals
 
 	// last is the last batch, if the store took all of it.
@@ -78,6 +79,9 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 	}
 	if err == nil && !checked {
 		err = f.readBack(ctx, b)
+	}
+	if err == nil && !b.again {
+		f.twice.note(b, f.lateTimes(b))
 	}
 	return markers, err
 }
