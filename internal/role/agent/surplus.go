@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // A foreign store keeps no list of the writes that pass no agent, and the controller's audit comes to a source of a large fleet
@@ -47,7 +48,7 @@ func (a *Agent) runSurplus(ctx context.Context) {
 				err = errors.Join(err, a.takeInSurplus(ctx, some, span))
 			}
 		}
-		if err == nil {
+		if err == nil || wire.Is(err, wire.TooLarge) { // A longer span would only be refused again.
 			counted = span.To
 		} else if ctx.Err() == nil {
 			a.opts.Log.Debug("could not count the raw store's latest samples", "err", err)
