@@ -24,4 +24,4 @@ Before an agent signs for a loss from before its start, it asks whether there wa
 
 **Cost.** An agent whose folder is moved by copying while a loss is open causes a lasting warning, though it may have had everything. The leader makes up to two more calls a second.
 
-**What remains.** Snapshots of both, if the leader has changed since the agent's last write, or the store is not the embedded one. `TestASnapshotOfAnAgentIsFoundOutByANewLeader` shows it.
+**What remains.** Snapshots of both, or an agent's backup from an earlier release, if the leader has changed since the agent's last write, or the store is not the embedded one. `TestASnapshotOfAnAgentIsFoundOutByANewLeader` shows it.

@@ -10,7 +10,7 @@ two claims can share one. Then neither marked. The sweep passes over a claimed s
 
 **Fix.** A claim is first if no other is older. Both of a tie mark. Having every claimant mark was rejected: each host that moves would have its shard summarised again.
 
-**A first claimant that died before its marker** left the same hole on Cortex, where no list has the load. The claim itself now says that the store has samples, and an aggregator that meets it takes all panes for changed.
+**A first claimant that died before its marker** left the same hole on Cortex, where no list has the load: 1 for 101. The claim itself now says that the store has samples, and an aggregator that meets it takes all panes for changed.
 
 **Tests.** `TestTheFirstOfTwoClaimsMarksTheHistory`, `TestOnlyTheFirstClaimOfASourceSaysThatItHasAPast` and `TestASourceThatJoinsWithAPastChangesAllPanes`.
 
