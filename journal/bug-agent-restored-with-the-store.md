@@ -8,7 +8,8 @@
 
 **Fix.** Nothing that is written in a folder can tell it from its backup, but the file system can: no program can set a file's time of birth.
 An agent that finds itself on a copy signs *short* for any loss that began before then, until it has once met a store with no loss open.
-A clone under a new name signs for itself, and not for its original.
+The independent check of that restored the controller too, whose store then passed for whole until other nodes came back. So the doubt stays if agents were being asked to look at that time
+(`TestACopyThatStartedBesideADoubtedStoreSignsShortMuchLater`). A clone under a new name signs for itself, and not for its original.
 
 A snapshot of a whole disk keeps the time of birth. So the leader also remembers each member's newest write to the embedded store, which lists those each second.
 Before an agent signs for a loss from before its start, it asks whether there was one that it does not know.

@@ -68,6 +68,8 @@ type state struct {
 	Origin durable.Origin `cbor:",omitzero"`
 	// Restored is when the folder was found to be a copy, and 0 once a whole raw store has shown how much that lacks.
 	Restored int64 `cbor:",omitempty"`
+	// WithStore means that the store was in doubt then too, so Restored stays.
+	WithStore bool `cbor:",omitempty"`
 	// MayHaveTwin is set from when the folder is found to be a copy, or Emptied, until the controller has met no twin at its URL.
 	MayHaveTwin bool `cbor:",omitempty"`
 	// Relabelled means that the disk may have samples of sources that Claims lacks, since SourceLabels have changed.

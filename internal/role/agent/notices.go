@@ -101,6 +101,7 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 		return false, err
 	}
 	r.answerBlanks(ctx, notices)
+	asked := slices.ContainsFunc(notices, rawclient.Notice.OnlyAsks)
 	announced := slices.DeleteFunc(slices.Clone(notices), func(n rawclient.Notice) bool { return n.IsBlank() || n.OnlyAsks() })
 	if notices, err = r.unconfirmed(limited, slices.DeleteFunc(notices, rawclient.Notice.IsBlank)); err != nil {
 		return false, err
@@ -157,7 +158,7 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 		}
 	}
 	if len(notices) == 0 {
-		r.trustRestored(ctx)
+		r.trustRestored(ctx, asked)
 	}
 	return len(lost) > 0 || len(notices) > 0, nil
 }

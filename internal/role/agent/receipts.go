@@ -74,12 +74,17 @@ func (r *resender) forgot(ctx context.Context, n rawclient.Notice) bool {
 
 // trustRestored ends the doubt about a folder that is a copy, after a look that has found no notice to answer.
 // If no loss is open either, the markers that the agent read at its start were all there, and the holdings say what it lacks.
-func (r *resender) trustRestored(ctx context.Context) {
+//
+// But if agents have just been asked to look, the store may have gone back with this folder, and another node may prove that at any time.
+func (r *resender) trustRestored(ctx context.Context, asked bool) {
 	c := r.claims
 	c.mu.Lock()
-	restored := c.Restored
+	if c.Restored > 0 && asked && !c.WithStore {
+		c.WithStore, c.dirty = true, true
+	}
+	settled := c.Restored == 0 || c.WithStore
 	c.mu.Unlock()
-	if restored == 0 {
+	if settled {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, trustPatience)

@@ -151,3 +151,22 @@ func TestAMarkerThatIsGoneIsReportedUnlessItsLossWasAnnounced(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyThatStartedBesideADoubtedStoreSignsShortMuchLater(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.newLeader = true
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		h.stop()
+		second := now() / 1000 * 1000
+		_, err := w.store().Write(t.Context(), nil, &rawclient.Marker{Writer: "@loss-0", Position: plan.Position(now()), Changed: pane.Span{From: second, To: second}})
+		require.NoError(t, err)
+		h.reboot(h.disk.Snapshot())
+		h.steady("one", time.Hour)
+		h.reboot(nil)
+		pass(time.Minute)
+		notice := w.announce(second)
+		pass(time.Minute)
+		require.Equal(t, rawclient.Short, w.receipt("a", notice))
+	})
+}

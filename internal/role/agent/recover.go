@@ -50,7 +50,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 		a.opts.Log.Warn("cannot tell the data folder from a copy", "err", err)
 	}
 	if origin.IsCopyOf(s.Origin) {
-		s.Restored, s.MayHaveTwin = a.wall.now(), true
+		s.Restored, s.WithStore, s.MayHaveTwin = a.wall.now(), false, true
 	}
 	if !a.isAt(s.Place) {
 		if s, err = a.takeName(ctx, s, origin); err != nil {
