@@ -7,7 +7,10 @@
 **Cause.** A replica ends only the series that it has seen. The one that saw `draining` ended it at its next scrape, and the other had begun `running` again before that.
 Also, a marker that came after the leader's next sample was dropped, though the series that began with it was stored.
 
-**Fix.** The marker is stored a second time, at the other replica's scrape, if that scrape began a series of the same metric and has not brought this one after 10 s. A marker from a scrape that the target answered is always stored.
+**Fix.** The marker is stored a second time, at the other replica's scrape, if that scrape began a series of the same metric and instance, and 10 s later that replica has still not had this one. A marker from a scrape that the target answered is always stored.
+
+**The first version ended series early**, as the independent check of this fix showed with real servers. It asked only whether the other replica had sent the series at that very time, and remembered two times.
+So another target's scrape in the same group, or one failed scrape of the leader, moved the markers of series that both had. Now a series that the other has had lately is left alone: `TestASeriesThatBothServersHaveEndsNoEarlier`.
 
 **Rejected.**
 
@@ -17,6 +20,8 @@ Also, a marker that came after the leader's next sample was dropped, though the 
 
 **Tests.** `TestAStateThatOneServerSawEndsAtTheOthersScrape` in `internal/role/agent/replicas` has four states, and failed in all 12 seeds before. It passed 312. With two real servers, the case that showed the bug had no wrong point.
 
-**What remains.** The value counts twice until 10 s after its marker has come, and answers over that time are then right. If the agent restarts in that time, it stays.
+**What remains.** The value counts twice until 10 s after its marker has come, and answers over that time are then right. If the agent restarts or is taken over in that time, or that replica dies, it stays.
+One of two runs with real servers under faults also had it count twice for 12 s or more, for good, about when a server was paused. That was not traced.
+Targets that share an instance can still end each other's series up to an interval early, if one replica alone has seen them.
 
 **Cost.** One more staleness marker, which is a late write.

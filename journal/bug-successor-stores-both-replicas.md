@@ -11,12 +11,17 @@ and not at all once a call has failed, so a failover needs no controller. The co
 
 A release that kept no terms has nothing to hand over. So for 20 s from a process's first write, a sample that lies within a run of unknown origin waits for a second replica to show itself.
 
+**Real servers showed a second cause.** Two Prometheus servers, with six targets at 5 s and four queues each, wrote to an agent that was cut off from the controller and then from everything. Both sent the successor two minutes of backlog.
+After one wait in vain, a sample's age counted as waiting, so each replica gave up on the other at once: the lead passed 4,349 times in one run. Now its age counts only against a leader that is silent, or has no backlog.
+`TestABacklogWaitsForALeaderThatIsSendingItsOwn` shows that. In five runs since, no p99 or ratio was wrong, and 28 of 30 targets had at most two pairs of scrapes close together.
+**The other two had both backlogs stored, for a cause that was not traced.** `test/known/clients/takeover-after-partition-stores-both.py` is that run.
+
 **Rejected.** Putting the records in the lease: it is written again every 20 s, and it ends with the first takeover of any of its groups.
 Telling replicas apart by the phase of their scrapes: a sender with no partner may send in any order, and would lose samples.
 
 **Tests.** `TestASuccessorKnowsWhoseTheLastSamplesAre` and `TestATakeoverStoresNoScrapeOfBothReplicas` in `internal/role/agent/replicas`, and `TestANoteReachesTheNextHolderOfItsGroup` in `internal/role/controller`.
 
 **What remains.** One scrape of each replica at an upgrade, or if the last agent was cut off from the controller. A backlog after an upgrade, if the other replica stays away for those 20 s.
-A dead agent's batch in doubt is stored when it returns. It is the leader's, who keeps the lead and sends it again, so it adds samples only if that replica has died too.
+A dead agent's batch in doubt is stored when it returns. In four of those five runs one scrape from the moment of the cut was stored in part.
 
 **Cost.** One record in the catalog for each group, and one commit for each request that founds a group, pairs it or passes its lead. The record is new in format 3.

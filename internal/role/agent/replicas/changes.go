@@ -14,9 +14,9 @@ import (
 // Both are then live until b's next scrape. So b's staleness marker is stored once more, at the time of a's scrape.
 //
 // That takes three things: b has ended the series, a scrape of a since b's last sample began another series of that metric,
-// and a has not sent the series with that scrape. They may come in any order.
+// and a has not had the series since before that sample. They may come in any order.
 
-// changes are the recent beginnings and ends of the series of one metric in a group.
+// changes are the recent beginnings and ends of the series of one metric and instance. A group can have several targets.
 type changes struct {
 	begins []beginning
 	ends   []ending
@@ -74,7 +74,7 @@ func (h *hearing) noteBeginning(s scrape) {
 }
 
 func (h *hearing) changes() *changes {
-	g, name := h.group, h.labels.Get(model.MetricNameLabel)
+	g, name := h.group, h.labels.Get(model.MetricNameLabel)+"\xff"+h.labels.Get(model.InstanceLabel)
 	if g.changes[name] == nil {
 		if g.changes == nil {
 			g.changes = map[string]*changes{}
@@ -93,9 +93,9 @@ func (g *group) bringForward(e ending, to scrape, now time.Duration) {
 	}
 }
 
-// judgeEarly decides on a marker that was brought forward.
+// judgeEarly decides on a marker that was brought forward. A replica that has had the series lately ends it by itself.
 func (h *hearing) judgeEarly(before point, s rawclient.Sample, after point) verdict {
-	if !goesOnFrom(before, s) || after.T == s.T || h.track.wasSent(s.T) {
+	if !goesOnFrom(before, s) || after.T == s.T || h.track.otherSince(h.from, before.T-max(h.interval, h.group.Interval)) {
 		return drop
 	}
 	return store

@@ -74,7 +74,7 @@ type group struct {
 	owes   bool
 	// driftsUntil is a little after the end of the last long wait or backlog, in which a replica's queues drift apart.
 	driftsUntil time.Duration
-	// changes is keyed by metric, and described in changes.go. early are the markers that the current round has made.
+	// changes is keyed by metric and instance, and described in changes.go. early are the markers that the current round has made.
 	changes map[string]*changes
 	early   []postponed
 }

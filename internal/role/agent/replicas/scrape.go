@@ -139,7 +139,7 @@ func (h *hearing) extentOf(before point, s rawclient.Sample) extent {
 		return itself
 	case g.leads(h.from, s.T): // Its other parts may come so late that another replica's samples have filled in for them.
 		return itsScrape
-	case goesOn && before.by == h.from && !t.hasOther(h.from, s.T): // Only this replica has the series.
+	case goesOn && before.by == h.from && !t.otherSince(h.from, s.T-maxInterval): // Only this replica has the series.
 		return itself
 	case goesOn && before.by == h.from && g.last().Leader != h.from && t.sentWithin(g.last().Leader, before.T, s.T): // The leader's would have shown a false reset.
 		return itsFamily

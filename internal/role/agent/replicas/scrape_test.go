@@ -260,3 +260,20 @@ func TestAStateEndsThoughTheServerThatSawItStalls(t *testing.T) {
 		require.Equal(t, fmt.Sprint(at(60, -67, -110)), fmt.Sprint(b.read(nameOf(0, draining))))
 	})
 }
+
+// Another series of the metric begins in between, in a scrape that is another target's, or that has this series too.
+func TestASeriesThatBothServersHaveEndsNoEarlier(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, old := newBench(t), "state,is=old"
+		b.run()
+		for second := int64(0); second <= 60; second += 15 {
+			b.sendNamed("a", second, old)
+		}
+		b.sendNamed("b", 52, old)
+		b.sendNamed("b", 63, "state,is=new")
+		b.sendNamed("b", 67, old)
+		b.sendNamed("a", -75, old)
+		time.Sleep(2 * patience)
+		require.Equal(t, fmt.Sprint(at(0, 15, 30, 45, 60, -75)), fmt.Sprint(b.read(nameOf(0, old))))
+	})
+}

@@ -128,20 +128,15 @@ func (t *track) cadenceOf(r replica) cadence {
 	return cadence{}
 }
 
-// hasOther reports whether another replica has sent the series lately, as of a time.
-func (t *track) hasOther(r replica, at int64) bool {
-	return slices.ContainsFunc(t.cadences[:], func(c cadence) bool { return c.replica != r && at-c.last <= maxInterval })
+// otherSince reports whether a replica other than r has sent a live sample of a time or later.
+func (t *track) otherSince(r replica, from int64) bool {
+	return slices.ContainsFunc(t.cadences[:], func(c cadence) bool { return c.replica != r && c.last >= from })
 }
 
 // sentWithin reports whether a replica's newest live sample lies between two times.
 func (t *track) sentWithin(r replica, from, to int64) bool {
 	last := t.cadenceOf(r).last
 	return from < last && last < to
-}
-
-// wasSent reports whether one of a replica's last two live samples was of a time.
-func (t *track) wasSent(at int64) bool {
-	return slices.ContainsFunc(t.cadences[:], func(c cadence) bool { return c.last == at || c.last-int64(c.gap) == at })
 }
 
 // interval returns the series' scrape interval, or 0 if it is unknown.
