@@ -47,6 +47,22 @@ with 16 MiB live at the end. The cause was not found, and an hour cannot show th
 
 Heap profiles of the spared nodes, 17 and 33 minutes apart, differed by caches and work in progress, and showed no leak.
 
+## What the growth is
+
+A second look used a smaller cluster under a steady load: 6 hosts, 30 queries a second, 10 minutes of history, a rollout every 25 s, and as often a kill of some other node.
+It ran for 24 minutes, with 58 rollouts and a heap sample every 16 KiB. The figures are medians of the heap just after a collection, in MiB, for each quarter.
+
+| Node | Heap | Largest rise in the profiles | Its bound, by reading |
+|---|---|---|---|
+| Engine | 19.0, 21.7, 22.4, 23.0 | The times that each panel was last served for: 0.45 to 2.15 MB | A cache of 4 MiB |
+| Controller | 17.4, 19.8, 21.2, 22.3 | Copied protobuf messages, which we take for etcd's log: 0.26 to 1.56 MB | 1,200 entries |
+| Aggregator | 29.1, 31.6, 32.1, 32.5 | Cached panes | Its budget |
+| Agent | 6.3, 6.9, 7.2, 7.3 | None over 0.1 MB | |
+| Raw store | 23.5, 24.2, 25.0, 25.7 | Not examined in this run. In the other, the head's chunks. | A block every two hours |
+
+Goroutines did not rise. In another run of 48 minutes with no rollouts, the agent stayed at 5.0 and the controller went 11.1, 11.6, 11.7, 11.8. The engine went from 55 to 67, in rendered
+answers and in the panes of a history that was not yet full. So no leak was found, and each rise has a bound. But neither run was long enough to see an engine reach its bounds.
+
 ## Wrong guesses
 
 - **An agent's disk seemed to grow by 21 bytes a sample.** A host had moved to it 15 minutes earlier. The agent copies a host's past only
