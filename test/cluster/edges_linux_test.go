@@ -344,12 +344,15 @@ func TestWritesPastTheStoresEdge(t *testing.T) {
 	for name, series := range writes {
 		t.Run(name, func(t *testing.T) {
 			c := Start(t, rig.Config{Args: []string{"--max-memory=raw=1GiB"}})
+			c.Write(0, Steady(at, at, "__name__", "before", "host", "a"))
 			status, text := 0, ""
 			for ctx := c.Context(); ctx.Err() == nil && (status == 0 || status == http.StatusServiceUnavailable); {
 				status, text = c.sendOnce(ctx, 0, series...)
 			}
 			require.Equal(t, http.StatusTooManyRequests, status, text)
 			require.Contains(t, text, "series limit")
+			c.Write(0, Steady(at, at.Add(15*time.Second), "__name__", "before", "host", "a")) // A stored series still takes samples.
+			require.InDelta(t, 2, c.Value("count_over_time(before[1m])", at.Add(15*time.Second), "raw"), 0)
 			require.NotRegexp(t, "ended", readFile(t, c.Config.LogFile()), "a node died")
 			for _, p := range c.Processes {
 				process, err := procfs.NewProc(p.PID)

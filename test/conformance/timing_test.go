@@ -79,9 +79,10 @@ func TestSubqueriesAndAt(t *testing.T) {
 			exact.Value = upTo(matrix, at)
 		}
 		got := &promql.Result{Value: query.Plain(answer.Value)}
-		if left, right, compares := strings.Cut(req.Query, " > "); compares && differ(exact, got, answer.RelativeError) != "" {
+		adds := strings.Contains(req.Query, "sum") || strings.Contains(req.Query, "avg")
+		if left, right, compares := strings.Cut(req.Query, " > "); compares && adds && differ(exact, got, answer.RelativeError) != "" {
 			// Sums that differ only in their last digits are a tie, which Prometheus settles by the order of its terms.
-			exact = plain(fmt.Sprintf("(%s) unless abs((%s) - (%s)) <= 1e-12 * abs(%[2]s)", req.Query, left, right))
+			exact = plain(fmt.Sprintf("(%s) unless abs((%s) / (%s) - 1) <= 1e-12", req.Query, left, right))
 			counts["tied"]++
 			if matrix, ok := exact.Value.(promql.Matrix); ok {
 				exact.Value = upTo(matrix, at)
@@ -106,6 +107,7 @@ func TestSubqueriesAndAt(t *testing.T) {
 		answer.Close()
 	}
 	t.Log(counts)
+	require.LessOrEqual(t, counts["tied"], 1, "the seed has one tie")
 	for name, floor := range map[string]int{"summary": 400, "mixed": 80, "subquery": 300, "@": 200, "approximate": 20, "cut short": 10} {
 		require.Greater(t, counts[name], floor, name)
 	}

@@ -86,18 +86,19 @@ func Audit(ctx context.Context, record *fleet.Record, rawQuery string, share flo
 			hosts = append(hosts, host)
 		}
 	}
-	return audit(ctx, record, rawQuery, slices.Collect(slices.Chunk(hosts, 1)), nil)
+	// The embedded store shows a node what it has, even while a loss is open.
+	return audit(ctx, record, rawQuery, rawclient.UserAgent, slices.Collect(slices.Chunk(hosts, 1)), nil)
 }
 
-// Survey is an Audit of a few series of every host, so it sees the loss of any whole write.
+// Survey is an Audit of a few series of every host, so it sees the loss of any whole write. It asks as a user does.
 func Survey(ctx context.Context, record *fleet.Record, rawQuery string) (*AuditReport, error) {
-	return audit(ctx, record, rawQuery, slices.Collect(slices.Chunk(record.Hosts, surveyHosts)), surveyed)
+	return audit(ctx, record, rawQuery, "", slices.Collect(slices.Chunk(record.Hosts, surveyHosts)), surveyed)
 }
 
 // audit reads each group of hosts together: the series of those names. Without names, it reads all series of a group of one.
-func audit(ctx context.Context, record *fleet.Record, rawQuery string, groups [][]fleet.HostRecord, names []string) (*AuditReport, error) {
+func audit(ctx context.Context, record *fleet.Record, rawQuery, userAgent string, groups [][]fleet.HostRecord, names []string) (*AuditReport, error) {
 	client := load.NewClient()
-	client.UserAgent = rawclient.UserAgent // The embedded store shows a node what it has, even while a loss is open.
+	client.UserAgent = userAgent
 	defer client.Close()
 	acknowledged := func(hosts []fleet.HostRecord) (scrapes int64) {
 		for i := range hosts {
