@@ -162,14 +162,19 @@ func (a *Agent) crowdedOut(series []rawclient.Series, sources []plan.Source) (re
 }
 
 // tooMany refuses new series while those that the agent remembers take a quarter of its ceiling.
-func (a *Agent) tooMany(series []rawclient.Series) (refusals []rawclient.Refusal) {
+func (a *Agent) tooMany(series []rawclient.Series) []rawclient.Refusal {
+	return a.tooManyFor(series, 4)
+}
+
+// tooManyFor is tooMany for one of so many parts of the ceiling.
+func (a *Agent) tooManyFor(series []rawclient.Series, parts int64) (refusals []rawclient.Refusal) {
 	ceiling := a.opts.Account.Usage().Ceiling
 	if ceiling == 0 {
 		return nil
 	}
 	_ = a.local.use(func(store Samples) error { // a damaged store remembers nothing
 		if onDisk, ok := store.(*samples.Store); ok {
-			for _, i := range onDisk.Crowded(series, ceiling/4) {
+			for _, i := range onDisk.Crowded(series, ceiling/parts) {
 				refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(series[i].Samples), Cause: tooManySeries, ForNow: true})
 			}
 		}

@@ -103,8 +103,9 @@ type Agent struct {
 
 	twice twice
 
-	// refillCuts belongs to the keeper. It is how often its reads have been halved.
-	refillCuts int
+	// These belong to the keeper: how often its reads have been halved, and when a spare copy last had no room.
+	refillCuts  int
+	spareFailed time.Time
 }
 
 var (

@@ -105,6 +105,8 @@ type claims struct {
 	wanted map[plan.Source]struct{}
 	// probes are what the raw store had of sources whose claims are not yet confirmed.
 	probes map[plan.Source]probe
+	// withheld has when the raw store last refused to show a source.
+	withheld map[plan.Source]time.Time
 }
 
 func newClaims(disk Disk, wall wall, s state) *claims {
@@ -112,7 +114,7 @@ func newClaims(disk Disk, wall wall, s state) *claims {
 	// The file may have been read from the page cache, after an earlier process failed to sync it. So it is written anew
 	// before any marker relies on it.
 	c.dirty = true
-	c.probes = map[plan.Source]probe{}
+	c.probes, c.withheld = map[plan.Source]probe{}, map[plan.Source]time.Time{}
 	c.Claims = make(map[plan.Source]claim, len(s.Claims))
 	for source, cl := range s.Claims {
 		cl.written = time.Now()

@@ -108,7 +108,7 @@ func (o *ownCopy) store(series []rawclient.Series) {
 	defer o.mu.Unlock()
 	if err != nil {
 		o.holdings.lose(clusters(series))
-		o.holdings.Lacked = o.holdings.wall.now()
+		o.holdings.lack(clusters(series))
 	}
 	if o.unsynced += n; err != nil || o.unsynced >= checkpointSamples {
 		o.chores.Send()

@@ -101,7 +101,10 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	c.mu.Lock()
 	a.mu.Lock()
 	for _, e := range reply.Claimed {
-		cl := c.Claims[e.Source]
+		cl, known := c.Claims[e.Source]
+		if !known && slices.ContainsFunc(e.Claims, func(c plan.Claim) bool { return c.Member == a.member && int64(c.Added) >= a.holdings.Lacked+markerLife }) {
+			a.holdings.pay(e.Source, a.holdings.whole(), 0) // No lost disk has written it.
+		}
 		longGone := cl.Released != 0 && a.wall.now()-cl.Released > staleRelease.Milliseconds()
 		switch held, ok := a.holdings.Sources[e.Source]; {
 		case e.Owner != a.member:
@@ -200,8 +203,11 @@ func (a *Agent) enrol(ctx context.Context, request controlapi.EnrolRequest) (con
 		_, listed := slices.BinarySearch(held, source)
 		return cl.Status == confirmed && !listed
 	}), func(cl *claim) { cl.Status = unconfirmed })
+	known := len(c.Claims)
 	c.takeUp(held)
-	c.recall(reply.Released)
+	if c.recall(reply.Released); len(c.Claims) > known {
+		a.chores.Send() // A lost disk has written those.
+	}
 	return reply, nil
 }
 

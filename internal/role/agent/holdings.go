@@ -28,8 +28,6 @@ type holding struct {
 	Have pane.Spans
 	// Copied covers the samples that came from the raw store and not from a write. No marker need cover those.
 	Copied pane.Spans
-	// Filled is when any of Have was last read from the raw store.
-	Filled int64
 	// Used is when the source was last claimed, written or asked for.
 	Used int64
 
@@ -52,6 +50,7 @@ type holdings struct {
 	Stragglers stragglers `cbor:",omitzero"`
 	// Lacked is when the sample store was last found to lack samples that the member had acknowledged, or 0.
 	Lacked int64
+	Debt   debt `cbor:",omitzero"`
 
 	// afforded is the oldest time that the disk budget has room for, or 0. It is found anew after a restart or for another plan.
 	afforded int64
@@ -120,6 +119,7 @@ func (h *holdings) hasMetrics(source plan.Source, metrics []string, spans ...pan
 // gain records that a span was read from the raw store during a round, and where it had samples.
 func (h *holdings) gain(source plan.Source, round uint64, span pane.Span, copied ...pane.Span) {
 	if held, ok := h.Sources[source]; ok && held.round == round {
+		h.pay(source, span, h.wall.now())
 		held.Have = held.Have.Union(pane.Set(span))
 		held.Copied = held.Copied.Union(pane.Set(copied...))
 		h.Sources[source] = held
@@ -185,6 +185,7 @@ func (h *holdings) held(sources []plan.Source, spans pane.Spans) []controlapi.Ep
 // It returns the oldest time that is still held.
 func (h *holdings) trim() int64 {
 	h.moveOlder()
+	h.trimDebt()
 	wanted := h.wanted()
 	h.Unsure = h.Unsure.Intersect(pane.Set(wanted))
 	maps.DeleteFunc(h.Sources, func(_ plan.Source, held holding) bool { return held.Used < wanted.From })
@@ -200,6 +201,8 @@ type gap struct {
 	source plan.Source
 	round  uint64
 	span   pane.Span
+	// spare means that it is one of the debt, and of no holding.
+	spare bool
 }
 
 // missing returns the gap of each source that has one, sorted by source.
@@ -208,7 +211,7 @@ func (h *holdings) missing() []gap {
 	wanted := pane.Set(h.wanted())
 	for source, held := range h.Sources {
 		if lacks := wanted.Subtract(held.Have); len(lacks) > 0 {
-			gaps = append(gaps, gap{source, held.round, lacks[len(lacks)-1]})
+			gaps = append(gaps, gap{source: source, round: held.round, span: lacks[len(lacks)-1]})
 		}
 	}
 	slices.SortFunc(gaps, func(a, b gap) int { return cmp.Compare(a.source, b.source) })

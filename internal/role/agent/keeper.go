@@ -52,6 +52,8 @@ func (a *Agent) runKeeper(ctx context.Context) {
 			await.Sleep(ctx, max(troublePause, a.backOff(failures)))
 		case err != nil || full && !worked:
 			await.Sleep(ctx, troublePause) // the loop notices the end of ctx
+		case !worked && len(a.gaps()) > 0: // Those are waiting for something.
+			await.SleepUnless(ctx, troublePause, a.chores)
 		case !worked:
 			await.SleepUnless(ctx, checkpointInterval-time.Since(checkpointed), a.chores)
 		}
@@ -66,7 +68,7 @@ func (a *Agent) mend() error {
 	return a.local.replace(func() (Samples, error) {
 		a.mu.Lock()
 		a.holdings.lose(pane.Set(pane.Span{From: -rawclient.EndOfTime, To: rawclient.EndOfTime}))
-		a.holdings.Lacked = a.wall.now()
+		a.holdings.lack(a.holdings.resendable())
 		a.mu.Unlock()
 		return a.wipeSamples(errWiping)
 	})

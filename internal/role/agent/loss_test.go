@@ -58,6 +58,11 @@ func (q gated) Select(ctx context.Context, sorted bool, hints *storage.SelectHin
 	if err := q.life.Whole(ctx, 0, 0); err != nil && ctx.Value(guardedKey{}) != nil {
 		return storage.ErrSeriesSet(err)
 	}
+	withheld := ""
+	q.life.host.locked(func() { withheld = q.life.host.withheld })
+	if withheld != "" && slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == "host" && m.Matches(withheld) }) {
+		return storage.ErrSeriesSet(rawclient.ErrForbidden)
+	}
 	return q.Querier.Select(ctx, sorted, hints, matchers...)
 }
 
@@ -268,9 +273,11 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 		},
 		"its disk is emptied after it has released the source": func(h *host, lose func()) {
 			pass(20 * time.Minute)
+			h.longestRead.Store(1) // so nothing is copied back
 			h.reboot(memdisk.New())
 			pass(time.Minute)
 			lose()
+			h.longestRead.Store(0)
 		},
 		"the sample has aged out": func(h *host, lose func()) {
 			h.steady("one", 3*time.Hour)

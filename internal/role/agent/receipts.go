@@ -111,6 +111,6 @@ func (r *resender) mayLack(n rawclient.Notice) bool {
 	// A refill makes up for a lost disk, unless it read the hole. No refill reads a ring from its loss until that is noticed and settled.
 	noticed := n.Arrived.To + arrived.From - n.Arrived.From
 	return r.holdings.Lacked >= from && r.holdings.Lacked > 0 && slices.ContainsFunc(sources, func(s plan.Source) bool {
-		return !r.holdings.has(s, r.holdings.whole()) || r.holdings.Sources[s].Filled > noticed
+		return len(r.holdings.owed(s)) > 0 || r.holdings.Debt.Paid[s].At > noticed
 	})
 }

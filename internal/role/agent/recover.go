@@ -72,7 +72,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	n, err := unseal[note](store.Note())
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.arrivals.Complete, a.holdings.Lacked = true, n.Holdings.Lacked
+	a.arrivals.Complete, a.holdings.Lacked, a.holdings.Debt = true, n.Holdings.Lacked, n.Holdings.Debt
 	if err == nil && n.Member == a.member {
 		a.holdings.Sources, a.holdings.Retention, a.holdings.Stragglers = n.Holdings.Sources, n.Holdings.Retention, n.Holdings.Stragglers
 		a.holdings.Unsure, a.holdings.Older, a.arrivals = n.Holdings.Unsure, n.Holdings.Older, n.Arrivals
@@ -95,7 +95,7 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 		a.holdings.Sources = nil
 	}
 	if err != nil && (wiped || s.Emptied) {
-		a.holdings.Lacked = a.wall.now()
+		a.holdings.lack(a.holdings.resendable())
 	}
 	for source, cl := range s.Claims { // some may be newer than the note
 		if cl.Status == confirmed && cl.Epoch > 0 {
@@ -206,7 +206,7 @@ func (w *writer) recover(ctx context.Context) error {
 		}
 		if w.apply(b); b.failure != nil {
 			w.own.mu.Lock()
-			w.own.holdings.Lacked = w.wall.now() // It may have been acknowledged.
+			w.own.holdings.lack(clusters(b.series)) // It may have been acknowledged.
 			w.own.mu.Unlock()
 		}
 	}
@@ -281,11 +281,12 @@ func (w *writer) fallBehind(unknown []rawclient.Marker, last plan.Position, inte
 	}
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
+	lost := coarsen(changedBy(unknown).Union(unmarked))
 	if len(unknown) > 0 {
-		w.own.holdings.Lacked = w.wall.now()
+		w.own.holdings.lack(lost)
 		w.own.arrivals.addMarked(unknown)
 	}
-	w.own.holdings.lose(coarsen(changedBy(unknown).Union(unmarked)))
+	w.own.holdings.lose(lost)
 	w.own.holdings.distrust(pane.Set(pane.Span{From: 0, To: w.wall.now()})) // an unmarked batch may have been history
 	w.own.chores.Send()
 	return unmarked

@@ -51,6 +51,8 @@ type world struct {
 	full atomic.Bool
 	// crowded does the same for the metric that it names.
 	crowded string
+	// withheld is a host whose reads the store forbids.
+	withheld string
 	// longestRead, if set, is the most milliseconds of the past that the store gives at once.
 	longestRead atomic.Int64
 	// skew is how far the agents' wall clocks are ahead.

@@ -164,7 +164,9 @@ type statusError struct {
 	untouched bool
 }
 
-func (*statusError) Is(target error) bool { return target == ErrAnswered }
+func (e *statusError) Is(target error) bool {
+	return target == ErrAnswered || target == ErrForbidden && e.status == http.StatusForbidden
+}
 
 func (e *statusError) Error() string {
 	remedy := ""

@@ -35,6 +35,8 @@ const StoredHeader = "Terrace-Stored"
 var (
 	// ErrAnswered matches each failure that the store itself gave as its answer.
 	ErrAnswered = errors.New("the raw store answered with a failure")
+	// ErrForbidden matches a 403.
+	ErrForbidden = errors.New("the raw store forbids it")
 	// ErrNothingStored matches a failure of WriteEncoded from which Terrace's own store is known to have kept nothing.
 	ErrNothingStored = errors.New("the raw store took none of the write")
 )

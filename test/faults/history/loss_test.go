@@ -104,6 +104,13 @@ func rollbackFaults(name string, of func(*world, *trial.Host) rollback) (all []f
 	}}, fault{name: name + " after an agent's refill", prepare: func(w *world) harm {
 		host := w.liveHost()
 		return lostAfterRefill(w, host, of(w, host))
+	}}, fault{name: name + " after the refill of a host's second agent", prepare: func(w *world) harm {
+		host := w.liveHost()
+		move := twoAgents(w, host, true)
+		move.begin()
+		move.during()
+		move.mend()
+		return lostAfterRefill(w, host, of(w, host))
 	}})
 }
 
