@@ -11,18 +11,23 @@ An agent that finds itself on a copy signs *short* for any loss that began befor
 The independent check of that restored the controller too, whose store then passed for whole until other nodes came back. So the doubt stays if agents were being asked to look at that time
 (`TestACopyThatStartedBesideADoubtedStoreSignsShortMuchLater`). A clone under a new name signs for itself, and not for its original.
 
-A snapshot of a whole disk keeps the time of birth. So the leader also remembers each member's newest write to the embedded store, which lists those each second.
-Before an agent signs for a loss from before its start, it asks whether there was one that it does not know.
+A snapshot of a whole disk keeps the time of birth. So the leader also follows each member's newest write. The embedded store lists those, and on Cortex it reads the markers.
+Before an agent signs for a loss from before its start, it asks whether there was one that it does not know, and it waits for the answer.
+
+The first version kept those writes in the leader's memory, and only for the embedded store. But an operator who restores disks may well stop the controllers first.
+They are now one record of the catalog, saved less often the larger the fleet is. A write is dropped for a newer one only once a later look at the ring has found no loss between them:
+otherwise the restored agent's first write would hide the one that it lacks.
 
 | Not chosen | Why |
 |---|---|
 | The time of a file's last change | `chown -R` moves it, and so does the manual's backup script, which makes hard links. |
 | Any restart of the machine counts | A site that loses power would have a lasting warning for nothing. |
-| The catalog keeps those positions | It would have to be saved every few seconds, for every agent. |
 | An engine's cursor as the witness | It needs a plan, and the receipt is signed before any round. |
 
-**Tests.** `TestAnAgentThatGoesBackWithTheStoreSignsShort` and `TestACopyOfADiskThatHasMetAWholeStoreSignsWhole` in `internal/role/agent`, and `TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood` and `TestASnapshotOfTheStoreAndAnAgentIsWarnedOf` in `test/cluster`.
+**Tests.** `TestAnAgentThatGoesBackWithTheStoreSignsShort` and `TestACopyOfADiskThatHasMetAWholeStoreSignsWhole` in `internal/role/agent`, `TestANewLeaderKnowsAnAgentsLastWriteBeforeALoss` in `internal/role/controller`, and `TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood` and `TestASnapshotOfTheStoreAndAnAgentIsWarnedOf` in `test/cluster`.
 
-**Cost.** An agent whose folder is moved by copying while a loss is open causes a lasting warning, though it may have had everything. The leader makes up to two more calls a second.
+**Cost.** An agent whose folder is moved by copying while a loss is open causes a lasting warning, though it may have had everything. The leader makes one more call a second to the embedded store,
+or a read of each ring every 2 s, and one more commit every 5 s. Past 500 agents both are 10 ms apart for each agent. An agent that restarts in a loss signs only once it reaches a controller.
 
-**What remains.** Snapshots of both, or an agent's backup from an earlier release, if the leader has changed since the agent's last write, or the store is not the embedded one. `TestASnapshotOfAnAgentIsFoundOutByANewLeader` shows it.
+**What remains.** Nothing can tell if the catalog goes back with both. Nor is a snapshot found out that is newer than the leader's last reading, or than its last save if it dies.
+That is 1 to 7 s in a fleet of 500, and 400 s on Cortex with 40,000 agents.

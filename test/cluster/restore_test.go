@@ -173,7 +173,10 @@ func TestASnapshotOfTheStoreAndAnAgentIsWarnedOf(t *testing.T) {
 	c.together(machine, rig.Disk.BackUp)
 	all += c.writeCounted(0, "after", at)
 	c.awaitCounted(at, all, false)
-	time.Sleep(5 * time.Second) // The leader asks the store for its writers each second.
+	time.Sleep(15 * time.Second) // The leader saves the store's writers every 5 s.
+	for _, n := range c.Nodes().Of("controller") {
+		require.NoError(t, n.Kill(c.Context()))
+	}
 	c.together(machine, func(d rig.Disk) error {
 		origin, aside := filepath.Join(string(d), "origin"), string(d)+".origin"
 		return errors.Join(os.Rename(origin, aside), d.Restore(), os.Rename(aside, origin))

@@ -25,7 +25,7 @@ var (
 	Marker = wire.Method[wire.Empty, plan.Position]{Name: "controller/marker"}
 	// Lost says that the embedded store has lost an agent's marker at a position, and that no notice has told of it.
 	Lost = wire.Method[plan.Position, wire.Empty]{Name: "controller/lost"}
-	// Wrote reports whether the leader has seen the embedded store take a write of a member between two positions.
+	// Wrote reports whether a leader has seen the raw store take a write of a member between two positions.
 	Wrote = wire.Method[WroteRequest, bool]{Name: "controller/wrote"}
 	// Whois has the controller call AgentProcess at an agent's URL, which may lead elsewhere from the agent itself. The reply is empty if nobody answers.
 	Whois = wire.Method[WhoisRequest, Process]{Name: "controller/whois"}

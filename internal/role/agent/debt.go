@@ -98,27 +98,24 @@ func (h *holdings) spareGaps(sources []plan.Source) (gaps []gap) {
 // gaps returns what is left to refill: the gaps of holdings, and then those of spare copies.
 // It leaves out the sources that the raw store does not show to this agent.
 func (a *Agent) gaps() []gap {
-	a.mu.Lock()
-	gaps, owes := a.holdings.missing(), len(a.holdings.Debt.Times) > 0
-	a.mu.Unlock()
-	if !a.isRecovered() {
-		return gaps
-	}
 	c := a.claims
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if owes {
-		a.mu.Lock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	gaps := a.holdings.missing()
+	if len(a.holdings.Debt.Times) > 0 {
 		gaps = append(gaps, a.holdings.spareGaps(c.where(func(plan.Source, claim) bool { return true }))...)
-		a.mu.Unlock()
+	}
+	for i, g := range gaps {
+		gaps[i].waits = c.awaitsBlank(g.source) || g.spare && c.awaitsWrite(g.source)
 	}
 	return slices.DeleteFunc(gaps, func(g gap) bool { return c.isWithheld(g.source) })
 }
 
 // awaitsWrite reports whether a source's next write is likely to bring a holding of it, which would make a spare copy needless.
+// The caller holds mu.
 func (c *claims) awaitsWrite(source plan.Source) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	cl := c.Claims[source]
 	return cl.Status == unconfirmed && time.Since(cl.written) < claimPatience
 }

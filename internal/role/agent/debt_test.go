@@ -24,7 +24,7 @@ func TestAnAgentThatLostItsDiskCopiesBackWhatItDoesNotOwn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			onBothStores(t, func(t *testing.T, w *world) {
-				w.newLeader = true
+				w.noWitness = true
 				h, disk := w.host("a"), memdisk.New()
 				if h.write(point("x", "two", now(), 1)); c.oldDisk {
 					disk = h.disk.Snapshot()
@@ -46,7 +46,7 @@ func TestAnAgentThatLostItsDiskCopiesBackWhatItDoesNotOwn(t *testing.T) {
 
 func TestSpareCopiesKeepToTheDiskBudgetAndThenSignShort(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
-		w.newLeader = true
+		w.noWitness = true
 		h, lacking := w.host("a"), w.backUp()
 		h.write(w.counter("one", ago(10*time.Hour), now()))
 		w.host("b").write(point("y", "one", now(), 1))

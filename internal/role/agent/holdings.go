@@ -201,8 +201,8 @@ type gap struct {
 	source plan.Source
 	round  uint64
 	span   pane.Span
-	// spare means that it is one of the debt, and of no holding.
-	spare bool
+	// spare means that it is one of the debt, and of no holding. waits means that a claim may soon make its refill needless.
+	spare, waits bool
 }
 
 // missing returns the gap of each source that has one, sorted by source.

@@ -303,7 +303,7 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, w *world) {
-				w.newLeader = true
+				w.noWitness = true
 				h := w.host("a")
 				backup := w.backUp()
 				h.write(point("late", "one", ago(49*time.Hour), 1))

@@ -27,7 +27,12 @@ func newMetrics(a *Agent) metrics {
 	}
 	gauge("summary_reserved_bytes", "Summary memory reserved by the prepared generations.", a.plans.reserved)
 	gauge("sources_refilling", "Sources whose history is still being copied from the raw store.", func() int64 {
-		return int64(len(a.gaps()))
+		if a.isRecovered() {
+			return int64(len(a.gaps()))
+		}
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		return int64(len(a.holdings.missing()))
 	})
 	gauge("replicated_series", "Series that senders with a replica label have written lately.", func() int64 {
 		if !a.isRecovered() {

@@ -99,10 +99,8 @@ func (a *Agent) welcome(ctx context.Context, fresh []gap) error {
 	return nil
 }
 
-// awaitsBlank reports whether a claim is under way for a source that the raw store has nothing of.
+// awaitsBlank reports whether a claim is under way for a source that the raw store has nothing of. The caller holds mu.
 func (c *claims) awaitsBlank(source plan.Source) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	p, ok := c.probes[source]
 	return ok && !p.found && time.Since(p.at) < claimPatience
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -29,7 +30,11 @@ func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) e
 	// A clone's member is newer than its folder. It is the original's writes that the folder may lack.
 	renamed := slices.ContainsFunc(formers, func(f former) bool { return f.Left >= restored && !slices.Contains(ended, f.Member) })
 	own := rawclient.Whole
-	if n.OnlyAsks() && time.Since(r.mendedAt).Milliseconds() < noticeAge || !n.OnlyAsks() && (refused || r.mayLack(n)) || blind && !renamed || r.forgot(ctx, n) {
+	if n.OnlyAsks() && time.Since(r.mendedAt).Milliseconds() < noticeAge || !n.OnlyAsks() && (refused || r.mayLack(n)) || blind && !renamed {
+		own = rawclient.Short
+	} else if forgot, err := r.forgot(ctx, n); err != nil {
+		return fmt.Errorf("asking the controller whether the disk is an old one: %w", err)
+	} else if forgot {
 		own = rawclient.Short
 	}
 	err := r.insist(ctx, func(ctx context.Context) error {
@@ -57,19 +62,27 @@ func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) e
 	return err
 }
 
-// forgot reports whether the leader knows of a write in a loss that neither the disk nor the store had when this process started.
-// A snapshot of a whole disk shows in no other way. An agent that cannot ask goes by what it knows.
-func (r *resender) forgot(ctx context.Context, n rawclient.Notice) bool {
-	r.mu.Lock()
-	request := controlapi.WroteRequest{Member: r.member, After: r.sequence.known, Before: cmp.Or(r.sequence.first, math.MaxInt64)}
-	r.mu.Unlock()
-	if r.opts.Wrote == nil || r.opts.Foreign || r.byOwnClock(n).From >= int64(request.Before) {
-		return false
+// forgot reports whether the controller knows of a write in a loss that neither the disk nor the store had when this process started.
+// A snapshot of a whole disk shows in no other way, so the receipt waits for the answer.
+func (r *resender) forgot(ctx context.Context, n rawclient.Notice) (wrote bool, err error) {
+	request := func() controlapi.WroteRequest {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return controlapi.WroteRequest{Member: r.member, After: r.sequence.known, Before: cmp.Or(r.sequence.first, math.MaxInt64)}
 	}
-	ctx, cancel := context.WithTimeout(ctx, ownsTimeout)
-	defer cancel()
-	wrote, err := r.opts.Wrote(ctx, request)
-	return wrote && err == nil
+	if r.opts.Wrote == nil || r.byOwnClock(n).From >= int64(request().Before) {
+		return false, nil
+	}
+	for failures := 1; failures <= 3; failures++ {
+		limited, cancel := context.WithTimeout(ctx, enrolTimeout)
+		asked := request()
+		wrote, err = r.opts.Wrote(limited, asked)
+		if cancel(); err == nil && (!wrote || asked == request()) { // The process's own first write may have overtaken the question.
+			break
+		}
+		r.pause(ctx, failures, nil)
+	}
+	return wrote, err
 }
 
 // trustRestored ends the doubt about a folder that is a copy, after a look that has found no notice to answer.

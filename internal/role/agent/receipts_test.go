@@ -10,12 +10,11 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAnAgentThatGoesBackWithTheStoreSignsShort(t *testing.T) {
 	onBothStores(t, func(t *testing.T, w *world) {
-		w.newLeader = true
+		w.noWitness = true
 		h := w.host("a")
 		h.steady("one", time.Minute)
 		h.stop()
@@ -86,7 +85,7 @@ func TestWhatAnAgentAtANewAddressSignsForItsFormerSelf(t *testing.T) {
 
 func TestAnEmptiedAgentTakesNoHoleForANewHostsBlankPast(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
-		w.newLeader = true
+		w.noWitness = true
 		h := w.host("a")
 		store := w.backUp()
 		h.write(point("x", "one", now(), 1))
@@ -105,29 +104,23 @@ func TestAnEmptiedAgentTakesNoHoleForANewHostsBlankPast(t *testing.T) {
 }
 
 func TestASnapshotOfAnAgentThatGoesBackWithTheStoreSignsShort(t *testing.T) {
-	simulate(t, 1, restoreSnapshots)
-}
-
-func TestASnapshotOfAnAgentIsFoundOutByANewLeader(t *testing.T) {
-	xfail.Always(t, "an agent whose whole disk goes back together with the store's confirms the repair, unless the leader that saw it write runs on")
-	simulate(t, 1, func(t *testing.T, w *world) {
-		w.newLeader = true
-		restoreSnapshots(t, w)
-	})
-}
-
-func restoreSnapshots(t *testing.T, w *world) {
-	h := w.host("a")
-	h.steady("one", time.Minute)
-	disk, store, since := h.disk.Snapshot().PassingFor(h.disk), w.backUp(), now()
-	h.steady("one", time.Minute)
-	h.crash()
-	w.restore(store)
-	pass(time.Second)
-	notice := w.open(since)
-	h.reboot(disk)
-	pass(time.Minute)
-	require.Equal(t, rawclient.Short, w.receipt("a", notice))
+	for _, away := range []time.Duration{0, 2 * time.Minute} {
+		onBothStores(t, func(t *testing.T, w *world) {
+			h := w.host("a")
+			h.steady("one", time.Minute)
+			disk, store, since := h.disk.Snapshot().PassingFor(h.disk), w.backUp(), now()
+			h.steady("one", time.Minute)
+			h.crash()
+			w.restore(store)
+			pass(time.Second)
+			notice := w.open(since)
+			w.setDown("controller", true)
+			time.AfterFunc(away, func() { w.setDown("controller", false) })
+			h.reboot(disk)
+			pass(away + 2*time.Minute)
+			require.Equal(t, rawclient.Short, w.receipt("a", notice))
+		})
+	}
 }
 
 func TestAMarkerThatIsGoneIsReportedUnlessItsLossWasAnnounced(t *testing.T) {
@@ -154,7 +147,7 @@ func TestAMarkerThatIsGoneIsReportedUnlessItsLossWasAnnounced(t *testing.T) {
 
 func TestACopyThatStartedBesideADoubtedStoreSignsShortMuchLater(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
-		w.newLeader = true
+		w.noWitness = true
 		h := w.host("a")
 		h.steady("one", time.Minute)
 		h.stop()

@@ -37,9 +37,7 @@ const (
 //
 // It runs beside the writer. Both add only what the raw store holds, so their order does not matter.
 func (a *Agent) refill(ctx context.Context) (bool, error) {
-	gaps := slices.DeleteFunc(a.gaps(), func(g gap) bool {
-		return a.claims.awaitsBlank(g.source) || g.spare && (time.Since(a.spareFailed) < setAside || a.claims.awaitsWrite(g.source))
-	})
+	gaps := slices.DeleteFunc(a.gaps(), func(g gap) bool { return g.waits || g.spare && time.Since(a.spareFailed) < setAside })
 	if len(gaps) == 0 {
 		a.refillCuts = 0
 		return false, nil

@@ -51,7 +51,11 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 			return err
 		},
 		Wrote: func(ctx context.Context, request controlapi.WroteRequest) (bool, error) {
-			return controlapi.Ask(ctx, controller, controlapi.Wrote, request)
+			wrote, err := controlapi.Ask(ctx, controller, controlapi.Wrote, request)
+			if !cfg.Lineage.HasWitness() {
+				return wrote, nil // A controller of an earlier release has no such call.
+			}
+			return wrote, err
 		},
 		Lease: func(ctx context.Context, request controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Lease, request)

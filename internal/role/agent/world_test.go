@@ -66,8 +66,8 @@ type world struct {
 	// losses are those that the controller knows of, and restarted is when the last one was.
 	losses    []rawclient.Notice
 	restarted time.Time
-	// newLeader means that the controller remembers no member's writes.
-	newLeader bool
+	// noWitness means that the controller remembers no member's writes, as when its catalog has gone back too.
+	noWitness bool
 	// suffix renames every member.
 	suffix string
 	// sourceLabels, if set, replace the default ones.
@@ -291,7 +291,7 @@ func (l *life) wrote(_ context.Context, r controlapi.WroteRequest) (wrote bool, 
 			return m.Writer == r.Member && m.Position > r.After && m.Position < r.Before
 		})
 	})
-	return wrote && !l.host.newLeader, nil
+	return wrote && !l.host.noWitness, l.step("controller", "wrote")
 }
 
 // Write stores series by series, so that a fault can leave half a batch.

@@ -150,7 +150,7 @@ func (c *controller) handle() {
 	admin.PlansMethod.Handle(local, c.plans)
 
 	controlapi.Checked.Handle(c.leader, c.losses.checked)
-	controlapi.Wrote.Handle(c.leader, c.losses.writers.wrote)
+	controlapi.Wrote.Handle(c.leader, c.losses.wrote)
 	controlapi.Lost.Handle(c.leader, c.losses.lost)
 	controlapi.Recall.Handle(c.leader, c.losses.recall)
 	admitMethod.Handle(c.leader, c.admit)

@@ -47,6 +47,7 @@ type pulsedStore interface {
 	KeepNoticesAlive(ctx context.Context, at plan.Position) error
 	SaveWarned(ctx context.Context, losses []pane.Span, at plan.Position) (plan.Position, error)
 	Warned(ctx context.Context, ran plan.Position) ([]pane.Span, error)
+	Writers(ctx context.Context, after plan.Position) (map[string]plan.Position, error)
 	Receipts(ctx context.Context, loss plan.Loss) (map[string]rawclient.Receipt, error)
 }
 

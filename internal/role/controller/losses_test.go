@@ -43,6 +43,7 @@ type lossyRaw struct {
 	told      rawclient.Standing
 	warned    []pane.Span
 	verdict   rawclient.Verdict
+	writers   map[string]plan.Position
 	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
 	twoLackFrom, twoLackTo plan.Position
 }
@@ -124,12 +125,17 @@ func (r *lossyRaw) Receipts(context.Context, plan.Loss) (receipts map[string]raw
 	return receipts, nil
 }
 
+func (r *lossyRaw) Writers(context.Context, plan.Position) (newest map[string]plan.Position, _ error) {
+	r.locked(func() { newest = r.writers })
+	return newest, nil
+}
+
 // restart loses the last writes, and comes back at once.
 func (r *lossyRaw) restart(lose time.Duration) {
 	time.Sleep(time.Millisecond)
 	r.locked(func() {
 		r.pulses = slices.DeleteFunc(r.pulses, func(p plan.Position) bool { return int64(p) > time.Now().Add(-lose).UnixMilli() })
-		r.direct = 0
+		r.direct, r.writers = 0, nil
 		r.connected, r.started, r.receipts = time.Now(), time.Now(), map[string]rawclient.Receipt{}
 	})
 	time.Sleep(time.Millisecond)

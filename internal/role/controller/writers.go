@@ -8,57 +8,110 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// writerLog is the leader's memory of each member's newest write to the embedded store. If a machine with the store and an agent
-// goes back to a snapshot, nothing on it can tell what that agent wrote since.
+const (
+	// perWriter spaces the saves of the writers in a large fleet, and their reads from a store that keeps no list of them.
+	perWriter = 10 * time.Millisecond
+	// A read of markers overlaps the last by writersOverlap, for clocks that differ, and goes back writersReach at most.
+	writersOverlap, writersReach = time.Minute, 15 * time.Minute
+)
+
+// writerLog is the leader's memory of the members' newest writes. See rules.Writers.
 type writerLog struct {
-	mu sync.Mutex
-	// current is of the store's run that began at started, and earlier of those before it.
-	started          int64
-	current, earlier map[string]plan.Position
+	// These belong to followWriters. ran is when it last did, read when the last read began that got through, and ended when any last ended.
+	ran, read, ended, saved time.Time
+	dirty                   bool
+
+	mu      sync.Mutex
+	writers rules.Writers
 }
 
-// followWriters is the check that keeps the log.
+// followWriters is the check that keeps the log, and saves it in the catalog.
 func (w *lossWatch) followWriters(ctx context.Context) error {
-	store, ok := w.raw.(interface {
-		Writers(context.Context) (map[string]plan.Position, error)
-	})
-	if !ok || !w.pulsed.Syncs() {
+	l, fleet := &w.writers, time.Duration(0)
+	l.mu.Lock()
+	known := maps.Clone(l.writers)
+	l.mu.Unlock()
+	if err := w.replica.peek(func(s *rules.State) {
+		if fleet = time.Duration(s.FleetSize()) * perWriter; known == nil || time.Since(l.ran) > watchedWithin { // Another replica may have led meanwhile.
+			known = merged(s.Writers(), known)
+		}
+	}); err != nil {
+		return err
+	}
+	defer func() { l.ran = time.Now() }()
+	var failure error
+	if w.pulsed.Syncs() || time.Since(l.ended) >= max(2*pulseEvery, fleet) {
+		failure = w.readWriters(ctx, known)
+	}
+	l.mu.Lock()
+	l.writers = known
+	l.mu.Unlock()
+	// A store that stops answering may be about to be restored, and the controllers to be stopped for that.
+	if !l.dirty || failure == nil && time.Since(l.saved) < max(saveEvery, fleet) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
-	defer cancel()
-	// Other checks report a store that is down, and one of an earlier release has no list.
-	if newest, err := store.Writers(ctx); err == nil && len(newest) > 0 {
-		// The run is read last. Otherwise a list from after a restart could overwrite the one before it.
-		if run := w.pulsed.Machines(ctx, 0, false)[0]; !run.Silent {
-			w.writers.note(run.Started, newest)
-		} else {
-			w.writers.note(w.writers.started, newest) // only this goroutine changes it
-		}
+	err := w.do(ctx, func(ch *rules.Change) { ch.SaveWriters(known) })
+	if err == nil {
+		l.dirty, l.saved = false, time.Now()
 	}
-	return nil
+	return err
 }
 
-func (l *writerLog) note(started int64, newest map[string]plan.Position) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.earlier == nil {
-		l.earlier = map[string]plan.Position{}
+// readWriters adds what the store now shows. Other checks report a store that is down, and one of an earlier release has no list.
+func (w *lossWatch) readWriters(ctx context.Context, known rules.Writers) error {
+	l, began := &w.writers, time.Now()
+	runs, checked := make([]int64, len(w.rings)), make([]time.Time, len(w.rings))
+	for i, ring := range w.rings {
+		ring.mu.Lock()
+		runs[i], checked[i] = ring.known.Run(), ring.checked
+		ring.mu.Unlock()
 	}
-	if started != l.started || l.current == nil {
-		maps.Copy(l.earlier, l.current)
-		maps.DeleteFunc(l.earlier, func(_ string, p plan.Position) bool { return int64(p) < time.Now().UnixMilli()-plan.DefaultRetention })
-		l.started, l.current = started, map[string]plan.Position{}
+	ringOf := func(member string) int { return rawclient.RingOf(w.raw, member) }
+	for member := range known {
+		ring := ringOf(member)
+		known.Confirm(member, runs[ring], checked[ring])
 	}
-	maps.Copy(l.current, newest)
+	known.Forget(w.now() - plan.AgentsKeep)
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	newest, err := w.pulsed.Writers(ctx, plan.Position(w.now()-(min(time.Since(l.read), writersReach)+writersOverlap).Milliseconds()))
+	if l.ended = time.Now(); err == nil {
+		l.read = began
+	}
+	for member, position := range newest {
+		if !known.Between(member, position-1, position+1) {
+			known.Add(member, rules.Written{Position: position, Run: runs[ringOf(member)], Seen: l.ended})
+			l.dirty = true
+		}
+	}
+	return err
+}
+
+// merged returns the writes that were saved, and the later ones that this replica remembers.
+func merged(saved, remembered rules.Writers) rules.Writers {
+	all := rules.Writers{}
+	for _, some := range []rules.Writers{saved, remembered} {
+		for member, writes := range some {
+			for _, write := range writes {
+				if known := all[member]; len(known) == 0 || write.Position > known[len(known)-1].Position {
+					write.Seen = time.Now()
+					all.Add(member, write)
+				}
+			}
+		}
+	}
+	return all
 }
 
 // wrote implements controlapi.Wrote.
-func (l *writerLog) wrote(_ context.Context, r controlapi.WroteRequest) (bool, error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	between := func(p plan.Position) bool { return p > r.After && p < r.Before }
-	return between(l.current[r.Member]) || between(l.earlier[r.Member]), nil
+func (w *lossWatch) wrote(_ context.Context, r controlapi.WroteRequest) (wrote bool, _ error) {
+	w.writers.mu.Lock()
+	wrote = w.writers.writers.Between(r.Member, r.After, r.Before)
+	w.writers.mu.Unlock()
+	err := w.replica.peek(func(s *rules.State) { wrote = wrote || s.Writers().Between(r.Member, r.After, r.Before) })
+	return wrote, err
 }

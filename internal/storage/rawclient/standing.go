@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
@@ -57,14 +59,36 @@ func (r *Remote) ownMachine(ctx context.Context) Machine {
 // WritersPath is where Terrace's own store answers Writers.
 const WritersPath = "/terrace/v1/writers"
 
-// Writers returns the newest marker of each member that has written samples to Terrace's own store since about the last call.
-func (r *Remote) Writers(ctx context.Context) (newest map[string]plan.Position, _ error) {
+// Writers returns the newest marker of each member that has written samples lately. For Terrace's own store that is since
+// about the last call, and for another after a position. If some rings fail, it returns those of the others too.
+func (r *Remote) Writers(ctx context.Context, after plan.Position) (newest map[string]plan.Position, _ error) {
+	if !r.Syncs() {
+		return r.readNewest(ctx, after)
+	}
 	resp, err := r.reach(ctx, http.MethodGet, route{pool: r.base, path: WritersPath}, nil, http.Header{})
 	if err != nil {
 		return nil, err
 	}
 	defer discard(resp)
 	err = json.NewDecoder(io.LimitReader(resp.Body, 64<<20)).Decode(&newest)
+	return newest, err
+}
+
+func (r *Remote) readNewest(ctx context.Context, after plan.Position) (map[string]plan.Position, error) {
+	members := labels.MustNewMatcher(labels.MatchNotRegexp, writerLabel, `@.*|.*~(intent|shared|resent-\d+)`)
+	found, err := eachPart(r, func(part *Remote) (map[string][]Marker, error) {
+		return readMatching(ctx, part.withMarkers(), members, after)
+	})
+	newest := map[string]plan.Position{}
+	for _, some := range found {
+		for member, markers := range some {
+			for _, m := range markers {
+				if !m.Changed.Empty() {
+					newest[member] = m.Position
+				}
+			}
+		}
+	}
 	return newest, err
 }
 

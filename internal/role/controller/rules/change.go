@@ -36,7 +36,7 @@ type Change struct {
 
 // Propose returns the writes that would make the edits, and leaves s as it was. There are none if nothing changed.
 func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
-	before := s.head
+	before, writers := s.head, s.writers
 	draft := *before
 	draft.Catalog.Generations = slices.Clone(draft.Catalog.Generations)
 	draft.Catalog.Shards = slices.Clone(draft.Catalog.Shards)
@@ -81,7 +81,10 @@ func (s *State) Propose(now int64, edit func(*Change)) ([]store.Write, error) {
 	if !reflect.DeepEqual(before, &draft) {
 		write(headKey)(encode(&draft))
 	}
-	s.head = before
+	if s.writers != writers {
+		write(writersKey)(encode(s.writers))
+	}
+	s.head, s.writers = before, writers
 	for name, old := range c.oldMembers {
 		write(memberPrefix + name)(encode(s.members[name]))
 		s.setMember(name, old)

@@ -25,6 +25,7 @@ const (
 	firstFormat = 1
 
 	headKey          = "head"
+	writersKey       = "writers"
 	memberPrefix     = "member/"
 	sourcePrefix     = "source/"
 	leasePrefix      = "lease/"

@@ -23,6 +23,7 @@ type State struct {
 	generations map[uint64]*Installed
 	leases      map[string]*lease // by member
 	notes       map[controlapi.Group]*note
+	writers     *Writers
 
 	membersOfAgent  index[string, string]
 	sourcesOfMember index[string, plan.Source] // by any claim, released or not
@@ -94,10 +95,14 @@ func (s *State) apply(w store.Write) error {
 		set(s.generations, number, g)
 		return err
 	}
+	var err error
+	if w.Key == writersKey {
+		s.writers, err = decode[Writers](w.Value)
+		return err
+	}
 	if w.Key != headKey || w.Value == nil {
 		return store.ErrDamaged
 	}
-	var err error
 	s.head, err = decode[head](w.Value)
 	return err
 }
