@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
+	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -150,6 +152,28 @@ func TestARestoredCatalogWaitsForAnAgentThatItLacks(t *testing.T) {
 	}
 	require.NoError(t, c.ResumeAll())
 	c.awaitCounted(at, all, false)
+}
+
+func TestADirectWriteThatIsLostWithTheCatalogIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
+	all := c.writeCounted(0, "before", at)
+	c.awaitCounted(at, all, false)
+	c.together(c.core(), rig.Disk.BackUp)
+	direct := Steady(at.Add(-5*time.Minute), at, "__name__", "c", "host", "direct")
+	status, text := postOnce(t, c.RawQuery+"/api/v1/write?direct=true", direct)
+	require.Equal(t, http.StatusNoContent, status, text)
+	all += len(direct.Samples)
+	c.awaitCounted(at, all, false)
+	require.NoError(t, Await("an aggregator has heard of it", func() error {
+		saved, err := statefile.File[catalog.State](filepath.Join(string(c.Nodes().Of("aggregator")[0].Disk), "catalog")).Load()
+		if err == nil && saved.Catalog.Direct == 0 {
+			err = errors.New("it has not")
+		}
+		return err
+	}))
+	c.together(c.core(), rig.Disk.Restore)
+	c.awaitCounted(at, all, true)
 }
 
 func TestABatchInDoubtIsFinishedByTheNextProcess(t *testing.T) {

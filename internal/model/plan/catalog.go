@@ -46,6 +46,8 @@ type Catalog struct {
 	Scattered []Source `json:"scattered,omitempty"`
 	// Losses are those of the raw store that agents have not wholly mended, oldest first.
 	Losses []Loss `json:"losses,omitempty"`
+	// Direct is about when the embedded store last took a write without an agent, or 0. Aggregators keep it for a catalog that goes back.
+	Direct int64 `json:"direct,omitempty"`
 	// Setbacks are by ring.
 	Setbacks map[int]Setback `json:"setbacks,omitempty"`
 	// Generations are the recent ones, oldest first. At most one is active and at most one is staged.

@@ -69,7 +69,11 @@ type WroteRequest struct {
 type WhoisRequest struct{ Agent, URL string }
 
 // RecallRequest has, for each member, when its last claim was released, or 0 if it held one.
-type RecallRequest struct{ Members map[string]int64 }
+type RecallRequest struct {
+	Members map[string]int64
+	// Direct is that of the lost catalog.
+	Direct int64 `cbor:",omitempty"`
+}
 
 // PlanRequest asks for the plan of a generation in the catalog.
 type PlanRequest struct{ Generation uint64 }

@@ -51,9 +51,7 @@ type Config struct {
 // Run runs an aggregator until ctx ends.
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	follower := catalog.NewFollower(controller, raw, lineage.Keeper(cfg.Lineage, statefile.File[catalog.State](filepath.Join(n.Dir, catalogFile))), n.Log)
-	var recalling sync.WaitGroup
-	defer recalling.Wait()
-	recalling.Go(func() { recall(ctx, controller, n.Dir) })
+	recall(ctx, controller, n.Dir)
 	New(n, follower, raw, cfg, time.Now).Run(ctx)
 	return nil
 }

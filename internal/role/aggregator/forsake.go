@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"context"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -26,9 +27,13 @@ func recallFile(dir string) statefile.File[controlapi.RecallRequest] {
 func Forsake(dir string) error {
 	path := filepath.Join(dir, catalogFile)
 	state, _ := statefile.File[catalog.State](path).Load() // one that is damaged names nobody
-	members := map[string]int64{}
-	if earlier, err := recallFile(dir).Load(); err == nil && earlier.Members != nil {
-		members = earlier.Members
+	members, direct := map[string]int64{}, int64(0)
+	if earlier, err := recallFile(dir).Load(); err == nil {
+		maps.Copy(members, earlier.Members)
+		direct = earlier.Direct
+	}
+	if state.Catalog != nil {
+		direct = max(direct, state.Catalog.Direct)
 	}
 	for _, roster := range state.Rosters {
 		for _, source := range roster.Sources {
@@ -39,15 +44,15 @@ func Forsake(dir string) error {
 			}
 		}
 	}
-	if len(members) > 0 {
-		if err := recallFile(dir).Save(controlapi.RecallRequest{Members: members}); err != nil {
+	if len(members) > 0 || direct > 0 {
+		if err := recallFile(dir).Save(controlapi.RecallRequest{Members: members, Direct: direct}); err != nil {
 			return err
 		}
 	}
 	return os.RemoveAll(path)
 }
 
-// recall passes on what Forsake has kept.
+// recall passes on what Forsake has kept. The controller takes the first report to mean that it has.
 func recall(ctx context.Context, controller *controlapi.Client, dir string) {
 	request, err := recallFile(dir).Load()
 	for ok := err == nil; ok; ok = await.Sleep(ctx, recallEvery) {

@@ -44,6 +44,8 @@ type chased struct {
 	// reported says that a loss which only asks has been found to be a real one.
 	reported bool
 	receipts map[string]rawclient.Receipt
+	// recalled has the nodes that have reported since a setback.
+	recalled map[string]bool
 	// failure is that of the last count.
 	failure error
 }
@@ -66,7 +68,7 @@ func (w *lossWatch) chase(ctx context.Context) error {
 		}
 		id := lossID{loss.Ring, loss.Arrived.To}
 		if current[id] = w.chased[id]; current[id] == nil {
-			current[id] = &chased{receipts: map[string]rawclient.Receipt{}}
+			current[id] = &chased{receipts: map[string]rawclient.Receipt{}, recalled: map[string]bool{}}
 		}
 		failed = errors.Join(failed, w.chaseOne(ctx, loss, current[id]))
 	}
@@ -196,7 +198,12 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 		t.silent = append(t.silent, member)
 		t.awaited = t.awaited || (receipt == 0 || mayRun) && !s.LapsedBy(member, loss.Arrived.From) && !s.Removed(member)
 	}
-	t.short = loss.Short || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
+	if loss.Setback {
+		for _, id := range w.unrecalled(s, c) {
+			t.silent = append(t.silent, "those that only aggregator "+id+" knows of")
+		}
+	}
+	t.short = loss.Short || s.RecalledDirect(loss, exposed) || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
 		// The embedded store says when it was written so, unless it is one that has been replaced.
 		loss.State == plan.Open && (!w.pulsed.Syncs() || loss.Arrived.From == 0) && s.HadDirectWrites(loss)
 	t.superseded = slices.ContainsFunc(s.Catalog().Losses, func(l plan.Loss) bool {

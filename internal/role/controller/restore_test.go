@@ -142,3 +142,25 @@ func TestASnapshotThatHasTheLastPulseIsWarnedOfWhileAnAgentIsAway(t *testing.T) 
 		require.NotEmpty(c, raw.reader.Losses())
 	})
 }
+
+func TestARestoredCatalogWarnsUntilEachAggregatorHasSaidWhomItKnew(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		report := func(times int) {
+			for range times {
+				_, err := controlapi.Ask(c.Context(), c.client, controlapi.Report, controlapi.NodeReport{Node: plan.Node{ID: "g", URL: "http://g", Tier: plan.Aggregator, Budget: 1 << 30}})
+				require.NoError(c, err)
+				time.Sleep(time.Second)
+			}
+		}
+		report(1)
+		c.stop(replicas...)
+		raw.restoreFresh()
+		raw.sign(rawclient.Whole, "a", "b")
+		start()
+		time.Sleep(2 * unwatchedPatience)
+		require.NoError(c, raw.read(c.Context()))
+		require.Len(c, raw.reader.Losses(), 1)
+		report(60)
+		require.Empty(c, c.state().Catalog().Losses)
+	})
+}

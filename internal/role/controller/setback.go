@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -64,12 +65,29 @@ func (w *lossWatch) adopt(ctx context.Context, ring *ringWatch, known *rules.Rin
 
 // recall implements controlapi.Recall.
 func (w *lossWatch) recall(ctx context.Context, r controlapi.RecallRequest) (_ wire.Empty, err error) {
+	members := map[string]int64{}
+	if maps.Copy(members, r.Members); w.pulsed != nil && w.pulsed.Syncs() { // That store says when it was written so. Claims outlast that.
+		if members[plan.DirectWriter] = r.Direct; r.Direct == 0 {
+			delete(members, plan.DirectWriter)
+		}
+	}
 	return wire.Empty{}, w.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
-		if !ch.Recall(r.Members, len(w.rings)) {
+		if !ch.Recall(members, len(w.rings)) {
 			return wire.Errorf(wire.Busy, "the controller has yet to look at the raw store")
 		}
 		return nil
 	})
+}
+
+// unrecalled returns the aggregators that may still know of agents which a setback has taken from the catalog.
+func (w *lossWatch) unrecalled(s *rules.State, c *chased) (ids []string) {
+	reports := w.reports.within(recent)
+	for _, n := range s.Catalog().Nodes {
+		if c.recalled[n.ID] = c.recalled[n.ID] || reports[n.ID] != nil; n.Tier == plan.Aggregator && !n.Draining && !c.recalled[n.ID] {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
 }
 
 // saveWarned keeps a list of the losses that are warned of in the store, where it outlasts the catalog, and reaches readers that are cut off.

@@ -20,6 +20,8 @@ const (
 	// directPause is how long after the catalog's Ring.Direct the embedded store may still have taken a write without an agent.
 	// That is its lease, the time between two saves, and the write itself.
 	directPause = int64(rawclient.DirectLease/time.Millisecond) + 35*second
+	// directStep is how closely Catalog.Direct follows Ring.Direct.
+	directStep = 30 * second
 	// unshipped is how long the writes that a replica has taken can be on replicas' disks alone.
 	unshipped = 4 * 3600 * second
 	// unmerged is how long it can take until reads find them in the bucket. deploy/cortex has gateways wait for the compactor.
@@ -307,6 +309,10 @@ func (s *State) Ring(ring int) Ring { return s.head.Rings[ring] }
 func (c *Change) SaveRing(ring int, r Ring) {
 	r.Unfilled = c.head.Rings[ring].Unfilled
 	c.head.Rings = with(c.head.Rings, ring, r)
+	if r.Direct > c.head.Catalog.Direct+directStep && c.Current() {
+		c.head.Catalog.Direct = r.Direct
+		c.Advance() // so that a node which has seen this gives away a catalog that has not
+	}
 }
 
 // RecordLoss adds a loss to the catalog, unless it is there.
@@ -333,7 +339,7 @@ func (s *State) Debtors(loss plan.Loss) (members []string) {
 		}
 	}
 	for name, until := range s.head.Recalled {
-		if loss.Setback && until >= loss.Arrived.From-rawclient.LateSyncDelay.Milliseconds() {
+		if loss.Setback && name != plan.DirectWriter && until >= loss.Arrived.From-rawclient.LateSyncDelay.Milliseconds() {
 			members = append(members, name)
 		}
 	}

@@ -119,10 +119,10 @@ func (c *Change) Recall(members map[string]int64, rings int) bool {
 	maps.Copy(recalled, c.head.Recalled)
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		until := cmp.Or(members[name], c.now)
-		if name == plan.DirectWriter || len(name) > 2*MaxNameBytes || c.working(name, nil) {
+		if len(name) > 2*MaxNameBytes || name != plan.DirectWriter && c.working(name, nil) {
 			continue
 		}
-		if _, known := recalled[name]; !known && len(recalled) >= maxRecalled {
+		if _, known := recalled[name]; !known && len(recalled) >= maxRecalled && name != plan.DirectWriter {
 			name = tooMany
 		}
 		recalled[name] = max(recalled[name], until)
@@ -131,6 +131,12 @@ func (c *Change) Recall(members map[string]int64, rings int) bool {
 		c.head.Recalled = recalled
 	}
 	return true
+}
+
+// RecalledDirect reports whether the history that a loss has taken had writes without an agent at a time or later.
+func (s *State) RecalledDirect(loss plan.Loss, since int64) bool {
+	until, ok := s.head.Recalled[plan.DirectWriter]
+	return loss.Setback && ok && until >= since
 }
 
 // Inherit adds the losses that a lost history warned of. Nothing says any more who could mend them.
