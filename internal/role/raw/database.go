@@ -55,8 +55,8 @@ type database struct {
 	// known has the blocks that the TSDB has loaded or written. It is used only under the TSDB's lock for compactions.
 	known map[ulid.ULID]bool
 	own   *ownBlocks
-	// chunksFailed is set once a chunk could not be written. No other can be, until the database is opened again.
-	chunksFailed atomic.Bool
+	// abandonChunks is what guardChunks returned.
+	abandonChunks func()
 	// wrecked is set once the TSDB has panicked. Only a new process can open it again.
 	wrecked atomic.Bool
 	// blind is set once the TSDB has passed over a block that it could not read.
@@ -87,7 +87,8 @@ func tsdbOptions(retention time.Duration, disk uint64) *tsdb.Options {
 	options.OutOfOrderCapMax = lateChunk
 	options.WALCompression = compression.Snappy
 	options.NoLockfile = true
-	// The TSDB's own timer would write chunks to a full disk, and panic. compactLoop does its work.
+	options.HeadChunksWriteQueueSize = chunkQueue
+	// The TSDB's own timer would write chunks to a full disk. compactLoop does its work.
 	options.BlockReloadInterval = math.MaxInt64
 	// Compact then only merges blocks. Otherwise, if the head has moved on, it moves late samples without moveLate's care.
 	options.CompactionDelay = math.MaxInt64
@@ -101,7 +102,7 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	if err := deleteExpired(dir, s.retention); err != nil {
 		s.log.Warn("Cannot delete the blocks that are past retention", "err", err)
 	}
-	if err := s.proveRoom(); err != nil {
+	if err := s.makeRoomToOpen(); err != nil {
 		return nil, err
 	}
 	free, total, err := s.space()
@@ -151,6 +152,7 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	if db.DB, err = log.open(dir, db.metrics, options); err != nil {
 		return nil, err
 	}
+	db.abandonChunks = guardChunks(db.Head(), db.logs.fail)
 	db.DisableCompactions()
 	stopMeasuringLateness(db.Head())
 	if damaged, err := metDamage(db.metrics); err != nil {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -85,4 +86,41 @@ func TestAWriteRetriedAfterAFailedSyncIsOnDisk(t *testing.T) {
 			w.check(t, startChild(t, dir), now)
 		})
 	}
+}
+
+func TestAStartOnADiskThatAnotherProgramHasFilledServesReads(t *testing.T) {
+	t.Parallel()
+	disk, now, w := thinDisk{t, t.TempDir(), t.TempDir()}, time.Now().UnixMilli(), newWriter(0)
+	t.Cleanup(func() { _, _ = disk.try(`umount -l "$POOL"`) })
+	if out, err := disk.try(`mount -t tmpfs -o size=200M none "$POOL"`); err != nil {
+		t.Skipf("cannot mount a file system: %s", out)
+	}
+	dir := filepath.Join(disk.pool, "raw")
+	require.NoError(t, os.Mkdir(dir, 0o755))
+	c := startChild(t, dir)
+	for range 20 {
+		require.NoError(t, w.write(t, c, now))
+	}
+	before := storetest.Read(t, c, w.host)
+	require.NotEmpty(t, before)
+	require.EventuallyWithT(t, func(t *assert.CollectT) { assert.FileExists(t, filepath.Join(dir, ballastName)) }, time.Minute, time.Millisecond)
+	disk.run(`! cat /dev/zero >"$POOL/filler"`)
+	c.kill()
+
+	c = spawnChild(t, dir)
+	require.Eventually(t, func() bool {
+		q, err := c.Querier(now, now)
+		require.NoError(t, err)
+		defer q.Close()
+		set := q.Select(t.Context(), false, nil, hostH)
+		set.Next()
+		return set.Err() == nil
+	}, time.Minute, 20*time.Millisecond)
+	storetest.RequireSame(t, before, storetest.Read(t, c, w.host))
+	require.ErrorContains(t, w.write(t, c, now), "disk is full")
+
+	disk.mend()
+	dial(t, c.url)
+	require.NoError(t, w.write(t, c, now))
+	w.check(t, c, now)
 }

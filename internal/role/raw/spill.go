@@ -162,6 +162,7 @@ func (r rewriter) makeBlocks(ctx context.Context, dir string, options tsdb.Optio
 		return err
 	}
 	defer func() { err = errors.Join(err, db.Close(), failures.failure()) }()
+	defer guardChunks(db.Head(), failures.fail)()
 	db.DisableCompactions()
 	if err := db.CompactOOOHead(ctx); err != nil {
 		return err

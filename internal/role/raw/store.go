@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
@@ -23,12 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
-const (
-	format = "terrace-raw 1"
-	// maxReserve is the free space below which writes are refused, on any disk over 5 GiB.
-	// It lets writes in progress finish, and the TSDB start.
-	maxReserve = 256 << 20
-)
+const format = "terrace-raw 1"
 
 var errStarting = errors.New("the raw store is reading its logs, waiting for disk space, or stopping: try again")
 
@@ -46,6 +39,8 @@ type store struct {
 	clock       clock
 	// space returns the free and total bytes of the disk.
 	space func() (free, total uint64, err error)
+	// ballastFailed is when the ballast last could not be made. Only run uses it.
+	ballastFailed time.Time
 
 	// writers are the turns of forward, by the hash of a writer's name.
 	writers [4096]sync.Mutex
@@ -134,6 +129,7 @@ func (s *store) tend(ctx context.Context, db *database) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
+		s.holdBallast()
 		select {
 		case <-ctx.Done():
 			return
@@ -150,44 +146,6 @@ func (s *store) tend(ctx context.Context, db *database) {
 			return
 		}
 	}
-}
-
-func reserve(total uint64) uint64 { return min(total/20, maxReserve) }
-
-// room returns the bytes that can be written before the reserve is reached, or NaN if the disk does not say.
-func (s *store) room() float64 {
-	free, total, err := s.space()
-	if err != nil {
-		return math.NaN()
-	}
-	return float64(free) - float64(reserve(total))
-}
-
-// hasRoom fails with ENOSPC unless the given fraction of the reserve is free.
-func (s *store) hasRoom(divisor uint64) error {
-	free, total, err := s.space()
-	if need := reserve(total) / divisor; err == nil && free < need {
-		return fmt.Errorf("the raw store's disk is full (%s free, %s needed); free some space or lower --retention: %w",
-			humanize.IBytes(free), humanize.IBytes(need), syscall.ENOSPC)
-	}
-	return err
-}
-
-// proveRoom is hasRoom for opening, compacting or closing the database, which panics if it cannot write a chunk.
-// It takes the space for a moment, because the count of free bytes leaves out quotas.
-func (s *store) proveRoom() error {
-	if err := s.hasRoom(4); err != nil {
-		return err
-	}
-	_, total, err := s.space()
-	if err != nil {
-		return err
-	}
-	probe, err := os.Create(filepath.Join(s.dir, "raw.probe"))
-	if err != nil {
-		return err
-	}
-	return errors.Join(fileutil.Preallocate(probe, int64(reserve(total)/4), true), probe.Close(), os.Remove(probe.Name()))
 }
 
 func (s *store) set(db *database) {

@@ -303,7 +303,7 @@ func (w *write) commit(app storage.AppenderV2, runs []lateRun) error {
 		w.db.padding.Lock()
 		defer w.db.padding.Unlock()
 	}
-	return w.db.commitLate(app, runs)
+	return w.db.logs.commit(app)
 }
 
 // addSeries appends samples that the store lacks, and returns the first ones, which are out of order.
