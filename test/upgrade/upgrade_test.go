@@ -71,6 +71,9 @@ func fromEachRelease(t *testing.T, bootStore func(*trial.World), test func(*upgr
 			}
 			bootStore(u.World)
 			u.BootCluster()
+			for _, engine := range u.Nodes.Of("engine") {
+				u.RunsRelease(engine.URL, time.Now().Add(24*time.Hour))
+			}
 			test(u)
 		})
 	}
@@ -109,6 +112,7 @@ func (u *upgrade) replace(n *rig.Node) {
 	mended := u.Begin(trial.Excuse{Fault: "upgrade " + n.Role, Fail: []string{n.URL}, AllEnginesRefuse: n.Role == "raw"})
 	n.Binary = u.next
 	u.Must(n.Restart(u.T.Context(), syscall.SIGTERM, nil))
+	u.RunsRelease(n.URL, time.Now())
 	u.AwaitReady(n)
 	mended()
 }

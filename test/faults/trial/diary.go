@@ -20,6 +20,8 @@ type Diary struct {
 	calmSince time.Time
 	// oldUntil is when the last engine of the release was upgraded.
 	oldUntil time.Time
+	// releasedUntil is when each engine stopped running a release, by base URL.
+	releasedUntil map[string]time.Time
 	// agentsOnly says that no sender has written past the agents so far.
 	agentsOnly  bool
 	doubts      []Doubt
