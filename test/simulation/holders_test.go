@@ -140,6 +140,35 @@ func TestARefreshDoesNotGoBackInTime(t *testing.T) {
 	}
 }
 
+// The holder that is ahead has no processor for some seconds, and has not failed.
+func TestARefreshDoesNotGoBackWhileAHolderIsSlow(t *testing.T) {
+	for way, lost := range ways {
+		t.Run(way, func(t *testing.T) {
+			tell(t, func(s *story) {
+				asker, behind, healthy := s.threeEngines()
+				s.meddle(func(m message) fate {
+					return fate{loseRequest: m.from == behind.id && m.method == pull.ShardChanges.Name || strings.HasPrefix(m.method, lost)}
+				})
+				newest := map[*machine]int64{}
+				refresh := func(lasting time.Duration) {
+					for began := time.Now(); time.Since(began) < lasting; time.Sleep(500 * time.Millisecond) {
+						for _, m := range []*machine{asker, behind} {
+							at := s.refresh(m).EvaluatedAt
+							require.GreaterOrEqual(s.t, at, newest[m])
+							newest[m] = at
+						}
+					}
+				}
+				refresh(25 * time.Second)
+				s.pause(true, healthy)
+				refresh(6 * time.Second)
+				s.pause(false, healthy)
+				refresh(5 * time.Second)
+			})
+		})
+	}
+}
+
 func TestASilentHolderDelaysOnlyTheFirstQueries(t *testing.T) {
 	for way, lost := range ways {
 		t.Run(way, func(t *testing.T) {

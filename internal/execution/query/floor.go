@@ -40,12 +40,12 @@ type Filling interface {
 
 // Copied is Summaries that other engines hold too.
 type Copied interface {
-	// LostCopy reports whether another engine that holds the summary has failed. What that one served is then no
+	// LostCopy reports whether another engine that holds the summary has ended. What that one served is then no
 	// floor: at fleet size raw would be refused, and older panes are better than none.
 	LostCopy(*plan.Summary) bool
 }
 
-// panel is what the refreshes of one panel share. Floors end with their generation.
+// panel is what the refreshes of one panel share. Floors end once their generation no longer serves.
 type panel struct {
 	query      [sha256.Size]byte
 	step       int64
@@ -76,8 +76,8 @@ func (e *Answerer) NewestFloor() int64 {
 	return e.floors.pastPanes
 }
 
-func (r *request) panel() panel {
-	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, cmp.Or(r.tried[0], r.active.plan).Generation, r.Punctual}
+func (r *request) panel(under *plan.Plan) panel {
+	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, under.Generation, r.Punctual}
 }
 
 // findFloor returns the time before which the request must not be evaluated. Answers from the ignored origin do not count.
@@ -90,7 +90,11 @@ func (r *request) findFloor(ignored Origin) int64 {
 	if r.fromPeer { // The asker has the floor.
 		return floor
 	}
-	served, _ := r.floors.byPanel.Get(r.panel())
+	served, _ := r.floors.byPanel.Get(r.panel(cmp.Or(r.tried[0], r.active.plan)))
+	if outgoing := r.tried[1]; outgoing != nil {
+		earlier, _ := r.floors.byPanel.Get(r.panel(outgoing))
+		served = slices.Concat(earlier, served)
+	}
 	for _, s := range served {
 		if s.from == ignored || s.evaluated-s.at > aheadBy && asked-r.arrival <= aheadBy {
 			continue
@@ -123,10 +127,10 @@ func (r *request) raiseFloor() {
 	if r.answer.Origin != FromSummary && !r.Punctual {
 		r.floors.pastPanes = max(r.floors.pastPanes, min(r.answer.EvaluatedAt, r.arrival))
 	}
-	served, _ := r.floors.byPanel.Get(r.panel())
+	served, _ := r.floors.byPanel.Get(r.panel(r.tried[0]))
 	if !slices.ContainsFunc(served, func(s servedTime) bool { return s.evaluated == r.answer.EvaluatedAt }) {
 		served = slices.Concat(served[max(0, len(served)+1-timesKept):], []servedTime{{r.answer.EvaluatedAt, r.arrival, r.answer.Origin}})
-		r.floors.byPanel.Put(r.panel(), served, 256+32*cap(served))
+		r.floors.byPanel.Put(r.panel(r.tried[0]), served, 256+32*cap(served))
 	}
 }
 

@@ -1,7 +1,9 @@
 package query
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,6 +90,37 @@ func TestAGraphKeepsTheStepsThatItHad(t *testing.T) {
 	// The clock stands for another copy, which is a moment behind, and then for one that is far behind.
 	require.Equal(t, []any{FromSummary, 3600, 2}, w.ask(3603, graph))
 	require.Equal(t, []any{FromBoth, 3600, 0}, w.ask(3570, graph))
+}
+
+// handingOver is ticking with a later generation, which has no panes yet.
+type handingOver struct {
+	*ticking
+	next *plan.Plan
+}
+
+func (w *handingOver) Active() *plan.Plan { return cmp.Or(w.next, w.plan) }
+
+func (w *handingOver) Outgoing() *plan.Plan {
+	if w.next == nil {
+		return nil
+	}
+	return w.plan
+}
+
+func (w *handingOver) Open(ctx context.Context, s *plan.Summary) (View, error) {
+	if s.Key.Generation != w.plan.Generation {
+		return nil, errors.New("no copy")
+	}
+	return w.ticking.Open(ctx, s)
+}
+
+func TestAnOutgoingGenerationKeepsItsFloors(t *testing.T) {
+	w, panel := &handingOver{ticking: newTicking(t)}, Request{Query: rates}
+	w.answerer, w.undecided = New(w, w, Limits{}, nil), pane.Set(seconds(3585, 3585))
+	require.Equal(t, []any{FromRaw, 3603, 0}, w.ask(3603, panel))
+	w.next = newPlan(8)
+	require.Equal(t, []any{FromRaw, 3606, 0}, w.ask(3606, panel))
+	require.Equal(t, []any{FromSummary, 3615, 0}, w.ask(3621, panel))
 }
 
 func TestARulerGetsTheTimeThatItAskedFor(t *testing.T) {

@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"net"
 )
 
 // Code says what kind of failure an Error is, and so what a caller can do about it.
@@ -57,3 +58,11 @@ func ErrorOf(err error) *Error {
 
 // Is reports whether err is a failure with the given code.
 func Is(err error, code Code) bool { return err != nil && ErrorOf(err).Code == code }
+
+// Gone reports whether a call failed as one to a process that has ended does: with neither a reply nor a time-out.
+func Gone(err error) bool {
+	if timeout, ok := errors.AsType[net.Error](err); ok && timeout.Timeout() {
+		return false
+	}
+	return err != nil && !errors.As(err, new(*Error))
+}

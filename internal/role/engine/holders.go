@@ -42,6 +42,8 @@ type holder struct {
 	// probed is when the last probe was sent, and probing says that it is still out.
 	probed  time.Time
 	probing bool
+	// gone says that the last probe found no process to answer it. One that is only silent may be short of processor time.
+	gone bool
 	// wanted are the summaries that queries have needed since then, and copies what was last heard of each.
 	wanted map[pane.Key]bool
 	copies map[pane.Key]heard
@@ -89,6 +91,7 @@ func (all *holders) served(peer wire.Peer, keys []pane.Key, newest int64) {
 	defer all.mu.Unlock()
 	all.borrowed.Store(max(all.borrowed.Load(), newest))
 	h := all.of(peer)
+	h.gone = false
 	for _, key := range keys {
 		h.copies[key] = heard{time.Now(), true, max(h.copies[key].floor, newest)}
 	}
@@ -110,7 +113,7 @@ type choice struct {
 	floor int64
 	// ready says that this engine's copies are, or that a holder's which still answers were when last heard of.
 	ready bool
-	// lost says that some other holder is silent, or has no ready copy.
+	// lost says that some other holder is gone.
 	lost bool
 }
 
@@ -154,7 +157,7 @@ func (e *Engine) choose(summaries []*plan.Summary) choice {
 			k.refused = k.refused || !last.ready && time.Since(last.at) < trustRefusal
 		}
 		e.probe(peerOf(n), k.holder)
-		if k.overdue() > c.patience {
+		if c.lost = c.lost || k.gone; k.overdue() > c.patience {
 			continue
 		}
 		if !k.refused {
@@ -163,7 +166,6 @@ func (e *Engine) choose(summaries []*plan.Summary) choice {
 		c.floor, c.ready, k.slow = max(c.floor, k.floor), c.ready || ready, k.overdue() > slowAfter
 		candidates = append(candidates, k)
 	}
-	c.lost = c.hopeful < len(others)
 	rank := func(k candidate) int {
 		return slices.Index([]bool{k.refused, k.Down || k.slow, k.floor < c.floor, k.Region != e.self.Region, true}, true)
 	}
@@ -264,6 +266,7 @@ func (e *Engine) askHoldings(ctx context.Context, peer wire.Peer, summaries []*p
 	e.holders.mu.Lock()
 	defer e.holders.mu.Unlock()
 	h := e.holders.of(peer)
+	h.gone = wire.Gone(err)
 	for i, s := range summaries {
 		now := heard{at: time.Now(), ready: err == nil && held[i].Ready}
 		if now.ready {
