@@ -1,22 +1,30 @@
-# The store exited when a chunk write failed
+# The store exited when a chunk write failed, and a start on a full disk served no reads
 
 **Found by** the fault tests.
 
 **How it showed.** At a quota, or on a failing disk, the embedded store answered 503 and exited. Nothing was lost, but it served no reads until the disk worked.
+Nor did it after a restart on a disk that another program had filled.
 
-**Cause.** A late sample that fills a chunk has the TSDB write it in the middle of a commit. It panics on an error, with that series locked, and has no hook for it.
+**Cause.** The TSDB writes the head's chunks in the middle of a commit of late samples, and of a compaction. It panics on an error, and has no hook for that.
+A commit leaves its series locked, and a compaction can leave a chunk listed twice. And a start must write: it copies the ends of the logs, and makes the chunks again.
 
-**Fix.** The store recovers, and releases the lock, which it finds through private fields. Of the write's series it is the one whose lock nobody lets go.
-The series is as it was before the sample, and the write stays hidden. From there it is like a failed log write: reads go on, and the database is opened again once there is room.
-The chunk files are closed first, or closing the database would panic too.
+**Fix.** Chunks go through the TSDB's queue, whose writer the store wraps through private fields. On an error the writer reports a failed disk and stops, so the TSDB never hears of it.
+That chunk and all later ones are read from the queue. From there it is like a failed log write: reads go on, and the database is opened again once there is room.
+
+Once under 5 GiB are free, the store also holds a ballast file of three quarters of its reserve. A start deletes it if it must, and then serves reads and refuses writes.
 
 | Other option | Why not |
 |---|---|
+| Recover from the panic, and release the series' lock | It was the first fix, and covered only commits. In a compaction the lock is released before the recovery, so a read could see the chunk twice. |
 | Recover, and refuse the reads that match that write's series | That is nearly every query across hosts. |
 | Leave that database behind, and open another | It keeps a whole head in memory, and opening needs the disk that has just failed. |
-| The TSDB's queue for chunk writes | The same panic, in a goroutine where nothing can answer the write first. |
+| Open the TSDB without writing | It maps chunks to files as it reads its log, or else would pass its memory. Damage could not be recorded, nor a half write finished. |
+| A ballast on every disk | A copy or a test of the smallest store would take 192 MiB. |
 
-**What remains.** A compaction first proves that there is room. If the disk fails after that, the process still exits: that panic can leave a chunk listed twice in its series, so reads could be wrong.
-And a start needs a disk that it can write to.
+**What remains.** A start still needs a disk that takes writes. It answers 503 and keeps trying if there is no ballast, as at a quota on a disk with room,
+or if the other program takes the freed space too. If the disk fails while the TSDB reads its log, before the store can reach the queue, that start exits.
 
-**Tests.** `TestReadsGoOnAfterAFailedChunkWrite`, which failed before. `TestFailedChunkWrite` no longer expects the exit.
+**Tests.** `TestReadsGoOnAfterAFailedChunkWrite`, `TestReadsGoOnAfterAChunkWriteFailsInACompaction` and `TestAStartOnADiskThatAnotherProgramHasFilledServesReads`.
+The write that meets the failure may now show whole, as one whose sync fails does.
+
+**Cost.** On a disk that is short, writes stop up to 192 MiB earlier.

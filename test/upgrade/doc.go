@@ -3,5 +3,6 @@
 //
 //	TERRACE_TEST_LONG=1 go test ./test/upgrade -v
 //
+// Each cluster needs 2 cores to itself, or it refuses queries as overloaded: give -parallel on a small machine.
 // It needs Linux, and the repository's git history, from which it builds the releases once.
 package upgrade
