@@ -4,99 +4,191 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // A replica ends only the series that it has seen. Say b alone sees state="draining", and a's next scrape has "running" again.
-// Both are then live until b's next scrape. So b's staleness marker is stored once more, at the time of a's scrape.
+// Both would be live until b's next scrape. So a scrape that begins a series of a metric also cuts off the others that it lacks,
+// with a staleness marker that the filter makes.
 //
-// That takes three things: b has ended the series, a scrape of a since b's last sample began another series of that metric,
-// and a has not had the series since before that sample. They may come in any order.
+// The store tells which it lacks, and not memory, so the result depends neither on the order in which the parts come nor on
+// which process got them. A scrape that is taken has all its samples there. Any other has those of the series that have just begun (judge.go).
+// Memory only says where to look: at a series that begins or ends within an interval of such a scrape. recall.go rebuilds that.
 
-// changes are the recent beginnings and ends of the series of one metric and instance. A group can have several targets.
+// mostCuts is how often in a row a series is cut off and goes on. Past that, one replica alone has it for good.
+const mostCuts = 3
+
+// changes are the recent beginnings and ends of the series of one metric of a target.
 type changes struct {
-	begins []beginning
-	ends   []ending
+	// begins has the times of the scrapes that began a series.
+	begins []moment
+	// edges has the series that such a scrape may lack.
+	edges []edge
 }
 
-type beginning struct {
-	scrape
+type moment struct {
+	at    int64
 	noted time.Duration
 }
 
-// ending is a staleness marker after a live sample.
-type ending struct {
+// edge is the first or the last live sample of a series.
+type edge struct {
 	series labels.Labels
-	by     replica
-	// last is the time of that sample. Up to reach it stands for one that the marker would keep out.
-	last, reach int64
-	marker      rawclient.Sample
-	noted       time.Duration
+	moment
+	// until is the time of the next stored sample, or of the next scrape.
+	until int64
 }
 
 // forget forgets what was noted before a moment, and reports whether nothing is left.
 func (c *changes) forget(oldest time.Duration) bool {
-	c.begins = slices.DeleteFunc(c.begins, func(b beginning) bool { return b.noted < oldest })
-	c.ends = slices.DeleteFunc(c.ends, func(e ending) bool { return e.noted < oldest })
-	return len(c.begins)+len(c.ends) == 0
+	c.begins = slices.DeleteFunc(c.begins, func(b moment) bool { return b.noted < oldest })
+	c.edges = slices.DeleteFunc(c.edges, func(e edge) bool { return e.noted < oldest })
+	return len(c.begins)+len(c.edges) == 0
 }
 
-// noteChange takes in a sample that is to be stored between two others.
-func (h *hearing) noteChange(before point, s rawclient.Sample, after point) {
-	switch live := goesOnFrom(before, s); {
-	case !h.group.Paired, h.early, live != s.Stale():
-	case !live:
-		h.noteBeginning(scrape{h.from, s.T})
-	default:
-		if after.T != never && !after.Stale() && after.T-s.T < h.interval {
-			h.noteBeginning(scrape{nobody, after.T}) // It is too near to be this replica's.
+// noteChange takes in a sample that is stored between two others, and returns the cuts that are to be considered.
+func (t *target) noteChange(series labels.Labels, before point, s rawclient.Sample, after point, now time.Duration) (cuts []postponed) {
+	live := goesOnFrom(before, s)
+	if !t.group.Paired || live != s.Stale() || isReport(series) {
+		return nil
+	}
+	name := familyName(series)
+	c := t.changes[name]
+	if c == nil {
+		if c = new(changes); t.changes == nil {
+			t.changes = map[string]*changes{}
 		}
-		c, e := h.changes(), ending{h.labels, h.from, before.T, before.T + max(h.interval, h.group.Interval), s, h.now}
-		c.ends = append(c.ends, e)
+		t.changes[string([]byte(name))] = c
+	}
+	consider := func(e edge, at int64) {
+		if e.at < at && at < e.until {
+			cuts = append(cuts, t.cut(e.series, at, now))
+		}
+	}
+	noteEdge := func(at, until int64) {
+		e := edge{series, moment{at, now}, min(until, at+t.group.Interval)}
+		c.edges = append(c.edges, e)
 		for _, b := range c.begins {
-			h.group.bringForward(e, b.scrape, h.now)
+			consider(e, b.at)
 		}
 	}
-}
-
-func (h *hearing) noteBeginning(s scrape) {
-	c := h.changes()
-	if slices.ContainsFunc(c.begins, func(b beginning) bool { return b.scrape == s }) {
-		return
-	}
-	c.begins = append(c.begins[max(0, len(c.begins)-mostFates+1):], beginning{s, h.now})
-	for _, e := range c.ends {
-		h.group.bringForward(e, s, h.now)
-	}
-}
-
-func (h *hearing) changes() *changes {
-	g, name := h.group, h.labels.Get(model.MetricNameLabel)+"\xff"+h.labels.Get(model.InstanceLabel)
-	if g.changes[name] == nil {
-		if g.changes == nil {
-			g.changes = map[string]*changes{}
+	noteBeginning := func(at int64) {
+		if noteEdge(at, rawclient.EndOfTime); !slices.ContainsFunc(c.begins, func(b moment) bool { return b.at == at }) {
+			c.begins = append(c.begins[max(0, len(c.begins)-mostFates+1):], moment{at, now})
+			for _, e := range c.edges {
+				consider(e, at)
+			}
 		}
-		g.changes[name] = new(changes)
 	}
-	return g.changes[name]
+	if !live {
+		noteBeginning(s.T)
+		return cuts
+	}
+	if noteEdge(before.T, s.T); after.T != never && !after.Stale() && after.T-s.T <= maxInterval {
+		noteBeginning(after.T)
+	}
+	return cuts
 }
 
-// bringForward makes a marker for the time of another replica's scrape. It is judged once the rest of that scrape has had time to come.
-func (g *group) bringForward(e ending, to scrape, now time.Duration) {
-	if to.by != e.by && e.last < to.at && to.at < min(e.marker.T, e.reach) {
-		e.marker.T = to.at
-		series := rawclient.Series{Labels: e.series, Samples: []rawclient.Sample{e.marker}}
-		g.early = append(g.early, postponed{sender: sender{from: e.by, early: true}, series: series, due: now + patience})
+// cut returns a marker that is judged once the rest of its scrape has come.
+func (t *target) cut(series labels.Labels, at int64, now time.Duration) postponed {
+	marker := rawclient.Series{Labels: series, Samples: []rawclient.Sample{{T: at, F: staleMarker}}}
+	return postponed{sender: sender{cut: likely}, series: marker, due: now, target: t}
+}
+
+// scraperAt returns the replica that scraped the target at a time, or nobody. Of the times before this process, the phase tells.
+func (t *target) scraperAt(at int64) replica {
+	for _, l := range t.logs {
+		if t.known(scrape{l.by, at}).reported {
+			return l.by
+		}
+	}
+	for _, l := range t.logs {
+		i := slices.IndexFunc(l.fates, func(f *fate) bool { return f.reported })
+		if i >= 0 && t.group.inherited && at < l.fates[i].at && inPhase(at, l.fates[i].at, t.group.Interval) {
+			return l.by
+		}
+	}
+	return nobody
+}
+
+// certainty is how sure it is that all parts of a cut's scrape have come. It is 0 for a sample that is no cut.
+type certainty uint8
+
+const (
+	likely certainty = iota + 1
+	certain
+)
+
+// request is one that is under way, or has just ended.
+type request struct {
+	from replica
+	// newest is the time of its newest sample.
+	newest int64
+	// ended is 0 while it is under way.
+	ended time.Duration
+}
+
+// nextRequestWithin is how soon a queue that is behind sends again.
+const nextRequestWithin = 2 * time.Second
+
+// noteRequest notes a share until done is called.
+func (f *Filter) noteRequest(s *share) (done func()) {
+	r := &request{from: s.replica, newest: rawclient.Hull(s.series).To}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	now := f.now()
+	f.requests = append(slices.DeleteFunc(f.requests, func(r *request) bool { return r.ended != 0 && now-r.ended > nextRequestWithin }), r)
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		r.ended = f.now()
 	}
 }
 
-// judgeEarly decides on a marker that was brought forward. A replica that has had the series lately ends it by itself.
-func (h *hearing) judgeEarly(before point, s rawclient.Sample, after point) verdict {
-	if !goesOnFrom(before, s) || after.T == s.T || h.track.otherSince(h.from, before.T-max(h.interval, h.group.Interval)) {
+// isComplete reports whether all parts of a target's scrapes of a time have come. A request does not say so.
+// But each queue sends in order, and keeps a sample for at most 5 s unless it is behind. The caller holds mu.
+func (f *Filter) isComplete(t *target, at int64, now time.Duration) bool {
+	by := t.scraperAt(at)
+	for _, l := range t.logs {
+		this := scrape{l.by, at}
+		heard := t.known(this).heard
+		if l.by != by && heard == 0 {
+			continue
+		}
+		isBehind := func(r *request) bool {
+			return r.from == l.by && r.newest <= at+min(t.group.Interval, patience.Milliseconds()) && (r.ended == 0 || now-r.ended <= nextRequestWithin)
+		}
+		if heard != 0 && now-heard < patience || t.lags(this) || slices.ContainsFunc(f.requests, isBehind) {
+			return false
+		}
+	}
+	return true
+}
+
+// judgeCut decides on a marker that the filter made.
+func (h *hearing) judgeCut(before point, s rawclient.Sample, after point) verdict {
+	t := h.target
+	if !goesOnFrom(before, s) || after.T == s.T || t.hasSpare(h.track, s.T) {
 		return drop
 	}
-	return store
+	ends := after.T != never && after.Stale()
+	this, owner := scrape{t.scraperAt(s.T), s.T}, t.scraperAt(before.T)
+	if t.several || this.by == nobody || owner == nobody {
+		// The scrape may be of another target. Then both replicas have the series, unless it was too short for one.
+		if by := t.senderAt(before.T); ends && before.first && by != t.senderAt(s.T) && !h.track.otherSince(by, before.T-t.group.Interval) {
+			return store
+		}
+		return drop
+	}
+	switch {
+	case ends && (before.first || t.known(this).whole || t.resumes(this)):
+		return store
+	case before.first && !t.resumes(this) && h.cut == certain && h.track.cuts < mostCuts:
+		h.track.cuts++
+		return store
+	}
+	return drop
 }

@@ -42,7 +42,7 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 	stored := make([][]point, len(entries))
 	for _, i := range slices.Concat(near, far) {
 		e := entries[i]
-		stored[i] = e.track.learn(e.group, e.rest[0].T, found[i])
+		stored[i] = e.track.learn(e.target, e.rest[0].T, found[i])
 	}
 	kept, now := make([]rawclient.Series, len(entries)), f.now()
 	for i, e := range entries {
@@ -55,8 +55,7 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 		} else if e.waits != store {
 			f.hold(e, now, waits)
 		}
-		f.postpone(e.group.early...)
-		e.group.early = nil
+		f.postpone(e.cuts...)
 	}
 	return kept, ctx.Err()
 }
@@ -70,8 +69,8 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 		if t.tenure != g.tenure {
 			t.reset(g.tenure)
 		}
-		if !e.early {
-			t.pace(e.from, e.rest)
+		if !e.overdue {
+			t.pace(e.from, e.rest, e.target)
 		}
 		if c := t.cadenceOf(e.from); c.steady() || g.Interval == 0 && c.interval > 0 {
 			if g.Interval == 0 {
@@ -82,7 +81,7 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 		switch {
 		case !t.known:
 			far = append(far, i)
-		case !t.recalls(e.from, g, e.rest[0].T, t.interval(e.from, g, e.rest)), e.cutsIn():
+		case e.cut != 0, !t.recalls(e.from, g, e.rest[0].T, t.interval(e.from, g, e.rest)), e.cutsIn():
 			near = append(near, i)
 		}
 	}
@@ -91,9 +90,10 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 
 // cutsIn reports whether a sample may have to be stored within another replica's run.
 func (e *entry) cutsIn() bool {
-	newest := e.track.newest
-	return e.group.Paired && (newest.by != e.from || e.early) && slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
-		return s.T < newest.T && (e.early || e.group.wants(e.from, e.labels, s) || e.isUp(s) && newest.F == 0)
+	t := e.track
+	return e.group.Paired && t.newest.by != e.from && slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
+		young := t.began < s.T && s.T < t.began+e.group.Interval && !e.target.resumes(scrape{e.from, s.T})
+		return s.T < t.newest.T && (young || e.target.wants(e.from, e.labels, s) || e.isUp(s) && t.newest.F == 0)
 	})
 }
 
@@ -143,7 +143,7 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 	}
 	var rest []rawclient.Sample
 	before, resent := noPoint, false
-	e.markers, e.takings, e.waits = nil, nil, store
+	e.markers, e.takings, e.cuts, e.waits = nil, nil, nil, store
 	for i, s := range e.rest {
 		for ; len(stored) > 0 && stored[0].T < s.T; stored = stored[1:] {
 			before = stored[0]
@@ -152,15 +152,15 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 		if len(stored) > 0 {
 			after = stored[0]
 		}
-		if g.last().Leader == e.from && !e.early {
-			if g.frontier, t.unled, t.endedBy = max(g.frontier, s.T), s.Stale(), nobody; s.Stale() {
-				t.endedBy = e.from
+		if g.last().Leader == e.from {
+			if g.frontier, t.unled, t.ended = max(g.frontier, s.T), s.Stale(), (scrape{}); s.Stale() {
+				t.ended = scrape{e.from, s.T}
 			}
 		}
 		v, cover := store, noPoint
 		switch {
-		case e.early:
-			v = e.judgeEarly(before, s, after)
+		case e.cut != 0:
+			v = e.judgeCut(before, s, after)
 		case after.T == s.T:
 			if after.by != e.from && after.by != nobody {
 				t.shared = s.T
@@ -189,11 +189,15 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 				e.takings = append(e.takings, taking{s.T, x})
 			}
 			if out = append(out, s); after.T != s.T {
-				e.noteChange(before, s, after)
-				if t.keep(e.from, s, e.interval); s.F != before.F && e.isUpSeries() {
+				e.cuts = append(e.cuts, e.target.noteChange(e.labels, before, s, after, e.now)...)
+				if t.keep(e.from, s, e.interval); s.F != before.F && isUpSeries(e.labels) {
 					t.since, t.widest = t.newest.T, 0 // A run must not hide a failed scrape.
 				}
-				before = point{Sample: s, by: e.from}
+				if before = (point{Sample: s, by: e.from, first: !s.Stale() && !goesOnFrom(before, s)}); after.T != never {
+					stored[0].first = !after.Stale() && !goesOnFrom(before, after.Sample)
+					t.noteFirst(stored[0])
+				}
+				t.noteFirst(before)
 			}
 			continue
 		}
@@ -216,7 +220,7 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	t, g := e.track, e.group
 	t.waiting = cmp.Or(t.waiting, now)
-	since := t.waiting
+	since := min(max(t.waiting, g.failed), t.waiting+idleAfter) // While the store is down, the leader is not at fault.
 	silent, keepsUp := g.heard == 0 || now-g.heard >= patience, g.frontier+e.interval >= e.fresh
 	if gaveUp, ok := f.gaveUp[e.from]; ok && now-gaveUp <= longestHold && (silent || keepsUp && e.waits < challenge) {
 		// A large sender meets a dead leader in one request after another. The time that a sample spent behind them counts.
@@ -241,11 +245,14 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	switch {
 	case now < until, g.last().Leader == e.from:
 	case e.waits < challenge:
-		t.unled = true
+		t.unled, t.waitedOut = true, e.waitsAt
 	default:
 		g.pass(e.from, e.waitsAt)
 		g.hear(now)
 		f.edit(g)
+		for _, t := range g.targets {
+			f.restore(t)
+		}
 	}
 	if now-since >= patience || until-since > longestHold {
 		g.driftsUntil = max(g.driftsUntil, until+patience)

@@ -2,10 +2,10 @@ package replicas
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 )
 
@@ -47,7 +47,8 @@ type group struct {
 	Record
 	tenure tenure
 	// inherited means that the terms account for samples which an earlier process stored.
-	inherited bool
+	// inheritedPair means that the process had also seen two replicas.
+	inherited, inheritedPair bool
 	// doubtFrom is the time from which they may not account for another agent's, or 0.
 	doubtFrom int64
 	// edited means that the controller has not been told of the record as it is.
@@ -60,23 +61,15 @@ type group struct {
 	challenged int64
 	// heard is when a write of the last leader last began or ended.
 	heard time.Duration
-	// news counts those moments.
+	// failed is when one last failed.
+	failed time.Duration
+	// news counts the moments of heard.
 	news uint64
-	// newest has the newest scrape of up to two replicas, and back the last that followed a break in a replica's scrapes.
-	newest [2]scrape
-	back   scrape
 
-	// fates and spares are described in scrape.go. noted has the keys of fates, in the order in which they came.
-	// owes means that some spares may have come to be wanted.
-	fates  map[scrape]*fate
-	noted  []scrape
-	spares map[*track]*spare
-	owes   bool
+	// targets is keyed by instance.
+	targets map[string]*target
 	// driftsUntil is a little after the end of the last long wait or backlog, in which a replica's queues drift apart.
 	driftsUntil time.Duration
-	// changes is keyed by metric and instance, and described in changes.go. early are the markers that the current round has made.
-	changes map[string]*changes
-	early   []postponed
 }
 
 func (g *group) last() Term { return g.Terms[len(g.Terms)-1] }
@@ -90,17 +83,6 @@ func (g *group) termAt(t int64) Term {
 	return g.Terms[i]
 }
 
-// senderAt returns whose a stored sample of a time is, unless it filled a gap that is no longer remembered.
-func (g *group) senderAt(t int64) replica {
-	leader := g.termAt(t).Leader
-	for _, other := range g.newest {
-		if g.isWhole(scrape{other.by, t}) && !g.isWhole(scrape{leader, t}) {
-			return other.by
-		}
-	}
-	return leader
-}
-
 // leads reports whether a replica's scrape of a time is to be stored whole.
 func (g *group) leads(r replica, t int64) bool {
 	term := g.termAt(t)
@@ -108,22 +90,6 @@ func (g *group) leads(r replica, t int64) bool {
 }
 
 func (g *group) hear(now time.Duration) { g.heard, g.news = now, g.news+1 }
-
-// note takes in the times of a request of any replica.
-func (g *group) note(r replica, sent pane.Span) {
-	i := slices.IndexFunc(g.newest[:], func(s scrape) bool { return s.by == r })
-	known := i >= 0
-	if !known {
-		if i = 0; g.newest[1].at < g.newest[0].at {
-			i = 1
-		}
-		g.newest[i] = scrape{r, 0}
-	}
-	if (known || !g.inherited) && sent.From-g.newest[i].at > g.Interval*3/2 {
-		g.back = scrape{r, sent.From}
-	}
-	g.newest[i].at = max(g.newest[i].at, sent.To)
-}
 
 // challenge notes that another replica's sample of a time waits for the leader.
 func (g *group) challenge(t int64) {
@@ -137,7 +103,15 @@ func (g *group) pass(to replica, waiting int64) {
 	from := max(g.frontier, g.last().From) + 1
 	term := Term{From: from, Leader: to, Whole: max(from, min(g.challenged, waiting))}
 	g.Terms, g.challenged = append(slices.Clone(g.Terms[max(0, len(g.Terms)-keptTerms+1):]), term), 0
-	g.owes = true
+	for _, t := range g.targets {
+		t.owes = true
+	}
+}
+
+// forgetOld forgets what no request is expected to need.
+func (g *group) forgetOld(now time.Duration, isIdle func(*track) bool) {
+	oldest := now - idleAfter - time.Duration(g.Interval)*time.Millisecond
+	maps.DeleteFunc(g.targets, func(_ string, t *target) bool { return t.forgetOld(oldest, isIdle) })
 }
 
 // join returns the group that a replica is writing. The first to write one leads it. The caller holds mu.
@@ -149,10 +123,10 @@ func (f *Filter) join(id controlapi.Group, t tenure, r replica, first int64) *gr
 		if g = f.lease.handedOver(id); g == nil {
 			g = &group{Record: Record{Terms: []Term{{From: first, Leader: r}}}}
 		}
-		g.tenure, g.Paired, f.groups[id] = t, g.Paired || paired, g
+		g.tenure, g.inheritedPair, g.Paired, f.groups[id] = t, g.Paired, g.Paired || paired, g
 		f.edit(g)
 	}
-	if !g.Paired && g.last().Leader != r {
+	if !g.Paired && g.last().Leader != r && r != nobody {
 		g.Paired = true
 		f.edit(g)
 	}

@@ -39,6 +39,7 @@ const (
 type hearing struct {
 	from   replica
 	group  *group
+	target *target
 	track  *track
 	labels labels.Labels
 	// interval is 0 if it is unknown.
@@ -47,8 +48,9 @@ type hearing struct {
 	now, partnersDue time.Duration
 	// fresh is the time up to which a leader that keeps up has sent its samples.
 	fresh int64
-	// overdue and early are the share's.
-	overdue, early bool
+	// overdue and cut are the share's.
+	overdue bool
+	cut     certainty
 }
 
 // judge decides on a sample, given the stored ones just before and after it. With drop or postpone it returns
@@ -56,6 +58,7 @@ type hearing struct {
 func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict, point) {
 	for _, p := range [...]point{before, after} {
 		if h.showsFalseReset(p, s) {
+			h.track.skewed = s.T
 			return drop, p
 		}
 	}
@@ -63,14 +66,18 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 	leads := g.leads(h.from, s.T)
 	switch {
 	case !leads && h.isUp(s) && before.F == 0 && h.covers(before, s, before): // The other replica failed to scrape the target.
-		last := g.previous(this)
+		last := h.target.previous(this)
 		if last != nil && last.whole && s.T > g.frontier && g.last().Leader != h.from {
 			return usurp, noPoint
 		}
 		return store, noPoint
-	case h.interval > 0 && g.isTaken(this, h.labels):
+	case h.interval > 0 && h.target.isTaken(this, h.labels):
 		return store, noPoint
-	case h.straddles(before, after) && (!s.Stale() || !leads && !g.isAnswered(this)):
+	case h.isSecond(before, s):
+		// Each replica's first sample of a series is stored, whichever comes first. So the parts of a histogram agree
+		// though a restart comes between them, and the store shows which scrapes have had a new series (changes.go).
+		return store, noPoint
+	case h.straddles(before, after) && (!s.Stale() || !leads && !h.target.known(this).answered):
 		return drop, before
 	case h.now < h.partnersDue && !g.Paired && before.by == nobody && after.by == nobody && h.liesWithinRun(before, after):
 		return holdForPartner, noPoint
@@ -79,10 +86,10 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 	}
 	begins := !goesOnFrom(before, s)
 	// A replica that has restarted cannot end the series that it knew before. So what begins or ends in its first scrape is left to the leader.
-	if g.back == this && s.Stale() != begins {
+	if s.Stale() != begins && h.target.followsBreak(this) {
 		switch {
 		case h.covers(after, s, before) && after.Stale() == s.Stale():
-			return drop, after
+			return postpone, after // What seems a break may be a queue that is behind.
 		case after.T == never && h.interval > 0 && s.T-h.group.frontier < h.interval && h.group.frontier < s.T+h.interval &&
 			!h.track.unled && !h.overdue && h.group.last().Leader != h.from:
 			return holdLonger, noPoint
@@ -98,6 +105,11 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 		// The replica's next sample may show a false reset, and then only this one can close the gap.
 	case !begins && h.covers(before, s, before):
 		return drop, before
+	case before.first && before.by == h.from && h.target.previous(scrape{g.last().Leader, s.T}) != nil:
+		// The leader's scrape between the two has not had the series.
+	case before.read && !h.target.wouldKnow(this) && inPhase(before.T, s.T, h.interval) && !g.leads(h.from, before.T) &&
+		after.T-before.T > h.interval+h.interval/10:
+		// It goes on filling a gap. An earlier process may have stored other parts of its scrape before the gap was closed.
 	case !begins && !after.Stale() && h.covers(after, s, before) && after.T-before.T <= 2*h.interval:
 		return drop, after
 	}
@@ -113,15 +125,22 @@ func (h *hearing) judgeMarker(before point, s rawclient.Sample, after point) (ve
 	}
 	goesOn := after.T != never && after.T-s.T <= 2*h.interval
 	switch {
-	case !before.Stale() && h.group.isAnswered(scrape{h.from, s.T}): // The target answered, without the series.
+	case !before.Stale() && h.target.known(scrape{h.from, s.T}).answered: // The target answered, without the series.
+		return store, noPoint
+	case !before.Stale() && before.by == h.from:
+		if leader := h.group.last().Leader; leader != h.from && !h.overdue && after.T == never && h.track.waitedOut < s.T &&
+			h.track.otherSince(h.from, s.T-maxInterval) && !h.target.hasFailed(leader, before.T, s.T) &&
+			(!h.track.unled || h.target.mayBeRegaining(h.track.ended, s.T)) {
+			return hold, noPoint // The leader's sample may come between the two, as it may have for other series.
+		}
 		return store, noPoint
 	case !h.covers(cover, s, before):
 		return h.uncovered(before, s, after), noPoint
 	case before.Stale(), goesOn && !after.Stale():
 		return drop, cover
-	case before.by == h.from, h.overdue, after.T != never, h.track.unled:
+	case h.overdue, after.T != never, h.track.unled && h.group.last().Leader != h.from:
 		return store, noPoint
-	case s.T+h.interval >= h.fresh: // The leader's next scrape is not yet due.
+	case s.T+h.interval >= h.fresh, h.group.last().Leader == h.from: // The leader's next scrape is not yet due.
 		return postpone, cover
 	}
 	return hold, noPoint
@@ -148,6 +167,18 @@ func (h *hearing) uncovered(before point, s rawclient.Sample, after point) verdi
 	return hold
 }
 
+// isSecond reports whether a sample follows another replica's, with which its series began while the target went on.
+func (h *hearing) isSecond(before point, s rawclient.Sample) bool {
+	if !before.first || s.Stale() || !h.covers(before, s, before) {
+		return false
+	}
+	t, this := h.target, scrape{h.from, s.T}
+	if last := t.previous(this); last != nil {
+		return !t.followsBreak(scrape{h.from, last.at}) // Otherwise it may have had the series then, and been dropped.
+	}
+	return !t.wouldKnow(this) && t.ranFrom < before.T && before.T-t.ranFrom <= 2*maxInterval
+}
+
 // goesOnFrom reports whether a stored sample keeps its series live until s.
 func goesOnFrom(before point, s rawclient.Sample) bool {
 	return !before.Stale() && s.T-before.T <= maxInterval
@@ -155,10 +186,10 @@ func goesOnFrom(before point, s rawclient.Sample) bool {
 
 // isUp reports whether a sample says that its scrape succeeded.
 func (h *hearing) isUp(s rawclient.Sample) bool {
-	return s.F == 1 && h.isUpSeries()
+	return s.F == 1 && isUpSeries(h.labels)
 }
 
-func (h *hearing) isUpSeries() bool { return h.labels.Get(model.MetricNameLabel) == "up" }
+func isUpSeries(series labels.Labels) bool { return series.Get(model.MetricNameLabel) == "up" }
 
 // covers reports whether a stored sample is known to be another replica's, and is near enough to stand for s.
 func (h *hearing) covers(p point, s rawclient.Sample, before point) bool {
@@ -169,7 +200,7 @@ func (h *hearing) covers(p point, s rawclient.Sample, before point) bool {
 	case before.T == h.track.shared:
 		// The exporter stamps its own samples, or a rule made them. The gaps are then no scrape interval, and each time is a point of its own.
 		reach /= 10
-	case p.read && !h.group.isWhole(scrape{p.by, p.T}):
+	case p.read && !h.target.mayHaveSent(p.by, p.T):
 		reach -= reach / 10 // It may be this replica's own last one, which filled a gap.
 	}
 	return distance(p, s) < reach

@@ -50,24 +50,6 @@ func (b *bench) sendNamed(replica string, second int64, names ...string) {
 	require.NoError(b.tb, err)
 }
 
-func TestAScrapeIsCompletedAcrossARestart(t *testing.T) {
-	xfail.Always(t, "a scrape that fills a gap can be stored in part if the agent restarts between its parts")
-	synctest.Test(t, func(t *testing.T) {
-		b := newBench(t)
-		for second := int64(0); second < 60; second += 15 {
-			b.sendNamed("a", second, low, high)
-		}
-		b.sendNamed("a", -60, low, high)
-		b.sendNamed("b", 67, low, high)
-		b.sendNamed("a", 75, "scrape_duration_seconds")
-		b.sendNamed("b", 82, low)
-		b.restart()
-		b.sendNamed("a", 90, low, high)
-		b.sendNamed("b", 82, high)
-		require.Equal(t, rawclient.Times(b.read(nameOf(0, low))), rawclient.Times(b.read(nameOf(0, high))))
-	})
-}
-
 func TestAShortStateNeverCountsBesideTheNext(t *testing.T) {
 	xfail.Always(t, "a label value that one replica alone saw counts beside the next until 10 s after that replica has ended it")
 	synctest.Test(t, func(t *testing.T) {

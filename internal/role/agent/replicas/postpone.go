@@ -25,12 +25,14 @@ type postponed struct {
 	sender
 	series rawclient.Series
 	due    time.Duration
+	// target is set for a cut, which waits until its scrape is complete.
+	target *target
 }
 
 // sender is what the postponed samples of one share have in common.
 type sender struct {
-	from  replica
-	early bool
+	from replica
+	cut  certainty
 }
 
 // postpone is called with mu held.
@@ -52,12 +54,12 @@ func (f *Filter) setAside(entries []*entry) {
 		}
 		if dropped += len(e.rest); len(e.markers) > 0 {
 			due := now + time.Duration(e.interval)*time.Millisecond + patience
-			f.postpone(postponed{sender{from: e.from}, rawclient.Series{Labels: e.labels, Samples: e.markers}, due})
+			f.postpone(postponed{sender: sender{from: e.from}, series: rawclient.Series{Labels: e.labels, Samples: e.markers}, due: due})
 		}
-		e.group.keepSpares(e, now)
+		e.target.keepSpares(e, now)
 	}
 	for _, e := range entries {
-		f.restore(e.group)
+		f.restore(e.target)
 	}
 	f.env.Dropped.Add(float64(dropped))
 }
@@ -82,7 +84,13 @@ func (f *Filter) settlePostponed(ctx context.Context) bool {
 	f.mu.Lock()
 	now := f.now()
 	f.postponed = slices.DeleteFunc(f.postponed, func(p postponed) bool {
-		if p.due > now {
+		switch {
+		case p.due > now:
+			return false
+		case p.cut == 0:
+		case f.isComplete(p.target, p.series.Samples[0].T, now):
+			p.cut = certain
+		case now-p.due < overtakenHold:
 			return false
 		}
 		if due[p.sender] == nil {
@@ -99,7 +107,7 @@ func (f *Filter) settlePostponed(ctx context.Context) bool {
 	var failed []postponed
 	for by, all := range due {
 		for some := range slices.Chunk(slices.Collect(maps.Values(all)), postponedAtOnce) {
-			s := &share{replica: by.from, overdue: true, early: by.early}
+			s := &share{replica: by.from, overdue: true, cut: by.cut}
 			for _, p := range some {
 				s.series, s.places = append(s.series, p.series), append(s.places, len(s.places))
 			}

@@ -82,6 +82,7 @@ type Filter struct {
 	// gaveUp is when each replica last waited for a leader in vain.
 	gaveUp    map[replica]time.Duration
 	postponed []postponed
+	requests  []*request
 	// partnersDue is when every live replica has had time to reach this process, as after an upgrade. The first write sets it.
 	partnersDue time.Duration
 }
@@ -94,7 +95,7 @@ func New(env Env) *Filter {
 	}
 	for id, record := range env.Saved {
 		if len(record.Terms) > 0 {
-			f.groups[id] = &group{Record: record, tenure: f.lease.inherit(id), inherited: true}
+			f.groups[id] = &group{Record: record, tenure: f.lease.inherit(id), inherited: true, inheritedPair: record.Paired}
 		}
 	}
 	f.lease.leave(env.Saved) // The last process may have ended before it had.
@@ -136,7 +137,7 @@ func (f *Filter) sweep() int {
 	isIdle := func(t *track) bool { return t.turn == nil && f.sweeps-t.swept > uint32(idleAfter/renewEvery) }
 	maps.DeleteFunc(f.groups, func(id controlapi.Group, g *group) bool {
 		if g.left == 0 && !f.lease.holds(id, g.tenure) {
-			g.left, g.spares = f.now(), nil
+			g.left, g.targets = f.now(), nil
 		}
 		g.forgetOld(f.now(), isIdle)
 		return g.left != 0 && f.now()-g.left > rememberFor
@@ -165,8 +166,8 @@ type share struct {
 	places []int
 	// overdue marks postponed samples, whose wait is over.
 	overdue bool
-	// early marks those that the filter made: see changes.go.
-	early bool
+	// cut marks those that the filter made, which are nobody's: see changes.go.
+	cut certainty
 }
 
 // Write is Env.Write for series that may have a replica label. Without an error, the raw store has each sample

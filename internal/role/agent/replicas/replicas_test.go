@@ -44,6 +44,8 @@ type bench struct {
 
 	// write replaces the store's own, if it is set.
 	write func([]rawclient.Series) error
+	// storeDown fails every write.
+	storeDown atomic.Bool
 	// late is a failed write that reaches the store only once the filter waits for it.
 	late []rawclient.Series
 	// held and saved outlast a restart, as the controller and the disk do.
@@ -79,6 +81,9 @@ func (b *bench) restart() {
 		Write: func(ctx context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
 			if err := settle(ctx); err != nil {
 				return nil, err
+			}
+			if b.storeDown.Load() {
+				return nil, errDown
 			}
 			if b.write != nil {
 				if err := b.write(series); err != nil {

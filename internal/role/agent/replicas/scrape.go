@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,89 +23,16 @@ const (
 	// keptSpares is how many dropped samples of a series are kept. One replica's queues seldom drift further apart,
 	// unless one of them is being held, or they send a backlog.
 	keptSpares, mostSpares = 4, 32
-	// mostFates bounds what a backlog, or an exporter that stamps each series, makes a group remember.
-	mostFates = 128
-	// mostTrailing is how many scrapes in a row are taken by itsScrapeToo. The leader may have ended a series for good.
-	mostTrailing = 3
+	// spareFor is the time that they span at least, if the interval is short.
+	spareFor = 3 * patience
+	// regainWithin is how many scrapes the leader's queues may be apart as it regains a target.
+	regainWithin = 3
 )
-
-// scrape names the samples of a group that a replica has of one time.
-type scrape struct {
-	by replica
-	at int64
-}
-
-// fate is what is known of a recent scrape.
-type fate struct {
-	// noted is when its first part came.
-	noted time.Duration
-	// answered means that it has a live sample of the target. Its staleness markers then end series, and do not tell of a failure.
-	answered bool
-	// doubted means that one of its markers was dropped before that was known.
-	doubted bool
-	// whole means that it is taken. If only some series began in it, their families are taken, and the rest is not:
-	// a target whose series come and go would otherwise have both replicas stored.
-	whole    bool
-	families map[uint64]bool
-	// trailing counts the scrapes up to this one that were taken by itsScrapeToo.
-	trailing uint8
-}
 
 // spare has the last dropped samples of a series, which are one replica's.
 type spare struct {
 	from   replica
 	series rawclient.Series
-}
-
-func (g *group) fateOf(s scrape, now time.Duration) *fate {
-	f := g.fates[s]
-	if f == nil {
-		if f = (&fate{noted: now}); g.fates == nil {
-			g.fates = map[scrape]*fate{}
-		}
-		if g.fates[s], g.noted = f, append(g.noted, s); len(g.noted) > mostFates {
-			g.forgetFate()
-		}
-	}
-	return f
-}
-
-// forgetFate forgets the scrape that was noted first.
-func (g *group) forgetFate() {
-	delete(g.fates, g.noted[0])
-	g.noted = g.noted[1:]
-}
-
-// receive notes the scrapes of a series, and those that it shows to have been answered.
-func (g *group) receive(from replica, series rawclient.Series, now time.Duration) {
-	for _, s := range series.Samples {
-		if f := g.fateOf(scrape{from, s.T}, now); !f.answered && !s.Stale() && !isReport(series.Labels) {
-			f.answered, g.owes = true, g.owes || f.doubted
-		}
-	}
-}
-
-func (g *group) isAnswered(s scrape) bool { return g.fates[s] != nil && g.fates[s].answered }
-
-// previous returns the fate of a replica's last answered scrape, or nil if it had none an interval before.
-func (g *group) previous(s scrape) (last *fate) {
-	after := s.at - cmp.Or(g.Interval, maxInterval)*3/2
-	for other, f := range g.fates {
-		if other.by == s.by && f.answered && after < other.at && other.at < s.at {
-			last, after = f, other.at
-		}
-	}
-	return last
-}
-
-// knowsEarlier reports whether this process has had an earlier scrape of the same replica.
-func (g *group) knowsEarlier(s scrape) bool {
-	for other := range g.fates {
-		if other.by == s.by && other.at < s.at {
-			return true
-		}
-	}
-	return false
 }
 
 // extent is how much of its scrape a stored sample takes.
@@ -115,9 +41,9 @@ type extent int
 const (
 	itself extent = iota
 	itsFamily
+	// itsBeginning is itsFamily, or itsScrape if the target is new to the replica, or is back.
+	itsBeginning
 	itsScrape
-	// itsScrapeToo is itsScrape, only because the scrape before was taken.
-	itsScrapeToo
 )
 
 // taking is a sample's claim on the scrape of a time. It counts once the sample is stored.
@@ -127,32 +53,51 @@ type taking struct {
 }
 
 // extentOf returns what is taken with a sample, given the stored one before it.
-func (h *hearing) extentOf(before point, s rawclient.Sample) extent {
-	g, t, this := h.group, h.track, scrape{h.from, s.T}
-	goesOn, ended := goesOnFrom(before, s), t.endedBy == g.last().Leader
+func (e *entry) extentOf(before point, s rawclient.Sample) extent {
+	g, t, this := e.group, e.track, scrape{e.from, s.T}
 	switch {
-	case s.Stale(), !g.Paired:
+	case !g.Paired, e.cut != 0:
 		return itself
-	case h.isUp(s) && before.F == 0: // The target is back, or the other replica cannot reach it.
-		return itsScrape
-	case g.isTaken(this, h.labels):
-		return itself
-	case g.leads(h.from, s.T): // Its other parts may come so late that another replica's samples have filled in for them.
-		return itsScrape
-	case goesOn && before.by == h.from && !t.otherSince(h.from, s.T-maxInterval): // Only this replica has the series.
-		return itself
-	case goesOn && before.by == h.from && g.last().Leader != h.from && t.sentWithin(g.last().Leader, before.T, s.T): // The leader's would have shown a false reset.
+	case s.Stale():
+		if g.leads(e.from, s.T) || e.target.known(this).answered {
+			return itself
+		}
 		return itsFamily
-	case goesOn && !ended: // It fills a gap.
+	case e.isUp(s) && before.F == 0: // The target is back, or the other replica cannot reach it.
 		return itsScrape
-	}
-	switch last := g.previous(this); {
-	case last == nil && (!g.inherited || g.knowsEarlier(this)): // The target is new to this replica, or is back.
+	case e.target.known(this).whole:
+		return itself
+	case g.leads(e.from, s.T): // Its other parts may come so late that another replica's samples have filled in for them.
 		return itsScrape
-	case last != nil && last.whole && last.trailing < mostTrailing && goesOn: // The leader may be regaining the target.
-		return itsScrapeToo
+	case !goesOnFrom(before, s):
+		return itsBeginning
+	case e.isSecond(before, s), e.target.isTaken(this, e.labels):
+	case before.T < t.skewed && t.skewed < s.T: // The sample between them would have shown a false reset.
+	case e.mayBeAnothers(before) && s.T-before.T < e.interval-e.interval/50: // It is stored only for a doubt of whose the other is.
+	case before.by != e.from, g.leads(e.from, before.T): // It begins to fill a gap.
+		return itsScrape
+	case t.ended.by == g.last().Leader:
+		if e.target.mayBeRegaining(t.ended, s.T) {
+			return itsScrape
+		}
+	case !t.otherSince(e.from, s.T-maxInterval): // Only this replica has the series.
+		return itself
+	case e.target.known(scrape{e.from, before.T}).whole, slices.Contains(e.takings, taking{before.T, itsScrape}): // It goes on filling one.
+		return itsScrape
 	}
 	return itsFamily
+}
+
+// mayBeRegaining reports whether a scrape has failed, and the replica's samples of a later time may yet follow for all series.
+func (t *target) mayBeRegaining(failed scrape, at int64) bool {
+	earlier, _ := t.before(scrape{failed.by, at})
+	answered := 0
+	for _, f := range slices.Backward(earlier) {
+		if f.answered && f.at >= failed.at {
+			answered++
+		}
+	}
+	return !t.known(failed).answered && answered <= regainWithin
 }
 
 // conclude takes the scrapes of which a round has stored samples. If that changes a verdict, the group has another round at once.
@@ -162,88 +107,92 @@ func (f *Filter) conclude(entries []*entry, waits map[*group]wait) {
 	now := f.now()
 	for _, e := range entries {
 		for _, t := range e.takings {
-			if this := (scrape{e.from, t.at}); t.extent == itsFamily {
-				e.group.takeFamily(this, e.labels, now)
+			this := scrape{e.from, t.at}
+			if t.extent == itsBeginning {
+				e.target.fateOf(this, now).begins = true
+			}
+			if t.extent == itsScrape || t.extent == itsBeginning && e.target.isBack(this) {
+				e.target.take(this, now)
 			} else {
-				e.group.take(this, t.extent, now)
+				e.target.takeFamily(this, e.labels, now)
 			}
 		}
 	}
 	for _, e := range entries {
-		if g := e.group; g.owes {
-			g.news++
-			waits[g] = wait{until: 1}
-			f.restore(g)
+		if e.target.owes {
+			e.group.news++
+			waits[e.group] = wait{until: 1}
+			f.restore(e.target)
 		}
 	}
 }
 
 // take has all of a scrape stored. No part of one that leads has been dropped.
-func (g *group) take(s scrape, x extent, now time.Duration) {
-	f := g.fateOf(s, now)
-	if x == itsScrape {
-		f.trailing = 0
-	} else if !f.whole {
-		f.trailing = cmp.Or(g.previous(s), f).trailing + 1
-	}
-	g.owes = g.owes || !f.whole && !g.leads(s.by, s.at)
+func (t *target) take(s scrape, now time.Duration) {
+	f := t.fateOf(s, now)
+	t.owes = t.owes || !f.whole && !t.group.leads(s.by, s.at)
 	f.whole, f.families = true, nil
 }
 
 // takeFamily has the rest of a series' histogram or summary stored, as of one scrape.
-func (g *group) takeFamily(s scrape, series labels.Labels, now time.Duration) {
+func (t *target) takeFamily(s scrape, series labels.Labels, now time.Duration) {
 	family, ok := familyOf(series)
 	if !ok {
 		return
 	}
-	if f := g.fateOf(s, now); !f.families[family] {
+	if f := t.fateOf(s, now); !f.whole && !f.families[family] {
 		if f.families == nil {
 			f.families = map[uint64]bool{}
 		}
-		f.families[family], g.owes = true, true
+		f.families[family], t.owes = true, true
 	}
 }
 
-func (g *group) isWhole(s scrape) bool { return g.fates[s] != nil && g.fates[s].whole }
-
 // isTaken reports whether a series' sample of a scrape is to be stored, whatever stands for it.
-func (g *group) isTaken(s scrape, series labels.Labels) bool {
-	f := g.fates[s]
-	if f == nil || len(f.families) == 0 {
-		return f != nil && f.whole
+func (t *target) isTaken(s scrape, series labels.Labels) bool {
+	f := t.known(s)
+	if len(f.families) == 0 {
+		return f.whole
 	}
 	family, ok := familyOf(series)
 	return ok && f.families[family]
 }
 
 // wants reports whether a sample that was dropped should be judged again.
-func (g *group) wants(from replica, series labels.Labels, s rawclient.Sample) bool {
+func (t *target) wants(from replica, series labels.Labels, s rawclient.Sample) bool {
 	this := scrape{from, s.T}
-	return g.leads(from, s.T) || g.isTaken(this, series) || s.Stale() && g.isAnswered(this)
+	return t.group.leads(from, s.T) || t.isTaken(this, series) || s.Stale() && t.known(this).answered
 }
 
 // familyOf returns what the series of one classic histogram or summary have in common.
 func familyOf(series labels.Labels) (family uint64, ok bool) {
-	name := series.Get(model.MetricNameLabel)
-	if i := strings.LastIndexByte(name, '_'); i > 0 && slices.Contains([]string{"_bucket", "_count", "_sum"}, name[i:]) {
-		name = name[:i]
-	} else if !series.Has(model.QuantileLabel) {
+	name := familyName(series)
+	if name == series.Get(model.MetricNameLabel) && !series.Has(model.QuantileLabel) {
 		return 0, false
 	}
 	rest, _ := series.HashWithoutLabels(nil, model.BucketLabel, model.QuantileLabel)
 	return rest ^ xxhash.Sum64String(name), true
 }
 
+// familyName is a series' name, less the suffix of a part of a histogram or summary.
+func familyName(series labels.Labels) string {
+	name := series.Get(model.MetricNameLabel)
+	if i := strings.LastIndexByte(name, '_'); i > 0 && slices.Contains([]string{"_bucket", "_count", "_sum"}, name[i:]) {
+		return name[:i]
+	}
+	return name
+}
+
 // keepSpares keeps the samples of an entry that were dropped.
-func (g *group) keepSpares(e *entry, now time.Duration) {
-	kept := g.spares[e.track]
+func (t *target) keepSpares(e *entry, now time.Duration) {
+	g, kept := t.group, t.spares[e.track]
 	if kept == nil || kept.from != e.from {
 		kept = &spare{e.from, rawclient.Series{Labels: e.labels, Samples: make([]rawclient.Sample, 0, keptSpares)}}
 	}
 	if e.rest[0].T < e.fresh {
 		g.driftsUntil = max(g.driftsUntil, now+patience)
 	}
-	run, most := kept.series.Samples, keptSpares
+	run, most := kept.series.Samples, min(max(keptSpares, int(spareFor.Milliseconds()/cmp.Or(e.interval, maxInterval))), mostSpares)
 	if now < g.driftsUntil {
 		most = mostSpares
 	}
@@ -254,33 +203,39 @@ func (g *group) keepSpares(e *entry, now time.Duration) {
 		}
 		run = slices.Delete(run, 0, max(0, len(run)-most+1))
 		// Another request may have changed its fate since it was judged.
-		if run = append(run, s); g.wants(e.from, e.labels, s) {
-			g.owes = true
+		if run = append(run, s); t.wants(e.from, e.labels, s) {
+			t.owes = true
 		} else if s.Stale() {
-			g.fateOf(scrape{e.from, s.T}, now).doubted = true
+			t.fateOf(scrape{e.from, s.T}, now).doubted = true
 		}
 	}
 	if cap(run) > most {
 		run = append(make([]rawclient.Sample, 0, most), run...)
 	}
 	if kept.series.Samples = run; len(run) > 0 {
-		if g.spares == nil {
-			g.spares = map[*track]*spare{}
+		if t.spares == nil {
+			t.spares = map[*track]*spare{}
 		}
-		g.spares[e.track] = kept
+		t.spares[e.track] = kept
 	}
 }
 
+// hasSpare reports whether a series' sample of a time was dropped.
+func (t *target) hasSpare(series *track, at int64) bool {
+	kept := t.spares[series]
+	return kept != nil && slices.ContainsFunc(kept.series.Samples, func(s rawclient.Sample) bool { return s.T == at && !s.Stale() })
+}
+
 // restore makes the spares due that are now wanted. The caller holds mu.
-func (f *Filter) restore(g *group) {
-	if !g.owes {
+func (f *Filter) restore(t *target) {
+	if !t.owes {
 		return
 	}
-	g.owes = false
-	for _, kept := range g.spares {
+	t.owes = false
+	for _, kept := range t.spares {
 		wanted := rawclient.Series{Labels: kept.series.Labels}
 		kept.series.Samples = slices.DeleteFunc(kept.series.Samples, func(s rawclient.Sample) bool {
-			if !g.wants(kept.from, wanted.Labels, s) {
+			if !t.wants(kept.from, wanted.Labels, s) {
 				return false
 			}
 			wanted.Samples = append(wanted.Samples, s)
@@ -289,17 +244,5 @@ func (f *Filter) restore(g *group) {
 		if len(wanted.Samples) > 0 {
 			f.postpone(postponed{sender: sender{from: kept.from}, series: wanted, due: f.now()})
 		}
-	}
-}
-
-// forgetOld forgets the scrapes of which no more parts are expected, and the spares of the series that are forgotten.
-func (g *group) forgetOld(now time.Duration, isIdle func(*track) bool) {
-	oldest := now - idleAfter - time.Duration(g.Interval)*time.Millisecond
-	for len(g.noted) > 0 && g.fates[g.noted[0]].noted < oldest {
-		g.forgetFate()
-	}
-	maps.DeleteFunc(g.changes, func(_ string, c *changes) bool { return c.forget(oldest) })
-	if maps.DeleteFunc(g.spares, func(t *track, _ *spare) bool { return isIdle(t) }); len(g.spares)+len(g.fates)+len(g.changes) == 0 {
-		g.spares, g.fates, g.noted, g.changes = nil, nil, nil, nil
 	}
 }

@@ -277,3 +277,20 @@ func TestASeriesThatBothServersHaveEndsNoEarlier(t *testing.T) {
 		require.Equal(t, fmt.Sprint(at(0, 15, 30, 45, 60, -75)), fmt.Sprint(b.read(nameOf(0, old))))
 	})
 }
+
+func TestAScrapeIsCompletedAcrossARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, low, high)
+		}
+		b.sendNamed("a", -60, low, high)
+		b.sendNamed("b", 67, low, high)
+		b.sendNamed("a", 75, "scrape_duration_seconds")
+		b.sendNamed("b", 82, low)
+		b.restart()
+		b.sendNamed("a", 90, low, high)
+		b.sendNamed("b", 82, high)
+		require.Equal(t, rawclient.Times(b.read(nameOf(0, low))), rawclient.Times(b.read(nameOf(0, high))))
+	})
+}

@@ -25,7 +25,12 @@ type point struct {
 	// read means that it was found in the store. Then by goes by the group's terms, which overlook a sample that filled a gap.
 	// And it may be left from a write that never finished: with no marker, and on too few of the store's machines.
 	read bool
+	// first means that it begins its series, or follows a staleness marker.
+	first bool
 }
+
+// staleMarker is the value that ends a series.
+var staleMarker = math.Float64frombits(value.StaleNaN)
 
 var noPoint = point{Sample: rawclient.Sample{T: never}}
 
@@ -41,7 +46,10 @@ type cadence struct {
 	// kept counts the gaps that have kept to the interval. longer and shorter count those since that have not.
 	kept, longer, shorter uint8
 	// uneven means that the interval is not steady, and the last two gaps differ.
-	uneven bool
+	// ended means that a staleness marker has followed last.
+	uneven, ended bool
+	// open is the scrape of its newest sample, if that is live.
+	open *fate
 }
 
 // runOfGaps is how many gaps show an interval. Fewer may be outages.
@@ -77,8 +85,12 @@ type track struct {
 	unled bool
 	// falls means that one replica's samples have gone down. Unless its name says otherwise, the series is then a gauge.
 	falls bool
-	// endedBy is the leader whose last sample was a staleness marker, or nobody.
-	endedBy replica
+	// cuts counts the times that it was cut off and may have gone on, since a second replica last had it.
+	cuts uint8
+	// ended is the scrape of the leader's last sample, if that was a staleness marker.
+	ended scrape
+	// skewed is the time of the last sample that was dropped because it would show a false reset.
+	skewed int64
 
 	tenure   tenure
 	cadences [3]cadence
@@ -88,6 +100,8 @@ type track struct {
 	found int64
 
 	newest point
+	// began is the time of the newest sample that is known to be a first one.
+	began int64
 	// From since to newest all samples are live ones of newest.by, and none is further than widest from the next.
 	// If newest is noPoint, the store has no neighbour for any sample from since on.
 	since, widest int64
@@ -95,6 +109,8 @@ type track struct {
 	shared int64
 	// waiting is when a sample past newest began to wait for the leader. It outlasts a sender's retry.
 	waiting time.Duration
+	// waitedOut is the time of the last sample that waited for the leader's in vain.
+	waitedOut int64
 }
 
 // forget leaves only what a failed write cannot have made untrue.
@@ -102,11 +118,11 @@ func (t *track) forget() { t.known = false }
 
 // reset forgets all, since another agent may have written the series.
 func (t *track) reset(to tenure) {
-	t.known, t.unled, t.endedBy, t.tenure, t.found, t.waiting = false, false, nobody, to, 0, 0
+	t.known, t.unled, t.ended, t.tenure, t.found, t.waiting = false, false, scrape{}, to, 0, 0
 }
 
 // pace notes the times at which a replica has sent the series.
-func (t *track) pace(r replica, sent []rawclient.Sample) {
+func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 	i := slices.IndexFunc(t.cadences[:], func(c cadence) bool { return c.replica == r })
 	if i < 0 {
 		i = slices.Index(t.cadences[:], slices.MinFunc(t.cadences[:], func(a, b cadence) int { return cmp.Compare(a.last, b.last) }))
@@ -115,9 +131,38 @@ func (t *track) pace(r replica, sent []rawclient.Sample) {
 	c := &t.cadences[i]
 	for _, s := range sent {
 		// Some senders stamp a marker with the moment at which the target went.
-		if s.T > c.last && !s.Stale() {
+		switch {
+		case s.T <= c.last:
+		case s.Stale():
+			c.ended = true
+		case c.ended:
+			c.last, c.gap, c.ended = s.T, 0, false
+		default:
 			c.add(s.T)
 		}
+	}
+	if last := sent[len(sent)-1]; last.T >= c.last {
+		if c.open != nil {
+			c.open.open--
+		}
+		if _, c.open = of.before(scrape{r, last.T}); last.Stale() || c.open == nil {
+			c.open = nil
+		} else {
+			c.open.open++
+		}
+	}
+	if t.cuts > 0 && (sent[len(sent)-1].Stale() || t.otherSince(r, sent[0].T-of.group.Interval)) {
+		t.cuts = 0
+	}
+}
+
+// noteFirst takes in whether a stored sample is a first one.
+func (t *track) noteFirst(p point) {
+	if p.T == t.newest.T {
+		t.newest.first = p.first
+	}
+	if p.first {
+		t.began = max(t.began, p.T)
 	}
 }
 
@@ -131,12 +176,6 @@ func (t *track) cadenceOf(r replica) cadence {
 // otherSince reports whether a replica other than r has sent a live sample of a time or later.
 func (t *track) otherSince(r replica, from int64) bool {
 	return slices.ContainsFunc(t.cadences[:], func(c cadence) bool { return c.replica != r && c.last >= from })
-}
-
-// sentWithin reports whether a replica's newest live sample lies between two times.
-func (t *track) sentWithin(r replica, from, to int64) bool {
-	last := t.cadenceOf(r).last
-	return from < last && last < to
 }
 
 // interval returns the series' scrape interval, or 0 if it is unknown.
@@ -179,21 +218,34 @@ func (t *track) recalls(r replica, g *group, from, interval int64) bool {
 }
 
 // learn takes in what a read for samples from a time on found, in order of time, and returns it with the senders.
-func (t *track) learn(g *group, from int64, found []rawclient.Sample) []point {
+func (t *track) learn(of *target, from int64, found []rawclient.Sample) []point {
+	g := of.group
 	if t.found == 0 {
 		if t.found = never; len(found) > 0 {
 			t.found = found[len(found)-1].T
 		}
 	}
-	points := make([]point, len(found))
+	points, flaps := make([]point, len(found)), slices.ContainsFunc(found, rawclient.Sample.Stale)
 	for i, s := range found {
 		switch points[i] = (point{Sample: s, read: true}); {
 		case t.known && t.newest.by != nobody && !t.newest.read && s.T >= t.since:
 			points[i].by, points[i].read = t.newest.by, false
 		case s.T > t.found && (!g.Paired || s.T >= g.Terms[0].From), g.inherited && s.T >= g.Terms[0].From && (g.doubtFrom == 0 || s.T < g.doubtFrom):
-			points[i].by = g.senderAt(s.T)
+			points[i].by = of.senderAt(s.T)
 		}
-		if i > 1 && alike(s.T-found[i-1].T, found[i-1].T-found[i-2].T) {
+		if i > 0 {
+			points[i].first = !s.Stale() && found[i-1].Stale()
+		} else { // The read began maxInterval before.
+			points[i].first = !s.Stale() && g.Interval > 0 && s.T-(from-maxInterval) > g.Interval*3/2
+		}
+		if !s.Stale() {
+			of.ranFrom = min(cmp.Or(of.ranFrom, s.T), s.T)
+		}
+		if points[i].first {
+			t.began = max(t.began, s.T)
+		}
+		// One scrape of another replica can halve two gaps, and a series that comes and goes has many.
+		if i > 1 && alike(s.T-found[i-1].T, found[i-1].T-found[i-2].T) && (g.Interval == 0 || i > 2 && !flaps && !points[i-3].first && alike(s.T-found[i-1].T, found[i-2].T-found[i-3].T)) {
 			t.storedGap = min(gap(found[i-1].T, s.T), gap(found[i-2].T, found[i-1].T))
 		}
 	}
@@ -231,7 +283,7 @@ func (t *track) keep(r replica, s rawclient.Sample, interval int64) {
 func level(s rawclient.Sample) float64 {
 	switch {
 	case s.Stale():
-		return math.Float64frombits(value.StaleNaN)
+		return staleMarker
 	case s.H != nil:
 		return s.H.Count
 	default:

@@ -24,6 +24,8 @@ import (
 type server struct {
 	name     string
 	interval time.Duration
+	// host, if there is one, puts all targets in one group.
+	host string
 	// phases has the moment of each target's scrape within the interval.
 	phases []time.Duration
 	queues int
@@ -43,6 +45,10 @@ type server struct {
 func nameOf(target int, name string) labels.Labels {
 	words := strings.FieldsFunc(name, func(r rune) bool { return r == ',' || r == '=' })
 	return labels.FromStrings(append([]string{"instance", fmt.Sprint("web-", target), "__name__"}, words...)...)
+}
+
+func (s *server) seriesOf(target int, name string) labels.Labels {
+	return labels.NewBuilder(nameOf(target, name)).Set("host", s.host).Labels()
 }
 
 // run scrapes and sends until ctx ends. What is then in the queues is lost.
@@ -67,7 +73,7 @@ func (s *server) run(ctx context.Context, rng *rand.Rand) {
 					}
 				}
 				for _, name := range slices.Sorted(maps.Keys(out)) {
-					series := labels.NewBuilder(nameOf(target, name)).Set("__replica__", s.name).Labels()
+					series := labels.NewBuilder(s.seriesOf(target, name)).Set("__replica__", s.name).Labels()
 					sample := rawclient.Sample{T: time.Now().UnixMilli(), F: out[name]}
 					queues[series.Hash()%uint64(len(queues))] <- rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}}
 				}

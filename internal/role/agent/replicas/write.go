@@ -37,6 +37,8 @@ type entry struct {
 	rest, markers []rawclient.Sample
 	// takings are those of the current round.
 	takings []taking
+	// cuts are those that the current round has found to be worth considering.
+	cuts []postponed
 	// waits is the verdict on the sample at waitsAt, the first that cannot be decided yet. It is store if there is none.
 	waits   verdict
 	waitsAt int64
@@ -68,6 +70,9 @@ func (f *Filter) writeShares(ctx context.Context, shares ...*share) (refusals []
 			return nil, err
 		}
 		defer leave()
+		if !s.overdue {
+			defer f.noteRequest(s)()
+		}
 		pending[n] = f.enter(s, ids, tenures)
 		all = append(all, pending[n]...)
 	}
@@ -123,25 +128,26 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 		}
 		spans[ids[i]] = span
 	}
-	entries, pointers := make([]entry, len(ids)), make([]*entry, len(ids))
+	entries, pointers := make([]entry, len(ids)), make([]*entry, 0, len(ids))
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	now, fresh := f.now(), f.env.Clock().Add(-patience).UnixMilli()
 	f.partnersDue = cmp.Or(f.partnersDue, now+longestHold)
 	for i, series := range s.series {
+		if old := f.groups[ids[i]]; s.overdue && (old == nil || old.tenure != tenures[i]) {
+			continue // Another agent may have had the group since these were put off.
+		}
 		g := f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From)
-		if !s.overdue {
-			g.note(s.replica, spans[ids[i]])
-			if g.last().Leader == s.replica {
-				g.hear(now)
-			}
+		t := g.targetOf(series.Labels)
+		if !s.overdue && g.last().Leader == s.replica {
+			g.hear(now)
 		}
-		if g.Paired {
-			g.receive(s.replica, series, now)
+		if !s.overdue && g.Paired {
+			t.receive(s.replica, series, now)
 		}
-		h := hearing{from: s.replica, group: g, labels: series.Labels, fresh: fresh, partnersDue: f.partnersDue, overdue: s.overdue, early: s.early}
+		h := hearing{from: s.replica, group: g, target: t, labels: series.Labels, fresh: fresh, partnersDue: f.partnersDue, overdue: s.overdue, cut: s.cut}
 		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, rest: series.Samples}
-		pointers[i] = &entries[i]
+		pointers = append(pointers, &entries[i])
 	}
 	return pointers
 }
@@ -163,7 +169,12 @@ func (f *Filter) round(ctx context.Context, s *share, entries []*entry, waits ma
 	}
 	if err != nil {
 		// The tracks count on samples that may or may not come to be stored.
+		f.mu.Lock()
+		defer f.mu.Unlock()
 		for _, e := range entries {
+			if e.group.last().Leader == e.from {
+				e.group.failed = f.now()
+			}
 			e.track.forget()
 			e.track.inDoubt = true
 		}
@@ -211,7 +222,7 @@ func (f *Filter) takeTurn(entries []*entry) (done func()) {
 			if e.track.turn == mine {
 				e.track.turn = nil
 			}
-			if e.group.last().Leader == e.from && !e.early {
+			if e.group.last().Leader == e.from {
 				e.group.hear(now)
 			}
 		}
