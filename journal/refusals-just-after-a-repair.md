@@ -6,6 +6,6 @@
 |---|---|---|
 | 28 refusals around `kill agent`, in a cluster whose store had been restored | The agent replayed its log, missed markers that the mended loss had taken, and reported them. The independent check of those fixes showed the same with a script. | Fixed in c197482. That script holds; the checker's run was not repeated. |
 | 12 refusals in `kill a replica of a ring with blocks` | The flush before it made all three replicas refuse writes for a moment. Each then counted as having missed some, and one was killed before the others were filled. | **Open, no fix tried.** |
-| 1 refusal in `replace a controller`, 6 s after a restore's loss had ended | With no leader, the engine went by a pulse that still called the loss open. | **Open, no fix tried.** |
+| 1 refusal in `replace a controller`, 6 s after a restore's loss had ended | With no leader, the engine went by a pulse that still called the loss open. | Fixed: a pulse that is no newer than the leader's last reply to that reader opens no loss, since the reply has named them all. |
 
-**Test.** Only the checker shows the last two, and by chance.
+**Test.** `TestAReaderThatHasHeardOfARepairNeedsNoPulseThatSaysSo` in `internal/role/controller` is for the last. Only the checker shows the second, and by chance.

@@ -286,7 +286,10 @@ func (g *Guard) renew(ctx context.Context, ring int, after time.Time) error {
 	if err != nil {
 		return err
 	}
-	if why := doubt(verdict, <-machines); why != "" {
+	// The leader has named its open losses since it wrote such a pulse, and may have died before it wrote the next.
+	judged := verdict
+	judged.Clear = verdict.Clear || verdict.Position <= known.pulse
+	if why := doubt(judged, <-machines); why != "" {
 		return wire.Errorf(wire.Unavailable, "the raw store may have lost writes: %s; retry, and check it and the controllers", why)
 	}
 	// A ring is clear once agents have had their time, too. The store then lists what answers must warn of.

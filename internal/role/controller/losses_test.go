@@ -30,20 +30,21 @@ type lossyRaw struct {
 	check  rawclient.WholeCheck
 	reader *catalog.Follower
 
-	mu        sync.Mutex
-	pulses    []plan.Position
-	connected time.Time
-	announced time.Time
-	unsynced  atomic.Bool
-	lateLost  atomic.Bool
-	receipts  map[string]rawclient.Receipt
-	started   time.Time
-	origin    durable.Origin
-	direct    int64
-	told      rawclient.Standing
-	warned    []pane.Span
-	verdict   rawclient.Verdict
-	writers   map[string]plan.Position
+	mu         sync.Mutex
+	pulses     []plan.Position
+	connected  time.Time
+	announced  time.Time
+	unsynced   atomic.Bool
+	lateLost   atomic.Bool
+	pulsesFail atomic.Bool
+	receipts   map[string]rawclient.Receipt
+	started    time.Time
+	origin     durable.Origin
+	direct     int64
+	told       rawclient.Standing
+	warned     []pane.Span
+	verdict    rawclient.Verdict
+	writers    map[string]plan.Position
 	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
 	twoLackFrom, twoLackTo plan.Position
 }
@@ -87,7 +88,9 @@ func (r *lossyRaw) Machines(context.Context, int, bool) (machines []rawclient.Ma
 }
 
 func (r *lossyRaw) Pulse(_ context.Context, _ int, v rawclient.Verdict) error {
-	v.Given = true
+	if v.Given = true; r.pulsesFail.Load() {
+		return errRawDown
+	}
 	r.locked(func() { r.pulses, r.verdict = append(r.pulses, v.Position), v })
 	return nil
 }
@@ -251,6 +254,22 @@ func TestALossWhileNoControllerRuns(t *testing.T) {
 		c.stop(replicas...)
 		time.Sleep(10 * time.Second)
 		require.Error(c, raw.read(c.Context()))
+	})
+}
+
+func TestAReaderThatHasHeardOfARepairNeedsNoPulseThatSaysSo(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.restart(20 * time.Second)
+		time.Sleep(5 * time.Second)
+		raw.pulsesFail.Store(true)
+		raw.sign(rawclient.Whole, "a", "b")
+		time.Sleep(5 * time.Second)
+		require.NoError(c, raw.read(c.Context()))
+		c.stop(replicas...)
+		time.Sleep(10 * time.Second)
+		require.NoError(c, raw.read(c.Context()))
+		raw.restart(0)
+		require.ErrorContains(c, raw.read(c.Context()), "no controller has checked it")
 	})
 }
 
