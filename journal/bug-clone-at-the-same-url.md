@@ -15,9 +15,12 @@ and from then on a start takes writes only once it has reached itself, or nothin
 [a copy](bug-agent-restored-with-the-store.md), or emptied, now has the controller call its URL before its first write, and until that reaches it.
 A new name for every copy was rejected: each restored disk would leave a former member behind, with its stand-in and its warnings.
 
-**What is left.** Up to a minute after an original that was silent answers again, or after a URL is moved from a running agent to its copy. And a snapshot of a whole disk, on a machine
-with no cards of its own, whose URL leads it to itself.
+**A snapshot of a whole disk** passes for its folder, but is always in another boot or on another device. An agent with no cards now asks the controller then too.
+That is also every plain restart of its machine, so it waits for one try and not for an answer.
 
-**Test.** `TestACopyOfAnAgentAtTheSameURLTakesNoWrites`. The script's write to the clone now gets that 503, so the script stops there. `TestACopyTakesNoWritesWhileTheControllerReachesItsOriginal` is for the call from afar.
+**What is left.** Up to a minute after an original that was silent answers again, or after a URL is moved from a running agent to its copy. And on a machine
+with no cards of its own, whose URL leads it to itself: a snapshot of its disk until a controller answers (`TestASnapshotThatStartsWhileNoControllerAnswersTakesNoWrites`), or one of its memory.
 
-**Cost.** One call a minute. An agent whose URL is silent to itself holds its first write for a second, or refuses writes if it was not so before. A copy needs the controller once.
+**Test.** `TestACopyOfAnAgentAtTheSameURLTakesNoWrites`. The script's write to the clone now gets that 503, so the script stops there. `TestACopyTakesNoWritesWhileTheControllerReachesItsOriginal` is for the call from afar, and `TestASnapshotOnAMachineWithNoCardsTakesNoWritesBesideItsOriginal` for a snapshot.
+
+**Cost.** One call a minute. An agent whose URL is silent to itself holds its first write for a second, or refuses writes if it was not so before. A copy needs the controller once. After a boot, an agent with no cards makes one more call, and holds writes for up to 4 s if the controllers are silent.

@@ -72,6 +72,9 @@ type state struct {
 	WithStore bool `cbor:",omitempty"`
 	// MayHaveTwin is set from when the folder is found to be a copy, or Emptied, until the controller has met no twin at its URL.
 	MayHaveTwin bool `cbor:",omitempty"`
+	// MayBeSnapshot is the same for a folder that has turned up on another device or after a boot, on a machine with no cards.
+	// That is nearly always a plain restart, so writes do not wait for a controller that is down.
+	MayBeSnapshot bool `cbor:",omitempty"`
 	// Relabelled means that the disk may have samples of sources that Claims lacks, since SourceLabels have changed.
 	Relabelled bool `cbor:",omitempty"`
 	// Forgot is the newest marker that the disk was ever found not to know.

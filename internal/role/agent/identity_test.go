@@ -1,13 +1,16 @@
 package agent_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestSeriesWithNoSourceLabelKeepTheirLabelsAndAreRefilled(t *testing.T) {
@@ -80,4 +83,44 @@ func TestADiskThatHasMovedStillMendsTheStore(t *testing.T) {
 			require.Equal(t, want, w.dump(w.store(), "one"))
 		})
 	}
+}
+
+func TestASnapshotOnAMachineWithNoCardsTakesNoWritesBesideItsOriginal(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		failure := errDown
+		w.whois = func(context.Context, controlapi.WhoisRequest) (found controlapi.Process, err error) {
+			if w.locked(func() { err = failure }); err == nil {
+				found = controlapi.Process{Agent: "a", Nonce: "the original"}
+			}
+			return found, err
+		}
+		h := w.host("a")
+		h.write(point("x", "one", now(), 1))
+		h.stop()
+		h.disk.Reboot()
+		h.boot()
+		h.write(point("y", "one", now(), 1)) // A plain restart needs no controller.
+
+		w.locked(func() { failure = nil })
+		h.reboot(nil)
+		_, err := h.try(point("z", "one", now(), 1))
+		require.ErrorContains(t, err, "give each its own --advertise")
+	})
+}
+
+func TestASnapshotThatStartsWhileNoControllerAnswersTakesNoWrites(t *testing.T) {
+	xfail.Always(t, "a clone of a disk on a machine with no network cards, whose URL leads it to itself, takes writes until a controller answers")
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.whois = func(context.Context, controlapi.WhoisRequest) (controlapi.Process, error) {
+			return controlapi.Process{}, errDown
+		}
+		h := w.host("a")
+		h.write(point("x", "one", now(), 1))
+		clone := &host{world: w, id: "a", disk: h.disk.Snapshot().PassingFor(h.disk)}
+		clone.disk.Reboot()
+		clone.boot()
+		defer clone.crash()
+		pass(time.Second)
+		clone.refuse(point("y", "one", now(), 1))
+	})
 }

@@ -52,6 +52,9 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 	if origin.IsCopyOf(s.Origin) {
 		s.Restored, s.WithStore, s.MayHaveTwin = a.wall.now(), false, true
 	}
+	if s.Origin.Folder != "" && (origin.Boot != s.Origin.Boot || origin.Device != s.Origin.Device) && len(a.machine().Hardware) == 0 {
+		s.MayBeSnapshot = true
+	}
 	if !a.isAt(s.Place) {
 		if s, err = a.takeName(ctx, s, origin); err != nil {
 			return err

@@ -34,7 +34,7 @@ const (
 // It is taken for the second only if the disk does not say that this URL has led home before.
 //
 // One URL can also lead each twin to itself, as a host name does that both machines have. So an agent whose folder is a copy,
-// or is new under a name that has claims, also asks the controller where its URL leads.
+// or is new under a name that has claims, also asks the controller where its URL leads. So does one that may be on a snapshot of a disk.
 type twinCheck struct {
 	self controlapi.Process
 	url  string
@@ -88,7 +88,8 @@ func (c *twinCheck) call(ctx context.Context, t wire.Transport) (controlapi.Proc
 }
 
 // askAfar returns once the controller has reached this very process. It calls cleared when that has met no twin.
-func (c *twinCheck) askAfar(ctx context.Context, cleared func()) {
+// Writes wait for its first answer if it is required, and otherwise only for the first try.
+func (c *twinCheck) askAfar(ctx context.Context, required bool, cleared func()) {
 	for pause := unheardFor / 4; ; pause = min(2*pause, heardFor) {
 		limited, cancel := context.WithTimeout(ctx, enrolTimeout)
 		other, err := c.whois(limited, controlapi.WhoisRequest{Agent: c.self.Agent, URL: c.url})
@@ -96,10 +97,10 @@ func (c *twinCheck) askAfar(ctx context.Context, cleared func()) {
 		if other.Agent == c.self.Agent { // a twin that has fallen silent is still there
 			c.foundAfar.Store(other != c.self)
 		}
-		if err == nil {
-			if !c.foundAfar.Load() {
-				cleared()
-			}
+		if err == nil && !c.foundAfar.Load() {
+			cleared()
+		}
+		if err == nil || !required {
 			c.unasked.Store(false)
 		}
 		if c.unasked.Load() || c.foundAfar.Load() { // writes are waiting
@@ -116,15 +117,16 @@ func (a *Agent) watchForTwin(ctx context.Context, background *sync.WaitGroup) {
 	c := a.claims
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if a.opts.twins == nil || !c.MayHaveTwin {
+	if a.opts.twins == nil || !c.MayHaveTwin && !c.MayBeSnapshot {
 		return
 	}
+	required := c.MayHaveTwin
 	a.opts.twins.unasked.Store(true)
 	background.Go(func() {
-		a.opts.twins.askAfar(ctx, sync.OnceFunc(func() {
+		a.opts.twins.askAfar(ctx, required, sync.OnceFunc(func() {
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			c.MayHaveTwin, c.dirty = false, true
+			c.MayHaveTwin, c.MayBeSnapshot, c.dirty = false, false, true
 		}))
 	})
 }
@@ -146,7 +148,7 @@ func (c *twinCheck) err() error {
 	}
 	for began := time.Now(); c.unasked.Load(); time.Sleep(twinTimeout / 50) {
 		if time.Since(began) > twinWait {
-			return errors.New("the data folder is a copy or is new, so the controller must first say that no other agent has this one's place; retry, and check the controller")
+			return errors.New("the data folder may be a copy or is new, so the controller must first say that no other agent has this one's place; retry, and check the controller")
 		}
 	}
 	if c.found.Load() || c.foundAfar.Load() {

@@ -26,7 +26,7 @@ func TestACopyTakesNoWritesWhileTheControllerReachesItsOriginal(t *testing.T) {
 			return controlapi.Process{}, errors.New("the controller is down")
 		}
 		c.unasked.Store(true)
-		go c.askAfar(t.Context(), func() {})
+		go c.askAfar(t.Context(), true, func() {})
 		require.ErrorContains(t, c.err(), "check the controller")
 		for _, step := range []struct {
 			there   controlapi.Process

@@ -37,6 +37,8 @@ type world struct {
 	start int64
 	// foreign makes the store hide conflicts, as Cortex does.
 	foreign bool
+	// whois, if set, says where an agent's URL leads the controller.
+	whois func(context.Context, controlapi.WhoisRequest) (controlapi.Process, error)
 	// reserve is agent.Options.Reserve.
 	reserve func(context.Context, controlapi.ReserveRequest) (bool, error)
 
@@ -193,7 +195,7 @@ func (h *host) boot() {
 		Machine: h.machine, Reserve: h.reserve,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
-	})
+	}.WithoutCards(h.whois))
 	h.life = l
 	go func() {
 		defer close(l.done)

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
@@ -29,7 +30,9 @@ type Disk struct {
 	life int
 	// number is another in each copy.
 	number uint64
-	files  map[string]file
+	// boots counts the restarts of its machine.
+	boots int
+	files map[string]file
 	// held is the sample store, and synced what is left of it after a power loss.
 	held, synced seriesMap
 	note         []byte
@@ -58,6 +61,13 @@ func (d *Disk) Snapshot() *Disk {
 func (d *Disk) PassingFor(other *Disk) *Disk {
 	d.number = other.number
 	return d
+}
+
+// Reboot has the disk's machine start again.
+func (d *Disk) Reboot() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.boots++
 }
 
 // Crash ends every mount, and keeps an arbitrary part of what was not synced.
@@ -184,7 +194,9 @@ func (m mount) Remove(name string) error {
 }
 
 func (m mount) Origin() (durable.Origin, error) {
-	return durable.Origin{Folder: fmt.Sprintf("%016x", m.number), Boot: "the only one"}, nil
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return durable.Origin{Folder: fmt.Sprintf("%016x", m.number), Boot: strconv.Itoa(m.boots)}, nil
 }
 
 func (m mount) OpenSamples(sourceLabels plan.SourceLabels) (agent.Samples, error) {
