@@ -58,6 +58,7 @@ func TestAnAgentsKeyReadsNoOtherHost(t *testing.T) {
 	require.NoError(t, Await("the store to hear from the leader", readsOnlyItsOwn))
 	_, err = read("", "host", "payroll")
 	require.ErrorContains(t, err, "only the sources that it has claimed")
+	require.ErrorIs(t, err, rawclient.ErrForbidden)
 	_, err = read("", "__name__", "total")
 	require.ErrorContains(t, err, "only the sources that it has claimed")
 	found, err := read("series", "host", "payroll")

@@ -164,3 +164,14 @@ func TestARestoredCatalogWarnsUntilEachAggregatorHasSaidWhomItKnew(t *testing.T)
 		require.Empty(c, c.state().Catalog().Losses)
 	})
 }
+
+func TestAnAgentThatHasMovedToAnotherMachineLeavesNoWarning(t *testing.T) {
+	xfail.Always(t, "after a loss, answers warn of a moved agent's former member until it is removed, though its disk has sent everything again")
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.restart(20 * time.Second)
+		raw.sign(rawclient.Whole, "a")
+		raw.sign(rawclient.Inherited, "b")
+		time.Sleep(time.Hour)
+		require.Empty(c, c.state().Catalog().Losses)
+	})
+}
