@@ -24,6 +24,8 @@ type Disk interface {
 	Read(name string) ([]byte, error)
 	// Append adds to a file, which it creates if need be. After an error, any prefix of data may be there.
 	Append(name string, data []byte) error
+	// Create makes an empty file durable, which takes no space.
+	Create(name string) error
 	// Sync makes an appended file and its name durable.
 	Sync(name string) error
 	// Replace writes a whole file, atomically and durably.
@@ -100,6 +102,14 @@ func (f Folder) Append(name string, data []byte) error {
 	}
 	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
+}
+
+// Create implements Disk.
+func (f Folder) Create(name string) error {
+	if err := os.WriteFile(f.path(name), nil, 0o600); err != nil {
+		return err
+	}
+	return f.Sync(".")
 }
 
 // Sync implements Disk.

@@ -114,12 +114,18 @@ func (a *Agent) checkpoint() {
 		a.opts.Log.Warn("could not sync the sample store, so the log is kept", "err", err)
 		return
 	}
-	// If the disk is full the log goes though the sync failed, since that may be what frees it. No write is taken meanwhile.
-	// The log's batches are in the raw store, and a restart would find their markers unknown and refill.
+	if err != nil {
+		// The log goes though the sync failed, since that may be what frees the disk.
+		// Its batches are in the raw store, and a restart would find their markers unknown and refill.
+		if err := a.log.drop(n.Batch); err != nil {
+			a.opts.Log.Warn("could not drop the log of a full disk", "err", err)
+		}
+		return
+	}
 	if err := a.log.truncate(n.Batch); err != nil {
 		a.opts.Log.Warn("could not truncate the log", "err", err)
 	}
-	if full && err == nil {
+	if full {
 		// A load balancer sends no writes to an agent that is not ready, so no write could show this.
 		a.setDiskFailure(nil)
 	}

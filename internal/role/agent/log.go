@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -14,6 +15,8 @@ import (
 
 const (
 	segmentPrefix = "log-"
+	// droppedPrefix begins the name of an empty file, which a full disk still has room for. See writeLog.drop.
+	droppedPrefix = "dropped-"
 	// segmentSize bounds what is read into memory at once, give or take a batch.
 	segmentSize = 4 << 20
 )
@@ -27,6 +30,8 @@ type writeLog struct {
 	// open is false at first and after any failure, so no record ever follows a torn one.
 	open bool
 	next uint64
+	// dropped has the last position of each drop that no checkpoint has made up for.
+	dropped []plan.Position
 }
 
 type segment struct {
@@ -34,6 +39,14 @@ type segment struct {
 	size int
 	// newest is the last batch that has a record here.
 	newest uint64
+	// position is that of its last marker.
+	position plan.Position
+}
+
+func (s *segment) mark(markers []rawclient.Marker) {
+	if len(markers) > 0 {
+		s.position = markers[len(markers)-1].Position
+	}
 }
 
 // logged is a batch as the log has it.
@@ -53,6 +66,10 @@ func openLog(disk Disk) (*writeLog, error) {
 		if number, err := strconv.ParseUint(digits, 16, 64); ok && err == nil {
 			l.segments = append(l.segments, segment{name: name})
 			l.next = number + 1
+		}
+		digits, ok = strings.CutPrefix(name, droppedPrefix)
+		if position, err := strconv.ParseInt(digits, 16, 64); ok && err == nil {
+			l.dropped = append(l.dropped, plan.Position(position))
 		}
 	}
 	return l, err
@@ -82,6 +99,9 @@ func (l *writeLog) append(r record) error {
 	if err = l.disk.Append(last.name, data); err == nil && (!r.Decides || len(r.Refusals) > 0) {
 		err = l.disk.Sync(last.name)
 	}
+	if err == nil {
+		last.mark(r.Markers)
+	}
 	// A disk that stays full must not gain a file for each refused write.
 	if l.open = err == nil; !l.open && starts && l.disk.Remove(last.name) == nil {
 		l.segments = l.segments[:len(l.segments)-1]
@@ -110,6 +130,7 @@ func (l *writeLog) read(visit func(logged) error) (damaged bool, err error) {
 		s.size, damaged = len(file), damaged || err != nil || damage != nil
 		for _, r := range records {
 			s.newest = max(s.newest, r.Batch)
+			s.mark(r.Markers)
 			if r.Opens {
 				if err := flush(); err != nil {
 					return damaged, err
@@ -130,11 +151,41 @@ func (l *writeLog) read(visit func(logged) error) (damaged bool, err error) {
 	return damaged, flush()
 }
 
-// truncate deletes the segments that hold no batch after through.
-// Later records go to a new segment, so that the next call can delete this one.
+func droppedName(position plan.Position) string {
+	return fmt.Sprintf("%s%016x", droppedPrefix, int64(position))
+}
+
+// truncate deletes the batches up to through, which the sample store has synced.
 func (l *writeLog) truncate(through uint64) error {
 	l.gate.MustEnter()
 	defer l.gate.Leave()
+	l.dropped = slices.DeleteFunc(l.dropped, func(p plan.Position) bool { return l.disk.Remove(droppedName(p)) == nil })
+	return l.remove(through)
+}
+
+// drop is truncate for batches that the sample store has not synced.
+// It first records their last position. If the raw store loses them too, nothing else shows that they were acknowledged.
+func (l *writeLog) drop(through uint64) error {
+	l.gate.MustEnter()
+	defer l.gate.Leave()
+	var position plan.Position
+	for _, s := range l.segments {
+		if s.newest <= through {
+			position = max(position, s.position)
+		}
+	}
+	if position > 0 && !slices.Contains(l.dropped, position) {
+		if err := l.disk.Create(droppedName(position)); err != nil {
+			return err
+		}
+		l.dropped = append(l.dropped, position)
+	}
+	return l.remove(through)
+}
+
+// remove deletes the segments that hold no batch after through. The caller holds the gate.
+// Later records go to a new segment, so that the next call can delete this one.
+func (l *writeLog) remove(through uint64) error {
 	var failed error
 	// No later batch will sync this segment's last decision. Without it a restart would forward that batch again,
 	// after later ones, and the raw store might then take samples that the sender was told it had refused.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 type guardedKey struct{}
@@ -391,4 +393,86 @@ func TestARefillThatAgesOutMakesNoReceiptShort(t *testing.T) {
 			require.True(t, h.confirmed(notice))
 		}
 	})
+}
+
+func TestASampleIsNotReplacedOnceItsLossIsOverdue(t *testing.T) {
+	xfail.Always(t, "once the controller has stopped waiting for an agent, another acknowledges a second value for a sample that the first has yet to send again")
+	simulate(t, 1, func(t *testing.T, w *world) {
+		a, b, sample, lacking := moveHost(w)
+		w.cutPower(lacking, w.start)
+		pass(6 * time.Minute)
+		w.locked(func() { w.losses = nil }) // Reads go on, with a warning.
+		_, _ = b.try(point("x", "one", sample.Samples[0].T, 2))
+		a.boot()
+		pass(2 * time.Minute)
+		w.requireHolds(sample)
+	})
+}
+
+func TestALateSampleIsSentAgainHoweverOldItHasBecome(t *testing.T) {
+	xfail.Always(t, "a sample that came 49 hours late leaves its agent's disk two hours later, so a restore after that loses it")
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		backup, late := w.backUp(), point("late", "one", ago(49*time.Hour), 1)
+		h.write(late)
+		h.steady("one", 3*time.Hour)
+		w.cutPower(backup, w.start)
+		pass(2 * time.Minute)
+		w.requireHolds(late)
+	})
+}
+
+// Its log is deleted though the sample store could not be synced, and the store then loses what that had.
+func TestAnAgentThatDroppedItsLogOnAFullDiskSignsShort(t *testing.T) {
+	for name, c := range map[string]struct {
+		works []string
+		want  rawclient.Receipt
+	}{
+		"the drop is recorded":                {[]string{"disk remove", "disk create"}, rawclient.Short},
+		"with no room for that the log stays": {[]string{"disk remove"}, rawclient.Whole},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onBothStores(t, func(t *testing.T, w *world) {
+				w.noWitness = true
+				h := w.host("a")
+				h.steady("one", time.Minute)
+				backup, since := w.backUp(), now()
+				h.steady("one", 6*time.Minute) // The backup has no marker that is newer than the note.
+				sample := point("x", "one", now(), 1)
+				h.write(sample)
+				fill := func(works ...string) {
+					w.setFault(func(_ *host, step string) error {
+						if strings.HasPrefix(step, "disk") && !slices.Contains(works, step) {
+							return errDown
+						}
+						return nil
+					})
+					h.refuse(point("y", "one", now(), 1))
+				}
+				fill() // which ends the log's segment
+				w.setFault(func(_ *host, step string) error {
+					return map[string]error{"disk sync samples": errDown, "disk create": errDown}[step]
+				})
+				h.write(point("z", "one", now(), 1))
+				fill(c.works...)
+				pass(time.Minute)
+				h.crash()
+				h.disk.LoseUnsyncedSamples()
+				w.setFault(nil)
+				w.restore(backup)
+				notice := w.open(since)
+				h.boot()
+				pass(2 * time.Minute)
+				require.Equal(t, c.want, w.receipt("a", notice))
+				if c.want == rawclient.Whole {
+					w.requireHolds(sample)
+				}
+
+				pass(time.Hour)
+				notice = w.open(ago(time.Minute))
+				pass(2 * time.Minute)
+				require.Equal(t, rawclient.Whole, w.receipt("a", notice), "a later loss is mended")
+			})
+		})
+	}
 }

@@ -175,6 +175,7 @@ func (w *writer) recover(ctx context.Context) error {
 		return err
 	}
 	slices.SortStableFunc(own, byPosition)
+	w.checkDropped(synced.published, slices.Concat(own, stored))
 	unknown := slices.DeleteFunc(slices.Clone(stored), func(m rawclient.Marker) bool {
 		_, known := slices.BinarySearchFunc(own, m, byPosition)
 		return known
@@ -222,6 +223,22 @@ func (w *writer) recover(ctx context.Context) error {
 	w.own.sequence.applied = w.batches
 	w.own.mu.Unlock()
 	return nil
+}
+
+// checkDropped acts on batches that a full disk dropped from the log after the note's position, given the markers that are left anywhere.
+// If the raw store lacks them too, the disk is like a backup that was restored with it.
+func (w *writer) checkDropped(noted plan.Position, left []rawclient.Marker) {
+	for _, position := range w.log.dropped { // no other goroutine uses the log or the arrivals yet
+		if position <= noted || slices.ContainsFunc(left, func(m rawclient.Marker) bool { return m.Position == position }) {
+			continue
+		}
+		w.claims.mu.Lock()
+		w.claims.Restored, w.claims.WithStore, w.claims.dirty = w.wall.now(), true, true
+		w.claims.mu.Unlock()
+		if noted > 0 || len(w.own.arrivals.Former) == 0 { // It may be a former member's otherwise.
+			w.own.arrivals.add(nil, nil, []rawclient.Marker{{Position: position}})
+		}
+	}
 }
 
 // completeArrivals makes up for the note of an earlier release, which has a position. The member's markers say what arrived when.

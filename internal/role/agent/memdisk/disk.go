@@ -81,9 +81,20 @@ func (d *Disk) Crash(rng *rand.Rand) {
 		d.files[name] = file{data: f.data[:size], synced: size}
 	}
 	if rng.IntN(2) == 0 {
-		d.held = seriesMap{}
-		maps.Copy(d.held, d.synced)
+		d.unsync()
 	}
+}
+
+// LoseUnsyncedSamples does to the sample store what a Crash may.
+func (d *Disk) LoseUnsyncedSamples() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unsync()
+}
+
+func (d *Disk) unsync() {
+	d.held = seriesMap{}
+	maps.Copy(d.held, d.synced)
 }
 
 // CorruptSamples makes the sample store fail with samples.ErrCorrupt until it is removed.
@@ -160,6 +171,13 @@ func (m mount) Append(name string, data []byte) error {
 		f := m.files[name]
 		f.data = slices.Concat(f.data, data)
 		m.files[name] = f
+		return nil
+	})
+}
+
+func (m mount) Create(name string) error {
+	return m.change("create", func() error {
+		m.files[name] = file{}
 		return nil
 	})
 }
