@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -12,7 +13,11 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
@@ -227,4 +232,32 @@ func TestASharedSourceWaitsForAControllerAfterTheStoreRestarts(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status, text)
 	require.NoError(t, c.ResumeAll())
 	c.Write(0, sample("shared"))
+}
+
+func TestAnAddedBlockThatARestoreTakesIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, countAll)}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
+	before, store := c.writeCounted(0, "before", at), c.Nodes().Of("raw")
+	c.awaitCounted(at, before, false)
+	require.NoError(t, store[0].Paused(store[0].Disk.BackUp))
+	c.together(store, func(d rig.Disk) error {
+		series := storage.NewListSeries(labels.FromStrings("__name__", "c", "host", "imported"), chunks.GenerateSamples(int(at.UnixMilli())-1000, 7))
+		_, err := tsdb.CreateBlock([]storage.Series{series}, filepath.Join(string(d), "tsdb"), 0, slog.New(slog.DiscardHandler))
+		return err
+	})
+	summariesCount := func(want int) {
+		require.NoError(t, Await("summaries agree with the store", func() error {
+			r := load.Instant(countAll, at)
+			r.Source = "summary"
+			if _, response := c.Try(c.Query[0], r); len(response.Data.Result) != 1 || response.Data.Result[0].Value.V != float64(want) {
+				return fmt.Errorf("want %d, and the answer is %+v", want, response)
+			}
+			return nil
+		}))
+	}
+	c.awaitCounted(at, before+7, false)
+	summariesCount(before + 7)
+	c.together(store, rig.Disk.Restore)
+	c.awaitCounted(at, before+7, true)
+	summariesCount(before)
 }

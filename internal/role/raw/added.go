@@ -1,6 +1,7 @@
 package raw
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +12,8 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
-	"github.com/oklog/ulid/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb"
 
@@ -21,79 +22,139 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 )
 
-// A block that is put beside the store's own is a direct write too. A clean stop records which blocks are its own,
-// and the next start lists the sources of any others.
+// A block that is put beside the store's own is a direct write too: summaries must take it in, and no agent has a copy of it.
+// So the store keeps a file of its own blocks. It lists the sources of any other, and counts it as a direct write
+// until the catalog knows of that. From then on it is one of its own.
 
-func blocksFile(dir string) statefile.File[[]string] {
-	return statefile.File[[]string](filepath.Join(dir, "blocks"))
+// namedWithin is more than a compaction takes to choose its block's name, which has the time.
+const namedWithin = time.Minute
+
+// blockList is the file.
+type blockList struct {
+	Own []string
+	// Making, while blocks are being made, has the times in their names.
+	Making pane.Spans `cbor:",omitempty"`
 }
 
-func blockNames(dir string) (map[string]tsdb.BlockMeta, error) {
-	byPath, err := listBlocks(filepath.Join(dir, "tsdb"))
-	byName := map[string]tsdb.BlockMeta{}
-	for path, meta := range byPath {
-		byName[filepath.Base(path)] = meta
-	}
-	return byName, err
+// ownBlocks tells the store's blocks from added ones. It is safe for concurrent use.
+type ownBlocks struct {
+	dir string
+	log *slog.Logger
+	// direct, unless nil, is told of added blocks. It is set before the store opens.
+	direct *directList
+
+	mu     sync.Mutex
+	names  map[string]bool
+	making pane.Spans
+	// added are listed, and not yet known to the catalog. Each has the store's uptime when it was first counted, or 0.
+	added map[string]time.Duration
 }
 
-// ownBlocks has the names of the blocks that were there at the start, and of those made since from nothing else.
-type ownBlocks struct{ names sync.Map }
-
-func (o *ownBlocks) has(path string) bool {
-	_, own := o.names.Load(filepath.Base(path))
-	return own
+func (o *ownBlocks) file() statefile.File[blockList] {
+	return statefile.File[blockList](filepath.Join(o.dir, "blocks"))
 }
 
-func (o *ownBlocks) add(blocks []ulid.ULID, parents []string) {
-	for _, id := range blocks {
-		if !slices.ContainsFunc(parents, func(path string) bool { return !o.has(path) }) {
-			o.names.Store(id.String(), true)
+func (o *ownBlocks) path(name string) string { return filepath.Join(o.dir, "tsdb", name) }
+
+// findOwnBlocks takes all for the store's own if it has no file of them, as after an upgrade.
+func findOwnBlocks(dir string, log *slog.Logger) *ownBlocks {
+	o := &ownBlocks{dir: dir, log: log, names: map[string]bool{}, added: map[string]time.Duration{}}
+	list, err := o.file().Load()
+	blocks, _ := listBlocks(o.path("")) // opening the store reports what is wrong
+	for path, meta := range blocks {
+		if name := filepath.Base(path); err != nil || list.Making.Has(int64(meta.ULID.Time())) {
+			o.names[name] = true
 		}
 	}
-}
-
-func findOwnBlocks(dir string) *ownBlocks {
-	own := &ownBlocks{}
-	blocks, _ := blockNames(dir) // opening the store reports what is wrong
-	for name := range blocks {
-		own.names.Store(name, true)
+	for _, name := range list.Own {
+		o.names[name] = true
 	}
-	return own
+	return o
 }
 
-// record is called once the store has closed.
-func (o *ownBlocks) record(dir string) error {
-	blocks, err := blockNames(dir)
-	if err != nil {
-		return err
+// produce runs a step that writes blocks from some others, or from none, and that names them within a time.
+func (o *ownBlocks) produce(parents []string, within time.Duration, step func() (names []string)) {
+	o.mu.Lock()
+	own := !slices.ContainsFunc(parents, func(path string) bool { return !o.names[filepath.Base(path)] })
+	if now := time.Now().UnixMilli(); own {
+		o.making = pane.Set(pane.Span{From: now, To: now + within.Milliseconds()})
 	}
-	return blocksFile(dir).Save(slices.DeleteFunc(slices.Sorted(maps.Keys(blocks)), func(name string) bool { return !o.has(name) }))
+	o.save()
+	o.mu.Unlock()
+	names := step()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, name := range names {
+		o.names[name] = own
+	}
+	o.making = nil
+	o.save()
 }
 
-// listAddedBlocks is called before the store opens.
-func (l *directList) listAddedBlocks(ctx context.Context, dir string, log *slog.Logger) error {
-	own, err := blocksFile(dir).Load()
-	if errors.Is(err, fs.ErrNotExist) {
+// save needs the lock. If it fails, a crash only makes some of the store's blocks pass for added ones.
+func (o *ownBlocks) save() {
+	maps.DeleteFunc(o.names, func(name string, own bool) bool {
+		_, err := os.Stat(o.path(name))
+		return !own || errors.Is(err, fs.ErrNotExist)
+	})
+	if err := o.file().Save(blockList{slices.Sorted(maps.Keys(o.names)), o.making}); err != nil {
+		o.log.Warn("Cannot record which blocks the store has", "err", err)
+	}
+}
+
+// listAdded lists the sources of the blocks that have been added since its last call. No block is being made meanwhile.
+func (o *ownBlocks) listAdded(ctx context.Context) error {
+	if o.direct == nil {
 		return nil
 	}
-	blocks, _ := blockNames(dir) // opening the store reports what is wrong
-	for name, meta := range blocks {
-		if err != nil || slices.Contains(own, name) {
-			continue
-		}
-		spans, err := sourcesOfBlock(ctx, filepath.Join(dir, "tsdb", name), l.labels, pane.Span{From: meta.MinTime, To: meta.MaxTime}, log)
+	blocks, _ := listBlocks(o.path("")) // the TSDB reports what is wrong
+	o.mu.Lock()
+	maps.DeleteFunc(blocks, func(path string, _ tsdb.BlockMeta) bool {
+		_, listed := o.added[filepath.Base(path)]
+		return listed || o.names[filepath.Base(path)]
+	})
+	o.mu.Unlock()
+	for path, meta := range blocks {
+		spans, err := sourcesOfBlock(ctx, path, o.direct.sourceLabels(), pane.Span{From: meta.MinTime, To: meta.MaxTime}, o.log)
 		if err != nil {
-			return fmt.Errorf("the added block %s cannot be read; mend it, or move it away: %w", name, err)
+			return fmt.Errorf("the added block %s cannot be read; mend it, or move it away: %w", filepath.Base(path), err)
 		}
-		end, err := l.begin(spans)
+		end, err := o.direct.begin(spans)
 		if err != nil {
 			return err
 		}
 		end()
+		o.mu.Lock()
+		o.added[filepath.Base(path)] = 0
+		o.mu.Unlock()
 	}
-	// After a crash the store's own new blocks would pass for added ones.
-	return os.Remove(string(blocksFile(dir)))
+	return nil
+}
+
+// count reports whether the store must count a direct write, as it tells its start at some uptime.
+func (o *ownBlocks) count(uptime time.Duration) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for name, counted := range o.added {
+		o.added[name] = cmp.Or(counted, uptime)
+	}
+	return len(o.added) > 0
+}
+
+// adopt is told that the catalog knows of the direct writes that were counted by some uptime.
+func (o *ownBlocks) adopt(known time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	before := len(o.added)
+	for name, counted := range o.added {
+		if counted > 0 && counted <= known {
+			delete(o.added, name)
+			o.names[name] = true
+		}
+	}
+	if len(o.added) < before {
+		o.save()
+	}
 }
 
 func sourcesOfBlock(ctx context.Context, path string, sourceLabels plan.SourceLabels, span pane.Span, log *slog.Logger) (_ map[plan.Source]pane.Span, err error) {

@@ -194,8 +194,7 @@ func (c compactor) Write(dest string, b tsdb.BlockReader, from, to int64, base *
 		base = &tsdb.BlockMeta{}
 		base.Compaction.SetOutOfOrder()
 	}
-	written, err := c.Compactor.Write(dest, b, from, to, base)
-	c.db.know(written, nil)
+	written, err := c.db.produce(nil, func() ([]ulid.ULID, error) { return c.Compactor.Write(dest, b, from, to, base) })
 	if _, fromHead := b.(*tsdb.RangeHead); fromHead && err == nil {
 		if err := c.db.rewriter().holdLog(); err != nil { // as on a file system without hard links
 			c.db.log.Warn("Cannot keep the log until its checkpoint is known to be on disk", "err", err)
@@ -226,7 +225,6 @@ func (c compactor) Plan(dir string) ([]string, error) {
 // Compact does not tell the TSDB which block it has made. The TSDB finds it all the same, and wants its name only to delete
 // it if anything then fails. By that time it may have deleted the blocks that were merged, too.
 func (c compactor) Compact(dest string, dirs []string, open []*tsdb.Block) ([]ulid.ULID, error) {
-	merged, err := c.Compactor.Compact(dest, dirs, open)
-	c.db.know(merged, dirs)
+	_, err := c.db.produce(dirs, func() ([]ulid.ULID, error) { return c.Compactor.Compact(dest, dirs, open) })
 	return nil, err
 }

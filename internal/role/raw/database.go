@@ -114,10 +114,10 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	if err := repairs.repair(); err != nil {
 		return nil, fmt.Errorf("repairing the logs: %w", err)
 	}
-	spilled, err := repairs.spill(ctx, s.account.Usage().Ceiling, *tsdbOptions(s.retention, total))
-	for _, name := range spilled {
-		s.own.names.Store(name, true)
-	}
+	s.own.produce(nil, 24*time.Hour, func() (spilled []string) {
+		spilled, err = repairs.spill(ctx, s.account.Usage().Ceiling, *tsdbOptions(s.retention, total))
+		return spilled
+	})
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
@@ -144,6 +144,9 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	// The TSDB asks this of the blocks that it is about to load.
 	options.BlocksToDelete = func(blocks []*tsdb.Block) map[ulid.ULID]struct{} {
 		db.doubtStrangers(blocks)
+		if err := s.own.listAdded(ctx); err != nil {
+			s.log.Error("Cannot tell summaries of a block that has been added, and will try again", "err", err)
+		}
 		return expiring(s.retention)(blocks)
 	}
 	options.NewCompactorFunc = db.newCompactor

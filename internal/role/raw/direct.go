@@ -65,15 +65,14 @@ type directSource struct {
 	since            time.Time
 }
 
-// serveDirectList is called before the store opens.
-func serveDirectList(ctx context.Context, n *node.Node) (*directList, error) {
+func serveDirectList(n *node.Node) (*directList, error) {
 	l, err := openDirectList(n.Dir)
 	if err != nil {
 		return nil, err
 	}
 	n.Public.Handle("POST "+rawclient.DirectPath, wire.Only(l, wire.Controller))
 	n.Public.Handle("GET "+rawclient.DirectPath, wire.Only(l, wire.Engine))
-	return l, l.listAddedBlocks(ctx, n.Dir, n.Log)
+	return l, nil
 }
 
 func openDirectList(dir string) (*directList, error) {
@@ -164,11 +163,14 @@ func (l *directList) noting(write func(context.Context, []rawclient.Series) ([]r
 	}
 }
 
-func (l *directList) spansOf(series []rawclient.Series) map[plan.Source]pane.Span {
+func (l *directList) sourceLabels() plan.SourceLabels {
 	l.mu.Lock()
-	labels := l.labels
-	l.mu.Unlock()
-	spans := map[plan.Source]pane.Span{}
+	defer l.mu.Unlock()
+	return l.labels
+}
+
+func (l *directList) spansOf(series []rawclient.Series) map[plan.Source]pane.Span {
+	labels, spans := l.sourceLabels(), map[plan.Source]pane.Span{}
 	for _, s := range series {
 		if len(s.Samples) == 0 {
 			continue

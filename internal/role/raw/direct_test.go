@@ -2,6 +2,7 @@ package raw
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -56,20 +57,43 @@ func TestADirectWriteIsListedFromItsEndUntilItIsMarked(t *testing.T) {
 	require.Zero(t, l.waiting())
 }
 
-func TestABlockThatIsAddedWhileTheStoreIsStoppedIsListed(t *testing.T) {
+func TestAnAddedBlockIsADirectWriteUntilTheCatalogKnows(t *testing.T) {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
 	require.NoError(t, os.Mkdir(filepath.Join(dir, "tsdb"), 0o700))
-	add := func(host string) {
+	add := func(host string) string {
+		time.Sleep(2 * time.Millisecond)
 		series := storage.NewListSeries(labels.FromStrings("__name__", "m", "host", host), chunks.GenerateSamples(1000, 3))
-		_, err := tsdb.CreateBlock([]storage.Series{series}, filepath.Join(dir, "tsdb"), 0, log)
+		path, err := tsdb.CreateBlock([]storage.Series{series}, filepath.Join(dir, "tsdb"), 0, log)
 		require.NoError(t, err)
+		return filepath.Base(path)
 	}
-	add("own")
-	own := findOwnBlocks(dir)
-	add("added") // while the store runs
-	require.NoError(t, own.record(dir))
-	l, err := openDirectList(dir)
-	require.NoError(t, err)
-	require.NoError(t, l.listAddedBlocks(t.Context(), dir, log))
-	require.Equal(t, map[plan.Source]pane.Span{"host=added": {From: 1000, To: 1003}}, takeDirect(t, l, "").Changed)
+	start := func() (own *ownBlocks, listed map[plan.Source]pane.Span) {
+		own = findOwnBlocks(dir, log)
+		l, err := openDirectList(t.TempDir())
+		own.direct = l
+		require.NoError(t, errors.Join(err, own.listAdded(t.Context())))
+		return own, takeDirect(t, l, "").Changed
+	}
+	add("of an earlier release")
+	own, _ := start()
+	own.produce(nil, namedWithin, func() []string { return []string{add("own")} })
+	add("added")
+	want := map[plan.Source]pane.Span{"host=added": {From: 1000, To: 1003}}
+	own.produce(nil, namedWithin, func() []string {
+		name := add("written just before a kill")
+		_, listed := start()
+		require.Equal(t, want, listed)
+		return []string{name}
+	})
+
+	own, listed := start()
+	require.Equal(t, want, listed)
+	own.adopt(time.Second)
+	require.True(t, own.count(2*time.Second))
+	own.adopt(time.Second)
+	require.True(t, own.count(3*time.Second))
+	own.adopt(2 * time.Second)
+	require.False(t, own.count(4*time.Second))
+	_, listed = start()
+	require.Empty(t, listed)
 }

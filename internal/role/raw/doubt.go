@@ -14,12 +14,16 @@ import (
 // doubt has writes up to a time compared with all that the store holds. It has one caller at a time.
 func (db *database) doubt(through int64) { db.doubtful.Store(max(db.doubtful.Load(), through)) }
 
-// know is told of the blocks that the TSDB writes. The head has their samples, or takes none in order at their times.
-func (db *database) know(blocks []ulid.ULID, parents []string) {
-	db.own.add(blocks, parents)
-	for _, id := range blocks {
-		db.known[id] = true
-	}
+// produce is how the TSDB writes blocks. The head has their samples, or takes none in order at their times.
+func (db *database) produce(parents []string, write func() ([]ulid.ULID, error)) (blocks []ulid.ULID, err error) {
+	db.own.produce(parents, namedWithin, func() (names []string) {
+		blocks, err = write()
+		for _, id := range blocks {
+			db.known[id], names = true, append(names, id.String())
+		}
+		return names
+	})
+	return blocks, err
 }
 
 // doubtStrangers doubts the times of all other blocks. Any of them may have been added, by a start too long ago to tell.

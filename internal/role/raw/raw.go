@@ -7,6 +7,7 @@ package raw
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -35,7 +36,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	if retention < oldest {
 		return fmt.Errorf("--retention is %v, but writes are accepted back to %v: set it to that or more", retention, oldest)
 	}
-	direct, err := serveDirectList(ctx, n)
+	direct, err := serveDirectList(n)
 	if err != nil {
 		return err
 	}
@@ -44,6 +45,10 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	s, err := openStore(n.Dir, retention, n.Log)
 	if err != nil {
 		return err
+	}
+	s.own.direct = direct
+	if err := s.own.listAdded(ctx); err != nil {
+		return errors.Join(err, s.lock.Release())
 	}
 	if unsaved != nil && horizonFile(n.Dir).Save(horizon) != nil { // opening may have freed a full disk
 		n.Log.Warn("Cannot record the retention", "err", unsaved)
@@ -55,7 +60,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}), remotewrite.Limits{})
 	n.Metrics.MustRegister(receiver, s.syncSeconds, tsdbMetrics{s}, node.Gauge("terrace_raw_disk_room_bytes",
 		"Free space less the reserve. At 0 the store refuses writes.", s.room))
-	standing := &standing{store: s, started: time.Now()}
+	standing := &standing{store: s, blocks: s.own, started: time.Now()}
 	if standing.origin, err = durable.OriginOf(n.Dir); err != nil {
 		n.Log.Warn("Cannot tell the store's folder from a copy", "err", err)
 	}
@@ -84,9 +89,6 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	}
 	if err := stoppedFile(n.Dir).Save(standing.started.UnixMilli()); err != nil {
 		n.Log.Warn("Cannot record that the store has stopped cleanly", "err", err)
-	}
-	if err := s.own.record(n.Dir); err != nil {
-		n.Log.Warn("Cannot record which blocks the store has", "err", err)
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ const (
 // so after each start it waits to hear from the cluster's leader, if it has one.
 type standing struct {
 	store   storage.Queryable
+	blocks  *ownBlocks
 	started time.Time
 	origin  durable.Origin
 	follows int64
@@ -42,7 +43,11 @@ type standing struct {
 }
 
 func (s *standing) serveStart(w http.ResponseWriter, _ *http.Request) {
-	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: time.Since(s.started), Direct: s.direct.Load(), Follows: s.follows, Origin: s.origin})
+	uptime := time.Since(s.started)
+	if s.blocks.count(uptime) {
+		s.direct.Add(1)
+	}
+	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: uptime, Direct: s.direct.Load(), Follows: s.follows, Origin: s.origin})
 }
 
 func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {
@@ -52,6 +57,7 @@ func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	} else if told.Started == s.started.UnixMilli() {
 		s.told.Store(&told)
+		s.blocks.adopt(told.DirectKnown)
 	}
 }
 

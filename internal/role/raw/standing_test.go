@@ -45,7 +45,7 @@ func (*oneSeries) Warnings() annotations.Annotations { return nil }
 func TestTheStoresOwnAPIWaitsForTheLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := func(verdict pane.Span) *standing {
-			return &standing{started: time.Now(), store: storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
+			return &standing{blocks: &ownBlocks{}, started: time.Now(), store: storage.QueryableFunc(func(int64, int64) (storage.Querier, error) {
 				return pulses{storage.NoopQuerier(), rawclient.Marker{Writer: rawclient.PulseWriter, Position: 1, Changed: verdict}}, nil
 			})}
 		}

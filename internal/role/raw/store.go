@@ -59,7 +59,7 @@ func openStore(dir string, retention time.Duration, log *slog.Logger) (*store, e
 	}
 	return &store{
 		dir: dir, retention: retention, log: log, lock: lock, clock: clock{wall: time.Now},
-		own:      findOwnBlocks(dir),
+		own:      findOwnBlocks(dir, log),
 		families: openFamilies(filepath.Join(dir, "metadata.json"), log),
 		syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "terrace_raw_sync_seconds", Help: "Time taken by each group sync of the raw store's logs.",
