@@ -20,5 +20,24 @@ Refusing reads at each restart would need no counters, but one replica's restart
 
 **Cost.** Each start takes 6 s at least. Two requests to each replica every 10 s. A replica is filled 20 to 30 s later than before. Each spell of overload in which an ingester refuses pushes is followed by a resend.
 
-**Left.** A push that hangs is counted only after 20 s, and read up to 10 s later. If another replica loses its writes and is back within that time, reads can lack them until then.
-Behind a balancer no replica can be asked.
+## A miss that is learnt too late
+
+A push that hangs is counted only after 20 s, and read up to 10 s later. The counts of the replica that dies are lost with it. And behind a balancer no replica can be asked.
+So one replica was set to take no writes for a moment, and another at once lost its disk. Raw answers had 168 of 336 samples, with no warning, both with listed machines and behind a balancer.
+
+- **A replica that may have lost writes stays out for 65 s.** Reads are whole while it is out, since they ask both others. The leader hears of the start at once, and what agents then send again must reach both.
+  It does not wait if the ring cannot serve without it, so neither a first start nor a power cut of the whole ring takes longer.
+- **It also names the span as its zone,** which gossip carries and any replica shows. Behind a balancer the leader reads that in each look, and opens a loss.
+
+| Not chosen | Why |
+|---|---|
+| Refuse reads after each such start | Each restart of a machine would fail queries for a minute. |
+| Behind a balancer, open a loss when a replica has been gone for a minute | It leaves no gap, but every long outage of one replica would cost 6 hours of resending, with reads refused. |
+| Let the replica take writes and no reads until it is filled | Cortex has no such state. |
+
+**Tests.** `TestAReplicaLosesItsDiskJustAfterAnotherMissedAWrite` in `test/faults`. Without the fix it failed behind the balancer, and in one of two runs with listed machines.
+`TestAReplicaBehindABalancerTellsOfItsLoss` and `TestAReplicaThatMayHaveLostWritesWaitsWhileTheOthersServe` are quick.
+
+**Cost.** A replica whose machine has restarted joins a minute later. Behind a balancer that also refuses reads until agents have sent again, and the leader makes one more request a second.
+
+**Left.** Behind a balancer, the few seconds from the replica's joining until readers have heard. With listed machines, a miss that only the dead replica had counted, if that write's agent has not sent it again within the 65 s.

@@ -88,6 +88,8 @@ ingester:
   lifecycler:
     id: ${NAME}
     address: ${ADDRESS:127.0.0.1}
+    # No zone, but the last span in which this replica may have lost writes. The controller reads it here, also through a load balancer.
+    availability_zone: ${TERRACE_ZONE}
     min_ready_duration: 0s
     final_sleep: 0s
     unregister_on_shutdown: false

@@ -32,7 +32,10 @@ func TestTheLeaderLearnsOfAStartBeforeCortexRuns(t *testing.T) {
 		require.NoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
 		ended := make(chan error)
-		go func() { ended <- s.prepare(ctx, time.Hour, io.Discard) }()
+		go func() {
+			_, err := s.prepare(ctx, time.Hour, 0, io.Discard)
+			ended <- err
+		}()
 
 		address := "http://" + port.Address(number)
 		store, err := rawclient.Dial(rawclient.Config{URL: address + "/prometheus", WriteURL: address + "/api/v1/push"})

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -33,31 +34,42 @@ func Start(ctx context.Context, command []string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := s.prepare(ctx, announceFor, out); err != nil {
-		return err
-	}
-	return syscall.Exec(program, command, env)
-}
-
-// prepare returns once Cortex may be started, and its start has been announced for some time.
-func (s settings) prepare(ctx context.Context, announced time.Duration, out io.Writer) error {
-	if err := s.checkGuarded(); err != nil {
-		return err
-	}
-	if err := s.awaitSharedBucket(ctx, out); err != nil {
-		return err
-	}
-	stop, err := s.announce(ctx)
+	past, err := s.prepare(ctx, announceFor, holdFor, out)
 	if err != nil {
 		return err
+	}
+	env = slices.DeleteFunc(env, func(variable string) bool { return strings.HasPrefix(variable, zoneVariable) })
+	return syscall.Exec(program, command, append(env, past.variable()))
+}
+
+// prepare returns once Cortex may be started, and its start has been announced for some time. That is longer if it is held back.
+func (s settings) prepare(ctx context.Context, announced, held time.Duration, out io.Writer) (history, error) {
+	if err := s.checkGuarded(); err != nil {
+		return history{}, err
+	}
+	if err := s.awaitSharedBucket(ctx, out); err != nil {
+		return history{}, err
+	}
+	// It is asked first, so that replicas which start together do not take each other for a ring that has run on.
+	spare := s.isSpare(ctx)
+	found, stop, err := s.announce(ctx)
+	if err != nil {
+		return history{}, err
 	}
 	defer stop()
 	began := time.Now()
 	if err := s.mendTenants(out); err != nil {
-		return err
+		return history{}, err
 	}
-	await.Sleep(ctx, announced-time.Since(began))
-	return ctx.Err()
+	if spare && !found.intact {
+		s.holdBack(ctx, began.Add(held), out)
+	}
+	if await.Sleep(ctx, announced-time.Since(began)); ctx.Err() == nil && !found.intact {
+		if err := found.save(s.Storage.TSDB.Dir); err != nil {
+			_, _ = fmt.Fprintln(out, "The next start will be taken for a loss of writes:", err)
+		}
+	}
+	return found.history, ctx.Err()
 }
 
 func (s settings) mendTenants(out io.Writer) error {

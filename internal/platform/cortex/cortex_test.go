@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ var shipped = []string{"-config.file", "../../../deploy/cortex/cortex.yaml", "-c
 // replica sets the variables of the replica "a", and returns its DATA, in which the others have been started too.
 func replica(t *testing.T, others ...string) (data string) {
 	data = t.TempDir()
-	for name, value := range map[string]string{"NAME": "a", "DATA": data, "HTTP_PORT": "0", "PEERS": "a:1,b:1,c:1", "ADDRESS": "", "CERT": ""} {
+	for name, value := range map[string]string{"NAME": "a", "DATA": data, "HTTP_PORT": "0", "PEERS": "127.0.0.1:0,127.0.0.1:0,127.0.0.1:0", "ADDRESS": "", "CERT": ""} {
 		t.Setenv(name, value)
 	}
 	for _, name := range others {
@@ -40,7 +41,8 @@ func prepare(t *testing.T, flags ...string) error {
 	if err := s.awaitSharedBucket(ctx, io.Discard); err != nil { // It would wait for ever.
 		return err
 	}
-	return s.prepare(t.Context(), 0, io.Discard)
+	_, err = s.prepare(t.Context(), 0, 0, io.Discard)
+	return err
 }
 
 func TestABucketForEachMachineIsRefused(t *testing.T) {
@@ -50,7 +52,7 @@ func TestABucketForEachMachineIsRefused(t *testing.T) {
 	require.NoError(t, prepare(t, "--blocks-storage.filesystem.dir", "/mnt/shared/bucket"))
 	replica(t, "b")
 	require.NoError(t, prepare(t))
-	t.Setenv("PEERS", "a:1,b:1,c:1,d:1,e:1")
+	t.Setenv("PEERS", strings.Repeat("127.0.0.1:0,", 4)+"127.0.0.1:0")
 	require.ErrorContains(t, prepare(t), "2 of the 5 replicas")
 }
 

@@ -137,6 +137,7 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 	default:
 		w.log.Info("All agents have sent the raw store again what it may have lost", "ring", loss.Ring+1, "took", time.Duration(w.now()-loss.Noticed)*time.Millisecond)
 	}
+	defer w.rings[loss.Ring].hurry.Send() // Readers without a leader go by the last pulse, which still calls the loss open.
 	return w.do(ctx, settle)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
@@ -47,6 +48,10 @@ type Machine struct {
 	Damaged bool
 	// Logged is the time of the newest sample in its log, while its start is announced. It is 0 otherwise.
 	Logged int64
+	// IntactSince is an earlier start since which it has lost no write, while its start is announced. It is 0 otherwise.
+	IntactSince int64
+	// Lost is the last span in which each replica of Cortex may have lost writes, by name. It is nil if the ring's machines are listed.
+	Lost map[string]pane.Span
 	// Tally is nil unless it is one of several replicas of Cortex.
 	Tally *Tally
 	// Direct, Follows and Origin are those of the embedded store's Start.
@@ -80,8 +85,10 @@ type life struct {
 	since                   time.Time
 	unready, empty, damaged bool
 	// announced means that terrace cortex has answered, which knows the disk before Cortex does.
-	announced bool
-	logged    int64
+	announced           bool
+	logged, intactSince int64
+	cortex              bool
+	lost                map[string]pane.Span
 	// read is when it said so.
 	read time.Time
 }
@@ -97,7 +104,7 @@ func (r *Remote) Machines(ctx context.Context, ring int, afresh bool) []Machine 
 	all := r.stores()[ring].machines
 	answers, wasSilent := make([]chan struct{}, len(all)), make([]bool, len(all))
 	for i, m := range all {
-		answers[i], wasSilent[i] = m.ask(afresh)
+		answers[i], wasSilent[i] = m.ask(afresh, len(all) < Replicated)
 	}
 	// One machine is not waited for long, nor at all if it is known to be down: the ring serves without it, and readers are waiting.
 	spare := len(all) >= Replicated
@@ -160,7 +167,8 @@ func count(flags []bool) (n int) {
 	return n
 }
 
-func (m *process) ask(afresh bool) (answered chan struct{}, wasSilent bool) {
+// ask has the whole ring described too if the address may be a load balancer's.
+func (m *process) ask(afresh, balanced bool) (answered chan struct{}, wasSilent bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.asking == nil {
@@ -169,16 +177,16 @@ func (m *process) ask(afresh bool) (answered chan struct{}, wasSilent bool) {
 		if afresh {
 			known = nil
 		}
-		go m.question(known)
+		go m.question(known, balanced)
 	}
 	return m.asking, m.silent
 }
 
-func (m *process) question(known net.Conn) {
-	ctx, cancel := context.WithTimeout(context.Background(), machineTimeout)
+func (m *process) question(known net.Conn, balanced bool) {
+	untraced, cancel := context.WithTimeout(context.Background(), machineTimeout)
 	defer cancel()
 	var conn net.Conn
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn = info.Conn }})
+	ctx := httptrace.WithClientTrace(untraced, &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { conn = info.Conn }})
 	status := m.remote.ping(ctx, m.url)
 	answers := status != 0 && status < http.StatusBadGateway // a proxy answers for a machine that is down
 	m.mu.Lock()
@@ -193,6 +201,9 @@ func (m *process) question(known net.Conn) {
 			found.unready = unready
 			answers = !Unavailable(err) && ctx.Err() == nil // any other failure is that of a store without such a metric
 		}
+	}
+	if answers && balanced && found.cortex {
+		found.lost = lostBy(m.aside.readMembers(untraced, m.url))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -223,7 +234,8 @@ func (m *process) readLife(ctx context.Context) (found life, err error) {
 		return found, err
 	}
 	found.started = int64(families[startMetric].GetMetric()[0].GetGauge().GetValue() * 1000)
-	found.empty = families["cortex_build_info"] != nil && families["cortex_ingester_memory_users"] != nil
+	found.cortex = families["cortex_build_info"] != nil || families["terrace_cortex_empty"] != nil
+	found.empty = found.cortex && families["cortex_ingester_memory_users"] != nil
 	for _, blocks := range families["cortex_ingester_tsdb_blocks_loaded"].GetMetric() {
 		found.empty = found.empty && blocks.GetGauge().GetValue() == 0
 	}
@@ -232,6 +244,9 @@ func (m *process) readLife(ctx context.Context) (found life, err error) {
 	}
 	for _, logged := range families["terrace_cortex_logged_timestamp_seconds"].GetMetric() {
 		found.logged = int64(logged.GetGauge().GetValue() * 1000)
+	}
+	for _, since := range families["terrace_cortex_intact_since_timestamp_seconds"].GetMetric() {
+		found.intactSince = int64(since.GetGauge().GetValue() * 1000)
 	}
 	for _, failures := range families["cortex_ingester_tsdb_wal_writes_failed_total"].GetMetric() {
 		found.damaged = found.damaged || failures.GetCounter().GetValue() > 0
@@ -254,5 +269,6 @@ func (m *process) report(late bool) Machine {
 	return Machine{
 		Address: m.url.Host, Started: m.life.started, Uptime: time.Since(m.life.since),
 		Unready: m.life.unready, Empty: m.life.empty && (!m.life.unready || m.life.announced), Damaged: m.life.damaged, Logged: m.life.logged,
+		IntactSince: m.life.intactSince, Lost: m.life.lost,
 	}
 }

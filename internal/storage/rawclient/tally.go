@@ -2,8 +2,6 @@ package rawclient
 
 import (
 	"context"
-	"encoding/json"
-	"net/http"
 	"sync"
 	"time"
 
@@ -99,24 +97,11 @@ func (m *process) readTally(ctx context.Context, last *Tally) (found Tally, ok b
 	} else if m.aside.readSettings(ctx, m.url, "/config", &settings) != nil {
 		return found, false
 	}
-	found.Name, found.Shunned = settings.Ingester.Lifecycler.ID, m.readShunned(ctx)
-	return found, true
-}
-
-func (m *process) readShunned(ctx context.Context) (names []string) {
-	u := *m.url
-	u.Path, u.RawPath = "/ingester/ring", ""
-	resp, err := m.aside.exchange(ctx, http.MethodGet, &u, nil, http.Header{"Accept": {"application/json"}})
-	if err != nil {
-		return nil
-	}
-	defer discard(resp)
-	var ring struct{ Shards []struct{ ID, State string } }
-	_ = json.NewDecoder(resp.Body).Decode(&ring) // what cannot be read names none
-	for _, member := range ring.Shards {
+	found.Name = settings.Ingester.Lifecycler.ID
+	for _, member := range m.aside.readMembers(ctx, m.url) {
 		if member.State != "ACTIVE" {
-			names = append(names, member.ID)
+			found.Shunned = append(found.Shunned, member.ID)
 		}
 	}
-	return names
+	return found, true
 }

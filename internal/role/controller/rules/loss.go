@@ -48,6 +48,8 @@ type Ring struct {
 	Emptied Emptied `cbor:",omitzero"`
 	// Unfilled is the last replica that some agents failed to fill. Only Settle changes it.
 	Unfilled Emptied `cbor:",omitzero"`
+	// Lost is the end of the last span that each replica behind a load balancer has said it may have lost, by name.
+	Lost map[string]int64 `cbor:",omitempty"`
 	// Store is the identity that the store had.
 	Store string `cbor:",omitempty"`
 }
@@ -143,18 +145,24 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	if len(found.emptied) > 1 || len(found.emptied) == 1 && r.uncovered(next, found.emptied[0], s, earlier) {
 		exposed = exposed.Union(pane.Set(pane.Span{From: max(s.Now-unmerged, 1), To: s.Now}))
 	}
-	lost = lost.Union(exposed)
+	var admitted pane.Spans
+	next.Lost, admitted = r.admitted(s)
+	lost = lost.Union(exposed).Union(admitted)
 	loss := &plan.Loss{Ring: s.Ring, Noticed: s.Now, State: plan.Open, Setback: s.Setback || s.Adopted}
 	switch {
 	case len(lost) > 0:
 		since := lost.Hull().From - s.SyncDelay.Milliseconds()
-		if len(found.restarted) == 1 && found.absent == 0 && s.Kept == r.Pulse && s.Missing == 0 && len(exposed) == 0 && len(s.Machines) >= rawclient.Replicated {
+		if len(found.restarted) == 1 && s.Kept == r.Pulse && s.Missing == 0 && len(exposed) == 0 && len(s.Machines) >= rawclient.Replicated {
 			// Every read asks a second replica, which has what this one lost unless it lost or missed writes at about the same time.
-			loss.Machine = found.restarted[0]
-			if !slices.ContainsFunc(earlier, func(e plan.Loss) bool {
-				return e.Ring == s.Ring && e.Machine != loss.Machine && e.Noticed >= since
-			}) {
-				loss.State = plan.Covered
+			if restarted := found.restarted[0]; len(next.Machines) == len(s.Machines) && next.lostNothing(restarted, since) {
+				loss.Machine, loss.State = restarted, plan.Covered
+			} else if found.absent == 0 {
+				loss.Machine = restarted
+				if !slices.ContainsFunc(earlier, func(e plan.Loss) bool {
+					return e.Ring == s.Ring && e.Machine != restarted && e.Noticed >= since
+				}) {
+					loss.State = plan.Covered
+				}
 			}
 		}
 	case len(found.missed) > 0:
@@ -236,7 +244,7 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 				died.To = max(died.From, min(s.Now, known.Missed+lastGasp))
 			}
 			found.died, found.restarted = found.died.Union(pane.Set(died)), append(found.restarted, m.Address)
-			now.Tally.Restarted = s.Now
+			now.Tally.Restarted, now.Tally.Intact = s.Now, known.isIntact(m)
 			if now.Starting = replicated; m.Unready && replicated { // What is sent again now does not reach it.
 				now.Behind = cmp.Or(now.Behind, died.From)
 			}
@@ -249,7 +257,7 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 			}
 		}
 		joined := !ok && replicated && r.joined(m, s)
-		if joined || now.Starting && m.Empty && (!m.Unready || now.Tally.Restarted == s.Now) {
+		if joined || now.Starting && m.Empty && (now.Tally.Stocked || !now.Tally.Intact) && (!m.Unready || now.Tally.Restarted == s.Now) {
 			if now.Behind, found.emptied = max(s.Now-unmerged, 1), append(found.emptied, m.Address); joined || now.Tally.Stocked {
 				found.bereft = Emptied{m.Address, s.Now}
 			}

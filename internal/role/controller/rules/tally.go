@@ -26,6 +26,8 @@ type Tally struct {
 	At, Of int64            `cbor:",omitempty"`
 	// Unreached is when another last failed to write to it, and Restarted when its own restart was last noticed.
 	Unreached, Restarted int64 `cbor:",omitempty"`
+	// Intact means that it came back from that restart with all that it had.
+	Intact bool `cbor:",omitempty"`
 	// Stocked means that it has a block.
 	Stocked bool `cbor:",omitempty"`
 }
@@ -72,7 +74,8 @@ func (r Ring) tally(s Sighting, earlier []plan.Loss) (_ Ring, exposed pane.Spans
 			continue
 		}
 		if known.Behind == 0 && slices.ContainsFunc(earlier, func(e plan.Loss) bool {
-			return e.Ring == s.Ring && e.State == plan.Covered && e.Machine != address && r.Machines[e.Machine].Tally.Restarted >= span.From
+			other := r.Machines[e.Machine].Tally
+			return e.Ring == s.Ring && e.State == plan.Covered && e.Machine != address && other.Restarted >= span.From && !other.Intact
 		}) {
 			exposed = exposed.Union(pane.Set(span))
 		}
