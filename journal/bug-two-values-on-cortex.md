@@ -23,10 +23,11 @@ Both were left at first, since Cortex has no conditional write. Two agents that 
 - Agents that share a source take turns at the leader (`controller/reserve.go`). Each names its series with a digest of their samples, and waits only while another has other samples of one of them
   at overlapping times. So shards of one sender, and a repeat at another agent, wait for nothing. A lock for each source would have put all of a balanced sender's requests in one line.
 - In its turn an agent always reads first. The store's client had skipped that for a live sample that followed its own last one.
+- The owner may have begun a write, without a turn, as the second agent first claims the source. That claim now waits for it, for up to 2 s.
 
 **Tests.** `rivals_test.go` in `internal/role/agent`, `reserve_test.go` in `internal/role/controller`, and `TestTwoAgentsOnCortexAcknowledgeOneValue` in `test/cluster`.
 
 **Cost.** One more read of markers for each write on Cortex: by arithmetic 19 cores for the brief's fleet. A write to a shared source makes two calls to the controller.
 
 **Left.** Writes go on without a controller, and so without turns: while none answers, in an election, or past 500 turns a second. Two that overlap in time can then both be acknowledged.
-So can the owner's one write that is under way when the second agent first claims the source.
+So can the write that the owner has under way at that first claim, if it takes over 2 s or the controller cannot reach the owner.

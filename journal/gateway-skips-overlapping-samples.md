@@ -25,5 +25,18 @@ Filling a new replica with the last hours is not enough. A later block of two la
 
 **Cost.** Half as much again to send to an emptied replica. Each replica lists the bucket twice every 5 minutes. One more small request for each read that reaches back over 2 hours.
 
-**Left.** If the compactor merges nothing for over 90 minutes, overlapping blocks are read again. A gateway that fails to load a new block leaves it out for up to 2.75 hours with no error, where it was 45 minutes.
-Either shows only in samples that the ingesters lack.
+## If the compactor stalls
+
+After 90 minutes without a merge, overlapping blocks are read again. That shows only in samples that the ingesters lack, as after two were replaced. This is from reading.
+
+The leader now reads when each replica's compactor last got through its work. If one has not for an hour, and two replicas were emptied within 60 hours, it opens a loss of 46 hours.
+Agents send all that again, and the ingesters then cover for the gateways. `TestTwoEmptiedReplicasGetEverythingIfTheCompactorStalls` shows the rule, and a test on real Cortex reads the metric. No ring was left to stall for an hour.
+
+A gateway that never loads an ingester's block, with a querier that insists on it, would refuse such reads by itself. But one setting, `consistency_delay`, governs both.
+
+A stale bucket index cannot hide a block, since the shipped file uses none.
+
+**Cost.** Raw reads are refused while that ring is sent two days again.
+
+**Left.** Samples over 46 hours old, and a compactor that is behind a balancer or runs apart from the replicas. A stall of over 60 hours needs no replaced machine.
+A gateway that fails to load a new block leaves it out for up to 2.75 hours with no error, which also shows only in samples that the ingesters lack.

@@ -57,12 +57,16 @@ Four runs through one agent, at about 20 writes a second, lost nothing. As shipp
 An agent now sends late samples a second time, one to two minutes later, if a series may have had a chunk's worth within two minutes (`agent/twice.go`). Each replica then gets one of the two outside its walk.
 The second goes straight from the agent's copy, with no marker, so no pane is built again. No run through agents has met the race, with the fix or without, so only a simulated loss shows that it mends one. The quick test is `TestLateSamplesThatCanFillAChunkGoToAForeignStoreTwice`.
 
+What an agent sends again after a loss is late too, and now also goes twice. And its note says up to which arrival that has been done, so a start makes up for a stop in between.
+`TestWhatIsSentAgainAfterALossGoesTwiceToo` and `TestLateSamplesGoTwiceThoughTheAgentStopsInBetween` show both, again on a simulated loss.
+
 | Not chosen | Why |
 |---|---|
-| Cortex's slots for compaction, one for each zone | A walk follows the writing of a block, which takes any time. |
+| Cortex's slots for compaction, one for each zone | A walk follows the writing of a block, which takes any time. And Cortex starts anywhere within its slot, so two can still meet. |
 | A covered loss after each compaction | What is sent again is late too, so a load of history would be repeated every two hours. |
 | Read back later | A read asks two replicas, and may not pick the two that lack it. |
 
-**Cost.** Loading history costs Cortex twice the pushes, and twice the memory until its next compaction.
+**Cost.** Loading history costs Cortex twice the pushes, and twice the memory until its next compaction. So does filling an emptied replica.
 
-**Left.** Direct writes, which `test/known/cortex/late-samples-dropped-in-compaction.py` shows. Also what an agent took in the two minutes before it stopped, and what it sends again after a loss.
+**Left.** Direct writes, which `test/known/cortex/late-samples-dropped-in-compaction.py` shows. Terrace has no copy of those, and no setting of Cortex holds them during a walk.
+Also what an agent took in its last two minutes, if it never starts on that disk again.

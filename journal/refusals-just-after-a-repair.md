@@ -10,7 +10,8 @@
 
 **Fix.** A kill takes nothing from Cortex, which hands each write to the kernel before it acknowledges it. But the leader could not tell a kill from a power cut.
 `terrace cortex` now notes the machine's boot and the folder's origin at each start. If both are the same at the next, and the logs are whole and unchanged since their newest sample,
-it announces that the replica is intact. Its restart then needs no cover, whatever the others have missed. Agents still send again, and two restarts within 2 minutes still refuse reads.
+it announces that the replica is intact. Its restart then needs no cover, whatever the others have missed. Agents still send again, and reads are still refused if two replicas were down at once.
+The first version also refused them after two kills within 2 minutes, and the checker failed on that.
 
 Ignoring the writes that a flush refuses would be wrong: each of them is on two replicas only, and a power cut of one would show.
 

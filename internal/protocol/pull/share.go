@@ -12,4 +12,6 @@ var AgentShare = wire.Method[ShareRequest, wire.Empty]{Name: "agent/share"}
 type ShareRequest struct {
 	Member  string
 	Sources []plan.Source
+	// Finish has the agent answer only once the write has ended that it may have begun as the only writer.
+	Finish bool `cbor:",omitempty"`
 }

@@ -102,6 +102,8 @@ type Agent struct {
 	ahead await.Signal
 
 	twice twice
+	// sending is held during each write to a foreign store, so that a second writer can wait for one that has taken no turn.
+	sending await.Gate
 
 	// These belong to the keeper: how often its reads have been halved, and when a spare copy last had no room.
 	refillCuts  int
@@ -131,6 +133,7 @@ func New(opts Options) *Agent {
 		scheduler: newScheduler(),
 		recovered: make(chan struct{}),
 		ahead:     await.NewSignal(),
+		sending:   await.NewGate(1),
 	}
 	a.metrics = newMetrics(a)
 	return a
@@ -181,7 +184,7 @@ func (a *Agent) newWriter() *writer {
 	var raw upstream = embedded{a.opts.Raw, a.member}
 	ownership := &ownership{member: a.member, claims: a.claims, owns: a.opts.Owns}
 	if a.opts.Foreign {
-		rivals := &rivals{agent: a.opts.ID, member: a.member, store: a.opts.Raw, claims: a.claims, wall: a.wall, reserve: a.opts.Reserve}
+		rivals := &rivals{agent: a.opts.ID, member: a.member, store: a.opts.Raw, claims: a.claims, wall: a.wall, sending: a.sending, reserve: a.opts.Reserve}
 		raw = &foreign{rivals: rivals, twice: &a.twice, Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
 	}
 	return &writer{foundWhole: map[int]time.Time{}, writerEnv: writerEnv{

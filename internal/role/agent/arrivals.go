@@ -23,6 +23,8 @@ type arrivals struct {
 	Copied []lateSamples
 	// Marked is Late for the writes of an earlier disk, going by their markers. It tells when a copied sample has aged out.
 	Marked []lateSamples `cbor:",omitempty"`
+	// Repeated is an arrival before which no late samples wait to be sent a second time, or 0. See twice.
+	Repeated int64 `cbor:",omitempty"`
 	// Complete is false in the note of an earlier release, which may lack some of both.
 	Complete bool
 	// Former are the members that have had this disk in the last two days.

@@ -53,6 +53,8 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 		// A marker's position, by which arrivals tells what was live, can be that far behind the clock.
 		b.overtaken = b.overtaken.Union(f.own.overtaken(b, min(f.wall.now(), b.newest)-oldAge-markerLife))
 	}
+	f.rivals.sending.MustEnter()
+	defer f.rivals.sending.Leave()
 	if !b.again && len(b.series) > 0 && f.ownership.claims.alone(b.sources) {
 		f.rivals.listen(ctx)
 	}
@@ -80,7 +82,7 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 	if err == nil && !checked {
 		err = f.readBack(ctx, b)
 	}
-	if err == nil && !b.again {
+	if err == nil {
 		f.twice.note(b, f.lateTimes(b))
 	}
 	return markers, err

@@ -29,6 +29,8 @@ type rivals struct {
 	store         rawclient.Store
 	claims        *claims
 	wall          wall
+	// sending is Agent.sending.
+	sending await.Gate
 	// reserve is Options.Reserve.
 	reserve func(context.Context, controlapi.ReserveRequest) (bool, error)
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -55,5 +56,28 @@ func TestOnlyASharedSourceIsWrittenInTurns(t *testing.T) {
 		})
 		b.write(point("x", "one", now(), 1))
 		require.Equal(t, []int64{1, 1}, []int64{turns.Load(), ended.Load()})
+	})
+}
+
+func TestASecondWriterWaitsForTheWriteThatTheOwnerHasBegun(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		a := w.host("a")
+		a.steady("one", time.Minute)
+		sample, told := point("x", "one", now()+1, 1), make(chan error)
+		w.setFault(func(_ *host, step string) error {
+			if step == "raw series" {
+				go func() {
+					_, err := a.agent.Share(t.Context(), pull.ShareRequest{Member: "a", Sources: []plan.Source{"host=one"}, Finish: true})
+					held, _ := rawclient.Compare(t.Context(), w.store(), []rawclient.Series{sample}, rawclient.Hull([]rawclient.Series{sample}), false)
+					assert.Empty(t, held[0].Absent, "the second writer would not find the conflict")
+					told <- err
+				}()
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		a.write(sample)
+		require.NoError(t, <-told)
 	})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // Share serves pull.AgentShare.
-func (a *Agent) Share(_ context.Context, request pull.ShareRequest) (wire.Empty, error) {
+func (a *Agent) Share(ctx context.Context, request pull.ShareRequest) (wire.Empty, error) {
 	if err := a.answersFor(request.Member, 0); err != nil {
 		return wire.Empty{}, err
 	}
@@ -21,7 +21,14 @@ func (a *Agent) Share(_ context.Context, request pull.ShareRequest) (wire.Empty,
 	c.shares++
 	c.update(slices.DeleteFunc(request.Sources, func(s plan.Source) bool { return c.Claims[s].Epoch == 0 }), func(cl *claim) { cl.Epoch = 0 })
 	c.mu.Unlock()
-	return wire.Empty{}, c.save()
+	if err := c.save(); err != nil || !request.Finish {
+		return wire.Empty{}, err
+	}
+	if err := a.sending.Enter(ctx); err != nil {
+		return wire.Empty{}, err
+	}
+	a.sending.Leave()
+	return wire.Empty{}, nil
 }
 
 // shareAll is Share for word that names no source.

@@ -1,12 +1,14 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -68,18 +70,18 @@ func (t *twice) take() (runs lateRuns) {
 // lateTimes covers the samples of a batch that the store keeps with its late ones.
 func (f *foreign) lateTimes(b *batch) pane.Spans {
 	now := f.wall.now()
-	if rawclient.Hull(b.series).From > now-oldAge {
+	if b.again || rawclient.Hull(b.series).From > now-oldAge {
 		return b.overtaken
 	}
 	return clusters(b.series).Intersect(pane.Set(pane.Span{To: now - surelyLate})).Union(b.overtaken).Union(f.own.overtaken(b, now-surelyLate))
 }
 
 func (a *Agent) runTwice(ctx context.Context) {
-	var before, last lateRuns
-	due := map[plan.Source]pane.Spans{}
-	for await.Sleep(ctx, twiceEvery) {
+	var before lateRuns
+	last, due := a.interruptedRuns(ctx), map[plan.Source]pane.Spans{}
+	for began := a.wall.now(); await.Sleep(ctx, twiceEvery); {
 		// A walk may reach into the period before, or the one after.
-		next := a.twice.take()
+		ended, next := a.wall.now(), a.twice.take()
 		if last.longest+max(before.longest, next.longest) >= lateChunk {
 			for source, times := range last.times {
 				due[source] = coarsen(due[source].Union(times))
@@ -97,7 +99,48 @@ func (a *Agent) runTwice(ctx context.Context) {
 			}
 			return !failed
 		})
+		if len(due) == 0 {
+			a.mu.Lock()
+			a.arrivals.Repeated = began
+			a.mu.Unlock()
+		}
+		began = ended
 	}
+}
+
+// interruptedRuns returns the late samples that the last run of the agent may have sent only once.
+func (a *Agent) interruptedRuns(ctx context.Context) (runs lateRuns) {
+	a.mu.Lock()
+	a.arrivals.Repeated = cmp.Or(a.arrivals.Repeated, a.wall.now()-latePeriod)
+	times := since(a.arrivals.Late, a.arrivals.Repeated)
+	a.mu.Unlock()
+	if len(times) == 0 {
+		return runs
+	}
+	a.claims.mu.Lock()
+	sources := a.claims.where(func(plan.Source, claim) bool { return true })
+	a.claims.mu.Unlock()
+	runs.times = map[plan.Source]pane.Spans{}
+	hull := times.Hull()
+	var it chunkenc.Iterator
+	for _, source := range sources {
+		_ = a.local.use(func(store Samples) error { // What a damaged copy lacks cannot be sent.
+			return scan(ctx, store, evaluate.Select(a.sourceLabels, []plan.Source{source}), storage.SelectHints{Start: hull.From, End: hull.To}, func(s storage.Series) error {
+				it = s.Iterator(it)
+				n := 0
+				for _, span := range times {
+					for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
+						if n++; n == lateChunk {
+							runs.times[source], runs.longest = times, lateChunk
+							return errEnough
+						}
+					}
+				}
+				return it.Err()
+			})
+		})
+	}
+	return runs
 }
 
 // sendTwice passes the writer by. The store has acknowledged these very samples, so they need no claim, and no marker.

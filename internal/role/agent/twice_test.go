@@ -46,3 +46,66 @@ func TestLateSamplesThatCanFillAChunkGoToAForeignStoreTwice(t *testing.T) {
 		})
 	}
 }
+
+// history returns so many samples of one series, from some time ago on.
+func history(age time.Duration, n int64) rawclient.Series {
+	all := point("history", "one", 0, 0)
+	all.Samples = nil
+	for i := range n {
+		all.Samples = append(all.Samples, rawclient.Sample{T: ago(age) + i})
+	}
+	return all
+}
+
+func (w *world) holdsAll(series rawclient.Series) bool {
+	held, err := rawclient.Compare(w.t.Context(), w.store(), []rawclient.Series{series}, rawclient.Hull([]rawclient.Series{series}), false)
+	require.NoError(w.t, err)
+	return len(held[0].Absent) == 0
+}
+
+func TestLateSamplesGoTwiceThoughTheAgentStopsInBetween(t *testing.T) {
+	for name, stop := range map[string]func(*host){"stopped": (*host).stop, "killed": (*host).crash} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign = true
+				h := w.host("a")
+				h.steady("one", time.Minute)
+				all := history(3*time.Hour, 130)
+				h.write(all)
+				for range 2 { // A run of under a minute sends nothing again.
+					stop(h)
+					pass(30 * time.Minute)
+					h.boot()
+					pass(20 * time.Second)
+				}
+				w.loseSamples(rawclient.NewMemory())
+				pass(3 * time.Minute)
+				require.True(t, w.holdsAll(all))
+
+				pass(30 * time.Minute)
+				h.stop()
+				h.boot()
+				calls := w.count(nil)
+				pass(5 * time.Minute)
+				require.Zero(t, calls()["raw series"], "a later start has nothing to make up for")
+			})
+		})
+	}
+}
+
+func TestWhatIsSentAgainAfterALossGoesTwiceToo(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		all, since := history(3*time.Hour, 130), now()
+		h.write(all)
+		pass(10 * time.Minute)
+		for notice := w.announce(since); !h.confirmed(notice); {
+			pass(time.Second)
+		}
+		w.loseSamples(rawclient.NewMemory())
+		pass(3 * time.Minute)
+		require.True(t, w.holdsAll(all))
+	})
+}

@@ -15,8 +15,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// shareTimeout is how long a second writer's claim waits for the first to be told. That one is often dead.
-const shareTimeout = time.Second
+const (
+	// shareTimeout is how long a second writer's claim waits for the first to be told. That one is often dead.
+	shareTimeout = time.Second
+	// finishTimeout is how long it then waits for the first one's write. The claim must be answered in 4 s, or a failover from an agent
+	// whose writes hang would never end.
+	finishTimeout = 2 * time.Second
+)
 
 // tellOwners tells the members that have had some sources to themselves that another has just claimed them. A store such as Cortex
 // takes a second value for a sample, as does any store with a hole, and an owner goes by its own copy to refuse one. From now on it must not.
@@ -41,8 +46,15 @@ func (c *controller) tellOwners(ctx context.Context, reply controlapi.EnrolReply
 	var calls sync.WaitGroup
 	for owner, sources := range shared {
 		calls.Go(func() {
-			_, err := pull.AgentShare.Call(calling, c.node.Transport, wire.Peer{ID: owner.Agent, URL: owner.URL}, pull.ShareRequest{Member: owner.Name, Sources: sources})
-			if err != nil && !c.losses.pulsed.Syncs() { // It may still reach the store, and looks there before each write.
+			peer := wire.Peer{ID: owner.Agent, URL: owner.URL}
+			_, err := pull.AgentShare.Call(calling, c.node.Transport, peer, pull.ShareRequest{Member: owner.Name, Sources: sources})
+			switch {
+			case c.losses.pulsed.Syncs():
+			case err == nil: // It is alive, and so worth a longer wait.
+				finishing, cancel := context.WithTimeout(ctx, finishTimeout)
+				defer cancel()
+				_, err = pull.AgentShare.Call(finishing, c.node.Transport, peer, pull.ShareRequest{Member: owner.Name, Finish: true})
+			default: // It may still reach the store, and looks there before each write.
 				writing, cancel := context.WithTimeout(ctx, rawTimeout)
 				defer cancel()
 				_, err = c.raw.Write(writing, nil, &rawclient.Marker{Writer: rawclient.SharedWriter(owner.Name), Position: plan.Position(c.now()), Changed: pane.Span{From: 1}})

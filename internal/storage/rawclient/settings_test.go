@@ -66,7 +66,7 @@ func TestCortexReportsItsRetentionAndTheWritesThatAReplicaMissed(t *testing.T) {
 		var failed int64
 		names := map[string]bool{}
 		for _, m := range store.Machines(t.Context(), 0, false) {
-			if m.Tally != nil {
+			if m.Tally != nil && m.Tally.Compacted > m.Started {
 				failed, names[m.Tally.Name] = failed+m.Tally.Failed["replica-2"], true
 			}
 		}

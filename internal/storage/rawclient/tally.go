@@ -26,6 +26,8 @@ type Tally struct {
 	Age time.Duration
 	// Failed counts its failed writes to each replica since it started, by name.
 	Failed map[string]int64
+	// Compacted is when its compactor last went through its work, by its own clock, or else Started. It is 0 if it runs none.
+	Compacted int64
 	// Shunned are the replicas that it sends nothing, since gossip does not show them as active.
 	Shunned []string
 }
@@ -90,6 +92,9 @@ func (m *process) readTally(ctx context.Context, last *Tally) (found Tally, ok b
 		if labels["type"] == "samples" && labels["status"] != "4xx" {
 			found.Failed[labels["ingester"]] += int64(failures.GetCounter().GetValue())
 		}
+	}
+	for _, ran := range families["cortex_compactor_last_successful_run_timestamp_seconds"].GetMetric() {
+		found.Compacted = max(int64(ran.GetGauge().GetValue()*1000), found.Started)
 	}
 	var settings cortexSettings
 	if last != nil && last.Started == found.Started {

@@ -3,8 +3,16 @@ package rules
 import (
 	"slices"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const (
+	// retained is how long an ingester keeps its blocks, as deploy/cortex sets retention_period.
+	retained = 60 * 3600 * second
+	// stalledAfter is how long a compactor may fail. Half an hour later, gateways may skip samples in the blocks that it has not merged.
+	stalledAfter = 3600 * second
 )
 
 // Emptied is a replica that lacks all that the ring took before some time.
@@ -39,6 +47,28 @@ func (r Ring) uncovered(next Ring, emptied string, s Sighting, earlier []plan.Lo
 		}
 	}
 	return slices.ContainsFunc(earlier, func(e plan.Loss) bool { return e.Ring == s.Ring && e.Machine != emptied })
+}
+
+// hidden returns the next Ring.Thinned, and the writes that a read may no longer find. A read that asks two emptied replicas
+// has their older samples from a gateway alone, and that shows them all only while the compactor works.
+func (r Ring) hidden(next Ring, found roll, s Sighting) (thinned int64, _ pane.Spans) {
+	thinned = r.Thinned
+	switch {
+	case next.Emptied == r.Emptied:
+	case len(found.emptied) > 1:
+		thinned = s.Now
+	case next.Emptied.Address != r.Emptied.Address:
+		thinned = r.Emptied.At
+	}
+	if thinned <= max(s.Now-retained, 0) {
+		return 0, nil
+	}
+	if !slices.ContainsFunc(s.Machines, func(m rawclient.Machine) bool {
+		return m.Tally != nil && m.Tally.Compacted != 0 && m.Started+m.Uptime.Milliseconds()-m.Tally.Compacted > stalledAfter
+	}) {
+		return thinned, nil
+	}
+	return 0, pane.Set(pane.Span{From: max(s.Now-mendable, 1), To: s.Now})
 }
 
 // leaveUnfilled remembers a covered loss that ends though some agents have not answered.

@@ -121,3 +121,49 @@ func TestAReplicaOnAnOldDiskGetsAllThatCameSince(t *testing.T) {
 		require.InDelta(t, age, r.now-filled.Arrived.From, float64(150*second))
 	}
 }
+
+func TestTwoEmptiedReplicasGetEverythingIfTheCompactorStalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		emptied    []int
+		stallAfter int64
+		resent     bool
+	}{
+		"two":              {[]int{0, 1}, 3600, true},
+		"one":              {[]int{0}, 3600, false},
+		"one twice":        {[]int{0, 0}, 3600, false},
+		"two, and days go": {[]int{0, 1}, 54 * 3600, false},
+	} {
+		r := newTallied()
+		compacted := r.now
+		// live has ten minutes pass between two looks.
+		live := func(seconds int64, compacting bool) {
+			for end := r.now + seconds*second; r.now < end; r.now += 600 * second {
+				if compacting {
+					compacted = r.now
+				}
+				for i, m := range r.machines {
+					r.machines[i].Uptime = time.Duration(r.now-m.Started) * time.Millisecond
+					r.machines[i].Tally = &rawclient.Tally{Name: "replica-" + m.Address, Compacted: compacted}
+				}
+				r.run(1)
+			}
+		}
+		for _, i := range c.emptied {
+			live(7*3600, true)
+			r.machines[i] = rawclient.Machine{Address: r.machines[i].Address, Started: r.now, Empty: true}
+			r.run(1)
+			r.machines[i].Empty, r.losses = false, nil
+		}
+		live(c.stallAfter, true)
+		r.losses = nil
+		if live(80*60, false); !c.resent {
+			require.Empty(t, r.losses, name)
+			continue
+		}
+		live(5*3600, false)
+		require.Len(t, r.losses, 1)
+		require.Equal(t, plan.Open, r.losses[0].State)
+		require.Less(t, r.losses[0].Noticed, compacted+90*60*second)
+		require.True(t, r.losses[0].Arrived.Has(r.losses[0].Noticed-45*int64(hour)))
+	}
+}

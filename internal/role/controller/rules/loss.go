@@ -46,6 +46,8 @@ type Ring struct {
 	Watched int64 `cbor:",omitempty"`
 	// Emptied is the last replica to lose blocks, or to join without them.
 	Emptied Emptied `cbor:",omitzero"`
+	// Thinned is since when two replicas have been without their older blocks, until agents have sent those again. It is 0 otherwise.
+	Thinned int64 `cbor:",omitempty"`
 	// Unfilled is the last replica that some agents failed to fill. Only Settle changes it.
 	Unfilled Emptied `cbor:",omitzero"`
 	// Lost is the end of the last span that each replica behind a load balancer has said it may have lost, by name.
@@ -145,8 +147,10 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	if len(found.emptied) > 1 || len(found.emptied) == 1 && r.uncovered(next, found.emptied[0], s, earlier) {
 		exposed = exposed.Union(pane.Set(pane.Span{From: max(s.Now-unmerged, 1), To: s.Now}))
 	}
-	var admitted pane.Spans
+	var admitted, hidden pane.Spans
+	next.Thinned, hidden = r.hidden(next, found, s)
 	next.Lost, admitted = r.admitted(s)
+	exposed = exposed.Union(hidden)
 	lost = lost.Union(exposed).Union(admitted)
 	loss := &plan.Loss{Ring: s.Ring, Noticed: s.Now, State: plan.Open, Setback: s.Setback || s.Adopted}
 	switch {
@@ -154,7 +158,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 		since := lost.Hull().From - s.SyncDelay.Milliseconds()
 		if len(found.restarted) == 1 && s.Kept == r.Pulse && s.Missing == 0 && len(exposed) == 0 && len(s.Machines) >= rawclient.Replicated {
 			// Every read asks a second replica, which has what this one lost unless it lost or missed writes at about the same time.
-			if restarted := found.restarted[0]; len(next.Machines) == len(s.Machines) && next.lostNothing(restarted, since) {
+			if restarted := found.restarted[0]; len(next.Machines) == len(s.Machines) && next.lostNothing(restarted, lost.Hull().From) {
 				loss.Machine, loss.State = restarted, plan.Covered
 			} else if found.absent == 0 {
 				loss.Machine = restarted

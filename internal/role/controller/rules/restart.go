@@ -22,10 +22,10 @@ func (known Machine) isIntact(m rawclient.Machine) bool {
 }
 
 // lostNothing reports whether the restart of one replica has left each write on two, whatever the others have missed.
-// Its word counts only if it alone has failed since a time: several at once point to the power.
-func (r Ring) lostNothing(restarted string, since int64) bool {
+// Its word counts only if no other has been down since it died: several at once point to the power.
+func (r Ring) lostNothing(restarted string, died int64) bool {
 	for address, m := range r.Machines {
-		if address != restarted && (m.Missed != 0 || m.Starting || m.Tally.Restarted != 0 && m.Tally.Restarted >= since) {
+		if address != restarted && (m.Missed != 0 || m.Starting || m.Tally.Restarted > died) {
 			return false
 		}
 	}

@@ -67,10 +67,16 @@ func TestAMissThatIsLearntAfterAKillRefusesNoRead(t *testing.T) {
 	require.False(t, r.refused())
 }
 
-func TestTwoKilledReplicasAreNotTakenAtTheirWord(t *testing.T) {
+func TestKilledReplicasAreTakenAtTheirWordOnlyOneAtATime(t *testing.T) {
 	r := newTallied()
+	for i := range 3 {
+		r.kill(i, func(*rawclient.Machine) {})
+	}
+	require.False(t, r.refused())
+
+	r = newTallied()
+	r.machines[1].Silent = true
 	r.kill(0, func(*rawclient.Machine) {})
-	r.kill(1, func(*rawclient.Machine) {})
 	require.True(t, r.refused())
 }
 
