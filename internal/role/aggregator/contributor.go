@@ -145,6 +145,9 @@ func (s *shard) askOwner(ctx context.Context, c *contributor, p *plan.Plan, want
 	if woken {
 		return pull.Failed(wants, wire.Errorf(wire.Unavailable, "agent %s lacks what an earlier agent of its sources has written since", owner.Name))
 	}
+	if p.Version >= plan.Version && !owner.current { // It was away when the fleet was taken for upgraded.
+		return pull.Failed(wants, wire.Errorf(wire.Unavailable, "agent %s is not known to run this release", owner.Name))
+	}
 	peer := peerOf(owner.Member)
 	request := pull.PanesRequest{Member: owner.Name, Floor: owner.position, Sources: c.sources, Wants: wants}
 	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)

@@ -45,3 +45,23 @@ func TestABundleIsHalvedAsOne(t *testing.T) {
 		require.Equal(t, 1, lastCall[2][at], "a summary outside the bundle is not asked for again")
 	}
 }
+
+// calls is a wire.Transport that counts its calls, and fails them.
+type calls int
+
+func (c *calls) RoundTrip(context.Context, wire.Peer, string, []byte) ([]byte, error) {
+	*c++
+	return nil, wire.Errorf(wire.Unavailable, "away")
+}
+
+func TestAnAgentOfAnEarlierReleaseBuildsNoPaneOfThisOnesPlan(t *testing.T) {
+	asks := func(version int, owner *writer) bool {
+		var made calls
+		s := &shard{Aggregator: &Aggregator{agents: &made}}
+		s.askOwner(t.Context(), &contributor{owner: owner}, &plan.Plan{Version: version}, []pull.Want{{}})
+		return made > 0
+	}
+	require.False(t, asks(plan.Version, &writer{}))
+	require.True(t, asks(plan.Version-1, &writer{}))
+	require.True(t, asks(plan.Version, &writer{current: true}))
+}

@@ -183,7 +183,7 @@ func (s *shard) report() controlapi.ShardReport {
 		if c.owner.Removed && c.owner.late {
 			continue
 		}
-		if report.Agents++; c.owner.outdated {
+		if report.Agents++; !c.owner.late && !c.owner.current {
 			report.Outdated++
 		}
 		report.AgentMemory = max(report.AgentMemory, c.owner.memory)

@@ -43,8 +43,8 @@ type writer struct {
 	quiet   *silence
 	memory  int64
 	process memory.Figure
-	// outdated is set if the member last answered with an earlier plan.Version.
-	outdated bool
+	// current is set if the member's last answer had this plan.Version.
+	current bool
 	rest
 }
 

@@ -15,12 +15,12 @@ import (
 
 func TestAPlanOfAMixedFleetIsMadeAgainAfterTheUpgrade(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, outdated := newCluster(t), 1
+		c, outdated, version := newCluster(t), 1, plan.Version
 		c.addAggregators("g0")
 		c.stop("g0")
 		c.reportAs(plan.Node{ID: "g0", URL: "g0", Tier: plan.Aggregator, Budget: 256 << 20}, func(ctx context.Context, catalog *plan.Catalog, r *controlapi.NodeReport) {
 			c.shardReports(ctx, catalog, r)
-			if r.PlanVersion = plan.Version; len(r.Shards) > 0 {
+			if c.script(func() { r.PlanVersion = version }); len(r.Shards) > 0 {
 				c.script(func() { r.Shards[0].Outdated = outdated })
 			}
 		})
@@ -40,5 +40,13 @@ func TestAPlanOfAMixedFleetIsMadeAgainAfterTheUpgrade(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Equal(c, []plan.State{plan.Retired, plan.Active}, c.states())
 		require.Equal(c, plan.Version, c.plan(plan.Active).Version)
+
+		// An aggregator that was away meanwhile returns on the earlier release, and is then upgraded.
+		for _, runs := range []int{plan.Version - 1, plan.Version} {
+			c.script(func() { version = runs })
+			time.Sleep(time.Minute)
+			require.Equal(c, runs, c.plan(plan.Active).Version)
+		}
+		require.Len(c, c.states(), 4)
 	})
 }

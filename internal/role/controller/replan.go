@@ -59,6 +59,9 @@ func (c *controller) replanWhenNeeded(ctx context.Context) {
 		if reason == "" && outdated {
 			reason = fmt.Sprintf("generation %d was planned by an earlier release", newest.Plan.Generation)
 		}
+		if id := reports.OutdatedAggregator(); reason == "" && id != "" && newest.Plan.Version >= plan.Version {
+			reason = fmt.Sprintf("aggregator %s runs an earlier release", id) // The plan gets that version, so another follows its upgrade.
+		}
 		var crossed []*plan.Summary
 		if reason == "" {
 			if crossed = crossedJoins(newest.Plan, catalog, reports, hopeless); len(crossed) > 0 {

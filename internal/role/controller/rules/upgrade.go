@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,17 @@ func (r Reports) Outdated() bool {
 		}
 	}
 	return false
+}
+
+// OutdatedAggregator returns the id of an aggregator that serves a shard with an earlier plan.Version, if any does.
+// Aggregators of this version keep such agents' panes out of a plan of this version, but nobody keeps out that one's.
+func (r Reports) OutdatedAggregator() string {
+	for _, id := range slices.Sorted(maps.Keys(r)) {
+		if r[id].PlanVersion < plan.Version && len(r[id].Shards) > 0 {
+			return id
+		}
+	}
+	return ""
 }
 
 // FleetUpgraded reports whether an upgrade has gone far enough to build a plan of this version: every engine and
