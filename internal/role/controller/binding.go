@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -95,6 +96,7 @@ func (c *controller) bind(ctx context.Context) error {
 		}
 	}
 	other, name := errors.Is(err, rawclient.ErrOtherStore), cmp.Or(was.ID, "unstamped")
+	hasStamp := func(id string) bool { return store.Stamped(ctx, id) == nil }
 	switch {
 	case err == nil && was.ID == "", other && c.options.ReplaceStore == name:
 		return c.rebind(ctx, store, was)
@@ -104,7 +106,7 @@ func (c *controller) bind(ctx context.Context) error {
 		// A loss of power can empty a store that is this new. Agents still hold all that it had, and send it again.
 		c.log.Warn("The raw store has lost its stamp, which it may never have synced; stamping it again")
 		return store.Stamp(ctx, was.ID, plan.Position(c.now()))
-	case other && was.Unstamped != 0 && c.predatesStamp(ctx, store, was.Unstamped):
+	case other && (was.Unstamped != 0 && c.predatesStamp(ctx, store, was.Unstamped) || slices.ContainsFunc(strings.Fields(was.Earlier), hasStamp)):
 		c.log.Warn("The raw store is from before it was stamped; stamping it again")
 		return store.Stamp(ctx, was.ID, plan.Position(c.now()))
 	case other:
@@ -136,7 +138,7 @@ func (c *controller) rebind(ctx context.Context, store bindable, was rules.Bindi
 	if err := store.Stamp(ctx, id, plan.Position(c.now())); err != nil {
 		return err
 	}
-	return c.commit(ctx, c.catchUp, func(ch *rules.Change) { ch.Bind(was, id, store.Address(), slices.Concat(former, stamps)...) })
+	return c.commit(ctx, c.catchUp, func(ch *rules.Change) { ch.Bind(was, id, store.Address(), stamps, former...) })
 }
 
 // replaceFor acts on --replace-store for a catalog that is new itself, once a node of the lost cluster calls.

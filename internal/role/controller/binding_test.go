@@ -64,21 +64,38 @@ func (r *stampedRaw) Stamped(ctx context.Context, id string) error {
 	return nil
 }
 
+// bindTo has another replica check the catalog against a store with some stamps and markers.
+func (c *cluster) bindTo(stamps map[string]bool, markers ...rawclient.Marker) error {
+	raw := &stampedRaw{Store: c.raw, stamps: stamps, markers: markers}
+	replica := newController(&node.Node{Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}, raw, Options{})
+	replica.store = c.store
+	replica.registerMetrics()
+	ctx, cancel := context.WithCancel(c.Context())
+	defer cancel()
+	go func() { _ = replica.follow(ctx) }()
+	return replica.bind(ctx)
+}
+
+func TestABackupFromUnderAnAbandonedCatalogIsRecognised(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		ask(c, controlapi.Enrol, claiming("a", "host=a"))
+		require.NoError(t, c.bindTo(map[string]bool{"abandoned": true}, c.markers()...))
+		time.Sleep(time.Second)
+
+		require.ErrorContains(t, c.bindTo(map[string]bool{"other": true}), "is refused")
+		restored := map[string]bool{"abandoned": true}
+		require.NoError(t, c.bindTo(restored))
+		require.True(t, restored[c.state().Binding().ID])
+	})
+}
+
 func TestAStoreFromBeforeItsStampIsRecognised(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		ask(c, controlapi.Enrol, claiming("a", "host=a"))
 		own := c.markers()
-		bind := func(stamps map[string]bool, markers ...rawclient.Marker) error {
-			raw := &stampedRaw{Store: c.raw, stamps: stamps, markers: markers}
-			replica := newController(&node.Node{Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}, raw, Options{})
-			replica.store = c.store
-			replica.registerMetrics()
-			ctx, cancel := context.WithCancel(t.Context())
-			defer cancel()
-			go func() { _ = replica.follow(ctx) }()
-			return replica.bind(ctx)
-		}
+		bind := c.bindTo
 		require.NoError(t, bind(map[string]bool{}, own...))
 		time.Sleep(time.Second)
 		require.NotEqual(t, rules.Binding{}, c.state().Binding())

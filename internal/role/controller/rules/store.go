@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -20,21 +22,23 @@ type Binding struct {
 	Unstamped plan.Position `cbor:",omitempty"`
 	// Inherited is set in a binding of format 2, which had no Unstamped, until the store has been found to be the right one.
 	Inherited bool `cbor:",omitempty"`
+	// Earlier lists the identities that the store had been stamped with before, with spaces between them. Older backups of it have only those.
+	Earlier string `cbor:",omitempty"`
 }
 
 // Binding returns the catalog's binding to its raw store.
 func (s *State) Binding() Binding { return s.head.Binding }
 
 // Bind ties the catalog to a store, unless another replica has changed the binding since it was from.
-// Nodes that go by that binding, or by one of the former identities, take the new one.
-func (c *Change) Bind(from Binding, id, address string, former ...string) {
+// Nodes that go by that binding, by a stamp that the store had, or by one of the former identities, take the new one.
+func (c *Change) Bind(from Binding, id, address string, stamps []string, former ...string) {
 	if c.head.Binding == from {
-		c.head.Binding = Binding{ID: id, Address: address, Since: c.head.Age}
+		c.head.Binding = Binding{ID: id, Address: address, Since: c.head.Age, Earlier: strings.Join(slices.Compact(slices.Sorted(slices.Values(stamps))), " ")}
 		if from.ID == "" {
 			c.NoteUnstamped()
 		}
 		c.head.OldestStamp = 0
-		c.succeed(append(former, from.ID))
+		c.succeed(slices.Concat(former, stamps, []string{from.ID}))
 	}
 }
 
