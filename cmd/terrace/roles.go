@@ -3,9 +3,13 @@ package main
 import (
 	"context"
 	"log/slog"
+	"os"
+	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
@@ -108,8 +112,26 @@ func (c controllerCommand) Run(ctx context.Context) error {
 			}
 			c.Config.TLS = replica.TLS{CertFile: pair, KeyFile: pair, CAFile: authorities, Name: certs.HostName(wire.Controller), Authorities: own.Authorities}
 		}
+		began := time.Now()
+		c.Config.DiskFailed = func(cause error) {
+			n.Log.Error("The controller cannot write to its disk, and starts again until it can", "err", cause)
+			if await.Sleep(ctx, time.Until(began.Add(startAgainEvery))) {
+				n.Log.Error("Cannot start again", "err", startAgain())
+			}
+		}
 		return controller.Run(ctx, n, store, c.Config)
 	})
+}
+
+const startAgainEvery = 3 * time.Second
+
+// startAgain runs the program afresh in this process, and returns only if it cannot.
+func startAgain() error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	return syscall.Exec(program, os.Args, os.Environ()) //nolint:gosec // it is this program, with its own arguments
 }
 
 type rawCommand struct {

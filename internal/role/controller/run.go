@@ -18,6 +18,8 @@ type Config struct {
 	Options    `embed:""`
 	// TLS secures the traffic between replicas, whose URLs must then be https.
 	TLS replica.TLS `kong:"-"`
+	// DiskFailed is that of replica.Config.
+	DiskFailed func(error) `kong:"-"`
 }
 
 // Run runs a replica with its own embedded etcd until the context ends.
@@ -26,7 +28,7 @@ func Run(ctx context.Context, n *node.Node, raw rawclient.Store, cfg Config) err
 	c.cluster = cfg.Cluster
 	r, err := replica.New(replica.Config{
 		ID: n.ID, Dir: filepath.Join(n.Dir, "etcd"), ListenURL: cfg.ReplicaURL, Cluster: cfg.Cluster, TLS: cfg.TLS, Log: n.Log,
-		Vouched: func() bool { return c.replica.trouble() == nil },
+		Vouched: func() bool { return c.replica.trouble() == nil }, DiskFailed: cfg.DiskFailed,
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"time"
 
@@ -122,6 +123,15 @@ func verify(dir string) (newest uint64, err error) {
 		newest = max(newest, s.GetIndex())
 	}
 	return newest, err
+}
+
+// checkDisk calls DiskFailed if an error that etcd cannot go on from is the disk's. Only its text is left to tell by.
+func (r *Replica) checkDisk(err error) {
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EIO} {
+		if r.DiskFailed != nil && strings.Contains(err.Error(), errno.Error()) {
+			r.DiskFailed(err)
+		}
+	}
 }
 
 // catch turns a panic into an error.

@@ -50,7 +50,7 @@ func (r *Replica) start(m move, members map[string]string) (*server, error) {
 		}
 	}
 	s := &server{founder: m == found, damaged: make(chan error, 1)}
-	log := zap.New(logCore{r.Log}, zap.WithFatalHook(zapcore.WriteThenPanic))
+	log := zap.New(logCore{r.Log, r.checkDisk}, zap.WithFatalHook(zapcore.WriteThenPanic))
 	err := s.open(config.ServerConfig{
 		Name: r.ID, DataDir: r.Dir, PeerURLs: cluster[r.ID], PeerTLSInfo: r.tls, Logger: log,
 		InitialPeerURLsMap: cluster, InitialClusterToken: "terrace", NewCluster: m == found, ForceNewCluster: m == salvage,
@@ -71,6 +71,7 @@ func (r *Replica) start(m move, members map[string]string) (*server, error) {
 	})
 	if err != nil {
 		if m == resume || m == salvage {
+			r.checkDisk(err)
 			// The files passed inspect, and etcd reports a full disk as it does damage: by a panic that has lost its cause.
 			return nil, fmt.Errorf("%w: %w; the catalog is left as it is, so check that %s has room and can be written", errCannotResume, err, r.Dir)
 		}
@@ -107,7 +108,11 @@ func (s *server) working(ctx context.Context) bool {
 }
 
 // logCore passes etcd's errors to the node's log, and the rest of what it says to the debug level.
-type logCore struct{ log *slog.Logger }
+type logCore struct {
+	log *slog.Logger
+	// fatal gets the cause of a failure that etcd is about to panic for.
+	fatal func(error)
+}
 
 func slogLevel(level zapcore.Level) slog.Level {
 	if level >= zapcore.ErrorLevel {
@@ -140,5 +145,8 @@ func (c logCore) Write(e zapcore.Entry, fields []zapcore.Field) error {
 		level = slog.LevelDebug // a new member's first try comes too early, and the next succeeds
 	}
 	c.log.Log(context.Background(), level, "etcd: "+strings.TrimSpace(e.Message), "details", details.Fields)
+	if cause, ok := details.Fields["error"]; ok && e.Level >= zapcore.PanicLevel {
+		c.fatal(fmt.Errorf("%s: %v", e.Message, cause))
+	}
 	return nil
 }

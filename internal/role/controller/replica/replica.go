@@ -42,6 +42,9 @@ type Config struct {
 	// Vouched reports whether this replica's records are known to be current. Only then may others
 	// give up their disks for them.
 	Vouched func() bool
+	// DiskFailed, if set, is called when etcd cannot write. That can then be neither used nor stopped, and keeps its files locked,
+	// so it must replace the process. If it returns, the process ends.
+	DiskFailed func(error)
 }
 
 // TLS names PEM files. Each replica presents its certificate both as a server and as a client.
