@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/launch"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -29,6 +30,8 @@ import (
 
 const (
 	startTimeout = 5 * time.Minute
+	// readsTimeout is more than the checks of a restored folder take, and less than a repair that waits for an agent which is gone.
+	readsTimeout = 30 * time.Second
 	demoSeed     = 1
 )
 
@@ -195,7 +198,10 @@ func (c *upCommand) local(settings launch.Settings) launch.Local {
 func (c *upCommand) open(ctx context.Context, cluster *launch.Cluster, engine string, queries []plan.Query) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	if err := awaitReady(ctx, cluster); err != nil || len(queries) == 0 {
+	if err := awaitReady(ctx, cluster); err != nil {
+		return err
+	}
+	if err := c.awaitReads(ctx, engine); err != nil || len(queries) == 0 {
 		return err
 	}
 	client, err := engineFlags{engine, accessFlags{c.certs(certs.Admin.ID), c.HTTPConfig}}.adminClient(ctx)
@@ -225,6 +231,29 @@ func (c *upCommand) open(ctx context.Context, cluster *launch.Cluster, engine st
 		}
 	}
 	return sayHowServed(planned)
+}
+
+// awaitReads waits out the checks of a raw store that may have lost writes, as a copied one may. Its nodes are ready before that.
+func (c *upCommand) awaitReads(ctx context.Context, engine string) error {
+	client, err := engineFlags{engine, accessFlags{HTTPConfig: c.HTTPConfig}}.client()
+	if err != nil {
+		return err
+	}
+	limited, cancel := context.WithTimeout(ctx, readsTimeout)
+	defer cancel()
+	for refusal := errors.New("the raw store is still being checked"); ; {
+		err := client.ReadsStore(limited)
+		if !wire.Is(err, wire.Unavailable) { // An engine may want credentials that this command lacks.
+			return nil
+		}
+		if limited.Err() == nil {
+			refusal = err
+		}
+		if !await.Sleep(limited, 250*time.Millisecond) {
+			progress("Queries are refused for now: %v", refusal)
+			return ctx.Err()
+		}
+	}
 }
 
 // announce writes the endpoints file, which says that the cluster can be used, and tells the user.

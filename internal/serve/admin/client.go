@@ -69,6 +69,28 @@ func (c Client) Fleet(ctx context.Context, r FleetRequest) (Fleet, error) {
 	return call[Fleet](ctx, c, http.MethodGet, "fleet?"+query.Encode(), nil)
 }
 
+// ReadsStore fails unless the engine answers a query from the raw store.
+func (c Client) ReadsStore(ctx context.Context) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(c.URL, "/")+"/api/v1/query?source=store&query=terrace_no_such_metric", nil)
+	if err != nil {
+		return err
+	}
+	resp, err := c.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusOK {
+		return nil
+	}
+	var refusal struct{ Error string }
+	_ = json.NewDecoder(resp.Body).Decode(&refusal) // The status will do.
+	if resp.StatusCode == http.StatusServiceUnavailable {
+		return wire.Errorf(wire.Unavailable, "%s", cmp.Or(refusal.Error, resp.Status))
+	}
+	return wire.Errorf(wire.Invalid, "%s", cmp.Or(refusal.Error, resp.Status))
+}
+
 func send[Reply, Request any](ctx context.Context, c Client, route string, request Request) (reply Reply, err error) {
 	body, err := json.Marshal(request)
 	if err != nil {

@@ -1,0 +1,47 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/xfail"
+)
+
+func TestACopiedClusterAnswersOnceItIsUp(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
+	all := c.writeCounted(0, "before", at)
+	c.awaitCounted(at, all, false)
+	require.NoError(t, c.Stop())
+	data := filepath.Join(c.Config.Dir, "data")
+	require.NoError(t, os.Rename(data, data+".original"))
+	require.NoError(t, os.CopyFS(data, os.DirFS(data+".original")))
+
+	c.Resume()
+	_, err := Get(fmt.Sprintf("%s/api/v1/query?query=c&timeout=8s&time=%d", c.Query[0], at.Unix()))
+	require.NoError(t, err)
+	c.awaitCounted(at, all, false)
+}
+
+func TestReadsDoNotWaitMinutesForADeadAgentAfterALoss(t *testing.T) {
+	xfail.OnRequest(t, "after a loss, raw reads are refused for 5 minutes if an agent is dead")
+	t.Parallel()
+	c, at := Start(t, rig.Config{Agents: 2}), time.Now().Add(-time.Minute)
+	all, store := c.writeCounted(0, "before", at)+c.writeCounted(1, "before", at), c.Nodes().Of("raw")
+	c.awaitCounted(at, all, false)
+	require.NoError(t, store[0].Paused(store[0].Disk.BackUp))
+	time.Sleep(3 * time.Second) // for some pulses
+	all += c.writeCounted(0, "after", at)
+	c.Pause(c.Agents[1].ID)
+	c.together(store, rig.Disk.Restore)
+	require.NoError(t, AwaitUntil(time.Now().Add(time.Minute), "it is answered", func() error {
+		_, err := c.askCounted("raw", at, all)
+		return err
+	}))
+}
