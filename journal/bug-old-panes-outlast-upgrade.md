@@ -16,4 +16,8 @@
 Plans now have version 2, so the controller does that. Those agents do answer, and a rollout is just what their fault needs, so it waits until none of them does. A plan that is installed earlier gets the old version, and is made again as well.
 `TestAPlanOfAMixedFleetIsMadeAgainAfterTheUpgrade` shows it. The cost is one rebuild for each upgrade. Until it ends, that release's panes are served, as they were before the upgrade.
 
+**Nodes that were away.** The independent check of the operator's tools paused the last old agent for 20 s. The fleet passed for upgraded, the agent then built panes of the new plan, and a count of 5 read 1 for good.
+An aggregator now asks for panes of a plan of version 2 only from an agent that has stated that version, and stands in for the others. If an old aggregator returns and serves a shard, the controller plans again with the old version,
+so that another plan follows its upgrade. `TestAnAgentOfAnEarlierReleaseBuildsNoPaneOfThisOnesPlan` and the test above show both. Such an agent costs a stand-in until it is upgraded, and such an aggregator two rebuilds.
+
 **Not changed.** A sender whose labels the upgrade changes has both series for 5 minutes, from summaries and from raw alike. They are different series, as they would be in Prometheus. The changelog says how to keep the labels.

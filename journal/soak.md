@@ -63,6 +63,20 @@ It ran for 24 minutes, with 58 rollouts and a heap sample every 16 KiB. The figu
 Goroutines did not rise. In another run of 48 minutes with no rollouts, the agent stayed at 5.0 and the controller went 11.1, 11.6, 11.7, 11.8. The engine went from 55 to 67, in rendered
 answers and in the panes of a history that was not yet full. So no leak was found, and each rise has a bound. But neither run was long enough to see an engine reach its bounds.
 
+A third run was made to reach them: 55 minutes on one core at c6ea293, with an engine of 256 MiB, an aggregator of 64 MiB and 6 hosts. It had 556 rollouts, 164 kills of other nodes and 214,000 queries,
+half of them never seen before. These are medians of the heap after a collection, in MiB, for each 9 minutes.
+
+| Node | Heap | Anonymous resident memory |
+|---|---|---|
+| Engine | 9.4, 13.4, 14.3, 14.2, 14.4, 14.5 | 31.1, 42.8, 45.5, 46.6, 48.0, 48.2 |
+| Controller | 5.4, 6.1, 6.2, 6.2, 6.2, 6.1 | 20.4, 23.1, 23.5, 24.1, 24.7, 24.9 |
+| Aggregator | 8.0, 18.1, 19.3, 19.2, 19.2, 19.2 | 24.9, 39.0, 44.8, 44.7, 44.3, 44.2 |
+| Agent | 2.4, 2.5, 2.5, 2.6, 2.6, 2.7 | 12.6, 14.1, 14.7, 14.7, 14.8, 15.2 |
+| Raw store | 11.4, 11.5, 11.7, 11.8, 12.0, 12.1 | 22.8, 23.5, 23.9, 24.2, 24.6, 24.5 |
+
+The first three heaps are level from the 18th minute on, through 370 more rollouts. Between minutes 20 and 50 the agent's largest rise was 115 kB in the scheduler's table of costs, which holds 4,096 at most,
+and the store's was its head's chunks. Goroutines and open files were level on all five. Resident memory lags the heap, and the engine's and the controller's rose by 0.2 MiB in the last step.
+
 ## Wrong guesses
 
 - **An agent's disk seemed to grow by 21 bytes a sample.** A host had moved to it 15 minutes earlier. The agent copies a host's past only
