@@ -31,7 +31,7 @@ func checkCallee(callee wire.Identity, state *tls.ConnectionState) error {
 	if peer := PeerOf(state); peer == wire.Stranger || !callee.Covers(peer) {
 		return fmt.Errorf("the node at this address is %s, not %s", peer, callee)
 	}
-	return nil
+	return checkEnd(state.VerifiedChains[0])
 }
 
 // sessionAt keys sessions by address. The library would use the host name, which all nodes of a role share.

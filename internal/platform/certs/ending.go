@@ -3,6 +3,7 @@ package certs
 import (
 	"cmp"
 	"crypto/x509"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -79,4 +80,12 @@ func (e *endings) note(chain []*x509.Certificate) {
 // endOf returns when a certificate or its authority ends, whichever is first.
 func endOf(chain []*x509.Certificate) time.Time {
 	return slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+}
+
+// checkEnd fails once a certificate has ended. TLS looks only at the handshake, and a connection can last for ever.
+func checkEnd(chain []*x509.Certificate) error {
+	if end := endOf(chain); time.Now().After(end) {
+		return fmt.Errorf("the certificate of %s ended at %s; renew it with terrace certs", holderOf(chain[0]), end.UTC().Format(time.RFC3339))
+	}
+	return nil
 }

@@ -124,6 +124,29 @@ func TestAMoveToANewAuthorityShutsOutAConnectedKey(t *testing.T) {
 	require.True(t, served(honest))
 }
 
+func TestAConnectionDoesNotOutlastACertificate(t *testing.T) {
+	for _, ending := range []wire.Identity{agentA, aggregator} {
+		t.Run(string(ending.Role), func(t *testing.T) {
+			t.Parallel()
+			dir := cluster(t, year)
+			both := map[wire.Identity]*Credential{agentA: load(t, dir, agentA), aggregator: load(t, dir, aggregator)}
+			url, client := serveAsNode(t, both[agentA]), sharingClient(both[aggregator])
+			served := func() bool {
+				reply, _, err := get(t, client, url, agentA)
+				return err == nil && reply == "served"
+			}
+			reissue(t, dir, dir, 4*time.Second, both[ending])
+			require.True(t, served())
+
+			time.Sleep(time.Until(both[ending].Expires()) + 10*time.Millisecond)
+			require.False(t, served())
+
+			reissue(t, dir, dir, year, both[ending])
+			require.Eventually(t, served, time.Minute, 10*time.Millisecond, "a renewal mends it")
+		})
+	}
+}
+
 func TestAMoveToANewAuthorityIsNeverUndone(t *testing.T) {
 	next := cluster(t, year) // It may be the older one.
 	dir := cluster(t, year)

@@ -28,7 +28,7 @@ func (v *version) serverConfig() *tls.Config {
 type versionKey struct{}
 
 // RetireConnections has a server close, after their next request, the connections from before a change of the files.
-// TLS checks a certificate only once, so a caller that stayed connected would otherwise outlast the removal of its authority.
+// TLS checks a certificate only once, so a caller that stayed connected would otherwise outlast the removal of its authority, or its own end.
 // The server must have its Handler and its ConnContext.
 func (c *Credential) RetireConnections(s *http.Server) {
 	handler, connContext := s.Handler, s.ConnContext
@@ -36,7 +36,7 @@ func (c *Credential) RetireConnections(s *http.Server) {
 		return connContext(context.WithValue(ctx, versionKey{}, c.current()), conn)
 	}
 	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if now := c.current(); r.Context().Value(versionKey{}) != now {
+		if now := c.current(); r.Context().Value(versionKey{}) != now || checkEnd(r.TLS.VerifiedChains[0]) != nil {
 			w.Header().Set("Connection", "close") // in HTTP/2, the calls under way finish first
 			if _, err := now.verify(r.TLS.PeerCertificates[0]); err != nil {
 				http.Error(w, "the caller's certificate is no longer accepted: "+err.Error(), http.StatusForbidden)
