@@ -50,6 +50,31 @@ func TestAStoppedAgentIsNotReadyAndOnceRemovedNotLate(t *testing.T) {
 	})
 }
 
+func TestAStoppedAgentWhoseHostHasMovedIsLateAndCanBeRemoved(t *testing.T) {
+	for name, after := range map[string]time.Duration{"shared": 30 * time.Second, "deputised": 5 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				late := func() []string {
+					status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
+					require.NoError(s.t, err)
+					return status.LateAgents
+				}
+				gone := s.all("agent")[1]
+				s.scrape(0, 1)
+				s.crash(gone, s.rng)
+				s.burst(0, 1)
+				time.Sleep(after)
+				require.Equal(s.t, []string{gone.id}, late())
+
+				_, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.DrainMethod, admin.DrainRequest{Node: gone.id, Action: admin.Remove})
+				require.NoError(s.t, err)
+				s.scrape(0)
+				require.Empty(s.t, late())
+			})
+		})
+	}
+}
+
 func TestARemovedAgentThatReturnsCountsAgain(t *testing.T) {
 	tell(t, func(s *story) {
 		away := s.all("agent")[1]

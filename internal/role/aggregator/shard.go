@@ -175,6 +175,11 @@ func (s *shard) report() controlapi.ShardReport {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report := controlapi.ShardReport{Shard: s.id, Lag: time.Since(s.endedAt).Milliseconds(), Prepared: map[uint64]int{}}
+	for _, w := range s.view.writers {
+		if w.late && !w.Removed && s.view.holders[w] {
+			report.Late = append(report.Late, w.Name)
+		}
+	}
 	for _, c := range s.view.contributors {
 		if c.owner == nil {
 			report.Shared += len(c.sources)
@@ -189,7 +194,6 @@ func (s *shard) report() controlapi.ShardReport {
 		report.AgentMemory = max(report.AgentMemory, c.owner.memory)
 		report.AgentProcess = report.AgentProcess.Fuller(c.owner.process)
 		if c.owner.late {
-			report.Late = append(report.Late, c.owner.Name)
 			continue // whatever it has prepared, it delivers nothing now
 		}
 		for generation := range maps.Keys(c.prepared) {

@@ -28,6 +28,8 @@ type view struct {
 	contributors []*contributor
 	// retired are the contributors of sources that have no claims. No round concerns them.
 	retired []*contributor
+	// holders are the owners, and the agents with a shared or dormant claim, unless they have moved and are their own deputies.
+	holders map[*writer]bool
 }
 
 // writer follows one member's markers.
@@ -81,7 +83,7 @@ type contributor struct {
 // newView cuts a roster into contributors. It shares the writers of the view before it, and the
 // contributors that did not change, and it changes neither.
 func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
-	v := view{roster: roster}
+	v := view{roster: roster, holders: map[*writer]bool{}}
 	writers := map[string]*writer{}
 	for _, w := range old.writers {
 		writers[w.Name] = w
@@ -99,6 +101,9 @@ func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
 		c := byName[name]
 		if c == nil {
 			c = &contributor{name: name, owner: writers[cmp.Or(e.Owner, e.Deputy)], cache: pool.NewCache(), prepared: map[uint64]bool{}}
+			if c.owner != nil {
+				v.holders[c.owner] = true
+			}
 			if byName[name] = c; len(e.Claims) > 0 {
 				v.contributors = append(v.contributors, c)
 			} else {
@@ -111,8 +116,12 @@ func newView(roster *plan.Roster, old view, pool *pull.Pool) view {
 			if !slices.Contains(c.writers, w) {
 				c.writers = append(c.writers, w)
 			}
-			if e.Deputy != "" && claim.Dormant != 0 {
+			deputised := e.Deputy != "" && claim.Dormant != 0
+			if deputised {
 				c.deputise(w, claim.Dormant)
+			}
+			if claim.Released == 0 && claim.Member != plan.DirectWriter && (!deputised || c.owner.Agent != w.Agent) {
+				v.holders[w] = true
 			}
 		}
 	}
