@@ -8,4 +8,6 @@
 
 **Fix.** etcd logs that before it panics. If the cause is the disk, the controller says so and executes itself again in the same process, at most every 3 s. Stopping etcd ahead of time, when room runs low, would miss a disk that fills at once.
 
-**Test.** `TestControllersOutlastAFullDiskWithoutASupervisor`.
+The first fix went by the error's text at a start too. On a real full disk a write was torn, and etcd's repair failed with no cause, so the controller ended after all. Any failed start from sound files now counts.
+
+**Tests.** `TestControllersOutlastAFullDiskWithoutASupervisor` and `TestARepairOfTheLogThatCannotBeWrittenIsTheDisksFailure`.

@@ -114,7 +114,7 @@ func (c controllerCommand) Run(ctx context.Context) error {
 		}
 		began := time.Now()
 		c.Config.DiskFailed = func(cause error) {
-			n.Log.Error("The controller cannot write to its disk, and starts again until it can", "err", cause)
+			n.Log.Error("The controller cannot use its disk, and starts again until it can", "err", cause)
 			if await.Sleep(ctx, time.Until(began.Add(startAgainEvery))) {
 				n.Log.Error("Cannot start again", "err", startAgain())
 			}

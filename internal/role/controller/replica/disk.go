@@ -128,7 +128,7 @@ func verify(dir string) (newest uint64, err error) {
 // checkDisk calls DiskFailed if an error that etcd cannot go on from is the disk's. Only its text is left to tell by.
 func (r *Replica) checkDisk(err error) {
 	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.EROFS, syscall.EIO} {
-		if r.DiskFailed != nil && strings.Contains(err.Error(), errno.Error()) {
+		if strings.Contains(err.Error(), errno.Error()) {
 			r.DiskFailed(err)
 		}
 	}

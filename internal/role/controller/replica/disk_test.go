@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"bytes"
+	"context"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/client/pkg/v3/fileutil"
@@ -61,4 +64,25 @@ func TestAnUnreadableDiskIsReplacedFromWorkingReplicas(t *testing.T) {
 	takeLogAway(c, "c")
 	c.start("c")
 	c.holdsAll("c")
+}
+
+func TestARepairOfTheLogThatCannotBeWrittenIsTheDisksFailure(t *testing.T) {
+	c := newCluster(t, "a")
+	c.start("a")
+	c.write("a")
+	c.stop("a")
+	logs, err := filepath.Glob(filepath.Join(c.disk("a"), "member", "wal", "*.wal"))
+	require.NoError(t, err)
+	data, err := os.ReadFile(logs[0])
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(logs[0], int64(len(bytes.TrimRight(data, "\x00"))-1)))
+	require.NoError(t, os.Mkdir(logs[0]+".broken", 0o750), "etcd copies a torn log there, and does not say why that fails")
+
+	var failure error
+	r, err := New(Config{ID: "a", Dir: c.disk("a"), Cluster: c.urls, Log: slog.New(slog.DiscardHandler), Vouched: func() bool { return true }, DiskFailed: func(err error) { failure = err }})
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.ErrorIs(t, r.Run(ctx), errCannotResume)
+	require.ErrorContains(t, failure, "failed to repair WAL")
 }

@@ -71,9 +71,10 @@ func (r *Replica) start(m move, members map[string]string) (*server, error) {
 	})
 	if err != nil {
 		if m == resume || m == salvage {
-			r.checkDisk(err)
 			// The files passed inspect, and etcd reports a full disk as it does damage: by a panic that has lost its cause.
-			return nil, fmt.Errorf("%w: %w; the catalog is left as it is, so check that %s has room and can be written", errCannotResume, err, r.Dir)
+			err = fmt.Errorf("%w: %w; the catalog is left as it is, so check that %s has room and can be written", errCannotResume, err, r.Dir)
+			r.DiskFailed(err)
+			return nil, err
 		}
 		// The disk was empty, and this member has done nothing yet.
 		return nil, fmt.Errorf("cannot start etcd: %w", errors.Join(err, os.RemoveAll(r.Dir)))

@@ -42,8 +42,8 @@ type Config struct {
 	// Vouched reports whether this replica's records are known to be current. Only then may others
 	// give up their disks for them.
 	Vouched func() bool
-	// DiskFailed, if set, is called when etcd cannot write. That can then be neither used nor stopped, and keeps its files locked,
-	// so it must replace the process. If it returns, the process ends.
+	// DiskFailed, if set, is called when etcd cannot write, or cannot start from sound files. It can then be neither used nor stopped, and keeps its files locked,
+	// so DiskFailed must replace the process. If it returns, the process ends.
 	DiskFailed func(error)
 }
 
@@ -78,6 +78,9 @@ type Replica struct {
 func New(cfg Config) (*Replica, error) {
 	if cfg.Cluster[cfg.ID] == "" {
 		return nil, fmt.Errorf("--cluster has no entry for this replica's id %q; list every replica as id=url", cfg.ID)
+	}
+	if cfg.DiskFailed == nil {
+		cfg.DiskFailed = func(error) {}
 	}
 	r := &Replica{Config: cfg, started: make(chan struct{}), disk: unread}
 	scheme := "http"
