@@ -59,6 +59,8 @@ type upCommand struct {
 	TLS        bool   `name:"tls" help:"Use mutual TLS between nodes, with certificates made in DIR/certs. Plan changes then take --certs DIR/certs/admin."`
 	WebConfig  string `default:"" type:"path" placeholder:"FILE" help:"TLS and authentication for the write and query endpoints, in the form of Prometheus's web configuration. Implies --tls."`
 	HTTPConfig string `name:"http-config" default:"" type:"path" placeholder:"FILE" help:"How this command gets past --web-config, in the form of Prometheus's http_config."`
+
+	resumed bool
 }
 
 func (c *upCommand) Validate() error {
@@ -98,6 +100,7 @@ func (c *upCommand) resume(command *kong.Context) (launch.Settings, error) {
 	if err := cmp.Or(resume(command, saved), c.Validate()); err != nil {
 		return nil, err
 	}
+	c.resumed = saved != nil
 	c.TLS = c.certs("") != "" // it outlasts the --web-config that implied it
 	if c.Raw.HTTPConfig != "" {
 		c.Raw.HTTPConfig = kong.ExpandPath(c.Raw.HTTPConfig) // the next run may start elsewhere
@@ -117,10 +120,11 @@ func (c *upCommand) Run(ctx context.Context, command *kong.Context) error {
 	var endpoints launch.Endpoints
 	lay := func() ([]*launch.Process, error) {
 		local := c.local(settings)
+		local.Save = func(write func() error) error { return launch.Insist(ctx, os.Stderr, "this run's settings", write) }
 		processes, rawURL, err := local.Processes()
 		endpoints = launch.EndpointsOf(processes, rawURL)
 		if err == nil && local.Certs != "" {
-			err = c.certify(processes)
+			err = launch.Insist(ctx, os.Stderr, "new certificates", func() error { return c.certify(processes) })
 		}
 		return processes, err
 	}
@@ -196,6 +200,11 @@ func (c *upCommand) local(settings launch.Settings) launch.Local {
 
 // open waits for the nodes, and installs the queries. The demo's alone never replace a plan.
 func (c *upCommand) open(ctx context.Context, cluster *launch.Cluster, engine string, queries []plan.Query) error {
+	if c.resumed { // Its store may have hours of log to read, or a full disk.
+		if err := awaitReady(ctx, cluster); err != nil {
+			return err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if err := awaitReady(ctx, cluster); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/exporter-toolkit/web"
 	"go.yaml.in/yaml/v3"
 
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -217,7 +218,10 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 			p.Env = append(p.Env, name+"="+keys.Env[name])
 		}
 	}
-	return processes, os.MkdirAll(filepath.Join(dir, "logs"), 0o750)
+	if err := os.MkdirAll(filepath.Join(dir, "logs"), 0o750); err != nil && !durable.IsFull(err) {
+		return nil, err
+	}
+	return processes, nil
 }
 
 // checkOwnStore refuses to start an empty raw store beside the folder of one with another name. A node's folder is named after

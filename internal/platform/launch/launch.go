@@ -18,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -119,9 +120,9 @@ func (c *Cluster) report(line string) { _, _ = fmt.Fprintln(c.out, line) }
 
 func (c *Cluster) changed() { c.stale.Send() }
 
-// Announce writes the endpoints file at each path, and again after each restart. It is called once.
+// Announce writes the endpoints file at each path, and again after each restart. On a full disk the file comes later. It is called once.
 func (c *Cluster) Announce(paths []string, rawQuery string) error {
-	write := func() error {
+	return c.announce(func() error {
 		data, err := json.MarshalIndent(EndpointsOf(c.processes, rawQuery), "", "  ")
 		for _, path := range paths {
 			if err == nil {
@@ -129,21 +130,39 @@ func (c *Cluster) Announce(paths []string, rawQuery string) error {
 			}
 		}
 		return err
-	}
+	})
+}
+
+func (c *Cluster) announce(write func() error) error {
 	select {
 	case <-c.stale:
 	default:
 	}
-	if err := write(); err != nil {
+	err := write()
+	if err != nil && !durable.IsFull(err) {
 		return err
 	}
-	c.rewriter.Go(func() {
-		for range c.stale {
-			if err := write(); err != nil {
-				c.report("cannot rewrite the endpoints file: " + err.Error())
-			}
-			time.Sleep(rewritePause)
-		}
-	})
+	c.rewriter.Go(func() { c.keepAnnounced(write, err) })
 	return nil
+}
+
+// keepAnnounced calls write after each restart, and for as long as it fails. err is what it last returned.
+func (c *Cluster) keepAnnounced(write func() error, err error) {
+	for said := false; ; time.Sleep(rewritePause) {
+		var again <-chan time.Time
+		if err != nil {
+			if again = time.After(retryPause); !said {
+				c.report("cannot write the endpoints file yet: " + err.Error())
+			}
+		}
+		said = err != nil
+		select {
+		case _, running := <-c.stale:
+			if !running {
+				return
+			}
+		case <-again:
+		}
+		err = write()
+	}
 }

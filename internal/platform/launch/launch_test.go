@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -49,6 +50,20 @@ func TestNodesAreRestartedAndStoppedInOrder(t *testing.T) {
 	stopped, err := os.ReadFile(filepath.Join(dir, "stopped"))
 	require.NoError(t, err)
 	require.Equal(t, "agent\nraw\n", string(stopped))
+}
+
+func TestTheEndpointsFileWaitsForRoom(t *testing.T) {
+	cluster := Start("sh", nil, 0, io.Discard)
+	defer cluster.Stop()
+	require.ErrorIs(t, cluster.announce(func() error { return syscall.EACCES }), syscall.EACCES)
+	var tries atomic.Int64
+	require.NoError(t, cluster.announce(func() error {
+		if tries.Add(1) == 1 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	require.Eventually(t, func() bool { return tries.Load() == 2 }, time.Minute, 10*time.Millisecond)
 }
 
 func TestAWaitSaysWhyANodeIsNotReady(t *testing.T) {

@@ -38,6 +38,8 @@ type Local struct {
 	AbandonCatalog int64
 	// Settings are saved for the next run.
 	Settings Settings
+	// Save, if set, makes the write of a resumed cluster's layout, and may put it off. A new one must first save its replicas' ports.
+	Save func(write func() error) error
 }
 
 // Settings are the values of a command's flags, by name.
@@ -81,6 +83,7 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	if len(saved.Ports) > 0 && saved.TLS != (l.Certs != "") {
 		return nil, "", fmt.Errorf("%s was first started with --tls=%t; give that, with any --web-config that it had, or use another --data", l.Dir, saved.TLS)
 	}
+	resumed := len(saved.Ports) > 0
 	saved.Version, saved.Settings, saved.TLS = layoutVersion, l.Settings, l.Certs != ""
 	saved.Agents, saved.Aggregators, saved.Engines = cmp.Or(l.Agents, saved.Agents), cmp.Or(l.Aggregators, saved.Aggregators), cmp.Or(l.Engines, saved.Engines)
 	ports := ports{byName: saved.Ports}
@@ -155,8 +158,14 @@ func (l Local) Processes() (processes []*Process, rawURL string, err error) {
 	if err != nil {
 		return nil, "", err
 	}
-	// The address of a raw store may hold a credential.
-	return processes, rawURL, errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), durable.Replace(path, data, 0o600))
+	write := func() error {
+		// The address of a raw store may hold a credential.
+		return errors.Join(os.MkdirAll(filepath.Join(l.Dir, "logs"), 0o750), durable.Replace(path, data, 0o600))
+	}
+	if resumed && l.Save != nil {
+		return processes, rawURL, l.Save(write)
+	}
+	return processes, rawURL, write()
 }
 
 func readLayout(path string) (layout, error) {

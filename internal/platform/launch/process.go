@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -36,7 +37,7 @@ type Process struct {
 	URL string
 	// Args follow the program's name, and Env is added to its environment.
 	Args, Env []string
-	// Log is the file that takes its log. If it is empty, this process's standard error does.
+	// Log is the file that takes its log. If it is empty, or there is no room to make it, this process's standard error does.
 	Log string
 
 	pid atomic.Int64
@@ -94,11 +95,12 @@ func (c *Cluster) keepRunning(ctx context.Context, p *Process) {
 func (c *Cluster) runOnce(ctx context.Context, p *Process) error {
 	log := os.Stderr
 	if p.Log != "" {
-		var err error
-		if log, err = os.OpenFile(p.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o640); err != nil {
+		if file, err := os.OpenFile(p.Log, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o640); err == nil {
+			log = file
+			defer file.Close()
+		} else if !durable.IsFull(err) {
 			return err
 		}
-		defer log.Close()
 	}
 	cmd := exec.CommandContext(ctx, c.program, slices.Concat(p.Args, []string{"--supervised"})...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), p.Env...), log

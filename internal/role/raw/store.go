@@ -93,7 +93,7 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 	defer func() { err = errors.Join(err, s.families.save(), s.lock.Release()) }()
 	for ctx.Err() == nil {
 		db, err := s.openDatabase(ctx)
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
+		if durable.IsFull(err) {
 			s.log.Error("The raw store cannot start until its disk has room", "err", err)
 			started()
 			await.Sleep(ctx, 2*time.Second)
