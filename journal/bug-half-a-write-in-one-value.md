@@ -30,5 +30,5 @@ The rule for offsets would be sound for long windows too, but a late host touche
 **Tests.** `TestNoAnswerShowsHalfAWrite` and `TestALateHostLeavesOffsetsOnSummaries` in `test/simulation`, each with a planted bug. "A raw operand makes all of it raw" in `TestTimingAndSources`.
 `TestSubqueriesAndAt` now sees 43 mixed answers where it required 80, since operands no longer mix; it requires 30.
 
-**Cost.** A query with one raw operand reads all from raw, and is refused if that is too large. So is a value over parts, for the times that a late host keeps touching.
+**Cost.** A query with one raw operand reads all from raw, and is refused if that is too large. So is a value over parts, for the times that a late host keeps touching: [plans avoid those](bug-late-hosts-sent-joins-to-raw.md).
 An engine that serves queries with offsets does up to one more round for each pane and class of summary. Every engine keeps replaced panes of the last 15 minutes for one round.

@@ -12,9 +12,7 @@
 
 **What remains.** While late writes keep touching both operands, or rounds take over 4 s, such steps are still raw. After a wait in vain the query does not wait again for 30 s.
 
-That is worse than it sounds. The independent check of this fix had 400 hosts stay 70 s late, so that every round found all panes within `max_lag` touched. A p99 over a summary in parts came from raw in 53 of 54 instant answers,
-and `a - a offset 1m` in 35 of 50. Release 3e0808c served them all from summaries, at the risk of half a write. `test/known/answers/late-hosts-send-joins-to-raw.py` shows it. No fix has been tried.
-Hashing groups into parts without their `le` would spare quantiles, but agents of both releases would then cut a summary differently. Offsets need both times evaluated from one snapshot.
+Plans now avoid most such joins: see [late hosts sent joins to raw](bug-late-hosts-sent-joins-to-raw.md).
 
 **Test.** `TestAGraphAcrossAnOffsetWaitsForARepairToBeConfirmed` in `test/simulation`.
 

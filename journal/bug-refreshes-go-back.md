@@ -24,8 +24,10 @@ That first broke another promise: just after `terrace wait`, a query that had be
 
 **Checked since.** On a cluster whose aggregator ran for 1.5 s in every 30, refreshes every 2 s went to raw and returned to summaries, and none went back. Nor did any of 5,218 under 44 kills and pauses.
 
-**What remains.** With panes that are steadily 20 s late, a panel returned to summaries within 4 refreshes. At 30 s it stays on raw, whose answers are exact: to return, one request would have to wait for nearly that long, and a dashboard gives up by then.
-A refusal from raw sets no floor, so that ends it too. Those figures are from `TestRefreshesReturnToSummariesThatAreSteadilyLate`, marked as expected to fail, with other delays.
+**Panes that are steadily late.** At 20 s a panel returned to summaries within 4 refreshes, but at 30 s it stayed on raw: no pane was ever near enough to wait for.
+Raw has no lag, so a return needs one wait about as long as the panes are late. Once the panes have passed the floor that first kept a query on raw, which shows that they advance,
+its instant requests wait up to 45 s. A client that gives up sets no floor, so its next refresh is served. `TestRefreshesReturnToSummariesThatAreSteadilyLate` shows the return,
+and `TestRefreshesDoNotWaitLongForPanesThatHaveStopped` that an outage causes no such wait.
 
 **Tests.** `TestRefreshesDoNotGoBack`, `TestAGraphKeepsTheStepsThatItHad`, `TestARulerGetsTheTimeThatItAskedFor` and `TestTheEndOfARangeIsWaitedFor` in `internal/execution/query`, and `TestAWaitOutlastsARawAnswer` in `test/simulation`.
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // One write after another raises two counters to the same value, each time with an old timestamp. Their
@@ -24,6 +27,9 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 		difference        = started + " - " + finished
 		shifted           = started + " - sum(max_over_time(finished[1h] offset 20m))"
 		spread            = `stddev(sum by (k) (max_over_time(started[5m])))`
+		change            = started + " - sum(max_over_time(finished[1h] offset 1m))"
+		buckets           = `stddev without (le) (sum by (le, j) (max_over_time(started{le!=""}[5m])))`
+		pair              = `sum by (k) (max_over_time(started{k="7"}[5m])) - sum by (k) (max_over_time(finished{k="7"}[1h]))`
 	)
 	for name, c := range map[string]struct {
 		planned []string
@@ -44,6 +50,9 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 		"planned apart":                      {planned: []string{started, finished}, age: 10 * time.Minute},
 		"across an offset":                   {planned: []string{difference}, query: shifted, offset: 20 * time.Minute, age: time.Minute},
 		"across an offset on another engine": {planned: []string{difference}, query: shifted, offset: 20 * time.Minute, age: time.Minute, remote: true},
+		"a planned offset":                   {planned: []string{change}, query: change, offset: time.Minute, age: time.Minute, least: 1},
+		"buckets in parts":                   {planned: []string{buckets}, query: buckets, groups: 400_000, age: time.Minute, least: 1},
+		"two summaries in parts":             {planned: []string{pair}, query: pair, groups: 400_000, age: time.Minute, least: 1},
 		"across parts":                       {planned: []string{spread}, query: spread, groups: 400_000, age: 10 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -67,7 +76,9 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 					}
 					both[1].Samples[0].T -= c.offset.Milliseconds()
 					for k := range min(c.groups, 20) {
-						both = append(both, rawclient.Series{Labels: labels.FromStrings("__name__", "started", "host", "h0", "k", fmt.Sprint(k)), Samples: both[0].Samples})
+						for _, metric := range []string{"started", "finished"} {
+							both = append(both, rawclient.Series{Labels: labels.FromStrings("__name__", metric, "host", "h0", "k", fmt.Sprint(k), "le", fmt.Sprint(k)), Samples: both[0].Samples})
+						}
 					}
 					_, err := agent.Write(life.ctx, both)
 					require.NoError(s.t, err)
@@ -80,7 +91,7 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 						return false
 					}
 					defer a.Close()
-					require.Equal(s.t, map[point]float64{{"", a.EvaluatedAt}: 0}, points(a))
+					require.Equal(s.t, []float64{0}, slices.Collect(maps.Values(points(a))))
 					return true
 				}
 				write(1)
@@ -136,6 +147,38 @@ func TestALateHostLeavesOffsetsOnSummaries(t *testing.T) {
 			require.NoError(s.t, err)
 			require.Equal(s.t, map[point]float64{{"", a.EvaluatedAt}: 2}, points(a))
 			a.Close()
+		}
+	})
+}
+
+// The series of a graph are chosen at its end, where a host that stays late keeps touching the panes.
+func TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries(t *testing.T) {
+	servedBesideALateHost(t, plan.Query{Expr: `sum by (k) (x) and topk(1, sum by (k) (x @ end()))`})
+}
+
+func TestALateHostLeavesAJoinOfPartsOnSummaries(t *testing.T) {
+	xfail.Always(t, "a value that joins groups of different parts needs raw while a late host keeps touching them")
+	servedBesideALateHost(t, plan.Query{Expr: `stddev(sum by (k) (x))`, Groups: 400_000, GroupsPerAgent: 400_000})
+}
+
+func servedBesideALateHost(t *testing.T, q plan.Query) {
+	q.Name, q.History = "graph", time.Hour.Milliseconds()
+	tell(t, func(s *story) {
+		s.installQueries(s.rng, []plan.Query{q})
+		life, agent, _ := s.process(s.all("agent")[0])
+		for second := range 180 {
+			late := []rawclient.Sample{{T: time.Now().Add(-2 * time.Minute).UnixMilli(), F: 1}}
+			_, err := agent.Write(life.ctx, []rawclient.Series{{Labels: labels.FromStrings("__name__", "x", "host", "h0"), Samples: late}})
+			require.NoError(s.t, err)
+			if time.Sleep(time.Second); second < 90 {
+				continue
+			}
+			_, _, engine := s.process(s.all("engine")[0])
+			end := time.Now().Add(-10 * time.Second).Truncate(15 * time.Second).UnixMilli()
+			a, err := engine.Queries.Query(s.ctx, query.Request{Query: q.Expr, Start: end - 600_000, End: end, Step: 15_000, MaxLag: time.Minute, Origin: query.FromSummary})
+			require.NoError(s.t, err)
+			a.Close()
+			require.Equal(s.t, end, a.EvaluatedAt)
 		}
 	})
 }

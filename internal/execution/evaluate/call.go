@@ -78,7 +78,7 @@ func (c *call) start(j *job, want pull.Want) error {
 	if s == nil {
 		return wire.Errorf(wire.UnknownPlan, "generation %d has no summary %d of generation %d", c.plan.Generation, want.Key.Summary, want.Key.Generation)
 	}
-	if want.Part < 0 || want.Part >= max(s.Parts, 1) {
+	if !s.HasPart(want.Part) {
 		return wire.Errorf(wire.Invalid, "the summary of %s has %d parts, and no part %d", s.Input, s.Parts, want.Part)
 	}
 	if want.Span.Empty() {

@@ -148,22 +148,24 @@ func TestPanesCoverExactlyTheGivenSources(t *testing.T) {
 func TestPartsHoldEachGroupOnce(t *testing.T) {
 	s := &plan.Summary{Kind: plan.Sum, Input: "rate(x[1m])", Grouping: plan.Grouping{Labels: []string{"pod"}}, Parts: 3}
 	e := prepare(t, s)
-	wants := slices.Repeat([]pull.Want{want(s, minute, minute)}, 4)
+	wants := slices.Repeat([]pull.Want{want(s, minute, minute)}, 7)
 	for i := range wants {
 		wants[i].Part = i
 	}
 	results := e.Panes(t.Context(), openStore(t, pods(60, minute)...), hostA, wants)
-	require.Equal(t, wire.Invalid, codeOf(results[3]))
-	seen := map[string]bool{}
-	for _, result := range results[:3] {
-		tab := read(t, s, result)
-		require.NotEmpty(t, tab.Series)
-		for _, ls := range tab.Series {
-			require.False(t, seen[ls.String()])
-			seen[ls.String()] = true
+	require.Equal(t, wire.Invalid, codeOf(results[6]))
+	for parts := range slices.Chunk(results[:6], 3) { // as plans of versions 1 and 2 number them
+		seen := map[string]bool{}
+		for _, result := range parts {
+			tab := read(t, s, result)
+			require.NotEmpty(t, tab.Series)
+			for _, ls := range tab.Series {
+				require.False(t, seen[ls.String()])
+				seen[ls.String()] = true
+			}
 		}
+		require.Len(t, seen, 60)
 	}
-	require.Len(t, seen, 60)
 }
 
 func TestAJoinThatLeavesASourceIsUndecidedOnlyWhileItDoes(t *testing.T) {

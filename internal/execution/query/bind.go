@@ -77,6 +77,7 @@ type prepared struct {
 	plainUntil atomic.Int64
 	// tornUntil is when a request may next wait for a round to confirm its panes.
 	tornUntil atomic.Int64
+	chase     chase
 	// points is how many the last rendered result had, or nil before the first.
 	points atomic.Pointer[int]
 }

@@ -21,6 +21,8 @@ import (
 //
 // A request whose panes are below its floor waits if the next is about to come, and is otherwise answered from raw.
 // Without the wait, quick refreshes would stay on raw for good, since each raises the floor past the next pane.
+// Panes that are steadily late are never about to come. Once they have passed the floor that first kept a query on raw,
+// its requests wait for as long as the panes are late, and the floor stands still meanwhile.
 
 const (
 	floorBytes = 4 << 20
@@ -28,6 +30,8 @@ const (
 	timesKept = 32
 	// A pane is due 5 seconds after its time. One that a second round must confirm can take a step more.
 	paneWait = 12 * time.Second
+	// Requests wait up to latePaneWait for panes that are steadily late. After that the query does not for latePanePause.
+	latePaneWait, latePanePause = 45 * time.Second, 5 * time.Minute
 	// A viewer who asks for times further ahead than aheadBy has a clock of their own, and sets no floor for those who do not.
 	aheadBy = 5_000
 )
@@ -122,6 +126,7 @@ func (r *request) raiseFloor() {
 	if r.prepared == nil || r.tried[0] == nil || r.alwaysRaw() {
 		return
 	}
+	r.prepared.chase.answered(r)
 	r.floors.mu.Lock()
 	defer r.floors.mu.Unlock()
 	if r.answer.Origin != FromSummary && !r.Punctual {
@@ -141,6 +146,12 @@ func (r *request) belowFloor(t int64) unserved {
 		why = fmt.Sprintf("an instant query with a step, as a ruler sends, is evaluated at the very time asked for, and its summaries reach %s; "+
 			"give the rule an interval that is on the grid", formatTime(t))
 	}
+	if _, fills := r.summaries.(Filling); fills && r.Step == 0 && !r.Punctual && !r.waited && r.prepared.chase.isLost(r, t) {
+		if next := r.boundaryAfter(r.floor - 1); next <= min(r.End, r.arrival) {
+			r.patient = true
+			return unserved{reason: why, soon: true}
+		}
+	}
 	// The wait is for a pane that is near. While summaries are further behind, it would only delay every answer.
 	next := t
 	for range 2 {
@@ -149,6 +160,37 @@ func (r *request) belowFloor(t int64) unserved {
 		}
 	}
 	return unserved{reason: why}
+}
+
+// chase follows the panes of a query while they are below its floor.
+type chase struct {
+	mu sync.Mutex
+	// floor is the one that they were first below, and seen is when they last were.
+	floor, seen int64
+	// Requests that arrive before resume do not wait for late panes.
+	resume int64
+}
+
+// isLost notes that the panes reach only t, and reports whether they advance and yet gain nothing on the floor.
+func (c *chase) isLost(r *request, t int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r.arrival-c.seen > r.MaxLag.Milliseconds() {
+		c.floor = r.floor
+	}
+	c.seen = max(c.seen, r.arrival)
+	return r.patient || t >= c.floor && r.arrival >= c.resume
+}
+
+func (c *chase) answered(r *request) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r.patient {
+		c.resume = r.arrival + latePanePause.Milliseconds()
+	}
+	if r.answer.Origin == FromSummary {
+		c.seen = 0
+	}
 }
 
 // boundaryAfter returns the first time after t that could be evaluated from panes, or one after the time asked for.
@@ -175,15 +217,16 @@ func (r *request) mayAwait(t int64) bool {
 // awaitSummaries is trySummaries, again and again while that only lacks a pane which is about to come.
 // It leaves raw at least half of the request's time.
 func (r *request) awaitSummaries(ctx context.Context) error {
-	patience := paneWait
+	most := latePaneWait
 	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)/2)
+		most = min(most, time.Until(deadline)/2)
 	}
 	for began := time.Now(); ; r.restart() {
 		err := r.trySummaries(ctx)
 		if why, _ := errors.AsType[unserved](err); !why.soon || !r.summaries.(Filling).AwaitPanes(ctx) {
 			return err
 		}
-		r.waited = time.Since(began) >= patience
+		took := time.Since(began)
+		r.waited = took >= most || took >= paneWait && !r.patient
 	}
 }

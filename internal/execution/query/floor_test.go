@@ -13,7 +13,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // ticking is a world whose panes land 5 seconds after their time, or later by late seconds. Its clock moves only while a query waits.
@@ -70,17 +69,29 @@ func (w slowly) AwaitPanes(ctx context.Context) bool {
 }
 
 func TestRefreshesReturnToSummariesThatAreSteadilyLate(t *testing.T) {
-	xfail.Always(t, "quick refreshes that have been raw stay so while panes are 30 seconds late")
 	w := newTicking(t)
 	synctest.Test(t, func(t *testing.T) {
 		w.t, w.answerer, w.late = t, New(slowly{w}, w, Limits{}, nil), 100
 		require.Equal(t, FromRaw, w.ask(3001, Request{Query: rates})[0])
 		w.late = 25
-		var origins []any
+		newest := 0
 		for at := int64(3006); at < 3300; at = max(at+5, w.clock/1000) {
-			origins = append(origins, w.ask(at, Request{Query: rates})[0])
+			answer := w.ask(at, Request{Query: rates})
+			require.GreaterOrEqual(t, answer[1], newest)
+			newest = answer[1].(int)
+			require.True(t, at < 3090 || answer[0] == FromSummary && answer[2] == 0, "at %d: %v", at, answer)
 		}
-		require.Contains(t, origins, FromSummary)
+	})
+}
+
+func TestRefreshesDoNotWaitLongForPanesThatHaveStopped(t *testing.T) {
+	w := newTicking(t)
+	synctest.Test(t, func(t *testing.T) {
+		w.t, w.answerer = t, New(slowly{w}, w, Limits{}, nil)
+		for at := int64(3060); at < 3200; at += 5 {
+			w.late = at - 3000
+			require.Equal(t, []any{FromRaw, int(at), 0}, w.ask(at, Request{Query: rates}))
+		}
 	})
 }
 

@@ -34,7 +34,9 @@ func (r *request) open(ctx context.Context, wanted []fragment.Leaf, since int64)
 	if err != nil {
 		return fmt.Errorf("a summary cannot be reached: %w", err)
 	}
-	shifted := slices.ContainsFunc(wanted, func(l fragment.Leaf) bool { return apart(wanted[0], l) })
+	shifted := slices.ContainsFunc(wanted, func(l fragment.Leaf) bool {
+		return slices.ContainsFunc(wanted, func(other fragment.Leaf) bool { return apart(l, other) })
+	})
 	if !shifted && !slices.ContainsFunc(wanted, r.joinsParts) {
 		if r.setLeaves(wanted, summaries, views, since); !slices.ContainsFunc(r.leaves, func(l leaf) bool { return len(l.torn) > 0 }) {
 			return nil

@@ -30,8 +30,8 @@ type request struct {
 	// fromPeer and offer are set if another engine forwarded the request.
 	fromPeer bool
 	offer    func(*render.Chunk)
-	// waited is set once the request has waited for a pane in vain.
-	waited bool
+	// waited is set once the request has waited for a pane in vain, and patient if it waits for panes that are steadily late.
+	waited, patient bool
 	// mayStartAgain is set if the request may end with errRecovered.
 	mayStartAgain bool
 

@@ -5,12 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sort"
-	"strings"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
-	"github.com/pellucid-freight/terrace/internal/execution/summary"
-	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
@@ -124,7 +119,7 @@ func (l *leaf) passOver(times []pane.Span) {
 	l.fresh, l.torn = l.fresh.Subtract(torn), l.torn.Union(torn)
 }
 
-// apart reports whether two leaves are shifted against each other in time.
+// apart reports whether one value may come from two leaves that are shifted against each other in time.
 func apart(a, b fragment.Leaf) bool {
 	shift := func(l fragment.Leaf) int64 {
 		for _, s := range l.Subqueries {
@@ -132,7 +127,7 @@ func apart(a, b fragment.Leaf) bool {
 		}
 		return l.Offset
 	}
-	return a.At != b.At || shift(a) != shift(b)
+	return a.Ranks == b.Ranks && (a.At != b.At || shift(a) != shift(b))
 }
 
 // tornBetween returns the query's times at which a may have a write that b lacks: it reads a pane that landed after
@@ -159,24 +154,8 @@ func (l *leaf) timesThatNeed(panes pane.Spans) pane.Spans {
 	return pane.Set(times...)
 }
 
-// joinsParts reports whether one value of the query may come from several parts of a leaf's summary, as a quantile does
-// from its buckets. Parts are evaluated apart, and a late write may have fallen between two.
+// joinsParts reports whether one value of the query may come from several parts of a leaf's summary.
+// Parts are evaluated apart, and a late write may have fallen between two.
 func (r *request) joinsParts(l fragment.Leaf) bool {
-	s := l.Summary
-	if s.Parts <= 1 || r.prepared == nil { // A look-up of labels has no expression, and joins nothing.
-		return false
-	}
-	regroups := !summary.KeepsSeries(s.Kind) && (l.Without != s.Without || !slices.Equal(l.Labels, s.Labels))
-	return regroups || len(r.prepared.Leaves) > 1 || dialect.Contains(r.prepared.Expr, joinsSeries)
-}
-
-// joinsSeries reports whether an operator may compute one value from several series of its operand.
-func joinsSeries(node parser.Node) bool {
-	switch e := node.(type) {
-	case *parser.AggregateExpr:
-		return e.Op != parser.TOPK && e.Op != parser.BOTTOMK
-	case *parser.Call:
-		return strings.HasPrefix(e.Func.Name, "histogram_quantile") || e.Func.Name == "histogram_fraction" || e.Func.Name == dialect.PooledQuantile
-	}
-	return false
+	return l.Summary.Parts > 1 && r.prepared != nil && r.prepared.JoinsParts // A look-up of labels has no expression.
 }

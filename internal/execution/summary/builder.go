@@ -18,9 +18,9 @@ import (
 type Builder struct {
 	*fold
 	part int
-	// group makes the key that picks a series' part, and key the one that it is kept under.
-	group, key grouper
-	buf        []byte
+	// hashed makes the key that picks a series' part, and key the one that it is kept under.
+	hashed, key grouper
+	buf         []byte
 	// scanner is nil but for Increase.
 	scanner *riseScanner
 }
@@ -30,10 +30,10 @@ type Ref int32
 
 // NewBuilder returns a builder for the panes at times, which are grid times in order.
 func NewBuilder(s *plan.Summary, times []int64, part int) *Builder {
-	b := &Builder{
-		fold: newFold(s, times, plan.Agent), part: part,
-		group: grouper{Grouping: s.Grouping, whole: s.Kind == plan.Series, nameless: s.Kind == plan.Increase},
-		key:   grouper{whole: true},
+	group := grouper{Grouping: s.Grouping, whole: s.Kind == plan.Series, nameless: s.Kind == plan.Increase}
+	b := &Builder{fold: newFold(s, times, plan.Agent), part: part, hashed: group, key: group}
+	if b.key.whole = KeepsSeries(s.Kind); s.Parts > 1 && part >= s.Parts {
+		b.part, b.hashed = part-s.Parts, grouper{Grouping: plan.PartKey(s.Kind, s.Grouping)}
 	}
 	if s.Kind == plan.Increase {
 		var ok bool
@@ -50,13 +50,12 @@ func (b *Builder) Series(series labels.Labels) (ref Ref, inPart bool) {
 	if b.err != nil {
 		return 0, false
 	}
-	b.buf = b.group.appendKey(b.buf[:0], series)
-	if parts := b.summary.Parts; parts > 1 && xxhash.Sum64(b.buf)%uint64(parts) != uint64(b.part) {
-		return 0, false
+	if parts := b.summary.Parts; parts > 1 {
+		if b.buf = b.hashed.appendKey(b.buf[:0], series); xxhash.Sum64(b.buf)%uint64(parts) != uint64(b.part) {
+			return 0, false
+		}
 	}
-	if ranked(b.summary.Kind) {
-		b.buf = b.key.appendKey(b.buf[:0], series)
-	}
+	b.buf = b.key.appendKey(b.buf[:0], series)
 	i, ok := b.index[GroupKey(b.buf)]
 	if !ok {
 		i = b.insert(GroupKey(b.buf))

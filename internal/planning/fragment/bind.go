@@ -44,6 +44,8 @@ type Binding struct {
 	Reason string
 	// Target is the relative error that the answer may have.
 	Target float64
+	// JoinsParts is set if one value may come from several parts of a summary.
+	JoinsParts bool
 }
 
 // Leaf is an instant vector that comes from a summary. Its value at t is that of the Read at t-Offset.
@@ -54,6 +56,8 @@ type Leaf struct {
 	Timing
 	// Sums are those in the part of the query that the leaf helps to stand for.
 	Sums dialect.Sums
+	// Ranks is set if the leaf only chooses, at one time, which series a graph shows.
+	Ranks bool
 }
 
 const leafPrefix = "__terrace_leaf_"
@@ -85,7 +89,8 @@ type Index struct {
 	shapes  map[string][]entry
 	targets targets
 	// recorded are the metrics that the plan's recording rules write.
-	recorded []string
+	recorded       []string
+	hashesPartKeys bool
 }
 
 type entry struct {
@@ -99,7 +104,7 @@ func NewIndex(p *plan.Plan) *Index {
 	if p == nil {
 		return x
 	}
-	if len(p.SourceLabels) > 0 {
+	if x.hashesPartKeys = p.HashesPartKeys(); len(p.SourceLabels) > 0 {
 		x.sources = p.SourceLabels
 	}
 	for _, s := range p.Summaries {
@@ -162,6 +167,11 @@ func (x *Index) Bind(expr parser.Expr, steps Steps) Binding {
 		out.Expr, out.Leaves, out.Reason = expr, nil, reason.Error()
 	case len(b.leaves) == 0:
 		out.Reason = "it reads no series"
+	default:
+		out.JoinsParts = x.joinsParts(bound, b.leaves)
+		for _, i := range rankedLeaves(bound, b.leaves) {
+			b.leaves[i].Ranks = true
+		}
 	}
 	return out
 }

@@ -1,28 +1,76 @@
 package planner
 
-import "github.com/pellucid-freight/terrace/internal/model/plan"
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
 
 // bundle joins the summaries that one form of a query reads, and so on through the summaries that forms share.
-// One that is pulled in parts, or folded by aggregators, takes calls of its own and joins none.
+// Those in parts join only others that are cut alike. One that is folded by aggregators takes calls of its own and joins none.
 func (s *search) bundle(all []*kept) {
 	index := map[*candidate]*kept{}
 	for _, k := range all {
-		if at := k.placements[k.placed]; at.parts <= 1 && at.tier != plan.Aggregator {
+		if k.placements[k.placed].tier != plan.Aggregator {
 			index[k.candidate], k.bundle = k, &[]*kept{k}
 		}
 	}
-	first := map[*request]*kept{}
+	var forms [][]*kept
+	places := map[*request]int{}
 	for _, d := range s.demands {
 		for _, u := range d.options[d.chosen].uses {
-			switch k, lead := index[u.candidate], first[d.form]; {
-			case k == nil || d.form == nil:
+			if k := index[u.candidate]; k != nil && d.form != nil {
+				if _, known := places[d.form]; !known {
+					places[d.form], forms = len(forms), append(forms, nil)
+				}
+				forms[places[d.form]] = append(forms[places[d.form]], k)
+			}
+		}
+	}
+	for _, read := range forms {
+		s.cutAlike(read)
+	}
+	for _, read := range forms {
+		leads := map[string]*kept{}
+		for _, k := range read {
+			switch lead := leads[k.cut()]; {
 			case lead == nil:
-				first[d.form] = k
+				leads[k.cut()] = k
 			case lead.bundle != k.bundle:
 				for _, member := range *k.bundle {
 					member.bundle, *lead.bundle = lead.bundle, append(*lead.bundle, member)
 				}
 			}
+		}
+	}
+}
+
+func (c *candidate) parts() int { return c.placements[c.placed].parts }
+
+// cut is the same for summaries whose parts have the same groups.
+func (c *candidate) cut() string {
+	if c.parts() <= 1 {
+		return ""
+	}
+	return fmt.Sprintf("%d %#v", c.parts(), plan.PartKey(c.Kind, c.Grouping))
+}
+
+// cutAlike gives the summaries of a form that have the same groups as many parts as the largest, if the plan still fits.
+// A whole summary that other queries read stays whole, since they may join its groups.
+func (s *search) cutAlike(read []*kept) {
+	largest := slices.MaxFunc(read, func(a, b *kept) int { return a.parts() - b.parts() })
+	key := plan.PartKey(largest.Kind, largest.Grouping)
+	for _, k := range read {
+		if k.parts() >= largest.parts() || k.parts() == 1 && (len(k.queries) > 1 || sketch(k.Kind)) || !plan.PartKey(k.Kind, k.Grouping).Equal(key) {
+			continue
+		}
+		from, at := k.placed, k.placements[k.placed]
+		if at.parts = largest.parts(); !slices.Contains(k.placements, at) {
+			k.placements = append(k.placements, at)
+		}
+		if s.place(k.candidate, slices.Index(k.placements, at)); s.overflow() > 0 {
+			s.place(k.candidate, from)
 		}
 	}
 }

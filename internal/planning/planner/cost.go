@@ -287,7 +287,7 @@ func (m *model) optionCost(o *option) float64 {
 	raw := m.rawCost()
 	drawbacks := [...]float64{
 		none: 0, rescaled: m.unit / 10, mayBeRaw: 4 * m.unit, oftenRaw: 30*m.unit + m.engineCost/20,
-		dropDownRaw: raw / 32, narrowRaw: raw / 16, windowRaw: raw / 4, filterRaw: raw, defeated: 0.9 * raw, allRaw: raw,
+		dropDownRaw: raw / 32, narrowRaw: raw / 16, lateRaw: raw / 8, windowRaw: raw / 4, filterRaw: raw, defeated: 0.9 * raw, allRaw: raw,
 	}
 	// However long the wait for a summary, that for the raw series behind it is longer.
 	wait *= m.unit / tolerableWait

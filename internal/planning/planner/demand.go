@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"github.com/pellucid-freight/terrace/internal/execution/summary"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -29,6 +31,8 @@ const (
 	// Series with fewer samples than slowRate a second need panes of a minute.
 	increaseStep = 30 * second
 	slowRate     = 1.0 / 40
+	// shortOffset is the longest offset that some host of a fleet may steadily be late by.
+	shortOffset = hour
 	// boundShare is the part of a query's error target that its sketches may use up.
 	boundShare = 0.6
 )
@@ -66,6 +70,7 @@ const (
 	oftenRaw             // a join that data with the first source label defeats
 	dropDownRaw          // a drop-down's look-ups go to raw
 	narrowRaw            // requests for single hosts or pods go to raw, which suits them
+	lateRaw              // an offset is read from earlier panes, which hosts that are as late keep it from joining
 	windowRaw            // windows that are not planned go to raw
 	filterRaw            // all filtered requests go to raw
 	defeated             // a join that was undecided when measured, most likely because it crosses sources
@@ -127,6 +132,8 @@ type request struct {
 	sketches int
 	// native is set if the form reads native histograms, as far as its text shows.
 	native bool
+	// selectors counts those of the form.
+	selectors int
 }
 
 // read turns a query into demands. It returns why the query is raw, if that is settled already.
@@ -154,6 +161,7 @@ func (p *problem) read(index int) string {
 	for i, form := range fragment.Forms(*q) {
 		r := request{index: index, query: q, target: fragment.Target(*q), native: strings.Contains(form.Expr, "histogram_")}
 		r.grid, r.history = gridOf(form), cmp.Or(form.History, q.History, defaultHistory)
+		r.selectors = len(parser.ExtractSelectors(p.forms[index][i]))
 		sites := fragment.Cut(p.forms[index][i], p.topology.SourceLabels)
 		for _, s := range sites {
 			if s.Exact == "" && fragment.Approximate(s.Ways[0].Fragments[0].Kind) {
@@ -287,6 +295,10 @@ func (p *problem) options(r *request, s fragment.Site, keep []string) []option {
 			continue
 		}
 		o := option{drawback: p.drawbackOf(&w.Fragments[0], direct)}
+		// With the offset in its input, a summary is evaluated from the same samples as the form's other operands.
+		if f := &w.Fragments[0]; 0 < f.Offset && f.Offset <= shortOffset && direct.Offset == 0 && r.selectors > f.Input.Selectors() {
+			o.drawback = lateRaw
+		}
 		for _, f := range w.Fragments {
 			if u, ok := p.use(r, f.Keeping(keep), finest); ok {
 				o.uses = append(o.uses, u)

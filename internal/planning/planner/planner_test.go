@@ -101,9 +101,13 @@ func TestPlans(t *testing.T) {
 			queries: exprs(`sum(rate(x[5m]))`, `sum(increase(x[5m]))`),
 			want:    []string{"sum(rate(x[5m]))" + daily, "summary summary"},
 		},
-		"a short offset reads earlier panes, and a long one has its own": {
-			queries: exprs(`sum(x) / sum(x offset 1h)`, `sum(x offset 1w)`),
-			want:    []string{"sum(x) every 15s and 20s for 1d2h", "sum(x offset 1w)" + daily, "summary summary"},
+		"an offset within the history reads earlier panes, and a longer one has its own": {
+			queries: exprs(`sum(x) / sum(x offset 2h)`, `sum(x offset 5m)`, `sum(x offset 1w)`),
+			want:    []string{"sum(x) every 15s and 20s for 1d3h", "sum(x offset 1w)" + daily, "summary summary summary"},
+		},
+		"an offset that hosts may be late by has its own summary, if it is joined": {
+			queries: exprs(`sum(x) / sum(x offset 1h)`),
+			want:    []string{"sum(x)" + daily, "sum(x offset 1h)" + daily, "summary"},
 		},
 		"the largest k serves all": {
 			queries: exprs(`topk(3, x)`, `topk(10, x)`),

@@ -264,6 +264,8 @@ func (s *search) remark(d *demand) (remark string, declared bool) {
 		return fmt.Sprintf("requests that filter on %s are raw: %s", strings.Join(o.forgone, " or "), s.unaffordable(o.instead)), true
 	case dropDownRaw:
 		return "some or all of its look-ups are raw: " + s.unaffordable(o.instead), true
+	case lateRaw:
+		return "its newest points are raw while a host is as late as its offset: the budgets have no room for a summary of the offset's own", false
 	case windowRaw:
 		return "windows that are not planned are raw: " + s.unaffordable(o.instead), true
 	default:

@@ -19,7 +19,8 @@ import (
 
 // Want asks for one part of a summary's panes in a snapped span.
 type Want struct {
-	Key  pane.Key
+	Key pane.Key
+	// Part counts from the plan's FirstPart.
 	Part int
 	Span pane.Span
 	// Coarse asks only for the panes at multiples of pane.CoarseStep, of a summary that HasCoarse.

@@ -255,18 +255,18 @@ func (l *lane) pull(ctx context.Context, convoys []convoy) {
 	}
 	ctx, cancel := context.WithTimeout(schedule.With(ctx, l.priority()), pullTimeout)
 	defer cancel()
-	parts := make([][]pull.Result, len(batch))
+	parts := make([][]pull.Result, 0, len(batch))
 	if pull.ClassOf(batch[0].ledger.summary) == pull.Parted {
-		for i, f := range batch {
-			parts[i] = l.pullParts(ctx, f)
+		for _, c := range convoys {
+			parts = append(parts, l.pullParts(ctx, c.flights)...)
 		}
 	} else {
 		wants := make([]pull.Want, len(batch))
 		for i, f := range batch {
 			wants[i] = f.want()
 		}
-		for i, result := range l.gather(ctx, wants) {
-			parts[i] = []pull.Result{result}
+		for _, result := range l.gather(ctx, wants) {
+			parts = append(parts, []pull.Result{result})
 		}
 	}
 
@@ -408,22 +408,33 @@ func (c *collector) cursors() map[int]pull.Cursor {
 	return cursors
 }
 
-// pullParts brings in each part of one flight.
-func (l *lane) pullParts(ctx context.Context, f *flight) []pull.Result {
-	s, floors := f.ledger.summary, l.cursors()
-	results := make([]pull.Result, s.Parts)
+// pullParts brings in each part of a convoy's flights. The summaries of a bundle have the same parts, and
+// each part of them all comes from one call.
+func (l *lane) pullParts(ctx context.Context, flights []*flight) [][]pull.Result {
+	s, floors := flights[0].ledger.summary, l.cursors()
+	results := make([][]pull.Result, len(flights))
+	for i := range results {
+		results[i] = make([]pull.Result, s.Parts)
+	}
 	turns := await.NewGate(pull.PartsAtOnce)
 	var pulled sync.WaitGroup
-	for part := range results {
+	for part := range s.Parts {
 		turns.MustEnter()
 		pulled.Go(func() {
 			defer turns.Leave()
-			want := f.want()
-			want.Part = part
-			if s.Tier == plan.Aggregator {
-				results[part] = l.router.Part(ctx, pull.PartPanesRequest{Floors: floors, Want: want})
-			} else {
-				results[part] = l.gather(ctx, []pull.Want{want})[0]
+			wants := make([]pull.Want, len(flights))
+			for i, f := range flights {
+				wants[i] = f.want()
+				wants[i].Part = l.plan.FirstPart(s) + part
+			}
+			if s.Tier == plan.Aggregator { // It is in no bundle.
+				for i, want := range wants {
+					results[i][part] = l.router.Part(ctx, pull.PartPanesRequest{Floors: floors, Want: want})
+				}
+				return
+			}
+			for i, result := range l.gather(ctx, wants) {
+				results[i][part] = result
 			}
 		})
 	}

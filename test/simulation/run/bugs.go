@@ -101,7 +101,20 @@ var rareBugs = []bug{
 		"internal/execution/query/torn.go", "if apart(a.Leaf, b.Leaf) {", "if false {",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/across_parts", []edit{{
-		"internal/execution/query/torn.go", "if s.Parts <= 1 ||", "if true ||",
+		"internal/execution/query/torn.go", "return l.Summary.Parts > 1 &&", "return false &&",
+	}}},
+	{"TestNoAnswerShowsHalfAWrite/buckets_in_parts", []edit{{
+		"internal/model/plan/part.go", "if s.Parts > 1 && p.HashesPartKeys() {", "if false {",
+	}}},
+	{"TestNoAnswerShowsHalfAWrite/two_summaries_in_parts", []edit{{
+		"internal/role/engine/lane.go", "for i, result := range l.gather(ctx, wants) {\n\t\t\t\tresults[i][part] = result",
+		"for i := range wants {\n\t\t\t\tresults[i][part] = l.gather(ctx, wants[i:i+1])[0]",
+	}}},
+	{"TestNoAnswerShowsHalfAWrite/a_planned_offset", []edit{{
+		"internal/planning/planner/demand.go", "o.drawback = lateRaw", "o.drawback = rescaled",
+	}}},
+	{"TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries", []edit{{
+		"internal/execution/query/torn.go", "a.Ranks == b.Ranks && ", "",
 	}}},
 	{"TestALateHostLeavesOffsetsOnSummaries", []edit{{
 		"internal/role/engine/collector.go", "		c.confirm()\n", "",
