@@ -21,9 +21,16 @@ Nor could an engine tell an exact sum from a rounded one, so two equal neighbour
 - Intervals for all sums. They would catch `a - b` in any form, but two sums of the same terms are then never surely equal, and every error ratio with no errors would be raw.
 - Snapping a small sum to zero on every path. Raw would need a second aggregation, and would differ from Prometheus more often.
 
-**What remains.** A zero made above the sums in another way than by one difference, such as `-a + b > 0`, still goes by the last digit. The independent check of this fix showed five more, among them `sum(a - b) != 0` over two sums,
-and `delta` of a subquery of sums: `test/known/answers/sums-that-cancel-in-the-engine.py`. Intervals for all sums would end that, at the price above.
-Either answer is Prometheus's for sums within 1e-9, which is the definition of exact.
+**Sums that cancel each other.** The independent check of that fix showed five more, among them `sum(sum by (g) (a) - sum by (g) (b)) != 0` and `delta(sum(x)[2m:1m]) != 0`, present on one path only.
+The rule for zero now looks down through aggregations, subqueries, `or`, clamps and relabelling, and rounds sums to 12 digits before they cancel (`dialect/zero.go`). From there on both paths have the same bits. No step goes to raw for it.
+
+It stops at an operand that stays within each source. An agent evaluates that without knowing what stands above, so raw would round where summaries do not.
+
+Going to raw near zero was not chosen: two equal sums are the normal state of such an alert, and it would be raw at every step.
+
+**What remains.** `ceil(a - b)`, a division by `a - b`, and a tie with a threshold that is far below the sums, still go by the last digit. Rounding there would spoil ordinary answers, such as `floor(time() - avg(x))`.
+They need a subtraction that snaps to zero, and the Prometheus engine has no hook for one. Either answer is Prometheus's for sums within 1e-9, which is the definition of exact.
+`TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath` is marked as expected to fail.
 
 **Test.** `TestTermsThatCancelFallTheSameWayOnEveryPath` in `internal/planning/planner`.
 

@@ -50,7 +50,7 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 		"planned apart":                      {planned: []string{started, finished}, age: 10 * time.Minute},
 		"across an offset":                   {planned: []string{difference}, query: shifted, offset: 20 * time.Minute, age: time.Minute},
 		"across an offset on another engine": {planned: []string{difference}, query: shifted, offset: 20 * time.Minute, age: time.Minute, remote: true},
-		"a planned offset":                   {planned: []string{change}, query: change, offset: time.Minute, age: time.Minute, least: 1},
+		"a planned offset":                   {planned: []string{change, difference}, query: change, offset: time.Minute, age: time.Minute, least: 1},
 		"buckets in parts":                   {planned: []string{buckets}, query: buckets, groups: 400_000, age: time.Minute, least: 1},
 		"two summaries in parts":             {planned: []string{pair}, query: pair, groups: 400_000, age: time.Minute, least: 1},
 		"across parts":                       {planned: []string{spread}, query: spread, groups: 400_000, age: 10 * time.Minute},

@@ -52,7 +52,7 @@ type Evaluator struct {
 func Prepare(p *plan.Plan) (*Evaluator, error) {
 	// The caller's context is the only timeout: any other would pass for an error of PromQL.
 	e := &Evaluator{plan: p, engine: sync.OnceValue(func() *promql.Engine {
-		return dialect.NewPartialEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour}, sumsOfLeaf)
+		return dialect.NewPartialEngine(promql.EngineOpts{MaxSamples: engineSamples, Timeout: 24 * time.Hour}, p.SourceLabels, sumsOfLeaf)
 	})}
 	e.SetGrowing(1)
 	e.memos.slots, e.rounds.byName = map[string]*slot{}, map[string]*round{}

@@ -123,7 +123,7 @@ func (g *generation) bindSettled(expr parser.Expr, asked fragment.Steps) fragmen
 		return b
 	}
 	b.Expr = clone(b.Expr)
-	dialect.SettleTies(b.Expr, func(selector *parser.VectorSelector) dialect.Sums {
+	dialect.SettleTies(b.Expr, fragment.SourceLabelsOf(g.plan), func(selector *parser.VectorSelector) dialect.Sums {
 		if i, ok := leafIndex(selector); ok {
 			return b.Leaves[i].Sums
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
 
 // steps are the times of an evaluation, in milliseconds. Step is 0 for an instant.
@@ -123,7 +124,7 @@ func pin(expr parser.Expr, whole steps) (parser.Expr, error) {
 // fromRaw evaluates a whole query, which it uses up, on raw samples.
 func (r *request) fromRaw(ctx context.Context, expr parser.Expr, s steps) (parser.Value, error) {
 	defer r.watchForRecovery(ctx)()
-	dialect.SettleTies(expr, nil)
+	dialect.SettleTies(expr, fragment.SourceLabelsOf(r.serving()[0]), nil)
 	return r.prometheus(ctx, expr, r.reader, s)
 }
 

@@ -17,6 +17,8 @@ const (
 	OverTime
 	// OverSeries is for a value whose last digits depend on the path.
 	OverSeries
+	// OverSources is OverSeries for a selector that stands for an expression which aggregates sums across sources.
+	OverSources
 )
 
 // SumsIn returns how the value of expr depends on the order of additions.
@@ -25,15 +27,21 @@ func SumsIn(expr parser.Expr) Sums {
 }
 
 // SettleTies rewrites expr in place, once, so that its operators follow the rule for ties. If some of its selectors stand for
-// expressions, standIn says what those hold. An engine from NewEngine does this to the queries that it parses.
-func SettleTies(expr parser.Expr, standIn func(*parser.VectorSelector) Sums) {
-	(&settler{standIn: standIn}).walk(expr)
+// expressions, standIn says what those hold. sources are the labels that name a series' source.
+// An engine from NewEngine does this to the queries that it parses.
+func SettleTies(expr parser.Expr, sources []string, standIn func(*parser.VectorSelector) Sums) {
+	(&settler{sources: sources, standIn: standIn, zeroed: map[parser.Expr]bool{}}).walk(expr)
 }
 
 type settler struct {
+	sources []string
+	// zeroed has the nodes that settleZero has been to.
+	zeroed  map[parser.Expr]bool
 	standIn func(*parser.VectorSelector) Sums
 	// dry leaves the tree as it is.
 	dry bool
+	// crosses is set once it has met sums that are aggregated across sources.
+	crosses bool
 }
 
 func (s *settler) walk(node parser.Node) (sums Sums) {
@@ -43,14 +51,15 @@ func (s *settler) walk(node parser.Node) (sums Sums) {
 	switch e := node.(type) {
 	case *parser.VectorSelector:
 		if s.standIn != nil {
-			return s.standIn(e)
+			s.crosses = s.crosses || s.standIn(e) == OverSources
+			return min(s.standIn(e), OverSeries)
 		}
 	case *parser.AggregateExpr:
 		if sums != NoSums || e.Op == parser.SUM || e.Op == parser.AVG {
-			sums = OverSeries
+			sums, s.crosses = OverSeries, s.crosses || s.crossesSources(e)
 		}
 		if !s.dry {
-			settleAggregation(e, sums)
+			s.settleAggregation(e, sums)
 		}
 	case *parser.Call:
 		switch e.Func.Name {
@@ -58,35 +67,37 @@ func (s *settler) walk(node parser.Node) (sums Sums) {
 			return max(sums, OverTime)
 		}
 		if !s.dry && sums == OverSeries {
-			settleCall(e)
+			s.settleCall(e)
 		}
 	case *parser.BinaryExpr:
 		if !s.dry && sums == OverSeries {
-			settleBinary(e)
+			s.settleBinary(e)
 		}
 	}
 	return sums
 }
 
-func settleAggregation(e *parser.AggregateExpr, sums Sums) {
+func (s *settler) settleAggregation(e *parser.AggregateExpr, sums Sums) {
 	switch k, constant := Constant(e.Param); {
 	case e.Op == parser.COUNT_VALUES && sums == OverSeries:
+		s.settleZeroWithin(e.Expr)
 		e.Expr = toSettled.around(e.Expr)
 	case (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) && constant && k >= 1:
 		e.Expr = shortlistFor(e, k, sums)
 	}
 }
 
-func settleCall(e *parser.Call) {
+func (s *settler) settleCall(e *parser.Call) {
 	switch e.Func.Name {
 	case "floor", "ceil":
 		e.Args[0] = toWhole.around(e.Args[0])
 	case "round":
 		e.Args[0] = toSettled.around(e.Args[0])
 	case "sgn":
-		settleDifference(e.Args[0])
+		s.settleZero(e.Args[0])
 	case "changes", "resets":
 		if subquery, ok := Unparen(e.Args[0]).(*parser.SubqueryExpr); ok {
+			s.settleZeroWithin(subquery.Expr)
 			subquery.Expr = toSettled.around(subquery.Expr)
 		}
 	case "histogram_quantile":
@@ -98,7 +109,7 @@ func settleCall(e *parser.Call) {
 	}
 }
 
-func settleBinary(e *parser.BinaryExpr) {
+func (s *settler) settleBinary(e *parser.BinaryExpr) {
 	// A filter hands on the values of one side, so it is the other side that moves: sum(a) / (sum(a) > 5) stays exactly 1.
 	kept, bar, raise, lower := &e.LHS, &e.RHS, toAbove, toBelow
 	if e.LHS.Type() == parser.ValueTypeScalar {
@@ -106,7 +117,7 @@ func settleBinary(e *parser.BinaryExpr) {
 	}
 	switch v, constant := Constant(*bar); {
 	case e.Op.IsComparisonOperator() && constant && v == 0:
-		settleDifference(*kept)
+		s.settleZero(*kept)
 	case e.Op == parser.GTR, e.Op == parser.LTE:
 		*bar = raise.around(*bar)
 	case e.Op == parser.LSS, e.Op == parser.GTE:
@@ -115,29 +126,6 @@ func settleBinary(e *parser.BinaryExpr) {
 		e.LHS, e.RHS = toSettled.around(e.LHS), toSettled.around(e.RHS)
 	case e.Op == parser.MOD:
 		e.LHS = toWhole.around(e.LHS)
-	}
-}
-
-// settleDifference is for an operand that is compared with zero. Nothing ties with zero but a difference of two values that tie,
-// or a multiple of one.
-func settleDifference(expr parser.Expr) {
-	switch e := Unparen(expr).(type) {
-	case *parser.UnaryExpr:
-		settleDifference(e.Expr)
-	case *parser.Call:
-		if e.Func.Name == "abs" {
-			settleDifference(e.Args[0])
-		}
-	case *parser.BinaryExpr:
-		switch e.Op {
-		case parser.SUB:
-			e.LHS, e.RHS = toSettled.around(e.LHS), toSettled.around(e.RHS)
-		case parser.MUL:
-			settleDifference(e.LHS)
-			settleDifference(e.RHS)
-		case parser.DIV:
-			settleDifference(e.LHS)
-		}
 	}
 }
 

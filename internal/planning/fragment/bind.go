@@ -100,13 +100,11 @@ type entry struct {
 
 // NewIndex indexes a plan, which may be nil. A summary whose input it cannot read serves nothing.
 func NewIndex(p *plan.Plan) *Index {
-	x := &Index{sources: plan.DefaultSourceLabels(), shapes: map[string][]entry{}}
+	x := &Index{sources: SourceLabelsOf(p), shapes: map[string][]entry{}}
 	if p == nil {
 		return x
 	}
-	if x.hashesPartKeys = p.HashesPartKeys(); len(p.SourceLabels) > 0 {
-		x.sources = p.SourceLabels
-	}
+	x.hashesPartKeys = p.HashesPartKeys()
 	for _, s := range p.Summaries {
 		expr, err := dialect.Parse(s.Input)
 		if err != nil {
@@ -126,6 +124,14 @@ func NewIndex(p *plan.Plan) *Index {
 	}
 	x.targets = targetsOf(p.Queries)
 	return x
+}
+
+// SourceLabelsOf returns those of a plan, which may be nil.
+func SourceLabelsOf(p *plan.Plan) plan.SourceLabels {
+	if p == nil || len(p.SourceLabels) == 0 {
+		return plan.DefaultSourceLabels()
+	}
+	return p.SourceLabels
 }
 
 // cheaper orders a roll-up before the summaries that it could be made from. Between others it is a guess.
@@ -260,7 +266,7 @@ func (b *binder) take(w Way, expr parser.Expr) (parser.Expr, *missing) {
 			b.leaves = b.leaves[:first]
 			return nil, miss
 		}
-		selectors[i], leaf.Sums = leafSelector(len(b.leaves), expr.PositionRange()), dialect.SumsIn(expr)
+		selectors[i], leaf.Sums = leafSelector(len(b.leaves), expr.PositionRange()), dialect.StandsFor(expr, b.index.sources)
 		b.leaves = append(b.leaves, leaf)
 	}
 	if w.above == nil {

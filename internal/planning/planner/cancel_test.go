@@ -14,6 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // signedFleet has gauges of both signs: tenths that often cancel, whole numbers, and values that never cancel beside a group that
@@ -44,16 +45,32 @@ func signedFleet() (all []rawclient.Series) {
 	return all
 }
 
-func TestTermsThatCancelFallTheSameWayOnEveryPath(t *testing.T) {
-	planned := exprs(`sum(tenths)`, `avg by (term) (tenths)`, `sum(large)`, `sum(wholes)`, `sum by (term) (smooth)`, `sum(level)`, `sum by (term) (level)`)
+// gap is zero, but for its last digits.
+const gap = `sum(level) - sum(sum by (term) (level))`
+
+// signedEngine serves signedFleet.
+func signedEngine(t *testing.T) *query.Answerer {
+	planned := exprs(`sum(tenths)`, `avg by (term) (tenths)`, `sum(large)`, `sum(wholes)`, `sum by (term) (smooth)`, `sum(level)`, `sum by (term) (level)`,
+		`max(delta(sum by (host) (level)[2m:1m]))`)
 	for i := range planned {
 		planned[i].History = hour
 	}
 	c := newRig(t, signedFleet(), hour)
 	p := Plan(planned, laptop(), c.measure(planned), nil).Plan
 	p.SetGeneration(1)
-	engine := c.run(p)
+	return c.run(p)
+}
 
+func askSigned(t *testing.T, engine *query.Answerer, text string, origin query.Origin) (map[string]float64, query.Origin) {
+	answer, err := engine.Query(t.Context(), query.Request{Query: text, Start: 15 * minute, End: hour, Step: 15 * second, MaxLag: time.Minute, Origin: origin})
+	require.NoError(t, err, text)
+	defer answer.Close()
+	require.Zero(t, answer.RelativeError, text)
+	return pointsOf(answer.Value), answer.Origin
+}
+
+func TestTermsThatCancelFallTheSameWayOnEveryPath(t *testing.T) {
+	engine := signedEngine(t)
 	// Those with an origin must not need more of raw than that.
 	for text, origin := range map[string]query.Origin{
 		`sum(tenths) > 0`: query.FromBoth, `sum(tenths) < bool 0`: query.FromBoth, `sgn(sum(tenths))`: query.FromBoth, `floor(sum(tenths))`: query.FromBoth,
@@ -64,16 +81,19 @@ func TestTermsThatCancelFallTheSameWayOnEveryPath(t *testing.T) {
 		`sum(tenths)`: query.FromSummary, `sum(tenths) > 0.05`: query.FromSummary, `sum(tenths) >= 0.3`: query.FromSummary,
 		`sum(wholes) > 0`: query.FromSummary, `increase(sum(wholes)[5m:1m])`: query.FromSummary, `sum by (term) (smooth) > 0`: query.FromSummary,
 		`100 * abs(sum(level) - sum(sum by (term) (level))) / sum(level) > bool 0`: query.FromSummary,
+
+		// Sums cancel each other, further below the comparison.
+		`sum(` + gap + `) != bool 0`: query.FromSummary, `max(` + gap + `) > bool 0`: query.FromSummary, `(` + gap + ` or vector(0)) != bool 0`: query.FromSummary,
+		`clamp_min(` + gap + `, 0) > bool 0`: query.FromSummary, `-sum(level) + sum(sum by (term) (level)) > bool 0`: query.FromSummary,
+		`max_over_time((` + gap + `)[1m:15s]) > bool 0`: query.FromSummary, `changes((` + gap + `)[1m:15s])`: query.FromSummary,
+		`count_values("v", ` + gap + `)`: query.FromSummary, `sgn(label_replace(` + gap + `, "a", "b", "", ""))`: query.FromSummary,
+		`delta(sum(level)[2m:1m]) != bool 0`: query.FromSummary, `idelta(sum(level)[2m:1m]) > bool 0`: query.FromSummary,
+		`deriv(sum(level)[2m:1m]) < bool 0`: query.FromSummary, `stddev_over_time(sum(level)[2m:1m]) > bool 0`: query.FromSummary,
+		`stddev(sum(level) or label_replace(sum(sum by (term) (level)), "a", "b", "", "")) > bool 0`: query.FromSummary,
+		`max(delta(sum by (host) (level)[2m:1m])) != bool 0`:                                         query.FromSummary,
 	} {
-		ask := func(origin query.Origin) (map[string]float64, query.Origin) {
-			answer, err := engine.Query(t.Context(), query.Request{Query: text, Start: 15 * minute, End: hour, Step: 15 * second, MaxLag: time.Minute, Origin: origin})
-			require.NoError(t, err, text)
-			defer answer.Close()
-			require.Zero(t, answer.RelativeError, text)
-			return pointsOf(answer.Value), answer.Origin
-		}
-		got, from := ask("")
-		want, _ := ask(query.FromRaw)
+		got, from := askSigned(t, engine, text, "")
+		want, _ := askSigned(t, engine, text, query.FromRaw)
 		if text == `sum(large) >= 1.2` { // Its values are exact only beside the magnitudes summed.
 			for key := range got {
 				got[key] = want[key]
@@ -84,5 +104,15 @@ func TestTermsThatCancelFallTheSameWayOnEveryPath(t *testing.T) {
 		if origin != "" {
 			assert.Equal(t, origin, from, text)
 		}
+	}
+}
+
+func TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath(t *testing.T) {
+	xfail.Always(t, "where sums cancel each other, the last digit still decides a ceiling, and a threshold far below the sums")
+	engine := signedEngine(t)
+	for _, text := range []string{`ceil(` + gap + `)`, gap + ` + 1e-9 >= bool 1e-9`} {
+		got, _ := askSigned(t, engine, text, "")
+		want, _ := askSigned(t, engine, text, query.FromRaw)
+		assert.Zero(t, differing(got, want), text)
 	}
 }
