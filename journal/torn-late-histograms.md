@@ -14,7 +14,7 @@ A reader that encodes the chunk pads a gauge histogram in place, first its spans
 ## Fix
 
 The TSDB encodes a late chunk when a read moves to its series. Readers now share a lock for that step, and a commit of late gauge histograms holds it alone.
-No reader has it while its caller runs, so a slow client stops nothing. Counters are never padded, since no empty bucket is written.
+No reader has it while its caller runs, so a slow client stops nothing. A counter is padded only with [the one empty bucket that is kept](bug-histograms-without-empty-buckets.md), and then takes the lock too.
 
 | Option | Why not |
 |---|---|

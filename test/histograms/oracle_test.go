@@ -40,6 +40,22 @@ func bucketName(lower, upper float64) string {
 
 var engine = dialect.NewPlainEngine(promql.EngineOpts{})
 
+// compacted drops a histogram's empty buckets and spans, as a scrape does. A side with no other bucket keeps one
+// beside a zero bucket that is in use, since Prometheus interpolates that by which sides there are.
+func compacted(h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	matter := h.ZeroCount != 0 && h.ZeroThreshold > 0
+	positive, negative := matter && len(h.PositiveBuckets) > 0, matter && len(h.NegativeBuckets) > 0
+	h.Compact(0)
+	far := int32(math.Ldexp(1024, int(h.Schema))) + 2
+	if positive && len(h.PositiveBuckets) == 0 {
+		h.PositiveSpans, h.PositiveBuckets = []histogram.Span{{Offset: far, Length: 1}}, []float64{0}
+	}
+	if negative && len(h.NegativeBuckets) == 0 {
+		h.NegativeSpans, h.NegativeBuckets = []histogram.Span{{Offset: far, Length: 1}}, []float64{0}
+	}
+	return h
+}
+
 // stored returns series as a Prometheus server has them after scraping: compacted, no finer than schema 8,
 // and without the senders' hints about resets.
 func stored(ctx context.Context, sent []prompb.TimeSeries) (storage.Queryable, error) {
@@ -59,7 +75,7 @@ func stored(ctx context.Context, sent []prompb.TimeSeries) (storage.Queryable, e
 			if h.CounterResetHint != histogram.GaugeType {
 				h.CounterResetHint = histogram.UnknownCounterReset
 			}
-			series.Samples = append(series.Samples, rawclient.Sample{T: p.Timestamp, H: h.Compact(0)})
+			series.Samples = append(series.Samples, rawclient.Sample{T: p.Timestamp, H: compacted(h)})
 		}
 		slices.SortFunc(series.Samples, func(a, b rawclient.Sample) int { return int(a.T - b.T) })
 		all = append(all, series)

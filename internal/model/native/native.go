@@ -4,7 +4,7 @@
 // The same observations can be written in many ways, and Prometheus's arithmetic tells them apart. A TSDB pads
 // a sample with the buckets of its neighbours in a chunk, which changes histogram_fraction and changes(). A sum
 // that starts from a span of no buckets puts the next term in the wrong bucket. So histograms lose their empty
-// buckets and spans when they are written, and again whenever they are read.
+// buckets and spans when they are written, and again whenever they are read. empty.go has the one exception.
 package native
 
 import (
@@ -58,14 +58,25 @@ func indexRange(h *histogram.FloatHistogram) (lowest, highest int64) {
 	return -1075 << h.Schema, 1024<<h.Schema + 1
 }
 
-// Normalize checks h, and then drops its empty buckets and spans. It writes to the slices of h, unless IsNormal.
-func Normalize(h *histogram.FloatHistogram) error {
+// Admit checks a sample as its sender wrote it, and then drops its empty buckets and spans.
+// It writes to the slices of h, unless IsNormal.
+func Admit(h *histogram.FloatHistogram) error {
+	return normalize(h, func(s side) bool { return len(*s.buckets) > 0 })
+}
+
+// Normalize is Admit for a sample that was admitted before, and that a store may have padded since.
+func Normalize(h *histogram.FloatHistogram) error { return normalize(h, side.hasMark) }
+
+func normalize(h *histogram.FloatHistogram, written func(side) bool) error {
 	if err := Check(h); err != nil {
 		return err
 	}
 	for _, side := range sides(h) {
 		if !side.isNormal() {
-			side.compact()
+			keep := SidesMatter(h) && written(side)
+			if side.compact(); keep && len(*side.buckets) == 0 {
+				side.mark(h)
+			}
 		}
 	}
 	return nil

@@ -365,7 +365,10 @@ func (d *decoder) decodeHistogram(message []byte) (rawclient.Sample, error) {
 		// Nothing else in a staleness marker has a meaning, and with the gauge hint a TSDB can no longer cut its chunk.
 		*s.H = histogram.FloatHistogram{Sum: s.H.Sum}
 	}
-	return s, native.Normalize(s.H)
+	if d.limits.forwarded {
+		return s, native.Normalize(s.H)
+	}
+	return s, native.Admit(s.H)
 }
 
 func (d *decoder) decodeMetadata(message []byte) (metadata.Metadata, error) {

@@ -33,6 +33,7 @@ func NothingStored(message string) error { return &failure{http.StatusServiceUna
 // out each label, and lists metadata as series of its own.
 func (r *Receiver) Forwarded(write func(context.Context, Forward) ([]rawclient.Refusal, error)) http.Handler {
 	wide := *r
+	wide.limits.forwarded = true
 	wide.limits.BodyBytes, wide.limits.DecodedBytes = 4*r.limits.DecodedBytes, 4*r.limits.DecodedBytes
 	wide.limits.Series, wide.limits.Samples = 4*r.limits.Series, 4*r.limits.Samples
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {

@@ -40,6 +40,8 @@ type Limits struct {
 
 	// verbatim takes native histograms as they are. A log must open whole, whatever was let into it.
 	verbatim bool
+	// forwarded says that an agent has admitted them. What it sends again may have a store's padding.
+	forwarded bool
 }
 
 func (l Limits) withDefaults() Limits {

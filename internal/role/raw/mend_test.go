@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"github.com/prometheus/prometheus/util/compression"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
@@ -78,6 +80,21 @@ func TestAStoreWithAGaugeMarkerInItsLogsStartsAndCompacts(t *testing.T) {
 }
 
 func TestAReadDoesNotTearTheRecordOfALateHistogram(t *testing.T) {
+	t.Run("gauge", func(t *testing.T) {
+		readWhileLogging(t, 0, func(j int64) *histogram.FloatHistogram { return gauge(uint64(j)) })
+	})
+	t.Run("counter with an empty bucket", func(t *testing.T) {
+		readWhileLogging(t, 1, func(j int64) *histogram.FloatHistogram {
+			h := &histogram.FloatHistogram{ZeroThreshold: 1, ZeroCount: float64(j + 1), Count: float64(j + 1), PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{0}}
+			h.NegativeSpans, h.NegativeBuckets = []histogram.Span{{Offset: 1, Length: 200}}, slices.Repeat([]float64{1}, 200)
+			require.NoError(t, native.Admit(h))
+			return h
+		})
+	})
+}
+
+// readWhileLogging writes late samples that have so many empty buckets each.
+func readWhileLogging(t *testing.T, empty int, sample func(j int64) *histogram.FloatHistogram) {
 	dir, now := t.TempDir(), time.Now().UnixMilli()
 	s := open(t, dir)
 	s.take(t, storetest.Series("live", "other", rawclient.Sample{T: now}))
@@ -96,7 +113,7 @@ func TestAReadDoesNotTearTheRecordOfALateHistogram(t *testing.T) {
 		for i := range series {
 			series[i] = storetest.Series(fmt.Sprint("g", i), fmt.Sprint("h", current.Load()))
 			for j := range int64(100) {
-				series[i].Samples = append(series[i].Samples, rawclient.Sample{T: now - 5*hour + j, H: gauge(uint64(j))})
+				series[i].Samples = append(series[i].Samples, rawclient.Sample{T: now - 5*hour + j, H: sample(j)})
 			}
 		}
 		s.take(t, series...)
@@ -105,7 +122,7 @@ func TestAReadDoesNotTearTheRecordOfALateHistogram(t *testing.T) {
 	readers.Wait()
 	s.stop()
 
-	// A record that was logged before any reader came has no empty bucket.
+	// A record that was logged before any reader came has no padding.
 	segments, err := headlog.All(filepath.Join(dir, "tsdb", "wbl"))
 	require.NoError(t, err)
 	var decoder record.Decoder
@@ -116,7 +133,7 @@ func TestAReadDoesNotTearTheRecordOfALateHistogram(t *testing.T) {
 			samples, err := decoder.FloatHistogramSamples(rec, nil)
 			require.NoError(t, err)
 			for _, sample := range samples {
-				require.NotContains(t, sample.FH.PositiveBuckets, 0.0)
+				require.Len(t, slices.DeleteFunc(sample.FH.PositiveBuckets, func(count float64) bool { return count != 0 }), empty)
 			}
 		}
 		return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -69,8 +70,10 @@ func (s paddingChunkSet) Next() bool {
 	return s.ChunkSeriesSet.Next()
 }
 
-// mayBePadded reports whether a run has a gauge histogram. A counter's never lacks a bucket of the one before it in a chunk,
-// since no empty buckets are written.
+// mayBePadded reports whether a histogram of a run may lack a bucket of the one before it in a chunk. A counter's lacks only
+// an empty one, which is written only where its sides matter. They then matter for all that follow in the chunk.
 func mayBePadded(run lateRun) bool {
-	return slices.ContainsFunc(run.samples, func(s rawclient.Sample) bool { return s.H != nil && s.H.CounterResetHint == histogram.GaugeType })
+	return slices.ContainsFunc(run.samples, func(s rawclient.Sample) bool {
+		return s.H != nil && (s.H.CounterResetHint == histogram.GaugeType || native.SidesMatter(s.H))
+	})
 }

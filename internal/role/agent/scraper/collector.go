@@ -87,7 +87,7 @@ func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64,
 	if sample.H != nil {
 		err := sample.H.Validate()
 		if err == nil {
-			err = native.Normalize(sample.H)
+			err = native.Admit(sample.H)
 		}
 		if err != nil {
 			return 0, fmt.Errorf("invalid native histogram %s: %w", series, err)
