@@ -21,8 +21,6 @@ A limit for each page alone would let many targets add up. Dividing it among the
 The independent check of these fixes found two faults. Over HTTP/2 a connection's charge was never given back, since its requests are too short to tell from its other frames, and healthy targets got `up` 0.
 Agents now scrape over HTTP/1.1. And the count before a replay left out histograms' buckets. The tests are `TestEachPageOfATargetThatOffersHTTP2GivesBackItsCharge` and `TestAStartCountsTheBucketsOfHistogramsAgainstItsCeiling`.
 
-**What remains.** Looking for the same mistake found one more. A join that copies a label makes a new series each time that label changes, and is charged for one. Taking the worst case would refuse
-the usual join with an info metric. Watching the smaller side would copy it at every step. Counting its values for each key, through whatever lies between the selector and the join, was not tried.
-`TestAJoinIsChargedForALabelThatKeepsChanging` shows it. A target that compresses unasked is held only to `body_size_limit`.
+**What remains.** Looking for the same mistake found one more, in [joins](bug-join-charged-too-little.md). A target that compresses unasked is held only to `body_size_limit`.
 
 **Cost.** Each start of the raw store reads its log once more. Scrapes are not compressed, and use HTTP/1.1. An aggregation above a join may be charged twice what it was, once its series times its steps pass the limit on points.

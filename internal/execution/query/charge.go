@@ -125,7 +125,7 @@ func (m *meter) groupsAbove(path []parser.Node) *distinct {
 // metered returns over with a meter for expr, which it may change. It fails if expr has no room even without series.
 func (r *request) metered(ctx context.Context, expr parser.Expr, over storage.Queryable, s steps) (storage.Queryable, error) {
 	m := &meter{
-		estimate:  estimate{met: map[parser.Expr]*shape{}, mostPoints: float64(r.limits.Points)},
+		estimate:  estimate{met: map[parser.Expr]*shape{}, pairings: map[*parser.BinaryExpr]*pairing{}, mostPoints: float64(r.limits.Points)},
 		Queryable: over, root: expr, steps: s, share: r.newShare(ctx), selectors: map[**labels.Matcher]selection{},
 	}
 	parser.Inspect(expr, func(node parser.Node, path []parser.Node) error {
@@ -134,10 +134,17 @@ func (r *request) metered(ctx context.Context, expr parser.Expr, over storage.Qu
 			m.selectors[&e.LabelMatchers[0]] = selection{m.met[e], m.groupsAbove(path)}
 		} else if e, ok := node.(*parser.AggregateExpr); ok && e.Op == parser.COUNT_VALUES {
 			e.Expr = dialect.Observe(e.Expr, m.countValues(e))
+		} else if e, ok := node.(*parser.BinaryExpr); ok && changesPartners(e) && (s.count() > 1 || slices.ContainsFunc(path, isSubquery)) {
+			m.watchJoin(e)
 		}
 		return nil
 	})
 	return m, m.charge()
+}
+
+func isSubquery(node parser.Node) bool {
+	_, ok := node.(*parser.SubqueryExpr)
+	return ok
 }
 
 func (m *meter) meet(s *shape, labelBytes int) {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // untidy has 50 series of m with a new value at each of 200 steps, and 2,000 of pods with one sample each.
@@ -99,27 +98,64 @@ func TestSeriesWithFewPointsAreChargedPastTheLimitOnPoints(t *testing.T) {
 	}
 }
 
-func TestAJoinIsChargedForALabelThatKeepsChanging(t *testing.T) {
-	xfail.Always(t, "a join that copies a label is charged for one series, however often that label changes")
-	e, req := untidy(t)
-	req.Query = `m * on () group_left (pod) topk(1, timestamp(pods))`
+// chargeOf returns what a query is charged, and what it holds at its end.
+func chargeOf(t *testing.T, e *Answerer, req Request, query string) (charged, held int64) {
 	hold := memory.New(1<<30).Open(memory.Query, func(error) {})
-	before := liveBytes()
+	req.Query, held = query, -liveBytes()
 	answer, err := e.Query(memory.With(t.Context(), hold), req)
 	require.NoError(t, err)
 	defer answer.Close()
-	require.GreaterOrEqual(t, hold.Bytes(), liveBytes()-before)
+	return hold.Bytes(), held + liveBytes()
+}
+
+func TestAJoinIsChargedForALabelThatKeepsChanging(t *testing.T) {
+	e, req := untidy(t)
+	const newest = `topk(1, timestamp(pods))`
+	for _, query := range []string{
+		`m * on () group_left (pod) ` + newest,
+		newest + ` * ignoring (i, pod) group_right (pod) m`,
+		`abs(m * on () group_left (pod) max by (pod) (` + newest + `))`,
+	} {
+		t.Run(query, func(t *testing.T) {
+			charged, held := chargeOf(t, e, req, query)
+			require.Greater(t, held, int64(16<<20))
+			require.GreaterOrEqual(t, charged, held)
+			require.Less(t, charged, 4*held)
+		})
+	}
+
+	// These leave little behind, so the test is that they are refused before they allocate.
+	const room = 24 << 20
+	instant := Request{Start: req.End, End: req.End}
+	req.Query, instant.Query = `sum(m * on () group_left (pod) `+newest+`)`, `sum(last_over_time((m * on () group_left (pod) `+newest+`)[199m:1m]))`
+	for _, req := range []Request{req, instant} {
+		_, err := e.Query(memory.With(t.Context(), memory.New(room).Open(memory.Query, func(error) {})), req)
+		require.ErrorIs(t, err, memory.ErrShort, req.Query)
+	}
+}
+
+func TestAJoinIsChargedOnlyForSeriesThatMeet(t *testing.T) {
+	e, req := untidy(t)
+	// Each of 2,000 pods meets 6 of the 200 values at most.
+	charged, held := chargeOf(t, e, req, `pods * on () group_left (copy) label_join(topk(1, timestamp(pods)), "copy", "", "pod")`)
+	require.GreaterOrEqual(t, charged, held)
+	require.Less(t, charged, 3*held)
+
+	// The partner changes, and what is copied does not.
+	steady, _ := chargeOf(t, e, req, `m * on () group_left (job) topk(1, timestamp(pods))`)
+	changing, _ := chargeOf(t, e, req, `m * on () group_left (pod) topk(1, timestamp(pods))`)
+	require.Less(t, steady, changing/2)
+
+	req.Query = `m * on () group_left (pod) pods`
+	_, err := e.Query(memory.With(t.Context(), memory.New(128<<20).Open(memory.Query, func(error) {})), req)
+	require.ErrorContains(t, err, "found duplicate series")
 }
 
 func TestAFewGroupsOfManySeriesAreChargedAsFew(t *testing.T) {
 	e, req := untidy(t)
 	charge := func(query string) int64 {
-		hold := memory.New(1<<30).Open(memory.Query, func(error) {})
-		req.Query = query
-		answer, err := e.Query(memory.With(t.Context(), hold), req)
-		require.NoError(t, err)
-		defer answer.Close()
-		return hold.Bytes()
+		charged, _ := chargeOf(t, e, req, query)
+		return charged
 	}
 	require.Less(t, charge(`sum by (job) (pods) / count by (job) (pods)`), charge(`pods`)*5/4)
 	require.Less(t, charge(`sum by (a) (label_replace(pods, "a", "$1", "job", "(.*)"))`), charge(`pods`)*3/2)

@@ -20,6 +20,8 @@ const (
 	histogramBytes = 1024
 	// seriesBytes is what an operator holds for a series, besides its labels and points.
 	seriesBytes = 256
+	// pairBytes is what a join holds for two series that it has matched, besides their labels.
+	pairBytes = 128
 	// mostStepsAhead is how many points of a new series the engine makes room for, at most.
 	mostStepsAhead = 5000
 	// usualInterval is the milliseconds between a series' samples.
@@ -51,6 +53,8 @@ type footprint struct {
 type estimate struct {
 	// met has the series that each selector and each count_values has had so far, and the groups of operators over one selector.
 	met map[parser.Expr]*shape
+	// pairings has what the watched joins have been shown so far.
+	pairings map[*parser.BinaryExpr]*pairing
 	// mostPoints is the limit that the engine enforces by itself.
 	mostPoints float64
 }
@@ -80,8 +84,7 @@ func (e *estimate) of(expr parser.Expr, span, step int64) footprint {
 		}
 		return e.made(e.grouped(n, in.shape, steps), steps, true, e.of(n.Param, span, step), in)
 	case *parser.BinaryExpr:
-		left, right := e.of(n.LHS, span, step), e.of(n.RHS, span, step)
-		return e.made(joined(n, left.shape, right.shape), steps, true, left, right)
+		return e.binary(n, e.of(n.LHS, span, step), e.of(n.RHS, span, step), steps)
 	case *parser.Call:
 		return e.call(n, span, step, steps)
 	case *parser.NumberLiteral:
@@ -184,6 +187,19 @@ func positive(expr parser.Expr) (float64, bool) {
 // merges reports whether an aggregation gives one series for each group.
 func merges(n *parser.AggregateExpr) bool {
 	return !slices.Contains([]parser.ItemType{parser.TOPK, parser.BOTTOMK, parser.LIMITK, parser.LIMIT_RATIO}, n.Op)
+}
+
+func (e *estimate) binary(n *parser.BinaryExpr, left, right footprint, steps float64) footprint {
+	out := joined(n, left.shape, right.shape)
+	var pairs footprint // The engine remembers the labels of both, and of their result, until the last step.
+	if p := e.pairings[n]; p != nil {
+		out.series = max(out.series, float64(p.results.count))
+		pairs.held = float64(p.pairs.count) * (pairBytes + 2*(left.labels+right.labels))
+	}
+	if m := n.VectorMatching; m != nil && (m.FillValues.LHS != nil || m.FillValues.RHS != nil) {
+		out.series += left.series + right.series // Each may also be there without a partner.
+	}
+	return e.made(out, steps, true, left, right, pairs)
 }
 
 func joined(n *parser.BinaryExpr, left, right shape) shape {
