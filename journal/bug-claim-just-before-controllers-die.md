@@ -18,6 +18,8 @@ So three seeds in four now lose all of them, and meet it as often as before.
 
 **What remains.** A node that is slow or cut off at that moment, or a fleet that is enrolling faster than the calls allow, is left to the next poll as before.
 
+Controllers that die during that round are [another bug](bug-controllers-die-in-a-claim.md).
+
 **Test.** `TestSummariesOutlastControllersThatDieJustAfterAClaim` in `test/simulation`, which failed before.
 
 **Cost.** A source's first write waits for one more round of calls.

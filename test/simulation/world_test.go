@@ -41,7 +41,9 @@ type world struct {
 	net     *network
 	raw     *rawclient.Memory
 	catalog *store.Memory
-	sharded bool
+	// minority is set while the controllers have no majority.
+	minority atomic.Bool
+	sharded  bool
 	// groups is the cardinality that queries declare, if any.
 	groups int
 	// leaders makes the ranking declare more groups than an engine can keep.
@@ -226,7 +228,9 @@ func (w *world) start(m *machine) {
 	switch m.role {
 	case "controller":
 		// Some stories declare far more groups than they write, to have many parts. No real agent would keep up with so many.
-		run = func() error { return controller.Serve(l.ctx, n, raw, w.catalog, controller.Options{AgentCores: 1e9}) }
+		run = func() error {
+			return controller.Serve(l.ctx, n, raw, majority{w.catalog, &w.minority}, controller.Options{AgentCores: 1e9})
+		}
 	case "agent":
 		a := agent.New(agent.Options{
 			ID: m.id, URL: m.address(), Budget: int64(48 * units.MiB), Disk: m.disk.agent.Mount(nil), Raw: raw, Foreign: w.sharded, Log: n.Log, Clock: m.clock,

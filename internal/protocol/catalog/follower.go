@@ -62,8 +62,10 @@ type Follower struct {
 	unmarked atomic.Bool
 	peeks    *rate.Limiter
 
-	mu      sync.Mutex
-	state   State
+	mu    sync.Mutex
+	state State
+	// recent is empty until a controller has answered, and then ends with the position of state.
+	recent  recent
 	unsaved bool
 }
 
@@ -169,8 +171,14 @@ func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 	if err == nil {
 		f.clock.Store(&reading{time.UnixMilli(reply.Clock), time.Now()})
 	}
-	if err != nil || reply.Catalog == nil {
+	if err != nil {
 		return reply.Clock, err
+	}
+	if reply.Catalog == nil {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.recent = f.recent.with(f.state.Catalog)
+		return reply.Clock, nil
 	}
 	plans := map[uint64]*plan.Plan{}
 	inUse := reply.Catalog.InUse()
@@ -193,6 +201,7 @@ func (f *Follower) refresh(ctx context.Context) (clock int64, err error) {
 	defer f.mu.Unlock()
 	if f.state.Catalog == old.Catalog || f.state.Catalog.Revision < reply.Catalog.Revision {
 		f.state.Catalog, f.state.Plans, f.unsaved = reply.Catalog, plans, true
+		f.recent = f.recent.with(reply.Catalog)
 		f.fetched.Store(true)
 	}
 	return reply.Clock, nil
@@ -211,13 +220,21 @@ func (f *Follower) Vouch(ctx context.Context) (State, int64, error) {
 // current returns a copy that has every claim which the controller has.
 func (f *Follower) current(ctx context.Context) (state State, clock int64, err error) {
 	clock, err = within(ctx, callTimeout, func() (int64, error) { return f.refresh(ctx) })
-	if state = f.State(); err == nil {
+	f.mu.Lock()
+	state, known := f.state, f.recent
+	f.mu.Unlock()
+	if err == nil {
 		return state, clock, f.watchDirect(ctx)
 	}
 	reading, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	later, rawErr := f.raw.Markers(reading, plan.CatalogWriter, state.Catalog.Position)
-	if (rawErr != nil || len(later) > 0) && f.patience() > callTimeout {
+	markers, rawErr := f.raw.Markers(reading, plan.CatalogWriter, known.since(state.Catalog))
+	var marked plan.Position
+	if len(markers) > 0 {
+		marked = markers[len(markers)-1].Position
+	}
+	missed := marked > state.Catalog.Position
+	if (rawErr != nil || missed) && f.patience() > callTimeout {
 		if clock, err = f.Refresh(ctx); err == nil {
 			return f.State(), clock, nil
 		}
@@ -225,9 +242,10 @@ func (f *Follower) current(ctx context.Context) (state State, clock int64, err e
 	switch {
 	case rawErr != nil:
 		return state, 0, fmt.Errorf("neither the controller (%w) nor the raw store (%w) answers; restore either", err, rawErr)
-	case len(later) > 0:
+	case missed:
 		return state, 0, fmt.Errorf("this node has missed a change of the hosts or times that summaries cover, and the controller does not answer (%w); restore it", err)
 	}
+	state.Catalog = known.needed(state.Catalog, marked)
 	return state, 0, f.checkDirect(reading, state.Catalog)
 }
 

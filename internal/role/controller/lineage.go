@@ -109,7 +109,7 @@ func (c *controller) marker(ctx context.Context, _ wire.Empty) (position plan.Po
 	}); err != nil {
 		return 0, err
 	}
-	return c.writeMarker(ctx, position)
+	return position, c.writeMarker(ctx, position)
 }
 
 // keepAbandonMarked returns the check that tells the agents which an abandoned catalog lacks. It repeats the marker, which a ring may lose.

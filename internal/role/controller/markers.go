@@ -91,8 +91,7 @@ func (c *controller) writeMarkers(ctx context.Context) {
 		c.marks.mu.Unlock()
 		writes.Go(func() {
 			if m.position > newest {
-				c.herald(ctx)
-				_, m.err = c.writeMarker(ctx, m.position)
+				m.err = c.announce(ctx, m.position)
 			}
 			close(m.done)
 		})
@@ -100,18 +99,25 @@ func (c *controller) writeMarkers(ctx context.Context) {
 	}
 }
 
-// writeMarker returns the position that it has marked, which may be a later one.
-func (c *controller) writeMarker(ctx context.Context, position plan.Position) (plan.Position, error) {
+// announce heralds a position and then marks it. It takes a later one only if that is there before the heralds.
+func (c *controller) announce(ctx context.Context, position plan.Position) error {
+	_ = c.replica.peek(func(s *rules.State) { position = max(position, s.Catalog().Position) }) // the given one will do
+	if err := c.herald(ctx); err != nil {
+		return err
+	}
+	return c.writeMarker(ctx, position)
+}
+
+func (c *controller) writeMarker(ctx context.Context, position plan.Position) error {
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
-	_ = c.replica.peek(func(s *rules.State) { position = max(position, s.Catalog().Position) }) // the given one will do
 	if _, err := c.raw.Write(ctx, nil, &rawclient.Marker{Writer: plan.CatalogWriter, Position: position, Changed: pane.Span{From: 1}}); err != nil {
-		return 0, err
+		return err
 	}
 	c.marks.mu.Lock()
 	defer c.marks.mu.Unlock()
 	c.marks.newest = max(c.marks.newest, position)
-	return position, nil
+	return nil
 }
 
 func (m *marks) last() plan.Position {

@@ -213,6 +213,9 @@ func (c *collector) round(ctx context.Context) error {
 	errs := make([]error, len(state.Catalog.Shards))
 	clocks := map[string]time.Duration{}
 	for i, s := range state.Catalog.Shards {
+		if s.Position == catalog.Unmarked && !c.follows(s.ID) {
+			continue
+		}
 		asked.Go(func() {
 			sent := c.clock.now()
 			reply, aggregator, err := c.router.Changes(bounded, pull.ShardChangesRequest{Shard: s.ID, Roster: s.Position, After: c.after(s.ID), Through: through})
@@ -254,6 +257,12 @@ func (c *collector) round(ctx context.Context) error {
 	})
 	c.trim(through)
 	return nil
+}
+
+func (c *collector) follows(shard int) bool {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.shards[shard] != nil
 }
 
 // after returns the cursor to ask a shard's changes from.

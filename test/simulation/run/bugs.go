@@ -52,7 +52,7 @@ var bugs = []bug{
 		"internal/role/aggregator/view.go", "} else if unseen {", "} else if unseen && false {",
 	}}},
 	{"an engine trusts its rosters while the controller is out of reach", []edit{{
-		"internal/protocol/catalog/follower.go", "case len(later) > 0:", "case len(later) < 0:",
+		"internal/protocol/catalog/follower.go", "case missed:", "case false:",
 	}}},
 }
 
