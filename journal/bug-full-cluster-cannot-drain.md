@@ -5,7 +5,9 @@
 **Cause.** Every plan had two copies of each summary. If those did not fit the engines that were left, no plan was staged.
 
 **Fix.** When the engines have become fewer and two copies do not fit, the controller plans with one, and gives a second to as many summaries as have room. Status names the rest as `single_copy`.
-The next engine that joins brings a plan with two again. An install still needs room for two.
+The next engine that joins brings a plan with two again.
+
+At first an install still needed room for two, so even the running queries were refused with `--rebuild`. While the newest plan has single copies, a check, an install and a rollback may have them too, and say so in a note.
 
 An earlier attempt turned this down because it halves availability quietly. But stopping the engine undrained leaves the same summaries with one copy, and a cluster of two engines drains to one already.
 

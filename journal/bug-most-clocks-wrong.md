@@ -13,6 +13,9 @@ The contract wants `as_of` no later than the truth, and at most `max_lag` before
 | All clocks are right | All are 5 minutes ahead | No answer, ever |
 | One clock is 5 minutes behind | That one is right, and all others are ahead | One wrong clock stops the cluster, though it is promised to cost no answer |
 
+**Steps.** A node does see its wall clock jump against its monotonic one, so a majority that jumps together could be ignored. But that looks the same as a majority that was wrong from its start and has just been set right.
+Ignoring it would keep such a cluster wrong after its clocks were mended.
+
 **Other witnesses.** The earliest clock in place of the median is wrong in the first run of the second row. A request's `time` may be any past or future moment, and senders' timestamps may be hours old, so neither says when it is now.
 Agents' clocks would make the majority larger, and leave the argument as it is.
 

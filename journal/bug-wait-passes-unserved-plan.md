@@ -6,8 +6,10 @@
 
 **Cause.** A summary's history begins after what is forgotten, and an empty one counts as whole. It has to, or one such summary would keep a plan from becoming active.
 
-**Fix.** Status names a plan that reaches past the retention, and a summary that serves nothing until some time. `terrace wait` fails if a summary serves nothing for a cause that will not pass: the retention, or too many live strays. It does not wait out the others, which can take as long as the window.
+**Fix.** Status names a plan that reaches past the retention, and a summary that serves nothing until some time. `terrace wait` fails if a summary serves nothing for a cause that will not pass: the retention, or too many live strays.
 
-**Test.** `TestWaitAndStatusSayThatALoweredRetentionHasCutAPlan` in `test/simulation`.
+At first it passed over the other causes, so it still succeeded in the 10 minutes after `--abandon-catalog`. It now waits for a summary's first pane, and says when that is due.
 
-**Cost.** None.
+**Tests.** `TestWaitAndStatusSayThatALoweredRetentionHasCutAPlan` and `TestWaitOutlastsTheRestAfterAnAbandonedCatalog` in `test/simulation`.
+
+**Cost.** After an abandoned catalog, `terrace wait` takes 10 minutes and the plan's longest window, or times out.

@@ -11,12 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // sever cuts or mends the link between two machines.
@@ -92,16 +94,47 @@ func TestWaitAndStatusSayThatALoweredRetentionHasCutAPlan(t *testing.T) {
 		require.NoError(s.t, s.wait(s.all("engine")[0]))
 		for _, m := range s.all("controller") {
 			s.crash(m, s.rng)
-			l := s.newLife(m.id, m.address())
-			n := &node.Node{ID: m.id, URL: m.id, Peers: l, Transport: l, Log: s.log, Metrics: prometheus.NewRegistry()}
-			s.running.Go(func() {
-				_ = controller.Serve(l.ctx, n, rawClient{l, s.raw, s.sharded}, s.catalog, controller.Options{RawRetention: 72 * time.Hour})
-			})
 		}
+		s.serveControllers(controller.Options{RawRetention: 72 * time.Hour})
 		time.Sleep(time.Minute)
 		require.ErrorContains(s.t, s.wait(s.all("engine")[0]), "served from raw at all times")
 		status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
 		require.NoError(s.t, err)
 		require.True(s.t, slices.ContainsFunc(status.Problems, func(p admin.Problem) bool { return p.Code == "beyond_retention" }), status.Problems)
 	})
+}
+
+func TestWaitOutlastsTheRestAfterAnAbandonedCatalog(t *testing.T) {
+	tell(t, func(s *story) {
+		s.burst(0, 0)
+		for _, m := range s.all("controller") {
+			s.crash(m, s.rng)
+		}
+		time.Sleep(time.Minute)
+		lost := time.Now().UnixMilli() // a change that only the lost disks had
+		_, err := s.raw.Write(s.ctx, nil, &rawclient.Marker{Writer: plan.CatalogWriter, Position: plan.Position(lost), Changed: pane.Span{From: 1}})
+		require.NoError(s.t, err)
+		s.serveControllers(controller.Options{AbandonCatalog: lost, AgentCores: 1e9})
+		time.Sleep(time.Minute)
+		s.installHistory(s.rng, time.Hour)
+
+		engine := s.all("engine")[0]
+		require.ErrorContains(s.t, s.wait(engine), "serves nothing before")
+		for began := time.Now(); s.wait(engine) != nil; {
+			require.Less(s.t, time.Since(began), 15*time.Minute)
+		}
+		now := time.Now().UnixMilli()
+		a, err := engine.engine.Queries.Query(s.ctx, query.Request{Query: shapes[0].expr, Start: now, End: now, MaxLag: 2 * time.Minute, Origin: query.FromSummary})
+		require.NoError(s.t, err)
+		a.Close()
+	})
+}
+
+// serveControllers starts the controllers, which have stopped, with other options.
+func (s *story) serveControllers(options controller.Options) {
+	for _, m := range s.all("controller") {
+		l := s.newLife(m.id, m.address())
+		n := &node.Node{ID: m.id, URL: m.id, Peers: l, Transport: l, Log: s.log, Metrics: prometheus.NewRegistry()}
+		s.running.Go(func() { _ = controller.Serve(l.ctx, n, rawClient{l, s.raw, s.sharded}, s.catalog, options) })
+	}
 }

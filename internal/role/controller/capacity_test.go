@@ -51,6 +51,16 @@ func TestAnEngineOfAFullClusterCanBeDrained(t *testing.T) {
 		}
 		require.Equal(c, []string{"single_copy"}, problemCodes(c.status()))
 
+		running := admin.PlanRequest{Queries: c.plan(plan.Active).Queries}
+		require.True(c, ask(c, admin.CheckMethod, running).Fits)
+		rebuilt := ask(c, admin.InstallMethod, running)
+		require.True(c, rebuilt.Fits, rebuilt.Reason)
+		require.Contains(c, fmt.Sprint(rebuilt.Notes), "no room for two copies")
+		time.Sleep(time.Minute)
+		require.Equal(c, rebuilt.Generation, c.plan(plan.Active).Generation)
+		running.Queries[0].Groups *= 10
+		require.False(c, ask(c, admin.InstallMethod, running).Fits)
+
 		c.addEngines("e3")
 		time.Sleep(time.Minute)
 		require.Len(c, c.plan(plan.Active).Summaries, 3)

@@ -63,7 +63,7 @@ func (c *controller) check(ctx context.Context, r admin.PlanRequest) (admin.Plan
 	if err != nil {
 		return admin.Planned{}, err
 	}
-	d, err := c.draft(ctx, g, rules.Intent{Queries: r.Queries})
+	d, err := c.draftAsked(ctx, g, r.Queries)
 	return d.Planned, err
 }
 
@@ -156,7 +156,7 @@ func (c *controller) stageRequest(ctx context.Context, token string, resolve fun
 		if g.basis != basis {
 			continue
 		}
-		d, err := c.draft(ctx, g, rules.Intent{Queries: r.queries})
+		d, err := c.draftAsked(ctx, g, r.queries)
 		if err == nil {
 			err = c.stage(ctx, g, &d, token, r.reason)
 		}
@@ -234,6 +234,19 @@ func (c *controller) groundwork(ctx context.Context, queries []plan.Query) (*gro
 		c.log.Warn("A measurement is incomplete", "note", note)
 	}
 	return g, ctx.Err()
+}
+
+// draftAsked is draft for a plan that a user asks for. A cluster that has lost the room for two copies may go on with one.
+func (c *controller) draftAsked(ctx context.Context, g *groundwork, queries []plan.Query) (draft, error) {
+	d, err := c.draft(ctx, g, rules.Intent{Queries: queries})
+	if err != nil || d.Fits || g.newest == nil || g.newest.LoneCopies() == 0 {
+		return d, err
+	}
+	g.topology.OneCopy = true
+	if d, err = c.draft(ctx, g, rules.Intent{Queries: queries}); err == nil && d.Fits && d.record.LoneCopies() > 0 {
+		d.Notes = append(d.Notes, fmt.Sprintf("the engines still have no room for two copies of everything, so %d summaries get one until an engine joins", d.record.LoneCopies()))
+	}
+	return d, err
 }
 
 // draft makes a plan and lets the nodes veto it. It changes nothing.

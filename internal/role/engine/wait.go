@@ -71,11 +71,15 @@ func (e *Engine) checkServes(generation uint64) error {
 		return nil
 	}
 	for _, s := range p.Summaries {
-		if catalog.Forgotten == rawclient.EndOfTime || catalog.Forgotten+s.Reach >= now && catalog.Retention != 0 && s.Reach+s.History > catalog.Retention {
+		if neverServes(catalog, s, now) {
 			return wire.Errorf(wire.Invalid, "generation %d is active, but %s is served from raw at all times; terrace status says why", generation, s.Input)
 		}
 	}
 	return nil
+}
+
+func neverServes(catalog *plan.Catalog, s *plan.Summary, now int64) bool {
+	return catalog.Forgotten == rawclient.EndOfTime || catalog.Forgotten+s.Reach >= now && catalog.Retention != 0 && s.Reach+s.History > catalog.Retention
 }
 
 type waitRequest struct {
@@ -210,6 +214,13 @@ func (c *collector) pending(catalog *plan.Catalog, goal goal, now int64) string 
 	g := c.generations[number]
 	if g == nil {
 		return fmt.Sprintf("generation %d has not reached engine %s", number, c.id)
+	}
+	for _, s := range g.plan.Summaries {
+		// A summary whose history is all forgotten lacks no pane, and serves nothing.
+		if catalog.Forgotten != 0 && !neverServes(catalog, s, now) && s.Grid.Floor(c.through) <= catalog.Forgotten+s.Reach {
+			return fmt.Sprintf("generation %d, %s: it serves nothing before %s, since its window reaches samples or sources that are gone",
+				number, s.Input, time.UnixMilli(catalog.Forgotten+s.Reach).UTC().Format(time.RFC3339))
+		}
 	}
 	for _, l := range g.ledgers {
 		if l == nil {
