@@ -9,8 +9,19 @@ With 11,000 steps it would have held a core, and its turn at the store, for over
 
 **Fix.** The seven such functions that add histograms look at it before each step.
 
-**What remains.** The addition is still quadratic, in the engine's own code. That costs time and no answer. Padding the samples to one layout would move the cost to its `Compact`, and a lower limit on buckets would refuse what released versions take.
-Summaries add the series of a group in linear time.
+**What remains.** The arithmetic is still quadratic, in the engine's own code. That costs time and no answer, but one step of an aggregation or a join of many such histograms cannot be ended, and can outlast the timeout:
+200 of them took 18 s on a busy machine, and the default limit on points admits about 1,500. `TestOneStepOfTheLargestHistogramsStopsAtItsTimeout` is marked as expected to fail. Summaries add the series of a group in linear time.
+
+Padding the operands to one layout was tried, on the library's `Sub` and `Compact`, which the engine calls in that order. These are single runs with 32,768 buckets:
+
+| Operands | `Sub` | `Compact` |
+|---|---|---|
+| No bucket in common | 59 ms | 0.3 ms |
+| The same, padded | 0.6 ms | 0.5 ms |
+| One layout, and every other bucket equal | 0.3 ms | 61 ms |
+
+So it mends one case, and leaves the last, which is a counter's usual one. There the cost lies in the result, which nothing outside the engine sees before it is compacted.
+Only a second implementation of the operators would avoid it. A lower limit on buckets would refuse what released versions take.
 
 **Test.** `TestAQueryOfTheLargestHistogramsStopsAtItsTimeout` in `internal/execution/query`.
 

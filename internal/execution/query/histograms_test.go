@@ -1,6 +1,7 @@
 package query
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAStoredHistogramThatCannotBeEvaluatedFailsOnlyItsOwnQuery(t *testing.T) {
@@ -48,16 +50,34 @@ func TestAStoredHistogramThatCannotBeEvaluatedFailsOnlyItsOwnQuery(t *testing.T)
 }
 
 // Two samples whose buckets alternate take the longest to subtract. All these steps would take many minutes.
-func TestAQueryOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
-	series := rawclient.Series{Labels: labels.FromStrings("__name__", "h")}
-	for i := range 2 {
-		h := &histogram.FloatHistogram{
-			CounterResetHint: histogram.GaugeType, Schema: 8, Count: native.MaxBuckets,
-			PositiveSpans: slices.Repeat([]histogram.Span{{Offset: 3, Length: 1}}, native.MaxBuckets), PositiveBuckets: slices.Repeat([]float64{1}, native.MaxBuckets),
-		}
-		h.PositiveSpans[0].Offset = int32(2 * i)
-		series.Samples = append(series.Samples, rawclient.Sample{T: int64(i), H: h})
+// largest returns a histogram with the most buckets. Those of 0 and 1 have none in common.
+func largest(which int) *histogram.FloatHistogram {
+	h := &histogram.FloatHistogram{
+		CounterResetHint: histogram.GaugeType, Schema: 8, Count: native.MaxBuckets,
+		PositiveSpans: slices.Repeat([]histogram.Span{{Offset: 3, Length: 1}}, native.MaxBuckets), PositiveBuckets: slices.Repeat([]float64{1}, native.MaxBuckets),
 	}
+	h.PositiveSpans[0].Offset = int32(2 * which)
+	return h
+}
+
+func TestOneStepOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
+	xfail.OnRequest(t, "the engine adds native histograms in quadratic time, and does not look at its context within a step")
+	var series []rawclient.Series
+	for i := range 200 {
+		series = append(series, rawclient.Series{
+			Labels: labels.FromStrings("__name__", "h", "group", fmt.Sprint(i/2), "which", fmt.Sprint(i%2)), Samples: []rawclient.Sample{{H: largest(i % 2)}},
+		})
+	}
+	store := rawclient.NewMemory()
+	_, err := store.Write(t.Context(), series, nil)
+	require.NoError(t, err)
+	began := time.Now()
+	_, _ = New(nil, store, Limits{Timeout: 2 * time.Second}, nil).Query(t.Context(), Request{Query: `histogram_quantile(0.5, sum by (group) (h))`})
+	require.Less(t, time.Since(began), 4*time.Second)
+}
+
+func TestAQueryOfTheLargestHistogramsStopsAtItsTimeout(t *testing.T) {
+	series := rawclient.Series{Labels: labels.FromStrings("__name__", "h"), Samples: []rawclient.Sample{{T: 0, H: largest(0)}, {T: 1, H: largest(1)}}}
 	store := rawclient.NewMemory()
 	_, err := store.Write(t.Context(), []rawclient.Series{series}, nil)
 	require.NoError(t, err)

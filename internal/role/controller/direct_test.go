@@ -21,6 +21,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // plannedCluster has an active plan.
@@ -169,6 +170,18 @@ func TestTooManyStraysAreFencedOffUntilAgentsClaimThem(t *testing.T) {
 
 		ask(c, controlapi.Enrol, claiming("a", sources...))
 		time.Sleep(2 * time.Minute)
+		require.Zero(t, c.catalog().Forgotten)
+	})
+}
+
+func TestAnyNumberOfDirectSendersLeaveSummariesOn(t *testing.T) {
+	xfail.Always(t, "summaries serve nothing while over 500 sources are written straight to the store")
+	synctest.Test(t, func(t *testing.T) {
+		c := plannedCluster(t)
+		for i := range rules.MaxDirect + 1 {
+			c.put(c.raw, 0, "host", fmt.Sprint(i))
+		}
+		time.Sleep(30 * time.Second)
 		require.Zero(t, c.catalog().Forgotten)
 	})
 }
