@@ -30,6 +30,6 @@ The same run now has all 444 answers from summaries, none over 0.1 s.
 **What remains.** These still need raw for the times that late hosts keep touching: a value over groups of different parts, such as an aggregation above a very large summary or a filter with several values;
 a short offset that the plan does not have, or that is on a subquery or a pooled quantile; and other uses of `@`. `TestALateHostLeavesAJoinOfPartsOnSummaries` is marked as expected to fail.
 
-**Tests.** Three more cases of `TestNoAnswerShowsHalfAWrite`, which demand that every query is served and none shows half a write, and `TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries`, each with a planted bug. `TestWhichQueriesJoinParts`.
+**Tests.** Three more cases of `TestNoAnswerShowsHalfAWrite`, which demand that every query is served and none shows half a write, `TestALateHostLeavesAPlannedOffsetOnSummaries` and `TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries`. Each row above has a planted bug. `TestWhichQueriesJoinParts`.
 
 **Cost.** One more summary for each short offset that is joined, and its bundle goes at the pace of the longer reach. The smaller of two summaries in parts may be cut more finely.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,24 @@ func TestSummariesOutlastControllersThatDieJustAfterAClaim(t *testing.T) {
 		s.burst(0, 0)
 		s.writeOne(s.all("agent")[1], s.sent, sample{1, time.Now().Truncate(time.Minute).UnixMilli()})
 		s.outlastControllers()
+	})
+}
+
+func TestAnEngineDoubtsItsRostersWhileTheControllerIsOutOfReach(t *testing.T) {
+	tell(t, func(s *story) {
+		s.burst(0, 0)
+		for _, c := range s.all("controller") {
+			for _, m := range slices.Concat(s.all("engine"), s.all("aggregator")) {
+				s.sever(true, c, m)
+			}
+		}
+		s.writeOne(s.all("agent")[1], s.sent, sample{1, time.Now().Truncate(time.Minute).UnixMilli()})
+		for range 24 {
+			time.Sleep(5 * time.Second)
+			for _, m := range s.all("engine") {
+				require.NoError(s.t, s.askRecent(m, ""))
+			}
+		}
 	})
 }
 

@@ -156,6 +156,10 @@ func TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries(t *testing.T) {
 	servedBesideALateHost(t, plan.Query{Expr: `sum by (k) (x) and topk(1, sum by (k) (x @ end()))`})
 }
 
+func TestALateHostLeavesAPlannedOffsetOnSummaries(t *testing.T) {
+	servedBesideALateHost(t, plan.Query{Expr: `sum(x) - sum(x offset 1m)`})
+}
+
 func TestALateHostLeavesAJoinOfPartsOnSummaries(t *testing.T) {
 	xfail.Always(t, "a value that joins groups of different parts needs raw while a late host keeps touching them")
 	servedBesideALateHost(t, plan.Query{Expr: `stddev(sum by (k) (x))`, Groups: 400_000, GroupsPerAgent: 400_000})

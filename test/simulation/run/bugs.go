@@ -51,13 +51,13 @@ var bugs = []bug{
 	{"a new claim does not rewind the cursor", []edit{{
 		"internal/role/aggregator/view.go", "} else if unseen {", "} else if unseen && false {",
 	}}},
-	{"an engine trusts its rosters while the controller is out of reach", []edit{{
-		"internal/protocol/catalog/follower.go", "case missed:", "case false:",
-	}}},
 }
 
-// rareBugs took thousands of seeds to show. Each is named for the scripted test that must catch it.
+// rareBugs took hundreds or thousands of seeds to show. Each is named for the scripted test that must catch it.
 var rareBugs = []bug{
+	{"TestAnEngineDoubtsItsRostersWhileTheControllerIsOutOfReach", []edit{{
+		"internal/protocol/catalog/follower.go", "case missed:", "case false:",
+	}}},
 	{"TestADormantWriterWakes", []edit{{
 		"internal/role/aggregator/view.go", "if position(w) > through {", "if position(w) > through && false {",
 	}}},
@@ -110,7 +110,7 @@ var rareBugs = []bug{
 		"internal/role/engine/lane.go", "for i, result := range l.gather(ctx, wants) {\n\t\t\t\tresults[i][part] = result",
 		"for i := range wants {\n\t\t\t\tresults[i][part] = l.gather(ctx, wants[i:i+1])[0]",
 	}}},
-	{"TestNoAnswerShowsHalfAWrite/a_planned_offset", []edit{{
+	{"TestALateHostLeavesAPlannedOffsetOnSummaries", []edit{{
 		"internal/planning/planner/demand.go", "o.drawback = lateRaw", "o.drawback = rescaled",
 	}}},
 	{"TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries", []edit{{
