@@ -156,8 +156,33 @@ func TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries(t *testing.T) {
 	servedBesideALateHost(t, plan.Query{Expr: `sum by (k) (x) and topk(1, sum by (k) (x @ end()))`})
 }
 
+// Late writes come faster than a pull ends, as from many hosts, so no round finds the newest panes untouched.
 func TestALateHostLeavesAPlannedOffsetOnSummaries(t *testing.T) {
-	servedBesideALateHost(t, plan.Query{Expr: `sum(x) - sum(x offset 1m)`})
+	const expr = `sum(x) - sum(x offset 1m)`
+	tell(t, func(s *story) {
+		s.installQueries(s.rng, []plan.Query{{Name: "change", Expr: expr, History: time.Hour.Milliseconds()}})
+		s.meddle(func(m message) fate {
+			return fate{delay: map[bool]time.Duration{true: 200 * time.Millisecond}[strings.HasPrefix(m.method, "agent/")]}
+		})
+		life, agent, _ := s.process(s.all("agent")[0])
+		writing, stop := context.WithTimeout(s.ctx, 3*time.Minute)
+		defer s.clients.Wait()
+		defer stop()
+		s.clients.Go(func() {
+			for ; writing.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				late := []rawclient.Sample{{T: time.Now().Add(-3 * time.Minute).UnixMilli(), F: 1}}
+				_, err := agent.Write(life.ctx, []rawclient.Series{{Labels: labels.FromStrings("__name__", "x", "host", "h0"), Samples: late}})
+				require.NoError(s.t, err)
+			}
+		})
+		for time.Sleep(2 * time.Minute); writing.Err() == nil; time.Sleep(time.Second) {
+			_, _, engine := s.process(s.all("engine")[0])
+			now := time.Now().UnixMilli()
+			a, err := engine.Queries.Query(s.ctx, query.Request{Query: expr, Start: now, End: now, MaxLag: time.Minute, Origin: query.FromSummary})
+			require.NoError(s.t, err)
+			a.Close()
+		}
+	})
 }
 
 func TestALateHostLeavesAJoinOfPartsOnSummaries(t *testing.T) {

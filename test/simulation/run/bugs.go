@@ -111,7 +111,7 @@ var rareBugs = []bug{
 		"for i := range wants {\n\t\t\t\tresults[i][part] = l.gather(ctx, wants[i:i+1])[0]",
 	}}},
 	{"TestALateHostLeavesAPlannedOffsetOnSummaries", []edit{{
-		"internal/planning/planner/demand.go", "o.drawback = lateRaw", "o.drawback = rescaled",
+		"internal/planning/planner/demand.go", "o.drawback = lateRaw", "o.drawback = none",
 	}}},
 	{"TestALateHostLeavesAGraphOfTheTopSeriesOnSummaries", []edit{{
 		"internal/execution/query/torn.go", "a.Ranks == b.Ranks && ", "",
