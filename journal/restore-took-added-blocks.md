@@ -9,6 +9,7 @@ The store also knew its own blocks only after a clean stop.
 
 **Fix.** It keeps the file of its own blocks at all times, and looks for others at a start and whenever the TSDB loads blocks. It counts a direct write until the leader has saved that.
 Such a loss is then a lasting one, and the plan is rebuilt.
+A warning reaches only 50 hours back from its loss. So the catalog also keeps how far back added blocks go, and lost ones get a warning of their own.
 
 A kill just after a compaction must not make its block pass for an added one. So the file first gets the minute in which that block will be named.
 A mark in `meta.json` was rejected: a block from another store's folder would have it too.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
 	"github.com/pellucid-freight/terrace/test/fleet/load"
@@ -238,12 +240,11 @@ func TestAnAddedBlockThatARestoreTakesIsWarnedOf(t *testing.T) {
 	t.Parallel()
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, countAll)}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	before, store := c.writeCounted(0, "before", at), c.Nodes().Of("raw")
+	lastWeek := at.Add(-7 * 24 * time.Hour)
 	c.awaitCounted(at, before, false)
 	require.NoError(t, store[0].Paused(store[0].Disk.BackUp))
 	c.together(store, func(d rig.Disk) error {
-		series := storage.NewListSeries(labels.FromStrings("__name__", "c", "host", "imported"), chunks.GenerateSamples(int(at.UnixMilli())-1000, 7))
-		_, err := tsdb.CreateBlock([]storage.Series{series}, filepath.Join(string(d), "tsdb"), 0, slog.New(slog.DiscardHandler))
-		return err
+		return errors.Join(addBlock(d, at), addBlock(d, lastWeek))
 	})
 	summariesCount := func(want int) {
 		require.NoError(t, Await("summaries agree with the store", func() error {
@@ -259,5 +260,47 @@ func TestAnAddedBlockThatARestoreTakesIsWarnedOf(t *testing.T) {
 	summariesCount(before + 7)
 	c.together(store, rig.Disk.Restore)
 	c.awaitCounted(at, before+7, true)
+	c.awaitCounted(lastWeek, 7, true)
 	summariesCount(before)
+}
+
+// addBlock puts seven samples that countAll counts at a time beside the store's own blocks.
+func addBlock(d rig.Disk, at time.Time) error {
+	series := storage.NewListSeries(labels.FromStrings("__name__", "c", "host", "imported"), chunks.GenerateSamples(int(at.UnixMilli())-1000, 7))
+	_, err := tsdb.CreateBlock([]storage.Series{series}, filepath.Join(string(d), "tsdb"), 0, slog.New(slog.DiscardHandler))
+	return err
+}
+
+// Only the aggregators know of the agent's claim. At the second restore, only they know of the loss.
+func TestAnEmptiedAgentThatARestoredCatalogLacksIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Agents: 2}), time.Now().Add(-time.Minute)
+	all := c.writeCounted(0, "before", at)
+	c.awaitCounted(at, all, false)
+	c.together(c.core(), func(d rig.Disk) error { return d.CopyTo(d + ".kept") })
+	restore := func(d rig.Disk) error { return (d + ".kept").CopyTo(d) }
+	all += c.writeCounted(1, "after", at)
+	c.awaitCounted(at, all, false)
+	time.Sleep(3 * time.Second) // Aggregators save their rosters each second.
+	emptied := c.Node(c.Agents[1].ID)
+	c.together(append(c.core(), emptied), func(d rig.Disk) error {
+		if d == emptied.Disk {
+			return d.Wipe()
+		}
+		return restore(d)
+	})
+	for range 2 {
+		c.awaitCounted(at, all, true)
+		require.NoError(t, Await("the loss is a lasting one", func() error {
+			saved, err := statefile.File[catalog.State](filepath.Join(string(c.Nodes().Of("aggregator")[0].Disk), "catalog")).Load()
+			if err == nil && (len(saved.Catalog.Losses) == 0 || slices.ContainsFunc(saved.Catalog.Losses, func(l plan.Loss) bool { return l.State != plan.Lasting })) {
+				err = fmt.Errorf("the losses are %+v", saved.Catalog.Losses)
+			}
+			return err
+		}))
+		if restore != nil {
+			c.together(c.core(), restore)
+			restore = nil
+		}
+	}
 }

@@ -3,6 +3,8 @@ package plan
 import (
 	"cmp"
 	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
 // Position is a place in one writer's sequence of markers: the timestamp of a marker in the raw store.
@@ -48,6 +50,9 @@ type Catalog struct {
 	Losses []Loss `json:"losses,omitempty"`
 	// Direct is about when the embedded store last took a write without an agent, or 0. Aggregators keep it for a catalog that goes back.
 	Direct int64 `json:"direct,omitempty"`
+	// Imported, unless nil, covers the blocks that were added to the embedded store with older samples than a write can have.
+	// It is Loss.Arrived for those: it ends when the last was added, and begins early enough for Loss.Samples to have them all.
+	Imported *pane.Span `json:"imported,omitempty"`
 	// Setbacks are by ring.
 	Setbacks map[int]Setback `json:"setbacks,omitempty"`
 	// Generations are the recent ones, oldest first. At most one is active and at most one is staged.

@@ -71,8 +71,11 @@ type WhoisRequest struct{ Agent, URL string }
 // RecallRequest has, for each member, when its last claim was released, or 0 if it held one.
 type RecallRequest struct {
 	Members map[string]int64
-	// Direct is that of the lost catalog.
-	Direct int64 `cbor:",omitempty"`
+	// Position, Direct and Imported are those of the lost catalog, and Warned has its losses that nobody can mend.
+	Position plan.Position `cbor:",omitempty"`
+	Direct   int64         `cbor:",omitempty"`
+	Imported *pane.Span    `cbor:",omitempty"`
+	Warned   []pane.Span   `cbor:",omitempty"`
 }
 
 // PlanRequest asks for the plan of a generation in the catalog.
@@ -103,6 +106,8 @@ type EnrolRequest struct {
 	Agent, Region, URL string
 	// Member is the name on the agent's disk, or empty if the disk has none.
 	Member string
+	// Empty says that the disk has nothing of the agent's.
+	Empty bool `cbor:",omitempty"`
 	// Machine is where the agent runs. An agent that gives it keeps its name only there, and at the same URL.
 	Machine *plan.Machine
 	// Budget is the agent's summary memory in bytes.

@@ -70,6 +70,8 @@ type state struct {
 	Restored int64 `cbor:",omitempty"`
 	// WithStore means that the store was in doubt then too, so Restored stays.
 	WithStore bool `cbor:",omitempty"`
+	// Short is the end of the last loss of the embedded store that it signed short for. A backup from before then lacks those writes too.
+	Short int64 `cbor:",omitempty"`
 	// MayHaveTwin is set from when the folder is found to be a copy, or Emptied, until the controller has met no twin at its URL.
 	MayHaveTwin bool `cbor:",omitempty"`
 	// MayBeSnapshot is the same for a folder that has turned up on another device or after a boot, on a machine with no cards.

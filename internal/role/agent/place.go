@@ -93,7 +93,7 @@ func (a *Agent) checkPlace() error {
 // One that was another member's keeps its samples and its log, which may be the only copy of writes that the raw
 // store has lost. The new member vouches for none of them, and holds the claims as released, so that it can send them again.
 func (a *Agent) takeName(ctx context.Context, s state, origin durable.Origin) (state, error) {
-	var request controlapi.EnrolRequest
+	request := controlapi.EnrolRequest{Empty: s.Member == ""}
 	if s.Place == nil {
 		request.Member = s.Member // The controller knows where that member was.
 	}

@@ -20,7 +20,7 @@ const trustPatience = time.Second
 // sign stores the receipts for a notice: the agent's own last, since that one ends its work.
 func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) error {
 	r.claims.mu.Lock()
-	restored, ended := r.claims.Restored, r.claims.Ended
+	restored, ended, short := r.claims.Restored, r.claims.Ended, r.claims.Short
 	r.claims.mu.Unlock()
 	r.mu.Lock()
 	formers := slices.Clone(r.arrivals.Former)
@@ -30,12 +30,18 @@ func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) e
 	// A clone's member is newer than its folder. It is the original's writes that the folder may lack.
 	renamed := slices.ContainsFunc(formers, func(f former) bool { return f.Left >= restored && !slices.Contains(ended, f.Member) })
 	own := rawclient.Whole
-	if n.OnlyAsks() && time.Since(r.mendedAt).Milliseconds() < noticeAge || !n.OnlyAsks() && (refused || r.mayLack(n)) || blind && !renamed {
+	if n.OnlyAsks() && time.Since(r.mendedAt).Milliseconds() < noticeAge || !n.OnlyAsks() && (refused || n.Arrived.From < short || r.mayLack(n)) || blind && !renamed {
 		own = rawclient.Short
 	} else if forgot, err := r.forgot(ctx, n); err != nil {
 		return fmt.Errorf("asking the controller whether the disk is an old one: %w", err)
 	} else if forgot {
 		own = rawclient.Short
+	}
+	if own == rawclient.Short && !n.OnlyAsks() && !r.opts.Foreign && n.Arrived.To > short {
+		r.claims.mu.Lock()
+		r.claims.Short, r.claims.dirty = n.Arrived.To, true
+		r.claims.mu.Unlock()
+		_ = r.claims.save() // the next write saves it, or is refused
 	}
 	err := r.insist(ctx, func(ctx context.Context) error {
 		ctx, cancel := r.attempt(ctx, attemptTimeout)

@@ -163,3 +163,24 @@ func TestACopyThatStartedBesideADoubtedStoreSignsShortMuchLater(t *testing.T) {
 		require.Equal(t, rawclient.Short, w.receipt("a", notice))
 	})
 }
+
+// The second restore may take the catalog back too, and with it the warning.
+func TestAnAgentThatHasSignedShortDoesSoForAnEarlierBackup(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		backups, since := []*rawclient.Memory{w.backUp(), w.backUp()}, now()
+		h.steady("one", time.Minute)
+		h.crash()
+		h.disk, w.noWitness = memdisk.New(), true
+		for _, backup := range backups {
+			pass(time.Second)
+			w.restore(backup)
+			notice := w.open(since)
+			h.boot()
+			pass(20 * time.Minute)
+			require.Equal(t, rawclient.Short, w.receipt("a", notice))
+			h.stop()
+		}
+	})
+}

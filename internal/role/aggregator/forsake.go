@@ -1,12 +1,14 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -23,17 +25,21 @@ func recallFile(dir string) statefile.File[controlapi.RecallRequest] {
 }
 
 // Forsake deletes from the folder of a stopped aggregator all that it has derived from the catalog.
-// It keeps the names of its rosters' members for the controller, which may have lost them with writes that they alone still have.
+// It keeps the names of its rosters' members for the controller, which may have lost them with writes that they alone still have,
+// and the losses that nobody can mend.
 func Forsake(dir string) error {
 	path := filepath.Join(dir, catalogFile)
 	state, _ := statefile.File[catalog.State](path).Load() // one that is damaged names nobody
-	members, direct := map[string]int64{}, int64(0)
-	if earlier, err := recallFile(dir).Load(); err == nil {
-		maps.Copy(members, earlier.Members)
-		direct = earlier.Direct
-	}
-	if state.Catalog != nil {
-		direct = max(direct, state.Catalog.Direct)
+	r, _ := recallFile(dir).Load()                         // what an earlier call has kept, if no controller has heard of it
+	members := map[string]int64{}
+	maps.Copy(members, r.Members)
+	if c := state.Catalog; c != nil {
+		r.Position, r.Direct, r.Imported = max(r.Position, c.Position), max(r.Direct, c.Direct), cmp.Or(c.Imported, r.Imported)
+		for _, loss := range c.Losses {
+			if loss.State == plan.Lasting || loss.Short && loss.State != plan.Covered {
+				r.Warned = append(r.Warned, loss.Arrived)
+			}
+		}
 	}
 	for _, roster := range state.Rosters {
 		for _, source := range roster.Sources {
@@ -44,8 +50,8 @@ func Forsake(dir string) error {
 			}
 		}
 	}
-	if len(members) > 0 || direct > 0 {
-		if err := recallFile(dir).Save(controlapi.RecallRequest{Members: members, Direct: direct}); err != nil {
+	if r.Members = members; len(members) > 0 || r.Direct > 0 || len(r.Warned) > 0 {
+		if err := recallFile(dir).Save(r); err != nil {
 			return err
 		}
 	}

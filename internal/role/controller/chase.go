@@ -204,7 +204,7 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 			t.silent = append(t.silent, "those that only aggregator "+id+" knows of")
 		}
 	}
-	t.short = loss.Short || s.RecalledDirect(loss, exposed) || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
+	t.short = loss.Short || s.RecalledUnsent(loss, exposed) || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
 		// The embedded store says when it was written so, unless it is one that has been replaced.
 		loss.State == plan.Open && (!w.pulsed.Syncs() || loss.Arrived.From == 0) && s.HadDirectWrites(loss)
 	t.superseded = slices.ContainsFunc(s.Catalog().Losses, func(l plan.Loss) bool {

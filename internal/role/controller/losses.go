@@ -189,7 +189,11 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		w.log.Warn("The raw store may have lost acknowledged writes; agents will send them again", "ring", ring.index+1,
 			"since", time.UnixMilli(loss.Arrived.From).UTC(), "reads_refused", loss.State == plan.Open)
 	}
-	news := loss != nil || setBack || adopted || w.pulsed.Syncs() && next.Started() != known.Started() || next.Direct > known.Direct+saveEvery.Milliseconds()
+	var imported int64
+	if len(sighting.Machines) == 1 {
+		imported = sighting.Machines[0].Oldest
+	}
+	news := imported > 0 || loss != nil || setBack || adopted || w.pulsed.Syncs() && next.Started() != known.Started() || next.Direct > known.Direct+saveEvery.Milliseconds()
 	if news || time.Since(ring.saved) >= saveEvery {
 		err := w.do(ctx, func(ch *rules.Change) {
 			if ch.Binding().ID != next.Store || ch.Ring(ring.index).LastLoss > next.LastLoss {
@@ -198,7 +202,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 			if ch.SaveRing(ring.index, next); loss != nil {
 				ch.RecordLoss(*loss)
 			}
-			if setBack {
+			if ch.NoteImport(imported); setBack {
 				ch.ClearSetback(ring.index, setback)
 			}
 		})

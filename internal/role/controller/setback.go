@@ -71,8 +71,9 @@ func (w *lossWatch) recall(ctx context.Context, r controlapi.RecallRequest) (_ w
 			delete(members, plan.DirectWriter)
 		}
 	}
+	r.Members = members
 	return wire.Empty{}, w.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
-		if !ch.Recall(members, len(w.rings)) {
+		if !ch.Recall(r, len(w.rings)) {
 			return wire.Errorf(wire.Busy, "the controller has yet to look at the raw store")
 		}
 		return nil

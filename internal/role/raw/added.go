@@ -46,8 +46,14 @@ type ownBlocks struct {
 	mu     sync.Mutex
 	names  map[string]bool
 	making pane.Spans
-	// added are listed, and not yet known to the catalog. Each has the store's uptime when it was first counted, or 0.
-	added map[string]time.Duration
+	// added are listed, and not yet known to the catalog.
+	added map[string]*addedBlock
+}
+
+type addedBlock struct {
+	from int64
+	// counted is the store's uptime when it was first counted, or 0.
+	counted time.Duration
 }
 
 func (o *ownBlocks) file() statefile.File[blockList] {
@@ -58,7 +64,7 @@ func (o *ownBlocks) path(name string) string { return filepath.Join(o.dir, "tsdb
 
 // findOwnBlocks takes all for the store's own if it has no file of them, as after an upgrade.
 func findOwnBlocks(dir string, log *slog.Logger) *ownBlocks {
-	o := &ownBlocks{dir: dir, log: log, names: map[string]bool{}, added: map[string]time.Duration{}}
+	o := &ownBlocks{dir: dir, log: log, names: map[string]bool{}, added: map[string]*addedBlock{}}
 	list, err := o.file().Load()
 	blocks, _ := listBlocks(o.path("")) // opening the store reports what is wrong
 	for path, meta := range blocks {
@@ -125,20 +131,20 @@ func (o *ownBlocks) listAdded(ctx context.Context) error {
 		}
 		end()
 		o.mu.Lock()
-		o.added[filepath.Base(path)] = 0
+		o.added[filepath.Base(path)] = &addedBlock{from: max(meta.MinTime, 1)}
 		o.mu.Unlock()
 	}
 	return nil
 }
 
-// count reports whether the store must count a direct write, as it tells its start at some uptime.
-func (o *ownBlocks) count(uptime time.Duration) bool {
+// count returns the first time of the blocks that the store must count as a direct write when it tells its start at some uptime, or 0.
+func (o *ownBlocks) count(uptime time.Duration) (oldest int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for name, counted := range o.added {
-		o.added[name] = cmp.Or(counted, uptime)
+	for _, b := range o.added {
+		b.counted, oldest = cmp.Or(b.counted, uptime), min(cmp.Or(oldest, b.from), b.from)
 	}
-	return len(o.added) > 0
+	return oldest
 }
 
 // adopt is told that the catalog knows of the direct writes that were counted by some uptime.
@@ -146,8 +152,8 @@ func (o *ownBlocks) adopt(known time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	before := len(o.added)
-	for name, counted := range o.added {
-		if counted > 0 && counted <= known {
+	for name, b := range o.added {
+		if b.counted > 0 && b.counted <= known {
 			delete(o.added, name)
 			o.names[name] = true
 		}

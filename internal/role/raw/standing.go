@@ -44,10 +44,11 @@ type standing struct {
 
 func (s *standing) serveStart(w http.ResponseWriter, _ *http.Request) {
 	uptime := time.Since(s.started)
-	if s.blocks.count(uptime) {
+	oldest := s.blocks.count(uptime)
+	if oldest > 0 {
 		s.direct.Add(1)
 	}
-	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: uptime, Direct: s.direct.Load(), Follows: s.follows, Origin: s.origin})
+	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: uptime, Direct: s.direct.Load(), Oldest: oldest, Follows: s.follows, Origin: s.origin})
 }
 
 func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {

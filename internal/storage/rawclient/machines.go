@@ -54,9 +54,9 @@ type Machine struct {
 	Lost map[string]pane.Span
 	// Tally is nil unless it is one of several replicas of Cortex.
 	Tally *Tally
-	// Direct, Follows and Origin are those of the embedded store's Start.
-	Direct, Follows int64
-	Origin          durable.Origin
+	// Direct, Oldest, Follows and Origin are those of the embedded store's Start.
+	Direct, Oldest, Follows int64
+	Origin                  durable.Origin
 }
 
 // process follows whatever runs at one address. Its metrics are costly to gather, so they are read once a minute,

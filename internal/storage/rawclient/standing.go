@@ -27,6 +27,8 @@ type Start struct {
 	Uptime  time.Duration `json:"uptime"`
 	// Direct counts the writes without an agent that it has been sent.
 	Direct int64 `json:"direct"`
+	// Oldest, unless 0, is the first time of the added blocks that it is counting as such writes.
+	Oldest int64 `json:"oldest,omitempty"`
 	// Follows is the Started of the run before it, if the folder is as that one left it at a clean stop.
 	Follows int64 `json:"follows,omitempty"`
 	// Origin is that of its folder.
@@ -53,7 +55,7 @@ func (r *Remote) ownMachine(ctx context.Context) Machine {
 	if json.NewDecoder(io.LimitReader(resp.Body, 1024)).Decode(&start) != nil {
 		return Machine{Silent: ctx.Err() != nil}
 	}
-	return Machine{Started: start.Started, Uptime: start.Uptime, Direct: start.Direct, Follows: start.Follows, Origin: start.Origin}
+	return Machine{Started: start.Started, Uptime: start.Uptime, Direct: start.Direct, Oldest: start.Oldest, Follows: start.Follows, Origin: start.Origin}
 }
 
 // WritersPath is where Terrace's own store answers Writers.

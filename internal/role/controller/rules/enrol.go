@@ -130,6 +130,12 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 	m.Region, m.Budget, m.Machine = r.Region, r.Budget, cmp.Or(r.Machine, m.Machine)
 	m.ClaimsFirst = m.ClaimsFirst || r.ClaimsFirst
 	m.Heard, m.Checked, m.Lapsed = c.head.Age, c.head.Age, 0
+	if r.Empty && c.Current() && !slices.ContainsFunc(c.sourcesOfMember.sorted(name), func(s plan.Source) bool {
+		_, held := c.sources[s].held(name)
+		return held
+	}) {
+		m.Empty = c.position
+	}
 	c.putMember(name, &m)
 	return name
 }

@@ -291,7 +291,7 @@ func (s *State) Replaced(rings int) bool {
 			return true
 		}
 	}
-	return false
+	return s.head.Heir
 }
 
 // Rebind starts afresh if the store has been replaced. Each of its rings then lacks all that was ever written.
@@ -299,18 +299,19 @@ func (c *Change) Rebind(rings int) {
 	if !c.Replaced(rings) {
 		return
 	}
-	var last int64
+	last, direct := int64(0), c.head.Catalog.Direct
 	for _, r := range c.head.Rings {
-		last = max(last, r.LastLoss)
+		last, direct = max(last, r.LastLoss), max(direct, r.Direct)
 	}
+	short := direct > 0 && (c.head.Catalog.Retention == 0 || direct > c.now-c.head.Catalog.Retention)
 	// Those of the former store, which may have had other rings, are taken over by these.
-	c.head.Rings, c.head.Catalog.Setbacks = nil, nil
-	setback := len(c.sources) == 0 && len(c.head.Former) > 0 || c.now-int64(c.head.Abandoned) < plan.AgentsKeep && c.head.Abandoned > 0
+	setback := c.head.Heir || c.isSetBack() || len(c.head.Catalog.Setbacks) > 0 || c.now-int64(c.head.Abandoned) < plan.AgentsKeep && c.head.Abandoned > 0
+	c.head.Rings, c.head.Catalog.Setbacks, c.head.Heir = nil, nil, false
 	c.head.Catalog.Losses = slices.DeleteFunc(slices.Clone(c.head.Catalog.Losses), func(l plan.Loss) bool { return l.State != plan.Lasting })
 	for ring := range rings {
 		end := max(c.now/second*second, last) + second
 		c.SaveRing(ring, Ring{LastLoss: end, Store: c.head.Binding.ID})
-		c.RecordLoss(plan.Loss{Ring: ring, Arrived: pane.Span{To: end}, Noticed: c.now, State: plan.Open, Setback: setback})
+		c.RecordLoss(plan.Loss{Ring: ring, Arrived: pane.Span{To: end}, Noticed: c.now, State: plan.Open, Short: short, Setback: setback})
 	}
 }
 
@@ -327,12 +328,29 @@ func (c *Change) SaveRing(ring int, r Ring) {
 	}
 }
 
+// NoteImport records that blocks have just been added to the embedded store, with samples from some time on. For 0, none have.
+func (c *Change) NoteImport(oldest int64) {
+	imported := pane.Span{From: oldest + plan.MostLate, To: c.now / second * second}
+	if oldest == 0 || imported.Empty() || !c.Current() {
+		return
+	}
+	if earlier := c.head.Catalog.Imported; earlier != nil {
+		imported = pane.Set(*earlier, imported).Hull()
+	}
+	c.head.Catalog.Imported = &imported
+	c.Advance() // as for Direct
+}
+
 // RecordLoss adds a loss to the catalog, unless it is there.
 func (c *Change) RecordLoss(loss plan.Loss) {
 	if !slices.ContainsFunc(c.head.Catalog.Losses, loss.Is) {
 		// It may take the place of one that only asks.
 		loss.Setback = loss.Setback || slices.ContainsFunc(c.head.Catalog.Losses, func(l plan.Loss) bool { return l.Setback && l.Unwatched && l.State != plan.Lasting })
 		c.head.Catalog.Losses = append(slices.Clone(c.head.Catalog.Losses), loss)
+		// Agents need not go back as far as lost blocks do, so those are a loss of their own.
+		if imported := c.head.Catalog.Imported; imported != nil && loss.Short && imported.To >= loss.Arrived.From-directPause && imported.From < loss.Arrived.From {
+			c.Inherit([]pane.Span{*imported})
+		}
 	}
 }
 
@@ -427,7 +445,7 @@ func (c *Change) Settle(loss plan.Loss, silent int, short bool) {
 		l.State, l.Silent, l.Ended, l.Arrived = plan.Lasting, 0, c.now, pane.Set(first, l.Arrived).Hull()
 	}
 	if c.head.Catalog.Losses = losses; !c.isSetBack() {
-		c.head.Recalled = nil
+		c.head.Recalled, c.head.RecalledAt = nil, 0
 	}
 }
 

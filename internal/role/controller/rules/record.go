@@ -62,10 +62,14 @@ type head struct {
 	Ends map[string]lifeEnd `cbor:",omitempty"`
 	// Recalled has the members that held claims in a lost history of the catalog, and until when.
 	Recalled map[string]int64 `cbor:",omitempty"`
+	// RecalledAt is the position of that history.
+	RecalledAt plan.Position `cbor:",omitempty"`
 	// Abandoned is the position of the last Abandon, or 0.
 	Abandoned plan.Position `cbor:",omitempty"`
 	// Former are the identities whose nodes may take that of Binding, sorted.
 	Former []string `cbor:",omitempty"`
+	// Heir is set from when the catalog takes over the nodes of one that was lost with its store, until that loss is recorded.
+	Heir bool `cbor:",omitempty"`
 	// Binding is what only the controller needs to know of the raw store.
 	Binding Binding
 	// OldestStamp is the oldest that the store of Binding was last seen to have.
@@ -91,6 +95,8 @@ type member struct {
 	Marker         plan.Position
 	// Lapsed is when it was found to have been silent for so long that it must enrol before it writes again, or 0.
 	Lapsed int64 `cbor:",omitempty"`
+	// Empty is when it last enrolled on an empty disk while it held no claim, and so could not learn what it had written.
+	Empty plan.Position `cbor:",omitempty"`
 	// CutOff is the serial of its last renewal before its lease was last taken from it, or 0.
 	CutOff int64 `cbor:",omitempty"`
 	// ClaimsFirst stays set once an enrolment has had it, so that a stolen key cannot pass for an earlier release's.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 )
 
@@ -106,20 +107,24 @@ func (s *State) isSetBack() bool {
 	return slices.ContainsFunc(s.head.Catalog.Losses, func(l plan.Loss) bool { return l.Setback && l.State != plan.Lasting })
 }
 
-// Recall adds debtors to the losses of a setback: members, and when their last claim ended in a lost history, or 0 if it had not.
+// Recall takes what an aggregator knew of a lost history. Its members become debtors of the losses of a setback, and its warnings go on.
 // It reports false if it is too early to tell whether there is such a loss.
-func (c *Change) Recall(members map[string]int64, rings int) bool {
+func (c *Change) Recall(r controlapi.RecallRequest, rings int) bool {
 	if len(c.head.Catalog.Setbacks) > 0 || len(c.head.Rings) < rings || c.Replaced(rings) {
 		return false
 	}
-	if !c.isSetBack() {
+	if c.Inherit(r.Warned); !c.isSetBack() {
 		return true
 	}
+	if known := c.head.Catalog.Imported; r.Imported != nil && (known == nil || known.To < r.Imported.To) {
+		c.Inherit([]pane.Span{*r.Imported})
+	}
+	members := r.Members
 	recalled := map[string]int64{}
 	maps.Copy(recalled, c.head.Recalled)
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		until := cmp.Or(members[name], c.now)
-		if len(name) > 2*MaxNameBytes || name != plan.DirectWriter && c.working(name, nil) {
+		if len(name) > 2*MaxNameBytes || name != plan.DirectWriter && c.working(name, nil) && !c.emptiedAfter(name, r.Position) {
 			continue
 		}
 		if _, known := recalled[name]; !known && len(recalled) >= maxRecalled && name != plan.DirectWriter {
@@ -128,15 +133,24 @@ func (c *Change) Recall(members map[string]int64, rings int) bool {
 		recalled[name] = max(recalled[name], until)
 	}
 	if len(recalled) > 0 {
-		c.head.Recalled = recalled
+		c.head.Recalled, c.head.RecalledAt = recalled, max(c.head.RecalledAt, r.Position)
 	}
 	return true
 }
 
-// RecalledDirect reports whether the history that a loss has taken had writes without an agent at a time or later.
-func (s *State) RecalledDirect(loss plan.Loss, since int64) bool {
-	until, ok := s.head.Recalled[plan.DirectWriter]
-	return loss.Setback && ok && until >= since
+// RecalledUnsent reports whether the history that a loss has taken had writes, at a time or later, that no agent has a copy of.
+// An agent whose disk was emptied since then signs whole, since nothing tells it of the claims that it had.
+func (s *State) RecalledUnsent(loss plan.Loss, since int64) bool {
+	for name, until := range s.head.Recalled {
+		if loss.Setback && until >= since && (name == plan.DirectWriter || s.emptiedAfter(name, s.head.RecalledAt)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *State) emptiedAfter(name string, position plan.Position) bool {
+	return position > 0 && s.members[name] != nil && s.members[name].Empty > position
 }
 
 // Inherit adds the losses that a lost history warned of. Nothing says any more who could mend them.

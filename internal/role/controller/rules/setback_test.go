@@ -1,13 +1,16 @@
 package rules
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -69,4 +72,55 @@ func TestAFolderThatIsMovedAfterACleanStopHasLostNoDirectWrite(t *testing.T) {
 		_, loss := known.Observe(Sighting{Now: now, Kept: pulse, Syncs: true, Machines: []rawclient.Machine{copied}}, nil)
 		require.Equal(t, short, loss.Short)
 	}
+}
+
+func TestAReplacedStoreTakesDirectWritesThatNoPlanKnewOf(t *testing.T) {
+	for _, direct := range []int64{0, 1} {
+		w := newWorld(t)
+		w.do(func(c *Change) {
+			c.Bind(Binding{}, "first", "here", nil)
+			c.SaveRing(0, Ring{Store: "first", Direct: direct})
+		})
+		w.do(func(c *Change) { c.Bind(c.Binding(), "second", "here", nil) })
+		w.do(func(c *Change) { c.Rebind(1) })
+		require.Equal(t, direct > 0, w.Catalog().Losses[0].Short)
+	}
+}
+
+func TestARecalledAgentOnAnEmptiedDiskCannotMendALoss(t *testing.T) {
+	for _, order := range []string{"enrol claim recall", "recall enrol", "keep recall"} {
+		w, loss := newWorld(t), plan.Loss{Arrived: pane.Span{From: 1, To: 2}, State: plan.Open, Setback: true}
+		w.do(func(c *Change) {
+			c.Upgrade("first")
+			c.Advance()
+			c.SaveRing(0, Ring{})
+			c.RecordLoss(loss)
+		})
+		lost := controlapi.RecallRequest{Members: map[string]int64{"a": 0}, Position: w.Position()}
+		for step := range strings.FieldsSeq(order) {
+			w.do(func(c *Change) {
+				r := controlapi.EnrolRequest{Agent: "a", URL: "http://a", Empty: step == "enrol"}
+				if step == "claim" {
+					r.Claim = []plan.Source{"host=new"}
+				}
+				if step == "recall" {
+					require.True(t, c.Recall(lost, 1))
+				} else {
+					c.Enrol(r)
+				}
+			})
+		}
+		require.Equal(t, order != "keep recall", w.RecalledUnsent(loss, 1), order)
+	}
+}
+
+// It has yet to look at the store, and an emptied agent has been quicker than the lost cluster's nodes.
+func TestANewCatalogThatTakesOverALostClusterLacksItsClaims(t *testing.T) {
+	w := newWorld(t)
+	w.do(func(c *Change) { c.Bind(Binding{}, "new", "here", nil) })
+	w.claim("a", 10, "host=s")
+	w.do(func(c *Change) { c.Bind(c.Binding(), "heir", "here", []string{"new"}, "lost") })
+	w.do(func(c *Change) { c.Rebind(1) })
+	require.True(t, w.Catalog().MayLackClaims())
+	require.False(t, w.Replaced(1))
 }

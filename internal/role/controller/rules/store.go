@@ -37,7 +37,7 @@ func (c *Change) Bind(from Binding, id, address string, stamps []string, former 
 		if from.ID == "" {
 			c.NoteUnstamped()
 		}
-		c.head.OldestStamp = 0
+		c.head.OldestStamp, c.head.Heir = 0, c.head.Heir || len(former) > 0
 		c.succeed(slices.Concat(former, stamps, []string{from.ID}))
 	}
 }
