@@ -16,3 +16,8 @@ A trial of that with no controller showed a second gap. On the embedded store an
 **Cost.** While a loss is open, live writes of a source with several writers get 503, as do those of an agent that is refilling. So they do after a restart of the store, until a controller runs. Otherwise one call to the controller for each new connection to the store.
 
 **What remains.** An owner that could not be told goes by its own copy while it reaches no controller. Once a loss is overdue, writes go on. A rival that comes then stays, and the first agent's receipt turns the warning into a lasting one.
+`TestASampleIsNotReplacedOnceItsLossIsOverdue` shows it.
+
+Keeping the gate shut until the first agent returns is the only way to stop that: while it is away, the second sees the same whether or not there was a first value.
+It would have to refuse every sample of that host up to the loss. That is just the backlog which a sender brings when its agent has died, and a sender retries its oldest batch first.
+So the host would send nothing for up to 46 hours, and lose its own queue. We kept the failover.

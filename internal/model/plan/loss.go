@@ -25,7 +25,7 @@ type Loss struct {
 	// Unwatched means that there is no sign of a loss, but that the embedded store may have come back with an older disk.
 	// Agents only look for their own markers, which takes seconds, and readers wait for that.
 	Unwatched bool `json:"unwatched,omitempty"`
-	// Copied means that it is known to have come back with a copy of its folder. An agent that does not look is then warned of.
+	// Copied means that it has come back with a copy of its folder, or with what may be a snapshot of its disk. An agent that does not look is then warned of.
 	Copied bool `json:"copied,omitempty"`
 	// Setback means that the catalog may have gone back too. It may then lack agents that wrote, and their claims.
 	Setback bool `json:"setback,omitempty"`

@@ -41,6 +41,7 @@ type lossyRaw struct {
 	started    time.Time
 	origin     durable.Origin
 	direct     int64
+	follows    int64
 	told       rawclient.Standing
 	warned     []pane.Span
 	verdict    rawclient.Verdict
@@ -82,7 +83,7 @@ func (r *lossyRaw) Warned(context.Context, plan.Position) (losses []pane.Span, _
 
 func (r *lossyRaw) Machines(context.Context, int, bool) (machines []rawclient.Machine) {
 	r.locked(func() {
-		machines = []rawclient.Machine{{Started: r.started.UnixMilli(), Uptime: time.Since(r.started), Origin: r.origin, Direct: r.direct}}
+		machines = []rawclient.Machine{{Started: r.started.UnixMilli(), Uptime: time.Since(r.started), Origin: r.origin, Direct: r.direct, Follows: r.follows}}
 	})
 	return machines
 }

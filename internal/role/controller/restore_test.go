@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/whole"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -131,9 +132,8 @@ func TestAMarkerThatAnAgentFindsGoneOpensALoss(t *testing.T) {
 	})
 }
 
-// A snapshot of a whole disk passes for the folder. After a plain restart of the machine, a warning for each dead agent would be false, and for good.
+// A snapshot of a whole disk passes for the folder.
 func TestASnapshotThatHasTheLastPulseIsWarnedOfWhileAnAgentIsAway(t *testing.T) {
-	xfail.Always(t, "nothing warns of a restored snapshot of the store's disk that has the last pulse, until the agent whose writes it lacks is back")
 	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
 		raw.locked(func() { raw.origin.Boot = "second" })
 		raw.restart(0)
@@ -173,5 +173,30 @@ func TestAnAgentThatHasMovedToAnotherMachineLeavesNoWarning(t *testing.T) {
 		raw.sign(rawclient.Inherited, "b")
 		time.Sleep(time.Hour)
 		require.Empty(c, c.state().Catalog().Losses)
+	})
+}
+
+func TestAStoreThatWasStoppedCleanlyLeavesNoWarningOfADeadAgent(t *testing.T) {
+	for _, origin := range []durable.Origin{{Folder: "first", Boot: "second"}, {Folder: "moved", Boot: "first"}} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+			raw.locked(func() { raw.origin, raw.follows = origin, raw.started.UnixMilli() })
+			raw.restart(0)
+			raw.sign(rawclient.Whole, "a")
+			time.Sleep(time.Minute)
+			require.Empty(c, c.state().Catalog().Losses)
+		})
+	}
+}
+
+func TestASnapshotOfAStoppedStoreIsWarnedOfWhileAnAgentIsAway(t *testing.T) {
+	xfail.Always(t, "a snapshot of a cleanly stopped store that has the last pulse passes for a pause, until the agent whose writes it lacks is back")
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		c.stop(replicas...)
+		raw.locked(func() { raw.origin.Boot, raw.follows = "second", raw.started.UnixMilli() })
+		raw.restart(0)
+		raw.sign(rawclient.Whole, "a")
+		start()
+		time.Sleep(time.Minute)
+		require.NotEmpty(c, raw.reader.Losses())
 	})
 }

@@ -134,7 +134,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 			next.Direct = s.Now
 		}
 		// No agent can look for direct writes. A run that the leader never saw has taken none.
-		if found.copied && r.Direct > 0 && r.Direct >= int64(r.Pulse)-directPause && s.Machines[0].Follows != r.Started() {
+		if found.copied && r.Direct > 0 && r.Direct >= int64(r.Pulse)-directPause && !found.follows {
 			lost = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now})
 		}
 	}
@@ -172,7 +172,9 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	case len(found.missed) > 0:
 		loss.State, loss.Machine = plan.Covered, found.returned
 	case unwatched:
-		lost, loss.Unwatched, loss.Copied = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now}), true, found.copied
+		lost, loss.Unwatched = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now}), true
+		// A snapshot of a running store's disk looks just like a loss of power. A folder that was stopped cleanly lacks only a run that nobody saw.
+		loss.Copied = (found.copied || found.rebooted) && !found.follows || found.copied && s.Unwatched
 	default:
 		return next, nil
 	}
@@ -200,8 +202,9 @@ type roll struct {
 	bereft  Emptied
 	// direct says that one has been written without an agent.
 	direct bool
-	// copied says that the embedded store runs on a copy of its folder, and rebooted that its machine has restarted.
-	copied, rebooted bool
+	// copied says that the embedded store runs on a copy of its folder, and rebooted that it is in another boot or on another device.
+	// follows says that the folder is as the last run that was seen left it at a clean stop.
+	copied, rebooted, follows bool
 	// absent counts the others that are silent, or lack writes.
 	absent int
 }
@@ -232,8 +235,9 @@ func (r Ring) call(s Sighting) (machines map[string]Machine, found roll) {
 			now.DirectKnown = known.DirectKnown
 		}
 		if known.Origin != (durable.Origin{}) {
-			found.copied, found.rebooted = m.Origin.IsCopyOf(known.Origin), m.Origin.Boot != known.Origin.Boot
+			found.copied, found.rebooted = m.Origin.IsCopyOf(known.Origin), m.Origin.Boot != known.Origin.Boot || m.Origin.Device != known.Origin.Device
 		}
+		found.follows = m.Follows == known.Started
 		// Behind a load balancer the start changes with the process that answers, but is then not recent.
 		recent := s.Syncs || m.Uptime.Milliseconds() <= s.Now-known.Seen+5*second
 		if ok && m.Started != 0 && m.Started != known.Started && recent {
