@@ -147,15 +147,17 @@ func TestARestoredCatalogWaitsForAnAgentThatItLacks(t *testing.T) {
 	c, at := Start(t, rig.Config{Agents: 2, Queries: []string{QueryFile(t, countAll)}}), time.Now().Add(-time.Minute).Truncate(time.Minute)
 	all := c.writeCounted(0, "before", at)
 	c.Wait()
-	c.together(c.core(), rig.Disk.BackUp)
+	c.together(c.core(), func(d rig.Disk) error { return d.CopyTo(d + ".kept") })
 	all += c.writeCounted(1, "after", at)
 	c.Wait()
 	time.Sleep(3 * time.Second) // Aggregators save their rosters each second.
 	c.Pause(c.Agents[1].ID)
-	c.together(c.core(), rig.Disk.Restore)
-	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
-		_, _ = c.askCounted("summary", at, all) // a refusal will do
-		_, _ = c.askCounted("raw", at, all)
+	for range 2 { // By the second time, no roster has that agent.
+		c.together(c.core(), func(d rig.Disk) error { return (d + ".kept").CopyTo(d) })
+		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
+			_, _ = c.askCounted("summary", at, all) // a refusal will do
+			_, _ = c.askCounted("raw", at, all)
+		}
 	}
 	require.NoError(t, c.ResumeAll())
 	c.awaitCounted(at, all, false)

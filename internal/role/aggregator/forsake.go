@@ -6,8 +6,10 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/catalog"
@@ -20,8 +22,14 @@ const (
 	recallEvery = 500 * time.Millisecond
 )
 
-func recallFile(dir string) statefile.File[controlapi.RecallRequest] {
-	return statefile.File[controlapi.RecallRequest](filepath.Join(dir, "recall"))
+// recollection is what lost histories of the catalog knew. It stays once a controller has been told, since that one's catalog may be lost too.
+type recollection struct {
+	controlapi.RecallRequest
+	Told bool `cbor:",omitempty"`
+}
+
+func recallFile(dir string) statefile.File[recollection] {
+	return statefile.File[recollection](filepath.Join(dir, "recall"))
 }
 
 // Forsake deletes from the folder of a stopped aggregator all that it has derived from the catalog.
@@ -30,16 +38,19 @@ func recallFile(dir string) statefile.File[controlapi.RecallRequest] {
 func Forsake(dir string) error {
 	path := filepath.Join(dir, catalogFile)
 	state, _ := statefile.File[catalog.State](path).Load() // one that is damaged names nobody
-	r, _ := recallFile(dir).Load()                         // what an earlier call has kept, if no controller has heard of it
+	r, _ := recallFile(dir).Load()                         // there may be none
 	members := map[string]int64{}
 	maps.Copy(members, r.Members)
 	if c := state.Catalog; c != nil {
 		r.Position, r.Direct, r.Imported = max(r.Position, c.Position), max(r.Direct, c.Direct), cmp.Or(c.Imported, r.Imported)
 		for _, loss := range c.Losses {
-			if loss.State == plan.Lasting || loss.Short && loss.State != plan.Covered {
+			if (loss.State == plan.Lasting || loss.Short && loss.State != plan.Covered) && !slices.Contains(r.Warned, loss.Arrived) {
 				r.Warned = append(r.Warned, loss.Arrived)
 			}
 		}
+		expired := int64(c.Position) - cmp.Or(c.Retention, plan.DefaultRetention)
+		r.Warned = slices.DeleteFunc(r.Warned, func(arrived pane.Span) bool { return arrived.To < expired })
+		maps.DeleteFunc(members, func(_ string, until int64) bool { return until != 0 && until < expired })
 	}
 	for _, roster := range state.Rosters {
 		for _, source := range roster.Sources {
@@ -50,7 +61,7 @@ func Forsake(dir string) error {
 			}
 		}
 	}
-	if r.Members = members; len(members) > 0 || r.Direct > 0 || len(r.Warned) > 0 {
+	if r.Members, r.Told = members, false; len(members) > 0 || r.Direct > 0 || len(r.Warned) > 0 {
 		if err := recallFile(dir).Save(r); err != nil {
 			return err
 		}
@@ -60,10 +71,14 @@ func Forsake(dir string) error {
 
 // recall passes on what Forsake has kept. The controller takes the first report to mean that it has.
 func recall(ctx context.Context, controller *controlapi.Client, dir string) {
-	request, err := recallFile(dir).Load()
-	for ok := err == nil; ok; ok = await.Sleep(ctx, recallEvery) {
-		if _, err := controlapi.Ask(ctx, controller, controlapi.Recall, request); err == nil {
-			_ = os.Remove(string(recallFile(dir))) // telling it again is harmless
+	r, err := recallFile(dir).Load()
+	for ok := err == nil && !r.Told; ok; ok = await.Sleep(ctx, recallEvery) {
+		if _, err := controlapi.Ask(ctx, controller, controlapi.Recall, r.RecallRequest); err == nil {
+			for name, until := range r.Members {
+				r.Members[name] = cmp.Or(until, max(time.Now().UnixMilli(), int64(r.Position)))
+			}
+			r.Told = true
+			_ = recallFile(dir).Save(r) // telling it again is harmless
 			return
 		}
 	}

@@ -204,9 +204,8 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 			t.silent = append(t.silent, "those that only aggregator "+id+" knows of")
 		}
 	}
-	t.short = loss.Short || s.RecalledUnsent(loss, exposed) || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
-		// The embedded store says when it was written so, unless it is one that has been replaced.
-		loss.State == plan.Open && (!w.pulsed.Syncs() || loss.Arrived.From == 0) && s.HadDirectWrites(loss)
+	t.short = loss.Short || (loss.Setback || !loss.Unwatched) && s.RecalledUnsent(exposed) || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
+		loss.State == plan.Open && !w.pulsed.Syncs() && s.HadDirectWrites(loss) // The embedded store says when it was written so.
 	t.superseded = slices.ContainsFunc(s.Catalog().Losses, func(l plan.Loss) bool {
 		return !l.Unwatched && (l.Setback || !loss.Setback) && l.Ring == loss.Ring && l.Arrived.From <= loss.Arrived.From && l.Arrived.To > loss.Arrived.To
 	})

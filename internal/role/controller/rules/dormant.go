@@ -68,6 +68,9 @@ func (c *Change) Lapse(silence Silence) {
 
 // LapsedBy reports whether a member is known to have acknowledged nothing since a time.
 func (s *State) LapsedBy(member string, t int64) bool {
+	if until, ok := s.head.Recalled[member]; ok && len(s.sourcesOfMember[member]) == 0 {
+		return until+lastGasp < t // It has found out by then that its claims are lost.
+	}
 	m := s.members[member]
 	return m != nil && m.Lapsed != 0 && m.Lapsed < t
 }

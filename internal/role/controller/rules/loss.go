@@ -127,7 +127,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	lost, unwatched := found.died, false
 	if s.Syncs { // A restart takes nothing from such a store. Only a restore does.
 		lost, unwatched = nil, (s.Unwatched || found.rebooted || found.copied) && len(found.restarted) > 0 && r.Pulse > 0
-		if unwatched && s.Strays && r.Started() == 0 {
+		if s.Strays && r.Started() == 0 { // An earlier release did not record when they were written.
 			r.Direct, next.Direct = s.Now, s.Now
 		}
 		if found.direct {
@@ -326,6 +326,7 @@ func (s *State) Ring(ring int) Ring { return s.head.Rings[ring] }
 func (c *Change) SaveRing(ring int, r Ring) {
 	r.Unfilled = c.head.Rings[ring].Unfilled
 	c.head.Rings = with(c.head.Rings, ring, r)
+	c.trimRecalled()
 	if r.Direct > c.head.Catalog.Direct+directStep && c.Current() {
 		c.head.Catalog.Direct = r.Direct
 		c.Advance() // so that a node which has seen this gives away a catalog that has not
@@ -373,7 +374,7 @@ func (s *State) Debtors(loss plan.Loss) (members []string) {
 		}
 	}
 	for name, until := range s.head.Recalled {
-		if loss.Setback && name != plan.DirectWriter && until >= loss.Arrived.From-rawclient.LateSyncDelay.Milliseconds() {
+		if name != plan.DirectWriter && (loss.Setback || name != tooMany) && until >= loss.Arrived.From-rawclient.LateSyncDelay.Milliseconds() {
 			members = append(members, name)
 		}
 	}
@@ -399,7 +400,8 @@ func (s *State) HadDirectWrites(loss plan.Loss) bool {
 	return slices.ContainsFunc(s.OnceDirect(), func(source plan.Source) bool {
 		src := s.sources[source]
 		i, found := src.find(plan.DirectWriter)
-		if !found {
+		// A new store can have the batches that agents sent before they found it to be another.
+		if !found || loss.Arrived.From == 0 && int64(src.Claims[i].Added) > loss.Noticed {
 			return false
 		}
 		// The claim ends when an agent has copied the samples, and also when a source has merely fallen silent.
@@ -448,9 +450,7 @@ func (c *Change) Settle(loss plan.Loss, silent int, short bool) {
 		l := &losses[slices.IndexFunc(losses, warned)]
 		l.State, l.Silent, l.Ended, l.Arrived = plan.Lasting, 0, c.now, pane.Set(first, l.Arrived).Hull()
 	}
-	if c.head.Catalog.Losses = losses; !c.isSetBack() {
-		c.head.Recalled, c.head.RecalledAt = nil, 0
-	}
+	c.head.Catalog.Losses = losses
 }
 
 // Unmendable reports whether agents that have not answered a loss by now will no longer have all its samples.

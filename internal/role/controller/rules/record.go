@@ -60,7 +60,7 @@ type head struct {
 	Lives []lineage.Life `cbor:",omitempty"`
 	// Ends has what the catalog knew as each of the earlier Lives ended.
 	Ends map[string]lifeEnd `cbor:",omitempty"`
-	// Recalled has the members that held claims in a lost history of the catalog, and until when.
+	// Recalled has the members that held claims in a lost history of the catalog, and until when. See trimRecalled.
 	Recalled map[string]int64 `cbor:",omitempty"`
 	// RecalledAt is the position of that history.
 	RecalledAt plan.Position `cbor:",omitempty"`

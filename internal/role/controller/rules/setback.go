@@ -107,17 +107,18 @@ func (s *State) isSetBack() bool {
 	return slices.ContainsFunc(s.head.Catalog.Losses, func(l plan.Loss) bool { return l.Setback && l.State != plan.Lasting })
 }
 
-// Recall takes what an aggregator knew of a lost history. Its members become debtors of the losses of a setback, and its warnings go on.
+// Recall takes what an aggregator knew of a lost history. Its members are debtors of any loss that reaches back to their claims, and its warnings go on.
 // It reports false if it is too early to tell whether there is such a loss.
 func (c *Change) Recall(r controlapi.RecallRequest, rings int) bool {
 	if len(c.head.Catalog.Setbacks) > 0 || len(c.head.Rings) < rings || c.Replaced(rings) {
 		return false
 	}
-	if c.Inherit(r.Warned); !c.isSetBack() {
-		return true
-	}
+	c.Inherit(r.Warned)
 	if known := c.head.Catalog.Imported; r.Imported != nil && (known == nil || known.To < r.Imported.To) {
-		c.Inherit([]pane.Span{*r.Imported})
+		c.head.Catalog.Imported = r.Imported
+		if slices.ContainsFunc(c.head.Catalog.Losses, func(l plan.Loss) bool { return l.Setback && l.Arrived.From <= r.Imported.To }) {
+			c.Inherit([]pane.Span{*r.Imported})
+		}
 	}
 	members := r.Members
 	recalled := map[string]int64{}
@@ -138,11 +139,27 @@ func (c *Change) Recall(r controlapi.RecallRequest, rings int) bool {
 	return true
 }
 
-// RecalledUnsent reports whether the history that a loss has taken had writes, at a time or later, that no agent has a copy of.
+// trimRecalled forgets the members that have claims again, or that could no longer send anything, once no setback waits for them.
+// Any later loss that reaches back to the latter is warned of for its age.
+func (c *Change) trimRecalled() {
+	if len(c.head.Recalled) == 0 || len(c.head.Catalog.Setbacks) > 0 || c.isSetBack() {
+		return
+	}
+	c.head.Recalled = maps.Clone(c.head.Recalled)
+	maps.DeleteFunc(c.head.Recalled, func(name string, until int64) bool {
+		claims := len(c.sourcesOfMember[name]) > 0 && !c.emptiedAfter(name, c.head.RecalledAt)
+		return name != plan.DirectWriter && (name == tooMany || claims || until < c.now-plan.AgentsKeep-unshipped)
+	})
+	if len(c.head.Recalled) == 0 {
+		c.head.Recalled, c.head.RecalledAt = nil, 0
+	}
+}
+
+// RecalledUnsent reports whether a lost history had writes, at a time or later, that no agent has a copy of.
 // An agent whose disk was emptied since then signs whole, since nothing tells it of the claims that it had.
-func (s *State) RecalledUnsent(loss plan.Loss, since int64) bool {
+func (s *State) RecalledUnsent(since int64) bool {
 	for name, until := range s.head.Recalled {
-		if loss.Setback && until >= since && (name == plan.DirectWriter || s.emptiedAfter(name, s.head.RecalledAt)) {
+		if until >= since && (name == plan.DirectWriter || s.emptiedAfter(name, s.head.RecalledAt)) {
 			return true
 		}
 	}

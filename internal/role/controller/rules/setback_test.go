@@ -110,7 +110,7 @@ func TestARecalledAgentOnAnEmptiedDiskCannotMendALoss(t *testing.T) {
 				}
 			})
 		}
-		require.Equal(t, order != "keep recall", w.RecalledUnsent(loss, 1), order)
+		require.Equal(t, order != "keep recall", w.RecalledUnsent(1), order)
 	}
 }
 
@@ -123,4 +123,39 @@ func TestANewCatalogThatTakesOverALostClusterLacksItsClaims(t *testing.T) {
 	w.do(func(c *Change) { c.Rebind(1) })
 	require.True(t, w.Catalog().MayLackClaims())
 	require.False(t, w.Replaced(1))
+}
+
+func TestAnAgentThatAnAbandonedCatalogKnewOwesALaterLoss(t *testing.T) {
+	w := newWorld(t)
+	var recalled int64
+	w.do(func(c *Change) {
+		c.SaveRing(0, Ring{})
+		recalled = c.now
+		require.True(t, c.Recall(controlapi.RecallRequest{Members: map[string]int64{"away": 0, "back": 0}}, 1))
+	})
+	w.claim("back", 10, "host=s")
+	w.do(func(c *Change) { c.SaveRing(0, Ring{}) })
+	require.Equal(t, map[string]int64{"away": recalled}, w.head.Recalled)
+	require.Contains(t, w.Debtors(plan.Loss{Arrived: pane.Span{To: recalled + 3600*second}}), "away")
+	require.False(t, w.LapsedBy("away", recalled))
+	require.True(t, w.LapsedBy("away", recalled+3600*second), "it has written nothing since")
+}
+
+func TestDirectWritesOfAnEarlierReleaseCountFromTheUpgrade(t *testing.T) {
+	const pulse, now = 1_000_000, 1_001_000
+	store := []rawclient.Machine{{Started: 7, Uptime: time.Hour}}
+	ring, loss := Ring{Pulse: pulse}.Observe(Sighting{Now: now, Kept: pulse, Wrote: now, Syncs: true, Strays: true, Machines: store}, nil)
+	require.Nil(t, loss)
+	_, loss = ring.Observe(Sighting{Now: now + 1000, Kept: pulse / 2, Syncs: true, Machines: store}, nil)
+	require.True(t, loss.Short)
+}
+
+func TestWhatIsFoundInANewStoreIsNoSignOfLostDirectWrites(t *testing.T) {
+	w := newWorld(t)
+	w.do(func(c *Change) {
+		c.Enrol(controlapi.EnrolRequest{Agent: plan.DirectWriter, Claim: []plan.Source{"host=s"}})
+	})
+	found := int64(w.Position())
+	require.False(t, w.HadDirectWrites(plan.Loss{Arrived: pane.Span{To: found - 1}, Noticed: found - 1}))
+	require.True(t, w.HadDirectWrites(plan.Loss{Arrived: pane.Span{To: found + 1}, Noticed: found + 1}))
 }
