@@ -22,7 +22,7 @@ import (
 // A request whose panes are below its floor waits if the next is about to come, and is otherwise answered from raw.
 // Without the wait, quick refreshes would stay on raw for good, since each raises the floor past the next pane.
 // Panes that are steadily late are never about to come. Once they have passed the floor that first kept a query on raw,
-// its requests wait for as long as the panes are late, and the floor stands still meanwhile.
+// its requests wait longer. One that waits in vain is answered for the time that it asked, so the floor falls back by that wait.
 
 const (
 	floorBytes = 4 << 20
@@ -30,8 +30,9 @@ const (
 	timesKept = 32
 	// A pane is due 5 seconds after its time. One that a second round must confirm can take a step more.
 	paneWait = 12 * time.Second
-	// Requests wait up to latePaneWait for panes that are steadily late. After that the query does not for latePanePause.
-	latePaneWait, latePanePause = 45 * time.Second, 5 * time.Minute
+	// A request waits up to latePaneWait for panes that are steadily late, which ends before a dashboard gives up.
+	// A query has such waits for chaseFor in each chaseEvery.
+	latePaneWait, chaseFor, chaseEvery = 24 * time.Second, 90 * time.Second, 5 * time.Minute
 	// A viewer who asks for times further ahead than aheadBy has a clock of their own, and sets no floor for those who do not.
 	aheadBy = 5_000
 )
@@ -167,8 +168,8 @@ type chase struct {
 	mu sync.Mutex
 	// floor is the one that they were first below, and seen is when they last were.
 	floor, seen int64
-	// Requests that arrive before resume do not wait for late panes.
-	resume int64
+	// began is when requests last began to wait for late panes.
+	began int64
 }
 
 // isLost notes that the panes reach only t, and reports whether they advance and yet gain nothing on the floor.
@@ -179,15 +180,15 @@ func (c *chase) isLost(r *request, t int64) bool {
 		c.floor = r.floor
 	}
 	c.seen = max(c.seen, r.arrival)
-	return r.patient || t >= c.floor && r.arrival >= c.resume
+	if t >= c.floor && r.arrival-c.began >= chaseEvery.Milliseconds() {
+		c.began = r.arrival
+	}
+	return r.patient || t >= c.floor && r.arrival-c.began < chaseFor.Milliseconds()
 }
 
 func (c *chase) answered(r *request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if r.patient {
-		c.resume = r.arrival + latePanePause.Milliseconds()
-	}
 	if r.answer.Origin == FromSummary {
 		c.seen = 0
 	}

@@ -84,6 +84,20 @@ func TestRefreshesReturnToSummariesThatAreSteadilyLate(t *testing.T) {
 	})
 }
 
+func TestRefreshesReturnWithoutAWaitThatADashboardGivesUpOn(t *testing.T) {
+	w := newTicking(t)
+	synctest.Test(t, func(t *testing.T) {
+		w.t, w.answerer, w.late = t, New(slowly{w}, w, Limits{}, nil), 100
+		require.Equal(t, FromRaw, w.ask(3001, Request{Query: rates})[0])
+		w.late = 35
+		for at := int64(3006); at < 3300; at = max(at+5, w.clock/1000) {
+			answer := w.ask(at, Request{Query: rates})
+			require.Less(t, answer[2], 30)
+			require.True(t, at < 3150 || answer[0] == FromSummary, "at %d: %v", at, answer)
+		}
+	})
+}
+
 func TestRefreshesDoNotWaitLongForPanesThatHaveStopped(t *testing.T) {
 	w := newTicking(t)
 	synctest.Test(t, func(t *testing.T) {
