@@ -9,11 +9,14 @@ Even with no copied label, the engine keeps the labels of every pair that it has
 
 **Fix.** Both operands are watched before the join runs (`query/pairs.go`). Series of one key count as a pair if their lives overlap, and as a result if their copied labels differ too. The charge grows as they are counted.
 
+At first tables from summaries were watched in the engine too, and `TestOperatorsMatchPrometheus` failed in 9 runs of 12. A watched operand comes out in another order, and of the
+notices about types that do not match, a step keeps the last. Tables are now read beforehand. From raw, that order was the store's, and is now arbitrary, as it is in Prometheus above any other function.
+
 | Not chosen | Why |
 |---|---|
 | The product of the two sides, for each key | A service that is deployed ten times a day would be charged ten times what it takes. |
 | Counting at the selectors | Aggregations and relabelling lie between those and the join. |
 
-**Tests.** `TestAJoinIsChargedForALabelThatKeepsChanging`, and `TestAJoinIsChargedOnlyForSeriesThatMeet` for the other direction.
+**Tests.** `TestAJoinIsChargedForALabelThatKeepsChanging`, its twin for summaries, and `TestAJoinIsChargedOnlyForSeriesThatMeet` for the other direction.
 
-**Cost.** In a graph or a subquery, such a join copies each operand once more, which takes time and is charged. One whose smaller side is aggregated by the matched labels is not watched, since its partners cannot change.
+**Cost.** In a graph or a subquery, such a join copies each raw operand once more, which takes time and is charged. One whose smaller side is aggregated by the matched labels is not watched, since its partners cannot change.

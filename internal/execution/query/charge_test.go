@@ -1,14 +1,18 @@
 package query
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -131,6 +135,22 @@ func TestAJoinIsChargedForALabelThatKeepsChanging(t *testing.T) {
 	for _, req := range []Request{req, instant} {
 		_, err := e.Query(memory.With(t.Context(), memory.New(room).Open(memory.Query, func(error) {})), req)
 		require.ErrorIs(t, err, memory.ErrShort, req.Query)
+	}
+}
+
+func TestAJoinOfSummariesIsChargedForALabelThatKeepsChanging(t *testing.T) {
+	s := steps{0, 199_000, 1000}
+	many, one := &table.Table{Times: s.times(0)}, &table.Table{Times: s.times(0)}
+	for i := range many.Times {
+		many.Series, one.Series = append(many.Series, labels.FromStrings("i", fmt.Sprint(i))), append(one.Series, labels.FromStrings("pod", fmt.Sprint(i)))
+		many.Values, one.Values = append(many.Values, make([]float64, 200)), append(one.Values, append(slices.Repeat([]float64{table.Absent()}, i), 1))
+	}
+	for text, short := range map[string]bool{"A * on () group_left (pod) B": true, "B * on () group_right (pod) A": true, "A * on () group_left B": false} {
+		expr, err := dialect.Parse(leafNames.Replace(text))
+		require.NoError(t, err)
+		ctx := memory.With(t.Context(), memory.New(32<<20).Open(memory.Query, func(error) {}))
+		_, _, err = evaluateOver(ctx, New(nil, nil, Limits{}, nil), expr, s, many, one)
+		require.Equal(t, short, errors.Is(err, memory.ErrShort), "%s: %v", text, err)
 	}
 }
 

@@ -22,14 +22,14 @@ type pairing struct {
 	pairs, results meetings
 }
 
-// meetings counts the series of a left and a right operand that have the same key and may share a step.
-// It is shown all steps of the left one first, as the engine evaluates them.
+// meetings counts the series of two operands that have the same key and may share a step.
+// It is shown all steps of the first, and then those of the second.
 type meetings struct {
 	count int
-	// lives has the left series of each key, in the order in which they began.
+	// lives has the first's series of each key, in the order in which they began.
 	lives map[uint64][]*life
-	left  map[uint64]*life
-	// passed is how many of its key's lives each right series has been compared with.
+	known map[uint64]*life
+	// passed is how many of its key's lives each series of the second has been compared with.
 	passed map[uint64]int
 }
 
@@ -37,19 +37,19 @@ type meetings struct {
 type life struct{ first, last int }
 
 func newMeetings() meetings {
-	return meetings{lives: map[uint64][]*life{}, left: map[uint64]*life{}, passed: map[uint64]int{}}
+	return meetings{lives: map[uint64][]*life{}, known: map[uint64]*life{}, passed: map[uint64]int{}}
 }
 
-func (m *meetings) seeLeft(key, series uint64, step int) {
-	l := m.left[series]
+func (m *meetings) seeFirst(key, series uint64, step int) {
+	l := m.known[series]
 	if l == nil {
 		l = &life{first: step}
-		m.left[series], m.lives[key] = l, append(m.lives[key], l)
+		m.known[series], m.lives[key] = l, append(m.lives[key], l)
 	}
 	l.last = step
 }
 
-func (m *meetings) seeRight(key, series uint64, step int) {
+func (m *meetings) seeSecond(key, series uint64, step int) {
 	lives, next := m.lives[key], m.passed[series]
 	for ; next < len(lives) && lives[next].first <= step; next++ {
 		if lives[next].last >= step {
@@ -76,36 +76,55 @@ func keyOf(m *parser.VectorMatching) plan.Grouping {
 	return plan.Grouping{Labels: m.MatchingLabels, Without: !m.On}
 }
 
-// watchJoin changes e so that its pairs are counted, and charged for, before the engine makes them.
+// watchJoin has the pairs of e counted, and charged for, before the engine makes them. It may change e.
 func (m *meter) watchJoin(e *parser.BinaryExpr) {
 	p, matching := &pairing{newMeetings(), newMeetings()}, e.VectorMatching
 	m.pairings[e] = p
-	watch := func(operand parser.Expr, isOne bool, see func(m *meetings, key, series uint64, step int)) parser.Expr {
-		step, names, taken := 0, newJoinNames(matching), map[uint64]int{}
-		return dialect.Observe(operand, func(in promql.Vector) error {
-			step++
-			before := p.pairs.count + p.results.count
-			for _, sample := range in {
-				series := sample.Metric.Hash()
-				key, result := names.key(sample.Metric), series
-				if isOne {
-					if taken[key] == step { // The join will fail on this duplicate.
-						continue
-					}
-					taken[key], result = step, names.copied(sample.Metric, key)
-				}
-				see(&p.pairs, key, series, step)
-				see(&p.results, key, result, step)
-			}
-			grown := p.pairs.count + p.results.count - before
-			if m.size += grown * seriesBytes; grown == 0 {
-				return nil
-			}
-			return m.charge()
-		})
+	one, operands := &e.RHS, []*parser.Expr{&e.LHS, &e.RHS}
+	if matching.Card == parser.CardOneToMany {
+		one = &e.LHS
 	}
-	e.LHS = watch(e.LHS, matching.Card == parser.CardOneToMany, (*meetings).seeLeft)
-	e.RHS = watch(e.RHS, matching.Card == parser.CardManyToOne, (*meetings).seeRight)
+	// A table is read here and now. Watching it would shuffle its series, whose order decides which notice a step gives.
+	ready, _ := m.Queryable.(*tables)
+	if ready.seriesOf(e.RHS) != nil {
+		slices.Reverse(operands)
+	}
+	for i, see := range []seer{(*meetings).seeFirst, (*meetings).seeSecond} {
+		watch := m.watcher(p, newJoinNames(matching), operands[i] == one, see)
+		if series := ready.seriesOf(*operands[i]); series != nil {
+			replay(series, func(in promql.Vector) { _ = watch(in) }) // The charge before the evaluation refuses it again.
+		} else {
+			*operands[i] = dialect.Observe(*operands[i], watch)
+		}
+	}
+}
+
+type seer func(m *meetings, key, series uint64, step int)
+
+// watcher returns what sees each step of a join's operand.
+func (m *meter) watcher(p *pairing, names *joinNames, isOne bool, see seer) func(promql.Vector) error {
+	step, taken := 0, map[uint64]int{}
+	return func(in promql.Vector) error {
+		step++
+		before := p.pairs.count + p.results.count
+		for _, sample := range in {
+			series := sample.Metric.Hash()
+			key, result := names.key(sample.Metric), series
+			if isOne {
+				if taken[key] == step { // The join will fail on this duplicate.
+					continue
+				}
+				taken[key], result = step, names.copied(sample.Metric, key)
+			}
+			see(&p.pairs, key, series, step)
+			see(&p.results, key, result, step)
+		}
+		grown := p.pairs.count + p.results.count - before
+		if m.size += grown * seriesBytes; grown == 0 {
+			return nil
+		}
+		return m.charge()
+	}
 }
 
 // joinNames hashes the labels that a join matches on, and those that it copies.

@@ -39,6 +39,28 @@ func (ts *tables) operand(was parser.Expr, t *table.Table, rows []int32) parser.
 	return selector
 }
 
+// seriesOf returns those of an expression that operand has made, or nil for any other. ts may be nil.
+func (ts *tables) seriesOf(expr parser.Expr) []storage.Series {
+	if selector, ok := expr.(*parser.VectorSelector); ok && ts != nil && len(selector.LabelMatchers) == 1 {
+		return ts.byMatcher[selector.LabelMatchers[0]]
+	}
+	return nil
+}
+
+// replay shows the labels of those of a table's series that are present, at each of its times.
+func replay(series []storage.Series, see func(promql.Vector)) {
+	var present promql.Vector
+	for i := 0; len(series) > 0 && i < len(series[0].(*tableSeries).table.Times); i++ {
+		present = present[:0]
+		for _, s := range series {
+			if s := s.(*tableSeries); histogramAt(s.table, i, s.row) != nil || !table.IsAbsent(floatAt(s.table, i, s.row)) {
+				present = append(present, promql.Sample{Metric: s.Labels()})
+			}
+		}
+		see(present)
+	}
+}
+
 func (ts *tables) Querier(int64, int64) (storage.Querier, error) {
 	return tablesQuerier{storage.NoopQuerier(), ts}, nil
 }
