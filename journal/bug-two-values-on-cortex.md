@@ -23,11 +23,26 @@ Both were left at first, since Cortex has no conditional write. Two agents that 
 - Agents that share a source take turns at the leader (`controller/reserve.go`). Each names its series with a digest of their samples, and waits only while another has other samples of one of them
   at overlapping times. So shards of one sender, and a repeat at another agent, wait for nothing. A lock for each source would have put all of a balanced sender's requests in one line.
 - In its turn an agent always reads first. The store's client had skipped that for a live sample that followed its own last one.
-- The owner may have begun a write, without a turn, as the second agent first claims the source. That claim now waits for it, for up to 2 s.
 
-**Tests.** `rivals_test.go` in `internal/role/agent`, `reserve_test.go` in `internal/role/controller`, and `TestTwoAgentsOnCortexAcknowledgeOneValue` in `test/cluster`.
+## No controller, and the first claim
 
-**Cost.** One more read of markers for each write on Cortex: by arithmetic 19 cores for the brief's fleet. A write to a shared source makes two calls to the controller.
+Turns left three holes: no controller or over 500 turns a second, a new leader that does not know the old one's turns, and the write that an owner has under way as a second agent first claims its source.
 
-**Left.** Writes go on without a controller, and so without turns: while none answers, in an election, or past 500 turns a second. Two that overlap in time can then both be acknowledged.
-So can the write that the owner has under way at that first claim, if it takes over 2 s or the controller cannot reach the owner.
+- **Flags.** Cortex shows a write to every later read, which is all that mutual exclusion needs. An agent stores a flag, and then reads the others' (`agent/flags.go`).
+  A flag has a key, and those with one key do not exclude each other. A turn gives the leader's key, so safety rests on the flags, and the leader only lets more writes run at once.
+- **The second claim fails** until the owner has ended that write. If the owner is silent, it fails for 45 s, by when no attempt can still land.
+
+| Not chosen | Why |
+|---|---|
+| 503 for a shared source without a turn | Hosts behind a balancer would stop with the controller, and the fleet could make only 500 such writes a second. |
+| Flags only when there is no turn | An agent that has a turn and one that is cut off from the leader would not see each other. |
+| Flags alone, with the digests in them | That is a second sample for each series, or a new series for each write. |
+| Owners raise flags too | It would spare the 45 s, for two more pushes on every write of the fleet. |
+
+**Tests.** `rivals_test.go` in `internal/role/agent`, and `reserve_test.go` in `internal/role/controller`. `TestTwoAgentsOnCortexAcknowledgeOneValue` in `test/cluster` runs on real Cortex, as does its twin `...WithoutAController`.
+
+**Cost.** One more read of markers for each write on Cortex. A write to a shared source makes two calls to the controller, two more pushes and up to three more reads of markers.
+A sender that fails over from a silent machine gets 503 for 45 s.
+
+**Left.** Cortex cannot be fenced, so a push that a frozen replica or a proxy holds for over 25 s can land after its flag has lapsed.
+An owner that can read neither the controller nor the ring with its `~shared` markers does not hear of a second writer.

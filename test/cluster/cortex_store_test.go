@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/port"
@@ -83,5 +85,35 @@ func TestTwoAgentsOnCortexAcknowledgeOneValue(t *testing.T) {
 		require.ElementsMatch(t, []int{http.StatusNoContent, http.StatusBadRequest}, statuses[:], "round %d", round)
 		stored := c.Value(fmt.Sprintf(`rival{round="%d"}`, round), earlier, "store")
 		require.Equal(t, http.StatusNoContent, statuses[int(stored)], "round %d", round)
+	}
+}
+
+func TestTwoAgentsOnCortexAcknowledgeOneValueWithoutAController(t *testing.T) {
+	t.Parallel()
+	store := cortextest.Start(t).Direct
+	c := Start(t, rig.Config{Agents: 2, Args: []string{"--raw-url", store.URL, "--raw-write-url", store.WriteURL}})
+	scrape := func(at time.Time, value int) (all []prompb.TimeSeries) {
+		for i := range 200 {
+			all = append(all, Series(at, at, func(time.Duration) float64 { return float64(value) }, "__name__", "rival", "host", "shared", "i", fmt.Sprint(i)))
+		}
+		return all
+	}
+	newest := time.Now().Add(5 * time.Minute).Truncate(time.Second) // so the rivals are late
+	for agent := range 2 {
+		c.Write(agent, scrape(newest, 0)...)
+	}
+	for _, controller := range c.Nodes().Of("controller") {
+		c.Pause(controller.ID)
+	}
+	for round := range 60 {
+		at := newest.Add(-time.Duration(round+1) * time.Second)
+		var statuses [2]int
+		var writes sync.WaitGroup
+		for agent := range statuses {
+			writes.Go(func() { statuses[agent], _ = c.Send(agent, scrape(at, agent)...) })
+		}
+		writes.Wait()
+		require.ElementsMatch(t, []int{http.StatusNoContent, http.StatusBadRequest}, statuses[:], "round %d", round)
+		require.InDelta(t, 200*slices.Index(statuses[:], http.StatusNoContent), c.Value("sum(rival)", at, "store"), 0, "round %d", round)
 	}
 }

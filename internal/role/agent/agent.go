@@ -59,7 +59,9 @@ type Options struct {
 	// Gate may be nil, if Raw never loses a write.
 	Gate Gate
 	// Reserve calls controlapi.Reserve. It may be nil.
-	Reserve func(context.Context, controlapi.ReserveRequest) (bool, error)
+	Reserve func(context.Context, controlapi.ReserveRequest) (uint64, error)
+	// Flags is Raw. It is needed only with Foreign.
+	Flags rawclient.FlagStore
 	// Lease calls controlapi.Lease. It is needed only if Replicas names a label.
 	Lease    func(context.Context, controlapi.LeaseRequest) (controlapi.LeaseReply, error)
 	Replicas replicas.Labels
@@ -102,8 +104,8 @@ type Agent struct {
 	ahead await.Signal
 
 	twice twice
-	// sending is held during each write to a foreign store, so that a second writer can wait for one that has taken no turn.
-	sending await.Gate
+	// sending lets a second writer wait for a write that has taken no turn.
+	sending sending
 
 	// These belong to the keeper: how often its reads have been halved, and when a spare copy last had no room.
 	refillCuts  int
@@ -133,7 +135,7 @@ func New(opts Options) *Agent {
 		scheduler: newScheduler(),
 		recovered: make(chan struct{}),
 		ahead:     await.NewSignal(),
-		sending:   await.NewGate(1),
+		sending:   sending{gate: await.NewGate(1)},
 	}
 	a.metrics = newMetrics(a)
 	return a
@@ -184,7 +186,10 @@ func (a *Agent) newWriter() *writer {
 	var raw upstream = embedded{a.opts.Raw, a.member}
 	ownership := &ownership{member: a.member, claims: a.claims, owns: a.opts.Owns}
 	if a.opts.Foreign {
-		rivals := &rivals{agent: a.opts.ID, member: a.member, store: a.opts.Raw, claims: a.claims, wall: a.wall, sending: a.sending, reserve: a.opts.Reserve}
+		rivals := &rivals{
+			agent: a.opts.ID, member: a.member, store: a.opts.Raw, flags: flags{store: a.opts.Flags, member: a.member},
+			claims: a.claims, wall: a.wall, sending: &a.sending, reserve: a.opts.Reserve,
+		}
 		raw = &foreign{rivals: rivals, twice: &a.twice, Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
 	}
 	return &writer{foundWhole: map[int]time.Time{}, writerEnv: writerEnv{

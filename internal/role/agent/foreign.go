@@ -53,39 +53,40 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 		// A marker's position, by which arrivals tells what was live, can be that far behind the clock.
 		b.overtaken = b.overtaken.Union(f.own.overtaken(b, min(f.wall.now(), b.newest)-oldAge-markerLife))
 	}
-	f.rivals.sending.MustEnter()
-	defer f.rivals.sending.Leave()
+	f.rivals.sending.gate.MustEnter()
+	defer f.rivals.sending.gate.Leave()
 	if !b.again && len(b.series) > 0 && f.ownership.claims.alone(b.sources) {
 		f.rivals.listen(ctx)
 	}
-	checked := f.isChecked(ctx, b)
-	remote, isRemote := f.Store.(*rawclient.Remote)
-	if !checked && len(b.series) > 0 && !f.ownership.claims.alone(b.sources) {
-		var endTurn func()
-		if endTurn, err = f.rivals.awaitTurn(ctx, b.series); err != nil {
-			return markers, err
-		}
-		defer func() {
-			if err == nil {
-				endTurn()
-			}
-		}()
-		if isRemote {
-			remote.Forget(b.series)
-		}
-	}
-	if isRemote && checked {
-		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
+	if checked := f.isChecked(ctx, b); checked || len(b.series) == 0 || f.ownership.claims.alone(b.sources) {
+		err = f.push(ctx, b, checked)
 	} else {
-		b.refusals, err = f.Write(ctx, b.series, nil)
-	}
-	if err == nil && !checked {
-		err = f.readBack(ctx, b)
+		err = f.rivals.inTurn(ctx, b.series, func(ctx context.Context) error {
+			if remote, ok := f.Store.(*rawclient.Remote); ok {
+				remote.Forget(b.series)
+			}
+			return f.push(ctx, b, false)
+		})
 	}
 	if err == nil {
 		f.twice.note(b, f.lateTimes(b))
 	}
 	return markers, err
+}
+
+// push has the store decide on a batch's samples. checked means that conflicts have been ruled out.
+func (f *foreign) push(ctx context.Context, b *batch, checked bool) (err error) {
+	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
+		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
+	} else {
+		b.refusals, err = f.Write(ctx, b.series, nil)
+	}
+	if err != nil {
+		f.rivals.sending.failed = time.Now()
+	} else if !checked {
+		err = f.readBack(ctx, b)
+	}
+	return err
 }
 
 // rejects leaves out a store that is failing or at its rate limit, where a marker may get through by luck.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -25,29 +24,5 @@ func TestTwoAgentsDoNotInterleaveASeriesTypes(t *testing.T) {
 		refusals, err := b.try(point("x", "one", ago(2*time.Hour), 1))
 		require.NoError(t, err)
 		require.Len(t, refusals, 1)
-	})
-}
-
-func TestRivalsAtOneMomentAreNotBothStoredWithoutAController(t *testing.T) {
-	xfail.Always(t, "on Cortex, agents write without turns while no controller answers, and both values of a sample reach the store")
-	simulate(t, 1, func(t *testing.T, w *world) {
-		w.foreign = true
-		a, b := w.host("a"), w.host("b")
-		a.write(point("other", "one", now(), 1))
-		b.write(point("another", "one", now(), 1))
-		w.setDown("controller", true)
-		at, sent := ago(time.Hour), 0
-		w.setFault(func(h *host, step string) error {
-			if step == "raw series" {
-				if sent++; h == a { // The second agent's whole write falls between the first one's read and its push.
-					_, err := b.agent.Write(t.Context(), []rawclient.Series{point("x", "one", at, 2)})
-					assert.NoError(t, err)
-				}
-			}
-			return nil
-		})
-		_, err := a.agent.Write(t.Context(), []rawclient.Series{point("x", "one", at, 1)})
-		require.NoError(t, err)
-		require.Equal(t, 1, sent, "values that were sent to the store")
 	})
 }

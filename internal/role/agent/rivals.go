@@ -23,22 +23,36 @@ const turnPause = 50 * time.Millisecond
 var errRival = errors.New("another agent is writing other samples of these series")
 
 // rivals keeps two agents from acknowledging different values for one sample on a foreign store, which would take both.
-// Neither of its means stops a write if it fails to answer: it is then left alone for ownsPause.
+// Agents that share a source read the store before they write, so it is enough that contradicting writes do not overlap in time.
+//
+// Flags in the store see to that. They know nothing of series, so alone they would put all writes of a source in one line.
+// The leader knows which writes agree, and gives those a turn together, and with it one key for their flags.
 type rivals struct {
 	agent, member string
 	store         rawclient.Store
+	flags         flags
 	claims        *claims
 	wall          wall
-	// sending is Agent.sending.
-	sending await.Gate
+	sending       *sending
 	// reserve is Options.Reserve.
-	reserve func(context.Context, controlapi.ReserveRequest) (bool, error)
+	reserve func(context.Context, controlapi.ReserveRequest) (uint64, error)
 
 	// heard is the last word in the store that was acted on, and sequence that of the last request for a turn.
 	heard                      plan.Position
 	sequence                   int64
 	storeFailed, reserveFailed time.Time
 }
+
+// sending is whether samples may be on their way to a foreign store.
+type sending struct {
+	// gate is held during an attempt, and guards failed.
+	gate await.Gate
+	// failed is when one last ended without the store's decision.
+	failed time.Time
+}
+
+// inDoubt reports whether a push of an earlier attempt may still land. The caller holds the gate.
+func (s *sending) inDoubt() bool { return time.Since(s.failed) < afterlife }
 
 // listen looks in the store for word of a second writer, which the controller leaves there if it cannot reach the agent.
 // Word from before lapseAfter is not needed, since every claim is made again after so long a silence.
@@ -57,31 +71,54 @@ func (r *rivals) listen(ctx context.Context) {
 	}
 }
 
-// awaitTurn returns once no other agent is writing other samples of some series. The caller calls end if the store has decided on them.
-// Otherwise they may still be on their way, and the turn lasts until the next, or until it expires.
-func (r *rivals) awaitTurn(ctx context.Context, series []rawclient.Series) (end func(), _ error) {
-	if r.reserve == nil || time.Since(r.reserveFailed) < ownsPause {
-		return func() {}, nil
+// inTurn calls write while no other agent is writing other samples of some series.
+// If that fails they may still be on their way, and the turn lasts until the next, or until it lapses.
+func (r *rivals) inTurn(ctx context.Context, series []rawclient.Series, write func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, rawclient.LongestFlag-afterlife)
+	defer cancel()
+	key, granted, err := r.awaitKey(ctx, series)
+	if err != nil {
+		return err
 	}
-	ask := func(request controlapi.ReserveRequest) (bool, error) {
-		ctx, cancel := context.WithTimeout(ctx, ownsTimeout)
-		defer cancel()
-		r.sequence = max(r.sequence+1, time.Now().UnixNano())
-		request.Agent, request.Sequence = r.agent, r.sequence
-		return r.reserve(ctx, request)
+	origins := rawclient.Origins(series)
+	// A store at its limit on series must still take samples of those that it has.
+	if err := r.flags.raise(ctx, origins, key, r.sending.inDoubt()); err != nil && (!granted || !errors.Is(err, rawclient.ErrMarkerRefused)) {
+		return err
 	}
-	for request := (controlapi.ReserveRequest{Series: digests(series), Span: rawclient.Hull(series)}); ; {
-		granted, err := ask(request)
+	if err := write(ctx); err != nil {
+		return err
+	}
+	if r.flags.lower(ctx, origins); granted {
+		_, _ = r.ask(ctx, controlapi.ReserveRequest{}) // failing that, it lapses
+	}
+	return nil
+}
+
+// awaitKey returns the key of a turn. Without a leader to grant one, it is a key that only the very same write has.
+func (r *rivals) awaitKey(ctx context.Context, series []rawclient.Series) (key uint64, granted bool, _ error) {
+	deadline, _ := ctx.Deadline()
+	request := controlapi.ReserveRequest{Series: digests(series), Span: rawclient.Hull(series), Life: time.Until(deadline) + afterlife}
+	for r.reserve != nil && time.Since(r.reserveFailed) >= ownsPause {
+		key, err := r.ask(ctx, request)
 		switch {
-		case granted:
-			return func() { _, _ = ask(controlapi.ReserveRequest{}) }, nil // failing that, it expires
+		case err == nil && key != 0:
+			return key, true, nil
 		case err != nil && ctx.Err() == nil:
 			r.reserveFailed = time.Now()
-			return func() {}, nil
 		case !await.Sleep(ctx, turnPause):
-			return nil, fmt.Errorf("%w: %w", errRival, ctx.Err())
+			return 0, false, fmt.Errorf("%w: %w", errRival, ctx.Err())
 		}
 	}
+	all, _ := binary.Append(nil, binary.LittleEndian, request.Series) // It takes any slice of numbers.
+	return xxhash.Sum64(all), false, nil
+}
+
+func (r *rivals) ask(ctx context.Context, request controlapi.ReserveRequest) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, ownsTimeout)
+	defer cancel()
+	r.sequence = max(r.sequence+1, time.Now().UnixNano())
+	request.Agent, request.Sequence = r.agent, r.sequence
+	return r.reserve(ctx, request)
 }
 
 // digests returns controlapi.ReserveRequest.Series. A series is hashed by its text, which is the same in every build.

@@ -2,6 +2,8 @@ package agent_test
 
 import (
 	"context"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,15 +37,15 @@ func TestOnlyASharedSourceIsWrittenInTurns(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		w.foreign = true
 		var busyUntil, turns, ended atomic.Int64
-		w.reserve = func(_ context.Context, r controlapi.ReserveRequest) (bool, error) {
+		w.reserve = func(_ context.Context, r controlapi.ReserveRequest) (uint64, error) {
 			if len(r.Series) == 0 {
 				ended.Add(1)
 			} else if now() < busyUntil.Load() {
-				return false, nil
+				return 0, nil
 			} else {
 				turns.Add(1)
 			}
-			return true, nil
+			return 1, nil
 		}
 		a, b := w.host("a"), w.host("b")
 		a.steady("one", time.Minute)
@@ -79,5 +81,87 @@ func TestASecondWriterWaitsForTheWriteThatTheOwnerHasBegun(t *testing.T) {
 		})
 		a.write(sample)
 		require.NoError(t, <-told)
+	})
+}
+
+// sharing returns agents that all know that they share the host "one", and have no controller.
+func (w *world) sharing(ids ...string) (hosts []*host) {
+	for _, id := range ids {
+		hosts = append(hosts, w.host(id))
+		hosts[len(hosts)-1].write(point(id, "one", now(), 1))
+	}
+	_, err := hosts[0].agent.Share(w.t.Context(), pull.ShareRequest{Member: ids[0], Sources: []plan.Source{"host=one"}})
+	require.NoError(w.t, err)
+	w.setDown("controller", true)
+	return hosts
+}
+
+// The store's client reads before it pushes, so it finds a conflict unless two writes overlap. Here each takes a second.
+func TestRivalWritesNeverOverlap(t *testing.T) {
+	leaders := map[string]func(context.Context, controlapi.ReserveRequest) (uint64, error){
+		"no leader": func(context.Context, controlapi.ReserveRequest) (uint64, error) { return 0, errDown },
+		"a leader for one": func(_ context.Context, r controlapi.ReserveRequest) (uint64, error) {
+			if r.Agent == "a" {
+				return 1, nil
+			}
+			return 0, errDown
+		},
+		"a leader for each": func(_ context.Context, r controlapi.ReserveRequest) (uint64, error) { return uint64(r.Agent[0]), nil },
+	}
+	for name, reserve := range leaders {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign, w.reserve = true, reserve
+				hosts := w.sharing("a", "b", "c")
+				var writing atomic.Int64
+				w.setFault(func(_ *host, step string) error {
+					var delay time.Duration
+					if w.locked(func() { delay = time.Duration(w.rng.IntN(300)) * time.Millisecond }); step == "raw series" {
+						assert.EqualValues(t, 1, writing.Add(1), "writes at once")
+						time.Sleep(time.Second)
+						writing.Add(-1)
+					} else if strings.HasPrefix(step, "raw flag") {
+						time.Sleep(delay)
+					}
+					return nil
+				})
+				for range 20 {
+					at, began := ago(time.Hour), time.Now()
+					var refused atomic.Int64
+					var writes sync.WaitGroup
+					for value, h := range hosts {
+						writes.Go(func() {
+							refusals, err := h.try(point("x", "one", at, float64(value)))
+							assert.NoError(t, err)
+							refused.Add(int64(len(refusals)))
+						})
+					}
+					writes.Wait()
+					require.EqualValues(t, 2, refused.Load())
+					require.Less(t, time.Since(began), 15*time.Second)
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteWaitsForTheLastPushOfAnAgentThatDied(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		hosts := w.sharing("a", "b")
+		a, b := hosts[0], hosts[1]
+		w.setFault(func(h *host, step string) error {
+			if h == a && step == "raw series" {
+				a.kill()
+			}
+			return nil
+		})
+		at, died := ago(time.Hour), time.Now()
+		a.refuse(point("x", "one", at, 1))
+		for _, err := b.try(point("x", "one", at, 2)); err != nil; _, err = b.try(point("x", "one", at, 2)) {
+			require.Less(t, time.Since(died), 90*time.Second, err)
+			pass(time.Second)
+		}
+		require.Greater(t, time.Since(died), rawclient.PushLife)
 	})
 }

@@ -24,10 +24,13 @@ func (a *Agent) Share(ctx context.Context, request pull.ShareRequest) (wire.Empt
 	if err := c.save(); err != nil || !request.Finish {
 		return wire.Empty{}, err
 	}
-	if err := a.sending.Enter(ctx); err != nil {
+	if err := a.sending.gate.Enter(ctx); err != nil {
 		return wire.Empty{}, err
 	}
-	a.sending.Leave()
+	defer a.sending.gate.Leave()
+	if a.sending.inDoubt() {
+		return wire.Empty{}, wire.Errorf(wire.NotReady, "a write that failed may still reach the raw store")
+	}
 	return wire.Empty{}, nil
 }
 

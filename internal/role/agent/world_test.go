@@ -40,7 +40,7 @@ type world struct {
 	// whois, if set, says where an agent's URL leads the controller.
 	whois func(context.Context, controlapi.WhoisRequest) (controlapi.Process, error)
 	// reserve is agent.Options.Reserve.
-	reserve func(context.Context, controlapi.ReserveRequest) (bool, error)
+	reserve func(context.Context, controlapi.ReserveRequest) (uint64, error)
 
 	mu  sync.Mutex
 	rng *rand.Rand
@@ -192,7 +192,7 @@ func (h *host) boot() {
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
 		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: cmp.Or(h.diskBudget, 1<<20), Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Wrote: l.wrote, Lost: l.lost, Gate: l, Log: slog.New(slog.DiscardHandler),
-		Machine: h.machine, Reserve: h.reserve,
+		Machine: h.machine, Reserve: h.reserve, Flags: l,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
 	}.WithoutCards(h.whois))
@@ -367,6 +367,27 @@ func (l *life) Markers(ctx context.Context, writer string, after plan.Position) 
 		}
 	}
 	return l.host.store().Markers(ctx, writer, after)
+}
+
+func (l *life) CommonTime(context.Context, string) (time.Time, error) {
+	if l.host.sharesClock {
+		return time.Now().Add(time.Duration(l.host.skew.Load())), nil
+	}
+	return time.Now(), nil
+}
+
+func (l *life) SetFlag(ctx context.Context, origins []string, flag rawclient.Flag) error {
+	if err := l.step("raw", "flag"); err != nil {
+		return err
+	}
+	return l.host.store().SetFlag(ctx, origins, flag)
+}
+
+func (l *life) Flags(ctx context.Context, origins []string, now int64) ([]rawclient.Flag, error) {
+	if err := l.step("raw", "flags"); err != nil {
+		return nil, err
+	}
+	return l.host.store().Flags(ctx, origins, now)
 }
 
 func (l *life) Querier(from, to int64) (storage.Querier, error) {

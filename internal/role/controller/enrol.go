@@ -101,8 +101,7 @@ func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a ad
 	err = c.replica.peek(func(s *rules.State) {
 		a = admission{Reply: s.Enrolled(part.Member, r.Claim), Position: s.Catalog().Position}
 	})
-	c.tellOwners(ctx, a.Reply)
-	return a, err
+	return a, cmp.Or(err, c.tellOwners(ctx, a.Reply))
 }
 
 // take splits off the sources that still fit in an edit, and adds them to its size.

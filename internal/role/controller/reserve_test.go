@@ -19,7 +19,7 @@ func TestAgentsTakeTurnsOnlyWithOtherSamplesOfOneSeries(t *testing.T) {
 			sequence++
 			return controlapi.ReserveRequest{Agent: agent, Sequence: sequence, Span: pane.Span{From: at, To: at}, Series: []uint64{1, series<<controlapi.DigestBits | samples}}
 		}
-		reserve := func(r controlapi.ReserveRequest) bool { return ask(c, controlapi.Reserve, r) }
+		reserve := func(r controlapi.ReserveRequest) bool { return ask(c, controlapi.Reserve, r) != 0 }
 		first := request("a", 10, 7, 1)
 		require.True(t, reserve(first))
 		require.True(t, reserve(first), "a call may be repeated")
@@ -46,5 +46,20 @@ func TestAnOwnerThatCannotBeReachedIsToldThroughTheStore(t *testing.T) {
 		word, err := raw.Markers(c.Context(), rawclient.SharedWriter("first"), 0)
 		require.NoError(c.T, err)
 		require.Len(c.T, word, 1)
+	})
+}
+
+func TestASecondClaimWaitsForAWriteThatASilentOwnerMayHaveBegun(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		raw.unsynced.Store(true)
+		first := claiming("first", "host=shared")
+		ask(c, controlapi.Enrol, first)
+		c.net.paused.Store(first.URL, true)
+		for _, agent := range []string{"second", "third"} {
+			_, err := controlapi.Ask(c.Context(), c.client, controlapi.Enrol, claiming(agent, "host=shared"))
+			require.ErrorContains(c.T, err, "agent first may still be writing host=shared")
+		}
+		time.Sleep(turnLife)
+		ask(c, controlapi.Enrol, claiming("second", "host=shared"))
 	})
 }
