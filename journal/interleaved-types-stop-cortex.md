@@ -22,4 +22,15 @@ The sample store answers from its digests, and only for metrics that have histog
 
 **Cost.** On Cortex, a series that goes from floats to histograms and back is refused for up to 51 hours. An agent's first write reads all the digests of its copy.
 
-**Left.** An agent does not know what others wrote to the series, nor its own past while it refills.
+## A series that the agent's copy lacks
+
+An agent does not know what others wrote to a series, nor its own past while it refills. It then asks the store (`agent/storedtypes.go`), in its [turn](bug-two-values-on-cortex.md).
+
+Reading two days of each series for each write is out of the question, and Cortex's index knows no types. So every agent lists a metric in the store before it stores a native histogram of it, and again each hour.
+Only series of listed metrics are read: 2 minutes round the write, and further only if that finds nothing, or both types.
+
+**Tests.** `TestTwoAgentsDoNotInterleaveASeriesTypes` and `TestASecondAgentDoesNotInterleaveASeriesTypes`, and `TestTwoAgentsOnCortexDoNotInterleaveTypes` in `test/cluster`.
+
+**Cost.** One push an hour for an agent with native histograms. A write to a source that is shared or being refilled makes one more read of markers, and one of its series that have listed metrics.
+
+**Left.** Writes that pass no agent, and histograms that only an earlier release has written. A read that needs the bucket is skipped if it fails, since writes must not depend on that.

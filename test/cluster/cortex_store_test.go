@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/port"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
@@ -102,6 +103,7 @@ func TestTwoAgentsOnCortexAcknowledgeOneValueWithoutAController(t *testing.T) {
 	for agent := range 2 {
 		c.Write(agent, scrape(newest, 0)...)
 	}
+	time.Sleep(2 * time.Second) // A new ring's first pulse vouches for no start.
 	for _, controller := range c.Nodes().Of("controller") {
 		c.Pause(controller.ID)
 	}
@@ -116,4 +118,31 @@ func TestTwoAgentsOnCortexAcknowledgeOneValueWithoutAController(t *testing.T) {
 		require.ElementsMatch(t, []int{http.StatusNoContent, http.StatusBadRequest}, statuses[:], "round %d", round)
 		require.InDelta(t, 200*slices.Index(statuses[:], http.StatusNoContent), c.Value("sum(rival)", at, "store"), 0, "round %d", round)
 	}
+}
+
+func TestTwoAgentsOnCortexDoNotInterleaveTypes(t *testing.T) {
+	t.Parallel()
+	store := cortextest.Start(t).Direct
+	c := Start(t, rig.Config{Agents: 2, Args: []string{"--raw-url", store.URL, "--raw-write-url", store.WriteURL}})
+	now := pastMinute()
+	sample := func(age time.Duration, pod string, native bool) prompb.TimeSeries {
+		s := one(now.Add(-age), now.Add(-age), "host", "shared", "pod", pod)
+		if native {
+			s.Samples, s.Histograms = nil, []prompb.Histogram{prompb.FromFloatHistogram(s.Samples[0].Timestamp, storetest.Histogram(1))}
+		}
+		return s
+	}
+	for agent := range 2 {
+		c.Write(agent, sample(0, "other", false))
+	}
+	for _, age := range []time.Duration{30 * time.Hour, 5 * time.Hour} {
+		c.Write(0, sample(age, "a.1", true), sample(age, "b|2", true))
+	}
+	status, text := c.Send(1, sample(12*time.Hour, "a.1", false), sample(time.Hour, "b|2", false), sample(time.Hour, "c", false))
+	require.Equal(t, http.StatusBadRequest, status)
+	require.Contains(t, text, "would change between floats and native histograms")
+	require.InDelta(t, 2, c.Value("count(m)", now.Add(-time.Hour), "store"), 0, "the request's other series are kept")
+	require.InDelta(t, 0, c.Value("count(m) or vector(0)", now.Add(-12*time.Hour), "store"), 0)
+	status, _ = c.Send(0, sample(0, "b|2", true))
+	require.Equal(t, http.StatusBadRequest, status, "a second change")
 }

@@ -233,7 +233,7 @@ func (w *world) start(m *machine) {
 		}
 	case "agent":
 		a := agent.New(agent.Options{
-			ID: m.id, URL: m.address(), Budget: int64(48 * units.MiB), Disk: m.disk.agent.Mount(nil), Raw: raw, Foreign: w.sharded, Flags: w.raw, Log: n.Log, Clock: m.clock,
+			ID: m.id, URL: m.address(), Budget: int64(48 * units.MiB), Disk: m.disk.agent.Mount(nil), Raw: raw, Foreign: w.sharded, Commons: w.raw, Log: n.Log, Clock: m.clock,
 			Enrol: func(ctx context.Context, r controlapi.EnrolRequest) (controlapi.EnrolReply, error) {
 				return controlapi.Ask(ctx, controllers, controlapi.Enrol, r)
 			},

@@ -23,6 +23,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
@@ -60,8 +61,8 @@ type Options struct {
 	Gate Gate
 	// Reserve calls controlapi.Reserve. It may be nil.
 	Reserve func(context.Context, controlapi.ReserveRequest) (uint64, error)
-	// Flags is Raw. It is needed only with Foreign.
-	Flags rawclient.FlagStore
+	// Commons is Raw. It is needed only with Foreign.
+	Commons rawclient.Commons
 	// Lease calls controlapi.Lease. It is needed only if Replicas names a label.
 	Lease    func(context.Context, controlapi.LeaseRequest) (controlapi.LeaseReply, error)
 	Replicas replicas.Labels
@@ -186,11 +187,16 @@ func (a *Agent) newWriter() *writer {
 	var raw upstream = embedded{a.opts.Raw, a.member}
 	ownership := &ownership{member: a.member, claims: a.claims, owns: a.opts.Owns}
 	if a.opts.Foreign {
+		clock := &storeClock{store: a.opts.Commons}
+		types := &storedTypes{
+			store: a.opts.Raw, commons: a.opts.Commons, clock: clock,
+			listed: map[ringMetric]int64{}, known: map[pane.Metric]bool{}, read: map[int]int64{},
+		}
 		rivals := &rivals{
-			agent: a.opts.ID, member: a.member, store: a.opts.Raw, flags: flags{store: a.opts.Flags, member: a.member},
+			agent: a.opts.ID, member: a.member, store: a.opts.Raw, flags: flags{store: a.opts.Commons, clock: clock, member: a.member},
 			claims: a.claims, wall: a.wall, sending: &a.sending, reserve: a.opts.Reserve,
 		}
-		raw = &foreign{rivals: rivals, twice: &a.twice, Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
+		raw = &foreign{rivals: rivals, types: types, twice: &a.twice, Store: a.opts.Raw, sourceLabels: a.sourceLabels, wall: a.wall, own: &a.ownCopy, ownership: ownership}
 	}
 	return &writer{foundWhole: map[int]time.Time{}, writerEnv: writerEnv{
 		member: a.member, sourceLabels: a.sourceLabels,

@@ -63,6 +63,8 @@ type batch struct {
 	latest []rawclient.Marker
 	// unchecked are the sources whose conflicts the sample store could not have known.
 	unchecked []plan.Source
+	// partlyHeld are those of which it could not have known the types.
+	partlyHeld []plan.Source
 	// epochs are those of the holdings that the batch was checked against. It is nil unless they were whole.
 	epochs []controlapi.Epoch
 	// overtaken covers the live samples that may have reached a foreign store behind newer ones of their series.

@@ -24,22 +24,23 @@ const (
 // the one whose flag lapses later turns it to waiting, and raises it again once nobody is before it. So members go in order of their deadlines.
 type flags struct {
 	store  rawclient.FlagStore
+	clock  *storeClock
 	member string
-
 	// last is the position of the member's newest flag.
 	last int64
-	// storeTime is what the store's clock said at the moment read.
-	storeTime, read time.Time
 }
 
 // raise returns once no other member is writing the origins with another key, until lower is called or ctx's deadline has passed by afterlife.
 // With firm the flag is neither turned nor lowered meanwhile, since an earlier push may still be on its way.
 func (f *flags) raise(ctx context.Context, origins []string, key uint64, firm bool) (err error) {
-	if err := f.setClock(ctx, origins[0]); err != nil {
+	if err := f.clock.set(ctx, origins[0]); err != nil {
 		return err
 	}
+	if f.last > f.clock.now()+maxAhead { // The store's clock was ahead. Nobody sees that flag now.
+		f.last = 0
+	}
 	deadline, _ := ctx.Deadline()
-	own := rawclient.Flag{Member: f.member, Key: key % (1 << rawclient.FlagKeyBits), Until: (f.now() + (time.Until(deadline) + afterlife).Milliseconds()) / 1000 * 1000}
+	own := rawclient.Flag{Member: f.member, Key: key % (1 << rawclient.FlagKeyBits), Until: (f.clock.now() + (time.Until(deadline) + afterlife).Milliseconds()) / 1000 * 1000}
 	defer func() {
 		if err != nil && !firm {
 			f.lower(ctx, origins)
@@ -51,7 +52,7 @@ func (f *flags) raise(ctx context.Context, origins []string, key uint64, firm bo
 				return err
 			}
 		}
-		now := f.now()
+		now := f.clock.now()
 		found, err := f.store.Flags(ctx, origins, now)
 		if err != nil {
 			return err
@@ -85,24 +86,29 @@ func (f *flags) lower(ctx context.Context, origins []string) {
 }
 
 func (f *flags) set(ctx context.Context, origins []string, flag rawclient.Flag) error {
-	f.last = max(f.last+1, f.now())
+	f.last = max(f.last+1, f.clock.now())
 	flag.At = f.last
 	return f.store.SetFlag(ctx, origins, flag)
 }
 
-// setClock has members go by one clock, whatever their own say. The wall clock only gives away a machine that was suspended.
-func (f *flags) setClock(ctx context.Context, origin string) error {
-	if since := time.Since(f.read); since < storeClockLife && (time.Since(f.read.Round(0))-since).Abs() < time.Second {
+// storeClock has members go by one clock, whatever their own say.
+type storeClock struct {
+	store rawclient.FlagStore
+	// said is what the store's clock said at the moment read.
+	said, read time.Time
+}
+
+// set reads it if that is due. The wall clock only gives away a machine that was suspended.
+func (c *storeClock) set(ctx context.Context, origin string) error {
+	if since := time.Since(c.read); since < storeClockLife && (time.Since(c.read.Round(0))-since).Abs() < time.Second {
 		return nil
 	}
-	at, err := f.store.CommonTime(ctx, origin)
+	said, err := c.store.CommonTime(ctx, origin)
 	if err != nil {
 		return fmt.Errorf("reading the raw store's clock: %w", err)
 	}
-	if f.storeTime, f.read = at, time.Now(); f.last > f.now()+maxAhead { // The store's clock was ahead. Nobody sees that flag now.
-		f.last = 0
-	}
+	c.said, c.read = said, time.Now()
 	return nil
 }
 
-func (f *flags) now() int64 { return f.storeTime.Add(time.Since(f.read)).UnixMilli() }
+func (c *storeClock) now() int64 { return c.said.Add(time.Since(c.read)).UnixMilli() }

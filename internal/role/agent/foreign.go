@@ -24,6 +24,7 @@ type foreign struct {
 	ownership    *ownership
 	twice        *twice
 	rivals       *rivals
+	types        *storedTypes
 
 	// last is the last batch, if the store took all of it.
 	last receipt
@@ -76,17 +77,51 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 
 // push has the store decide on a batch's samples. checked means that conflicts have been ruled out.
 func (f *foreign) push(ctx context.Context, b *batch, checked bool) (err error) {
-	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
-		b.refusals, err = remote.WriteChecked(ctx, b.series, b.body)
-	} else {
-		b.refusals, err = f.Write(ctx, b.series, nil)
+	series, mixed := b.series, []rawclient.Refusal(nil)
+	if !b.again {
+		if err := f.types.list(ctx, series); err != nil {
+			return err
+		}
+		if series, mixed, err = f.types.screen(ctx, series, f.lacking(b)); err != nil {
+			return err
+		}
 	}
+	series = without(series, mixed)
+	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
+		b.refusals, err = remote.WriteChecked(ctx, series, b.body)
+	} else {
+		b.refusals, err = f.Write(ctx, series, nil)
+	}
+	b.refusals = append(b.refusals, mixed...)
 	if err != nil {
 		f.rivals.sending.failed = time.Now()
 	} else if !checked {
 		err = f.readBack(ctx, b)
 	}
 	return err
+}
+
+// lacking returns the places in a batch of the series whose types the agent's copy could not tell.
+func (f *foreign) lacking(b *batch) (places []int) {
+	lacked := slices.Concat(b.partlyHeld, b.unchecked, f.partlyHeld(b.sources))
+	slices.Sort(lacked)
+	for i := 0; len(lacked) > 0 && i < len(b.series); i++ {
+		if _, found := slices.BinarySearch(lacked, f.sourceLabels.Of(b.series[i].Labels)); found && !isEmpty(b.series[i]) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// partlyHeld returns those of some sources whose last two days the agent's copy may not have.
+func (f *foreign) partlyHeld(sources []plan.Source) []plan.Source {
+	days := pane.Span{From: f.wall.now() - accepted, To: rawclient.EndOfTime}
+	return slices.DeleteFunc(slices.Clone(sources), func(source plan.Source) bool {
+		alone := f.ownership.claims.alone([]plan.Source{source})
+		f.own.mu.Lock()
+		defer f.own.mu.Unlock()
+		return alone && f.own.holdings.has(source, days)
+	})
 }
 
 // rejects leaves out a store that is failing or at its rate limit, where a marker may get through by luck.

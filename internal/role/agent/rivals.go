@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
@@ -98,6 +99,9 @@ func (r *rivals) inTurn(ctx context.Context, series []rawclient.Series, write fu
 func (r *rivals) awaitKey(ctx context.Context, series []rawclient.Series) (key uint64, granted bool, _ error) {
 	deadline, _ := ctx.Deadline()
 	request := controlapi.ReserveRequest{Series: digests(series), Span: rawclient.Hull(series), Life: time.Until(deadline) + afterlife}
+	if slices.ContainsFunc(series, hasHistogram) { // Floats at any time may contradict those.
+		request.Span = pane.Span{To: rawclient.EndOfTime}
+	}
 	for r.reserve != nil && time.Since(r.reserveFailed) >= ownsPause {
 		key, err := r.ask(ctx, request)
 		switch {

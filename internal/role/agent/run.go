@@ -31,7 +31,7 @@ type Config struct {
 func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw rawclient.Store, cfg Config) error {
 	syncer, ok := raw.(interface{ Syncs() bool })
 	twins := newTwinCheck(n.ID, n.URL, Folder{Path: n.Dir, Log: n.Log}, controller)
-	flags, _ := raw.(rawclient.FlagStore)
+	commons, _ := raw.(rawclient.Commons)
 	var gate Gate
 	if remote, ok := raw.(*rawclient.Remote); ok {
 		gate = whole.NewGate(controller, remote)
@@ -39,7 +39,7 @@ func Run(ctx context.Context, n *node.Node, controller *controlapi.Client, raw r
 	a := New(Options{
 		ID: n.ID, Region: n.Region, URL: n.URL, Budget: int64(cfg.Memory), DiskBudget: int64(cfg.Disk), Account: n.Memory,
 		Disk: Folder{Path: n.Dir, Log: n.Log},
-		Raw:  raw, Foreign: ok && !syncer.Syncs(), Flags: flags, Gate: gate,
+		Raw:  raw, Foreign: ok && !syncer.Syncs(), Commons: commons, Gate: gate,
 		Enrol: enrolThrough(controller, cfg.Lineage),
 		Owns: func(ctx context.Context, request controlapi.OwnsRequest) (bool, error) {
 			return controlapi.Ask(ctx, controller, controlapi.Owns, request)

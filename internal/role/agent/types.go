@@ -23,6 +23,7 @@ func (f *foreign) screen(b *batch, conflicts []rawclient.Refusal) (refusals []ra
 	if b.again {
 		return nil
 	}
+	b.partlyHeld = f.partlyHeld(b.sources) // A refill that ends from here on has not informed this check.
 	rest := without(b.series, conflicts)
 	var held map[int]samples.Types
 	// A copy that is damaged knows nothing.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
@@ -52,5 +54,54 @@ func TestALoneStalenessMarkerGoesToAForeignStoreInItsSeriesType(t *testing.T) {
 			histograms = append(histograms, s.H != nil)
 		}
 		require.Equal(t, []bool{true, true, false, false}, histograms)
+	})
+}
+
+func TestASecondAgentDoesNotInterleaveASeriesTypes(t *testing.T) {
+	histograms := func(times ...int64) rawclient.Series {
+		s := point("x", "one", 0, 0)
+		s.Samples = nil
+		for _, at := range times {
+			s.Samples = append(s.Samples, rawclient.Sample{T: at, H: storetest.Histogram(1)})
+		}
+		return s
+	}
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		a := w.host("a")
+		a.write(histograms(ago(3*time.Hour), ago(time.Hour)))
+		pass(10 * time.Hour)
+		b := w.host("b")
+		refuses := func(s rawclient.Series) {
+			t.Helper()
+			refusals, err := b.try(point("other", "one", now(), 1), s)
+			require.NoError(t, err)
+			require.Len(t, refusals, 1)
+			require.Equal(t, 1, refusals[0].Series)
+			held, err := rawclient.Compare(t.Context(), w.store(), []rawclient.Series{s}, rawclient.Hull([]rawclient.Series{s}), false)
+			require.NoError(t, err)
+			require.Len(t, held[0].Absent, 1)
+		}
+		refuses(point("x", "one", ago(12*time.Hour), 1))
+		a.write(point("x", "one", ago(5*time.Hour), 1)) // One change is taken.
+		_, err := b.agent.Share(t.Context(), pull.ShareRequest{Member: "b", Sources: []plan.Source{"host=one"}})
+		require.NoError(t, err)
+		refuses(histograms(now()))
+		b.write(point("x", "one", now(), 1))
+	})
+}
+
+func TestTwoAgentsDoNotInterleaveASeriesTypes(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		a, b := w.host("a"), w.host("b")
+		b.write(point("other", "one", now(), 1))
+		pass(time.Minute)
+		histograms := point("x", "one", 0, 0)
+		histograms.Samples = []rawclient.Sample{{T: ago(3 * time.Hour), H: storetest.Histogram(1)}, {T: ago(time.Hour), H: storetest.Histogram(2)}}
+		a.write(histograms)
+		refusals, err := b.try(point("x", "one", ago(2*time.Hour), 1))
+		require.NoError(t, err)
+		require.Len(t, refusals, 1)
 	})
 }

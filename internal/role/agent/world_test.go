@@ -192,7 +192,7 @@ func (h *host) boot() {
 	l.cancel = cancel
 	l.agent = agent.New(agent.Options{
 		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: cmp.Or(h.diskBudget, 1<<20), Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Wrote: l.wrote, Lost: l.lost, Gate: l, Log: slog.New(slog.DiscardHandler),
-		Machine: h.machine, Reserve: h.reserve, Flags: l,
+		Machine: h.machine, Reserve: h.reserve, Commons: l,
 		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
 		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
 	}.WithoutCards(h.whois))
@@ -388,6 +388,20 @@ func (l *life) Flags(ctx context.Context, origins []string, now int64) ([]rawcli
 		return nil, err
 	}
 	return l.host.store().Flags(ctx, origins, now)
+}
+
+func (l *life) ListHistograms(ctx context.Context, origin string, metrics []pane.Metric, at int64) error {
+	if err := l.step("raw", "list"); err != nil {
+		return err
+	}
+	return l.host.store().ListHistograms(ctx, origin, metrics, at)
+}
+
+func (l *life) HistogramsListed(ctx context.Context, origins []string, after int64) ([]pane.Metric, error) {
+	if err := l.step("raw", "listed"); err != nil {
+		return nil, err
+	}
+	return l.host.store().HistogramsListed(ctx, origins, after)
 }
 
 func (l *life) Querier(from, to int64) (storage.Querier, error) {
