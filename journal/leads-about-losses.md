@@ -13,3 +13,5 @@ Each was run on the real programs. Those that need hours used a build whose cloc
 | A sample near 50 hours old leaves its agent's disk before a restore. | It is lost, and answers warn. Two ways round that warning are [mended](bug-receipts-of-a-forgetful-agent.md). Keeping it longer would gain 5 hours at most, since no store takes a sample over 56 hours old. `TestALateSampleIsSentAgainHoweverOldItHasBecome` shows it. |
 | The first claimant of a loaded source dies before its marker. | Seen on Cortex, and [mended](two-claims-left-history-unmarked.md). |
 | A store is replaced by one with fewer rings while a loss is open. | Not seen. Two rings were replaced by one, which got all 120 samples, with no warning. |
+| The core's clock was 3 days ahead, and a loss stays unconfirmed. | Not seen: it was confirmed in 8 s. But it was [dated in the future](loss-dated-by-pulses-that-were-ahead.md), which hid a hole. |
+| A controller that rejoins sets its disk aside before it has a copy. | Read, and not run. It does so only once a majority without it has committed its replacement, and it keeps the folder as `.replaced`. |

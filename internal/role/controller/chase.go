@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -189,15 +190,19 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 	if !w.pulsed.Syncs() {
 		exposed -= rawclient.LateSyncDelay.Milliseconds()
 	}
-	// One whose disk another agent has signed for is waited for only as long as it would take if it ran.
-	mayRun := time.Since(c.told) < w.oneLook()
+	// One whose disk or id another member has signed with is waited for only as long as it would take to show that it runs.
+	mayRun, signed := time.Since(c.told) < w.oneLook(), map[string]bool{}
+	for member, receipt := range receipts {
+		signed[rules.AgentOf(member)] = signed[rules.AgentOf(member)] || receipt != rawclient.Inherited
+	}
 	for _, member := range s.Debtors(loss) {
 		receipt := receipts[member]
 		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || receipt == rawclient.Inherited && (loss.Unwatched || s.Removed(member)) {
 			continue
 		}
 		t.silent = append(t.silent, member)
-		t.awaited = t.awaited || (receipt == 0 || mayRun) && !s.LapsedBy(member, loss.Arrived.From) && !s.Removed(member)
+		gone := !mayRun && (receipt != 0 || signed[rules.AgentOf(member)]) && !w.writers.between(member, plan.Position(loss.Noticed), math.MaxInt64)
+		t.awaited = t.awaited || !gone && !s.LapsedBy(member, loss.Arrived.From) && !s.Removed(member)
 	}
 	if loss.Setback {
 		for _, id := range w.unrecalled(s, c) {

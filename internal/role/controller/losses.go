@@ -193,7 +193,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 	if len(sighting.Machines) == 1 {
 		imported = sighting.Machines[0].Oldest
 	}
-	news := imported > 0 || loss != nil || setBack || adopted || w.pulsed.Syncs() && next.Started() != known.Started() || next.Direct > known.Direct+saveEvery.Milliseconds()
+	news := imported > 0 || loss != nil || setBack || adopted || (w.pulsed.Syncs() || known.Started() == 0) && next.Started() != known.Started() || next.Direct > known.Direct+saveEvery.Milliseconds()
 	if news || time.Since(ring.saved) >= saveEvery {
 		err := w.do(ctx, func(ch *rules.Change) {
 			if ch.Binding().ID != next.Store || ch.Ring(ring.index).LastLoss > next.LastLoss {

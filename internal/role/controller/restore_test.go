@@ -200,3 +200,23 @@ func TestASnapshotOfAStoppedStoreIsWarnedOfWhileAnAgentIsAway(t *testing.T) {
 		require.NotEmpty(c, raw.reader.Losses())
 	})
 }
+
+// The agent cannot sign for its former member if it has moved as a copy, or was emptied since.
+func TestReadsWaitForAFormerMemberOnlyIfItWrites(t *testing.T) {
+	for _, isClone := range []bool{false, true} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+			raw.restart(20 * time.Second)
+			raw.sign(rawclient.Whole, "a", "b~2")
+			if time.Sleep(5 * time.Second); isClone {
+				raw.locked(func() { raw.writers = map[string]plan.Position{"b": plan.Position(time.Now().UnixMilli())} })
+			}
+			time.Sleep(2 * unwatchedPatience)
+			if isClone {
+				require.ErrorContains(c, raw.read(c.Context()), "agents are sending them again")
+			} else {
+				require.NoError(c, raw.read(c.Context()))
+				require.Len(c, raw.reader.Losses(), 1)
+			}
+		})
+	}
+}

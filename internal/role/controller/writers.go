@@ -29,6 +29,12 @@ type writerLog struct {
 	writers rules.Writers
 }
 
+func (l *writerLog) between(member string, after, before plan.Position) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.writers.Between(member, after, before)
+}
+
 // followWriters is the check that keeps the log, and saves it in the catalog.
 func (w *lossWatch) followWriters(ctx context.Context) error {
 	l, fleet := &w.writers, time.Duration(0)
@@ -109,9 +115,7 @@ func merged(saved, remembered rules.Writers) rules.Writers {
 
 // wrote implements controlapi.Wrote.
 func (w *lossWatch) wrote(_ context.Context, r controlapi.WroteRequest) (wrote bool, _ error) {
-	w.writers.mu.Lock()
-	wrote = w.writers.writers.Between(r.Member, r.After, r.Before)
-	w.writers.mu.Unlock()
+	wrote = w.writers.between(r.Member, r.After, r.Before)
 	err := w.replica.peek(func(s *rules.State) { wrote = wrote || s.Writers().Between(r.Member, r.After, r.Before) })
 	return wrote, err
 }

@@ -3,6 +3,7 @@ package rules
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -36,6 +37,8 @@ const (
 type Ring struct {
 	// Pulse is the newest that the ring acknowledged, or 0.
 	Pulse plan.Position
+	// Ahead is how its pulses last ran ahead: from the time at which the clock was found to have been set back, to the last such pulse.
+	Ahead pane.Span `cbor:",omitzero"`
 	// Machines are by address.
 	Machines map[string]Machine `cbor:",omitempty"`
 	// LastLoss is the end of its newest loss. Each ends later, since agents tell them apart by that.
@@ -62,6 +65,26 @@ func (r Ring) Started() (started int64) {
 		started = max(started, m.Started)
 	}
 	return started
+}
+
+// aheadAt returns Ahead after a look at a time.
+func (r Ring) aheadAt(now int64) pane.Span {
+	switch pulse := int64(r.Pulse); {
+	case pulse <= now+missesAfter:
+		return r.Ahead
+	case r.Ahead.To > now:
+		return pane.Span{From: min(r.Ahead.From, now), To: max(r.Ahead.To, pulse)}
+	default:
+		return pane.Span{From: now, To: pulse}
+	}
+}
+
+// wroteAt returns a time that a pulse was not written before. Pulses only rise, so after a clock was ahead they stay so until that time comes.
+func (r Ring) wroteAt(pulse plan.Position) int64 {
+	if p := int64(pulse); p > r.Ahead.From && p <= r.Ahead.To {
+		return p - (r.Ahead.To - r.Ahead.From)
+	}
+	return int64(pulse)
 }
 
 // Machine is one process of a ring.
@@ -115,7 +138,9 @@ type Sighting struct {
 // just before the power fails, or survive on a third replica. A ring that was only frozen or out of reach has lost nothing,
 // but a replica that the others went on without must be filled, or the next one's loss would show.
 func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
-	next := Ring{Pulse: max(s.Wrote, s.Kept), LastLoss: r.LastLoss, Store: r.Store, Direct: r.Direct, Machines: r.Machines}
+	r.Ahead = r.aheadAt(s.Now)
+	last := min(r.wroteAt(r.Pulse), s.Now)
+	next := Ring{Pulse: max(s.Wrote, s.Kept), Ahead: r.Ahead, LastLoss: r.LastLoss, Store: r.Store, Direct: r.Direct, Machines: r.Machines}
 	var found roll
 	r, exposed := r.tally(s, earlier)
 	if len(s.Machines) > 0 {
@@ -134,15 +159,17 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 			next.Direct = s.Now
 		}
 		// No agent can look for direct writes. A run that the leader never saw has taken none.
-		if found.copied && r.Direct > 0 && r.Direct >= int64(r.Pulse)-directPause && !found.follows {
-			lost = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now})
+		if found.copied && r.Direct > 0 && r.Direct >= r.wroteAt(r.Pulse)-directPause && !found.follows {
+			lost = pane.Set(pane.Span{From: last, To: s.Now})
 		}
 	}
 	if s.Kept < r.Pulse {
-		lost = lost.Union(pane.Set(pane.Span{From: int64(s.Kept), To: max(s.Now, int64(r.Pulse))}))
+		lost = lost.Union(pane.Set(pane.Span{From: r.wroteAt(s.Kept), To: max(s.Now, int64(r.Pulse))}))
 	}
-	if s.Missing > 0 {
-		lost = lost.Union(pane.Set(pane.Span{From: int64(s.Missing), To: max(s.Now, int64(s.Missing))}))
+	if since := int64(s.Missing); since > s.Now {
+		lost = lost.Union(pane.Set(pane.Span{From: r.wroteAt(s.Missing), To: since}))
+	} else if since > 0 {
+		lost = lost.Union(pane.Set(pane.Span{From: since, To: s.Now}))
 	}
 	if len(found.emptied) > 1 || len(found.emptied) == 1 && r.uncovered(next, found.emptied[0], s, earlier) {
 		exposed = exposed.Union(pane.Set(pane.Span{From: max(s.Now-unmerged, 1), To: s.Now}))
@@ -172,7 +199,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	case len(found.missed) > 0:
 		loss.State, loss.Machine = plan.Covered, found.returned
 	case unwatched:
-		lost, loss.Unwatched = pane.Set(pane.Span{From: min(int64(r.Pulse), s.Now), To: s.Now}), true
+		lost, loss.Unwatched = pane.Set(pane.Span{From: last, To: s.Now}), true
 		// A snapshot of a running store's disk looks just like a loss of power. A folder that was stopped cleanly lacks only a run that nobody saw.
 		loss.Copied = (found.copied || found.rebooted) && !found.follows || found.copied && s.Unwatched
 	default:
@@ -380,6 +407,14 @@ func (s *State) Debtors(loss plan.Loss) (members []string) {
 	}
 	slices.Sort(members)
 	return slices.Compact(members)
+}
+
+// AgentOf returns the id that a member's name was made from. The catalog may have lost its record.
+func AgentOf(member string) string {
+	if rest := strings.TrimRight(member, "0123456789"); rest != member && strings.HasSuffix(rest, "~") {
+		return rest[:len(rest)-1]
+	}
+	return member
 }
 
 // Reachable returns where a member is.

@@ -159,3 +159,15 @@ func TestWhatIsFoundInANewStoreIsNoSignOfLostDirectWrites(t *testing.T) {
 	require.False(t, w.HadDirectWrites(plan.Loss{Arrived: pane.Span{To: found - 1}, Noticed: found - 1}))
 	require.True(t, w.HadDirectWrites(plan.Loss{Arrived: pane.Span{To: found + 1}, Noticed: found + 1}))
 }
+
+func TestALossIsDatedByTheClockThoughPulsesAreAhead(t *testing.T) {
+	const setBack, hours = 1_000_000_000, 2 * 3600 * second
+	ring := Ring{Pulse: plan.Position(setBack + hours)}
+	for now := int64(setBack); now < setBack+60*second; now += second {
+		ring, _ = ring.Observe(Sighting{Now: now, Kept: ring.Pulse, Wrote: ring.Pulse + 1, Syncs: true}, nil)
+	}
+	for kept, wrote := range map[int64]int64{setBack + hours + 30: setBack, setBack + hours - 20*second: setBack - 20*second, setBack - hours: setBack - hours} {
+		_, loss := ring.Observe(Sighting{Now: setBack + 60*second, Kept: plan.Position(kept), Syncs: true}, nil)
+		require.InDelta(t, wrote-500, loss.Arrived.From, 500)
+	}
+}
