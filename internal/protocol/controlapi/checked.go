@@ -36,4 +36,6 @@ type RingCheck struct {
 	Before *time.Duration
 	// Pulse is one that the ring has acknowledged, or 0.
 	Pulse plan.Position
+	// Started is the latest start of its machines that has been checked, or 0.
+	Started int64 `json:",omitempty"`
 }

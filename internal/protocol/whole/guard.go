@@ -75,6 +75,8 @@ type ringCheck struct {
 	// at is when the last check began, or earlier.
 	at    time.Time
 	pulse plan.Position
+	// started is the start that the leader had checked when it named that pulse.
+	started int64
 	// mended is the last time at which the ring may still have had an open loss, once that is no longer known as open.
 	mended time.Time
 	// cleared is the newest pulse in which the node itself has read that the ring had no open loss.
@@ -141,7 +143,9 @@ func (g *Guard) consult(ctx context.Context, request controlapi.CheckedRequest) 
 		if check.Before != nil && asked.Add(-*check.Before).After(g.rings[i].at) {
 			g.rings[i].at = asked.Add(-*check.Before)
 		}
-		g.rings[i].pulse = max(g.rings[i].pulse, check.Pulse)
+		if check.Pulse > g.rings[i].pulse {
+			g.rings[i].pulse, g.rings[i].started = check.Pulse, check.Started
+		}
 	}
 	return true
 }
@@ -288,7 +292,9 @@ func (g *Guard) renew(ctx context.Context, ring int, after time.Time) error {
 	}
 	// The leader has named its open losses since it wrote such a pulse, and may have died before it wrote the next.
 	judged := verdict
-	judged.Clear = verdict.Clear || verdict.Position <= known.pulse
+	if !verdict.Clear && verdict.Position <= known.pulse {
+		judged.Clear, judged.Started = true, known.started
+	}
 	if why := doubt(judged, <-machines); why != "" {
 		return wire.Errorf(wire.Unavailable, "the raw store may have lost writes: %s; retry, and check it and the controllers", why)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // resendBytes is the size of the batches that are sent again.
@@ -30,7 +31,7 @@ type rest struct {
 	notices map[noticeID]bool
 	// series are the hashes of those that the store had no room for.
 	series map[uint64]bool
-	// refused has the rings that would not take a sample back.
+	// refused has the rings that would not take a sample back, or could not be sent one.
 	refused map[int]bool
 }
 
@@ -138,9 +139,14 @@ func (r *resender) mark(ctx context.Context, times pane.Spans) error {
 }
 
 func (r *resender) sendAgain(ctx context.Context, ring int, series []rawclient.Series) error {
+	all := countSamples(series)
 	series, err := r.spareMixed(ctx, series)
-	if err != nil || len(series) == 0 {
+	if err != nil {
 		return err
+	}
+	// What a read shows may be on one replica alone.
+	if r.rest.refused[ring] = r.rest.refused[ring] || countSamples(series) < all; len(series) == 0 {
+		return nil
 	}
 	again := &request{series: series, again: true}
 	again.sources, again.newest = describe(r.sourceLabels, series)
@@ -168,12 +174,11 @@ func (r *resender) sendAgain(ctx context.Context, ring int, series []rawclient.S
 	return nil
 }
 
-// spareMixed cuts each series that has both floats and histograms down to the samples that the store does not show.
-// Cortex 1.21 can corrupt such a series if it gets its samples late and repeatedly, and then fails to compact.
+// spareMixed cuts each series whose floats and histograms are interleaved down to the samples that a foreign store does not show.
+// Cortex 1.21 can corrupt such a series if it gets its samples late and repeatedly, and then fails to compact. Only an earlier release took them.
 func (r *resender) spareMixed(ctx context.Context, all []rawclient.Series) ([]rawclient.Series, error) {
 	isMixed := func(s rawclient.Series) bool {
-		return slices.ContainsFunc(s.Samples, func(s rawclient.Sample) bool { return s.H == nil && !s.Stale() }) &&
-			slices.ContainsFunc(s.Samples, func(s rawclient.Sample) bool { return s.H != nil && !s.Stale() })
+		return r.opts.Foreign && samples.NoTypes().With(s.Samples...).Interleaved()
 	}
 	mixed := slices.DeleteFunc(slices.Clone(all), func(s rawclient.Series) bool { return !isMixed(s) })
 	if len(mixed) == 0 {

@@ -222,18 +222,37 @@ func TestACopyIsNotWholeWhileABatchIsInDoubt(t *testing.T) {
 	}
 }
 
-func TestASeriesOfFloatsAndHistogramsIsSentOnlyWhatItLacks(t *testing.T) {
+// One replica may be all that shows it.
+func TestASeriesThatChangedTypeOnceIsSentAgainWhole(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		w.foreign = true
 		h := w.host("a")
-		mixed := point("x", "one", ago(scrape), 1)
-		mixed.Samples = append(mixed.Samples, rawclient.Sample{T: now(), H: &histogram.FloatHistogram{Count: 1, ZeroCount: 1}})
-		h.write(mixed)
+		changed := point("x", "one", ago(scrape), 1)
+		changed.Samples = append(changed.Samples, rawclient.Sample{T: now(), H: &histogram.FloatHistogram{Count: 1, ZeroCount: 1}})
+		h.write(changed)
 		pass(time.Second)
 		calls := w.count(nil)
 		notice := w.announce(w.start)
 		pass(time.Minute)
 		require.True(t, h.confirmed(notice))
+		require.NotZero(t, calls()["raw series"])
+	})
+}
+
+func TestASeriesOfInterleavedFloatsAndHistogramsIsSentOnlyWhatItLacks(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		mixed := point("x", "one", ago(scrape), 1)
+		mixed.Samples = append(mixed.Samples, rawclient.Sample{T: now() - 1, H: &histogram.FloatHistogram{Count: 1, ZeroCount: 1}}, rawclient.Sample{T: now(), F: 1})
+		h.write(mixed) // as an earlier release did on any store
+		h.stop()
+		w.foreign = true
+		h.boot()
+		pass(time.Second)
+		calls := w.count(nil)
+		notice := w.announce(w.start)
+		pass(time.Minute)
+		require.Equal(t, rawclient.Short, w.receipt("a", notice))
 		require.Zero(t, calls()["raw series"])
 
 		w.loseSamples(rawclient.NewMemory())

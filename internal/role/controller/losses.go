@@ -323,7 +323,7 @@ func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (r
 	}
 	for _, ring := range w.rings {
 		ring.mu.Lock()
-		check := controlapi.RingCheck{Pulse: ring.known.Pulse}
+		check := controlapi.RingCheck{Pulse: ring.known.Pulse, Started: ring.known.Started()}
 		if !ring.checked.IsZero() {
 			check.Before = new(asked.Sub(ring.checked))
 		}

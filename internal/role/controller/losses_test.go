@@ -92,6 +92,9 @@ func (r *lossyRaw) Pulse(_ context.Context, _ int, v rawclient.Verdict) error {
 	if v.Given = true; r.pulsesFail.Load() {
 		return errRawDown
 	}
+	if !v.Clear {
+		v.Started = 0
+	}
 	r.locked(func() { r.pulses, r.verdict = append(r.pulses, v.Position), v })
 	return nil
 }

@@ -116,10 +116,24 @@ func (db *database) withdrawPulses(ctx context.Context) error {
 	if !noted {
 		return err
 	}
+	newest := time.Now().UnixMilli()
+	if head := db.Head().MaxTime(); head > 0 {
+		newest = min(newest, head)
+	}
+	verdict, err := rawclient.ReadVerdict(ctx, db.DB, plan.Position(newest))
+	if err != nil {
+		return err
+	}
+	// Without a verdict, readers would take the store for one that no leader watches. With one, such a store would wait for ever.
+	if since == never && verdict.Given {
+		since = newest - (oldest - time.Hour).Milliseconds()
+	}
 	if since != never {
 		// The loss starts at the newest pulse that is left. If this one is refused as too old, it only starts earlier.
 		last := pulse
-		last.Position = plan.Position(since)
+		if last.Position = plan.Position(since); verdict.Given {
+			last = rawclient.Verdict{Position: last.Position}.Marker()
+		}
 		if err := (&write{db: db, series: []rawclient.Series{last.Series()}, horizon: since}).apply(ctx); err != nil {
 			return err
 		}

@@ -102,6 +102,24 @@ func TestDamageInALogIsReportedAsALoss(t *testing.T) {
 	}
 }
 
+func TestReadersWaitForTheLeaderAfterDamage(t *testing.T) {
+	for name, at := range map[string]int{"before the first pulse": 5, "later": 400} {
+		t.Run(name, func(t *testing.T) {
+			dir, now := t.TempDir(), time.Now().UnixMilli()
+			s := open(t, dir)
+			s.take(t, storetest.Series("first", "h", rawclient.Sample{T: now - hour}))
+			for i := range int64(40) {
+				_, err := s.write(t.Context(), nil, new(rawclient.Verdict{Clear: true, Position: plan.Position(now - (40-i)*minute)}.Marker()))
+				require.NoError(t, err)
+			}
+			s.stop()
+			flip(t, filepath.Join(dir, "tsdb", "wal", "00000000"), at, 2)
+			why, _ := (&standing{store: open(t, dir)}).doubt(t.Context())
+			require.Contains(t, why, "no controller has checked it")
+		})
+	}
+}
+
 func TestNoFlippedBitPassesForACrash(t *testing.T) {
 	log, err := wlog.New(nil, nil, t.TempDir(), compression.Snappy)
 	require.NoError(t, err)
@@ -126,6 +144,11 @@ func TestNoFlippedBitPassesForACrash(t *testing.T) {
 	require.Equal(t, headlog.Damaged, zeroed)
 	zeroed, _ = read(append(make([]byte, headlog.PageBytes), data...))
 	require.Equal(t, headlog.Damaged, zeroed)
+	_, err = headlog.Read(path, func(_ []byte, afterDamage bool) error {
+		require.True(t, afterDamage, "the loss is dated by the last pulse before the zeros")
+		return nil
+	})
+	require.NoError(t, err)
 	zeroed, _ = read(make([]byte, headlog.PageBytes))
 	require.Equal(t, headlog.Unfinished, zeroed, "which is damage unless the segment is the newest")
 	for at := range data {

@@ -47,6 +47,15 @@ func Read(path string, use func(rec []byte, afterDamage bool) error) (Flaw, erro
 	if err != nil {
 		return Whole, err
 	}
+	// The reader takes a page of zeros for padding, but the log writes none.
+	zeroed := int64(0)
+	for kind := [1]byte{}; zeroed < info.Size(); zeroed += PageBytes {
+		if _, err := file.ReadAt(kind[:], zeroed); err != nil {
+			return Whole, err
+		} else if kind[0] == 0 {
+			break
+		}
+	}
 	found, reader := Whole, wlog.NewReader(bufio.NewReaderSize(io.LimitReader(file, info.Size()), 1<<20))
 	var decoder record.Decoder
 	var good int64
@@ -54,8 +63,11 @@ func Read(path string, use func(rec []byte, afterDamage bool) error) (Flaw, erro
 	for before := int64(-1); reader.Offset() > before; {
 		before = reader.Offset()
 		if reader.Next() {
+			if good = reader.Offset(); good > zeroed {
+				found = Damaged
+			}
 			// No checksum covers the bit that says whether a record is compressed.
-			if good = reader.Offset(); decoder.Type(reader.Record()) == record.Unknown {
+			if decoder.Type(reader.Record()) == record.Unknown {
 				found = Damaged
 			} else if err := use(reader.Record(), found == Damaged); err != nil {
 				return found, err
@@ -74,17 +86,8 @@ func Read(path string, use func(rec []byte, afterDamage bool) error) (Flaw, erro
 	if found == Damaged {
 		return found, nil
 	}
-	// The reader takes a page of zeros for padding, but the log writes none.
-	var kind [1]byte
-	for page := int64(0); page < info.Size(); page += PageBytes {
-		if _, err := file.ReadAt(kind[:], page); err != nil {
-			return found, err
-		}
-		if kind[0] == 0 && page < good {
-			return Damaged, nil
-		} else if kind[0] == 0 {
-			found = Unfinished
-		}
+	if zeroed < info.Size() {
+		found = Unfinished
 	}
 	if reader.Err() == nil {
 		return found, nil

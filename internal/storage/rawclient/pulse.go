@@ -24,7 +24,7 @@ type Verdict struct {
 	Given bool
 	// Clear means that the ring had no open loss, and that the leader had checked it since Started.
 	Clear bool
-	// Started is the latest start of any of its machines, by that machine's clock, or 0 if they do not tell.
+	// Started is the latest start of any of its machines, by that machine's clock, or 0 if they do not tell. Only a clear pulse keeps it.
 	Started int64
 	// Position is the pulse's.
 	Position plan.Position
@@ -39,6 +39,11 @@ func (v Verdict) span() pane.Span {
 	return pane.Span{From: from, To: from + v.Started%1000*1000}
 }
 
+// Marker returns the pulse that has the verdict.
+func (v Verdict) Marker() Marker {
+	return Marker{Writer: PulseWriter, Position: v.Position, Changed: v.span()}
+}
+
 func verdictOf(pulse Marker) Verdict {
 	v := Verdict{Given: !pulse.Changed.Empty(), Position: pulse.Position}
 	if millis := (pulse.Changed.To - pulse.Changed.From) / 1000; v.Given && millis < 1000 {
@@ -51,7 +56,7 @@ func verdictOf(pulse Marker) Verdict {
 func (r *Remote) Pulse(ctx context.Context, ring int, v Verdict) error {
 	remote, err := r.ring(ctx, ring)
 	if err == nil {
-		_, err = remote.Write(ctx, nil, &Marker{Writer: PulseWriter, Position: v.Position, Changed: v.span()})
+		_, err = remote.Write(ctx, nil, new(v.Marker()))
 	}
 	return err
 }

@@ -1,0 +1,13 @@
+# A series that had changed type was not sent again after a power cut
+
+**Found by** the independent check of the core, at edd7e59.
+
+**How it showed.** A series changed once from floats to native histograms, and its Cortex ring lost power. A minute after the repair, 36 of 100 answers had 200 of 300 samples, with no warning.
+
+**Cause.** A resend spared any series with both types the samples that a read showed. One replica had kept them, and that read asked it.
+
+**Fix.** Only [interleaved](interleaved-types-stop-cortex.md) types can harm Cortex, so only those series are spared, and only there. If any sample is spared, the receipt is short.
+
+**Tests.** `TestASeriesThatChangedTypeOnceIsSentAgainWhole` and `TestASeriesOfInterleavedFloatsAndHistogramsIsSentOnlyWhatItLacks` in `internal/role/agent`.
+
+**Cost.** A ring's loss is a lasting one if it reaches an interleaved series, which only an earlier release or a refill can have given an agent.
