@@ -34,7 +34,7 @@ func (a *Agent) startScraping(ctx context.Context, group *errgroup.Group, n *nod
 	if cfg.ScrapeConfig != "" {
 		s, err := scraper.New(ctx, scraper.Options{
 			Config: cfg.ScrapeConfig, Dir: filepath.Join(n.Dir, scrapesFolder), BufferBytes: cmp.Or(int64(cfg.ScrapeBuffer), defaultScrapeBuffer),
-			SourceLabel: a.scrapedSourceLabel, Write: a.writeScraped, Newest: a.newestScraped,
+			Source: a.scrapedSource, Write: a.writeScraped, Newest: a.newestScraped,
 			Account: n.Memory, Log: n.Log, Metrics: n.Metrics,
 		})
 		if err != nil {
@@ -83,6 +83,15 @@ func (a *Agent) scrapedSourceLabel() string {
 		return s.SourceLabels[0]
 	}
 	return plan.DefaultSourceLabels()[0]
+}
+
+// scrapedSource is the label that withOwnSource adds. Until recovery a clone does not know that it is one.
+func (a *Agent) scrapedSource() labels.Label {
+	source := labels.Label{Name: a.scrapedSourceLabel(), Value: a.opts.ID}
+	if a.isRecovered() {
+		source.Value = a.ownSource()
+	}
+	return source
 }
 
 // writeScraped is Write for the agent's own scrapes.

@@ -39,6 +39,8 @@ type edge struct {
 	moment
 	// until is the time of the next stored sample, or of the next scrape.
 	until int64
+	// short means that it is the last, and that some replica may not have had the series.
+	short bool
 }
 
 // forget forgets what was noted before a moment, and reports whether nothing is left.
@@ -64,18 +66,18 @@ func (t *target) noteChange(series labels.Labels, before point, s rawclient.Samp
 	}
 	consider := func(e edge, at int64) {
 		if e.at < at && at < e.until {
-			cuts = append(cuts, t.cut(e.series, at, now))
+			cuts = append(cuts, t.cut(e, at, now))
 		}
 	}
-	noteEdge := func(at, until int64) {
-		e := edge{series, moment{at, now}, min(until, at+t.group.Interval)}
+	noteEdge := func(at, until int64, short bool) {
+		e := edge{series, moment{at, now}, min(until, at+t.group.Interval), short}
 		c.edges = append(c.edges, e)
 		for _, b := range c.begins {
 			consider(e, b.at)
 		}
 	}
 	noteBeginning := func(at int64) {
-		if noteEdge(at, rawclient.EndOfTime); !slices.ContainsFunc(c.begins, func(b moment) bool { return b.at == at }) {
+		if noteEdge(at, rawclient.EndOfTime, false); !slices.ContainsFunc(c.begins, func(b moment) bool { return b.at == at }) {
 			c.begins = append(c.begins[max(0, len(c.begins)-mostFates+1):], moment{at, now})
 			for _, e := range c.edges {
 				consider(e, at)
@@ -83,22 +85,24 @@ func (t *target) noteChange(series labels.Labels, before point, s rawclient.Samp
 		}
 	}
 	if !live {
-		noteBeginning(s.T)
+		if noteBeginning(s.T); after.T != never && after.Stale() {
+			noteEdge(s.T, after.T, true)
+		}
 		return cuts
 	}
-	if noteEdge(before.T, s.T); after.T != never && !after.Stale() && after.T-s.T <= maxInterval {
+	if noteEdge(before.T, s.T, before.isYoungAt(before.T, t.group.Interval)); after.T != never && !after.Stale() && after.T-s.T <= maxInterval {
 		noteBeginning(after.T)
 	}
 	return cuts
 }
 
 // cut returns a marker that is judged once the rest of its scrape has come.
-func (t *target) cut(series labels.Labels, at int64, now time.Duration) postponed {
-	marker := rawclient.Series{Labels: series, Samples: []rawclient.Sample{{T: at, F: staleMarker}}}
-	return postponed{sender: sender{cut: likely}, series: marker, due: now, target: t}
+func (t *target) cut(e edge, at int64, now time.Duration) postponed {
+	marker := rawclient.Series{Labels: e.series, Samples: []rawclient.Sample{{T: at, F: staleMarker}}}
+	return postponed{sender: sender{cut: likely}, series: marker, due: now, target: t, short: e.short}
 }
 
-// scraperAt returns the replica that scraped the target at a time, or nobody. Of the times before this process, the phase tells.
+// scraperAt returns the replica that scraped the target at a time, or nobody. Until its `up` has come, and of the times before this process, the phase tells.
 func (t *target) scraperAt(at int64) replica {
 	for _, l := range t.logs {
 		if t.known(scrape{l.by, at}).reported {
@@ -107,65 +111,22 @@ func (t *target) scraperAt(at int64) replica {
 	}
 	for _, l := range t.logs {
 		i := slices.IndexFunc(l.fates, func(f *fate) bool { return f.reported })
-		if i >= 0 && t.group.inherited && at < l.fates[i].at && inPhase(at, l.fates[i].at, t.group.Interval) {
+		if i < 0 || !inPhase(at, l.fates[i].at, t.group.Interval) {
+			continue
+		}
+		if t.group.inherited && at < l.fates[i].at || t.known(scrape{l.by, at}).heard != 0 && offPhase(at, l.fates[i].at, t.group.Interval) <= ownJitter {
 			return l.by
 		}
 	}
 	return nobody
 }
 
-// certainty is how sure it is that all parts of a cut's scrape have come. It is 0 for a sample that is no cut.
-type certainty uint8
-
-const (
-	likely certainty = iota + 1
-	certain
-)
-
-// request is one that is under way, or has just ended.
-type request struct {
-	from replica
-	// newest is the time of its newest sample.
-	newest int64
-	// ended is 0 while it is under way.
-	ended time.Duration
-}
-
-// nextRequestWithin is how soon a queue that is behind sends again.
-const nextRequestWithin = 2 * time.Second
-
-// noteRequest notes a share until done is called.
-func (f *Filter) noteRequest(s *share) (done func()) {
-	r := &request{from: s.replica, newest: rawclient.Hull(s.series).To}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	now := f.now()
-	f.requests = append(slices.DeleteFunc(f.requests, func(r *request) bool { return r.ended != 0 && now-r.ended > nextRequestWithin }), r)
-	return func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		r.ended = f.now()
+// showsAll reports whether the store has each series of a scrape, once that is complete.
+func (t *target) showsAll(s scrape) bool {
+	if relic := t.relics[s.at]; t.known(s).whole || relic != nil && relic.whole {
+		return true
 	}
-}
-
-// isComplete reports whether all parts of a target's scrapes of a time have come. A request does not say so.
-// But each queue sends in order, and keeps a sample for at most 5 s unless it is behind. The caller holds mu.
-func (f *Filter) isComplete(t *target, at int64, now time.Duration) bool {
-	by := t.scraperAt(at)
-	for _, l := range t.logs {
-		this := scrape{l.by, at}
-		heard := t.known(this).heard
-		if l.by != by && heard == 0 {
-			continue
-		}
-		isBehind := func(r *request) bool {
-			return r.from == l.by && r.newest <= at+min(t.group.Interval, patience.Milliseconds()) && (r.ended == 0 || now-r.ended <= nextRequestWithin)
-		}
-		if heard != 0 && now-heard < patience || t.lags(this) || slices.ContainsFunc(f.requests, isBehind) {
-			return false
-		}
-	}
-	return true
+	return s.at >= t.began && (t.group.leads(s.by, s.at) || t.resumes(s))
 }
 
 // judgeCut decides on a marker that the filter made.
@@ -174,7 +135,10 @@ func (h *hearing) judgeCut(before point, s rawclient.Sample, after point) verdic
 	if !goesOnFrom(before, s) || after.T == s.T || t.hasSpare(h.track, s.T) {
 		return drop
 	}
-	ends := after.T != never && after.Stale()
+	if h.cut == outvoted {
+		return store
+	}
+	ends, young := after.T != never && after.Stale(), before.isYoungAt(s.T, t.group.Interval)
 	this, owner := scrape{t.scraperAt(s.T), s.T}, t.scraperAt(before.T)
 	if t.several || this.by == nobody || owner == nobody {
 		// The scrape may be of another target. Then both replicas have the series, unless it was too short for one.
@@ -184,9 +148,9 @@ func (h *hearing) judgeCut(before point, s rawclient.Sample, after point) verdic
 		return drop
 	}
 	switch {
-	case ends && (before.first || t.known(this).whole || t.resumes(this)):
+	case ends && (young || t.showsAll(this)):
 		return store
-	case before.first && !t.resumes(this) && h.cut == certain && h.track.cuts < mostCuts:
+	case young && !t.resumes(this) && h.cut == certain && h.track.cuts < mostCuts:
 		h.track.cuts++
 		return store
 	}

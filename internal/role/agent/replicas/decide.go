@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -36,6 +38,9 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 	if err := f.read(ctx, entries, far, rawclient.EndOfTime, found); err != nil {
 		return nil, err
 	}
+	if err := f.recall(ctx, entries); err != nil {
+		return nil, err
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -45,15 +50,26 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 		stored[i] = e.track.learn(e.target, e.rest[0].T, found[i])
 	}
 	kept, now := make([]rawclient.Series, len(entries)), f.now()
+	f.seekOwners(entries, now, waits)
 	for i, e := range entries {
+		e.markers, e.takings, e.cuts, e.waits = nil, nil, nil, store
+		if e.heeded = waits[e.group].until == 0; !e.heeded {
+			kept[i] = rawclient.Series{Labels: e.labels}
+			continue
+		}
 		e.interval, e.now = e.track.interval(e.from, e.group, e.rest), now
 		kept[i] = rawclient.Series{Labels: e.labels, Samples: e.sift(stored[i]), Metadata: e.metadata}
 	}
 	for _, e := range entries {
 		if g := e.group; e.waits == holdForPartner {
-			waits[g] = wait{until: e.partnersDue, forPartner: true}
+			waits[g] = wait{until: e.partnersDue, only: func() bool { return g.Paired }}
+		} else if e.waits == holdForTwin {
+			waitUntil(waits, g, e.twinUntil)
 		} else if e.waits != store {
 			f.hold(e, now, waits)
+		}
+		if t := e.track; e.heeded && t.waiter == e.from && (e.waits == store || e.waits == holdForTwin) {
+			t.waiting = 0
 		}
 		f.postpone(e.cuts...)
 	}
@@ -69,8 +85,11 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 		if t.tenure != g.tenure {
 			t.reset(g.tenure)
 		}
+		if t.adopted != g.adopted {
+			t.forget() // It does not know whose its samples are.
+		}
 		if !e.overdue {
-			t.pace(e.from, e.rest, e.target)
+			t.pace(e.from, e.sent, e.target)
 		}
 		if c := t.cadenceOf(e.from); c.steady() || g.Interval == 0 && c.interval > 0 {
 			if g.Interval == 0 {
@@ -115,22 +134,43 @@ func (f *Filter) read(ctx context.Context, entries []*entry, chosen []int, to in
 	defer cancel()
 	hull := rawclient.Hull(some)
 	span := pane.Span{From: hull.From - maxInterval, To: max(hull.To+maxInterval, to)}
-	err := rawclient.ReadEach(ctx, f.env.Raw, some, span, readsAtOnce, func(k int, it chunkenc.Iterator) error {
-		sent, run := some[k].Samples, []rawclient.Sample(nil)
-		end := sent[len(sent)-1].T + maxInterval
-		for kind := it.Seek(sent[0].T - maxInterval); kind != chunkenc.ValNone; kind = it.Next() {
-			if n := len(run); n > 0 && run[n-1].T > end {
-				run = run[:n-1]
-			}
-			run = append(run, rawclient.SampleAt(it, kind))
+	// A selector for several sources can find one that the agent has not claimed, which the store may refuse.
+	bySource := map[plan.Source][]int{}
+	for k, s := range some {
+		source := f.env.SourceLabels.Of(s.Labels)
+		bySource[source] = append(bySource[source], k)
+	}
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(readsAtOnce)
+	for _, places := range bySource {
+		series := make([]rawclient.Series, len(places))
+		for j, k := range places {
+			series[j] = some[k]
 		}
-		found[chosen[k]] = run
-		return it.Err()
-	})
+		reads.Go(func() error {
+			return rawclient.ReadEach(ctx, f.env.Raw, series, span, max(1, readsAtOnce/len(bySource)), func(j int, it chunkenc.Iterator) error {
+				found[chosen[places[j]]] = around(series[j].Samples, it)
+				return it.Err()
+			})
+		})
+	}
+	err := reads.Wait()
 	if err != nil {
 		return fmt.Errorf("cannot read what other replicas have sent; retry: %w", err)
 	}
 	return nil
+}
+
+// around returns the stored samples near some that were sent, and the last of those after them.
+func around(sent []rawclient.Sample, it chunkenc.Iterator) (run []rawclient.Sample) {
+	end := sent[len(sent)-1].T + maxInterval
+	for kind := it.Seek(sent[0].T - maxInterval); kind != chunkenc.ValNone; kind = it.Next() {
+		if n := len(run); n > 0 && run[n-1].T > end {
+			run = run[:n-1]
+		}
+		run = append(run, rawclient.SampleAt(it, kind))
+	}
+	return run
 }
 
 // sift judges an entry's samples in order, among the stored ones, which are nil if the track recalls enough. It returns
@@ -143,7 +183,6 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 	}
 	var rest []rawclient.Sample
 	before, resent := noPoint, false
-	e.markers, e.takings, e.cuts, e.waits = nil, nil, nil, store
 	for i, s := range e.rest {
 		for ; len(stored) > 0 && stored[0].T < s.T; stored = stored[1:] {
 			before = stored[0]
@@ -185,16 +224,19 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 		}
 		if v == store {
 			// A sample that was read may be there by a write that failed.
-			if x := e.extentOf(before, s); x != itself && (after.T != s.T || after.read) {
+			_, twin := e.target.twinOf(scrape{e.from, s.T}, e.labels)
+			if x := e.extentOf(before, s, after); x != itself && (after.T != s.T || after.read && twin == nil) {
 				e.takings = append(e.takings, taking{s.T, x})
 			}
 			if out = append(out, s); after.T != s.T {
-				e.cuts = append(e.cuts, e.target.noteChange(e.labels, before, s, after, e.now)...)
+				e.cuts = slices.Concat(e.cuts, e.target.noteChange(e.labels, before, s, after, e.now), e.outvote(before, s))
 				if t.keep(e.from, s, e.interval); s.F != before.F && isUpSeries(e.labels) {
 					t.since, t.widest = t.newest.T, 0 // A run must not hide a failed scrape.
 				}
-				if before = (point{Sample: s, by: e.from, first: !s.Stale() && !goesOnFrom(before, s)}); after.T != never {
-					stored[0].first = !after.Stale() && !goesOnFrom(before, after.Sample)
+				before = before.then(s)
+				if before.by = e.from; after.T != never {
+					next := before.then(after.Sample)
+					stored[0].first, stored[0].opened = next.first, next.opened
 					t.noteFirst(stored[0])
 				}
 				t.noteFirst(before)
@@ -219,7 +261,9 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 // Either way the entry has another round. The caller holds mu.
 func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	t, g := e.track, e.group
-	t.waiting = cmp.Or(t.waiting, now)
+	if t.waiting == 0 {
+		t.waiting, t.waiter = now, e.from
+	}
 	since := min(max(t.waiting, g.failed), t.waiting+idleAfter) // While the store is down, the leader is not at fault.
 	silent, keepsUp := g.heard == 0 || now-g.heard >= patience, g.frontier+e.interval >= e.fresh
 	if gaveUp, ok := f.gaveUp[e.from]; ok && now-gaveUp <= longestHold && (silent || keepsUp && e.waits < challenge) {
@@ -257,6 +301,11 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	if now-since >= patience || until-since > longestHold {
 		g.driftsUntil = max(g.driftsUntil, until+patience)
 	}
+	waitUntil(waits, g, until)
+}
+
+// waitUntil has a request wait for news of a group, up to a moment. The caller holds mu.
+func waitUntil(waits map[*group]wait, g *group, until time.Duration) {
 	if w, ok := waits[g]; ok {
 		until = min(until, w.until)
 	}

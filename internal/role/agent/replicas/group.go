@@ -51,6 +51,10 @@ type group struct {
 	inherited, inheritedPair bool
 	// doubtFrom is the time from which they may not account for another agent's, or 0.
 	doubtFrom int64
+	// owned means that the search for the sender of the last stored samples is over, and adopted that it was found: see owner.go.
+	// Until ownerDue the others wait for it.
+	owned, adopted bool
+	ownerDue       time.Duration
 	// edited means that the controller has not been told of the record as it is.
 	edited bool
 	// left is when the tenure was found to have ended, or 0.
@@ -66,6 +70,8 @@ type group struct {
 	// news counts the moments of heard.
 	news uint64
 
+	// lost has the time of each replica's last scrape that failed, of a target that another reaches.
+	lost map[replica]int64
 	// targets is keyed by instance.
 	targets map[string]*target
 	// driftsUntil is a little after the end of the last long wait or backlog, in which a replica's queues drift apart.
@@ -102,7 +108,7 @@ func (g *group) challenge(t int64) {
 func (g *group) pass(to replica, waiting int64) {
 	from := max(g.frontier, g.last().From) + 1
 	term := Term{From: from, Leader: to, Whole: max(from, min(g.challenged, waiting))}
-	g.Terms, g.challenged = append(slices.Clone(g.Terms[max(0, len(g.Terms)-keptTerms+1):]), term), 0
+	g.Terms, g.challenged, g.owned = append(slices.Clone(g.Terms[max(0, len(g.Terms)-keptTerms+1):]), term), 0, true
 	for _, t := range g.targets {
 		t.owes = true
 	}

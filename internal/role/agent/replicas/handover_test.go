@@ -96,6 +96,15 @@ func TestASuccessorKnowsWhoseTheLastSamplesAre(t *testing.T) {
 			b.send("b", 7, 22, 37, 52)
 			b.requireStored(0, 15, 30, 45)
 		},
+		"after an upgrade the replica whose samples go on from the stored ones leads": func(_ *testing.T, b *bench) {
+			b.sendOnTime("a", 0, 15, 30, 45)
+			b.upgrade()
+			var both sync.WaitGroup
+			both.Go(func() { b.sendOnTime("b", 52, 67) })
+			b.sendOnTime("a", 60)
+			both.Wait()
+			b.requireStored(0, 15, 30, 45, 60)
+		},
 		"after an upgrade a backlog waits for the other replica": func(_ *testing.T, b *bench) {
 			b.sendOnTime("a", 0, 15, 30, 45)
 			b.upgrade()

@@ -29,6 +29,8 @@ const (
 	holdLonger
 	// holdForPartner waits for any other replica to show itself. If none does, this one has no partner, and loses nothing.
 	holdForPartner
+	// holdForTwin waits for another replica's sample of the same time: see twins.go.
+	holdForTwin
 	// challenge waits too. If none comes, the group passes to the sender.
 	challenge
 	// usurp passes the group to the sender at once.
@@ -46,6 +48,8 @@ type hearing struct {
 	interval int64
 	// now is the moment of the round, and partnersDue the filter's.
 	now, partnersDue time.Duration
+	// twinUntil goes with holdForTwin.
+	twinUntil time.Duration
 	// fresh is the time up to which a leader that keeps up has sent its samples.
 	fresh int64
 	// overdue and cut are the share's.
@@ -64,10 +68,14 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 	}
 	g, this := h.group, scrape{h.from, s.T}
 	leads := g.leads(h.from, s.T)
-	switch {
+	switch h.twinUntil = h.twinDue(before, s); {
+	case h.now < h.twinUntil:
+		return holdForTwin, noPoint
+	case h.awaitsTwin(before, s, after):
+		return hold, noPoint
 	case !leads && h.isUp(s) && before.F == 0 && h.covers(before, s, before): // The other replica failed to scrape the target.
 		last := h.target.previous(this)
-		if last != nil && last.whole && s.T > g.frontier && g.last().Leader != h.from {
+		if last != nil && last.whole && g.frontier-s.T < h.interval+patience.Milliseconds() && g.last().Leader != h.from && s.T-g.lost[h.from] > 3*h.interval {
 			return usurp, noPoint
 		}
 		return store, noPoint
@@ -107,9 +115,9 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 		return drop, before
 	case before.first && before.by == h.from && h.target.previous(scrape{g.last().Leader, s.T}) != nil:
 		// The leader's scrape between the two has not had the series.
-	case before.read && !h.target.wouldKnow(this) && inPhase(before.T, s.T, h.interval) && !g.leads(h.from, before.T) &&
+	case before.read && h.target.relics == nil && !h.target.wouldKnow(this) && inPhase(before.T, s.T, h.interval) && !g.leads(h.from, before.T) &&
 		after.T-before.T > h.interval+h.interval/10:
-		// It goes on filling a gap. An earlier process may have stored other parts of its scrape before the gap was closed.
+		// It goes on filling a gap. With no target to read (recall.go), an earlier process may have stored other parts of its scrape.
 	case !begins && !after.Stale() && h.covers(after, s, before) && after.T-before.T <= 2*h.interval:
 		return drop, after
 	}
@@ -169,7 +177,7 @@ func (h *hearing) uncovered(before point, s rawclient.Sample, after point) verdi
 
 // isSecond reports whether a sample follows another replica's, with which its series began while the target went on.
 func (h *hearing) isSecond(before point, s rawclient.Sample) bool {
-	if !before.first || s.Stale() || !h.covers(before, s, before) {
+	if !before.isYoungAt(s.T, h.interval) || s.Stale() || !h.covers(before, s, before) {
 		return false
 	}
 	t, this := h.target, scrape{h.from, s.T}

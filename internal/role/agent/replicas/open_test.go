@@ -51,7 +51,7 @@ func (b *bench) sendNamed(replica string, second int64, names ...string) {
 }
 
 func TestAShortStateNeverCountsBesideTheNext(t *testing.T) {
-	xfail.Always(t, "a label value that one replica alone saw counts beside the next until 10 s after that replica has ended it")
+	xfail.Always(t, "if a sender drops some of a scrape's series, a label value that one replica alone saw counts beside the next for 10 s")
 	synctest.Test(t, func(t *testing.T) {
 		b, running, draining := newBench(t), "state,is=running", "state,is=draining"
 		b.run()
@@ -67,8 +67,30 @@ func TestAShortStateNeverCountsBesideTheNext(t *testing.T) {
 	})
 }
 
+// The old agent's write has the half of a scrape whose sender then died. The successor has filled in from the other replica.
+func TestABatchInDoubtAddsNothingAfterATakeover(t *testing.T) {
+	xfail.Always(t, "an agent that was taken over stores its batch in doubt when it returns")
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, low, high)
+		}
+		var inDoubt []rawclient.Series
+		b.write = func(series []rawclient.Series) error { inDoubt = series; return errDown }
+		half := labels.NewBuilder(nameOf(0, low)).Set("__replica__", "a").Labels()
+		_, err := b.Write(t.Context(), []rawclient.Series{{Labels: half, Samples: at(60)}})
+		require.ErrorIs(t, err, errDown)
+		b.write = nil
+		b.takeOver()
+		b.sendNamed("b", 67, low, high)
+		b.late = inDoubt
+		b.sendNamed("b", 82, low, high)
+		require.Equal(t, rawclient.Times(b.read(nameOf(0, low))), rawclient.Times(b.read(nameOf(0, high))))
+	})
+}
+
 func TestAnUpgradeStoresNoScrapeOfBothReplicas(t *testing.T) {
-	xfail.Always(t, "after an upgrade from a release that kept no leaders, one scrape of each replica may be stored")
+	xfail.Always(t, "if the leader is gone as its agent is upgraded from a release that kept no leaders, one scrape of each replica may be stored")
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t)
 		b.sendOnTime("a", 0, 15, 30, 45)

@@ -25,8 +25,9 @@ type postponed struct {
 	sender
 	series rawclient.Series
 	due    time.Duration
-	// target is set for a cut, which waits until its scrape is complete.
+	// target is set for a cut, which waits until its scrape is complete. short is its edge's.
 	target *target
+	short  bool
 }
 
 // sender is what the postponed samples of one share have in common.
@@ -49,6 +50,10 @@ func (f *Filter) setAside(entries []*entry) {
 	defer f.mu.Unlock()
 	now, dropped := f.now(), 0
 	for _, e := range entries {
+		if !e.overdue && e.target.acknowledge(e) && e.target.cutting {
+			e.target.cutting = false
+			f.postponing.Send()
+		}
 		if len(e.rest) == 0 || e.overdue {
 			continue
 		}
@@ -80,18 +85,17 @@ func (f *Filter) runPostponed(ctx context.Context) {
 
 // settlePostponed judges the samples that are due, and reports whether any are left.
 func (f *Filter) settlePostponed(ctx context.Context) bool {
+	complete := map[scrapesAt]bool{}
 	due := map[sender]map[uint64]postponed{} // A share has one replica's series, each once.
 	f.mu.Lock()
 	now := f.now()
 	f.postponed = slices.DeleteFunc(f.postponed, func(p postponed) bool {
-		switch {
-		case p.due > now:
+		if p.due > now {
 			return false
-		case p.cut == 0:
-		case f.isComplete(p.target, p.series.Samples[0].T, now):
-			p.cut = certain
-		case now-p.due < overtakenHold:
-			return false
+		} else if p.target != nil {
+			if ripe, needless := f.ripen(&p, now, complete); !ripe || needless {
+				return needless
+			}
 		}
 		if due[p.sender] == nil {
 			due[p.sender] = map[uint64]postponed{}

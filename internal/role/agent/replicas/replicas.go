@@ -4,11 +4,12 @@
 // (group.go), so the buckets of a histogram, and the two sides of a ratio or a join, come from the same scrapes.
 // Another replica's sample is dropped if the leader's stands for it (judge.go). If none does yet, its request is held
 // (write.go), and if the leader stays away the whole group passes to that replica. If one sample of its scrape has to be stored,
-// so is the rest (scrape.go). A series that one replica alone has seen ends at the other's next scrape (changes.go).
+// so is the rest (scrape.go, target.go). A series that one replica alone has seen ends at the other's next scrape (changes.go).
+// Scrapes of the same time wait for each other (twins.go).
 //
 // That takes one agent that sees all the replicas, so the agent holds a lease on each group (lease.go). It keeps the
-// leaders on disk and at the controller (handover.go),
-// remembers the newest samples of each series (track.go), and reads the raw store for the rest.
+// leaders on disk and at the controller (handover.go), remembers the newest samples of each series (track.go),
+// and reads the raw store for the rest, which includes what an earlier process knew (owner.go, recall.go).
 package replicas
 
 import (
@@ -83,6 +84,10 @@ type Filter struct {
 	gaveUp    map[replica]time.Duration
 	postponed []postponed
 	requests  []*request
+	// pruned is when the requests that are over were last forgotten.
+	pruned time.Duration
+	// ownersSought is when a replica last began to wait for the sender of some stored samples.
+	ownersSought time.Duration
 	// partnersDue is when every live replica has had time to reach this process, as after an upgrade. The first write sets it.
 	partnersDue time.Duration
 }

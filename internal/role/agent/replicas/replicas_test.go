@@ -504,3 +504,27 @@ func BenchmarkPair(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*4000), "ns/sample")
 }
+
+// With certificates, the embedded store refuses a selector that finds a series with no source, unless the agent has claimed those.
+func TestEachSourceIsReadWithASelectorOfItsOwn(t *testing.T) {
+	b := newBench(t)
+	b.env.SourceLabels = plan.SourceLabels{"pod"}
+	_, err := b.raw.Write(t.Context(), []rawclient.Series{{Labels: seriesC, Samples: at(0)}}, nil)
+	require.NoError(t, err)
+	b.env.Raw = storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+		q, err := b.raw.Querier(from, to)
+		return &storage.MockQuerier{SelectMockFunction: func(_ bool, _ *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+			if set := q.Select(t.Context(), false, nil, matchers...); set.Next() {
+				return storage.ErrSeriesSet(fmt.Errorf("%v is not claimed", set.At().Labels()))
+			}
+			return storage.EmptySeriesSet()
+		}}, err
+	})
+	var request []rawclient.Series
+	for _, pod := range []string{"one", "two"} {
+		request = append(request, from("a", at(15)...))
+		request[len(request)-1].Labels = labels.NewBuilder(request[len(request)-1].Labels).Set("pod", pod).Labels()
+	}
+	_, err = b.Write(t.Context(), request)
+	require.NoError(t, err)
+}

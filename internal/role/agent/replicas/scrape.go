@@ -17,7 +17,8 @@ import (
 // So a scrape is taken as soon as one of its samples has to be stored. From then on all its parts are stored:
 // those still to come as they come, and those that were dropped from the spares.
 //
-// All of this is only in memory. The contract holds without it, since another replica's sample stands for each spare.
+// The store shows a later process which scrapes are taken (recall.go). The spares are only in memory. The contract holds without them,
+// since another replica's sample stands for each.
 
 const (
 	// keptSpares is how many dropped samples of a series are kept. One replica's queues seldom drift further apart,
@@ -29,10 +30,12 @@ const (
 	regainWithin = 3
 )
 
-// spare has the last dropped samples of a series, which are one replica's.
-type spare struct {
-	from   replica
-	series rawclient.Series
+// spare has one replica's last dropped samples of a series.
+type spare struct{ series rawclient.Series }
+
+type spareKey struct {
+	track *track
+	from  replica
 }
 
 // extent is how much of its scrape a stored sample takes.
@@ -52,8 +55,8 @@ type taking struct {
 	extent
 }
 
-// extentOf returns what is taken with a sample, given the stored one before it.
-func (e *entry) extentOf(before point, s rawclient.Sample) extent {
+// extentOf returns what is taken with a sample, given the stored ones around it.
+func (e *entry) extentOf(before point, s rawclient.Sample, after point) extent {
 	g, t, this := e.group, e.track, scrape{e.from, s.T}
 	switch {
 	case !g.Paired, e.cut != 0:
@@ -72,6 +75,8 @@ func (e *entry) extentOf(before point, s rawclient.Sample) extent {
 	case !goesOnFrom(before, s):
 		return itsBeginning
 	case e.isSecond(before, s), e.target.isTaken(this, e.labels):
+	case before.isYoungAt(before.T, e.interval) && s.T-before.T > 2*e.interval: // The series has ended, by a marker that is yet to come.
+	case after.Stale() && e.target.known(scrape{after.by, after.T}).answered: // So it has, by one that has come.
 	case before.T < t.skewed && t.skewed < s.T: // The sample between them would have shown a false reset.
 	case e.mayBeAnothers(before) && s.T-before.T < e.interval-e.interval/50: // It is stored only for a doubt of whose the other is.
 	case before.by != e.from, g.leads(e.from, before.T): // It begins to fill a gap.
@@ -106,6 +111,7 @@ func (f *Filter) conclude(entries []*entry, waits map[*group]wait) {
 	defer f.mu.Unlock()
 	now := f.now()
 	for _, e := range entries {
+		e.target.noteDecided(e, now)
 		for _, t := range e.takings {
 			this := scrape{e.from, t.at}
 			if t.extent == itsBeginning {
@@ -140,18 +146,25 @@ func (t *target) takeFamily(s scrape, series labels.Labels, now time.Duration) {
 	if !ok {
 		return
 	}
-	if f := t.fateOf(s, now); !f.whole && !f.families[family] {
-		if f.families == nil {
-			f.families = map[uint64]bool{}
-		}
-		f.families[family], t.owes = true, true
+	t.owes = t.fateOf(s, now).takeFamily(family) || t.owes
+}
+
+// takeFamily reports whether the family had not been taken.
+func (f *fate) takeFamily(family uint64) bool {
+	if f.whole || f.families[family] {
+		return false
 	}
+	if f.families == nil {
+		f.families = map[uint64]bool{}
+	}
+	f.families[family] = true
+	return true
 }
 
 // isTaken reports whether a series' sample of a scrape is to be stored, whatever stands for it.
 func (t *target) isTaken(s scrape, series labels.Labels) bool {
 	f := t.known(s)
-	if len(f.families) == 0 {
+	if f.whole || len(f.families) == 0 {
 		return f.whole
 	}
 	family, ok := familyOf(series)
@@ -185,9 +198,9 @@ func familyName(series labels.Labels) string {
 
 // keepSpares keeps the samples of an entry that were dropped.
 func (t *target) keepSpares(e *entry, now time.Duration) {
-	g, kept := t.group, t.spares[e.track]
-	if kept == nil || kept.from != e.from {
-		kept = &spare{e.from, rawclient.Series{Labels: e.labels, Samples: make([]rawclient.Sample, 0, keptSpares)}}
+	g, kept := t.group, t.spares[spareKey{e.track, e.from}]
+	if kept == nil {
+		kept = &spare{rawclient.Series{Labels: e.labels, Samples: make([]rawclient.Sample, 0, keptSpares)}}
 	}
 	if e.rest[0].T < e.fresh {
 		g.driftsUntil = max(g.driftsUntil, now+patience)
@@ -214,16 +227,18 @@ func (t *target) keepSpares(e *entry, now time.Duration) {
 	}
 	if kept.series.Samples = run; len(run) > 0 {
 		if t.spares == nil {
-			t.spares = map[*track]*spare{}
+			t.spares = map[spareKey]*spare{}
 		}
-		t.spares[e.track] = kept
+		t.spares[spareKey{e.track, e.from}] = kept
 	}
 }
 
 // hasSpare reports whether a series' sample of a time was dropped.
 func (t *target) hasSpare(series *track, at int64) bool {
-	kept := t.spares[series]
-	return kept != nil && slices.ContainsFunc(kept.series.Samples, func(s rawclient.Sample) bool { return s.T == at && !s.Stale() })
+	return slices.ContainsFunc(t.logs, func(l *scrapeLog) bool {
+		kept := t.spares[spareKey{series, l.by}]
+		return kept != nil && slices.ContainsFunc(kept.series.Samples, func(s rawclient.Sample) bool { return s.T == at && !s.Stale() })
+	})
 }
 
 // restore makes the spares due that are now wanted. The caller holds mu.
@@ -232,17 +247,17 @@ func (f *Filter) restore(t *target) {
 		return
 	}
 	t.owes = false
-	for _, kept := range t.spares {
+	for key, kept := range t.spares {
 		wanted := rawclient.Series{Labels: kept.series.Labels}
 		kept.series.Samples = slices.DeleteFunc(kept.series.Samples, func(s rawclient.Sample) bool {
-			if !t.wants(kept.from, wanted.Labels, s) {
+			if !t.wants(key.from, wanted.Labels, s) {
 				return false
 			}
 			wanted.Samples = append(wanted.Samples, s)
 			return true
 		})
 		if len(wanted.Samples) > 0 {
-			f.postpone(postponed{sender: sender{from: kept.from}, series: wanted, due: f.now()})
+			f.postpone(postponed{sender: sender{from: key.from}, series: wanted, due: f.now()})
 		}
 	}
 }

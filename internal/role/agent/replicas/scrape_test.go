@@ -32,7 +32,7 @@ type site struct {
 }
 
 func newSite(t *testing.T, seed uint64, state func(*site, time.Time) string) *site {
-	s := &site{fleet: &fleet{bench: newBench(t), rng: rand.New(rand.NewPCG(seed, 2))}, began: time.Now()}
+	s := &site{fleet: emptyFleet(t, 2, rand.NewPCG(seed, 2)), began: time.Now()}
 	s.interval = []time.Duration{5 * time.Second, 15 * time.Second, time.Minute}[s.rng.IntN(3)]
 	s.startAgent()
 	for i := range s.servers {

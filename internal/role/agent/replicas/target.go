@@ -26,10 +26,26 @@ type target struct {
 	// ranFrom is the time of the earliest live sample that has been read from the store, or 0.
 	ranFrom int64
 	// spares are described in scrape.go. owes means that some may have come to be wanted.
-	spares map[*track]*spare
+	spares map[spareKey]*spare
 	owes   bool
 	// changes is keyed by metric, and described in changes.go.
 	changes map[string]*changes
+	// twinned is the newest time of which two replicas have a scrape, or 0.
+	twinned int64
+	// heard is when a replica last sent some of it.
+	heard time.Duration
+	// cutting means that a cut waits for a scrape to be complete.
+	cutting bool
+
+	// The rest is described in recall.go. relics has the scrapes that earlier processes took, by time, and is nil until
+	// the first read. began is the time of that read, and probe what it made of the target's `up`.
+	recalls         map[replica]*recall
+	relics          map[int64]*fate
+	began           int64
+	probe           *track
+	changesRecalled bool
+	// hasPast means that the read found scrapes of which no record tells.
+	hasPast bool
 }
 
 // scrapeLog has the scrapes of one replica.
@@ -50,10 +66,12 @@ type scrape struct {
 // fate is what is known of a recent scrape.
 type fate struct {
 	at int64
-	// heard is when its last part came.
-	heard time.Duration
+	// heard is when its last part came, and moved when the last one that was not a retry was stored or dropped.
+	heard, moved time.Duration
 	// open counts the series of which it has the replica's newest sample, and a live one. Their queues have got no further.
 	open int32
+	// size is how many samples the target gave, if the sender has said so. done counts those that have been acknowledged.
+	size, done int32
 	// reported means that it has the target's `up`. The times that an exporter or a rule gives its samples do not.
 	reported bool
 	// answered means that it has a live sample of the target. Its staleness markers then end series, and do not tell of a failure.
@@ -70,12 +88,9 @@ type fate struct {
 	families map[uint64]bool
 }
 
-// targetOf returns the target of a series. Until the group has two replicas it returns one that is not kept, and stays empty.
+// targetOf returns the target of a series. It remembers no scrape until the group has two replicas.
 func (g *group) targetOf(series labels.Labels) *target {
-	instance := ""
-	if g.Paired {
-		instance = series.Get(model.InstanceLabel)
-	}
+	instance := series.Get(model.InstanceLabel)
 	t := g.targets[instance]
 	if t == nil {
 		if t = (&target{group: g}); g.targets == nil {
@@ -116,6 +131,11 @@ func (t *target) known(s scrape) fate {
 	return fate{}
 }
 
+// hasScrapeAt reports whether any replica has sent this process a scrape of a time.
+func (t *target) hasScrapeAt(at int64) bool {
+	return slices.ContainsFunc(t.logs, func(l *scrapeLog) bool { return t.known(scrape{l.by, at}).heard != 0 })
+}
+
 func (t *target) fateOf(s scrape, now time.Duration) *fate {
 	earlier, f := t.before(s)
 	if f != nil {
@@ -126,7 +146,11 @@ func (t *target) fateOf(s scrape, now time.Duration) *fate {
 		l = &scrapeLog{by: s.by, earliest: s.at}
 		t.logs = append(t.logs, l)
 	}
-	f = &fate{at: s.at, heard: now}
+	if t.hasScrapeAt(s.at) {
+		t.twinned = max(t.twinned, s.at)
+	}
+	f = &fate{at: s.at, heard: now, moved: now}
+	t.resume(f)
 	l.earliest, l.fates = min(l.earliest, s.at), slices.Insert(l.fates, len(earlier), f)
 	if len(l.fates) > mostFates { // The furthest goes: a slow queue may be far behind the others.
 		if len(earlier) > mostFates/2 {
@@ -141,6 +165,7 @@ func (t *target) fateOf(s scrape, now time.Duration) *fate {
 // receive notes the scrapes of a series, and what it shows of them.
 func (t *target) receive(from replica, series rawclient.Series, now time.Duration) {
 	report, up := isReport(series.Labels), isUpSeries(series.Labels)
+	size := report && series.Labels.Get(model.MetricNameLabel) == "scrape_samples_post_metric_relabeling"
 	if up {
 		hash := series.Labels.Hash()
 		t.up, t.several = hash, t.several || t.up != 0 && t.up != hash
@@ -151,13 +176,49 @@ func (t *target) receive(from replica, series rawclient.Series, now time.Duratio
 			f.reported, f.failed = true, s.F != 1
 			if this := (scrape{from, s.T}); f.begins && t.isBack(this) {
 				t.take(this, now)
+			} else if f.failed {
+				t.noteFailure(this)
 			}
+		} else if size && !s.Stale() {
+			f.size = int32(s.F)
 		}
 		if f.heard = now; !f.answered && !s.Stale() && !report {
 			f.answered, t.owes = true, t.owes || f.doubted
 		}
 	}
 }
+
+// noteFailure notes a scrape that failed, if another replica's last one did not.
+func (t *target) noteFailure(s scrape) {
+	for _, l := range t.logs {
+		if g := t.group; l.by != s.by && t.previous(scrape{l.by, s.at}) != nil {
+			if g.lost == nil {
+				g.lost = map[replica]int64{}
+			}
+			g.lost[s.by] = max(g.lost[s.by], s.at)
+		}
+	}
+}
+
+// acknowledge counts the samples of a series that have been stored or dropped. It reports whether that completes a scrape.
+func (t *target) acknowledge(e *entry) (completes bool) {
+	i := slices.IndexFunc(e.track.cadences, func(c cadence) bool { return c.replica == e.from })
+	if i < 0 || !t.group.Paired {
+		return false
+	}
+	c, report := &e.track.cadences[i], isReport(e.labels)
+	for _, s := range e.sent {
+		if _, f := t.before(scrape{e.from, s.T}); f != nil {
+			if s.T > c.counted && !s.Stale() && !report {
+				c.counted, f.done = s.T, f.done+1
+			}
+			completes = completes || f.isDone()
+		}
+	}
+	return completes
+}
+
+func (f *fate) isDone() bool { return f.size > 0 && f.done == f.size }
 
 // lately returns a replica's scrapes in the interval and a half before one.
 func (t *target) lately(s scrape) []*fate {
@@ -182,7 +243,7 @@ func (t *target) previous(s scrape) *fate {
 // wouldKnow reports whether this process would have had the replica's scrape before one.
 func (t *target) wouldKnow(s scrape) bool {
 	l := t.logOf(s.by)
-	return !t.group.inheritedPair || l != nil && l.earliest < s.at
+	return !t.group.inheritedPair && !t.hasPast || l != nil && l.earliest < s.at
 }
 
 // resumes reports whether a scrape is the replica's first of the target, or follows a failure or a break.
@@ -231,11 +292,12 @@ func (t *target) mayHaveSent(r replica, at int64) bool {
 
 // inPhase reports whether two times are a whole number of intervals apart.
 func inPhase(a, b, interval int64) bool {
-	if interval == 0 {
-		return false
-	}
+	return interval != 0 && offPhase(a, b, interval) <= interval/50
+}
+
+func offPhase(a, b, interval int64) int64 {
 	off := max(a-b, b-a) % interval
-	return min(off, interval-off) <= interval/50
+	return min(off, interval-off)
 }
 
 // senderAt returns whose a stored sample of a time is, unless it filled a gap that is no longer remembered.
@@ -259,10 +321,15 @@ func (t *target) forgetOld(oldest time.Duration, isIdle func(*track) bool) bool 
 		l.fates = slices.DeleteFunc(l.fates, func(f *fate) bool { return f.heard < oldest })
 		left += len(l.fates)
 	}
-	if len(t.logs) > len(track{}.cadences) {
+	if len(t.logs) > mostReplicas {
 		t.logs = slices.DeleteFunc(t.logs, func(l *scrapeLog) bool { return len(l.fates) == 0 })
 	}
 	maps.DeleteFunc(t.changes, func(_ string, c *changes) bool { return c.forget(oldest) })
-	maps.DeleteFunc(t.spares, func(tr *track, _ *spare) bool { return isIdle(tr) })
-	return left+len(t.changes)+len(t.spares) == 0
+	isGone := func(r replica) bool { return left > 0 && (t.logOf(r) == nil || len(t.logOf(r).fates) == 0) }
+	maps.DeleteFunc(t.spares, func(k spareKey, _ *spare) bool { return isIdle(k.track) || isGone(k.from) })
+	if len(t.recalls) > mostReplicas {
+		maps.DeleteFunc(t.recalls, func(r replica, _ *recall) bool { return t.logOf(r) == nil })
+	}
+	maps.DeleteFunc(t.relics, func(_ int64, f *fate) bool { return f.heard < oldest })
+	return left+len(t.changes)+len(t.spares) == 0 && t.heard < oldest
 }

@@ -14,6 +14,9 @@ import (
 // maxInterval is PromQL's look-back: no sample stands for another that is further away.
 const maxInterval = int64(5 * time.Minute / time.Millisecond)
 
+// mostReplicas bounds what is remembered of replicas whose names change.
+const mostReplicas = 8
+
 // never is the time of a sample that there is not. It is far from any other, and safe to subtract.
 const never = math.MinInt64 / 4
 
@@ -27,6 +30,22 @@ type point struct {
 	read bool
 	// first means that it begins its series, or follows a staleness marker.
 	first bool
+	// opened is the time of the first sample of its run, or 0 if that is unknown.
+	opened int64
+}
+
+// then returns the point of the sample that follows.
+func (p point) then(s rawclient.Sample) point {
+	next := point{Sample: s, opened: p.opened}
+	if !s.Stale() && !goesOnFrom(p, s) {
+		next.first, next.opened = true, s.T
+	}
+	return next
+}
+
+// isYoungAt reports whether a replica that scrapes at a time after a stored sample would have its series for the first time.
+func (p point) isYoungAt(at, interval int64) bool {
+	return p.first || !p.Stale() && at-p.opened < interval-ownJitter
 }
 
 // staleMarker is the value that ends a series.
@@ -48,6 +67,10 @@ type cadence struct {
 	// uneven means that the interval is not steady, and the last two gaps differ.
 	// ended means that a staleness marker has followed last.
 	uneven, ended bool
+	// decided is the time of its newest sample that has been stored or dropped.
+	decided int64
+	// counted is the time of its newest live sample that has been acknowledged.
+	counted int64
 	// open is the scrape of its newest sample, if that is live.
 	open *fate
 }
@@ -93,9 +116,12 @@ type track struct {
 	skewed int64
 
 	tenure   tenure
-	cadences [3]cadence
+	cadences []cadence
 	// storedGap is the interval of the samples that were found in the store, or 0.
 	storedGap int32
+	// unknownFrom is what runOfUnknown made of the samples up to newest. adopted is the group's, as of then.
+	unknownFrom int64
+	adopted     bool
 	// found is the time of the newest sample at the first look at the store, or 0 before that look.
 	found int64
 
@@ -107,8 +133,9 @@ type track struct {
 	since, widest int64
 	// shared is the last time for which two replicas have both sent a sample.
 	shared int64
-	// waiting is when a sample past newest began to wait for the leader. It outlasts a sender's retry.
+	// waiting is when a sample of waiter began to wait for the leader. It outlasts a sender's retry.
 	waiting time.Duration
+	waiter  replica
 	// waitedOut is the time of the last sample that waited for the leader's in vain.
 	waitedOut int64
 }
@@ -123,10 +150,13 @@ func (t *track) reset(to tenure) {
 
 // pace notes the times at which a replica has sent the series.
 func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
-	i := slices.IndexFunc(t.cadences[:], func(c cadence) bool { return c.replica == r })
+	i := slices.IndexFunc(t.cadences, func(c cadence) bool { return c.replica == r })
 	if i < 0 {
-		i = slices.Index(t.cadences[:], slices.MinFunc(t.cadences[:], func(a, b cadence) int { return cmp.Compare(a.last, b.last) }))
-		t.cadences[i] = cadence{replica: r, last: sent[0].T}
+		if len(t.cadences) == mostReplicas {
+			oldest := slices.MinFunc(t.cadences, func(a, b cadence) int { return cmp.Compare(a.last, b.last) })
+			t.cadences = slices.DeleteFunc(t.cadences, func(c cadence) bool { return c == oldest })
+		}
+		i, t.cadences = len(t.cadences), append(t.cadences, cadence{replica: r, last: sent[0].T})
 	}
 	c := &t.cadences[i]
 	for _, s := range sent {
@@ -159,7 +189,7 @@ func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 // noteFirst takes in whether a stored sample is a first one.
 func (t *track) noteFirst(p point) {
 	if p.T == t.newest.T {
-		t.newest.first = p.first
+		t.newest.first, t.newest.opened = p.first, p.opened
 	}
 	if p.first {
 		t.began = max(t.began, p.T)
@@ -167,7 +197,7 @@ func (t *track) noteFirst(p point) {
 }
 
 func (t *track) cadenceOf(r replica) cadence {
-	if i := slices.IndexFunc(t.cadences[:], func(c cadence) bool { return c.replica == r }); i >= 0 {
+	if i := slices.IndexFunc(t.cadences, func(c cadence) bool { return c.replica == r }); i >= 0 {
 		return t.cadences[i]
 	}
 	return cadence{}
@@ -175,7 +205,7 @@ func (t *track) cadenceOf(r replica) cadence {
 
 // otherSince reports whether a replica other than r has sent a live sample of a time or later.
 func (t *track) otherSince(r replica, from int64) bool {
-	return slices.ContainsFunc(t.cadences[:], func(c cadence) bool { return c.replica != r && c.last >= from })
+	return slices.ContainsFunc(t.cadences, func(c cadence) bool { return c.replica != r && c.last >= from })
 }
 
 // interval returns the series' scrape interval, or 0 if it is unknown.
@@ -242,10 +272,12 @@ func (t *track) learn(of *target, from int64, found []rawclient.Sample) []point 
 			of.ranFrom = min(cmp.Or(of.ranFrom, s.T), s.T)
 		}
 		if points[i].first {
-			t.began = max(t.began, s.T)
+			t.began, points[i].opened = max(t.began, s.T), s.T
+		} else if i > 0 {
+			points[i].opened = points[i-1].opened
 		}
 		// One scrape of another replica can halve two gaps, and a series that comes and goes has many.
-		if i > 1 && alike(s.T-found[i-1].T, found[i-1].T-found[i-2].T) && (g.Interval == 0 || i > 2 && !flaps && !points[i-3].first && alike(s.T-found[i-1].T, found[i-2].T-found[i-3].T)) {
+		if i > 1 && alike(s.T-found[i-1].T, found[i-1].T-found[i-2].T) && (g.Interval == 0 || i > 2 && !flaps && !points[i-3].isYoungAt(points[i-3].T, g.Interval) && alike(s.T-found[i-1].T, found[i-2].T-found[i-3].T)) {
 			t.storedGap = min(gap(found[i-1].T, s.T), gap(found[i-2].T, found[i-1].T))
 		}
 	}
@@ -254,6 +286,7 @@ func (t *track) learn(of *target, from int64, found []rawclient.Sample) []point 
 		if len(points) > 0 {
 			t.newest, t.since = points[len(points)-1], points[len(points)-1].T
 		}
+		t.unknownFrom, t.adopted = runOfUnknown(points, cmp.Or(int64(t.storedGap), g.Interval)), g.adopted
 		g.frontier = max(g.frontier, t.newest.T)
 	}
 	return points

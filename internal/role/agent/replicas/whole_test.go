@@ -121,12 +121,12 @@ func (s *server) drain(ctx context.Context, queue chan rawclient.Series, first b
 	}
 }
 
-// fleet is a pair of servers before an agent that can be killed.
+// fleet is some servers before an agent that can be killed.
 type fleet struct {
 	*bench
 	rng     *rand.Rand
-	servers [2]*server
-	kill    [2]func()
+	servers []*server
+	kill    []func()
 
 	mu sync.Mutex
 	// life ends with the agent's process. It is nil while the agent is down.
@@ -142,8 +142,12 @@ func version(target int, at time.Time) string {
 	return fmt.Sprint("info_", (at.Unix()+int64(target)*47)/180)
 }
 
+func emptyFleet(t *testing.T, servers int, chance rand.Source) *fleet {
+	return &fleet{bench: newBench(t), rng: rand.New(chance), servers: make([]*server, servers), kill: make([]func(), servers)}
+}
+
 func newFleet(t *testing.T, seed uint64) *fleet {
-	f := &fleet{bench: newBench(t), rng: rand.New(rand.NewPCG(seed, 1))}
+	f := emptyFleet(t, 2, rand.NewPCG(seed, 1))
 	interval, began := []time.Duration{10 * time.Second, 15 * time.Second, time.Minute}[f.rng.IntN(3)], time.Now()
 	f.startAgent()
 	for i := range f.servers {

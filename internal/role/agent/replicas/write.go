@@ -33,6 +33,8 @@ type entry struct {
 	// place indexes the share.
 	place    int
 	metadata metadata.Metadata
+	// sent are all its samples.
+	sent []rawclient.Sample
 	// rest are the samples that are not stored, and markers those of them that are to be postponed.
 	rest, markers []rawclient.Sample
 	// takings are those of the current round.
@@ -42,6 +44,11 @@ type entry struct {
 	// waits is the verdict on the sample at waitsAt, the first that cannot be decided yet. It is store if there is none.
 	waits   verdict
 	waitsAt int64
+	// heeded means that the current round has looked at its samples.
+	heeded bool
+	// judged means that it has had a round, and left is how many samples the last one did not store.
+	judged bool
+	left   int
 }
 
 // wait is what a request waits for in one group.
@@ -49,8 +56,8 @@ type wait struct {
 	until time.Duration
 	// news is the group's at the time. Nothing more can be decided until that changes.
 	news uint64
-	// forPartner means that only a second replica is news.
-	forPartner bool
+	// only, unless it is nil, says what is news instead. It is called with the filter's mutex held.
+	only func() bool
 }
 
 // writeShares stores or drops each sample of some replicas. It takes rounds, of which each stores all that can be decided.
@@ -89,7 +96,7 @@ func (f *Filter) writeShares(ctx context.Context, shares ...*share) (refusals []
 			}
 			refusals = append(refusals, refused...)
 			// What was dropped of a group stays open too, since it is stored after all if its scrape is taken or begins a term.
-			pending[n] = slices.DeleteFunc(pending[n], func(e *entry) bool { return len(e.rest) == 0 || waits[e.group] == wait{} })
+			pending[n] = slices.DeleteFunc(pending[n], func(e *entry) bool { return len(e.rest) == 0 || waits[e.group].until == 0 })
 			if len(pending[n]) > 0 {
 				waiting = append(waiting, waits)
 			}
@@ -111,7 +118,7 @@ func (f *Filter) hasNews(waits map[*group]wait) bool {
 	defer f.mu.Unlock()
 	now := f.now()
 	for g, w := range waits {
-		if now >= w.until || w.forPartner && g.Paired || !w.forPartner && g.news != w.news {
+		if now >= w.until || w.only != nil && w.only() || w.only == nil && g.news != w.news {
 			return true
 		}
 	}
@@ -139,6 +146,7 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 		}
 		g := f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From)
 		t := g.targetOf(series.Labels)
+		t.heard = now
 		if !s.overdue && g.last().Leader == s.replica {
 			g.hear(now)
 		}
@@ -146,7 +154,7 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 			t.receive(s.replica, series, now)
 		}
 		h := hearing{from: s.replica, group: g, target: t, labels: series.Labels, fresh: fresh, partnersDue: f.partnersDue, overdue: s.overdue, cut: s.cut}
-		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, rest: series.Samples}
+		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, sent: series.Samples, rest: series.Samples}
 		pointers = append(pointers, &entries[i])
 	}
 	return pointers
@@ -222,8 +230,14 @@ func (f *Filter) takeTurn(entries []*entry) (done func()) {
 			if e.track.turn == mine {
 				e.track.turn = nil
 			}
-			if e.group.last().Leader == e.from {
+			// A round that changes nothing is no news, or two requests that wait would wake each other for ever.
+			if e.judged && len(e.rest) == e.left {
+				continue
+			}
+			if e.judged, e.left = true, len(e.rest); e.group.last().Leader == e.from {
 				e.group.hear(now)
+			} else if e.target.twinned != 0 {
+				e.group.news++
 			}
 		}
 		close(mine)

@@ -20,9 +20,9 @@ const (
 
 // dialCharged returns a dial function whose connections charge each page before its buffer gets it.
 // Prometheus's scrape loops read a page whole, and let no one else see a response.
-func dialCharged(account *memory.Account) func(context.Context, string, string) (net.Conn, error) {
+func dialCharged(account *memory.Account, dial dialFunc) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}

@@ -28,9 +28,8 @@ const (
 
 // collector is the storage that scrape loops append to. It makes each scrape one write.
 type collector struct {
-	order       *order
-	sourceLabel func() string
-	put         func(lane, []rawclient.Series)
+	order *order
+	put   func(lane, []rawclient.Series)
 	// limits has the size of the largest write.
 	limits  remotewrite.Limits
 	account *memory.Account
@@ -39,7 +38,8 @@ type collector struct {
 // AppenderV2 implements storage.AppendableV2.
 func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	a := &appender{collector: c, began: time.Now(), external: externalLabels(ctx), builder: labels.NewBuilder(labels.EmptyLabels())}
-	name := c.sourceLabel()
+	a.source = c.order.source()
+	name := a.source.Name
 	if a.lane = laneOf(ctx, name); !isChosen(ctx, name) {
 		a.reserved = name
 	}
@@ -48,8 +48,9 @@ func (c *collector) AppenderV2(ctx context.Context) storage.AppenderV2 {
 
 type appender struct {
 	*collector
-	began time.Time
-	lane  lane
+	began  time.Time
+	lane   lane
+	source labels.Label
 	// reserved is the label that the exporter may not set, if any.
 	reserved string
 	external labels.Labels
@@ -69,7 +70,7 @@ type scraped struct {
 func (a *appender) Append(_ storage.SeriesRef, series labels.Labels, _, t int64, v float64, h *histogram.Histogram, fh *histogram.FloatHistogram, opts storage.AppendV2Options) (storage.SeriesRef, error) {
 	// Two loops may give one exported series different labels, as across a reload. Those are two series, each with its own order.
 	series = a.label(series)
-	key := series.Hash()
+	key := orderKey(series, a.source)
 	ref := storage.SeriesRef(key | 1) // A loop tracks staleness by reference, and only for one that is not zero.
 	back, known := a.order.goesBack(key, t, a.began)
 	if back {

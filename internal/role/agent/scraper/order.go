@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -26,8 +28,11 @@ const (
 //
 // It is shared by all loops, because a series can move from one to another.
 type order struct {
+	// source is Options.Source.
+	source func() labels.Label
+
 	mu sync.Mutex
-	// series is keyed by the hash of the labels that are sent.
+	// series is keyed by orderKey.
 	series map[uint64]seen
 	swept  time.Time
 }
@@ -43,7 +48,17 @@ type seen struct {
 	passed int64
 }
 
-func newOrder() *order { return &order{series: map[uint64]seen{}, swept: time.Now()} }
+func newOrder(source func() labels.Label) *order {
+	return &order{source: source, series: map[uint64]seen{}, swept: time.Now()}
+}
+
+// orderKey names a series as it is stored. It is the same whether the configuration gives it the agent's own source or leaves that to the agent.
+func orderKey(series labels.Labels, source labels.Label) uint64 {
+	if series.Get(source.Name) == source.Value {
+		series = labels.NewBuilder(series).Del(source.Name).Labels()
+	}
+	return series.Hash()
+}
 
 // visit returns what is known of a series that is being scraped. The caller holds mu.
 func (o *order) visit(key uint64, now time.Time) seen {
@@ -86,12 +101,13 @@ func (o *order) advance(key uint64, t int64, now time.Time) (taken, describe boo
 
 // pass notes the samples of a scrape that waits, so that later processes' are checked against them too.
 func (o *order) pass(series []rawclient.Series) {
+	source := o.source()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := time.Now()
 	for _, one := range series {
 		if n := len(one.Samples); n > 0 {
-			key := one.Labels.Hash()
+			key := orderKey(one.Labels, source)
 			s := o.visit(key, now)
 			s.passed = max(s.passed, one.Samples[n-1].T)
 			o.series[key] = s
@@ -102,13 +118,13 @@ func (o *order) pass(series []rawclient.Series) {
 // ahead returns the series of one process's scrapes without the samples that are no newer than what was stored before
 // that process's first, and how many those were. lookUp is Options.Newest.
 func (o *order) ahead(ctx context.Context, process int, series []rawclient.Series, lookUp newestFunc) (_ []rawclient.Series, behind int, _ error) {
-	stored := make([]int64, len(series))
+	stored, source := make([]int64, len(series)), o.source()
 	var unknown []rawclient.Series
 	var places []int
 	o.mu.Lock()
 	for i, s := range series {
 		// A later process's scrapes may have overtaken these in another lane. What they stored must not count.
-		if known := o.series[s.Labels.Hash()]; known.process >= process {
+		if known := o.series[orderKey(s.Labels, source)]; known.process >= process {
 			stored[i] = known.stored
 		} else if len(s.Samples) > 0 {
 			unknown, places = append(unknown, s), append(places, i)
@@ -127,7 +143,7 @@ func (o *order) ahead(ctx context.Context, process int, series []rawclient.Serie
 			if found[k] >= series[i].Samples[0].T {
 				stored[i] = found[k]
 			}
-			key := series[i].Labels.Hash()
+			key := orderKey(series[i].Labels, source)
 			s := o.visit(key, now)
 			if s.passed <= now.Add(remotewrite.DefaultFuture).UnixMilli() {
 				stored[i] = max(stored[i], s.passed)

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/prometheus/discovery"
 	_ "github.com/prometheus/prometheus/discovery/file" // registers file_sd_configs
 	httpsd "github.com/prometheus/prometheus/discovery/http"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/scrape"
 	"github.com/prometheus/prometheus/util/logging"
 	"golang.org/x/sync/errgroup"
@@ -44,8 +45,8 @@ type Options struct {
 	// Dir is the scraper's own folder, where up to BufferBytes of scrapes wait until they are stored.
 	Dir         string
 	BufferBytes int64
-	// SourceLabel returns the label that Write sets to the agent's id on each series that lacks it.
-	SourceLabel func() string
+	// Source returns the label that Write gives each series that lacks it.
+	Source func() labels.Label
 	// Write is given what remotewrite.Handler has checked.
 	Write func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error)
 	// Newest returns the time of the newest sample that Write has stored of each series, in this process or an earlier one.
@@ -87,12 +88,12 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	})}
 	opts.Limits.Series, opts.Limits.DecodedBytes = cmp.Or(opts.Limits.Series, maxSeries), cmp.Or(opts.Limits.DecodedBytes, maxBytes)
 	opts.Limits.BodyBytes = opts.Limits.DecodedBytes
-	order := newOrder()
+	order := newOrder(opts.Source)
 	if s.outbox, err = newOutbox(opts, order); err != nil {
 		return nil, err
 	}
 	_ = os.Remove(filepath.Join(opts.Dir, "newest")) // Earlier releases kept it.
-	s.collector = &collector{order: order, sourceLabel: opts.SourceLabel, put: s.outbox.put, limits: opts.Limits, account: opts.Account}
+	s.collector = &collector{order: order, put: s.outbox.put, limits: opts.Limits, account: opts.Account}
 	sdMetrics, err := discovery.CreateAndRegisterSDMetrics(opts.Metrics)
 	if err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func New(ctx context.Context, opts Options) (*Scraper, error) {
 	options := &scrape.Options{
 		AppendMetadata: true, PassMetadataInContext: true, // The context then has the target.
 		DiscoveryReloadInterval: model.Duration(targetDelay), DiscoveryReloadOnStartup: true,
-		HTTPClientOptions: []commonconfig.HTTPClientOption{commonconfig.WithDialContextFunc(dialCharged(opts.Account))},
+		HTTPClientOptions: []commonconfig.HTTPClientOption{wrapDial(func(dial dialFunc) dialFunc { return dialCharged(opts.Account, dial) })},
 	}
 	if s.scrapes, err = scrape.NewManager(options, opts.Log, logging.NewJSONFileLogger, nil, s.collector, opts.Metrics); err != nil {
 		return nil, err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -87,8 +88,14 @@ func (b *bench) write(_ context.Context, series []rawclient.Series) ([]rawclient
 	return nil, nil
 }
 
+func ownSource() labels.Label { return labels.Label{Name: "host", Value: "own"} }
+
 func keyOf(s rawclient.Series) string {
-	return labels.NewBuilder(s.Labels).Del("job", "instance").Labels().String()
+	key := labels.NewBuilder(s.Labels).Del("job", "instance")
+	if key.Get("host") == "own" {
+		key.Del("host")
+	}
+	return key.Labels().String()
 }
 
 func (b *bench) newest(_ context.Context, series []rawclient.Series) ([]int64, error) {
@@ -112,7 +119,7 @@ func (b *bench) hasEnded(series string) bool {
 func (b *bench) start(dir string) (s *Scraper, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s, err := New(ctx, Options{
-		Config: b.config, Dir: dir, BufferBytes: 1 << 30, SourceLabel: func() string { return "host" },
+		Config: b.config, Dir: dir, BufferBytes: 1 << 30, Source: ownSource,
 		Write: b.write, Newest: b.newest, Limits: b.limits, Account: b.account, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 	})
 	require.NoError(b.t, err)
@@ -222,7 +229,7 @@ func TestTimestampsThatGoBackAreDropped(t *testing.T) {
 }
 
 func TestAClockThatWasFarAheadStopsNoScrapes(t *testing.T) {
-	o, now := newOrder(), time.Now()
+	o, now := newOrder(ownSource), time.Now()
 	ahead := now.Add(2 * time.Hour)
 	taken, _ := o.advance(1, ahead.UnixMilli(), ahead)
 	require.True(t, taken)
@@ -235,7 +242,7 @@ func TestAClockThatWasFarAheadStopsNoScrapes(t *testing.T) {
 }
 
 func TestScrapesThatALaterProcessOvertookAreKept(t *testing.T) {
-	o, newest := newOrder(), int64(0)
+	o, newest := newOrder(ownSource), int64(0)
 	lookUp := func(context.Context, []rawclient.Series) ([]int64, error) { return []int64{newest}, nil }
 	for _, process := range []int{2, 1} {
 		at := int64(1000 * process)
@@ -332,6 +339,50 @@ func TestAReloadThatRenamesASeriesEndsTheOldOne(t *testing.T) {
 			b.await(func() bool { return b.values(renamed) != nil && b.hasEnded(`{__name__="n", exported_host="db"}`) })
 		})
 	}
+}
+
+func TestAReloadThatSpellsOutTheAgentsOwnSourceEndsNoSeries(t *testing.T) {
+	for name, change := range map[string]func(*bench){
+		"as an external label": func(b *bench) { b.prepend(`global: {external_labels: {host: own}}`) },
+		"as a target's label":  func(b *bench) { b.configure("", "labels: {host: own}") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t, func(int64) string { return "n 1" })
+			s, _ := b.start(t.TempDir())
+			b.awaitScrapes(1)
+			change(b)
+			require.NoError(t, s.Reload())
+			b.awaitScrapes(40)
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			// A scrape that fails on a busy machine ends the other series, but not this one.
+			run := b.stored[up]
+			for i, sample := range run {
+				late := slices.ContainsFunc(run[:i], func(o rawclient.Sample) bool { return o.T > sample.T })
+				require.False(t, sample.Stale() && late, "the old target ends a series that the new one has taken up")
+			}
+		})
+	}
+}
+
+func TestATargetBehindASocketIsScrapedThere(t *testing.T) {
+	b := newBench(t, func(int64) string { return "n 7" })
+	b.account = memory.New(32 << 20)
+	dir, err := os.MkdirTemp("", "s") // The path of a socket must be short.
+	require.NoError(t, err)
+	defer os.RemoveAll(dir)
+	socket, err := net.Listen("unix", filepath.Join(dir, "s"))
+	require.NoError(t, err)
+	server := &httptest.Server{Listener: socket, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/plain; version=0.0.4")
+		fmt.Fprintln(w, "n 1000")
+	})}}
+	server.Start()
+	defer server.Close()
+	b.configure("", fmt.Sprintf("labels: {__unix_socket__: %q}", socket.Addr()))
+	b.start(t.TempDir())
+	b.awaitScrapes(1)
+	require.Equal(t, 1000.0, b.values(counter)[0])
 }
 
 func TestAReloadThatFailsChangesNothing(t *testing.T) {

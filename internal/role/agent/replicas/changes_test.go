@@ -1,0 +1,102 @@
+package replicas
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const running, draining = "state,is=running", "state,is=draining"
+
+// scrapeOnTime sends a whole scrape, as Prometheus reports it. A name that begins with a minus gets a staleness marker.
+func (b *bench) scrapeOnTime(replica string, second int64, names ...string) {
+	b.sleepUntil(second)
+	var request []rawclient.Series
+	add := func(name string, value float64) {
+		series := labels.NewBuilder(nameOf(0, name)).Set("__replica__", replica).Labels()
+		request = append(request, rawclient.Series{Labels: series, Samples: []rawclient.Sample{{T: epoch + second*1000, F: value}}})
+	}
+	size := 0
+	for _, name := range names {
+		if name[0] == '-' {
+			add(name[1:], stale)
+		} else {
+			add(name, 1)
+			size++
+		}
+	}
+	add("up", 1)
+	add("scrape_samples_post_metric_relabeling", float64(size))
+	_, err := b.Write(b.tb.Context(), request)
+	require.NoError(b.tb, err)
+}
+
+// seeDraining has b alone see that state, at second 67.
+func (b *bench) seeDraining() {
+	for second := int64(0); second < 60; second += 15 {
+		b.scrapeOnTime("a", second, running)
+		b.scrapeOnTime("b", second+7, running)
+	}
+	b.scrapeOnTime("a", 60, running)
+	b.scrapeOnTime("b", 67, draining, "-"+running)
+}
+
+func TestAShortStateEndsAsSoonAsTheNextScrapeIsIn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.run()
+		b.seeDraining()
+		b.scrapeOnTime("a", 75, running)
+		synctest.Wait()
+		require.Equal(t, []int64{epoch + 67_000, epoch + 75_000}, rawclient.Times(b.read(nameOf(0, draining))))
+	})
+}
+
+func TestAShortStateIsEndedByTheNextProcess(t *testing.T) {
+	for name, next := range map[string]func(*bench){"a restart": (*bench).restart, "a takeover": (*bench).takeOver} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBench(t)
+				b.seeDraining()
+				b.scrapeOnTime("a", 75, running)
+				b.scrapeOnTime("b", 82, running, "-"+draining)
+				next(b)
+				b.run()
+				for second := int64(90); second < 150; second += 15 {
+					b.scrapeOnTime("a", second, running)
+					b.scrapeOnTime("b", second+7, running)
+				}
+				require.Equal(t, []int64{epoch + 67_000, epoch + 75_000, epoch + 82_000}, rawclient.Times(b.read(nameOf(0, draining))))
+			})
+		})
+	}
+}
+
+func TestSeriesThatEachReplicaAloneHasGoOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.run()
+		for second := int64(0); second < 600; second += 15 {
+			for i, replica := range []string{"a", "b"} {
+				names := []string{"both"}
+				if second >= 60 {
+					names = append(names, "own,of="+replica)
+				}
+				b.scrapeOnTime(replica, second+7*int64(i), names...)
+			}
+		}
+		time.Sleep(2 * patience)
+		for _, replica := range []string{"a", "b"} {
+			for _, s := range b.read(nameOf(0, "own,of="+replica)) {
+				require.False(t, s.Stale() && s.T > epoch+120_000, fmt.Sprint(replica, "'s series is ended at ", s.T-epoch))
+			}
+		}
+		require.LessOrEqual(t, len(b.read(nameOf(0, "both"))), 41, "both servers' scrapes are stored")
+	})
+}

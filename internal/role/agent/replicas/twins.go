@@ -1,0 +1,103 @@
+package replicas
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Replicas with the same rule files evaluate them at the same times, and get different values. A series has room for only one
+// at each time, so a scrape that is begun cannot be completed once the other replica's twin of it has filled in.
+// The twin therefore waits for the rest, for longer than a request can hang.
+
+// twinOf returns another replica's scrape of the same time that is being stored, or nil. There is none for one that is being stored itself.
+func (t *target) twinOf(s scrape, series labels.Labels) (by replica, twin *fate) {
+	if t.twinned == 0 || t.isTaken(s, series) {
+		return nobody, nil
+	}
+	by = t.group.termAt(s.at).Leader
+	if i := slices.IndexFunc(t.logs, func(l *scrapeLog) bool { return t.isTaken(scrape{l.by, s.at}, series) }); i >= 0 {
+		by = t.logs[i].by
+	}
+	if _, twin = t.before(scrape{by, s.at}); by == s.by {
+		return nobody, nil
+	}
+	return by, twin
+}
+
+// noteDecided notes the samples of an entry that wait no longer.
+func (t *target) noteDecided(e *entry, now time.Duration) {
+	i := slices.IndexFunc(e.track.cadences, func(c cadence) bool { return c.replica == e.from })
+	if i < 0 || !e.heeded || e.overdue {
+		return
+	}
+	c := &e.track.cadences[i]
+	for _, s := range e.sent {
+		if s.T <= c.decided || e.waits != store && s.T >= e.waitsAt {
+			continue
+		}
+		if c.decided = s.T; t.twinned != 0 {
+			t.fateOf(scrape{e.from, s.T}, now).moved = now
+		}
+	}
+}
+
+// twinDue returns until when a sample waits for that of its scrape's twin, or 0.
+func (h *hearing) twinDue(before point, s rawclient.Sample) time.Duration {
+	by, twin := h.target.twinOf(scrape{h.from, s.T}, h.labels)
+	if twin == nil || h.overdue {
+		return 0
+	}
+	_, inFamily := familyOf(h.labels)
+	since := max(twin.moved, h.group.failed) // While the store is down, the other replica is not at fault.
+	theirs := h.track.cadenceOf(by)
+	switch young := !goesOnFrom(before, s) || s.T-before.opened <= 2*h.interval; {
+	case theirs.decided >= s.T:
+		return 0
+	case theirs.last >= s.T, !theirs.ended && s.T-theirs.last <= h.interval+overtakenHold.Milliseconds():
+		return since + overtakenHold
+	case !young || !inFamily && !isRecorded(h.labels):
+		return 0
+	case h.target.twinLags(scrape{by, s.T}, h.interval):
+		return since + overtakenHold
+	}
+	return since + patience // The series may be new to the twin too.
+}
+
+// twinLags reports whether a series of the same rules has yet to reach a scrape. Other rules have other moments.
+func (t *target) twinLags(s scrape, interval int64) bool {
+	earlier, _ := t.before(s)
+	return slices.ContainsFunc(earlier, func(f *fate) bool {
+		return f.open > 0 && s.at-f.at <= interval+overtakenHold.Milliseconds() && inPhase(f.at, s.at, interval)
+	})
+}
+
+// awaitsTwin reports whether the leader has yet to begin the twin of a sample's scrape. A sample that goes on from the leader's waits anyway.
+func (h *hearing) awaitsTwin(before point, s rawclient.Sample, after point) bool {
+	t, leader := h.target, h.group.last().Leader
+	return s.T-t.twinned <= 3*h.interval && leader != h.from && !h.overdue && after.T == never && h.track.waitedOut < s.T &&
+		(goesOnFrom(before, s) == s.Stale() || before.by == h.from) && h.group.frontier < s.T+h.interval && t.known(scrape{leader, s.T}).heard == 0
+}
+
+// outvote returns a cut for a series that a rule gives one replica an evaluation before the other. The series that it replaces
+// cannot be ended then, since the twin's sample has that time. So this one ends a millisecond later, until the twin has it too.
+func (h *hearing) outvote(before point, s rawclient.Sample) []postponed {
+	_, inFamily := familyOf(h.labels)
+	if _, twin := h.target.twinOf(scrape{h.from, s.T}, h.labels); twin == nil || inFamily || s.Stale() || goesOnFrom(before, s) || !isRecorded(h.labels) || h.track.cuts > 0 {
+		return nil
+	}
+	h.track.cuts++
+	marker := rawclient.Series{Labels: h.labels, Samples: []rawclient.Sample{{T: s.T + 1, F: staleMarker}}}
+	return []postponed{{sender: sender{cut: outvoted}, series: marker, due: h.now}}
+}
+
+// isRecorded goes by the conventions for what rules make. The times that an exporter gives its samples say nothing of the interval.
+func isRecorded(series labels.Labels) bool {
+	name := series.Get(model.MetricNameLabel)
+	return !series.Has(model.InstanceLabel) || strings.Contains(name, ":") || strings.HasPrefix(name, "ALERTS")
+}

@@ -1,0 +1,17 @@
+# `up` stayed 0 when an HA pair's leader alone lost its targets
+
+**Found by** the independent check of clients and connectors, at c6ea293.
+
+**How it showed.** The other replica reached the targets, and its samples were stored. But the leader's `up` of 0 was stored just after each 1, so nearly every query read 0.
+
+**Causes.** The other replica took the lead only with a scrape that was newer than all of the leader's in the group, which is rare if the group has many targets.
+And the start of a wait was forgotten only when a newer sample was stored. So the blind replica's next sample seemed to have waited for a whole interval, and took the lead back at once.
+
+**Fix.** A scrape may take the lead while it is less than an interval and 10 s behind. A wait ends when its sample is decided.
+
+**Test.** The story "each server in turn loses all targets" of `TestATargetLooksAsOnOneOfTheServers`, in `internal/role/agent/replicas`. With only the first cause mended it failed 3 seeds of 24.
+It depends on the servers' phases: one run of `test/known/clients/real-replicas.py blind` passed before the fix too.
+
+**What remains.** A group has one leader. If each replica loses another target of one group, `up` of the leader's lost target has the values of both.
+
+**Cost.** None.
