@@ -14,10 +14,10 @@ or goes on from one that has. A replica scrapes at the same moment of each inter
 
 - Taking any stored sample of an old series as proof that its scrape was taken. A sample can be stored alone. The later parts of its scrape were then stored, and the earlier ones had been dropped.
 - Telling the phase from whichever series came first. One that comes and goes has both replicas' samples.
-- Allowing the phase to be off by 2% of an interval, at any one target. With four targets in a group, the wrong replica matched in 3 of 24 seeds. Now it is 10 ms, for most of a request.
+- Allowing the phase to be off by 2% of an interval, at any one target. Two replicas meet that closely at one target in 25. Now it is 10 ms, for most of a request.
 
 **Tests.** The stories "the agent is upgraded", "it is killed as a server hangs" and "it does so after the lead has passed behind a partition" of `TestATargetLooksAsOnOneOfTheServers`,
-in `internal/role/agent/replicas`. Before, the first failed 20 seeds of 32, and the last 5.
+in `internal/role/agent/replicas`. With only the search for the leader, the first failed at least 20 seeds of 32, and the last 5.
 
 **What remains.** Dropped samples are only in memory. If a part of a scrape is dropped before a restart, and another part has to be stored after it, the first is missing. Series with no `instance` are not read in this way.
 If the old leader does not show within an interval and 10 s of an upgrade, one whole scrape of each replica may be stored: `TestAnUpgradeStoresNoScrapeOfBothReplicas` is marked as expected to fail.
