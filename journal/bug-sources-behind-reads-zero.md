@@ -20,7 +20,12 @@ but after an outage that is a read for each host and round, while the store take
 Such a backlog is marked as partial, so that recent samples in the raw store do not end it. So is one that one of two agents reports, for a minute after its last write: the sender may have turned to the other.
 A slow backfill of series that have ended counts too. Nothing tells it from a late queue.
 
-**What is left.** A backlog of over five minutes is not seen for a source that is written straight to the store. `TestADirectSenderWithABacklogIsCounted` shows it.
+**A sender without an agent** stayed out too, since nobody sees its samples arrive. The markers of `@direct` say which old times have changed, but not whose.
+So an aggregator reads there the progress of the direct sources that have nothing recent, and applies the agents' rule to their newest samples (`aggregator/backlogs.go`).
+Samples that go on past the change do not count, or each retired host would be behind while another's backlog passes through its history. A round spends at most a second on this.
+`TestADirectSenderWithABacklogIsCounted` shows it on the embedded store. On Cortex those markers come from a count every two minutes; that was not run.
+
+**What is left.** One late queue of such a sender, whose others are on time.
 
 **Not happening.** The documents also said that an engine with no rounds hears of no newly late source. It reads them [from the raw store](sources-behind.md).
 

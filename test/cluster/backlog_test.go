@@ -9,7 +9,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // All hosts write every second, with samples that are an hour old. b writes through a balancer. c and d have a second queue
@@ -41,13 +40,17 @@ func TestASenderWithABacklogIsCounted(t *testing.T) {
 }
 
 func TestADirectSenderWithABacklogIsCounted(t *testing.T) {
-	xfail.OnRequest(t, "a source that is written straight to the store is not counted once it is over five minutes behind")
 	const expr = `sum(rate(c[1m]))`
 	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}})
-	for began := time.Now(); c.Ask(load.Instant(expr, time.Now())).Terrace.SourcesBehind == 0; time.Sleep(time.Second) {
+	// The backlog passes through the history of a host that has retired.
+	status, text := postOnce(t, c.RawQuery+"/api/v1/write?direct=true", Steady(time.Now().Add(-2*time.Hour), time.Now().Add(-30*time.Minute), "__name__", "c", "host", "retired"))
+	require.Equal(t, 2, status/100, text)
+	behind := func() int { return c.Ask(load.Instant(expr, time.Now())).Terrace.SourcesBehind }
+	for began := time.Now(); behind() == 0; time.Sleep(time.Second) {
 		require.Less(t, time.Since(began), time.Minute, "no source is behind")
 		at := time.Now().Add(-time.Hour)
 		status, text := postOnce(t, c.RawQuery+"/api/v1/write?direct=true", Steady(at, at, "__name__", "c", "host", "a"))
 		require.Equal(t, 2, status/100, text)
 	}
+	require.Equal(t, 1, behind())
 }

@@ -228,12 +228,14 @@ func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]
 	default:
 		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.now())
 	}
-	n.behind = pane.KeepBacklogs(c.knownProgress(last, answers), n.behind, s.now().UnixMilli())
+	known := c.knownProgress(last, answers, s.directBacklogs(ctx, c, answers, n.behind))
+	n.behind = pane.KeepBacklogs(known, n.behind, s.now().UnixMilli())
 	return n, err
 }
 
-// knownProgress returns the backlogs that the writers of shared sources have just reported, and the last round's progress of the others.
-func (c *contributor) knownProgress(last []pane.Progress, answers map[*writer]answer) (known []pane.Progress) {
+// knownProgress returns the backlogs that the writers of shared sources have just reported or that were just found, and the last round's progress of the others.
+func (c *contributor) knownProgress(last []pane.Progress, answers map[*writer]answer, found []pane.Progress) []pane.Progress {
+	known := found
 	for _, w := range c.writers {
 		for _, p := range answers[w].Backlogs {
 			if slices.ContainsFunc(c.sources, func(owned pull.Owned) bool { return string(owned.Source) == p.Source }) {

@@ -75,7 +75,9 @@ type contributor struct {
 	// behind is valid if progressKnown.
 	behind        []pane.Progress
 	progressKnown bool
-	prepared      map[uint64]bool
+	// arrivals follows the old samples that its sources get without an agent. Only a round uses it.
+	arrivals map[string]*samples.Arrivals
+	prepared map[uint64]bool
 	// preparing lets the calls that find the owner without a plan send it once.
 	preparing singleflight.Group
 }

@@ -1,6 +1,8 @@
 package samples
 
 import (
+	"slices"
+
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
 
@@ -61,4 +63,33 @@ func (f *family) backlog() pane.Spans {
 		return nil
 	}
 	return pane.Set(pane.Span{From: f.overdue.Hull().To + 1, To: f.advance.liveUntil()})
+}
+
+// Arrivals is advance for a whole source, of which only its progress in the raw store is seen, now and then.
+type Arrivals struct{ advance advance }
+
+// Note takes in that progress. If the source has a backlog, it returns the progress with that.
+func (a *Arrivals) Note(p pane.Progress, now int64) (_ pane.Progress, backlog bool) {
+	a.advance.note(Newest(p), now)
+	until := a.advance.liveUntil()
+	if until < now {
+		return p, false
+	}
+	p.Lags = slices.Clone(p.Lags)
+	for _, lag := range p.Lags {
+		if end := lag.Spans.Hull().To; end >= a.advance.newest { // The other metrics have ended.
+			p.Lags = append(p.Lags, pane.Lag{Spans: pane.Set(pane.Span{From: end + 1, To: until}), Metrics: lag.Metrics, Backlog: true})
+		}
+	}
+	return p, true
+}
+
+// Newest returns the time of the newest sample behind some progress that was read from the raw store.
+func Newest(p pane.Progress) (newest int64) {
+	for _, lag := range p.Lags {
+		if !lag.Backlog && len(lag.Spans) > 0 {
+			newest = max(newest, lag.Spans.Hull().To-Silence+1)
+		}
+	}
+	return newest
 }
