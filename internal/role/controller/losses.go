@@ -37,6 +37,7 @@ type pulsedStore interface {
 	Syncs() bool
 	Pulse(ctx context.Context, ring int, v rawclient.Verdict) error
 	LastPulse(ctx context.Context, ring int, upTo plan.Position) (plan.Position, error)
+	Verdict(ctx context.Context, ring int, near plan.Position) (rawclient.Verdict, error)
 	LatePulse(ctx context.Context, ring int, at, acknowledged plan.Position) error
 	LacksLatePulse(ctx context.Context, ring int, after plan.Position) (bool, error)
 	FirstMissing(ctx context.Context, ring int, pulses []plan.Position) plan.Position
@@ -90,6 +91,8 @@ type ringWatch struct {
 	unwatched bool
 	// inherited is the last pulse that the ring had before this catalog's first, once that has been read.
 	inherited *plan.Position
+	// unfinished is the start of a loss that a lost history had yet to settle, or 0, from when that has been read until it is recorded.
+	unfinished *plan.Position
 	// latePulse is the last that the ring acknowledged to this leader, and lateLooked when one was last tried.
 	latePulse  plan.Position
 	lateLooked time.Time
@@ -163,6 +166,12 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 			return err
 		}
 	}
+	var unfinished plan.Position
+	if adopted || setBack {
+		if unfinished, err = w.unfinished(ctx, ring, known, adopted); err != nil {
+			return fmt.Errorf("looking for an earlier catalog's losses: %w", err)
+		}
+	}
 	unmended := slices.DeleteFunc(slices.Clone(losses), func(l plan.Loss) bool { return !l.Awaited() || l.Ring != ring.index })
 	sighting, writeErr, readErr := w.look(ctx, ring, known, losses)
 	// The store takes the pulse before it can be read, so only a look that gets through has seen what there is to see.
@@ -179,7 +188,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		sighting.Missing = plan.Position(sighting.Now) // agents go hours further back for late samples
 	}
 	reported := ring.reported.Load()
-	for _, since := range []plan.Position{plan.Position(reported), plan.Position(setback.Since)} {
+	for _, since := range []plan.Position{plan.Position(reported), plan.Position(setback.Since), unfinished} {
 		if since > 0 {
 			sighting.Missing = min(cmp.Or(sighting.Missing, since), since)
 		}
@@ -214,6 +223,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		}
 	}
 	ring.reported.CompareAndSwap(reported, 0)
+	ring.unfinished = nil
 	if loss != nil {
 		ring.recent = slices.DeleteFunc(ring.recent, func(p plan.Position) bool { return loss.Arrived.Has(int64(p)) })
 	} else if sighting.Wrote > 0 {

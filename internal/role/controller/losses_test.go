@@ -29,6 +29,8 @@ type lossyRaw struct {
 	rawclient.Store
 	check  rawclient.WholeCheck
 	reader *catalog.Follower
+	// options are those of the replicas' next start.
+	options Options
 
 	mu         sync.Mutex
 	pulses     []plan.Position
@@ -122,9 +124,12 @@ func (r *lossyRaw) FirstMissing(_ context.Context, _ int, pulses []plan.Position
 	return missing
 }
 
-func (r *lossyRaw) Announce(context.Context, plan.Loss, plan.Position) error {
-	r.locked(func() { r.announced = time.Now() })
-	return nil
+func (r *lossyRaw) Announce(ctx context.Context, loss plan.Loss, at plan.Position) error {
+	if r.locked(func() { r.announced = time.Now() }); loss.Unwatched {
+		loss.Arrived.From = loss.Arrived.To
+	}
+	_, err := r.Write(ctx, nil, &rawclient.Marker{Writer: "@loss-0", Position: at, Changed: loss.Arrived})
+	return err
 }
 
 func (r *lossyRaw) Receipts(context.Context, plan.Loss) (receipts map[string]rawclient.Receipt, _ error) {
@@ -169,7 +174,7 @@ func withLossyRaw(t *testing.T, story func(c *cluster, raw *lossyRaw, start func
 			c.stop(replicas...)
 			for _, id := range replicas {
 				n := &node.Node{ID: id, URL: id, Peers: endpoint{c.net, id}, Transport: c.net, Log: log}
-				c.spawn(id, func(ctx context.Context) { assert.NoError(t, Serve(ctx, n, raw, c.store, Options{})) })
+				c.spawn(id, func(ctx context.Context) { assert.NoError(t, Serve(ctx, n, raw, c.store, raw.options)) })
 			}
 			time.Sleep(3 * time.Second)
 		}

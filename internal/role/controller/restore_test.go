@@ -11,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/whole"
+	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
@@ -217,6 +218,29 @@ func TestReadsWaitForAFormerMemberOnlyIfItWrites(t *testing.T) {
 				require.NoError(c, raw.read(c.Context()))
 				require.Len(c, raw.reader.Losses(), 1)
 			}
+		})
+	}
+}
+
+func TestALossThatIsOpenOutlastsItsCatalog(t *testing.T) {
+	for _, known := range []time.Duration{time.Second, 20 * time.Minute} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+			if raw.restart(20 * time.Second); known > overdueAfter { // Only the notice dates this one.
+				raw.sign(rawclient.Whole, "a", "b")
+				time.Sleep(known)
+				_, err := controlapi.Ask(c.Context(), c.client, controlapi.Lost, plan.Position(time.Now().Add(-time.Minute).UnixMilli()))
+				require.NoError(c, err)
+				raw.locked(func() { clear(raw.receipts) })
+			}
+			time.Sleep(3 * time.Second)
+			open, markers := c.state().Catalog().Losses[0], c.markers()
+			c.stop(append([]string{"reader"}, replicas...)...)
+			c.store, raw.options.AbandonCatalog = store.NewMemory("c0"), int64(markers[len(markers)-1].Position)
+			start()
+			losses := c.state().Catalog().Losses
+			require.Len(c, losses, 1)
+			require.Equal(c, plan.Open, losses[0].State)
+			require.Equal(c, open.Arrived.From, losses[0].Arrived.From)
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,6 +62,44 @@ func (w *lossWatch) adopt(ctx context.Context, ring *ringWatch, known *rules.Rin
 	}
 	known.Pulse = *ring.inherited
 	return known.Pulse > 0, nil
+}
+
+// unfinished returns the start of the losses that a lost history of the catalog had yet to settle, or 0.
+// Its last pulse says whether there were any, so that is read once, before the next is written.
+func (w *lossWatch) unfinished(ctx context.Context, ring *ringWatch, known rules.Ring, adopted bool) (since plan.Position, _ error) {
+	if ring.unfinished != nil {
+		return *ring.unfinished, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	last, err := w.pulsed.Verdict(ctx, ring.index, cmp.Or(known.Pulse, plan.Position(w.now())))
+	if err != nil {
+		return 0, err
+	}
+	lately := last.Position - plan.Position((overdueAfter + keepAliveEvery).Milliseconds())
+	if last.Given && !last.Clear {
+		_, notices, err := rawclient.ReadNotices(ctx, w.raw, plan.CatalogWriter, lately)
+		if err != nil {
+			return 0, err
+		}
+		for _, n := range notices {
+			if from := plan.Position(max(n.Arrived.From, 1)); n.Ring == ring.index && !n.IsBlank() && !n.OnlyAsks() && n.Arrived.To > known.LastLoss {
+				since = min(cmp.Or(since, from), from)
+			}
+		}
+	}
+	// A leader writes to a ring that has restarted before it has found out what that lacks, and gives notice later still.
+	for _, m := range w.pulsed.Machines(ctx, ring.index, false) {
+		if started := plan.Position(m.Started); adopted && last.Given && started > lately && started <= last.Position && m.Started > last.Started {
+			before, err := w.pulsed.LastPulse(ctx, ring.index, started)
+			if err != nil {
+				return 0, err
+			}
+			since = min(cmp.Or(since, before), cmp.Or(before, since))
+		}
+	}
+	ring.unfinished = &since
+	return since, nil
 }
 
 // recall implements controlapi.Recall.
