@@ -96,7 +96,8 @@ func (c *controller) bind(ctx context.Context) error {
 		}
 	}
 	other, name := errors.Is(err, rawclient.ErrOtherStore), cmp.Or(was.ID, "unstamped")
-	hasStamp := func(id string) bool { return store.Stamped(ctx, id) == nil }
+	// Elsewhere, a store with an earlier stamp may be the live original of the copy that this catalog began on.
+	hasStamp := func(id string) bool { return was.Address == store.Address() && store.Stamped(ctx, id) == nil }
 	switch {
 	case err == nil && was.ID == "", other && c.options.ReplaceStore == name:
 		return c.rebind(ctx, store, was)

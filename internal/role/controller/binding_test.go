@@ -34,11 +34,12 @@ type stampedRaw struct {
 	mu      sync.Mutex
 	stamps  map[string]bool
 	markers []rawclient.Marker
+	address string
 }
 
 func (r *stampedRaw) Bind(rawclient.Identity) {}
 func (r *stampedRaw) Syncs() bool             { return true }
-func (r *stampedRaw) Address() string         { return "here" }
+func (r *stampedRaw) Address() string         { return "here" + r.address }
 
 func (r *stampedRaw) CatalogMarkers(context.Context) ([]rawclient.Marker, error) {
 	return r.markers, nil
@@ -66,7 +67,10 @@ func (r *stampedRaw) Stamped(ctx context.Context, id string) error {
 
 // bindTo has another replica check the catalog against a store with some stamps and markers.
 func (c *cluster) bindTo(stamps map[string]bool, markers ...rawclient.Marker) error {
-	raw := &stampedRaw{Store: c.raw, stamps: stamps, markers: markers}
+	return c.bindToStore(&stampedRaw{Store: c.raw, stamps: stamps, markers: markers})
+}
+
+func (c *cluster) bindToStore(raw *stampedRaw) error {
 	replica := newController(&node.Node{Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}, raw, Options{})
 	replica.store = c.store
 	replica.registerMetrics()
@@ -85,6 +89,7 @@ func TestABackupFromUnderAnAbandonedCatalogIsRecognised(t *testing.T) {
 
 		require.ErrorContains(t, c.bindTo(map[string]bool{"other": true}), "is refused")
 		restored := map[string]bool{"abandoned": true}
+		require.ErrorContains(t, c.bindToStore(&stampedRaw{Store: c.raw, stamps: restored, address: "/original"}), "is refused")
 		require.NoError(t, c.bindTo(restored))
 		require.True(t, restored[c.state().Binding().ID])
 	})
