@@ -4,13 +4,16 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 var (
 	errForsaken = wire.Errorf(wire.Unavailable, "the catalog has lost changes that this node had seen, so the node is starting again; retry shortly")
 	errDiverged = wire.Errorf(wire.Unavailable, "the two nodes go by different histories of the catalog, as after a restore; this ends once both have reached a controller")
+	errCopy     = wire.Errorf(wire.Unavailable, "the node at this address follows other controllers, which run another copy of this catalog")
 	errForeign  = wire.Errorf(wire.Unavailable, "the node at this address belongs to another cluster")
 )
 
@@ -62,6 +65,9 @@ func (s server) Serve(method string, handler wire.Handler) {
 		if err != nil {
 			return nil, wire.Errorf(wire.Invalid, "%v", err)
 		}
+		if err := s.vet(ctx, theirs); err != nil {
+			return nil, err
+		}
 		if err := s.meet(theirs); err != nil {
 			return nil, err
 		}
@@ -81,6 +87,40 @@ func (k *Tracker) show() (Mark, error) {
 		return Mark{}, errForsaken
 	}
 	return k.record.Mark, nil
+}
+
+// vet fails if a caller's catalog has moved to other addresses, and the node's own controllers go on without it.
+// That is a copy of the cluster, as in a restore drill, and its catalog still lists this node. If no controller answers, the caller is believed.
+func (k *Tracker) vet(ctx context.Context, theirs Mark) error {
+	if !theirs.movesOn(k.current().Mark) {
+		return nil
+	}
+	if err := k.vetting.Enter(ctx); err != nil {
+		return err
+	}
+	defer k.vetting.Leave()
+	if k.vetted.life == theirs.life() && time.Since(k.vetted.at) < vetAgainAfter || !theirs.movesOn(k.current().Mark) {
+		return k.vetted.verdict(theirs, k.current().Mark)
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), vetTimeout)
+	defer cancel()
+	_, err := controlapi.Ask(ctx, k.Controller, controlapi.Store, wire.Empty{}) // the reply's mark is taken as it passes
+	k.vetted = vetted{life: theirs.life(), at: time.Now(), refused: err == nil || k.vetted.life == theirs.life() && k.vetted.refused}
+	return k.vetted.verdict(theirs, k.current().Mark)
+}
+
+// vetted is the last life that the controllers were asked about. One that they have not known stays refused while they are silent.
+type vetted struct {
+	life    string
+	at      time.Time
+	refused bool
+}
+
+func (v vetted) verdict(theirs, mine Mark) error {
+	if v.refused && v.life == theirs.life() && theirs.movesOn(mine) {
+		return errCopy
+	}
+	return nil
 }
 
 // meet fails unless another node's mark and this one's lie on one history, and takes the later of them.

@@ -70,6 +70,37 @@ func TestNodesWorkTogetherOnlyOnOneHistory(t *testing.T) {
 	}
 }
 
+func TestACopyOfTheClusterDoesNotMoveItsNodesOn(t *testing.T) {
+	method := wire.Method[wire.Empty, wire.Empty]{Name: "agent/test"}
+	const mine, moved = "/X/a-here:5", "/X/b-there:5/a-here:5"
+	for name, c := range map[string]struct{ caller, controller, after string }{
+		"a drill":              {moved, mine, mine},
+		"a move":               {moved, moved, moved},
+		"no controller":        {moved, "", moved},
+		"a restart, unasked":   {"/X/b-here:5/a-here:5", mine, "/X/b-here:5/a-here:5"},
+		"a drill, and changes": {moved, "/X/a-here:6", "/X/a-here:6"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			agent := tracker(t, mine, listen(t, func(s wire.Server) {
+				controlapi.Store.Handle(s, func(ctx context.Context, _ wire.Empty) (string, error) {
+					if wire.Shown(ctx).Callee = c.controller; c.controller == "" {
+						return "", wire.Errorf(wire.Unavailable, "down")
+					}
+					return "X", nil
+				})
+			}))
+			url := listen(t, func(s wire.Server) {
+				method.Handle(agent.Server(s), func(context.Context, wire.Empty) (wire.Empty, error) { return wire.Empty{}, nil })
+			})
+			for range 2 {
+				_, err := method.Call(t.Context(), tracker(t, c.caller).Transport(transportOfTests), wire.Peer{URL: url}, wire.Empty{})
+				require.Equal(t, c.after == c.caller, err == nil, err)
+				require.Equal(t, c.after, agent.current().String())
+			}
+		})
+	}
+}
+
 func TestALostMarkerOfClaimsNeedsTheController(t *testing.T) {
 	now := plan.Position(time.Now().UnixMilli())
 	has := func(kept bool) func(context.Context, plan.Position) (bool, error) {

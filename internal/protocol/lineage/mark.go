@@ -10,6 +10,8 @@
 package lineage
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strconv"
@@ -53,6 +55,19 @@ func (m Mark) life() string {
 		return ""
 	}
 	return m.Lives[0].ID
+}
+
+// NewLife returns the name of a life: a random part, and a digest of the addresses at which the catalog and its store are served.
+func NewLife(addresses []string) string {
+	site := sha256.Sum256(fmt.Append(nil, slices.Sorted(slices.Values(addresses))))
+	return fmt.Sprintf("%s-%x", rand.Text()[:10], site[:3])
+}
+
+// movesOn reports whether m follows from an earlier mark, in a life that is served at other addresses.
+func (m Mark) movesOn(earlier Mark) bool {
+	_, here, _ := strings.Cut(m.life(), "-")
+	_, there, _ := strings.Cut(earlier.life(), "-")
+	return len(earlier.Lives) > 0 && here != there && m.Descends(earlier)
 }
 
 // String is the form in which a mark travels: /CLUSTER/LIFE:POSITION/...

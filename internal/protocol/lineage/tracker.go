@@ -22,6 +22,8 @@ const (
 	// askAgainAfter keeps a fleet that faces the wrong store, or another cluster's nodes, from asking the controller with each call.
 	askAgainAfter = 10 * time.Second
 	learnEvery    = 250 * time.Millisecond
+	// A call from a catalog that has moved waits vetTimeout for the node's controllers, whose answer holds for vetAgainAfter.
+	vetTimeout, vetAgainAfter = time.Second, 2 * time.Second
 )
 
 // Record is what a node keeps on disk. It is never behind anything that the node has saved under it.
@@ -42,6 +44,10 @@ type Tracker struct {
 	// forsaken is closed when next is set.
 	forsaken chan struct{}
 
+	// vetting guards vetted.
+	vetting await.Gate
+	vetted  vetted
+
 	saving sync.Mutex
 	saved  Record
 
@@ -54,7 +60,7 @@ type Tracker struct {
 
 // NewTracker starts from a record, which keeper has if it has any.
 func NewTracker(from Record, keeper statefile.Keeper[Record], t wire.Transport, controllers []string, log *slog.Logger) *Tracker {
-	k := &Tracker{keeper: keeper, log: log, record: from, doubted: await.NewSignal(), moved: await.NewSignal(), forsaken: make(chan struct{})}
+	k := &Tracker{keeper: keeper, log: log, record: from, doubted: await.NewSignal(), moved: await.NewSignal(), forsaken: make(chan struct{}), vetting: await.NewGate(1)}
 	k.Controller = &controlapi.Client{Transport: k.Transport(t), URLs: controllers}
 	return k
 }

@@ -3,7 +3,6 @@ package controller
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"strings"
 	"time"
 
@@ -14,12 +13,27 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-func newLife() string { return rand.Text()[:10] }
+// newLife names one that this replica begins.
+func (c *controller) newLife(s *rules.State) string {
+	addresses := []string{c.node.URL}
+	for id, url := range s.Replicas() {
+		if id != c.node.ID {
+			addresses = append(addresses, url)
+		}
+	}
+	if store, ok := c.raw.(bindable); ok {
+		addresses = append(addresses, store.Address())
+	}
+	return lineage.NewLife(addresses)
+}
 
 // beginLife is the first commit of a replica that has loaded a catalog. It cannot tell whether that came from a backup.
 func (c *controller) beginLife(ctx context.Context) error {
-	id := newLife()
-	return c.commit(ctx, c.catchUp, func(ch *rules.Change) { ch.BeginLife(id) })
+	var id string // a commit may be tried again
+	return c.commit(ctx, c.catchUp, func(ch *rules.Change) {
+		id = cmp.Or(id, c.newLife(ch.State))
+		ch.BeginLife(id)
+	})
 }
 
 // marked is the transport of the controller's own calls, which carry the catalog's mark.

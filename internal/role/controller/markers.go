@@ -291,7 +291,7 @@ func (c *controller) register(ctx context.Context) error {
 	}
 	var fixed plan.SourceLabels
 	err := c.commit(ctx, c.catchUp, func(ch *rules.Change) {
-		ch.RegisterReplica(c.node.ID, c.node.URL, labels, newLife())
+		ch.RegisterReplica(c.node.ID, c.node.URL, labels, c.newLife(ch.State))
 		fixed = ch.Catalog().SourceLabels
 	})
 	if err == nil && len(c.options.SourceLabels) > 0 && !slices.Equal(fixed, labels) {

@@ -77,7 +77,7 @@ func (c *controller) upgrade(ctx context.Context) error {
 	}
 	return c.do(ctx, func(ch *rules.Change) {
 		ch.InheritBinding()
-		ch.Upgrade(newLife())
+		ch.Upgrade(c.newLife(ch.State))
 	})
 }
 
