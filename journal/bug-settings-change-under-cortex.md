@@ -18,3 +18,8 @@ The tests are `TestAStoreThatIsSwappedBehindAProxyAcknowledgesNoWrite` and `Test
 That costs a write on Cortex one more round trip, and two with rings. At the measured 7 ms a read, the brief's 2,700 writes a second would take 38 more cores, a quarter on top of their samples'. That was not run.
 
 **Left.** As above, a read that fails or takes over 2 s lets the write count.
+
+## A sender whose clock is ahead
+
+The independent check of the clients found that histograms from the future were never read back: with the setting off, 19 of 58 were acknowledged and dropped.
+They now are. `TestWhatAStoreDoesNotShowIsNotAcknowledged` has that case. A store that hides the next ten minutes from reads gives such a sender 503 until the time has come.

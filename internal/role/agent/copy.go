@@ -42,7 +42,9 @@ func (o *ownCopy) check(b *batch, raw upstream) pane.Spans {
 	o.mu.Unlock()
 	var conflicts []rawclient.Refusal
 	err := o.local.use(func(store Samples) (err error) {
-		conflicts, err = store.Check(b.series)
+		if !b.again { // Those are its own samples, though they may have been made canonical since.
+			conflicts, err = store.Check(b.series)
+		}
 		return err
 	})
 	if err != nil {

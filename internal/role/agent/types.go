@@ -15,14 +15,20 @@ const interleavedCause = "the series would change between floats and native hist
 	"which can keep the raw store from compacting and from starting; give each type a series of its own"
 
 // screen returns the samples of a batch that a foreign store must not get, beside its conflicts.
+func (f *foreign) screen(b *batch, conflicts []rawclient.Refusal) []rawclient.Refusal {
+	if b.again {
+		return nil
+	}
+	dense := f.tooDense(without(b.series, conflicts))
+	return append(f.mixed(b, slices.Concat(conflicts, dense)), dense...)
+}
+
+// mixed returns those that it must not get for their type.
 //
 // When Cortex 1.21 merges overlapping chunks, it garbles a float that follows a histogram. It can then neither compact nor start.
 // A chunk has one type, so those of two types overlap only if a series' types are interleaved. A request's series is refused
 // if it would make them so. And a staleness marker that comes alone gets the type of its series, or it would do the same.
-func (f *foreign) screen(b *batch, conflicts []rawclient.Refusal) (refusals []rawclient.Refusal) {
-	if b.again {
-		return nil
-	}
+func (f *foreign) mixed(b *batch, conflicts []rawclient.Refusal) (refusals []rawclient.Refusal) {
 	b.partlyHeld = f.partlyHeld(b.sources) // A refill that ends from here on has not informed this check.
 	rest := without(b.series, conflicts)
 	var held map[int]samples.Types

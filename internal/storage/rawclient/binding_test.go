@@ -135,7 +135,7 @@ func TestWhatAStoreDoesNotShowIsNotAcknowledged(t *testing.T) {
 	s := newStandard(t)
 	r := stampedStore(t, s)
 	require.NoError(t, writeAged(t, r, 14*time.Hour, nil))
-	for _, err := range []error{r.Probe(t.Context()), writeAged(t, r, 0, &histogram.FloatHistogram{})} {
+	for _, err := range []error{r.Probe(t.Context()), writeAged(t, r, 0, &histogram.FloatHistogram{}), writeAged(t, r, -5*time.Second, &histogram.FloatHistogram{})} {
 		require.ErrorIs(t, err, ErrUnfit)
 		require.ErrorContains(t, err, "enable_native_histograms")
 	}

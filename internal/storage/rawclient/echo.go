@@ -76,12 +76,12 @@ func (g *guard) echo(ctx context.Context, series []Series) error {
 }
 
 // picks returns the oldest sample of a write, and one native histogram, each as a series of its own.
-// It passes over samples that a store may rightly show in another form, or not yet.
+// It passes over staleness markers, which a store may rightly show in another form. A sample from the future is not old.
 func picks(series []Series, now int64) (oldest, firstHistogram *Series) {
 	for _, s := range series {
 		for i, sample := range s.Samples {
-			older, histogram := oldest == nil || sample.T < oldest.Samples[0].T, firstHistogram == nil && sample.H != nil
-			if !older && !histogram || sample.T > now || sample.Stale() {
+			older, histogram := sample.T <= now && (oldest == nil || sample.T < oldest.Samples[0].T), firstHistogram == nil && sample.H != nil
+			if !older && !histogram || sample.Stale() {
 				continue
 			}
 			one := &Series{Labels: s.Labels, Samples: s.Samples[i : i+1]}

@@ -13,9 +13,11 @@ import (
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // foreign keeps Store's promises with only Remote Write and Remote Read, which promise less:
@@ -59,13 +61,17 @@ var ErrMarkerRefused = errors.New("the raw store refused marker")
 
 const tooLarge = "the raw store, or a proxy before it, takes no request as large as this sample; raise its limit on bodies"
 
+const atIngesterLimit = "an ingester of the raw store is at its series limit"
+
 // Some 400s are about a store's present state, not about the data. With overloaded the whole request fails,
 // and a retry soon mends that. With selective the store keeps some series and may turn others away for hours.
 // A body that could not be read gets a 400 too.
 var (
 	overloaded = regexp.MustCompile(`(?i)rate limit|too many (requests|inflight|HA replica)|unexpected EOF|i/o timeout|connection reset|deadline exceeded|context canceled`)
 	selective  = regexp.MustCompile(seriesLimit.String() + "|" + early.String())
-	early      = regexp.MustCompile(`too far in the future|timestamp too new`)
+	// Cortex takes a whole push back, with a 500, if one of its series finds an ingester full.
+	ingesterFull = regexp.MustCompile(`^[^"{]*ingesters's max series limit reached`)
+	early        = regexp.MustCompile(`too far in the future|timestamp too new`)
 )
 
 func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {
@@ -245,6 +251,10 @@ func (f *foreign) try(ctx context.Context, series []Series) (cause string, err e
 		return "the raw store says: " + status.text, nil
 	case http.StatusRequestEntityTooLarge:
 		return tooLarge, nil
+	case http.StatusInternalServerError:
+		if ingesterFull.MatchString(status.text) {
+			return atIngesterLimit, nil
+		}
 	}
 	return "", err
 }
@@ -268,6 +278,8 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 		return f.settleEach(ctx, a.halves()...)
 	case isThrottled(err) && a.samples() > smallBurst:
 		return f.trickle(ctx, a)
+	case cause == atIngesterLimit:
+		return f.settleKnown(ctx, a)
 	case cause == "":
 		return nil, err
 	}
@@ -356,6 +368,33 @@ func (f *foreign) settleSelective(ctx context.Context, a attempt, held []Held, c
 	default:
 		more = []Refusal{{Series: a.origin[0], Times: Times(a.series[0].Samples), Cause: cause, ForNow: true}}
 	}
+	return append(refusals, more...), err
+}
+
+// settleKnown sends again the series that the store has had samples of lately, and refuses the others for now.
+func (f *foreign) settleKnown(ctx context.Context, a attempt) (refusals []Refusal, _ error) {
+	had := make([]bool, len(a.series))
+	if len(a.series) > 1 {
+		lately := pane.Span{From: time.Now().UnixMilli() - shortRead, To: EndOfTime}
+		err := ReadEach(ctx, f.store, a.series, lately, 1, func(i int, it chunkenc.Iterator) error {
+			had[i] = it.Next() != chunkenc.ValNone
+			return it.Err()
+		})
+		if wire.Is(err, wire.TooLarge) || err == nil && !slices.Contains(had, false) { // Replicas reach their limits apart.
+			return f.settleEach(ctx, a.halves()...)
+		} else if err != nil {
+			return nil, fmt.Errorf("looking for the series of a refused write (%s): %w", atIngesterLimit, err)
+		}
+	}
+	var known attempt
+	for i, s := range a.series {
+		if had[i] {
+			known.add(s, a.origin[i])
+		} else {
+			refusals = append(refusals, Refusal{Series: a.origin[i], Times: Times(s.Samples), Cause: atIngesterLimit, ForNow: true})
+		}
+	}
+	more, err := f.settle(ctx, known)
 	return append(refusals, more...), err
 }
 

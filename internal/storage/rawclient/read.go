@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/prometheus/prometheus/storage"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/protofield"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -68,7 +69,7 @@ func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.
 		return q.selectJointly(ctx, sorted, query)
 	}
 	// Other stores have no snapshot to share, and gather a whole answer in memory.
-	return q.fetch(ctx, "", query)
+	return q.fetchByBlocks(ctx, pane.Span{From: from, To: to}, matchers)
 }
 
 // fetch makes one request, with options as its URL's query, and makes it again if it is cut short.

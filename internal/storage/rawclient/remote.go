@@ -43,6 +43,8 @@ type Remote struct {
 	guard   *guard
 	// connections counts those that are open.
 	connections atomic.Int64
+	// streams is set once a foreign store has streamed an answer.
+	streams atomic.Bool
 	// whole is nil unless CheckWhole was called.
 	whole func(context.Context, time.Time) error
 	// machines has one for each address of a foreign store.

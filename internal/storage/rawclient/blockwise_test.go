@@ -1,0 +1,58 @@
+package rawclient_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
+	"github.com/pellucid-freight/terrace/test/peers/cortextest"
+)
+
+func TestCortexShowsADayOfSecondsThatWasSentTwice(t *testing.T) {
+	t.Parallel()
+	store, err := rawclient.Dial(cortextest.Start(t).Direct)
+	require.NoError(t, err)
+	now := time.Now().UnixMilli()
+	var day []rawclient.Sample
+	for i := range int64(86_000) {
+		day = append(day, rawclient.Sample{T: now - 26*3_600_000 + i*1000, F: float64(i)})
+	}
+	day = append(day, rawclient.Sample{T: now})
+	write := func(host string, samples []rawclient.Sample) {
+		series := []rawclient.Series{storetest.Series("x", host, samples...)}
+		refusals, err := store.WriteChecked(t.Context(), series, rawclient.Encode(series))
+		require.NoError(t, err)
+		require.Empty(t, refusals)
+	}
+	write("twice", day[len(day)-1:])
+	write("twice", day)
+	write("twice", day)
+	require.Len(t, storetest.Read(t, store, "twice")["x"], len(day))
+	storetest.RequireSame(t, map[string][]rawclient.Sample{"x": day}, storetest.Read(t, store, "twice"))
+}
+
+func TestAnIngesterAtItsLimitStillTakesTheSeriesThatItHas(t *testing.T) {
+	t.Parallel()
+	store, err := rawclient.Dial(cortextest.Start(t, "-ingester.instance-limits.max-series=3").Direct)
+	require.NoError(t, err)
+	now := time.Now().UnixMilli()
+	scrape := func(n int, at int64) (all []rawclient.Series) {
+		for i := range n {
+			all = append(all, storetest.Series(fmt.Sprint("m", i), "web", rawclient.Sample{T: at}))
+		}
+		return all
+	}
+	refusals, err := store.Write(t.Context(), scrape(3, now-1), nil)
+	require.NoError(t, err)
+	require.Empty(t, refusals)
+	refusals, err = store.Write(t.Context(), scrape(5, now), nil)
+	require.NoError(t, err)
+	require.Equal(t, map[int][]int64{3: {now}, 4: {now}}, storetest.Refused(refusals))
+	require.True(t, refusals[0].AtSeriesLimit())
+	both := []rawclient.Sample{{T: now - 1}, {T: now}}
+	storetest.RequireSame(t, map[string][]rawclient.Sample{"m0": both, "m1": both, "m2": both}, storetest.Read(t, store, "web"))
+}

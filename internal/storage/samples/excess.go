@@ -1,0 +1,74 @@
+package samples
+
+import (
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// Excess returns the times, by the index of their series, of those of a batch's samples before a time
+// that would give a series over rawclient.MostInBlock in one of a foreign store's blocks. Samples that are held already add nothing.
+func (s *Store) Excess(batch []rawclient.Series, before int64) (map[int][]int64, error) {
+	if rawclient.Hull(batch).From >= before {
+		return nil, nil
+	}
+	snapshot, err := s.snapshot(allTime)
+	if err != nil {
+		return nil, err
+	}
+	defer release(snapshot.segments)
+	var key []byte
+	var run Run
+	return Excess(batch, before, func(sent rawclient.Series, block pane.Span) (held []rawclient.Sample, _ error) {
+		key = KeyOf(key, sent.Labels)
+		err := snapshot.lookup(key, block, func(series *Series) error {
+			if !series.mayHold(rawclient.MostInBlock - len(sent.Samples) + 1) {
+				return nil
+			}
+			err := series.Read(&run, nil)
+			held = slices.Collect(run.All())
+			return err
+		})
+		return held, err
+	})
+}
+
+// Excess is Store.Excess beside any store. heldIn returns at least what that has of a series in a block, unless it is too little to matter.
+func Excess(batch []rawclient.Series, before int64, heldIn func(rawclient.Series, pane.Span) ([]rawclient.Sample, error)) (map[int][]int64, error) {
+	place := func(samples []rawclient.Sample, t int64) int {
+		i, _ := rawclient.Find(samples, t)
+		return i
+	}
+	excess := map[int][]int64{}
+	for i, series := range batch {
+		for rest := series.Samples[:place(series.Samples, before)]; len(rest) > 0; rest = rest[len(series.Samples):] {
+			block := rawclient.BlockOf(rest[0].T)
+			series.Samples = rest[:place(rest, block.To+1)]
+			held, err := heldIn(series, block)
+			if err != nil {
+				return nil, err
+			}
+			room := rawclient.MostInBlock - (place(held, block.To+1) - place(held, block.From))
+			for _, sample := range series.Samples {
+				if _, found := rawclient.Find(held, sample.T); !found {
+					if room--; room < 0 {
+						excess[i] = append(excess[i], sample.T)
+					}
+				}
+			}
+		}
+	}
+	return excess, nil
+}
+
+// mayHold goes by the digests, which count only floats, to tell whether a series may have so many samples.
+func (s *Series) mayHold(samples int) bool {
+	n := len(s.recent)
+	for i := range s.pieces {
+		if n += s.pieces[i].count; s.pieces[i].wild {
+			return true
+		}
+	}
+	return n >= samples
+}

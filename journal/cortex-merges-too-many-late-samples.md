@@ -1,0 +1,28 @@
+# Cortex lost samples of a series with over 65,535 late ones
+
+**Found by** the independent check of the clients.
+
+**How it showed.** A day of one-second history went through an agent. Two minutes later raw counted 20,464 of its 86,000 samples, with no warning.
+Two hours at ten samples a second were lost for good: the blocks had 6,454 of 71,990.
+
+**Cause.** Cortex 1.21 keeps late samples in chunks of 120. When it reads them, or writes them to a block, it merges each chain of overlapping chunks into one, whose count is 16 bits.
+The agent's [second sending](late-samples-lost-in-compaction.md) makes such a chain. So does a resend, a sender's repeat, or history that is loaded newest first.
+
+**Fix.** No chain is asked for that could be so long.
+
+- Reads are cut where Cortex's blocks of two hours begin, over the last 64 hours (`rawclient/blockwise.go`). Markers, and stores that stream, are read at once.
+- An agent refuses samples over 50 minutes old that would give a series over 60,000 in one block (`agent/dense.go`).
+- A live series may be denser. What is sent again of it after a loss goes only once.
+
+| Not chosen | Why |
+|---|---|
+| Only leave out the second sending | Any other overlap makes the same chain. One chunk that holds a new sample and then an old one is enough. |
+| Cut a read only if its answer looks dense | The count wraps, so the answer can have few samples of that series, or none. |
+| Refuse live series too | They are in order, and safe unless they are sent again. |
+
+**Tests.** `TestCortexShowsADayOfSecondsThatWasSentTwice` on real Cortex, `dense_test.go` in `internal/role/agent`, and `TestExcessCountsWhatIsInTheHeadAndOnDisk`.
+
+**Cost.** A raw read of a day is 13 requests to each ring, one after the other, and Cortex's limits on a query apply to each. History with over 8 samples a second gets a 400 for the rest of each two hours.
+
+**Left.** A live series with over 9 samples a second that is sent again for hours, as to an emptied replica, can be short in reads until the next blocks are written. A second such resend can cut that replica's copy.
+The limit goes by the agent's own copy, so it misses direct writes, and a series that is dealt to several agents.
