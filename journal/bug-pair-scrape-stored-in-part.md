@@ -24,7 +24,7 @@ That replaces the spares that served only for the first scrape of a term.
 
 **Tests.** `TestAScrapeThatIsBegunIsCompleted` in `internal/role/agent/replicas`. Before the fix 13 of its 60 stories failed. `-seeds N` runs N more seeds of each property test there.
 
-**What remains.** Fates and spares are only in memory, so a scrape can be stored in part if the agent restarts between its parts while it fills a gap. If the queue that carries `up` is three scrapes behind the others
+**What remains.** A restart between the parts has [its own fix](bug-scrape-torn-across-a-restart.md). If the queue that carries `up` is three scrapes behind the others
 as the leader regains a target, one scrape can be stored for some histograms and not for others: one seed of 312.
 
 **Cost.** `BenchmarkPair` went from 1.4 to 2.3 µs a sample, in one run each. The labels and four samples of each series of a pair stay in memory. When a target is back, one scrape of each replica may be stored.

@@ -19,7 +19,9 @@ or goes on from one that has. A replica scrapes at the same moment of each inter
 **Tests.** The stories "the agent is upgraded", "it is killed as a server hangs" and "it does so after the lead has passed behind a partition" of `TestATargetLooksAsOnOneOfTheServers`,
 in `internal/role/agent/replicas`. With only the search for the leader, the first failed at least 20 seeds of 32, and the last 5.
 
-**What remains.** Dropped samples are only in memory. If a part of a scrape is dropped before a restart, and another part has to be stored after it, the first is missing. Series with no `instance` are not read in this way.
+**What remains.** Dropped samples are only in memory. If a part of a scrape is dropped before a restart, and another part has to be stored after it, the first is missing: `TestAPartThatWasDroppedOutlastsARestart` is marked as expected to fail.
+That takes a leader which fails within a scrape, and a restart within seconds of it. Keeping them on disk would add a sync to each request of the other replica, and would not help a successor.
+Series with no `instance` are not read in this way.
 If the old leader does not show within an interval and 10 s of an upgrade, one whole scrape of each replica may be stored: `TestAnUpgradeStoresNoScrapeOfBothReplicas` is marked as expected to fail.
 
 **Cost.** One read of ten minutes of each target, for each replica, before its first write to a process.

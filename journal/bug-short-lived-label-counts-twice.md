@@ -20,8 +20,11 @@ So another target's scrape in the same group, or one failed scrape of the leader
 
 **Tests.** `TestAStateThatOneServerSawEndsAtTheOthersScrape` in `internal/role/agent/replicas` has four states, and failed in all 12 seeds before. It passed 312. With two real servers, the case that showed the bug had no wrong point.
 
-**What remains.** The value counts twice until 10 s after its marker has come, and answers over that time are then right. If the agent restarts or is taken over in that time, or that replica dies, it stays.
-One of two runs with real servers under faults also had it count twice for 12 s or more, for good, about when a server was paused. That was not traced.
-Targets that share an instance can still end each other's series up to an interval early, if one replica alone has seen them.
+**The second version waits for no marker.** The first needed the marker of the replica that saw the value, and memory. Now each replica's first sample of a new series is stored, so the store shows which scrapes lack it.
+A scrape is complete when it has as many samples as its `scrape_samples_post_metric_relabeling` says, and the value is ended at once. A later process finds the rest of the work in the store.
+`TestAShortStateEndsAsSoonAsTheNextScrapeIsIn` and `TestAShortStateIsEndedByTheNextProcess` show those.
+
+**What remains.** Until all of the scrape has come, the value counts twice, and answers over that time are then right. If the sender drops some series, only 10 s of silence shows that:
+`TestAShortStateNeverCountsBesideTheNext` is marked as expected to fail. A marker cannot be taken back, so it cannot be written sooner. Targets that share an instance wait for the value's own marker.
 
 **Cost.** One more staleness marker, which is a late write.

@@ -21,7 +21,12 @@ Telling replicas apart by the phase of their scrapes: a sender with no partner m
 
 **Tests.** `TestASuccessorKnowsWhoseTheLastSamplesAre` and `TestATakeoverStoresNoScrapeOfBothReplicas` in `internal/role/agent/replicas`, and `TestANoteReachesTheNextHolderOfItsGroup` in `internal/role/controller`.
 
-**What remains.** One scrape of each replica at an upgrade, or if the last agent was cut off from the controller. A backlog after an upgrade, if the other replica stays away for those 20 s.
-A dead agent's batch in doubt is stored when it returns. In four of those five runs one scrape from the moment of the cut was stored in part.
+**The batch in doubt.** An agent that returns stores the batch that it could not finish. If the lead had passed at the successor, that was a part of a scrape of which the rest had been dropped.
+The sender's first request to the successor is that same batch, so the successor stores its scrapes whole, whoever leads by then: `TestABatchInDoubtIsCompletedAfterATakeover`.
+Doing so for any of the old leader's next scrapes, and not only those that come in its first 7 s, stored both replicas with no batch in doubt.
+Leaving the batch out was rejected: the agent's log cannot tell it from one that was acknowledged.
+
+**What remains.** If the sender dies too, the batch in doubt is [a dead leader's half](bug-dead-leader-leaves-half-a-scrape.md): `TestABatchInDoubtAddsNothingAfterATakeover` is marked as expected to fail.
+An upgrade, and an agent that was cut off, have [their own fix](bug-scrape-torn-across-a-restart.md).
 
 **Cost.** One record in the catalog for each group, and one commit for each request that founds a group, pairs it or passes its lead. The record is new in format 3.

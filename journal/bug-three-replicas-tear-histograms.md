@@ -2,7 +2,7 @@
 
 **Found by** the independent check of clients and connectors, at c6ea293.
 
-**How it showed.** That check found histograms stored in part. Just before this fix, one run of three real servers (`test/known/clients/real-replicas.py three`) had none, but showed two states of a target at 14 points, and a join failed.
+**How it showed.** Three real servers (`test/known/clients/real-replicas.py three`) left 7 of 1,003 histograms in part at c6ea293. A run just before this fix had none, but showed two states of a target at 14 points, and a join failed.
 
 **Causes.** Three rules were written for two replicas.
 

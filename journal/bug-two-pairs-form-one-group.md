@@ -11,8 +11,10 @@ The second gets 503 for every request that holds one, with a message that names 
 
 - A group for each label set of such series, less name, `le` and `quantile`. Every new alert or recorded series would then need the controller, and stop all of a pair's writes while it is down. A pair with many would pass the 200,000 groups of a lease.
 - Those small groups only where the large one is taken. A replica at the wrong agent would then get them, while its partner writes under the large one, and both would be stored.
+- A group for the labels that all series of a request share. A request of one target or one rule shares more than the sender's own, so two replicas would get different groups, and both be stored at two agents.
+- Passing the refused series on to the agent that has the group. A replica at the wrong agent must get a 503 that names the right one, and it cannot be told from another pair.
 
-Neither helps two pairs that both scrape `localhost:9090`. The remedy is to add the label to `--replica-group-labels`. `TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents` is marked as expected to fail.
+Finer groups do not help two pairs that both scrape `localhost:9090`. The remedy is to add the label to `--replica-group-labels`. `TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents` is marked as expected to fail.
 
 **The takeover.** A new leader of the controllers started the two minutes again at the first request that it refused, because it times them by its own monotonic clock. Now every replica notes when it applies a renewal,
 so a follower that comes to lead goes on counting. `TestAReplicaTimesALeaseThatItDidNotGrant` in `internal/role/controller` shows it. A replica that has just started still counts from then:

@@ -10,7 +10,7 @@ And the start of a wait was forgotten only when a newer sample was stored. So th
 **Fix.** A scrape may take the lead while it is less than an interval and 10 s behind. A wait ends when its sample is decided.
 
 **Test.** The story "each server in turn loses all targets" of `TestATargetLooksAsOnOneOfTheServers`, in `internal/role/agent/replicas`. With only the first cause mended it failed 3 seeds of 24.
-It depends on the servers' phases: one run of `test/known/clients/real-replicas.py blind` passed before the fix too.
+With real servers (`test/known/clients/real-replicas.py blind`), `up` read 0 at 71 points at c6ea293, and at none after. It depends on their phases: one run just before the fix passed too.
 
 **What remains.** A group has one leader. If each replica loses another target of one group, `up` of the leader's lost target has the values of both.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Two real Prometheus servers write to an agent that is cut off from the controller, and then from everything. Another takes over, and both
-send it their backlogs. In some runs, about one in five, a target has both backlogs stored. The first agent's batch in doubt can leave a part of
-a scrape, and a state that one server alone saw just before the cut can count twice.
+send it their backlogs. No target may have both backlogs stored, the first agent's batch in doubt may leave no part of
+a scrape, and no state may count twice.
 
 Takes 5 minutes. Needs TERRACE and PROMETHEUS, and no root."""
 import math, time, collections, select

@@ -100,3 +100,26 @@ func TestSeriesThatEachReplicaAloneHasGoOn(t *testing.T) {
 		require.LessOrEqual(t, len(b.read(nameOf(0, "both"))), 41, "both servers' scrapes are stored")
 	})
 }
+
+// A server that was paused scrapes at once, and then on time. That one short gap is not the interval.
+func TestAScrapeOutOfTurnAfterARestartAddsNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.run()
+		for second := int64(0); second < 300; second += 15 {
+			b.scrapeOnTime("a", second, running)
+			if second == 120 {
+				b.restart()
+				b.run()
+				b.scrapeOnTime("b", second+4, running)
+			}
+			if second < 90 || second >= 120 {
+				b.scrapeOnTime("b", second+9, running)
+			}
+		}
+		stored := rawclient.Times(b.read(nameOf(0, running)))
+		for i := 2; i < len(stored); i++ {
+			require.GreaterOrEqual(t, stored[i]-stored[i-1], int64(15_000), "both servers' scrapes are stored: %v", stored)
+		}
+	})
+}

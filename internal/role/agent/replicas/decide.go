@@ -57,7 +57,7 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 			kept[i] = rawclient.Series{Labels: e.labels}
 			continue
 		}
-		e.interval, e.now = e.track.interval(e.from, e.group, e.rest), now
+		e.interval, e.now = e.track.interval(e.from, e.target, e.rest), now
 		kept[i] = rawclient.Series{Labels: e.labels, Samples: e.sift(stored[i]), Metadata: e.metadata}
 	}
 	for _, e := range entries {
@@ -97,10 +97,13 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 			}
 			g.Interval = int64(c.interval)
 		}
+		if c := t.cadenceOf(e.from); c.steady() && isUpSeries(e.labels) && !e.target.several {
+			e.target.interval = int64(c.interval)
+		}
 		switch {
 		case !t.known:
 			far = append(far, i)
-		case e.cut != 0, !t.recalls(e.from, g, e.rest[0].T, t.interval(e.from, g, e.rest)), e.cutsIn():
+		case e.cut != 0, !t.recalls(e.from, g, e.rest[0].T, t.interval(e.from, e.target, e.rest)), e.cutsIn():
 			near = append(near, i)
 		}
 	}
@@ -112,7 +115,7 @@ func (e *entry) cutsIn() bool {
 	t := e.track
 	return e.group.Paired && t.newest.by != e.from && slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
 		young := t.began < s.T && s.T < t.began+e.group.Interval && !e.target.resumes(scrape{e.from, s.T})
-		return s.T < t.newest.T && (young || e.target.wants(e.from, e.labels, s) || e.isUp(s) && t.newest.F == 0)
+		return s.T < t.newest.T && (young || e.mayBeInDoubt(s) || e.target.wants(e.from, e.labels, s) || e.isUp(s) && t.newest.F == 0)
 	})
 }
 

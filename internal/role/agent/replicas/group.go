@@ -51,6 +51,9 @@ type group struct {
 	inherited, inheritedPair bool
 	// doubtFrom is the time from which they may not account for another agent's, or 0.
 	doubtFrom int64
+	// interrupted is the leader whose agent lost its lease, and may have some of its samples in doubt. takenOver is when that was learnt.
+	interrupted replica
+	takenOver   time.Duration
 	// owned means that the search for the sender of the last stored samples is over, and adopted that it was found: see owner.go.
 	// Until ownerDue the others wait for it.
 	owned, adopted bool
@@ -129,6 +132,7 @@ func (f *Filter) join(id controlapi.Group, t tenure, r replica, first int64) *gr
 		if g = f.lease.handedOver(id); g == nil {
 			g = &group{Record: Record{Terms: []Term{{From: first, Leader: r}}}}
 		}
+		g.takenOver = f.now()
 		g.tenure, g.inheritedPair, g.Paired, f.groups[id] = t, g.Paired, g.Paired || paired, g
 		f.edit(g)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // The raw store does not say whose a sample is. So the holder of a group leaves its Record at the controller, as a note for
@@ -81,7 +82,29 @@ func (l *lease) handedOver(id controlapi.Group) *group {
 		return nil
 	}
 	if note.LastHeard != 0 {
+		g.interrupted = g.last().Leader
 		g.doubtFrom = note.LastHeard + (renewEvery + callTimeout).Milliseconds() // Had it been in touch, it would have renewed by then.
 	}
 	return g
+}
+
+// retriesWithin is how far apart a sender's queues retry: Prometheus pauses for up to 5 s.
+const retriesWithin = 7 * time.Second
+
+// isRetry reports whether a replica has only just reached a group that this agent has taken over. The caller holds mu.
+func (f *Filter) isRetry(g *group, r replica, now time.Duration) bool {
+	if g.interrupted == nobody || g.takenOver+idleAfter < now {
+		return false
+	}
+	if f.reached[r] == 0 {
+		f.reached[r] = now
+	}
+	return now-f.reached[r] < retriesWithin
+}
+
+// mayBeInDoubt reports whether the last holder may yet store a sample, from a batch that it could not finish. Each queue sends
+// that request again before any other. Storing its scrapes whole leaves the batch nothing to add.
+func (h *hearing) mayBeInDoubt(s rawclient.Sample) bool {
+	found := h.track.found
+	return h.retry && h.group.interrupted == h.from && found < s.T && s.T-found <= h.group.Interval*3/2
 }

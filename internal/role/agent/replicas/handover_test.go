@@ -128,6 +128,29 @@ func TestASuccessorKnowsWhoseTheLastSamplesAre(t *testing.T) {
 	}
 }
 
+// The old agent has half of a scrape in doubt, and stores it when it returns. Its sender is slow to reach the successor.
+func TestABatchInDoubtIsCompletedAfterATakeover(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		for second := int64(0); second < 60; second += 15 {
+			b.sleepUntil(second)
+			b.sendNamed("a", second, low, high)
+		}
+		b.sendNamed("b", 52, low, high)
+		b.takeOver()
+		b.sendNamed("b", 67, low, high)
+		b.sendNamed("b", 82, low, high)
+		b.sendNamed("a", 60, low)
+		b.sendNamed("a", 60, high)
+		b.sendNamed("a", 75, low, high)
+		b.late = []rawclient.Series{{Labels: nameOf(0, low), Samples: at(60)}}
+		b.sendNamed("b", 97, low, high)
+		want := rawclient.Times(at(0, 15, 30, 45, 60, 67, 82, 97))
+		require.Equal(t, want, rawclient.Times(b.read(nameOf(0, low))))
+		require.Equal(t, want, rawclient.Times(b.read(nameOf(0, high))))
+	})
+}
+
 func TestATakeoverStoresNoScrapeOfBothReplicas(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		s := newSite(t, seed, steadyState)

@@ -52,6 +52,8 @@ type hearing struct {
 	twinUntil time.Duration
 	// fresh is the time up to which a leader that keeps up has sent its samples.
 	fresh int64
+	// retry means that the last holder of the group may have had the request too.
+	retry bool
 	// overdue and cut are the share's.
 	overdue bool
 	cut     certainty
@@ -79,7 +81,7 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 			return usurp, noPoint
 		}
 		return store, noPoint
-	case h.interval > 0 && h.target.isTaken(this, h.labels):
+	case h.interval > 0 && h.target.isTaken(this, h.labels), h.mayBeInDoubt(s):
 		return store, noPoint
 	case h.isSecond(before, s):
 		// Each replica's first sample of a series is stored, whichever comes first. So the parts of a histogram agree

@@ -89,6 +89,26 @@ func TestABatchInDoubtAddsNothingAfterATakeover(t *testing.T) {
 	})
 }
 
+// The leader hangs with half of a scrape sent, so a part of the other's is dropped before the rest has to be stored.
+func TestAPartThatWasDroppedOutlastsARestart(t *testing.T) {
+	xfail.Always(t, "the samples that were dropped are only in memory, so a scrape that has to be stored after a restart lacks them")
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, low, high)
+		}
+		b.sendNamed("b", 52, low, high)
+		b.sendNamed("a", 60, low)
+		b.sendNamed("b", 67, low)
+		b.restart()
+		b.run()
+		b.sendNamed("b", 67, high)
+		b.sendNamed("a", 60, high)
+		synctest.Wait()
+		require.Equal(t, rawclient.Times(b.read(nameOf(0, low))), rawclient.Times(b.read(nameOf(0, high))))
+	})
+}
+
 func TestAnUpgradeStoresNoScrapeOfBothReplicas(t *testing.T) {
 	xfail.Always(t, "if the leader is gone as its agent is upgraded from a release that kept no leaders, one scrape of each replica may be stored")
 	synctest.Test(t, func(t *testing.T) {

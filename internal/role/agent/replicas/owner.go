@@ -93,6 +93,9 @@ func (f *Filter) seekOwners(entries []*entry, now time.Duration, waits map[*grou
 // adopt makes a replica the leader, and the sender of the stored samples from a time on.
 func (g *group) adopt(r replica, from int64) {
 	var earlier []Term
+	if g.interrupted != nobody {
+		g.interrupted = r
+	}
 	if g.inherited {
 		earlier = slices.DeleteFunc(slices.Clone(g.Terms[max(0, len(g.Terms)-keptTerms+1):]), func(t Term) bool { return t.From >= from })
 	}

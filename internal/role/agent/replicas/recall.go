@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -123,6 +124,7 @@ func (f *Filter) inherit(e *entry, found relics) {
 		t.relics, t.began = map[int64]*fate{}, f.env.Clock().UnixMilli()
 		t.probe, t.hasPast = new(track), len(found.up) > 0 && (!g.inherited || g.doubtFrom != 0)
 		t.probe.learn(t, e.rest[0].T, found.up)
+		t.interval = cmp.Or(t.interval, int64(t.probe.storedGap))
 		if g.Interval == 0 && t.probe.storedGap > 0 {
 			g.Interval = int64(t.probe.storedGap)
 			f.edit(g)

@@ -80,6 +80,8 @@ type Filter struct {
 	tracks map[uint64]*track
 	// sweeps counts the calls of sweep. It is the clock by which tracks age.
 	sweeps uint32
+	// reached is when each replica first wrote a group that was lately taken over.
+	reached map[replica]time.Duration
 	// gaveUp is when each replica last waited for a leader in vain.
 	gaveUp    map[replica]time.Duration
 	postponed []postponed
@@ -96,7 +98,7 @@ type Filter struct {
 func New(env Env) *Filter {
 	f := &Filter{
 		env: env, lease: newLease(env), began: time.Now(), postponing: await.NewSignal(),
-		groups: map[controlapi.Group]*group{}, tracks: map[uint64]*track{}, gaveUp: map[replica]time.Duration{},
+		groups: map[controlapi.Group]*group{}, tracks: map[uint64]*track{}, gaveUp: map[replica]time.Duration{}, reached: map[replica]time.Duration{},
 	}
 	for id, record := range env.Saved {
 		if len(record.Terms) > 0 {
@@ -148,6 +150,7 @@ func (f *Filter) sweep() int {
 		return g.left != 0 && f.now()-g.left > rememberFor
 	})
 	maps.DeleteFunc(f.gaveUp, func(_ replica, at time.Duration) bool { return f.now()-at > longestHold })
+	maps.DeleteFunc(f.reached, func(_ replica, at time.Duration) bool { return f.now()-at > idleAfter })
 	before := len(f.tracks)
 	maps.DeleteFunc(f.tracks, func(_ uint64, t *track) bool { return isIdle(t) })
 	if len(f.tracks) < before/2 { // a map never shrinks by itself

@@ -70,7 +70,7 @@ func (e *entry) extentOf(before point, s rawclient.Sample, after point) extent {
 		return itsScrape
 	case e.target.known(this).whole:
 		return itself
-	case g.leads(e.from, s.T): // Its other parts may come so late that another replica's samples have filled in for them.
+	case g.leads(e.from, s.T), e.mayBeInDoubt(s): // Its other parts may come so late that another replica's samples have filled in for them.
 		return itsScrape
 	case !goesOnFrom(before, s):
 		return itsBeginning

@@ -23,6 +23,8 @@ type target struct {
 	// up is the hash of its `up` series. several means that it has more than one, and so is several targets of the sender.
 	up      uint64
 	several bool
+	// interval is that of its `up`, or 0 until that is steady.
+	interval int64
 	// ranFrom is the time of the earliest live sample that has been read from the store, or 0.
 	ranFrom int64
 	// spares are described in scrape.go. owes means that some may have come to be wanted.

@@ -212,9 +212,14 @@ func (t *track) otherSince(r replica, from int64) bool {
 //
 // Remote Write does not carry it. The lesser of the sender's and the leader's serves, since too short a guess only holds
 // a sample that could have been dropped.
-func (t *track) interval(r replica, g *group, sent []rawclient.Sample) int64 {
+func (t *track) interval(r replica, of *target, sent []rawclient.Sample) int64 {
+	g := of.group
 	own, leaders := t.cadenceOf(r), t.cadenceOf(g.last().Leader)
 	interval := int64(least(own.interval, leaders.interval))
+	differs := func(c cadence) bool { return c.kept >= runOfGaps-1 && !alike(int64(c.interval), of.interval) }
+	if (!own.steady() || !leaders.steady()) && alike(of.interval, cmp.Or(int64(t.storedGap), of.interval)) && !differs(own) && !differs(leaders) {
+		return least(of.interval, int64(t.storedGap)) // One short gap may follow a scrape that was held up.
+	}
 	if own.steady() || leaders.steady() {
 		return interval
 	}

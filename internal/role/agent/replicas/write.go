@@ -154,6 +154,7 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 			t.receive(s.replica, series, now)
 		}
 		h := hearing{from: s.replica, group: g, target: t, labels: series.Labels, fresh: fresh, partnersDue: f.partnersDue, overdue: s.overdue, cut: s.cut}
+		h.retry = !s.overdue && f.isRetry(g, s.replica, now)
 		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, sent: series.Samples, rest: series.Samples}
 		pointers = append(pointers, &entries[i])
 	}
