@@ -167,6 +167,11 @@ func (t *target) resume(f *fate) {
 	}
 }
 
+// hasAnswered reports whether this process or an earlier one has had a live sample of a scrape.
+func (t *target) hasAnswered(s scrape) bool {
+	return t.known(s).answered || t.relics[s.at] != nil && t.relics[s.at].answered
+}
+
 // readTarget reads the target of a series around a time. The interval may be unknown.
 func (f *Filter) readTarget(ctx context.Context, of labels.Labels, at, interval int64) (found relics, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
@@ -227,6 +232,9 @@ func (r *relics) add(series labels.Labels, run []rawclient.Sample, interval int6
 		}
 		if r.taken[s.T] == nil {
 			r.taken[s.T] = new(fate)
+		}
+		if !s.Stale() && !isReport(series) {
+			r.taken[s.T].answered = true
 		}
 		if inFamily {
 			r.taken[s.T].takeFamily(family)
