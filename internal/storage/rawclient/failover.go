@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"regexp"
+	"slices"
 	"time"
 )
 
@@ -19,9 +21,13 @@ const (
 
 var errSilent = errors.New("it answers nothing")
 
+// unquorate matches what a replica of Cortex answers when it cannot reach enough of the others. Those may well reach each other.
+var unquorate = regexp.MustCompile(`too many unhealthy instances|live replicas required|code = Unavailable`)
+
 // reach makes a call at whichever address can take it.
 //
 // An address that answers with a failure is left, but the call is not repeated: the whole store may be overloaded.
+// The exceptions are failures that are about that machine.
 func (r *Remote) reach(ctx context.Context, method string, to route, body []byte, header http.Header) (resp *http.Response, err error) {
 	if len(to.pool.urls) == 1 {
 		return r.exchangeAt(ctx, method, to, 0, body, header)
@@ -50,20 +56,20 @@ func (r *Remote) reach(ctx context.Context, method string, to route, body []byte
 		if behind || !refused && !withdrawn {
 			to.pool.leave(at)
 		}
-		if answered && !behind || ctx.Err() != nil {
+		if answered && !behind && !says(status.text, unquorate) || ctx.Err() != nil {
 			break
 		}
 	}
 	return nil, err
 }
 
-// watch ends a call early if its machine is silent, as a lost one is. A store that is only slow keeps the call.
+// watch ends a call early if its machine is silent, as a lost one is, or cut off from its ring. A store that is only slow keeps the call.
 func (r *Remote) watch(ctx context.Context, u *url.URL, call func(context.Context) (*http.Response, error)) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	waiting, answered := context.WithCancel(ctx)
 	defer answered()
 	suspicion := time.AfterFunc(hungAfter, func() {
-		if r.ping(waiting, u) == 0 && waiting.Err() == nil {
+		if (r.ping(waiting, u) == 0 || r.isCutOff(waiting, u)) && waiting.Err() == nil {
 			cancel(errSilent)
 		}
 	})
@@ -77,6 +83,25 @@ func (r *Remote) watch(ctx context.Context, u *url.URL, call func(context.Contex
 	}
 	resp.Body = watchedBody{resp.Body, cancel}
 	return resp, nil
+}
+
+// isCutOff reports whether a machine of a foreign store cannot answer a small read that needs its peers, while another can.
+func (r *Remote) isCutOff(ctx context.Context, u *url.URL) bool {
+	at := slices.IndexFunc(r.base.urls, func(base *url.URL) bool { return base.Host == u.Host })
+	if r.foreign == nil || at < 0 || len(r.base.urls) < 2 {
+		return false
+	}
+	answers := func(at int, within time.Duration) bool {
+		ctx, cancel := context.WithTimeout(ctx, within)
+		defer cancel()
+		resp, err := r.exchange(ctx, http.MethodGet, route{pool: r.base, path: metadataPath, query: "metric=" + MarkerName}.at(at), nil, http.Header{})
+		if err == nil {
+			discard(resp)
+		}
+		return err == nil
+	}
+	// The other gets less time, so that a ring which is slow all over keeps its calls.
+	return !answers(at, pingTimeout) && answers((at+1)%len(r.base.urls), pingTimeout/6)
 }
 
 type watchedBody struct {

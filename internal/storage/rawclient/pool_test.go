@@ -3,8 +3,10 @@ package rawclient
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -173,5 +175,39 @@ func TestNodesSpreadOverTheAddresses(t *testing.T) {
 	}
 	for _, host := range []string{"a", "b", "c"} {
 		require.InDelta(t, 300, first[host], 100, host) // seven standard deviations
+	}
+}
+
+func TestAReplicaThatIsCutOffFromItsRingFailsNoRead(t *testing.T) {
+	for name, cutOff := range map[string]http.HandlerFunc{
+		"it waits for the others": func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+		},
+		"it has given up on them": func(w http.ResponseWriter, _ *http.Request) {
+			http.Error(w, "too many unhealthy instances in the ring", http.StatusBadRequest)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lone := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.Method != http.MethodHead {
+					cutOff(w, r)
+				}
+			}))
+			defer lone.Close()
+			other := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+			defer other.Close()
+			remote, err := Dial(Config{URL: lone.URL + "," + other.URL, WriteURL: other.URL})
+			require.NoError(t, err)
+			if remote.base.urls[0].String() != lone.URL {
+				slices.Reverse(remote.base.urls)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			resp, err := remote.reach(ctx, http.MethodPost, route{pool: remote.base, path: "/api/v1/read"}, []byte("x"), http.Header{})
+			require.NoError(t, err)
+			discard(resp)
+		})
 	}
 }
