@@ -21,6 +21,10 @@ The new hash has other part numbers, and is used only by plans of version 2. A n
 
 The same run now has all 444 answers from summaries, none over 0.1 s.
 
+**A bug that this caused.** The independent check of this fix found that groups which differ only in `__name__` or `le` now shared a part, though the planner took parts to be even.
+`count by (__name__) ({job="j"})` over 12,000 names, and 60 histograms of 200 buckets on a small agent, were admitted, overflowed, and went to raw for good.
+A measurement now counts part keys too. A summary with under 16 for each part, or one that groups by the metric's name, hashes whole groups as before. `TestGroupsThatShareAPartKeyAreStillSpread` shows it.
+
 **Not chosen.**
 
 - Snapshots that an agent keeps for a pull. A stand-in has none, and the caches of three tiers are shared by engines with different cursors.

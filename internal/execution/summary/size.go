@@ -5,6 +5,8 @@ import (
 
 	"github.com/axiomhq/hyperloglog"
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
 // MeasuredTime is how far back panes are measured for kinds whose pane sees only a few seconds.
@@ -25,6 +27,8 @@ type Size struct {
 	Undecided bool
 	// Distinct is an encoded HyperLogLog of the group keys.
 	Distinct []byte
+	// PartKeys is one of the keys that groups are hashed into parts by. It is empty if those are the group keys.
+	PartKeys []byte `cbor:",omitempty"`
 	// Cells and RollUp are encoded HyperLogLogs with an item for each byte of the cells of the merged panes
 	// at Times, and of one roll-up of them all. A byte that two contributors share counts once, as in a merge.
 	Cells, RollUp []byte
@@ -39,15 +43,22 @@ func (b *Block) Size() Size {
 	if b.Len() == 0 {
 		return Size{}
 	}
-	distinct := hyperloglog.New()
-	var key []byte
+	distinct, partKeys, shorter := hyperloglog.New(), hyperloglog.New(), false
+	hashed := plan.PartKey(plan.Series, plan.Grouping{})
+	var key, partKey []byte
 	for i := range b.Len() {
 		if key = append(key[:0], b.GroupKey(i)...); b.ranking != nil {
 			key = b.GroupKey(i).Regroup(key[:0], b.ranking.Grouping)
 		}
 		distinct.Insert(key)
+		partKey = GroupKey(key).Regroup(partKey[:0], hashed)
+		partKeys.Insert(partKey)
+		shorter = shorter || len(partKey) < len(key)
 	}
 	size := Size{AgentGroups: int64(b.Len()), KeyBytes: int64(b.keys.bytes()/b.Len() - 3), Distinct: encodeDistinct(distinct)}
+	if shorter {
+		size.PartKeys = encodeDistinct(partKeys)
+	}
 	if b.ranking != nil {
 		size.AgentGroups, size.Census = int64(distinct.Estimate()), b.census()
 	} else {
@@ -105,6 +116,14 @@ func mix(hash uint64, n int64) uint64 {
 // Groups estimates the distinct groups over all contributors. Its standard error is 0.8%.
 func (s Size) Groups() int64 { return max(s.AgentGroups, int64(decodeDistinct(s.Distinct).Estimate())) }
 
+// Clump estimates how many groups share a part key, on average.
+func (s Size) Clump() float64 {
+	if len(s.PartKeys) == 0 {
+		return 1
+	}
+	return float64(s.Groups()) / float64(max(decodeDistinct(s.PartKeys).Estimate(), 1))
+}
+
 // CellBytes estimates what a group takes of the mean merged pane, and of a roll-up. It is zero for plain floats.
 func (s Size) CellBytes() (pane, rollUp float64) {
 	if len(s.Times) == 0 {
@@ -130,8 +149,8 @@ func (s Size) Merge(o Size) Size {
 
 // SizeMerger merges many sizes, and encodes their sketches only once. The zero value has none.
 type SizeMerger struct {
-	counts                  Size
-	distinct, cells, rollUp union
+	counts                            Size
+	distinct, partKeys, cells, rollUp union
 }
 
 // Add takes in the size of further contributors.
@@ -146,6 +165,7 @@ func (m *SizeMerger) Add(o Size) {
 		Times: slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.Times, o.Times)))), Census: s.Census.merge(o.Census),
 	}
 	m.distinct.add(o.Distinct)
+	m.partKeys.add(o.PartKeys)
 	m.cells.add(o.Cells)
 	m.rollUp.add(o.RollUp)
 }
@@ -153,7 +173,7 @@ func (m *SizeMerger) Add(o Size) {
 // Size returns the size over all that were added.
 func (m *SizeMerger) Size() Size {
 	s := m.counts
-	s.Distinct, s.Cells, s.RollUp = m.distinct.encode(), m.cells.encode(), m.rollUp.encode()
+	s.Distinct, s.PartKeys, s.Cells, s.RollUp = m.distinct.encode(), m.partKeys.encode(), m.cells.encode(), m.rollUp.encode()
 	return s
 }
 

@@ -9,7 +9,8 @@ import (
 // The parts of a summary are evaluated apart, so a late write can fall between two. Series that queries join should
 // therefore be in one part: the buckets of a histogram, and the same group of two summaries.
 //
-// Plans before version 2 hash whole groups. The two ways have different part numbers, so a node that knows only the
+// Plans before version 2 hash whole groups, and so does a summary with WholeGroups.
+// The two ways have different part numbers, so a node that knows only the
 // first refuses the second, and never answers with other groups than were meant.
 
 // PartKey returns the labels by which the series of a summary are hashed into parts.
@@ -25,7 +26,7 @@ func (p *Plan) HashesPartKeys() bool { return p.Version >= 2 }
 
 // FirstPart returns the number of a summary's first part. The others follow it.
 func (p *Plan) FirstPart(s *Summary) int {
-	if s.Parts > 1 && p.HashesPartKeys() {
+	if s.Parts > 1 && p.HashesPartKeys() && !s.WholeGroups {
 		return s.Parts
 	}
 	return 0

@@ -76,6 +76,8 @@ type Summary struct {
 	Tier Tier `json:"tier"`
 	// Parts is the number of parts that the groups are hashed into, each pulled on its own. At least 1.
 	Parts int `json:"parts"`
+	// WholeGroups has them hashed by all their labels, since too few differ in their PartKey to fill the parts evenly.
+	WholeGroups bool `json:"whole_groups,omitempty"`
 	// Bundle names the summaries that some query reads beside this one.
 	Bundle Bundle `json:"bundle,omitzero"`
 	// Reserved is what one node of each tier may hold for this summary.

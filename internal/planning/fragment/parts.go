@@ -20,7 +20,7 @@ func (x *Index) joinsParts(expr parser.Expr, leaves []Leaf) bool {
 	first := leaves[at].Summary
 	key := plan.PartKey(first.Kind, first.Grouping)
 	p := partition{key: key, known: x.hashesPartKeys && !slices.ContainsFunc(leaves, func(l Leaf) bool {
-		return l.Summary.Parts != first.Parts || !plan.PartKey(l.Summary.Kind, l.Summary.Grouping).Equal(key)
+		return l.Summary.WholeGroups || l.Summary.Parts != first.Parts || !plan.PartKey(l.Summary.Kind, l.Summary.Grouping).Equal(key)
 	})}
 	for _, m := range leaves[at].Matchers {
 		if value, ok := onlyValue(m); ok && !slices.ContainsFunc(leaves, func(l Leaf) bool { return !l.pins(m.Name, value) }) {

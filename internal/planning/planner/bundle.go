@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 )
 
@@ -53,7 +55,20 @@ func (c *candidate) cut() string {
 	if c.parts() <= 1 {
 		return ""
 	}
-	return fmt.Sprintf("%d %#v", c.parts(), plan.PartKey(c.Kind, c.Grouping))
+	return fmt.Sprintf("%d %t %#v", c.parts(), c.clumps(c.parts()), plan.PartKey(c.Kind, c.Grouping))
+}
+
+// keysPerPart is how many part keys it takes for parts of about one size.
+const keysPerPart = 16
+
+// clumps reports whether the groups of c would fill so many parts unevenly, if they were hashed by their part keys.
+func (c *candidate) clumps(parts int) bool {
+	clump := c.measured.clump
+	if c.measured.series == 0 && c.Keeps(labels.BucketLabel) {
+		clump = bucketsAssumed
+	}
+	// A little over 1 is the error of two estimates.
+	return parts > 1 && (c.KeepsMetric() || clump > 1.1 && max(c.size.groups, c.peak)/clump < float64(keysPerPart*parts))
 }
 
 // cutAlike gives the summaries of a form that have the same groups as many parts as the largest, if the plan still fits.

@@ -143,6 +143,7 @@ func (c *candidate) summary(s spec, at placement) *plan.Summary {
 	out := &plan.Summary{
 		Kind: c.Kind, Input: c.input, Metrics: c.Input.Metrics(), Local: c.Input.Local, Grouping: c.Grouping, K: s.k, Leaders: s.leaders,
 		Scale: s.scale, Target: s.target, Grid: s.grid, History: s.history, Reach: c.Input.Reach, Tier: at.tier, Parts: at.parts,
+		WholeGroups: c.clumps(at.parts),
 	}
 	switch c.Kind {
 	case plan.Pooled:

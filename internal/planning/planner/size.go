@@ -47,7 +47,7 @@ func NewMeasured(candidates []*plan.Summary, sizes []summary.Size) Measured {
 			shardGroups: float64(size.ShardGroups), shardSeries: float64(size.ShardSeries),
 		}
 		c.cellBytes, c.rollUpBytes = size.CellBytes()
-		c.kept = size.Census.Kept(s.K)
+		c.kept, c.clump = size.Census.Kept(s.K), size.Clump()
 		if size.Series > 0 {
 			c.rate = float64(size.Samples) / float64(size.Series) / 60
 		}
@@ -82,7 +82,7 @@ type cardinality struct {
 	// keyBytes is the length of a group's labels, and histogramBytes that of its value if it is a native histogram.
 	keyBytes, histogramBytes float64
 	// These are zero unless they were measured. They are those of summary.Size.
-	shardGroups, shardSeries, histogramBuckets, cellBytes, rollUpBytes, kept float64
+	shardGroups, shardSeries, histogramBuckets, cellBytes, rollUpBytes, kept, clump float64
 }
 
 func (c cardinality) atLeast(o cardinality) cardinality {
@@ -90,7 +90,7 @@ func (c cardinality) atLeast(o cardinality) cardinality {
 		max(c.groups, o.groups), max(c.agentGroups, o.agentGroups), max(c.series, o.series), max(c.agentSeries, o.agentSeries),
 		max(c.rate, o.rate), max(c.keyBytes, o.keyBytes), max(c.histogramBytes, o.histogramBytes),
 		max(c.shardGroups, o.shardGroups), max(c.shardSeries, o.shardSeries), max(c.histogramBuckets, o.histogramBuckets),
-		max(c.cellBytes, o.cellBytes), max(c.rollUpBytes, o.rollUpBytes), max(c.kept, o.kept),
+		max(c.cellBytes, o.cellBytes), max(c.rollUpBytes, o.rollUpBytes), max(c.kept, o.kept), max(c.clump, o.clump),
 	}
 }
 

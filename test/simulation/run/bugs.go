@@ -104,7 +104,7 @@ var rareBugs = []bug{
 		"internal/execution/query/torn.go", "return l.Summary.Parts > 1 &&", "return false &&",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/buckets_in_parts", []edit{{
-		"internal/model/plan/part.go", "if s.Parts > 1 && p.HashesPartKeys() {", "if false {",
+		"internal/model/plan/part.go", "if s.Parts > 1 && p.HashesPartKeys() && !s.WholeGroups {", "if false {",
 	}}},
 	{"TestNoAnswerShowsHalfAWrite/two_summaries_in_parts", []edit{{
 		"internal/role/engine/lane.go", "for i, result := range l.gather(ctx, wants) {\n\t\t\t\tresults[i][part] = result",

@@ -1,0 +1,54 @@
+package planner
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/evaluate"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+func TestGroupsThatShareAPartKeyAreStillSpread(t *testing.T) {
+	const groups = 12_000
+	for name, c := range map[string]struct {
+		expr string
+		// label has so many values for each k.
+		label  string
+		values int
+		whole  bool
+	}{
+		"names":                {`count by (__name__) ({job="j"})`, "__name__", groups, true},
+		"few large histograms": {`sum by (k, le) (m)`, "le", 400, true},
+		"many histograms":      {`sum by (k, le) (m)`, "le", 10, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var series []rawclient.Series
+			for i := range groups {
+				b := labels.NewBuilder(labels.FromStrings("__name__", "m", "host", "h", "job", "j", "k", fmt.Sprint(i/c.values)))
+				series = append(series, rawclient.Series{Labels: b.Set(c.label, fmt.Sprint("value_", i%c.values)).Labels(), Samples: []rawclient.Sample{{T: hour, F: 1}}})
+			}
+			planned, small, r := exprs(c.expr), laptop(), newRig(t, series, hour)
+			planned[0].History, small.Agents.Memory = 5*minute, 1<<20
+			report := Plan(planned, small, r.measure(planned), nil)
+			require.True(t, report.Fits, report.Reason)
+			report.Plan.SetGeneration(1)
+			s := report.Plan.Summaries[0]
+			require.Greater(t, s.Parts, 1)
+
+			evaluator, err := evaluate.Prepare(report.Plan)
+			require.NoError(t, err)
+			for part := range s.Parts {
+				want := pull.Want{Key: s.Key, Part: report.Plan.FirstPart(s) + part, Span: pane.Span{From: hour, To: hour}}
+				result := evaluator.Panes(t.Context(), r.raw, r.sources, []pull.Want{want})[0]
+				require.Nil(t, result.Err)
+				require.Less(t, result.Blocks[0].Len(), groups/s.Parts*3/2)
+			}
+			require.Equal(t, c.whole, s.WholeGroups)
+		})
+	}
+}
