@@ -71,6 +71,8 @@ type WhoisRequest struct{ Agent, URL string }
 // RecallRequest has, for each member, when its last claim was released, or 0 if it held one.
 type RecallRequest struct {
 	Members map[string]int64
+	// Began is when its oldest claim was made, or 0.
+	Began int64 `cbor:",omitempty"`
 	// Position, Direct and Imported are those of the lost catalog, and Warned has its losses that nobody can mend.
 	Position plan.Position `cbor:",omitempty"`
 	Direct   int64         `cbor:",omitempty"`
@@ -108,6 +110,8 @@ type EnrolRequest struct {
 	Member string
 	// Empty says that the disk has nothing of the agent's.
 	Empty bool `cbor:",omitempty"`
+	// Began, unless 0, is when the agent first wrote from this disk. A new catalog cannot tell how old its cluster is.
+	Began int64 `cbor:",omitempty"`
 	// Machine is where the agent runs. An agent that gives it keeps its name only there, and at the same URL.
 	Machine *plan.Machine
 	// Budget is the agent's summary memory in bytes.

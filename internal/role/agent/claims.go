@@ -62,6 +62,8 @@ type state struct {
 	Cloned bool
 	// Ended are the last members that had this very folder, and so cannot be running any more.
 	Ended []string `cbor:",omitempty"`
+	// Began is when it first claimed a source on this disk, or 0. For a disk of an earlier release it is the time of its oldest sample.
+	Began int64 `cbor:",omitempty"`
 	// Emptied means that the member had claims when it began on this disk, and so may have written what the disk never had.
 	Emptied bool
 	// Origin is that of the folder which the file was written in.

@@ -186,11 +186,17 @@ func (a *Agent) enrol(ctx context.Context, request controlapi.EnrolRequest) (con
 	a.mu.Lock()
 	request.Member, request.Position = a.member, a.sequence.published
 	a.mu.Unlock()
+	c := a.claims
+	c.mu.Lock()
+	if c.Began == 0 && len(request.Claim) > 0 {
+		c.Began, c.dirty = a.wall.now(), true
+	}
+	request.Began = c.Began
+	c.mu.Unlock()
 	reply, err := a.call(ctx, request)
 	if err != nil {
 		return reply, err
 	}
-	c := a.claims
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if reply.Member != a.member || !slices.Equal(reply.SourceLabels, a.sourceLabels) {

@@ -184,3 +184,15 @@ func TestAnAgentThatHasSignedShortDoesSoForAnEarlierBackup(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAgentSaysSinceWhenItHasWritten(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		pass(time.Hour)
+		first := now()
+		h.write(point("x", "one", ago(time.Hour), 1))
+		pass(3 * time.Hour)
+		h.reboot(nil)
+		w.locked(func() { require.Equal(t, first, w.began) })
+	})
+}

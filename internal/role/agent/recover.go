@@ -72,6 +72,11 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 		return fmt.Errorf("opening the sample store: %w", err)
 	}
 	a.local = &local{users: semaphore.NewWeighted(allUsers), store: store, mend: a.chores}
+	if oldest := store.Oldest(); s.Began == 0 && oldest > 0 && oldest < a.wall.now() {
+		a.claims.mu.Lock()
+		a.claims.Began = oldest
+		a.claims.mu.Unlock()
+	}
 	n, err := unseal[note](store.Note())
 	a.mu.Lock()
 	defer a.mu.Unlock()

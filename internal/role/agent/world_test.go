@@ -69,6 +69,8 @@ type world struct {
 	// losses are those that the controller knows of, and restarted is when the last one was.
 	losses    []rawclient.Notice
 	restarted time.Time
+	// began is that of the last enrolment.
+	began int64
 	// noWitness means that the controller remembers no member's writes, as when its catalog has gone back too.
 	noWitness bool
 	// suffix renames every member.
@@ -253,6 +255,7 @@ func (l *life) enrol(_ context.Context, r controlapi.EnrolRequest) (controlapi.E
 	}
 	w := l.host.world
 	w.locked(func() {
+		w.began = r.Began
 		if reply.Member += w.suffix; w.sourceLabels != nil {
 			reply.SourceLabels = w.sourceLabels
 		}

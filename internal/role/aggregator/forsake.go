@@ -55,6 +55,9 @@ func Forsake(dir string) error {
 	for _, roster := range state.Rosters {
 		for _, source := range roster.Sources {
 			for _, c := range source.Claims {
+				if c.Added > 0 {
+					r.Began = min(cmp.Or(r.Began, int64(c.Added)), int64(c.Added))
+				}
 				if until, known := members[c.Member]; !known || until != 0 && (c.Released == 0 || c.Released > until) {
 					members[c.Member] = c.Released
 				}

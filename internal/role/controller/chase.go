@@ -197,6 +197,7 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 	}
 	for _, member := range s.Debtors(loss) {
 		receipt := receipts[member]
+		t.short = t.short || receipt == rawclient.Whole && !loss.Unwatched && s.Outdated(member)
 		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || receipt == rawclient.Inherited && (loss.Unwatched || s.Removed(member)) {
 			continue
 		}
@@ -209,7 +210,7 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 			t.silent = append(t.silent, "those that only aggregator "+id+" knows of")
 		}
 	}
-	t.short = loss.Short || (loss.Setback || !loss.Unwatched) && s.RecalledUnsent(exposed) || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
+	t.short = t.short || loss.Short || (loss.Setback || !loss.Unwatched) && s.RecalledUnsent(exposed) || slices.Contains(slices.Collect(maps.Values(receipts)), rawclient.Short) ||
 		loss.State == plan.Open && !w.pulsed.Syncs() && s.HadDirectWrites(loss) // The embedded store says when it was written so.
 	t.superseded = slices.ContainsFunc(s.Catalog().Losses, func(l plan.Loss) bool {
 		return !l.Unwatched && (l.Setback || !loss.Setback) && l.Ring == loss.Ring && l.Arrived.From <= loss.Arrived.From && l.Arrived.To > loss.Arrived.To

@@ -180,7 +180,7 @@ func withLossyRaw(t *testing.T, story func(c *cluster, raw *lossyRaw, start func
 		}
 		start()
 		for _, id := range []string{"a", "b"} {
-			_, err := controlapi.Ask(t.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: id, URL: id, Claim: []plan.Source{plan.Source("host=" + id)}})
+			_, err := controlapi.Ask(t.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: id, URL: id, ClaimsFirst: true, Claim: []plan.Source{plan.Source("host=" + id)}})
 			require.NoError(t, err)
 		}
 		raw.reader = catalog.NewFollower(c.client, raw, noDisk{}, log)

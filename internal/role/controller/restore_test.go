@@ -244,3 +244,15 @@ func TestALossThatIsOpenOutlastsItsCatalog(t *testing.T) {
 		})
 	}
 }
+
+func TestAReceiptOfAnEarlierReleaseProvesNothing(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
+		_, err := controlapi.Ask(c.Context(), c.client, controlapi.Enrol, controlapi.EnrolRequest{Agent: "old", URL: "old", Claim: []plan.Source{"host=old"}})
+		require.NoError(c, err)
+		raw.restart(20 * time.Second)
+		raw.sign(rawclient.Whole, "a", "b", "old")
+		time.Sleep(time.Minute)
+		require.NoError(c, raw.read(c.Context()))
+		require.Len(c, raw.reader.Losses(), 1)
+	})
+}

@@ -72,7 +72,7 @@ func (s *standing) announce(next http.Handler) http.Handler {
 				break
 			}
 			if time.Since(began) > directWait || !await.Sleep(r.Context(), 20*time.Millisecond) {
-				http.Error(w, "the raw store takes a write without an agent only once a controller knows of it; retry, and check the controllers", http.StatusServiceUnavailable)
+				http.Error(w, "the raw store takes a write without an agent only once a controller knows of it, and agents have sent again any writes that it lost; retry, and check the controllers", http.StatusServiceUnavailable)
 				return
 			}
 		}
@@ -82,11 +82,11 @@ func (s *standing) announce(next http.Handler) http.Handler {
 }
 
 func (s *standing) mayTakeDirect(ctx context.Context) bool {
-	if told := s.told.Load(); told != nil {
-		return told.DirectKnown > 0 && time.Since(s.started) < told.DirectKnown+rawclient.DirectLease
+	if why, _ := s.doubt(ctx); why != "" { // A hole would hide a conflict.
+		return false
 	}
-	why, _ := s.doubt(ctx)
-	return why == ""
+	told := s.told.Load()
+	return told == nil || told.DirectKnown > 0 && time.Since(s.started) < told.DirectKnown+rawclient.DirectLease
 }
 
 func (s *standing) losses() []plan.Loss {

@@ -86,5 +86,7 @@ func TestADirectWriteWaitsUntilTheCatalogKnowsOfIt(t *testing.T) {
 		require.Equal(t, http.StatusOK, write())
 		time.Sleep(rawclient.DirectLease)
 		require.Equal(t, http.StatusServiceUnavailable, write())
+		s.told.Store(&rawclient.Standing{DirectKnown: time.Since(s.started), Losses: []plan.Loss{{State: plan.Open}}})
+		require.Equal(t, http.StatusServiceUnavailable, write(), "a second value would replace a lost sample")
 	})
 }

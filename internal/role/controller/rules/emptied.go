@@ -71,7 +71,7 @@ func (r Ring) hidden(next Ring, found roll, s Sighting) (thinned int64, _ pane.S
 	return 0, pane.Set(pane.Span{From: max(s.Now-mendable, 1), To: s.Now})
 }
 
-// leaveUnfilled remembers a covered loss that ends though some agents have not answered.
+// leaveUnfilled remembers a covered loss that ends though some agents have not answered, or lacked some of their writes.
 func (c *Change) leaveUnfilled(loss plan.Loss) {
 	ring, ok := c.head.Rings[loss.Ring]
 	if !ok {

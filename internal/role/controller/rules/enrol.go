@@ -43,6 +43,7 @@ func CheckEnrol(r controlapi.EnrolRequest) error {
 // Enrol makes the agent of a checked request a member, releases and then claims, and returns the member's name.
 func (c *Change) Enrol(r controlapi.EnrolRequest) string {
 	name := c.admit(r)
+	c.noteBegan(r.Began)
 	for _, s := range r.Release {
 		if held, ok := c.sources[s].held(name); ok && r.Position > held.Fence {
 			c.release(name, s)

@@ -425,6 +425,11 @@ func (s *State) Reachable(name string) (m plan.Member) {
 	return m
 }
 
+// Outdated reports whether a member runs an earlier release. That confirms a loss whether or not it still had all that it wrote.
+func (s *State) Outdated(member string) bool {
+	return s.members[member] != nil && !s.members[member].ClaimsFirst
+}
+
 // Removed reports whether an operator has said that a member has stopped for good.
 func (s *State) Removed(member string) bool {
 	return s.members[member] != nil && s.members[member].Budget == removed
@@ -462,7 +467,7 @@ func (c *Change) Settle(loss plan.Loss, silent int, short bool) {
 		return
 	}
 	l, oldest := &losses[i], c.now-plan.AgentsKeep // the last receipt may have come just now
-	if l.Short = l.Short || short; l.State == plan.Covered && silent > 0 {
+	if l.Short = l.Short || short; l.State == plan.Covered && (silent > 0 || l.Short) {
 		c.leaveUnfilled(*l)
 	}
 	switch {
@@ -491,8 +496,17 @@ func (c *Change) Settle(loss plan.Loss, silent int, short bool) {
 // Unmendable reports whether agents that have not answered a loss by now will no longer have all its samples.
 func Unmendable(loss plan.Loss, now int64) bool { return now-loss.Noticed > mendable }
 
+func (c *Change) noteBegan(began int64) {
+	if began > 0 && c.Current() {
+		c.head.Began = min(cmp.Or(c.head.Began, began), began)
+	}
+}
+
 // hadWritersBy reports whether the cluster is known to have been taking writes at a time.
 func (s *State) hadWritersBy(t int64) bool {
+	if s.head.Began > 0 && s.head.Began <= t {
+		return true
+	}
 	for _, src := range s.sources {
 		if slices.ContainsFunc(src.Claims, func(c claim) bool { return int64(c.Added) <= t }) {
 			return true

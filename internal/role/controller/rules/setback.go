@@ -114,6 +114,7 @@ func (c *Change) Recall(r controlapi.RecallRequest, rings int) bool {
 		return false
 	}
 	c.Inherit(r.Warned)
+	c.noteBegan(r.Began)
 	if known := c.head.Catalog.Imported; r.Imported != nil && (known == nil || known.To < r.Imported.To) {
 		c.head.Catalog.Imported = r.Imported
 		if slices.ContainsFunc(c.head.Catalog.Losses, func(l plan.Loss) bool { return l.Setback && l.Arrived.From <= r.Imported.To }) {

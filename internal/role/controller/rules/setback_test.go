@@ -171,3 +171,31 @@ func TestALossIsDatedByTheClockThoughPulsesAreAhead(t *testing.T) {
 		require.InDelta(t, wrote-500, loss.Arrived.From, 500)
 	}
 }
+
+func TestANewCatalogWarnsOfTheHistoryThatAgentsNoLongerKeep(t *testing.T) {
+	for witness, warns := range map[string]bool{"agent": true, "aggregator": true, "": false} {
+		w := newWorld(t)
+		w.do(func(c *Change) {
+			c.Upgrade("first")
+			c.SaveRing(0, Ring{})
+			c.now += 2 * plan.AgentsKeep
+			began := map[string]int64{witness: c.now - plan.AgentsKeep - 1}
+			loss := plan.Loss{Arrived: pane.Span{To: c.now}, Noticed: c.now, State: plan.Open, Setback: true}
+			c.RecordLoss(loss)
+			c.Enrol(controlapi.EnrolRequest{Agent: "a", URL: "http://a", Began: began["agent"]})
+			require.True(t, c.Recall(controlapi.RecallRequest{Began: began["aggregator"]}, 1))
+			c.Settle(loss, 0, false)
+		})
+		require.Equal(t, warns, len(w.Catalog().Losses) > 0, witness)
+	}
+}
+
+func TestAReplicaThatAnAgentCouldNotFillIsRemembered(t *testing.T) {
+	w, loss := newWorld(t), plan.Loss{Machine: "a", State: plan.Covered}
+	w.do(func(c *Change) {
+		c.SaveRing(0, Ring{})
+		c.RecordLoss(loss)
+		c.Settle(loss, 0, true)
+	})
+	require.Equal(t, "a", w.Ring(0).Unfilled.Address)
+}
