@@ -29,5 +29,5 @@ otherwise the restored agent's first write would hide the one that it lacks.
 **Cost.** An agent whose folder is moved by copying while a loss is open causes a lasting warning, though it may have had everything. The leader makes one more call a second to the embedded store,
 or a read of each ring every 2 s, and one more commit every 5 s. Past 500 agents both are 10 ms apart for each agent. An agent that restarts in a loss signs only once it reaches a controller.
 
-**What remains.** Nothing can tell if the catalog goes back with both. Nor is a snapshot found out that is newer than the leader's last reading, or than its last save if it dies.
+**What remains.** Nothing can tell if the catalog goes back with both (`TestASnapshotOfAnAgentThatGoesBackWithTheStoreAndTheCatalogSignsShort`). Nor is a snapshot found out that is newer than the leader's last reading, or than its last save if it dies.
 That is 1 to 7 s in a fleet of 500, and 400 s on Cortex with 40,000 agents.

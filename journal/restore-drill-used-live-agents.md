@@ -15,4 +15,4 @@ Asking at every new life was rejected: each restart of one replica would bring 4
 
 **Cost.** After a controller or the store gets a new address, each node makes one more call. While a copy calls a node, that node makes one every 2 s.
 
-**What remains.** A node whose controllers do not answer at the copy's first call follows the copy, since a cluster that has moved must work without them.
+**What remains.** A node whose controllers do not answer at the copy's first call follows the copy, since a cluster that has moved must work without them. `TestACopyOfTheClusterMovesNoNodeOnWhoseControllersAreDown` shows it.

@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 var transportOfTests = wire.HTTPTransport{Client: http.DefaultClient}
@@ -99,6 +100,13 @@ func TestACopyOfTheClusterDoesNotMoveItsNodesOn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACopyOfTheClusterMovesNoNodeOnWhoseControllersAreDown(t *testing.T) {
+	xfail.Always(t, "a node that reaches no controller cannot tell a copy of its cluster from a move, and follows it")
+	copied, err := Parse("/X/b-there:5/a-here:5")
+	require.NoError(t, err)
+	require.Error(t, tracker(t, "/X/a-here:5", listen(t, func(wire.Server) {})).vet(t.Context(), copied))
 }
 
 func TestALostMarkerOfClaimsNeedsTheController(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAnAgentThatGoesBackWithTheStoreSignsShort(t *testing.T) {
@@ -194,5 +195,24 @@ func TestAnAgentSaysSinceWhenItHasWritten(t *testing.T) {
 		pass(3 * time.Hour)
 		h.reboot(nil)
 		w.locked(func() { require.Equal(t, first, w.began) })
+	})
+}
+
+func TestASnapshotOfAnAgentThatGoesBackWithTheStoreAndTheCatalogSignsShort(t *testing.T) {
+	xfail.Always(t, "if snapshots of an agent, the store and the catalog are all restored, no node knows what that agent wrote since")
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.noWitness = true
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		h.stop()
+		disk, store, since := h.disk.Snapshot().PassingFor(h.disk), w.backUp(), now()
+		h.boot()
+		h.steady("one", time.Minute)
+		h.crash()
+		w.restore(store)
+		notice := w.open(since)
+		h.reboot(disk)
+		pass(2 * time.Minute)
+		require.Equal(t, rawclient.Short, w.receipt("a", notice))
 	})
 }

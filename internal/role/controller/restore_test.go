@@ -256,3 +256,16 @@ func TestAReceiptOfAnEarlierReleaseProvesNothing(t *testing.T) {
 		require.Len(c, raw.reader.Losses(), 1)
 	})
 }
+
+// A third agent has joined since the backup, and has written.
+func TestACatalogThatGoesBackWithItsAggregatorsWarnsOfAnAgentThatItLacks(t *testing.T) {
+	xfail.Always(t, "if the store, the catalog and the aggregators are all restored, nothing warns of an agent that joined since, until it is back")
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		c.stop(replicas...)
+		raw.restoreFresh()
+		raw.sign(rawclient.Whole, "a", "b")
+		start()
+		time.Sleep(time.Minute)
+		require.NotEmpty(c, raw.reader.Losses())
+	})
+}
