@@ -209,6 +209,7 @@ func TestASnapshotOfAnAgentThatGoesBackWithTheStoreAndTheCatalogSignsShort(t *te
 		h.boot()
 		h.steady("one", time.Minute)
 		h.crash()
+		pass(time.Second)
 		w.restore(store)
 		notice := w.open(since)
 		h.reboot(disk)
