@@ -201,11 +201,12 @@ func (f *fleet) startAgent() {
 
 func (f *fleet) send(ctx context.Context, series []rawclient.Series) error {
 	f.mu.Lock()
-	life, filter := f.life, f.Filter
+	life := f.life
 	if life == nil {
 		f.mu.Unlock()
 		return errDown
 	}
+	filter := f.Filter
 	f.calls.Add(1)
 	f.mu.Unlock()
 	defer f.calls.Done()
