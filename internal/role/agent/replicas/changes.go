@@ -23,7 +23,7 @@ const mostCuts = 3
 // changes are the recent beginnings and ends of the series of one metric of a target.
 type changes struct {
 	// begins has the times of the scrapes that began a series.
-	begins []moment
+	begins []beginning
 	// edges has the series that such a scrape may lack.
 	edges []edge
 }
@@ -31,6 +31,12 @@ type changes struct {
 type moment struct {
 	at    int64
 	noted time.Duration
+}
+
+type beginning struct {
+	moment
+	// scraped means that the time is known to be that of a scrape. One that an exporter gave a sample says nothing of other series.
+	scraped bool
 }
 
 // edge is the first or the last live sample of a series.
@@ -41,11 +47,13 @@ type edge struct {
 	until int64
 	// short means that it is the last, and that some replica may not have had the series.
 	short bool
+	// guesses counts its cuts at times that may be no scrapes of its target.
+	guesses uint8
 }
 
 // forget forgets what was noted before a moment, and reports whether nothing is left.
 func (c *changes) forget(oldest time.Duration) bool {
-	c.begins = slices.DeleteFunc(c.begins, func(b moment) bool { return b.noted < oldest })
+	c.begins = slices.DeleteFunc(c.begins, func(b beginning) bool { return b.noted < oldest })
 	c.edges = slices.DeleteFunc(c.edges, func(e edge) bool { return e.noted < oldest })
 	return len(c.begins)+len(c.edges) == 0
 }
@@ -64,24 +72,20 @@ func (t *target) noteChange(series labels.Labels, before point, s rawclient.Samp
 		}
 		t.changes[string([]byte(name))] = c
 	}
-	consider := func(e edge, at int64) {
-		if e.at < at && at < e.until {
-			cuts = append(cuts, t.cut(e, at, now))
-		}
-	}
 	noteEdge := func(at, until int64, short bool) {
-		e := edge{series, moment{at, now}, min(until, at+t.group.Interval), short}
-		c.edges = append(c.edges, e)
+		c.edges = append(c.edges, edge{series: series, moment: moment{at, now}, until: min(until, at+t.group.Interval), short: short})
 		for _, b := range c.begins {
-			consider(e, b.at)
+			cuts = t.consider(cuts, &c.edges[len(c.edges)-1], b, now)
 		}
 	}
 	noteBeginning := func(at int64) {
-		if noteEdge(at, rawclient.EndOfTime, false); !slices.ContainsFunc(c.begins, func(b moment) bool { return b.at == at }) {
-			c.begins = append(c.begins[max(0, len(c.begins)-mostFates+1):], moment{at, now})
-			for _, e := range c.edges {
-				consider(e, at)
-			}
+		if noteEdge(at, rawclient.EndOfTime, false); slices.ContainsFunc(c.begins, func(b beginning) bool { return b.at == at }) {
+			return
+		}
+		b := beginning{moment{at, now}, t.isScrape(at)}
+		c.begins = append(c.begins[max(0, len(c.begins)-mostFates+1):], b)
+		for i := range c.edges {
+			cuts = t.consider(cuts, &c.edges[i], b, now)
 		}
 	}
 	if !live {
@@ -96,10 +100,40 @@ func (t *target) noteChange(series labels.Labels, before point, s rawclient.Samp
 	return cuts
 }
 
-// cut returns a marker that is judged once the rest of its scrape has come.
-func (t *target) cut(e edge, at int64, now time.Duration) postponed {
-	marker := rawclient.Series{Labels: e.series, Samples: []rawclient.Sample{{T: at, F: staleMarker}}}
-	return postponed{sender: sender{cut: likely}, series: marker, due: now, target: t, short: e.short}
+// consider adds a marker, if a beginning may call for one. That is judged once the rest of its scrape has come.
+// An edge has a few at most, however many times the series of its metric begin at.
+func (t *target) consider(cuts []postponed, e *edge, b beginning, now time.Duration) []postponed {
+	if b.at <= e.at || e.until <= b.at {
+		return cuts
+	}
+	if !b.scraped {
+		if !e.short || e.guesses == mostCuts || t.up != 0 && !t.several || t.senderAt(e.at) == t.senderAt(b.at) {
+			return cuts
+		}
+		e.guesses++
+	}
+	marker := rawclient.Series{Labels: e.series, Samples: []rawclient.Sample{{T: b.at, F: staleMarker}}}
+	if b.at < t.began {
+		now = max(now, t.cutsDue)
+	}
+	return append(cuts, postponed{sender: sender{cut: likely}, series: marker, due: now, target: t, short: e.short})
+}
+
+func (t *target) isScrape(at int64) bool { return !t.several && t.scraperAt(at) != nobody }
+
+// reconsider returns the cuts of the beginnings that an `up` has now shown to be scrapes.
+func (t *target) reconsider(now time.Duration) (cuts []postponed) {
+	for _, c := range t.changes {
+		for k := range c.begins {
+			if b := &c.begins[k]; !b.scraped && t.isScrape(b.at) {
+				b.scraped = true
+				for i := range c.edges {
+					cuts = t.consider(cuts, &c.edges[i], *b, now)
+				}
+			}
+		}
+	}
+	return cuts
 }
 
 // scraperAt returns the replica that scraped the target at a time, or nobody. Until its `up` has come, and of the times before this process, the phase tells.

@@ -123,3 +123,33 @@ func TestAScrapeOutOfTurnAfterARestartAddsNoOthers(t *testing.T) {
 		}
 	})
 }
+
+// Each container has a time of its own, as with cAdvisor, and all are replaced at once.
+func TestSeriesThatBeginAtManyTimesCostFewCuts(t *testing.T) {
+	for name, ups := range map[string][]string{"one target": {"up"}, "two share the instance": {"up", "up,path=other"}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const containers = 100
+				b := newBench(t)
+				for round := range int64(16) {
+					replica, second := []string{"a", "b"}[round%2], 15+round*15/2
+					b.sleepUntil(second)
+					var request []rawclient.Series
+					add := func(name string, at int64) {
+						series := labels.NewBuilder(nameOf(0, name)).Set("__replica__", replica).Labels()
+						request = append(request, rawclient.Series{Labels: series, Samples: []rawclient.Sample{{T: epoch + at, F: 1}}})
+					}
+					for i := range int64(containers) {
+						add(fmt.Sprint("cpu,container=", round/9*containers+i), second*1000-1-i*50)
+					}
+					for _, up := range ups {
+						add(up, second*1000)
+					}
+					_, err := b.Write(t.Context(), request)
+					require.NoError(t, err)
+				}
+				require.LessOrEqual(t, len(b.postponed), containers)
+			})
+		})
+	}
+}

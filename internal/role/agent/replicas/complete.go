@@ -74,13 +74,6 @@ func (f *Filter) isComplete(t *target, at int64, now time.Duration) bool {
 // The caller holds mu.
 func (f *Filter) ripen(p *postponed, now time.Duration, complete map[scrapesAt]bool) (due, needless bool) {
 	key := scrapesAt{p.target, p.series.Samples[0].T}
-	// The series may have a sample of that scrape in a request that is being held, or has failed.
-	if t := f.tracks[p.series.Labels.Hash()]; t != nil {
-		if c := t.cadenceOf(key.target.scraperAt(key.at)); c.counted < key.at && key.at <= c.last {
-			p.target.cutting = true
-			return false, now-p.due > idleAfter
-		}
-	}
 	if _, ok := complete[key]; !ok {
 		complete[key] = f.isComplete(key.target, key.at, now)
 	}
@@ -89,6 +82,13 @@ func (f *Filter) ripen(p *postponed, now time.Duration, complete map[scrapesAt]b
 	} else if now-p.due < overtakenHold {
 		p.target.cutting = true
 		return false, false
+	}
+	// The series may have a sample of that scrape in a request that is being held, or has failed.
+	if t := f.tracks[p.series.Labels.Hash()]; t != nil {
+		if c := t.cadenceOf(key.target.scraperAt(key.at)); c.counted < key.at && key.at <= c.last {
+			p.target.cutting = true
+			return false, now-p.due > idleAfter
+		}
 	}
 	return true, !p.short && (p.target.several || p.target.scraperAt(key.at) == nobody)
 }

@@ -3,6 +3,7 @@ package replicas
 import (
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -117,5 +118,16 @@ func TestAnUpgradeStoresNoScrapeOfBothReplicas(t *testing.T) {
 		b.upgrade()
 		b.sendOnTime("b", 52, 67)
 		b.requireStored(0, 15, 30, 45, 67)
+	})
+}
+
+func TestUpIsOneIfEitherReplicaReachesTheTarget(t *testing.T) {
+	xfail.Always(t, "a group has one leader, so if each replica loses another of its targets, one `up` has the values of both")
+	synctest.Test(t, func(t *testing.T) {
+		m := newEstate(t, 1, modelStory{targets: 2, fails: func(m *estate, server, target int, at time.Time) bool {
+			return server == target && at.Sub(m.began) > 8*m.interval
+		}}, true)
+		time.Sleep(24 * m.interval)
+		require.Empty(t, m.judge(modelStory{extra: 3, steadyUp: true}))
 	})
 }

@@ -144,13 +144,10 @@ func (f *Filter) inherit(e *entry, found relics) {
 		return
 	}
 	// The cuts wait until both replicas have had time to show at which moments they scrape.
-	t.changesRecalled = true
+	t.changesRecalled, t.cutsDue = true, now+time.Duration(g.Interval)*time.Millisecond+patience
 	for _, turn := range found.turns {
 		if turn.T >= e.rest[0].T-3*g.Interval-recallFor && turn.T < t.began {
-			for _, cut := range t.noteChange(turn.series, turn.before, turn.Sample, noPoint, now) {
-				cut.due += time.Duration(g.Interval)*time.Millisecond + patience
-				f.postpone(cut)
-			}
+			f.postpone(t.noteChange(turn.series, turn.before, turn.Sample, noPoint, now)...)
 		}
 	}
 }
@@ -218,7 +215,7 @@ func (f *Filter) selectorOf(series labels.Labels) (matchers []*labels.Matcher) {
 	return matchers
 }
 
-// add takes in one stored series. Each sample shows that its family was taken.
+// add takes in one stored series. A sample shows that its family was taken.
 func (r *relics) add(series labels.Labels, run []rawclient.Sample, interval int64) {
 	if isUpSeries(series) && len(run) > len(r.up) {
 		r.up = slices.Clone(run)
@@ -236,10 +233,12 @@ func (r *relics) add(series labels.Labels, run []rawclient.Sample, interval int6
 		if !s.Stale() && !isReport(series) {
 			r.taken[s.T].answered = true
 		}
-		if inFamily {
+		old := !s.Stale() && (interval > 0 && s.T-run[began].T > interval*3/2 || interval == 0 && i-began >= shortestRun)
+		// A series that just goes on is the leader's, or one replica's alone. Noting all of those would take too much memory.
+		if inFamily && (!old || interval > 0 && !inPhase(before.T, s.T, interval)) {
 			r.taken[s.T].takeFamily(family)
 		}
-		if !s.Stale() && (interval > 0 && s.T-run[began].T > interval*3/2 || interval == 0 && i-began >= shortestRun) {
+		if old {
 			r.steps[step{run[i-1].T, s.T}], r.steps[step{run[max(i-2, began)].T, s.T}] = true, true
 		}
 		before = before.then(s)

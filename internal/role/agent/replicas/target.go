@@ -46,6 +46,8 @@ type target struct {
 	began           int64
 	probe           *track
 	changesRecalled bool
+	// cutsDue is when the cuts of the times before began may be judged.
+	cutsDue time.Duration
 	// hasPast means that the read found scrapes of which no record tells.
 	hasPast bool
 }

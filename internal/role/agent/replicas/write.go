@@ -151,7 +151,9 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 			g.hear(now)
 		}
 		if !s.overdue && g.Paired {
-			t.receive(s.replica, series, now)
+			if t.receive(s.replica, series, now); isUpSeries(series.Labels) {
+				f.postpone(t.reconsider(now)...)
+			}
 		}
 		h := hearing{from: s.replica, group: g, target: t, labels: series.Labels, fresh: fresh, partnersDue: f.partnersDue, overdue: s.overdue, cut: s.cut}
 		h.retry = !s.overdue && f.isRetry(g, s.replica, now)

@@ -223,7 +223,7 @@ func (s *Scraper) Run(ctx context.Context) error {
 	s.mu.Unlock()
 	s.scrapes.Stop()
 	err := group.Wait()
-	if err := s.outbox.spool.sync(); err != nil {
+	if err := s.outbox.spool.close(); err != nil {
 		s.opts.Log.Error("some scrapes that were waiting may be lost", "err", err)
 	}
 	return err

@@ -55,6 +55,8 @@ type spool struct {
 	next             uint64
 	process          int
 	onDisk, inMemory int64
+	// reserve is diskReserve until the process ends.
+	reserve int64
 }
 
 type spooled struct {
@@ -70,7 +72,7 @@ type spooled struct {
 
 // openSpool takes up the scrapes that an earlier process left. It leaves a gap in the numbers after them.
 func openSpool(dir string, limit int64, lost func(error)) (*spool, error) {
-	s := &spool{dir: dir, process: 1, limit: limit, lost: lost, free: func() (uint64, error) {
+	s := &spool{dir: dir, process: 1, reserve: diskReserve, limit: limit, lost: lost, free: func() (uint64, error) {
 		var stat syscall.Statfs_t
 		err := syscall.Statfs(dir, &stat)
 		return stat.Bavail * uint64(stat.Bsize), err
@@ -148,7 +150,7 @@ func (s *spool) write(scrape *spooled) error {
 	if err := os.MkdirAll(s.dir, 0o750); err != nil {
 		return err
 	}
-	if free, err := s.free(); err == nil && free < uint64(diskReserve+scrape.size) {
+	if free, err := s.free(); err == nil && free < uint64(s.reserve+scrape.size) {
 		return errNoRoom
 	}
 	path := s.path(*scrape)
@@ -254,6 +256,14 @@ func (s *spool) sync() (err error) {
 		}
 	}
 	return err
+}
+
+// close is sync for a process that ends. The scrapes in memory would be lost, so they may have half of the disk's reserve.
+func (s *spool) close() error {
+	s.mu.Lock()
+	s.reserve = diskReserve / 2
+	s.mu.Unlock()
+	return s.sync()
 }
 
 // bytes is the size of the waiting scrapes.

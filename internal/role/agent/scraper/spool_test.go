@@ -81,3 +81,12 @@ func TestScrapesWaitInMemoryWhileTheDiskIsFull(t *testing.T) {
 	require.NoError(t, s.sync())
 	openTestSpool(t, dir, 1<<30).expect(t, "acd", 0)
 }
+
+func TestScrapesInMemorySurviveAStopOnAFullDisk(t *testing.T) {
+	dir := t.TempDir()
+	s := openTestSpool(t, dir, 1<<30)
+	s.free = func() (uint64, error) { return diskReserve - uint64(s.onDisk), nil }
+	s.add("abc", maxInMemory/4)
+	require.NoError(t, s.close())
+	openTestSpool(t, dir, 1<<30).expect(t, "abc", 0)
+}
