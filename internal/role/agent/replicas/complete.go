@@ -13,7 +13,7 @@ type certainty uint8
 const (
 	likely certainty = iota + 1
 	certain
-	// outvoted marks a cut that waits for nothing: see twins.go.
+	// outvoted marks a cut of a rule's series: see twins.go.
 	outvoted
 )
 
@@ -73,6 +73,9 @@ func (f *Filter) isComplete(t *target, at int64, now time.Duration) bool {
 // ripen decides whether a cut is to be judged now, or can be forgotten without a read. It notes in complete what it has found out.
 // The caller holds mu.
 func (f *Filter) ripen(p *postponed, now time.Duration, complete map[scrapesAt]bool) (due, needless bool) {
+	if p.cut == outvoted {
+		return f.ripenOutvote(p, now)
+	}
 	key := scrapesAt{p.target, p.series.Samples[0].T}
 	if _, ok := complete[key]; !ok {
 		complete[key] = f.isComplete(key.target, key.at, now)

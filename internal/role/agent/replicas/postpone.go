@@ -92,7 +92,7 @@ func (f *Filter) settlePostponed(ctx context.Context) bool {
 	f.postponed = slices.DeleteFunc(f.postponed, func(p postponed) bool {
 		if p.due > now {
 			return false
-		} else if p.target != nil {
+		} else if p.cut != 0 {
 			if ripe, needless := f.ripen(&p, now, complete); !ripe || needless {
 				return needless
 			}

@@ -67,6 +67,8 @@ type cadence struct {
 	// uneven means that the interval is not steady, and the last two gaps differ.
 	// ended means that a staleness marker has followed last.
 	uneven, ended bool
+	// since is the time of its first sample after the last staleness marker.
+	since int64
 	// decided is the time of its newest sample that has been stored or dropped.
 	decided int64
 	// counted is the time of its newest live sample that has been acknowledged.
@@ -156,7 +158,7 @@ func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 			oldest := slices.MinFunc(t.cadences, func(a, b cadence) int { return cmp.Compare(a.last, b.last) })
 			t.cadences = slices.DeleteFunc(t.cadences, func(c cadence) bool { return c == oldest })
 		}
-		i, t.cadences = len(t.cadences), append(t.cadences, cadence{replica: r, last: sent[0].T})
+		i, t.cadences = len(t.cadences), append(t.cadences, cadence{replica: r, since: sent[0].T, last: sent[0].T})
 	}
 	c := &t.cadences[i]
 	for _, s := range sent {
@@ -166,7 +168,7 @@ func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 		case s.Stale():
 			c.ended = true
 		case c.ended:
-			c.last, c.gap, c.ended = s.T, 0, false
+			c.since, c.last, c.gap, c.ended = s.T, s.T, 0, false
 		default:
 			c.add(s.T)
 		}

@@ -61,7 +61,7 @@ func (h *hearing) twinDue(before point, s rawclient.Sample) time.Duration {
 		return 0
 	case theirs.last >= s.T, !theirs.ended && s.T-theirs.last <= h.interval+overtakenHold.Milliseconds():
 		return since + overtakenHold
-	case !young || !inFamily && !isRecorded(h.labels):
+	case !young || !inFamily:
 		return 0
 	case h.target.twinLags(scrape{by, s.T}, h.interval):
 		return since + overtakenHold
@@ -78,22 +78,47 @@ func (t *target) twinLags(s scrape, interval int64) bool {
 }
 
 // awaitsTwin reports whether the leader has yet to begin the twin of a sample's scrape. A sample that goes on from the leader's waits anyway.
+// Of the series that the leader may not have, only histograms wait: a request that is held also holds up the groups that its replica leads.
 func (h *hearing) awaitsTwin(before point, s rawclient.Sample, after point) bool {
 	t, leader := h.target, h.group.last().Leader
-	return s.T-t.twinned <= 3*h.interval && leader != h.from && !h.overdue && after.T == never && h.track.waitedOut < s.T &&
-		(goesOnFrom(before, s) == s.Stale() || before.by == h.from) && h.group.frontier < s.T+h.interval && t.known(scrape{leader, s.T}).heard == 0
+	if s.T-t.twinned > 3*h.interval || leader == h.from || h.overdue || after.T != never || h.track.waitedOut >= s.T ||
+		h.group.frontier >= s.T+h.interval || t.known(scrape{leader, s.T}).heard != 0 {
+		return false
+	}
+	if theirs := h.track.cadenceOf(leader); s.Stale() && !theirs.ended && s.T-theirs.last <= h.interval*3/2 {
+		return true
+	}
+	_, inFamily := familyOf(h.labels)
+	return inFamily && (goesOnFrom(before, s) == s.Stale() || before.by == h.from && s.T-before.opened <= 2*h.interval)
 }
 
-// outvote returns a cut for a series that a rule gives one replica an evaluation before the other. The series that it replaces
-// cannot be ended then, since the twin's sample has that time. So this one ends a millisecond later, until the twin has it too.
+// outvote returns a cut for a series that a rule may give one replica an evaluation before the leader. The series that it replaces
+// cannot be ended then, since the twin's sample has that time. So this one ends a millisecond later, until the leader has it too.
 func (h *hearing) outvote(before point, s rawclient.Sample) []postponed {
-	_, inFamily := familyOf(h.labels)
-	if _, twin := h.target.twinOf(scrape{h.from, s.T}, h.labels); twin == nil || inFamily || s.Stale() || goesOnFrom(before, s) || !isRecorded(h.labels) || h.track.cuts > 0 {
+	if h.target.twinned == 0 || s.Stale() || goesOnFrom(before, s) || h.group.termAt(s.T).Leader == h.from || h.track.cuts > 0 || !isRecorded(h.labels) {
 		return nil
 	}
-	h.track.cuts++
+	if _, inFamily := familyOf(h.labels); inFamily {
+		return nil
+	}
 	marker := rawclient.Series{Labels: h.labels, Samples: []rawclient.Sample{{T: s.T + 1, F: staleMarker}}}
-	return []postponed{{sender: sender{cut: outvoted}, series: marker, due: h.now}}
+	return []postponed{{sender: sender{cut: outvoted}, series: marker, due: h.now, target: h.target}}
+}
+
+// ripenOutvote is ripen for such a cut. The caller holds mu.
+func (f *Filter) ripenOutvote(p *postponed, now time.Duration) (due, needless bool) {
+	t, series, at := p.target, f.tracks[p.series.Labels.Hash()], p.series.Samples[0].T-1
+	twin := scrape{t.group.termAt(at).Leader, at}
+	if series == nil {
+		return false, true
+	}
+	if theirs := series.cadenceOf(twin.by); theirs.since <= at && at <= theirs.last {
+		return false, true
+	}
+	if known := t.known(twin); known.heard == 0 || now-known.heard < patience || t.twinLags(twin, t.group.Interval) {
+		return false, now-p.due > overtakenHold
+	}
+	return true, slices.ContainsFunc(t.logs, func(l *scrapeLog) bool { return l.by != twin.by && t.known(scrape{l.by, at}).whole })
 }
 
 // isRecorded goes by the conventions for what rules make. The times that an exporter gives its samples say nothing of the interval.
