@@ -20,3 +20,13 @@ The script of a clone stops where [the clone's write is now refused](bug-clone-a
 | Late samples of another metric | | No verdict: it met our cap on memory once, and our limit of 700 s once. |
 
 Restarting all aggregators of 40,000 agents was not measured again, for want of machines.
+
+## Plans, waits, status and answers, once more
+
+The 42 scripts of those known bugs ran once each at 60de3d6, on four shared cores. 36 held as they are, and the distinct count missed its 300 ms again, with answers in 1.3 and 7.8 s. Five held only as adapted copies:
+
+| Scripts | Change | Why |
+|---|---|---|
+| Four on Cortex | Replicas start through `terrace cortex`. | The shipped file does not load otherwise. |
+| Two of those, which read old blocks | No `consistency_delay` | They empty every ingester seconds after an upload, to stand for 60 hours. [Gateways now leave out so young a block](gateway-skips-overlapping-samples.md). |
+| A refresh that goes back to an engine's own copy | A refusal of its `terrace wait` is ignored. | [It waits while an engine is cut off](bug-wait-returns-early.md). |
