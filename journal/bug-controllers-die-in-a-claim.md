@@ -20,5 +20,6 @@ An aggregator still uses the newest roster that it has, and an engine never goes
 
 The planted bug of an engine that trusts its rosters was caught by 1 of 300 seeds before this change, and by none after it, since any change of timing deals the seeds anew.
 `TestAnEngineDoubtsItsRostersWhileTheControllerIsOutOfReach` now forces that situation, and gets a wrong answer from the bug every time.
+The other planted bugs were then counted on 40 seeds. Seven were caught by at least 21 of them. A claim that does not rewind the cursor was caught by one, and now has `TestAClaimInTheMiddleOfARoundRewindsItsCursor`.
 
 **Cost.** While a node is unreachable, each marker takes one more read of the catalog. Claims that come together may need one more marker.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 )
 
@@ -39,6 +41,27 @@ func TestAnEngineDoubtsItsRostersWhileTheControllerIsOutOfReach(t *testing.T) {
 				require.NoError(s.t, s.askRecent(m, ""))
 			}
 		}
+	})
+}
+
+// A round has its roster, and then hears of a marker whose samples are of a source which that roster lacks.
+func TestAClaimInTheMiddleOfARoundRewindsItsCursor(t *testing.T) {
+	tell(t, func(s *story) {
+		s.burst(0, 0)
+		asked := make(chan struct{})
+		notice := sync.OnceFunc(func() { close(asked) })
+		s.meddle(func(m message) fate {
+			if m.method != pull.AgentChanges.Name {
+				return fate{}
+			}
+			notice()
+			return fate{delay: 200 * time.Millisecond}
+		})
+		<-asked
+		s.writeOne(s.all("agent")[0], s.sent, sample{1, s.bursts[0] - 70_000})
+		s.meddle(nil)
+		time.Sleep(time.Minute)
+		s.reviewBursts(s.sent, s.bursts)
 	})
 }
 

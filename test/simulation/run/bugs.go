@@ -48,13 +48,13 @@ var bugs = []bug{
 	{"a stand-in does not read a cut-off agent's markers", []edit{{
 		"internal/role/aggregator/standin.go", "if after != pull.Now {", "if false {",
 	}}},
-	{"a new claim does not rewind the cursor", []edit{{
-		"internal/role/aggregator/view.go", "} else if unseen {", "} else if unseen && false {",
-	}}},
 }
 
 // rareBugs took hundreds or thousands of seeds to show. Each is named for the scripted test that must catch it.
 var rareBugs = []bug{
+	{"TestAClaimInTheMiddleOfARoundRewindsItsCursor", []edit{{
+		"internal/role/aggregator/view.go", "} else if unseen {", "} else if unseen && false {",
+	}}},
 	{"TestAnEngineDoubtsItsRostersWhileTheControllerIsOutOfReach", []edit{{
 		"internal/protocol/catalog/follower.go", "case missed:", "case false:",
 	}}},
