@@ -79,9 +79,11 @@ type decoder struct {
 	symbols []string
 	// owned holds copies of the symbols that metadata uses.
 	owned map[uint64]string
+	// described has the bytes of each family's longest metadata. Version 2.0 may share one text among them, and the store gets it for each.
+	described map[string]int
 	// slab backs the samples of all series.
 	slab []rawclient.Sample
-	// grown counts the bytes of labels and histograms, which can be far larger in memory than in the message.
+	// grown counts the bytes of labels, histograms and metadata, which can be far larger in memory than in the message.
 	grown int
 	// fixed is the memory of the series and samples themselves.
 	fixed int
@@ -92,7 +94,7 @@ type decoder struct {
 }
 
 func decode(message []byte, v *version, limits Limits, hold func(bytes int) bool) (*batch, error) {
-	d := &decoder{version: v, limits: limits, hold: hold, builder: protofield.NewLabels()}
+	d := &decoder{version: v, limits: limits, hold: hold, described: map[string]int{}, builder: protofield.NewLabels()}
 	err := d.measure(message)
 	if err == nil {
 		err = d.decodeAll(message)
@@ -150,7 +152,7 @@ func (d *decoder) measure(message []byte) error {
 func (d *decoder) checkGrowth() error {
 	switch {
 	case d.grown > d.limits.DecodedBytes:
-		return tooLarge("bytes of labels and histograms in memory", d.limits.DecodedBytes)
+		return tooLarge("bytes of labels, histograms and metadata in memory", d.limits.DecodedBytes)
 	case !d.hold(d.fixed + d.grown):
 		return errBusy
 	}
@@ -246,9 +248,21 @@ func (d *decoder) decodeSeries(message []byte, index int) error {
 	case cause != "":
 		d.refuse(problem{origin: index, series: describe(d.pairs), times: rawclient.Times(s.Samples), cause: cause})
 	case len(s.Samples) > 0 || !s.Metadata.IsEmpty():
+		d.countMetadata(s)
 		d.series, d.origin = append(d.series, s), append(d.origin, index)
 	}
 	return nil
+}
+
+func (d *decoder) countMetadata(s rawclient.Series) {
+	size := len(s.Metadata.Help) + len(s.Metadata.Unit)
+	if size == 0 {
+		return
+	}
+	if family := s.Family(); size > d.described[family] {
+		d.grown += size - d.described[family]
+		d.described[family] = size
+	}
 }
 
 // addReferences reads labels_refs, packed or not, and reports whether all of them name symbols.

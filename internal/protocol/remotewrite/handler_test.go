@@ -302,6 +302,25 @@ func TestPackedBucketsCountByTheirMemory(t *testing.T) {
 	}
 }
 
+func TestASharedHelpTextCountsForEachMetric(t *testing.T) {
+	for metrics, want := range map[int]int{1: http.StatusNoContent, 100: http.StatusRequestEntityTooLarge} {
+		symbols, request := writev2.NewSymbolTable(), &writev2.Request{}
+		for i := range 100 {
+			request.Timeseries = append(request.Timeseries, writev2.TimeSeries{
+				LabelsRefs: symbols.SymbolizeLabels(labels.FromStrings(model.MetricNameLabel, fmt.Sprint("m", i%metrics), "i", fmt.Sprint(i)), nil),
+				Samples:    []writev2.Sample{{Timestamp: now}},
+				Metadata:   writev2.Metadata{HelpRef: symbols.Symbolize(strings.Repeat("h", 10_000))},
+			})
+		}
+		request.Symbols = symbols.Symbols()
+		handler := Handler(func(_ context.Context, series []rawclient.Series) ([]rawclient.Refusal, error) {
+			require.Greater(t, rawclient.Bytes(series[0]), 10_000, "batches are cut by that")
+			return nil, nil
+		}, Limits{DecodedBytes: 500_000})
+		require.Equal(t, want, post(handler, typeV2, marshal(t, request)).Code, metrics)
+	}
+}
+
 func TestEncodeRoundTrip(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 50 {

@@ -195,7 +195,7 @@ func pieces(series []Series) iter.Seq[piece] {
 			overhead := s.overhead()
 			if len(s.Samples) == 0 {
 				described = append(described, s)
-				if size += overhead + len(s.Metadata.Help); size >= RequestBytes && !flush() {
+				if size += overhead; size >= RequestBytes && !flush() {
 					return
 				}
 				continue
@@ -230,7 +230,9 @@ func (s Sample) Bytes() int {
 	return s.H.Size()
 }
 
-func (s Series) overhead() int { return 64 + int(s.Labels.ByteSize()) }
+func (s Series) overhead() int {
+	return 64 + int(s.Labels.ByteSize()) + len(s.Metadata.Help) + len(s.Metadata.Unit)
+}
 
 // Bytes is about what some series take, in a request or in memory.
 func Bytes(series ...Series) (size int) {
