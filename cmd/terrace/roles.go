@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"syscall"
@@ -143,5 +144,12 @@ func (c rawCommand) Run(ctx context.Context) error {
 	if err := setCeiling(&c.Node, 0, rawCeiling()); err != nil {
 		return err
 	}
-	return node.Run(ctx, wire.Raw, c.Node, func(ctx context.Context, n *node.Node) error { return raw.Run(ctx, n, c.Config) })
+	return node.Run(ctx, wire.Raw, c.Node, func(ctx context.Context, n *node.Node) error {
+		err := raw.Run(ctx, n, c.Config)
+		if errors.Is(err, raw.ErrDamaged) && ctx.Err() == nil {
+			n.Log.Error("Starting again", "err", err)
+			return errors.Join(err, startAgain())
+		}
+		return err
+	})
 }

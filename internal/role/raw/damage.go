@@ -31,6 +31,10 @@ const damageName = "damaged"
 // pulseMargin makes sure that the pulse which the catalog has saved is among those withdrawn.
 const pulseMargin = 30 * time.Second
 
+// ErrDamaged ends a run that finds damage as it opens its database again. The leader and all readers have checked this run,
+// and check again only when they meet another. So the caller should begin one.
+var ErrDamaged = errors.New("the raw store has found damage in a log, and must start again")
+
 var (
 	pulse = rawclient.Marker{Writer: "@pulse", Changed: pane.Span{From: 1}}
 	// noting guards the file.
@@ -107,6 +111,15 @@ func (r rewriter) pulsesBeforeDamage(damagedSegment string) (first, last int64, 
 		})
 	}
 	return first, last, found, err
+}
+
+// checkUndamaged fails with ErrDamaged if damage has been noted.
+func checkUndamaged(dir string) error {
+	_, noted, err := readTime(filepath.Join(dir, damageName))
+	if noted {
+		return ErrDamaged
+	}
+	return err
 }
 
 // withdrawPulses acts on the damage that has been noted, if any. Nobody else may be using the database yet.

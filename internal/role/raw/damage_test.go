@@ -2,6 +2,7 @@ package raw
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -118,6 +119,31 @@ func TestReadersWaitForTheLeaderAfterDamage(t *testing.T) {
 			require.Contains(t, why, "no controller has checked it")
 		})
 	}
+}
+
+func TestDamageThatAReopeningFindsEndsTheRun(t *testing.T) {
+	dir, first := t.TempDir(), time.Now().UnixMilli()-40*minute
+	s := open(t, dir)
+	for i := range int64(40) {
+		s.pulseAt(t, first+i*minute)
+	}
+	s.stop()
+
+	running, err := openStore(dir, defaultRetention, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	openings := 0
+	err = running.run(ctx, func() {
+		if openings++; openings > 1 {
+			cancel()
+			return
+		}
+		flip(t, filepath.Join(dir, "tsdb", "wal", "00000000"), 400, 2)
+		running.db.logs.fail(syscall.EIO)
+	})
+	require.ErrorIs(t, err, ErrDamaged)
+	require.Less(t, open(t, dir).lastPulse(t), first+39*minute, "the next run reports the loss")
 }
 
 func TestNoFlippedBitPassesForACrash(t *testing.T) {

@@ -167,6 +167,11 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		}
 		return s.openDatabase(ctx)
 	}
+	if s.served {
+		if err := checkUndamaged(dir); err != nil {
+			return nil, errors.Join(err, db.close())
+		}
+	}
 	db.doubt(db.Head().MaxOOOTime())
 	// The out-of-order log may name series whose records the crash took. Their numbers are about
 	// to be used again, so it must be emptied before the first write.

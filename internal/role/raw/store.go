@@ -39,8 +39,9 @@ type store struct {
 	clock       clock
 	// space returns the free and total bytes of the disk.
 	space func() (free, total uint64, err error)
-	// ballastFailed is when the ballast last could not be made. Only run uses it.
+	// ballastFailed is when the ballast last could not be made, and served is set once a database has been open. Only run uses them.
 	ballastFailed time.Time
+	served        bool
 
 	// writers are the turns of forward, by the hash of a writer's name.
 	writers [4096]sync.Mutex
@@ -106,6 +107,7 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 			return fmt.Errorf("opening the raw store in %s: %w", s.dir, err)
 		}
 		s.set(db)
+		s.served = true
 		started()
 		s.tend(ctx, db)
 		s.set(nil)
