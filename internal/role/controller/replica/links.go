@@ -3,8 +3,13 @@ package replica
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
 	"os"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
@@ -35,4 +40,20 @@ func (r *Replica) whileTrustHolds(ctx context.Context) (context.Context, context
 		}
 	}()
 	return ctx, cancel
+}
+
+// closeAtCertificatesEnd returns a ConnState that closes each connection when its caller's certificate ends.
+// A check of each request would not do, since one of etcd's lasts as long as its connection.
+func closeAtCertificatesEnd() func(net.Conn, http.ConnState) {
+	var timers sync.Map
+	return func(conn net.Conn, state http.ConnState) {
+		if timer, ok := timers.LoadAndDelete(conn); ok {
+			timer.(*time.Timer).Stop()
+		}
+		if secure, ok := conn.(*tls.Conn); ok && (state != http.StateClosed && state != http.StateHijacked) {
+			if shown := secure.ConnectionState().PeerCertificates; len(shown) > 0 {
+				timers.Store(conn, time.AfterFunc(time.Until(shown[0].NotAfter), func() { _ = conn.Close() }))
+			}
+		}
+	}
 }

@@ -158,6 +158,7 @@ func (r *Replica) serve(ctx context.Context) error {
 		}
 	})
 	peers := &http.Server{Handler: wire.Only(mux), ReadHeaderTimeout: time.Minute, ErrorLog: slog.NewLogLogger(r.Log.Handler(), slog.LevelDebug)}
+	peers.ConnState = closeAtCertificatesEnd()
 	if r.tls.Empty() { // or else the listener lets only replicas in
 		peers.BaseContext = func(net.Listener) context.Context { return wire.WithCaller(context.Background(), wire.Local) }
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"os"
@@ -22,7 +23,9 @@ import (
 	"go.etcd.io/etcd/server/v3/storage"
 	"go.uber.org/zap"
 
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
 	"github.com/pellucid-freight/terrace/internal/platform/port"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 )
 
@@ -231,6 +234,36 @@ func TestReplicasTalkOverMutualTLS(t *testing.T) {
 	older.InsecureSkipVerify, older.MaxVersion = true, tls.VersionTLS12
 	_, err = (&tls.Dialer{Config: older}).DialContext(t.Context(), "tcp", strings.TrimPrefix(c.urls["a"], "https://"))
 	require.ErrorContains(t, err, "protocol version")
+}
+
+func TestAReplicasConnectionEndsWithItsCertificate(t *testing.T) {
+	c, dir := newCluster(t, "a"), t.TempDir()
+	authority, _, err := certs.OpenAuthority(dir)
+	require.NoError(t, err)
+	issue := func(id string, life time.Duration) string {
+		_, err := authority.Issue(dir, []wire.Identity{{Role: wire.Controller, ID: id}}, life, time.Now())
+		require.NoError(t, err)
+		return filepath.Join(dir, id+".controller.pem")
+	}
+	own := issue("a", time.Hour)
+	c.tls = TLS{CertFile: own, KeyFile: own, CAFile: filepath.Join(dir, "ca.pem"), Name: certs.HostName(wire.Controller)}
+	c.urls["a"] = strings.Replace(c.urls["a"], "http", "https", 1)
+	c.start("a")
+	c.write("a")
+
+	other := issue("b", 4*time.Second)
+	pair, err := tls.LoadX509KeyPair(other, other)
+	require.NoError(t, err)
+	dialer := tls.Dialer{Config: &tls.Config{Certificates: []tls.Certificate{pair}, InsecureSkipVerify: true}}
+	conn, err := dialer.DialContext(t.Context(), "tcp", strings.TrimPrefix(c.urls["a"], "https://"))
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.SetDeadline(time.Now().Add(30*time.Second)))
+	_, err = io.WriteString(conn, "GET /version HTTP/1.1\r\nHost: a\r\n\r\n")
+	require.NoError(t, err)
+	reply, err := io.ReadAll(conn)
+	require.NoError(t, err, "the connection is still open")
+	require.Contains(t, string(reply), "200 OK")
 }
 
 func TestAReplicaIsReplacedAtAnotherAddress(t *testing.T) {
