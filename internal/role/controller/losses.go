@@ -382,7 +382,10 @@ func describeLosses(status *admin.Status, losses []plan.Loss) {
 			problem(status, "raw_loss", "Wait. Agents are sending them again.", "%s, and its reads are refused", what)
 		case plan.Overdue:
 			problem(status, "raw_loss", "Start them on their own disks. If one has only moved, remove its former self with terrace node remove. The controller's log names one.", "%s, and %d agents have not sent them again", what, loss.Silent)
-		case plan.Covered, plan.Lasting, plan.Mended: // there is nothing to do
+		case plan.Lasting:
+			problem(status, "raw_loss_lasting", "Load that time again if you have it elsewhere. The warning ends with the store's retention.",
+				"%s and before %s, which no agent can send again, so answers that reach into them warn", what, time.UnixMilli(loss.Arrived.To).UTC().Format(time.RFC3339))
+		case plan.Covered, plan.Mended: // there is nothing to do
 		}
 	}
 }

@@ -32,3 +32,12 @@ func TestADrainedEngineIsNeededWhileItHoldsTheOutgoingGeneration(t *testing.T) {
 		require.Contains(c, c.statusText(), holder+" still has work")
 	})
 }
+
+func TestStatusListsEachLossThatAnswersWarnOf(t *testing.T) {
+	for _, state := range []plan.LossState{plan.Covered, plan.Overdue, plan.Lasting} {
+		var status admin.Status
+		loss := plan.Loss{State: state}
+		describeLosses(&status, []plan.Loss{loss})
+		require.Equal(t, loss.Warns(), len(status.Problems) == 1, state)
+	}
+}
