@@ -96,6 +96,10 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 	receipts, err := w.pulsed.Receipts(ctx, loss)
 	c.counted, c.failure = time.Now(), errors.Join(c.failure, err)
 	maps.Copy(c.receipts, receipts)
+	// A store with a full disk takes no notice and no receipt. Agents that can read it still report what they miss.
+	if loss.Unwatched && c.told.IsZero() && err == nil {
+		c.told = time.Now()
+	}
 	var t debts
 	if err := w.replica.peek(func(s *rules.State) { t = w.count(s, loss, c) }); err != nil || c.told.IsZero() {
 		return errors.Join(c.failure, err)

@@ -39,6 +39,7 @@ type lossyRaw struct {
 	unsynced   atomic.Bool
 	lateLost   atomic.Bool
 	pulsesFail atomic.Bool
+	full       atomic.Bool
 	receipts   map[string]rawclient.Receipt
 	started    time.Time
 	origin     durable.Origin
@@ -125,6 +126,9 @@ func (r *lossyRaw) FirstMissing(_ context.Context, _ int, pulses []plan.Position
 }
 
 func (r *lossyRaw) Announce(ctx context.Context, loss plan.Loss, at plan.Position) error {
+	if r.full.Load() {
+		return errRawDown
+	}
 	if r.locked(func() { r.announced = time.Now() }); loss.Unwatched {
 		loss.Arrived.From = loss.Arrived.To
 	}
@@ -374,6 +378,23 @@ func TestAStartThatNoLeaderWatchedIsTrustedOnlyOnTheAgentsWord(t *testing.T) {
 			} else {
 				require.ErrorContains(c, raw.read(c.Context()), "agents are sending them again")
 			}
+		})
+	}
+}
+
+func TestAnUnwatchedStartOnAFullDiskIsReadAsIfAgentsWereSilent(t *testing.T) {
+	for _, folder := range []string{"first", "copy"} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+			c.stop(replicas...)
+			time.Sleep(time.Minute)
+			raw.restart(0)
+			raw.locked(func() { raw.origin.Folder = folder })
+			raw.full.Store(true)
+			raw.pulsesFail.Store(true)
+			start()
+			time.Sleep(3 * unwatchedPatience)
+			require.NoError(c, raw.read(c.Context()))
+			require.Equal(c, folder == "copy", slices.ContainsFunc(c.state().Catalog().Losses, plan.Loss.Warns))
 		})
 	}
 }
