@@ -336,7 +336,7 @@ func (c *Change) Rebind(rings int) {
 	}
 	short := direct > 0 && (c.head.Catalog.Retention == 0 || direct > c.now-c.head.Catalog.Retention)
 	// Those of the former store, which may have had other rings, are taken over by these.
-	setback := c.head.Heir || c.isSetBack() || len(c.head.Catalog.Setbacks) > 0 || c.now-int64(c.head.Abandoned) < plan.AgentsKeep && c.head.Abandoned > 0
+	setback := c.isSetBack() || len(c.head.Catalog.Setbacks) > 0 || c.now-int64(c.head.Abandoned) < plan.AgentsKeep && c.head.Abandoned > 0
 	c.head.Rings, c.head.Catalog.Setbacks, c.head.Heir = nil, nil, false
 	c.head.Catalog.Losses = slices.DeleteFunc(slices.Clone(c.head.Catalog.Losses), func(l plan.Loss) bool { return l.State != plan.Lasting })
 	for ring := range rings {

@@ -94,7 +94,7 @@ func (c *Change) SetBack(since int64, rings int) {
 
 // ClearSetback records that a look has acted on one, unless there is news since.
 func (c *Change) ClearSetback(ring int, acted plan.Setback) {
-	if pending, ok := c.head.Catalog.Setbacks[ring]; ok && pending == acted {
+	if pending, ok := c.head.Catalog.Setbacks[ring]; ok && pending == acted && !c.head.Heir {
 		c.head.Catalog.Setbacks = maps.Clone(c.head.Catalog.Setbacks)
 		if delete(c.head.Catalog.Setbacks, ring); len(c.head.Catalog.Setbacks) == 0 {
 			c.head.Catalog.Setbacks = nil

@@ -120,6 +120,8 @@ func TestANewCatalogThatTakesOverALostClusterLacksItsClaims(t *testing.T) {
 	w.do(func(c *Change) { c.Bind(Binding{}, "new", "here", nil) })
 	w.claim("a", 10, "host=s")
 	w.do(func(c *Change) { c.Bind(c.Binding(), "heir", "here", []string{"new"}, "lost") })
+	w.do(func(c *Change) { c.ClearSetback(0, plan.Setback{}) }) // a look that was under way
+	require.True(t, w.Catalog().MayLackClaims(), "an engine may make a round before the leader's next look")
 	w.do(func(c *Change) { c.Rebind(1) })
 	require.True(t, w.Catalog().MayLackClaims())
 	require.False(t, w.Replaced(1))

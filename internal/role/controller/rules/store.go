@@ -38,6 +38,9 @@ func (c *Change) Bind(from Binding, id, address string, stamps []string, former 
 			c.NoteUnstamped()
 		}
 		c.head.OldestStamp, c.head.Heir = 0, c.head.Heir || len(former) > 0
+		if c.head.Heir { // Those nodes are served from this commit on.
+			c.SetBack(0, 1)
+		}
 		c.succeed(slices.Concat(former, stamps, []string{from.ID}))
 	}
 }
