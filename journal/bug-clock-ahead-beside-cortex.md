@@ -11,3 +11,7 @@ It now asks every listed machine of the ring, and goes by two that agree. That c
 **Test.** `TestOneReplicasClockDoesNotSetTheCommonTime`.
 
 **What remains.** Most of a ring sharing the wrong clock, as on one machine. The cure would be a new series of markers. `TestWritesResumeAfterAClockThatTheRingSharesWasFarAhead` shows it.
+
+**Tried:** an agent that believes no large step, however long it lasts. That passed the test's case of a step, and the agent's other tests. It failed the case of a start, where there is no earlier time to go by.
+It was not kept. A machine that wakes from suspension, or whose slow clock is set right, makes the same step, and would issue positions hours in the past until its agent restarts.
+By reading, a resend goes by those positions to tell when samples arrived, so that could turn an outage into lost samples.

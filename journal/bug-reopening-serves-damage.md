@@ -3,7 +3,7 @@
 **Found by** the independent check of the core, by reading.
 
 **How it shows.** After a disk error the embedded store opens its database again. If its log has been damaged meanwhile, it drops those records and goes on.
-Its own API then served the hole until the leader's next look, and without a leader for good. That was shown on the store alone, and not on a cluster.
+Its own API then served the hole until the leader's next look, and without a leader for good. On a cluster with its controllers paused, a sum of 100 read 99. That read now waits, and has 100 once they run.
 
 **Cause.** The leader's check, and each reader's, hold for one run of the store. Opening the database again began no new one.
 

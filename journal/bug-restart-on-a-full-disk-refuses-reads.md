@@ -7,6 +7,6 @@
 **Fix.** They run from when the store can first be read. The start is then judged as if no agent had answered: it passes if the store has its own folder and was not cut off by a loss of power, and otherwise answers warn
 until the agents can confirm. A loss that is known still refuses reads, since nothing can be sent again.
 
-**Test.** `TestAnUnwatchedStartOnAFullDiskIsReadAsIfAgentsWereSilent`. The script holds.
+**Test.** `TestAnUnwatchedStartOnAFullDiskIsReadAsIfAgentsWereSilent`. The script holds. `TestAMarkerThatIsGoneIsReportedThoughTheStoreTakesNoWrites` checks what this relies on: an agent that misses a write still tells the controller.
 
 **Cost.** Such a start takes the whole 12 s.

@@ -22,7 +22,7 @@ Once under 5 GiB are free, the store also holds a ballast file of three quarters
 | A ballast on every disk | A copy or a test of the smallest store would take 192 MiB. |
 
 **What remains.** A start still needs a disk that takes writes. It answers 503 and keeps trying if there is no ballast, as at a quota on a disk with room,
-or if the other program takes the freed space too. If the disk fails while the TSDB reads its log, before the store can reach the queue, that start exits.
+or if the other program takes the freed space too. If the disk fails while the TSDB reads its log, before the store can reach the queue, that start exits. `TestAStartAtAQuotaServesReads` shows the first, and is expected to fail.
 
 **Tests.** `TestReadsGoOnAfterAFailedChunkWrite`, `TestReadsGoOnAfterAChunkWriteFailsInACompaction` and `TestAStartOnADiskThatAnotherProgramHasFilledServesReads`.
 The write that meets the failure may now show whole, as one whose sync fails does.

@@ -7,12 +7,12 @@ So the refusals last as long as the resend, which took 2 to 3 minutes there, or 
 
 **What has changed.** A planned query's wait for raw [is no longer renewed](bug-eviction-renews-the-wait.md). An agent that has moved, lapsed or been removed is not waited for. That run was not repeated.
 
-**Options for the rest,** of which none was built:
+**Attempts at the rest.** The first two were built, and run with an agent that is paused through a restore of the embedded store.
 
-| Option | Why not |
+| Attempt | Outcome |
 |---|---|
-| Read at once, with a warning | The answer lacks samples that are about to come back. A warning is for those that nobody can send. |
-| Stop waiting for an agent that is late | A paused or cut-off one looks the same, and has the samples. While reads are refused, a [second value](bug-rival-of-an-early-sample.md) cannot replace one of them. |
-| Refuse only the reads that match a silent agent's sources | Nearly every dashboard query reads all hosts. |
+| Stop waiting for an agent that aggregators call late | Reads were still refused after a minute. By reading, that is because a stand-in needs the store, so no round can find an agent late once the loss is open. |
+| Wait for any agent only as long as one look | Reads went on after 15 s, and gave 60 for 84 with a warning, though the paused agent had the rest. Four of the controller's tests failed. A pause may cost time, but not a right answer. |
+| Refuse only the reads that match a silent agent's sources | Not built: nearly every dashboard query reads all hosts. |
 
 **Test.** `TestReadsDoNotWaitMinutesForADeadAgentAfterALoss`, which is expected to fail.

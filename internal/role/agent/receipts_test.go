@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -144,6 +145,32 @@ func TestAMarkerThatIsGoneIsReportedUnlessItsLossWasAnnounced(t *testing.T) {
 			require.Equal(t, announced, calls()["controller lost"] == 0)
 		})
 	}
+}
+
+func TestAMarkerThatIsGoneIsReportedThoughTheStoreTakesNoWrites(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		store := w.backUp()
+		h.steady("one", time.Minute)
+		var heard atomic.Bool
+		w.locked(func() {
+			w.fault = func(_ *host, step string) error {
+				switch step {
+				case "raw series", "raw marker":
+					return errDown
+				case "controller lost":
+					time.Sleep(time.Second)
+				case "controller heard of a loss":
+					heard.Store(true)
+				}
+				return nil
+			}
+		})
+		w.restore(store)
+		pass(10 * time.Minute)
+		require.True(t, heard.Load())
+	})
 }
 
 func TestACopyThatStartedBesideADoubtedStoreSignsShortMuchLater(t *testing.T) {

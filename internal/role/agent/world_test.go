@@ -293,7 +293,12 @@ func (l *life) owns(_ context.Context, r controlapi.OwnsRequest) (bool, error) {
 	return owns, l.step("controller", "owns")
 }
 
-func (l *life) lost(context.Context, plan.Position) error { return l.step("controller", "lost") }
+func (l *life) lost(ctx context.Context, _ plan.Position) error {
+	if err := cmp.Or(l.step("controller", "lost"), ctx.Err()); err != nil {
+		return err
+	}
+	return l.step("controller", "heard of a loss")
+}
 
 func (l *life) wrote(_ context.Context, r controlapi.WroteRequest) (wrote bool, _ error) {
 	l.host.locked(func() {

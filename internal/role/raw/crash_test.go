@@ -22,6 +22,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // afterPowerLoss returns a copy of an idle store's directory as a loss of power could leave it. The logs keep
@@ -252,6 +253,20 @@ func TestFailedChunkWrite(t *testing.T) {
 	}
 	c.kill()
 	w.check(t, startChild(t, dir), now)
+}
+
+func TestAStartAtAQuotaServesReads(t *testing.T) {
+	xfail.Always(t, "the store must write to start, so at a quota it serves no reads")
+	dir, now, w := t.TempDir(), time.Now().UnixMilli(), newWriter(0)
+	c := startChild(t, dir)
+	require.NoError(t, w.write(t, c, now))
+	c.kill()
+
+	c = spawnChild(t, dir, "TERRACE_TEST_RAW_LIMIT=20000")
+	require.Eventually(t, func() bool {
+		_, err := c.Markers(t.Context(), w.host, 0)
+		return err == nil
+	}, 5*time.Second, 20*time.Millisecond)
 }
 
 // These series are too short to fill a chunk, so a log fails first, in the middle of a record.
