@@ -36,6 +36,8 @@ One sender's layout could thus stop a store, to mend a value inside the zero buc
 **What remains.** Samples that an earlier release took, or that were written straight to Cortex, have no mark.
 
 A sum of histograms with unlike zero thresholds can depend on the order of a Go map inside the Prometheus engine. Summaries leave those groups to raw, which varies as Prometheus does.
+It also depends on the order of the series. The independent check of the clients once saw a p99 of 393 on Cortex and 40 from a server; its data were not kept. The plain engine, given three histograms with thresholds of 0, 0.001 and 40
+in all six orders, gave 40 in three and 253 in the others, where it counted one bucket twice. A server's order is that in which it met the series, so no store can match it.
 
 **Tests.** `TestEmptyBucketsCountAsTheyWereWritten` in `test/histograms`, `TestAnEmptySideIsToldFromPadding`, and the counter in `TestAReadDoesNotTearTheRecordOfALateHistogram`.
 
