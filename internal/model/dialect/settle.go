@@ -116,8 +116,10 @@ func (s *settler) settleBinary(e *parser.BinaryExpr) {
 		kept, bar, raise, lower = bar, kept, lower, raise
 	}
 	switch v, constant := Constant(*bar); {
-	case e.Op.IsComparisonOperator() && constant && v == 0:
+	case e.ReturnBool && constant && v == 0:
 		s.settleZero(*kept)
+	case e.Op.IsComparisonOperator() && constant && v == 0:
+		settleDifference(*kept)
 	case e.Op == parser.GTR, e.Op == parser.LTE:
 		*bar = raise.around(*bar)
 	case e.Op == parser.LSS, e.Op == parser.GTE:

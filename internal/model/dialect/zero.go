@@ -10,7 +10,30 @@ import (
 // operator that tells zero from other values, sums are settled before they cancel. Equal ones then give exactly zero,
 // and all that follows is computed from the same bits on every path.
 
-// settleZero is for an operand that is compared with zero. It finds what cancels sums, below the operators that hand a zero on.
+// settleDifference is settleZero for the operand of a filter. That shows its values, and rounding spoils a small
+// difference of large sums, so only a difference that stands right there, or a multiple of one, is settled.
+func settleDifference(expr parser.Expr) {
+	switch e := Unparen(expr).(type) {
+	case *parser.UnaryExpr:
+		settleDifference(e.Expr)
+	case *parser.Call:
+		if e.Func.Name == "abs" {
+			settleDifference(e.Args[0])
+		}
+	case *parser.BinaryExpr:
+		switch e.Op {
+		case parser.SUB:
+			e.LHS, e.RHS = toSettled.around(e.LHS), toSettled.around(e.RHS)
+		case parser.MUL:
+			settleDifference(e.LHS)
+			settleDifference(e.RHS)
+		case parser.DIV:
+			settleDifference(e.LHS)
+		}
+	}
+}
+
+// settleZero is for an operand that is compared with zero, and whose values are not shown. It finds what cancels sums, below the operators that hand a zero on.
 func (s *settler) settleZero(expr parser.Expr) {
 	if expr = Unparen(expr); s.zeroed[expr] {
 		return

@@ -116,3 +116,33 @@ func TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath(t *testing.T) {
 		assert.Zero(t, differing(got, want), text)
 	}
 }
+
+func TestAFilterOfSumsThatCancelFallsTheSameWayOnEveryPath(t *testing.T) {
+	xfail.Always(t, "under a filter, what is left of sums that cancel below another operator goes by the last digit")
+	engine, text := signedEngine(t), `sum(`+gap+`) != 0`
+	got, _ := askSigned(t, engine, text, "")
+	want, _ := askSigned(t, engine, text, query.FromRaw)
+	assert.Zero(t, differing(got, want))
+}
+
+// later is a small difference of large sums.
+const later = `sum(level + 1e9 + 0.0008) - sum(level + 1e9)`
+
+func requireUnchangedByAFilter(t *testing.T, texts ...string) {
+	engine := signedEngine(t)
+	for _, text := range texts {
+		got, _ := askSigned(t, engine, `(`+text+`) > 0`, query.FromRaw)
+		want, _ := askSigned(t, engine, text, query.FromRaw)
+		require.NotEmpty(t, want)
+		assert.Zero(t, differing(got, want), text)
+	}
+}
+
+func TestAFilterShowsTheValuesThatItIsGiven(t *testing.T) {
+	requireUnchangedByAFilter(t, `max(`+later+`)`, `delta(sum(level * 0 + 1e11 + time() / 7)[2m:1m])`)
+}
+
+func TestAFilterShowsTheDifferenceThatItIsGiven(t *testing.T) {
+	xfail.Always(t, "the operands of a difference right under a filter with 0 are rounded to 12 digits, which shows in its value")
+	requireUnchangedByAFilter(t, later)
+}
