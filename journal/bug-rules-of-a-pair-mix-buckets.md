@@ -17,6 +17,8 @@ It also found that a label which changes counted twice, when the other replica's
 
 - Timing the wait from the owner's last request. Each retry renewed it, and two replicas waited for each other for good.
 - Dropping the early series once the leader's next evaluation had it. That waits for a later time than its own, so replicas that lead different groups held each other up, and the lead passed with no fault.
+- Holding every new series of a rule until the leader's evaluation was complete. An alert that one server raised first then held that server's queue, and with it the groups that it leads.
+  The independent check of this fix showed that with 100 targets and three alerts: `up` was up to 73 s old, for 18 s without the hold. Now only histograms wait, and the cut is decided later.
 
 **Tests.** The stories "rules" and "a request of the rules hangs" of `TestATargetLooksAsOnOneOfTheServers`, in `internal/role/agent/replicas`. The real servers then had 0 of 1,136 wrong.
 

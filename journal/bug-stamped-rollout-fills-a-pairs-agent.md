@@ -8,6 +8,6 @@
 
 **Fix.** A time counts only once an `up` shows it to be a scrape. If the target has no `up`, or several, only a series that has ended young is considered, and at most three times.
 
-**Test.** `TestSeriesThatBeginAtManyTimesCostFewCuts` in `internal/role/agent/replicas`.
+**Test.** `TestSeriesThatBeginAtManyTimesCostFewCuts` in `internal/role/agent/replicas`: 4,950 cuts for 100 series before. The real case then peaked at 199 MiB, and no write took over 0.6 s.
 
 **Cost.** A short-lived series that its exporter stamps is ended only by its own replica.
