@@ -19,7 +19,9 @@ It also found that a label which changes counted twice, when the other replica's
 - Dropping the early series once the leader's next evaluation had it. That waits for a later time than its own, so replicas that lead different groups held each other up, and the lead passed with no fault.
 - Holding every new series of a rule until the leader's evaluation was complete. An alert that one server raised first then held that server's queue, and with it the groups that it leads.
   The independent check of this fix showed that with 100 targets and three alerts: `up` was up to 73 s old, for 18 s without the hold. Now only histograms wait, and the cut is decided later.
+- Ending the early series after 10 s of silence from the leader. That check showed a queue later than that, and an alert of both servers was then hidden for good. Now only the leader's own later beginning counts: `TestAnAlertOfBothReplicasIsNotHidden`.
 
 **Tests.** The stories "rules" and "a request of the rules hangs" of `TestATargetLooksAsOnOneOfTheServers`, in `internal/role/agent/replicas`. The real servers then had 0 of 1,136 wrong.
 
-**Cost.** If a leader dies within an evaluation, the other's rules are up to 75 s late, once, and that evaluation has values of both. A query at the very millisecond of an evaluation can count a changing label twice.
+**Cost.** If a leader dies within an evaluation, the other's rules are up to 75 s late, once, and that evaluation has values of both. A changing label counts twice until the leader's next evaluation has come, and for good in the very millisecond of the evaluation, or if the leader never has the new value.
+A new histogram whose queue at the leader is over 10 s late can have values of both in its first evaluation.

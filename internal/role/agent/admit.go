@@ -94,7 +94,7 @@ func (a *Agent) claimable(series []rawclient.Series) (*request, []rawclient.Refu
 // newFilter needs the disk to be open.
 func (a *Agent) newFilter() *replicas.Filter {
 	return replicas.New(replicas.Env{
-		Labels: a.opts.Replicas, SourceLabels: a.sourceLabels, Raw: storage.QueryableFunc(a.patched), Write: a.admit, Claim: a.claimToRead,
+		Labels: a.opts.Replicas, SourceLabels: a.sourceLabels, Raw: a.opts.Raw, Patched: storage.QueryableFunc(a.patched), Write: a.admit, Claim: a.claimToRead,
 		Settle: func(ctx context.Context) error {
 			_, err := a.submit(ctx, &request{mark: []pane.Span{nothing}}) // it waits its turn behind any batch in doubt
 			return err

@@ -170,7 +170,6 @@ func (h *hearing) judgeCut(before point, s rawclient.Sample, after point) verdic
 		return drop
 	}
 	if h.cut == outvoted {
-		h.track.cuts++
 		return store
 	}
 	ends, young := after.T != never && after.Stale(), before.isYoungAt(s.T, t.group.Interval)

@@ -153,3 +153,44 @@ func TestSeriesThatBeginAtManyTimesCostFewCuts(t *testing.T) {
 		})
 	}
 }
+
+func TestATargetThatIsDownBesideAnotherAddsNoScrapes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.run()
+		for second := int64(0); second < 300; second += 15 {
+			for i, replica := range []string{"a", "b"} {
+				at := second + 7*int64(i)
+				b.sleepUntil(at)
+				down := labels.NewBuilder(nameOf(0, "up,path=other")).Set("__replica__", replica).Labels()
+				_, err := b.Write(t.Context(), []rawclient.Series{{Labels: down, Samples: []rawclient.Sample{{T: epoch + at*1000}}}})
+				require.NoError(t, err)
+				names := []string{"steady", fmt.Sprint("info,v=", (at+40)/37)}
+				if last := (at + 25) / 37; last != (at+40)/37 && second > 0 {
+					names = append(names, fmt.Sprint("-info,v=", last))
+				}
+				b.scrapeOnTime(replica, at+1, names...)
+			}
+		}
+		require.LessOrEqual(t, len(b.read(nameOf(0, "steady"))), 22, "both servers' scrapes are stored")
+	})
+}
+
+// The leader's queue that has the new alert is late, and the rest of its evaluation is not.
+func TestAnAlertOfBothReplicasIsNotHidden(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, old, young := newBench(t), "ALERTS,alertname=old", "ALERTS,alertname=young"
+		b.run()
+		for second := int64(0); second <= 60; second += 15 {
+			b.sleepUntil(second)
+			b.sendNamed("a", second, old)
+			b.sendNamed("b", second, old)
+		}
+		b.sendNamed("b", 60, young)
+		b.sleepUntil(74)
+		b.sendNamed("a", 60, young)
+		b.sendNamed("a", 75, old, young)
+		time.Sleep(2 * patience)
+		require.Equal(t, rawclient.Times(at(60, 75)), rawclient.Times(b.read(nameOf(0, young))))
+	})
+}

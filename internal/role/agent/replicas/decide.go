@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"golang.org/x/sync/errgroup"
 
@@ -32,10 +33,13 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 		}
 	}
 	found := make([][]rawclient.Sample, len(entries))
-	if err := f.read(ctx, entries, near, math.MinInt64, found); err != nil {
+	if err := f.read(ctx, f.env.Raw, entries, near, math.MinInt64, found); err != nil {
 		return nil, err
 	}
-	if err := f.read(ctx, entries, far, rawclient.EndOfTime, found); err != nil {
+	if err := f.read(ctx, f.env.Raw, entries, far, rawclient.EndOfTime, found); err != nil {
+		return nil, err
+	}
+	if err := f.read(ctx, f.env.Patched, entries, f.fillingHoles(entries, slices.Concat(near, far), found), rawclient.EndOfTime, found); err != nil {
 		return nil, err
 	}
 	if err := f.recall(ctx, entries); err != nil {
@@ -113,15 +117,33 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 // cutsIn reports whether a sample may have to be stored within another replica's run.
 func (e *entry) cutsIn() bool {
 	t := e.track
-	return e.group.Paired && t.newest.by != e.from && slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
+	if !e.group.Paired || t.newest.by == e.from || e.rest[0].T >= t.newest.T {
+		return false
+	}
+	family, _ := familyOf(e.labels)
+	return slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
 		young := t.began < s.T && s.T < t.began+e.group.Interval && !e.target.resumes(scrape{e.from, s.T})
-		return s.T < t.newest.T && (young || e.mayBeInDoubt(s) || e.target.wants(e.from, e.labels, s) || e.isUp(s) && t.newest.F == 0)
+		return s.T < t.newest.T && (young || e.mayBeInDoubt(s) || e.target.wants(e.from, family, s) || e.isUp(s) && t.newest.F == 0)
+	})
+}
+
+// fillingHoles returns those of some entries that are a backlog of a replica that does not lead, where the store has a gap.
+// The store may have lost the leader's samples, which the agent will send again.
+func (f *Filter) fillingHoles(entries []*entry, read []int, found [][]rawclient.Sample) []int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.DeleteFunc(read, func(i int) bool {
+		e, g := entries[i], entries[i].group
+		return e.overdue || !slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
+			k, _ := rawclient.Find(found[i], s.T-g.Interval)
+			return s.T < e.fresh-longestHold.Milliseconds() && !s.Stale() && !g.leads(e.from, s.T) && (k == len(found[i]) || found[i][k].T > s.T+g.Interval)
+		})
 	})
 }
 
 // read finds the stored samples around those of the chosen entries, and the newest one up to a time.
-func (f *Filter) read(ctx context.Context, entries []*entry, chosen []int, to int64, found [][]rawclient.Sample) error {
-	if len(chosen) == 0 {
+func (f *Filter) read(ctx context.Context, store storage.Queryable, entries []*entry, chosen []int, to int64, found [][]rawclient.Sample) error {
+	if len(chosen) == 0 || store == nil {
 		return nil
 	}
 	some := make([]rawclient.Series, len(chosen))
@@ -151,7 +173,7 @@ func (f *Filter) read(ctx context.Context, entries []*entry, chosen []int, to in
 			series[j] = some[k]
 		}
 		reads.Go(func() error {
-			return rawclient.ReadEach(ctx, f.env.Raw, series, span, max(1, readsAtOnce/len(bySource)), func(j int, it chunkenc.Iterator) error {
+			return rawclient.ReadEach(ctx, store, series, span, max(1, readsAtOnce/len(bySource)), func(j int, it chunkenc.Iterator) error {
 				found[chosen[places[j]]] = around(series[j].Samples, it)
 				return it.Err()
 			})

@@ -44,6 +44,8 @@ type Env struct {
 	SourceLabels plan.SourceLabels
 	// Raw is read, and not the agent's own copy, which lacks what another agent wrote while it had the lease.
 	Raw storage.Queryable
+	// Patched, unless it is nil, is Raw with that copy laid over it. It has what the store has lost, and costs much more to read.
+	Patched storage.Queryable
 	// Claim, unless it is nil, gets the right to read some series in Raw.
 	Claim func(context.Context, []rawclient.Series) error
 	// Write stores series. After an error they may still come to be stored, but not after a later Settle has succeeded.

@@ -31,7 +31,11 @@ const (
 )
 
 // spare has one replica's last dropped samples of a series.
-type spare struct{ series rawclient.Series }
+type spare struct {
+	series rawclient.Series
+	// family is that of the series, or 0. It is slow to work out for each spare, whenever a family is taken.
+	family uint64
+}
 
 type spareKey struct {
 	track *track
@@ -172,9 +176,9 @@ func (t *target) isTaken(s scrape, series labels.Labels) bool {
 }
 
 // wants reports whether a sample that was dropped should be judged again.
-func (t *target) wants(from replica, series labels.Labels, s rawclient.Sample) bool {
-	this := scrape{from, s.T}
-	return t.group.leads(from, s.T) || t.isTaken(this, series) || s.Stale() && t.known(this).answered
+func (t *target) wants(from replica, family uint64, s rawclient.Sample) bool {
+	_, f := t.before(scrape{from, s.T})
+	return t.group.leads(from, s.T) || f != nil && (f.whole || f.families[family] || s.Stale() && f.answered)
 }
 
 // familyOf returns what the series of one classic histogram or summary have in common.
@@ -200,7 +204,8 @@ func familyName(series labels.Labels) string {
 func (t *target) keepSpares(e *entry, now time.Duration) {
 	g, kept := t.group, t.spares[spareKey{e.track, e.from}]
 	if kept == nil {
-		kept = &spare{rawclient.Series{Labels: e.labels, Samples: make([]rawclient.Sample, 0, keptSpares)}}
+		kept = &spare{series: rawclient.Series{Labels: e.labels, Samples: make([]rawclient.Sample, 0, keptSpares)}}
+		kept.family, _ = familyOf(e.labels)
 	}
 	if e.rest[0].T < e.fresh {
 		g.driftsUntil = max(g.driftsUntil, now+patience)
@@ -216,7 +221,7 @@ func (t *target) keepSpares(e *entry, now time.Duration) {
 		}
 		run = slices.Delete(run, 0, max(0, len(run)-most+1))
 		// Another request may have changed its fate since it was judged.
-		if run = append(run, s); t.wants(e.from, e.labels, s) {
+		if run = append(run, s); t.wants(e.from, kept.family, s) {
 			t.owes = true
 		} else if s.Stale() {
 			t.fateOf(scrape{e.from, s.T}, now).doubted = true
@@ -250,7 +255,7 @@ func (f *Filter) restore(t *target) {
 	for key, kept := range t.spares {
 		wanted := rawclient.Series{Labels: kept.series.Labels}
 		kept.series.Samples = slices.DeleteFunc(kept.series.Samples, func(s rawclient.Sample) bool {
-			if !t.wants(key.from, wanted.Labels, s) {
+			if !t.wants(key.from, kept.family, s) {
 				return false
 			}
 			wanted.Samples = append(wanted.Samples, s)

@@ -261,7 +261,7 @@ func (t *target) isBack(s scrape) bool {
 	if len(earlier) == 0 {
 		return t.wouldKnow(s)
 	}
-	return earlier[len(earlier)-1].failed
+	return earlier[len(earlier)-1].failed && !t.several // That scrape may be another target's.
 }
 
 // followsBreak is resumes, but not after a failure.

@@ -95,7 +95,7 @@ func (h *hearing) awaitsTwin(before point, s rawclient.Sample, after point) bool
 // outvote returns a cut for a series that a rule may give one replica an evaluation before the leader. The series that it replaces
 // cannot be ended then, since the twin's sample has that time. So this one ends a millisecond later, until the leader has it too.
 func (h *hearing) outvote(before point, s rawclient.Sample) []postponed {
-	if h.target.twinned == 0 || s.Stale() || goesOnFrom(before, s) || h.group.termAt(s.T).Leader == h.from || h.track.cuts > 0 || !isRecorded(h.labels) {
+	if h.target.twinned == 0 || s.Stale() || goesOnFrom(before, s) || h.group.termAt(s.T).Leader == h.from || !isRecorded(h.labels) {
 		return nil
 	}
 	if _, inFamily := familyOf(h.labels); inFamily {
@@ -105,20 +105,20 @@ func (h *hearing) outvote(before point, s rawclient.Sample) []postponed {
 	return []postponed{{sender: sender{cut: outvoted}, series: marker, due: h.now, target: h.target}}
 }
 
-// ripenOutvote is ripen for such a cut. The caller holds mu.
+// ripenOutvote is ripen for such a cut. A marker cannot be taken back, and a queue may be late by any time. But it keeps each series
+// in order, so only the leader's own later beginning shows that its evaluation lacked this one. The caller holds mu.
 func (f *Filter) ripenOutvote(p *postponed, now time.Duration) (due, needless bool) {
 	t, series, at := p.target, f.tracks[p.series.Labels.Hash()], p.series.Samples[0].T-1
+	if series == nil || series.shared == at {
+		return false, true
+	}
 	twin := scrape{t.group.termAt(at).Leader, at}
-	if series == nil {
-		return false, true
+	theirs := series.cadenceOf(twin.by)
+	if theirs.last < at {
+		return false, now-p.due > time.Duration(t.group.Interval)*time.Millisecond+overtakenHold
 	}
-	if theirs := series.cadenceOf(twin.by); theirs.since <= at && at <= theirs.last {
-		return false, true
-	}
-	if known := t.known(twin); known.heard == 0 || now-known.heard < patience || t.twinLags(twin, t.group.Interval) {
-		return false, now-p.due > overtakenHold
-	}
-	return true, slices.ContainsFunc(t.logs, func(l *scrapeLog) bool { return l.by != twin.by && t.known(scrape{l.by, at}).whole })
+	isTaken := func(l *scrapeLog) bool { return l.by != twin.by && t.known(scrape{l.by, at}).whole }
+	return true, theirs.since <= at || t.known(twin).heard == 0 || slices.ContainsFunc(t.logs, isTaken)
 }
 
 // isRecorded goes by the conventions for what rules make. The times that an exporter gives its samples say nothing of the interval.
