@@ -9,5 +9,6 @@
 **Fix.** Scrapes are remembered for each target.
 
 **Test.** The story "many targets" of `TestATargetLooksAsOnOneOfTheServers` in `internal/role/agent/replicas` has 40 targets, and judges each by what its servers scraped.
+Two real servers with 40 targets (`test/known/clients/real-replicas.py many`) had none of 5,856 histograms wrong. That script does not show the bug at c6ea293 either, so it confirms little.
 
 **Cost.** Up to 256 scrapes of each replica for each target, for 5 minutes.

@@ -6,6 +6,8 @@
 
 **Cause.** A Prometheus that was paused scrapes at once, and then on time. A steady series ignores one short gap, but after a restart none is steady. So the interval seemed to be 1.7 s for 5, and no sample stood for another.
 
+The independent check of the fixes for HA pairs found the same with no restart, for a series that began during the pause: `sum_over_time` read 95 and 104 for 80, and reads 80 now.
+
 **Fix.** A target remembers the interval of its `up`, which a new process reads from the store. A series keeps to that until two gaps in a row say otherwise.
 
 **Test.** `TestAScrapeOutOfTurnAfterARestartAddsNoOthers` in `internal/role/agent/replicas`.

@@ -362,8 +362,14 @@ func (c modelStory) run(t *testing.T, seed uint64) {
 }
 
 func TestATargetLooksAsOnOneOfTheServers(t *testing.T) {
+	for name, c := range modelStories() {
+		t.Run(name, func(t *testing.T) { forSeeds(t, c.run) })
+	}
+}
+
+func modelStories() map[string]modelStory {
 	const many = 1000
-	for name, c := range map[string]modelStory{
+	return map[string]modelStory{
 		"no fault":     {targets: 4},
 		"many targets": {targets: 40},
 		"scrapes fail now and then": {targets: 4, extra: many, fails: func(m *estate, server, target int, at time.Time) bool {
@@ -432,7 +438,5 @@ func TestATargetLooksAsOnOneOfTheServers(t *testing.T) {
 			m.upgrade()
 			m.startAgent()
 		}},
-	} {
-		t.Run(name, func(t *testing.T) { forSeeds(t, c.run) })
 	}
 }

@@ -131,3 +131,10 @@ func TestUpIsOneIfEitherReplicaReachesTheTarget(t *testing.T) {
 		require.Empty(t, m.judge(modelStory{extra: 3, steadyUp: true}))
 	})
 }
+
+func TestTheModelHoldsInItsRareSeeds(t *testing.T) {
+	xfail.OnRequest(t, "of 48 seeds of each story, one tears a scrape at an upgrade, and one ends a part of a target early as both servers fail to scrape it")
+	for name, seed := range map[string]uint64{"the agent is upgraded": 39, "scrapes fail now and then": 36} {
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { modelStories()[name].run(t, seed) }) })
+	}
+}
