@@ -15,3 +15,8 @@ It now asks every listed machine of the ring, and goes by two that agree. That c
 **Tried:** an agent that believes no large step, however long it lasts. That passed the test's case of a step, and the agent's other tests. It failed the case of a start, where there is no earlier time to go by.
 It was not kept. A machine that wakes from suspension, or whose slow clock is set right, makes the same step, and would issue positions hours in the past until its agent restarts.
 By reading, a resend goes by those positions to tell when samples arrived, so that could turn an outage into lost samples.
+
+Two other ways were argued, and not built.
+
+- A longer `creation_grace_period` would let the markers in. But one agent's wrong clock could then move every replica's head hours ahead, and that refusal is how an agent learns that its clock is wrong.
+- The agent could enrol as a new member, which has new markers. That needs a controller, whose positions are stuck too if it shared the clock.

@@ -21,4 +21,4 @@ The script that showed it now gets 503 for its load.
 **Cost.** The first direct write waits about a second. They get 503 while no controller runs. Copying the folder of a store that was killed within a minute of one causes a lasting warning.
 The first fix did that after a clean stop too, which the independent check of it found. The store now records which run has stopped cleanly (`TestAFolderThatIsMovedAfterACleanStopHasLostNoDirectWrite`).
 
-**What remains.** Cortex cannot hold a write, so one that the sweep has yet to find is still lost unannounced. So is one that a restored catalog has forgotten, if the aggregators were restored too.
+**What remains.** Cortex cannot hold a write, so one that the sweep has yet to find is still lost unannounced (`TestADirectWriteThatCortexLosesIsWarnedOf`). Its counts of pushes by route die with the process, so they could not show the last ones. So is one that a restored catalog has forgotten, if the aggregators were restored too.

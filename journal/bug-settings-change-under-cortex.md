@@ -23,3 +23,5 @@ That costs a write on Cortex one more round trip, and two with rings. At the mea
 
 The independent check of the clients found that histograms from the future were never read back: with the setting off, 19 of 58 were acknowledged and dropped.
 They now are. `TestWhatAStoreDoesNotShowIsNotAcknowledged` has that case. A store that hides the next ten minutes from reads gives such a sender 503 until the time has come.
+
+`max_query_lookback` cuts reads short with no error, which that check suspected too. It now counts as the store's retention if it is the shorter (`TestAStoresRetentionIsTheShortestThatAMachineReports`).

@@ -25,7 +25,7 @@ So an aggregator reads there the progress of the direct sources that have nothin
 Samples that go on past the change do not count, or each retired host would be behind while another's backlog passes through its history. A round spends at most a second on this.
 `TestADirectSenderWithABacklogIsCounted` shows it on the embedded store. On Cortex those markers come from a count every two minutes; that was not run.
 
-**What is left.** One late queue of such a sender, whose others are on time.
+**What is left.** One late queue of such a sender, whose others are on time (`TestOneLateQueueOfADirectSenderIsCounted`). Finding it would take following each series of each such source.
 
 **Not happening.** The documents also said that an engine with no rounds hears of no newly late source. It reads them [from the raw store](sources-behind.md).
 

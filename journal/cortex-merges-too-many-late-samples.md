@@ -25,4 +25,4 @@ The agent's [second sending](late-samples-lost-in-compaction.md) makes such a ch
 **Cost.** A raw read of a day is 13 requests to each ring, one after the other, and Cortex's limits on a query apply to each. History with over 8 samples a second gets a 400 for the rest of each two hours.
 
 **Left.** A live series with over 9 samples a second that is sent again for hours, as to an emptied replica, can be short in reads until the next blocks are written. A second such resend can cut that replica's copy.
-The limit goes by the agent's own copy, so it misses direct writes, and a series that is dealt to several agents.
+The limit goes by the agent's own copy, so it misses direct writes, and a series that is dealt to several agents. `TestCortexShowsADenseSeriesThatWasSentTwice` is marked as expected to fail.

@@ -33,4 +33,4 @@ Only series of listed metrics are read: 2 minutes round the write, and further o
 
 **Cost.** One push an hour for an agent with native histograms. A write to a source that is shared or being refilled makes one more read of markers, and one of its series that have listed metrics.
 
-**Left.** Writes that pass no agent, and histograms that only an earlier release has written. A read that needs the bucket is skipped if it fails, since writes must not depend on that.
+**Left.** Writes that pass no agent (`test/known/cortex/direct-mixed-types-break-the-ring.py`), and histograms that only an earlier release has written. A read that needs the bucket is skipped if it fails, since writes must not depend on that.

@@ -63,6 +63,7 @@ What an agent sends again after a loss is late too, and now also goes twice. And
 | Not chosen | Why |
 |---|---|
 | Cortex's slots for compaction, one for each zone | A walk follows the writing of a block, which takes any time. And Cortex starts anywhere within its slot, so two can still meet. |
+| A longer `head_compaction_interval` | It spreads the replicas' walks, and so makes a meeting rarer, but not impossible. Every head grows by that time. |
 | A covered loss after each compaction | What is sent again is late too, so a load of history would be repeated every two hours. |
 | Read back later | A read asks two replicas, and may not pick the two that lack it. |
 

@@ -29,3 +29,14 @@ a reader must show the half, hide acknowledged samples, or refuse until the agen
 |---|---|
 | Hide what is newer than the source's last marker | It covers only in-order writes of an agent with one host. It hides direct writes, and a query across the fleet would first read 40,000 series of markers. |
 | Read until two reads agree | A write can stall halfway, and across a fleet no two reads agree. |
+
+Two ways were then built as readers of that test, on a real ring. Each asked for the scrape of 1,500 series that was being written.
+
+| Reader | Torn, with one queue | With two queues | With two, and replicas paused in turn for up to 60 ms |
+|---|---|---|---|
+| Plain | 16 of 1,868 | 10 of 730 | 73 of 1,522 |
+| Reads the agent's markers first, and hides newer times | 0 of 804 | 0 of 390 | 13 of 878 |
+| Reads twice, and shows only the times that the first read had | 0 of 972 | 0 of 344 | 4 of 758 |
+
+Neither closes it, and each took about twice as long, so neither was kept. A marker of one queue uncovers the time that the other is writing, and a replica can stall in its commit across both reads.
+Cortex turns its TSDB's isolation off in its code, with no setting.

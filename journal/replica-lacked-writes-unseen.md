@@ -11,6 +11,7 @@
 | One replica thawed as another came back empty. Two raw answers lacked samples. | Readers trust a look for 3 s, and a restart shows only to those connected to that machine. The others' queriers ask it at once. | `terrace cortex` announces the start for 6 s at the replica's port, and whether it is empty. A mere pause would not do, since the leader sees only silence meanwhile. |
 | By reading: an agent was away while one replica was filled, and later another lost its disk. | A covered loss was dropped after 5 minutes, whoever had not answered. | The ring remembers it for 6 hours, and the emptied disk then opens a loss. |
 | By reading: a replica came back on a snapshot of its disk, and got only 2 minutes. | It has blocks, so it passed for one that had only restarted. | The announcement has the time of its log's newest sample, and it gets all since then. |
+| A bit flipped in an older part of one replica's log, and the start dropped that record. The replica got only 2 minutes. Suspected by the independent check of the core. | Only the log's end was dated, and by its newest sample, which a sender's clock can put 10 minutes ahead. | The log counts as whole up to its last pulse before any damage (`TestALogIsWholeUpToItsLastPulseBeforeAnyDamage`). The 6 s now follow the mending. |
 
 A miss can be learnt after another replica's restart was called covered. The times of the miss then open a loss.
 
@@ -40,4 +41,4 @@ So one replica was set to take no writes for a moment, and another at once lost 
 
 **Cost.** A replica whose machine has restarted joins a minute later. Behind a balancer that also refuses reads until agents have sent again, and the leader makes one more request a second.
 
-**Left.** Behind a balancer, the few seconds from the replica's joining until readers have heard. With listed machines, a miss that only the dead replica had counted, if that write's agent has not sent it again within the 65 s.
+**Left.** Behind a balancer, the few seconds from the replica's joining until readers have heard (`TestABalancedReplicaThatLostItsDiskIsKnownBeforeItIsRead`). With listed machines, a miss that only the dead replica had counted, if that write's agent has not sent it again within the 65 s.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // All hosts write every second, with samples that are an hour old. b writes through a balancer. c and d have a second queue
@@ -53,4 +54,17 @@ func TestADirectSenderWithABacklogIsCounted(t *testing.T) {
 		require.Equal(t, 2, status/100, text)
 	}
 	require.Equal(t, 1, behind())
+}
+
+func TestOneLateQueueOfADirectSenderIsCounted(t *testing.T) {
+	xfail.OnRequest(t, "a source that is written straight to the store is not counted if only some of its series are over five minutes behind")
+	const expr = `sum(rate(c[1m]))`
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}})
+	for began := time.Now(); c.Ask(load.Instant(expr, time.Now())).Terrace.SourcesBehind == 0; time.Sleep(time.Second) {
+		require.Less(t, time.Since(began), time.Minute, "no source is behind")
+		late, now := time.Now().Add(-time.Hour), time.Now().Truncate(15*time.Second)
+		status, text := postOnce(t, c.RawQuery+"/api/v1/write?direct=true", Steady(late, late, "__name__", "c", "host", "a"),
+			Series(now.Add(-time.Minute), now.Add(time.Minute), func(time.Duration) float64 { return 1 }, "__name__", "c", "host", "a", "queue", "on time"))
+		require.Equal(t, 2, status/100, text)
+	}
 }

@@ -1,41 +1,77 @@
 package faults
 
 import (
+	"errors"
+	"net/http"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 	"github.com/pellucid-freight/terrace/test/cluster"
+	"github.com/pellucid-freight/terrace/test/fleet/check"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/peers/cortextest"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // One replica misses a write, and another at once loses its disk. A read that asks those two must not pass for whole.
 func TestAReplicaLosesItsDiskJustAfterAnotherMissedAWrite(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"listed", "balanced"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ring := cortextest.Start(t)
-			store := ring.Direct
-			if name == "balanced" {
-				store = ring.Config
-			}
-			c := cluster.Start(t, rig.Config{Agents: 2, Args: []string{"--raw-url", store.URL, "--raw-write-url", store.WriteURL}})
-			at := time.Now().Add(-time.Minute)
-			want := writeHosts(c, "on three", at)
-			time.Sleep(32 * time.Second) // Agents that have just started look for losses so often that they would mend this one unseen.
-			ring.Without(2, func() { want += writeHosts(c, "on two", at) })
-			ring.LoseDisk(1)
-			ring.Restart(1)
-			if name == "balanced" { // The leader hears of it by gossip, a moment after the replica has joined.
-				time.Sleep(5 * time.Second)
-			}
-			for range 100 {
-				_ = wholeOrRefused(t, c, "raw", at, want)
-			}
-			require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
-		})
+	t.Run("listed", func(t *testing.T) { loseDiskAfterMiss(t, false, 0) })
+	// The leader hears of it by gossip, a moment after the replica has joined.
+	t.Run("balanced", func(t *testing.T) { loseDiskAfterMiss(t, true, 5*time.Second) })
+}
+
+func loseDiskAfterMiss(t *testing.T, balanced bool, grace time.Duration) {
+	t.Parallel()
+	ring := cortextest.Start(t)
+	store := ring.Direct
+	if balanced {
+		store = ring.Config
 	}
+	c := cluster.Start(t, rig.Config{Agents: 2, Args: []string{"--raw-url", store.URL, "--raw-write-url", store.WriteURL}})
+	at := time.Now().Add(-time.Minute)
+	want := writeHosts(c, "on three", at)
+	time.Sleep(32 * time.Second) // Agents that have just started look for losses so often that they would mend this one unseen.
+	ring.Without(2, func() { want += writeHosts(c, "on two", at) })
+	ring.LoseDisk(1)
+	ring.Restart(1)
+	time.Sleep(grace)
+	for range 100 {
+		_ = wholeOrRefused(t, c, "raw", at, want)
+	}
+	require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+}
+
+func TestABalancedReplicaThatLostItsDiskIsKnownBeforeItIsRead(t *testing.T) {
+	xfail.OnRequest(t, "behind a balancer, the leader hears of a replica's loss only some seconds after that has joined")
+	loseDiskAfterMiss(t, true, 0)
+}
+
+func TestADirectWriteThatCortexLosesIsWarnedOf(t *testing.T) {
+	xfail.OnRequest(t, "nothing knows of a direct write that Cortex loses before the leader has found it")
+	ring := cortextest.Start(t)
+	c := cluster.Start(t, rig.Config{Args: []string{"--raw-url", ring.Direct.URL, "--raw-write-url", ring.Direct.WriteURL}})
+	at := time.Now().Add(-time.Minute)
+	want := writeHosts(c, "synced", at)
+	store, err := rawclient.Dial(ring.Direct)
+	require.NoError(t, err)
+	cutPower := ring.Synced()
+	_, err = store.Write(t.Context(), []rawclient.Series{storetest.Series("c", "direct", rawclient.Sample{T: at.UnixMilli() - 1000})}, nil)
+	require.NoError(t, err)
+	cutPower(0, 1, 2)
+	ring.Restart(0, 1, 2)
+	var response *check.Response
+	require.NoError(t, cluster.Await("reads go on", func() error {
+		var status int
+		if status, response = c.Try(c.Query[0], load.Instant(countAll, at)); status != http.StatusOK {
+			return errors.New(response.Error)
+		}
+		return nil
+	}))
+	require.True(t, len(response.Warnings) > 0 || int(response.Data.Result[0].Value.V) == want+1)
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -22,49 +23,52 @@ import (
 const announceFor = 6 * time.Second
 
 // announce answers at the replica's port as a Cortex that is not ready, until it is stopped. It keeps its process, and so its start time.
-// Cortex does not lock its folders, so the port also stands in for that.
-func (s settings) announce(ctx context.Context) (found disk, stop func(), _ error) {
+// Cortex does not lock its folders, so the port also stands in for that. It answers nothing until it is told what the disk has.
+func (s settings) announce(ctx context.Context) (tell func(disk), stop func(), _ error) {
 	port, err := new(net.ListenConfig).Listen(ctx, "tcp", net.JoinHostPort(s.Server.HTTPAddress, s.Server.HTTPPort))
 	if err != nil {
-		return found, nil, fmt.Errorf("%w; is this replica still running?", err)
+		return nil, nil, fmt.Errorf("%w; is this replica still running?", err)
 	}
 	if s.Server.HTTPTLS.Cert != "" {
 		config, err := s.Server.HTTPTLS.config()
 		if err != nil {
 			_ = port.Close()
-			return found, nil, err
+			return nil, nil, err
 		}
 		port = tls.NewListener(port, config)
 	}
-	found = s.inspect()
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	gauge := func(name, help string) prometheus.Gauge {
-		return promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
-	}
-	if empty := gauge("terrace_cortex_empty", "1 if the replica that is about to start has no block."); found.empty {
-		empty.Set(1)
-	}
-	gauge("terrace_cortex_logged_timestamp_seconds", "The time of the newest sample at the end of its logs, or 0.").Set(float64(found.logged / 1000))
-	if since := gauge("terrace_cortex_intact_since_timestamp_seconds", "The earlier start since which it has lost no write, or 0."); found.intact {
-		since.Set(float64(found.To / 1000))
-	}
-	metrics := promhttp.HandlerFor(registry, promhttp.HandlerOpts{})
+	var told atomic.Pointer[prometheus.Registry]
 	server := &http.Server{ReadHeaderTimeout: announceFor, ErrorLog: slog.NewLogLogger(quiet.Handler(), slog.LevelDebug)}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.URL.Path == "/metrics":
-			metrics.ServeHTTP(w, r)
-		case r.URL.Path == "/ready":
+		switch metrics := told.Load(); {
+		case metrics != nil && r.URL.Path == "/metrics":
+			promhttp.HandlerFor(metrics, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+		case metrics != nil && r.URL.Path == "/ready":
 			http.Error(w, "Some services are not Running: terrace cortex is preparing the start", http.StatusServiceUnavailable)
-		case r.Method == http.MethodHead: // A ping: the machine is not silent, and is no place to return to.
+		case metrics != nil && r.Method == http.MethodHead: // A ping: the machine is not silent, and is no place to return to.
 			w.WriteHeader(http.StatusInternalServerError)
 		default: // A call that gets no answer goes on to another address.
 			panic(http.ErrAbortHandler)
 		}
 	})
 	go server.Serve(port) //nolint:errcheck // it ends with stop
-	return found, func() { _, _ = server.Close(), port.Close() }, nil
+	return func(found disk) { told.Store(found.metrics()) }, func() { _, _ = server.Close(), port.Close() }, nil
+}
+
+func (d disk) metrics() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	gauge := func(name, help string) prometheus.Gauge {
+		return promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: name, Help: help})
+	}
+	if empty := gauge("terrace_cortex_empty", "1 if the replica that is about to start has no block."); d.empty {
+		empty.Set(1)
+	}
+	gauge("terrace_cortex_logged_timestamp_seconds", "The time up to which its logs are whole, or 0.").Set(float64(d.logged / 1000))
+	if since := gauge("terrace_cortex_intact_since_timestamp_seconds", "The earlier start since which it has lost no write, or 0."); d.intact {
+		since.Set(float64(d.To / 1000))
+	}
+	return registry
 }
 
 func (t serverTLS) config() (*tls.Config, error) {

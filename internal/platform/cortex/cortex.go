@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/prometheus/tsdb/chunks"
+
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 )
 
@@ -52,15 +54,19 @@ func (s settings) prepare(ctx context.Context, announced, held time.Duration, ou
 	}
 	// It is asked first, so that replicas which start together do not take each other for a ring that has run on.
 	spare := s.isSpare(ctx)
-	found, stop, err := s.announce(ctx)
+	tell, stop, err := s.announce(ctx)
 	if err != nil {
 		return history{}, err
 	}
 	defer stop()
-	began := time.Now()
-	if err := s.mendTenants(out); err != nil {
+	found := s.inspect()
+	whole, err := s.mendTenants(out)
+	if err != nil {
 		return history{}, err
 	}
+	found.reaches(whole)
+	tell(found)
+	began := time.Now()
 	if spare && !found.intact {
 		s.holdBack(ctx, began.Add(held), out)
 	}
@@ -72,17 +78,18 @@ func (s settings) prepare(ctx context.Context, announced, held time.Duration, ou
 	return found.history, ctx.Err()
 }
 
-func (s settings) mendTenants(out io.Writer) error {
+func (s settings) mendTenants(out io.Writer) (whole extent, _ error) {
 	tenants, err := folders(s.Storage.TSDB.Dir)
 	for _, tenant := range tenants {
-		dir := filepath.Join(s.Storage.TSDB.Dir, tenant)
-		if err := mendLogs(dir, out); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-			return fmt.Errorf("%s: %w; nothing is lost, and the replica starts once its disk has room", dir, err)
+		dir, one := filepath.Join(s.Storage.TSDB.Dir, tenant), extent{series: map[chunks.HeadSeriesRef]bool{}}
+		if err := mendLogs(dir, &one, out); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			return whole, fmt.Errorf("%s: %w; nothing is lost, and the replica starts once its disk has room", dir, err)
 		} else if err != nil {
-			return fmt.Errorf("%s: %w; to go on, move that folder away, and the other replicas will cover for it", dir, err)
+			return whole, fmt.Errorf("%s: %w; to go on, move that folder away, and the other replicas will cover for it", dir, err)
 		}
+		whole = whole.with(one)
 	}
-	return err
+	return whole, err
 }
 
 func (s settings) checkGuarded() error {

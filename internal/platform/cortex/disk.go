@@ -41,7 +41,7 @@ type disk struct {
 	// acknowledges that, so nothing is lost.
 	intact bool
 	empty  bool
-	// logged is the time of the newest sample at the end of the logs, or 0.
+	// logged is the time up to which the logs are whole, or 0.
 	logged int64
 }
 
@@ -57,10 +57,25 @@ func (s settings) inspect() (d disk) {
 		d.intact = d.Version == historyVersion && origin.Boot != "" && origin == d.Origin && untouched
 	}
 	if d.empty, d.logged = len(blocks) == 0, logged; !d.intact {
-		now := time.Now().UnixMilli()
-		d.history = history{Version: historyVersion, Origin: origin, From: min(logged, now), To: now}
+		d.history = history{Version: historyVersion, Origin: origin}
+		d.lose()
 	}
 	return d
+}
+
+// reaches takes in what mending has found of the logs.
+func (d *disk) reaches(whole extent) {
+	if whole.pulse != 0 || whole.gap {
+		d.logged = max(whole.pulse, time.Second.Milliseconds()) // 0 would say nothing.
+	}
+	if d.intact = d.intact && !whole.gap; !d.intact {
+		d.lose()
+	}
+}
+
+func (d *disk) lose() {
+	d.To = time.Now().UnixMilli()
+	d.From = min(d.logged, d.To)
 }
 
 func (h history) save(dir string) error {

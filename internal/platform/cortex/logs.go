@@ -28,7 +28,8 @@ var quiet = slog.New(slog.DiscardHandler)
 
 // mendLogs makes sure that both logs of the TSDB in dir can be read to their ends, and that the main one has a number above any
 // that its other files use. Cortex would repair a log itself, but would drop all that follows the damage, and not read the late samples.
-func mendLogs(dir string, out io.Writer) (err error) {
+// It fills in how far the main log is whole.
+func mendLogs(dir string, whole *extent, out io.Writer) (err error) {
 	main := filepath.Join(dir, "wal")
 	if logs, err := fs.Glob(os.DirFS(dir), "w[ab]l"); len(logs) == 0 {
 		return err // It is no TSDB.
@@ -44,11 +45,11 @@ func mendLogs(dir string, out io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	known, err := mendSegments(dir, inOrder, false, out)
+	known, err := mendSegments(dir, inOrder, whole, out)
 	if err != nil {
 		return err
 	}
-	used, err := mendSegments(dir, late, true, out)
+	used, err := mendSegments(dir, late, nil, out)
 	if err != nil {
 		return err
 	}
@@ -68,10 +69,11 @@ func mendLogs(dir string, out io.Writer) (err error) {
 }
 
 // mendSegments replaces those that have a flaw by their whole records. It returns the highest number of a series that a main log
-// declares, or that a log of late samples uses.
+// declares, or that a log of late samples uses. Only a main log has an extent.
 //
 // Cortex tears the record of a late gauge histogram that is read while it is logged. The main log has a good copy.
-func mendSegments(dir string, segments []string, late bool, out io.Writer) (highest chunks.HeadSeriesRef, _ error) {
+func mendSegments(dir string, segments []string, whole *extent, out io.Writer) (highest chunks.HeadSeriesRef, _ error) {
+	late := whole == nil
 	decoder, scratch := record.NewDecoder(labels.NewSymbolTable(), quiet), filepath.Join(dir, "repair")
 	for _, segment := range segments {
 		torn := map[headlog.Key]bool{}
@@ -90,14 +92,20 @@ func mendSegments(dir string, segments []string, late bool, out io.Writer) (high
 			return err == nil, changed || err != nil
 		}
 		flawed := false
-		found, err := headlog.Read(segment, func(rec []byte, _ bool) error {
+		found, err := headlog.Read(segment, func(rec []byte, afterDamage bool) error {
 			_, changed := usable(rec)
-			flawed = flawed || changed
+			if flawed = flawed || changed; !late {
+				whole.see(&decoder, rec, afterDamage)
+			}
 			return nil
 		})
 		if err != nil {
 			return 0, err
-		} else if found == headlog.Whole && !flawed {
+		}
+		if !late {
+			whole.endSegment(found)
+		}
+		if found == headlog.Whole && !flawed {
 			continue
 		}
 		_, _ = fmt.Fprintf(out, "Mending %s, and keeping each of its whole records.\n", segment)

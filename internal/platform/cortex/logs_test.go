@@ -1,6 +1,9 @@
 package cortex
 
 import (
+	"bytes"
+	"errors"
+	"io"
 	"math"
 	"os"
 	"path/filepath"
@@ -12,11 +15,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/prometheus/prometheus/tsdb/record"
 	"github.com/prometheus/prometheus/tsdb/wlog"
+	"github.com/prometheus/prometheus/util/compression"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/headlog"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 func TestATornLateHistogramIsTakenFromTheMainLog(t *testing.T) {
@@ -93,4 +99,43 @@ func TestWhatFollowsDamageInALogIsKept(t *testing.T) {
 	require.NoError(t, os.Truncate(filepath.Join(dir, "wal", "00000001"), 10))
 	require.NoError(t, prepare(t))
 	require.Equal(t, map[string]int{"up": 1, "later": 2}, run(t, dir, nil))
+}
+
+func TestALogIsWholeUpToItsLastPulseBeforeAnyDamage(t *testing.T) {
+	const first = 1_700_000_000_000
+	flip := func(text string) func([]byte) []byte {
+		return func(data []byte) []byte { data[bytes.Index(data, []byte(text))] ^= 1; return data }
+	}
+	for name, c := range map[string]struct {
+		harm func([]byte) []byte
+		from int64
+	}{
+		"a sender's clock is ahead":  {func(data []byte) []byte { return data }, first + 2000},
+		"an earlier segment is cut":  {func(data []byte) []byte { return data[:bytes.Index(data, []byte("victim"))] }, first},
+		"a bit has flipped":          {flip("victim"), first},
+		"no pulse precedes the flip": {flip(rawclient.PulseWriter), 1000},
+	} {
+		dir := filepath.Join(replica(t, "b"), "a", "tsdb", "tenant", "wal")
+		log, err := wlog.New(quiet, nil, dir, compression.None)
+		require.NoError(t, err)
+		var encoder record.Encoder
+		series := func(ref chunks.HeadSeriesRef, series labels.Labels) []byte {
+			return encoder.Series([]record.RefSeries{{Ref: ref, Labels: series}}, nil)
+		}
+		sample := func(ref chunks.HeadSeriesRef, at int64) []byte {
+			return encoder.Samples([]record.RefSample{{Ref: ref, T: at}}, nil)
+		}
+		require.NoError(t, log.Log(series(1, rawclient.Marker{Writer: rawclient.PulseWriter}.Series().Labels), sample(1, first),
+			series(2, labels.FromStrings("host", "victim")), sample(1, first+1000)))
+		_, err = log.NextSegmentSync()
+		require.NoError(t, errors.Join(err, log.Log(sample(1, first+2000), sample(2, first+600_000)), log.Close()))
+		data, err := os.ReadFile(filepath.Join(dir, "00000000"))
+		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(dir, "00000000"), c.harm(data), 0o600)))
+
+		s, err := readSettings(shipped, os.Environ())
+		require.NoError(t, err)
+		past, err := s.prepare(t.Context(), 0, 0, io.Discard)
+		require.NoError(t, err)
+		require.Equal(t, c.from, past.From, name)
+	}
 }

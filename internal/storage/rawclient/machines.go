@@ -46,7 +46,7 @@ type Machine struct {
 	Empty bool
 	// Damaged means that it has failed to write its log, as on a full disk. Its next start may drop all that follows.
 	Damaged bool
-	// Logged is the time of the newest sample in its log, while its start is announced. It is 0 otherwise.
+	// Logged is the time up to which its log is whole, while its start is announced. It is 0 otherwise.
 	Logged int64
 	// IntactSince is an earlier start since which it has lost no write, while its start is announced. It is 0 otherwise.
 	IntactSince int64

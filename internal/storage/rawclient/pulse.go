@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -17,6 +18,9 @@ const (
 	// latePulseWriter's markers come in pairs, of which the second is out of order.
 	latePulseWriter = "@pulse-late"
 )
+
+// IsPulses reports whether a series is that of the pulses.
+func IsPulses(series labels.Labels) bool { return series.Get(writerLabel) == PulseWriter }
 
 // Verdict is what a pulse says of its ring, for readers that cannot ask the controller.
 type Verdict struct {

@@ -29,6 +29,8 @@ type cortexSettings struct {
 type cortexLimits struct {
 	// Retention is 0 if nothing is deleted.
 	Retention model.Duration `yaml:"compactor_blocks_retention_period"`
+	// Lookback, unless 0, cuts reads short with no error, and so acts as a retention.
+	Lookback model.Duration `yaml:"max_query_lookback"`
 }
 
 // readSettings adds to s what the process behind an address reports at a path. One that is not Cortex adds nothing.
@@ -91,6 +93,7 @@ func (m *process) retention(ctx context.Context) time.Duration {
 	}
 	m.tallying.mu.Lock()
 	defer m.tallying.mu.Unlock()
-	m.tallying.retention, m.tallying.retentionRead = time.Duration(limits.Retention), time.Now()
+	reach := min(cmp.Or(limits.Retention, limits.Lookback), cmp.Or(limits.Lookback, limits.Retention))
+	m.tallying.retention, m.tallying.retentionRead = time.Duration(reach), time.Now()
 	return m.tallying.retention
 }

@@ -41,6 +41,7 @@ func TestAStoresRetentionIsTheShortestThatAMachineReports(t *testing.T) {
 	for urls, want := range map[string]time.Duration{
 		machine("limits: "+keeps("5w"), "runtime config file doesn't exist") + ";" + machine("limits: "+keeps("10d"), ""):  10 * day,
 		machine("auth_enabled: true\nlimits: "+keeps("5w"), "overrides: {ours: "+keeps("4d")+", theirs: "+keeps("3d")+"}"): 4 * day,
+		machine("limits: {compactor_blocks_retention_period: 5w, max_query_lookback: 1w}", ""):                             7 * day,
 	} {
 		require.Eventually(t, func() bool { said, _ := retention(urls); return said == want }, time.Minute, 10*time.Millisecond)
 	}
