@@ -31,6 +31,8 @@ Turns left three holes: no controller or over 500 turns a second, a new leader t
 - **Flags.** Cortex shows a write to every later read, which is all that mutual exclusion needs. An agent stores a flag, and then reads the others' (`agent/flags.go`).
   A flag has a key, and those with one key do not exclude each other. A turn gives the leader's key, so safety rests on the flags, and the leader only lets more writes run at once.
 - **The second claim fails** until the owner has ended that write. If the owner is silent, it fails for 45 s, by when no attempt can still land.
+  At first the whole enrolment failed. The independent check of the fix showed that each host of a staggered failover then restarted the wait of all, new hosts too, for up to 129 s.
+  The reply now names the contested sources (`TestAFailoverFromAFrozenAgentHoldsUpOnlyItsOwnHosts`).
 
 | Not chosen | Why |
 |---|---|

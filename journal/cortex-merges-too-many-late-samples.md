@@ -12,7 +12,10 @@ The agent's [second sending](late-samples-lost-in-compaction.md) makes such a ch
 
 - Reads are cut where Cortex's blocks of two hours begin, over the last 64 hours (`rawclient/blockwise.go`). Markers, and stores that stream, are read at once.
 - An agent refuses samples over 50 minutes old that would give a series over 60,000 in one block (`agent/dense.go`).
-- A live series may be denser. What is sent again of it after a loss goes only once.
+- For a source that it shares or is refilling, it counts in the store, if its own share is over an eighth of that or the samples come that quickly.
+- A series may be denser if it is live, or comes from the embedded store. Only the last 60,000 of each block are ever sent again, and answers warn if that leaves any out.
+
+The independent check of the first fix showed the need for those two: it counted only the agent's own copy, and let a resend through whole. Both lost the same 65,536 samples.
 
 | Not chosen | Why |
 |---|---|
@@ -24,5 +27,5 @@ The agent's [second sending](late-samples-lost-in-compaction.md) makes such a ch
 
 **Cost.** A raw read of a day is 13 requests to each ring, one after the other, and Cortex's limits on a query apply to each. History with over 8 samples a second gets a 400 for the rest of each two hours.
 
-**Left.** A live series with over 9 samples a second that is sent again for hours, as to an emptied replica, can be short in reads until the next blocks are written. A second such resend can cut that replica's copy.
-The limit goes by the agent's own copy, so it misses direct writes, and a series that is dealt to several agents. `TestCortexShowsADenseSeriesThatWasSentTwice` is marked as expected to fail.
+**Left.** A live series with over 9 samples a second that is sent again for hours, as to an emptied replica, can be short in reads until the next blocks are written.
+The limit misses direct writes, and a series that is dealt to over eight agents a few samples at a time. `TestCortexShowsADenseSeriesThatWasSentTwice` is marked as expected to fail.

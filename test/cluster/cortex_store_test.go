@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/port"
@@ -145,4 +146,28 @@ func TestTwoAgentsOnCortexDoNotInterleaveTypes(t *testing.T) {
 	require.InDelta(t, 0, c.Value("count(m) or vector(0)", now.Add(-12*time.Hour), "store"), 0)
 	status, _ = c.Send(0, sample(0, "b|2", true))
 	require.Equal(t, http.StatusBadRequest, status, "a second change")
+}
+
+func TestAFailoverFromAFrozenAgentHoldsUpOnlyItsOwnHosts(t *testing.T) {
+	t.Parallel()
+	store := cortextest.Start(t).Direct
+	c := Start(t, rig.Config{Agents: 2, Args: []string{"--raw-url", store.URL, "--raw-write-url", store.WriteURL}})
+	at := pastMinute()
+	c.Write(0, one(at, at, "host", "moved"))
+	c.Write(1, one(at, at, "host", "own"))
+	c.Pause(c.Agents[0].ID)
+	moved, began := one(at, at, "host", "moved", "via", "second"), time.Now()
+	for i := range 3 {
+		var writes sync.WaitGroup
+		writes.Go(func() {
+			status, text := c.sendOnce(c.Context(), 1, moved)
+			assert.Equal(t, http.StatusServiceUnavailable, status)
+			assert.Contains(t, text, "may still be writing it")
+		})
+		status, text := c.sendOnce(c.Context(), 1, one(at, at, "host", fmt.Sprint("new", i)))
+		writes.Wait()
+		require.Equal(t, http.StatusNoContent, status, text)
+	}
+	c.Write(1, moved)
+	require.InDelta(t, 55, time.Since(began).Seconds(), 15)
 }

@@ -133,6 +133,8 @@ type EnrolReply struct {
 	SourceLabels plan.SourceLabels
 	// Claimed has the enrolment of each claimed source, in order.
 	Claimed []plan.Enrolment
+	// Contested are those of them that a former owner may still be writing. The member must claim them again before it writes them.
+	Contested []plan.Source `cbor:",omitempty"`
 	// Held lists all the sources on which the member has an unreleased claim.
 	Held []plan.Source
 	// Released has when each of its other claims ended, for those of the last plan.AgentsKeep.

@@ -46,6 +46,8 @@ type claim struct {
 
 	// asked means that this process has heard from the controller who else writes the source.
 	asked bool
+	// contested is when the controller last said that a former owner may still be writing the source.
+	contested time.Time
 	// checked is when it last asked, whether or not it heard.
 	checked time.Time
 	// written is the last attempt to write the source, or else when this process learnt of the claim.

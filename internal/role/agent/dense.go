@@ -1,14 +1,17 @@
 package agent
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // Cortex loses samples if a series has over rawclient.MostInBlock late ones in a block, and their chunks overlap.
@@ -22,7 +25,7 @@ func (f *foreign) tooDense(batch []rawclient.Series) (refusals []rawclient.Refus
 	var excess map[int][]int64
 	// A copy that is damaged knows nothing.
 	_ = f.own.local.use(func(store Samples) (err error) {
-		excess, err = store.Excess(batch, f.wall.now()-surelyLate)
+		excess, err = store.Excess(batch, f.wall.now()-surelyLate, rawclient.MostInBlock)
 		return err
 	})
 	for _, i := range slices.Sorted(maps.Keys(excess)) {
@@ -31,16 +34,60 @@ func (f *foreign) tooDense(batch []rawclient.Series) (refusals []rawclient.Refus
 	return refusals
 }
 
-// denseBlocks returns the blocks in which a series is past the limit, as a live one can be.
-func denseBlocks(it chunkenc.Iterator) (dense pane.Spans) {
-	block, n := nothing, 0
-	for it.Next() != chunkenc.ValNone {
-		if !block.Has(it.AtT()) {
-			block, n = rawclient.BlockOf(it.AtT()), 0
+// sendable cuts a span down to the samples of a series that may go to the store again: the last rawclient.MostInBlock of each block.
+// A series can have more if it is live, or comes from the embedded store. The iterator covers wholeBlocks of the span.
+func sendable(it chunkenc.Iterator, span pane.Span) pane.Spans {
+	spans, block := pane.Set(span), nothing
+	var times []int64
+	for more := true; more; {
+		if more = it.Next() != chunkenc.ValNone; !more || !block.Has(it.AtT()) {
+			if extra := len(times) - rawclient.MostInBlock; extra > 0 {
+				spans = spans.Subtract(pane.Set(pane.Span{From: times[0], To: times[extra-1]}))
+			}
+			times = times[:0]
 		}
-		if n++; n == rawclient.MostInBlock+1 {
-			dense = dense.Union(pane.Set(block))
+		if more {
+			block, times = rawclient.BlockOf(it.AtT()), append(times, it.AtT())
 		}
 	}
-	return dense
+	return spans
+}
+
+func wholeBlocks(span pane.Span) storage.SelectHints {
+	return storage.SelectHints{Start: rawclient.BlockOf(span.From).From, End: rawclient.BlockOf(min(span.To, rawclient.EndOfTime)).To}
+}
+
+// mayBeDense returns those of some places in a batch whose late samples, or the agent's own share of them, come near the limit.
+func (f *foreign) mayBeDense(batch []rawclient.Series, places []int) []int {
+	const share, run = 8, 10
+	var near map[int][]int64
+	before := f.wall.now() - surelyLate
+	if len(places) > 0 {
+		_ = f.own.local.use(func(store Samples) (err error) { // as in tooDense
+			near, err = store.Excess(batch, before, rawclient.MostInBlock/share)
+			return err
+		})
+	}
+	return slices.DeleteFunc(slices.Clone(places), func(i int) bool {
+		s := batch[i].Samples
+		quick := len(s) >= run && s[0].T < before && s[run-1].T-s[0].T < run*rawclient.BlockSpan/rawclient.MostInBlock
+		return !quick && near[i] == nil
+	})
+}
+
+// tooDenseInStore is tooDense for series of which the agent's copy has only a part.
+func (f *foreign) tooDenseInStore(ctx context.Context, batch []rawclient.Series, places []int) (refusals []rawclient.Refusal, _ error) {
+	excess, err := samples.Excess(pick(batch, places), f.wall.now()-surelyLate, rawclient.MostInBlock, func(s rawclient.Series, block pane.Span) (held []rawclient.Sample, _ error) {
+		err := rawclient.ReadNarrowly(ctx, f.Store, []rawclient.Series{s}, block, func(_ int, it chunkenc.Iterator) error {
+			for it.Next() != chunkenc.ValNone {
+				held = append(held, rawclient.Sample{T: it.AtT()})
+			}
+			return it.Err()
+		})
+		return held, err
+	})
+	for _, i := range slices.Sorted(maps.Keys(excess)) {
+		refusals = append(refusals, rawclient.Refusal{Series: places[i], Times: excess[i], Cause: denseCause})
+	}
+	return refusals, err
 }

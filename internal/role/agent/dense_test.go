@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -33,24 +32,36 @@ func TestAForeignStoreGetsNoMoreLateSamplesOfASeriesThanItCanMerge(t *testing.T)
 	})
 }
 
-func TestADenseLiveSeriesIsSentAgainOnlyOnce(t *testing.T) {
+func TestTwoAgentsKeepToThatLimitTogether(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		hosts := w.sharing("a", "b")
+		all := history(time.Since(time.UnixMilli(rawclient.BlockOf(ago(6*time.Hour)).From)), rawclient.MostInBlock+10_000)
+		for i := range 7 {
+			refusals, err := hosts[i%2].agent.Write(t.Context(), []rawclient.Series{{Labels: all.Labels, Samples: all.Samples[i*10_000:][:10_000]}})
+			require.NoError(t, err)
+			require.Equal(t, i == 6, len(refusals) > 0, i)
+		}
+	})
+}
+
+func TestNoMoreThanThatIsSentAgainOfALiveSeries(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		w.foreign = true
 		h := w.host("a")
 		pass(time.Until(time.UnixMilli(rawclient.BlockOf(now()).To)) + 5*time.Minute)
 		h.steady("one", time.Minute)
-		since := now()
-		refusals, err := h.agent.Write(t.Context(), []rawclient.Series{history(90*time.Second, rawclient.MostInBlock+1)})
+		since, all := now(), history(90*time.Second, rawclient.MostInBlock+3)
+		refusals, err := h.agent.Write(t.Context(), []rawclient.Series{all})
 		require.NoError(t, err)
 		require.Empty(t, refusals)
-		for notice := w.announce(since); !h.confirmed(notice); {
-			pass(time.Second)
-		}
 		w.loseSamples(rawclient.NewMemory())
-		pass(3 * time.Minute)
-		held, err := rawclient.Compare(t.Context(), w.store(), []rawclient.Series{history(time.Hour, 1)}, pane.Span{From: ago(time.Hour), To: now()}, true)
+		notice := w.announce(since)
+		pass(5 * time.Minute)
+		require.Equal(t, rawclient.Short, h.receipt(h.id, notice))
+		held, err := rawclient.Compare(t.Context(), w.store(), []rawclient.Series{all}, rawclient.Hull([]rawclient.Series{all}), false)
 		require.NoError(t, err)
-		require.Less(t, held[0].Newest, ago(time.Hour), "a second copy would overlap the first")
+		require.Equal(t, 3, len(held[0].Absent))
 	})
 }
 

@@ -45,7 +45,7 @@ type Samples interface {
 	storage.Queryable
 	Check([]rawclient.Series) ([]rawclient.Refusal, error)
 	Types([]rawclient.Series) (map[int]samples.Types, error)
-	Excess(batch []rawclient.Series, before int64) (map[int][]int64, error)
+	Excess(batch []rawclient.Series, before int64, most int) (map[int][]int64, error)
 	Overtaken(batch []rawclient.Series, since int64) (pane.Span, error)
 	Add([]rawclient.Series) error
 	Progress([]plan.Source) []pane.Progress

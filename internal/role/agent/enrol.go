@@ -18,6 +18,8 @@ import (
 
 const (
 	enrolTimeout = 4 * time.Second
+	// contestedPause is the time between two claims of a source that a former owner may still be writing.
+	contestedPause = 3 * time.Second
 	// maxClaims bounds the sources in one call to the controller.
 	maxClaims = 1000
 	// staleRelease is how long after a release a source is sure to be still in its roster. Later it may have
@@ -41,6 +43,10 @@ func (a *Agent) claim(ctx context.Context, sources []plan.Source, newest int64) 
 	defer cancel()
 	for ; len(lacking) > 0; lacking = c.touch(sources, newest) {
 		c.mu.Lock()
+		if i := slices.IndexFunc(lacking, func(s plan.Source) bool { return time.Since(c.Claims[s].contested) < contestedPause }); i >= 0 {
+			c.mu.Unlock()
+			return fmt.Errorf("the agent that had source %s may still be writing it; retry, for a minute at most", lacking[i])
+		}
 		if c.wanted == nil {
 			c.wanted = map[plan.Source]struct{}{}
 		}
@@ -140,6 +146,10 @@ func (a *Agent) sendClaims(ctx context.Context, sources []plan.Source) error {
 	}
 	if c.doubts == doubts {
 		for i, e := range reply.Claimed {
+			if slices.Contains(reply.Contested, e.Source) {
+				c.update(sources[i:i+1], func(cl *claim) { cl.Status, cl.Epoch, cl.contested = unconfirmed, 0, time.Now() })
+				continue
+			}
 			if e.Owner != a.member || c.shares != shares {
 				e.Epoch = 0
 			}

@@ -62,7 +62,7 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 	if checked := f.isChecked(ctx, b); checked || len(b.series) == 0 || f.ownership.claims.alone(b.sources) {
 		err = f.push(ctx, b, checked)
 	} else {
-		err = f.rivals.inTurn(ctx, b.series, func(ctx context.Context) error {
+		err = f.rivals.inTurn(ctx, b.series, len(f.mayBeDense(b.series, f.lacking(b))) > 0, func(ctx context.Context) error {
 			if remote, ok := f.Store.(*rawclient.Remote); ok {
 				remote.Forget(b.series)
 			}
@@ -77,22 +77,28 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 
 // push has the store decide on a batch's samples. checked means that conflicts have been ruled out.
 func (f *foreign) push(ctx context.Context, b *batch, checked bool) (err error) {
-	series, mixed := b.series, []rawclient.Refusal(nil)
+	series, unsafe := b.series, []rawclient.Refusal(nil)
 	if !b.again {
 		if err := f.types.list(ctx, series); err != nil {
 			return err
 		}
-		if series, mixed, err = f.types.screen(ctx, series, f.lacking(b)); err != nil {
+		lacking := f.lacking(b)
+		dense, err := f.tooDenseInStore(ctx, series, f.mayBeDense(series, lacking))
+		if err != nil {
 			return err
 		}
+		if series, unsafe, err = f.types.screen(ctx, series, lacking); err != nil {
+			return err
+		}
+		unsafe = append(unsafe, dense...)
 	}
-	series = without(series, mixed)
+	series = without(series, unsafe)
 	if remote, ok := f.Store.(*rawclient.Remote); ok && checked {
 		b.refusals, err = remote.WriteChecked(ctx, series, b.body)
 	} else {
 		b.refusals, err = f.Write(ctx, series, nil)
 	}
-	b.refusals = append(b.refusals, mixed...)
+	b.refusals = append(b.refusals, unsafe...)
 	if err != nil {
 		f.rivals.sending.failed = time.Now()
 	} else if !checked {

@@ -101,14 +101,26 @@ func (r *resender) resend(ctx context.Context, ring int, arrived pane.Spans, all
 		if rawclient.RingOf(r.opts.Raw, rawclient.Origin(series.Labels())) != ring || len(only) > 0 && !only[series.Labels().Hash()] {
 			to = &elsewhere
 		}
-		times, err := to.add(series, span)
-		marks = coarsen(marks.Union(times))
-		return err
+		parts := pane.Set(span)
+		if to == &out && r.opts.Foreign {
+			parts = sendable(series.Iterator(nil), span)
+			r.rest.refused[ring] = r.rest.refused[ring] || !slices.Equal(parts, pane.Set(span))
+		}
+		for _, part := range parts {
+			times, err := to.add(series, part)
+			if marks = coarsen(marks.Union(times)); err != nil {
+				return err
+			}
+		}
+		return nil
 	}
 	for _, span := range slices.Backward(times) {
 		for some := range slices.Chunk(sources, refillSources) {
 			err := r.local.use(func(store Samples) error {
 				hints := storage.SelectHints{Start: span.From, End: span.To}
+				if r.opts.Foreign {
+					hints = wholeBlocks(span)
+				}
 				return scan(ctx, store, evaluate.Select(r.sourceLabels, some), hints, func(s storage.Series) error { return collect(span, s) })
 			})
 			if err == nil {

@@ -73,11 +73,12 @@ func (r *rivals) listen(ctx context.Context) {
 }
 
 // inTurn calls write while no other agent is writing other samples of some series.
+// With dense, samples at any time count as other.
 // If that fails they may still be on their way, and the turn lasts until the next, or until it lapses.
-func (r *rivals) inTurn(ctx context.Context, series []rawclient.Series, write func(context.Context) error) error {
+func (r *rivals) inTurn(ctx context.Context, series []rawclient.Series, dense bool, write func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, rawclient.LongestFlag-afterlife)
 	defer cancel()
-	key, granted, err := r.awaitKey(ctx, series)
+	key, granted, err := r.awaitKey(ctx, series, dense)
 	if err != nil {
 		return err
 	}
@@ -96,10 +97,10 @@ func (r *rivals) inTurn(ctx context.Context, series []rawclient.Series, write fu
 }
 
 // awaitKey returns the key of a turn. Without a leader to grant one, it is a key that only the very same write has.
-func (r *rivals) awaitKey(ctx context.Context, series []rawclient.Series) (key uint64, granted bool, _ error) {
+func (r *rivals) awaitKey(ctx context.Context, series []rawclient.Series, dense bool) (key uint64, granted bool, _ error) {
 	deadline, _ := ctx.Deadline()
 	request := controlapi.ReserveRequest{Series: digests(series), Span: rawclient.Hull(series), Life: time.Until(deadline) + afterlife}
-	if slices.ContainsFunc(series, hasHistogram) { // Floats at any time may contradict those.
+	if dense || slices.ContainsFunc(series, hasHistogram) { // Floats at any time may contradict histograms.
 		request.Span = pane.Span{To: rawclient.EndOfTime}
 	}
 	for r.reserve != nil && time.Since(r.reserveFailed) >= ownsPause {

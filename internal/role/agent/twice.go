@@ -159,10 +159,9 @@ func (a *Agent) sendTwice(ctx context.Context, source plan.Source, times pane.Sp
 		return err
 	}}
 	for _, span := range times {
-		blocks := storage.SelectHints{Start: rawclient.BlockOf(span.From).From, End: rawclient.BlockOf(span.To).To}
 		err := a.local.use(func(store Samples) error {
-			return scan(ctx, store, evaluate.Select(a.sourceLabels, []plan.Source{source}), blocks, func(s storage.Series) error {
-				for _, safe := range pane.Set(span).Subtract(denseBlocks(s.Iterator(nil))) {
+			return scan(ctx, store, evaluate.Select(a.sourceLabels, []plan.Source{source}), wholeBlocks(span), func(s storage.Series) error {
+				for _, safe := range sendable(s.Iterator(nil), span) {
 					if _, err := out.add(s, safe); err != nil {
 						return err
 					}

@@ -101,7 +101,8 @@ func (c *controller) admit(ctx context.Context, r controlapi.EnrolRequest) (a ad
 	err = c.replica.peek(func(s *rules.State) {
 		a = admission{Reply: s.Enrolled(part.Member, r.Claim), Position: s.Catalog().Position}
 	})
-	return a, cmp.Or(err, c.tellOwners(ctx, a.Reply))
+	a.Reply.Contested = c.tellOwners(ctx, a.Reply)
+	return a, err
 }
 
 // take splits off the sources that still fit in an edit, and adds them to its size.

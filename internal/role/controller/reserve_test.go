@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -56,10 +57,9 @@ func TestASecondClaimWaitsForAWriteThatASilentOwnerMayHaveBegun(t *testing.T) {
 		ask(c, controlapi.Enrol, first)
 		c.net.paused.Store(first.URL, true)
 		for _, agent := range []string{"second", "third"} {
-			_, err := controlapi.Ask(c.Context(), c.client, controlapi.Enrol, claiming(agent, "host=shared"))
-			require.ErrorContains(c.T, err, "agent first may still be writing host=shared")
+			require.Equal(c.T, []plan.Source{"host=shared"}, ask(c, controlapi.Enrol, claiming(agent, plan.Source("host="+agent), "host=shared")).Contested)
 		}
 		time.Sleep(turnLife)
-		ask(c, controlapi.Enrol, claiming("second", "host=shared"))
+		require.Empty(c.T, ask(c, controlapi.Enrol, claiming("second", "host=shared")).Contested)
 	})
 }

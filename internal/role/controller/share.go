@@ -6,9 +6,8 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -29,30 +28,35 @@ const (
 // tellOwners tells the members that have had some sources to themselves that another has just claimed them. A store such as Cortex
 // takes a second value for a sample, as does any store with a hole, and an owner goes by its own copy to refuse one. From now on it must not.
 //
-// An owner may have begun a write, with no turn. So tellOwners fails until that has ended, or for turnLife if the owner is silent.
-func (c *controller) tellOwners(ctx context.Context, reply controlapi.EnrolReply) error {
+// An owner may have begun a write, with no turn. So its sources are contested until that has ended, or for turnLife if the owner is silent.
+func (c *controller) tellOwners(ctx context.Context, reply controlapi.EnrolReply) (contested []plan.Source) {
 	if c.losses.pulsed == nil {
 		return nil
 	}
-	shared, lately := map[plan.Member][]plan.Source{}, map[plan.Member]bool{}
+	shared, lately := map[plan.Member][]plan.Source{}, map[plan.Member][]plan.Source{}
 	_ = c.replica.peek(func(s *rules.State) { // The reply has just been read from it.
 		for _, e := range reply.Claimed {
 			if name, isNew := formerOwner(e, reply.Member, c.now()); name != "" {
 				owner := s.Reachable(name)
-				shared[owner], lately[owner] = append(shared[owner], e.Source), lately[owner] || isNew
+				if shared[owner] = append(shared[owner], e.Source); isNew {
+					lately[owner] = append(lately[owner], e.Source)
+				}
 			}
 		}
 	})
-	var calls errgroup.Group
+	var calls sync.WaitGroup
+	var mu sync.Mutex
 	for owner, sources := range shared {
-		calls.Go(func() error {
-			if err := c.tellOwner(ctx, owner, sources); err != nil && lately[owner] {
-				return wire.Errorf(wire.NotReady, "agent %s may still be writing %.80s; retry, for %s at most: %v", owner.Agent, sources[0], turnLife, err)
+		calls.Go(func() {
+			if c.tellOwner(ctx, owner, sources) != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				contested = append(contested, lately[owner]...)
 			}
-			return nil
 		})
 	}
-	return calls.Wait()
+	calls.Wait()
+	return contested
 }
 
 // formerOwner returns the member that may still take a source for its own though another claims it, or "".

@@ -8,8 +8,8 @@ import (
 )
 
 // Excess returns the times, by the index of their series, of those of a batch's samples before a time
-// that would give a series over rawclient.MostInBlock in one of a foreign store's blocks. Samples that are held already add nothing.
-func (s *Store) Excess(batch []rawclient.Series, before int64) (map[int][]int64, error) {
+// that would give a series more than so many in one of a foreign store's blocks. Samples that are held already add nothing.
+func (s *Store) Excess(batch []rawclient.Series, before int64, most int) (map[int][]int64, error) {
 	if rawclient.Hull(batch).From >= before {
 		return nil, nil
 	}
@@ -20,10 +20,10 @@ func (s *Store) Excess(batch []rawclient.Series, before int64) (map[int][]int64,
 	defer release(snapshot.segments)
 	var key []byte
 	var run Run
-	return Excess(batch, before, func(sent rawclient.Series, block pane.Span) (held []rawclient.Sample, _ error) {
+	return Excess(batch, before, most, func(sent rawclient.Series, block pane.Span) (held []rawclient.Sample, _ error) {
 		key = KeyOf(key, sent.Labels)
 		err := snapshot.lookup(key, block, func(series *Series) error {
-			if !series.mayHold(rawclient.MostInBlock - len(sent.Samples) + 1) {
+			if !series.mayHold(most - len(sent.Samples) + 1) {
 				return nil
 			}
 			err := series.Read(&run, nil)
@@ -35,7 +35,7 @@ func (s *Store) Excess(batch []rawclient.Series, before int64) (map[int][]int64,
 }
 
 // Excess is Store.Excess beside any store. heldIn returns at least what that has of a series in a block, unless it is too little to matter.
-func Excess(batch []rawclient.Series, before int64, heldIn func(rawclient.Series, pane.Span) ([]rawclient.Sample, error)) (map[int][]int64, error) {
+func Excess(batch []rawclient.Series, before int64, most int, heldIn func(rawclient.Series, pane.Span) ([]rawclient.Sample, error)) (map[int][]int64, error) {
 	place := func(samples []rawclient.Sample, t int64) int {
 		i, _ := rawclient.Find(samples, t)
 		return i
@@ -49,7 +49,7 @@ func Excess(batch []rawclient.Series, before int64, heldIn func(rawclient.Series
 			if err != nil {
 				return nil, err
 			}
-			room := rawclient.MostInBlock - (place(held, block.To+1) - place(held, block.From))
+			room := most - (place(held, block.To+1) - place(held, block.From))
 			for _, sample := range series.Samples {
 				if _, found := rawclient.Find(held, sample.T); !found {
 					if room--; room < 0 {

@@ -23,7 +23,7 @@ func TestExcessCountsWhatIsInTheHeadAndOnDisk(t *testing.T) {
 	require.NoError(t, store.Add([]rawclient.Series{storetest.Series("dense", "h", held...)}))
 	sent := []rawclient.Sample{{T: start - 1}, {T: start}, {T: start + 1}, {T: start + 2}, {T: start + 100}, {T: start + 101}, {T: start + 102}}
 	for range 2 {
-		excess, err := store.Excess([]rawclient.Series{storetest.Series("sparse", "h", sent...), storetest.Series("dense", "h", sent...)}, start+102)
+		excess, err := store.Excess([]rawclient.Series{storetest.Series("sparse", "h", sent...), storetest.Series("dense", "h", sent...)}, start+102, rawclient.MostInBlock)
 		require.NoError(t, err)
 		require.Equal(t, map[int][]int64{1: {start + 2, start + 101}}, excess)
 		require.NoError(t, store.Sync(nil))

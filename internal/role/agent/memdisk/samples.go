@@ -100,9 +100,9 @@ func (s store) Types(batch []rawclient.Series) (map[int]samples.Types, error) {
 	return found, err
 }
 
-func (s store) Excess(batch []rawclient.Series, before int64) (excess map[int][]int64, _ error) {
+func (s store) Excess(batch []rawclient.Series, before int64, most int) (excess map[int][]int64, _ error) {
 	err := s.disk.read(s.whole(func() {
-		excess, _ = samples.Excess(batch, before, func(series rawclient.Series, _ pane.Span) ([]rawclient.Sample, error) {
+		excess, _ = samples.Excess(batch, before, most, func(series rawclient.Series, _ pane.Span) ([]rawclient.Sample, error) {
 			return s.disk.held[series.Labels.String()].Samples, nil
 		})
 	}))
