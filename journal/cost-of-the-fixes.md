@@ -31,3 +31,28 @@ The same commands were run again once late and large writes had [a file of their
 The store now takes history 10% more slowly. The first run of 3e0808c waited for its host's processors; beside the other two, loading takes about 13% longer.
 
 All these runs have the embedded store, no fault and no HA pair, so they say nothing of the extra reads and pushes on Cortex.
+
+The first command was run once more, after the fixes to joins under late hosts, restores and HA pairs. All 35,760 answers were right.
+
+| | c6ea293 | e88018c |
+|---|---|---|
+| Planned queries, p99 | 3.6, 3.9, 4.2 ms | 4.0, 4.1, 4.1 ms |
+| The slowest query | 19.4, 18.3, 11.3 ms | 11.2, 10.5, 16.4 ms |
+| Acknowledgement, median | 18, 17, 18 ms | 19, 17, 17 ms |
+| Acknowledgement, p99 | 36, 43, 53 ms | 44, 49, 44 ms |
+| Processor time of the whole run | 443, 430, 470 s | 436, 458, 460 s |
+
+Every range overlaps. These runs have no fault and no HA pair either.
+
+## On Cortex
+
+One ring of three replicas with each commit's `cortex.yaml`, on the same kind of machine. `terrace up --agents 100` had one planned query, and `terrace-fleet write --history 0 --late 0` wrote
+about 2.24 million samples in the 180 s that were measured, after 25 s of warming up. No query was asked. Processor time is from `/proc`.
+
+| | 3e0808c | dab96b8 |
+|---|---|---|
+| The three replicas | 79.3, 78.0, 76.5 s | 107.8, 107.5, 111.5 s |
+| The 100 agents | 14.9, 13.4, 12.9 s | 17.4, 17.2, 17.4 s |
+
+By the medians, Cortex takes 38% more and the agents 30% more. Arithmetic had given 50 to 75% more for Cortex at 40,000 hosts, which is not measured.
+Shared sources, resends and raw reads that are cut by blocks are not timed.
