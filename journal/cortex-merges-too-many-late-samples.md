@@ -28,4 +28,4 @@ The independent check of the first fix showed the need for those two: it counted
 **Cost.** A raw read of a day is 13 requests to each ring, one after the other, and Cortex's limits on a query apply to each. History with over 8 samples a second gets a 400 for the rest of each two hours.
 
 **Left.** A live series with over 9 samples a second that is sent again for hours, as to an emptied replica, can be short in reads until the next blocks are written.
-The limit misses direct writes, and a series that is dealt to over eight agents a few samples at a time. `TestCortexShowsADenseSeriesThatWasSentTwice` is marked as expected to fail.
+Cortex's own query API is not cut, and still shows the first symptom. The limit misses direct writes, and a series that is dealt to over eight agents a few samples at a time. `TestCortexShowsADenseSeriesThatWasSentTwice` is marked as expected to fail.
