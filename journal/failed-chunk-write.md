@@ -25,6 +25,6 @@ Once under 5 GiB are free, the store also holds a ballast file of three quarters
 or if the other program takes the freed space too. If the disk fails while the TSDB reads its log, before the store can reach the queue, that start exits. `TestAStartAtAQuotaServesReads` shows the first, and is expected to fail.
 
 **Tests.** `TestReadsGoOnAfterAFailedChunkWrite`, `TestReadsGoOnAfterAChunkWriteFailsInACompaction` and `TestAStartOnADiskThatAnotherProgramHasFilledServesReads`.
-The write that meets the failure may now show whole, as one whose sync fails does.
+The write that meets the failure may now show whole, as one whose sync fails does. The first test demanded that it be absent. It got a 503, which promises neither, so the test now demands whole or absent, and the same at each read.
 
 **Cost.** On a disk that is short, writes stop up to 192 MiB earlier.

@@ -201,14 +201,22 @@ func TestABatchInDoubtIsFinishedByTheNextProcess(t *testing.T) {
 // A snapshot of a whole disk keeps the file by which a node knows its folder from a copy.
 func TestASnapshotOfTheStoreAndAnAgentIsWarnedOf(t *testing.T) {
 	t.Parallel()
+	// The leader asks the store for its writers each second, and saves them every 5 s.
+	t.Run("under one leader", func(t *testing.T) { restoreStoreAndAgent(t, 5*time.Second, false) })
+	t.Run("under a new leader", func(t *testing.T) { restoreStoreAndAgent(t, 15*time.Second, true) })
+}
+
+func restoreStoreAndAgent(t *testing.T, after time.Duration, killControllers bool) {
+	t.Parallel()
 	c, at := Start(t, rig.Config{}), time.Now().Add(-time.Minute)
 	all, machine := c.writeCounted(0, "before", at), append(c.Nodes().Of("raw"), c.Nodes().Of("agent")...)
 	c.together(machine, rig.Disk.BackUp)
 	all += c.writeCounted(0, "after", at)
 	c.awaitCounted(at, all, false)
-	time.Sleep(15 * time.Second) // The leader saves the store's writers every 5 s.
-	for _, n := range c.Nodes().Of("controller") {
-		require.NoError(t, n.Kill(c.Context()))
+	if time.Sleep(after); killControllers {
+		for _, n := range c.Nodes().Of("controller") {
+			require.NoError(t, n.Kill(c.Context()))
+		}
 	}
 	c.together(machine, func(d rig.Disk) error {
 		origin, aside := filepath.Join(string(d), "origin"), string(d)+".origin"

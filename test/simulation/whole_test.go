@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -91,7 +89,7 @@ func TestNoAnswerShowsHalfAWrite(t *testing.T) {
 						return false
 					}
 					defer a.Close()
-					require.Equal(s.t, []float64{0}, slices.Collect(maps.Values(points(a))))
+					require.Equal(s.t, map[point]float64{{"", a.EvaluatedAt}: 0}, points(a))
 					return true
 				}
 				write(1)
@@ -181,6 +179,7 @@ func TestALateHostLeavesAPlannedOffsetOnSummaries(t *testing.T) {
 			a, err := engine.Queries.Query(s.ctx, query.Request{Query: expr, Start: now, End: now, MaxLag: time.Minute, Origin: query.FromSummary})
 			require.NoError(s.t, err)
 			a.Close()
+			require.Less(s.t, time.Since(time.UnixMilli(now)), time.Second)
 		}
 	})
 }

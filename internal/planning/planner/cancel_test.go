@@ -119,10 +119,15 @@ func TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath(t *testing.T) {
 
 func TestAFilterOfSumsThatCancelFallsTheSameWayOnEveryPath(t *testing.T) {
 	xfail.Always(t, "under a filter, what is left of sums that cancel below another operator goes by the last digit")
-	engine, text := signedEngine(t), `sum(`+gap+`) != 0`
-	got, _ := askSigned(t, engine, text, "")
-	want, _ := askSigned(t, engine, text, query.FromRaw)
-	assert.Zero(t, differing(got, want))
+	engine := signedEngine(t)
+	for _, text := range []string{
+		`sum(` + gap + `) != 0`, `(` + gap + ` or vector(0)) != 0`, `clamp_min(` + gap + `, 0) > 0`,
+		`delta(sum(level)[2m:1m]) != 0`, `stddev_over_time(sum(level)[2m:1m]) > 0`,
+	} {
+		got, _ := askSigned(t, engine, text, "")
+		want, _ := askSigned(t, engine, text, query.FromRaw)
+		assert.Zero(t, differing(got, want), text)
+	}
 }
 
 // later is a small difference of large sums.

@@ -62,6 +62,13 @@ func TestNoMoreThanThatIsSentAgainOfALiveSeries(t *testing.T) {
 		held, err := rawclient.Compare(t.Context(), w.store(), []rawclient.Series{all}, rawclient.Hull([]rawclient.Series{all}), false)
 		require.NoError(t, err)
 		require.Equal(t, 3, len(held[0].Absent))
+
+		notice = w.announce(since)
+		pass(5 * time.Minute)
+		require.Equal(t, rawclient.Short, h.receipt(h.id, notice))
+		held, err = rawclient.Compare(t.Context(), w.store(), []rawclient.Series{all}, rawclient.Hull([]rawclient.Series{all}), false)
+		require.NoError(t, err)
+		require.Equal(t, 3, len(held[0].Absent), "a second resend must not add the rest to the same block")
 	})
 }
 
