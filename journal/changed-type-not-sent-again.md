@@ -11,3 +11,5 @@
 **Tests.** `TestASeriesThatChangedTypeOnceIsSentAgainWhole` and `TestASeriesOfInterleavedFloatsAndHistogramsIsSentOnlyWhatItLacks` in `internal/role/agent`.
 
 **Cost.** A ring's loss is a lasting one if it reaches an interleaved series, which only an earlier release or a refill can have given an agent.
+
+**Open.** Answers then warn for good though all is back, even after a clean restart of a ring of one process. The independent check of restores found that. `test/known/nodes/mixed-series-warns-after-clean-restart.py` is expected to fail.
