@@ -75,19 +75,39 @@ func (f *foreign) mayBeDense(batch []rawclient.Series, places []int) []int {
 	})
 }
 
-// tooDenseInStore is tooDense for series of which the agent's copy has only a part.
+// tooDenseInStore is tooDense for series of which the agent's copy has only a part. It reads a block's series together, as the writer waits.
 func (f *foreign) tooDenseInStore(ctx context.Context, batch []rawclient.Series, places []int) (refusals []rawclient.Refusal, _ error) {
-	excess, err := samples.Excess(pick(batch, places), f.wall.now()-surelyLate, rawclient.MostInBlock, func(s rawclient.Series, block pane.Span) (held []rawclient.Sample, _ error) {
-		err := rawclient.ReadNarrowly(ctx, f.Store, []rawclient.Series{s}, block, func(_ int, it chunkenc.Iterator) error {
+	before, parts, placesOf := f.wall.now()-surelyLate, map[pane.Span][]rawclient.Series{}, map[pane.Span][]int{}
+	for _, place := range places {
+		for block, part := range samples.LateByBlock(batch[place], before) {
+			parts[block], placesOf[block] = append(parts[block], part), append(placesOf[block], place)
+		}
+	}
+	excess := map[int][]int64{}
+	for block, series := range parts {
+		times := make([][]int64, len(series))
+		for i, s := range series {
+			times[i] = samples.Past(s.Samples, nil, block, rawclient.MostInBlock)
+		}
+		err := rawclient.ReadNarrowly(ctx, f.Store, series, block, func(i int, it chunkenc.Iterator) error {
+			var held []rawclient.Sample
 			for it.Next() != chunkenc.ValNone {
 				held = append(held, rawclient.Sample{T: it.AtT()})
 			}
+			times[i] = samples.Past(series[i].Samples, held, block, rawclient.MostInBlock)
 			return it.Err()
 		})
-		return held, err
-	})
-	for _, i := range slices.Sorted(maps.Keys(excess)) {
-		refusals = append(refusals, rawclient.Refusal{Series: places[i], Times: excess[i], Cause: denseCause})
+		if err != nil {
+			return nil, err
+		}
+		for i, place := range placesOf[block] {
+			if len(times[i]) > 0 {
+				excess[place] = append(excess[place], times[i]...)
+			}
+		}
 	}
-	return refusals, err
+	for _, place := range slices.Sorted(maps.Keys(excess)) {
+		refusals = append(refusals, rawclient.Refusal{Series: place, Times: slices.Sorted(slices.Values(excess[place])), Cause: denseCause})
+	}
+	return refusals, nil
 }

@@ -2,9 +2,11 @@ package agent_test
 
 import (
 	"math"
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -42,6 +44,23 @@ func TestTwoAgentsKeepToThatLimitTogether(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, i == 6, len(refusals) > 0, i)
 		}
+	})
+}
+
+func TestQuickHistoryOfASharedSourceIsNotReadSeriesBySeries(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		hosts := w.sharing("a", "b")
+		quick := history(time.Since(time.UnixMilli(rawclient.BlockOf(ago(6*time.Hour)).From)), 10)
+		var batch []rawclient.Series
+		for n := range 1000 {
+			batch = append(batch, rawclient.Series{Labels: labels.NewBuilder(quick.Labels).Set("n", strconv.Itoa(n)).Labels(), Samples: quick.Samples})
+		}
+		before := w.reads.Load()
+		refusals, err := hosts[0].agent.Write(t.Context(), batch)
+		require.NoError(t, err)
+		require.Empty(t, refusals)
+		require.Less(t, w.reads.Load()-before, int64(100))
 	})
 }
 

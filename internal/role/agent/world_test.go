@@ -58,6 +58,8 @@ type world struct {
 	withheld string
 	// longestRead, if set, is the most milliseconds of the past that the store gives at once.
 	longestRead atomic.Int64
+	// reads counts the agents' reads of samples.
+	reads atomic.Int64
 	// skew is how far the agents' wall clocks are ahead.
 	skew atomic.Int64
 	// sharesClock has the store refuse markers by those clocks.
@@ -421,6 +423,7 @@ func (l *life) Querier(from, to int64) (storage.Querier, error) {
 	if err := l.step("raw", "read"); err != nil {
 		return nil, err
 	}
+	l.host.reads.Add(1)
 	if most := l.host.longestRead.Load(); most > 0 && min(to, now())-from > most {
 		return nil, wire.Errorf(wire.TooLarge, "too long")
 	}

@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -36,30 +37,50 @@ func (s *Store) Excess(batch []rawclient.Series, before int64, most int) (map[in
 
 // Excess is Store.Excess beside any store. heldIn returns at least what that has of a series in a block, unless it is too little to matter.
 func Excess(batch []rawclient.Series, before int64, most int, heldIn func(rawclient.Series, pane.Span) ([]rawclient.Sample, error)) (map[int][]int64, error) {
-	place := func(samples []rawclient.Sample, t int64) int {
-		i, _ := rawclient.Find(samples, t)
-		return i
-	}
 	excess := map[int][]int64{}
 	for i, series := range batch {
-		for rest := series.Samples[:place(series.Samples, before)]; len(rest) > 0; rest = rest[len(series.Samples):] {
-			block := rawclient.BlockOf(rest[0].T)
-			series.Samples = rest[:place(rest, block.To+1)]
-			held, err := heldIn(series, block)
+		for block, part := range LateByBlock(series, before) {
+			held, err := heldIn(part, block)
 			if err != nil {
 				return nil, err
 			}
-			room := most - (place(held, block.To+1) - place(held, block.From))
-			for _, sample := range series.Samples {
-				if _, found := rawclient.Find(held, sample.T); !found {
-					if room--; room < 0 {
-						excess[i] = append(excess[i], sample.T)
-					}
-				}
+			if times := Past(part.Samples, held, block, most); len(times) > 0 {
+				excess[i] = append(excess[i], times...)
 			}
 		}
 	}
 	return excess, nil
+}
+
+// LateByBlock cuts the samples of a series before a time by a foreign store's blocks.
+func LateByBlock(series rawclient.Series, before int64) iter.Seq2[pane.Span, rawclient.Series] {
+	return func(yield func(pane.Span, rawclient.Series) bool) {
+		part := series
+		for rest := series.Samples[:placeOf(series.Samples, before)]; len(rest) > 0; rest = rest[len(part.Samples):] {
+			block := rawclient.BlockOf(rest[0].T)
+			if part.Samples = rest[:placeOf(rest, block.To+1)]; !yield(block, part) {
+				return
+			}
+		}
+	}
+}
+
+// Past returns the times of those samples sent for a block that would give it more than so many, beside those that are held.
+func Past(sent, held []rawclient.Sample, block pane.Span, most int) (times []int64) {
+	room := most - (placeOf(held, block.To+1) - placeOf(held, block.From))
+	for _, sample := range sent {
+		if _, found := rawclient.Find(held, sample.T); !found {
+			if room--; room < 0 {
+				times = append(times, sample.T)
+			}
+		}
+	}
+	return times
+}
+
+func placeOf(samples []rawclient.Sample, t int64) int {
+	i, _ := rawclient.Find(samples, t)
+	return i
 }
 
 // mayHold goes by the digests, which count only floats, to tell whether a series may have so many samples.
