@@ -29,3 +29,4 @@ The independent check of the first fix showed the need for those two: it counted
 
 **Left.** A live series with over 9 samples a second that is sent again for hours, as to an emptied replica, can be short in reads until the next blocks are written.
 Cortex's own query API is not cut, and still shows the first symptom. The limit misses direct writes, and a series that is dealt to over eight agents a few samples at a time. `TestCortexShowsADenseSeriesThatWasSentTwice` is marked as expected to fail.
+`test/known/cortex/raw-query-hides-day-of-seconds.py` shows what Cortex's own API lacks.

@@ -42,3 +42,5 @@ So one replica was set to take no writes for a moment, and another at once lost 
 **Cost.** A replica whose machine has restarted joins a minute later. Behind a balancer that also refuses reads until agents have sent again, and the leader makes one more request a second.
 
 **Left.** Behind a balancer, the few seconds from the replica's joining until readers have heard (`TestABalancedReplicaThatLostItsDiskIsKnownBeforeItIsRead`). With listed machines, a miss that only the dead replica had counted, if that write's agent has not sent it again within the 65 s.
+
+`TestABalancedReplicaThatLostItsDiskIsKnownBeforeItIsRead` passed the one time that it was run, so the gap behind a balancer is known only by reading.
