@@ -2,7 +2,7 @@
 """Two real Prometheus servers (4 shards, batches of 200) scrape 20 targets with churn every 10 s, and 3 that stamp their samples.
 RULES=1 adds rules. No fault. Measures the age of the store's newest `up`. 5 minutes; a race. control: no stamped targets."""
 
-import pickle, random, re, functools
+import random, re, functools
 from common import *
 
 o = dict(
@@ -140,7 +140,6 @@ def check(rig):
 
     P = [prom(k) for k in range(o["n"])]
     start = time.time()
-    log = []
     lag = []
     while (t := time.time() - start) < o["secs"]:
         time.sleep(10)
