@@ -204,7 +204,7 @@ func (r *request) record(took time.Duration, err error) {
 		r.fallbacks.add(Fallback{
 			Query: r.Request.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
 			Unplanned: r.prepared.Raw, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
-			asked: r.asked, generation: r.activeGeneration(),
+			asked: r.asked, generation: numberOf(r.active.plan),
 		})
 	}
 }

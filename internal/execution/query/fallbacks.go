@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 )
 
@@ -26,7 +27,7 @@ type Fallback struct {
 	Series  int64   `json:"series"`
 	Samples int64   `json:"samples"`
 
-	// asked are the latest request's steps, and generation the active one then, or 0.
+	// asked are the latest request's steps, and generation the one that it was bound to, or 0.
 	asked      steps
 	generation uint64
 }
@@ -63,18 +64,17 @@ func (e *Answerer) Fallbacks() []Fallback {
 
 // plannedSince reports whether a newer plan than the one that f met would have served it.
 func (e *Answerer) plannedSince(f Fallback) bool {
-	if e.activeGeneration() == f.generation {
+	if numberOf(e.serving()[0]) == f.generation {
 		return false
 	}
 	b, err := e.generationOf(e.summaries.Active()).bind(f.Query, f.asked, f.Last.UnixMilli())
 	return err == nil && !b.Raw
 }
 
-func (e *Answerer) activeGeneration() uint64 {
-	if e.summaries != nil {
-		if p := e.summaries.Active(); p != nil {
-			return p.Generation
-		}
+// numberOf returns the generation of a plan, or 0 for none.
+func numberOf(p *plan.Plan) uint64 {
+	if p == nil {
+		return 0
 	}
-	return 0
+	return p.Generation
 }
