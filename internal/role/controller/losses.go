@@ -275,10 +275,7 @@ func (w *lossWatch) look(ctx context.Context, ring *ringWatch, known rules.Ring,
 		s.SyncDelay = rawclient.SyncDelay
 	}
 	ring.tried = max(plan.Position(w.now()), last+1, ring.tried+1)
-	open := slices.ContainsFunc(losses, func(l plan.Loss) bool { // A reader that is cut off can warn only of what the store lists.
-		return l.Ring == ring.index && (l.State == plan.Open || !l.Awaited() && !slices.Contains(w.listed(), l.Arrived))
-	})
-	if writeErr = w.pulsed.Pulse(limited, ring.index, rawclient.Verdict{Clear: !open, Started: known.Started(), Position: ring.tried}); writeErr == nil {
+	if writeErr = w.pulsed.Pulse(limited, ring.index, rawclient.Verdict{Clear: w.isClear(limited, ring, losses), Started: known.Started(), Position: ring.tried}); writeErr == nil {
 		s.Wrote = ring.tried
 		if ring.index == 0 {
 			w.firstPulse.CompareAndSwap(0, int64(ring.tried))
@@ -300,6 +297,19 @@ func (w *lossWatch) look(ctx context.Context, ring *ringWatch, known rules.Ring,
 	}
 	s.Now, s.Unwatched, ring.failed = w.now(), ring.unwatched, failed
 	return s, writeErr, readErr
+}
+
+// isClear reports whether a reader that is cut off may read a ring. It can warn only of the losses that the store lists.
+func (w *lossWatch) isClear(ctx context.Context, ring *ringWatch, losses []plan.Loss) bool {
+	unlisted := func(l plan.Loss) bool {
+		return l.Ring == ring.index && !l.Awaited() && !slices.Contains(w.listed(), l.Arrived)
+	}
+	if ring.unwatched && slices.ContainsFunc(losses, unlisted) { // an earlier leader may have listed it
+		ctx, cancel := context.WithTimeout(ctx, watchedWithin/2)
+		defer cancel()
+		_ = w.readListed(ctx) // saveWarned reports a failure
+	}
+	return !slices.ContainsFunc(losses, func(l plan.Loss) bool { return l.Ring == ring.index && l.State == plan.Open || unlisted(l) })
 }
 
 // lacksLatePulse reports whether a ring has lost late samples. Behind a balancer, its replicas can do so one by one with no other sign.

@@ -49,6 +49,9 @@ type lossyRaw struct {
 	warned     []pane.Span
 	verdict    rawclient.Verdict
 	writers    map[string]plan.Position
+	// unclear counts the pulses that called a loss open, and listingTakes is how long a read of warned does.
+	unclear      int
+	listingTakes time.Duration
 	// The pulses from twoLackFrom to twoLackTo are on one replica only, which LastPulse happens to ask.
 	twoLackFrom, twoLackTo plan.Position
 }
@@ -80,7 +83,9 @@ func (r *lossyRaw) SaveWarned(_ context.Context, losses []pane.Span, at plan.Pos
 }
 
 func (r *lossyRaw) Warned(context.Context, plan.Position) (losses []pane.Span, _ error) {
-	r.locked(func() { losses = r.warned })
+	var takes time.Duration
+	r.locked(func() { losses, takes = r.warned, r.listingTakes })
+	time.Sleep(takes)
 	return losses, nil
 }
 
@@ -97,6 +102,7 @@ func (r *lossyRaw) Pulse(_ context.Context, _ int, v rawclient.Verdict) error {
 	}
 	if !v.Clear {
 		v.Started = 0
+		r.locked(func() { r.unclear++ })
 	}
 	r.locked(func() { r.pulses, r.verdict = append(r.pulses, v.Position), v })
 	return nil
@@ -344,6 +350,24 @@ func TestALossThatAnAgentCannotMendIsWarnedOfForGood(t *testing.T) {
 			require.Equal(c, want[b], raw.reader.Losses()[0].State)
 		})
 	}
+}
+
+// A reader that has yet to find a new leader goes by its first pulse.
+func TestANewLeadersPulsesDoNotReopenALossThatIsWarnedOf(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		raw.restart(20 * time.Second)
+		raw.sign(rawclient.Short, "a", "b")
+		time.Sleep(time.Minute)
+		require.Equal(c, plan.Lasting, c.state().Catalog().Losses[0].State)
+
+		raw.locked(func() { raw.unclear, raw.listingTakes = 0, 300*time.Millisecond })
+		start()
+		time.Sleep(5 * time.Second)
+		raw.locked(func() {
+			require.Greater(c, int64(raw.verdict.Position), time.Now().Add(-2*time.Second).UnixMilli())
+			require.Zero(c, raw.unclear)
+		})
+	})
 }
 
 func TestAMovedAgentsFormerSelfIsNotWaitedFor(t *testing.T) {

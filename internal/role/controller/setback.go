@@ -147,11 +147,9 @@ func (w *lossWatch) saveWarned(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
 	if time.Since(w.warnedSeen) > watchedWithin { // another replica may have led meanwhile
-		stored, err := w.pulsed.Warned(ctx, plan.Position(w.now()))
-		if err != nil {
+		if err := w.readListed(ctx); err != nil {
 			return err
 		}
-		w.warned.Store(&stored)
 	}
 	if w.warnedSeen = time.Now(); slices.Equal(spans, w.listed()) && (len(spans) == 0 || time.Since(w.warnedAt) < rawclient.WarnedEvery) {
 		return nil
@@ -160,6 +158,16 @@ func (w *lossWatch) saveWarned(ctx context.Context) error {
 	if w.nextWarned, err = w.pulsed.SaveWarned(ctx, spans, max(w.nextWarned, plan.Position(w.now()))); err == nil {
 		w.warned.Store(&spans)
 		w.warnedAt = time.Now()
+	}
+	return err
+}
+
+// readListed learns which list the store has, unless that changes meanwhile.
+func (w *lossWatch) readListed(ctx context.Context) error {
+	before := w.warned.Load()
+	stored, err := w.pulsed.Warned(ctx, plan.Position(w.now()))
+	if err == nil {
+		w.warned.CompareAndSwap(before, &stored)
 	}
 	return err
 }
