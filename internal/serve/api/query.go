@@ -142,7 +142,7 @@ func respond(w http.ResponseWriter, a *query.Answer, text string, data func(*enc
 func (e *encoder) promises(a *query.Answer, text string) {
 	var warnings, infos []string
 	if len(a.Annotations) > 0 {
-		warnings, infos = a.Annotations.AsStrings(text, 10, 10)
+		warnings, infos = a.Notes(text)
 	}
 	if a.RelativeError > 0 {
 		infos = append(infos, "Terrace: approximate answer. Every point is within "+
