@@ -219,6 +219,38 @@ func TestQueriesThatWaitForRawEndWhenTheirHoldersAreBack(t *testing.T) {
 	})
 }
 
+// The holders have seen the hosts catch up. The asker's round that would show it has yet to end.
+func TestSourcesBehindAreCountedByTheEngineWhosePanesWereRead(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, _, _ := s.threeEngines()
+		agent := s.all("agent")[0]
+		send := func(scrapes, hosts int) {
+			for range scrapes {
+				time.Sleep(time.Until(time.Now().Truncate(interval * time.Millisecond).Add(interval * time.Millisecond)))
+				at := time.Now().UnixMilli()
+				for host := range hosts {
+					s.writeOne(agent, s.sent, sample{host, at})
+				}
+			}
+		}
+		cutOff := false
+		s.meddle(func(m message) fate {
+			return fate{loseRequest: m.from == asker.id && (strings.HasPrefix(m.method, ways["read"]) || cutOff && m.method == pull.ShardChanges.Name)}
+		})
+		send(8, 3)
+		send(8, 1)
+		require.Equal(s.t, 2, s.refresh(asker).SourcesBehind)
+
+		time.Sleep(time.Until(time.Now().Truncate(15 * time.Second).Add(21 * time.Second))) // A round has just ended.
+		s.net.change(func() { cutOff = true })
+		send(1, 3)
+		time.Sleep(time.Until(time.Now().Add(-time.Millisecond).Truncate(15 * time.Second).Add(22 * time.Second)))
+		answer := s.refresh(asker)
+		require.Equal(s.t, query.FromSummary, answer.Origin)
+		require.Zero(s.t, answer.SourcesBehind)
+	})
+}
+
 func TestAnEngineWithoutRoundsCountsANewlyLateSource(t *testing.T) {
 	tell(t, func(s *story) {
 		engine, agent := s.all("engine")[0], s.all("agent")[0]

@@ -12,8 +12,8 @@ import (
 // Census is Summaries that know which sources are behind. Each count is of the sources that have an overdue
 // series at the given time, which one of the selectors may read.
 type Census interface {
-	// SourcesBehind is for an answer from panes, which reflects the writes before asOf.
-	SourcesBehind(selectors []pane.Selector, at, asOf int64) int
+	// SourcesBehind is for an answer from the panes of some views, which reflects the writes before asOf.
+	SourcesBehind(ctx context.Context, views []View, selectors []pane.Selector, at, asOf int64) int
 	// SourcesBehindInStore is for an answer from raw. It is asked first, so that a source which catches up
 	// during the read still counts.
 	SourcesBehindInStore(ctx context.Context, selectors []pane.Selector, at int64) int
@@ -30,9 +30,9 @@ func asSelectors(matchers [][]*labels.Matcher) []pane.Selector {
 }
 
 // countSourcesBehind completes an answer from summaries.
-func (r *request) countSourcesBehind(selectors []pane.Selector) {
+func (r *request) countSourcesBehind(ctx context.Context, selectors []pane.Selector) {
 	if census, ok := r.summaries.(Census); ok {
-		r.answer.SourcesBehind = census.SourcesBehind(selectors, r.answer.EvaluatedAt, r.answer.AsOf)
+		r.answer.SourcesBehind = census.SourcesBehind(ctx, r.views, selectors, r.answer.EvaluatedAt, r.answer.AsOf)
 	}
 }
 

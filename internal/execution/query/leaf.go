@@ -34,6 +34,7 @@ func (r *request) open(ctx context.Context, wanted []fragment.Leaf, since int64)
 	if err != nil {
 		return fmt.Errorf("a summary cannot be reached: %w", err)
 	}
+	r.views = append(r.views, views...)
 	shifted := slices.ContainsFunc(wanted, func(l fragment.Leaf) bool {
 		return slices.ContainsFunc(wanted, func(other fragment.Leaf) bool { return apart(l, other) })
 	})

@@ -46,7 +46,7 @@ func (r *request) presentValues(ctx context.Context, label string, l Lookup) ([]
 			return nil, err
 		}
 	}
-	r.countSourcesBehind(asSelectors(l.Selectors))
+	r.countSourcesBehind(ctx, asSelectors(l.Selectors))
 	delete(p.values, "")
 	return slices.Sorted(maps.Keys(p.values)), nil
 }

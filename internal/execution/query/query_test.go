@@ -66,15 +66,15 @@ func (w *world) Open(context.Context, *plan.Summary) (View, error) { return w, n
 func (w *world) Coverage() pane.Coverage                           { return w.coverage }
 
 // One source is behind from 3,590 s on.
-func (w *world) SourcesBehind(_ []pane.Selector, at, _ int64) int {
+func (w *world) SourcesBehind(_ context.Context, _ []View, _ []pane.Selector, at, _ int64) int {
 	if at >= 3_590_000 {
 		return 1
 	}
 	return 0
 }
 
-func (w *world) SourcesBehindInStore(_ context.Context, selectors []pane.Selector, at int64) int {
-	return w.SourcesBehind(selectors, at, now)
+func (w *world) SourcesBehindInStore(ctx context.Context, selectors []pane.Selector, at int64) int {
+	return w.SourcesBehind(ctx, nil, selectors, at, now)
 }
 
 func (w *world) Querier(mint, maxt int64) (storage.Querier, error) {

@@ -41,6 +41,8 @@ type request struct {
 	active   *generation
 	prepared *prepared
 	leaves   []leaf
+	// views are all that have been opened since then.
+	views []View
 	// floor is the time before which the request must not be evaluated.
 	floor int64
 	// fixesLeaves is set if some leaf has an @.
@@ -127,7 +129,7 @@ func (r *request) trySummaries(ctx context.Context) error {
 
 // tryGeneration is trySummaries for one generation, which is nil if there is none.
 func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
-	r.active, r.prepared, r.leaves = nil, nil, nil
+	r.active, r.prepared, r.leaves, r.views = nil, nil, nil, nil
 	r.active = r.generationOf(active)
 	var err error
 	if r.prepared, err = r.active.bind(r.Request.Query, r.asked, r.arrival); err != nil {
@@ -158,7 +160,7 @@ func (r *request) tryGeneration(ctx context.Context, active *plan.Plan) error {
 		err = r.ranged(ctx)
 	}
 	if err == nil {
-		r.countSourcesBehind(selectorsOf(r.prepared.whole))
+		r.countSourcesBehind(ctx, selectorsOf(r.prepared.whole))
 	}
 	return err
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 const (
@@ -24,6 +26,8 @@ const (
 	// Each serves the same selectors for rawCensusLife, as a round's would.
 	censusLife, rawCensusLife = 25 * time.Second, 15 * time.Second
 	rawCensusBytes            = 16 << 20
+	// holderCountTimeout is for an engine that has answered a read a moment ago.
+	holderCountTimeout = time.Second
 )
 
 // census is the sources that one round found behind at some time up to through.
@@ -57,22 +61,83 @@ func (c *collector) censusAt(asOf int64) (found census) {
 	return found
 }
 
+// censusFrom returns the first census taken at asOf or later, or else the newest.
+func (c *collector) censusFrom(asOf int64) census {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for i, census := range c.censuses {
+		if i == len(c.censuses)-1 || census.asOf >= asOf {
+			return census
+		}
+	}
+	return census{Census: nobody}
+}
+
 var _ query.Census = (*Engine)(nil)
 
-// SourcesBehind implements query.Census. A host that has just caught up still counts until the panes that lack
-// its samples are repaired, so the census at the answer's as_of is asked as well as the newest.
-func (e *Engine) SourcesBehind(selectors []pane.Selector, at, asOf int64) int {
-	then, newest := e.censusAt(asOf), e.censusAt(math.MaxInt64)
-	if newest.outdated(selectors, at, asOf) { // The panes are another engine's.
-		ctx, cancel := context.WithTimeout(context.Background(), recheckTimeout)
-		defer cancel()
-		return e.rawCensus(ctx, selectors, newest).Count(at, selectors...)
+// SourcesBehind implements query.Census. Each engine whose panes were read counts for them, since only its own rounds
+// say what they lack. This engine's last round before theirs may be from the middle of an outage that they have seen the end of.
+func (e *Engine) SourcesBehind(ctx context.Context, views []query.View, selectors []pane.Selector, at, asOf int64) (n int) {
+	counted := map[string]bool{}
+	for _, view := range views {
+		switch remote, ok := view.(*remoteView); {
+		case !ok && !counted[e.id]:
+			n, counted[e.id] = max(n, e.countSince(e.censusFrom(asOf), selectors, at)), true
+		case ok && !counted[remote.peer.ID]:
+			n, counted[remote.peer.ID] = max(n, remote.sourcesBehind(ctx, selectors, at, asOf)), true
+		}
 	}
+	return n
+}
+
+// countSince counts by the newest census too, which knows of more times. It does not do alone: a host that has
+// just caught up still counts until the panes that lack its samples are repaired.
+func (c *collector) countSince(then census, selectors []pane.Selector, at int64) int {
+	newest := c.censusAt(math.MaxInt64)
 	n := newest.Count(at, selectors...)
 	if then.asOf != newest.asOf {
 		n = max(n, then.Count(at, selectors...))
 	}
 	return n
+}
+
+// behindRequest asks a holder to count for its panes. AsOf is by the holder's clock.
+type behindRequest struct {
+	Selectors [][]matcher
+	At, AsOf  int64
+}
+
+func (e *Engine) countForPeer(ctx context.Context, request behindRequest) (int, error) {
+	compiling := memory.Share{Hold: memory.HoldOf(ctx)}
+	defer compiling.Release()
+	compiled, err := compile(&compiling, request.Selectors...)
+	if err != nil {
+		return 0, err
+	}
+	then := e.censusFrom(request.AsOf)
+	if then.Census == nobody {
+		return 0, wire.Errorf(wire.NotReady, "engine %s has completed no round", e.id)
+	}
+	return e.countSince(then, compiled, request.At), nil
+}
+
+// sourcesBehind asks the holder. If that has just failed, or runs an earlier release, this engine counts all that may be behind.
+func (v *remoteView) sourcesBehind(ctx context.Context, selectors []pane.Selector, at, asOf int64) int {
+	e, request := v.engine, behindRequest{At: at, AsOf: asOf + v.ahead}
+	for _, selector := range selectors {
+		request.Selectors = append(request.Selectors, onTheWire(selector))
+	}
+	asking, stop := context.WithTimeout(ctx, holderCountTimeout)
+	defer stop()
+	if n, err := behindMethod.Call(asking, e.peers, v.peer, request); err == nil {
+		return n
+	}
+	if newest := e.censusAt(math.MaxInt64); newest.outdated(selectors, at, asOf) {
+		ctx, cancel := context.WithTimeout(ctx, recheckTimeout)
+		defer cancel()
+		return e.rawCensus(ctx, selectors, newest).Count(at, selectors...)
+	}
+	return e.countSince(e.censusAt(asOf), selectors, at)
 }
 
 // SourcesBehindInStore implements query.Census. The last round names the suspects, and the raw store says

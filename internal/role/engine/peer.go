@@ -24,6 +24,7 @@ import (
 var (
 	holdingsMethod  = wire.Method[[]pane.Key, holdings]{Name: "engine/holdings"}
 	readMethod      = wire.Method[readRequest, readReply]{Name: "engine/read"}
+	behindMethod    = wire.Method[behindRequest, int]{Name: "engine/behind"}
 	waitMethod      = wire.Method[waitRequest, uint64]{Name: "engine/wait"}
 	fallbacksMethod = wire.Method[wire.Empty, []query.Fallback]{Name: "engine/fallbacks"}
 )
@@ -37,6 +38,7 @@ func (e *Engine) servePeers(s wire.Server) {
 		return all, err
 	})
 	readMethod.Handle(s, e.read)
+	behindMethod.Handle(s, e.countForPeer)
 	answerMethod.Handle(s, e.answer)
 	waitMethod.Handle(s, e.waitHere)
 	fallbacksMethod.Handle(s, func(context.Context, wire.Empty) ([]query.Fallback, error) { return e.Queries.Fallbacks(), nil })
@@ -62,12 +64,40 @@ type matcher struct {
 	Name, Value string
 }
 
+func onTheWire(matchers []*labels.Matcher) (sent []matcher) {
+	for _, m := range matchers {
+		sent = append(sent, matcher{m.Type, m.Name, m.Value})
+	}
+	return sent
+}
+
+// compile charges a share for the patterns of some selectors before it compiles them.
+func compile(share *memory.Share, selectors ...[]matcher) ([]pane.Selector, error) {
+	var patterns dialect.Patterns
+	for _, m := range slices.Concat(selectors...) {
+		if err := patterns.Add(m.Value); err != nil {
+			return nil, wire.Errorf(wire.Invalid, "%v", err)
+		}
+	}
+	if err := share.Grow(patterns.Bytes()); err != nil {
+		return nil, err
+	}
+	all := make([]pane.Selector, len(selectors))
+	for i, selector := range selectors {
+		for _, m := range selector {
+			compiled, err := labels.NewMatcher(m.Type, m.Name, m.Value)
+			if err != nil {
+				return nil, wire.Errorf(wire.Invalid, "%v", err)
+			}
+			all[i] = append(all[i], compiled)
+		}
+	}
+	return all, nil
+}
+
 func newReadRequest(read plan.Read, times []int64, coverage pane.Coverage) readRequest {
 	request := readRequest{Key: read.Summary.Key, Grouping: read.Grouping, Quantile: read.Quantile, Window: read.Window, Times: times}
-	request.Leaders = read.Summary.Leaders
-	for _, m := range read.Matchers {
-		request.Matchers = append(request.Matchers, matcher{m.Type, m.Name, m.Value})
-	}
+	request.Leaders, request.Matchers = read.Summary.Leaders, onTheWire(read.Matchers)
 	if len(times) > 0 {
 		used := pane.Set(pane.Span{From: times[0] - read.Window, To: times[len(times)-1]})
 		for _, run := range coverage.Runs {
@@ -107,25 +137,13 @@ func (e *Engine) read(ctx context.Context, request readRequest) (readReply, erro
 	if request.Leaders != l.summary.Leaders {
 		return readReply{}, wire.Errorf(wire.Invalid, "engine %s keeps other groups of the summary than were asked for: run the same version on all nodes", e.id)
 	}
-	read := plan.Read{Summary: l.summary, Grouping: request.Grouping, Quantile: request.Quantile, Window: request.Window}
-	var patterns dialect.Patterns
-	for _, m := range request.Matchers {
-		if err := patterns.Add(m.Value); err != nil {
-			return readReply{}, wire.Errorf(wire.Invalid, "%v", err)
-		}
-	}
 	compiling := memory.Share{Hold: memory.HoldOf(ctx)}
 	defer compiling.Release()
-	if err := compiling.Grow(patterns.Bytes()); err != nil {
+	compiled, err := compile(&compiling, request.Matchers)
+	if err != nil {
 		return readReply{}, err
 	}
-	for _, m := range request.Matchers {
-		compiled, err := labels.NewMatcher(m.Type, m.Name, m.Value)
-		if err != nil {
-			return readReply{}, wire.Errorf(wire.Invalid, "%v", err)
-		}
-		read.Matchers = append(read.Matchers, compiled)
-	}
+	read := plan.Read{Summary: l.summary, Matchers: compiled[0], Grouping: request.Grouping, Quantile: request.Quantile, Window: request.Window}
 	replying := memory.Share{Hold: memory.HoldOf(ctx)} // until the request ends
 	read.Afford = replying.Cover
 	t, err := panes.Read(read, request.Times)
