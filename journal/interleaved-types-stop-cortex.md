@@ -33,6 +33,6 @@ Only series of listed metrics are read: 2 minutes round the write, and further o
 
 **Cost.** One push an hour for an agent with native histograms. A write to a source that is shared or being refilled makes one more read of markers, and one of its series that have listed metrics.
 
-A turn with histograms excludes other samples of their series at any time. So an agent that dies in one stalls the writer of another that shares those series for 45 s, as the independent check of this fix showed. `test/known/nodes/dead-sharer-stalls-other-hosts.py` shows it. The fix stays, since the old bug could stop a replica for good.
+A turn with histograms excludes other samples of their series at any time. So if an agent dies in one, [writes of those series wait](dead-sharer-stalled-other-hosts.md) for 45 s.
 
 **Left.** Writes that pass no agent (`test/known/cortex/direct-mixed-types-break-the-ring.py`), and histograms that only an earlier release has written. A read that needs the bucket is skipped if it fails, since writes must not depend on that.

@@ -31,6 +31,8 @@ type request struct {
 	mark []pane.Span
 	// again says that the series come from the agent's own copy, because the raw store may have lost them.
 	again bool
+	// apart means that it has met a rival's turn, and so shares no batch.
+	apart bool
 	done  chan outcome
 
 	// places has the index in the batch of each series. It is nil if that is the series' own.
@@ -73,6 +75,8 @@ type batch struct {
 	intended bool
 	// vetted means that no hole in the raw store can hide a conflict with it. See writer.vet.
 	vetted bool
+	// turn was taken for the first attempt, and is nil once that has begun.
+	turn *turn
 	// owned is when the controller last said that the member has its sources to itself.
 	owned time.Time
 	// again is that of its one request.

@@ -14,6 +14,8 @@ import (
 const (
 	// afterlife is how long after an attempt has ended its push may still land, with a margin for clocks.
 	afterlife = rawclient.PushLife + 5*time.Second
+	// usualTurn is longer than a flag is up for a write that meets no trouble.
+	usualTurn = 2 * time.Second
 	// storeClockLife is how long a reading of the store's clock is used.
 	storeClockLife = time.Minute
 )
@@ -32,7 +34,8 @@ type flags struct {
 
 // raise returns once no other member is writing the origins with another key, until lower is called or ctx's deadline has passed by afterlife.
 // With firm the flag is neither turned nor lowered meanwhile, since an earlier push may still be on its way.
-func (f *flags) raise(ctx context.Context, origins []string, key uint64, firm bool) (err error) {
+// Unless it is patient, it does not wait behind a flag that has been up for longer than a write takes.
+func (f *flags) raise(ctx context.Context, origins []string, key uint64, firm, patient bool) (err error) {
 	if err := f.clock.set(ctx, origins[0]); err != nil {
 		return err
 	}
@@ -64,10 +67,16 @@ func (f *flags) raise(ctx context.Context, origins []string, key uint64, firm bo
 			}
 			return flag.Member == f.member || flag.Key == own.Key || flag.Until <= now
 		})
-		behind := !firm && slices.ContainsFunc(others, func(other rawclient.Flag) bool {
-			return cmp.Or(cmp.Compare(other.Until, own.Until), cmp.Compare(other.Member, own.Member)) < 0
-		})
+		earlier := func(other rawclient.Flag) bool {
+			return !firm && cmp.Or(cmp.Compare(other.Until, own.Until), cmp.Compare(other.Member, own.Member)) < 0
+		}
+		stuck := func(other rawclient.Flag) bool {
+			return (!other.Waiting || earlier(other)) && now-other.At > usualTurn.Milliseconds()
+		}
+		behind := slices.ContainsFunc(others, earlier)
 		switch {
+		case !patient && slices.ContainsFunc(others, stuck):
+			return errNoTurn
 		case stale || behind != own.Waiting:
 			own.Waiting, stale = behind, true
 		case !behind && !slices.ContainsFunc(others, func(other rawclient.Flag) bool { return !other.Waiting }):

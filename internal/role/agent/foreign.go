@@ -46,6 +46,34 @@ func (*foreign) canonicalize(series []rawclient.Series) {
 	}
 }
 
+// reserve takes the turn that a batch is known to need. Any other failure than errNoTurn is left for send to report.
+func (f *foreign) reserve(ctx context.Context, b *batch) error {
+	if !f.isShared(b) || f.isChecked(ctx, b) {
+		return nil
+	}
+	t := f.takeTurn(ctx, b, false)
+	if errors.Is(t.err, errNoTurn) {
+		return t.err
+	}
+	b.turn = t
+	return nil
+}
+
+func (f *foreign) release(ctx context.Context, b *batch) {
+	if b.turn != nil && b.turn.err == nil && !f.rivals.sending.inDoubt() {
+		f.rivals.end(ctx, b.turn)
+	}
+	b.turn = nil
+}
+
+func (f *foreign) isShared(b *batch) bool {
+	return len(b.series) > 0 && !f.ownership.claims.alone(b.sources)
+}
+
+func (f *foreign) takeTurn(ctx context.Context, b *batch, patient bool) *turn {
+	return f.rivals.take(ctx, b.series, len(f.mayBeDense(b.series, f.lacking(b))) > 0, patient)
+}
+
 // send stores no marker, since one could arrive before its samples. It reads the store only if a conflict could be hiding there.
 func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker, _ plan.Position) (_ []rawclient.Marker, err error) {
 	if b.again {
@@ -56,13 +84,18 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 	}
 	f.rivals.sending.gate.MustEnter()
 	defer f.rivals.sending.gate.Leave()
-	if !b.again && len(b.series) > 0 && f.ownership.claims.alone(b.sources) {
+	t := b.turn
+	if b.turn = nil; t == nil && !b.again && len(b.series) > 0 && f.ownership.claims.alone(b.sources) {
 		f.rivals.listen(ctx)
 	}
-	if checked := f.isChecked(ctx, b); checked || len(b.series) == 0 || f.ownership.claims.alone(b.sources) {
+	checked := t == nil && f.isChecked(ctx, b)
+	if t == nil && !checked && f.isShared(b) {
+		t = f.takeTurn(ctx, b, true)
+	}
+	if t == nil {
 		err = f.push(ctx, b, checked)
 	} else {
-		err = f.rivals.inTurn(ctx, b.series, len(f.mayBeDense(b.series, f.lacking(b))) > 0, func(ctx context.Context) error {
+		err = f.rivals.use(ctx, t, func(ctx context.Context) error {
 			if remote, ok := f.Store.(*rawclient.Remote); ok {
 				remote.Forget(b.series)
 			}

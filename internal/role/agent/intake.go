@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
@@ -49,8 +50,22 @@ func (in *intake) first() <-chan *request {
 	return in.queue
 }
 
-// submit hands a request to the writer and waits for its outcome.
+// submit has the writer commit a request. One that meets a rival's turn waits here, where it holds up no other.
 func (in *intake) submit(ctx context.Context, r *request) ([]rawclient.Refusal, error) {
+	for began := time.Now(); ; r.apart, r.places, r.refusals = true, nil, nil {
+		refusals, err := in.offer(ctx, r)
+		if !errors.Is(err, errNoTurn) {
+			return refusals, err
+		}
+		waited := time.Since(began)
+		if r.apart && (waited >= in.leastTimeout || !await.Sleep(ctx, max(turnPause, waited/8))) {
+			return nil, fmt.Errorf("%w; retry", errRival)
+		}
+	}
+}
+
+// offer hands a request to the writer and waits for its outcome.
+func (in *intake) offer(ctx context.Context, r *request) ([]rawclient.Refusal, error) {
 	r.done = make(chan outcome, 1)
 	in.waiting.Send()
 	patience := time.NewTicker(stallWait)

@@ -21,7 +21,11 @@ import (
 // turnPause is the time between two requests for a turn that another agent has.
 const turnPause = 50 * time.Millisecond
 
-var errRival = errors.New("another agent is writing other samples of these series")
+var (
+	errRival = errors.New("another agent is writing other samples of these series")
+	// errNoTurn sends a batch that is not yet logged back to its senders.
+	errNoTurn = errors.New("no turn yet")
+)
 
 // rivals keeps two agents from acknowledging different values for one sample on a foreign store, which would take both.
 // Agents that share a source read the store before they write, so it is enough that contradicting writes do not overlap in time.
@@ -52,7 +56,7 @@ type sending struct {
 	failed time.Time
 }
 
-// inDoubt reports whether a push of an earlier attempt may still land. The caller holds the gate.
+// inDoubt reports whether a push of an earlier attempt may still land. The caller holds the gate, or is the writer.
 func (s *sending) inDoubt() bool { return time.Since(s.failed) < afterlife }
 
 // listen looks in the store for word of a second writer, which the controller leaves there if it cannot reach the agent.
@@ -72,32 +76,61 @@ func (r *rivals) listen(ctx context.Context) {
 	}
 }
 
-// inTurn calls write while no other agent is writing other samples of some series.
-// With dense, samples at any time count as other.
-// If that fails they may still be on their way, and the turn lasts until the next, or until it lapses.
-func (r *rivals) inTurn(ctx context.Context, series []rawclient.Series, dense bool, write func(context.Context) error) error {
+// turn is the time in which no other agent writes other samples of some series.
+type turn struct {
+	origins []string
+	// granted means that the leader knows of it.
+	granted bool
+	// until is when its write must have ended.
+	until time.Time
+	// err is why it was not had.
+	err error
+}
+
+// take returns a turn that lasts until ctx's deadline. With dense, samples at any time count as other.
+// Unless it is patient, it fails with errNoTurn in place of waiting for an agent that may be dead.
+func (r *rivals) take(ctx context.Context, series []rawclient.Series, dense, patient bool) *turn {
 	ctx, cancel := context.WithTimeout(ctx, rawclient.LongestFlag-afterlife)
 	defer cancel()
-	key, granted, err := r.awaitKey(ctx, series, dense)
-	if err != nil {
-		return err
+	t := &turn{origins: rawclient.Origins(series)}
+	t.until, _ = ctx.Deadline()
+	var key uint64
+	if key, t.granted, t.err = r.awaitKey(ctx, series, dense, patient); t.err != nil {
+		return t
 	}
-	origins := rawclient.Origins(series)
+	firm := r.sending.inDoubt()
 	// A store at its limit on series must still take samples of those that it has.
-	if err := r.flags.raise(ctx, origins, key, r.sending.inDoubt()); err != nil && (!granted || !errors.Is(err, rawclient.ErrMarkerRefused)) {
-		return err
+	if err := r.flags.raise(ctx, t.origins, key, firm, patient); err != nil && (!t.granted || !errors.Is(err, rawclient.ErrMarkerRefused)) {
+		if t.err = err; t.granted && !firm {
+			_, _ = r.ask(ctx, controlapi.ReserveRequest{}) // failing that, it lapses
+		}
 	}
+	return t
+}
+
+// use calls write in a turn, and ends that.
+// If write fails its samples may still be on their way, and the turn lasts until the next, or until it lapses.
+func (r *rivals) use(ctx context.Context, t *turn, write func(context.Context) error) error {
+	if t.err != nil {
+		return t.err
+	}
+	ctx, cancel := context.WithDeadline(ctx, t.until)
+	defer cancel()
 	if err := write(ctx); err != nil {
 		return err
 	}
-	if r.flags.lower(ctx, origins); granted {
-		_, _ = r.ask(ctx, controlapi.ReserveRequest{}) // failing that, it lapses
-	}
+	r.end(ctx, t)
 	return nil
 }
 
+func (r *rivals) end(ctx context.Context, t *turn) {
+	if r.flags.lower(ctx, t.origins); t.granted {
+		_, _ = r.ask(ctx, controlapi.ReserveRequest{}) // failing that, it lapses
+	}
+}
+
 // awaitKey returns the key of a turn. Without a leader to grant one, it is a key that only the very same write has.
-func (r *rivals) awaitKey(ctx context.Context, series []rawclient.Series, dense bool) (key uint64, granted bool, _ error) {
+func (r *rivals) awaitKey(ctx context.Context, series []rawclient.Series, dense, patient bool) (key uint64, granted bool, _ error) {
 	deadline, _ := ctx.Deadline()
 	request := controlapi.ReserveRequest{Series: digests(series), Span: rawclient.Hull(series), Life: time.Until(deadline) + afterlife}
 	if dense || slices.ContainsFunc(series, hasHistogram) { // Floats at any time may contradict histograms.
@@ -110,6 +143,8 @@ func (r *rivals) awaitKey(ctx context.Context, series []rawclient.Series, dense 
 			return key, true, nil
 		case err != nil && ctx.Err() == nil:
 			r.reserveFailed = time.Now()
+		case !patient:
+			return 0, false, errNoTurn
 		case !await.Sleep(ctx, turnPause):
 			return 0, false, fmt.Errorf("%w: %w", errRival, ctx.Err())
 		}

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -164,4 +165,55 @@ func TestAWriteWaitsForTheLastPushOfAnAgentThatDied(t *testing.T) {
 		}
 		require.Greater(t, time.Since(died), rawclient.PushLife)
 	})
+}
+
+func TestARequestThatWaitsForADeadRivalHoldsUpNoOther(t *testing.T) {
+	for _, waitsFor := range []string{"a turn", "a flag"} {
+		t.Run(waitsFor, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				var lapses atomic.Int64
+				if w.foreign = true; waitsFor == "a turn" {
+					w.reserve = func(_ context.Context, r controlapi.ReserveRequest) (uint64, error) {
+						if len(r.Series) > 0 && now() < lapses.Load() {
+							return 0, nil
+						}
+						return 1, nil
+					}
+				}
+				hosts := w.sharing("a", "b")
+				a, b := hosts[0], hosts[1]
+				w.setDown("controller", false)
+				b.steady("own", time.Minute)
+				w.setFault(func(h *host, step string) error {
+					if h == a && step == "raw series" {
+						a.kill()
+					} else if step == "raw marker" {
+						time.Sleep(50 * time.Millisecond) // so that requests share batches
+					}
+					return nil
+				})
+				a.refuse(point("x", "one", now(), 1))
+				died := time.Now()
+				lapses.Store(now() + 45_000)
+				var senders sync.WaitGroup
+				for shard := range 5 {
+					senders.Go(func() {
+						sample := point(fmt.Sprint("x", shard), "one", now(), 2)
+						for _, err := b.try(sample); err != nil && time.Since(died) < time.Minute; _, err = b.try(sample) {
+							time.Sleep(time.Second)
+						}
+						assert.InDelta(t, 47, time.Since(died).Seconds(), 5)
+					})
+				}
+				for time.Since(died) < time.Minute {
+					began := time.Now()
+					_, err := b.try(point("up", "own", now(), 1))
+					assert.NoError(t, err)
+					assert.Less(t, time.Since(began), 3*time.Second)
+					time.Sleep(300 * time.Millisecond)
+				}
+				senders.Wait()
+			})
+		})
+	}
 }

@@ -19,6 +19,10 @@ type upstream interface {
 	screen(b *batch, conflicts []rawclient.Refusal) []rawclient.Refusal
 	// fences reports whether a marker keeps all earlier attempts out of the store.
 	fences() bool
+	// reserve readies the first attempt at a batch, which must end by ctx's deadline. It fails only with errNoTurn.
+	// release undoes that if no attempt was made.
+	reserve(ctx context.Context, b *batch) error
+	release(ctx context.Context, b *batch)
 	// send has the store decide on a batch's samples, and sets the batch's refusals. If the store can take
 	// some of the markers in the same request, it stores those too. It returns the others.
 	send(ctx context.Context, b *batch, markers []rawclient.Marker, attempt plan.Position) ([]rawclient.Marker, error)
@@ -47,6 +51,9 @@ func (embedded) canonicalize([]rawclient.Series) {}
 func (embedded) screen(*batch, []rawclient.Refusal) []rawclient.Refusal { return nil }
 
 func (embedded) fences() bool { return true }
+
+func (embedded) reserve(context.Context, *batch) error { return nil }
+func (embedded) release(context.Context, *batch)       {}
 
 func (e embedded) send(ctx context.Context, b *batch, markers []rawclient.Marker, attempt plan.Position) (_ []rawclient.Marker, err error) {
 	var first *rawclient.Marker

@@ -30,7 +30,8 @@ var errUnclaimed = errors.New("the agent must confirm its claims at the controll
 //
 //  1. gather merges the requests that are waiting.
 //  2. ownCopy.check takes out the samples that conflict with earlier ones, and vet makes sure that the raw store can tell the rest.
-//  3. open issues markers, and syncs them to the log with the samples.
+//  3. reserve takes a turn if other agents write the same sources. A batch that would have to wait for one goes back to its senders.
+//     open issues markers, and syncs them to the log with the samples.
 //  4. forward stores the samples, and then the markers. If that fails the senders are told to retry,
 //     and settle keeps on until the store has decided, or shows that it takes all but this batch. No other batch starts meanwhile.
 //  5. apply adds to the agent's copy what the store kept, and publishes the position.
@@ -93,13 +94,13 @@ func (w *writer) gather(r *request) *batch {
 		switch {
 		case len(w.claims.touch(r.sources, r.newest)) > 0:
 			r.done <- outcome{err: errUnclaimed}
-		case len(b.requests) > 0 && (r.again || size > rawclient.RequestBytes || b.contradicts(r)):
+		case len(b.requests) > 0 && (r.again || r.apart || size > rawclient.RequestBytes || b.contradicts(r)):
 			w.intake.next <- r
 			return b
 		default:
 			b.add(r)
 		}
-		if size >= rawclient.RequestBytes || b.again {
+		if size >= rawclient.RequestBytes || b.again || r.apart && len(b.requests) > 0 {
 			return b
 		}
 		select {
@@ -132,11 +133,18 @@ func (w *writer) commit(ctx context.Context, b *batch) {
 			b.spans = append(b.spans, span)
 		}
 	}
-	if err := w.open(b); err != nil {
+	reserving, cancel := w.intake.attempt(ctx, timeoutFor(b.weight()))
+	err := w.raw.reserve(reserving, b)
+	if cancel(); err == nil {
+		err = w.open(b)
+	}
+	if err != nil {
+		w.raw.release(ctx, b)
 		b.reply(err)
 		return
 	}
-	if err := w.forward(ctx, b); err != nil {
+	err = w.forward(ctx, b)
+	if w.raw.release(ctx, b); err != nil {
 		w.metrics.inDoubt.Inc()
 		b.reply(fmt.Errorf("the raw store did not confirm the write; retry: %v", err)) //nolint:errorlint // its code would pass for a decision
 		if w.settle(ctx, b) != nil {
