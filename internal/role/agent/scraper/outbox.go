@@ -22,6 +22,7 @@ import (
 
 const (
 	retryPause = 2 * time.Second
+	syncEvery  = 2 * time.Second
 	// maxJoined bounds a write of several scrapes, uncompressed. A backlog sent one scrape at a time would cost
 	// the raw store a marker and a sync for each, just as the whole fleet returns.
 	maxJoined = 2 << 20
@@ -136,7 +137,6 @@ func (o *outbox) run(ctx context.Context) {
 		if len(lanes.aside) > 0 {
 			var err error
 			if end, err = o.check(ctx); err != nil { // No write could succeed either.
-				o.sync()
 				await.Sleep(ctx, retryPause)
 				continue
 			}
@@ -171,15 +171,15 @@ func (o *outbox) run(ctx context.Context) {
 				o.rejected.Inc()
 			}
 		}
-		if len(lanes.aside) > 0 {
-			o.sync()
-		}
 	}
 }
 
-func (o *outbox) sync() {
-	if err := o.spool.sync(); err != nil {
-		o.complaints.Do(func() { o.log.Warn("some scrapes wait only in memory", "err", err) })
+// keepSynced syncs the scrapes that wait, whether writes fail, hang or are only slower than scrapes come.
+func (o *outbox) keepSynced(ctx context.Context) {
+	for await.Sleep(ctx, syncEvery) {
+		if err := o.spool.sync(); err != nil {
+			o.complaints.Do(func() { o.log.Warn("some scrapes wait only in memory", "err", err) })
+		}
 	}
 }
 

@@ -216,6 +216,7 @@ func (s *Scraper) Run(ctx context.Context) error {
 	group.Go(func() error { _ = s.targets.Run(); return nil }) // it returns the context's error
 	group.Go(func() error { return s.scrapes.Run(s.targets.SyncCh()) })
 	group.Go(func() error { s.outbox.describer.run(ctx); return nil })
+	group.Go(func() error { s.outbox.keepSynced(ctx); return nil })
 	s.outbox.run(ctx)
 
 	s.mu.Lock()

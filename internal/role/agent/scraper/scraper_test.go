@@ -180,6 +180,18 @@ func TestWaitingScrapesSurviveTheProcess(t *testing.T) {
 	}
 }
 
+// No write fails while the store is only slow, or while a long backlog is sent.
+func TestScrapesThatWaitBehindASlowWriteAreSynced(t *testing.T) {
+	b, release := newBench(t, func(n int64) string { return fmt.Sprint("n ", n) }), make(chan struct{})
+	b.refuse = func([]rawclient.Series) ([]rawclient.Refusal, error) { <-release; return nil, nil }
+	s, _ := b.start(t.TempDir())
+	defer close(release)
+	require.Eventually(t, func() bool {
+		waiting := s.outbox.spool.from(0)
+		return len(waiting) >= 5 && !slices.ContainsFunc(waiting[:5], func(w spooled) bool { return !w.synced })
+	}, 30*time.Second, 5*time.Millisecond)
+}
+
 func TestAnExportersHostLabel(t *testing.T) {
 	const renames = "metric_relabel_configs: [{source_labels: [host], target_label: db}, {action: labeldrop, regex: host}]"
 	for name, c := range map[string]struct{ job, group, exported, want string }{

@@ -38,7 +38,7 @@ type lane uint64
 // spool is a queue of scrapes, each in a file named for its place and lane. It is safe for concurrent use.
 //
 // A scrape is written at once, so it survives the end of the process. It is synced only if it has to wait:
-// nearly all are sent and deleted within milliseconds, and never reach the disk.
+// most are sent and deleted within milliseconds, and never reach the disk.
 type spool struct {
 	dir string
 	// limit bounds the bytes on disk. The oldest scrapes give way.
@@ -235,7 +235,7 @@ func (s *spool) done(sent []spooled) {
 
 // sync makes the waiting scrapes survive a loss of power. Those in memory get another try at the disk.
 func (s *spool) sync() (err error) {
-	var paths []string
+	var unsynced []spooled
 	s.mu.Lock()
 	for i := range s.waiting {
 		scrape := &s.waiting[i]
@@ -243,16 +243,28 @@ func (s *spool) sync() (err error) {
 			err = s.write(scrape)
 		}
 		if scrape.body == nil && !scrape.synced {
-			scrape.synced, paths = true, append(paths, s.path(*scrape))
+			unsynced = append(unsynced, *scrape)
 		}
 	}
 	s.mu.Unlock()
-	if len(paths) == 0 {
+	if len(unsynced) == 0 {
 		return err
 	}
-	for _, path := range append(paths, s.dir, filepath.Dir(s.dir)) {
-		if failure := durable.Sync(path); err == nil && !errors.Is(failure, fs.ErrNotExist) {
-			err = failure
+	unsynced = slices.DeleteFunc(unsynced, func(scrape spooled) bool {
+		failure := durable.Sync(s.path(scrape))
+		if !errors.Is(failure, fs.ErrNotExist) { // It has been sent meanwhile.
+			err = cmp.Or(err, failure)
+		}
+		return failure != nil
+	})
+	if failure := cmp.Or(durable.Sync(s.dir), durable.Sync(filepath.Dir(s.dir))); failure != nil {
+		return cmp.Or(err, failure)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, scrape := range unsynced {
+		if i := s.place(scrape.number); i < len(s.waiting) && s.waiting[i].number == scrape.number && s.waiting[i].body == nil {
+			s.waiting[i].synced = true
 		}
 	}
 	return err
