@@ -27,6 +27,30 @@ The independent check of the first fix showed the need for those two: it counted
 
 **Cost.** A raw read of a day is 13 requests to each ring, one after the other, and Cortex's limits on a query apply to each. History with over 8 samples a second gets a 400 for the rest of each two hours.
 
-**Left.** A live series with over 9 samples a second that is sent again for hours, as to an emptied replica, can be short in reads until the next blocks are written.
-Cortex's own query API is not cut, and still shows the first symptom. The limit misses direct writes, and a series that is dealt to over eight agents a few samples at a time. `TestCortexShowsADenseSeriesThatWasSentTwice` is marked as expected to fail.
-`test/known/cortex/raw-query-hides-day-of-seconds.py` shows what Cortex's own API lacks.
+## Cortex's own API, after the second sending
+
+That API is not cut by blocks, so the second sending of a day of seconds still hid most of it from `raw_query`, with no fault at all. The independent check of restores found that.
+
+A series with over 60,000 samples among the last four hours' late arrivals now goes again only after four hours, when each replica has moved the first copy to blocks (`agent/twice.go`).
+What a read lacks of it goes at once. Leaving its second sending out would have been simpler, but would have left such series open to the loss in compaction.
+
+`TestALongSeriesGoesAgainOnlyOnceTheFirstHasMovedToBlocks` shows the rule. With the finder's script on real Cortex, `raw_query` had 20,464 of 86,000 samples before, and all after. No real ring was left to run for the four hours.
+
+**Cost.** If two replicas drop a chunk of such a series, reads can lack it for four hours. The other series of its source go a third time.
+
+## Dense series that are live, or loaded directly
+
+One chunk of late samples that spans a block joins all the live ones in a chain, so no limit on late samples keeps a series of 10 a second safe.
+
+A chunk whose count has wrapped still shows its first samples. So a reader looks at the pace of every series in an answer, over each run of 8 samples. If the span could hold over 60,000 at that pace, it reads it again in halves.
+`TestCortexShowsADenseSeriesThatWasSentTwice` got 6,454 of 71,990 samples before, both for a live series and for a late one.
+
+Refusing live samples past the limit would be sound for a source with one agent. It was not chosen: it drops a sixth of a 100 ms scrape for good, with no fault, and does nothing for direct writes.
+
+**Cost.** A series with such a pace, even in a brief burst, makes up to 31 reads of each block.
+
+**Left.**
+
+- Late samples past the limit are lost when Cortex writes its blocks. The limit misses direct writes, and a series that is dealt to over eight agents a few samples at a time. `TestCortexKeepsADenseSeriesThatWasLoadedTwice` is marked as expected to fail.
+- A read is still short if the wrapped chunk shows no quick run, as when under 17 samples are left of it, or if the series has over 145 samples a second.
+- Cortex's own API is short after a resend, a sender's repeat, or history that is loaded newest first.

@@ -35,4 +35,5 @@ Only series of listed metrics are read: 2 minutes round the write, and further o
 
 A turn with histograms excludes other samples of their series at any time. So if an agent dies in one, [writes of those series wait](dead-sharer-stalled-other-hosts.md) for 45 s.
 
-**Left.** Writes that pass no agent (`test/known/cortex/direct-mixed-types-break-the-ring.py`), and histograms that only an earlier release has written. A read that needs the bucket is skipped if it fails, since writes must not depend on that.
+**Left.** Writes that pass no agent, and histograms that only an earlier release has written. `test/known/cortex/direct-mixed-types-break-the-ring.py` shows a failed compaction, and no lost sample.
+It passed until its histograms had resets: the float must follow a histogram that has begun a chunk. A read that needs the bucket is skipped if it fails, since writes must not depend on that.

@@ -3,7 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
-	"maps"
+	"errors"
 	"sync"
 	"time"
 
@@ -26,6 +26,10 @@ const (
 	lateChunk = 120
 	// surelyLate is an age, with some margin, past which Cortex keeps a sample with the late ones even if its series has no newer.
 	surelyLate = int64(50 * time.Minute / time.Millisecond)
+	// movedAfter is how long it may take until each replica has moved a late sample to a block.
+	movedAfter = 4 * time.Hour
+	// longestDelay bounds how long further late samples put off a second sending that waits for that.
+	longestDelay = 12 * time.Hour
 )
 
 // lateRuns is the late samples that the store has taken in one period of twiceEvery.
@@ -79,6 +83,7 @@ func (f *foreign) lateTimes(b *batch) pane.Spans {
 func (a *Agent) runTwice(ctx context.Context) {
 	var before lateRuns
 	last, due := a.interruptedRuns(ctx), map[plan.Source]pane.Spans{}
+	delayed := delayedRuns{}
 	for began := a.wall.now(); await.Sleep(ctx, twiceEvery); {
 		// A walk may reach into the period before, or the one after.
 		ended, next := a.wall.now(), a.twice.take()
@@ -88,18 +93,10 @@ func (a *Agent) runTwice(ctx context.Context) {
 			}
 		}
 		before, last = last, next
-		failed := false
-		maps.DeleteFunc(due, func(source plan.Source, times pane.Spans) bool {
-			if stalled, _ := a.troubles(); stalled != nil || failed {
-				return false
-			}
-			err := a.sendTwice(ctx, source, times)
-			if failed = err != nil; failed && ctx.Err() == nil {
-				a.opts.Log.Warn("could not send late samples a second time, and will try again", "err", err)
-			}
-			return !failed
-		})
-		if len(due) == 0 {
+		if err := a.sendDue(ctx, due, delayed); err != nil && ctx.Err() == nil {
+			a.opts.Log.Warn("could not send late samples a second time, and will try again", "err", err)
+		}
+		if len(due) == 0 && len(delayed) == 0 {
 			a.mu.Lock()
 			a.arrivals.Repeated = began
 			a.mu.Unlock()
@@ -126,15 +123,9 @@ func (a *Agent) interruptedRuns(ctx context.Context) (runs lateRuns) {
 	for _, source := range sources {
 		_ = a.local.use(func(store Samples) error { // What a damaged copy lacks cannot be sent.
 			return scan(ctx, store, evaluate.Select(a.sourceLabels, []plan.Source{source}), storage.SelectHints{Start: hull.From, End: hull.To}, func(s storage.Series) error {
-				it = s.Iterator(it)
-				n := 0
-				for _, span := range times {
-					for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
-						if n++; n == lateChunk {
-							runs.times[source], runs.longest = times, lateChunk
-							return errEnough
-						}
-					}
+				if it = s.Iterator(it); holds(it, times, lateChunk) {
+					runs.times[source], runs.longest = times, lateChunk
+					return errEnough
 				}
 				return it.Err()
 			})
@@ -143,24 +134,65 @@ func (a *Agent) interruptedRuns(ctx context.Context) (runs lateRuns) {
 	return runs
 }
 
-// sendTwice passes the writer by. The store has acknowledged these very samples, so they need no claim, and no marker.
-func (a *Agent) sendTwice(ctx context.Context, source plan.Source, times pane.Spans) error {
-	out := portions{most: resendBytes, take: func(series []rawclient.Series) (err error) {
-		if series, err = (&resender{Agent: a}).spareMixed(ctx, series); err != nil || len(series) == 0 {
+// delayedRuns are the late samples whose second sending waits until the store has moved the first to blocks. Until then the two
+// would overlap, and Cortex's own query API would cut a series short that has over rawclient.MostInBlock of them.
+type delayedRuns map[plan.Source]delayedRun
+
+type delayedRun struct {
+	times pane.Spans
+	// first and last are when some were added.
+	first, last time.Time
+}
+
+// sendDue makes the second sendings whose time has come, and takes them off their lists.
+func (a *Agent) sendDue(ctx context.Context, due map[plan.Source]pane.Spans, delayed delayedRuns) error {
+	for source, times := range due {
+		a.mu.Lock()
+		unmoved := times.Union(since(a.arrivals.Late, a.wall.now()-movedAfter.Milliseconds())).Hull()
+		a.mu.Unlock()
+		spared, err := a.sendTwice(ctx, source, times, unmoved)
+		if err != nil {
 			return err
 		}
-		ctx, cancel := a.attempt(ctx, timeoutFor(countSamples(series)))
-		defer cancel()
-		if remote, ok := a.opts.Raw.(*rawclient.Remote); ok {
-			_, err = remote.WriteChecked(ctx, series, rawclient.Encode(series))
-		} else {
-			_, err = a.opts.Raw.Write(ctx, series, nil)
+		if run, now := delayed[source], time.Now(); spared {
+			delayed[source] = delayedRun{coarsen(run.times.Union(times)), cmp.Or(run.first, now), now}
 		}
-		return err
-	}}
+		delete(due, source)
+	}
+	for source, run := range delayed {
+		if time.Since(run.last) >= movedAfter || time.Since(run.first) >= longestDelay {
+			if _, err := a.sendTwice(ctx, source, run.times, nothing); err != nil {
+				return err
+			}
+			delete(delayed, source)
+		}
+	}
+	return nil
+}
+
+// sendTwice passes the writer by. The store has acknowledged these very samples, so they need no claim, and no marker.
+// A series with over rawclient.MostInBlock samples in the span unmoved is spared all but those that a read lacks.
+func (a *Agent) sendTwice(ctx context.Context, source plan.Source, times pane.Spans, unmoved pane.Span) (spared bool, _ error) {
+	if stalled, _ := a.troubles(); stalled != nil {
+		return false, stalled
+	}
+	whole := portions{most: resendBytes, take: func(series []rawclient.Series) error { return a.repeat(ctx, series) }}
+	lacked := portions{most: resendBytes, take: func(series []rawclient.Series) error { return a.repeatLacked(ctx, series) }}
+	if !a.isQuick(ctx, source, times, (unmoved.To-unmoved.From)/rawclient.MostInBlock) {
+		unmoved = nothing // which saves decoding all of it
+	}
+	var it chunkenc.Iterator
 	for _, span := range times {
 		err := a.local.use(func(store Samples) error {
-			return scan(ctx, store, evaluate.Select(a.sourceLabels, []plan.Source{source}), wholeBlocks(span), func(s storage.Series) error {
+			hints := wholeBlocks(pane.Set(span, unmoved).Hull())
+			return scan(ctx, store, evaluate.Select(a.sourceLabels, []plan.Source{source}), hints, func(s storage.Series) error {
+				if it = s.Iterator(it); !holds(it, pane.Set(span), 1) {
+					return it.Err()
+				}
+				out := &whole
+				if it = s.Iterator(it); holds(it, pane.Set(unmoved), rawclient.MostInBlock+1) {
+					out, spared = &lacked, true
+				}
 				for _, safe := range sendable(s.Iterator(nil), span) {
 					if _, err := out.add(s, safe); err != nil {
 						return err
@@ -170,11 +202,69 @@ func (a *Agent) sendTwice(ctx context.Context, source plan.Source, times pane.Sp
 			})
 		})
 		if err == nil {
-			err = out.flush()
+			err = errors.Join(whole.flush(), lacked.flush())
 		}
 		if err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
+	return spared, nil
+}
+
+// isQuick reports whether a series of a source has two samples at some times that are no further apart than a gap.
+func (a *Agent) isQuick(ctx context.Context, source plan.Source, times pane.Spans, gap int64) (quick bool) {
+	var it chunkenc.Iterator
+	for i := 0; i < len(times) && gap > 0 && !quick; i++ {
+		_ = a.local.use(func(store Samples) error { // The sending reports any damage.
+			return scan(ctx, store, evaluate.Select(a.sourceLabels, []plan.Source{source}), storage.SelectHints{Start: times[i].From, End: times[i].To}, func(s storage.Series) error {
+				it = s.Iterator(it)
+				for last := int64(0); it.Next() != chunkenc.ValNone; last = it.AtT() {
+					if quick = it.AtT()-last <= gap; quick {
+						return errEnough
+					}
+				}
+				return it.Err()
+			})
+		})
+	}
+	return quick
+}
+
+func (a *Agent) repeatLacked(ctx context.Context, series []rawclient.Series) error {
+	reading, cancel := a.attempt(ctx, timeoutFor(countSamples(series)))
+	defer cancel()
+	held, err := rawclient.Compare(reading, a.opts.Raw, series, rawclient.Hull(series), false)
+	if err != nil {
+		return err
+	}
+	for i, h := range held {
+		series[i].Samples = h.Absent
+	}
+	return a.repeat(ctx, occupied(series))
+}
+
+func (a *Agent) repeat(ctx context.Context, series []rawclient.Series) (err error) {
+	if series, err = (&resender{Agent: a}).spareMixed(ctx, series); err != nil || len(series) == 0 {
+		return err
+	}
+	ctx, cancel := a.attempt(ctx, timeoutFor(countSamples(series)))
+	defer cancel()
+	if remote, ok := a.opts.Raw.(*rawclient.Remote); ok {
+		_, err = remote.WriteChecked(ctx, series, rawclient.Encode(series))
+	} else {
+		_, err = a.opts.Raw.Write(ctx, series, nil)
+	}
+	return err
+}
+
+// holds reports whether a series has at least so many samples at some times.
+func holds(it chunkenc.Iterator, times pane.Spans, least int) bool {
+	for _, span := range times {
+		for kind := it.Seek(span.From); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
+			if least--; least == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -109,3 +109,56 @@ func TestWhatIsSentAgainAfterALossGoesTwiceToo(t *testing.T) {
 		require.True(t, w.holdsAll(all))
 	})
 }
+
+// Two copies among a replica's late samples would overlap, and Cortex's own API would then cut the series short.
+func TestALongSeriesGoesAgainOnlyOnceTheFirstHasMovedToBlocks(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		simulate(t, 1, func(t *testing.T, w *world) {
+			w.foreign = true
+			h := w.host("a")
+			h.steady("one", time.Minute)
+			day := point("day", "one", 0, 0)
+			day.Samples = nil
+			for i := range int64(rawclient.MostInBlock + 1000) {
+				day.Samples = append(day.Samples, rawclient.Sample{T: ago(24*time.Hour) + 1000*i})
+			}
+			refusals, err := h.agent.Write(t.Context(), []rawclient.Series{day})
+			require.NoError(t, err)
+			require.Empty(t, refusals)
+			calls := w.count(nil)
+			if pass(10 * time.Minute); restart {
+				h.stop()
+				h.boot()
+			}
+			pass(3*time.Hour + 40*time.Minute)
+			require.Zero(t, calls()["raw series"])
+			h.steady("one", time.Minute)
+			w.loseSamples(rawclient.NewMemory()) // as if no read had asked the replicas that lost them
+			h.steady("one", 30*time.Minute)
+			require.True(t, w.holdsAll(day))
+
+			calls()
+			h.stop()
+			h.boot()
+			pass(5 * time.Hour)
+			require.Zero(t, calls()["raw series"], "twice is all")
+		})
+	}
+}
+
+func TestWhatAReadLacksOfALongSeriesGoesAgainAtOnce(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		all := history(5*time.Hour, rawclient.MostInBlock+1000)
+		for i := range all.Samples {
+			all.Samples[i].T += int64(i) * 200
+		}
+		_, err := h.agent.Write(t.Context(), []rawclient.Series{all})
+		require.NoError(t, err)
+		w.loseSamples(rawclient.NewMemory())
+		pass(3 * time.Minute)
+		require.True(t, w.holdsAll(all))
+	})
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/protofield"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -24,6 +25,10 @@ const (
 	MostInBlock = 60_000
 	// unmovedReach is how old a sample can be that it has yet to move to a block, with some hours to spare for clocks.
 	unmovedReach = int64(64 * time.Hour / time.Millisecond)
+	// shortestHalf is enough for 145 samples a second. It bounds the reads that a series with brief bursts costs.
+	shortestHalf = BlockSpan / 16
+	// denseRun is over how many samples a series' pace is taken.
+	denseRun = 8
 )
 
 // BlockOf returns the span of the block that holds a time.
@@ -42,11 +47,54 @@ func byBlocks(span pane.Span, now int64) (parts []pane.Span) {
 	return append(parts, span)
 }
 
+// filled returns the length of the part of a span that can have samples.
+func filled(span pane.Span, now int64) int64 {
+	return min(span.To, now+furthestAhead.Milliseconds()) - span.From
+}
+
+// isHalvable reports whether a part that byBlocks has made may be cut further.
+func isHalvable(part pane.Span, now int64) bool {
+	return part.From >= BlockOf(now-unmovedReach).From && filled(part, now) > shortestHalf
+}
+
+// pace finds sampledSeries.gap from a series' encoded samples.
+type pace struct {
+	seen int
+	last int64
+	gap  float64
+}
+
+func (p *pace) see(encoded []byte, histogram bool) {
+	if p.seen++; p.seen%denseRun != 1 {
+		return
+	}
+	// Damage shows when the samples are decoded.
+	var t int64
+	if histogram {
+		const timestamp = 15
+		for fields := protofield.Read(encoded); fields.Next(); {
+			if fields.Number == timestamp {
+				t = int64(fields.Value)
+			}
+		}
+	} else {
+		t, _, _ = protofield.Sample(encoded)
+	}
+	if gap := float64(t-p.last) / denseRun; p.seen > 1 && gap > 0 && (p.gap == 0 || gap < p.gap) {
+		p.gap = gap
+	}
+	p.last = t
+}
+
 // fetchByBlocks is fetch for another store. Markers are in order, and so are read at once.
+//
+// Agents limit a block's late samples, but live ones join any chain that overlaps them. A chunk whose count has wrapped still shows
+// its first samples. So a part is read again in halves if any series in it has a pace at which it could have too many.
 func (q *remoteQuerier) fetchByBlocks(ctx context.Context, span pane.Span, matchers []*labels.Matcher) storage.SeriesSet {
 	whole := func() storage.SeriesSet { return q.fetch(ctx, "", newQuery(span.From, span.To, matchers)) }
-	parts := byBlocks(span, time.Now().UnixMilli())
-	if len(parts) == 1 || q.remote.streams.Load() || slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
+	now := time.Now().UnixMilli()
+	parts := byBlocks(span, now)
+	if len(parts) == 1 && !isHalvable(span, now) || q.remote.streams.Load() || slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
 		return m.Type == labels.MatchEqual && m.Name == model.MetricNameLabel && m.Value == MarkerName
 	}) {
 		return whole()
@@ -56,22 +104,40 @@ func (q *remoteQuerier) fetchByBlocks(ctx context.Context, span pane.Span, match
 	defer gathered.Release()
 	found := map[string][]sampledSeries{}
 	var key []byte
-	for _, part := range slices.Backward(parts) { // The newest is the likeliest to be too large.
+	for len(parts) > 0 {
+		part := parts[len(parts)-1] // The newest is the likeliest to be too large.
+		parts = parts[:len(parts)-1]
 		set := q.fetch(ctx, "", newQuery(part.From, part.To, matchers))
 		if _, streams := set.(*stream); streams { // It is not Cortex.
-			q.remote.streams.Store(true)
+			if q.remote.streams.Store(true); part == span {
+				return set
+			}
 			return whole()
 		}
-		bytes := 0
+		var some []storage.Series
+		bytes, dense := 0, false
 		for set.Next() {
 			series := set.At().(sampledSeries) //nolint:forcetypeassert // an answer that is not streamed has no others
+			some, bytes = append(some, set.At()), bytes+series.bytes
+			dense = dense || series.gap > 0 && float64(filled(part, now)) > series.gap*MostInBlock
+		}
+		switch {
+		case set.Err() != nil:
+			return set
+		case dense && isHalvable(part, now):
+			room.series.Add(-int64(len(some)))
+			room.bytes.Add(-int64(bytes))
+			middle := part.From + filled(part, now)/2
+			parts = append(parts, pane.Span{From: part.From, To: middle}, pane.Span{From: middle + 1, To: part.To})
+			continue
+		case part == span:
+			return sortedSet(some)
+		}
+		for _, series := range some {
 			if key = series.Labels().Bytes(key); found[string(key)] != nil {
 				room.series.Add(-1)
 			}
-			found[string(key)], bytes = append(found[string(key)], series), bytes+series.bytes
-		}
-		if set.Err() != nil {
-			return set
+			found[string(key)] = append(found[string(key)], series.(sampledSeries)) //nolint:forcetypeassert // as above
 		}
 		if err := gathered.Grow(int64(bytes)); err != nil {
 			return storage.ErrSeriesSet(wire.Errorf(wire.TooLarge, "%v", err))

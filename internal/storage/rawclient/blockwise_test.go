@@ -2,9 +2,11 @@ package rawclient_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -33,6 +35,40 @@ func TestCortexShowsADayOfSecondsThatWasSentTwice(t *testing.T) {
 	write("twice", day)
 	require.Len(t, storetest.Read(t, store, "twice")["x"], len(day))
 	storetest.RequireSame(t, map[string][]rawclient.Sample{"x": day}, storetest.Read(t, store, "twice"))
+}
+
+// tenASecond fills the block that is so many before the present one.
+func tenASecond(back int64) (samples []rawclient.Sample) {
+	from := rawclient.BlockOf(time.Now().UnixMilli()).From - back*rawclient.BlockSpan
+	for i := range int64(71_990) {
+		samples = append(samples, rawclient.Sample{T: from + 100*i})
+	}
+	return samples
+}
+
+func writeRuns(t *testing.T, store *rawclient.Remote, host string, runs ...[]rawclient.Sample) {
+	for _, run := range runs {
+		series := []rawclient.Series{storetest.Series("x", host, run...)}
+		refusals, err := store.WriteChecked(t.Context(), series, rawclient.Encode(series))
+		require.NoError(t, err)
+		require.Empty(t, refusals)
+	}
+}
+
+func TestCortexShowsADenseSeriesThatWasSentTwice(t *testing.T) {
+	t.Parallel()
+	store, err := rawclient.Dial(cortextest.Start(t).Direct)
+	require.NoError(t, err)
+	// A ring's first samples are in order, however old. One chunk of late ones then overlaps them all.
+	live := tenASecond(1)
+	writeRuns(t, store, "live", live, []rawclient.Sample{live[0], live[len(live)-2]})
+	late := tenASecond(2)
+	writeRuns(t, store, "late", late, late)
+	for host, want := range map[string][]rawclient.Sample{"live": live, "late": late} {
+		got := storetest.Read(t, store, host)["x"]
+		assert.Equal(t, len(want), len(got), host) //nolint:testifylint // Len would print them all
+		assert.True(t, slices.Equal(rawclient.Times(want), rawclient.Times(got)), host)
+	}
 }
 
 func TestAnIngesterAtItsLimitStillTakesTheSeriesThatItHas(t *testing.T) {

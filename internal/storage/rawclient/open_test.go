@@ -57,20 +57,14 @@ func TestCortexShowsAWriteWholeOrNotAtAll(t *testing.T) {
 	require.Zero(t, torn, "of %d reads", reads)
 }
 
-func TestCortexShowsADenseSeriesThatWasSentTwice(t *testing.T) {
-	xfail.OnRequest(t, "Cortex cuts a series short if over 65,535 of its samples in two hours are in chunks that overlap")
-	store, err := rawclient.Dial(cortextest.Start(t).Direct)
+func TestCortexKeepsADenseSeriesThatWasLoadedTwice(t *testing.T) {
+	xfail.OnRequest(t, "Cortex cuts a series short for good if over 65,535 of its late samples in two hours are in chunks that overlap")
+	ring := cortextest.Start(t)
+	store, err := rawclient.Dial(ring.Direct)
 	require.NoError(t, err)
-	now := time.Now().UnixMilli()
-	var samples []rawclient.Sample
-	for i := range int64(71_990) {
-		samples = append(samples, rawclient.Sample{T: rawclient.BlockOf(now).From - 2*rawclient.BlockSpan + 100*i})
-	}
-	for _, some := range [][]rawclient.Sample{{{T: now}}, samples, samples} {
-		series := []rawclient.Series{storetest.Series("x", "dense", some...)}
-		_, err := store.WriteChecked(t.Context(), series, rawclient.Encode(series))
-		require.NoError(t, err)
-	}
+	samples := tenASecond(2)
+	writeRuns(t, store, "dense", []rawclient.Sample{{T: time.Now().UnixMilli()}}, samples, samples)
+	ring.Flush()
 	stored := len(storetest.Read(t, store, "dense")["x"])
 	require.Equal(t, len(samples)+1, stored)
 }

@@ -202,6 +202,8 @@ func (a *arriving) Write(p []byte) (int, error) { return len(p), a.take(len(p)) 
 type sampledSeries struct {
 	listSeries
 	bytes int
+	// gap is the least mean distance between samples in any run of denseRun that was looked at, or 0.
+	gap float64
 }
 
 // Bytes returns the size of the series as it arrived.
@@ -242,9 +244,13 @@ func decodeSampled(body []byte, from, to int64) ([]storage.Series, error) {
 		encoded := result.Bytes
 		fields := protofield.Read(encoded)
 		builder.Reset()
+		var pace pace
 		for fields.Next() {
-			if fields.Number == 1 {
+			switch fields.Number {
+			case 1:
 				fields.Check(protofield.AddLabel(&builder, fields.Bytes))
+			case 2, 4:
+				pace.see(fields.Bytes, fields.Number == 4)
 			}
 		}
 		result.Check(fields.Err())
@@ -252,7 +258,7 @@ func decodeSampled(body []byte, from, to int64) ([]storage.Series, error) {
 		series = append(series, sampledSeries{listSeries{builder.Labels(), func() ([]Sample, error) {
 			samples, err := decodeSamples(encoded)
 			return between(samples, from, to), err
-		}}, len(encoded)})
+		}}, len(encoded), pace.gap})
 	}
 	return series, result.Err()
 }

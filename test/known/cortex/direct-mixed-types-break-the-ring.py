@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Series that change between floats and native histograms get their history out of order, straight into Cortex.
 
-Then the replicas write a block, and are restarted. Takes about 2 minutes. Needs no root. With `control` all samples are histograms.
+The histograms reset now and then, which begins a chunk. Then the replicas write a block, and are restarted. Takes about 2 minutes. Needs no root. With `control` all samples are histograms.
 """
 import random, signal, time
 from rings import CONTROL, STALE, Broken, Histogram, main, now_ms, push, say
@@ -13,7 +13,7 @@ def play(scene):
     ring.flush()
     chance, start, pieces = random.Random(1), now_ms() - 3 * 3600_000, []
     for n in range(100):
-        samples = [(start + 15_000 * k, Histogram({1: k + 1}) if CONTROL or chance.random() < 0.8 else k) for k in range(400)]
+        samples = [(start + 15_000 * k, Histogram({1: k % 7 + 1}) if CONTROL or chance.random() < 0.8 else k) for k in range(400)]
         samples = [(t, STALE if chance.random() < 0.04 else value) for t, value in samples]
         while samples:
             size = chance.choice([1, 1, 2, 5, 30, 130])
