@@ -14,10 +14,11 @@ import (
 )
 
 // The rule for ties allows for an error that is small beside a sum. Where terms cancel, the error is small only beside
-// the terms: 0.1 + 0.2 - 0.3 may be above zero, at it or below it. So a query that has a jump above such sums is evaluated
-// a second time, with each as the interval that any order of additions gives. The steps which that leaves open come from raw.
+// the terms: 0.1 + 0.2 - 0.3 may be above zero, at it or below it. The same holds for what is left of a - b, unless that is zero.
+// So a query that has a jump above such sums is evaluated a second time, with each as the interval that any order of additions gives.
+// The steps which that leaves open come from raw.
 
-const whyCancelled = "a sum has terms of both signs, and the order in which they are added may decide the result; compare it with a small threshold, not with zero"
+const whyCancelled = "sums or their terms cancel, and the order in which they are added may decide the result; move the threshold a little, as from 0 to 1e-9"
 
 // sumsMet says what the sums of an evaluation's leaves were made of.
 type sumsMet struct {
@@ -37,7 +38,8 @@ func (m *sumsMet) note(t *table.Table) {
 // doubtCancelled leaves to raw the steps whose result may depend on how terms cancel.
 func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 	expr := ev.request.prepared.Expr
-	if !ev.met.signed || !dialect.Contains(expr, ev.jumps) {
+	signed := ev.met.signed && dialect.Contains(expr, ev.jumps)
+	if !signed && !(ev.met.inexact && dialect.Contains(expr, dialect.IsRemainder) && !dialect.Contains(expr, losesBounds)) {
 		return nil
 	}
 	var err error
@@ -48,8 +50,10 @@ func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 		_, err = again.table(ctx, expr, true)
 		open = run.Undecided
 	})
-	if _, ok := errors.AsType[unbounded](err); ok {
+	if _, ok := errors.AsType[unbounded](err); ok && signed {
 		return unserved{reason: whyCancelled}
+	} else if ok {
+		err = nil // Most sums are inexact, so such a query would never be served. It keeps the answer that its order of additions gives.
 	}
 	for i := range open {
 		if open[i] {
@@ -57,6 +61,12 @@ func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 		}
 	}
 	return distrust(ctx, ev.run, err)
+}
+
+// losesBounds reports whether node is an operator that leaves its result open for ordinary intervals.
+func losesBounds(node parser.Node) bool {
+	e, ok := node.(*parser.BinaryExpr)
+	return ok && (e.Op == parser.MOD || e.Op == parser.POW || e.Op == parser.ATAN2)
 }
 
 // jumps reports whether node is an operator above a sum whose result can change by much when that changes by little.
@@ -91,13 +101,22 @@ func isStepFunction(expr parser.Expr) bool {
 	return ok && slices.Contains([]string{"floor", "ceil", "round", "sgn"}, call.Func.Name)
 }
 
-// blurredLeaf is leaf with bounds on the sums that had negative terms.
+// blurredLeaf is leaf with bounds on the sums that had negative terms, or that are inexact and may cancel others.
 func (ev *evaluation) blurredLeaf(ctx context.Context, n int) (*table.Table, error) {
 	t, err := ev.leaf(ctx, n)
-	if err != nil || !slices.ContainsFunc(t.Terms, func(terms table.Terms) bool { return terms.Negative > 0 }) {
-		return t, err
+	if err != nil {
+		return nil, err
+	}
+	var met sumsMet
+	if met.note(t); !met.signed && !(met.inexact && ev.underRemainder(n)) {
+		return t, nil
 	}
 	return ev.run.Blur(t)
+}
+
+func (ev *evaluation) underRemainder(leaf int) bool {
+	isThis := func(node parser.Node) bool { i, ok := leafIndex(node); return ok && i == leaf }
+	return dialect.Contains(ev.request.prepared.Expr, func(node parser.Node) bool { return dialect.IsRemainder(node) && dialect.Contains(node, isThis) })
 }
 
 // doubtSteps marks the times at which the bounds of a step function's result t lie on different steps.

@@ -158,9 +158,9 @@ func (m *meter) charge() error {
 	if len(m.selectors) > manySelectors && m.size <= m.estimated/8*9 {
 		return nil
 	}
-	m.estimated = m.size
+	m.estimated, m.kept = m.size, 0
 	peak := m.of(m.root, m.steps.end-m.steps.start, m.steps.step).peak
-	return noRoom(m.share.Cover(int64(min(peak, 1<<60))))
+	return noRoom(m.share.Cover(int64(min(peak+m.kept, 1<<60))))
 }
 
 // countValues returns what sees each step's operand of a count_values, and counts the series that it is about to make.

@@ -87,7 +87,11 @@ func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool)
 	// A kernel needs every operand as a table. The engine needs only those that hold leaves.
 	apply, needs := ev.kernelFor(expr, maySwap)
 	operands := map[parser.Expr]*table.Table{}
-	for child := range parser.ChildrenIter(expr) {
+	operator := expr
+	if e, ok := dialect.RemainderOf(expr); ok {
+		operator = e
+	}
+	for child := range parser.ChildrenIter(operator) {
 		if operand, _ := dialect.Prepared(child.(parser.Expr)); slices.Contains(needs, operand) || dialect.Contains(operand, isLeaf) {
 			t, err := ev.table(ctx, operand, maySwap && showsSeries(expr))
 			if err != nil {
@@ -133,9 +137,13 @@ func (ev *evaluation) kernelFor(expr parser.Expr, maySwap bool) (func(a, b *tabl
 	case *parser.AggregateExpr:
 		if k, ok := literal(e.Param); ok && (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) {
 			operand, sums = dialect.Prepared(e.Expr)
+			maySwap = maySwap || ev.blurred && !ev.met.signed // The rule for ties has decided between equal sums.
 			unary = func(t *table.Table) (*table.Table, error) { return run.TopK(e, k, t, sums, maySwap) }
 		}
 	case *parser.Call:
+		if inner, ok := dialect.RemainderOf(e); ok {
+			return func(a, b *table.Table) (*table.Table, error) { return run.Remainder(inner, a, b) }, []parser.Expr{inner.LHS, inner.RHS}
+		}
 		switch e.Func.Name {
 		case "histogram_quantile":
 			if q, ok := literal(e.Args[0]); ok {
@@ -216,7 +224,7 @@ func (ev *evaluation) enclose(ctx context.Context, expr parser.Expr, operands ma
 	var refusal unbounded
 	switch e := expr.(type) {
 	case *parser.Call:
-		refusal.operator = e.Func.Name
+		refusal.operator = dialect.WrittenName(e)
 	case *parser.AggregateExpr:
 		refusal.operator = e.Op.String()
 	case *parser.BinaryExpr:

@@ -57,6 +57,8 @@ type estimate struct {
 	pairings map[*parser.BinaryExpr]*pairing
 	// mostPoints is the limit that the engine enforces by itself.
 	mostPoints float64
+	// kept adds up the bytes that outlast their operators, as of walks the tree.
+	kept float64
 }
 
 // of returns the footprint of expr when it is evaluated at each step over span. Both are milliseconds.
@@ -138,6 +140,8 @@ func (e *estimate) call(n *parser.Call, span, step int64, steps float64) footpri
 		text, copies := dialect.LabelGrowth(n)
 		out.labels, out.widest = float64(text)+float64(1+copies)*out.labels, float64(text)+float64(1+copies)*out.widest
 		return e.made(out, 0, false).beside(operands[0])
+	case dialect.KeepsFloats(n):
+		e.kept += operands[0].held
 	case name == "scalar" || strings.HasPrefix(name, "absent"):
 		out = shape{series: 1}
 	case strings.HasPrefix(name, "histogram_"):

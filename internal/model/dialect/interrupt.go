@@ -1,6 +1,8 @@
 package dialect
 
 import (
+	"strings"
+
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -20,7 +22,7 @@ type interrupter struct {
 // The tree must already be preprocessed.
 func Interrupt(expr parser.Expr, check func() error) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
-		if e, ok := node.(*parser.Call); ok && addsHistograms[e.Func.Name] {
+		if e, ok := node.(*parser.Call); ok && addsHistograms[strings.TrimPrefix(e.Func.Name, levelName)] {
 			e.Args = parser.Expressions{e.Args[0], interrupter{check: check}}[:1]
 		}
 		return nil

@@ -39,6 +39,9 @@ func init() {
 func Lower(expr parser.Expr, maxSamples int) {
 	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
 		call, ok := node.(*parser.Call)
+		if ok && call.Func.Name == remainderName {
+			lowerRemainder(call)
+		}
 		if !ok || call.Func.Name != PooledQuantile {
 			return nil
 		}

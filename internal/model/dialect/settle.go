@@ -80,7 +80,7 @@ func (s *settler) walk(node parser.Node) (sums Sums) {
 func (s *settler) settleAggregation(e *parser.AggregateExpr, sums Sums) {
 	switch k, constant := Constant(e.Param); {
 	case e.Op == parser.COUNT_VALUES && sums == OverSeries:
-		s.settleZeroWithin(e.Expr)
+		s.settleZeroWithin(&e.Expr)
 		e.Expr = toSettled.around(e.Expr)
 	case (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) && constant && k >= 1:
 		e.Expr = shortlistFor(e, k, sums)
@@ -90,14 +90,16 @@ func (s *settler) settleAggregation(e *parser.AggregateExpr, sums Sums) {
 func (s *settler) settleCall(e *parser.Call) {
 	switch e.Func.Name {
 	case "floor", "ceil":
+		s.settleZero(&e.Args[0])
 		e.Args[0] = toWhole.around(e.Args[0])
 	case "round":
+		s.settleZero(&e.Args[0])
 		e.Args[0] = toSettled.around(e.Args[0])
-	case "sgn":
-		s.settleZero(e.Args[0])
+	case "sgn", "sqrt", "ln", "log2", "log10":
+		s.settleZero(&e.Args[0])
 	case "changes", "resets":
 		if subquery, ok := Unparen(e.Args[0]).(*parser.SubqueryExpr); ok {
-			s.settleZeroWithin(subquery.Expr)
+			s.settleZeroWithin(&subquery.Expr)
 			subquery.Expr = toSettled.around(subquery.Expr)
 		}
 	case "histogram_quantile":
@@ -110,16 +112,19 @@ func (s *settler) settleCall(e *parser.Call) {
 }
 
 func (s *settler) settleBinary(e *parser.BinaryExpr) {
+	if e.Op.IsComparisonOperator() || e.Op == parser.MOD {
+		s.settleZero(&e.LHS)
+	}
+	if e.Op.IsComparisonOperator() || e.Op == parser.MOD || e.Op == parser.DIV {
+		s.settleZero(&e.RHS)
+	}
 	// A filter hands on the values of one side, so it is the other side that moves: sum(a) / (sum(a) > 5) stays exactly 1.
-	kept, bar, raise, lower := &e.LHS, &e.RHS, toAbove, toBelow
+	bar, raise, lower := &e.RHS, toAbove, toBelow
 	if e.LHS.Type() == parser.ValueTypeScalar {
-		kept, bar, raise, lower = bar, kept, lower, raise
+		bar, raise, lower = &e.LHS, lower, raise
 	}
 	switch v, constant := Constant(*bar); {
-	case e.ReturnBool && constant && v == 0:
-		s.settleZero(*kept)
 	case e.Op.IsComparisonOperator() && constant && v == 0:
-		settleDifference(*kept)
 	case e.Op == parser.GTR, e.Op == parser.LTE:
 		*bar = raise.around(*bar)
 	case e.Op == parser.LSS, e.Op == parser.GTE:

@@ -14,7 +14,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // signedFleet has gauges of both signs: tenths that often cancel, whole numbers, and values that never cancel beside a group that
@@ -108,25 +107,47 @@ func TestTermsThatCancelFallTheSameWayOnEveryPath(t *testing.T) {
 }
 
 func TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath(t *testing.T) {
-	xfail.Always(t, "where sums cancel each other, the last digit still decides a ceiling, and a threshold far below the sums")
 	engine := signedEngine(t)
 	for _, text := range []string{`ceil(` + gap + `)`, gap + ` + 1e-9 >= bool 1e-9`} {
-		got, _ := askSigned(t, engine, text, "")
+		got, from := askSigned(t, engine, text, "")
 		want, _ := askSigned(t, engine, text, query.FromRaw)
 		assert.Zero(t, differing(got, want), text)
+		assert.Equal(t, query.FromSummary, from, text)
 	}
 }
 
 func TestAFilterOfSumsThatCancelFallsTheSameWayOnEveryPath(t *testing.T) {
-	xfail.Always(t, "under a filter, what is left of sums that cancel below another operator goes by the last digit")
 	engine := signedEngine(t)
 	for _, text := range []string{
 		`sum(` + gap + `) != 0`, `(` + gap + ` or vector(0)) != 0`, `clamp_min(` + gap + `, 0) > 0`,
 		`delta(sum(level)[2m:1m]) != 0`, `stddev_over_time(sum(level)[2m:1m]) > 0`,
 	} {
-		got, _ := askSigned(t, engine, text, "")
+		got, from := askSigned(t, engine, text, "")
 		want, _ := askSigned(t, engine, text, query.FromRaw)
 		assert.Zero(t, differing(got, want), text)
+		assert.Equal(t, query.FromSummary, from, text)
+	}
+}
+
+func TestADifferenceThatTheLastDigitDecidesComesFromRaw(t *testing.T) {
+	engine := signedEngine(t)
+	const (
+		// The parts of each term move, and their changes add up to nothing.
+		moves = `sum by (term) (level) - sum by (term) (level offset 1m)`
+		tenth = `(sum(level) * 1e6 + 0.1) - sum(sum by (term) (level)) * 1e6`
+		all   = `sum(level) - sum(level{term="0"}) - sum(level{term="1"}) - sum(level{term="2"})`
+	)
+	for text, needsRaw := range map[string]bool{
+		`sum(` + moves + `) != 0`: true, `sgn(sum(` + moves + `))`: true, tenth + ` > bool 0.1`: true, `floor((` + tenth + `) * 10)`: true,
+
+		moves + ` > bool 0`: false, moves + ` >= bool 0.3`: false, `floor(` + moves + `)`: false, `topk(2, ` + moves + `) > bool 0`: false,
+		all + ` != bool 0`: false, `1 - sum(level) / sum(sum by (term) (level)) > bool 0`: false, `1 / (` + gap + `)`: false,
+		`(` + moves + `) ^ 2 > bool 1`: false, `(time() - sum(level)) % 7`: false, `sum(wholes) - sum(wholes offset 1m) > bool 0`: false,
+	} {
+		got, from := askSigned(t, engine, text, "")
+		want, _ := askSigned(t, engine, text, query.FromRaw)
+		assert.Zero(t, differing(got, want), text)
+		assert.Equal(t, needsRaw, from != query.FromSummary, text)
 	}
 }
 
@@ -148,6 +169,5 @@ func TestAFilterShowsTheValuesThatItIsGiven(t *testing.T) {
 }
 
 func TestAFilterShowsTheDifferenceThatItIsGiven(t *testing.T) {
-	xfail.Always(t, "the operands of a difference right under a filter with 0 are rounded to 12 digits, which shows in its value")
 	requireUnchangedByAFilter(t, later)
 }

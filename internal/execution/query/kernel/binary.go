@@ -7,12 +7,22 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
 // Binary evaluates any binary operator, given the values of its operands.
 func (r *Run) Binary(e *parser.BinaryExpr, left, right *table.Table) (*table.Table, error) {
+	return r.binary(e, left, right, nil)
+}
+
+// Remainder is Binary for an operator that gives its dialect.Remainder.
+func (r *Run) Remainder(e *parser.BinaryExpr, left, right *table.Table) (*table.Table, error) {
+	return r.binary(e, left, right, dialect.Remainder(e))
+}
+
+func (r *Run) binary(e *parser.BinaryExpr, left, right *table.Table, remainder func(a, b float64) float64) (*table.Table, error) {
 	if HasHistograms(left) || HasHistograms(right) || e.Op == parser.TRIM_UPPER || e.Op == parser.TRIM_LOWER {
 		return nil, ErrDeclined
 	}
@@ -20,7 +30,7 @@ func (r *Run) Binary(e *parser.BinaryExpr, left, right *table.Table) (*table.Tab
 		return r.set(e, left, right)
 	}
 	leftScalar, rightScalar := e.LHS.Type() == parser.ValueTypeScalar, e.RHS.Type() == parser.ValueTypeScalar
-	o := operator{op: e.Op, asBool: e.ReturnBool, filters: e.Op.IsComparisonOperator() && !e.ReturnBool, keepsRight: leftScalar}
+	o := operator{op: e.Op, asBool: e.ReturnBool, filters: e.Op.IsComparisonOperator() && !e.ReturnBool, keepsRight: leftScalar, remainder: remainder}
 	var l *layout
 	var err error
 	switch {
@@ -141,9 +151,14 @@ type operator struct {
 	op parser.ItemType
 	// A comparison either gives 0 or 1, or filters: it keeps an operand's value or drops it.
 	asBool, filters, keepsRight bool
+	// remainder, unless it is nil, takes the place of op.
+	remainder func(a, b float64) float64
 }
 
 func (o operator) apply(a, b float64) float64 {
+	if o.remainder != nil {
+		return o.remainder(a, b)
+	}
 	switch o.op {
 	case parser.DIV:
 		return a / b
