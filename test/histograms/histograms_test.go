@@ -1,6 +1,7 @@
 package histograms
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
@@ -40,8 +41,17 @@ var queries = append([]string{
 	`histogram_count(sum(rate(h[2m])))`, `histogram_sum(sum by (service) (h))`, `histogram_avg(sum(h))`, `histogram_stddev(sum(h))`,
 	`sum(histogram_count(rate(h[2m])))`, `max(histogram_sum(h))`, `sum by (host) (histogram_fraction(0, 1, h))`, `max by (host) (histogram_quantile(0.1237, h))`,
 	`min by (host) (histogram_quantile(0.9371, rate(h[2m])))`, `count(h == h offset 30s)`,
+	`sum(histogram_count(h - h offset 30s))`, `histogram_sum(sum by (host, pod) (h) + sum by (host, pod) (h offset 30s))`, `histogram_count(sum(rate(h[2m])) - sum(h))`,
 	`sum(rate(h[2m:30s]))`, `sum(rate(h[2m])) / 2 + sum(irate(h[1m]))`,
 }, unordered...)
+
+// The answers of these depend on a sample's empty buckets, which the oracle drops for all others.
+var (
+	// Prometheus begins a zero bucket at 0 if only one side has buckets, even empty ones.
+	interpolating = []string{`sum by (host) (histogram_fraction(0, 1, h))`, `max by (host) (histogram_quantile(0.1237, h))`}
+	// Samples that differ only in empty buckets are equal in a server if they share a chunk, and otherwise not.
+	comparing = []string{`sum(changes(h[3m]))`, `count(h == h offset 30s)`}
+)
 
 // unordered queries give their sum its terms in the order of a Go map.
 var unordered = []string{`sum(h * 2.5)`, `sum(h / 4)`, `sum(h + h offset 1m)`, `sum(h - h offset 1m)`, `sum(h </ 1.5)`}
@@ -59,10 +69,10 @@ func trySeeds(t *testing.T, first, n uint64) {
 	c := cluster.Start(t, rig.Config{Agents: hosts - 1, Aggregators: 2, Engines: 2, Queries: []string{cluster.QueryFile(t, queries...)}})
 	newest := time.Now().UnixMilli()/slot*slot - 2*slot
 	startOf := func(i uint64) int64 { return newest - int64(n-i)*slot }
-	sent, orderMatters := make([][]prompb.TimeSeries, n), make([]bool, n)
+	sent, generators := make([][]prompb.TimeSeries, n), make([]*generator, n)
 	for i := range n {
 		g := newGenerator(first + i)
-		orderMatters[i] = g.orderMatters()
+		generators[i] = g
 		for host := range hosts {
 			for pod := range pods {
 				sent[i] = append(sent[i], g.series(host, pod, startOf(i)))
@@ -83,18 +93,35 @@ func trySeeds(t *testing.T, first, n uint64) {
 	for i := range n {
 		group.Go(func() error {
 			// At the start of a slot, a subquery looks back to the end of the seed before.
-			store, err := stored(t.Context(), slices.Concat(sent[max(i, 1)-1:i+1]...))
+			g, both := generators[i], slices.Concat(sent[max(i, 1)-1:i+1]...)
+			compact, err := stored(t.Context(), both, scraped)
+			whole, wholeErr := stored(t.Context(), both, asSent)
+			err = cmp.Or(err, wholeErr)
 			for k := 0; k < len(queries) && err == nil; k++ {
 				expr, start, end := queries[k], startOf(i), startOf(i)+dataSpan+step
-				var want *answer
+				store, interpolates := compact, slices.Contains(interpolating, expr)
+				if interpolates && !g.has[oddCounts] {
+					store = whole
+				}
+				var want, other *answer
 				if want, err = exact(t.Context(), store, expr, start, end); err != nil {
 					break
+				}
+				// Prometheus has two answers for these. A count beyond the buckets is taken to lie before an empty one, or after it.
+				if interpolates && g.has[oddCounts] || slices.Contains(comparing, expr) && (g.has[emptyBuckets] || g.has[oddCounts]) {
+					if other, err = exact(t.Context(), whole, expr, start, end); err != nil {
+						break
+					}
 				}
 				for _, source := range []string{"", "raw"} {
 					got, err := ask(c.Query[k%len(c.Query)], expr, source, start, end)
 					// Where Prometheus itself gives several answers, only raw may give one.
-					if err == nil && (got.source == "summary" || !orderMatters[i] || !slices.Contains(unordered, expr)) {
-						err = got.differs(want)
+					if err == nil && (got.source == "summary" || !g.orderMatters() || !slices.Contains(unordered, expr)) {
+						if other == nil {
+							err = got.differs(want)
+						} else {
+							err = got.differs(got.nearest(want, other))
+						}
 					}
 					if assert.NoError(t, err, "-seed %d -seeds %d: %s from %s", first+max(i, 1)-1, min(i+1, 2), expr, got.source); got.source == "summary" {
 						fromSummaries.Add(1)

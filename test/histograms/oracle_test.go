@@ -40,25 +40,12 @@ func bucketName(lower, upper float64) string {
 
 var engine = dialect.NewPlainEngine(promql.EngineOpts{})
 
-// compacted drops a histogram's empty buckets and spans, as a scrape does. A side with no other bucket keeps one
-// beside a zero bucket that is in use, since Prometheus interpolates that by which sides there are.
-func compacted(h *histogram.FloatHistogram) *histogram.FloatHistogram {
-	matter := h.ZeroCount != 0 && h.ZeroThreshold > 0
-	positive, negative := matter && len(h.PositiveBuckets) > 0, matter && len(h.NegativeBuckets) > 0
-	h.Compact(0)
-	far := int32(math.Ldexp(1024, int(h.Schema))) + 2
-	if positive && len(h.PositiveBuckets) == 0 {
-		h.PositiveSpans, h.PositiveBuckets = []histogram.Span{{Offset: far, Length: 1}}, []float64{0}
-	}
-	if negative && len(h.NegativeBuckets) == 0 {
-		h.NegativeSpans, h.NegativeBuckets = []histogram.Span{{Offset: far, Length: 1}}, []float64{0}
-	}
-	return h
-}
+// A Prometheus server compacts a histogram that it scrapes, and takes one from Remote Write as it was sent.
+func scraped(h *histogram.FloatHistogram) *histogram.FloatHistogram { return h.Compact(0) }
+func asSent(h *histogram.FloatHistogram) *histogram.FloatHistogram  { return h }
 
-// stored returns series as a Prometheus server has them after scraping: compacted, no finer than schema 8,
-// and without the senders' hints about resets.
-func stored(ctx context.Context, sent []prompb.TimeSeries) (storage.Queryable, error) {
+// stored returns series as a Prometheus server takes them in: no finer than schema 8, and without the senders' hints about resets.
+func stored(ctx context.Context, sent []prompb.TimeSeries, take func(*histogram.FloatHistogram) *histogram.FloatHistogram) (storage.Queryable, error) {
 	var all []rawclient.Series
 	for _, s := range sent {
 		series := rawclient.Series{Labels: s.ToLabels(new(labels.ScratchBuilder), nil)}
@@ -75,7 +62,7 @@ func stored(ctx context.Context, sent []prompb.TimeSeries) (storage.Queryable, e
 			if h.CounterResetHint != histogram.GaugeType {
 				h.CounterResetHint = histogram.UnknownCounterReset
 			}
-			series.Samples = append(series.Samples, rawclient.Sample{T: p.Timestamp, H: compacted(h)})
+			series.Samples = append(series.Samples, rawclient.Sample{T: p.Timestamp, H: take(h)})
 		}
 		slices.SortFunc(series.Samples, func(a, b rawclient.Sample) int { return int(a.T - b.T) })
 		all = append(all, series)
@@ -144,6 +131,23 @@ func ask(base, expr, source string, start, end int64) (*answer, error) {
 		}
 	}
 	return a, err
+}
+
+// nearest returns what is nearest to a, among the answers whose floats lie between those of two others. One that is absent counts as 0.
+func (a *answer) nearest(one, other *answer) *answer {
+	out := &answer{numbers: map[string]float64{}, notices: one.notices}
+	maps.Copy(out.numbers, other.numbers)
+	maps.Copy(out.numbers, one.numbers)
+	for name := range out.numbers {
+		x, inOne := one.numbers[name]
+		y, inOther := other.numbers[name]
+		if v, ok := a.numbers[name]; ok && min(x, y) <= v && v <= max(x, y) {
+			out.numbers[name] = v
+		} else if !ok && inOne != inOther {
+			delete(out.numbers, name)
+		}
+	}
+	return out
 }
 
 // told are the notices that every path must give exactly when Prometheus does.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query/kernel"
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
@@ -82,6 +83,10 @@ func (ev *evaluation) table(ctx context.Context, expr parser.Expr, maySwap bool)
 	}
 	if subquery, ok := expr.(*parser.SubqueryExpr); ok {
 		return ev.subquery(ctx, subquery)
+	}
+
+	if _, ok := expr.(*parser.Call); ok && !native.ShowsBuckets(expr) {
+		defer native.Hush(&ev.request.answer.Annotations)()
 	}
 
 	// A kernel needs every operand as a table. The engine needs only those that hold leaves.

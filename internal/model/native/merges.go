@@ -2,6 +2,7 @@ package native
 
 import (
 	"errors"
+	"maps"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -43,6 +44,16 @@ func (m Merges) Tell(notices *annotations.Annotations, where posrange.PositionRa
 		if m&(1<<bit) != 0 {
 			notices.Add(annotations.NewMismatchedCustomBucketsHistogramsInfo(where, operation))
 		}
+	}
+}
+
+// Hush returns a function that takes back the notices about merges which have been added since.
+func Hush(notices *annotations.Annotations) func() {
+	before := maps.Clone(*notices)
+	return func() {
+		maps.DeleteFunc(*notices, func(key string, notice error) bool {
+			return before[key] == nil && errors.Is(notice, annotations.MismatchedCustomBucketsHistogramsInfo)
+		})
 	}
 }
 

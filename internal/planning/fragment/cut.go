@@ -101,6 +101,10 @@ func screen(expr parser.Expr) error {
 				reason = errInfo
 				return false
 			}
+			if dropsAtResets(e) {
+				reason = errHints
+				return false
+			}
 			if e.Func.Name == dialect.PooledQuantile {
 				reason = nil
 			}
