@@ -12,7 +12,6 @@ Nor could an engine tell an exact sum from a rounded one, so two equal neighbour
 
 - If a query has a jump above sums with negative fractional terms, the engine evaluates it a second time with each sum as an interval. The code that carries a sketch's bounds then finds the open steps, which come from raw.
 - `rate` of a subquery goes to raw at equal neighbours too, unless the terms were whole.
-- The rule for `a - b` against zero now reaches through `abs`, negation, products and numerators.
 
 **Not chosen.**
 
@@ -21,21 +20,7 @@ Nor could an engine tell an exact sum from a rounded one, so two equal neighbour
 - Intervals for all sums. They would catch `a - b` in any form, but two sums of the same terms are then never surely equal, and every error ratio with no errors would be raw.
 - Snapping a small sum to zero on every path. Raw would need a second aggregation, and would differ from Prometheus more often.
 
-**Sums that cancel each other.** The independent check of that fix showed five more, among them `sum(sum by (g) (a) - sum by (g) (b)) != 0` and `delta(sum(x)[2m:1m]) != 0`, present on one path only.
-The rule for zero now looks down through aggregations, subqueries, `or`, clamps and relabelling, and rounds sums to 12 digits before they cancel (`dialect/zero.go`). From there on both paths have the same bits. No step goes to raw for it.
-
-It stops at an operand that stays within each source. An agent evaluates that without knowing what stands above, so raw would round where summaries do not.
-
-Going to raw near zero was not chosen: two equal sums are the normal state of such an alert, and it would be raw at every step.
-
-**Undone for filters.** The independent check of that fix found that a filter hands the rounded value on: `max(avg by (job) (end) - avg by (job) (start)) > 0` gave 0.0100 for 0.0024, from raw too.
-That is worse than a series of 1e-16, which Prometheus gives as well. So the deeper rule holds only where the values are not shown, and a filter settles just a difference right below it, as before.
-`TestAFilterShowsTheValuesThatItIsGiven` shows it. Evaluating the operand twice, once for the value and once for the verdict, would mend both, and double the reads from raw. It was not tried.
-`TestAFilterOfSumsThatCancelFallsTheSameWayOnEveryPath` and `TestAFilterShowsTheDifferenceThatItIsGiven` are marked as expected to fail.
-
-**What remains.** `ceil(a - b)`, a division by `a - b`, and a tie with a threshold that is far below the sums, still go by the last digit. Rounding there would spoil ordinary answers, such as `floor(time() - avg(x))`.
-They need a subtraction that snaps to zero, and the Prometheus engine has no hook for one. Either answer is Prometheus's for sums within 1e-9, which is the definition of exact.
-`TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath` is marked as expected to fail.
+Sums that cancel each other have [a rule of their own](bug-difference-was-rounded.md).
 
 **Test.** `TestTermsThatCancelFallTheSameWayOnEveryPath` in `internal/planning/planner`.
 
