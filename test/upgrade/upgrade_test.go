@@ -3,8 +3,11 @@
 package upgrade
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -43,6 +46,36 @@ func TestPlansAreInstalledInEachMix(t *testing.T) {
 	fromEachRelease(t, (*trial.World).BootEmbeddedStore, func(u *upgrade) { u.run(func() { u.Install(u.Nodes) }) })
 }
 
+// Engines go back one by one, once the plan has been made again for this release. They then come forward again.
+func TestEnginesGoBackAfterTheUpgrade(t *testing.T) {
+	fromRelease(t, peers.SecondRelease, (*trial.World).BootEmbeddedStore, func(u *upgrade) {
+		for _, role := range order {
+			for _, n := range u.Nodes.Of(role) {
+				u.replace(n)
+			}
+		}
+		u.Await("the plan is made again", func() error {
+			if u.Status(u.Nodes).Active == 1 {
+				return errors.New("the release's generation is still active")
+			}
+			return nil
+		})
+		u.Settle()
+		var total trial.Totals
+		defer u.T.Log(&total)
+		u.Live(&total, func() {
+			for _, n := range u.Nodes.Of("engine") {
+				u.restart(n, u.old, time.Now().Add(24*time.Hour))
+			}
+			u.Settle()
+			u.linger(false, func() {})
+			for _, n := range u.Nodes.Of("engine") {
+				u.replace(n)
+			}
+		})
+	})
+}
+
 func TestOnCortex(t *testing.T) {
 	fromEachRelease(t, (*trial.World).BootCortex, func(u *upgrade) { u.run(func() {}) })
 }
@@ -50,33 +83,35 @@ func TestOnCortex(t *testing.T) {
 // upgrade is a world whose nodes start on the release. So do those that it gains later.
 type upgrade struct {
 	*trial.World
-	next            string
+	old, next       string
 	enginesUpgraded func()
 }
 
 func fromEachRelease(t *testing.T, bootStore func(*trial.World), test func(*upgrade)) {
+	t.Parallel()
+	for name, release := range map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c": peers.SecondRelease} {
+		t.Run(name, func(t *testing.T) { fromRelease(t, release, bootStore, test) })
+	}
+}
+
+func fromRelease(t *testing.T, release peers.Program, bootStore func(*trial.World), test func(*upgrade)) {
 	if os.Getenv("TERRACE_TEST_LONG") == "" {
 		t.Skip("set TERRACE_TEST_LONG=1")
 	}
 	t.Parallel()
-	for name, release := range map[string]peers.Program{"786a945": peers.FirstRelease, "3e0808c": peers.SecondRelease} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			old, next := trial.Released(t, release), cluster.Binary(t, "terrace")
-			tr := trial.New(t, fleet.Model{Seed: *seed, Series: 200, Services: 20, Late: 0.01}, *keep)
-			tr.Rivals = true
-			u := &upgrade{trial.NewWorld(tr, old), next, func() {}}
-			if release == peers.FirstRelease {
-				u.enginesUpgraded = tr.OldEngines()
-			}
-			bootStore(u.World)
-			u.BootCluster()
-			for _, engine := range u.Nodes.Of("engine") {
-				u.RunsRelease(engine.URL, time.Now().Add(24*time.Hour))
-			}
-			test(u)
-		})
+	old, next := trial.Released(t, release), cluster.Binary(t, "terrace")
+	tr := trial.New(t, fleet.Model{Seed: *seed, Series: 200, Services: 20, Late: 0.01}, *keep)
+	tr.Rivals = true
+	u := &upgrade{trial.NewWorld(tr, old), old, next, func() {}}
+	if release == peers.FirstRelease {
+		u.enginesUpgraded = tr.OldEngines()
 	}
+	bootStore(u.World)
+	u.BootCluster()
+	for _, engine := range u.Nodes.Of("engine") {
+		u.RunsRelease(engine.URL, time.Now().Add(24*time.Hour))
+	}
+	test(u)
 }
 
 // run upgrades every node. It lingers, and calls inMix, after the first node of each role and after the last.
@@ -108,11 +143,16 @@ func (u *upgrade) run(inMix func()) {
 
 // replace restarts a node on the present source. Only its own clients may fail, and any query if it is the raw store.
 func (u *upgrade) replace(n *rig.Node) {
-	u.T.Logf("%s upgrading %s", time.Now().Format(time.TimeOnly), n.ID)
+	u.restart(n, u.next, time.Time{})
+}
+
+// restart runs a node on a binary, and notes up to when it runs the release: up to its restart, or later.
+func (u *upgrade) restart(n *rig.Node, binary string, released time.Time) {
+	u.T.Logf("%s restarting %s on %s", time.Now().Format(time.TimeOnly), n.ID, filepath.Base(binary))
 	mended := u.Begin(trial.Excuse{Fault: "upgrade " + n.Role, Fail: []string{n.URL}, AllEnginesRefuse: n.Role == "raw"})
-	n.Binary = u.next
+	n.Binary = binary
 	u.Must(n.Restart(u.T.Context(), syscall.SIGTERM, nil))
-	u.RunsRelease(n.URL, time.Now())
+	u.RunsRelease(n.URL, cmp.Or(released, time.Now()))
 	u.AwaitReady(n)
 	mended()
 }

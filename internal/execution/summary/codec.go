@@ -55,7 +55,11 @@ func (b *Block) appendTo(out []byte, patch *patcher) ([]byte, error) {
 	for _, p := range b.panes {
 		size += 16 + mostColumnBytes(len(p.values)) + len(p.cells)
 	}
-	out = append(slices.Grow(out, size), blockVersion, byte(kind), byte(b.scale))
+	version := byte(blockVersion)
+	if b.former {
+		version = formerVersion
+	}
+	out = append(slices.Grow(out, size), version, byte(kind), byte(b.scale))
 	for _, n := range []uint64{b.Key.Generation, uint64(b.Key.Summary)} {
 		out = binary.AppendUvarint(out, n)
 	}

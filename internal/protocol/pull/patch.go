@@ -155,7 +155,7 @@ func open(reply PanesReply, bases []summary.Known) ([]Result, error) {
 // RecentPanes is Panes for an engine that will ask for much the same again, and remembers what it gets in m.
 func (r *Router) RecentPanes(shard int, floor func() Cursor, engine string, m Remembered) Fetch {
 	return func(ctx context.Context, _ *plan.Plan, wants []Want) []Result {
-		request := ShardPanesRequest{Shard: shard, Floor: floor(), Wants: wants, Engine: engine}
+		request := ShardPanesRequest{Caller: thisNode, Shard: shard, Floor: floor(), Wants: wants, Engine: engine}
 		bases := m.known(request)
 		for _, known := range bases {
 			request.Known = append(request.Known, known.Digest())

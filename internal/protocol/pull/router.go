@@ -94,13 +94,14 @@ func tryShard[Reply any](ctx context.Context, r *Router, m wire.Method[ShardPane
 // Panes returns a Fetch of a shard's panes that reflect at least the cursor that floor then returns.
 func (r *Router) Panes(shard int, floor func() Cursor) Fetch {
 	return func(ctx context.Context, _ *plan.Plan, wants []Want) []Result {
-		reply, err := tryShard(ctx, r, ShardPanes, ShardPanesRequest{Shard: shard, Floor: floor(), Wants: wants})
+		reply, err := tryShard(ctx, r, ShardPanes, ShardPanesRequest{Caller: thisNode, Shard: shard, Floor: floor(), Wants: wants})
 		return Results(wants, reply, err)
 	}
 }
 
 // Warm has a shard's panes made ready, and returns their size.
 func (r *Router) Warm(ctx context.Context, request ShardPanesRequest) (int64, error) {
+	request.Caller = thisNode
 	return tryShard(ctx, r, ShardWarm, request)
 }
 
@@ -113,6 +114,7 @@ func (r *Router) warmest(shard int) []string {
 
 // Part has one part of a summary gathered and folded. Parts are dealt round the aggregators.
 func (r *Router) Part(ctx context.Context, request PartPanesRequest) Result {
+	request.Caller = thisNode
 	ids := r.dealt(request.Want.Key.Summary + request.Want.Part)
 	reply, _, err := try(ctx, r, ids, PartPanes, request)
 	return Results([]Want{request.Want}, reply, err)[0]

@@ -51,6 +51,7 @@ type ShardChangesReply struct {
 
 // ShardPanesRequest asks for panes merged over all of a shard's sources.
 type ShardPanesRequest struct {
+	Caller
 	Shard int
 	// Floor is a cursor that the panes must reflect.
 	Floor Cursor
@@ -63,6 +64,7 @@ type ShardPanesRequest struct {
 
 // PartPanesRequest asks an aggregator to gather one part of a summary from every shard and fold it.
 type PartPanesRequest struct {
+	Caller
 	Floors map[int]Cursor
 	Want   Want
 }

@@ -183,7 +183,7 @@ func (a *Aggregator) panes(ctx context.Context, request pull.ShardPanesRequest) 
 	for i, want := range request.Wants {
 		results[i] = results[i].Trim(want)
 	}
-	return a.sent.Reply(request, results)
+	return a.sent.Reply(request, request.Readable(results))
 }
 
 func (a *Aggregator) warm(ctx context.Context, request pull.ShardPanesRequest) (bytes int64, _ error) {
@@ -204,7 +204,8 @@ func (a *Aggregator) part(ctx context.Context, request pull.PartPanesRequest) (p
 	for _, id := range slices.Sorted(maps.Keys(request.Floors)) {
 		shards = append(shards, a.router.Panes(id, func() pull.Cursor { return request.Floors[id] }))
 	}
-	return pull.PanesReply{Results: a.room.Gather(ctx, p, wants, shards, pull.FanOut(schedule.PriorityOf(ctx)), pull.MergeAt(plan.Aggregator))}, nil
+	results := a.room.Gather(ctx, p, wants, shards, pull.FanOut(schedule.PriorityOf(ctx)), pull.MergeAt(plan.Aggregator))
+	return pull.PanesReply{Results: request.Readable(results)}, nil
 }
 
 // planOf returns the one plan that wants belong to.

@@ -27,7 +27,7 @@ func (c *collector) adopt(ctx context.Context, state catalog.State) {
 		g := &generation{plan: state.Plans[number], ledgers: make([]*ledger, len(state.Plans[number].Summaries))}
 		for i, s := range g.plan.Summaries {
 			if slices.Contains(s.Engines, c.id) {
-				g.ledgers[i] = &ledger{summary: s, forgotten: state.Catalog.Forgotten, fresh: c.load(s)}
+				g.ledgers[i] = &ledger{summary: s, forgotten: state.Catalog.Forgotten, fresh: c.load(g.plan, s)}
 				g.ledgers[i].panes = c.store.Pin(s.Key)
 			}
 		}

@@ -57,9 +57,10 @@ func (c *collector) restore(keeper statefile.Keeper[Checkpoint]) {
 }
 
 // load reads a summary's files, and returns the panes that the checkpoint vouches for.
-func (c *collector) load(s *plan.Summary) pane.Spans {
+func (c *collector) load(p *plan.Plan, s *plan.Summary) pane.Spans {
 	loaded := c.store.Load(s)
-	if c.restored == nil {
+	// An engine of an earlier release keeps this one's summaries in other parts, and without what they say of their terms.
+	if c.restored == nil || !c.restored.ListsFiles && p.HashesPartKeys() {
 		return nil
 	}
 	i := slices.IndexFunc(c.restored.Fresh, func(held Held) bool { return held.Key == s.Key })

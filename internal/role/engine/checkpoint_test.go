@@ -30,6 +30,7 @@ func TestAnOlderTileIsNotFresh(t *testing.T) {
 		c.restore(keeper)
 		return c
 	}
+	current := &plan.Plan{Version: plan.Version}
 	both := pane.Spans{{From: 1, To: 2 * hour}}
 	save := func(c *collector, value float64, times ...int64) {
 		b := summary.NewBuilder(s, times, 0)
@@ -48,8 +49,18 @@ func TestAnOlderTileIsNotFresh(t *testing.T) {
 	older, err := os.ReadFile(path)
 	require.NoError(t, err)
 	save(start(), 6, hour)
-	require.Equal(t, both, start().load(s))
+	require.Equal(t, both, start().load(current, s))
+
+	// An engine that went back to an earlier release has saved these.
+	saved, err := keeper.Load()
+	require.NoError(t, err)
+	earlier := saved
+	earlier.ListsFiles = false
+	require.NoError(t, keeper.Save(earlier))
+	require.Equal(t, both, start().load(&plan.Plan{Version: 1}, s))
+	require.Empty(t, start().load(current, s))
+	require.NoError(t, keeper.Save(saved))
 
 	require.NoError(t, os.WriteFile(path, older, 0o600))
-	require.Equal(t, pane.Spans{{From: hour + 1, To: 2 * hour}}, start().load(s))
+	require.Equal(t, pane.Spans{{From: hour + 1, To: 2 * hour}}, start().load(current, s))
 }
