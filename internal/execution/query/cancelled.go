@@ -39,7 +39,8 @@ func (m *sumsMet) note(t *table.Table) {
 func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 	expr := ev.request.prepared.Expr
 	signed := ev.met.signed && dialect.Contains(expr, ev.jumps)
-	if !signed && !(ev.met.inexact && dialect.Contains(expr, dialect.IsRemainder) && !dialect.Contains(expr, losesBounds)) {
+	subtracted := ev.met.inexact && dialect.Contains(expr, dialect.IsRemainder) && !dialect.Contains(expr, losesBounds)
+	if !signed && !subtracted {
 		return nil
 	}
 	var err error
@@ -108,10 +109,10 @@ func (ev *evaluation) blurredLeaf(ctx context.Context, n int) (*table.Table, err
 		return nil, err
 	}
 	var met sumsMet
-	if met.note(t); !met.signed && !(met.inexact && ev.underRemainder(n)) {
-		return t, nil
+	if met.note(t); met.signed || met.inexact && ev.underRemainder(n) {
+		return ev.run.Blur(t)
 	}
-	return ev.run.Blur(t)
+	return t, nil
 }
 
 func (ev *evaluation) underRemainder(leaf int) bool {

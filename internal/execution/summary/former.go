@@ -39,7 +39,7 @@ func (p Pane) former(kind plan.Kind) Pane {
 			}
 			payload = append(binary.AppendUvarint(nil, header&^hasVariant), payload[at+variantBytes:]...)
 		}
-		p.cells = appendCell(p.cells, int(key), payload)
+		p.cells = appendCell(p.cells, key, payload)
 	}
 	return p
 }
