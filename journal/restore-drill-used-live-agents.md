@@ -7,12 +7,14 @@ At its next claim the live agent dropped its state, and the live cluster refused
 
 **Cause.** The copy's catalog lists the live agents, and looks to them like their own after a restart of a controller. They took its [mark](bug-restored-catalog.md), which their own controller then called a lost history.
 
-**Fix.** A life's name ends in a digest of the controllers' and the store's addresses. A node that is called from a life at other addresses asks its own controllers first, and refuses the call if they do not know it.
+**Fix.** A life's name ends in a digest of the controllers' and the store's addresses. A node that is called from a life at other addresses refuses the call until its own controllers have confirmed that life.
+
+The first version believed the caller if no controller answered within a second, so that a cluster which had moved would work without them. A drill during an outage then took the node over.
+The refusal costs only time: the controllers were running when they began that life, and an aggregator stands in for an agent that has missed it.
 
 Asking at every new life was rejected: each restart of one replica would bring 40,000 agents to the controllers within a round.
 
-**Test.** `TestACopyOfTheClusterDoesNotMoveItsNodesOn` in `internal/protocol/lineage`.
+**Tests.** `TestACopyOfTheClusterDoesNotMoveItsNodesOn` and `TestACopyOfTheClusterMovesNoNodeOnWhoseControllersAreDown` in `internal/protocol/lineage`.
 
 **Cost.** After a controller or the store gets a new address, each node makes one more call. While a copy calls a node, that node makes one every 2 s.
-
-**What remains.** A node whose controllers do not answer at the copy's first call follows the copy, since a cluster that has moved must work without them. `TestACopyOfTheClusterMovesNoNodeOnWhoseControllersAreDown` shows it.
+A node that reaches no controller after such a move takes no calls from those that have.

@@ -13,7 +13,7 @@ import (
 var (
 	errForsaken = wire.Errorf(wire.Unavailable, "the catalog has lost changes that this node had seen, so the node is starting again; retry shortly")
 	errDiverged = wire.Errorf(wire.Unavailable, "the two nodes go by different histories of the catalog, as after a restore; this ends once both have reached a controller")
-	errCopy     = wire.Errorf(wire.Unavailable, "the node at this address follows other controllers, which run another copy of this catalog")
+	errCopy     = wire.Errorf(wire.Unavailable, "the node at this address has not heard from its own controllers that the catalog has moved; they are out of its reach, or run another copy of it")
 	errForeign  = wire.Errorf(wire.Unavailable, "the node at this address belongs to another cluster")
 )
 
@@ -89,38 +89,35 @@ func (k *Tracker) show() (Mark, error) {
 	return k.record.Mark, nil
 }
 
-// vet fails if a caller's catalog has moved to other addresses, and the node's own controllers go on without it.
-// That is a copy of the cluster, as in a restore drill, and its catalog still lists this node. If no controller answers, the caller is believed.
+// vet fails if a caller's catalog has moved to other addresses, until the node's own controllers have confirmed that.
+// It may be a copy of the cluster, as in a restore drill, whose catalog still lists this node.
 func (k *Tracker) vet(ctx context.Context, theirs Mark) error {
-	if !theirs.movesOn(k.current().Mark) {
+	unconfirmed := func() bool { return theirs.movesOn(k.current().Mark) }
+	if !unconfirmed() {
 		return nil
 	}
 	if err := k.vetting.Enter(ctx); err != nil {
 		return err
 	}
 	defer k.vetting.Leave()
-	if k.vetted.life == theirs.life() && time.Since(k.vetted.at) < vetAgainAfter || !theirs.movesOn(k.current().Mark) {
-		return k.vetted.verdict(theirs, k.current().Mark)
+	if unconfirmed() && (k.vetted.life != theirs.life() || time.Since(k.vetted.at) >= vetAgainAfter) {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), vetTimeout)
+		defer cancel()
+		if _, err := controlapi.Ask(ctx, k.Controller, controlapi.Store, wire.Empty{}); err != nil { // the reply's mark is taken as it passes
+			k.doubted.Send() // Run has more patience.
+		}
+		k.vetted = vetted{life: theirs.life(), at: time.Now()}
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), vetTimeout)
-	defer cancel()
-	_, err := controlapi.Ask(ctx, k.Controller, controlapi.Store, wire.Empty{}) // the reply's mark is taken as it passes
-	k.vetted = vetted{life: theirs.life(), at: time.Now(), refused: err == nil || k.vetted.life == theirs.life() && k.vetted.refused}
-	return k.vetted.verdict(theirs, k.current().Mark)
-}
-
-// vetted is the last life that the controllers were asked about. One that they have not known stays refused while they are silent.
-type vetted struct {
-	life    string
-	at      time.Time
-	refused bool
-}
-
-func (v vetted) verdict(theirs, mine Mark) error {
-	if v.refused && v.life == theirs.life() && theirs.movesOn(mine) {
+	if unconfirmed() {
 		return errCopy
 	}
 	return nil
+}
+
+// vetted is the last life that the controllers were asked about.
+type vetted struct {
+	life string
+	at   time.Time
 }
 
 // meet fails unless another node's mark and this one's lie on one history, and takes the later of them.

@@ -16,7 +16,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 var transportOfTests = wire.HTTPTransport{Client: http.DefaultClient}
@@ -77,7 +76,7 @@ func TestACopyOfTheClusterDoesNotMoveItsNodesOn(t *testing.T) {
 	for name, c := range map[string]struct{ caller, controller, after string }{
 		"a drill":              {moved, mine, mine},
 		"a move":               {moved, moved, moved},
-		"no controller":        {moved, "", moved},
+		"no controller":        {moved, "", mine},
 		"a restart, unasked":   {"/X/b-here:5/a-here:5", mine, "/X/b-here:5/a-here:5"},
 		"a drill, and changes": {moved, "/X/a-here:6", "/X/a-here:6"},
 	} {
@@ -103,7 +102,6 @@ func TestACopyOfTheClusterDoesNotMoveItsNodesOn(t *testing.T) {
 }
 
 func TestACopyOfTheClusterMovesNoNodeOnWhoseControllersAreDown(t *testing.T) {
-	xfail.Always(t, "a node that reaches no controller cannot tell a copy of its cluster from a move, and follows it")
 	copied, err := Parse("/X/b-there:5/a-here:5")
 	require.NoError(t, err)
 	require.Error(t, tracker(t, "/X/a-here:5", listen(t, func(wire.Server) {})).vet(t.Context(), copied))
