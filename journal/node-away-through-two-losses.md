@@ -1,4 +1,4 @@
-# A node that was away through a replaced store and a lost catalog is refused
+# A node that was away through a replaced store and a lost catalog was refused
 
 **Found by** the work on losses of the raw store.
 
@@ -6,6 +6,9 @@
 
 **Cause.** A node takes a new identity only if [the catalog lists its own as replaced](bug-restored-catalog.md). A new catalog learns earlier identities from the store's stamps, and the new store never had the first one. Only the lost catalog knew it.
 
-**Open.** No fix was tried. Nor was a second `--replace-store`, with the agent's identity.
+**Fix.** The controller lists the identities that it has taken over in the store, beside the stamp, and a new catalog takes those over too.
+Stamping the new store with them was rejected: a node would take it for the store that it had.
 
-**Test.** `test/known/nodes/node-away-through-two-losses.py`, expected to fail.
+**Test.** `TestANewCatalogTakesOverTheNodesOfAStoreThatTheLostOneReplaced` in `internal/role/controller`. On the real programs the agent now takes a write 2 s after its start.
+
+**Cost.** One marker every 10 minutes for each replaced identity.

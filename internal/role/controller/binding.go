@@ -27,6 +27,8 @@ type bindable interface {
 	Stamp(ctx context.Context, id string, at plan.Position) error
 	Stamped(ctx context.Context, id string) error
 	Stamps(context.Context) ([]string, error)
+	MarkReplaced(ctx context.Context, ids []string, at plan.Position) error
+	Replaced(context.Context) ([]string, error)
 	CatalogMarkers(context.Context) ([]rawclient.Marker, error)
 	Probe(context.Context) error
 	CheckTenant(ctx context.Context, at plan.Position) error
@@ -121,14 +123,20 @@ func (c *controller) bind(ctx context.Context) error {
 
 // rebind gives the catalog a new identity, and takes over the nodes of some others. It also takes over those of any catalog
 // that has stamped this store before, and has been abandoned: they would lose their store when that stamp expires.
+// Some of those may still go by an identity that such a catalog had replaced, so the store lists these too.
 func (c *controller) rebind(ctx context.Context, store bindable, was rules.Binding, former ...string) error {
 	stamps, err := store.Stamps(ctx)
+	var replaced []string
+	if err == nil {
+		replaced, err = store.Replaced(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("the controller cannot check its catalog against the raw store: %w", err)
 	}
 	// Replicas that race each stamp an identity of their own, and the first to commit wins.
 	id := rand.Text()
 	_ = c.replica.peek(func(s *rules.State) { // a replica without a copy cannot commit
+		replaced = slices.Concat(replaced, s.Former())
 		// A catalog from before stamps gets the same identity again if it is restored, with its store, from before its upgrade.
 		if changes := s.RosterChanges(); was.ID == "" && len(stamps) == 0 && len(changes) > 0 && c.options.AbandonCatalog == 0 {
 			sum := sha256.Sum256(fmt.Appendf(nil, "%d %s", changes[0], store.Address()))
@@ -139,7 +147,14 @@ func (c *controller) rebind(ctx context.Context, store bindable, was rules.Bindi
 	if err := store.Stamp(ctx, id, plan.Position(c.now())); err != nil {
 		return err
 	}
-	return c.commit(ctx, c.catchUp, func(ch *rules.Change) { ch.Bind(was, id, store.Address(), stamps, former...) })
+	ended := slices.DeleteFunc(slices.Concat(replaced, former, []string{was.ID}), func(id string) bool { return id == "" })
+	if err := store.MarkReplaced(ctx, slices.Compact(slices.Sorted(slices.Values(ended))), plan.Position(c.now())); err != nil {
+		return err
+	}
+	return c.commit(ctx, c.catchUp, func(ch *rules.Change) {
+		ch.Bind(was, id, store.Address(), stamps, former...)
+		ch.Succeed(replaced)
+	})
 }
 
 // replaceFor acts on --replace-store for a catalog that is new itself, once a node of the lost cluster calls.
@@ -188,11 +203,14 @@ func (c *controller) keepBound() func(context.Context) error {
 		}
 		ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 		defer cancel()
-		id, err := c.storeIdentity(ctx, false)
+		var id string
+		var former []string
+		err := c.replica.peek(func(s *rules.State) { id, former = s.Binding().ID, s.Former() })
 		if err == nil {
 			err = store.Stamp(ctx, id, plan.Position(c.now()))
 		}
 		if err == nil {
+			_ = store.MarkReplaced(ctx, former, plan.Position(c.now())) // A store at its limit on series may refuse them for long.
 			stamped = time.Now()
 		}
 		return err

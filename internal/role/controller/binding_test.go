@@ -35,6 +35,21 @@ type stampedRaw struct {
 	stamps  map[string]bool
 	markers []rawclient.Marker
 	address string
+	// replaced is what MarkReplaced was given.
+	replaced []string
+}
+
+func (r *stampedRaw) MarkReplaced(_ context.Context, ids []string, _ plan.Position) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.replaced = append(r.replaced, ids...)
+	return nil
+}
+
+func (r *stampedRaw) Replaced(context.Context) ([]string, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.replaced), nil
 }
 
 func (r *stampedRaw) Bind(rawclient.Identity) {}
@@ -70,8 +85,10 @@ func (c *cluster) bindTo(stamps map[string]bool, markers ...rawclient.Marker) er
 	return c.bindToStore(&stampedRaw{Store: c.raw, stamps: stamps, markers: markers})
 }
 
-func (c *cluster) bindToStore(raw *stampedRaw) error {
-	replica := newController(&node.Node{Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}, raw, Options{})
+func (c *cluster) bindToStore(raw *stampedRaw) error { return c.bindWith(raw, Options{}) }
+
+func (c *cluster) bindWith(raw *stampedRaw, options Options) error {
+	replica := newController(&node.Node{Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}, raw, options)
 	replica.store = c.store
 	replica.registerMetrics()
 	ctx, cancel := context.WithCancel(c.Context())
@@ -92,6 +109,27 @@ func TestABackupFromUnderAnAbandonedCatalogIsRecognised(t *testing.T) {
 		require.ErrorContains(t, c.bindToStore(&stampedRaw{Store: c.raw, stamps: restored, address: "/original"}), "is refused")
 		require.NoError(t, c.bindTo(restored))
 		require.True(t, restored[c.state().Binding().ID])
+	})
+}
+
+func TestANewCatalogTakesOverTheNodesOfAStoreThatTheLostOneReplaced(t *testing.T) {
+	raw, first := &stampedRaw{stamps: map[string]bool{}}, ""
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		ask(c, controlapi.Enrol, claiming("a", "host=a"))
+		require.NoError(t, c.bindTo(map[string]bool{}, c.markers()...))
+		time.Sleep(time.Second)
+		first, raw.Store = c.state().Binding().ID, c.raw
+		require.NoError(t, c.bindWith(raw, Options{ReplaceStore: first}))
+	})
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		ask(c, controlapi.Enrol, claiming("b", "host=b"))
+		raw.Store, raw.markers = c.raw, c.markers()
+		require.NoError(t, c.bindToStore(raw))
+		time.Sleep(time.Second)
+		require.True(t, c.state().Succeeds(first))
+		require.False(t, raw.stamps[first], "its nodes must not take the store for the one that they had")
 	})
 }
 

@@ -30,6 +30,8 @@ const (
 	routinePatience = 2 * time.Second
 	// identityPrefix starts the writer of each stamp.
 	identityPrefix = "@store/"
+	// replacedPrefix starts the writer of each marker that names an identity whose nodes the store's cluster has taken over.
+	replacedPrefix = "@replaced/"
 )
 
 // ErrOtherStore means that the store lacks the stamp of this cluster.
@@ -67,14 +69,35 @@ func (r *Remote) CatalogMarkers(ctx context.Context) ([]Marker, error) {
 }
 
 // Stamps returns every identity that the store is stamped with, in any ring.
-func (r *Remote) Stamps(ctx context.Context) (ids []string, _ error) {
-	for _, one := range r.stores() {
-		found, err := readMatching(unguarded(ctx), one.withMarkers(), labels.MustNewMatcher(labels.MatchRegexp, writerLabel, identityPrefix+".+"), 0)
+func (r *Remote) Stamps(ctx context.Context) ([]string, error) {
+	return identities(ctx, r.stores(), identityPrefix)
+}
+
+// MarkReplaced lists identities whose nodes the cluster has taken over, for a catalog that may follow the present one.
+func (r *Remote) MarkReplaced(ctx context.Context, ids []string, at plan.Position) error {
+	return r.eachStore(ctx, func(ctx context.Context, one *Remote) error {
+		for _, id := range ids {
+			if _, err := one.Write(ctx, nil, &Marker{Writer: replacedPrefix + id, Position: at, Changed: pane.Span{From: 1}}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Replaced returns every identity that was given to MarkReplaced.
+func (r *Remote) Replaced(ctx context.Context) ([]string, error) {
+	return identities(ctx, r.stores(), replacedPrefix)
+}
+
+func identities(ctx context.Context, stores []*Remote, prefix string) (ids []string, _ error) {
+	for _, one := range stores {
+		found, err := readMatching(unguarded(ctx), one.withMarkers(), labels.MustNewMatcher(labels.MatchRegexp, writerLabel, prefix+".+"), 0)
 		if err != nil {
 			return nil, err
 		}
 		for writer := range found {
-			id, _, _ := strings.Cut(strings.TrimPrefix(writer, identityPrefix), "/")
+			id, _, _ := strings.Cut(strings.TrimPrefix(writer, prefix), "/")
 			ids = append(ids, id)
 		}
 	}

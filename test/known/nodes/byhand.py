@@ -1,5 +1,4 @@
 """A cluster of nodes that are started by hand, each at a loopback address of its own. A name's first letter gives the role."""
-import re
 from operating import *
 from operating import _running
 
@@ -50,9 +49,6 @@ class Cluster:
         for name in names:
             self.processes[name].stop()
 
-    def wipe(self, name):
-        shutil.rmtree(f"{self.folder}/{name}")
-
     def said(self, name, words):
         """The last line of a node's log that has some words."""
         with open(self.processes[name].log) as log:
@@ -73,16 +69,6 @@ class Cluster:
         self.stop(name)
         self.programs[name] = program or binary()
         self.up(name)
-
-    def give(self, flag):
-        """Restarts the controller with a flag, once it asks for that."""
-        def asked():
-            with open(self.processes["c"].log) as log:
-                return re.search(flag + r"=\w+", log.read() + http(self.url("c") + "/-/ready")[1].decode())
-
-        self.flags["c"] = [until(f"{flag} to be asked for", asked, 90)[0]]
-        say("starting the controller with", *self.flags["c"])
-        self.restart("c")
 
     def settled(self, query, hold):
         """The store's answer, some seconds after reads have resumed."""

@@ -30,7 +30,11 @@ func (c *Change) BeginLife(id string) {
 // Succeeds reports whether the catalog has taken over the nodes of a cluster with another identity.
 func (s *State) Succeeds(cluster string) bool { return slices.Contains(s.head.Former, cluster) }
 
-func (c *Change) succeed(clusters []string) {
+// Former returns all those identities. The caller must not change them.
+func (s *State) Former() []string { return s.head.Former }
+
+// Succeed adds to them.
+func (c *Change) Succeed(clusters []string) {
 	former := slices.Concat(c.head.Former, clusters)
 	slices.Sort(former)
 	c.head.Former = slices.DeleteFunc(slices.Compact(former), func(id string) bool { return id == "" || id == c.head.Binding.ID })

@@ -41,7 +41,7 @@ func (c *Change) Bind(from Binding, id, address string, stamps []string, former 
 		if c.head.Heir { // Those nodes are served from this commit on.
 			c.SetBack(0, 1)
 		}
-		c.succeed(slices.Concat(former, stamps, []string{from.ID}))
+		c.Succeed(slices.Concat(former, stamps, []string{from.ID}))
 	}
 }
 
