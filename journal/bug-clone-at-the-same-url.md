@@ -18,9 +18,14 @@ A new name for every copy was rejected: each restored disk would leave a former 
 **A snapshot of a whole disk** passes for its folder, but is always in another boot or on another device. An agent with no cards now asks the controller then too.
 That is also every plain restart of its machine, so it waits for one try and not for an answer.
 
-**What is left.** Up to a minute after an original that was silent answers again, or after a URL is moved from a running agent to its copy. And on a machine
-with no cards of its own, whose URL leads it to itself: a snapshot of its disk until a controller answers (`TestASnapshotThatStartsWhileNoControllerAnswersTakesNoWrites`), or one of its memory.
+**Twins that pass all that** were never found: a snapshot of a disk while no controller answered, or one of a machine's memory, which has the same nonce too. But both store markers under one name,
+and an agent reads its own every 10 s, or every minute on Cortex. One that it has not issued now has it strike those times from its holdings, mark them again, draw a new nonce, and hold writes until the controller has called its URL.
+So summaries take in what the clone wrote, and the clone stops.
+
+**What is left.** Until that look, summaries lack the clone's writes and `as_of` does not say so (`TestASnapshotThatStartsWhileNoControllerAnswersTakesNoWrites`).
+Only a refusal of the clone's first write could prevent that. But until one twin writes after the other, the clone sees just what an agent sees after a plain restart or a pause, and those must write without a controller.
 
 **Test.** `TestACopyOfAnAgentAtTheSameURLTakesNoWrites`. The script's write to the clone now gets that 503, so the script stops there. `TestACopyTakesNoWritesWhileTheControllerReachesItsOriginal` is for the call from afar, and `TestASnapshotOnAMachineWithNoCardsTakesNoWritesBesideItsOriginal` for a snapshot.
+`TestTwinsFindEachOtherByTheirMarkers` and `TestASuspicionTellsACopyOfTheProcessFromItself` are for the markers.
 
 **Cost.** One call a minute. An agent whose URL is silent to itself holds its first write for a second, or refuses writes if it was not so before. A copy needs the controller once. After a boot, an agent with no cards makes one more call, and holds writes for up to 4 s if the controllers are silent.

@@ -164,7 +164,8 @@ func (a *Agent) Run(ctx context.Context) error {
 				background.Go(func() { a.runSurplus(ctx) })
 				background.Go(func() { a.runTwice(ctx) })
 			}
-			background.Go(func() { (&resender{Agent: a, exposure: w.raw.exposure(), confirmed: map[noticeID]bool{}}).run(ctx) })
+			r := &resender{Agent: a, exposure: w.raw.exposure(), confirmed: map[noticeID]bool{}, fallBehind: w.fallBehind}
+			background.Go(func() { r.run(ctx) })
 			w.run(ctx)
 		}
 	}

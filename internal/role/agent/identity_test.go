@@ -2,13 +2,16 @@ package agent_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
@@ -108,8 +111,37 @@ func TestASnapshotOnAMachineWithNoCardsTakesNoWritesBesideItsOriginal(t *testing
 	})
 }
 
+// The clone starts while no controller answers, so nothing stops its first write.
+func TestTwinsFindEachOtherByTheirMarkers(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		w.whois = func(context.Context, controlapi.WhoisRequest) (controlapi.Process, error) {
+			return controlapi.Process{}, errDown
+		}
+		h := w.host("a")
+		h.steady("one", 2*time.Minute)
+		before, at := h.changes(pull.Now).Position, ago(time.Hour)
+		clone := &host{world: w, id: "a", disk: h.disk.Snapshot().PassingFor(h.disk)}
+		clone.disk.Reboot()
+		clone.boot()
+		defer clone.crash()
+		pass(time.Second)
+		clone.write(point("y", "one", at, 1))
+		pass(time.Second)
+		h.write(point("x", "one", now(), 1))
+		pass(90 * time.Second)
+		require.True(t, slices.ContainsFunc(h.changes(before).Changed, func(c pane.Change) bool { return c.Spans.Has(at) }))
+		for _, twin := range []*host{h, clone} {
+			_, err := twin.try(point("z", "one", now(), 1))
+			require.ErrorContains(t, err, "check the controller")
+		}
+		clone.crash()
+		pass(2 * time.Minute)
+		h.requireLevel("one")
+	})
+}
+
 func TestASnapshotThatStartsWhileNoControllerAnswersTakesNoWrites(t *testing.T) {
-	xfail.Always(t, "a clone of a disk on a machine with no network cards, whose URL leads it to itself, takes writes until a controller answers")
+	xfail.Always(t, "a clone of a disk on a machine with no network cards, whose URL leads it to itself, takes writes until a controller answers or it sees its original's markers")
 	simulate(t, 1, func(t *testing.T, w *world) {
 		w.whois = func(context.Context, controlapi.WhoisRequest) (controlapi.Process, error) {
 			return controlapi.Process{}, errDown

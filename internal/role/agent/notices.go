@@ -39,6 +39,9 @@ type resender struct {
 	lookedAt time.Time
 	// rest is what a resend has had to pass over.
 	rest rest
+	// stranger is the newest marker of a twin that has been acted on, and fallBehind is the writer's.
+	stranger   plan.Position
+	fallBehind func(unknown []rawclient.Marker, last plan.Position, intended pane.Spans) pane.Spans
 }
 
 type noticeID struct {
@@ -98,6 +101,9 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 	defer cancel()
 	held, notices, err := rawclient.ReadNotices(limited, r.opts.Raw, r.member, after)
 	if err != nil {
+		return false, err
+	}
+	if err := r.heedStrangers(limited, held); err != nil {
 		return false, err
 	}
 	r.answerBlanks(ctx, notices)

@@ -71,6 +71,15 @@ func (s *sequence) publishOf(markers []rawclient.Marker, metrics map[plan.Positi
 	}
 }
 
+// mayOwn reports whether a marker that the store has shown may be this process's, or was there at its start.
+func (s *sequence) mayOwn(position plan.Position) bool {
+	if position <= max(s.known, s.recentAfter) || position > s.published {
+		return position <= max(s.issued, s.known)
+	}
+	i := sort.Search(len(s.recent), func(i int) bool { return s.recent[i].position >= position })
+	return i < len(s.recent) && s.recent[i].position == position
+}
+
 // changed returns what was marked in (after, published]. It reports false if it no longer knows them all.
 func (s *sequence) changed(after plan.Position) (pane.Changes, bool) {
 	if after < s.recentAfter {
