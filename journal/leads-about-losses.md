@@ -10,7 +10,7 @@ Each was run on the real programs. Those that need hours used a build whose cloc
 | A moved agent with an old disk, and `terrace node remove`, end a true warning. | [Mended](bug-moved-agent-left-a-warning.md), from reading. Reads now wait 5 minutes, and the warning stays. |
 | Look-ups and Remote Read carry no warning. | Look-ups do. Remote Read is [now refused](bug-readers-that-heard-no-warning.md). |
 | A source with two agents stalls if the store restarts with no controller. | It must, and [did not](bug-rival-of-an-early-sample.md). It resumes with the controller. |
-| A sample near 50 hours old leaves its agent's disk before a restore. | It is lost, and answers warn. Two ways round that warning are [mended](bug-receipts-of-a-forgetful-agent.md). Keeping it longer would gain 5 hours at most, since no store takes a sample over 56 hours old. `TestALateSampleIsSentAgainHoweverOldItHasBecome` shows it. |
+| A sample near 50 hours old leaves its agent's disk before a restore. | Seen, and [mended](late-sample-aged-out.md). |
 | The first claimant of a loaded source dies before its marker. | Seen on Cortex, and [mended](two-claims-left-history-unmarked.md). |
 | A store is replaced by one with fewer rings while a loss is open. | Not seen. Two rings were replaced by one, which got all 120 samples, with no warning. |
 | The core's clock was 3 days ahead, and a loss stays unconfirmed. | Not seen: it was confirmed in 8 s. But it was [dated in the future](loss-dated-by-pulses-that-were-ahead.md), which hid a hole. |

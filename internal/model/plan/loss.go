@@ -74,10 +74,11 @@ func (l Loss) Awaited() bool { return l.State == Covered || l.State == Open }
 // since a stand-in may hear of that before an engine does.
 func (l Loss) Warns() bool { return !l.Awaited() || l.State == Open && (l.Silent > 0 || l.Short) }
 
-// MostLate is how long before its arrival a written sample may be stamped, in milliseconds.
-const MostLate = 50 * 3600_000
+// MostLate is how long before its arrival at the raw store a sample may be stamped, in milliseconds.
+// Agents take one that is 50 hours late, and may send it again 51 hours after that.
+const MostLate = 101 * 3600_000
 
-// Samples returns the times that the lost samples may have. Agents take them from 50 hours late to 10 minutes early.
+// Samples returns the times that the lost samples may have. Agents take them up to 10 minutes early.
 func (l Loss) Samples() pane.Span {
 	return pane.Span{From: l.Arrived.From - MostLate, To: l.Arrived.To + 10*60_000}
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// latePeriod is how finely the arrival of late samples is remembered.
-const latePeriod = int64(10 * time.Minute / time.Millisecond)
+const (
+	// latePeriod is how finely the arrival of late samples is remembered.
+	latePeriod = int64(10 * time.Minute / time.Millisecond)
+	// foreignMostLate is plan.MostLate for a foreign store, which must take samples that are an hour older still.
+	foreignMostLate = int64(55 * time.Hour / time.Millisecond)
+)
 
 // arrivals remembers when the raw store took what. A store loses writes by the time of their arrival, and the agent
 // finds samples by their timestamps, so this is what turns one into the other. Arrivals are timed by their markers' positions.
@@ -23,6 +27,8 @@ type arrivals struct {
 	Copied []lateSamples
 	// Marked is Late for the writes of an earlier disk, going by their markers. It tells when a copied sample has aged out.
 	Marked []lateSamples `cbor:",omitempty"`
+	// Trimmed is a time from which the sample store has let go of no sample. It is 0 in the note of an earlier release.
+	Trimmed int64 `cbor:",omitempty"`
 	// Repeated is an arrival before which no late samples wait to be sent a second time, or 0. See twice.
 	Repeated int64 `cbor:",omitempty"`
 	// Complete is false in the note of an earlier release, which may lack some of both.
@@ -130,6 +136,20 @@ func (a *arrivals) times(arrived pane.Span, longer time.Duration) pane.Spans {
 	// A refill for a long query goes back further than any write, and than the store would take.
 	writable := pane.Set(pane.Span{From: arrived.To - accepted - retentionMargin, To: rawclient.EndOfTime})
 	return pane.Set(liveAt(arrived)).Union(since(a.Late, from)).Union(since(a.Copied, from).Intersect(writable))
+}
+
+// trim returns the oldest time that may yet have to be sent again, and gives up those before it.
+// A late sample stays for as long after its arrival as a live one does, unless the store would no longer take it.
+func (a *arrivals) trim(now int64, foreign bool) int64 {
+	from, mostLate := now-accepted-retentionMargin, int64(plan.MostLate)
+	if foreign {
+		mostLate = foreignMostLate
+	}
+	if late := since(a.Late, from); len(late) > 0 {
+		from = min(from, max(late[0].From, now-mostLate))
+	}
+	a.Trimmed = max(a.Trimmed, from)
+	return from
 }
 
 // forget stops expecting the markers before a position.

@@ -87,7 +87,8 @@ func (a *Agent) checkpoint() {
 	_, diskFailure := a.troubles()
 	_, _ = a.opts.Disk.Origin() // so that a restore of an earlier backup shows; the start has reported any failure
 	a.mu.Lock()
-	before := a.holdings.trim()
+	owed := a.arrivals.trim(a.wall.now(), a.opts.Foreign)
+	before := min(a.holdings.trim(), owed)
 	n := note{Member: a.member, Batch: a.sequence.applied, Position: a.sequence.published, Holdings: a.holdings, Arrivals: a.arrivals}
 	file, err := seal(n)
 	a.unsynced = 0
@@ -103,11 +104,11 @@ func (a *Agent) checkpoint() {
 			if err := store.Sync(file); err != nil {
 				return err
 			}
-			defer a.afford(store)
+			defer a.afford(store, owed)
 			if err := store.Trim(before); err != nil || len(n.Holdings.Older.Metrics) == 0 {
 				return err
 			}
-			return store.Thin(n.Holdings.Older.Before, n.Holdings.Older.Metrics)
+			return store.Thin(min(n.Holdings.Older.Before, owed), n.Holdings.Older.Metrics)
 		})
 	}
 	if err != nil && !full {

@@ -283,6 +283,7 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 		},
 		"the sample has aged out": func(h *host, lose func()) {
 			h.steady("one", 3*time.Hour)
+			pass(50 * time.Hour)
 			lose()
 		},
 		"the sample has aged out since a refill": func(h *host, lose func()) {
@@ -291,9 +292,20 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 			lose()
 		},
 		"it is kept for a plan, and too old for the store": func(h *host, lose func()) {
+			h.stop()
+			h.foreign = true
+			h.boot()
 			require.NoError(h.t, h.prepare(reading(1, 96*time.Hour)))
 			h.steady("one", 9*time.Hour)
 			lose()
+		},
+		"the store refuses it hours later": func(h *host, lose func()) {
+			h.steady("one", 3*time.Hour)
+			h.stop()
+			lose()
+			_, err := h.store().Write(h.t.Context(), []rawclient.Series{point("late", "one", h.start-(49*time.Hour).Milliseconds(), 2)}, nil)
+			require.NoError(h.t, err)
+			h.boot()
 		},
 		"the store has another value": func(h *host, lose func()) {
 			h.stop()
@@ -410,16 +422,29 @@ func TestASampleIsNotReplacedOnceItsLossIsOverdue(t *testing.T) {
 }
 
 func TestALateSampleIsSentAgainHoweverOldItHasBecome(t *testing.T) {
-	xfail.Always(t, "a sample that came 49 hours late leaves its agent's disk two hours later, so a restore after that loses it")
-	simulate(t, 1, func(t *testing.T, w *world) {
-		h := w.host("a")
-		backup, late := w.backUp(), point("late", "one", ago(49*time.Hour), 1)
-		h.write(late)
-		h.steady("one", 3*time.Hour)
-		w.cutPower(backup, w.start)
-		pass(2 * time.Minute)
-		w.requireHolds(late)
-	})
+	for name, c := range map[string]struct {
+		foreign bool
+		after   time.Duration
+	}{
+		"a backup of two days ago": {after: 49 * time.Hour},
+		"Cortex's late log":        {foreign: true, after: 5 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, func(t *testing.T, w *world) {
+				w.foreign = c.foreign
+				h := w.host("a")
+				backup, late := w.backUp(), point("late", "one", ago(49*time.Hour+50*time.Minute), 1)
+				h.write(late)
+				h.steady("one", 3*time.Hour)
+				h.reboot(nil)
+				pass(c.after - 3*time.Hour)
+				notice := w.cutPower(backup, w.start)
+				pass(2 * time.Minute)
+				w.requireHolds(late)
+				require.Equal(t, rawclient.Whole, w.receipt("a", notice))
+			})
+		})
+	}
 }
 
 // Its log is deleted though the sample store could not be synced, and the store then loses what that had.

@@ -124,8 +124,12 @@ func (r *resender) mayLack(n rawclient.Notice) bool {
 	sources = slices.DeleteFunc(sources, func(s plan.Source) bool { return !rawclient.InRing(r.opts.Raw, r.sourceLabels, s, n.Ring) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if late := since(r.arrivals.Late, from).Union(since(r.arrivals.Marked, from)); len(sources) > 0 && len(late) > 0 && late[0].From < r.wall.now()-accepted-retentionMargin {
-		return true // They have aged out, of the agent's copy or of what the store takes.
+	kept := r.holdings.resendable()[0].From // A refill goes no further back.
+	if r.holdings.Lacked < from || r.holdings.Lacked == 0 {
+		kept = min(kept, r.arrivals.Trimmed)
+	}
+	if late := since(r.arrivals.Late, from).Union(since(r.arrivals.Marked, from)); len(sources) > 0 && len(late) > 0 && late[0].From < kept {
+		return true // They have aged out.
 	}
 	// A refill makes up for a lost disk, unless it read the hole. No refill reads a ring from its loss until that is noticed and settled.
 	noticed := n.Arrived.To + arrived.From - n.Arrived.From

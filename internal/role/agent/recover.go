@@ -94,6 +94,9 @@ func (a *Agent) identify(ctx context.Context) (err error) {
 			a.arrivals.Complete = true
 		}
 	}
+	if err == nil && a.arrivals.Trimmed == 0 {
+		a.arrivals.Trimmed = a.holdings.resendable()[0].From
+	}
 	if err == nil && !n.Arrivals.Complete {
 		for _, held := range n.Holdings.Sources {
 			a.arrivals.addCopied(a.wall.now(), held.Copied)

@@ -86,6 +86,10 @@ func (r *resender) resend(ctx context.Context, ring int, arrived pane.Spans, all
 			times = times.Union(pane.Set(liveAt(pane.Span{From: span.From - r.exposure.late.Milliseconds(), To: span.To})))
 		}
 	}
+	owed := r.holdings.resendable()[0].From // Older samples that were live are sent only because a plan has kept them.
+	if late := since(r.arrivals.Late, arrived[0].From-r.exposure.late.Milliseconds()); len(late) > 0 {
+		owed = min(owed, late[0].From)
+	}
 	r.mu.Unlock()
 	sources := r.sourcesSince(arrived[0].From)
 
@@ -93,7 +97,7 @@ func (r *resender) resend(ctx context.Context, ring int, arrived pane.Spans, all
 	sent := 0
 	out := portions{most: resendBytes, take: func(series []rawclient.Series) error {
 		sent += countSamples(series)
-		return r.insist(ctx, func(ctx context.Context) error { return r.sendAgain(ctx, ring, series) })
+		return r.insist(ctx, func(ctx context.Context) error { return r.sendAgain(ctx, ring, series, owed) })
 	}}
 	elsewhere := portions{most: resendBytes, take: func([]rawclient.Series) error { return nil }}
 	collect := func(span pane.Span, series storage.Series) error {
@@ -150,7 +154,8 @@ func (r *resender) mark(ctx context.Context, times pane.Spans) error {
 	})
 }
 
-func (r *resender) sendAgain(ctx context.Context, ring int, series []rawclient.Series) error {
+// sendAgain sends one batch. A sample from the time owed on that the ring refuses makes the receipt short.
+func (r *resender) sendAgain(ctx context.Context, ring int, series []rawclient.Series, owed int64) error {
 	all := countSamples(series)
 	series, err := r.spareMixed(ctx, series)
 	if err != nil {
@@ -167,7 +172,7 @@ func (r *resender) sendAgain(ctx context.Context, ring int, series []rawclient.S
 	}
 	refusals, err := r.submit(ctx, again)
 	if n := len(series) / 2; wire.Is(err, wire.TooLarge) && n > 0 {
-		return errors.Join(r.sendAgain(ctx, ring, series[:n]), r.sendAgain(ctx, ring, series[n:]))
+		return errors.Join(r.sendAgain(ctx, ring, series[:n], owed), r.sendAgain(ctx, ring, series[n:], owed))
 	} else if err != nil {
 		return err
 	}
@@ -177,7 +182,7 @@ func (r *resender) sendAgain(ctx context.Context, ring int, series []rawclient.S
 			r.rest.series[series[refusal.Series].Labels.Hash()] = true
 		case refusal.ForNow:
 			return fmt.Errorf("the raw store cannot take them yet: %s", refusal.Cause)
-		case slices.Max(refusal.Times) >= r.wall.now()-accepted-retentionMargin && !r.rest.refused[ring]: // mayLack sees to older ones
+		case slices.Max(refusal.Times) >= owed && !r.rest.refused[ring]:
 			r.rest.refused[ring] = true
 			r.opts.Log.Error("the raw store refuses samples that it had acknowledged, and may have lost", "cause", refusal.Cause)
 		}

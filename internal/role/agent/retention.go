@@ -68,12 +68,12 @@ func (h *holdings) moveOlder() {
 }
 
 // afford gives up the oldest days if the history that plans call for has outgrown the disk budget. Stand-ins answer for those.
-// The next checkpoint deletes them, since samples go only after the note that gives them up.
-func (a *Agent) afford(store Samples) {
+// The next checkpoint deletes them, since samples go only after the note that gives them up. What may be owed to the raw store is not charged.
+func (a *Agent) afford(store Samples, owed int64) {
 	if a.opts.DiskBudget == 0 {
 		return
 	}
-	from := store.Fitting(a.wall.now()-accepted-retentionMargin, a.opts.DiskBudget)
+	from := store.Fitting(owed, a.opts.DiskBudget)
 	a.mu.Lock()
 	first, more := a.holdings.afforded == 0, from > a.holdings.wanted().From
 	if more {

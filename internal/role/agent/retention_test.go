@@ -39,8 +39,10 @@ func TestPastTwoDaysOnlyWhatThePlansReadIsKept(t *testing.T) {
 	for name, later := range map[string][]string{"another metric": {"c"}, "any metric": nil} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, 1, func(t *testing.T, w *world) {
-				h, then := w.host("a"), ago(49*time.Hour)
+				h, then := w.host("a"), now()
 				h.write(w.counter("one", then-600_000, then), point("x", "one", then, 1))
+				pass(49 * time.Hour)
+				h.write(point("x", "one", now(), 1))
 				_, err := w.raw.Write(t.Context(), []rawclient.Series{point("unread", "one", ago(60*time.Hour), 1)}, nil)
 				require.NoError(t, err)
 				require.NoError(t, h.prepare(reading(2, 72*time.Hour, "x")))
@@ -60,6 +62,18 @@ func TestPastTwoDaysOnlyWhatThePlansReadIsKept(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALateSampleOfAMetricThatNoPlanReadsStaysForTwoDaysAfterItCame(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.write(point("late", "one", ago(49*time.Hour), 1))
+		require.NoError(t, h.prepare(reading(1, 72*time.Hour, "x")))
+		pass(50 * time.Hour)
+		require.True(t, h.hasOld("late"))
+		pass(2 * time.Hour)
+		require.False(t, h.hasOld("late"))
+	})
 }
 
 func TestAPlanMustFitTheDiskBudget(t *testing.T) {

@@ -19,14 +19,17 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/prometheus/prometheus/util/compression"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 )
 
 const (
-	// oldest is how far back the store takes samples: what agents accept, and time for them to deliver it.
+	// oldest is how far back the store takes samples at any retention: what agents accept, and time for them to deliver it.
 	oldest = remotewrite.DefaultPast + 6*time.Hour
+	// oldestResent is the same for what they send again after a loss, if the retention is that long.
+	oldestResent = plan.MostLate*time.Millisecond + 5*time.Hour
 
 	// lateChunk is how many out-of-order samples of a series are held uncompressed, at 40 bytes each.
 	lateChunk = 120
@@ -83,7 +86,7 @@ func tsdbOptions(retention time.Duration, disk uint64) *tsdb.Options {
 	options.MaxBlockChunkSegmentSize = int64(max(reserve(disk)/4, 64<<10)) // Each is allocated in full before it is written.
 	// A start copies segments, and must find room for one in the reserve.
 	options.WALSegmentSize = int(max(reserve(disk)/2>>20, 1) << 20)
-	options.OutOfOrderTimeWindow = oldest.Milliseconds()
+	options.OutOfOrderTimeWindow = max(oldest, min(retention, oldestResent)).Milliseconds()
 	options.OutOfOrderCapMax = lateChunk
 	options.WALCompression = compression.Snappy
 	options.NoLockfile = true

@@ -119,14 +119,14 @@ func TestAgeLimits(t *testing.T) {
 	_, err := s.Write(t.Context(), nil, &rawclient.Marker{Writer: "w", Position: plan.Position(at(0))})
 	require.NoError(t, err)
 	refusals, err := s.Write(t.Context(), []rawclient.Series{storetest.Series("a", "h",
-		rawclient.Sample{T: at(-60 * time.Hour)}, rawclient.Sample{T: at(-51 * time.Hour)}, rawclient.Sample{T: at(24 * time.Hour)})}, nil)
+		rawclient.Sample{T: at(-107 * time.Hour)}, rawclient.Sample{T: at(-101 * time.Hour)}, rawclient.Sample{T: at(-51 * time.Hour)}, rawclient.Sample{T: at(24 * time.Hour)})}, nil)
 	require.NoError(t, err)
-	require.Equal(t, map[int][]int64{0: {at(-60 * time.Hour), at(24 * time.Hour)}}, storetest.Refused(refusals))
+	require.Equal(t, map[int][]int64{0: {at(-107 * time.Hour), at(24 * time.Hour)}}, storetest.Refused(refusals))
 
 	_, err = s.Write(t.Context(), []rawclient.Series{storetest.Series("b", "h", rawclient.Sample{T: at(0)})},
 		&rawclient.Marker{Writer: "w", Position: plan.Position(at(time.Hour))})
 	require.ErrorContains(t, err, "check both clocks")
-	storetest.RequireSame(t, map[string][]rawclient.Sample{"a": {{T: at(-51 * time.Hour)}}}, storetest.Read(t, s, "h"))
+	storetest.RequireSame(t, map[string][]rawclient.Sample{"a": {{T: at(-101 * time.Hour)}, {T: at(-51 * time.Hour)}}}, storetest.Read(t, s, "h"))
 }
 
 func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {

@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	tooOld = fmt.Sprintf("too old: the raw store takes samples up to %v before its newest", oldest)
+	tooOld = fmt.Sprintf("too old: the raw store takes samples up to %v before its newest, and none past its retention", oldestResent)
 	tooNew = fmt.Sprintf("too far in the future: the limit is %v ahead of the raw store's clock", remotewrite.DefaultFuture)
 )
 

@@ -24,9 +24,9 @@ import (
 // maxLookUpBytes bounds an answer from the store's Prometheus API.
 const maxLookUpBytes = 256 << 20
 
-// lateReach is the age of the oldest late sample that a store's head may hold: what agents accept, and the hours
+// lateReach is the age of the oldest late sample that a store's head may hold: what agents send again, and the hours
 // until the store has moved it to a block that can be found.
-const lateReach = 56 * time.Hour
+const lateReach = 61 * time.Hour
 
 const metadataPath = "/api/v1/metadata"
 
