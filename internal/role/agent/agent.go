@@ -98,6 +98,8 @@ type Agent struct {
 
 	// placeChecked is when the agent last saw that it is where its name belongs, by the wall clock.
 	placeChecked atomic.Int64
+	// kept is controlapi.EnrolReply.Kept of the last enrolment.
+	kept atomic.Bool
 
 	*intake
 	ownCopy
@@ -159,6 +161,7 @@ func (a *Agent) Run(ctx context.Context) error {
 			background.Go(func() { a.replicas.Run(ctx) })
 			background.Go(func() { a.runKeeper(ctx) })
 			background.Go(func() { a.runClerk(ctx) })
+			background.Go(func() { a.restate(ctx) })
 			if a.opts.Foreign {
 				background.Go(func() { a.runStragglers(ctx) })
 				background.Go(func() { a.runSurplus(ctx) })

@@ -8,10 +8,11 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 )
 
-const clerkInterval = time.Minute
+const clerkInterval, restateEvery = time.Minute, 10 * time.Minute
 
 // runClerk tells the controller where the agent is and what its budget is, and then releases idle claims.
 func (a *Agent) runClerk(ctx context.Context) {
@@ -35,6 +36,14 @@ func (a *Agent) runClerk(ctx context.Context) {
 			a.opts.Log.Warn("could not bring claims up to date; writes of claimed sources go on", "err", err)
 		}
 		timer.Reset(pause)
+	}
+}
+
+// restate enrols again, ever less often, for as long as a controller of an earlier release may drop what the agent says of itself.
+// The catalog would otherwise go on taking it for an agent of that release.
+func (a *Agent) restate(ctx context.Context) {
+	for pause := 5 * time.Second; await.Sleep(ctx, pause-a.spread(pause/4)) && !a.kept.Load(); pause = min(2*pause, restateEvery) {
+		_ = a.greet(ctx) // the clerk reports a controller that is down
 	}
 }
 

@@ -214,6 +214,7 @@ func (a *Agent) enrol(ctx context.Context, request controlapi.EnrolRequest) (con
 		a.abort(errRenamed)
 		return reply, errRenamed
 	}
+	a.kept.Store(reply.Kept)
 	held := slices.Sorted(slices.Values(reply.Held))
 	c.update(c.where(func(source plan.Source, cl claim) bool {
 		_, listed := slices.BinarySearch(held, source)

@@ -19,6 +19,9 @@ const trustPatience = time.Second
 
 // sign stores the receipts for a notice: the agent's own last, since that one ends its work.
 func (r *resender) sign(ctx context.Context, n rawclient.Notice, refused bool) error {
+	if !n.OnlyAsks() && !r.kept.Load() {
+		_ = r.greet(ctx) // A receipt proves nothing while the catalog takes the agent for one of an earlier release.
+	}
 	r.claims.mu.Lock()
 	restored, ended, short := r.claims.Restored, r.claims.Ended, r.claims.Short
 	r.claims.mu.Unlock()

@@ -213,6 +213,27 @@ func TestAnAgentThatHasSignedShortDoesSoForAnEarlierBackup(t *testing.T) {
 	})
 }
 
+func TestAnAgentThatWasUpgradedBeforeItsControllerSaysSoAgain(t *testing.T) {
+	for _, loss := range []bool{false, true} {
+		simulate(t, 1, func(t *testing.T, w *world) {
+			w.midUpgrade = true
+			h := w.host("a")
+			h.steady("one", 11*time.Minute)
+			if w.locked(func() { w.midUpgrade = false }); loss {
+				notice := w.announce(now())
+				pass(15 * time.Second)
+				require.True(t, h.confirmed(notice))
+			} else {
+				h.steady("one", 10*time.Minute)
+			}
+			w.locked(func() { require.True(t, w.known) })
+			calls := w.count(nil)
+			h.steady("one", time.Hour)
+			require.Zero(t, calls()["controller request"])
+		})
+	}
+}
+
 func TestAnAgentSaysSinceWhenItHasWritten(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
 		h := w.host("a")

@@ -73,6 +73,8 @@ type world struct {
 	restarted time.Time
 	// began is that of the last enrolment.
 	began int64
+	// midUpgrade has the controller drop what agents say of themselves. known says that it has kept the last.
+	midUpgrade, known bool
 	// noWitness means that the controller remembers no member's writes, as when its catalog has gone back too.
 	noWitness bool
 	// suffix renames every member.
@@ -257,7 +259,8 @@ func (l *life) enrol(_ context.Context, r controlapi.EnrolRequest) (controlapi.E
 	}
 	w := l.host.world
 	w.locked(func() {
-		w.began = r.Began
+		w.began, reply.Kept = r.Began, !w.midUpgrade
+		w.known = reply.Kept
 		if reply.Member += w.suffix; w.sourceLabels != nil {
 			reply.SourceLabels = w.sourceLabels
 		}

@@ -199,10 +199,16 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 	for member, receipt := range receipts {
 		signed[rules.AgentOf(member)] = signed[rules.AgentOf(member)] || receipt != rawclient.Inherited
 	}
+	// One that was removed before the lost writes is taken at the operator's word, unless it has been seen to write since.
+	stoppedBefore := func(member string) bool {
+		at := plan.Position(s.Stopped(member))
+		return at > 0 && int64(at) < exposed && !w.writers.between(member, at, math.MaxInt64) && !s.Writers().Between(member, at, math.MaxInt64)
+	}
 	for _, member := range s.Debtors(loss) {
 		receipt := receipts[member]
 		t.short = t.short || receipt == rawclient.Whole && !loss.Unwatched && s.Outdated(member)
-		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || receipt == rawclient.Inherited && (loss.Unwatched || s.Removed(member)) {
+		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || stoppedBefore(member) ||
+			receipt == rawclient.Inherited && (loss.Unwatched || s.Removed(member)) {
 			continue
 		}
 		t.silent = append(t.silent, member)

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/whole"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
@@ -175,6 +176,38 @@ func TestAnAgentThatHasMovedToAnotherMachineLeavesNoWarning(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.Empty(c, c.state().Catalog().Losses)
 	})
+}
+
+func TestAnAgentThatWasRemovedBeforeTheBackupLeavesNoWarning(t *testing.T) {
+	for name, c := range map[string]struct {
+		backup       time.Duration
+		writes, warn bool
+	}{
+		"it was":                    {backup: 20 * time.Second},
+		"the backup is older":       {backup: 80 * time.Second, warn: true},
+		"it has written since then": {backup: 20 * time.Second, writes: true, warn: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLossyRaw(t, func(cluster *cluster, raw *lossyRaw, _ func()) {
+				for range 3 {
+					ask(cluster, controlapi.Report, controlapi.NodeReport{
+						Node: plan.Node{ID: "g", URL: "http://g", Tier: plan.Aggregator, Budget: 1 << 30}, Shards: []controlapi.ShardReport{{Late: []string{"b"}}},
+					})
+					time.Sleep(time.Second)
+				}
+				ask(cluster, admin.DrainMethod, admin.DrainRequest{Node: "b", Action: admin.Remove})
+				if time.Sleep(50 * time.Second); c.writes {
+					raw.locked(func() { raw.writers = map[string]plan.Position{"b": plan.Position(time.Now().UnixMilli())} })
+				}
+				time.Sleep(10 * time.Second)
+				raw.restart(c.backup)
+				raw.sign(rawclient.Whole, "a")
+				time.Sleep(time.Minute)
+				require.NoError(t, raw.read(t.Context()))
+				require.Equal(t, c.warn, len(raw.reader.Losses()) > 0)
+			})
+		})
+	}
 }
 
 func TestAStoreThatWasStoppedCleanlyLeavesNoWarningOfADeadAgent(t *testing.T) {

@@ -75,21 +75,35 @@ func (s *State) Members() (members []plan.Member) {
 	return members
 }
 
-// RemoveAgent has an agent that has stopped count no more. An unknown id is already removed.
+// RemoveAgent has an agent that has stopped count no more. It also takes the name of one of its members, which is what status lists.
 func (c *Change) RemoveAgent(id string, late map[string]bool) error {
-	names := c.membersOfAgent.sorted(id)
+	all := c.membersOfAgent.sorted(id)
+	if len(all) == 0 && c.members[id] != nil {
+		all = []string{id}
+	} else if len(all) == 0 && !slices.Contains(c.head.Gone, id) {
+		return wire.Errorf(wire.Invalid, "no agent, aggregator or engine has the id %.80q; terrace status --json lists them", id)
+	}
+	names := slices.Clone(all)
 	working := func(name string) bool { return c.members[name].Budget != removed && c.working(name, late) }
 	if slices.ContainsFunc(names, working) { // An agent that has moved has former members, which can go.
 		names = slices.DeleteFunc(names, func(name string) bool { return working(name) || c.Removed(name) })
 	}
-	if len(names) == 0 && slices.ContainsFunc(c.membersOfAgent.sorted(id), working) {
+	if len(names) == 0 && slices.ContainsFunc(all, working) {
 		return wire.Errorf(wire.Invalid, "the agent %s still answers for its sources; stop it, and remove it once terrace status lists it as late", id)
 	}
 	for _, name := range names {
 		m := *c.members[name]
-		m.Budget, m.Removed = removed, true
+		m.Budget, m.Removed, m.Stopped = removed, true, cmp.Or(m.Stopped, c.now)
 		c.putMember(name, &m)
 		c.touchSourcesOf(name)
 	}
 	return nil
+}
+
+// Stopped returns when an operator said that a member had stopped for good, or 0 if it has enrolled since.
+func (s *State) Stopped(member string) int64 {
+	if m := s.members[member]; m != nil {
+		return m.Stopped
+	}
+	return 0
 }

@@ -41,6 +41,20 @@ func TestOnlyAgentsThatWorkLimitAPlan(t *testing.T) {
 	requireAgents(nil, 2, 24)
 }
 
+func TestAMemberIsRemovedByTheNameThatStatusLists(t *testing.T) {
+	w := newWorld(t)
+	for _, url := range []string{"http://old", "http://new"} {
+		w.enrol(controlapi.EnrolRequest{Agent: "a", URL: url, Machine: &plan.Machine{}, Claim: []plan.Source{"host=a"}})
+	}
+	w.do(func(c *Change) {
+		require.ErrorContains(t, c.RemoveAgent("b", nil), "no agent, aggregator or engine")
+		require.ErrorContains(t, c.RemoveAgent("a~2", nil), "still answers")
+		require.NoError(t, c.RemoveAgent("a~2", map[string]bool{"a~2": true}))
+	})
+	require.True(t, w.Removed("a~2"))
+	require.False(t, w.Removed("a"))
+}
+
 func TestOnlyTheFirstClaimOfASourceSaysThatItHasAPast(t *testing.T) {
 	w := newWorld(t)
 	for _, agent := range []string{"b", "a", "b"} {

@@ -63,6 +63,7 @@ func (c *Change) Enrol(r controlapi.EnrolRequest) string {
 // Enrolled is the reply to a member that claimed some sources.
 func (s *State) Enrolled(name string, claimed []plan.Source) controlapi.EnrolReply {
 	reply := controlapi.EnrolReply{Member: name, SourceLabels: s.head.Catalog.SourceLabels, Leased: s.leases[name] != nil}
+	reply.Kept = s.Current() && s.members[name] != nil && !s.Outdated(name) && s.members[name].Machine != nil
 	for _, src := range claimed {
 		reply.Claimed = append(reply.Claimed, s.enrolment(src))
 	}
@@ -130,7 +131,7 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 	m.Member = plan.Member{Name: name, Agent: r.Agent, URL: r.URL}
 	m.Region, m.Budget, m.Machine = r.Region, r.Budget, cmp.Or(r.Machine, m.Machine)
 	m.ClaimsFirst = m.ClaimsFirst || r.ClaimsFirst
-	m.Heard, m.Checked, m.Lapsed = c.head.Age, c.head.Age, 0
+	m.Heard, m.Checked, m.Lapsed, m.Stopped = c.head.Age, c.head.Age, 0, 0
 	if r.Empty && c.Current() && !slices.ContainsFunc(c.sourcesOfMember.sorted(name), func(s plan.Source) bool {
 		_, held := c.sources[s].held(name)
 		return held

@@ -72,6 +72,9 @@ func (c *Change) Drain(id string, draining bool) error {
 	return nil
 }
 
+// maxGone bounds head.Gone.
+const maxGone = 64
+
 // Remove forgets a node that has stopped. An unknown id is already removed.
 func (c *Change) Remove(id string) error {
 	i, ok := c.findNode(id)
@@ -83,6 +86,7 @@ func (c *Change) Remove(id string) error {
 		return wire.Errorf(wire.Invalid, "%s was heard from in the last %s and would register again; drain it, stop it, then remove it", id, DownAfter)
 	}
 	*nodes = slices.Delete(*nodes, i, i+1)
+	c.head.Gone = slices.Concat(c.head.Gone[max(0, len(c.head.Gone)-maxGone):], []string{id})
 	c.reassign = true
 	return nil
 }

@@ -52,6 +52,8 @@ type head struct {
 	// AbortToken is that of the request that aborted generation Aborted. Format 2 knew only that one.
 	AbortToken string
 	Aborted    uint64
+	// Gone has the ids of the last aggregators and engines that were removed, so that a removal can be repeated.
+	Gone []string `cbor:",omitempty"`
 	// Replicas maps each controller replica's id to its address.
 	Replicas map[string]string
 	// Upgraded means that the head is stored in format 2 or later, which stops any replica that would drop its newer fields.
@@ -97,6 +99,8 @@ type member struct {
 	Marker         plan.Position
 	// Lapsed is when it was found to have been silent for so long that it must enrol before it writes again, or 0.
 	Lapsed int64 `cbor:",omitempty"`
+	// Stopped is when an operator said that it had stopped for good, or 0.
+	Stopped int64 `cbor:",omitempty"`
 	// Empty is when it last enrolled on an empty disk while it held no claim, and so could not learn what it had written.
 	Empty plan.Position `cbor:",omitempty"`
 	// CutOff is the serial of its last renewal before its lease was last taken from it, or 0.

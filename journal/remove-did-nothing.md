@@ -1,0 +1,14 @@
+# `terrace node remove` reported success and changed nothing
+
+**Found by** the independent check of the operator's tools.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| Status listed `w1~2` as late. Removing that name succeeded, and it stayed. So did a mistyped id. | Only agents' ids were looked up, and an unknown one passed for a removal that was repeated. | A member's name is taken too. An unknown id is refused, unless it is of one of the last 64 nodes that were removed. |
+| An agent was stopped and removed. A restore of a later backup then warned of it, and removing it again did not help. | The catalog did not say when it was removed, so it owed a receipt until its claims had lapsed. | It records that. The agent owes nothing for a loss that begins later, unless it has enrolled or been seen to write since. |
+
+A removal after the loss began ends no warning, since that agent may have had the only copy.
+
+**Tests.** `TestAnAgentThatWasRemovedBeforeTheBackupLeavesNoWarning` in `internal/role/controller`, and `TestAMemberIsRemovedByTheNameThatStatusLists` in its `rules`.
+
+**Cost.** The operator's word is trusted. If a removed agent writes again without reaching a controller, and the store loses that before the leader has seen it, nothing warns while that agent is away.
