@@ -8,4 +8,7 @@ The manual now has a script that pauses the process, links every file, and copie
 Links alone would not do. The linked in-order log would go on gaining markers, while the late samples that they vouch for went to segments that the copy lacks. No agent would send those again.
 
 `TestTheManualsBackupIsWholeUnderLoad` runs the script from the manual five times, to a slow target, during late writes, moves and merges, and opens each archive.
-The pause lasts for a copy of up to 256 MiB. The catalog is not part of it.
+The pause lasts for a copy of up to 256 MiB.
+
+The catalog is small, so its script keeps a replica paused for the whole copy. `TestTheManualsBackupsOfStoreAndCatalogLoseNothingUnderLoad` in `test/cluster` runs both scripts
+while new hosts enrol and write, restores both, and counts every acknowledged sample from raw and from summaries.
