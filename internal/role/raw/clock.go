@@ -26,9 +26,10 @@ type clock struct {
 const settleAfter = time.Hour
 
 // settled is horizon without the steps forward that have not lasted for settleAfter.
+// It follows a step back at once, since what is too old by it is refused for good.
 func (c *clock) settled() int64 {
 	wall := c.wall()
-	return min(c.steady.Read(wall).UnixMilli(), c.slow.ReadAfter(wall, settleAfter).UnixMilli()) + remotewrite.DefaultFuture.Milliseconds()
+	return min(wall.UnixMilli(), c.steady.Read(wall).UnixMilli(), c.slow.ReadAfter(wall, settleAfter).UnixMilli()) + remotewrite.DefaultFuture.Milliseconds()
 }
 
 // horizon returns the latest time that a sample may have. One far ahead would make all the others too old.

@@ -69,3 +69,12 @@ func TestAClockThatIsSetBackLetsNoSecondValueIn(t *testing.T) {
 	s.stop()
 	require.Len(t, open(t, dir).writeOne(t, "a", now, 2), 1)
 }
+
+func TestNothingIsTooOldByAClockThatHasJustBeenSetBack(t *testing.T) {
+	ahead := func() time.Time { return time.Now().Add(10 * 24 * time.Hour) }
+	s := open(t, t.TempDir(), func(s *store) { s.clock.wall = ahead })
+	require.NoError(t, markAt(t, s, "w", ahead()))
+	require.Empty(t, s.writeOne(t, "a", ahead(), 1))
+	s.clock.wall = time.Now
+	require.Empty(t, s.writeOne(t, "b", time.Now(), 1))
+}
