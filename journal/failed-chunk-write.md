@@ -13,18 +13,23 @@ That chunk and all later ones are read from the queue. From there it is like a f
 
 Once under 5 GiB are free, the store also holds a ballast file of three quarters of its reserve. A start deletes it if it must, and then serves reads and refuses writes.
 
+The count of free bytes leaves out a user's quota, so the store also holds the ballast once its blocks take 1 GiB. While it cannot make one on a disk that has the space,
+it refuses writes, or they would use up the room of the next start.
+
 | Other option | Why not |
 |---|---|
 | Recover from the panic, and release the series' lock | It was the first fix, and covered only commits. In a compaction the lock is released before the recovery, so a read could see the chunk twice. |
 | Recover, and refuse the reads that match that write's series | That is nearly every query across hosts. |
 | Leave that database behind, and open another | It keeps a whole head in memory, and opening needs the disk that has just failed. |
 | Open the TSDB without writing | It maps chunks to files as it reads its log, or else would pass its memory. Damage could not be recorded, nor a half write finished. |
+| Ask the kernel for the quota | That covers neither NFS nor older kernels, and no test could set one. |
 | A ballast on every disk | A copy or a test of the smallest store would take 192 MiB. |
 
-**What remains.** A start still needs a disk that takes writes. It answers 503 and keeps trying if there is no ballast, as at a quota on a disk with room,
-or if the other program takes the freed space too. If the disk fails while the TSDB reads its log, before the store can reach the queue, that start exits. `TestAStartAtAQuotaServesReads` shows the first, and is expected to fail.
+**What remains.** A start still needs a disk that takes writes. It answers 503 and keeps trying if there is no ballast, as at a quota of under 1 GiB,
+or if the other program takes the freed space too. `TestAStartOnADiskThatTakesNoWritesServesReads` shows that, and is expected to fail.
+If the disk fails while the TSDB reads its log, that start exits, and loses nothing. The TSDB makes its queue and reads the log in one call, so the store cannot reach the queue first.
 
-**Tests.** `TestReadsGoOnAfterAFailedChunkWrite`, `TestReadsGoOnAfterAChunkWriteFailsInACompaction` and `TestAStartOnADiskThatAnotherProgramHasFilledServesReads`.
+**Tests.** `TestReadsGoOnAfterAFailedChunkWrite`, `TestReadsGoOnAfterAChunkWriteFailsInACompaction`, `TestAStartAtAQuotaServesReads` and `TestAStartOnADiskThatAnotherProgramHasFilledServesReads`.
 The write that meets the failure may now show whole, as one whose sync fails does. The first test demanded that it be absent. It got a 503, which promises neither, so the test now demands whole or absent, and the same at each read.
 
-**Cost.** On a disk that is short, writes stop up to 192 MiB earlier.
+**Cost.** On a disk that is short, or at a quota, writes stop up to 256 MiB earlier. A large store takes 192 MiB more.

@@ -255,8 +255,8 @@ func TestFailedChunkWrite(t *testing.T) {
 	w.check(t, startChild(t, dir), now)
 }
 
-func TestAStartAtAQuotaServesReads(t *testing.T) {
-	xfail.Always(t, "the store must write to start, so at a quota it serves no reads")
+func TestAStartOnADiskThatTakesNoWritesServesReads(t *testing.T) {
+	xfail.Always(t, "the store must write to start, so it serves no reads if deleting its ballast does not help")
 	dir, now, w := t.TempDir(), time.Now().UnixMilli(), newWriter(0)
 	c := startChild(t, dir)
 	require.NoError(t, w.write(t, c, now))

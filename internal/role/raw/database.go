@@ -113,6 +113,9 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 		return nil, err
 	}
 	workers := min(runtime.GOMAXPROCS(0), 4, int(max(free/maxReserve, 1)))
+	if s.cramped {
+		workers = 1
+	}
 	repairs := rewriter{dir: dir, log: s.log, workers: workers}
 	if err := repairs.repair(); err != nil {
 		return nil, fmt.Errorf("repairing the logs: %w", err)

@@ -124,3 +124,30 @@ func TestAStartOnADiskThatAnotherProgramHasFilledServesReads(t *testing.T) {
 	require.NoError(t, w.write(t, c, now))
 	w.check(t, c, now)
 }
+
+// A user's quota is a small file system whose count of free bytes is that of a large one.
+func TestAStartAtAQuotaServesReads(t *testing.T) {
+	t.Parallel()
+	disk, now := thinDisk{t, t.TempDir(), t.TempDir()}, time.Now()
+	t.Cleanup(func() { _, _ = disk.try(`umount -l "$POOL"`) })
+	if out, err := disk.try(`mount -t tmpfs -o size=300M none "$POOL"`); err != nil {
+		t.Skipf("cannot mount a file system: %s", out)
+	}
+	dir := filepath.Join(disk.pool, "raw")
+	require.NoError(t, os.Mkdir(dir, 0o755))
+	quota := func(s *store) { s.large, s.space = 0, func() (uint64, uint64, error) { return 1 << 40, 1 << 41, nil } }
+	s := open(t, dir, quota)
+	require.Empty(t, s.writeOne(t, "a", now, 1))
+	require.Empty(t, s.writeOne(t, "a", now.Add(-5*time.Hour), 1))
+	s.stop()
+	disk.run(`! cat /dev/zero >"$POOL/filler"`)
+	for range 2 {
+		s = open(t, dir, quota)
+		require.Len(t, storetest.Read(t, s, "h")["a"], 2)
+		require.ErrorContains(t, markAt(t, s, "w", now), "as at a quota")
+		s.stop()
+	}
+	s = open(t, dir, quota)
+	disk.mend()
+	require.Eventually(t, func() bool { return markAt(t, s, "w", now) == nil }, time.Minute, 20*time.Millisecond)
+}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,9 +40,14 @@ type store struct {
 	clock       clock
 	// space returns the free and total bytes of the disk.
 	space func() (free, total uint64, err error)
+	// large is largeStore. atQuota is set while the ballast cannot be made on a disk that has the space.
+	large   int64
+	atQuota atomic.Bool
 	// ballastFailed is when the ballast last could not be made, and served is set once a database has been open. Only run uses them.
 	ballastFailed time.Time
 	served        bool
+	// cramped has an opening use the ballast's room, and as little as it can. Only run uses it.
+	cramped bool
 
 	// writers are the turns of forward, by the hash of a writer's name.
 	writers [4096]sync.Mutex
@@ -59,7 +65,7 @@ func openStore(dir string, retention time.Duration, log *slog.Logger) (*store, e
 		return nil, errors.Join(err, lock.Release())
 	}
 	return &store{
-		dir: dir, retention: retention, log: log, lock: lock, clock: clock{wall: time.Now},
+		dir: dir, retention: retention, log: log, lock: lock, clock: clock{wall: time.Now}, large: largeStore,
 		own:      findOwnBlocks(dir, log),
 		families: openFamilies(filepath.Join(dir, "metadata.json"), log),
 		syncSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
@@ -94,7 +100,7 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 	defer func() { err = errors.Join(err, s.families.save(), s.lock.Release()) }()
 	for ctx.Err() == nil {
 		db, err := s.openDatabase(ctx)
-		if durable.IsFull(err) {
+		if s.cramped = durable.IsFull(err); s.cramped {
 			s.log.Error("The raw store cannot start until its disk has room", "err", err)
 			started()
 			await.Sleep(ctx, 2*time.Second)
@@ -106,6 +112,7 @@ func (s *store) run(ctx context.Context, started func()) (err error) {
 		if err != nil {
 			return fmt.Errorf("opening the raw store in %s: %w", s.dir, err)
 		}
+		s.holdBallast(db)
 		s.set(db)
 		s.served = true
 		started()
@@ -131,7 +138,7 @@ func (s *store) tend(ctx context.Context, db *database) {
 	tick := time.NewTicker(time.Second)
 	defer tick.Stop()
 	for {
-		s.holdBallast()
+		s.holdBallast(db)
 		select {
 		case <-ctx.Done():
 			return
