@@ -41,6 +41,20 @@ So one replica was set to take no writes for a moment, and another at once lost 
 
 **Cost.** A replica whose machine has restarted joins a minute later. Behind a balancer that also refuses reads until agents have sent again, and the leader makes one more request a second.
 
-**Left.** Behind a balancer, the few seconds from the replica's joining until readers have heard (`TestABalancedReplicaThatLostItsDiskIsKnownBeforeItIsRead`). With listed machines, a miss that only the dead replica had counted, if that write's agent has not sent it again within the 65 s.
+## The zone came too late
 
-`TestABalancedReplicaThatLostItsDiskIsKnownBeforeItIsRead` passed the one time that it was run, so the gap behind a balancer is known only by reading.
+Cortex gossips its zone with its first heartbeat, and the others read from it at once. A test that asked only after the replica was ready had passed. Once it asked all through the start, a raw answer behind the balancer had 168 of 336 samples.
+
+`terrace cortex` now runs Cortex first as a herald: an ingester with the replica's name and zone, on ports that nobody knows (`platform/cortex/herald.go`). It gossips for 4 s and is killed, and the 6 s of announcement follow.
+
+| Not chosen | Why |
+|---|---|
+| `join_after`, or an observe period | Cortex reads from pending and joining replicas too, and a killed one is still active. |
+| Readers wait for a later look while a replica is out | Each raw read would take seconds longer for as long as any outage lasts. |
+
+**Test.** `TestAReplicaLosesItsDiskJustAfterAnotherMissedAWrite` no longer waits after the start.
+
+**Cost.** Such a start takes 4 s longer if a second replica is down. Behind a balancer, agents may have sent again before the replica is back, so those hours can stay on the other two alone.
+
+**Left.** With listed machines, a miss that only the dead replica had counted, if that write's agent has not sent it again within the 65 s (`TestAnAgentThatIsAwayAsAReplicaLosesItsDiskIsWarnedOf`, on the rules alone).
+A large fleet always has a silent agent, so warning of that would follow every restart of a machine.

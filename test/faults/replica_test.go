@@ -21,12 +21,11 @@ import (
 // One replica misses a write, and another at once loses its disk. A read that asks those two must not pass for whole.
 func TestAReplicaLosesItsDiskJustAfterAnotherMissedAWrite(t *testing.T) {
 	t.Parallel()
-	t.Run("listed", func(t *testing.T) { loseDiskAfterMiss(t, false, 0) })
-	// The leader hears of it by gossip, a moment after the replica has joined.
-	t.Run("balanced", func(t *testing.T) { loseDiskAfterMiss(t, true, 5*time.Second) })
+	t.Run("listed", func(t *testing.T) { loseDiskAfterMiss(t, false) })
+	t.Run("balanced", func(t *testing.T) { loseDiskAfterMiss(t, true) })
 }
 
-func loseDiskAfterMiss(t *testing.T, balanced bool, grace time.Duration) {
+func loseDiskAfterMiss(t *testing.T, balanced bool) {
 	t.Parallel()
 	ring := cortextest.Start(t)
 	store := ring.Direct
@@ -39,17 +38,24 @@ func loseDiskAfterMiss(t *testing.T, balanced bool, grace time.Duration) {
 	time.Sleep(32 * time.Second) // Agents that have just started look for losses so often that they would mend this one unseen.
 	ring.Without(2, func() { want += writeHosts(c, "on two", at) })
 	ring.LoseDisk(1)
-	ring.Restart(1)
-	time.Sleep(grace)
+	joined := make(chan struct{})
+	go func() {
+		defer close(joined)
+		ring.Restart(1)
+	}()
+	defer func() { <-joined }()
+	for waiting := true; waiting; {
+		select {
+		case <-joined:
+			waiting = false
+		case <-time.After(20 * time.Millisecond):
+			_ = wholeOrRefused(t, c, "raw", at, want)
+		}
+	}
 	for range 100 {
 		_ = wholeOrRefused(t, c, "raw", at, want)
 	}
 	require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
-}
-
-func TestABalancedReplicaThatLostItsDiskIsKnownBeforeItIsRead(t *testing.T) {
-	xfail.OnRequest(t, "behind a balancer, the leader hears of a replica's loss only some seconds after that has joined")
-	loseDiskAfterMiss(t, true, 0)
 }
 
 func TestADirectWriteThatCortexLosesIsWarnedOf(t *testing.T) {

@@ -36,11 +36,14 @@ func Start(ctx context.Context, command []string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	env = slices.DeleteFunc(env, func(variable string) bool { return strings.HasPrefix(variable, zoneVariable) })
+	s.tellRing = func(past history) error {
+		return s.herald(ctx, command, append(slices.Clip(env), past.variable()), out)
+	}
 	past, err := s.prepare(ctx, announceFor, holdFor, out)
 	if err != nil {
 		return err
 	}
-	env = slices.DeleteFunc(env, func(variable string) bool { return strings.HasPrefix(variable, zoneVariable) })
 	return syscall.Exec(program, command, append(env, past.variable()))
 }
 
@@ -53,7 +56,7 @@ func (s settings) prepare(ctx context.Context, announced, held time.Duration, ou
 		return history{}, err
 	}
 	// It is asked first, so that replicas which start together do not take each other for a ring that has run on.
-	spare := s.isSpare(ctx)
+	others := s.running(ctx)
 	tell, stop, err := s.announce(ctx)
 	if err != nil {
 		return history{}, err
@@ -67,8 +70,14 @@ func (s settings) prepare(ctx context.Context, announced, held time.Duration, ou
 	found.reaches(whole)
 	tell(found)
 	began := time.Now()
-	if spare && !found.intact {
+	if s.isEnough(others) && !found.intact {
 		s.holdBack(ctx, began.Add(held), out)
+	}
+	if !found.intact && s.tellRing != nil && others > 0 {
+		if err := s.tellRing(found.history); err != nil && ctx.Err() == nil {
+			_, _ = fmt.Fprintln(out, "The ring hears that this replica may have lost writes only as it joins:", err)
+		}
+		began = time.Now() // Readers have yet to hear it from the leader.
 	}
 	if await.Sleep(ctx, announced-time.Since(began)); ctx.Err() == nil && !found.intact {
 		if err := found.save(s.Storage.TSDB.Dir); err != nil {

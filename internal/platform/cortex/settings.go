@@ -18,16 +18,22 @@ type settings struct {
 		HTTPPort    string    `yaml:"http_listen_port"`
 		HTTPTLS     serverTLS `yaml:"http_tls_config"`
 		GRPCAddress string    `yaml:"grpc_listen_address"`
+		GRPCPort    string    `yaml:"grpc_listen_port"`
 		GRPCTLS     serverTLS `yaml:"grpc_tls_config"`
 	} `yaml:"server"`
 	Gossip struct {
 		Members []string `yaml:"join_members"`
+		Address string   `yaml:"advertise_addr"`
+		Port    string   `yaml:"advertise_port"`
 	} `yaml:"memberlist"`
 	Storage struct {
 		Backend    string `yaml:"backend"`
 		Filesystem folder `yaml:"filesystem"`
 		TSDB       folder `yaml:"tsdb"`
 	} `yaml:"blocks_storage"`
+
+	// tellRing, if set, has the other replicas hear of a loss.
+	tellRing func(history) error
 }
 
 type serverTLS struct {
@@ -68,7 +74,8 @@ func readSettings(args, env []string) (s settings, _ error) {
 	for name, setting := range map[string]*string{
 		"server.http-listen-address": &s.Server.HTTPAddress, "server.http-listen-port": &s.Server.HTTPPort, "server.http-tls-cert-path": &s.Server.HTTPTLS.Cert,
 		"server.http-tls-key-path": &s.Server.HTTPTLS.Key, "server.http-tls-ca-path": &s.Server.HTTPTLS.CA,
-		"server.grpc-listen-address": &s.Server.GRPCAddress, "server.grpc-tls-cert-path": &s.Server.GRPCTLS.Cert,
+		"server.grpc-listen-address": &s.Server.GRPCAddress, "server.grpc-listen-port": &s.Server.GRPCPort, "server.grpc-tls-cert-path": &s.Server.GRPCTLS.Cert,
+		"memberlist.advertise-addr": &s.Gossip.Address, "memberlist.advertise-port": &s.Gossip.Port,
 		"blocks-storage.backend": &s.Storage.Backend, "blocks-storage.filesystem.dir": &s.Storage.Filesystem.Dir, "blocks-storage.tsdb.dir": &s.Storage.TSDB.Dir,
 	} {
 		if value, given := flagValue(args, name); given {
