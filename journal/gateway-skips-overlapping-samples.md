@@ -38,5 +38,12 @@ A stale bucket index cannot hide a block, since the shipped file uses none.
 
 **Cost.** Raw reads are refused while that ring is sent two days again.
 
-**Left.** Samples over 46 hours old, and a compactor that is behind a balancer or runs apart from the replicas. A stall of over 60 hours needs no replaced machine.
+Agents have no older samples, so the leader also records a lasting loss of those. It does the same after 4 hours of stall in any ring: an ingester drops a sample 60 hours after its time,
+which for the oldest that agents send is 5 hours after its arrival. The warning outlasts the stall, since panes and refills may have been made from short reads. A restart of the compactor does not reset the count.
+`TestAnswersWarnOfOldSamplesIfTheCompactorStallsForHours` shows the rule.
+
+**Cost.** After such a stall, answers that reach into the days before it warn until the store's retention, and the plan is rebuilt, again every 12 hours while it lasts.
+
+**Left.** A compactor that is behind a balancer, or runs apart from the replicas. Only the replica that owns the tenant fails, and a balancer may never lead to it.
+`TestCortexHidesNoStoredSampleWhileItsCompactorStallsUnseen` is marked as expected to fail.
 A gateway that fails to load a new block leaves it out for up to 2.75 hours with no error, which also shows only in samples that the ingesters lack.

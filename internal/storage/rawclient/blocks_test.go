@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 	"github.com/pellucid-freight/terrace/test/peers/cortextest"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAReplicaThatIsLoadingItsBlocksGetsNoOldRead(t *testing.T) {
@@ -45,8 +46,16 @@ func TestAReplicaThatIsLoadingItsBlocksGetsNoOldRead(t *testing.T) {
 	require.NoError(t, lookUp(4*time.Hour))
 }
 
+func TestCortexHidesNoStoredSampleBehindABlockOfLateOnes(t *testing.T) { hideBehindLateBlock(t) }
+
+// Without the delay, gateways are as they would be after hours in which nothing was merged.
+func TestCortexHidesNoStoredSampleWhileItsCompactorStallsUnseen(t *testing.T) {
+	xfail.OnRequest(t, "behind a balancer nothing sees a stalled compactor, and gateways skip samples in the blocks that it has not merged")
+	hideBehindLateBlock(t, "-blocks-storage.bucket-store.consistency-delay=0s")
+}
+
 // The ring's machines have been replaced, so only the bucket has the samples. Then two come late, on both sides of a chunk's end.
-func TestCortexHidesNoStoredSampleBehindABlockOfLateOnes(t *testing.T) {
+func hideBehindLateBlock(t *testing.T, laterFlags ...string) {
 	cluster := cortextest.Start(t, "-blocks-storage.bucket-store.sync-interval=1s", "-blocks-storage.tsdb.ship-interval=1s", "-compactor.compaction-interval=2s")
 	store, err := rawclient.Dial(cluster.Direct)
 	require.NoError(t, err)
@@ -90,7 +99,7 @@ func TestCortexHidesNoStoredSampleBehindABlockOfLateOnes(t *testing.T) {
 	write("jobs", old...)
 	cluster.Flush()
 	require.Eventually(t, func() bool { return blocks("compactor") > 0 }, 3*time.Minute, 100*time.Millisecond)
-	cluster.AddFlags("-compactor.compaction-interval=24h")
+	cluster.AddFlags(append(laterFlags, "-compactor.compaction-interval=24h")...)
 	for i := range cortextest.Replicas {
 		cluster.LoseDisk(i)
 	}

@@ -1,6 +1,7 @@
 package rules
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -13,6 +14,11 @@ const (
 	retained = 60 * 3600 * second
 	// stalledAfter is how long a compactor may fail. Half an hour later, gateways may skip samples in the blocks that it has not merged.
 	stalledAfter = 3600 * second
+	// exposedAfter is how much longer it may fail in a ring that has all its disks. Agents send samples up to 55 hours old,
+	// which an ingester drops 5 hours later.
+	exposedAfter = 3 * 3600 * second
+	// obscureEvery is how often the warning for that is extended. It reaches further ahead of what ingesters drop.
+	obscureEvery = 12 * 3600 * second
 )
 
 // Emptied is a replica that lacks all that the ring took before some time.
@@ -63,12 +69,42 @@ func (r Ring) hidden(next Ring, found roll, s Sighting) (thinned int64, _ pane.S
 	if thinned <= max(s.Now-retained, 0) {
 		return 0, nil
 	}
-	if !slices.ContainsFunc(s.Machines, func(m rawclient.Machine) bool {
-		return m.Tally != nil && m.Tally.Compacted != 0 && m.Started+m.Uptime.Milliseconds()-m.Tally.Compacted > stalledAfter
-	}) {
+	if !slices.ContainsFunc(s.Machines, isStalled) {
 		return thinned, nil
 	}
 	return 0, pane.Set(pane.Span{From: max(s.Now-mendable, 1), To: s.Now})
+}
+
+func isStalled(m rawclient.Machine) bool {
+	return m.Tally != nil && m.Tally.Compacted != 0 && m.Started+m.Uptime.Milliseconds()-m.Tally.Compacted > stalledAfter
+}
+
+// obscured returns the next Ring.Stalled and Ring.Obscured. thinned says that two replicas lack the samples that agents cannot send again.
+func (r Ring) obscured(s Sighting, thinned bool) (stalled int64, _ pane.Span) {
+	// A restart hides a stall for an hour, and does not end it.
+	doubtful := func(m rawclient.Machine) bool {
+		return m.Tally == nil && !m.Silent || m.Tally != nil && m.Tally.Compacted == m.Started
+	}
+	switch stalled = r.Stalled; {
+	case slices.ContainsFunc(s.Machines, isStalled):
+		stalled = cmp.Or(stalled, s.Now)
+	case len(s.Machines) == 0 || slices.ContainsFunc(s.Machines, doubtful):
+		return stalled, r.Obscured
+	default:
+		return 0, pane.Span{}
+	}
+	if end := s.Now - mendable; thinned || s.Now-stalled >= exposedAfter && end-r.Obscured.To >= obscureEvery {
+		return stalled, pane.Span{From: max(stalled-stalledAfter-retained, 1), To: end}
+	}
+	return stalled, r.Obscured
+}
+
+// warnObscured has answers warn of a span for good. Panes and agents' copies may have been made from short reads.
+func (c *Change) warnObscured(ring int, was, span pane.Span) {
+	c.head.Catalog.Losses = slices.DeleteFunc(slices.Clone(c.head.Catalog.Losses), func(l plan.Loss) bool {
+		return l.Ring == ring && l.Arrived == was && was.From >= span.From
+	})
+	c.RecordLoss(plan.Loss{Ring: ring, Arrived: span, Noticed: c.now, State: plan.Lasting, Ended: c.now})
 }
 
 // leaveUnfilled remembers a covered loss that ends though some agents have not answered, or lacked some of their writes.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func TestAnEmptiedReplicaGetsAllThatGatewaysMayNotShow(t *testing.T) {
@@ -165,5 +166,65 @@ func TestTwoEmptiedReplicasGetEverythingIfTheCompactorStalls(t *testing.T) {
 		require.Equal(t, plan.Open, r.losses[0].State)
 		require.Less(t, r.losses[0].Noticed, compacted+90*60*second)
 		require.True(t, r.losses[0].Arrived.Has(r.losses[0].Noticed-45*int64(hour)))
+		w := newWorld(t)
+		w.do(func(c *Change) { c.SaveRing(0, r.Ring) })
+		requireWarned(t, w, r.losses[0].Arrived.From-second, compacted-58*int64(hour))
 	}
+}
+
+func requireWarned(t *testing.T, w *world, times ...int64) {
+	t.Helper()
+	losses := w.Catalog().Losses
+	require.Len(t, losses, 1)
+	for _, at := range times {
+		require.True(t, losses[0].Warns() && losses[0].Samples().Has(at))
+	}
+}
+
+// An ingester drops a sample 60 hours after its time, and one that came 55 hours late may by then lie in a block that was never merged.
+func TestAnswersWarnOfOldSamplesIfTheCompactorStallsForHours(t *testing.T) {
+	r, w := newTallied(), newWorld(t)
+	compacted := r.now
+	live := func(hours int64, compacting bool) {
+		for end := r.now + hours*int64(hour); r.now < end; r.now += 600 * second {
+			if compacting {
+				compacted = r.now
+			}
+			for i, m := range r.machines {
+				r.machines[i].Uptime = time.Duration(r.now-m.Started) * time.Millisecond
+				r.machines[i].Tally = &rawclient.Tally{Name: "replica-" + m.Address, Compacted: r.now}
+			}
+			r.machines[0].Tally.Compacted = max(compacted, r.machines[0].Started)
+			r.run(1)
+			w.now = r.now
+			w.do(func(c *Change) { c.SaveRing(0, r.Ring) })
+		}
+	}
+	for range 3 {
+		live(3, false)
+		live(1, true)
+	}
+	require.Empty(t, w.Catalog().Losses)
+
+	live(2, false)
+	r.machines[0].Started = r.now
+	for range 3 {
+		live(3, false)
+		requireWarned(t, w, compacted-56*int64(hour), r.now-58*int64(hour))
+		live(10, false)
+	}
+	require.False(t, w.Catalog().Losses[0].Samples().Has(r.now-45*int64(hour)), "ingesters have those")
+}
+
+func TestAnAgentThatIsAwayAsAReplicaLosesItsDiskIsWarnedOf(t *testing.T) {
+	xfail.Always(t, "if only the replica that lost its disk knew that another had missed a write, reads can lack it until its agent is back")
+	r, w := newTallied(), newWorld(t)
+	r.machines[0] = rawclient.Machine{Address: "a", Started: r.now, Empty: true}
+	r.run(1)
+	w.now = r.now
+	w.do(func(c *Change) {
+		c.RecordLoss(r.losses[0])
+		c.Settle(r.losses[0], 1, false)
+	})
+	requireWarned(t, w, r.now-5*second)
 }

@@ -51,6 +51,9 @@ type Ring struct {
 	Emptied Emptied `cbor:",omitzero"`
 	// Thinned is since when two replicas have been without their older blocks, until agents have sent those again. It is 0 otherwise.
 	Thinned int64 `cbor:",omitempty"`
+	// Stalled is since when its compactor has been seen to fail, or 0. Obscured is the arrivals that gateways may have hidden since, and no agent can send again.
+	Stalled  int64     `cbor:",omitempty"`
+	Obscured pane.Span `cbor:",omitzero"`
 	// Unfilled is the last replica that some agents failed to fill. Only Settle changes it.
 	Unfilled Emptied `cbor:",omitzero"`
 	// Lost is the end of the last span that each replica behind a load balancer has said it may have lost, by name.
@@ -176,6 +179,7 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 	}
 	var admitted, hidden pane.Spans
 	next.Thinned, hidden = r.hidden(next, found, s)
+	next.Stalled, next.Obscured = r.obscured(s, len(hidden) > 0)
 	next.Lost, admitted = r.admitted(s)
 	exposed = exposed.Union(hidden)
 	lost = lost.Union(exposed).Union(admitted)
@@ -352,6 +356,9 @@ func (s *State) Ring(ring int) Ring { return s.head.Rings[ring] }
 // SaveRing keeps what is known of a ring for the next leader.
 func (c *Change) SaveRing(ring int, r Ring) {
 	r.Unfilled = c.head.Rings[ring].Unfilled
+	if was := c.head.Rings[ring].Obscured; r.Obscured.To > was.To {
+		c.warnObscured(ring, was, r.Obscured)
+	}
 	c.head.Rings = with(c.head.Rings, ring, r)
 	c.trimRecalled()
 	if r.Direct > c.head.Catalog.Direct+directStep && c.Current() {
