@@ -8,7 +8,7 @@ and refused every write. The agent's writes resumed 13 s after the clocks were s
 **A lone controller** commits a position before any replica sees it, and compared its clock with one address of the store, which could be its own machine's.
 It now asks every listed machine of the ring, and goes by two that agree. That case is from reading, and was not run.
 
-**Test.** `TestOneReplicasClockDoesNotSetTheCommonTime`.
+**Tests.** `TestOneReplicasClockDoesNotSetTheCommonTime`. `TestWritesResumeAfterAnAgentAndItsCortexReplicaWereFarAhead` has the agent's case on real Cortex. It runs on request, since it builds Cortex again.
 
 **What remains.** Most of a ring sharing the wrong clock, as on one machine. The cure would be a new series of markers. `TestWritesResumeAfterAClockThatTheRingSharesWasFarAhead` shows it.
 

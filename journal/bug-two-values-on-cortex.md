@@ -47,4 +47,5 @@ Turns left three holes: no controller or over 500 turns a second, a new leader t
 A sender that fails over from a silent machine gets 503 for 45 s.
 
 **Left.** Cortex cannot be fenced, so a push that a frozen replica or a proxy holds for over 25 s can land after its flag has lapsed.
+`test/known/cortex/held-push-replaces-a-sample.py` shows it: all 50 acknowledged values were replaced. Keeping a lapsed turn until its agent returns would refuse a sender's honest repeat for good, since a digest differs with the batch.
 An owner that can read neither the controller nor the ring with its `~shared` markers does not hear of a second writer.

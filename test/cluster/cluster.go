@@ -219,6 +219,13 @@ func (c *Cluster) Send(agent int, series ...prompb.TimeSeries) (status int, text
 }
 
 // sendOnce returns the status 0 if no response came.
+// Offer is Send without retries, and with a time limit.
+func (c *Cluster) Offer(limit time.Duration, agent int, series ...prompb.TimeSeries) (status int, text string) {
+	ctx, cancel := context.WithTimeout(c.Context(), limit)
+	defer cancel()
+	return c.sendOnce(ctx, agent, series...)
+}
+
 func (c *Cluster) sendOnce(ctx context.Context, agent int, series ...prompb.TimeSeries) (status int, text string) {
 	c.t.Helper()
 	data, err := (&prompb.WriteRequest{Timeseries: series}).Marshal()

@@ -2,6 +2,8 @@ package faults
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/peers/cortextest"
 )
 
 // With all nodes on one machine no clock is there to overrule the wrong one.
@@ -62,6 +65,48 @@ func TestWritesResumeAfterTheOnlyClockWasHoursAhead(t *testing.T) {
 			check()
 			require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
 			check()
+		})
+	}
+}
+
+// The agent scrapes its host, and writes to the replica on that host, so all three have the wrong time.
+func TestWritesResumeAfterAnAgentAndItsCortexReplicaWereFarAhead(t *testing.T) {
+	if os.Getenv("TERRACE_TEST_CORTEX_CLOCK") != "1" {
+		t.Skip("set TERRACE_TEST_CORTEX_CLOCK=1 to build Cortex a second time, with a clock that can be stepped")
+	}
+	t.Parallel()
+	binary, err := rig.BuildWithSteppedClock(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	cortex, err := rig.BuildStepped(t.Context(), t.TempDir(), "../cortex", "-tags", "slicelabels", "github.com/cortexproject/cortex/cmd/cortex")
+	require.NoError(t, err)
+	for name, atStart := range map[string]bool{"a step": false, "a start": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ring := cortextest.StartBuilt(t, cortex)
+			first, _, _ := strings.Cut(ring.Direct.WriteURL, ",")
+			c := cluster.Start(t, rig.Config{Binary: binary, Args: []string{"--raw-url", ring.Direct.URL, "--raw-write-url", first}})
+			write := func() time.Time {
+				at := time.Now()
+				c.Write(0, cluster.Steady(at, at, "__name__", "jobs", "host", "web"))
+				return at
+			}
+			write()
+			ring.Signal(rig.HoursAhead, 0)
+			if atStart {
+				require.NoError(t, c.Node("agent-0").Kill(c.Context()))
+			}
+			require.NoError(t, c.Node("agent-0").Signal(rig.HoursAhead))
+			for end := time.Now().Add(2 * time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+				at := time.Now().Add(2 * time.Hour)
+				c.Offer(30*time.Second, 0, cluster.Steady(at, at, "__name__", "jobs", "host", "web"))
+			}
+			ring.Signal(rig.HoursBack, 0)
+			require.NoError(t, c.Node("agent-0").Signal(rig.HoursBack))
+			time.Sleep(time.Minute)
+			began := time.Now()
+			at := write()
+			require.Less(t, time.Since(began), 5*time.Second)
+			require.InDelta(t, 1000, c.Value("sum(jobs)", at, "store"), 0)
 		})
 	}
 }

@@ -21,11 +21,10 @@ import "sync/atomic"
 
 var OffsetSeconds atomic.Int64
 `
-	signalSource = `package main
+	signalSource = `package signal
 
 import (
 	"os"
-	"os/signal"
 	"syscall"
 	"time"
 )
@@ -34,7 +33,7 @@ func init() {
 	steps := map[os.Signal]int64{syscall.SIGUSR1: 300, syscall.SIGUSR2: -300, syscall.Signal(40): 7200, syscall.Signal(41): -7200}
 	signals := make(chan os.Signal, 8)
 	for s := range steps {
-		signal.Notify(signals, s)
+		Notify(signals, s)
 	}
 	go func() {
 		for s := range signals {
@@ -51,20 +50,25 @@ const HoursAhead, HoursBack = syscall.Signal(40), syscall.Signal(41)
 // BuildWithSteppedClock builds a terrace whose clock goes five minutes ahead at each SIGUSR1, and back at each SIGUSR2.
 // It returns the binary's path in a folder. The working directory must be inside the repository.
 func BuildWithSteppedClock(ctx context.Context, dir string) (string, error) {
-	out, err := Command(ctx, "go", "list", "-f", "{{.Dir}}", "time", "github.com/pellucid-freight/terrace/cmd/terrace")
+	return BuildStepped(ctx, dir, ".", "github.com/pellucid-freight/terrace/cmd/terrace")
+}
+
+// BuildStepped does the same for any program of the module in a folder. The arguments are those of go build.
+func BuildStepped(ctx context.Context, dir, module string, args ...string) (string, error) {
+	out, err := Command(ctx, "go", "list", "-f", "{{.Dir}}", "time", "os/signal")
 	if err != nil {
 		return "", err
 	}
-	timeDir, commandDir, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
+	timeDir, signalDir, _ := strings.Cut(strings.TrimSpace(string(out)), "\n")
 	source, err := os.ReadFile(filepath.Join(timeDir, "time.go"))
 	if err != nil || !strings.Contains(string(source), clockRead) {
 		return "", errors.Join(err, errors.New("time.Now is not as expected; bring clockRead up to date"))
 	}
 	replace := map[string]string{}
 	for path, text := range map[string]string{
-		filepath.Join(timeDir, "time.go"):       strings.Replace(string(source), clockRead, clockRead+"\tsec += OffsetSeconds.Load()\n", 1),
-		filepath.Join(timeDir, "offset.go"):     offsetSource,
-		filepath.Join(commandDir, "stepped.go"): signalSource,
+		filepath.Join(timeDir, "time.go"):      strings.Replace(string(source), clockRead, clockRead+"\tsec += OffsetSeconds.Load()\n", 1),
+		filepath.Join(timeDir, "offset.go"):    offsetSource,
+		filepath.Join(signalDir, "stepped.go"): signalSource,
 	} {
 		replace[path] = filepath.Join(dir, filepath.Base(path))
 		if err := os.WriteFile(replace[path], []byte(text), 0o600); err != nil {
@@ -76,6 +80,6 @@ func BuildWithSteppedClock(ctx context.Context, dir string) (string, error) {
 	if err = errors.Join(err, os.WriteFile(overlay, text, 0o600)); err != nil {
 		return "", err
 	}
-	_, err = Command(ctx, "go", "build", "-overlay", overlay, "-o", binary, commandDir)
+	_, err = Command(ctx, "go", append([]string{"build", "-C", module, "-overlay", overlay, "-o", binary}, args...)...)
 	return binary, err
 }

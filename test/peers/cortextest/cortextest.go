@@ -60,6 +60,14 @@ func Start(t testing.TB, flags ...string) *Cluster {
 	return StartRings(t, 1, flags...)[0]
 }
 
+// StartBuilt is Start for another build of Cortex.
+func StartBuilt(t testing.TB, binary string) *Cluster {
+	t.Helper()
+	ring := newRing(t, binary, nil)
+	ring.run()
+	return ring
+}
+
 // StartRings starts n clusters that know nothing of each other.
 func StartRings(t testing.TB, n int, flags ...string) []*Cluster {
 	t.Helper()
