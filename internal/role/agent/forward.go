@@ -221,7 +221,11 @@ func (w *writer) withdraw(ctx context.Context, b *batch) error {
 	w.own.mu.Lock()
 	s := w.own.sequence
 	w.own.mu.Unlock()
-	if s.issued <= max(s.published, plan.Position(w.clock(b)+markerLife)) {
+	last := s.issued
+	for _, m := range b.markers { // Another batch from the log may have withdrawn its own before.
+		last = max(last, m.Position)
+	}
+	if last <= max(s.published, plan.Position(w.clock(b)+markerLife)) {
 		return nil
 	}
 	stored, err := w.raw.Markers(ctx, w.member, s.published)

@@ -143,6 +143,9 @@ func (l *writeLog) read(visit func(logged) error) (damaged bool, err error) {
 				current = &logged{number: r.Batch, series: slices.DeleteFunc(series, isEmpty)}
 			}
 			if current != nil && current.number == r.Batch {
+				if len(r.Markers) > 0 { // Positions rise, but for those that were withdrawn.
+					current.markers = slices.DeleteFunc(current.markers, func(m rawclient.Marker) bool { return m.Position >= r.Markers[0].Position })
+				}
 				current.markers = append(current.markers, r.Markers...)
 				current.decided, current.refusals = r.Decides, r.Refusals
 			}
