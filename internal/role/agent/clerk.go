@@ -69,9 +69,12 @@ func (a *Agent) releaseIdle(ctx context.Context) error {
 	due := func(_ plan.Source, cl claim) bool {
 		return cl.Status == releasing || cl.Status != released && cl.idle()
 	}
+	a.mu.Lock()
+	aged := a.aged()
+	a.mu.Unlock()
 	c.mu.Lock()
 	maps.DeleteFunc(c.Claims, func(_ plan.Source, cl claim) bool {
-		return cl.Status == released && cl.Released < a.wall.now()-accepted
+		return cl.Status == released && cl.Released < aged-accepted
 	})
 	idle := c.where(due)
 	c.mu.Unlock()

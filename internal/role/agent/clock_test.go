@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
@@ -27,6 +29,50 @@ func TestWritesResumeAfterAClockThatTheRingSharesWasFarAhead(t *testing.T) {
 				w.skew.Store(0)
 				pass(time.Minute)
 				h.write(point("x", "one", now(), 1))
+			})
+		})
+	}
+}
+
+// The log has the marker that the store refused, and that was then withdrawn.
+func TestAWithdrawnMarkerStaysWithdrawnAfterACrash(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		w.skew.Store(int64(2 * time.Hour))
+		h.reboot(nil)
+		pass(scrape)
+		_, _ = h.try(point("x", "one", now(), 1))
+		h.write(point("x", "one", now(), 1))
+		w.skew.Store(0)
+		pass(scrape)
+		h.write(point("x", "one", now(), 2))
+
+		h.reboot(nil)
+		pass(scrape)
+		h.write(point("x", "one", now(), 3))
+		h.requireLevel("one")
+	})
+}
+
+func TestAClockThatIsDaysAheadAgesNothingOut(t *testing.T) {
+	for name, atStart := range map[string]bool{"a step": false, "a start": true} {
+		t.Run(name, func(t *testing.T) {
+			onBothStores(t, func(t *testing.T, w *world) {
+				a, _, sample, lacking := moveHost(w) // The source has two writers, so nothing refills it.
+				if atStart {
+					w.skew.Store(int64(72 * time.Hour))
+				}
+				a.boot()
+				pass(time.Minute)
+				w.skew.Store(int64(72 * time.Hour))
+				pass(11 * time.Minute)
+				w.skew.Store(0)
+
+				notice := w.cutPower(lacking, w.start)
+				pass(3 * time.Minute)
+				require.True(t, a.confirmed(notice))
+				w.requireHolds(sample)
 			})
 		})
 	}

@@ -23,6 +23,7 @@ type ownCopy struct {
 	sequence sequence
 	holdings holdings
 	arrivals arrivals
+	witness  witness
 	// unsynced is about how many samples were added since the last checkpoint.
 	unsynced int
 }

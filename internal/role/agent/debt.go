@@ -76,8 +76,8 @@ func (h *holdings) pay(source plan.Source, span pane.Span, at int64) {
 }
 
 // trimDebt forgets what has aged out.
-func (h *holdings) trimDebt() {
-	if h.Debt.Times = h.Debt.Times.Intersect(pane.Set(pane.Span{From: h.resendable()[0].From, To: h.whole().To})); len(h.Debt.Times) == 0 {
+func (h *holdings) trimDebt(aged int64) {
+	if h.Debt.Times = h.Debt.Times.Intersect(pane.Set(pane.Span{From: aged - accepted - retentionMargin, To: h.whole().To})); len(h.Debt.Times) == 0 {
 		h.Debt = debt{round: h.Debt.round}
 	}
 }

@@ -181,19 +181,21 @@ func (h *holdings) held(sources []plan.Source, spans pane.Spans) []controlapi.Ep
 	return epochs
 }
 
-// trim gives up the times before those wanted, and sources that nobody has used for as long.
-// It returns the oldest time that is still held.
-func (h *holdings) trim() int64 {
+// trim gives up the times before those that were wanted at aged, and sources that nobody has used for as long.
+// It returns the oldest time that is still held, and the one before which only the metrics of Older are.
+func (h *holdings) trim(aged int64) (before, older int64) {
+	unproven := max(h.wall.now()-aged, 0)
 	h.moveOlder()
-	h.trimDebt()
+	h.trimDebt(aged)
 	wanted := h.wanted()
+	wanted.From -= unproven
 	h.Unsure = h.Unsure.Intersect(pane.Set(wanted))
 	maps.DeleteFunc(h.Sources, func(_ plan.Source, held holding) bool { return held.Used < wanted.From })
 	for source, held := range h.Sources {
 		held.Have, held.Copied = held.Have.Intersect(pane.Set(wanted)), held.Copied.Intersect(pane.Set(wanted))
 		h.Sources[source] = held
 	}
-	return wanted.From
+	return wanted.From, min(h.Older.Before, h.whole().From-unproven)
 }
 
 // gap is the newest run of wanted times that a source lacks.

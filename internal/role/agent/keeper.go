@@ -87,8 +87,9 @@ func (a *Agent) checkpoint() {
 	_, diskFailure := a.troubles()
 	_, _ = a.opts.Disk.Origin() // so that a restore of an earlier backup shows; the start has reported any failure
 	a.mu.Lock()
-	owed := a.arrivals.trim(a.wall.now(), a.opts.Foreign)
-	before := min(a.holdings.trim(), owed)
+	aged := a.aged()
+	owed := a.arrivals.trim(aged, a.opts.Foreign)
+	before, older := a.holdings.trim(aged)
 	n := note{Member: a.member, Batch: a.sequence.applied, Position: a.sequence.published, Holdings: a.holdings, Arrivals: a.arrivals}
 	file, err := seal(n)
 	a.unsynced = 0
@@ -105,10 +106,10 @@ func (a *Agent) checkpoint() {
 				return err
 			}
 			defer a.afford(store, owed)
-			if err := store.Trim(before); err != nil || len(n.Holdings.Older.Metrics) == 0 {
+			if err := store.Trim(min(before, owed)); err != nil || len(n.Holdings.Older.Metrics) == 0 {
 				return err
 			}
-			return store.Thin(min(n.Holdings.Older.Before, owed), n.Holdings.Older.Metrics)
+			return store.Thin(min(older, owed), n.Holdings.Older.Metrics)
 		})
 	}
 	if err != nil && !full {

@@ -88,8 +88,9 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 		return false, err
 	}
 	r.mu.Lock()
-	r.arrivals.forget(plan.Position(r.wall.now() - accepted)) // the store may have expired those
-	r.arrivals.Former = slices.DeleteFunc(r.arrivals.Former, func(f former) bool { return f.Left < r.wall.now()-accepted })
+	oldest := r.aged() - accepted
+	r.arrivals.forget(plan.Position(oldest)) // the store may have expired those
+	r.arrivals.Former = slices.DeleteFunc(r.arrivals.Former, func(f former) bool { return f.Left < oldest })
 	expected, formers := slices.Clone(r.arrivals.Expected), slices.Clone(r.arrivals.Former)
 	r.mu.Unlock()
 	// The store has taken the agent's markers, so they tell its time better than a clock that may be far ahead.
