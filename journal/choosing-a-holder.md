@@ -72,4 +72,5 @@ in milliseconds. The simulation showed a cause: 12 aggregators with 24 shards re
 
 The first two rows are one run each. The last two give the range of 16 runs, over both outages.
 The limit of 8 guests did not help after the longer outage: the controller listed the first one back for every shard, so none was a guest.
+With the fleet's 160 aggregators and 320 shards, returning over the same 8.4 s, the fullest started 2 or 3 and all 320 or 322, in one run of each outage.
 How much of the 40 s this removes has not been measured. With 150 agents as processes on 4 cores, killing all 12 aggregators refused none of 4,990 queries, but a shard of that size starts too quickly to tell.
