@@ -204,6 +204,8 @@ func (r *request) record(took time.Duration, err error) {
 		r.fallbacks.add(Fallback{
 			Query: r.Request.Query, Reason: r.answer.Reason, Step: r.Step, Range: r.End - r.Start, Last: time.UnixMilli(r.arrival),
 			Unplanned: r.prepared.Raw, Count: 1, Failed: failed, Seconds: took.Seconds(), Series: r.reader.series, Samples: r.reader.samples,
+			// An aligned graph starts up to a step early.
+			Needs: NeedsOf(r.Start, r.Step, max(r.End, r.arrival-r.Step)-r.Start),
 			asked: r.asked, generation: numberOf(r.active.plan),
 		})
 	}

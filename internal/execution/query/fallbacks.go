@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/lru"
 )
@@ -20,6 +21,8 @@ type Fallback struct {
 	Last   time.Time `json:"last"`
 	// Unplanned is set if the active plan lacks a summary for some of it, as opposed to panes being missing.
 	Unplanned bool `json:"unplanned"`
+	// Needs is for all the requests that were bound to the same generation. Earlier releases leave it out.
+	Needs *Needs `json:"needs,omitempty"`
 	// The rest are totals. Samples is an estimate, from a share of the series.
 	Count   int64   `json:"count"`
 	Failed  int64   `json:"failed"`
@@ -30,6 +33,35 @@ type Fallback struct {
 	// asked are the latest request's steps, and generation the one that it was bound to, or 0.
 	asked      steps
 	generation uint64
+}
+
+// Needs is what a query must declare for a plan to serve its requests.
+type Needs struct {
+	// Servable is set if some request is on a grid. The rest describe only those.
+	Servable bool `json:"servable"`
+	// Steps are those that are off the default grid, and History is how far back a request begins. Both are in milliseconds.
+	Steps   []int64 `json:"steps,omitempty"`
+	History int64   `json:"history"`
+}
+
+// mostSteps bounds a record's steps.
+const mostSteps = 8
+
+// NeedsOf returns the needs of a request at a step, which starts so long before its arrival.
+func NeedsOf(start, step, before int64) *Needs {
+	switch {
+	case step == 0 || slices.ContainsFunc(pane.DefaultGrid(), func(grid int64) bool { return step%grid == 0 && start%grid == 0 }):
+		return &Needs{Servable: true, History: before}
+	case start%step == 0:
+		return &Needs{Servable: true, History: before, Steps: []int64{step}}
+	}
+	return &Needs{}
+}
+
+// Join returns the needs of both.
+func (n *Needs) Join(o *Needs) *Needs {
+	steps := slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Steps, o.Steps))))
+	return &Needs{Servable: n.Servable || o.Servable, Steps: steps[:min(len(steps), mostSteps)], History: max(n.History, o.History)}
 }
 
 // fallbackBytes bounds the table: some thousands of ordinary queries. The longest unseen one goes first.
@@ -43,13 +75,16 @@ type fallbacks struct {
 func (t *fallbacks) add(f Fallback) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	before, _ := t.byQuery.Get(f.Query)
+	before, known := t.byQuery.Get(f.Query)
+	if known && before.generation == f.generation {
+		f.Needs = f.Needs.Join(before.Needs)
+	}
 	f.Count += before.Count
 	f.Failed += before.Failed
 	f.Seconds += before.Seconds
 	f.Series += before.Series
 	f.Samples += before.Samples
-	t.byQuery.Put(f.Query, f, 2*len(f.Query)+len(f.Reason)+256)
+	t.byQuery.Put(f.Query, f, 2*len(f.Query)+len(f.Reason)+384)
 }
 
 // Fallbacks returns the queries that lately needed raw, the most time-consuming first.

@@ -68,17 +68,18 @@ func Write(w io.Writer, fallbacks []query.Fallback, check Check) error {
 func entriesOf(fallbacks []query.Fallback) (entries []entry) {
 	for _, f := range total(fallbacks) {
 		e := entry{Name: fmt.Sprintf("suggested_%d", len(entries)+1), Expr: f.Query, fallback: f}
-		if !slices.ContainsFunc(pane.DefaultGrid(), func(step int64) bool { return f.Step%step == 0 }) {
-			for _, step := range append(pane.DefaultGrid(), f.Step) {
+		if len(f.Needs.Steps) > 0 {
+			for _, step := range append(pane.DefaultGrid(), f.Needs.Steps...) {
 				e.Steps = append(e.Steps, model.Duration(step)*model.Duration(time.Millisecond))
 			}
 		}
-		if length := time.Duration(f.Range) * time.Millisecond; length > defaultHistory {
-			e.History = model.Duration(length)
+		// A request arrives a moment after its times were chosen.
+		if back := time.Duration(f.Needs.History)*time.Millisecond - time.Minute; back > defaultHistory {
+			e.History = model.Duration(back.Truncate(time.Hour) + time.Hour)
 		}
 		text, _ := yaml.Marshal(map[string][]entry{"queries": {e}}) // What fails to encode fails to be read.
 		read, err := importer.Parse(e.Name, text)
-		if f.Unplanned && err == nil && len(planner.Candidates(read.Queries, plan.DefaultSourceLabels())) > 0 {
+		if f.Unplanned && f.Needs.Servable && err == nil && len(planner.Candidates(read.Queries, plan.DefaultSourceLabels())) > 0 {
 			e.query = read.Queries[0]
 			entries = append(entries, e)
 		}
@@ -116,7 +117,14 @@ func admitted(entries []entry, check Check) (_ []entry, leftOut []string, _ erro
 func total(fallbacks []query.Fallback) []query.Fallback {
 	byQuery := map[string]query.Fallback{}
 	for _, f := range fallbacks {
-		other := byQuery[f.Query]
+		if f.Needs == nil {
+			f.Needs = query.NeedsOf(0, f.Step, f.Range)
+		}
+		other, known := byQuery[f.Query]
+		if known {
+			f.Needs = f.Needs.Join(other.Needs)
+			other.Needs = f.Needs
+		}
 		if other.Last.After(f.Last) {
 			f, other = other, f
 		}

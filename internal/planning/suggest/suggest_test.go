@@ -1,8 +1,11 @@
 package suggest
 
 import (
+	"context"
+	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/importer"
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 func TestSuggestionsAreAQueryFileOfWhatAPlanWouldHelp(t *testing.T) {
@@ -40,4 +44,41 @@ func TestSuggestionsAreAQueryFileOfWhatAPlanWouldHelp(t *testing.T) {
 	require.Equal(t, quoted, read.Queries[0].Expr)
 	require.EqualValues(t, 48*3600_000, read.Queries[1].History)
 	require.Contains(t, read.Queries[1].Forms[0].Steps, int64(7000))
+}
+
+// unplanned is an engine's summaries under an empty plan.
+type unplanned struct {
+	plan *plan.Plan
+	now  int64
+}
+
+func (u unplanned) Now() time.Time { return time.UnixMilli(u.now) }
+
+func (u unplanned) Active() *plan.Plan { return u.plan }
+
+func (unplanned) Open(context.Context, *plan.Summary) (query.View, error) {
+	return nil, context.Canceled
+}
+
+func TestASuggestionCoversEveryRequestThatItCounts(t *testing.T) {
+	const hour = 3600_000
+	const now = 7000 * hour
+	engine := query.New(unplanned{&plan.Plan{Generation: 1}, now + 2000}, rawclient.NewMemory(), query.Limits{}, nil)
+	for _, r := range []query.Request{
+		{Query: `sum(two_panels)`, Start: now - 36*hour, End: now, Step: 600_000}, {Query: `sum(two_panels)`, Start: now - 7000*100, End: now, Step: 7000},
+		{Query: `sum(two_panels)`, Start: now - hour, End: now, Step: 15_000},
+		{Query: `sum(yesterday)`, Start: now - 31*hour, End: now - 30*hour, Step: 60_000},
+		{Query: `sum(today)`, Start: now - 24*hour, End: now, Step: 15_000},
+		{Query: `sum(unaligned)`, Start: now - hour - 7000, End: now, Step: 60_000},
+	} {
+		r.MaxLag = time.Minute
+		answer, err := engine.Query(t.Context(), r)
+		require.NoError(t, err)
+		answer.Close()
+	}
+	got := map[string]string{}
+	for _, e := range entriesOf(engine.Fallbacks()) {
+		got[e.Expr] = fmt.Sprint(e.Steps, " ", e.History)
+	}
+	require.Equal(t, map[string]string{`sum(two_panels)`: "[15s 20s 7s] 1d12h", `sum(yesterday)`: "[] 1d7h", `sum(today)`: "[] 0s"}, got)
 }
