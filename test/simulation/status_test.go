@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +48,28 @@ func TestAStoppedAgentIsNotReadyAndOnceRemovedNotLate(t *testing.T) {
 
 		_, err = controlapi.Ask(s.ctx, s.controllers(s.client), admin.DrainMethod, admin.DrainRequest{Node: s.all("controller")[0].id, Action: admin.Remove})
 		require.ErrorContains(s.t, err, "is a controller")
+	})
+}
+
+// No stand-in can answer for it, so no round of its shard ends.
+func TestAStoppedAgentIsLateWhileTheStoreRefusesItsMarkers(t *testing.T) {
+	tell(t, func(s *story) {
+		late := func() []string {
+			status, err := controlapi.Ask(s.ctx, s.controllers(s.client), admin.StatusMethod, wire.Empty{})
+			require.NoError(s.t, err)
+			return status.LateAgents
+		}
+		gone := s.all("agent")[1]
+		s.scrape(0, 1)
+		s.meddle(func(m message) fate {
+			return fate{loseRequest: m.from != gone.id && strings.HasPrefix(m.method, "markers "+gone.id)}
+		})
+		s.crash(gone, s.rng)
+		s.scrape(0)
+		require.Equal(s.t, []string{gone.id}, late())
+		s.restart(gone, 0)
+		s.scrape(0)
+		require.Empty(s.t, late())
 	})
 }
 

@@ -108,6 +108,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 		}
 	}
 	s.view, s.ended, s.endedAt = next, s.begun, time.Now()
+	clear(s.mute)
 	for i, w := range next.writers {
 		if answers[i].late && !w.late {
 			s.log.Info("standing in", "agent", w.Name, "err", answers[i].why)
@@ -172,12 +173,23 @@ func (s *shard) askAll(ctx context.Context, questions []question) ([]answer, err
 		first, v := firstOf(ctx, agents, q.quiet,
 			func(ctx context.Context) (answer, error) { return s.askMember(ctx, q) },
 			func(ctx context.Context) (answer, error) { return s.askMarkers(ctx, q) })
+		if ctx.Err() == nil {
+			s.noteMute(q.member.Name, !v.answered() && !q.member.Removed && q.released == 0)
+		}
 		if !v.answered() {
 			return fmt.Errorf("agent %s does not answer (%w), nor does the raw store (%w); restore either", q.member.Name, v.agent, v.standIn)
 		}
 		answers[i], answers[i].why = first, v.agent
 		return nil
 	})
+}
+
+func (s *shard) noteMute(member string, mute bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.mute, member); mute {
+		s.mute[member] = true
+	}
 }
 
 func (s *shard) askMember(ctx context.Context, q question) (answer, error) {

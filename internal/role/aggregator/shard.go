@@ -34,10 +34,12 @@ type shard struct {
 	// begun counts the rounds that have begun. ended is the number of the last that succeeded.
 	begun, ended int
 	endedAt      time.Time
+	// mute has the members for which neither they nor a stand-in have answered since that round.
+	mute map[string]bool
 }
 
 func newShard(a *Aggregator, id int) *shard {
-	return &shard{Aggregator: a, id: id, cache: a.merged.NewCache(), turn: await.NewGate(1), endedAt: time.Now()}
+	return &shard{Aggregator: a, id: id, cache: a.merged.NewCache(), turn: await.NewGate(1), endedAt: time.Now(), mute: map[string]bool{}}
 }
 
 // changes answers from a round that began after the request arrived.
@@ -176,10 +178,11 @@ func (s *shard) report() controlapi.ShardReport {
 	defer s.mu.Unlock()
 	report := controlapi.ShardReport{Shard: s.id, Lag: time.Since(s.endedAt).Milliseconds(), Prepared: map[uint64]int{}}
 	for _, w := range s.view.writers {
-		if w.late && !w.Removed && s.view.holders[w] {
+		if w.late && !w.Removed && s.view.holders[w] && !s.mute[w.Name] {
 			report.Late = append(report.Late, w.Name)
 		}
 	}
+	report.Late = append(report.Late, slices.Sorted(maps.Keys(s.mute))...)
 	for _, c := range s.view.contributors {
 		if c.owner == nil {
 			report.Shared += len(c.sources)
@@ -193,7 +196,7 @@ func (s *shard) report() controlapi.ShardReport {
 		}
 		report.AgentMemory = max(report.AgentMemory, c.owner.memory)
 		report.AgentProcess = report.AgentProcess.Fuller(c.owner.process)
-		if c.owner.late {
+		if c.owner.late || s.mute[c.owner.Name] {
 			continue // whatever it has prepared, it delivers nothing now
 		}
 		for generation := range maps.Keys(c.prepared) {

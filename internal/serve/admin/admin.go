@@ -130,7 +130,7 @@ type Fleet struct {
 type Tally struct {
 	Agents  int `json:"agents"`
 	Sources int `json:"sources"`
-	// Late counts the agents that a stand-in answers for.
+	// Late counts the agents that do not answer for themselves.
 	Late int `json:"late"`
 	// Shared counts the sources with several writers, which a stand-in evaluates too.
 	Shared int `json:"shared"`
