@@ -6,7 +6,9 @@
 
 **Cause.** Durations have their own parser, which had no case for the empty text.
 
-**Fix.** It clears a duration that has no default.
+**Fix.** It clears a duration that has no default, and a number: `--write-port=` failed in the same way.
+
+A `--retention` under 56 hours was saved before the nodes refused it, so they restarted without end, in the next run too. `terrace up` now refuses it first.
 
 **Test.** `TestOnlyWhatIsGivenAnewChangesASetting`.
 

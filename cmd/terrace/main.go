@@ -81,7 +81,20 @@ func newParser(into *cli) (*kong.Kong, error) {
 	return kong.New(into, kong.Name("terrace"), kong.Vars{"version": version()},
 		kong.Description("Fast PromQL dashboards from summaries, with a stated bound."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig),
-		kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(decodeDuration)))
+		kong.TypeMapper(reflect.TypeFor[time.Duration](), clearable(kong.MapperFunc(decodeDuration))),
+		kong.TypeMapper(reflect.TypeFor[int](), clearable(kong.NewRegistry().RegisterDefaults().ForType(reflect.TypeFor[int]()))))
+}
+
+// clearable lets an empty value clear a setting that has no default.
+func clearable(next kong.Mapper) kong.MapperFunc {
+	return func(ctx *kong.DecodeContext, into reflect.Value) error {
+		if ctx.Scan.Peek().Value != "" || ctx.Value.HasDefault {
+			return next.Decode(ctx, into)
+		}
+		ctx.Scan.Pop()
+		into.SetZero()
+		return nil
+	}
 }
 
 // decodeDuration takes Prometheus's form of a duration, such as 15d, as well as Go's, such as 1.5h.
@@ -89,10 +102,6 @@ func decodeDuration(ctx *kong.DecodeContext, into reflect.Value) error {
 	var text string
 	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
 		return err
-	}
-	if text == "" && !ctx.Value.HasDefault { // clears a setting
-		into.SetZero()
-		return nil
 	}
 	d, err := time.ParseDuration(text)
 	if long, longErr := model.ParseDuration(text); err != nil && longErr == nil {

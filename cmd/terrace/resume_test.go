@@ -32,8 +32,9 @@ func TestOnlyWhatIsGivenAnewChangesASetting(t *testing.T) {
 	require.Equal(t, changed, up("--raw-tenant=", "--http-config=", "--shared-log=false"))
 	require.Equal(t, changed, up())
 
-	changed.Retention = 0
-	require.Equal(t, changed, up("--retention="))
+	changed.Retention, changed.QueryPort = 0, 0
+	require.Equal(t, changed, up("--retention=", "--query-port="))
+	require.ErrorContains(t, (&upCommand{Retention: time.Hour}).Validate(), "set it to that or more")
 
 	up("--demo", "--queries", "q", "--replace-store", "id")
 	require.Equal(t, changed, up(), "these act once")

@@ -70,6 +70,9 @@ func (c *upCommand) Validate() error {
 	if min(c.QueryPort, c.WritePort) < 0 || max(c.QueryPort, c.WritePort) > math.MaxUint16 {
 		return errors.New("--query-port and --write-port take a number from 1 to 65535")
 	}
+	if c.Retention != 0 && c.Retention < plan.LeastRetention {
+		return fmt.Errorf("--retention is %v, but writes are accepted back to %v: set it to that or more", c.Retention, plan.LeastRetention)
+	}
 	if c.WebConfig != "" && c.Demo {
 		return errors.New("the demo's senders have no credentials; leave out --demo or --web-config")
 	}

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 )
@@ -25,6 +26,9 @@ const DirectWriter = "@direct"
 // DefaultRetention is how long the raw store keeps samples, in milliseconds, unless the operator says otherwise.
 // It covers a day's graph of a 30-day window, and the longest reach that a plan may have.
 const DefaultRetention = 35 * 24 * 60 * 60 * 1000
+
+// LeastRetention is how far out of order the raw store must take samples.
+const LeastRetention = 56 * time.Hour
 
 // Catalog is the state of the cluster, less the plans and rosters that it names.
 type Catalog struct {

@@ -108,8 +108,8 @@ func (c *controller) serve(ctx context.Context, s store.Store) error {
 	if err := checkSourceLabels(c.options.SourceLabels); err != nil {
 		return err
 	}
-	if r := c.options.RawRetention; r != 0 && r < leastRetention {
-		return fmt.Errorf("--raw-retention is %v, but writes are accepted back to %v: the store must keep them that long", r, leastRetention)
+	if r := c.options.RawRetention; r != 0 && r < plan.LeastRetention {
+		return fmt.Errorf("--raw-retention is %v, but writes are accepted back to %v: the store must keep them that long", r, plan.LeastRetention)
 	}
 	c.store = s
 	c.registerMetrics()

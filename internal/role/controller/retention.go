@@ -15,9 +15,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 )
 
-// leastRetention is how far out of order the store must take samples.
-const leastRetention = 56 * time.Hour
-
 // retaining is a raw store that may know its own retention.
 type retaining interface {
 	Retention(context.Context) (int64, error)
