@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/platform/port"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
@@ -39,6 +40,24 @@ func TestNoClusterFormsOnACortexThatDropsHistograms(t *testing.T) {
 		}
 		return err
 	}))
+}
+
+func TestCortexTakesAHistogramOfTheMostBuckets(t *testing.T) {
+	t.Parallel()
+	store, at := cortextest.Start(t).Direct, pastMinute()
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, "sum(histogram_count(h))")}, Args: []string{"--raw-url", store.URL, "--raw-write-url", store.WriteURL}})
+	series := prompb.TimeSeries{Labels: []prompb.Label{{Name: "__name__", Value: "h"}, {Name: "host", Value: "a"}}}
+	for _, back := range []time.Duration{0, time.Minute, 20 * time.Hour} {
+		series.Histograms = []prompb.Histogram{{
+			Count: &prompb.Histogram_CountFloat{CountFloat: native.MaxBuckets / 2}, ZeroCount: &prompb.Histogram_ZeroCountFloat{}, Schema: 8, Timestamp: at.Add(-back).UnixMilli(),
+			PositiveSpans: slices.Repeat([]prompb.BucketSpan{{Offset: 1, Length: 1}}, native.MaxBuckets), PositiveCounts: slices.Repeat([]float64{0.5}, native.MaxBuckets),
+		}}
+		c.Write(0, series)
+		c.Wait()
+		for _, source := range []string{"raw", "summary"} {
+			require.InDelta(t, native.MaxBuckets/2, c.Value("sum(histogram_count(h))", at.Add(-back), source), 0)
+		}
+	}
 }
 
 // The audit comes to a source every two minutes, which is what makes this long.

@@ -40,11 +40,25 @@ func Start(ctx context.Context, command []string, out io.Writer) error {
 	s.tellRing = func(past history) error {
 		return s.herald(ctx, command, append(slices.Clip(env), past.variable()), out)
 	}
+	serving := withHistogramLimit(ctx, command)
 	past, err := s.prepare(ctx, announceFor, holdFor, out)
 	if err != nil {
 		return err
 	}
-	return syscall.Exec(program, command, append(env, past.variable()))
+	return syscall.Exec(program, serving, append(env, past.variable()))
+}
+
+// withHistogramLimit has Cortex take as large a native histogram as an agent does, with room for counts that an agent sends as floats.
+// Its file has no such setting, and a release from before the limit has no such flag.
+func withHistogramLimit(ctx context.Context, command []string) []string {
+	const flag, limit = "validation.max-native-histogram-size-bytes", "2097152"
+	if _, given := flagValue(command[1:], flag); given {
+		return command
+	}
+	if help, _ := exec.CommandContext(ctx, command[0], "-help").CombinedOutput(); !strings.Contains(string(help), flag) {
+		return command
+	}
+	return slices.Insert(slices.Clone(command), 1, "-"+flag+"="+limit)
 }
 
 // prepare returns once Cortex may be started, and its start has been announced for some time. That is longer if it is held back.
