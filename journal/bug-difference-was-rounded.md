@@ -15,11 +15,15 @@ Deviations and deltas make such values equal in the same way. Where what is left
 The Prometheus engine has no hook in its operators. So each operand is replaced by a ticket, the engine matches and subtracts those, and the result names both floats.
 Matching, fill values, notices and errors thus stay the engine's.
 
+Beside 3e0808c on real processes, `total - good - bad != 0` and `total - good == bad` then came partly from raw, since the worst case of the sums' rounding is large beside a few errors.
+So operands that the rule finds equal are not doubted again.
+
 **Not chosen.** Leaving raw without any rule, and sending every near-zero to it. Two equal sums of fractions are the normal state of an alert such as `total - good > 0`.
 Summaries cannot tell them from sums that differ in Prometheus's last digit, so that alert would be raw at every step, and a large fleet would refuse it.
 Of a raw answer with no rule, equal operands on summaries, and one answer on both paths, only two can be had. The zero is what Prometheus gives for sums 1.4e-14 away.
 
 **What remains.** A difference that is not zero and ties with a threshold far below its sums still goes by the last digit if the query has `%`, `^` or an operator that carries no bounds.
+It can also tie from summaries and not from raw, if it is under about 1e-5 of its sums.
 Either answer is Prometheus's for some order of the terms, which is the definition of exact. Refusing those would make `delta(sum(x)[5m:1m]) - 1 > 0` raw for good.
 
 **Tests.** `TestAFilterShowsTheDifferenceThatItIsGiven`, `TestAFilterOfSumsThatCancelFallsTheSameWayOnEveryPath`, `TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath` and

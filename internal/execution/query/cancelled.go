@@ -47,7 +47,7 @@ func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 	var open []bool
 	ev.run.Inner(ev.run.Times, func(run *kernel.Run) {
 		again := *ev
-		again.run, again.blurred = run, true
+		again.run, again.blurred, run.KeepsTies = run, true, !ev.met.signed
 		_, err = again.table(ctx, expr, true)
 		open = run.Undecided
 	})

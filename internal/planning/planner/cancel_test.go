@@ -135,12 +135,15 @@ func TestADifferenceThatTheLastDigitDecidesComesFromRaw(t *testing.T) {
 		// The parts of each term move, and their changes add up to nothing.
 		moves = `sum by (term) (level) - sum by (term) (level offset 1m)`
 		tenth = `(sum(level) * 1e6 + 0.1) - sum(sum by (term) (level)) * 1e6`
-		all   = `sum(level) - sum(level{term="0"}) - sum(level{term="1"}) - sum(level{term="2"})`
+		// These are equal, and small beside the sums.
+		few, rest = `sum(level) / 1000`, `sum(level) * 1.001 - sum(sum by (term) (level))`
+		all       = `sum(level) - sum(level{term="0"}) - sum(level{term="1"}) - sum(level{term="2"})`
 	)
 	for text, needsRaw := range map[string]bool{
 		`sum(` + moves + `) != 0`: true, `sgn(sum(` + moves + `))`: true, tenth + ` > bool 0.1`: true, `floor((` + tenth + `) * 10)`: true,
 
 		moves + ` > bool 0`: false, moves + ` >= bool 0.3`: false, `floor(` + moves + `)`: false, `topk(2, ` + moves + `) > bool 0`: false,
+		rest + ` - ` + few + ` != bool 0`: false, rest + ` == bool ` + few: false, rest + ` > bool ` + few: false,
 		all + ` != bool 0`: false, `1 - sum(level) / sum(sum by (term) (level)) > bool 0`: false, `1 / (` + gap + `)`: false,
 		`(` + moves + `) ^ 2 > bool 1`: false, `(time() - sum(level)) % 7`: false, `sum(wholes) - sum(wholes offset 1m) > bool 0`: false,
 	} {
