@@ -21,7 +21,8 @@ Padding the operands to one layout was tried, on the library's `Sub` and `Compac
 | One layout, and every other bucket equal | 0.3 ms | 61 ms |
 
 So it mends one case, and leaves the last, which is a counter's usual one. There the cost lies in the result, which nothing outside the engine sees before it is compacted.
-Only a second implementation of the operators would avoid it. A lower limit on buckets would refuse what released versions take.
+Only a second implementation of the operators would avoid it. A lower limit on buckets would refuse what released versions take. So would a limit on how many such series a query reads, since sums of one layout are quick.
+Answering at the timeout and leaving the step to run on would free neither its core nor its memory. Those two were argued, and not built.
 
 **Test.** `TestAQueryOfTheLargestHistogramsStopsAtItsTimeout` in `internal/execution/query`.
 

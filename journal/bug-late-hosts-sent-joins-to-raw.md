@@ -30,6 +30,8 @@ A measurement now counts part keys too. A summary with under 16 for each part, o
 - Snapshots that an agent keeps for a pull. A stand-in has none, and the caches of three tiers are shared by engines with different cursors.
 - Having each result say which newer writes it may reflect. It would spare unplanned offsets, but not parts, where the writes do fall in between.
 - Hashing by a query's own coarser groups. The planner has no measure of how evenly those would spread.
+- Pulling again only the agents that wrote between two parts, until none has. Each pass would leave a small share of the last, but every result would have to name each agent's position,
+  through the caches of three tiers, and a stand-in has no position to hold. This was argued, and not built.
 
 **What remains.** These still need raw for the times that late hosts keep touching: a value over groups of different parts, such as an aggregation above a very large summary or a filter with several values;
 a short offset that the plan does not have, or that is on a subquery or a pooled quantile; and other uses of `@`. `TestALateHostLeavesAJoinOfPartsOnSummaries` is marked as expected to fail.

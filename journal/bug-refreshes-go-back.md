@@ -27,7 +27,8 @@ That first broke another promise: just after `terrace wait`, a query that had be
 **Panes that are steadily late.** At 20 s a panel returned to summaries within 4 refreshes, but at 30 s it stayed on raw: no pane was ever near enough to wait for.
 Raw has no lag, so a return needs waits about as long as the panes are late. Once the panes have passed the floor that first kept a query on raw, which shows that they advance,
 its instant requests wait up to 24 s, for 90 s. One wait of up to 45 s was tried first, but a dashboard gives up after 30 s, and raw had an exact answer at once (`TestRefreshesReturnWithoutAWaitThatADashboardGivesUpOn`).
-In that test's model, panes that are 40 s late now serve again within 90 s. At 45 s, when they are nearly past `max_lag` anyway, quick refreshes stay raw. `TestRefreshesReturnToSummariesThatAreSteadilyLate` shows the return,
+In that test's model, panes that are 40 s late now serve again within 90 s. At 45 s, when they are nearly past `max_lag` anyway, quick refreshes stay raw, and exact: `TestRefreshesReturnToPanesThatAreNearlyPastMaxLag` is marked as expected to fail.
+A return would need a longer wait, a raw answer that lags, or a refresh that goes back, and each breaks a promise. `TestRefreshesReturnToSummariesThatAreSteadilyLate` shows the return,
 and `TestRefreshesDoNotWaitLongForPanesThatHaveStopped` that an outage causes no such wait.
 
 **Tests.** `TestRefreshesDoNotGoBack`, `TestAGraphKeepsTheStepsThatItHad`, `TestARulerGetsTheTimeThatItAskedFor` and `TestTheEndOfARangeIsWaitedFor` in `internal/execution/query`, and `TestAWaitOutlastsARawAnswer` in `test/simulation`.

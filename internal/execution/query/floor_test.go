@@ -13,6 +13,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // ticking is a world whose panes land 5 seconds after their time, or later by late seconds. Its clock moves only while a query waits.
@@ -96,6 +97,20 @@ func TestRefreshesReturnWithoutAWaitThatADashboardGivesUpOn(t *testing.T) {
 			require.True(t, at < 3150 || answer[0] == FromSummary, "at %d: %v", at, answer)
 		}
 	})
+}
+
+func TestRefreshesReturnToPanesThatAreNearlyPastMaxLag(t *testing.T) {
+	xfail.Always(t, "a return from raw needs a wait about as long as the panes are late, and a dashboard gives up sooner")
+	w, last := newTicking(t), Origin("")
+	synctest.Test(t, func(t *testing.T) {
+		w.t, w.answerer, w.late = t, New(slowly{w}, w, Limits{}, nil), 100
+		require.Equal(t, FromRaw, w.ask(3001, Request{Query: rates})[0])
+		w.late = 45
+		for at := int64(3006); at < 3600; at = max(at+5, w.clock/1000) {
+			last = w.ask(at, Request{Query: rates})[0].(Origin)
+		}
+	})
+	require.Equal(t, FromSummary, last)
 }
 
 func TestRefreshesDoNotWaitLongForPanesThatHaveStopped(t *testing.T) {
