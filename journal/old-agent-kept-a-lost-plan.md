@@ -11,6 +11,11 @@ It kept the lost plan of that number, and an aggregator sent a plan only to an a
 
 Skipping numbers after a restore was rejected. It needs some node to notice the restore first, and a cluster that is only copied would get ten-digit generations.
 
-**Test.** `TestAnAgentOfAnEarlierReleaseIsSentEachPlanUnasked` in `internal/role/aggregator`.
+**The same mistake with claims.** An old agent also wrote on under claims that it had made since the backup. Its hosts passed for direct sources, and summaries lagged for good: 18 for 32.
+Nothing makes such an agent claim again, so aggregators now hand over the claims of the rosters that they drop, and the controller makes those of old agents again. A fleet with no old agent is left to claim by itself.
+
+**Tests.** `TestAnAgentOfAnEarlierReleaseIsSentEachPlanUnasked` and `TestTheClaimsOfALostHistoryAreKeptForTheController` in `internal/role/aggregator`, and `TestTheLostClaimsOfAgentsOfAnEarlierReleaseAreMadeAgain` in the controller's `rules`.
 
 **Cost.** One more call to each old agent for each generation, and whenever its sources or its aggregator change.
+
+**What remains.** If the aggregators have lost their disks too, nobody knows those claims until that agent restarts.

@@ -71,6 +71,8 @@ type WhoisRequest struct{ Agent, URL string }
 // RecallRequest has, for each member, when its last claim was released, or 0 if it held one.
 type RecallRequest struct {
 	Members map[string]int64
+	// Held has the claims that they held, each member's as the request that would make them again.
+	Held []EnrolRequest `cbor:",omitempty"`
 	// Began is when its oldest claim was made, or 0.
 	Began int64 `cbor:",omitempty"`
 	// Position, Direct and Imported are those of the lost catalog, and Warned has its losses that nobody can mend.

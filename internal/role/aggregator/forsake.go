@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -53,6 +54,7 @@ func Forsake(dir string) error {
 		maps.DeleteFunc(members, func(_ string, until int64) bool { return until != 0 && until < expired })
 	}
 	for _, roster := range state.Rosters {
+		r.Held = append(r.Held, heldIn(roster, state.Catalog)...)
 		for _, source := range roster.Sources {
 			for _, c := range source.Claims {
 				if c.Added > 0 {
@@ -72,6 +74,25 @@ func Forsake(dir string) error {
 	return os.RemoveAll(path)
 }
 
+// heldIn returns the enrolments that would make the claims of a roster again, less those that were released.
+func heldIn(roster *plan.Roster, c *plan.Catalog) (held []controlapi.EnrolRequest) {
+	if c == nil || roster.Shard >= len(c.Shards) {
+		return nil
+	}
+	for _, m := range roster.Members {
+		r := controlapi.EnrolRequest{Agent: m.Agent, Member: m.Name, URL: m.URL, Region: c.Shards[roster.Shard].Region, Position: math.MaxInt64}
+		for _, source := range roster.Sources {
+			if i := slices.IndexFunc(source.Claims, func(c plan.Claim) bool { return c.Member == m.Name && c.Released == 0 }); i >= 0 {
+				r.Claim, r.Position = append(r.Claim, source.Source), min(r.Position, source.Claims[i].Since)
+			}
+		}
+		if len(r.Claim) > 0 && m.Name != plan.DirectWriter {
+			held = append(held, r)
+		}
+	}
+	return held
+}
+
 // recall passes on what Forsake has kept. The controller takes the first report to mean that it has.
 func recall(ctx context.Context, controller *controlapi.Client, dir string) {
 	r, err := recallFile(dir).Load()
@@ -80,7 +101,7 @@ func recall(ctx context.Context, controller *controlapi.Client, dir string) {
 			for name, until := range r.Members {
 				r.Members[name] = cmp.Or(until, max(time.Now().UnixMilli(), int64(r.Position)))
 			}
-			r.Told = true
+			r.Told, r.Held = true, nil
 			_ = recallFile(dir).Save(r) // telling it again is harmless
 			return
 		}

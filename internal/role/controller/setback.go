@@ -111,12 +111,20 @@ func (w *lossWatch) recall(ctx context.Context, r controlapi.RecallRequest) (_ w
 		}
 	}
 	r.Members = members
-	return wire.Empty{}, w.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
+	if err := w.change(ctx, size{records: batchRecords}, func(ch *rules.Change) error {
 		if !ch.Recall(r, len(w.rings)) {
 			return wire.Errorf(wire.Busy, "the controller has yet to look at the raw store")
 		}
 		return nil
-	})
+	}); err != nil {
+		return wire.Empty{}, err
+	}
+	var lost []controlapi.EnrolRequest
+	err = w.replica.peek(func(s *rules.State) { lost = s.LostOfOutdated(r.Held) })
+	for i := 0; i < len(lost) && err == nil; i++ {
+		err = w.changeEach(ctx, lost[i].Claim, func(ch *rules.Change, some []plan.Source) { ch.Reclaim(lost[i], some) })
+	}
+	return wire.Empty{}, err
 }
 
 // unrecalled returns the aggregators that may still know of agents which a setback has taken from the catalog.

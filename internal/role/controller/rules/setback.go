@@ -140,6 +140,37 @@ func (c *Change) Recall(r controlapi.RecallRequest, rings int) bool {
 	return true
 }
 
+// LostOfOutdated returns those of a lost history's claims that the catalog lacks, and whose members may run an earlier release.
+// Such an agent cannot tell that the catalog has gone back, and writes on without claiming again.
+func (s *State) LostOfOutdated(held []controlapi.EnrolRequest) (lost []controlapi.EnrolRequest) {
+	mixed := slices.ContainsFunc(slices.Collect(maps.Keys(s.members)), func(name string) bool { return name != plan.DirectWriter && s.Outdated(name) })
+	for _, r := range held {
+		if CheckEnrol(r) != nil || !s.Outdated(r.Member) && (s.members[r.Member] != nil || !mixed) {
+			continue
+		}
+		r.Claim = slices.DeleteFunc(slices.Clone(r.Claim), func(source plan.Source) bool {
+			_, kept := s.sources[source].held(r.Member)
+			return kept
+		})
+		if len(r.Claim) > 0 {
+			lost = append(lost, r)
+		}
+	}
+	return lost
+}
+
+// Reclaim makes some of those claims again. It changes no member that the catalog has.
+func (c *Change) Reclaim(r controlapi.EnrolRequest, sources []plan.Source) {
+	if c.members[r.Member] == nil && AgentOf(r.Member) == r.Agent {
+		c.admit(controlapi.EnrolRequest{Agent: r.Agent, Member: r.Member, URL: r.URL, Region: r.Region})
+	}
+	for _, source := range sources {
+		if _, held := c.sources[source].held(r.Member); !held && c.Outdated(r.Member) {
+			c.claim(r.Member, source, r.Position)
+		}
+	}
+}
+
 // trimRecalled forgets the members that have claims again, or that could no longer send anything, once no setback waits for them.
 // Any later loss that reaches back to the latter is warned of for its age.
 func (c *Change) trimRecalled() {

@@ -201,3 +201,23 @@ func TestAReplicaThatAnAgentCouldNotFillIsRemembered(t *testing.T) {
 	})
 	require.Equal(t, "a", w.Ring(0).Unfilled.Address)
 }
+
+func TestTheLostClaimsOfAgentsOfAnEarlierReleaseAreMadeAgain(t *testing.T) {
+	w := newWorld(t)
+	var held []controlapi.EnrolRequest
+	for _, agent := range []string{"new", "old", "unknown"} {
+		held = append(held, controlapi.EnrolRequest{Agent: agent, Member: agent, URL: "http://" + agent, Position: 5, Claim: []plan.Source{plan.Source("host=" + agent)}})
+	}
+	w.enrol(controlapi.EnrolRequest{Agent: "new", URL: "http://new", ClaimsFirst: true})
+	require.Empty(t, w.LostOfOutdated(held), "an upgraded fleet claims by itself")
+
+	w.enrol(controlapi.EnrolRequest{Agent: "old", URL: "http://old"})
+	lost := w.LostOfOutdated(held)
+	require.Equal(t, held[1:], lost)
+	for _, r := range lost {
+		w.do(func(c *Change) { c.Reclaim(r, r.Claim) })
+		require.Equal(t, r.Member+"/1", w.owner(r.Claim[0]))
+		require.Equal(t, r.Position, w.enrolment(r.Claim[0]).Claims[0].Since)
+	}
+	require.Empty(t, w.LostOfOutdated(held))
+}
