@@ -22,6 +22,7 @@ otherwise the restored agent's first write would hide the one that it lacks.
 |---|---|
 | The time of a file's last change | `chown -R` moves it, and so does the manual's backup script, which makes hard links. |
 | Any restart of the machine counts | A site that loses power would have a lasting warning for nothing. |
+| A lasting warning whenever the catalog has gone back | It was tried. It covers the agent that went back too, but then every restore of the core warns for good, though all is back. |
 | An engine's cursor as the witness | It needs a plan, and the receipt is signed before any round. |
 
 **Tests.** `TestAnAgentThatGoesBackWithTheStoreSignsShort` and `TestACopyOfADiskThatHasMetAWholeStoreSignsWhole` in `internal/role/agent`, `TestANewLeaderKnowsAnAgentsLastWriteBeforeALoss` in `internal/role/controller`, and `TestWhatAnAgentLosesWithTheStoreIsWarnedOfForGood` and `TestASnapshotOfTheStoreAndAnAgentIsWarnedOf` in `test/cluster`.
@@ -29,5 +30,6 @@ otherwise the restored agent's first write would hide the one that it lacks.
 **Cost.** An agent whose folder is moved by copying while a loss is open causes a lasting warning, though it may have had everything. The leader makes one more call a second to the embedded store,
 or a read of each ring every 2 s, and one more commit every 5 s. Past 500 agents both are 10 ms apart for each agent. An agent that restarts in a loss signs only once it reaches a controller.
 
-**What remains.** Nothing can tell if the catalog goes back with both (`TestASnapshotOfAnAgentThatGoesBackWithTheStoreAndTheCatalogSignsShort`). Nor is a snapshot found out that is newer than the leader's last reading, or than its last save if it dies.
+**What remains.** Nothing tells if the catalog goes back with both (`TestASnapshotOfAnAgentThatGoesBackWithTheStoreAndTheCatalogSignsShort`).
+If the engines go back too, nothing can: each disk is then just as after a loss of power at that moment. If one ran on, its cursors could, which is not built. Nor is a snapshot found out that is newer than the leader's last reading, or than its last save if it dies.
 That is 1 to 7 s in a fleet of 500, and 400 s on Cortex with 40,000 agents.

@@ -9,6 +9,7 @@
 | An agent took a minute to send 8 hours again. From 13 s on, answers were empty, and exact. | It gave its answer only after the resend. | An agent that finds a marker gone first tells the controller, which opens a loss. That also covers one that returns after the 12 s. |
 | A snapshot of the running store's disk, with the agent away: no warning. From reading. | It looks like a loss of power, which loses nothing. | After another boot or on another device, silence is warned of too, unless the last run that the leader saw had stopped cleanly. |
 | A store that was stopped and moved by copying warned for good of an agent that had just died. | Every copy counted. | Not one of that run's clean stop, if the leader has watched since. |
+| A machine with the store and its controller went back to a snapshot from when it was shut down, with the agent away: no warning. From reading. | It looks like a planned restart. | It counts as one only if the last pulse is under 15 minutes old. |
 
 Warning of a silent agent after every unwatched start was rejected. Each resume of a cluster with a retired agent would warn for good, and rebuild the plan.
 
@@ -16,9 +17,17 @@ The first fix had an agent report the markers that its log brought back after a 
 An agent now reports none that a notice covers (`TestAMarkerThatIsGoneIsReportedUnlessItsLossWasAnnounced`).
 
 **Tests.** In `internal/role/controller`: `TestACopyOfTheStoreIsWarnedOfUntilEachAgentHasLooked`, `TestAgentsLookAfterTheStoresMachineHasRestarted` and `TestAMarkerThatAnAgentFindsGoneOpensALoss`.
-`TestASnapshotThatHasTheLastPulseIsWarnedOfWhileAnAgentIsAway` and `TestAStoreThatWasStoppedCleanlyLeavesNoWarningOfADeadAgent` there too. `TestARestoreThatNoPulseShowsIsWarnedOf` in `test/cluster`.
+`TestASnapshotThatHasTheLastPulseIsWarnedOfWhileAnAgentIsAway` and `TestAStoreThatWasStoppedCleanlyLeavesNoWarningOfADeadAgent` there too, and `TestASnapshotOfAStoppedStoreIsWarnedOfWhileAnAgentIsAway`. `TestARestoreThatNoPulseShowsIsWarnedOf` in `test/cluster`.
 
-**Cost.** After a loss of power, or a move by copying that no leader watched, answers warn of agents that had died in the last 90 minutes. If they never return, that stays.
+**Cost.** After a loss of power, a shutdown of over 15 minutes with no controller running, or a move by copying that no leader watched, answers warn of agents that had died in the last 90 minutes. If they never return, that stays.
 
-**What remains.** A snapshot that was taken after a clean stop and has the last pulse, as when the controllers' disks go back with it, looks like a long pause. Unless some node ran on, no answer warns until the agent is back.
-Warning then would follow every planned restart of the machine. An agent whose disk was emptied as well has no marker to look for.
+**What remains.** An agent may write without a controller until it has been silent for 90 minutes. So take two histories: in one a silent agent has written nothing, and in the other it wrote once
+to a run of the store that a snapshot has undone. Every node that is left has the same state in both. Any rule therefore either warns for nothing in the first, or misses the hole in the second.
+Only a store that took no writes without a controller would tell them apart, and writes are promised to outlast the controllers. Each way out was built and tried.
+
+| Attempt | Result |
+|---|---|
+| Warn after every unwatched restart of the machine | It finds every such snapshot, and a planned restart with a dead agent warns for good. So a snapshot that is under 15 minutes old still passes (`TestASnapshotThatIsMinutesOldIsWarnedOfToo`). |
+| After a loss of power, excuse an agent whose last known write is over 2 minutes old | The false warning goes, and so does the true one of `TestASnapshotThatHasTheLastPulseIsWarnedOfWhileAnAgentIsAway`. |
+
+An agent that was [removed](remove-did-nothing.md) beforehand causes no warning. One whose disk was emptied as well has no marker to look for.

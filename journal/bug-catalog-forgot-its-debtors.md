@@ -19,4 +19,4 @@
 With a dead aggregator answers warn until it is back or removed.
 
 **What remains.** An agent that the catalog lacks is not warned of while it is away, if its aggregators have lost their disks or were restored too, or if the catalog lacks those as well. It tells the controller when it returns.
-`TestACatalogThatGoesBackWithItsAggregatorsWarnsOfAnAgentThatItLacks` shows it. The only cure would be a warning after every restore of the core.
+`TestACatalogThatGoesBackWithItsAggregatorsWarnsOfAnAgentThatItLacks` shows it. No node that is left has heard of that agent, so the only cure is a warning after every restore of the core. That was tried, and makes each such restore warn for good though all is back.

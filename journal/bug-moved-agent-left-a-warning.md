@@ -16,3 +16,5 @@ An agent now reads its former members' markers at each look, and signs no more f
 **Cost.** One more read at each look, for 50 hours after a move.
 
 **What remains.** An agent that has moved to another machine, or as a copy, still needs `terrace node remove`. Nothing tells that from a clone.
+Excusing a former member that the leader has not seen write was tried. It ends the warning, but also if the original wrote its one batch after the leader's last reading, or while no leader ran.
+That is a hole with no warning, so it was not kept. [The same two histories](bug-backup-with-the-last-pulse.md) stand in the way of any other rule.

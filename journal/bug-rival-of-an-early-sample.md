@@ -21,3 +21,4 @@ A trial of that with no controller showed a second gap. On the embedded store an
 Keeping the gate shut until the first agent returns is the only way to stop that: while it is away, the second sees the same whether or not there was a first value.
 It would have to refuse every sample of that host up to the loss. That is just the backlog which a sender brings when its agent has died, and a sender retries its oldest batch first.
 So the host would send nothing for up to 46 hours, and lose its own queue. We kept the failover.
+Letting the first value win when its agent returns is no better, since the second was acknowledged too.

@@ -222,17 +222,30 @@ func TestAStoreThatWasStoppedCleanlyLeavesNoWarningOfADeadAgent(t *testing.T) {
 	}
 }
 
-func TestASnapshotOfAStoppedStoreIsWarnedOfWhileAnAgentIsAway(t *testing.T) {
-	xfail.Always(t, "a snapshot of a cleanly stopped store that has the last pulse passes for a pause, until the agent whose writes it lacks is back")
+// warnsAfterOff reports whether answers warn of a silent agent, after the machine of a store and its controllers seems to have been shut down.
+func warnsAfterOff(t *testing.T, off time.Duration) (warns bool) {
 	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
 		c.stop(replicas...)
+		time.Sleep(off)
 		raw.locked(func() { raw.origin.Boot, raw.follows = "second", raw.started.UnixMilli() })
 		raw.restart(0)
 		raw.sign(rawclient.Whole, "a")
 		start()
 		time.Sleep(time.Minute)
-		require.NotEmpty(c, raw.reader.Losses())
+		require.NoError(c, raw.read(c.Context()))
+		warns = len(raw.reader.Losses()) > 0
 	})
+	return warns
+}
+
+func TestASnapshotOfAStoppedStoreIsWarnedOfWhileAnAgentIsAway(t *testing.T) {
+	require.True(t, warnsAfterOff(t, 20*time.Minute))
+	require.False(t, warnsAfterOff(t, 10*time.Minute), "a planned restart")
+}
+
+func TestASnapshotThatIsMinutesOldIsWarnedOfToo(t *testing.T) {
+	xfail.Always(t, "a snapshot of a cleanly stopped store that is under 15 minutes old passes for a restart, until the agent whose writes it lacks is back")
+	require.True(t, warnsAfterOff(t, 0))
 }
 
 // The agent cannot sign for its former member if it has moved as a copy, or was emptied since.

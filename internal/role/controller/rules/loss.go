@@ -16,6 +16,8 @@ const (
 	second = int64(time.Second / time.Millisecond)
 	// lastGasp is how long after it stopped answering the controller a machine may still have taken writes.
 	lastGasp = 600 * second
+	// rebootTakes is more than a machine takes to restart.
+	rebootTakes = 900 * second
 	// missesAfter is how long a replica is silent before it is taken to miss writes. Until then they wait for it.
 	missesAfter = 5 * second
 	// directPause is how long after the catalog's Ring.Direct the embedded store may still have taken a write without an agent.
@@ -204,8 +206,9 @@ func (r Ring) Observe(s Sighting, earlier []plan.Loss) (Ring, *plan.Loss) {
 		loss.State, loss.Machine = plan.Covered, found.returned
 	case unwatched:
 		lost, loss.Unwatched = pane.Set(pane.Span{From: last, To: s.Now}), true
-		// A snapshot of a running store's disk looks just like a loss of power. A folder that was stopped cleanly lacks only a run that nobody saw.
-		loss.Copied = (found.copied || found.rebooted) && !found.follows || found.copied && s.Unwatched
+		// A snapshot of a running store's disk looks just like a loss of power. A folder that was stopped cleanly lacks only a run that nobody saw,
+		// for which a mere restart of its machine leaves no time.
+		loss.Copied = (found.copied || found.rebooted) && !found.follows || s.Unwatched && (found.copied || found.rebooted && s.Now-last > rebootTakes)
 	default:
 		return next, nil
 	}
