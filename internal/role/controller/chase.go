@@ -40,6 +40,8 @@ type lossID struct {
 type chased struct {
 	// told is when this leader first reached all agents with the notice, or was refused that, or zero.
 	told, reminded, counted, warned time.Time
+	// before is how long earlier leaders had waited.
+	before time.Duration
 	// restored says that the controller's own markers have been mended.
 	restored bool
 	// reported says that a loss which only asks has been found to be a real one.
@@ -54,8 +56,13 @@ type chased struct {
 // chase tells the agents of each loss, and settles it once they have all answered or have had their time.
 func (w *lossWatch) chase(ctx context.Context) error {
 	var catalog *plan.Catalog
-	replaced := false
-	if err := w.replica.peek(func(s *rules.State) { catalog, replaced = s.Catalog(), s.Replaced(len(w.rings)) }); err != nil || replaced {
+	replaced, waited := false, map[lossID]time.Duration{}
+	if err := w.replica.peek(func(s *rules.State) {
+		catalog, replaced = s.Catalog(), s.Replaced(len(w.rings))
+		for _, loss := range catalog.Losses {
+			waited[lossID{loss.Ring, loss.Arrived.To}] = s.Ring(loss.Ring).Waited[loss.Arrived.To]
+		}
+	}); err != nil || replaced {
 		return err
 	}
 	current := map[lossID]*chased{}
@@ -69,7 +76,7 @@ func (w *lossWatch) chase(ctx context.Context) error {
 		}
 		id := lossID{loss.Ring, loss.Arrived.To}
 		if current[id] = w.chased[id]; current[id] == nil {
-			current[id] = &chased{receipts: map[string]rawclient.Receipt{}, recalled: map[string]bool{}}
+			current[id] = &chased{receipts: map[string]rawclient.Receipt{}, recalled: map[string]bool{}, before: waited[id]}
 		}
 		failed = errors.Join(failed, w.chaseOne(ctx, loss, current[id]))
 	}
@@ -104,12 +111,15 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 	if err := w.replica.peek(func(s *rules.State) { t = w.count(s, loss, c) }); err != nil || c.told.IsZero() {
 		return errors.Join(c.failure, err)
 	}
+	if loss.Awaited() {
+		w.rings[loss.Ring].noteWaited(loss, c.before+time.Since(c.told))
+	}
 	if loss.Unwatched && loss.State == plan.Open && !t.short {
 		if t.short, err = w.isWitnessed(ctx, loss); err != nil {
 			return err
 		}
 	}
-	settle, patience := func(ch *rules.Change) { ch.Settle(loss, len(t.silent), t.short) }, overdueAfter
+	settle, patience := func(ch *rules.Change) { ch.Settle(loss, len(t.silent), t.short) }, max(overdueAfter-c.before, w.oneLook())
 	if loss.Unwatched {
 		patience = unwatchedPatience
 	}
@@ -144,6 +154,27 @@ func (w *lossWatch) chaseOne(ctx context.Context, loss plan.Loss, c *chased) err
 	}
 	defer w.rings[loss.Ring].hurry.Send() // Readers without a leader go by the last pulse, which still calls the loss open.
 	return w.do(ctx, settle)
+}
+
+func (r *ringWatch) noteWaited(loss plan.Loss, waited time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.waited == nil {
+		r.waited = map[int64]time.Duration{}
+	}
+	r.waited[loss.Arrived.To] = waited
+}
+
+// waitedFor returns Ring.Waited for some losses, given what was last saved, and forgets all others.
+func (r *ringWatch) waitedFor(losses []plan.Loss, saved map[int64]time.Duration) map[int64]time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	waited := map[int64]time.Duration{}
+	for _, l := range losses {
+		waited[l.Arrived.To] = max(r.waited[l.Arrived.To], saved[l.Arrived.To])
+	}
+	r.waited = maps.Clone(waited)
+	return waited
 }
 
 // lost implements controlapi.Lost. The store has every pulse, or a loss would be known, so it has all that arrived before the last of them.

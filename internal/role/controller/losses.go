@@ -101,6 +101,8 @@ type ringWatch struct {
 
 	mu    sync.Mutex
 	known rules.Ring
+	// waited is what the next save is to have as Ring.Waited.
+	waited map[int64]time.Duration
 	// checked is when the last probe began that could read the ring. Any loss from before then is in the catalog.
 	checked time.Time
 	// probed is closed and replaced after each probe.
@@ -194,6 +196,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		}
 	}
 	next, loss := known.Observe(sighting, unmended)
+	next.Waited = ring.waitedFor(unmended, known.Waited)
 	if loss != nil && !loss.Unwatched {
 		w.log.Warn("The raw store may have lost acknowledged writes; agents will send them again", "ring", ring.index+1,
 			"since", time.UnixMilli(loss.Arrived.From).UTC(), "reads_refused", loss.State == plan.Open)

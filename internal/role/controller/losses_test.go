@@ -247,6 +247,24 @@ func TestAnAgentThatDoesNotComeBackTurnsTheRefusalIntoAWarning(t *testing.T) {
 	})
 }
 
+func TestANewLeaderGoesOnWithTheWaitForAgents(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		raw.restart(20 * time.Second)
+		raw.sign(rawclient.Whole, "a")
+		time.Sleep(2 * time.Minute)
+		start()
+		time.Sleep(2 * time.Minute)
+		c.stop(replicas...)
+		time.Sleep(time.Hour)
+		start()
+		time.Sleep(50 * time.Second)
+		require.ErrorContains(c, raw.read(c.Context()), "may have lost writes", "agents may need a leader, so the time without one does not count")
+		time.Sleep(30 * time.Second)
+		require.NoError(c, raw.read(c.Context()))
+		require.Equal(c, plan.Overdue, c.state().Catalog().Losses[0].State)
+	})
+}
+
 func TestALossGrowsToWhatTheWorstReadLacks(t *testing.T) {
 	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
 		time.Sleep(20 * time.Minute)

@@ -60,6 +60,8 @@ type Ring struct {
 	Unfilled Emptied `cbor:",omitzero"`
 	// Lost is the end of the last span that each replica behind a load balancer has said it may have lost, by name.
 	Lost map[string]int64 `cbor:",omitempty"`
+	// Waited is how long leaders have waited for agents to mend each of its losses, by the loss's end.
+	Waited map[int64]time.Duration `cbor:",omitempty"`
 	// Store is the identity that the store had.
 	Store string `cbor:",omitempty"`
 }
