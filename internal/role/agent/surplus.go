@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // A foreign store keeps no list of the writes that pass no agent, and the controller's audit comes to a source of a large fleet
@@ -27,6 +28,8 @@ const (
 	// surplusInFlight is how long the store may be ahead of the agent in a write of its own.
 	surplusInFlight = 10 * time.Second
 	surplusSources  = 20
+	// surplusSamples is what rawclient.SparingSeries have at one a minute. Fewer need no sparing read.
+	surplusSamples = 4 * rawclient.SparingSeries
 )
 
 var errNotWhole = errors.New("the agent's copy is being refilled, or a write is in doubt")
@@ -60,18 +63,26 @@ func (a *Agent) runSurplus(ctx context.Context) {
 func (a *Agent) takeInSurplus(ctx context.Context, sources []plan.Source, span pane.Span) error {
 	counting, cancel := context.WithTimeout(ctx, surplusEvery)
 	defer cancel()
-	stored, err := evaluate.Count(counting, a.opts.Raw, a.sourceLabels, sources, span, math.MaxInt)
-	lacks := func() bool {
-		held := 0
+	var err error
+	held := func() (samples int) {
 		for i := 0; i < len(sources) && err == nil; i++ {
 			var reply pull.CountReply
 			if reply, err = a.Count(counting, pull.CountRequest{Member: a.member, Source: pull.Owned{Source: sources[i]}, Span: span}); err == nil && !reply.Whole {
 				err = errNotWhole
 			}
-			held += reply.Samples
+			samples += reply.Samples
 		}
-		return err == nil && held < stored
+		return samples
 	}
+	reading := counting
+	if held() > surplusSamples {
+		reading = rawclient.Sparing(counting)
+	}
+	if err != nil {
+		return err
+	}
+	stored, err := evaluate.Count(reading, a.opts.Raw, a.sourceLabels, sources, span, math.MaxInt)
+	lacks := func() bool { return held() < stored && err == nil }
 	if !lacks() || !await.Sleep(ctx, surplusInFlight) || !lacks() {
 		return err
 	}

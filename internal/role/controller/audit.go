@@ -14,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller/rules"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 const (
@@ -192,7 +193,7 @@ func (a audit) olderThan(recent counted) counted {
 }
 
 func (a audit) count(ctx context.Context, of counted) (_ counted, err error) {
-	of.samples, err = evaluate.Count(ctx, a.raw, a.labels, []plan.Source{a.source}, of.span, math.MaxInt, plan.MatchMetrics(of.metrics)...)
+	of.samples, err = evaluate.Count(rawclient.Sparing(ctx), a.raw, a.labels, []plan.Source{a.source}, of.span, math.MaxInt, plan.MatchMetrics(of.metrics)...)
 	return of, err
 }
 

@@ -2,8 +2,10 @@ package rawclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"regexp"
 	"slices"
 
@@ -18,15 +20,53 @@ const (
 	mostCuts = 6
 	// cutDepth is how many characters at the end of a label's values are tried for a cut.
 	cutDepth = 8
+	// SparingSeries is how many series a sparing read asks for at once.
+	SparingSeries = 10_000
 )
 
 var tooManySeries = regexp.MustCompile(`max number of series|exceeded series limit`)
 
+var errNotSparing = wire.Errorf(wire.TooLarge, "the read would pass the max number of series for a routine one")
+
+type (
+	sparingKey struct{}
+	probingKey struct{}
+)
+
+// Sparing returns a context for routine reads. SelectInParts then spares the memory of a store that gathers whole answers,
+// at the cost of a look-up for each part.
+func Sparing(ctx context.Context) context.Context { return context.WithValue(ctx, sparingKey{}, true) }
+
+// probe fails if a part of a sparing read has too many series. A look-up that fails leaves it to the read.
+func (r *Remote) probe(ctx context.Context, from, to int64, matchers []*labels.Matcher) error {
+	if ctx.Value(probingKey{}) == nil || r.streams.Load() {
+		return nil
+	}
+	found, _ := lookUp[[]struct{}](ctx, r, http.MethodPost, "/api/v1/series", r.parameters(from, to, SparingSeries+1, matchers))
+	if len(found) > SparingSeries {
+		return errNotSparing
+	}
+	return nil
+}
+
 // SelectInParts is Select for a reader that takes one series at a time, in any order, and has no way to ask for less.
 // If the store refuses the read for its number of series, it is made in halves.
 func SelectInParts(ctx context.Context, q storage.Querier, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	return &partsSet{SeriesSet: q.Select(ctx, false, hints, matchers...), ctx: ctx, querier: q, hints: hints, whole: len(matchers), matchers: matchers}
+	s := &partsSet{ctx: ctx, querier: q, hints: hints, whole: len(matchers), matchers: matchers}
+	s.begin(ctx.Value(sparingKey{}) != nil)
+	return s
 }
+
+// begin reads the present part.
+func (s *partsSet) begin(sparing bool) {
+	ctx := s.ctx
+	if sparing && s.mayCut() {
+		ctx = context.WithValue(ctx, probingKey{}, true)
+	}
+	s.SeriesSet, s.begun = s.querier.Select(ctx, false, s.hints, s.matchers...), false
+}
+
+func (s *partsSet) mayCut() bool { return len(s.matchers)-s.whole < mostCuts }
 
 type partsSet struct {
 	storage.SeriesSet
@@ -43,19 +83,22 @@ type partsSet struct {
 func (s *partsSet) Next() bool {
 	for !s.SeriesSet.Next() {
 		if err := s.Err(); err != nil {
-			if s.begun || len(s.matchers)-s.whole >= mostCuts || !wire.Is(err, wire.TooLarge) || !tooManySeries.MatchString(err.Error()) {
+			if s.begun || !s.mayCut() || !wire.Is(err, wire.TooLarge) || !tooManySeries.MatchString(err.Error()) {
 				return false
 			}
 			halves := s.cut()
-			if halves == nil {
+			if halves == nil && errors.Is(err, errNotSparing) {
+				s.begin(false)
+				continue
+			} else if halves == nil {
 				return false
 			}
 			s.rest = append(halves, s.rest...)
 		} else if len(s.rest) == 0 || len(s.Warnings()) > 0 {
 			return false
 		}
-		s.matchers, s.rest, s.begun = s.rest[0], s.rest[1:], false
-		s.SeriesSet = s.querier.Select(s.ctx, false, s.hints, s.matchers...)
+		s.matchers, s.rest = s.rest[0], s.rest[1:]
+		s.begin(s.ctx.Value(sparingKey{}) != nil)
 	}
 	s.begun = true
 	return true

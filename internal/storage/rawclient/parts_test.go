@@ -66,3 +66,45 @@ func TestCortexIsReadInPartsPastItsLimitOnSeries(t *testing.T) {
 	require.NoError(t, err)
 	requireSourcesAreReadInParts(t, store, store)
 }
+
+// largest notes the most series that one read has returned.
+type largest struct {
+	storage.Querier
+	series *int
+}
+
+func (q largest) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	var all []storage.Series
+	set := q.Querier.Select(ctx, sorted, hints, matchers...)
+	for set.Next() {
+		all = append(all, set.At())
+	}
+	if *q.series = max(*q.series, len(all)); set.Err() != nil {
+		return set
+	}
+	return rawclient.NewSeriesSet(all)
+}
+
+func TestASparingCountAsksCortexForFewSeriesAtOnce(t *testing.T) {
+	t.Parallel()
+	store, err := rawclient.Dial(cortextest.Start(t).Direct)
+	require.NoError(t, err)
+	const total = 3 * rawclient.SparingSeries
+	now := time.Now().UnixMilli()
+	var series []rawclient.Series
+	for i := range total {
+		ls := labels.FromStrings("__name__", fmt.Sprint("m", i%50), "host", "large", "pod", fmt.Sprint("pod-", i/50))
+		series = append(series, rawclient.Series{Labels: ls, Samples: []rawclient.Sample{{T: now}}})
+	}
+	refusals, err := store.WriteChecked(t.Context(), series, rawclient.Encode(series))
+	require.NoError(t, err)
+	require.Empty(t, refusals)
+	most := 0
+	count, err := evaluate.Count(rawclient.Sparing(t.Context()), storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+		q, err := store.Querier(from, to)
+		return largest{q, &most}, err
+	}), plan.DefaultSourceLabels(), []plan.Source{"host=large"}, pane.Span{From: now, To: now}, 2*total)
+	require.NoError(t, err)
+	require.Equal(t, total, count)
+	require.LessOrEqual(t, most, rawclient.SparingSeries)
+}

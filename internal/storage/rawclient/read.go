@@ -69,6 +69,9 @@ func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.
 		return q.selectJointly(ctx, sorted, query)
 	}
 	// Other stores have no snapshot to share, and gather a whole answer in memory.
+	if err := q.remote.probe(ctx, from, to, matchers); err != nil {
+		return storage.ErrSeriesSet(err)
+	}
 	return q.fetchByBlocks(ctx, pane.Span{From: from, To: to}, matchers)
 }
 
