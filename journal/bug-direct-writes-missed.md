@@ -32,7 +32,7 @@
 
 **What is left.** On Cortex, a direct write of samples over 2 minutes old, to a source that an agent writes too, is found within 5 minutes only in a small cluster. By arithmetic a comb takes 2.5 minutes for each host of 1,500 series, and from 240 sources on there is no spare turn. Cortex has no log of changes and no digests, so finding such a write takes reading everything: at the audit's measured 2 µs a sample, 2,900 cores for a day of the brief's fleet in 5 minutes. `TestABriefDirectWriteIsFoundInAFleet` is marked as expected to fail. A new stray is found only while a controller runs. On the embedded store, only the audit's sample finds a block of an agent's source that is added while the store runs, or after a crash.
 
-**Tests.** `TestAStraysPastIsMarkedWheneverItIsLoaded`, `TestWhatCannotBeCountedInTimeIsFencedOff`, `TestADirectWriteIsListedFromItsEndUntilItIsMarked`, `TestABlockThatIsAddedWhileTheStoreIsStoppedIsListed`,
+**Tests.** `TestAStraysPastIsMarkedWheneverItIsLoaded`, `TestWhatCannotBeCountedInTimeIsFencedOff`, `TestADirectWriteIsListedFromItsEndUntilItIsMarked`, `TestAnAddedBlockIsADirectWriteUntilTheCatalogKnows`,
 `TestSummariesStopWhileDirectWritesWaitForAController`, `TestABriefDirectWriteToALargeSourceIsFound`, `TestAnAgentFindsALiveSampleThatWentStraightToAForeignStore`, `TestAScatteredHostIsReadFromEveryRing`, and `TestABriefDirectWriteToAnAgentsSourceReachesSummaries` in `test/cluster`. The six scripts hold.
 
 **Cost.** On the embedded store, a sync for each direct source every 10 to 20 minutes, and two files. On Cortex with strays, one reader for up to half of the time, and a new leader has their panes built again.

@@ -18,4 +18,4 @@ Nothing makes such an agent claim again, so aggregators now hand over the claims
 
 **Cost.** One more call to each old agent for each generation, and whenever its sources or its aggregator change.
 
-**What remains.** If the aggregators have lost their disks too, nobody knows those claims until that agent restarts.
+**What remains.** If the aggregators have lost their disks too, nobody knows those claims until that agent restarts. `test/known/nodes/old-agent-writes-under-a-lost-claim.py` shows it, and is expected to fail.
