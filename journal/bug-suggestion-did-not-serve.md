@@ -8,6 +8,9 @@
 
 **Fix.** It keeps what all its requests under one generation need: their steps, how far back they begin, and whether any is on a grid.
 
-**Test.** `TestASuggestionCoversEveryRequestThatItCounts` in `internal/planning/suggest`.
+**A bug that this caused.** The independent check of the fix viewed one panel once at 90 days, which is past the retention. That entry was refused, no query was blamed, and the innocent ones were left out with it.
+An entry that is refused now first gives up its odd requests, and the longest history is suspected first.
+
+**Tests.** `TestASuggestionCoversEveryRequestThatItCounts` and `TestOneOddRequestCostsNoQueryItsSuggestion` in `internal/planning/suggest`.
 
 **Cost.** None to speak of. A record keeps at most eight steps.

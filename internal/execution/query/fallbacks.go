@@ -39,10 +39,15 @@ type Fallback struct {
 type Needs struct {
 	// Servable is set if some request is on a grid. The rest describe only those.
 	Servable bool `json:"servable"`
+	// Plain is set if some request needs neither more steps nor more history than a query has by default.
+	Plain bool `json:"plain"`
 	// Steps are those that are off the default grid, and History is how far back a request begins. Both are in milliseconds.
 	Steps   []int64 `json:"steps,omitempty"`
 	History int64   `json:"history"`
 }
+
+// PlainHistory is a query's default history, and a minute for a request to arrive.
+const PlainHistory = (24*60 + 1) * minute
 
 // mostSteps bounds a record's steps.
 const mostSteps = 8
@@ -51,7 +56,7 @@ const mostSteps = 8
 func NeedsOf(start, step, before int64) *Needs {
 	switch {
 	case step == 0 || slices.ContainsFunc(pane.DefaultGrid(), func(grid int64) bool { return step%grid == 0 && start%grid == 0 }):
-		return &Needs{Servable: true, History: before}
+		return &Needs{Servable: true, Plain: before <= PlainHistory, History: before}
 	case start%step == 0:
 		return &Needs{Servable: true, History: before, Steps: []int64{step}}
 	}
@@ -61,7 +66,7 @@ func NeedsOf(start, step, before int64) *Needs {
 // Join returns the needs of both.
 func (n *Needs) Join(o *Needs) *Needs {
 	steps := slices.Compact(slices.Sorted(slices.Values(slices.Concat(n.Steps, o.Steps))))
-	return &Needs{Servable: n.Servable || o.Servable, Steps: steps[:min(len(steps), mostSteps)], History: max(n.History, o.History)}
+	return &Needs{Servable: n.Servable || o.Servable, Plain: n.Plain || o.Plain, Steps: steps[:min(len(steps), mostSteps)], History: max(n.History, o.History)}
 }
 
 // fallbackBytes bounds the table: some thousands of ordinary queries. The longest unseen one goes first.

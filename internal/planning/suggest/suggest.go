@@ -20,8 +20,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/planning/planner"
 )
 
-const defaultHistory = 24 * time.Hour
-
 // mostChecks bounds how often the fleet is measured and planned for. The last few tries leave out half of what is left.
 const mostChecks = 10
 
@@ -34,6 +32,7 @@ type entry struct {
 
 	fallback query.Fallback
 	query    plan.Query
+	narrowed bool
 }
 
 // Check plans queries beside those that are installed.
@@ -52,6 +51,9 @@ func Write(w io.Writer, fallbacks []query.Fallback, check Check) error {
 			return err
 		}
 		node.HeadComment = fmt.Sprintf("%d requests took %.2f s in all, and read about %d samples.", e.fallback.Count, e.fallback.Seconds, e.fallback.Samples)
+		if e.narrowed {
+			node.HeadComment += "\nThose that reach back over a day, or have odd steps, stay raw: no plan for them was admitted."
+		}
 		list.Content = append(list.Content, &node)
 	}
 	comments := append([]string{"An install replaces the whole plan, so install this together with the files now in use."}, leftOut...)
@@ -73,21 +75,37 @@ func entriesOf(fallbacks []query.Fallback) (entries []entry) {
 				e.Steps = append(e.Steps, model.Duration(step)*model.Duration(time.Millisecond))
 			}
 		}
-		// A request arrives a moment after its times were chosen.
-		if back := time.Duration(f.Needs.History)*time.Millisecond - time.Minute; back > defaultHistory {
-			e.History = model.Duration(back.Truncate(time.Hour) + time.Hour)
+		if f.Needs.History > query.PlainHistory {
+			e.History = model.Duration((time.Duration(f.Needs.History)*time.Millisecond - time.Minute).Truncate(time.Hour) + time.Hour)
 		}
-		text, _ := yaml.Marshal(map[string][]entry{"queries": {e}}) // What fails to encode fails to be read.
-		read, err := importer.Parse(e.Name, text)
-		if f.Unplanned && f.Needs.Servable && err == nil && len(planner.Candidates(read.Queries, plan.DefaultSourceLabels())) > 0 {
-			e.query = read.Queries[0]
+		if f.Unplanned && f.Needs.Servable && (e.read() || e.narrow()) {
 			entries = append(entries, e)
 		}
 	}
 	return entries
 }
 
-// admitted leaves out entries until the rest fit, and says why. It begins with those that a refusal blames.
+// read sets the entry's query, and reports whether there is one that a summary could serve.
+func (e *entry) read() bool {
+	text, _ := yaml.Marshal(map[string][]entry{"queries": {*e}}) // What fails to encode fails to be read.
+	read, err := importer.Parse(e.Name, text)
+	if err != nil || len(planner.Candidates(read.Queries, plan.DefaultSourceLabels())) == 0 {
+		return false
+	}
+	e.query = read.Queries[0]
+	return true
+}
+
+// narrow gives up the requests that need more than the defaults, and reports whether that leaves any.
+func (e *entry) narrow() bool {
+	if !e.fallback.Needs.Plain || e.History == 0 && e.Steps == nil {
+		return false
+	}
+	e.History, e.Steps, e.narrowed = 0, nil, true
+	return e.read()
+}
+
+// admitted narrows or leaves out entries until the rest fit, and says why. It begins with those that a refusal blames.
 func admitted(entries []entry, check Check) (_ []entry, leftOut []string, _ error) {
 	for try := 1; len(entries) > 0; try++ {
 		queries := make([]plan.Query, len(entries))
@@ -99,16 +117,25 @@ func admitted(entries []entry, check Check) (_ []entry, leftOut []string, _ erro
 			return entries, leftOut, err
 		}
 		blamed := slices.IndexFunc(entries, func(e entry) bool { return report.Refusal != nil && e.Name == report.Refusal.Query })
-		from, to := blamed, blamed+1
-		if try == mostChecks {
-			from, to = 0, len(entries)
-		} else if blamed < 0 || try > mostChecks/2 {
-			from, to = len(entries)/2, len(entries)
+		longest := slices.MaxFunc(entries, func(a, b entry) int { return cmp.Compare(a.History, b.History) }).History
+		var kept []entry
+		for i, e := range entries {
+			var suspect bool
+			switch {
+			case blamed >= 0 && try <= mostChecks/2:
+				suspect = i == blamed
+			case longest > 0: // It may pass the store's retention, for which no query is blamed.
+				suspect = e.History == longest || e.History > 0 && try > mostChecks/4
+			default:
+				suspect = i >= len(entries)/2
+			}
+			if try < mostChecks && (!suspect || e.narrow()) {
+				kept = append(kept, e)
+			} else {
+				leftOut = append(leftOut, fmt.Sprintf("Left out, since the plan would be refused: %.300q", e.Expr))
+			}
 		}
-		for _, e := range entries[from:to] {
-			leftOut = append(leftOut, fmt.Sprintf("Left out, since the plan would be refused: %.300q", e.Expr))
-		}
-		entries = slices.Delete(entries, from, to)
+		entries = kept
 	}
 	return nil, leftOut, nil
 }

@@ -3,6 +3,7 @@ package suggest
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,4 +82,26 @@ func TestASuggestionCoversEveryRequestThatItCounts(t *testing.T) {
 		got[e.Expr] = fmt.Sprint(e.Steps, " ", e.History)
 	}
 	require.Equal(t, map[string]string{`sum(two_panels)`: "[15s 20s 7s] 1d12h", `sum(yesterday)`: "[] 1d7h", `sum(today)`: "[] 0s"}, got)
+}
+
+func TestOneOddRequestCostsNoQueryItsSuggestion(t *testing.T) {
+	const hour, retention = 3600_000, 15 * 24 * 3600_000
+	usual := query.NeedsOf(0, 15_000, hour)
+	var fallbacks []query.Fallback
+	for text, needs := range map[string]*query.Needs{
+		`sum(plain)`: usual, `sum(zoomed_out)`: usual.Join(query.NeedsOf(0, 2*hour, 90*24*hour)), `sum(zoomed_in)`: usual.Join(query.NeedsOf(0, 500, hour)),
+		`sum(two_days)`: usual.Join(query.NeedsOf(0, hour, 48*hour)), `sum(quarter)`: query.NeedsOf(0, 2*hour, 90*24*hour),
+	} {
+		fallbacks = append(fallbacks, query.Fallback{Query: text, Unplanned: true, Needs: needs})
+	}
+	entries, leftOut, err := admitted(entriesOf(fallbacks), func(queries []plan.Query) (*planner.Report, error) {
+		return &planner.Report{Fits: !slices.ContainsFunc(queries, func(q plan.Query) bool { return q.History > retention })}, nil
+	})
+	require.NoError(t, err)
+	got := map[string]string{}
+	for _, e := range entries {
+		got[e.Expr] = e.History.String()
+	}
+	require.Equal(t, map[string]string{`sum(plain)`: "0s", `sum(zoomed_out)`: "0s", `sum(zoomed_in)`: "0s", `sum(two_days)`: "2d"}, got)
+	require.Len(t, leftOut, 1)
 }
