@@ -16,7 +16,8 @@ The Prometheus engine has no hook in its operators. So each operand is replaced 
 Matching, fill values, notices and errors thus stay the engine's.
 
 Beside 3e0808c on real processes, `total - good - bad != 0` and `total - good == bad` then came partly from raw, since the worst case of the sums' rounding is large beside a few errors.
-So operands that the rule finds equal are not doubted again.
+So operands that the rule finds equal are not doubted again. The independent check of the fix found the same for a ratio less an equal ratio, and that a subquery
+turned a lack of bounds into a raw answer. Unless terms are negative, a second evaluation that fails now leaves the first one's answer.
 
 **Not chosen.** Leaving raw without any rule, and sending every near-zero to it. Two equal sums of fractions are the normal state of an alert such as `total - good > 0`.
 Summaries cannot tell them from sums that differ in Prometheus's last digit, so that alert would be raw at every step, and a large fleet would refuse it.

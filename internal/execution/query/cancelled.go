@@ -47,14 +47,17 @@ func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 	var open []bool
 	ev.run.Inner(ev.run.Times, func(run *kernel.Run) {
 		again := *ev
-		again.run, again.blurred, run.KeepsTies = run, true, !ev.met.signed
+		again.run, again.blurred = run, true
+		run.KeepsZeros, run.KeepsTies = true, !ev.met.signed
 		_, err = again.table(ctx, expr, true)
 		open = run.Undecided
 	})
 	if _, ok := errors.AsType[unbounded](err); ok && signed {
 		return unserved{reason: whyCancelled}
-	} else if ok {
-		err = nil // Most sums are inexact, so such a query would never be served. It keeps the answer that its order of additions gives.
+	} else if !signed {
+		// Most sums are inexact, so a query that has no bounds, or no room for them, would never be served.
+		// It keeps the answer that its order of additions gives.
+		err = ctx.Err()
 	}
 	for i := range open {
 		if open[i] {

@@ -136,7 +136,7 @@ func TestADifferenceThatTheLastDigitDecidesComesFromRaw(t *testing.T) {
 		moves = `sum by (term) (level) - sum by (term) (level offset 1m)`
 		tenth = `(sum(level) * 1e6 + 0.1) - sum(sum by (term) (level)) * 1e6`
 		// These are equal, and small beside the sums.
-		few, rest = `sum(level) / 1000`, `sum(level) * 1.001 - sum(sum by (term) (level))`
+		few, rest = `sum(level) / 2500`, `sum(level) * 1.0004 - sum(sum by (term) (level))`
 		all       = `sum(level) - sum(level{term="0"}) - sum(level{term="1"}) - sum(level{term="2"})`
 	)
 	for text, needsRaw := range map[string]bool{
@@ -144,6 +144,9 @@ func TestADifferenceThatTheLastDigitDecidesComesFromRaw(t *testing.T) {
 
 		moves + ` > bool 0`: false, moves + ` >= bool 0.3`: false, `floor(` + moves + `)`: false, `topk(2, ` + moves + `) > bool 0`: false,
 		rest + ` - ` + few + ` != bool 0`: false, rest + ` == bool ` + few: false, rest + ` > bool ` + few: false,
+		`sum(level) / sum(sum by (term) (level)) - sum(level offset 1m) / sum(sum by (term) (level offset 1m)) < bool 0`: false,
+		`max_over_time(predict_linear((` + moves + `)[2m:1m], 60)[2m:1m]) < bool 1000`:                                   false, `ceil((` + rest + `) / (` + few + `))`: false,
+		`sum by (term) (smooth) - sum by (term) (smooth) != bool 0`: false,
 		all + ` != bool 0`: false, `1 - sum(level) / sum(sum by (term) (level)) > bool 0`: false, `1 / (` + gap + `)`: false,
 		`(` + moves + `) ^ 2 > bool 1`: false, `(time() - sum(level)) % 7`: false, `sum(wholes) - sum(wholes offset 1m) > bool 0`: false,
 	} {

@@ -18,7 +18,7 @@ func (r *Run) Adjust(in *table.Table, f func(float64) float64) (*table.Table, er
 			p := pointAt(in, i, int32(row))
 			switch {
 			case math.IsNaN(v): // or absent
-			case p.exact():
+			case p.exact(), r.KeepsTies && v != 0 && f(v) == math.Round(v):
 				p = exactly(f(v))
 			default:
 				p = point{f(v), f(p.low), f(p.high)}

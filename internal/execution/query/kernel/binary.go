@@ -30,7 +30,7 @@ func (r *Run) binary(e *parser.BinaryExpr, left, right *table.Table, remainder f
 		return r.set(e, left, right)
 	}
 	leftScalar, rightScalar := e.LHS.Type() == parser.ValueTypeScalar, e.RHS.Type() == parser.ValueTypeScalar
-	o := operator{op: e.Op, asBool: e.ReturnBool, filters: e.Op.IsComparisonOperator() && !e.ReturnBool, keepsRight: leftScalar, remainder: remainder, keepsTies: r.KeepsTies}
+	o := operator{op: e.Op, asBool: e.ReturnBool, filters: e.Op.IsComparisonOperator() && !e.ReturnBool, keepsRight: leftScalar, remainder: remainder, keepsZeros: r.KeepsZeros, keepsTies: r.KeepsTies}
 	var l *layout
 	var err error
 	switch {
@@ -151,7 +151,7 @@ type operator struct {
 	op parser.ItemType
 	// A comparison either gives 0 or 1, or filters: it keeps an operand's value or drops it.
 	asBool, filters, keepsRight bool
-	keepsTies                   bool
+	keepsZeros, keepsTies       bool
 	// remainder, unless it is nil, takes the place of op.
 	remainder func(a, b float64) float64
 }
@@ -228,7 +228,7 @@ func (o operator) bound(a, b point) (_ point, decided bool) {
 	}
 
 	switch {
-	case o.keepsTies && o.remainder != nil && v == 0 && a.value != 0:
+	case o.keepsZeros && o.remainder != nil && v == 0 && a.value != 0:
 		return exactly(v), true
 	case a.exact() && b.exact(), withNaN && o.op != parser.POW: // 1^NaN and NaN^0 are 1
 		return exactly(v), true

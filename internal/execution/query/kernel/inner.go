@@ -6,7 +6,7 @@ import "github.com/pellucid-freight/terrace/internal/model/table"
 // live as long as r's, and its annotations become r's. What it leaves undecided is for the caller to pass on.
 func (r *Run) Inner(times []int64, use func(*Run)) {
 	inner := NewRun(r.layouts, times, r.room)
-	inner.Charge, inner.KeepsTies = r.Charge, r.KeepsTies
+	inner.Charge, inner.KeepsZeros, inner.KeepsTies = r.Charge, r.KeepsZeros, r.KeepsTies
 	use(inner)
 	r.room, r.slabs, inner.slabs = inner.room, append(r.slabs, inner.slabs...), nil
 	r.Annotations.Merge(inner.Annotations)

@@ -24,10 +24,10 @@ var ErrDeclined = errors.New("no kernel applies")
 
 // Run is one evaluation over some times, which all its tables have. One goroutine uses it.
 type Run struct {
-	// KeepsTies is set if bounds stand only for the order of additions. Values that the rule for ties finds equal then stay so,
-	// or two ways to count the same events would be left open at every step.
-	KeepsTies bool
-	Times     []int64
+	// These are for bounds that stand only for the order of additions. KeepsZeros takes a remainder of zero as sure, and KeepsTies
+	// the equality of values that tie. Otherwise two ways to count the same events would be left open at every step.
+	KeepsZeros, KeepsTies bool
+	Times                 []int64
 	// Undecided is indexed like Times. It is nil until a time is marked, and Why then has the first cause.
 	Undecided   []bool
 	Why         string
