@@ -38,6 +38,12 @@ func loseDiskAfterMiss(t *testing.T, balanced bool) {
 	time.Sleep(32 * time.Second) // Agents that have just started look for losses so often that they would mend this one unseen.
 	ring.Without(2, func() { want += writeHosts(c, "on two", at) })
 	ring.LoseDisk(1)
+	if !balanced { // An agent may take that long to look, so the replica must stay out.
+		for _, agent := range c.Nodes().Of("agent") {
+			require.NoError(t, agent.Pause())
+			defer time.AfterFunc(25*time.Second, func() { _ = agent.Resume() }).Stop()
+		}
+	}
 	joined := make(chan struct{})
 	go func() {
 		defer close(joined)
@@ -56,6 +62,9 @@ func loseDiskAfterMiss(t *testing.T, balanced bool) {
 		_ = wholeOrRefused(t, c, "raw", at, want)
 	}
 	require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+	// Until now a read may always have asked the one replica that had everything.
+	ring.Kill(0)
+	require.NoError(t, cluster.Await("reads go on without it", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
 }
 
 func TestADirectWriteThatCortexLosesIsWarnedOf(t *testing.T) {
