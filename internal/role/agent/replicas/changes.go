@@ -169,10 +169,13 @@ func (h *hearing) judgeCut(before point, s rawclient.Sample, after point) verdic
 	if !goesOnFrom(before, s) || after.T == s.T || t.hasSpare(h.track, s.T) {
 		return drop
 	}
+	ends, young := after.T != never && after.Stale(), before.isYoungAt(s.T, t.group.Interval)
 	if h.cut == outvoted {
+		if ends { // The cut may put off a beginning, but not hide all of a firing.
+			return drop
+		}
 		return store
 	}
-	ends, young := after.T != never && after.Stale(), before.isYoungAt(s.T, t.group.Interval)
 	this, owner := scrape{t.scraperAt(s.T), s.T}, t.scraperAt(before.T)
 	if t.several || this.by == nobody || owner == nobody {
 		// The scrape may be of another target. Then both replicas have the series, unless it was too short for one.

@@ -194,3 +194,34 @@ func TestAnAlertOfBothReplicasIsNotHidden(t *testing.T) {
 		require.Equal(t, rawclient.Times(at(60, 75)), rawclient.Times(b.read(nameOf(0, young))))
 	})
 }
+
+// The leader's queue is so late that the alert has fired again by the time that it sends the first firing.
+func TestAnAlertThatFiresTwiceKeepsItsFirstFiring(t *testing.T) {
+	for name, c := range map[string]struct{ leaders, others []int64 }{
+		"for one evaluation":  {[]int64{60, -65, 70}, []int64{60, -65, 70}},
+		"for two":             {[]int64{60, 65, -70, 75}, []int64{60, 65, -70, 75}},
+		"on the other, alone": {[]int64{70}, []int64{60, -65, 70}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, alert := newBench(t), nameOf(0, "ALERTS,alertname=young")
+				b.run()
+				send := func(replica string, seconds ...int64) {
+					_, err := b.Write(t.Context(), []rawclient.Series{{Labels: labels.NewBuilder(alert).Set("__replica__", replica).Labels(), Samples: at(seconds...)}})
+					require.NoError(t, err)
+				}
+				for second := int64(0); second <= 80; second += 5 {
+					b.sleepUntil(second)
+					b.sendNamed("a", second, "job:up:sum")
+					b.sendNamed("b", second, "job:up:sum")
+				}
+				for _, second := range c.others {
+					send("b", second)
+				}
+				send("a", c.leaders...)
+				time.Sleep(2 * patience)
+				require.Equal(t, fmt.Sprint(at(c.others...)), fmt.Sprint(b.read(alert)))
+			})
+		})
+	}
+}

@@ -67,8 +67,8 @@ type cadence struct {
 	// uneven means that the interval is not steady, and the last two gaps differ.
 	// ended means that a staleness marker has followed last.
 	uneven, ended bool
-	// since is the time of its first sample after the last staleness marker.
-	since int64
+	// It has sent no live sample between paused and since, which is the time of its first after the last staleness marker.
+	paused, since int64
 	// decided is the time of its newest sample that has been stored or dropped.
 	decided int64
 	// counted is the time of its newest live sample that has been acknowledged.
@@ -168,7 +168,7 @@ func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 		case s.Stale():
 			c.ended = true
 		case c.ended:
-			c.since, c.last, c.gap, c.ended = s.T, s.T, 0, false
+			c.paused, c.since, c.last, c.gap, c.ended = c.last, s.T, s.T, 0, false
 		default:
 			c.add(s.T)
 		}

@@ -109,7 +109,7 @@ func (h *hearing) outvote(before point, s rawclient.Sample) []postponed {
 // in order, so only the leader's own later beginning shows that its evaluation lacked this one. The caller holds mu.
 func (f *Filter) ripenOutvote(p *postponed, now time.Duration) (due, needless bool) {
 	t, series, at := p.target, f.tracks[p.series.Labels.Hash()], p.series.Samples[0].T-1
-	if series == nil || series.shared == at {
+	if series == nil {
 		return false, true
 	}
 	twin := scrape{t.group.termAt(at).Leader, at}
@@ -118,7 +118,7 @@ func (f *Filter) ripenOutvote(p *postponed, now time.Duration) (due, needless bo
 		return false, now-p.due > time.Duration(t.group.Interval)*time.Millisecond+overtakenHold
 	}
 	isTaken := func(l *scrapeLog) bool { return l.by != twin.by && t.known(scrape{l.by, at}).whole }
-	return true, theirs.since <= at || t.known(twin).heard == 0 || slices.ContainsFunc(t.logs, isTaken)
+	return true, at <= theirs.paused || theirs.since <= at || t.known(twin).heard == 0 || slices.ContainsFunc(t.logs, isTaken)
 }
 
 // isRecorded goes by the conventions for what rules make. The times that an exporter gives its samples say nothing of the interval.
