@@ -10,6 +10,6 @@
 
 **Rejected.** Making no such marker. A label that a rule changes on one replica first would count twice in that evaluation, for good and with no fault.
 
-**Tests.** `TestAnAlertThatFiresTwiceKeepsItsFirstFiring` in `internal/role/agent/replicas`, of which all three cases failed before, and `test/known/clients/flapping-alert-of-both-is-hidden.py`.
+**Tests.** `TestAnAlertThatFiresTwiceKeepsItsFirstFiring` in `internal/role/agent/replicas`, of which all three cases failed before. The finder's script now passes too.
 
 **Cost.** A label value that a rule gives the other replica for just one evaluation counts beside the leader's in that evaluation.

@@ -1,10 +1,26 @@
-# Two seeds of the model of an HA pair still fail
+# Two seeds of the model of an HA pair failed
 
-**Found by** running `TestATargetLooksAsOnOneOfTheServers` with `-seeds 36`: 2 of 960 runs. **Not fixed.**
+**Found by** running `TestATargetLooksAsOnOneOfTheServers` with `-seeds 36`: 2 of 960 runs. The first is fixed, and **the second is not**.
 
-| Story | How it shows | Cause |
-|---|---|---|
-| "scrapes fail now and then", seed 36 | Both servers fail a scrape, 2 s apart. A histogram ends at the first, and a counter of that target at the second. | By reading: a marker of the other replica's failed scrape takes only its own histogram. |
-| "the agent is upgraded", seed 39 | The lead goes to the other replica at the upgrade, and one of its scrapes is stored in part. | The rest had been [dropped before the restart](bug-scrape-torn-across-a-restart.md). Why the lead passed was not traced. |
+## "scrapes fail now and then", seed 36
 
-**Test.** `TestTheModelHoldsInItsRareSeeds` in `internal/role/agent/replicas` is marked as expected to fail.
+**How it showed.** Both servers failed a scrape, 2 s apart. A histogram ended at the first, and a counter of that target at the second.
+
+**Cause.** The other replica's marker is dropped if the series goes on. For the counter, the sample that went on was that replica's own next one, and the leader's marker was still in its queue.
+
+**Fix.** Such a marker is postponed, and judged again once the leader's scrape is due.
+
+**Rejected.** Dropping the marker whenever the leader's follows. The model passes, but by reading, a target that is removed would end in two parts if a wait for the leader ran out in between.
+
+**Test.** `TestATargetThatBothServersFailToScrapeEndsAtOnce` in `internal/role/agent/replicas`.
+
+## "the agent is upgraded", seed 39
+
+**How it shows.** The lead goes to the other replica at the upgrade, and one of its scrapes is stored in part.
+
+**Cause.** With no record of the leaders, a replica waits for the one whose scrapes go on from the stored ones. Each server has one queue and small batches, so each waits for a request that is behind the other's wait.
+That runs out, and nothing is then dropped for the stored samples. A part of the scrape had been [dropped before the restart](bug-scrape-torn-across-a-restart.md).
+
+**Rejected.** A longer wait, which is still a cycle. And taking samples that are out of phase for another replica's, since a lone sender that has restarted would then lose one.
+
+**Test.** `TestTheModelHoldsInItsRareSeeds` is marked as expected to fail.

@@ -306,6 +306,9 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	if e.waits == holdLonger {
 		until = since + time.Duration(e.interval)*time.Millisecond + patience
 	}
+	if e.mayRelieve() && f.outranks(e.from, g.last().Leader, now) {
+		e.waits = usurp
+	}
 	if e.waits == usurp || g.last().Leader == e.from {
 		until = now
 	} else if now >= until {

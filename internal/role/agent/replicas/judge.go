@@ -146,6 +146,8 @@ func (h *hearing) judgeMarker(before point, s rawclient.Sample, after point) (ve
 		return store, noPoint
 	case !h.covers(cover, s, before):
 		return h.uncovered(before, s, after), noPoint
+	case !before.Stale() && goesOn && !after.Stale() && after.by == h.from && !h.overdue: // The leader's sample between them may be a marker too.
+		return postpone, cover
 	case before.Stale(), goesOn && !after.Stale():
 		return drop, cover
 	case h.overdue, after.T != never, h.track.unled && h.group.last().Leader != h.from:
@@ -167,11 +169,11 @@ func (h *hearing) uncovered(before point, s rawclient.Sample, after point) verdi
 		return store // It fills a gap that the leader has left behind.
 	case h.interval == 0 && led:
 		return usurp // Nothing tells how long to wait. A new term keeps this scrape whole, and the next will tell.
-	case h.interval > 0 && s.T-g.frontier >= max(h.interval, g.Interval):
+	case h.interval > 0 && s.T-g.frontier >= max(h.interval, g.Interval, h.target.interval):
 		return challenge // No part of the leader's scrape has come.
 	case !ours, t.unled:
 		return store // The leader does not have the series.
-	case led && before.T != t.shared && !t.cadenceOf(h.from).uneven && !t.cadenceOf(term.Leader).uneven:
+	case led && before.T != t.shared && !h.isStamped(before.T) && !t.cadenceOf(h.from).uneven && !t.cadenceOf(term.Leader).uneven:
 		return challenge // The leader's scrape has come in part.
 	}
 	return hold

@@ -133,8 +133,6 @@ func TestUpIsOneIfEitherReplicaReachesTheTarget(t *testing.T) {
 }
 
 func TestTheModelHoldsInItsRareSeeds(t *testing.T) {
-	xfail.OnRequest(t, "of 48 seeds of each story, one tears a scrape at an upgrade, and one ends a part of a target early as both servers fail to scrape it")
-	for name, seed := range map[string]uint64{"the agent is upgraded": 39, "scrapes fail now and then": 36} {
-		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { modelStories()[name].run(t, seed) }) })
-	}
+	xfail.OnRequest(t, "of 48 seeds of each story, one tears a scrape at an upgrade, as each server waits for the other to show which groups it leads")
+	synctest.Test(t, func(t *testing.T) { modelStories()["the agent is upgraded"].run(t, 39) })
 }

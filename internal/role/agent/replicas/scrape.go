@@ -79,7 +79,7 @@ func (e *entry) extentOf(before point, s rawclient.Sample, after point) extent {
 	case !goesOnFrom(before, s):
 		return itsBeginning
 	case e.isSecond(before, s), e.target.isTaken(this, e.labels):
-	case before.isYoungAt(before.T, e.interval) && s.T-before.T > 2*e.interval: // The series has ended, by a marker that is yet to come.
+	case e.interval > 0 && before.isYoungAt(before.T, e.interval) && s.T-before.T > 2*e.interval: // The series has ended, by a marker that is yet to come.
 	case after.Stale() && e.target.hasAnswered(scrape{after.by, after.T}): // So it has, by one that has come.
 	case before.T < t.skewed && t.skewed < s.T: // The sample between them would have shown a false reset.
 	case e.mayBeAnothers(before) && s.T-before.T < e.interval-e.interval/50: // It is stored only for a doubt of whose the other is.

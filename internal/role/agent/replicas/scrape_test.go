@@ -294,3 +294,8 @@ func TestAScrapeIsCompletedAcrossARestart(t *testing.T) {
 		require.Equal(t, rawclient.Times(b.read(nameOf(0, low))), rawclient.Times(b.read(nameOf(0, high))))
 	})
 }
+
+// In this seed both servers fail a scrape, and the leader's marker of one series comes only after the other has the target again.
+func TestATargetThatBothServersFailToScrapeEndsAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { modelStories()["scrapes fail now and then"].run(t, 36) })
+}

@@ -158,7 +158,7 @@ func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 			oldest := slices.MinFunc(t.cadences, func(a, b cadence) int { return cmp.Compare(a.last, b.last) })
 			t.cadences = slices.DeleteFunc(t.cadences, func(c cadence) bool { return c == oldest })
 		}
-		i, t.cadences = len(t.cadences), append(t.cadences, cadence{replica: r, since: sent[0].T, last: sent[0].T})
+		i, t.cadences = len(t.cadences), append(t.cadences, cadence{replica: r, since: sent[0].T, last: sent[0].T, ended: sent[0].Stale()})
 	}
 	c := &t.cadences[i]
 	for _, s := range sent {

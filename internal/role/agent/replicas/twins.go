@@ -50,16 +50,17 @@ func (t *target) noteDecided(e *entry, now time.Duration) {
 // twinDue returns until when a sample waits for that of its scrape's twin, or 0.
 func (h *hearing) twinDue(before point, s rawclient.Sample) time.Duration {
 	by, twin := h.target.twinOf(scrape{h.from, s.T}, h.labels)
-	if twin == nil || h.overdue {
+	if twin == nil || h.overdue || h.isStamped(s.T) {
 		return 0
 	}
 	_, inFamily := familyOf(h.labels)
 	since := max(twin.moved, h.group.failed) // While the store is down, the other replica is not at fault.
 	theirs := h.track.cadenceOf(by)
+	step := max(h.interval, int64(h.track.cadenceOf(h.from).gap)) // A young series' interval may be that of other rules.
 	switch young := !goesOnFrom(before, s) || s.T-before.opened <= 2*h.interval; {
 	case theirs.decided >= s.T:
 		return 0
-	case theirs.last >= s.T, !theirs.ended && s.T-theirs.last <= h.interval+overtakenHold.Milliseconds():
+	case theirs.last >= s.T, !theirs.ended && s.T-theirs.last <= h.interval+overtakenHold.Milliseconds() && h.target.wentOn(scrape{by, theirs.last}, step):
 		return since + overtakenHold
 	case !young || !inFamily:
 		return 0
@@ -67,6 +68,11 @@ func (h *hearing) twinDue(before point, s rawclient.Sample) time.Duration {
 		return since + overtakenHold
 	}
 	return since + patience // The series may be new to the twin too.
+}
+
+// wentOn reports whether a replica has made the evaluation after one. If it has not, it may have restarted, and ends none of its series.
+func (t *target) wentOn(s scrape, interval int64) bool {
+	return slices.ContainsFunc(t.lately(scrape{s.by, s.at + interval*3/2}), func(f *fate) bool { return f.at > s.at && inPhase(f.at, s.at, interval) })
 }
 
 // twinLags reports whether a series of the same rules has yet to reach a scrape. Other rules have other moments.
@@ -82,7 +88,7 @@ func (t *target) twinLags(s scrape, interval int64) bool {
 func (h *hearing) awaitsTwin(before point, s rawclient.Sample, after point) bool {
 	t, leader := h.target, h.group.last().Leader
 	if s.T-t.twinned > 3*h.interval || leader == h.from || h.overdue || after.T != never || h.track.waitedOut >= s.T ||
-		h.group.frontier >= s.T+h.interval || t.known(scrape{leader, s.T}).heard != 0 {
+		h.group.frontier >= s.T+h.interval || t.known(scrape{leader, s.T}).heard != 0 || t.up != 0 && !isRecorded(h.labels) {
 		return false
 	}
 	if theirs := h.track.cadenceOf(leader); s.Stale() && !theirs.ended && s.T-theirs.last <= h.interval*3/2 {
@@ -119,6 +125,12 @@ func (f *Filter) ripenOutvote(p *postponed, now time.Duration) (due, needless bo
 	}
 	isTaken := func(l *scrapeLog) bool { return l.by != twin.by && t.known(scrape{l.by, at}).whole }
 	return true, at <= theirs.paused || theirs.since <= at || t.known(twin).heard == 0 || slices.ContainsFunc(t.logs, isTaken)
+}
+
+// isStamped reports whether the exporter has given the series a time. Both replicas then have the same value for it,
+// but either may have it a scrape later, or never.
+func (h *hearing) isStamped(at int64) bool {
+	return h.target.up != 0 && h.target.scraperAt(at) == nobody && !isRecorded(h.labels)
 }
 
 // isRecorded goes by the conventions for what rules make. The times that an exporter gives its samples say nothing of the interval.

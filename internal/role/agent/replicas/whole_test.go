@@ -28,6 +28,8 @@ type server struct {
 	host string
 	// phases has the moment of each target's scrape within the interval.
 	phases []time.Duration
+	// instances, unless it is 0, is how many instances the targets take turns to have, as a rule's output has that of its input.
+	instances int
 	queues int
 	// batch is the most samples that a request has, or 0 for any number.
 	batch int
@@ -48,6 +50,9 @@ func nameOf(target int, name string) labels.Labels {
 }
 
 func (s *server) seriesOf(target int, name string) labels.Labels {
+	if s.instances > 0 {
+		target %= s.instances
+	}
 	return labels.NewBuilder(nameOf(target, name)).Set("host", s.host).Labels()
 }
 
@@ -75,6 +80,11 @@ func (s *server) run(ctx context.Context, rng *rand.Rand) {
 				for _, name := range slices.Sorted(maps.Keys(out)) {
 					series := labels.NewBuilder(s.seriesOf(target, name)).Set("__replica__", s.name).Labels()
 					sample := rawclient.Sample{T: time.Now().UnixMilli(), F: out[name]}
+					if strings.HasPrefix(name, "stamped") { // Its value is its time, and it ends with no marker.
+						if sample.T = int64(sample.F); sample.Stale() || sample.F == last[name] {
+							continue
+						}
+					}
 					queues[series.Hash()%uint64(len(queues))] <- rawclient.Series{Labels: series, Samples: []rawclient.Sample{sample}}
 				}
 				last = page
