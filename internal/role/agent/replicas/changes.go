@@ -73,7 +73,7 @@ func (t *target) noteChange(series labels.Labels, before point, s rawclient.Samp
 		t.changes[string([]byte(name))] = c
 	}
 	noteEdge := func(at, until int64, short bool) {
-		c.edges = append(c.edges, edge{series: series, moment: moment{at, now}, until: min(until, at+t.group.Interval), short: short})
+		c.edges = append(c.edges, edge{series: series, moment: moment{at, now}, until: min(until, at+t.every()), short: short})
 		for _, b := range c.begins {
 			cuts = t.consider(cuts, &c.edges[len(c.edges)-1], b, now)
 		}
@@ -94,7 +94,7 @@ func (t *target) noteChange(series labels.Labels, before point, s rawclient.Samp
 		}
 		return cuts
 	}
-	if noteEdge(before.T, s.T, before.isYoungAt(before.T, t.group.Interval)); after.T != never && !after.Stale() && after.T-s.T <= maxInterval {
+	if noteEdge(before.T, s.T, before.isYoungAt(before.T, t.every())); after.T != never && !after.Stale() && after.T-s.T <= maxInterval {
 		noteBeginning(after.T)
 	}
 	return cuts
@@ -107,7 +107,7 @@ func (t *target) consider(cuts []postponed, e *edge, b beginning, now time.Durat
 		return cuts
 	}
 	if !b.scraped {
-		if !e.short || e.guesses == mostCuts || t.up != 0 && !t.several || t.senderAt(e.at) == t.senderAt(b.at) {
+		if !e.short || e.guesses == mostCuts || !t.up.IsEmpty() && !t.several || t.senderAt(e.at) == t.senderAt(b.at) {
 			return cuts
 		}
 		e.guesses++
@@ -145,10 +145,10 @@ func (t *target) scraperAt(at int64) replica {
 	}
 	for _, l := range t.logs {
 		i := slices.IndexFunc(l.fates, func(f *fate) bool { return f.reported })
-		if i < 0 || !inPhase(at, l.fates[i].at, t.group.Interval) {
+		if i < 0 || !inPhase(at, l.fates[i].at, t.every()) {
 			continue
 		}
-		if t.group.inherited && at < l.fates[i].at || t.known(scrape{l.by, at}).heard != 0 && offPhase(at, l.fates[i].at, t.group.Interval) <= ownJitter {
+		if t.group.inherited && at < l.fates[i].at || t.known(scrape{l.by, at}).heard != 0 && offPhase(at, l.fates[i].at, t.every()) <= ownJitter {
 			return l.by
 		}
 	}
@@ -169,7 +169,7 @@ func (h *hearing) judgeCut(before point, s rawclient.Sample, after point) verdic
 	if !goesOnFrom(before, s) || after.T == s.T || t.hasSpare(h.track, s.T) {
 		return drop
 	}
-	ends, young := after.T != never && after.Stale(), before.isYoungAt(s.T, t.group.Interval)
+	ends, young := after.T != never && after.Stale(), before.isYoungAt(s.T, t.every())
 	if h.cut == outvoted {
 		if ends { // The cut may put off a beginning, but not hide all of a firing.
 			return drop
@@ -179,7 +179,7 @@ func (h *hearing) judgeCut(before point, s rawclient.Sample, after point) verdic
 	this, owner := scrape{t.scraperAt(s.T), s.T}, t.scraperAt(before.T)
 	if t.several || this.by == nobody || owner == nobody {
 		// The scrape may be of another target. Then both replicas have the series, unless it was too short for one.
-		if by := t.senderAt(before.T); ends && before.first && by != t.senderAt(s.T) && !h.track.otherSince(by, before.T-t.group.Interval) {
+		if by := t.senderAt(before.T); ends && before.first && by != t.senderAt(s.T) && !h.track.otherSince(by, before.T-t.every()) {
 			return store
 		}
 		return drop

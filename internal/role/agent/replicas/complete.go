@@ -61,7 +61,7 @@ func (f *Filter) isComplete(t *target, at int64, now time.Duration) bool {
 			continue
 		}
 		isBehind := func(r *request) bool {
-			return r.from == l.by && r.newest <= at+min(t.group.Interval, patience.Milliseconds()) && !r.isOver(now)
+			return r.from == l.by && r.newest <= at+min(t.every(), patience.Milliseconds()) && !r.isOver(now)
 		}
 		if heard != 0 && now-heard < patience || t.lags(this) || slices.ContainsFunc(f.requests, isBehind) {
 			return false

@@ -61,7 +61,7 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 			kept[i] = rawclient.Series{Labels: e.labels}
 			continue
 		}
-		e.interval, e.now = e.track.interval(e.from, e.target, e.rest), now
+		e.interval, e.now, e.longestScrape = e.track.interval(e.from, e.target, e.rest), now, f.longestScrape
 		kept[i] = rawclient.Series{Labels: e.labels, Samples: e.sift(stored[i]), Metadata: e.metadata}
 	}
 	for _, e := range entries {
@@ -101,8 +101,10 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 			}
 			g.Interval = int64(c.interval)
 		}
-		if c := t.cadenceOf(e.from); c.steady() && isUpSeries(e.labels) && !e.target.several {
-			e.target.interval = int64(c.interval)
+		if c := t.cadenceOf(e.from); (c.steady() || e.target.interval == 0) && isUpSeries(e.labels) && !e.target.several {
+			if e.target.interval, e.target.steady = int64(c.interval), c.steady(); c.steady() {
+				f.longestScrape = max(f.longestScrape, e.target.interval)
+			}
 		}
 		switch {
 		case !t.known:
@@ -122,7 +124,7 @@ func (e *entry) cutsIn() bool {
 	}
 	family, _ := familyOf(e.labels)
 	return slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
-		young := t.began < s.T && s.T < t.began+e.group.Interval && !e.target.resumes(scrape{e.from, s.T})
+		young := t.began < s.T && s.T < t.began+e.target.every() && !e.target.resumes(scrape{e.from, s.T})
 		return s.T < t.newest.T && (young || e.mayBeInDoubt(s) || e.target.wants(e.from, family, s) || e.isUp(s) && t.newest.F == 0)
 	})
 }
@@ -135,8 +137,8 @@ func (f *Filter) fillingHoles(entries []*entry, read []int, found [][]rawclient.
 	return slices.DeleteFunc(read, func(i int) bool {
 		e, g := entries[i], entries[i].group
 		return e.overdue || !slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool {
-			k, _ := rawclient.Find(found[i], s.T-g.Interval)
-			return s.T < e.fresh-longestHold.Milliseconds() && !s.Stale() && !g.leads(e.from, s.T) && (k == len(found[i]) || found[i][k].T > s.T+g.Interval)
+			k, _ := rawclient.Find(found[i], s.T-e.target.every())
+			return s.T < e.fresh-longestHold.Milliseconds() && !s.Stale() && !g.leads(e.from, s.T) && (k == len(found[i]) || found[i][k].T > s.T+e.target.every())
 		})
 	})
 }
@@ -322,7 +324,7 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 		g.pass(e.from, e.waitsAt)
 		g.hear(now)
 		f.edit(g)
-		for _, t := range g.targets {
+		for t := range g.eachTarget {
 			f.restore(t)
 		}
 	}

@@ -2,7 +2,6 @@ package replicas
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -112,7 +111,7 @@ func (g *group) pass(to replica, waiting int64) {
 	from := max(g.frontier, g.last().From) + 1
 	term := Term{From: from, Leader: to, Whole: max(from, min(g.challenged, waiting))}
 	g.Terms, g.challenged, g.owned = append(slices.Clone(g.Terms[max(0, len(g.Terms)-keptTerms+1):]), term), 0, true
-	for _, t := range g.targets {
+	for t := range g.eachTarget {
 		t.owes = true
 	}
 }
@@ -120,7 +119,16 @@ func (g *group) pass(to replica, waiting int64) {
 // forgetOld forgets what no request is expected to need.
 func (g *group) forgetOld(now time.Duration, isIdle func(*track) bool) {
 	oldest := now - idleAfter - time.Duration(g.Interval)*time.Millisecond
-	maps.DeleteFunc(g.targets, func(_ string, t *target) bool { return t.forgetOld(oldest, isIdle) })
+	for instance, t := range g.targets {
+		s := &t.siblings
+		s.targets = slices.DeleteFunc(s.targets, func(sibling *target) bool { return sibling.forgetOld(oldest, isIdle) })
+		switch isGone := t.forgetOld(oldest, isIdle); {
+		case len(s.targets) == 1: // The others have gone, or were this one under earlier labels.
+			g.targets[instance], s.targets[0].among = s.targets[0], nil
+		case len(s.targets) == 0 && isGone:
+			delete(g.targets, instance)
+		}
+	}
 }
 
 // join returns the group that a replica is writing. The first to write one leads it. The caller holds mu.

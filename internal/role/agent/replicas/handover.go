@@ -106,5 +106,5 @@ func (f *Filter) isRetry(g *group, r replica, now time.Duration) bool {
 // that request again before any other. Storing its scrapes whole leaves the batch nothing to add.
 func (h *hearing) mayBeInDoubt(s rawclient.Sample) bool {
 	found := h.track.found
-	return h.retry && h.group.interrupted == h.from && found < s.T && s.T-found <= h.group.Interval*3/2
+	return h.retry && h.group.interrupted == h.from && found < s.T && s.T-found <= h.target.every()*3/2
 }

@@ -14,6 +14,9 @@ import (
 // While the interval is unknown, two replicas' clocks are taken to differ by less than these, in milliseconds.
 const assumedSkew, assumedCounterSkew = 1000, 20_000
 
+// longestRuleLag is Prometheus's default scrape interval. A rule's counter that is behind another replica's for longer lacks some of its input.
+const longestRuleLag = 60_000
+
 // verdict is what becomes of a sample.
 type verdict int
 
@@ -46,6 +49,8 @@ type hearing struct {
 	labels labels.Labels
 	// interval is 0 if it is unknown.
 	interval int64
+	// longestScrape is the filter's.
+	longestScrape int64
 	// now is the moment of the round, and partnersDue the filter's.
 	now, partnersDue time.Duration
 	// twinUntil goes with holdForTwin.
@@ -173,7 +178,7 @@ func (h *hearing) uncovered(before point, s rawclient.Sample, after point) verdi
 		return challenge // No part of the leader's scrape has come.
 	case !ours, t.unled:
 		return store // The leader does not have the series.
-	case led && before.T != t.shared && !h.isStamped(before.T) && !t.cadenceOf(h.from).uneven && !t.cadenceOf(term.Leader).uneven:
+	case led && before.T != t.shared && !h.wasStamped(before.T) && !t.cadenceOf(h.from).uneven && !t.cadenceOf(term.Leader).uneven:
 		return challenge // The leader's scrape has come in part.
 	}
 	return hold
@@ -240,6 +245,10 @@ func (h *hearing) showsFalseReset(p point, s rawclient.Sample) bool {
 			skew = assumedCounterSkew
 		}
 	}
+	if own := h.track.cadenceOf(h.from); counter && isRecorded(h.labels) && own.since <= p.T && own.fell < min(p.T, s.T)-longestRuleLag {
+		// A rule's value rests on each replica's last scrapes, which are up to an interval apart. The sender's own has not fallen.
+		skew = max(skew, min(h.longestScrape, longestRuleLag))
+	}
 	anothers := h.group.Paired && (p.by != h.from || p.read && counter) || p.by == nobody && counter
 	return anothers && distance(p, s) <= skew && (counter || !h.track.falls && !isReport(h.labels))
 }
@@ -254,7 +263,7 @@ func distance(p point, s rawclient.Sample) int64 { return max(p.T-s.T, s.T-p.T) 
 
 // isCounter goes by the conventions for names, since senders seldom give the type.
 func isCounter(series labels.Labels, s rawclient.Sample) bool {
-	name := series.Get(model.MetricNameLabel)
+	name := strings.TrimSuffix(series.Get(model.MetricNameLabel), ":sum")
 	return s.H != nil || slices.Contains([]string{"_total", "_count", "_sum", "_bucket"}, name[max(strings.LastIndexByte(name, '_'), 0):])
 }
 

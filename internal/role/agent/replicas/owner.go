@@ -57,7 +57,7 @@ func (f *Filter) seekOwners(entries []*entry, now time.Duration, waits map[*grou
 			continue
 		}
 		c := claims[g]
-		c.by, c.interval = e.from, cmp.Or(int64(t.storedGap), g.Interval)
+		c.by, c.interval = e.from, cmp.Or(int64(t.storedGap), e.target.every())
 		if slices.ContainsFunc(e.rest, func(s rawclient.Sample) bool { return offPhase(s.T, t.newest.T, c.interval) <= ownJitter }) {
 			c.votes, c.from = c.votes+1, max(c.from, t.unknownFrom-c.interval+1)
 		} else if !last.Stale() || probed {

@@ -1,7 +1,6 @@
 package replicas
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -97,9 +96,9 @@ func (f *Filter) recallOne(ctx context.Context, r *recall, e *entry) error {
 		return nil
 	}
 	f.mu.Lock()
-	interval := e.group.Interval
+	interval, narrower := e.target.every(), e.target.matchers()
 	f.mu.Unlock()
-	found, err := f.readTarget(ctx, e.labels, e.rest[0].T, interval)
+	found, err := f.readTarget(ctx, e.labels, narrower, e.rest[0].T, interval)
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err == nil {
@@ -124,7 +123,9 @@ func (f *Filter) inherit(e *entry, found relics) {
 		t.relics, t.began = map[int64]*fate{}, f.env.Clock().UnixMilli()
 		t.probe, t.hasPast = new(track), len(found.up) > 0 && (!g.inherited || g.doubtFrom != 0)
 		t.probe.learn(t, e.rest[0].T, found.up)
-		t.interval = cmp.Or(t.interval, int64(t.probe.storedGap))
+		if !t.steady && !t.several && t.probe.storedGap > 0 {
+			t.interval, t.steady = int64(t.probe.storedGap), true
+		}
 		if g.Interval == 0 && t.probe.storedGap > 0 {
 			g.Interval = int64(t.probe.storedGap)
 			f.edit(g)
@@ -144,9 +145,9 @@ func (f *Filter) inherit(e *entry, found relics) {
 		return
 	}
 	// The cuts wait until both replicas have had time to show at which moments they scrape.
-	t.changesRecalled, t.cutsDue = true, now+time.Duration(g.Interval)*time.Millisecond+patience
+	t.changesRecalled, t.cutsDue = true, now+time.Duration(t.every())*time.Millisecond+patience
 	for _, turn := range found.turns {
-		if turn.T >= e.rest[0].T-3*g.Interval-recallFor && turn.T < t.began {
+		if turn.T >= e.rest[0].T-3*t.every()-recallFor && turn.T < t.began {
 			f.postpone(t.noteChange(turn.series, turn.before, turn.Sample, noPoint, now)...)
 		}
 	}
@@ -170,7 +171,7 @@ func (t *target) hasAnswered(s scrape) bool {
 }
 
 // readTarget reads the target of a series around a time. The interval may be unknown.
-func (f *Filter) readTarget(ctx context.Context, of labels.Labels, at, interval int64) (found relics, err error) {
+func (f *Filter) readTarget(ctx context.Context, of labels.Labels, narrower []*labels.Matcher, at, interval int64) (found relics, err error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	if f.env.Claim != nil {
@@ -187,7 +188,7 @@ func (f *Filter) readTarget(ctx context.Context, of labels.Labels, at, interval 
 	found.taken, found.steps = map[int64]*fate{}, map[step]bool{}
 	var it chunkenc.Iterator
 	var run []rawclient.Sample
-	set := q.Select(ctx, false, nil, f.selectorOf(of)...)
+	set := q.Select(ctx, false, nil, append(f.selectorOf(of), narrower...)...)
 	for set.Next() {
 		it, run = set.At().Iterator(it), run[:0]
 		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {

@@ -4,7 +4,7 @@
 // (group.go), so the buckets of a histogram, and the two sides of a ratio or a join, come from the same scrapes.
 // Another replica's sample is dropped if the leader's stands for it (judge.go). If none does yet, its request is held
 // (write.go), and if the leader stays away the whole group passes to that replica. If one sample of its scrape has to be stored,
-// so is the rest (scrape.go, target.go). A series that one replica alone has seen ends at the other's next scrape (changes.go).
+// so is the rest (scrape.go, target.go, siblings.go). A series that one replica alone has seen ends at the other's next scrape (changes.go).
 // Evaluations of rules at the same time wait for each other (twins.go), and the leads gather at one replica (senior.go).
 //
 // That takes one agent that sees all the replicas, so the agent holds a lease on each group (lease.go). It keeps the
@@ -91,6 +91,8 @@ type Filter struct {
 	// leading is how many groups each replica led at the moment counted.
 	leading map[replica]int
 	counted time.Duration
+	// longestScrape is the longest interval that any `up` has shown.
+	longestScrape int64
 	// pruned is when the requests that are over were last forgotten.
 	pruned time.Duration
 	// ownersSought is when a replica last began to wait for the sender of some stored samples.

@@ -184,7 +184,7 @@ func (t *target) wants(from replica, family uint64, s rawclient.Sample) bool {
 // familyOf returns what the series of one classic histogram or summary have in common.
 func familyOf(series labels.Labels) (family uint64, ok bool) {
 	name := familyName(series)
-	if name == series.Get(model.MetricNameLabel) && !series.Has(model.QuantileLabel) {
+	if name == series.Get(model.MetricNameLabel) && !series.Has(model.QuantileLabel) && !series.Has(model.BucketLabel) {
 		return 0, false
 	}
 	rest, _ := series.HashWithoutLabels(nil, model.BucketLabel, model.QuantileLabel)

@@ -26,7 +26,7 @@ func (f *Filter) outranks(r, other replica, now time.Duration) bool {
 // no cycle. That of a rule or a stamped one can. It takes the lead unless the leader has got as far, or reaches a target
 // that the sender has lost, or may have a batch in doubt at the last holder.
 func (e *entry) mayRelieve() bool {
-	g, last := e.group, e.track.newest.T
+	g := e.group
 	return (e.waits == hold || e.waits == challenge) && e.waitsAt > g.frontier && e.waitsAt-g.lost[e.from] > 3*e.interval && !e.retry &&
-		(isRecorded(e.labels) || last > e.target.began && e.isStamped(last) && e.isStamped(e.waitsAt))
+		(isRecorded(e.labels) || e.wasStamped(e.track.newest.T) && e.isStamped(e.waitsAt))
 }

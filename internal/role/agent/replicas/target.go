@@ -15,16 +15,20 @@ import (
 // mostFates bounds what a backlog, or an exporter that stamps each series, makes a target remember of one replica.
 const mostFates = 256
 
-// target is what is remembered of the recent scrapes of one instance in a group that has two replicas. The filter's mutex guards it.
+// target is what is remembered of the recent scrapes of one target in a group that has two replicas. The filter's mutex guards it.
 type target struct {
 	group *group
 	// logs has one entry for each replica.
 	logs []*scrapeLog
-	// up is the hash of its `up` series. several means that it has more than one, and so is several targets of the sender.
-	up      uint64
-	several bool
-	// interval is that of its `up`, or 0 until that is steady.
+	// up is its `up` series, or empty. several means that the instance has more than one: see siblings.go.
+	up       labels.Labels
+	several  bool
+	siblings siblings
+	// among is set if it is a sibling.
+	among *siblings
+	// interval is that of its `up`, or 0. Unless it is steady it may be an outage.
 	interval int64
+	steady   bool
 	// ranFrom is the time of the earliest live sample that has been read from the store, or 0.
 	ranFrom int64
 	// spares are described in scrape.go. owes means that some may have come to be wanted.
@@ -92,18 +96,8 @@ type fate struct {
 	families map[uint64]bool
 }
 
-// targetOf returns the target of a series. It remembers no scrape until the group has two replicas.
-func (g *group) targetOf(series labels.Labels) *target {
-	instance := series.Get(model.InstanceLabel)
-	t := g.targets[instance]
-	if t == nil {
-		if t = (&target{group: g}); g.targets == nil {
-			g.targets = map[string]*target{}
-		}
-		g.targets[string([]byte(instance))] = t // The label is a part of the request.
-	}
-	return t
-}
+// every returns the target's interval, or the group's until it has shown one.
+func (t *target) every() int64 { return cmp.Or(t.interval, t.group.Interval) }
 
 func (t *target) logOf(r replica) *scrapeLog {
 	for _, l := range t.logs {
@@ -170,10 +164,6 @@ func (t *target) fateOf(s scrape, now time.Duration) *fate {
 func (t *target) receive(from replica, series rawclient.Series, now time.Duration) {
 	report, up := isReport(series.Labels), isUpSeries(series.Labels)
 	size := report && series.Labels.Get(model.MetricNameLabel) == "scrape_samples_post_metric_relabeling"
-	if up {
-		hash := series.Labels.Hash()
-		t.up, t.several = hash, t.several || t.up != 0 && t.up != hash
-	}
 	for _, s := range series.Samples {
 		f := t.fateOf(scrape{from, s.T}, now)
 		if up {
@@ -227,7 +217,7 @@ func (f *fate) isDone() bool { return f.size > 0 && f.done == f.size }
 // lately returns a replica's scrapes in the interval and a half before one.
 func (t *target) lately(s scrape) []*fate {
 	earlier, _ := t.before(s)
-	i, after := len(earlier), s.at-cmp.Or(t.group.Interval, maxInterval)*3/2
+	i, after := len(earlier), s.at-cmp.Or(t.every(), maxInterval)*3/2
 	for i > 0 && earlier[i-1].at > after {
 		i--
 	}
@@ -277,7 +267,7 @@ func (t *target) lags(s scrape) bool {
 	earlier, _ := t.before(s)
 	next := s.at
 	for _, f := range slices.Backward(earlier) {
-		if next-f.at > t.group.Interval*3/2 { // What was open before a break stays so.
+		if next-f.at > t.every()*3/2 { // What was open before a break stays so.
 			break
 		}
 		if next = f.at; f.open > 0 {
@@ -291,7 +281,7 @@ func (t *target) lags(s scrape) bool {
 func (t *target) mayHaveSent(r replica, at int64) bool {
 	earlier, own := t.before(scrape{r, at})
 	l := t.logOf(r)
-	return own != nil || len(earlier) == 0 && l != nil && len(l.fates) > 0 && inPhase(at, l.fates[0].at, t.group.Interval)
+	return own != nil || len(earlier) == 0 && l != nil && len(l.fates) > 0 && inPhase(at, l.fates[0].at, t.every())
 }
 
 // inPhase reports whether two times are a whole number of intervals apart.

@@ -69,6 +69,9 @@ type cadence struct {
 	uneven, ended bool
 	// It has sent no live sample between paused and since, which is the time of its first after the last staleness marker.
 	paused, since int64
+	// level is that of its sample at last, and fell the time of the last that was below the one before.
+	level float64
+	fell  int64
 	// decided is the time of its newest sample that has been stored or dropped.
 	decided int64
 	// counted is the time of its newest live sample that has been acknowledged.
@@ -158,10 +161,16 @@ func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 			oldest := slices.MinFunc(t.cadences, func(a, b cadence) int { return cmp.Compare(a.last, b.last) })
 			t.cadences = slices.DeleteFunc(t.cadences, func(c cadence) bool { return c == oldest })
 		}
-		i, t.cadences = len(t.cadences), append(t.cadences, cadence{replica: r, since: sent[0].T, last: sent[0].T, ended: sent[0].Stale()})
+		i, t.cadences = len(t.cadences), append(t.cadences, cadence{replica: r, since: sent[0].T, last: sent[0].T, ended: sent[0].Stale(), level: level(sent[0])})
 	}
 	c := &t.cadences[i]
 	for _, s := range sent {
+		if s.T > c.last && !s.Stale() {
+			if level(s) < c.level {
+				c.fell = s.T
+			}
+			c.level = level(s)
+		}
 		// Some senders stamp a marker with the moment at which the target went.
 		switch {
 		case s.T <= c.last:
@@ -183,7 +192,7 @@ func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 			c.open.open++
 		}
 	}
-	if t.cuts > 0 && (sent[len(sent)-1].Stale() || t.otherSince(r, sent[0].T-of.group.Interval)) {
+	if t.cuts > 0 && (sent[len(sent)-1].Stale() || t.otherSince(r, sent[0].T-of.every())) {
 		t.cuts = 0
 	}
 }
@@ -219,7 +228,7 @@ func (t *track) interval(r replica, of *target, sent []rawclient.Sample) int64 {
 	own, leaders := t.cadenceOf(r), t.cadenceOf(g.last().Leader)
 	interval := int64(least(own.interval, leaders.interval))
 	differs := func(c cadence) bool { return c.kept >= runOfGaps-1 && !alike(int64(c.interval), of.interval) }
-	if (!own.steady() || !leaders.steady()) && alike(of.interval, cmp.Or(int64(t.storedGap), of.interval)) && !differs(own) && !differs(leaders) {
+	if of.steady && (!own.steady() || !leaders.steady()) && alike(of.interval, cmp.Or(int64(t.storedGap), of.interval)) && !differs(own) && !differs(leaders) {
 		return least(of.interval, int64(t.storedGap)) // One short gap may follow a scrape that was held up.
 	}
 	if own.steady() || leaders.steady() {
@@ -230,7 +239,7 @@ func (t *track) interval(r replica, of *target, sent []rawclient.Sample) int64 {
 			interval = least(interval, int64(gap(sent[i-1].T, sent[i].T)))
 		}
 	}
-	return least(interval, least(int64(t.storedGap), g.Interval))
+	return least(interval, cmp.Or(int64(t.storedGap), of.every()))
 }
 
 // least returns the lesser of two intervals, either of which may be unknown.
@@ -256,7 +265,7 @@ func (t *track) recalls(r replica, g *group, from, interval int64) bool {
 
 // learn takes in what a read for samples from a time on found, in order of time, and returns it with the senders.
 func (t *track) learn(of *target, from int64, found []rawclient.Sample) []point {
-	g := of.group
+	g, every := of.group, of.every()
 	if t.found == 0 {
 		if t.found = never; len(found) > 0 {
 			t.found = found[len(found)-1].T
@@ -273,7 +282,7 @@ func (t *track) learn(of *target, from int64, found []rawclient.Sample) []point 
 		if i > 0 {
 			points[i].first = !s.Stale() && found[i-1].Stale()
 		} else { // The read began maxInterval before.
-			points[i].first = !s.Stale() && g.Interval > 0 && s.T-(from-maxInterval) > g.Interval*3/2
+			points[i].first = !s.Stale() && every > 0 && s.T-(from-maxInterval) > every*3/2
 		}
 		if !s.Stale() {
 			of.ranFrom = min(cmp.Or(of.ranFrom, s.T), s.T)
@@ -284,7 +293,7 @@ func (t *track) learn(of *target, from int64, found []rawclient.Sample) []point 
 			points[i].opened = points[i-1].opened
 		}
 		// One scrape of another replica can halve two gaps, and a series that comes and goes has many.
-		if i > 1 && alike(s.T-found[i-1].T, found[i-1].T-found[i-2].T) && (g.Interval == 0 || i > 2 && !flaps && !points[i-3].isYoungAt(points[i-3].T, g.Interval) && alike(s.T-found[i-1].T, found[i-2].T-found[i-3].T)) {
+		if i > 1 && alike(s.T-found[i-1].T, found[i-1].T-found[i-2].T) && (every == 0 || i > 2 && !flaps && !points[i-3].isYoungAt(points[i-3].T, every) && alike(s.T-found[i-1].T, found[i-2].T-found[i-3].T)) {
 			t.storedGap = min(gap(found[i-1].T, s.T), gap(found[i-2].T, found[i-1].T))
 		}
 	}
@@ -293,7 +302,7 @@ func (t *track) learn(of *target, from int64, found []rawclient.Sample) []point 
 		if len(points) > 0 {
 			t.newest, t.since = points[len(points)-1], points[len(points)-1].T
 		}
-		t.unknownFrom, t.adopted = runOfUnknown(points, cmp.Or(int64(t.storedGap), g.Interval)), g.adopted
+		t.unknownFrom, t.adopted = runOfUnknown(points, cmp.Or(int64(t.storedGap), every)), g.adopted
 		g.frontier = max(g.frontier, t.newest.T)
 	}
 	return points

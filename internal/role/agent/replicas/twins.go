@@ -88,7 +88,7 @@ func (t *target) twinLags(s scrape, interval int64) bool {
 func (h *hearing) awaitsTwin(before point, s rawclient.Sample, after point) bool {
 	t, leader := h.target, h.group.last().Leader
 	if s.T-t.twinned > 3*h.interval || leader == h.from || h.overdue || after.T != never || h.track.waitedOut >= s.T ||
-		h.group.frontier >= s.T+h.interval || t.known(scrape{leader, s.T}).heard != 0 || t.up != 0 && !isRecorded(h.labels) {
+		h.group.frontier >= s.T+h.interval || t.known(scrape{leader, s.T}).heard != 0 || !t.up.IsEmpty() && !isRecorded(h.labels) {
 		return false
 	}
 	if theirs := h.track.cadenceOf(leader); s.Stale() && !theirs.ended && s.T-theirs.last <= h.interval*3/2 {
@@ -130,8 +130,11 @@ func (f *Filter) ripenOutvote(p *postponed, now time.Duration) (due, needless bo
 // isStamped reports whether the exporter has given the series a time. Both replicas then have the same value for it,
 // but either may have it a scrape later, or never.
 func (h *hearing) isStamped(at int64) bool {
-	return h.target.up != 0 && h.target.scraperAt(at) == nobody && !isRecorded(h.labels)
+	return !h.target.up.IsEmpty() && h.target.scraperAt(at) == nobody && !isRecorded(h.labels)
 }
+
+// wasStamped is isStamped for a stored sample. The `up` of one from before this process may have gone to another.
+func (h *hearing) wasStamped(at int64) bool { return at > h.target.began && h.isStamped(at) }
 
 // isRecorded goes by the conventions for what rules make. The times that an exporter gives its samples say nothing of the interval.
 func isRecorded(series labels.Labels) bool {

@@ -1,10 +1,13 @@
 package replicas
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -14,7 +17,11 @@ import (
 func TestNothingWaitsForASeriesThatTheTwinNoLongerHas(t *testing.T) {
 	const steady, alert = "job:up:sum", "ALERTS,alertname=old"
 	for name, story := range map[string]func(*bench){
-		"the leader has restarted": func(*bench) {},
+		"the leader has restarted": func(b *bench) {
+			b.sleepUntil(75)
+			b.sendNamed("a", 75, steady)
+			b.sendNamed("b", 60, steady, alert)
+		},
 		"the agent has restarted, and first hears of its end": func(b *bench) {
 			b.restart()
 			b.sendNamed("a", 60, steady)
@@ -32,8 +39,9 @@ func TestNothingWaitsForASeriesThatTheTwinNoLongerHas(t *testing.T) {
 				story(b)
 				b.sleepUntil(75)
 				b.sendNamed("a", 75, steady)
+				began := time.Now()
 				b.sendNamed("b", 75, steady, alert)
-				require.LessOrEqual(t, time.Since(time.UnixMilli(epoch+75_000)), longestHold)
+				require.LessOrEqual(t, time.Since(began), longestHold)
 			})
 		})
 	}
@@ -53,4 +61,68 @@ func TestAFirstScrapeThatARuleHasOvertakenIsStoredWhole(t *testing.T) {
 		synctest.Wait()
 		require.Equal(t, rawclient.Times(b.read(nameOf(0, errors))), rawclient.Times(b.read(nameOf(0, requests))))
 	})
+}
+
+// The other replica's bucket comes first, while the leader's is in a slower queue.
+func TestARecordedHistogramIsKnownByItsBuckets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, low, high := newBench(t), "route:seconds_bucket:sum,le=1", "route:seconds_bucket:sum,le=+Inf"
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, "job:up:sum")
+			b.sendNamed("b", second, "job:up:sum")
+		}
+		b.sleepUntil(60)
+		b.sendValue("a", 60, 5, low)
+		var both sync.WaitGroup
+		both.Go(func() { b.sendValue("b", 60, 9, low, high) })
+		time.Sleep(2 * time.Second)
+		b.sendValue("a", 60, 5, high)
+		both.Wait()
+		require.Equal(t, b.read(nameOf(0, low)), b.read(nameOf(0, high)))
+	})
+}
+
+func (b *bench) sendValue(replica string, second int64, value float64, names ...string) {
+	var request []rawclient.Series
+	for _, name := range names {
+		series := labels.NewBuilder(nameOf(0, name)).Set("__replica__", replica).Labels()
+		request = append(request, rawclient.Series{Labels: series, Samples: []rawclient.Sample{{T: epoch + second*1000, F: value}}})
+	}
+	_, err := b.Write(b.tb.Context(), request)
+	assert.NoError(b.tb, err)
+}
+
+// A rule runs every 5 s on scrapes that are 15 s apart. The leader dies just after a scrape that the other has yet to match.
+func TestAFailoverPutsNoResetInARecordedCounter(t *testing.T) {
+	for name, c := range map[string]struct {
+		restartsAt int64
+		want       []float64
+	}{"it goes on": {1000, []float64{90, 102, 102}}, "it does restart": {87, []float64{90, 0, 0, 15, 15}}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, counter := newBench(t), "job:requests_total:sum"
+				b.run()
+				for second := int64(15); second <= 110; second += 5 {
+					b.sleepUntil(second)
+					if second <= 90 {
+						b.sendValue("a", second, float64(second/15*15), counter)
+					}
+					if second <= 90 && second%15 == 0 {
+						b.sendValue("a", second, 1, "up,job=app")
+					}
+					seen := (second-12)/15*15 + 12
+					if seen >= c.restartsAt && second > 90 {
+						seen -= c.restartsAt
+					}
+					b.sendValue("b", second, float64(seen), counter)
+				}
+				time.Sleep(2 * patience)
+				var got []float64
+				for _, s := range b.read(nameOf(0, counter))[15:] {
+					got = append(got, s.F)
+				}
+				require.Equal(t, c.want, got)
+			})
+		})
+	}
 }

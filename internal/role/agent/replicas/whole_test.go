@@ -30,7 +30,7 @@ type server struct {
 	phases []time.Duration
 	// instances, unless it is 0, is how many instances the targets take turns to have, as a rule's output has that of its input.
 	instances int
-	queues int
+	queues    int
 	// batch is the most samples that a request has, or 0 for any number.
 	batch int
 	// page returns the value of each of a target's series at a moment.

@@ -140,11 +140,20 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 	defer f.mu.Unlock()
 	now, fresh := f.now(), f.env.Clock().Add(-patience).UnixMilli()
 	f.partnersDue = cmp.Or(f.partnersDue, now+longestHold)
+	groups := make([]*group, len(ids))
 	for i, series := range s.series {
 		if old := f.groups[ids[i]]; s.overdue && (old == nil || old.tenure != tenures[i]) {
 			continue // Another agent may have had the group since these were put off.
 		}
-		g := f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From)
+		if groups[i] = f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From); !s.overdue && isUpSeries(series.Labels) {
+			groups[i].noteUp(series.Labels, now)
+		}
+	}
+	for i, series := range s.series {
+		g := groups[i]
+		if g == nil {
+			continue
+		}
 		t := g.targetOf(series.Labels)
 		t.heard = now
 		if !s.overdue && g.last().Leader == s.replica {
