@@ -6,10 +6,13 @@
 
 **Cause.** Samples aged out by the wall clock alone. So did debts, released claims, former members and expected markers, which say what to send again.
 
-**Fix.** All of them age by one time: the wall clock's, but at most 30 minutes past the newest published position, carried on by the monotonic clock. The store takes no position from its future.
+**Fix.** They age by the wall clock, but at most 30 minutes past the newest published position, carried on by the monotonic clock. The store takes no position from its future.
 
-**Test.** `TestAClockThatIsDaysAheadAgesNothingOut`.
+That alone caused a new bug, which the independent check of this fix found. After a stop that outlasted the store's retention, the agent still expected its last marker, and reported a loss that never was.
+So where the two times differ, expected markers and former members go by the store's clock. Its first reading in a process counts for all the rest too.
 
-**Cost.** After a stop of over 30 minutes, an agent keeps its samples longer by that much, until its next write.
+**Test.** `TestAClockThatIsDaysAheadAgesNothingOut` and `TestAMarkerThatExpiredWhileItsAgentWasOffIsNoLoss`.
 
-**Not covered.** If the store has the same wrong clock and takes a position by it, the agent believes both.
+**Cost.** One read of the store's clock after a stop of over 30 minutes, and one in each look while the agent's clock is that far ahead.
+
+**Not covered.** If the store has the same wrong clock and takes a position by it, or has it as the agent starts, the agent believes both.

@@ -4,8 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
@@ -52,6 +55,25 @@ func TestAWithdrawnMarkerStaysWithdrawnAfterACrash(t *testing.T) {
 		pass(scrape)
 		h.write(point("x", "one", now(), 3))
 		h.requireLevel("one")
+	})
+}
+
+func TestAMarkerThatExpiredWhileItsAgentWasOffIsNoLoss(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		h.stop()
+		pass(5 * 24 * time.Hour)
+		w.restore(rawclient.NewMemory())
+		w.setFault(func(_ *host, step string) error {
+			assert.NotEqual(t, "controller lost", step)
+			return nil
+		})
+		h.boot()
+		pass(6 * time.Minute)
+		store, err := h.disk.Mount(nil).OpenSamples(plan.DefaultSourceLabels())
+		require.NoError(t, err)
+		require.Empty(t, h.dump(store, "one"), "its samples have aged out too")
 	})
 }
 

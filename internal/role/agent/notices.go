@@ -87,8 +87,12 @@ func (r *resender) look(ctx context.Context) (mended bool, err error) {
 	if err := r.findSources(ctx); err != nil {
 		return false, err
 	}
+	now, err := r.storeTime(ctx)
+	if err != nil {
+		return false, err
+	}
 	r.mu.Lock()
-	oldest := r.aged() - accepted
+	oldest := now - accepted
 	r.arrivals.forget(plan.Position(oldest)) // the store may have expired those
 	r.arrivals.Former = slices.DeleteFunc(r.arrivals.Former, func(f former) bool { return f.Left < oldest })
 	expected, formers := slices.Clone(r.arrivals.Expected), slices.Clone(r.arrivals.Former)
