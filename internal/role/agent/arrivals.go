@@ -114,9 +114,14 @@ func noted(list []lateSamples, arrived int64, times pane.Spans) []lateSamples {
 		list[n-1].Times = coarsen(list[n-1].Times.Union(times))
 		return list
 	}
-	return slices.DeleteFunc(append(list, lateSamples{period, times}), func(l lateSamples) bool {
-		return l.Period < period-(accepted+retentionMargin)/latePeriod
-	})
+	// The newest period that has aged out stays. It shows that a loss which reaches back there cannot be mended.
+	var aged int64
+	for _, l := range list {
+		if l.Period < period-(accepted+retentionMargin)/latePeriod {
+			aged = max(aged, l.Period)
+		}
+	}
+	return slices.DeleteFunc(append(list, lateSamples{period, times}), func(l lateSamples) bool { return l.Period < aged })
 }
 
 // since returns the times of the samples in a list that may have arrived at a time or later.

@@ -286,6 +286,11 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 			pass(50 * time.Hour)
 			lose()
 		},
+		"the sample has aged out, and another has come late since": func(h *host, lose func()) {
+			pass(52 * time.Hour)
+			h.write(point("late", "one", ago(time.Hour), 1))
+			lose()
+		},
 		"the sample has aged out since a refill": func(h *host, lose func()) {
 			h.reboot(memdisk.New())
 			h.steady("one", 3*time.Hour)
