@@ -13,3 +13,5 @@
 **Cost.** A ring's loss is a lasting one if it reaches an interleaved series, which only an earlier release or a refill can have given an agent.
 
 **Open.** Answers then warn for good though all is back, even after a clean restart of a ring of one process. The independent check of restores found that. `test/known/nodes/mixed-series-warns-after-clean-restart.py` is expected to fail.
+A read cannot prove that two replicas have a sample, through whichever address. And no order of sending is safe: a replica puts the samples in one chunk with any late ones that it already holds.
+Only a ring of one process could be taken at its word, which is not worth a case of its own.

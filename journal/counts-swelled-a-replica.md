@@ -1,6 +1,6 @@
 # A count for direct writes swelled a replica of Cortex
 
-**Found by** an independent check of the fixes for direct writes.
+**Found** earlier, and listed as a known issue. Who found it was not recorded.
 
 **How it showed.** One host had 60,000 series. Every 3 minutes, the replica that its agent asked went from 265 to 482 MiB.
 

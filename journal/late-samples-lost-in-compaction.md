@@ -69,5 +69,9 @@ What an agent sends again after a loss is late too, and now also goes twice. And
 
 **Cost.** Loading history costs Cortex twice the pushes, and twice the memory until its next compaction. So does filling an emptied replica.
 
+**Tried for direct writes:** keeping the replicas' walks apart. Cortex gives each a tenth of `head_compaction_interval`, by a hash of its name.
+With slots of 10 ms the script's ring showed 906,940 to 910,180 of 917,500 samples. With slots of 1 s, and so fewer compactions, two runs lost nothing.
+That is no guarantee: two of three names share a slot in 28% of rings, and a walk begins only once a block has been written. The shipped slots are already 6 s, and were left so.
+
 **Left.** Direct writes, which `test/known/cortex/late-samples-dropped-in-compaction.py` shows. Terrace has no copy of those, and no setting of Cortex holds them during a walk.
 Also what an agent took in its last two minutes, if it never starts on that disk again.
