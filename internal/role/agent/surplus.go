@@ -60,35 +60,51 @@ func (a *Agent) runSurplus(ctx context.Context) {
 }
 
 // takeInSurplus has a span of some sources refilled and marked if the store has more of their samples than the agent.
+//
+// It then takes in the whole run of such samples, from where the counts last agreed up to now. A stand-in builds the marked panes
+// from all that the store has, and those that the agent builds later would otherwise have a hole.
 func (a *Agent) takeInSurplus(ctx context.Context, sources []plan.Source, span pane.Span) error {
 	counting, cancel := context.WithTimeout(ctx, surplusEvery)
 	defer cancel()
-	var err error
+	if found, err := a.hasSurplus(counting, sources, span, surplusInFlight); !found {
+		return err
+	}
+	for {
+		earlier := pane.Span{From: span.From - surplusReach, To: span.From - 1}
+		if found, _ := a.hasSurplus(counting, sources, earlier, 0); !found { // The audit finds what a failure leaves.
+			break
+		}
+		span.From = earlier.From
+	}
+	span.To = max(span.To, a.wall.now())
+	again := map[plan.Source]pane.Span{}
+	for _, source := range sources {
+		again[source] = span
+	}
+	return a.copyAgain(ctx, again)
+}
+
+// hasSurplus reports whether the store has more samples of some sources in a span than the agent has, even after a pause.
+func (a *Agent) hasSurplus(ctx context.Context, sources []plan.Source, span pane.Span, pause time.Duration) (_ bool, err error) {
 	held := func() (samples int) {
 		for i := 0; i < len(sources) && err == nil; i++ {
 			var reply pull.CountReply
-			if reply, err = a.Count(counting, pull.CountRequest{Member: a.member, Source: pull.Owned{Source: sources[i]}, Span: span}); err == nil && !reply.Whole {
+			if reply, err = a.Count(ctx, pull.CountRequest{Member: a.member, Source: pull.Owned{Source: sources[i]}, Span: span}); err == nil && !reply.Whole {
 				err = errNotWhole
 			}
 			samples += reply.Samples
 		}
 		return samples
 	}
-	reading := counting
+	reading := ctx
 	if held() > surplusSamples {
-		reading = rawclient.Sparing(counting)
+		reading = rawclient.Sparing(ctx)
 	}
 	if err != nil {
-		return err
+		return false, err
 	}
 	stored, err := evaluate.Count(reading, a.opts.Raw, a.sourceLabels, sources, span, math.MaxInt)
 	lacks := func() bool { return held() < stored && err == nil }
-	if !lacks() || !await.Sleep(ctx, surplusInFlight) || !lacks() {
-		return err
-	}
-	again := map[plan.Source]pane.Span{}
-	for _, source := range sources {
-		again[source] = span
-	}
-	return a.copyAgain(ctx, again)
+	found := lacks() && await.Sleep(ctx, pause) && lacks()
+	return found, err
 }
