@@ -198,6 +198,7 @@ func (s *shard) askMember(ctx context.Context, q question) (answer, error) {
 	reply, err := pull.AgentChanges.Call(ctx, s.agents, peerOf(q.member), pull.ChangesRequest{Member: q.member.Name, After: q.after, Sources: q.sources, Epochs: q.epochs, Shared: q.shared, Removed: q.member.Removed})
 	if err == nil {
 		q.quiet.end()
+		s.noteMute(q.member.Name, false) // Another member may have ended the round by now.
 	}
 	return answer{ChangesReply: reply, progress: true}, cmp.Or(err, q.check(reply))
 }
