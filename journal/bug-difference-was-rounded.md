@@ -23,11 +23,14 @@ turned a lack of bounds into a raw answer. Unless terms are negative, a second e
 Summaries cannot tell them from sums that differ in Prometheus's last digit, so that alert would be raw at every step, and a large fleet would refuse it.
 Of a raw answer with no rule, equal operands on summaries, and one answer on both paths, only two can be had. The zero is what Prometheus gives for sums 1.4e-14 away.
 
-**What remains.** A difference that is not zero and ties with a threshold far below its sums still goes by the last digit if the query has `%`, `^` or an operator that carries no bounds.
+**What remains.** A difference that is not zero and ties with a threshold far below its sums still goes by the last digit if the query has `%`, `^` or an operator that carries no bounds,
+or reads over 100,000 points of summaries. The independent check found a graph of 4,000 groups 5 to 8 times slower without that limit.
 It can also tie from summaries and not from raw, if it is under about 1e-5 of its sums.
 Either answer is Prometheus's for some order of the terms, which is the definition of exact. Refusing those would make `delta(sum(x)[5m:1m]) - 1 > 0` raw for good.
+`TestADifferenceWithoutBoundsFallsTheSameWayOnEveryPath` is marked as expected to fail.
 
 **Tests.** `TestAFilterShowsTheDifferenceThatItIsGiven`, `TestAFilterOfSumsThatCancelFallsTheSameWayOnEveryPath`, `TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath` and
 `TestADifferenceThatTheLastDigitDecidesComesFromRaw` in `internal/planning/planner`. `TestARemainderIsPrometheussDifference` holds all other differences to the plain engine, bit for bit.
 
-**Cost.** Such a query over sums of fractions is evaluated twice from summaries, the second time with bounds. From raw, each difference takes three more passes over its points, and 16 bytes for each. Neither was timed.
+**Cost.** Below that size, such a query over sums of fractions is evaluated twice from summaries, the second time with bounds. From raw, each difference takes three more passes over its points, and 16 bytes for each. Raw was not timed.
+With the limit, a filter on a difference of 4,000 groups took 142 ms for 6 hours and 264 ms for a day at 1m, against 136 and 176 ms before the fix. Those are medians of five, in one run each on 4 shared cores.

@@ -20,13 +20,19 @@ import (
 
 const whyCancelled = "sums or their terms cancel, and the order in which they are added may decide the result; move the threshold a little, as from 0 to 1e-9"
 
+// mostDoubted is the most points of leaves that are evaluated again only because sums are subtracted. Intervals take about seven
+// times as long, which a large graph cannot spare. It keeps the answer that its order of additions gives.
+const mostDoubted = 100_000
+
 // sumsMet says what the sums of an evaluation's leaves were made of.
 type sumsMet struct {
 	// inexact is set if the last digits of some sum depend on the order of its terms, and signed if it may have had negative ones.
 	inexact, signed bool
+	points          int
 }
 
 func (m *sumsMet) note(t *table.Table) {
+	m.points += len(t.Series) * len(t.Times)
 	for i, terms := range t.Terms {
 		// Whole terms give an exact sum unless it is very large.
 		if terms.Fractions || slices.ContainsFunc(t.Values[i], func(v float64) bool { return terms.Blur(v) > 0 }) {
@@ -39,7 +45,7 @@ func (m *sumsMet) note(t *table.Table) {
 func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 	expr := ev.request.prepared.Expr
 	signed := ev.met.signed && dialect.Contains(expr, ev.jumps)
-	subtracted := ev.met.inexact && dialect.Contains(expr, dialect.IsRemainder) && !dialect.Contains(expr, losesBounds)
+	subtracted := ev.met.inexact && ev.met.points <= mostDoubted && dialect.Contains(expr, dialect.IsRemainder) && !dialect.Contains(expr, losesBounds)
 	if !signed && !subtracted {
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // signedFleet has gauges of both signs: tenths that often cancel, whole numbers, and values that never cancel beside a group that
@@ -155,6 +156,15 @@ func TestADifferenceThatTheLastDigitDecidesComesFromRaw(t *testing.T) {
 		assert.Zero(t, differing(got, want), text)
 		assert.Equal(t, needsRaw, from != query.FromSummary, text)
 	}
+}
+
+func TestADifferenceWithoutBoundsFallsTheSameWayOnEveryPath(t *testing.T) {
+	xfail.Always(t, "a difference that ties with a threshold far below its sums goes by the last digit where it is not evaluated with bounds")
+	const text = `((sum(level) * 1e6 + 0.1) - sum(sum by (term) (level)) * 1e6) ^ 1 > bool 0.1`
+	engine := signedEngine(t)
+	got, _ := askSigned(t, engine, text, "")
+	want, _ := askSigned(t, engine, text, query.FromRaw)
+	assert.Zero(t, differing(got, want))
 }
 
 // later is a small difference of large sums.

@@ -1,0 +1,23 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/table"
+	"github.com/pellucid-freight/terrace/internal/planning/fragment"
+)
+
+func TestALargeGraphOfADifferenceIsEvaluatedOnce(t *testing.T) {
+	expr, err := dialect.Parse(`sum(a) - sum(b) > 0`)
+	require.NoError(t, err)
+	dialect.SettleTies(expr, nil, nil)
+	// It has no run, so a second evaluation would panic.
+	ev := evaluation{request: &request{prepared: &prepared{Binding: fragment.Binding{Expr: expr}}}, met: &sumsMet{}}
+	ev.met.note(&table.Table{Series: make([]labels.Labels, 4000), Times: make([]int64, 240), Terms: []table.Terms{{Fractions: true}}})
+	require.True(t, ev.met.inexact)
+	require.NotPanics(t, func() { require.NoError(t, ev.doubtCancelled(t.Context())) })
+}
