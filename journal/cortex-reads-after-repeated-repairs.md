@@ -1,0 +1,11 @@
+# Cortex's reads get slow after several repairs in a row
+
+**Found by** the history checker, on 4 cores that two clusters and builds shared.
+
+**How it showed.** After five cuts of power in 7 minutes, reads of the store timed out for 2 minutes past the last repair. No answer was wrong, and no sample was lost.
+An earlier check once saw reads fail for 170 s after mixed faults. That may be the same, but its logs were not examined.
+
+**Cause.** In a second such run, a replica spent 60% of its time merging overlapping chunks for reads. The likely source is that each repair sends the same samples again,
+and Cortex keeps each late copy as a chunk of its own until it compacts. The cores were full, so reads queued.
+
+**Fix.** None. It costs time and no answer. An agent cannot leave out what the store seems to have, since a read cannot show that each replica has it.
