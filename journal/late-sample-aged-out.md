@@ -9,6 +9,9 @@
 **Fix.** The agent already records the times of what came late. It now trims and thins its samples only up to the oldest of those, until 51 hours after they came.
 The embedded store takes samples back to 106 hours, or to its retention. A warning covers 101 hours before a loss, since what is sent again can be lost again.
 
+The independent check of the fix emptied an agent after it had sent such samples again, and restored the store once more: 263 of 288, with no warning. The agent took a marker
+that reached back over 50 hours for that of no write. It now passes over only those that cover all history.
+
 Keeping only the late series was rejected. The sample store deletes by whole hours, and history is nearly always loaded for all series at once.
 
 **Tests.** In `internal/role/agent`: `TestALateSampleIsSentAgainHoweverOldItHasBecome`, `TestALateSampleOfAMetricThatNoPlanReadsStaysForTwoDaysAfterItCame`, and more cases of `TestAReceiptIsShortIfTheAgentMayLackWhatItWrote`.

@@ -85,10 +85,10 @@ func (a *arrivals) addResent(times, overtaken pane.Spans, markers []rawclient.Ma
 	}
 }
 
-// addMarked notes the late samples of markers that an earlier disk stored. A marker that reaches back further than a write can is of none.
+// addMarked notes the late samples of markers that an earlier disk stored. That of a source which was found to have a past is of no write.
 func (a *arrivals) addMarked(markers []rawclient.Marker) {
 	for _, m := range markers {
-		if at := int64(m.Position); m.Changed.From >= at-accepted {
+		if at := int64(m.Position); m.Changed.From >= at-anyHistory/2 {
 			a.Marked = noted(a.Marked, at, pane.Set(m.Changed).Intersect(pane.Set(pane.Span{To: at - oldAge})))
 		}
 	}

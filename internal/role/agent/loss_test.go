@@ -304,6 +304,15 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 			h.steady("one", 9*time.Hour)
 			lose()
 		},
+		"it was sent again, and has aged out since a refill": func(h *host, lose func()) {
+			h.steady("one", 3*time.Hour)
+			h.restore(rawclient.NewMemory())
+			h.announce(h.start)
+			h.steady("one", 20*time.Minute)
+			h.reboot(memdisk.New())
+			h.steady("one", 20*time.Minute)
+			lose()
+		},
 		"the store refuses it hours later": func(h *host, lose func()) {
 			h.steady("one", 3*time.Hour)
 			h.stop()

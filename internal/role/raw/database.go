@@ -78,6 +78,11 @@ type database struct {
 	walked     atomic.Pointer[func()]
 }
 
+// lateWindow is how far back a store with some retention takes samples.
+func lateWindow(retention time.Duration) time.Duration {
+	return max(oldest, min(retention, oldestResent))
+}
+
 // tsdbOptions are those of a store on a disk of so many bytes.
 func tsdbOptions(retention time.Duration, disk uint64) *tsdb.Options {
 	options := tsdb.DefaultOptions()
@@ -86,7 +91,7 @@ func tsdbOptions(retention time.Duration, disk uint64) *tsdb.Options {
 	options.MaxBlockChunkSegmentSize = int64(max(reserve(disk)/4, 64<<10)) // Each is allocated in full before it is written.
 	// A start copies segments, and must find room for one in the reserve.
 	options.WALSegmentSize = int(max(reserve(disk)/2>>20, 1) << 20)
-	options.OutOfOrderTimeWindow = max(oldest, min(retention, oldestResent)).Milliseconds()
+	options.OutOfOrderTimeWindow = lateWindow(retention).Milliseconds()
 	options.OutOfOrderCapMax = lateChunk
 	options.WALCompression = compression.Snappy
 	options.NoLockfile = true

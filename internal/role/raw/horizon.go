@@ -26,7 +26,7 @@ func horizonFile(dir string) statefile.File[horizon] {
 func nextHorizon(dir string, retention time.Duration, now time.Time) horizon {
 	h, err := horizonFile(dir).Load()
 	if err != nil {
-		h = horizon{Retention: retention.Milliseconds(), Oldest: now.Add(-oldest).UnixMilli()}
+		h = horizon{Retention: retention.Milliseconds(), Oldest: now.Add(-lateWindow(retention)).UnixMilli()}
 	}
 	if through := now.UnixMilli() - h.Retention; h.Retention < retention.Milliseconds() && h.Oldest <= through {
 		h.Deleted = max(h.Deleted, through)

@@ -21,3 +21,9 @@ func TestTheStoreRemembersWhatAShorterRetentionDeleted(t *testing.T) {
 	require.Equal(t, began.Add(8*day).UnixMilli(), start(11*day, 35*day))
 	require.Equal(t, began.Add(8*day).UnixMilli(), start(12*day, 35*day))
 }
+
+func TestANewStoreMayHaveBeenSentSamplesAsOldAsItsRetention(t *testing.T) {
+	dir, began := t.TempDir(), time.Now()
+	require.NoError(t, horizonFile(dir).Save(nextHorizon(dir, 72*time.Hour, began)))
+	require.Equal(t, began.Add(-62*time.Hour).UnixMilli(), nextHorizon(dir, defaultRetention, began.Add(10*time.Hour)).Deleted)
+}
