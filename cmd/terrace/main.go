@@ -82,7 +82,11 @@ func newParser(into *cli) (*kong.Kong, error) {
 		kong.Description("Fast PromQL dashboards from summaries, with a stated bound."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}), kong.Configuration(loadConfig),
 		kong.TypeMapper(reflect.TypeFor[time.Duration](), clearable(kong.MapperFunc(decodeDuration))),
-		kong.TypeMapper(reflect.TypeFor[int](), clearable(kong.NewRegistry().RegisterDefaults().ForType(reflect.TypeFor[int]()))))
+		number(reflect.TypeFor[int]()), number(reflect.TypeFor[int64]()))
+}
+
+func number(of reflect.Type) kong.Option {
+	return kong.TypeMapper(of, clearable(kong.NewRegistry().RegisterDefaults().ForType(of)))
 }
 
 // clearable lets an empty value clear a setting that has no default.

@@ -33,7 +33,7 @@ func TestOnlyWhatIsGivenAnewChangesASetting(t *testing.T) {
 	require.Equal(t, changed, up())
 
 	changed.Retention, changed.QueryPort = 0, 0
-	require.Equal(t, changed, up("--retention=", "--query-port="))
+	require.Equal(t, changed, up("--retention=", "--query-port=", "--abandon-catalog="))
 	require.ErrorContains(t, (&upCommand{Retention: time.Hour}).Validate(), "set it to that or more")
 
 	up("--demo", "--queries", "q", "--replace-store", "id")
