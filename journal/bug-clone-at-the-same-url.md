@@ -23,6 +23,7 @@ and an agent reads its own every 10 s, or every minute on Cortex. One that it ha
 So summaries take in what the clone wrote, and the clone stops.
 
 **What is left.** Until that look, summaries lack the clone's writes and `as_of` does not say so (`TestASnapshotThatStartsWhileNoControllerAnswersTakesNoWrites`).
+The independent check of this fix met the same for up to 15 s after an address had moved between two running twins.
 Only a refusal of the clone's first write could prevent that. But until one twin writes after the other, the clone sees just what an agent sees after a plain restart or a pause, and those must write without a controller.
 
 **Test.** `TestACopyOfAnAgentAtTheSameURLTakesNoWrites`. The script's write to the clone now gets that 503, so the script stops there. `TestACopyTakesNoWritesWhileTheControllerReachesItsOriginal` is for the call from afar, and `TestASnapshotOnAMachineWithNoCardsTakesNoWritesBesideItsOriginal` for a snapshot.

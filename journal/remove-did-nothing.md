@@ -9,6 +9,8 @@
 
 A removal after the loss began ends no warning, since that agent may have had the only copy.
 
+The independent check of the fix restored the catalog too, from between a removal and that agent's return, and read 22 of 42 with no warning. A removal now counts only if the catalog has not gone back since.
+
 **Tests.** `TestAnAgentThatWasRemovedBeforeTheBackupLeavesNoWarning` in `internal/role/controller`, and `TestAMemberIsRemovedByTheNameThatStatusLists` in its `rules`.
 
 **Cost.** The operator's word is trusted. If a removed agent writes again without reaching a controller, and the store loses that before the leader has seen it, nothing warns while that agent is away.

@@ -11,7 +11,6 @@ package lineage
 
 import (
 	"crypto/rand"
-	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strconv"
@@ -57,10 +56,13 @@ func (m Mark) life() string {
 	return m.Lives[0].ID
 }
 
-// NewLife returns the name of a life: a random part, and a digest of the addresses at which the catalog and its store are served.
-func NewLife(addresses []string) string {
-	site := sha256.Sum256(fmt.Append(nil, slices.Sorted(slices.Values(addresses))))
-	return fmt.Sprintf("%s-%x", rand.Text()[:10], site[:3])
+// NextLife returns the name of a life that follows m: a random part, and one that changes only if the catalog is served at a new address.
+func (m Mark) NextLife(moved bool) string {
+	_, site, _ := strings.Cut(m.life(), "-")
+	if moved || site == "" {
+		site = rand.Text()[:6]
+	}
+	return rand.Text()[:10] + "-" + site
 }
 
 // movesOn reports whether m follows from an earlier mark, in a life that is served at other addresses.

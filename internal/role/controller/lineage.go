@@ -13,18 +13,9 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
-// newLife names one that this replica begins.
+// newLife names one that this replica begins. It has yet to register, so the catalog has the address that it had before.
 func (c *controller) newLife(s *rules.State) string {
-	addresses := []string{c.node.URL}
-	for id, url := range s.Replicas() {
-		if id != c.node.ID {
-			addresses = append(addresses, url)
-		}
-	}
-	if store, ok := c.raw.(bindable); ok {
-		addresses = append(addresses, store.Address())
-	}
-	return lineage.NewLife(addresses)
+	return s.Mark().NextLife(s.Replicas()[c.node.ID] != c.node.URL)
 }
 
 // beginLife is the first commit of a replica that has loaded a catalog. It cannot tell whether that came from a backup.

@@ -49,6 +49,7 @@ type pulsedStore interface {
 	SaveWarned(ctx context.Context, losses []pane.Span, at plan.Position) (plan.Position, error)
 	Warned(ctx context.Context, ran plan.Position) ([]pane.Span, error)
 	Writers(ctx context.Context, after plan.Position) (map[string]plan.Position, error)
+	ReadWriters(ctx context.Context, after plan.Position) (map[string]plan.Position, error)
 	Receipts(ctx context.Context, loss plan.Loss) (map[string]rawclient.Receipt, error)
 }
 
@@ -201,6 +202,12 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 		w.log.Warn("The raw store may have lost acknowledged writes; agents will send them again", "ring", ring.index+1,
 			"since", time.UnixMilli(loss.Arrived.From).UTC(), "reads_refused", loss.State == plan.Open)
 	}
+	var writers controlapi.RecallRequest
+	if adopted && loss != nil && loss.Copied {
+		if writers, err = w.lastWriters(ctx, known.Pulse); err != nil {
+			return err
+		}
+	}
 	var imported int64
 	if len(sighting.Machines) == 1 {
 		imported = sighting.Machines[0].Oldest
@@ -213,6 +220,7 @@ func (w *lossWatch) probe(ctx context.Context, ring *ringWatch) error {
 			}
 			if ch.SaveRing(ring.index, next); loss != nil {
 				ch.RecordLoss(*loss)
+				ch.RecallMembers(writers)
 			}
 			if ch.NoteImport(imported); setBack {
 				ch.ClearSetback(ring.index, setback)

@@ -27,6 +27,8 @@ import (
 // lossyRaw is a raw store of one ring that can go back in time, and a reader's client of it.
 type lossyRaw struct {
 	rawclient.Store
+	// marked has the members whose markers it has.
+	marked map[string]plan.Position
 	check  rawclient.WholeCheck
 	reader *catalog.Follower
 	// options are those of the replicas' next start.
@@ -149,6 +151,11 @@ func (r *lossyRaw) Receipts(context.Context, plan.Loss) (receipts map[string]raw
 
 func (r *lossyRaw) Writers(context.Context, plan.Position) (newest map[string]plan.Position, _ error) {
 	r.locked(func() { newest = r.writers })
+	return newest, nil
+}
+
+func (r *lossyRaw) ReadWriters(context.Context, plan.Position) (newest map[string]plan.Position, _ error) {
+	r.locked(func() { newest = r.marked })
 	return newest, nil
 }
 

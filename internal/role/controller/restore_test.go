@@ -2,13 +2,17 @@ package controller
 
 import (
 	"context"
+	"slices"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/whole"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
@@ -180,15 +184,16 @@ func TestAnAgentThatHasMovedToAnotherMachineLeavesNoWarning(t *testing.T) {
 
 func TestAnAgentThatWasRemovedBeforeTheBackupLeavesNoWarning(t *testing.T) {
 	for name, c := range map[string]struct {
-		backup       time.Duration
-		writes, warn bool
+		backup                time.Duration
+		writes, setBack, warn bool
 	}{
-		"it was":                    {backup: 20 * time.Second},
-		"the backup is older":       {backup: 80 * time.Second, warn: true},
-		"it has written since then": {backup: 20 * time.Second, writes: true, warn: true},
+		"it was":                        {backup: 20 * time.Second},
+		"the backup is older":           {backup: 80 * time.Second, warn: true},
+		"it has written since then":     {backup: 20 * time.Second, writes: true, warn: true},
+		"the catalog has gone back too": {setBack: true, warn: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			withLossyRaw(t, func(cluster *cluster, raw *lossyRaw, _ func()) {
+			withLossyRaw(t, func(cluster *cluster, raw *lossyRaw, start func()) {
 				for range 3 {
 					ask(cluster, controlapi.Report, controlapi.NodeReport{
 						Node: plan.Node{ID: "g", URL: "http://g", Tier: plan.Aggregator, Budget: 1 << 30}, Shards: []controlapi.ShardReport{{Late: []string{"b"}}},
@@ -200,9 +205,18 @@ func TestAnAgentThatWasRemovedBeforeTheBackupLeavesNoWarning(t *testing.T) {
 					raw.locked(func() { raw.writers = map[string]plan.Position{"b": plan.Position(time.Now().UnixMilli())} })
 				}
 				time.Sleep(10 * time.Second)
-				raw.restart(c.backup)
+				if c.setBack {
+					cluster.stop(replicas...)
+					raw.restoreFresh()
+					start()
+				} else {
+					raw.restart(c.backup)
+				}
 				raw.sign(rawclient.Whole, "a")
-				time.Sleep(time.Minute)
+				for range 60 {
+					ask(cluster, controlapi.Report, controlapi.NodeReport{Node: plan.Node{ID: "g", URL: "http://g", Tier: plan.Aggregator, Budget: 1 << 30}})
+					time.Sleep(time.Second)
+				}
 				require.NoError(t, raw.read(t.Context()))
 				require.Equal(t, c.warn, len(raw.reader.Losses()) > 0)
 			})
@@ -289,6 +303,37 @@ func TestALossThatIsOpenOutlastsItsCatalog(t *testing.T) {
 			require.Equal(c, open.Arrived.From, losses[0].Arrived.From)
 		})
 	}
+}
+
+func TestACatalogThatBeginsOnABackupOfTheStoreWarnsIfItsAgentsWereEmptied(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+			markers := c.markers()
+			c.stop(append([]string{"reader"}, replicas...)...)
+			time.Sleep(time.Minute)
+			raw.restoreFresh()
+			raw.locked(func() { raw.origin.Born, raw.marked = time.Now().UnixMilli(), map[string]plan.Position{"a": 1} })
+			c.store, raw.options.AbandonCatalog = store.NewMemory("c0"), int64(markers[len(markers)-1].Position)
+			start()
+			ask(c, controlapi.Enrol, controlapi.EnrolRequest{Agent: "a", URL: "a", ClaimsFirst: true, Empty: emptied})
+			raw.sign(rawclient.Whole, "a")
+			time.Sleep(time.Minute)
+			require.Equal(c, emptied, slices.ContainsFunc(c.state().Catalog().Losses, plan.Loss.Warns))
+		})
+	}
+}
+
+func TestOnlyANewAddressMovesTheCatalog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		s := c.state()
+		site := func(life string) string { return life[strings.Index(life, "-"):] }
+		begins := func(url string) string {
+			return site((&controller{node: &node.Node{ID: replicas[0], URL: url}}).newLife(s))
+		}
+		require.Equal(t, site(s.Mark().Lives[0].ID), begins(s.Replicas()[replicas[0]]))
+		require.NotEqual(t, site(s.Mark().Lives[0].ID), begins("elsewhere"))
+	})
 }
 
 func TestAReceiptOfAnEarlierReleaseProvesNothing(t *testing.T) {

@@ -102,6 +102,19 @@ func (w *lossWatch) unfinished(ctx context.Context, ring *ringWatch, known rules
 	return since, nil
 }
 
+// lastWriters names the members that were writing when a copy of the store was made, for a catalog that has begun on that copy.
+// No other node may be left to name them.
+func (w *lossWatch) lastWriters(ctx context.Context, pulse plan.Position) (controlapi.RecallRequest, error) {
+	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
+	defer cancel()
+	newest, err := w.pulsed.ReadWriters(ctx, pulse-plan.Position(writersReach.Milliseconds()))
+	r := controlapi.RecallRequest{Members: map[string]int64{}, Position: pulse}
+	for member := range newest {
+		r.Members[member] = 0
+	}
+	return r, err
+}
+
 // recall implements controlapi.Recall.
 func (w *lossWatch) recall(ctx context.Context, r controlapi.RecallRequest) (_ wire.Empty, err error) {
 	members := map[string]int64{}

@@ -65,7 +65,7 @@ const WritersPath = "/terrace/v1/writers"
 // about the last call, and for another after a position. If some rings fail, it returns those of the others too.
 func (r *Remote) Writers(ctx context.Context, after plan.Position) (newest map[string]plan.Position, _ error) {
 	if !r.Syncs() {
-		return r.readNewest(ctx, after)
+		return r.ReadWriters(ctx, after)
 	}
 	resp, err := r.reach(ctx, http.MethodGet, route{pool: r.base, path: WritersPath}, nil, http.Header{})
 	if err != nil {
@@ -76,7 +76,8 @@ func (r *Remote) Writers(ctx context.Context, after plan.Position) (newest map[s
 	return newest, err
 }
 
-func (r *Remote) readNewest(ctx context.Context, after plan.Position) (map[string]plan.Position, error) {
+// ReadWriters is Writers by the markers after a position, in any store.
+func (r *Remote) ReadWriters(ctx context.Context, after plan.Position) (map[string]plan.Position, error) {
 	members := labels.MustNewMatcher(labels.MatchNotRegexp, writerLabel, `@.*|.*~(intent|shared|resent-\d+)`)
 	found, err := eachPart(r, func(part *Remote) (map[string][]Marker, error) {
 		return readMatching(ctx, part.withMarkers(), members, after)

@@ -93,16 +93,17 @@ func (c *Change) RemoveAgent(id string, late map[string]bool) error {
 	}
 	for _, name := range names {
 		m := *c.members[name]
-		m.Budget, m.Removed, m.Stopped = removed, true, cmp.Or(m.Stopped, c.now)
+		m.Budget, m.Removed, m.Stopped = removed, true, cmp.Or(c.Stopped(name), c.now)
 		c.putMember(name, &m)
 		c.touchSourcesOf(name)
 	}
 	return nil
 }
 
-// Stopped returns when an operator said that a member had stopped for good, or 0 if it has enrolled since.
+// Stopped returns when an operator said that a member had stopped for good, or 0 if it may have enrolled since.
+// A catalog that has gone back may have lost that enrolment.
 func (s *State) Stopped(member string) int64 {
-	if m := s.members[member]; m != nil {
+	if m := s.members[member]; m != nil && m.Stopped > s.head.SetBackAt {
 		return m.Stopped
 	}
 	return 0

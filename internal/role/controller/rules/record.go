@@ -68,6 +68,8 @@ type head struct {
 	RecalledAt plan.Position `cbor:",omitempty"`
 	// Began is the earliest time at which an agent or a lost history is known to have had a claim, or 0.
 	Began int64 `cbor:",omitempty"`
+	// SetBackAt is when the catalog was last found to have possibly gone back, or 0.
+	SetBackAt int64 `cbor:",omitempty"`
 	// Abandoned is the position of the last Abandon, or 0.
 	Abandoned plan.Position `cbor:",omitempty"`
 	// Former are the identities whose nodes may take that of Binding, sorted.

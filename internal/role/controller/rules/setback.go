@@ -86,6 +86,9 @@ func (c *Change) Witness(theirs lineage.Mark, rings int) {
 
 // SetBack has the next look at each ring allow for a catalog that has gone back. See plan.Setback.
 func (c *Change) SetBack(since int64, rings int) {
+	if c.Current() {
+		c.head.SetBackAt = max(c.head.SetBackAt, c.now)
+	}
 	for ring := range rings {
 		earlier := c.head.Catalog.Setbacks[ring].Since
 		c.head.Catalog.Setbacks = with(c.head.Catalog.Setbacks, ring, plan.Setback{Since: min(cmp.Or(since, earlier), cmp.Or(earlier, since))})
@@ -121,6 +124,15 @@ func (c *Change) Recall(r controlapi.RecallRequest, rings int) bool {
 			c.Inherit([]pane.Span{*r.Imported})
 		}
 	}
+	c.RecallMembers(r)
+	return true
+}
+
+// RecallMembers is the part of Recall that names debtors.
+func (c *Change) RecallMembers(r controlapi.RecallRequest) {
+	if len(r.Members) == 0 {
+		return
+	}
 	members := r.Members
 	recalled := map[string]int64{}
 	maps.Copy(recalled, c.head.Recalled)
@@ -137,7 +149,6 @@ func (c *Change) Recall(r controlapi.RecallRequest, rings int) bool {
 	if len(recalled) > 0 {
 		c.head.Recalled, c.head.RecalledAt = recalled, max(c.head.RecalledAt, r.Position)
 	}
-	return true
 }
 
 // LostOfOutdated returns those of a lost history's claims that the catalog lacks, and whose members may run an earlier release.
