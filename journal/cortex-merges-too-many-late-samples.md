@@ -55,4 +55,4 @@ Refusing live samples past the limit would be sound for a source with one agent.
 - A read is still short if the wrapped chunk shows no quick run, or if the series has over 145 samples a second. The independent check of this fix got 664 of 66,200 samples from a series that began slowly (`test/known/cortex/quickening-series-cut-short.py`).
   The only other sign of a wrap is a gap, and every series that ends has one. Reading each gap again would take up to 16 more requests a block wherever pods churn.
   Refusing such a series' out-of-order samples would leave the likelier trigger, a repeat. Neither was built.
-- Cortex's own API is short after a resend, a sender's repeat, or history that is loaded newest first.
+- Cortex's own API is short after a resend, a sender's repeat, or history that is loaded newest first (`test/known/cortex/raw-query-hides-history-loaded-backwards.py`).
