@@ -21,4 +21,6 @@ The p99 over one minute was read at every second. One run:
 Only the last helps. It was not built in, since it stores values that no sender sent and calls them exact. The raw store must return series as they were written, and the history checker fails a sample that was never sent.
 It also assumes that the distribution held still, and has nothing to go by for the other side of a ratio.
 
+**Rejected: ending it.** Staleness markers just after the half would hide it from instant queries, along with the rest of its target. Range functions skip markers, so the windows above would stay wrong.
+
 **Test.** `TestALeaderThatDiesLeavesNoHalfOfAScrape` in `internal/role/agent/replicas` is marked as expected to fail.

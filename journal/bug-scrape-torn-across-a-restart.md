@@ -21,7 +21,10 @@ in `internal/role/agent/replicas`. With only the search for the leader, the firs
 
 **What remains.** Dropped samples are only in memory. If a part of a scrape is dropped before a restart, and another part has to be stored after it, the first is missing: `TestAPartThatWasDroppedOutlastsARestart` is marked as expected to fail.
 That takes a leader which fails within a scrape, and a restart within seconds of it. Keeping them on disk would add a sync to each request of the other replica, and would not help a successor.
+Holding the other's sample while a queue of the leader has yet to reach the scrape that stands for it was tried. The test still failed, and so did the stories of a pair with no fault.
 Series with no `instance` are not read in this way.
 If the old leader does not show within an interval and 10 s of an upgrade, one whole scrape of each replica may be stored: `TestAnUpgradeStoresNoScrapeOfBothReplicas` is marked as expected to fail.
+Dropping a sample within an interval of one of unknown origin, once that wait is over, was tried. That test passed, and a story of `TestASuccessorKnowsWhoseTheLastSamplesAre` failed.
+To the agent, a lone sender that has restarted at another phase looks the same, and would lose an acknowledged sample.
 
 **Cost.** One read of ten minutes of each target, for each replica, before its first write to a process.

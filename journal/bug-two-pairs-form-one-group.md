@@ -14,6 +14,10 @@ The second gets 503 for every request that holds one, with a message that names 
 - A group for the labels that all series of a request share. A request of one target or one rule shares more than the sender's own, so two replicas would get different groups, and both be stored at two agents.
 - Passing the refused series on to the agent that has the group. A replica at the wrong agent must get a 503 that names the right one, and it cannot be told from another pair.
 
+The first was also built. It passes the package's tests, this bug's included, and was left out for the reasons above. It also renames those groups, so during an upgrade behind a balancer an old and a new agent would each hold one, and store both replicas.
+
+At one agent the two pairs share a leader. The independent check of clients and connectors saw the other pair keep two values of a rule's label, and one dead replica put its pair 65 s behind.
+
 Finer groups do not help two pairs that both scrape `localhost:9090`. The remedy is to add the label to `--replica-group-labels`. `TestTwoPairsThatDifferInAnyLabelMayUseTwoAgents` is marked as expected to fail.
 
 **The takeover.** A new leader of the controllers started the two minutes again at the first request that it refused, because it times them by its own monotonic clock. Now every replica notes when it applies a renewal,

@@ -170,10 +170,12 @@ func (h *hearing) judgeCut(before point, s rawclient.Sample, after point) verdic
 		return drop
 	}
 	ends, young := after.T != never && after.Stale(), before.isYoungAt(s.T, t.every())
-	if h.cut == outvoted {
-		if ends { // The cut may put off a beginning, but not hide all of a firing.
-			return drop
-		}
+	switch {
+	case h.cut == outvoted && ends: // The cut may put off a beginning, but not hide all of a firing.
+		return drop
+	case h.cut == displaced && after.T != never:
+		return drop
+	case h.cut == outvoted, h.cut == displaced:
 		return store
 	}
 	this, owner := scrape{t.scraperAt(s.T), s.T}, t.scraperAt(before.T)

@@ -13,8 +13,9 @@ type certainty uint8
 const (
 	likely certainty = iota + 1
 	certain
-	// outvoted marks a cut of a rule's series: see twins.go.
+	// outvoted and displaced mark cuts of a rule's series: see twins.go.
 	outvoted
+	displaced
 )
 
 // request is one that is under way, or has just ended.
@@ -75,6 +76,8 @@ func (f *Filter) isComplete(t *target, at int64, now time.Duration) bool {
 func (f *Filter) ripen(p *postponed, now time.Duration, complete map[scrapesAt]bool) (due, needless bool) {
 	if p.cut == outvoted {
 		return f.ripenOutvote(p, now)
+	} else if p.cut == displaced {
+		return f.ripenDisplaced(p, now)
 	}
 	key := scrapesAt{p.target, p.series.Samples[0].T}
 	if _, ok := complete[key]; !ok {

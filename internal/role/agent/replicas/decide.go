@@ -233,7 +233,7 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 			}
 			// Otherwise it is a resend, or a conflict for the writer to refuse.
 			if e.mayBeAnothers(after) && (!after.read || !after.Same(s)) {
-				v, cover = drop, after
+				v, cover, e.cuts = drop, after, append(e.cuts, e.displace(s, after)...)
 			}
 		case recalled && after.T > s.T: // It lies within one replica's unbroken run.
 			if g.Paired && after.by != e.from {

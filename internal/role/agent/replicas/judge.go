@@ -96,6 +96,8 @@ func (h *hearing) judge(before point, s rawclient.Sample, after point) (verdict,
 		return drop, before
 	case h.now < h.partnersDue && !g.Paired && before.by == nobody && after.by == nobody && h.liesWithinRun(before, after):
 		return holdForPartner, noPoint
+	case leads && s.F == 0 && isUpSeries(h.labels) && before.F == 1 && h.covers(before, s, before) && s.T-g.lost[before.by] <= 3*h.interval:
+		return drop, before // The other replica reaches the target, but has lost another, and so does not take the lead.
 	case leads:
 		return store, noPoint
 	}

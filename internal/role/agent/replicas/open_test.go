@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -121,14 +122,69 @@ func TestAnUpgradeStoresNoScrapeOfBothReplicas(t *testing.T) {
 	})
 }
 
-func TestUpIsOneIfEitherReplicaReachesTheTarget(t *testing.T) {
-	xfail.Always(t, "a group has one leader, so if each replica loses another of its targets, one `up` has the values of both")
+func TestUpIsOneThoughTheFailedScrapeComesFirst(t *testing.T) {
+	xfail.Always(t, "if each replica loses another target of a group, the leader's `up` of 0 is stored when it comes before the other's earlier 1")
+	synctest.Test(t, func(t *testing.T) { eachLosesAnotherTarget(t, 3) })
+}
+
+// The other replica's first scrape after a failure sees a state that the leader never does.
+func TestAStateOfAFirstScrapeEndsTheOneBefore(t *testing.T) {
+	xfail.Always(t, "a replica that has just got a target back cannot end the series that it did not know")
 	synctest.Test(t, func(t *testing.T) {
-		m := newEstate(t, 1, modelStory{targets: 2, fails: func(m *estate, server, target int, at time.Time) bool {
-			return server == target && at.Sub(m.began) > 8*m.interval
-		}}, true)
-		time.Sleep(24 * m.interval)
-		require.Empty(t, m.judge(modelStory{extra: 3, steadyUp: true}))
+		b := newBench(t)
+		b.run()
+		for second := int64(0); second <= 60; second += 15 {
+			b.scrapeOnTime("a", second, running)
+			if second < 60 {
+				b.sendValue("b", second+7, 0, "up")
+			}
+		}
+		b.scrapeOnTime("b", 67, draining)
+		b.scrapeOnTime("a", 75, running)
+		b.scrapeOnTime("b", 82, running, "-"+draining)
+		time.Sleep(3 * patience)
+		require.Contains(t, rawclient.Times(b.read(nameOf(0, running))), int64(epoch+67_000))
+	})
+}
+
+func TestTheFirstEvaluationOfNewSeriesIsOneReplicas(t *testing.T) {
+	xfail.Always(t, "a rule's new series that is no histogram has its first value from whichever replica sends it first")
+	synctest.Test(t, func(t *testing.T) {
+		b, errors, requests := newBench(t), "job:errors:sum", "job:requests:sum"
+		for second := int64(0); second <= 60; second += 15 {
+			b.sendNamed("a", second, "job:up:sum")
+			b.sendNamed("b", second, "job:up:sum")
+		}
+		b.sendValue("a", 60, 5, errors)
+		var both sync.WaitGroup
+		both.Go(func() { b.sendValue("b", 60, 9, errors, requests) })
+		time.Sleep(2 * time.Second)
+		b.sendValue("a", 60, 5, requests)
+		both.Wait()
+		require.Equal(t, b.read(nameOf(0, errors)), b.read(nameOf(0, requests)))
+	})
+}
+
+// The restarted agent has a young series of the slow target from both replicas before it has that target's `up`.
+func TestARestartStoresNoScrapeOfBothForASlowSibling(t *testing.T) {
+	xfail.Always(t, "until its `up` has come, a new process takes a target for its faster sibling")
+	synctest.Test(t, func(t *testing.T) {
+		b, young := newBench(t), "pod_total,path=slow"
+		for second := int64(0); second < 100; second += 2 {
+			if b.sleepUntil(second); second == 86 {
+				b.restart()
+			}
+			b.sendValue("a", second, 1, "up,path=fast")
+			b.sendValue("b", second, 1, "up,path=fast")
+			replica := map[int64]string{0: "a", 6: "b"}[second%10]
+			if replica != "" && second >= 70 {
+				b.sendValue(replica, second, 1, young)
+			}
+			if replica != "" {
+				b.sendValue(replica, second, 1, "up,path=slow")
+			}
+		}
+		require.Equal(t, rawclient.Times(at(70, 76, 80, 90)), rawclient.Times(b.read(nameOf(0, young))))
 	})
 }
 

@@ -28,6 +28,8 @@ type postponed struct {
 	// target is set for a cut, which waits until its scrape is complete. short is its edge's.
 	target *target
 	short  bool
+	// ender is the replica whose marker a displaced cut stands for.
+	ender replica
 }
 
 // sender is what the postponed samples of one share have in common.

@@ -299,3 +299,16 @@ func TestAScrapeIsCompletedAcrossARestart(t *testing.T) {
 func TestATargetThatBothServersFailToScrapeEndsAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { modelStories()["scrapes fail now and then"].run(t, 36) })
 }
+
+func TestUpIsOneIfEitherReplicaReachesTheTarget(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { eachLosesAnotherTarget(t, 1) })
+}
+
+// eachLosesAnotherTarget has a group of two targets, of which each server comes to reach only one.
+func eachLosesAnotherTarget(t *testing.T, seed uint64) {
+	m := newEstate(t, seed, modelStory{targets: 2, fails: func(m *estate, server, target int, at time.Time) bool {
+		return server == target && at.Sub(m.began) > 8*m.interval
+	}}, true)
+	time.Sleep(24 * m.interval)
+	require.Empty(t, m.judge(modelStory{extra: 3, steadyUp: true}))
+}

@@ -127,6 +127,26 @@ func (f *Filter) ripenOutvote(p *postponed, now time.Duration) (due, needless bo
 	return true, at <= theirs.paused || theirs.since <= at || t.known(twin).heard == 0 || slices.ContainsFunc(t.logs, isTaken)
 }
 
+// displace returns a cut for a rule's marker whose time another replica's live sample has taken. It has the time of the next evaluation.
+// That replica will end the series itself, unless it dies first.
+func (h *hearing) displace(s rawclient.Sample, taken point) []postponed {
+	if !s.Stale() || taken.Stale() || h.overdue || h.interval == 0 || !isRecorded(h.labels) {
+		return nil
+	}
+	marker := rawclient.Series{Labels: h.labels, Samples: []rawclient.Sample{{T: s.T + h.interval, F: staleMarker}}}
+	due := h.now + time.Duration(h.interval)*time.Millisecond + patience // That evaluation may have the series again.
+	return []postponed{{sender: sender{cut: displaced}, series: marker, due: due, target: h.target, ender: h.from}}
+}
+
+// ripenDisplaced is ripen for such a cut. It is due once its sender leads that evaluation. The caller holds mu.
+func (f *Filter) ripenDisplaced(p *postponed, now time.Duration) (due, needless bool) {
+	series, at := f.tracks[p.series.Labels.Hash()], p.series.Samples[0].T
+	if series == nil || series.newest.T >= at || series.newest.Stale() {
+		return false, true
+	}
+	return p.target.group.termAt(at).Leader == p.ender, now-p.due > idleAfter
+}
+
 // isStamped reports whether the exporter has given the series a time. Both replicas then have the same value for it,
 // but either may have it a scrape later, or never.
 func (h *hearing) isStamped(at int64) bool {

@@ -1,6 +1,8 @@
 package replicas
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -122,6 +124,38 @@ func TestAFailoverPutsNoResetInARecordedCounter(t *testing.T) {
 					got = append(got, s.F)
 				}
 				require.Equal(t, c.want, got)
+			})
+		})
+	}
+}
+
+// An alert resolves on the other replica an evaluation sooner, so its marker has the time of the leader's sample.
+func TestAnAlertThatHasResolvedEndsThoughTheLeaderDies(t *testing.T) {
+	for name, c := range map[string]struct {
+		leaders []int64
+		want    []int64
+	}{"it dies": {nil, []int64{30, 45, 60, -75}}, "it goes on": {[]int64{75, -90}, []int64{30, 45, 60, 75, -90}}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, steady, alert := newBench(t), "job:up:sum", "ALERTS,alertname=old"
+				b.run()
+				for second := int64(0); second <= 120; second += 15 {
+					b.sleepUntil(second)
+					if second <= 60 || c.leaders != nil {
+						b.sendNamed("a", second, steady)
+					}
+					for _, s := range slices.Concat([]int64{30, 45, 60}, c.leaders) {
+						if max(s, -s) == second {
+							b.sendNamed("a", s, alert)
+						}
+					}
+					if b.sendNamed("b", second, steady); second == 30 || second == 45 {
+						b.sendNamed("b", second, alert)
+					} else if second == 60 {
+						b.sendNamed("b", -second, alert)
+					}
+				}
+				require.Equal(t, fmt.Sprint(at(c.want...)), fmt.Sprint(b.read(nameOf(0, alert))))
 			})
 		})
 	}
