@@ -31,4 +31,4 @@ A model of two servers with 12 targets measured the longest that the next `up` w
 
 **Tests.** `TestAPairWithNoFaultKeepsUp` in `internal/role/agent/replicas` failed all of its 36 cases before. With real servers, stamps and rules, at 10 s, `up` was at most 19 s old in three runs, and 99 s in one before.
 
-**Cost.** Where the lead passes, one scrape of each replica may lie close together: in the model, once for about one target in three. With stamps and no rules, the other replica can still be 20 s late with the groups that it leads.
+**Cost.** Where the lead passes, one scrape of each replica may lie close together: in the model, once for about one target in three. With stamps and no rules, the other replica can still be 20 s late with the groups that it leads. In one seed of 48 that passed the lead of such a group, with three scrapes close together.
