@@ -76,7 +76,8 @@ func (f *Filter) isComplete(t *target, at int64, now time.Duration) bool {
 func (f *Filter) ripen(p *postponed, now time.Duration, complete map[scrapesAt]bool) (due, needless bool) {
 	if p.cut == outvoted {
 		return f.ripenOutvote(p, now)
-	} else if p.cut == displaced {
+	}
+	if p.cut == displaced {
 		return f.ripenDisplaced(p, now)
 	}
 	key := scrapesAt{p.target, p.series.Samples[0].T}
