@@ -82,7 +82,7 @@ func (c *controller) bind(ctx context.Context) error {
 	if err := cmp.Or(c.catchUp(ctx), c.replica.peek(func(s *rules.State) {
 		was, upgraded, used = s.Binding(), s.Upgraded(), s.Catalog().Position != 0
 		isYoung = s.Age()-was.Since < syncedAfter
-	})); err != nil || !upgraded {
+	})); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
@@ -101,6 +101,8 @@ func (c *controller) bind(ctx context.Context) error {
 	// Elsewhere, a store with an earlier stamp may be the live original of the copy that this catalog began on.
 	hasStamp := func(id string) bool { return was.Address == store.Address() && store.Stamped(ctx, id) == nil }
 	switch {
+	case !upgraded && (err == nil || other && c.options.ReplaceStore == name):
+		return nil // It cannot be bound yet. But once it serves it marks the store, and an empty one would then pass.
 	case err == nil && was.ID == "", other && c.options.ReplaceStore == name:
 		return c.rebind(ctx, store, was)
 	case err == nil && was.Inherited:

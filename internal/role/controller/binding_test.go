@@ -177,6 +177,23 @@ func TestAStoreFromBeforeItsStampIsRecognisedByACatalogThatWasBoundInFormat2(t *
 	})
 }
 
+func TestACatalogOfTheFirstReleaseRefusesAnEmptyStoreBeforeItIsUpgraded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		ask(c, controlapi.Enrol, claiming("a", "host=a"))
+		c.stop(replicas...)
+		c.rewriteHead(func(head map[string]any) {
+			delete(head, "Lives")
+			delete(head, "Upgraded")
+		})
+		stamps, empty := map[string]bool{}, &stampedRaw{Store: rawclient.NewMemory()}
+		require.NoError(t, c.bindTo(stamps))
+		require.Empty(t, stamps)
+		require.ErrorContains(t, c.bindToStore(empty), "--replace-store=unstamped")
+		require.NoError(t, c.bindWith(empty, Options{ReplaceStore: "unstamped"}))
+	})
+}
+
 // rewriteHead edits the catalog's head as docs/formats/catalog.md describes it, and stores it in format 2.
 func (c *cluster) rewriteHead(edit func(map[string]any)) {
 	var all store.Update
