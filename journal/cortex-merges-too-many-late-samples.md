@@ -34,7 +34,9 @@ That API is not cut by blocks, so the second sending of a day of seconds still h
 A series with over 60,000 samples among the last four hours' late arrivals now goes again only after four hours, when each replica has moved the first copy to blocks (`agent/twice.go`).
 What a read lacks of it goes at once. Leaving its second sending out would have been simpler, but would have left such series open to the loss in compaction.
 
-`TestALongSeriesGoesAgainOnlyOnceTheFirstHasMovedToBlocks` shows the rule. With the finder's script on real Cortex, `raw_query` had 20,464 of 86,000 samples before, and all after. No real ring was left to run for the four hours.
+`TestALongSeriesGoesAgainOnlyOnceTheFirstHasMovedToBlocks` shows the rule. With the finder's script on real Cortex, `raw_query` had 20,464 of 86,000 samples before, and all after. No real ring was left to run for the four hours: `TestCortexsOwnAPIShowsADayOfSecondsThatWasSentAgainAfterItsBlocks` flushes one between the two sendings.
+
+At first that read took portions of several series, whose selector matched the whole metric. The independent check of the fix saw 100 series read 60 times over. Each is now read alone (`TestLongSeriesAreReadBackWithoutTheirNeighbours`).
 
 **Cost.** If two replicas drop a chunk of such a series, reads can lack it for four hours. The other series of its source go a third time.
 
@@ -55,4 +57,4 @@ Refusing live samples past the limit would be sound for a source with one agent.
 - A read is still short if the wrapped chunk shows no quick run, or if the series has over 145 samples a second. The independent check of this fix got 664 of 66,200 samples from a series that began slowly (`test/known/cortex/quickening-series-cut-short.py`).
   The only other sign of a wrap is a gap, and every series that ends has one. Reading each gap again would take up to 16 more requests a block wherever pods churn.
   Refusing such a series' out-of-order samples would leave the likelier trigger, a repeat. Neither was built.
-- Cortex's own API is short after a resend, a sender's repeat, or history that is loaded newest first (`test/known/cortex/raw-query-hides-history-loaded-backwards.py`).
+- Cortex's own API is short after a resend, a sender's repeat, or history that is dealt to several agents or loaded newest first (`test/known/cortex/raw-query-hides-history-loaded-backwards.py`).

@@ -44,6 +44,6 @@ which for the oldest that agents send is 5 hours after its arrival. The warning 
 
 **Cost.** After such a stall, answers that reach into the days before it warn until the store's retention, and the plan is rebuilt, again every 12 hours while it lasts.
 
-**Left.** A compactor that is behind a balancer, or runs apart from the replicas. Only the replica that owns the tenant fails, and a balancer may never lead to it.
+**Left.** A compactor that restarts more often than hourly from its first failure on. One that is behind a balancer, or runs apart from the replicas. Only the replica that owns the tenant fails, and a balancer may never lead to it.
 `TestCortexHidesNoStoredSampleWhileItsCompactorStallsUnseen` is marked as expected to fail.
 A gateway that fails to load a new block leaves it out for up to 2.75 hours with no error, which also shows only in samples that the ingesters lack.

@@ -3,7 +3,6 @@ package agent
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync"
 	"time"
 
@@ -198,11 +197,11 @@ func (a *Agent) sendTwice(ctx context.Context, source plan.Source, times pane.Sp
 						return err
 					}
 				}
-				return nil
+				return lacked.flush() // A selector for two series can match all their neighbours.
 			})
 		})
 		if err == nil {
-			err = errors.Join(whole.flush(), lacked.flush())
+			err = whole.flush()
 		}
 		if err != nil {
 			return false, err

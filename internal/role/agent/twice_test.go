@@ -1,9 +1,11 @@
 package agent_test
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -160,5 +162,29 @@ func TestWhatAReadLacksOfALongSeriesGoesAgainAtOnce(t *testing.T) {
 		w.loseSamples(rawclient.NewMemory())
 		pass(3 * time.Minute)
 		require.True(t, w.holdsAll(all))
+	})
+}
+
+func TestLongSeriesAreReadBackWithoutTheirNeighbours(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		w.foreign = true
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		long := history(24*time.Hour, rawclient.MostInBlock+1000)
+		for i := range long.Samples {
+			long.Samples[i].T += int64(i) * 1000
+		}
+		var batch []rawclient.Series
+		for n := range 103 {
+			batch = append(batch, rawclient.Series{Labels: labels.NewBuilder(long.Labels).Set("n", strconv.Itoa(n)).Labels(), Samples: long.Samples})
+			if n >= 3 {
+				batch[n].Samples = long.Samples[30_000:][:1]
+			}
+		}
+		_, err := h.agent.Write(t.Context(), batch)
+		require.NoError(t, err)
+		before := w.selected.Load()
+		pass(130 * time.Second)
+		require.InDelta(t, 10, w.selected.Load()-before, 7)
 	})
 }

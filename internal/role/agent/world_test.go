@@ -60,6 +60,8 @@ type world struct {
 	longestRead atomic.Int64
 	// reads counts the agents' reads of samples.
 	reads atomic.Int64
+	// selected counts the series that those have returned.
+	selected atomic.Int64
 	// skew is how far the agents' wall clocks are ahead.
 	skew atomic.Int64
 	// sharesClock has the store refuse markers by those clocks.
@@ -431,7 +433,29 @@ func (l *life) Querier(from, to int64) (storage.Querier, error) {
 		return nil, wire.Errorf(wire.TooLarge, "too long")
 	}
 	q, err := l.host.store().Querier(from, to)
-	return gated{q, l}, err
+	return gated{counting{q, &l.host.selected}, l}, err
+}
+
+type counting struct {
+	storage.Querier
+	series *atomic.Int64
+}
+
+func (q counting) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	return countingSet{q.Querier.Select(ctx, sorted, hints, matchers...), q.series}
+}
+
+type countingSet struct {
+	storage.SeriesSet
+	series *atomic.Int64
+}
+
+func (s countingSet) Next() bool {
+	more := s.SeriesSet.Next()
+	if more {
+		s.series.Add(1)
+	}
+	return more
 }
 
 type sampleID struct {

@@ -1,8 +1,13 @@
 package rawclient_test
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,6 +40,31 @@ func TestCortexShowsADayOfSecondsThatWasSentTwice(t *testing.T) {
 	write("twice", day)
 	require.Len(t, storetest.Read(t, store, "twice")["x"], len(day))
 	storetest.RequireSame(t, map[string][]rawclient.Sample{"x": day}, storetest.Read(t, store, "twice"))
+}
+
+// This is why an agent's second sending of a long series waits.
+func TestCortexsOwnAPIShowsADayOfSecondsThatWasSentAgainAfterItsBlocks(t *testing.T) {
+	t.Parallel()
+	ring := cortextest.Start(t)
+	store, err := rawclient.Dial(ring.Direct)
+	require.NoError(t, err)
+	now := time.Now().UnixMilli()
+	var day []rawclient.Sample
+	for i := range int64(86_000) {
+		day = append(day, rawclient.Sample{T: now - 26*3_600_000 + i*1000, F: float64(i)})
+	}
+	writeRuns(t, store, "day", []rawclient.Sample{{T: now}}, day)
+	ring.Flush()
+	writeRuns(t, store, "day", day)
+	for base := range strings.SplitSeq(ring.Direct.URL, ",") {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, base+"/api/v1/query?query="+url.QueryEscape("count_over_time(x[26h] offset 1h)"), nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Contains(t, string(body), `,"86000"]`)
+	}
 }
 
 // tenASecond fills the block that is so many before the present one.

@@ -27,8 +27,8 @@ const (
 	maxRefusals = 1000
 )
 
-// overLimit matches a refusal of a read for its size, by Cortex's queriers or by its store gateways.
-var overLimit = regexp.MustCompile(`the query hit the (max number|aggregated)[^(]*(\(limit: [^)]*\))?|exceeded (series|chunks|bytes) limit`)
+// overLimit matches a refusal of a read for its size, by Cortex's queriers, by its store gateways, or by gRPC between them.
+var overLimit = regexp.MustCompile(`the query hit the (max number|aggregated)[^(]*(\(limit: [^)]*\))?|exceeded (series|chunks|bytes) limit|message larger than max`)
 
 // asTooLarge turns such a refusal into a wire.TooLarge, since no retry mends it.
 func asTooLarge(err error) error {

@@ -76,3 +76,8 @@ func TestAStoreGatewaysLimitIsNoOutage(t *testing.T) {
 	err := asTooLarge(&statusError{status: http.StatusInternalServerError, place: "cortex", text: "rpc error: code = Aborted desc = exceeded series limit: limit 50 violated (got 100)"})
 	require.True(t, wire.Is(err, wire.TooLarge), err)
 }
+
+func TestASeriesThatIsTooLargeForGRPCIsNoOutage(t *testing.T) {
+	err := asTooLarge(&statusError{status: http.StatusBadRequest, place: "cortex", text: "rpc error: code = ResourceExhausted desc = trying to send message larger than max (135583819 vs. 104857600)"})
+	require.True(t, wire.Is(err, wire.TooLarge), err)
+}
