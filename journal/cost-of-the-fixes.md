@@ -44,6 +44,24 @@ The first command was run once more, after the fixes to joins under late hosts, 
 
 Every range overlaps. These runs have no fault and no HA pair either.
 
+## With HA pairs
+
+Both commands were run again at 7579202, with `go test ./internal/role/agent/replicas -run - -bench Pair -cpu 1 -benchtime 2s`. All 35,760 answers were right.
+
+| | 3e0808c | 7579202 |
+|---|---|---|
+| Planned queries, p99 | 3.9, 3.5, 3.5 ms | 3.8, 3.9, 4.5 ms |
+| The slowest query | 12.5, 8.7, 14.2 ms | 8.9, 9.9, 13.3 ms |
+| Acknowledgement, median | 14, 13, 12 ms | 17, 18, 20 ms |
+| Acknowledgement, p99 | 35, 29, 24 ms | 29, 31, 42 ms |
+| Judging one sample of a pair | 0.87, 1.09, 0.76 µs | 1.89, 2.39, 2.16 µs |
+| The store alone, live, in million samples a second | 1.78, 1.84, 1.94 | 1.91, 1.69, 1.69 |
+| The store alone, history | 5.13, 5.49, 5.66 | 4.94, 4.28, 4.33 |
+| Processor time of all three commands | 569, 503, 497 s | 580, 619, 645 s |
+
+By the medians a pair's sample costs 2.5 times as much, an acknowledgement takes 5 ms longer, and the store takes history 21% more slowly.
+The last two runs of 7579202 waited 11 and 109 s for their host's processors, and the other four under 3 s. In its first run history was 10% slower than 3e0808c's median.
+
 ## On Cortex
 
 One ring of three replicas with each commit's `cortex.yaml`, on the same kind of machine. `terrace up --agents 100` had one planned query, and `terrace-fleet write --history 0 --late 0` wrote

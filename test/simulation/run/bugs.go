@@ -8,7 +8,7 @@ type bug struct {
 // bugs are the mistakes that the protocol exists to prevent. Each shows only under some fault.
 var bugs = []bug{
 	{"during a rollout, an agent's panes of the old generation pass for the new", []edit{{
-		"internal/role/aggregator/contributor.go", "	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)\n", `
+		"internal/role/aggregator/contributor.go", "	if trusted {\n		reply, err = pull.AgentPanes.Call(ctx, s.agents, peer, request)\n	}\n", `
 	old := s.follower.State().Plans[p.Generation-1]
 	if request.Wants = slices.Clone(wants); old != nil {
 		for i, w := range wants {
@@ -17,7 +17,9 @@ var bugs = []bug{
 			}
 		}
 	}
-	reply, err := pull.AgentPanes.Call(ctx, s.agents, peer, request)
+	if trusted {
+		reply, err = pull.AgentPanes.Call(ctx, s.agents, peer, request)
+	}
 	for i, result := range reply.Results {
 		for _, b := range result.Blocks {
 			b.Key = wants[i].Key
@@ -39,7 +41,7 @@ var bugs = []bug{
 		return s.room.Gather(ctx, p, wants, children, pull.FanOut(priority), mergeShard)`,
 	}}},
 	{"a write is acknowledged before the raw store has it", []edit{{
-		"internal/role/agent/write.go", "	if err := w.forward(ctx, b); err != nil {", "	b.reply(nil)\n	if err := w.forward(ctx, b); err != nil {",
+		"internal/role/agent/write.go", "	err = w.forward(ctx, b)\n", "	b.reply(nil)\n	err = w.forward(ctx, b)\n",
 	}}},
 	{"a late sample's repair is skipped", []edit{{
 		"internal/role/engine/collector.go", "l.touch(reply.Changed, c.asOf)",
