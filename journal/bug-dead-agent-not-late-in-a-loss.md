@@ -8,6 +8,6 @@
 
 **Fix.** A shard's report also lists each member for which neither it nor a stand-in has answered since the last round. The first such member ends a round, so several may take several rounds to show.
 
-**Test.** `TestAStoppedAgentIsLateWhileTheStoreRefusesItsMarkers` in `test/simulation`.
+**Test.** `TestAStoppedAgentIsLateWhileTheStoreRefusesItsMarkers` in `test/simulation`. `TestAnAgentThatIsBackIsNotLateThoughAnotherEndsEachRound` shows that a member leaves the list by its own answer.
 
 **Cost.** An aggregator that reaches only the controller lists its agents as late, until no engine has asked it for a minute.

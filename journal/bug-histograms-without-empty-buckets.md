@@ -39,8 +39,8 @@ A sum of histograms with unlike zero thresholds can depend on the order of a Go 
 It also depends on the order of the series. The independent check of the clients once saw a p99 of 393 on Cortex and 40 from a server; its data were not kept. The plain engine, given three histograms with thresholds of 0, 0.001 and 40
 in all six orders, gave 40 in three and 253 in the others, where it counted one bucket twice. A server's order is that in which it met the series, so no store can match it.
 
-**The oracle.** The random test's oracle had kept an empty side by Terrace's own rule. It now has only Prometheus's two ways to take a sample in: compacted, as by a scrape, or as it was sent.
-A quantile or a fraction of a stored sample is held to the second, and all else to the first. Where the two disagree on whether samples are equal, or on a count beyond the buckets, the answer must lie between them.
+**The oracle.** The random test's oracle had kept an empty side by Terrace's own rule. It now has Prometheus's two ways to take a sample in: compacted, as by a scrape, or as it was sent.
+A quantile or a fraction of a stored sample is held to the second, and all else to the first. Where the two disagree on whether samples are equal, or on a count beyond the buckets, the answer must lie between them, and also equal that of the manual's rule.
 
 **Tests.** `TestEmptyBucketsCountAsTheyWereWritten` in `test/histograms`, `TestAnEmptySideIsToldFromPadding`, and the counter in `TestAReadDoesNotTearTheRecordOfALateHistogram`.
 

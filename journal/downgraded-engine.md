@@ -15,6 +15,7 @@ The same mends an aggregator of 3e0808c that gathers a part from upgraded ones.
 the new generation waited for the active one to be whole, which needed that engine's copies.
 
 **Tests.** `TestEnginesGoBackAfterTheUpgrade` in `test/upgrade`, `TestAFormerBlockHasOnlyWhatItsVersionCanSay`, and the last case of `TestAnOlderTileIsNotFresh`.
+The first once restarted the controllers within 2 s of the store, against the changelog's steps, and 11 of 877 answers were refused. It now waits the 15 s, under load.
 
 **Cost.** The engine builds its summaries twice, going back and coming forward. While it is back, its answers have that release's faults.
 An engine of 786a945 still gets nothing from upgraded aggregators, as under 3e0808c.

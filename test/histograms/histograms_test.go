@@ -96,20 +96,25 @@ func trySeeds(t *testing.T, first, n uint64) {
 			g, both := generators[i], slices.Concat(sent[max(i, 1)-1:i+1]...)
 			compact, err := stored(t.Context(), both, scraped)
 			whole, wholeErr := stored(t.Context(), both, asSent)
-			err = cmp.Or(err, wholeErr)
+			ruled, ruledErr := stored(t.Context(), both, promised)
+			err = cmp.Or(err, wholeErr, ruledErr)
 			for k := 0; k < len(queries) && err == nil; k++ {
 				expr, start, end := queries[k], startOf(i), startOf(i)+dataSpan+step
 				store, interpolates := compact, slices.Contains(interpolating, expr)
 				if interpolates && !g.has[oddCounts] {
 					store = whole
 				}
-				var want, other *answer
+				var want, other, promise *answer
 				if want, err = exact(t.Context(), store, expr, start, end); err != nil {
 					break
 				}
 				// Prometheus has two answers for these. A count beyond the buckets is taken to lie before an empty one, or after it.
+				// Terrace's must lie between them, and be the one that the manual promises.
 				if interpolates && g.has[oddCounts] || slices.Contains(comparing, expr) && (g.has[emptyBuckets] || g.has[oddCounts]) {
 					if other, err = exact(t.Context(), whole, expr, start, end); err != nil {
+						break
+					}
+					if promise, err = exact(t.Context(), ruled, expr, start, end); err != nil {
 						break
 					}
 				}
@@ -120,7 +125,7 @@ func trySeeds(t *testing.T, first, n uint64) {
 						if other == nil {
 							err = got.differs(want)
 						} else {
-							err = got.differs(got.nearest(want, other))
+							err = cmp.Or(got.differs(got.nearest(want, other)), got.differs(promise))
 						}
 					}
 					if assert.NoError(t, err, "-seed %d -seeds %d: %s from %s", first+max(i, 1)-1, min(i+1, 2), expr, got.source); got.source == "summary" {

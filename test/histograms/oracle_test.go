@@ -44,6 +44,21 @@ var engine = dialect.NewPlainEngine(promql.EngineOpts{})
 func scraped(h *histogram.FloatHistogram) *histogram.FloatHistogram { return h.Compact(0) }
 func asSent(h *histogram.FloatHistogram) *histogram.FloatHistogram  { return h }
 
+// promised is the manual's rule. Empty buckets count for nothing, but a side with no others keeps one beside a zero bucket that is in use.
+func promised(h *histogram.FloatHistogram) *histogram.FloatHistogram {
+	matter := h.ZeroCount != 0 && h.ZeroThreshold > 0
+	positive, negative := matter && len(h.PositiveBuckets) > 0, matter && len(h.NegativeBuckets) > 0
+	h.Compact(0)
+	far := int32(math.Ldexp(1024, int(h.Schema))) + 2
+	if positive && len(h.PositiveBuckets) == 0 {
+		h.PositiveSpans, h.PositiveBuckets = []histogram.Span{{Offset: far, Length: 1}}, []float64{0}
+	}
+	if negative && len(h.NegativeBuckets) == 0 {
+		h.NegativeSpans, h.NegativeBuckets = []histogram.Span{{Offset: far, Length: 1}}, []float64{0}
+	}
+	return h
+}
+
 // stored returns series as a Prometheus server takes them in: no finer than schema 8, and without the senders' hints about resets.
 func stored(ctx context.Context, sent []prompb.TimeSeries, take func(*histogram.FloatHistogram) *histogram.FloatHistogram) (storage.Queryable, error) {
 	var all []rawclient.Series

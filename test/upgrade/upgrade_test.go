@@ -49,21 +49,24 @@ func TestPlansAreInstalledInEachMix(t *testing.T) {
 // Engines go back one by one, once the plan has been made again for this release. They then come forward again.
 func TestEnginesGoBackAfterTheUpgrade(t *testing.T) {
 	fromRelease(t, peers.SecondRelease, (*trial.World).BootEmbeddedStore, func(u *upgrade) {
-		for _, role := range order {
-			for _, n := range u.Nodes.Of(role) {
-				u.replace(n)
-			}
-		}
-		u.Await("the plan is made again", func() error {
-			if u.Status(u.Nodes).Active == 1 {
-				return errors.New("the release's generation is still active")
-			}
-			return nil
-		})
-		u.Settle()
 		var total trial.Totals
 		defer u.T.Log(&total)
 		u.Live(&total, func() {
+			for _, role := range order {
+				for _, n := range u.Nodes.Of(role) {
+					u.replace(n)
+				}
+				if role == "raw" {
+					time.Sleep(15 * time.Second) // the only pause that the changelog asks for
+				}
+			}
+			u.Await("the plan is made again", func() error {
+				if u.Status(u.Nodes).Active == 1 {
+					return errors.New("the release's generation is still active")
+				}
+				return nil
+			})
+			u.Settle()
 			for _, n := range u.Nodes.Of("engine") {
 				u.restart(n, u.old, time.Now().Add(24*time.Hour))
 			}

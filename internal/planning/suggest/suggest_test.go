@@ -84,6 +84,18 @@ func TestASuggestionCoversEveryRequestThatItCounts(t *testing.T) {
 	require.Equal(t, map[string]string{`sum(two_panels)`: "[15s 20s 7s] 1d12h", `sum(yesterday)`: "[] 1d7h", `sum(today)`: "[] 0s"}, got)
 }
 
+func TestASuggestionCoversTheRequestsOfEveryEngine(t *testing.T) {
+	const hour = 3600_000
+	for _, later := range []time.Duration{-time.Second, time.Second} {
+		entries := entriesOf([]query.Fallback{
+			{Query: `sum(a)`, Unplanned: true, Needs: query.NeedsOf(0, 7000, hour), Last: time.Unix(100, 0)},
+			{Query: `sum(a)`, Unplanned: true, Needs: query.NeedsOf(0, hour, 48*hour), Last: time.Unix(100, 0).Add(later)},
+		})
+		require.Len(t, entries, 1)
+		require.Equal(t, "[15s 20s 7s] 2d", fmt.Sprint(entries[0].Steps, " ", entries[0].History))
+	}
+}
+
 func TestOneOddRequestCostsNoQueryItsSuggestion(t *testing.T) {
 	const hour, retention = 3600_000, 15 * 24 * 3600_000
 	usual := query.NeedsOf(0, 15_000, hour)

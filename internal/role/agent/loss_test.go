@@ -304,6 +304,15 @@ func TestAReceiptIsShortIfTheAgentMayLackWhatItWrote(t *testing.T) {
 			h.steady("one", 9*time.Hour)
 			lose()
 		},
+		"it is kept for a plan, and too old for the embedded store": func(h *host, lose func()) {
+			require.NoError(h.t, h.prepare(reading(1, 150*time.Hour)))
+			for range 59 {
+				pass(time.Hour)
+				h.steady("one", scrape)
+			}
+			require.True(h.t, h.hasOld("late"))
+			lose()
+		},
 		"it was sent again, and has aged out since a refill": func(h *host, lose func()) {
 			h.steady("one", 3*time.Hour)
 			h.restore(rawclient.NewMemory())
