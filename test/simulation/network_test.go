@@ -63,8 +63,8 @@ type fate struct {
 	delay time.Duration
 	// loseRequest and loseReply reset the connection before the call takes effect, or after.
 	loseRequest, loseReply bool
-	// holdReply keeps the reply until it is closed.
-	holdReply <-chan struct{}
+	// holdRequest and holdReply keep the request or the reply until they are closed.
+	holdRequest, holdReply <-chan struct{}
 	// midReply runs once the caller has the start of a reply that is sent in parts.
 	midReply func()
 }
@@ -153,6 +153,12 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 			await.Sleep(flying, 30*time.Second)
 			land()
 		})()
+		if scripted.holdRequest != nil {
+			select {
+			case <-scripted.holdRequest:
+			case <-flying.Done():
+			}
+		}
 		arrived := await.Sleep(flying, scripted.delay) && n.travel(flying, dice, l.id, to) && !scripted.loseRequest
 		n.mu.Lock()
 		callee, slow := n.lives[to], n.slow[to]

@@ -48,17 +48,18 @@ func TestAnEngineDoubtsItsRostersWhileTheControllerIsOutOfReach(t *testing.T) {
 func TestAClaimInTheMiddleOfARoundRewindsItsCursor(t *testing.T) {
 	tell(t, func(s *story) {
 		s.burst(0, 0)
-		asked := make(chan struct{})
+		asked, written := make(chan struct{}), make(chan struct{})
 		notice := sync.OnceFunc(func() { close(asked) })
 		s.meddle(func(m message) fate {
 			if m.method != pull.AgentChanges.Name {
 				return fate{}
 			}
 			notice()
-			return fate{delay: 200 * time.Millisecond}
+			return fate{holdRequest: written}
 		})
 		<-asked
 		s.writeOne(s.all("agent")[0], s.sent, sample{1, s.bursts[0] - 70_000})
+		close(written)
 		s.meddle(nil)
 		time.Sleep(time.Minute)
 		s.reviewBursts(s.sent, s.bursts)
