@@ -29,6 +29,16 @@ A model of two servers with 12 targets measured the longest that the next `up` w
 
 **Rejected.** Storing a stamped sample at once. A rule whose name has no colon looks the same, and its values would be mixed.
 
+**The fix caused three bugs,** which its independent check showed with real servers.
+
+| How it showed | Mend | Test |
+|---|---|---|
+| A replica that had just restarted took the lead of the rules, with values from its old scrapes, and a recorded counter fell. | For 5 minutes after a break a replica ranks below one that has had none. | `TestAReplicaThatHasHadABreakLeavesTheRulesToTheOther` |
+| A stamp 90 s ahead began a term in the future. Until then 6 of 32 hosts counted both replicas. | Such a stamp takes no lead. | `TestAStampThatLiesAheadPassesNoLead` |
+| A rule with no colon in its name passed for a stamped series, and 7 of 1,557 histograms were mixed. | Twins that differ in value show that a target has such rules. | `TestANewHistogramOfARuleIsOneReplicasBesideScrapes` |
+
+That last test also has a rule that is four times slower than its target's scrapes. A new bucket then took the scrapes' interval, and did not wait for the leader's. It now takes that of the other buckets of its name.
+
 **Tests.** `TestAPairWithNoFaultKeepsUp` in `internal/role/agent/replicas` failed all of its 36 cases before. With real servers, stamps and rules, at 10 s, `up` was at most 19 s old in three runs, and 99 s in one before.
 
 **Cost.** Where the lead passes, one scrape of each replica may lie close together: in the model, once for about one target in three. With stamps and no rules, the other replica can still be 20 s late with the groups that it leads. In one seed of 48 that passed the lead of such a group, with three scrapes close together.

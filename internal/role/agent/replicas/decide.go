@@ -62,6 +62,7 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 			continue
 		}
 		e.interval, e.now, e.longestScrape = e.track.interval(e.from, e.target, e.rest), now, f.longestScrape
+		e.useRulesInterval()
 		kept[i] = rawclient.Series{Labels: e.labels, Samples: e.sift(stored[i]), Metadata: e.metadata}
 	}
 	for _, e := range entries {
@@ -93,7 +94,9 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 			t.forget() // It does not know whose its samples are.
 		}
 		if !e.overdue {
+			e.noteBreak()
 			t.pace(e.from, e.sent, e.target)
+			e.noteRulesInterval()
 		}
 		if c := t.cadenceOf(e.from); c.steady() || g.Interval == 0 && c.interval > 0 {
 			if g.Interval == 0 {
@@ -230,6 +233,7 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 		case after.T == s.T:
 			if after.by != e.from && after.by != nobody {
 				t.shared = s.T
+				e.compareTwins(s, after)
 			}
 			// Otherwise it is a resend, or a conflict for the writer to refuse.
 			if e.mayBeAnothers(after) && (!after.read || !after.Same(s)) {
@@ -308,7 +312,7 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	if e.waits == holdLonger {
 		until = since + time.Duration(e.interval)*time.Millisecond + patience
 	}
-	if e.mayRelieve() && f.outranks(e.from, g.last().Leader, now) {
+	if e.mayRelieve() && f.outranks(e, now) {
 		e.waits = usurp
 	}
 	if e.waits == usurp || g.last().Leader == e.from {

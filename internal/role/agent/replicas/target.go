@@ -38,6 +38,10 @@ type target struct {
 	changes map[string]*changes
 	// twinned is the newest time of which two replicas have a scrape, or 0.
 	twinned int64
+	// hasPlainRules means that twins have differed in a series that is not named as a rule's, and so was not stamped.
+	hasPlainRules bool
+	// rulesIntervals has the interval of each histogram that a rule records, by name.
+	rulesIntervals map[string]int64
 	// heard is when a replica last sent some of it.
 	heard time.Duration
 	// cutting means that a cut waits for a scrape to be complete.

@@ -88,7 +88,7 @@ func (t *target) twinLags(s scrape, interval int64) bool {
 func (h *hearing) awaitsTwin(before point, s rawclient.Sample, after point) bool {
 	t, leader := h.target, h.group.last().Leader
 	if s.T-t.twinned > 3*h.interval || leader == h.from || h.overdue || after.T != never || h.track.waitedOut >= s.T ||
-		h.group.frontier >= s.T+h.interval || t.known(scrape{leader, s.T}).heard != 0 || !t.up.IsEmpty() && !isRecorded(h.labels) {
+		h.group.frontier >= s.T+h.interval || t.known(scrape{leader, s.T}).heard != 0 || !t.up.IsEmpty() && !h.isRules() {
 		return false
 	}
 	if theirs := h.track.cadenceOf(leader); s.Stale() && !theirs.ended && s.T-theirs.last <= h.interval*3/2 {
@@ -150,11 +150,45 @@ func (f *Filter) ripenDisplaced(p *postponed, now time.Duration) (due, needless 
 // isStamped reports whether the exporter has given the series a time. Both replicas then have the same value for it,
 // but either may have it a scrape later, or never.
 func (h *hearing) isStamped(at int64) bool {
-	return !h.target.up.IsEmpty() && h.target.scraperAt(at) == nobody && !isRecorded(h.labels)
+	return !h.target.up.IsEmpty() && h.target.scraperAt(at) == nobody && !h.isRules()
 }
 
 // wasStamped is isStamped for a stored sample. The `up` of one from before this process may have gone to another.
 func (h *hearing) wasStamped(at int64) bool { return at > h.target.began && h.isStamped(at) }
+
+// isRules reports whether a rule may have made the series.
+func (h *hearing) isRules() bool { return h.target.hasPlainRules || isRecorded(h.labels) }
+
+// compareTwins takes in a sample whose time another replica's has.
+func (h *hearing) compareTwins(s rawclient.Sample, twin point) {
+	own, theirs := level(s), level(twin.Sample)
+	if (own < theirs || own > theirs) && h.isStamped(s.T) { // Neither is so for a NaN.
+		h.target.hasPlainRules = true
+	}
+}
+
+// noteRulesInterval notes how often a rule's histogram is evaluated, which may be much less often than its target is scraped.
+func (h *hearing) noteRulesInterval() {
+	t, c := h.target, h.track.cadenceOf(h.from)
+	if c.interval == 0 || !h.labels.Has(model.BucketLabel) || !h.isRules() {
+		return
+	}
+	if name := h.labels.Get(model.MetricNameLabel); t.rulesIntervals[name] == 0 || c.steady() && !alike(int64(c.interval), t.rulesIntervals[name]) {
+		if t.rulesIntervals == nil {
+			t.rulesIntervals = map[string]int64{}
+		}
+		t.rulesIntervals[string([]byte(name))] = int64(c.interval)
+	}
+}
+
+// useRulesInterval gives a young bucket the interval of the others of its name.
+func (h *hearing) useRulesInterval() {
+	if c := h.track.cadenceOf(h.from); len(h.target.rulesIntervals) > 0 && !c.steady() {
+		if interval := h.target.rulesIntervals[h.labels.Get(model.MetricNameLabel)]; interval != 0 {
+			h.interval = least(interval, int64(c.interval))
+		}
+	}
+}
 
 // isRecorded goes by the conventions for what rules make. The times that an exporter gives its samples say nothing of the interval.
 func isRecorded(series labels.Labels) bool {

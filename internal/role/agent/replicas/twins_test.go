@@ -160,3 +160,37 @@ func TestAnAlertThatHasResolvedEndsThoughTheLeaderDies(t *testing.T) {
 		})
 	}
 }
+
+// A rule's histogram begins in a target that is also scraped. The other replica's buckets come first.
+func TestANewHistogramOfARuleIsOneReplicasBesideScrapes(t *testing.T) {
+	for name, c := range map[string]struct {
+		metric string
+		every  int64
+	}{"the rule is slower": {"route:seconds_bucket", 60}, "its name has no colon": {"seconds_bucket", 15}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b, old, low, high := newBench(t), c.metric+",le=1,route=old", c.metric+",le=1", c.metric+",le=+Inf"
+				for second := int64(0); second < 300; second += 15 {
+					b.sleepUntil(second + 7)
+					if second%c.every == 0 {
+						b.sendValue("a", second, 5, old)
+					}
+					b.sendValue("a", second+3, 1, "up")
+					if second%c.every == 0 && second > 0 {
+						b.sendValue("b", second, 9, old)
+					}
+					if second > 15 {
+						b.sendValue("b", second+7, 1, "up")
+					}
+				}
+				b.sleepUntil(300)
+				var both sync.WaitGroup
+				both.Go(func() { b.sendValue("b", 300, 9, low) })
+				time.Sleep(2 * time.Second)
+				b.sendValue("a", 300, 5, low, high)
+				both.Wait()
+				require.Equal(t, []rawclient.Sample{{T: epoch + 300_000, F: 5}}, b.read(nameOf(0, low)))
+			})
+		})
+	}
+}
