@@ -11,4 +11,7 @@ After the leader's restart, the other's backlog stood still too. When that serve
 
 **Test.** `TestNothingWaitsForASeriesThatTheTwinNoLongerHas` in `internal/role/agent/replicas`. Its two cases waited 85 s and 75 s before.
 
+**The fix caused a bug,** which its independent check showed. That evaluation was sought only within a scrape interval and a half of where it might end, so a rule three times slower than the scrapes never waited, and its buckets were mixed.
+All of the span is now searched: `TestASlowRulesEvaluationIsOneReplicas`.
+
 **Cost.** None was seen.

@@ -72,7 +72,8 @@ func (h *hearing) twinDue(before point, s rawclient.Sample) time.Duration {
 
 // wentOn reports whether a replica has made the evaluation after one. If it has not, it may have restarted, and ends none of its series.
 func (t *target) wentOn(s scrape, interval int64) bool {
-	return slices.ContainsFunc(t.lately(scrape{s.by, s.at + interval*3/2}), func(f *fate) bool { return f.at > s.at && inPhase(f.at, s.at, interval) })
+	earlier, _ := t.before(scrape{s.by, s.at + interval*3/2})
+	return slices.ContainsFunc(earlier, func(f *fate) bool { return f.at > s.at && inPhase(f.at, s.at, interval) })
 }
 
 // twinLags reports whether a series of the same rules has yet to reach a scrape. Other rules have other moments.

@@ -194,3 +194,28 @@ func TestANewHistogramOfARuleIsOneReplicasBesideScrapes(t *testing.T) {
 		})
 	}
 }
+
+// The rule runs at every fourth scrape, and one bucket is in a late queue of the leader.
+func TestASlowRulesEvaluationIsOneReplicas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, low, high := newBench(t), "route:seconds_bucket,le=1", "route:seconds_bucket,le=+Inf"
+		for second := int64(0); second < 300; second += 15 {
+			if b.sleepUntil(second + 7); second%60 == 0 {
+				b.sendValue("a", second, 5, low, high)
+				b.sendValue("b", second, 9, low, high)
+			}
+			b.sendValue("a", second+3, 1, "up")
+			if second > 15 {
+				b.sendValue("b", second+7, 1, "up")
+			}
+		}
+		b.sleepUntil(300)
+		b.sendValue("a", 300, 5, low)
+		var both sync.WaitGroup
+		both.Go(func() { b.sendValue("b", 300, 9, low, high) })
+		time.Sleep(35 * time.Second)
+		b.sendValue("a", 300, 5, high)
+		both.Wait()
+		require.Equal(t, b.read(nameOf(0, low)), b.read(nameOf(0, high)))
+	})
+}
