@@ -8,6 +8,10 @@
 
 **Fix.** A replica looks for them before it serves, whatever the catalog's format.
 
-**Test.** `TestACatalogOfTheFirstReleaseRefusesAnEmptyStoreBeforeItIsUpgraded` in `internal/role/controller`.
+The independent check of that gave the `--replace-store=unstamped` that it asks for, and the lost history then passed as whole. That flag now opens a loss from time 0, as any other replacement does.
+
+**Tests.** `TestACatalogOfTheFirstReleaseRefusesAnEmptyStoreBeforeItIsUpgraded` and `TestAStoreThatReplacesAnUnstampedOneLacksEverything` in `internal/role/controller`.
 
 **Cost.** None. A replica of the first release that still runs marks any store, as it always did.
+
+**What remains.** With that flag, answers are empty with no warning for the 4 s until the catalog is upgraded, since its first format cannot record a loss.

@@ -10,6 +10,7 @@
 A removal after the loss began ends no warning, since that agent may have had the only copy.
 
 The independent check of the fix restored the catalog too, from between a removal and that agent's return, and read 22 of 42 with no warning. A removal now counts only if the catalog has not gone back since.
+A store that starts on a copy of its folder while no controller runs counts as that too, since the catalog may have been restored with it. Answers then warn of such an agent, as they did before this fix.
 
 **Tests.** `TestAnAgentThatWasRemovedBeforeTheBackupLeavesNoWarning` in `internal/role/controller`, and `TestAMemberIsRemovedByTheNameThatStatusLists` in its `rules`.
 

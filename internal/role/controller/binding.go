@@ -103,6 +103,8 @@ func (c *controller) bind(ctx context.Context) error {
 	switch {
 	case !upgraded && (err == nil || other && c.options.ReplaceStore == name):
 		return nil // It cannot be bound yet. But once it serves it marks the store, and an empty one would then pass.
+	case used && was.ID == "" && (err == nil || other) && c.options.ReplaceStore == name:
+		return c.rebind(ctx, store, was, name) // No ring is on record under another identity, so nothing else would show the loss.
 	case err == nil && was.ID == "", other && c.options.ReplaceStore == name:
 		return c.rebind(ctx, store, was)
 	case err == nil && was.Inherited:

@@ -194,6 +194,17 @@ func TestACatalogOfTheFirstReleaseRefusesAnEmptyStoreBeforeItIsUpgraded(t *testi
 	})
 }
 
+// By the time it is bound, the catalog has marked the new store.
+func TestAStoreThatReplacesAnUnstampedOneLacksEverything(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		ask(c, controlapi.Enrol, claiming("a", "host=a"))
+		require.NoError(t, c.bindWith(&stampedRaw{Store: c.raw, stamps: map[string]bool{}}, Options{ReplaceStore: "unstamped"}))
+		time.Sleep(time.Second)
+		require.True(t, c.state().Replaced(1))
+	})
+}
+
 // rewriteHead edits the catalog's head as docs/formats/catalog.md describes it, and stores it in format 2.
 func (c *cluster) rewriteHead(edit func(map[string]any)) {
 	var all store.Update
