@@ -9,7 +9,7 @@
 | From reading: if that agent's aggregators were away too, nothing warned. | Their silence passed for nothing to name. | Answers warn until each aggregator of the catalog has reported, which it does only once it has named those members. |
 | Both went back to before an upgrade from the first release: 2 hosts of 4 for 4 s, from raw. | That catalog has no pulse, and shares no life with its nodes. | A node that is ahead of it counts all the same, from its last change on. |
 | After a restore and `--abandon-catalog`: 3 for 144,003. | A new catalog had no pulse to miss. | It goes on from the store's last one. A folder that was made after that is a copy. |
-| Only a backup of the store was left, and all else started empty: 5 for 10, with no warning. | No node was left to name a debtor. | A catalog that begins on a copy takes the members that have markers in its last 15 minutes. One that is away or emptied causes a warning (`TestACatalogThatBeginsOnABackupOfTheStoreWarnsIfItsAgentsWereEmptied`). |
+| Only a backup of the store was left, and all else started empty: 5 for 10, with no warning. | No node was left to name a debtor. | A catalog that begins on a copy takes the members that have markers in its last 15 minutes of writes, up to 50 hours back. One that is away or emptied causes a warning (`TestACatalogThatBeginsOnABackupOfTheStoreWarnsIfItsAgentsWereEmptied`). |
 | `--abandon-catalog` ended a lasting warning. | Only the catalog had it. | The leader lists such losses in the store. |
 | After `--abandon-catalog` without `--source-labels`, an agent deleted the only copy of 39 samples. | Other labels, or another name, emptied its disk. | It keeps its samples, and finds their sources under the new labels. |
 

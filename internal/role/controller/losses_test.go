@@ -154,8 +154,9 @@ func (r *lossyRaw) Writers(context.Context, plan.Position) (newest map[string]pl
 	return newest, nil
 }
 
-func (r *lossyRaw) ReadWriters(context.Context, plan.Position) (newest map[string]plan.Position, _ error) {
-	r.locked(func() { newest = r.marked })
+func (r *lossyRaw) ReadWriters(_ context.Context, after plan.Position) (newest map[string]plan.Position, _ error) {
+	r.locked(func() { newest = maps.Clone(r.marked) })
+	maps.DeleteFunc(newest, func(_ string, at plan.Position) bool { return at <= after })
 	return newest, nil
 }
 

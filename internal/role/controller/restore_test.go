@@ -312,7 +312,9 @@ func TestACatalogThatBeginsOnABackupOfTheStoreWarnsIfItsAgentsWereEmptied(t *tes
 			c.stop(append([]string{"reader"}, replicas...)...)
 			time.Sleep(time.Minute)
 			raw.restoreFresh()
-			raw.locked(func() { raw.origin.Born, raw.marked = time.Now().UnixMilli(), map[string]plan.Position{"a": 1} })
+			raw.locked(func() {
+				raw.origin.Born, raw.marked = time.Now().UnixMilli(), map[string]plan.Position{"a": plan.Position(time.Now().Add(-9 * time.Hour).UnixMilli())}
+			})
 			c.store, raw.options.AbandonCatalog = store.NewMemory("c0"), int64(markers[len(markers)-1].Position)
 			start()
 			ask(c, controlapi.Enrol, controlapi.EnrolRequest{Agent: "a", URL: "a", ClaimsFirst: true, Empty: emptied})

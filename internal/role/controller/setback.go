@@ -102,12 +102,17 @@ func (w *lossWatch) unfinished(ctx context.Context, ring *ringWatch, known rules
 	return since, nil
 }
 
-// lastWriters names the members that were writing when a copy of the store was made, for a catalog that has begun on that copy.
+// lastWriters names the members that had last written when a copy of the store was made, for a catalog that has begun on that copy.
 // No other node may be left to name them.
 func (w *lossWatch) lastWriters(ctx context.Context, pulse plan.Position) (controlapi.RecallRequest, error) {
 	ctx, cancel := context.WithTimeout(ctx, rawTimeout)
 	defer cancel()
-	newest, err := w.pulsed.ReadWriters(ctx, pulse-plan.Position(writersReach.Milliseconds()))
+	var newest map[string]plan.Position
+	var err error
+	// It goes back in steps, so that no read has more than one step of a busy fleet's markers.
+	for back := writersReach.Milliseconds(); len(newest) == 0 && err == nil && back <= plan.AgentsKeep; back += writersReach.Milliseconds() {
+		newest, err = w.pulsed.ReadWriters(ctx, pulse-plan.Position(back))
+	}
 	r := controlapi.RecallRequest{Members: map[string]int64{}, Position: pulse}
 	for member := range newest {
 		r.Members[member] = 0
