@@ -192,3 +192,33 @@ func TestTheModelHoldsInItsRareSeeds(t *testing.T) {
 	xfail.OnRequest(t, "of 48 seeds of each story, one tears a scrape at an upgrade, as each server waits for the other to show which groups it leads")
 	synctest.Test(t, func(t *testing.T) { modelStories()["the agent is upgraded"].run(t, 39) })
 }
+
+// The rule runs at every third scrape. A label changes on the other replica an evaluation sooner, and its marker comes first.
+func TestASlowRulesLabelAlwaysHasAValue(t *testing.T) {
+	xfail.Always(t, "a young series of a rule takes the scrapes' interval, so the other replica's marker does not wait for the leader's sample")
+	synctest.Test(t, func(t *testing.T) {
+		b, steady, young, next := newBench(t), "instance:load:max", "instance:info:max,v=1", "instance:info:max,v=2"
+		b.run()
+		for second := int64(0); second < 270; second += 15 {
+			if b.sleepUntil(second + 7); second%45 == 0 {
+				names := []string{steady, young}[:1+second/225]
+				b.sendValue("a", second, 1, names...)
+				b.sendValue("b", second, 1, names...)
+			}
+			b.sendValue("a", second+3, 1, "up")
+			if second > 15 {
+				b.sendValue("b", second+7, 1, "up")
+			}
+		}
+		b.sleepUntil(270)
+		var both sync.WaitGroup
+		both.Go(func() {
+			b.sendValue("b", 270, 1, next)
+			b.sendValue("b", 270, stale, young)
+		})
+		time.Sleep(2 * time.Second)
+		b.sendValue("a", 270, 1, steady, young)
+		both.Wait()
+		require.False(t, b.read(nameOf(0, young))[1].Stale(), "the next value is cut once the leader has it too, and then none is left")
+	})
+}
