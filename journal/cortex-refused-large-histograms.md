@@ -11,4 +11,10 @@
 **Test.** `TestCortexTakesAHistogramOfTheMostBuckets` in `test/cluster`.
 
 **Cost.** Each start runs the program once more, for 0.1 s. Cortex's limit guards its memory against direct writers, who may now send such histograms too.
-A ring in which some replicas still have the old limit was not tried.
+
+## While replicas have different limits
+
+The independent check of this fix upgraded one replica of three. That one took a histogram of 24 KB, the retry got a 400 from another, and the sender got a 204 since a read showed the sample.
+That refusal now stands whatever a read shows (`TestAHistogramThatOneReplicaAloneHasTakenStaysRefused`).
+
+**Left.** A histogram that was refused so stays on that one replica, and shows in some answers. With two replicas upgraded, the third cannot be filled with such histograms. If one of the two then loses its disk, answers are short for a minute, and warn for longer. The cause of that warning was not traced.

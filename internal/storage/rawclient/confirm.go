@@ -78,7 +78,7 @@ func (f *foreign) confirmOnce(ctx context.Context, a attempt) ([]attempt, []Refu
 	switch {
 	case err != nil && !isThrottled(err):
 		return nil, nil, err
-	case err != nil, cause == tooLarge, says(cause, selective):
+	case err != nil, cause == tooLarge, says(cause, selective), says(cause, oversized):
 		refusals, err := f.settle(ctx, a)
 		return nil, refusals, err
 	case cause != "" && len(a.series) > 1:

@@ -72,6 +72,8 @@ var (
 	// Cortex takes a whole push back, with a 500, if one of its series finds an ingester full.
 	ingesterFull = regexp.MustCompile(`^[^"{]*ingesters's max series limit reached`)
 	early        = regexp.MustCompile(`too far in the future|timestamp too new`)
+	// Replicas have different limits on a histogram's size while they are upgraded, so one alone may show what the others refuse.
+	oversized = regexp.MustCompile(`native histogram size \d+ bytes exceeds limit`)
 )
 
 func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {
@@ -274,8 +276,10 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 	}
 	cause, err := f.try(ctx, a.series)
 	switch {
-	case cause == tooLarge && a.samples() > 1:
+	case (cause == tooLarge || says(cause, oversized)) && a.samples() > 1:
 		return f.settleEach(ctx, a.halves()...)
+	case says(cause, oversized):
+		return []Refusal{{Series: a.origin[0], Times: Times(a.series[0].Samples), Cause: cause}}, nil
 	case isThrottled(err) && a.samples() > smallBurst:
 		return f.trickle(ctx, a)
 	case cause == atIngesterLimit:

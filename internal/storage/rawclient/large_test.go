@@ -98,6 +98,21 @@ func TestARepeatThatTheStoreRefusesIsConfirmedOverSeveralAttempts(t *testing.T) 
 	}
 }
 
+func TestAHistogramThatOneReplicaAloneHasTakenStaysRefused(t *testing.T) {
+	store, series := NewMemory(), many(3, "", 1000)
+	_, err := store.Write(t.Context(), series, nil)
+	require.NoError(t, err)
+	client := &Remote{foreign: newForeign(storage.QueryableFunc(store.querier), func(_ context.Context, sent []Series) error {
+		if slices.ContainsFunc(sent, func(s Series) bool { return s.Labels.Get("id") == "1" }) {
+			return &statusError{status: http.StatusBadRequest, text: "native histogram size 24039 bytes exceeds limit 16384 bytes"}
+		}
+		return nil
+	})}
+	refusals, err := client.Write(t.Context(), series, nil)
+	require.NoError(t, err)
+	require.Equal(t, map[int][]int64{1: {1000}}, refusedTimes(refusals))
+}
+
 func TestLookUpsOfAnotherStoreReachItsBlocksAndItsLateSamples(t *testing.T) {
 	asked := make(chan string, 2)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
