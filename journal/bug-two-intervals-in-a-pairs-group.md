@@ -16,4 +16,6 @@ With 2 s for 10 s, the leader's sample did not stand for the other's, and a scra
 
 **What remains.** A process tells a target from its siblings only once their `up` series have come. So just after a restart, a scrape or two of a slow one can be stored from both replicas.
 
+After a target's label changes, series that have that label as their own belong to no sibling for five minutes. Two real runs then had a few of their scrapes from both replicas, and none torn.
+
 **Cost.** One more read of the store for each such target and replica, in each process.

@@ -109,6 +109,9 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 				f.longestScrape = max(f.longestScrape, e.target.interval)
 			}
 		}
+		if f.longestScrape == 0 && isUpSeries(e.labels) {
+			f.longestScrape = 1
+		}
 		switch {
 		case !t.known:
 			far = append(far, i)

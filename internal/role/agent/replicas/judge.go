@@ -250,6 +250,9 @@ func (h *hearing) showsFalseReset(p point, s rawclient.Sample) bool {
 	if own := h.track.cadenceOf(h.from); counter && isRecorded(h.labels) && own.since <= p.T && own.fell < min(p.T, s.T)-longestRuleLag {
 		// A rule's value rests on each replica's last scrapes, which are up to an interval apart. The sender's own has not fallen.
 		skew = max(skew, min(h.longestScrape, longestRuleLag))
+		if h.longestScrape > 0 && s.T-own.since <= runOfGaps*longestRuleLag { // Its inputs may have yet to show their interval.
+			skew = max(skew, longestRuleLag)
+		}
 	}
 	anothers := h.group.Paired && (p.by != h.from || p.read && counter) || p.by == nobody && counter
 	return anothers && distance(p, s) <= skew && (counter || !h.track.falls && !isReport(h.labels))

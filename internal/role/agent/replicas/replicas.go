@@ -91,7 +91,7 @@ type Filter struct {
 	// leading is how many groups each replica led at the moment counted.
 	leading map[replica]int
 	counted time.Duration
-	// longestScrape is the longest interval that any `up` has shown.
+	// longestScrape is the longest interval that any `up` has shown. It is 1 if none has, and 0 until one has come.
 	longestScrape int64
 	// pruned is when the requests that are over were last forgotten.
 	pruned time.Duration

@@ -1,6 +1,8 @@
 package replicas
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -58,5 +60,23 @@ func TestAStampThatLiesAheadPassesNoLead(t *testing.T) {
 		}
 		both.Wait()
 		require.Len(t, b.saved[b.groupOf(nameOf(0, "load"))].Terms, 1, "until a term begins, both replicas' scrapes may be stored")
+	})
+}
+
+// The leads gather before any target has shown its interval, and the new leader's value rests on an older scrape.
+func TestGatheringPutsNoResetInAYoungRecordedCounter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, counter := newBench(t), "job:requests_total"
+		b.leadOthers("a")
+		for second := int64(0); second < 10; second += 5 {
+			b.sleepUntil(second)
+			b.sendValue("b", second, 20, counter)
+			b.sendValue("a", second, 10, counter)
+		}
+		b.sleepUntil(10)
+		b.sendValue("a", 10, 10, counter)
+		b.sendValue("a", 15, 30, counter)
+		require.Len(t, b.saved[b.groupOf(nameOf(0, counter))].Terms, 2)
+		require.True(t, slices.IsSortedFunc(b.read(nameOf(0, counter)), func(x, y rawclient.Sample) int { return cmp.Compare(x.F, y.F) }))
 	})
 }
