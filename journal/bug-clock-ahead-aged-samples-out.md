@@ -9,10 +9,13 @@
 **Fix.** They age by the wall clock, but at most 30 minutes past the newest published position, carried on by the monotonic clock. The store takes no position from its future.
 
 That alone caused a new bug, which the independent check of this fix found. After a stop that outlasted the store's retention, the agent still expected its last marker, and reported a loss that never was.
-So where the two times differ, expected markers and former members go by the store's clock. Its first reading in a process counts for all the rest too.
+So where the two times differ, expected markers and former members go by the store's clock.
+At first that clock's first reading in a process counted for the samples too. A second independent check showed that an agent which boots days ahead beside the store then deleted them, and confirmed a restore with 1 of 101.
+Now only a write ages samples out, so those of an agent that was off stay until it writes again.
 
 **Test.** `TestAClockThatIsDaysAheadAgesNothingOut` and `TestAMarkerThatExpiredWhileItsAgentWasOffIsNoLoss`.
 
 **Cost.** One read of the store's clock after a stop of over 30 minutes, and one in each look while the agent's clock is that far ahead.
 
-**Not covered.** If the store has the same wrong clock and takes a position by it, or has it as the agent starts, the agent believes both.
+**Open.** If the store has the same wrong clock and takes a write by it, the agent believes both, and deletes its copy (`TestAWriteByASharedClockThatIsDaysAheadAgesNothingOut`).
+In that test it signs no receipt for a later loss, so the loss does not pass as mended. A rule that made such a receipt short was tried and dropped, since nothing reached it.

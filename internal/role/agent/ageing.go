@@ -12,8 +12,6 @@ import (
 type witness struct {
 	time int64
 	seen time.Time
-	// asked says that the raw store's clock has counted.
-	asked bool
 }
 
 // learn takes in a time that has come, and returns the latest that is known to have.
@@ -37,9 +35,7 @@ type clocked interface {
 }
 
 // storeTime returns the time by which the raw store may have expired markers. It asks the store only if aged is behind the wall clock.
-//
-// The monotonic clock knows nothing of the time before this process, so the first answer counts for aged too.
-// Later ones do not: a store on this machine shares a wrong step of its clock.
+// The answer does not count for aged, since a store on this machine shares its wrong clock.
 func (r *resender) storeTime(ctx context.Context) (int64, error) {
 	r.mu.Lock()
 	wall, aged := r.wall.now(), r.aged()
@@ -55,12 +51,6 @@ func (r *resender) storeTime(ctx context.Context) (int64, error) {
 		return 0, fmt.Errorf("reading the raw store's clock: %w", err)
 	} else if err != nil {
 		return wall, nil //nolint:nilerr // A proxy that hides the Date must not stop every repair.
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !r.witness.asked {
-		r.witness.asked = true
-		r.witness.learn(said.UnixMilli())
 	}
 	return min(wall, said.UnixMilli()), nil
 }

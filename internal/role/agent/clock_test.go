@@ -71,6 +71,8 @@ func TestAMarkerThatExpiredWhileItsAgentWasOffIsNoLoss(t *testing.T) {
 		})
 		h.boot()
 		pass(6 * time.Minute)
+		h.write(point("x", "two", now(), 1)) // Only a write tells it that those days have passed.
+		pass(6 * time.Minute)
 		store, err := h.disk.Mount(nil).OpenSamples(plan.DefaultSourceLabels())
 		require.NoError(t, err)
 		require.Empty(t, h.dump(store, "one"), "its samples have aged out too")
@@ -78,11 +80,12 @@ func TestAMarkerThatExpiredWhileItsAgentWasOffIsNoLoss(t *testing.T) {
 }
 
 func TestAClockThatIsDaysAheadAgesNothingOut(t *testing.T) {
-	for name, atStart := range map[string]bool{"a step": false, "a start": true} {
+	for _, name := range []string{"a step", "a start", "a start beside the store"} {
 		t.Run(name, func(t *testing.T) {
 			onBothStores(t, func(t *testing.T, w *world) {
+				w.sharesClock = name == "a start beside the store"
 				a, _, sample, lacking := moveHost(w) // The source has two writers, so nothing refills it.
-				if atStart {
+				if name != "a step" {
 					w.skew.Store(int64(72 * time.Hour))
 				}
 				a.boot()
@@ -98,4 +101,23 @@ func TestAClockThatIsDaysAheadAgesNothingOut(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The store shares the clock and takes a write by it, so the agent believes that days have passed.
+func TestAWriteByASharedClockThatIsDaysAheadAgesNothingOut(t *testing.T) {
+	xfail.Always(t, "an agent deletes its samples once the store has taken a write by their shared clock, which is days ahead")
+	simulate(t, 1, func(t *testing.T, w *world) {
+		const far = 72 * time.Hour
+		w.sharesClock = true
+		a, _, sample, lacking := moveHost(w)
+		w.skew.Store(int64(far))
+		a.boot()
+		a.write(point("x", "two", ago(-far), 1))
+		pass(11 * time.Minute)
+		w.skew.Store(0)
+
+		w.cutPower(lacking, w.start)
+		pass(3 * time.Minute)
+		w.requireHolds(sample)
+	})
 }
