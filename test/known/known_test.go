@@ -29,7 +29,7 @@ func TestOpenBugs(t *testing.T) {
 			require.NoError(t, err)
 			run := exec.CommandContext(t.Context(), "python3", "-B", script)
 			run.Env = append(os.Environ(), "TERRACE="+cluster.Binary(t, "terrace"), "TERRACE_SRC="+root)
-			for name, peer := range map[string]peers.Program{"CORTEX": peers.Cortex, "PROMETHEUS": peers.Prometheus, "SECOND_RELEASE": peers.SecondRelease} {
+			for name, peer := range map[string]peers.Program{"CORTEX": peers.Cortex, "PROMETHEUS": peers.Prometheus, "FIRST_RELEASE": peers.FirstRelease, "SECOND_RELEASE": peers.SecondRelease} {
 				binary, err := peers.Binary(peer)
 				require.NoError(t, err)
 				run.Env = append(run.Env, name+"="+binary)
