@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // leadOthers has a replica lead some more groups.
@@ -65,8 +66,17 @@ func TestAStampThatLiesAheadPassesNoLead(t *testing.T) {
 
 // The leads gather before any target has shown its interval, and the new leader's value rests on an older scrape.
 func TestGatheringPutsNoResetInAYoungRecordedCounter(t *testing.T) {
+	gatherWithCounter(t, "job:requests_total")
+}
+
+func TestGatheringPutsNoResetInARecordedCounterOfAnyName(t *testing.T) {
+	xfail.Always(t, "a recorded counter whose name does not show it to be one can fall where the lead passes")
+	gatherWithCounter(t, "job:requests")
+}
+
+func gatherWithCounter(t *testing.T, counter string) {
 	synctest.Test(t, func(t *testing.T) {
-		b, counter := newBench(t), "job:requests_total"
+		b := newBench(t)
 		b.leadOthers("a")
 		for second := int64(0); second < 10; second += 5 {
 			b.sleepUntil(second)
