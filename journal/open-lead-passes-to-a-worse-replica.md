@@ -12,4 +12,5 @@
 **Fix.** None has been tried. For the first two, a first sighting could count as a break, and the older of two breaks lead.
 Taking the gathering out would end all four, and bring back stalls of up to 100 s. A stall is the lesser harm.
 
-**Not traced.** After a quick restart of the leader, the lead of stamped series passed again and again for 80 s. A soak with kills flagged 44 samples and 102 counts, which may be the restarted servers' stale series.
+**Not traced.** A third run of `plain-rule-flaps-the-lead.py` also reported 51 torn histograms, and over 700 samples with no stored one within an interval, from about 157 s on.
+After a quick restart of the leader, the lead of stamped series passed again and again for 80 s. A soak with kills flagged 44 samples and 102 counts, which may be the restarted servers' stale series.
