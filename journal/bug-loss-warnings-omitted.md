@@ -11,6 +11,6 @@ So an answer could lack the warning for one of its holes, or for all of them bes
 
 **Fix.** Losses that overlap and have one cause share a warning, which names the most agents that any of them waits for. Warnings of losses do not count towards the ten.
 
-**Test.** `TestNoLossIsLeftOutOfTheWarningsHoweverManyThereAre`.
+**Tests.** `TestNoLossIsLeftOutOfTheWarningsHoweverManyThereAre`, and `TestAResponseWarnsOfEveryLoss` for the HTTP API.
 
 **Cost.** None.

@@ -15,6 +15,7 @@ Skipping numbers after a restore was rejected. It needs some node to notice the 
 Nothing makes such an agent claim again, so aggregators now hand over the claims of the rosters that they drop, and the controller makes those of old agents again. A fleet with no old agent is left to claim by itself.
 
 **Tests.** `TestAnAgentOfAnEarlierReleaseIsSentEachPlanUnasked` and `TestTheClaimsOfALostHistoryAreKeptForTheController` in `internal/role/aggregator`, and `TestTheLostClaimsOfAgentsOfAnEarlierReleaseAreMadeAgain` in the controller's `rules`.
+`TestARecalledClaimIsMadeAgainOnlyForAnAgentOfAnEarlierRelease` shows that the controller applies that rule.
 
 **Cost.** One more call to each old agent for each generation, and whenever its sources or its aggregator change.
 

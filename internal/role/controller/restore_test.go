@@ -108,6 +108,20 @@ func TestACatalogThatMayHaveGoneBackIsNotVouchedForUntilAgentsHaveLooked(t *test
 	})
 }
 
+func TestARecalledClaimIsMadeAgainOnlyForAnAgentOfAnEarlierRelease(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, _ *lossyRaw, _ func()) {
+		ask(c, controlapi.Enrol, controlapi.EnrolRequest{Agent: "old", URL: "old"})
+		ask(c, controlapi.Recall, controlapi.RecallRequest{Members: map[string]int64{"a": 0, "old": 0}, Held: []controlapi.EnrolRequest{
+			{Agent: "a", Member: "a", URL: "a", Position: 5, Claim: []plan.Source{"host=of-a"}},
+			{Agent: "old", Member: "old", URL: "old", Position: 5, Claim: []plan.Source{"host=of-old"}},
+		}})
+		require.Empty(c, c.enrolment("host=of-a").Claims)
+		claims := c.enrolment("host=of-old").Claims
+		require.Len(c, claims, 1)
+		require.Equal(c, "old", claims[0].Member)
+	})
+}
+
 func TestAReaderThatIsCutOffWarnsOfWhatTheStoreLists(t *testing.T) {
 	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
 		cutOff := whole.NewGuard(raw, func() []plan.Loss { return nil }, func(context.Context, controlapi.CheckedRequest) (controlapi.CheckedReply, error) {

@@ -25,6 +25,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
 )
 
@@ -184,6 +186,21 @@ func TestPromises(t *testing.T) {
 	require.Contains(t, got.Infos[0], "0.54%")
 	require.Contains(t, got.Infos[1], "behind: 3")
 	require.Equal(t, "no-store", w.Header().Get("Cache-Control"))
+}
+
+func TestAResponseWarnsOfEveryLoss(t *testing.T) {
+	queries, mux := query.New(nil, promqltest.LoadedStorage(t, "load 1m\n  m 1x120\n"), query.Limits{}, nil), http.NewServeMux()
+	queries.Losses = func() (losses []plan.Loss) {
+		for minute := range int64(20) {
+			losses = append(losses, plan.Loss{Arrived: pane.Span{From: (10 + minute) * 60_000, To: (10+minute)*60_000 + 1000}, State: plan.Lasting})
+		}
+		return losses
+	}
+	Register(mux, queries, nil)
+	for _, request := range []string{`query?query=sum_over_time(m[2h])&time=7200`, `query_range?query=m&start=0&end=7200&step=60`, `series?match[]=m`, `labels`} {
+		_, got := call(t, mux, http.MethodGet, request)
+		require.Len(t, got.Warnings, 20, request)
+	}
 }
 
 func encoded(write func(*encoder)) string {
