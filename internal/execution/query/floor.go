@@ -60,7 +60,7 @@ type panel struct {
 	punctual   bool
 }
 
-// servedTime is a time that was evaluated, and when that was first done.
+// servedTime is a time that was evaluated, and when that was last done. It is from summaries only if it always was.
 type servedTime struct {
 	evaluated, at int64
 	from          Origin
@@ -81,8 +81,8 @@ func (e *Answerer) NewestFloor() int64 {
 	return e.floors.pastPanes
 }
 
-func (r *request) panel(under *plan.Plan) panel {
-	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, under.Generation, r.Punctual}
+func (r *request) panel(generation uint64) panel {
+	return panel{r.prepared.digest, r.Step, r.MaxLag, r.Origin, generation, r.Punctual}
 }
 
 // findFloor returns the time before which the request must not be evaluated. Answers from the ignored origin do not count.
@@ -95,9 +95,9 @@ func (r *request) findFloor(ignored Origin) int64 {
 	if r.fromPeer { // The asker has the floor.
 		return floor
 	}
-	served, _ := r.floors.byPanel.Get(r.panel(cmp.Or(r.tried[0], r.active.plan)))
+	served, _ := r.floors.byPanel.Get(r.panel(cmp.Or(r.tried[0], r.active.plan).Generation))
 	if outgoing := r.tried[1]; outgoing != nil {
-		earlier, _ := r.floors.byPanel.Get(r.panel(outgoing))
+		earlier, _ := r.floors.byPanel.Get(r.panel(outgoing.Generation))
 		served = slices.Concat(earlier, served)
 	}
 	for _, s := range served {
@@ -133,11 +133,26 @@ func (r *request) raiseFloor() {
 	if r.answer.Origin != FromSummary && !r.Punctual {
 		r.floors.pastPanes = max(r.floors.pastPanes, min(r.answer.EvaluatedAt, r.arrival))
 	}
-	served, _ := r.floors.byPanel.Get(r.panel(r.tried[0]))
-	if !slices.ContainsFunc(served, func(s servedTime) bool { return s.evaluated == r.answer.EvaluatedAt }) {
-		served = slices.Concat(served[max(0, len(served)+1-timesKept):], []servedTime{{r.answer.EvaluatedAt, r.arrival, r.answer.Origin}})
-		r.floors.byPanel.Put(r.panel(r.tried[0]), served, 256+32*cap(served))
+	// A holder may have answered from a generation that this engine has yet to hear of.
+	active := r.tried[0].Generation
+	for _, generation := range slices.Compact([]uint64{active, max(active, r.answer.Generation)}) {
+		served, _ := r.floors.byPanel.Get(r.panel(generation))
+		served = withServed(served, servedTime{r.answer.EvaluatedAt, r.arrival, r.answer.Origin})
+		r.floors.byPanel.Put(r.panel(generation), served, 256+32*cap(served))
 	}
+}
+
+// withServed returns a new list that ends with s. An earlier note of the same time must not stand for s: it may have expired,
+// or be from when that time was still ahead.
+func withServed(served []servedTime, s servedTime) []servedTime {
+	i := slices.IndexFunc(served, func(earlier servedTime) bool { return earlier.evaluated == s.evaluated })
+	if i < 0 {
+		return slices.Concat(served[max(0, len(served)+1-timesKept):], []servedTime{s})
+	}
+	if s.at = max(s.at, served[i].at); s.from == FromSummary {
+		s.from = served[i].from
+	}
+	return slices.Concat(served[:i], served[i+1:], []servedTime{s})
 }
 
 // belowFloor says why an answer that summaries could give at t will not do.

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql/promqltest"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/execution/query/render"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/test/xfail"
@@ -177,4 +178,42 @@ func TestAViewerWhoseClockIsAheadSetsNoFloorForOthers(t *testing.T) {
 	w := newTicking(t)
 	require.Equal(t, []any{FromRaw, 3609, 0}, w.ask(3519, Request{Query: rates, Start: 3_609_000, End: 3_609_000}))
 	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3610, Request{Query: rates}))
+}
+
+func TestATimeThatWasFirstServedAheadIsAFloorOnceItHasCome(t *testing.T) {
+	w, graph := newTicking(t), Request{Query: rates, Start: 3_000_000, End: 3_600_000, Step: 15_000}
+	require.Equal(t, []any{FromBoth, 3600, 0}, w.ask(3420, graph))
+	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3615, graph))
+	w.late = 20
+	require.Equal(t, []any{FromBoth, 3600, 0}, w.ask(3616, graph))
+}
+
+func TestATimeThatIsServedAgainIsRememberedAfresh(t *testing.T) {
+	w, shifted := newTicking(t), Request{Query: rates, Start: 3_303_000, End: 3_303_000}
+	w.undecided = pane.Set(seconds(3300, 3300))
+	require.Equal(t, []any{FromRaw, 3303, 0}, w.ask(3500, shifted))
+	require.Equal(t, []any{FromRaw, 3303, 0}, w.ask(3603, shifted))
+	w.undecided = nil
+	require.Equal(t, []any{FromRaw, 3304, 0}, w.ask(3604, Request{Query: rates, Start: 3_304_000, End: 3_304_000}))
+}
+
+// overtaken is ticking with a holder that already serves a later generation, until that is this engine's too.
+type overtaken struct {
+	*ticking
+	next *plan.Plan
+}
+
+func (w overtaken) Forward(context.Context, []*plan.Summary, Request, *render.Text) (*Answer, bool) {
+	if w.plan == w.next {
+		return nil, false
+	}
+	return &Answer{Origin: FromSummary, Generation: w.next.Generation, EvaluatedAt: 3_600_000, Value: &render.Text{}}, true
+}
+
+func TestAnAnswerFromAHoldersLaterGenerationIsAFloorInIt(t *testing.T) {
+	w, panel := overtaken{newTicking(t), newPlan(8)}, Request{Query: rates}
+	w.answerer, w.late = New(w, w, Limits{}, nil), 3
+	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3605, panel))
+	w.plan = w.next
+	require.Equal(t, []any{FromSummary, 3600, 2}, w.ask(3606, panel))
 }
