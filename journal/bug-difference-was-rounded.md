@@ -19,15 +19,18 @@ Beside 3e0808c on real processes, `total - good - bad != 0` and `total - good ==
 So operands that the rule finds equal are not doubted again. The independent check of the fix found the same for a ratio less an equal ratio, and that a subquery
 turned a lack of bounds into a raw answer. Unless terms are negative, a second evaluation that fails now leaves the first one's answer.
 
+That left `a - b == 0.1` to the last digit, which the independent check of the fix showed: 9 of 204 points differed between the paths. A query that compares with a constant other than zero
+now doubts its ties too, and those steps come from raw (`TestADifferenceThatTiesWithAThresholdFallsTheSameWayOnEveryPath`). Doubting every tie was tried again, and again sent `total - good == bad` to raw.
+
 **Not chosen.** Leaving raw without any rule, and sending every near-zero to it. Two equal sums of fractions are the normal state of an alert such as `total - good > 0`.
 Summaries cannot tell them from sums that differ in Prometheus's last digit, so that alert would be raw at every step, and a large fleet would refuse it.
 Of a raw answer with no rule, equal operands on summaries, and one answer on both paths, only two can be had. The zero is what Prometheus gives for sums 1.4e-14 away.
 
 **What remains.** A difference that is not zero and ties with a threshold far below its sums still goes by the last digit if the query has `%`, `^` or an operator that carries no bounds,
 or reads over 100,000 points of summaries. The independent check found a graph of 4,000 groups 5 to 8 times slower without that limit.
-It can also tie from summaries and not from raw, if it is under about 1e-5 of its sums.
+Against another series, a whole number or its own last value, it can also tie from summaries and not from raw, if it is under about 1e-4 of its sums.
 Either answer is Prometheus's for some order of the terms, which is the definition of exact. Refusing those would make `delta(sum(x)[5m:1m]) - 1 > 0` raw for good.
-`TestADifferenceWithoutBoundsFallsTheSameWayOnEveryPath` is marked as expected to fail.
+`TestADifferenceWithoutBoundsFallsTheSameWayOnEveryPath`, `TestADifferenceThatTiesWithASeriesFallsTheSameWayOnEveryPath` and `TestADifferenceThatStaysTheSameChangesAsOftenOnEveryPath` are marked as expected to fail.
 
 **Tests.** `TestAFilterShowsTheDifferenceThatItIsGiven`, `TestAFilterOfSumsThatCancelFallsTheSameWayOnEveryPath`, `TestWhatIsLeftOfSumsThatCancelFallsTheSameWayOnEveryPath` and
 `TestADifferenceThatTheLastDigitDecidesComesFromRaw` in `internal/planning/planner`. `TestARemainderIsPrometheussDifference` holds all other differences to the plain engine, bit for bit.

@@ -142,7 +142,7 @@ func (ev *evaluation) kernelFor(expr parser.Expr, maySwap bool) (func(a, b *tabl
 	case *parser.AggregateExpr:
 		if k, ok := literal(e.Param); ok && (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) {
 			operand, sums = dialect.Prepared(e.Expr)
-			maySwap = maySwap || run.KeepsTies
+			maySwap = maySwap || ev.blurred && !ev.met.signed
 			unary = func(t *table.Table) (*table.Table, error) { return run.TopK(e, k, t, sums, maySwap) }
 		}
 	case *parser.Call:

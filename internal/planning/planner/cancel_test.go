@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -186,4 +187,34 @@ func TestAFilterShowsTheValuesThatItIsGiven(t *testing.T) {
 
 func TestAFilterShowsTheDifferenceThatItIsGiven(t *testing.T) {
 	requireUnchangedByAFilter(t, later)
+}
+
+// requireAlikeOnEveryPath tries a query at many sizes of some sums. LEFT stands for their difference, which is CONSTANT but for its last digits.
+func requireAlikeOnEveryPath(t *testing.T, template string) {
+	engine := signedEngine(t)
+	for _, factor := range []string{"7", "30", "70", "300", "700", "3000", "7000", "30000"} {
+		for _, constant := range []string{"0.1", "0.3", "1"} {
+			left := `((sum(level) * ` + factor + ` + ` + constant + `) - sum(sum by (term) (level)) * ` + factor + `)`
+			text := strings.NewReplacer("LEFT", left, "CONSTANT", constant).Replace(template)
+			got, _ := askSigned(t, engine, text, "")
+			want, _ := askSigned(t, engine, text, query.FromRaw)
+			require.Zero(t, differing(got, want), text)
+		}
+	}
+}
+
+func TestADifferenceThatTiesWithAThresholdFallsTheSameWayOnEveryPath(t *testing.T) {
+	for _, comparison := range []string{"==", "!=", ">", ">="} {
+		requireAlikeOnEveryPath(t, `LEFT `+comparison+` bool CONSTANT`)
+	}
+}
+
+func TestADifferenceThatTiesWithASeriesFallsTheSameWayOnEveryPath(t *testing.T) {
+	xfail.Always(t, "a small difference of large sums that ties with another series goes by the last digit")
+	requireAlikeOnEveryPath(t, `LEFT == bool (sum(wholes) * 0 + CONSTANT)`)
+}
+
+func TestADifferenceThatStaysTheSameChangesAsOftenOnEveryPath(t *testing.T) {
+	xfail.Always(t, "changes of a small difference of large sums goes by the last digit")
+	requireAlikeOnEveryPath(t, `changes(LEFT[1m:15s])`)
 }
