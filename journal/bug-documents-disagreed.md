@@ -12,3 +12,6 @@ Thirteen were the manual's own, or went with a fix of the code, such as 429 for 
 | An install makes a generation if it needs other summaries. | It does, and also if other queries need the same ones. | A generation's queries carry the error targets, and engines cache them by its number. It costs a rebuild, during which the old one serves. |
 | `raw_query` is one address. | With several rings it lists one of each. | No store has them all. The contract's commands start none with rings, and release 3e0808c documents the list. |
 | A plan that cannot fit is rejected at install. | One whose data comes later can overflow. | [No install can know.](bug-sizes-are-guessed.md) |
+
+The first two change nothing that a client sees: the contract allows those values of `served` and `via`, and demands none. No change was tried for the next three, since programs written against a release may rely on them.
+Their tests are marked as expected to fail: `TestALateHostCountsForAQueryThatDoesNotReadIt`, `TestAQueryThatNeedsNoOtherSummaryBuildsNothing` and `TestRawQueryIsOneAddressWithSeveralRings`.
