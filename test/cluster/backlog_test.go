@@ -68,3 +68,25 @@ func TestOneLateQueueOfADirectSenderIsCounted(t *testing.T) {
 		require.Equal(t, 2, status/100, text)
 	}
 }
+
+// Agent 0 has only seen the sender's series an hour behind. Agent 1 then gets the rest of them.
+func TestASenderThatCatchesUpThroughAnotherAgentIsNotCounted(t *testing.T) {
+	const expr = `sum(rate(c[1m]))`
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}, Agents: 2})
+	behind := func(source string) int {
+		c.Wait()
+		r := load.Instant(expr, time.Now())
+		r.Source = source
+		return c.Ask(r).Terrace.SourcesBehind
+	}
+	for began := time.Now(); behind("summary") == 0; time.Sleep(time.Second) {
+		require.Less(t, time.Since(began), 2*time.Minute, "no source is behind")
+		at := time.Now().Add(-time.Hour)
+		c.Write(0, Steady(at, at, "__name__", "c"))
+	}
+	at := time.Now().Truncate(15 * time.Second)
+	c.Write(1, Steady(at.Add(-50*time.Minute), at.Add(2*time.Minute), "__name__", "c"))
+	require.Zero(t, behind("summary"))
+	require.Zero(t, behind("raw"))
+	require.Zero(t, behind("summary"), "in a round that finds no writes")
+}

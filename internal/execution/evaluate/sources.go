@@ -187,7 +187,23 @@ func ProgressOfAll(ctx context.Context, q storage.Queryable, sourceLabels plan.S
 	return progress(ctx, q, &sourceSet{labels: sourceLabels, all: true}, now, selectors)
 }
 
+// Tails returns the ends of the sources' recent series, from which Progress is taken.
+func Tails(ctx context.Context, q storage.Queryable, sourceLabels plan.SourceLabels, sources []plan.Source, now int64) (*samples.Tails, error) {
+	return recentTails(ctx, q, newSourceSet(sourceLabels, sources), now, nil)
+}
+
 func progress(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64, selectors []pane.Selector) ([]pane.Progress, error) {
+	tails, err := recentTails(ctx, q, sources, now, selectors)
+	if err != nil {
+		return nil, err
+	}
+	if sources.all {
+		return tails.Progress(tails.Sources()), nil
+	}
+	return tails.Progress(sources.list), nil
+}
+
+func recentTails(ctx context.Context, q storage.Queryable, sources *sourceSet, now int64, selectors []pane.Selector) (*samples.Tails, error) {
 	// Answers trail now by up to a minute. A series that is overdue in one has a sample in the five minutes
 	// before, and its interval shows in five more. Samples are accepted up to ten minutes ahead.
 	recent := pane.Span{From: now - 2*samples.Silence - samples.Patience, To: now + 2*samples.Silence}
@@ -205,8 +221,5 @@ func progress(ctx context.Context, q storage.Queryable, sources *sourceSet, now 
 			return nil, err
 		}
 	}
-	if sources.all {
-		return tails.Progress(tails.Sources()), nil
-	}
-	return tails.Progress(sources.list), nil
+	return tails, nil
 }

@@ -25,6 +25,8 @@ type Lag struct {
 	Backlog bool `cbor:",omitempty"`
 	// Partial marks a backlog of only some of the source's series, so that recent samples of the source do not show its end.
 	Partial bool `cbor:",omitempty"`
+	// Series has the hashes of a few series that a backlog has last moved. They show whether it has gone on through another writer.
+	Series []uint64 `cbor:",omitempty"`
 }
 
 // Through returns the progress of the sources that are behind at some time up to t, less what falls due later.
@@ -46,7 +48,7 @@ func Through(all []Progress, t int64) (behind []Progress) {
 }
 
 // Shared returns the progress that one of a source's several writers has reported. Another may have its other series, and
-// keep those current. Or the sender has turned to that one and caught up, so the backlog is partial only for a minute after its last write.
+// keep those current. Or the sender has turned to that one, and ended the series that would show it. So the backlog is partial only for a minute after its last write.
 func (p Progress) Shared() Progress {
 	const early = 4 * 60_000 // a backlog lasts for five
 	lags := slices.Clone(p.Lags)
@@ -58,6 +60,16 @@ func (p Progress) Shared() Progress {
 		}
 	}
 	p.Lags = lags
+	return p
+}
+
+// LessOvertaken returns p without the backlogs that have gone on through another writer, and come near enough to now that the raw
+// store speaks for them. seenUntil has, for some series, the last time at which PromQL sees their newest sample in the store.
+func (p Progress) LessOvertaken(seenUntil map[uint64]int64, now int64) Progress {
+	p.Lags = slices.DeleteFunc(slices.Clone(p.Lags), func(lag Lag) bool {
+		// A backlog begins where PromQL stops seeing the reporter's own samples.
+		return slices.ContainsFunc(lag.Series, func(series uint64) bool { return seenUntil[series] >= max(now, lag.Spans.Hull().From) })
+	})
 	return p
 }
 

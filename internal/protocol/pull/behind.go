@@ -9,7 +9,7 @@ import (
 // Behind is the progress of many sources on the wire. When a region falls silent, thousands of hosts are
 // behind on the same few sets of metrics, so each set is sent once.
 type Behind struct {
-	// Sources have lags without metrics. Uses has, for each of those lags in order, an index into Sets.
+	// Sources have lags without metrics or series. Uses has, for each of those lags in order, an index into Sets.
 	Sources []pane.Progress `cbor:",omitempty"`
 	Sets    []pane.Metrics  `cbor:",omitempty"`
 	Uses    []int           `cbor:",omitempty"`
@@ -24,7 +24,7 @@ func (b *Behind) Add(sources []pane.Progress) {
 			if set < 0 {
 				set, b.Sets = len(b.Sets), append(b.Sets, lag.Metrics)
 			}
-			p.Lags[i].Metrics, b.Uses = nil, append(b.Uses, set)
+			p.Lags[i].Metrics, p.Lags[i].Series, b.Uses = nil, nil, append(b.Uses, set)
 		}
 		b.Sources = append(b.Sources, p)
 	}

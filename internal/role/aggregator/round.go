@@ -122,7 +122,7 @@ func (s *shard) round(ctx context.Context, least plan.Position) error {
 		changed = append(changed, answers[i].Changed...)
 	}
 	for i, c := range next.contributors {
-		c.idle, c.behind, c.progressKnown = len(news[i].changed) == 0, news[i].behind, true
+		c.idle, c.behind, c.seenUntil, c.progressKnown = len(news[i].changed) == 0, news[i].behind, news[i].seenUntil, true
 		c.invalidate(news[i].changed)
 		c.end = cmp.Or(news[i].end, c.end)
 	}
@@ -221,6 +221,8 @@ func (s *shard) askMarkers(ctx context.Context, q question) (answer, error) {
 type news struct {
 	changed pane.Changes
 	behind  []pane.Progress
+	// seenUntil is the contributor's, after the round.
+	seenUntil map[uint64]int64
 	// end is the zero value unless the round looked for it.
 	end end
 }
@@ -233,32 +235,44 @@ func (s *shard) newsOf(ctx context.Context, c *contributor, answers map[*writer]
 		n.end = s.seekEnd(ctx, c)
 	}
 	last := pane.WithoutPartial(c.behind) // only an agent can say that those go on
+	reported := c.reportedBacklogs(answers)
 	switch {
 	case c.owner != nil && answers[c.owner].progress && !c.woken(func(w *writer) plan.Position { return answers[w].Position }):
 		n.behind = answers[c.owner].Progress
 	case c.progressKnown && len(n.changed) == 0:
-		n.behind = last
+		n.behind, n.seenUntil = last, c.seenUntil
 	default:
-		n.behind, err = s.standIns.behind(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.now())
+		tails, err := s.standIns.tails(ctx, s.follower.Catalog().SourceLabels, c.sourceNames(), s.now())
+		if err != nil {
+			return n, err
+		}
+		n.behind, n.seenUntil = tails.Progress(c.sourceNames()), tails.SeenUntil(reported)
 	}
-	known := c.knownProgress(last, answers, s.directBacklogs(ctx, c, answers, n.behind))
-	n.behind = pane.KeepBacklogs(known, n.behind, s.now().UnixMilli())
-	return n, err
+	known, now := s.directBacklogs(ctx, c, answers, n.behind), s.now().UnixMilli()
+	for _, p := range reported {
+		known = append(known, p.LessOvertaken(n.seenUntil, now).Shared())
+	}
+	n.behind = pane.KeepBacklogs(withOthers(known, last), n.behind, now)
+	return n, nil
 }
 
-// knownProgress returns the backlogs that the writers of shared sources have just reported or that were just found, and the last round's progress of the others.
-func (c *contributor) knownProgress(last []pane.Progress, answers map[*writer]answer, found []pane.Progress) []pane.Progress {
-	known := found
+// reportedBacklogs returns what the writers of shared sources have just said of them.
+func (c *contributor) reportedBacklogs(answers map[*writer]answer) (reported []pane.Progress) {
 	for _, w := range c.writers {
 		for _, p := range answers[w].Backlogs {
 			if slices.ContainsFunc(c.sources, func(owned pull.Owned) bool { return string(owned.Source) == p.Source }) {
-				known = append(known, p.Shared())
+				reported = append(reported, p)
 			}
 		}
 	}
-	reported := known
+	return reported
+}
+
+// withOthers returns fresh progress, and the last round's of the other sources.
+func withOthers(fresh, last []pane.Progress) []pane.Progress {
+	known := fresh
 	for _, p := range last {
-		if !slices.ContainsFunc(reported, func(fresh pane.Progress) bool { return fresh.Source == p.Source }) {
+		if !slices.ContainsFunc(fresh, func(f pane.Progress) bool { return f.Source == p.Source }) {
 			known = append(known, p)
 		}
 	}

@@ -76,10 +76,18 @@ func (s *standIns) changes(ctx context.Context, member string, after plan.Positi
 }
 
 func (s *standIns) behind(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, now time.Time) ([]pane.Progress, error) {
-	return inTurn(ctx, s.queue, progressRead, func() ([]pane.Progress, error) {
+	tails, err := s.tails(ctx, labels, sources, now)
+	if err != nil {
+		return nil, err
+	}
+	return tails.Progress(sources), nil
+}
+
+func (s *standIns) tails(ctx context.Context, labels plan.SourceLabels, sources []plan.Source, now time.Time) (*samples.Tails, error) {
+	return inTurn(ctx, s.queue, progressRead, func() (*samples.Tails, error) {
 		ctx, cancel := context.WithTimeout(ctx, markersTimeout)
 		defer cancel()
-		return evaluate.Progress(ctx, s.raw, labels, sources, now.UnixMilli())
+		return evaluate.Tails(ctx, s.raw, labels, sources, now.UnixMilli())
 	})
 }
 

@@ -75,6 +75,8 @@ type contributor struct {
 	// behind is valid if progressKnown.
 	behind        []pane.Progress
 	progressKnown bool
+	// seenUntil is what the raw store last showed of the series that its writers' backlogs name.
+	seenUntil map[uint64]int64
 	// arrivals follows the old samples that its sources get without an agent. Only a round uses it.
 	arrivals map[string]*samples.Arrivals
 	prepared map[uint64]bool
