@@ -10,9 +10,9 @@
 
 **Test.** `TestAFailoverPutsNoResetInARecordedCounter` in `internal/role/agent/replicas`. The finder's script passed twice.
 
-**With no fault.** The independent check of these fixes saw recorded counters fall 15 s after a pair's start, in 3 of 8 runs. The [leads gathered](bug-replicas-wait-for-each-other.md) before the slower targets had shown their interval.
-In a series' first three minutes the guard now looks the whole minute: `TestGatheringPutsNoResetInAYoungRecordedCounter`. Putting off the gathering was tried, and brought back a stall of a minute at the start.
+**With no fault.** The independent check of these fixes saw recorded counters fall 15 s after a pair's start, in 3 of 8 runs. The [leads gathered](bug-replicas-wait-for-each-other.md), as they no longer do, before the slower targets had shown their interval.
+In a series' first three minutes the guard now looks the whole minute: `TestAFailoverPutsNoResetInAYoungRecordedCounter`. That stays, since a leader can die as early.
 
-**What remains.** A counter is known by its name, so one with another name can fall wherever the lead passes (`TestGatheringPutsNoResetInARecordedCounterOfAnyName`). A sender that forwards no `up` shows no scrape interval, and one whose sum lacks some of the other's inputs falls all the same.
+**What remains.** A counter is known by its name, so one with another name can fall wherever the lead passes (`TestAFailoverPutsNoResetInARecordedCounterOfAnyName`). A sender that forwards no `up` shows no scrape interval, and one whose sum lacks some of the other's inputs falls all the same.
 
 **Cost.** The series can have a gap of a scrape interval at a failover, and each replica's series takes 16 bytes more.

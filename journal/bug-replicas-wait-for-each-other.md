@@ -10,35 +10,31 @@ But a rule's sample waits for one of the same time, and a stamped one for a late
 
 **Fix.**
 
-- The replica that leads more groups takes the lead where a rule's or a stamped sample of its own would wait (`senior.go`). The leads of those groups gather at one replica, and only the other waits there.
-- A stamped sample waits for no twin, and that the leader lacks it is no reason to take the lead. A scraped series no longer waits because its target also has rules or stamps.
+- A request is answered once the leader's sample before each that waits is within an interval, which is all that a 2xx promises. The agent then retries it in the sender's stead (`release.go`), so it waits and is judged as before, but holds up no queue.
+- A stamped sample waits for no twin, and that the leader lacks it is no reason to take the lead. If nothing stands for it, it is stored at once, since both replicas have the same value.
+- A rule with no colon in its name looks like a stamped series. Twins that differ in value tell it apart, for that metric of that target.
 
-A model of two servers with 12 targets measured the longest that the next `up` was overdue, after the first eight intervals, in 30 seeds:
+A model of two servers with 12 targets ran 24 seeds of each mix. The table has the longest that the next `up` was overdue after the first eight intervals, and how often a lead passed.
 
 | Version | Stamps | Rules | Both |
 |---|---|---|---|
-| Before | 141 s | 85 s | 177 s |
-| The leads gather | 97 s | 4 s | 70 s |
-| And stamped samples wait for no twin | 60 s | 4 s | 18 s |
-| As built | 21 s | 4 s | 5 s |
+| Stamped samples wait for no twin | 21 s, 29 | 121 s, 49 | 100 s, 117 |
+| And requests are answered while both replicas are held | 21 s, 19 | 7 s, 1 | 21 s, 12 |
+| And a stamped sample that nothing stands for is stored | 16 s, 1 | 8 s, 0 | 17 s, 0 |
+| And requests are answered whoever is held | 8 s, 0 | 7 s, 0 | 11 s, 0 |
 
-**Tried.**
+In the first row 9 samples lacked their partner of the same scrape or evaluation, and in the others none. So the stall could not simply be left in.
 
-- Taking the lead for any sample that would wait. Pairs that only scrape then had more scrapes side by side, after a restart or a takeover too, and were no fresher.
-- Taking it only where nothing of the leader's last interval had come. That is seldom so in a group with both scrapes and rules, and they stayed up to 91 s late.
+**Tried, and taken out: gathering the leads.** The replica that led more groups took the lead where a rule's or a stamped sample of its own would wait. That ended the stalls, but moved leads away from healthy leaders.
+A replica that had just restarted took the rules with old values, a stamp 90 s ahead began a term in the future, and young recorded counters fell. Guards against those left [four more ways](bug-lead-passes-to-a-worse-replica.md).
+`TestAReplicaThatHasHadABreakLeavesTheRulesToTheOther` and `TestAStampThatLiesAheadPassesNoLead` remain from them.
 
-**Rejected.** Storing a stamped sample at once. A rule whose name has no colon looks the same, and its values would be mixed.
+**Also found on the way.** A rule with no colon passed for a stamped series, and 7 of 1,557 histograms were mixed. And a new bucket of a rule four times slower than its target's scrapes took their interval, and did not wait for the leader's.
+It now takes that of the other buckets of its name. `TestANewHistogramOfARuleIsOneReplicasBesideScrapes` has both.
 
-**The fix caused three bugs,** which its independent check showed with real servers.
+**Rejected.** Storing every stamped sample at once. A rule with no colon would be mixed in the first evaluation at which the replicas differ.
 
-| How it showed | Mend | Test |
-|---|---|---|
-| A replica that had just restarted took the lead of the rules, with values from its old scrapes, and a recorded counter fell. | For 5 minutes after a break a replica ranks below one that has had none. | `TestAReplicaThatHasHadABreakLeavesTheRulesToTheOther` |
-| A stamp 90 s ahead began a term in the future. Until then 6 of 32 hosts counted both replicas. | Such a stamp takes no lead. | `TestAStampThatLiesAheadPassesNoLead` |
-| A rule with no colon in its name passed for a stamped series, and 7 of 1,557 histograms were mixed. | Twins that differ in value show that a target has such rules. | `TestANewHistogramOfARuleIsOneReplicasBesideScrapes` |
+**Tests.** `TestAPairWithNoFaultKeepsUp` in `internal/role/agent/replicas` failed all of its 36 cases at first. `release_test.go` has the parts.
+With real servers, stamps and rules, at 10 s, `up` was at most 20 s old in one run, and 99 s in one before.
 
-That last test also has a rule that is four times slower than its target's scrapes. A new bucket then took the scrapes' interval, and did not wait for the leader's. It now takes that of the other buckets of its name.
-
-**Tests.** `TestAPairWithNoFaultKeepsUp` in `internal/role/agent/replicas` failed all of its 36 cases before. With real servers, stamps and rules, at 10 s, `up` was at most 19 s old in three runs, and 99 s in one before.
-
-**Cost.** Where the lead passes, one scrape of each replica may lie close together: in the model, once for about one target in three. With stamps and no rules, the other replica can still be 20 s late with the groups that it leads. In one seed of 48 that passed the lead of such a group, with three scrapes close together.
+**Cost.** A sample that waits without its request is only in memory, outside `--memory`. If the agent and the leader both die within those seconds, the series has a gap of two intervals.

@@ -94,7 +94,6 @@ func (f *Filter) prepare(entries []*entry) (near, far []int) {
 			t.forget() // It does not know whose its samples are.
 		}
 		if !e.overdue {
-			e.noteBreak()
 			t.pace(e.from, e.sent, e.target)
 			e.noteRulesInterval()
 		}
@@ -250,6 +249,12 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 			v, cover = e.judge(before, s, after)
 		}
 		if v > postpone {
+			// A stamped sample would wait for a later scrape, which may be behind a held request. Both replicas have the same value for it.
+			if e.stoodFor = e.isStoodFor(e.rest[i:], before); v == hold && !e.stoodFor && e.goesOnStamped(before, s) {
+				v = store
+			}
+		}
+		if v > postpone {
 			rest, e.waits, e.waitsAt = append(rest, e.rest[i:]...), v, s.T
 			if v >= challenge {
 				g.challenge(s.T)
@@ -314,9 +319,6 @@ func (f *Filter) hold(e *entry, now time.Duration, waits map[*group]wait) {
 	}
 	if e.waits == holdLonger {
 		until = since + time.Duration(e.interval)*time.Millisecond + patience
-	}
-	if e.mayRelieve() && f.outranks(e, now) {
-		e.waits = usurp
 	}
 	if e.waits == usurp || g.last().Leader == e.from {
 		until = now

@@ -74,8 +74,6 @@ type group struct {
 
 	// lost has the time of each replica's last scrape that failed, of a target that another reaches.
 	lost map[replica]int64
-	// resumed has the time of each replica's first sample after its last break.
-	resumed map[replica]int64
 	// targets is keyed by instance.
 	targets map[string]*target
 	// driftsUntil is a little after the end of the last long wait or backlog, in which a replica's queues drift apart.

@@ -5,7 +5,7 @@
 // Another replica's sample is dropped if the leader's stands for it (judge.go). If none does yet, its request is held
 // (write.go), and if the leader stays away the whole group passes to that replica. If one sample of its scrape has to be stored,
 // so is the rest (scrape.go, target.go, siblings.go). A series that one replica alone has seen ends at the other's next scrape (changes.go).
-// Evaluations of rules at the same time wait for each other (twins.go), and the leads gather at one replica (senior.go).
+// Evaluations of rules at the same time wait for each other (twins.go), but not so that the replicas hold each other up (release.go).
 //
 // That takes one agent that sees all the replicas, so the agent holds a lease on each group (lease.go). It keeps the
 // leaders on disk and at the controller (handover.go), remembers the newest samples of each series (track.go),
@@ -73,6 +73,8 @@ type Filter struct {
 	saving sync.Mutex
 	// postponing says that a sample has been postponed.
 	postponing await.Signal
+	// released takes a share to Run.
+	released chan *share
 
 	mu     sync.Mutex
 	groups map[controlapi.Group]*group
@@ -88,9 +90,6 @@ type Filter struct {
 	gaveUp    map[replica]time.Duration
 	postponed []postponed
 	requests  []*request
-	// leading is how many groups each replica led at the moment counted.
-	leading map[replica]int
-	counted time.Duration
 	// longestScrape is the longest interval that any `up` has shown. It is 1 if none has, and 0 until one has come.
 	longestScrape int64
 	// pruned is when the requests that are over were last forgotten.
@@ -104,7 +103,7 @@ type Filter struct {
 // New returns a filter that has no lease yet.
 func New(env Env) *Filter {
 	f := &Filter{
-		env: env, lease: newLease(env), began: time.Now(), postponing: await.NewSignal(),
+		env: env, lease: newLease(env), began: time.Now(), postponing: await.NewSignal(), released: make(chan *share),
 		groups: map[controlapi.Group]*group{}, tracks: map[uint64]*track{}, gaveUp: map[replica]time.Duration{}, reached: map[replica]time.Duration{},
 	}
 	for id, record := range env.Saved {
@@ -122,12 +121,13 @@ func (f *Filter) now() time.Duration { return time.Since(f.began) + 1 }
 // Resume tells the filter that the controller lists a lease of an earlier process, which Run must renew or give up.
 func (f *Filter) Resume() { f.lease.resume() }
 
-// Run renews the lease, forgets idle series and settles postponed samples, until ctx ends.
+// Run renews the lease, forgets idle series and settles postponed and released samples, until ctx ends.
 // It sleeps for as long as no sender has replicas.
 func (f *Filter) Run(ctx context.Context) {
 	var settling sync.WaitGroup
 	defer settling.Wait()
 	settling.Go(func() { f.runPostponed(ctx) })
+	settling.Go(func() { f.runReleased(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -181,6 +181,8 @@ type share struct {
 	places []int
 	// overdue marks postponed samples, whose wait is over.
 	overdue bool
+	// released marks those whose request has been answered while they wait.
+	released bool
 	// cut marks those that the filter made, which are nobody's: see changes.go.
 	cut certainty
 }

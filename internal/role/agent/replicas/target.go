@@ -38,8 +38,8 @@ type target struct {
 	changes map[string]*changes
 	// twinned is the newest time of which two replicas have a scrape, or 0.
 	twinned int64
-	// hasPlainRules means that twins have differed in a series that is not named as a rule's, and so was not stamped.
-	hasPlainRules bool
+	// plainRules has the metrics that are not named as a rule's, but whose twins have differed, and so were not stamped.
+	plainRules map[string]bool
 	// rulesIntervals has the interval of each histogram that a rule records, by name.
 	rulesIntervals map[string]int64
 	// heard is when a replica last sent some of it.

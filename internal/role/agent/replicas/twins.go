@@ -157,14 +157,26 @@ func (h *hearing) isStamped(at int64) bool {
 // wasStamped is isStamped for a stored sample. The `up` of one from before this process may have gone to another.
 func (h *hearing) wasStamped(at int64) bool { return at > h.target.began && h.isStamped(at) }
 
+// goesOnStamped reports whether a sample continues a stamped series. That a time is no scrape's may only mean that its `up` is late or forgotten.
+// So the series must also have had one time from two replicas, or a gap that scrapes do not have.
+func (h *hearing) goesOnStamped(before point, s rawclient.Sample) bool {
+	offBeat := !inPhase(0, int64(h.track.cadenceOf(h.from).gap), h.target.every())
+	return !s.Stale() && !h.target.several && (h.wasStamped(before.T) || h.isStamped(s.T)) && (h.track.shared != 0 || h.target.steady && offBeat)
+}
+
 // isRules reports whether a rule may have made the series.
-func (h *hearing) isRules() bool { return h.target.hasPlainRules || isRecorded(h.labels) }
+func (h *hearing) isRules() bool {
+	return isRecorded(h.labels) || h.target.plainRules != nil && h.target.plainRules[familyName(h.labels)]
+}
 
 // compareTwins takes in a sample whose time another replica's has.
 func (h *hearing) compareTwins(s rawclient.Sample, twin point) {
 	own, theirs := level(s), level(twin.Sample)
 	if (own < theirs || own > theirs) && h.isStamped(s.T) { // Neither is so for a NaN.
-		h.target.hasPlainRules = true
+		if h.target.plainRules == nil {
+			h.target.plainRules = map[string]bool{}
+		}
+		h.target.plainRules[strings.Clone(familyName(h.labels))] = true
 	}
 }
 

@@ -44,6 +44,8 @@ type entry struct {
 	// waits is the verdict on the sample at waitsAt, the first that cannot be decided yet. It is store if there is none.
 	waits   verdict
 	waitsAt int64
+	// stoodFor means that the samples which wait can be acknowledged all the same, and released that they have been.
+	stoodFor, released bool
 	// heeded means that the current round has looked at its samples.
 	heeded bool
 	// judged means that it has had a round, and left is how many samples the last one did not store.
@@ -106,6 +108,10 @@ func (f *Filter) writeShares(ctx context.Context, shares ...*share) (refusals []
 			return refusals, nil
 		}
 		for !slices.ContainsFunc(waiting, f.hasNews) {
+			if s := shares[0]; len(shares) == 1 && !s.overdue && !s.released && f.release(pending[0]) {
+				f.setAside(slices.DeleteFunc(all, func(e *entry) bool { return e.released }))
+				return refusals, nil
+			}
 			if !await.Sleep(ctx, holdCheck) {
 				return nil, fmt.Errorf("waiting for the leading replica's samples; retry: %w", ctx.Err())
 			}
@@ -142,7 +148,7 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 	f.partnersDue = cmp.Or(f.partnersDue, now+longestHold)
 	groups := make([]*group, len(ids))
 	for i, series := range s.series {
-		if old := f.groups[ids[i]]; s.overdue && (old == nil || old.tenure != tenures[i]) {
+		if old := f.groups[ids[i]]; (s.overdue || s.released) && (old == nil || old.tenure != tenures[i]) {
 			continue // Another agent may have had the group since these were put off.
 		}
 		if groups[i] = f.join(ids[i], tenures[i], s.replica, spans[ids[i]].From); !s.overdue && isUpSeries(series.Labels) {

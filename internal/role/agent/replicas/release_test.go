@@ -1,0 +1,81 @@
+package replicas
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+// The other replica's evaluation comes first. It is answered at once, and stored only if the leader's never comes.
+func TestARulesSampleWaitsWithoutItsRequest(t *testing.T) {
+	const rule = "job:load:sum"
+	for name, c := range map[string]struct {
+		then func(*bench)
+		want float64
+	}{
+		"the leader's comes": {func(b *bench) { b.sendValue("a", 60, 1, rule) }, 1},
+		"the leader is dead": {func(*bench) {}, 2},
+		"so is the store, for a while": {func(b *bench) {
+			b.storeDown.Store(true)
+			time.Sleep(time.Minute)
+			b.storeDown.Store(false)
+		}, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				b := evaluatedUntil(t, 60, rule)
+				b.sendValue("b", 60, 2, rule)
+				require.EqualValues(t, epoch+60_000, time.Now().UnixMilli())
+				time.Sleep(2 * time.Second)
+				c.then(b)
+				time.Sleep(longestHold)
+				require.Equal(t, []rawclient.Sample{{T: epoch + 60_000, F: c.want}}, b.read(nameOf(0, rule))[4:])
+			})
+		})
+	}
+}
+
+// What waits is only in memory, so the 2xx must not rest on it.
+func TestNoRequestIsAnsweredBeforeSomethingStandsForIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rule = "job:load:sum"
+		b := evaluatedUntil(t, 60, rule)
+		b.sendValue("b", 60, 2, rule)
+		b.sendValue("b", 75, 2, rule)
+		require.Contains(t, b.read(nameOf(0, rule)), rawclient.Sample{T: epoch + 75_000, F: 2})
+	})
+}
+
+func evaluatedUntil(t *testing.T, end int64, names ...string) *bench {
+	b := newBench(t)
+	b.run()
+	for second := int64(0); second < end; second += 15 {
+		b.sendValue("a", second, 1, names...)
+		b.sendValue("b", second, 2, names...)
+		b.sleepUntil(second + 15)
+	}
+	return b
+}
+
+// The exporter has a point each minute, and the other replica's scrape is the first to see it.
+func TestAStampedSampleThatNothingStandsForIsStoredAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.run()
+		b.sendValue("a", 3, 1, "up")
+		for second := int64(15); second <= 180; second += 15 {
+			b.sleepUntil(second + 7)
+			b.sendValue("a", second+3, 1, "up")
+			if b.sendValue("b", second+7, 1, "up"); second%60 == 0 {
+				b.sendValue("b", second+5, 1, "reading")
+				b.sendValue("a", second+5, 1, "reading")
+			}
+			require.EqualValues(t, epoch+(second+7)*1000, time.Now().UnixMilli())
+		}
+		require.Len(t, b.read(nameOf(0, "reading")), 3)
+	})
+}

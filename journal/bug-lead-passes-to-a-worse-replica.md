@@ -1,0 +1,15 @@
+# The lead of a pair's rules passed to a replica that knew less
+
+**Found by** the last independent check of HA pairs, at a922847, with real Prometheus servers. All four came with the [gathering of leads](bug-replicas-wait-for-each-other.md) or its mends. Each showed twice.
+
+| Trigger | How it showed | Cause, by reading |
+|---|---|---|
+| A replica is added within 5 minutes of the leader's restart. | Recorded counters fell: an `increase` of 30,042,871 for 18,667. b7dc982 passes. | `outranks` counts a first start as no break. |
+| A rolling restart on empty disks. | The same: 30,443,763 for 20,501. b7dc982 passes. | Both have had a break, so the count of groups picks the one that has just come back. |
+| A target has stamped series, and a rule that keeps `instance` and has no colon. No fault. | The lead passed 55 and 68 times on 24 hosts, and about 40 scrapes were stored under an interval apart. d734587 passes. | `hasPlainRules` makes `noteBreak` take uneven stamps for breaks. |
+| The leader is paused for 8 s, and the other cannot reach some targets. | A recorded `sum(up)` went between 2 and 3 from then on. d734587 is off only once. | The pause is a break, so the other outranks it. |
+
+**Fix.** The gathering is gone. The lead passes only from a replica that is silent, behind, or has lost a target. The stall has [another cure](bug-replicas-wait-for-each-other.md).
+
+**Tests.** `TestALeaderThatIsThereKeepsTheRules` and `TestAPlainRuleBesideStampsPassesNoLead` in `internal/role/agent/replicas`. Each case fails with the gathering in.
+The finder's scripts pass. With the pause, `sum(up)` is 2 only at the evaluation that the leader missed.
