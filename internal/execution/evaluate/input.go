@@ -69,7 +69,7 @@ func compile(s *plan.Summary) (*input, error) {
 	c := cutter{strict: isStrict(expr) || summary.KeepsSeries(s.Kind)}
 	in := &input{}
 	if rest := c.cut(expr, nil); !isLeaf(rest) {
-		in.rest, in.showsBuckets = rest.String(), native.ShowsBuckets(rest)
+		in.rest, in.showsBuckets = dialect.Text(rest), native.ShowsBuckets(rest)
 	} else {
 		c.leaves[0].pipeline.leeway = leewayOf(s.Kind)
 	}

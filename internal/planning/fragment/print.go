@@ -28,7 +28,7 @@ func (in *Input) print(matchers bool) string {
 	p := printer{in: in, matchers: matchers}
 	p.Grow(96)
 	p.expr(in.expr)
-	return p.String()
+	return dialect.Text(&p)
 }
 
 func (p *printer) write(texts ...string) {

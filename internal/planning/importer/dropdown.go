@@ -42,7 +42,7 @@ func expandDropDown(q *plan.Query, vars variables) (dropped, err error) {
 			return nil, errors.New("label_values needs a plain selector before the label name")
 		}
 		add := func(width, history int64) {
-			expr := fragment.Presence(matchers, label, width).String()
+			expr := dialect.Text(fragment.Presence(matchers, label, width))
 			if !slices.ContainsFunc(q.Forms, func(f plan.Form) bool { return f.Expr == expr }) {
 				q.Forms = append(q.Forms, plan.Form{Expr: expr, Steps: pane.Grid{width}, History: history})
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/planning/fragment"
 )
@@ -117,5 +118,5 @@ func grouped(text string, labels []string) string {
 	if !changed {
 		return text
 	}
-	return expr.String()
+	return dialect.Text(expr)
 }

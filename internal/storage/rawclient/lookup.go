@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 )
 
@@ -108,7 +109,7 @@ func (r *Remote) parameters(from, to int64, limit int, matchers []*labels.Matche
 	if len(matchers) > 0 {
 		parts := make([]string, len(matchers))
 		for i, m := range matchers {
-			parts[i] = m.String()
+			parts[i] = dialect.Text(m)
 		}
 		if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
 			parts = append(parts, `__name__!=""`)
