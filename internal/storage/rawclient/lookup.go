@@ -25,6 +25,9 @@ import (
 // maxLookUpBytes bounds an answer from the store's Prometheus API.
 const maxLookUpBytes = 256 << 20
 
+// longestURLQuery leaves room for headers in the megabyte that a Go server takes before a request's body.
+const longestURLQuery = 960 << 10
+
 // lateReach is the age of the oldest late sample that a store's head may hold: what agents send again, and the hours
 // until the store has moved it to a block that can be found.
 const lateReach = 61 * time.Hour
@@ -58,7 +61,30 @@ func (q *remoteQuerier) LabelValues(ctx context.Context, name string, hints *sto
 	if escaped == name && strings.HasPrefix(name, "U__") { // The store would take it for an escaped one.
 		escaped = "U__" + strings.ReplaceAll(name, "_", "__")
 	}
-	return q.strings(ctx, http.MethodGet, "/api/v1/label/"+escaped+"/values", hints, matchers)
+	path := "/api/v1/label/" + escaped + "/values"
+	switch {
+	case q.remote.foreign == nil:
+		return q.strings(ctx, http.MethodPost, path, hints, matchers)
+	case len(q.remote.parameters(q.from, q.to, 0, matchers).Encode()) <= longestURLQuery:
+		return q.strings(ctx, http.MethodGet, path, hints, matchers)
+	}
+	values, err := q.valuesOfSeries(ctx, name, matchers)
+	if hints != nil && hints.Limit > 0 {
+		values = values[:min(len(values), hints.Limit)]
+	}
+	return values, nil, err
+}
+
+// valuesOfSeries takes a label's values from a list of series, which Cortex gives for a POST too.
+func (q *remoteQuerier) valuesOfSeries(ctx context.Context, name string, matchers []*labels.Matcher) (values []string, _ error) {
+	set := q.remote.listSeries(ctx, q.from, q.to, 0, matchers)
+	for set.Next() {
+		if value := set.At().Labels().Get(name); value != "" {
+			values = append(values, value)
+		}
+	}
+	slices.Sort(values)
+	return slices.Compact(values), set.Err()
 }
 
 func (q *remoteQuerier) strings(ctx context.Context, method, path string, hints *storage.LabelHints, matchers []*labels.Matcher) ([]string, annotations.Annotations, error) {

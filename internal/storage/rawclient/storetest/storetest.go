@@ -7,6 +7,7 @@ import (
 	"math"
 	mathrand "math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -213,6 +214,10 @@ func lookUps(t *testing.T, f fixture) {
 
 	ours := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "host", f.host), labels.MustNewMatcher(labels.MatchEqual, "route", `/a"\`)}
 	routes, _, err := q.LabelValues(t.Context(), "route", nil, ours...)
+	require.NoError(t, err)
+	require.Equal(t, []string{`/a"\`}, routes)
+	tooLongForAURL := labels.MustNewMatcher(labels.MatchNotEqual, "route", strings.Repeat("/", 400_000))
+	routes, _, err = q.LabelValues(t.Context(), "route", nil, append(ours, tooLongForAURL)...)
 	require.NoError(t, err)
 	require.Equal(t, []string{`/a"\`}, routes)
 
