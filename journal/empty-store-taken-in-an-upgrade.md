@@ -10,8 +10,9 @@
 
 The independent check of that gave the `--replace-store=unstamped` that it asks for, and the lost history then passed as whole. That flag now opens a loss from time 0, as any other replacement does.
 
-**Tests.** `TestACatalogOfTheFirstReleaseRefusesAnEmptyStoreBeforeItIsUpgraded` and `TestAStoreThatReplacesAnUnstampedOneLacksEverything` in `internal/role/controller`.
+The first format cannot record a loss, so answers were still empty for the 4 s until the catalog was upgraded: 21 of them, at five a second. The leader now tells readers to wait from its start until it has bound the store, as after a restore of the catalog.
+The same run then had none. With the agent running, the answer was whole after 16 s.
 
-**Cost.** None. A replica of the first release that still runs marks any store, as it always did.
+**Tests.** `TestACatalogOfTheFirstReleaseRefusesAnEmptyStoreBeforeItIsUpgraded`, `TestReadsWaitUntilAStoreThatReplacesAnUnstampedOneIsBound` and `TestAStoreThatReplacesAnUnstampedOneLacksEverything` in `internal/role/controller`.
 
-**What remains.** With that flag, answers are empty with no warning for the 4 s until the catalog is upgraded, since its first format cannot record a loss.
+**Cost.** With that flag, raw reads are refused until every controller is upgraded. A replica of the first release that still runs marks any store, as it always did.

@@ -21,6 +21,9 @@ import (
 // syncedAfter is how long a store such as Cortex may hold its first stamp only in a log that it has not synced.
 const syncedAfter = rules.Age(3 * time.Hour / time.Millisecond)
 
+// unstamped is what --replace-store calls the store of a catalog from before stamps.
+const unstamped = "unstamped"
+
 // bindable is a raw store that could be swapped for another. One in memory is not.
 type bindable interface {
 	Bind(rawclient.Identity)
@@ -97,7 +100,7 @@ func (c *controller) bind(ctx context.Context) error {
 			err = rawclient.ErrOtherStore
 		}
 	}
-	other, name := errors.Is(err, rawclient.ErrOtherStore), cmp.Or(was.ID, "unstamped")
+	other, name := errors.Is(err, rawclient.ErrOtherStore), cmp.Or(was.ID, unstamped)
 	// Elsewhere, a store with an earlier stamp may be the live original of the copy that this catalog began on.
 	hasStamp := func(id string) bool { return was.Address == store.Address() && store.Stamped(ctx, id) == nil }
 	switch {

@@ -205,6 +205,26 @@ func TestAStoreThatReplacesAnUnstampedOneLacksEverything(t *testing.T) {
 	})
 }
 
+// This store cannot be bound, so the catalog stays as it is for the first seconds on a real one.
+func TestReadsWaitUntilAStoreThatReplacesAnUnstampedOneIsBound(t *testing.T) {
+	for _, upgraded := range []bool{false, true} {
+		withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+			c.stop(replicas...)
+			if !upgraded { // A replica that never registers keeps it so.
+				c.rewriteHead(func(head map[string]any) {
+					delete(head, "Lives")
+					delete(head, "Upgraded")
+					head["Replicas"] = map[string]string{"old": "old"}
+				})
+			}
+			raw.options.ReplaceStore = unstamped
+			start()
+			require.Equal(c, upgraded, c.state().Upgraded())
+			require.ErrorContains(c, raw.read(c.Context()), "agents have yet to confirm")
+		})
+	}
+}
+
 // rewriteHead edits the catalog's head as docs/formats/catalog.md describes it, and stores it in format 2.
 func (c *cluster) rewriteHead(edit func(map[string]any)) {
 	var all store.Update

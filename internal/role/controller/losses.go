@@ -341,8 +341,8 @@ func (w *lossWatch) lacksLatePulse(ctx context.Context, ring *ringWatch, known r
 
 // checked implements controlapi.Checked.
 func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (reply controlapi.CheckedReply, err error) {
-	upgraded := false
-	if err := w.replica.peek(func(s *rules.State) { upgraded = s.Upgraded() || len(s.Catalog().Setbacks) > 0 }); err != nil || !upgraded {
+	checks := false
+	if err := w.replica.peek(func(s *rules.State) { checks = s.Upgraded() || len(w.unexamined(s)) > 0 }); err != nil || !checks {
 		return reply, err
 	}
 	if first := w.firstPulse.Load(); int64(r.Pulse) > w.witnessed.Load() && (first == 0 || int64(r.Pulse) < first) {
@@ -368,11 +368,24 @@ func (w *lossWatch) checked(ctx context.Context, r controlapi.CheckedRequest) (r
 		if s.Replaced(len(w.rings)) {
 			clear(reply.Rings)
 		}
-		for ring, setback := range s.Catalog().Setbacks { // until the next look, which is at most a second away
+		for ring, setback := range w.unexamined(s) {
 			reply.Open = append(reply.Open, plan.Loss{Ring: ring, Arrived: pane.Span{From: setback.Since, To: w.now()}, Noticed: w.now(), State: plan.Open, Unwatched: true})
 		}
 	})
 	return reply, err
+}
+
+// unexamined returns the rings that reads must wait for, though no loss is on record yet. A setback lasts until the next look.
+// A catalog of the first release can record no loss, so a store that replaces its own waits until it is upgraded and bound.
+func (w *lossWatch) unexamined(s *rules.State) map[int]plan.Setback {
+	if w.options.ReplaceStore != unstamped || s.Binding().ID != "" || s.Catalog().Position == 0 {
+		return s.Catalog().Setbacks
+	}
+	all := map[int]plan.Setback{}
+	for _, ring := range w.rings {
+		all[ring.index] = plan.Setback{}
+	}
+	return all
 }
 
 // awaitProbe waits for a probe that began after a time. The one under way may be older, so it waits for two at most.
