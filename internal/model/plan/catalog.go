@@ -180,6 +180,8 @@ type Member struct {
 	URL   string `json:"url"`
 	// Removed says that an operator has retired it, so that nobody need be told that it is late.
 	Removed bool `json:"removed,omitempty"`
+	// Outdated says that it ran an earlier release when the roster was fetched. Only rosters have it.
+	Outdated bool `json:"outdated,omitempty"`
 }
 
 // Enrolment records who may acknowledge writes for a source.

@@ -80,7 +80,7 @@ func heldIn(roster *plan.Roster, c *plan.Catalog) (held []controlapi.EnrolReques
 		return nil
 	}
 	for _, m := range roster.Members {
-		r := controlapi.EnrolRequest{Agent: m.Agent, Member: m.Name, URL: m.URL, Region: c.Shards[roster.Shard].Region, Position: math.MaxInt64}
+		r := controlapi.EnrolRequest{Agent: m.Agent, Member: m.Name, URL: m.URL, Region: c.Shards[roster.Shard].Region, Position: math.MaxInt64, ClaimsFirst: !m.Outdated}
 		for _, source := range roster.Sources {
 			if i := slices.IndexFunc(source.Claims, func(c plan.Claim) bool { return c.Member == m.Name && c.Released == 0 }); i >= 0 {
 				r.Claim, r.Position = append(r.Claim, source.Source), min(r.Position, source.Claims[i].Since)

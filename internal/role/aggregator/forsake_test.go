@@ -23,5 +23,13 @@ func TestTheClaimsOfALostHistoryAreKeptForTheController(t *testing.T) {
 	require.NoError(t, Forsake(dir))
 	r, err := recallFile(dir).Load()
 	require.NoError(t, err)
-	require.Equal(t, []controlapi.EnrolRequest{{Agent: "a", Member: "a~2", URL: "http://a", Region: "east", Position: 7, Claim: []plan.Source{"host=held"}}}, r.Held)
+	require.Equal(t, []controlapi.EnrolRequest{{Agent: "a", Member: "a~2", URL: "http://a", Region: "east", Position: 7, ClaimsFirst: true, Claim: []plan.Source{"host=held"}}}, r.Held)
+}
+
+func TestTheControllerIsToldWhichClaimsWereOfAnEarlierRelease(t *testing.T) {
+	roster := &plan.Roster{
+		Members: []plan.Member{{Name: "a", Outdated: true}},
+		Sources: []plan.Enrolment{{Source: "host=a", Claims: []plan.Claim{{Member: "a"}}}},
+	}
+	require.False(t, heldIn(roster, &plan.Catalog{Shards: make([]plan.Shard, 1)})[0].ClaimsFirst)
 }

@@ -153,10 +153,11 @@ func (c *Change) RecallMembers(r controlapi.RecallRequest) {
 
 // LostOfOutdated returns those of a lost history's claims that the catalog lacks, and whose members may run an earlier release.
 // Such an agent cannot tell that the catalog has gone back, and writes on without claiming again.
+// A roster of an earlier release's controller marks no member so, but its catalog takes them all for such agents.
 func (s *State) LostOfOutdated(held []controlapi.EnrolRequest) (lost []controlapi.EnrolRequest) {
 	mixed := slices.ContainsFunc(slices.Collect(maps.Keys(s.members)), func(name string) bool { return name != plan.DirectWriter && s.Outdated(name) })
 	for _, r := range held {
-		if CheckEnrol(r) != nil || !s.Outdated(r.Member) && (s.members[r.Member] != nil || !mixed) {
+		if CheckEnrol(r) != nil || !s.Outdated(r.Member) && (s.members[r.Member] != nil || r.ClaimsFirst && !mixed) {
 			continue
 		}
 		r.Claim = slices.DeleteFunc(slices.Clone(r.Claim), func(source plan.Source) bool {

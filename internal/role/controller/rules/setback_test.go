@@ -206,7 +206,7 @@ func TestTheLostClaimsOfAgentsOfAnEarlierReleaseAreMadeAgain(t *testing.T) {
 	w := newWorld(t)
 	var held []controlapi.EnrolRequest
 	for _, agent := range []string{"new", "old", "unknown"} {
-		held = append(held, controlapi.EnrolRequest{Agent: agent, Member: agent, URL: "http://" + agent, Position: 5, Claim: []plan.Source{plan.Source("host=" + agent)}})
+		held = append(held, controlapi.EnrolRequest{Agent: agent, Member: agent, URL: "http://" + agent, Position: 5, ClaimsFirst: true, Claim: []plan.Source{plan.Source("host=" + agent)}})
 	}
 	w.enrol(controlapi.EnrolRequest{Agent: "new", URL: "http://new", ClaimsFirst: true})
 	require.Empty(t, w.LostOfOutdated(held), "an upgraded fleet claims by itself")
@@ -220,4 +220,22 @@ func TestTheLostClaimsOfAgentsOfAnEarlierReleaseAreMadeAgain(t *testing.T) {
 		require.Equal(t, r.Position, w.enrolment(r.Claim[0]).Claims[0].Since)
 	}
 	require.Empty(t, w.LostOfOutdated(held))
+}
+
+func TestTheLostClaimsOfTheOnlyOldAgentAreMadeAgainThoughItJoinedSinceTheBackup(t *testing.T) {
+	lost, restored := newWorld(t), newWorld(t)
+	for _, w := range []*world{lost, restored} {
+		w.enrol(controlapi.EnrolRequest{Agent: "new", URL: "http://new", ClaimsFirst: true, Claim: []plan.Source{"host=new"}})
+	}
+	lost.enrol(controlapi.EnrolRequest{Agent: "old", URL: "http://old", Claim: []plan.Source{"host=old"}})
+	outdated := map[string]bool{}
+	for shard := range lost.Catalog().Shards {
+		for _, m := range lost.Roster(shard).Members {
+			outdated[m.Name] = m.Outdated
+		}
+	}
+	require.Equal(t, map[string]bool{"new": false, "old": true}, outdated)
+
+	held := []controlapi.EnrolRequest{{Agent: "old", Member: "old", URL: "http://old", Position: 5, Claim: []plan.Source{"host=old"}}}
+	require.Equal(t, held, restored.LostOfOutdated(held))
 }

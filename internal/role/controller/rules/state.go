@@ -170,6 +170,7 @@ func (s *State) Roster(shard int) *plan.Roster {
 		m := plan.Member{Name: name, Agent: name} // plan.DirectWriter has no record
 		if record := s.members[name]; record != nil {
 			m = record.Member
+			m.Outdated = s.Outdated(name)
 		}
 		roster.Members = append(roster.Members, m)
 	}
