@@ -83,6 +83,8 @@ type batch struct {
 	again bool
 	// doubted means that an attempt had no answer, so the raw store may hold samples that a later one was refused.
 	doubted bool
+	// unconfirmed means that its senders were told to retry, so that giving it up loses nothing.
+	unconfirmed bool
 	// failure is why the batch was refused whole, if it was.
 	failure error
 	// stored is set once the raw store has decided on the samples, and only markers are owed.

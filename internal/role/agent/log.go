@@ -56,6 +56,8 @@ type logged struct {
 	markers  []rawclient.Marker
 	decided  bool
 	refusals []rawclient.Refusal
+	// unconfirmed means that it was not acknowledged, unless it is decided.
+	unconfirmed bool
 }
 
 func openLog(disk Disk) (*writeLog, error) {
@@ -77,6 +79,7 @@ func openLog(disk Disk) (*writeLog, error) {
 
 // append adds a record. One that names markers or opens a batch is synced. A deciding one is not:
 // without it the batch is merely forwarded again. But that could store what a sender was told is refused, so refusals are synced.
+// So is the decision on an unconfirmed batch, which a restart might give up though its sender's retry was acknowledged.
 func (l *writeLog) append(r record) error {
 	l.gate.MustEnter()
 	defer l.gate.Leave()
@@ -96,7 +99,7 @@ func (l *writeLog) append(r record) error {
 	}
 	last := &l.segments[len(l.segments)-1]
 	last.size, last.newest = last.size+len(data), r.Batch
-	if err = l.disk.Append(last.name, data); err == nil && (!r.Decides || len(r.Refusals) > 0) {
+	if err = l.disk.Append(last.name, data); err == nil && (!r.Decides || len(r.Refusals) > 0 || r.Unconfirmed) {
 		err = l.disk.Sync(last.name)
 	}
 	if err == nil {
@@ -148,6 +151,7 @@ func (l *writeLog) read(visit func(logged) error) (damaged bool, err error) {
 				}
 				current.markers = append(current.markers, r.Markers...)
 				current.decided, current.refusals = r.Decides, r.Refusals
+				current.unconfirmed = current.unconfirmed || r.Unconfirmed
 			}
 		}
 	}

@@ -155,6 +155,47 @@ func TestASampleThatWasStampedAheadIsNotReplacedWhileItIsOwed(t *testing.T) {
 	})
 }
 
+func TestABatchInDoubtReplacesNoLostSampleAfterARestart(t *testing.T) {
+	onBothStores(t, func(t *testing.T, w *world) {
+		a, b, sample, lacking := moveHost(w)
+		w.setDown("raw", true)
+		b.refuse(point("x", "one", sample.Samples[0].T, 2))
+		b.stop()
+		notice := w.cutPower(lacking, w.start)
+		w.setDown("raw", false)
+		b.boot()
+		pass(2 * time.Minute)
+		a.boot()
+		pass(2 * time.Minute)
+		w.requireHolds(sample)
+		require.Equal(t, rawclient.Whole, w.receipt("a", notice))
+		require.Equal(t, rawclient.Whole, w.receipt("b", notice))
+	})
+}
+
+func TestABatchThatACrashCutShortReplacesNoLostSample(t *testing.T) {
+	xfail.Always(t, "a batch that an agent was killed in the middle of is sent into a loss, since it may have been acknowledged")
+	simulate(t, 1, func(t *testing.T, w *world) {
+		a, b, sample, lacking := moveHost(w)
+		w.setFault(func(h *host, step string) error {
+			if step == "raw series" {
+				h.kill()
+				return errors.New("killed")
+			}
+			return nil
+		})
+		b.refuse(point("x", "one", sample.Samples[0].T, 2))
+		b.crash()
+		w.setFault(nil)
+		w.cutPower(lacking, w.start)
+		b.boot()
+		pass(2 * time.Minute)
+		a.boot()
+		pass(2 * time.Minute)
+		w.requireHolds(sample)
+	})
+}
+
 // Each has a batch in doubt that conflicts with what the other owes, and needs its writer to send what it owes itself.
 func TestTwoWritersWithBatchesInDoubtMendALoss(t *testing.T) {
 	onBothStores(t, func(t *testing.T, w *world) {

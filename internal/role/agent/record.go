@@ -78,8 +78,8 @@ func unseal[T any](file []byte) (value T, err error) {
 	return values[0], nil
 }
 
-// record is one frame of the log. A batch has an opening record, perhaps more with fresh markers,
-// and a deciding one.
+// record is one frame of the log. A batch has an opening record, perhaps one that leaves it unconfirmed
+// and more with fresh markers, and a deciding one.
 type record struct {
 	Batch uint64 `cbor:"1,keyasint"`
 	Opens bool   `cbor:"2,keyasint,omitempty"`
@@ -89,4 +89,6 @@ type record struct {
 	Markers  []rawclient.Marker  `cbor:"4,keyasint,omitempty"`
 	Decides  bool                `cbor:"5,keyasint,omitempty"`
 	Refusals []rawclient.Refusal `cbor:"6,keyasint,omitempty"`
+	// Unconfirmed says that the batch's senders were told to retry.
+	Unconfirmed bool `cbor:"7,keyasint,omitempty"`
 }

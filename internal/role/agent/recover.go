@@ -165,7 +165,7 @@ func (w *writer) recover(ctx context.Context) error {
 			b.body = remotewrite.Encode(b.series)
 			l.markers = slices.DeleteFunc(l.markers, func(m rawclient.Marker) bool { return m.Writer != w.member })
 			b.number, b.markers, b.requests, b.unchecked, b.doubted = l.number, l.markers, nil, b.sources, true
-			b.vetted = true // It may have been acknowledged, and be the only copy.
+			b.unconfirmed, b.vetted = l.unconfirmed, !l.unconfirmed // Any other may have been acknowledged, and be the only copy.
 			inDoubt = append(inDoubt, b)
 		}
 		own = append(own, l.markers...)
@@ -216,7 +216,7 @@ func (w *writer) recover(ctx context.Context) error {
 		if err := w.settle(ctx, b); err != nil {
 			return err
 		}
-		if w.apply(b); b.failure != nil {
+		if w.apply(b); b.failure != nil && !b.unconfirmed {
 			w.own.mu.Lock()
 			w.own.holdings.lack(clusters(b.series)) // It may have been acknowledged.
 			w.own.mu.Unlock()

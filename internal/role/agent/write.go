@@ -146,6 +146,10 @@ func (w *writer) commit(ctx context.Context, b *batch) {
 	err = w.forward(ctx, b)
 	if w.raw.release(ctx, b); err != nil {
 		w.metrics.inDoubt.Inc()
+		// Without this record, a restart takes the batch for one that may have been acknowledged.
+		if b.unconfirmed = !b.again; b.unconfirmed {
+			_ = w.log.append(record{Batch: b.number, Unconfirmed: true})
+		}
 		b.reply(fmt.Errorf("the raw store did not confirm the write; retry: %v", err)) //nolint:errorlint // its code would pass for a decision
 		if w.settle(ctx, b) != nil {
 			return
@@ -175,7 +179,7 @@ func (w *writer) open(b *batch) error {
 
 // apply adds what the raw store kept to the sample store, and only then publishes the batch's position.
 func (w *writer) apply(b *batch) {
-	if err := w.log.append(record{Batch: b.number, Decides: true, Refusals: b.refusals}); err != nil {
+	if err := w.log.append(record{Batch: b.number, Decides: true, Refusals: b.refusals, Unconfirmed: b.unconfirmed}); err != nil {
 		w.logger.Warn("could not log the raw store's decision; a restart would forward the batch again", "err", err)
 	}
 	kept := without(b.series, b.refusals)
