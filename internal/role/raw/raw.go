@@ -84,7 +84,13 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, s.families.get)
 	n.Public.Handle("/api/v1/", standing.signed(notForAgents(standing.guard(s.clock.dated(queries)))))
-	if err := s.run(ctx, func() { n.SetReady(s.ready) }); err != nil {
+	opened := func() {
+		if err := standing.countUnmarked(ctx); err != nil && !errors.Is(err, errStarting) {
+			n.Log.Warn("Cannot tell whether the store has samples from before its cluster", "err", err)
+		}
+		n.SetReady(s.ready)
+	}
+	if err := s.run(ctx, opened); err != nil {
 		return err
 	}
 	if err := stoppedFile(n.Dir).Save(standing.started.UnixMilli()); err != nil {

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -49,6 +50,21 @@ func (s *standing) serveStart(w http.ResponseWriter, _ *http.Request) {
 		s.direct.Add(1)
 	}
 	_ = json.NewEncoder(w).Encode(rawclient.Start{Started: s.started.UnixMilli(), Uptime: uptime, Direct: s.direct.Load(), Oldest: oldest, Follows: s.follows, Origin: s.origin})
+}
+
+// countUnmarked counts the samples of a store that no cluster has written to as a direct write. It is called once the store is open.
+// The count of the run that took them is gone, and blocks that were in place at the first start pass for the store's own.
+func (s *standing) countUnmarked(ctx context.Context) error {
+	q, err := s.store.Querier(-rawclient.EndOfTime, rawclient.EndOfTime)
+	if err != nil {
+		return err
+	}
+	defer q.Close()
+	names, _, err := q.LabelValues(ctx, model.MetricNameLabel, nil)
+	if len(names) > 0 && !slices.Contains(names, rawclient.MarkerName) {
+		s.direct.Add(1)
+	}
+	return err
 }
 
 func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {

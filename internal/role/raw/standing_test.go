@@ -19,6 +19,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
 )
 
 // pulses is a store with one pulse.
@@ -89,4 +90,23 @@ func TestADirectWriteWaitsUntilTheCatalogKnowsOfIt(t *testing.T) {
 		s.told.Store(&rawclient.Standing{DirectKnown: time.Since(s.started), Losses: []plan.Loss{{State: plan.Open}}})
 		require.Equal(t, http.StatusServiceUnavailable, write(), "a second value would replace a lost sample")
 	})
+}
+
+func TestSamplesFromBeforeAnyClusterCountAsADirectWriteAfterARestart(t *testing.T) {
+	dir, now := t.TempDir(), time.Now().UnixMilli()
+	s := start(t, dir)
+	counts := func() bool { return s.Machines(t.Context(), 0, false)[0].Direct > 0 }
+	restartAfter := func(series []rawclient.Series, marker *rawclient.Marker) {
+		_, err := s.Write(t.Context(), series, marker)
+		require.NoError(t, err)
+		s.stop()
+		s = start(t, dir)
+	}
+	time.Sleep(100 * time.Millisecond)
+	require.False(t, counts(), "it is empty")
+	restartAfter([]rawclient.Series{storetest.Series("a", "h", rawclient.Sample{T: now})}, nil)
+	require.Eventually(t, counts, time.Minute, 5*time.Millisecond)
+	restartAfter(nil, &rawclient.Marker{Writer: plan.CatalogWriter, Position: plan.Position(now)})
+	time.Sleep(100 * time.Millisecond)
+	require.False(t, counts(), "a cluster has seen them")
 }
