@@ -19,3 +19,7 @@ Now only a write ages samples out, so those of an agent that was off stay until 
 
 **Open.** If the store has the same wrong clock and takes a write by it, the agent believes both, and deletes its copy (`TestAWriteByASharedClockThatIsDaysAheadAgesNothingOut`).
 In that test it signs no receipt for a later loss, so the loss does not pass as mended. A rule that made such a receipt short was tried and dropped, since nothing reached it.
+
+A second attempt had an agent age its samples by its running time for 51 hours after any jump. On real processes, with clocks 3 days ahead for 4 minutes and then a restore from before that, it changed nothing: 11 of 111, with a warning.
+The restored store refuses what was written by the wrong clock as too far in the future, so the resend never gets to the older samples. If the controller shares the clock, its markers are refused too, and new hosts get 503.
+A fix must take back such samples and positions as well. The attempt also kept the samples of any agent that was off for days, so it was dropped.

@@ -21,4 +21,5 @@ A trial of that with no controller showed a second gap. On the embedded store an
 Keeping the gate shut until the first agent returns is the only way to stop that: while it is away, the second sees the same whether or not there was a first value.
 It would have to refuse every sample of that host up to the loss. That is just the backlog which a sender brings when its agent has died, and a sender retries its oldest batch first.
 So the host would send nothing for up to 46 hours, and lose its own queue. We kept the failover.
+That was tried on real processes, with the first agent stopped. The second value got 503. So did the host's backlog, and its live samples 5 minutes after the restore. Without the change all three got 204.
 Letting the first value win when its agent returns is no better, since the second was acknowledged too.
