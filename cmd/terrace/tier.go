@@ -8,6 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/platform/node"
 	"github.com/pellucid-freight/terrace/internal/protocol/lineage"
+	"github.com/pellucid-freight/terrace/internal/protocol/whole"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/statefile"
@@ -53,6 +54,7 @@ func (f tierFlags) runOnce(ctx context.Context, role wire.Role, forsake func(dir
 		tracker := lineage.NewTracker(record, file, n.Transport, f.Controllers, n.Log)
 		n.Transport, n.Peers = tracker.Transport(n.Transport), tracker.Server(n.Peers)
 		store.Bind(tracker.Identity)
+		store.Follow(whole.LeaderOf(tracker.Controller))
 		tracking, stopTracking := context.WithCancel(ctx)
 		if role == wire.Agent { // it learns the identity as it starts, by reading the store
 			store.Consult(tracker.Vouch)

@@ -149,3 +149,36 @@ func TestACopyOfAnAgentAtTheSameURLTakesNoWrites(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestACopyOfTheStoreTakesNoWritesAndGivesNoAnswers(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{}), pastMinute()
+	c.Write(0, constant("orders", "web", 7, at))
+	store, copied, host := c.Nodes().Of("raw")[0], t.TempDir(), LoopbackAddress()
+	require.NoError(t, store.Restart(c.Context(), syscall.SIGTERM, func() error { return store.Disk.CopyTo(rig.Disk(copied)) }))
+	c.Write(0, constant("orders", "since", 1, at))
+	Spawn(t, "raw", "--id", store.ID, "--data", copied, "--listen", host+":8500")
+	for role, port := range map[string]string{"agent": ":9201", "engine": ":9090"} {
+		Spawn(t, role, "--id", "astray-"+role, "--data", t.TempDir(), "--listen", host+port,
+			"--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", "http://"+host+":8500")
+	}
+	named := func(text string) error {
+		if !strings.Contains(text, "give every node the same --raw-url") {
+			return errors.New(text)
+		}
+		return nil
+	}
+	c.Agents = append(c.Agents, c.Agents[0])
+	c.Agents[1].Write = "http://" + host + ":9201/api/v1/write"
+	require.NoError(t, Await("the agent names the cause", func() error {
+		status, text := c.sendOnce(c.Context(), 1, constant("orders", "astray", 1, at))
+		require.Contains(t, []int{0, http.StatusServiceUnavailable}, status)
+		return named(text)
+	}))
+	require.NoError(t, Await("the engine names the cause", func() error {
+		status, response := c.Try("http://"+host+":9090", load.Instant("sum(orders)", at))
+		require.Equal(t, http.StatusServiceUnavailable, status)
+		return named(response.Error)
+	}))
+	require.InDelta(t, 8, c.Value("sum(orders)", at, "raw"), 0)
+}

@@ -169,6 +169,8 @@ type guard struct {
 	// witness is nil but in an agent's client, and hasCatalog set in that of the ring with the catalog's markers.
 	witness    Witness
 	hasCatalog bool
+	// leader is nil but in a node's client of Terrace's own store.
+	leader Leader
 	// abandonSought is when lookForAbandon last found nothing wrong.
 	abandonSought atomic.Int64
 	// place tells the rings apart, so that a node which lists them in another order, or only one of them, is refused too.
@@ -187,6 +189,8 @@ type guard struct {
 	// stamp is the newest that was found, and run the last RunHeader.
 	stamp Marker
 	run   string
+	// compared is that of the run which answered last, or nil.
+	compared *comparison
 }
 
 // check is when something was last found right. The zero value is never.
@@ -253,6 +257,9 @@ func (g *guard) RoundTrip(req *http.Request) (*http.Response, error) {
 		g.noteRun(resp)
 		if err = g.verify(ctx, host); err == nil {
 			err = g.lookForAbandon(ctx)
+		}
+		if err == nil {
+			err = g.refuseFormer(ctx, resp.Header.Get(RunHeader))
 		}
 		if err != nil {
 			_ = resp.Body.Close()
