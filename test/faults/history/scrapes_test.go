@@ -51,8 +51,8 @@ func scrapesThroughOutage(w *world) harm {
 	w.Boot(agent)
 
 	var ends []time.Time
-	stored := func(until time.Time) error {
-		series, err := w.fromRaw(fmt.Sprintf("scrape_number{job=%q}", agent.ID))
+	stored := func(url string, until time.Time) error {
+		series, err := w.lastHour(url, fmt.Sprintf("scrape_number{job=%q}", agent.ID))
 		if err != nil || len(series) != 1 {
 			return fmt.Errorf("%d series: %w", len(series), err)
 		}
@@ -73,7 +73,7 @@ func scrapesThroughOutage(w *world) harm {
 			return nil
 		})
 	}
-	w.Await("scrapes are stored", func() error { return stored(time.Now().Add(-underWay)) })
+	w.Await("scrapes are stored", func() error { return stored(w.Engines()[0], time.Now().Add(-underWay)) })
 
 	h := storeKilled(w)
 	restartStore := h.mend
@@ -89,7 +89,12 @@ func scrapesThroughOutage(w *world) harm {
 	h.mend = func() {
 		restartStore()
 		back := time.Now()
-		w.Must(cluster.AwaitUntil(back.Add(mendWithin), "the scrapes of the outage are stored", func() error { return stored(back) }))
+		w.Must(cluster.AwaitUntil(back.Add(mendWithin), "the scrapes of the outage are stored", func() error { return stored(w.RawQuery, back) }))
+		// Engines refuse raw reads while a loss waits for a destroyed agent, and then warn of it.
+		if h.mayLose {
+			w.awaitWholeStore(back)
+		}
+		w.Must(cluster.AwaitUntil(back.Add(mendWithin), "an engine has the scrapes of the outage", func() error { return stored(w.Engines()[0], back) }))
 	}
 	return h
 }
@@ -104,9 +109,14 @@ func storeKilled(w *world) harm {
 
 // fromRaw returns the last hour of the series that a selector matches.
 func (w *world) fromRaw(selector string) ([]check.Series, error) {
+	return w.lastHour(w.Engines()[0], selector)
+}
+
+// lastHour is fromRaw for any engine, or for the store's own query API.
+func (w *world) lastHour(url, selector string) ([]check.Series, error) {
 	r := load.Instant(selector+"[1h]", time.Now())
 	r.Source = "raw"
-	answer, err := w.Ask(w.Engines()[0], r)
+	answer, err := w.Ask(url, r)
 	if err != nil {
 		return nil, err
 	}
