@@ -4,8 +4,20 @@
 
 **How it shows.** Some buckets of a histogram have a sample that the others lack. A quantile or a ratio is wrong, for good, in each window that has that sample first or last. A lone Prometheus that dies leaves the same half.
 
-**It cannot be prevented.** A queue sends no more until its request is acknowledged, so a part must get its 2xx before the scrape is whole. Unless the part is stored, that takes a stored scrape of the other replica
-within an interval. To store only whole scrapes, each would then have to follow one of the other replica within an interval, so both replicas would be stored all the time. Nor can the half be taken back: Cortex deletes no sample.
+**No fix is possible** while these four hold:
+
+1. A queue sends nothing more until its request has a 2xx, and a request can end within a scrape.
+2. A 2xx means that the raw store has each sample, or another replica's within a scrape interval.
+3. The raw store has only samples that were sent.
+4. A stored sample cannot be taken back. Cortex deletes none.
+
+Let replica `a` send the first part of a scrape. By 1, the rest comes only after a 2xx, and `a` may die just then. By 3 and 4, a part that is stored then stays a half. So the part must be acknowledged unstored,
+and by 2 a scrape of `b` within an interval must be in the store already, whole. If `b` is down there is none. The agent can then only store the half, or never take a scrape from `a` again.
+
+If `b` is up, each stored scrape needs an earlier one of the other replica within an interval. They scrape at different moments, so the only such chain has every scrape of both, and the pair counts twice.
+The [early answer](bug-replicas-wait-for-each-other.md) that the other replica gets does not help the leader: what stands for a sample there is the leader's own last one.
+
+Rules are the exception, since both evaluate at the same times, and the replicas could take turns. But their values rest on different scrapes, so recorded counters would then fall with no fault.
 
 **Tried: completing it.** Thirty histograms with a p99 under 5 ms and an uneven load were written to a real cluster. Each had one scrape with only its lowest bucket, and the other replica's scrapes after it.
 The p99 over one minute was read at every second. One run:

@@ -13,6 +13,12 @@
 **With no fault.** The independent check of these fixes saw recorded counters fall 15 s after a pair's start, in 3 of 8 runs. The [leads gathered](bug-replicas-wait-for-each-other.md), as they no longer do, before the slower targets had shown their interval.
 In a series' first three minutes the guard now looks the whole minute: `TestAFailoverPutsNoResetInAYoungRecordedCounter`. That stays, since a leader can die as early.
 
-**What remains.** A counter is known by its name, so one with another name can fall wherever the lead passes (`TestAFailoverPutsNoResetInARecordedCounterOfAnyName`). A sender that forwards no `up` shows no scrape interval, and one whose sum lacks some of the other's inputs falls all the same.
+**Under any name.** A counter was known by its name alone, so `job:requests:sum` fell all the same. A recorded series now counts as one too if the sender's values have risen and never fallen. The first test has both names.
+
+**Rejected.** Taking every series that has not fallen for a counter. A constant that differs between the replicas, such as `ALERTS_FOR_STATE`, would have a gap of up to a minute at a failover.
+
+**What remains.** A counter with another name can fall if the agent has not yet seen the new leader's value rise, or has seen it fall (`TestAFailoverPutsNoResetInAYoungRecordedCounterOfAnyName`). A sender that forwards no `up` shows no scrape interval.
+One whose sum lacks some of the other's inputs falls all the same, and goes on leading (`TestALeaderThatReachesMoreGetsTheRulesBack`). Both tests are marked as expected to fail.
+Nothing in a rule's output says whose inputs are fuller, and [moving the lead on a guess](bug-lead-passes-to-a-worse-replica.md) did more harm.
 
 **Cost.** The series can have a gap of a scrape interval at a failover, and each replica's series takes 16 bytes more.

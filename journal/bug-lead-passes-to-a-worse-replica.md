@@ -13,3 +13,13 @@
 
 **Tests.** `TestALeaderThatIsThereKeepsTheRules` and `TestAPlainRuleBesideStampsPassesNoLead` in `internal/role/agent/replicas`. Each case fails with the gathering in.
 The finder's scripts pass. With the pause, `sum(up)` is 2 only at the evaluation that the leader missed.
+
+## A run that looked like a loss
+
+One run of the third trigger reported 51 torn histograms, and over 700 samples with no stored one within an interval, from 157 s until its end at 230 s. By all evidence it was a stall, which the script took for a loss.
+
+- The script compared the store with the servers' own data, and not with what had been acknowledged. It measured lateness by one series, which was in the one queue of two that went on. That series lacked nothing, and of three buckets one did.
+- The rule made all stamped series of its target pass for a rule's, and those wait 75 s for a twin that may never come. The model with such a rule had stalls of up to 76 s in 15 seeds. Each acknowledged sample had a stored one within an interval, and no scrape stayed torn.
+- Seven more real runs of that version stalled for up to 33 s and lacked nothing, so the long stall was not seen again on real servers. That run's data was not kept.
+
+Twins that differ now mark only their own metric as a rule's. The same model then had stalls of up to 6 s.

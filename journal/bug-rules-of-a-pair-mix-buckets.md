@@ -23,5 +23,5 @@ It also found that a label which changes counted twice, when the other replica's
 
 **Tests.** The stories "rules" and "a request of the rules hangs" of `TestATargetLooksAsOnOneOfTheServers`, in `internal/role/agent/replicas`. The real servers then had 0 of 1,136 wrong.
 
-**Cost.** If a leader dies within an evaluation, the other's rules are up to 75 s late, once, and that evaluation has values of both. A changing label counts twice until the leader's next evaluation has come, and for good in the very millisecond of the evaluation, or if the leader never has the new value.
+**Cost.** If a leader dies within an evaluation, that evaluation is completed 75 s later, and has values of both. The other's later ones [do not wait for that](bug-replicas-wait-for-each-other.md), unless a histogram had just begun. A changing label counts twice until the leader's next evaluation has come, and for good in the very millisecond of the evaluation, or if the leader never has the new value.
 A new histogram whose queue at the leader is over 10 s late can have values of both in its first evaluation.

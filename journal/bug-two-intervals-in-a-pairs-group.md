@@ -14,8 +14,8 @@ With 2 s for 10 s, the leader's sample did not stand for the other's, and a scra
 
 **Tests.** `TestTargetsOfAnInstanceHaveTheirOwnIntervals` and `TestAShortStateEndsBesideAFasterTarget` in `internal/role/agent/replicas`. Both of the finder's scripts passed twice.
 
-**What remains.** A process tells a target from its siblings only once their `up` series have come. So just after a restart, a scrape or two of a slow one can be stored from both replicas.
+A restart [brought it back for a scrape or two](bug-restart-tears-a-siblings-scrape.md).
 
-After a target's label changes, series that have that label as their own belong to no sibling for five minutes. Two real runs then had a few of their scrapes from both replicas, and none torn.
+**What remains.** After a target's label changes, series that have that label as their own belong to no sibling for five minutes. Two real runs then had a few of their scrapes from both replicas, and none torn.
 
 **Cost.** One more read of the store for each such target and replica, in each process.

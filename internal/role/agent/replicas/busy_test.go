@@ -59,34 +59,38 @@ func newBusyPair(t *testing.T, seed uint64, targets, stamping, ruleGroups int) *
 	return m
 }
 
+type busyStory struct {
+	stamping, ruleGroups int
+	// late is how long the next `up` may be overdue.
+	late time.Duration
+}
+
+var busyStories = map[string]busyStory{"stamps": {4, 0, longestHold + 5*time.Second}, "rules": {0, 2, patience}, "both": {4, 2, patience}}
+
 // A request that is held also holds up its queue. If each replica leads some groups, they can come to wait for each other.
 func TestAPairWithNoFaultKeepsUp(t *testing.T) {
+	for name, c := range busyStories {
+		t.Run(name, func(t *testing.T) { forSeeds(t, c.run) })
+	}
+}
+
+func (c busyStory) run(t *testing.T, seed uint64) {
 	const targets = 12
-	for name, c := range map[string]struct {
-		stamping, ruleGroups int
-		// late is how long the next `up` may be overdue. A stamped sample can hold a queue of the other replica for longestHold.
-		late time.Duration
-	}{"stamps": {4, 0, longestHold + 5*time.Second}, "rules": {0, 2, patience}, "both": {4, 2, patience}} {
-		t.Run(name, func(t *testing.T) {
-			forSeeds(t, func(t *testing.T, seed uint64) {
-				m := newBusyPair(t, seed, targets, c.stamping, c.ruleGroups)
-				defer m.killAgent()
-				defer m.kill[0]()
-				defer m.kill[1]()
-				time.Sleep(8 * m.interval)
-				for range 14 * m.interval / (5 * time.Second) {
-					time.Sleep(5 * time.Second)
-					for target := range targets {
-						up := m.read(nameOf(target, "up"))
-						require.LessOrEqual(t, time.Since(time.UnixMilli(up[len(up)-1].T)), m.interval+c.late, "the store is behind")
-					}
-				}
-				for target := range targets {
-					m.requireAlike(nameOf(target, "errors_total"), nameOf(target, "requests_total"))
-					m.requireAlike(nameOf(target, "instance:errors:1"), nameOf(target, "instance:requests:1"))
-				}
-			})
-		})
+	m := newBusyPair(t, seed, targets, c.stamping, c.ruleGroups)
+	defer m.killAgent()
+	defer m.kill[0]()
+	defer m.kill[1]()
+	time.Sleep(8 * m.interval)
+	for range 14 * m.interval / (5 * time.Second) {
+		time.Sleep(5 * time.Second)
+		for target := range targets {
+			up := m.read(nameOf(target, "up"))
+			require.LessOrEqual(t, time.Since(time.UnixMilli(up[len(up)-1].T)), m.interval+c.late, "the store is behind")
+		}
+	}
+	for target := range targets {
+		m.requireAlike(nameOf(target, "errors_total"), nameOf(target, "requests_total"))
+		m.requireAlike(nameOf(target, "instance:errors:1"), nameOf(target, "instance:requests:1"))
 	}
 }
 

@@ -45,6 +45,9 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 	if err := f.recall(ctx, entries); err != nil {
 		return nil, err
 	}
+	if f.moveToSiblings(entries) {
+		return f.decide(ctx, entries, waits)
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -73,7 +76,7 @@ func (f *Filter) decide(ctx context.Context, entries []*entry, waits map[*group]
 		} else if e.waits != store {
 			f.hold(e, now, waits)
 		}
-		if t := e.track; e.heeded && t.waiter == e.from && (e.waits == store || e.waits == holdForTwin) {
+		if t := e.track; e.heeded && t.waiter == e.from && (e.waits == store || e.waits == holdForTwin) && (!e.retried || e.isNewest()) {
 			t.waiting = 0
 		}
 		f.postpone(e.cuts...)
@@ -258,6 +261,9 @@ func (e *entry) sift(stored []point) (out []rawclient.Sample) {
 			rest, e.waits, e.waitsAt = append(rest, e.rest[i:]...), v, s.T
 			if v >= challenge {
 				g.challenge(s.T)
+			}
+			if e.stoodFor && before.read && !e.retried { // It may be there by a write that failed.
+				out, resent = append(out, before.Sample), true
 			}
 			break
 		}

@@ -176,6 +176,8 @@ func (h *hearing) uncovered(before point, s rawclient.Sample, after point) verdi
 		return store // It fills a gap that the leader has left behind.
 	case h.interval == 0 && led:
 		return usurp // Nothing tells how long to wait. A new term keeps this scrape whole, and the next will tell.
+	case led && before.first && h.target.interval == 0 && !h.target.up.IsEmpty() && !h.isRules():
+		return store // A new target may be slower than its group. Then the leader's next scrape is yet to be made.
 	case h.interval > 0 && s.T-g.frontier >= max(h.interval, g.Interval, h.target.interval):
 		return challenge // No part of the leader's scrape has come.
 	case !ours, t.unled:
@@ -247,7 +249,8 @@ func (h *hearing) showsFalseReset(p point, s rawclient.Sample) bool {
 			skew = assumedCounterSkew
 		}
 	}
-	if own := h.track.cadenceOf(h.from); counter && isRecorded(h.labels) && own.since <= p.T && own.fell < min(p.T, s.T)-longestRuleLag {
+	own := h.track.cadenceOf(h.from)
+	if onlyRose := own.rose && own.fell == 0; (counter || onlyRose) && isRecorded(h.labels) && own.since <= p.T && own.fell < min(p.T, s.T)-longestRuleLag {
 		// A rule's value rests on each replica's last scrapes, which are up to an interval apart. The sender's own has not fallen.
 		skew = max(skew, min(h.longestScrape, longestRuleLag))
 		if h.longestScrape > 0 && s.T-own.since <= runOfGaps*longestRuleLag { // Its inputs may have yet to show their interval.

@@ -131,8 +131,8 @@ func TestAFailoverPutsNoResetInAYoungRecordedCounter(t *testing.T) {
 	failOverWithCounter(t, "job:requests_total")
 }
 
-func TestAFailoverPutsNoResetInARecordedCounterOfAnyName(t *testing.T) {
-	xfail.Always(t, "a recorded counter whose name does not show it to be one can fall where the lead passes")
+func TestAFailoverPutsNoResetInAYoungRecordedCounterOfAnyName(t *testing.T) {
+	xfail.Always(t, "a recorded counter whose name does not show it to be one can fall where the lead passes, until it has been seen to rise")
 	failOverWithCounter(t, "job:requests")
 }
 

@@ -165,29 +165,6 @@ func TestTheFirstEvaluationOfNewSeriesIsOneReplicas(t *testing.T) {
 	})
 }
 
-// The restarted agent has a young series of the slow target from both replicas before it has that target's `up`.
-func TestARestartStoresNoScrapeOfBothForASlowSibling(t *testing.T) {
-	xfail.Always(t, "until its `up` has come, a new process takes a target for its faster sibling")
-	synctest.Test(t, func(t *testing.T) {
-		b, young := newBench(t), "pod_total,path=slow"
-		for second := int64(0); second < 100; second += 2 {
-			if b.sleepUntil(second); second == 86 {
-				b.restart()
-			}
-			b.sendValue("a", second, 1, "up,path=fast")
-			b.sendValue("b", second, 1, "up,path=fast")
-			replica := map[int64]string{0: "a", 6: "b"}[second%10]
-			if replica != "" && second >= 70 {
-				b.sendValue(replica, second, 1, young)
-			}
-			if replica != "" {
-				b.sendValue(replica, second, 1, "up,path=slow")
-			}
-		}
-		require.Equal(t, rawclient.Times(at(70, 76, 80, 90)), rawclient.Times(b.read(nameOf(0, young))))
-	})
-}
-
 func TestTheModelHoldsInItsRareSeeds(t *testing.T) {
 	xfail.OnRequest(t, "of 48 seeds of each story, one tears a scrape at an upgrade, as each server waits for the other to show which groups it leads")
 	synctest.Test(t, func(t *testing.T) { modelStories()["the agent is upgraded"].run(t, 39) })
@@ -221,4 +198,62 @@ func TestASlowRulesLabelAlwaysHasAValue(t *testing.T) {
 		both.Wait()
 		require.False(t, b.read(nameOf(0, young))[1].Stale(), "the next value is cut once the leader has it too, and then none is left")
 	})
+}
+
+func TestABusyPairKeepsUpInItsRareSeeds(t *testing.T) {
+	xfail.OnRequest(t, "a rule's series that the other replica began holds its queue, so with stamps too `up` can be just over 10 s late")
+	synctest.Test(t, func(t *testing.T) { busyStories["both"].run(t, 66) })
+}
+
+func TestARestartTearsNoScrapeThatALateQueueStillHas(t *testing.T) {
+	xfail.OnRequest(t, "the samples that were dropped are only in memory, and a new process can mistake a scrape for one that was taken whole")
+	synctest.Test(t, func(t *testing.T) { restartAmongSiblings(t, 44, ",path=fast") })
+}
+
+// The other replica's rule gives the label its new value two evaluations sooner.
+func TestARulesLabelHasOneValueThoughAReplicaIsAhead(t *testing.T) {
+	xfail.Always(t, "only the first sample is cut of a series that the other replica's rule gives sooner")
+	synctest.Test(t, func(t *testing.T) {
+		old, next := "job:info:max,v=1", "job:info:max,v=2"
+		b := evaluatedUntil(t, 60, old)
+		b.sendValue("a", 60, 1, old)
+		b.sendValue("b", 60, stale, old)
+		b.sendValue("b", 60, 1, next)
+		b.sleepUntil(75)
+		b.sendValue("a", 75, 1, old)
+		b.sendValue("b", 75, 1, next)
+		b.sleepUntil(90)
+		b.sendValue("a", 90, stale, old)
+		b.sendValue("a", 90, 1, next)
+		b.sendValue("b", 90, 1, next)
+		time.Sleep(overtakenHold)
+		isLive := func(name string) bool {
+			run := b.read(nameOf(0, name))
+			i, _ := rawclient.Find(run, epoch+80_000)
+			return !run[i-1].Stale()
+		}
+		require.NotEqual(t, isLive(old), isLive(next))
+	})
+}
+
+// The other replica reaches fewer of the targets that the rule sums.
+func TestALeaderThatReachesMoreGetsTheRulesBack(t *testing.T) {
+	xfail.Always(t, "nothing shows which replica's rules have more of their input, so the one that filled in goes on leading")
+	synctest.Test(t, func(t *testing.T) {
+		b, rule := newBench(t), "job:up:sum"
+		b.run()
+		for second := int64(0); second <= 600; second += 15 {
+			if b.sleepUntil(second); second < 60 || second > 90 {
+				b.sendValue("a", second, 3, rule)
+			}
+			b.sendValue("b", second, 2, rule)
+		}
+		time.Sleep(overtakenHold)
+		require.Contains(t, b.read(nameOf(0, rule)), rawclient.Sample{T: epoch + 600_000, F: 3})
+	})
+}
+
+func TestAYoungRecordedHistogramOutwaitsALateQueue(t *testing.T) {
+	xfail.OnRequest(t, "a histogram that is new to the leader waits 10 s for it, so a later queue leaves its first evaluation with values of both")
+	synctest.Test(t, func(t *testing.T) { modelStories()["a request of the rules hangs"].run(t, 26) })
 }

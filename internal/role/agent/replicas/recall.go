@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -17,7 +18,7 @@ import (
 
 // What an earlier process knew of a target is found again in the store. Before a replica's first samples of a target are judged,
 // all its series are read around their time. That shows which scrapes have been taken (scrape.go), which cuts may be
-// yet to make (changes.go), and at which moments the last leader scraped (owner.go).
+// yet to make (changes.go), at which moments the last leader scraped (owner.go), and whether it is several targets (siblings.go).
 
 const (
 	// recallFor is how long before its end, besides three intervals, a process can have had a cut to make.
@@ -41,6 +42,15 @@ type relics struct {
 	turns []turning
 	up    []rawclient.Sample
 	steps map[step]bool
+	// ups are the `up` series that have not ended.
+	ups []labels.Labels
+	// openings has the first times of the longest series of each metric.
+	openings map[string]opening
+}
+
+type opening struct {
+	length int
+	times  [shortestRun]int64
 }
 
 // step has the times of a live sample, and of one just before it in its series.
@@ -99,6 +109,9 @@ func (f *Filter) recallOne(ctx context.Context, r *recall, e *entry) error {
 	interval, narrower := e.target.every(), e.target.matchers()
 	f.mu.Unlock()
 	found, err := f.readTarget(ctx, e.labels, narrower, e.rest[0].T, interval)
+	if own := found.interval(); err == nil && interval != 0 && own != 0 && !alike(own, interval) { // It was the group's, so young series passed for old.
+		found, err = f.readTarget(ctx, e.labels, narrower, e.rest[0].T, own)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err == nil {
@@ -117,12 +130,18 @@ func (f *Filter) recallOne(ctx context.Context, r *recall, e *entry) error {
 // inherit takes in what the store has of an entry's target. The caller holds mu.
 func (f *Filter) inherit(e *entry, found relics) {
 	g, t, now := e.group, e.target, f.now()
+	if len(found.ups) > 1 { // The slower ones may be an interval from sending theirs.
+		for _, up := range found.ups {
+			g.noteUp(up, now)
+		}
+	}
 	// Whatever else is in the store by the time of a later read, this process has stored, and knows of.
 	first := t.relics == nil
 	if first {
 		t.relics, t.began = map[int64]*fate{}, f.env.Clock().UnixMilli()
 		t.probe, t.hasPast = new(track), len(found.up) > 0 && (!g.inherited || g.doubtFrom != 0)
 		t.probe.learn(t, e.rest[0].T, found.up)
+		t.stamped = found.stamped()
 		if !t.steady && !t.several && t.probe.storedGap > 0 {
 			t.interval, t.steady = int64(t.probe.storedGap), true
 		}
@@ -185,7 +204,7 @@ func (f *Filter) readTarget(ctx context.Context, of labels.Labels, narrower []*l
 		return found, err
 	}
 	defer q.Close()
-	found.taken, found.steps = map[int64]*fate{}, map[step]bool{}
+	found.taken, found.steps, found.openings = map[int64]*fate{}, map[step]bool{}, map[string]opening{}
 	var it chunkenc.Iterator
 	var run []rawclient.Sample
 	set := q.Select(ctx, false, nil, append(f.selectorOf(of), narrower...)...)
@@ -221,6 +240,12 @@ func (r *relics) add(series labels.Labels, run []rawclient.Sample, interval int6
 	if isUpSeries(series) && len(run) > len(r.up) {
 		r.up = slices.Clone(run)
 	}
+	if isUpSeries(series) && len(run) > 0 && !run[len(run)-1].Stale() {
+		r.ups = append(r.ups, series)
+	}
+	if name := familyName(series); len(run) >= shortestRun && len(run) > r.openings[name].length {
+		r.openings[name] = opening{len(run), [shortestRun]int64(rawclient.Times(run[:shortestRun]))}
+	}
 	family, inFamily := familyOf(series)
 	before, began := noPoint, 0
 	for i, s := range run {
@@ -244,6 +269,30 @@ func (r *relics) add(series labels.Labels, run []rawclient.Sample, interval int6
 		}
 		before = before.then(s)
 	}
+}
+
+// interval returns the newest gap that the target's only `up` has kept to, or 0.
+func (r *relics) interval() int64 {
+	for i := len(r.up) - 1; i >= runOfGaps && len(r.ups) == 1; i-- {
+		if last := r.up[i].T - r.up[i-1].T; alike(last, r.up[i-1].T-r.up[i-2].T) && alike(last, r.up[i-2].T-r.up[i-3].T) {
+			return last
+		}
+	}
+	return 0
+}
+
+// stamped returns the metrics whose samples have none of the times of the target's only `up`, though that has gone on past them.
+func (r *relics) stamped() (metrics map[string]bool) {
+	isScrape := func(at int64) bool { _, found := rawclient.Find(r.up, at); return found }
+	for name, o := range r.openings {
+		if len(r.ups) == 1 && o.times[1] < r.up[len(r.up)-1].T && r.up[0].T < o.times[shortestRun-2] && !slices.ContainsFunc(o.times[:], isScrape) {
+			if metrics == nil {
+				metrics = map[string]bool{}
+			}
+			metrics[strings.Clone(name)] = true
+		}
+	}
+	return metrics
 }
 
 // takeWhole finds the scrapes that were taken whole: those that have `up`, or go on from one that has in a series that is not new.

@@ -17,14 +17,18 @@ import (
 // The leader's sample before it is all that a 2xx needs. So a request that has that much is answered, and the filter retries it
 // in the sender's stead. It goes on waiting, and is judged as if it were still held.
 
-// isStoodFor reports whether an earlier stored sample lets some that wait be acknowledged.
+// isStoodFor reports whether an earlier stored sample lets some that wait be acknowledged. Scraped ones make no cycle, and stay held.
 func (h *hearing) isStoodFor(waiting []rawclient.Sample, p point) bool {
 	reach := h.interval
 	if !h.isRules() { // The gaps of a stamped series are no scrape interval.
 		reach = min(reach, h.target.every())
 	}
-	return !p.Stale() && !p.read && p.by != nobody && p.by != h.from && distance(p, waiting[len(waiting)-1]) <= reach
+	anothers := p.by != nobody && p.by != h.from || p.T == h.track.agreed || p.read && p.by != nobody && !h.group.leads(h.from, p.T)
+	return anothers && !p.Stale() && distance(p, waiting[len(waiting)-1]) <= reach && (h.isRules() || h.isStamped(waiting[0].T))
 }
+
+// isNewest reports whether its replica has sent no later live sample of the series. One that was released must leave the wait of such a sample alone.
+func (e *entry) isNewest() bool { return e.sent[len(e.sent)-1].T >= e.track.cadenceOf(e.from).last }
 
 // release hands the open entries of a request to Run, if that needs none of them stored. It reports whether it has.
 func (f *Filter) release(open []*entry) bool {

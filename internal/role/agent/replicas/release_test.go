@@ -50,6 +50,20 @@ func TestNoRequestIsAnsweredBeforeSomethingStandsForIt(t *testing.T) {
 	})
 }
 
+func TestALeaderThatDiesWithinAnEvaluationDelaysNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errors, requests := "job:errors:sum", "job:requests:sum"
+		b := evaluatedUntil(t, 60, errors, requests)
+		b.sendValue("a", 60, 1, errors)
+		for second := int64(60); second < 180; second += 15 {
+			b.sleepUntil(second)
+			b.sendValue("b", second, 2, errors, requests)
+			require.LessOrEqual(t, time.Now().UnixMilli(), epoch+(second+11)*1000)
+		}
+		require.Len(t, b.read(nameOf(0, requests)), 12)
+	})
+}
+
 func evaluatedUntil(t *testing.T, end int64, names ...string) *bench {
 	b := newBench(t)
 	b.run()
@@ -77,5 +91,32 @@ func TestAStampedSampleThatNothingStandsForIsStoredAtOnce(t *testing.T) {
 			require.EqualValues(t, epoch+(second+7)*1000, time.Now().UnixMilli())
 		}
 		require.Len(t, b.read(nameOf(0, "reading")), 3)
+	})
+}
+
+// All that the new process knows of the leader's last samples is from the store.
+func TestNoRuleOrStampHoldsARequestAfterARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, rule := newBench(t), "instance:load:max"
+		b.sendValue("a", 3, 1, "up")
+		for second := int64(15); second <= 90; second += 15 {
+			b.sleepUntil(second + 10)
+			b.sendValue("a", second+3, 1, "up")
+			b.sendValue("a", second+1, 1, rule)
+			if b.sendValue("b", second+1, 2, rule); second < 90 {
+				b.sendValue("a", second-1, 1, "reading")
+			}
+			b.sendValue("b", second+7, 1, "up")
+		}
+		b.restart()
+		b.run()
+		b.sleepUntil(115)
+		b.sendValue("a", 108, 1, "up")
+		b.sendValue("b", 106, 2, rule)
+		require.EqualValues(t, epoch+115_000, time.Now().UnixMilli())
+		b.sendValue("b", 110, 1, "reading")
+		require.EqualValues(t, epoch+115_000, time.Now().UnixMilli())
+		require.Len(t, b.read(nameOf(0, "reading")), 6)
+		require.Len(t, b.read(nameOf(0, rule)), 6)
 	})
 }

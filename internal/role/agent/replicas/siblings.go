@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
 // A sender may scrape one instance as several targets, as with the kubelet's paths, each at its own moments and interval.
@@ -74,6 +76,23 @@ func (g *group) noteUp(up labels.Labels, now time.Duration) {
 		})
 	}
 	add(up.Copy())
+}
+
+// moveToSiblings gives entries their own targets, if their instance has since turned out to have several. It reports whether any has moved.
+func (f *Filter) moveToSiblings(entries []*entry) (moved bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, e := range entries {
+		if !e.target.several {
+			continue
+		}
+		if own := e.group.targetOf(e.labels); own.among != nil {
+			if e.target, moved = own, true; !e.overdue && e.group.Paired {
+				own.receive(e.from, rawclient.Series{Labels: e.labels, Samples: e.sent}, f.now())
+			}
+		}
+	}
+	return moved
 }
 
 // eachTarget yields all targets of the group.

@@ -54,6 +54,8 @@ type target struct {
 	began           int64
 	probe           *track
 	changesRecalled bool
+	// stamped has the metrics that the read found at other times than those of the scrapes.
+	stamped map[string]bool
 	// cutsDue is when the cuts of the times before began may be judged.
 	cutsDue time.Duration
 	// hasPast means that the read found scrapes of which no record tells.

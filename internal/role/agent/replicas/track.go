@@ -66,7 +66,8 @@ type cadence struct {
 	kept, longer, shorter uint8
 	// uneven means that the interval is not steady, and the last two gaps differ.
 	// ended means that a staleness marker has followed last.
-	uneven, ended bool
+	// rose means that a sample has been above the one before.
+	uneven, ended, rose bool
 	// It has sent no live sample between paused and since, which is the time of its first after the last staleness marker.
 	paused, since int64
 	// level is that of its sample at last, and fell the time of the last that was below the one before.
@@ -136,8 +137,8 @@ type track struct {
 	// From since to newest all samples are live ones of newest.by, and none is further than widest from the next.
 	// If newest is noPoint, the store has no neighbour for any sample from since on.
 	since, widest int64
-	// shared is the last time for which two replicas have both sent a sample.
-	shared int64
+	// shared is the last time for which two replicas have both sent a sample, and agreed the last for which they sent the same.
+	shared, agreed int64
 	// waiting is when a sample of waiter began to wait for the leader. It outlasts a sender's retry.
 	waiting time.Duration
 	waiter  replica
@@ -169,7 +170,7 @@ func (t *track) pace(r replica, sent []rawclient.Sample, of *target) {
 			if level(s) < c.level {
 				c.fell = s.T
 			}
-			c.level = level(s)
+			c.level, c.rose = level(s), c.rose || level(s) > c.level
 		}
 		// Some senders stamp a marker with the moment at which the target went.
 		switch {

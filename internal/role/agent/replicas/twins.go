@@ -154,14 +154,24 @@ func (h *hearing) isStamped(at int64) bool {
 	return !h.target.up.IsEmpty() && h.target.scraperAt(at) == nobody && !h.isRules()
 }
 
-// wasStamped is isStamped for a stored sample. The `up` of one from before this process may have gone to another.
-func (h *hearing) wasStamped(at int64) bool { return at > h.target.began && h.isStamped(at) }
+// wasStamped is isStamped for a stored sample. The `up` of one from before this process went to another, so the store tells.
+func (h *hearing) wasStamped(at int64) bool {
+	if at > h.target.began {
+		return h.isStamped(at)
+	}
+	return h.target.stamped[familyName(h.labels)] && !h.isRules()
+}
 
-// goesOnStamped reports whether a sample continues a stamped series. That a time is no scrape's may only mean that its `up` is late or forgotten.
-// So the series must also have had one time from two replicas, or a gap that scrapes do not have.
+// goesOnStamped reports whether a sample continues a stamped series. A time can pass for a stamp if its `up` is late or forgotten,
+// and a stamp can fall on a scrape's. So unless the store has shown it, that takes a second sign.
 func (h *hearing) goesOnStamped(before point, s rawclient.Sample) bool {
-	offBeat := !inPhase(0, int64(h.track.cadenceOf(h.from).gap), h.target.every())
-	return !s.Stale() && !h.target.several && (h.wasStamped(before.T) || h.isStamped(s.T)) && (h.track.shared != 0 || h.target.steady && offBeat)
+	t, was, is := h.target, h.wasStamped(before.T), h.isStamped(s.T)
+	if s.Stale() || t.several || !was && !is {
+		return false
+	}
+	offBeat := t.steady && !inPhase(0, int64(h.track.cadenceOf(h.from).gap), t.every())
+	hasUp := slices.ContainsFunc(t.lately(scrape{h.from, s.T}), func(f *fate) bool { return f.reported })
+	return was && (before.T <= t.began || is && hasUp) || h.track.shared != 0 || offBeat
 }
 
 // isRules reports whether a rule may have made the series.
@@ -172,6 +182,9 @@ func (h *hearing) isRules() bool {
 // compareTwins takes in a sample whose time another replica's has.
 func (h *hearing) compareTwins(s rawclient.Sample, twin point) {
 	own, theirs := level(s), level(twin.Sample)
+	if own == theirs && s.H == nil {
+		h.track.agreed = s.T
+	}
 	if (own < theirs || own > theirs) && h.isStamped(s.T) { // Neither is so for a NaN.
 		if h.target.plainRules == nil {
 			h.target.plainRules = map[string]bool{}

@@ -98,11 +98,17 @@ func (b *bench) sendValue(replica string, second int64, value float64, names ...
 func TestAFailoverPutsNoResetInARecordedCounter(t *testing.T) {
 	for name, c := range map[string]struct {
 		restartsAt int64
+		counter    string
 		want       []float64
-	}{"it goes on": {1000, []float64{90, 102, 102}}, "it does restart": {87, []float64{90, 0, 0, 15, 15}}} {
+	}{
+		"it goes on":                 {1000, "job:requests_total:sum", []float64{90, 102, 102}},
+		"it does restart":            {87, "job:requests_total:sum", []float64{90, 0, 0, 15, 15}},
+		"its name does not show it":  {1000, "job:requests:sum", []float64{90, 102, 102}},
+		"it turns out to be a gauge": {87, "job:load:sum", []float64{90, 0, 0, 15, 15}},
+	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				b, counter := newBench(t), "job:requests_total:sum"
+				b, counter := newBench(t), c.counter
 				b.run()
 				for second := int64(15); second <= 110; second += 5 {
 					b.sleepUntil(second)

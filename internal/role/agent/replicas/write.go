@@ -46,6 +46,8 @@ type entry struct {
 	waitsAt int64
 	// stoodFor means that the samples which wait can be acknowledged all the same, and released that they have been.
 	stoodFor, released bool
+	// retried is the share's released.
+	retried bool
 	// heeded means that the current round has looked at its samples.
 	heeded bool
 	// judged means that it has had a round, and left is how many samples the last one did not store.
@@ -172,7 +174,7 @@ func (f *Filter) enter(s *share, ids []controlapi.Group, tenures []tenure) []*en
 		}
 		h := hearing{from: s.replica, group: g, target: t, labels: series.Labels, fresh: fresh, partnersDue: f.partnersDue, overdue: s.overdue, cut: s.cut}
 		h.retry = !s.overdue && f.isRetry(g, s.replica, now)
-		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, sent: series.Samples, rest: series.Samples}
+		entries[i] = entry{hearing: h, place: i, metadata: series.Metadata, sent: series.Samples, rest: series.Samples, retried: s.released}
 		pointers = append(pointers, &entries[i])
 	}
 	return pointers
