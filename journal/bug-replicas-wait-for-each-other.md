@@ -44,3 +44,4 @@ With real servers, stamps and rules, at 10 s, `up` was at most 20 s old in one r
 `TestABusyPairKeepsUpInItsRareSeeds` is marked as expected to fail. So is `TestAYoungRecordedHistogramOutwaitsALateQueue`, a seed that shows an [older limit](bug-rules-of-a-pair-mix-buckets.md), and passed before.
 
 **Cost.** A sample that waits without its request is only in memory, outside `--memory`. If the agent and the leader both die within those seconds, the series has a gap of two intervals.
+If the agent alone is killed, and the rest of that evaluation then has to be stored, it has values of both replicas. One of five real runs with two kills each had four such histograms. The model had 2 such samples in 30 seeds, and 1 with the gathering.
