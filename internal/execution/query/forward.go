@@ -34,7 +34,7 @@ func (r *request) forward(ctx context.Context, leaves []fragment.Leaf) bool {
 	}
 	held, _ := r.active.parts.Get(key)
 	answer, replied := forwarder.Forward(ctx, summaries, r.Request, held.fetched)
-	if answer != nil && r.fallsShort(answer.EvaluatedAt) {
+	if answer != nil && (r.fallsShort(answer.EvaluatedAt) || r.missesDelay(answer.AsOf)) {
 		return false
 	}
 	if answer != nil {

@@ -32,6 +32,8 @@ type request struct {
 	offer    func(*render.Chunk)
 	// waited is set once the request has waited for a pane in vain, and patient if it waits for panes that are steadily late.
 	waited, patient bool
+	// askedForRound is set once a ruler's request has done so.
+	askedForRound bool
 	// mayStartAgain is set if the request may end with errRecovered.
 	mayStartAgain bool
 
@@ -195,10 +197,15 @@ func (r *request) instant(ctx context.Context) error {
 		}
 	}
 	// A pane below the floor is evaluated too. If it cannot decide the answer, that is the reason to give, and the next is not worth a wait.
-	if err := r.evaluateInstant(ctx, t); err != nil || !r.fallsShort(t) {
+	switch err := r.evaluateInstant(ctx, t); {
+	case err != nil:
 		return err
+	case r.fallsShort(t):
+		return r.belowFloor(t)
+	case r.missesDelay(r.answer.AsOf):
+		return r.awaitDelay()
 	}
-	return r.belowFloor(t)
+	return nil
 }
 
 func (r *request) evaluateInstant(ctx context.Context, t int64) error {

@@ -55,12 +55,16 @@ func (r *request) awaitsRound() bool {
 		r.prepared.tornUntil.Store(now + tornPause)
 		return false
 	}
+	r.askForRound()
+	return true
+}
+
+func (r *request) askForRound() {
 	for _, l := range r.leaves {
 		if view, ok := l.view.(Confirmer); ok {
 			view.Reconfirm()
 		}
 	}
-	return true
 }
 
 // mostRestarts bounds how often one query starts again.
