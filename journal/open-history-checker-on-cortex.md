@@ -1,16 +1,14 @@
-# Open: a refresh, a count and a long refusal on Cortex
+# Open: a long refusal on Cortex
 
 **Found by** the history checker at a922847, with `-seed 60173 -clusters 7 -until 14m` on 28 cores. Its own clusters took the load average to about 300. No value was wrong, and no sample was lost.
 
 | Fault | How it showed |
 |---|---|
-| `cut the power of a ring under a killed agent` | One graph from summaries ended a step before an answer that had come 1.3 s earlier. Its `as_of` was 40 s old. The ring was still being repaired. |
-| `deal series with no source label to three agents` | 13 answers had a wrong `sources_behind`. Those that the log shows had 2, where 0 or 1 was right. |
 | `scrape through an outage in a rollout` | Raw reads were still refused for lost writes 5 minutes after the outage. The fault before was `replace an agent's machine`, so the leader probably waited for that dead agent. |
 
-**Fix.** None has been tried, and none is traced.
+**Fix.** None has been tried. The run's two other failures are fixed: [a refresh](bug-floor-hidden-by-an-earlier-note.md) and [a count](bug-backlog-outlived-its-end.md).
 
-**Test.** Only the history checker shows these. None has a test of its own.
+**Test.** Only the history checker shows this.
 
 An earlier run, at 0292e33, had 254 faults, 161,390 right answers and none wrong, and lost none of 21,771,127 samples. Three of its 36 clusters failed, for bugs that are fixed:
 [a count](bug-sources-behind-from-another-round.md), [a refusal](bug-new-leader-reopened-a-loss.md) and [omitted warnings](bug-loss-warnings-omitted.md).
