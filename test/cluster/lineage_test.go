@@ -182,3 +182,31 @@ func TestACopyOfTheStoreTakesNoWritesAndGivesNoAnswers(t *testing.T) {
 	}))
 	require.InDelta(t, 8, c.Value("sum(orders)", at, "raw"), 0)
 }
+
+func TestAnEmptiedStoreRefusesItsOwnClients(t *testing.T) {
+	t.Parallel()
+	for name, restarted := range map[string]func(*Cluster) rig.Nodes{
+		"the leader runs on":      func(c *Cluster) rig.Nodes { return c.Nodes().Of("raw") },
+		"the controllers restart": (*Cluster).core,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, at := Start(t, rig.Config{}), pastMinute()
+			c.Write(0, constant("orders", "web", 7, at))
+			store := c.Nodes().Of("raw")[0]
+			c.together(restarted(c), func(disk rig.Disk) error {
+				if disk != store.Disk {
+					return nil
+				}
+				return disk.Wipe()
+			})
+			require.NoError(t, Await("the store names the cause", func() error {
+				status, response := c.Try(c.RawQuery, load.Instant("sum(orders)", at))
+				if status != http.StatusServiceUnavailable || !strings.Contains(response.Error, "check its disk") {
+					return fmt.Errorf("it answers %d: %+v", status, response)
+				}
+				return nil
+			}))
+		})
+	}
+}

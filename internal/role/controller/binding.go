@@ -35,6 +35,7 @@ type bindable interface {
 	CatalogMarkers(context.Context) ([]rawclient.Marker, error)
 	Probe(context.Context) error
 	CheckTenant(ctx context.Context, at plan.Position) error
+	Tell(context.Context, rawclient.Standing) error
 	Syncs() bool
 	Address() string
 }
@@ -120,6 +121,9 @@ func (c *controller) bind(ctx context.Context) error {
 		c.log.Warn("The raw store is from before it was stamped; stamping it again")
 		return store.Stamp(ctx, was.ID, plan.Position(c.now()))
 	case other:
+		if store.Syncs() { // A replica that is starting makes no look, and the store's own APIs must refuse too.
+			_ = store.Tell(ctx, rawclient.Standing{Started: rawclient.AnotherRun})
+		}
 		return wire.Errorf(wire.Unavailable, "the store at --raw-url is refused: %v. Give every node the store that this cluster has written to, and check its disk. "+
 			"If that is gone for good, start the controllers with --replace-store=%s to carry on with this one", rawclient.ErrOtherStore, name)
 	case err != nil:

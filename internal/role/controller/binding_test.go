@@ -80,6 +80,8 @@ func (r *stampedRaw) Stamped(ctx context.Context, id string) error {
 	return nil
 }
 
+func (*stampedRaw) Tell(context.Context, rawclient.Standing) error { return nil }
+
 // bindTo has another replica check the catalog against a store with some stamps and markers.
 func (c *cluster) bindTo(stamps map[string]bool, markers ...rawclient.Marker) error {
 	return c.bindToStore(&stampedRaw{Store: c.raw, stamps: stamps, markers: markers})

@@ -26,6 +26,8 @@ const (
 	standingWait = 20 * time.Second
 	// directWait is how long a write without an agent waits for the leader. It covers an election.
 	directWait = 10 * time.Second
+	// callWait is how long after its start a store without a pulse waits for a leader to call. One looks every second.
+	callWait = 3 * time.Second
 )
 
 // standing keeps the store's own APIs from passing a hole off as whole. The store cannot tell what a restore has taken,
@@ -39,6 +41,8 @@ type standing struct {
 	direct  atomic.Int64
 	// unwatched is set once the store is found to have no pulse with a verdict, until a leader calls.
 	unwatched atomic.Bool
+	// called is set once a controller has called, and expected once one has named another run, which a new store has not had.
+	called, expected atomic.Bool
 	// told is nil until the leader has checked this start.
 	told atomic.Pointer[rawclient.Standing]
 }
@@ -75,7 +79,10 @@ func (s *standing) serveStanding(w http.ResponseWriter, r *http.Request) {
 	} else if told.Started == s.started.UnixMilli() {
 		s.told.Store(&told)
 		s.blocks.adopt(told.DirectKnown)
+	} else if told.Started != 0 {
+		s.expected.Store(true)
 	}
+	s.called.Store(true)
 }
 
 // announce holds writes without an agent until the catalog knows that there are some. Nobody could send them again after a restore,
@@ -115,12 +122,17 @@ func (s *standing) losses() []plan.Loss {
 // doubt says why the store may have a hole, and whether that is likely to pass in seconds.
 func (s *standing) doubt(ctx context.Context) (why string, brief bool) {
 	if s.told.Load() == nil {
-		if s.unwatched.Load() {
+		if s.unwatched.Load() && !s.expected.Load() {
 			return "", false
 		}
 		// A store that no leader watches, or only one of an earlier release, would wait for ever.
 		verdict, err := rawclient.ReadVerdict(ctx, s.store, plan.Position(time.Now().UnixMilli()))
 		if err == nil && !verdict.Given {
+			if !s.called.Load() && time.Since(s.started) < callWait {
+				return "the raw store has just started; retry", true
+			} else if s.expected.Load() {
+				return "the raw store lacks the data that the controllers know it by; check its disk and their log, and retry", true
+			}
 			s.unwatched.Store(true)
 			return "", false
 		} else if err != nil {

@@ -69,6 +69,16 @@ func TestTheStoresOwnAPIWaitsForTheLeader(t *testing.T) {
 		tell(s.started, plan.Loss{State: plan.Open, Unwatched: true})
 		time.AfterFunc(time.Second, func() { tell(s.started) })
 		require.Equal(t, http.StatusOK, ask(s))
+
+		for _, calls := range []time.Duration{time.Second, time.Minute} {
+			s = start(pane.Span{From: 1})
+			time.AfterFunc(calls, func() { tell(s.started.Add(-time.Hour)) })
+			require.Equal(t, calls < callWait, ask(s) == http.StatusServiceUnavailable, "a read that comes before the leader's call")
+			time.Sleep(calls)
+			require.Equal(t, http.StatusServiceUnavailable, ask(s), "the leader knows of a start that this store has no record of")
+			tell(s.started)
+			require.Equal(t, http.StatusOK, ask(s), "it has replaced that store")
+		}
 	})
 }
 

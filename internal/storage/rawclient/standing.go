@@ -20,6 +20,9 @@ const StandingPath = "/terrace/v1/standing"
 // DirectLease is how long after Standing.DirectKnown Terrace's own store goes on taking writes without an agent.
 const DirectLease = 30 * time.Second
 
+// AnotherRun is a Standing.Started that no store has.
+const AnotherRun = -1
+
 // Start tells one run of Terrace's own store from another.
 type Start struct {
 	// Started is by its clock, in Unix milliseconds.
@@ -95,13 +98,13 @@ func (r *Remote) ReadWriters(ctx context.Context, after plan.Position) (map[stri
 	return newest, err
 }
 
-// Tell gives Terrace's own store its standing.
+// Tell gives Terrace's own store its standing. It reaches one without the stamp too, which so learns that it is not a new store.
 func (r *Remote) Tell(ctx context.Context, standing Standing) error {
 	body, err := json.Marshal(standing)
 	if err != nil {
 		return err
 	}
-	resp, err := r.reach(ctx, http.MethodPut, route{pool: r.base, path: StandingPath}, body, http.Header{"Content-Type": {"application/json"}})
+	resp, err := r.reach(unguarded(ctx), http.MethodPut, route{pool: r.base, path: StandingPath}, body, http.Header{"Content-Type": {"application/json"}})
 	if err == nil {
 		discard(resp)
 	}
