@@ -14,3 +14,4 @@ One with no pulse holds them for its first 3 s, or a sender's backlog would arri
 **Cost.** A store that runs with no controller of this release answers its own clients up to 3 s later after a start.
 
 **What remains.** If no controller calls within 3 s, the store passes for a new one until one does. It has nothing else to go by, and a new store must take history before its cluster exists.
+`TestAnEmptiedStoreRefusesItsOwnClientsWithoutAController` shows it, and is expected to fail.

@@ -15,4 +15,5 @@ there are two stores, and every call fails. That is in the client's transport, s
 **Cost.** The first calls after a start of the store or of the node wait for one check by the leader, and for up to 2 s if no controller answers. A node that uses the store makes one call to the controller every 10 s.
 
 **What remains.** While no controller answers, an agent takes a copy for the store, and for up to 10 s after. Refusing would stop all writes whenever the store restarts in an outage of the controllers.
+`TestACopyOfTheStoreTakesNoWritesWithoutAController` shows it, and is expected to fail.
 The same holds for 10 s if the controllers move to a copy while the original runs on. A copy of a whole Cortex ring is not told from it.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/test/fleet/load"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 func constant(name, host string, value float64, at time.Time) prompb.TimeSeries {
@@ -208,5 +209,41 @@ func TestAnEmptiedStoreRefusesItsOwnClients(t *testing.T) {
 				return nil
 			}))
 		})
+	}
+}
+
+func TestAnEmptiedStoreRefusesItsOwnClientsWithoutAController(t *testing.T) {
+	xfail.OnRequest(t, "an emptied store that no controller calls passes for a new one")
+	c, at := Start(t, rig.Config{}), pastMinute()
+	c.Write(0, constant("orders", "web", 7, at))
+	for _, id := range c.IDs("controller") {
+		c.Pause(id)
+	}
+	c.together(c.Nodes().Of("raw"), rig.Disk.Wipe)
+	require.NoError(t, Await("the store starts", func() error { return Ready(c.RawQuery) }))
+	status, _ := c.Try(c.RawQuery, load.Instant("sum(orders)", at))
+	require.Equal(t, http.StatusServiceUnavailable, status)
+}
+
+func TestACopyOfTheStoreTakesNoWritesWithoutAController(t *testing.T) {
+	xfail.OnRequest(t, "while no controller answers, an agent takes a copy of the embedded store for the cluster's")
+	c, at := Start(t, rig.Config{}), pastMinute()
+	store, copied, host, folder := c.Nodes().Of("raw")[0], t.TempDir(), LoopbackAddress(), t.TempDir()
+	startAgent := func(raw string) *rig.Child {
+		return Spawn(t, "agent", "--id", "astray", "--data", folder, "--listen", host+":9201", "--controllers", c.Node(c.IDs("controller")[0]).URL, "--raw-url", raw)
+	}
+	c.Agents[0].Write = "http://" + host + ":9201/api/v1/write"
+	agent := startAgent(c.RawQuery)
+	c.Write(0, constant("orders", "web", 7, at))
+	require.NoError(t, store.Restart(c.Context(), syscall.SIGTERM, func() error { return store.Disk.CopyTo(rig.Disk(copied)) }))
+	require.NoError(t, agent.Stop(syscall.SIGTERM))
+	for _, id := range c.IDs("controller") {
+		c.Pause(id)
+	}
+	Spawn(t, "raw", "--id", store.ID, "--data", copied, "--listen", host+":8500")
+	startAgent("http://" + host + ":8500")
+	for end := time.Now().Add(time.Minute); time.Now().Before(end); time.Sleep(time.Second) {
+		status, _ := c.sendOnce(c.Context(), 0, constant("later", "web", 1, time.Now()))
+		require.NotEqual(t, http.StatusNoContent, status)
 	}
 }

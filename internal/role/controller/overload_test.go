@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // claimAsAnAgent has a client of its own, and gives a call 4 s.
@@ -86,5 +87,14 @@ func TestAnAgentThatIsSlowToMeasureStillCounts(t *testing.T) {
 	serving(t, func(c *cluster) {
 		c.script(func() { c.groups["x"], c.measuringTakes = 100_000, 40*time.Second })
 		require.False(c, ask(c, admin.InstallMethod, summing("x")).Fits)
+	})
+}
+
+func TestAPlanIsNotAdmittedForAnAgentThatCannotBeMeasured(t *testing.T) {
+	xfail.Always(t, "if neither an agent nor its stand-in is measured in a minute, a plan that does not fit is admitted on guessed sizes")
+	serving(t, func(c *cluster) {
+		c.script(func() { c.groups["x"], c.measuringTakes = 100_000, 50*time.Second })
+		planned, err := controlapi.Ask(c.Context(), c.client, admin.InstallMethod, summing("x"))
+		require.False(c, err == nil && planned.Fits)
 	})
 }

@@ -238,6 +238,31 @@ func TestAnAgentThatWasRemovedBeforeTheBackupLeavesNoWarning(t *testing.T) {
 	}
 }
 
+func TestAStoreThatMovesAsItsControllersRestartLeavesNoWarningOfARemovedAgent(t *testing.T) {
+	xfail.Always(t, "a store that moves while no leader runs passes for a restore with its catalog, which voids earlier removals")
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		report := func(seconds int, late ...string) {
+			for range seconds {
+				ask(c, controlapi.Report, controlapi.NodeReport{
+					Node: plan.Node{ID: "g", URL: "http://g", Tier: plan.Aggregator, Budget: 1 << 30}, Shards: []controlapi.ShardReport{{Late: late}},
+				})
+				time.Sleep(time.Second)
+			}
+		}
+		report(3, "b")
+		ask(c, admin.DrainMethod, admin.DrainRequest{Node: "b", Action: admin.Remove})
+		report(60)
+		c.stop(replicas...)
+		raw.locked(func() { raw.follows = raw.started.UnixMilli() })
+		raw.restoreFresh()
+		start()
+		raw.sign(rawclient.Whole, "a")
+		report(60)
+		require.NoError(c, raw.read(c.Context()))
+		require.Empty(c, raw.reader.Losses())
+	})
+}
+
 func TestAStoreThatWasStoppedCleanlyLeavesNoWarningOfADeadAgent(t *testing.T) {
 	for _, origin := range []durable.Origin{{Folder: "first", Boot: "second"}, {Folder: "moved", Boot: "first"}} {
 		withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
