@@ -292,6 +292,41 @@ func TestAnAgentThatIsUpgradedDuringALossSendsLateSamplesAgain(t *testing.T) {
 	})
 }
 
+func TestAnAgentThatIsUpgradedBeforeALossIsAnnouncedSendsLateSamplesAgain(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		lacking, late := w.backUp(), point("late", "one", ago(9*time.Hour), 1)
+		h.write(late)
+		pass(time.Second)
+		w.restore(lacking)
+		h.write(point("x", "one", now(), 1)) // It has not looked yet.
+		h.stop()
+		require.NoError(t, agent.ForgetArrivals(h.disk.Mount(nil)))
+		w.locked(func() { w.losses = []rawclient.Notice{{Arrived: pane.Span{From: w.start, To: now()}}} }) // The leader has just found it.
+		h.boot()
+		pass(10 * time.Second)
+		w.announce(w.start)
+		pass(2 * time.Minute)
+		w.requireHolds(late)
+	})
+}
+
+func TestAnAgentThatHasNotWrittenSinceItsUpgradeMissesItsLastMarker(t *testing.T) {
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		lacking, sample := w.backUp(), point("x", "one", now(), 1)
+		h.write(sample)
+		h.stop()
+		require.NoError(t, agent.ForgetArrivals(h.disk.Mount(nil)))
+		h.boot()
+		pass(15 * time.Second)
+		w.restore(lacking)
+		pass(2 * time.Minute)
+		w.requireHolds(sample)
+	})
+}
+
 func TestAnAgentThatHasRefilledItsDiskSendsLateSamplesAgain(t *testing.T) {
 	onBothStores(t, func(t *testing.T, w *world) {
 		h := w.host("a")

@@ -264,11 +264,10 @@ func (w *writer) completeArrivals(ctx context.Context, position plan.Position) e
 	for _, m := range markers {
 		a.addCopied(int64(m.Position), pane.Set(m.Changed).Subtract(pane.Set(liveAt(pane.Span{From: int64(m.Position), To: int64(m.Position)}))))
 	}
-	lost := position > from && !rawclient.HasMarker(markers, position)
-	if lost {
+	if position > from {
 		a.add(nil, nil, []rawclient.Marker{{Position: position}})
 	}
-	if lost || w.mayHaveHole(ctx) {
+	if position > from && !rawclient.HasMarker(markers, position) || w.mayHaveHole(ctx) {
 		a.addCopied(now, pane.Set(pane.Span{From: int64(from), To: now}))
 	}
 	a.Complete = true
@@ -277,11 +276,13 @@ func (w *writer) completeArrivals(ctx context.Context, position plan.Position) e
 
 // mayHaveHole reports whether the member's markers may be incomplete, though the last is there: an earlier release writes on after a loss.
 func (w *writer) mayHaveHole(ctx context.Context) bool {
-	if w.intake.shared { // Most of its notices are of one replica, which hides nothing.
-		return w.gate != nil && w.gate.Whole(ctx, rawclient.RingOf(w.store, w.member), 0) != nil
+	if !w.intake.shared { // Most of a foreign store's notices are of one replica, which hides nothing.
+		_, notices, err := rawclient.ReadNotices(ctx, w.store, w.member, plan.Position(w.wall.now()-noticeAge))
+		if err != nil || slices.ContainsFunc(notices, func(n rawclient.Notice) bool { return !n.IsBlank() }) {
+			return true
+		}
 	}
-	_, notices, err := rawclient.ReadNotices(ctx, w.store, w.member, plan.Position(w.wall.now()-noticeAge))
-	return err != nil || slices.ContainsFunc(notices, func(n rawclient.Notice) bool { return !n.IsBlank() && !n.OnlyAsks() })
+	return w.gate != nil && w.gate.Whole(ctx, rawclient.RingOf(w.store, w.member), 0) != nil // A notice comes some time after its loss.
 }
 
 func byPosition(a, b rawclient.Marker) int { return cmp.Compare(a.Position, b.Position) }

@@ -51,6 +51,56 @@ func TestACopyOfTheStoreIsWarnedOfUntilEachAgentHasLooked(t *testing.T) {
 	}
 }
 
+func TestAfterBothAreRestoredAReceiptCountsOnlyIfItsAgentHadAMarkerToMiss(t *testing.T) {
+	enrol := func(c *cluster, r controlapi.EnrolRequest) {
+		r.Agent, r.URL = "c", "c"
+		ask(c, controlapi.Enrol, r)
+	}
+	for name, story := range map[string]struct {
+		old          bool
+		again        controlapi.EnrolRequest
+		resend, warn bool
+	}{
+		"it had":                   {again: controlapi.EnrolRequest{ClaimsFirst: true}},
+		"it is emptied":            {again: controlapi.EnrolRequest{ClaimsFirst: true, Empty: true}, resend: true, warn: true},
+		"it is of an old release":  {old: true, resend: true, warn: true},
+		"it is upgraded afterward": {old: true, again: controlapi.EnrolRequest{ClaimsFirst: true}, resend: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+				enrol(c, controlapi.EnrolRequest{ClaimsFirst: !story.old, Claim: []plan.Source{"host=c"}})
+				time.Sleep(10 * time.Second)
+				c.stop(replicas...)
+				raw.restoreFresh()
+				start()
+				enrol(c, story.again)
+				resend := false
+				for range 120 {
+					raw.sign(rawclient.Whole, "a", "b", "c")
+					time.Sleep(time.Second)
+					resend = resend || slices.ContainsFunc(c.state().Catalog().Losses, func(l plan.Loss) bool { return !l.Unwatched })
+				}
+				require.NoError(t, raw.read(t.Context()))
+				require.Equal(t, story.resend, resend)
+				require.Equal(t, story.warn, len(raw.reader.Losses()) > 0)
+			})
+		})
+	}
+}
+
+func TestARestoredCatalogVouchesForNoOwnerUntilAgentsHaveLooked(t *testing.T) {
+	withLossyRaw(t, func(c *cluster, raw *lossyRaw, start func()) {
+		owns := controlapi.OwnsRequest{Member: "a", Epochs: []controlapi.Epoch{{Source: "host=a", Number: 1}}}
+		c.stop(replicas...)
+		raw.restoreFresh()
+		start()
+		require.False(t, ask(c, controlapi.Owns, owns))
+		raw.sign(rawclient.Whole, "a", "b")
+		time.Sleep(time.Minute)
+		require.True(t, ask(c, controlapi.Owns, owns))
+	})
+}
+
 func TestAgentsLookAfterTheStoresMachineHasRestarted(t *testing.T) {
 	withLossyRaw(t, func(c *cluster, raw *lossyRaw, _ func()) {
 		raw.locked(func() { raw.origin.Boot = "second" })

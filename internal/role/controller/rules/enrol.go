@@ -82,8 +82,9 @@ func (s *State) Enrolled(name string, claimed []plan.Source) controlapi.EnrolRep
 }
 
 // Owns reports whether a member owns each source at the given epoch. If so, no other has written it since that began.
+// A catalog that may have lost claims cannot tell.
 func (s *State) Owns(r controlapi.OwnsRequest) bool {
-	return !slices.ContainsFunc(r.Epochs, func(e controlapi.Epoch) bool {
+	return !s.head.Catalog.MayLackClaims() && !slices.ContainsFunc(r.Epochs, func(e controlapi.Epoch) bool {
 		src := s.sources[e.Source]
 		return src == nil || src.Owner != r.Member || src.Epoch != e.Number
 	})
@@ -130,6 +131,11 @@ func (c *Change) admit(r controlapi.EnrolRequest) string {
 	}
 	m.Member = plan.Member{Name: name, Agent: r.Agent, URL: r.URL}
 	m.Region, m.Budget, m.Machine = r.Region, r.Budget, cmp.Or(r.Machine, m.Machine)
+	if hasClaims := c.Current() && len(c.sourcesOfMember[name]) > 0; hasClaims && r.Empty {
+		m.Wiped = c.now
+	} else if hasClaims && r.ClaimsFirst && !m.ClaimsFirst {
+		m.Renewed = c.now
+	}
 	m.ClaimsFirst = m.ClaimsFirst || r.ClaimsFirst
 	m.Heard, m.Checked, m.Lapsed, m.Stopped = c.head.Age, c.head.Age, 0, 0
 	if r.Empty && c.Current() && !slices.ContainsFunc(c.sourcesOfMember.sorted(name), func(s plan.Source) bool {

@@ -105,6 +105,8 @@ type member struct {
 	Stopped int64 `cbor:",omitempty"`
 	// Empty is when it last enrolled on an empty disk while it held no claim, and so could not learn what it had written.
 	Empty plan.Position `cbor:",omitempty"`
+	// Wiped is when it last enrolled on an empty disk with claims, and Renewed when it first enrolled with ClaimsFirst and had some. Each may be 0.
+	Wiped, Renewed int64 `cbor:",omitempty"`
 	// CutOff is the serial of its last renewal before its lease was last taken from it, or 0.
 	CutOff int64 `cbor:",omitempty"`
 	// ClaimsFirst stays set once an enrolment has had it, so that a stolen key cannot pass for an earlier release's.
