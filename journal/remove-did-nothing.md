@@ -12,6 +12,7 @@ A removal after the loss began ends no warning, since that agent may have had th
 The independent check of the fix restored the catalog too, from between a removal and that agent's return, and read 22 of 42 with no warning. A removal now counts only if the catalog has not gone back since.
 A store that starts on a copy of its folder while no controller runs counts as that too, since the catalog may have been restored with it. Answers then warn of such an agent, as they did before this fix.
 Keeping removals through such a start was tried. `test/known/nodes/moved-store-warns-of-a-removed-agent.py` then holds, but the test's case with a restored catalog loses its warning: the two leave the same files.
+`TestAStoreThatMovesAsItsControllersRestartLeavesNoWarningOfARemovedAgent` shows it quickly, and is expected to fail.
 Asking whether the controller's own folder is a copy would not part them, since a snapshot of its disk passes for the folder. A needless warning is better than a missing one, so that script stays open.
 
 **Tests.** `TestAnAgentThatWasRemovedBeforeTheBackupLeavesNoWarning` in `internal/role/controller`, and `TestAMemberIsRemovedByTheNameThatStatusLists` in its `rules`.
