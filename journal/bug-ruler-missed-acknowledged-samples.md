@@ -11,7 +11,7 @@ From 45 s after its time it does not wait, so a stalled tier does not hold up ea
 
 **Not chosen.** Demanding every write up to the request. A group's rules run one after another, and each would wait for a round of its own.
 
-**What is left.** A write that is acknowledged over 29 s after the time, and before the request, can still be missed. `max_lag=0` avoids that.
+**What is left.** A write that is acknowledged over 29 s after the time, and before the request, can still be missed. `max_lag=0` avoids that. `TestARulerWithALongerDelayGetsTheWritesOfAllOfIt` is marked as expected to fail.
 
 **Test.** `TestARulersAnswerReflectsTheWritesOfItsDelay` in `internal/execution/query`. The finder's script had 62 wrong points of 588 in six runs before, one of which had none, and none of 580 in six runs after.
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // inRounds is ticking with a round at 3,620 s, and the next at some later second.
@@ -38,4 +39,14 @@ func TestARulersAnswerReflectsTheWritesOfItsDelay(t *testing.T) {
 	require.Equal(t, []any{FromRaw, 3600, 0}, w.ask(3645, rule), "the group's other rules")
 	rule.Origin = FromSummary
 	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3645, rule))
+}
+
+func TestARulerWithALongerDelayGetsTheWritesOfAllOfIt(t *testing.T) {
+	xfail.Always(t, "a ruler's answer can lack a write that was acknowledged over 29 s after its time")
+	w := &inRounds{newTicking(t), 3635}
+	w.answerer, w.clock = New(w, w, Limits{}, nil), 3_660_000
+	answer, err := w.answerer.Query(t.Context(), Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true, MaxLag: DefaultMaxLag})
+	require.NoError(t, err)
+	defer answer.Close()
+	require.GreaterOrEqual(t, answer.AsOf, int64(3_660_000))
 }
