@@ -69,24 +69,40 @@ func (r Ring) hidden(next Ring, found roll, s Sighting) (thinned int64, _ pane.S
 	if thinned <= max(s.Now-retained, 0) {
 		return 0, nil
 	}
-	if !slices.ContainsFunc(s.Machines, isStalled) {
+	if !slices.ContainsFunc(s.Machines, r.isStalled) {
 		return thinned, nil
 	}
 	return 0, pane.Set(pane.Span{From: max(s.Now-mendable, 1), To: s.Now})
 }
 
-func isStalled(m rawclient.Machine) bool {
-	return m.Tally != nil && m.Tally.Compacted != 0 && m.Started+m.Uptime.Milliseconds()-m.Tally.Compacted > stalledAfter
+// unmergedAt returns the Unmerged that follows t's, for a machine with a new tally.
+func (t Tally) unmergedAt(at int64, m rawclient.Machine) int64 {
+	own := m.Started + m.Uptime.Milliseconds() - m.Tally.Compacted - m.Tally.Age.Milliseconds()
+	switch {
+	case m.Tally.Compacted == 0:
+		return 0
+	case m.Tally.Compacted != m.Started, at-t.At > rebootTakes: // If it was away for long, another has had its work.
+		return own
+	default:
+		return max(own, t.Unmerged+at-t.At)
+	}
+}
+
+func (r Ring) isStalled(m rawclient.Machine) bool {
+	return m.Tally != nil && m.Tally.Compacted != 0 && r.Machines[m.Address].Tally.Unmerged+m.Tally.Age.Milliseconds() > stalledAfter
 }
 
 // obscured returns the next Ring.Stalled and Ring.Obscured. thinned says that two replicas lack the samples that agents cannot send again.
 func (r Ring) obscured(s Sighting, thinned bool) (stalled int64, _ pane.Span) {
-	// A restart hides a stall for an hour, and does not end it.
+	// A restart does not end a stall.
 	doubtful := func(m rawclient.Machine) bool {
-		return m.Tally == nil && !m.Silent || m.Tally != nil && m.Tally.Compacted == m.Started
+		if m.Silent {
+			return s.Now-r.Machines[m.Address].Tally.At <= rebootTakes
+		}
+		return m.Tally == nil || m.Tally.Compacted == m.Started
 	}
 	switch stalled = r.Stalled; {
-	case slices.ContainsFunc(s.Machines, isStalled):
+	case slices.ContainsFunc(s.Machines, r.isStalled):
 		stalled = cmp.Or(stalled, s.Now)
 	case len(s.Machines) == 0 || slices.ContainsFunc(s.Machines, doubtful):
 		return stalled, r.Obscured

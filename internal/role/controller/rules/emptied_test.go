@@ -216,6 +216,43 @@ func TestAnswersWarnOfOldSamplesIfTheCompactorStallsForHours(t *testing.T) {
 	require.False(t, w.Catalog().Losses[0].Samples().Has(r.now-45*int64(hour)), "ingesters have those")
 }
 
+func TestACompactorThatKeepsRestartingIsSeenToStall(t *testing.T) {
+	for name, c := range map[string]struct {
+		// up and down are the minutes of each run and between two. A run gets through its work after so many, or never.
+		up, down, works int64
+		warned          bool
+	}{
+		"it never gets through":       {30, 0, 99, true},
+		"it dies at once":             {3, 2, 99, true},
+		"it gets through in each run": {30, 0, 2, false},
+		"it is away for hours":        {30, 180, 2, false},
+	} {
+		r, w := newTallied(), newWorld(t)
+		began := r.now
+		for minute := range int64(12 * 60) {
+			r.now = began + minute*60*second
+			for i, m := range r.machines {
+				r.machines[i].Uptime = time.Duration(r.now-m.Started) * time.Millisecond
+				r.machines[i].Tally = &rawclient.Tally{Name: "replica-" + m.Address, Compacted: r.now}
+			}
+			m, age := &r.machines[0], minute%(c.up+c.down)
+			if m.Started, m.Uptime = r.now-age*60*second, time.Duration(age)*time.Minute; age >= c.up {
+				*m = rawclient.Machine{Address: m.Address, Silent: true}
+			} else if m.Silent = false; age < c.works {
+				m.Tally.Compacted = m.Started
+			}
+			r.run(1)
+			w.now = r.now
+			w.do(func(c *Change) { c.SaveRing(0, r.Ring) })
+			if !c.warned {
+				require.Zero(t, r.Stalled, name)
+			} else if minute == 5*60 {
+				requireWarned(t, w, began-55*int64(hour))
+			}
+		}
+	}
+}
+
 func TestAnAgentThatIsAwayAsAReplicaLosesItsDiskIsWarnedOf(t *testing.T) {
 	xfail.Always(t, "if only the replica that lost its disk knew that another had missed a write, reads can lack it until its agent is back")
 	r, w := newTallied(), newWorld(t)

@@ -30,6 +30,8 @@ type Tally struct {
 	Intact bool `cbor:",omitempty"`
 	// Stocked means that it has a block.
 	Stocked bool `cbor:",omitempty"`
+	// Unmerged is how long its compactor had gone without getting through its work at the time At, over all its starts.
+	Unmerged int64 `cbor:",omitempty"`
 }
 
 // tally returns the ring with each replica set behind that another has failed to write to, though it may never have been silent.
@@ -47,6 +49,7 @@ func (r Ring) tally(s Sighting, earlier []plan.Loss) (_ Ring, exposed pane.Spans
 		}
 		before, at := known.Tally, s.Now-m.Tally.Age.Milliseconds()
 		known.Tally.Name, known.Tally.Failed, known.Tally.At, known.Tally.Of = m.Tally.Name, m.Tally.Failed, at, m.Started
+		known.Tally.Unmerged = before.unmergedAt(at, m)
 		if r.Machines[m.Address] = known; before.At == 0 {
 			continue
 		}
