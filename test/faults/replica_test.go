@@ -3,9 +3,11 @@ package faults
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -65,6 +67,32 @@ func loseDiskAfterMiss(t *testing.T, balanced bool) {
 	// Until now a read may always have asked the one replica that had everything.
 	ring.Kill(0)
 	require.NoError(t, cluster.Await("reads go on without it", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+}
+
+// A replica that has yet to be upgraded refuses a native histogram of over 16 KiB, which the other two have acknowledged.
+func TestAReplicaOfAHalfUpgradedRingGetsItsLargeHistogramsBack(t *testing.T) {
+	t.Parallel()
+	const limit, buckets = "-validation.max-native-histogram-size-bytes=", 3000
+	ring := cortextest.Start(t)
+	c := cluster.Start(t, rig.Config{Args: []string{"--raw-url", ring.Direct.URL, "--raw-write-url", ring.Direct.WriteURL}})
+	at := time.Now().Add(-time.Minute)
+	want := writeHosts(c, "small", at) + 1
+	ring.Kill(2)
+	c.Write(0, prompb.TimeSeries{
+		Labels: []prompb.Label{{Name: "__name__", Value: "c"}, {Name: "host", Value: "large"}},
+		Histograms: []prompb.Histogram{{
+			Count: &prompb.Histogram_CountFloat{CountFloat: buckets / 2}, ZeroCount: &prompb.Histogram_ZeroCountFloat{}, Schema: 8, Timestamp: at.UnixMilli(),
+			PositiveSpans: []prompb.BucketSpan{{Length: buckets}}, PositiveCounts: slices.Repeat([]float64{0.5}, buckets),
+		}},
+	})
+	ring.AddFlags(limit + "16384")
+	ring.Restart(2)
+	ring.AddFlags(limit + "2097152")
+	ring.LoseDisk(0)
+	ring.Restart(0)
+	require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+	ring.Kill(1)
+	require.NoError(t, cluster.Await("reads go on without the one that had it", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
 }
 
 func TestADirectWriteThatCortexLosesIsWarnedOf(t *testing.T) {

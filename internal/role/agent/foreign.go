@@ -111,7 +111,9 @@ func (f *foreign) send(ctx context.Context, b *batch, markers []rawclient.Marker
 // push has the store decide on a batch's samples. checked means that conflicts have been ruled out.
 func (f *foreign) push(ctx context.Context, b *batch, checked bool) (err error) {
 	series, unsafe := b.series, []rawclient.Refusal(nil)
-	if !b.again {
+	if b.again {
+		ctx = rawclient.Again(ctx)
+	} else {
 		if err := f.types.list(ctx, series); err != nil {
 			return err
 		}

@@ -306,7 +306,7 @@ func (r *resender) mend(ctx context.Context, lost map[int]pane.Spans) (refused m
 		}
 	}
 	if len(r.rest.series) > 0 {
-		r.opts.Log.Warn("the raw store has no room for some series that it may have lost; they will be sent once it has", "series", len(r.rest.series))
+		r.opts.Log.Warn("the raw store has no room for some series that it may have lost, or too few replicas take their histograms; they will be sent once that changes", "series", len(r.rest.series))
 		return nil, errNoRoom
 	}
 	return r.rest.refused, nil

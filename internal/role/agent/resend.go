@@ -22,14 +22,14 @@ import (
 // resendBytes is the size of the batches that are sent again.
 const resendBytes = 1 << 20
 
-var errNoRoom = errors.New("the raw store has no room for some series")
+var errNoRoom = errors.New("the raw store cannot take some series yet")
 
 // rest is what is left of a resend, and which losses it was for.
 type rest struct {
 	// starts has, by ring, when the first of the lost writes arrived. notices are the resender's at that time.
 	starts  map[int]int64
 	notices map[noticeID]bool
-	// series are the hashes of those that the store had no room for.
+	// series are the hashes of those that the store cannot take yet.
 	series map[uint64]bool
 	// refused has the rings that would not take a sample back, or could not be sent one.
 	refused map[int]bool
@@ -178,7 +178,7 @@ func (r *resender) sendAgain(ctx context.Context, ring int, series []rawclient.S
 	}
 	for _, refusal := range refusals {
 		switch {
-		case refusal.AtSeriesLimit():
+		case refusal.MayLast():
 			r.rest.series[series[refusal.Series].Labels.Hash()] = true
 		case refusal.ForNow:
 			return fmt.Errorf("the raw store cannot take them yet: %s", refusal.Cause)

@@ -246,7 +246,7 @@ func (a *Agent) repeat(ctx context.Context, series []rawclient.Series) (err erro
 	if series, err = (&resender{Agent: a}).spareMixed(ctx, series); err != nil || len(series) == 0 {
 		return err
 	}
-	ctx, cancel := a.attempt(ctx, timeoutFor(countSamples(series)))
+	ctx, cancel := a.attempt(rawclient.Again(ctx), timeoutFor(countSamples(series)))
 	defer cancel()
 	if remote, ok := a.opts.Raw.(*rawclient.Remote); ok {
 		_, err = remote.WriteChecked(ctx, series, rawclient.Encode(series))

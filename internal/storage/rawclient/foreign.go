@@ -61,6 +61,8 @@ var ErrMarkerRefused = errors.New("the raw store refused marker")
 
 const tooLarge = "the raw store, or a proxy before it, takes no request as large as this sample; raise its limit on bodies"
 
+const storeSays = "the raw store says: "
+
 const atIngesterLimit = "an ingester of the raw store is at its series limit"
 
 // Some 400s are about a store's present state, not about the data. With overloaded the whole request fails,
@@ -72,8 +74,6 @@ var (
 	// Cortex takes a whole push back, with a 500, if one of its series finds an ingester full.
 	ingesterFull = regexp.MustCompile(`^[^"{]*ingesters's max series limit reached`)
 	early        = regexp.MustCompile(`too far in the future|timestamp too new`)
-	// Replicas have different limits on a histogram's size while they are upgraded, so one alone may show what the others refuse.
-	oversized = regexp.MustCompile(`native histogram size \d+ bytes exceeds limit`)
 )
 
 func newForeign(store storage.Queryable, send func(context.Context, []Series) error) *foreign {
@@ -250,7 +250,7 @@ func (f *foreign) try(ctx context.Context, series []Series) (cause string, err e
 	}
 	switch status.status {
 	case http.StatusBadRequest, http.StatusConflict, http.StatusUnprocessableEntity:
-		return "the raw store says: " + status.text, nil
+		return storeSays + status.text, nil
 	case http.StatusRequestEntityTooLarge:
 		return tooLarge, nil
 	case http.StatusInternalServerError:
@@ -276,6 +276,8 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 	}
 	cause, err := f.try(ctx, a.series)
 	switch {
+	case cause == storeSays+unevenLimit:
+		return refuseForNow(a, unevenLimit), nil
 	case (cause == tooLarge || says(cause, oversized)) && a.samples() > 1:
 		return f.settleEach(ctx, a.halves()...)
 	case says(cause, oversized):

@@ -84,7 +84,7 @@ func Dial(cfg Config) (*Remote, error) {
 			r.machines = append(r.machines, m)
 		}
 		r.foreign = newForeign(r.withMarkers(), func(ctx context.Context, series []Series) error {
-			resp, err := r.post(ctx, route{pool: write}, Encode(series), "X-Prometheus-Remote-Write-Version")
+			resp, err := r.push(ctx, write, Encode(series))
 			if err != nil {
 				return err
 			}
