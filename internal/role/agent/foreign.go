@@ -225,7 +225,7 @@ func (f *foreign) readBack(ctx context.Context, b *batch) error {
 	if live {
 		span.To = rawclient.EndOfTime
 	}
-	held, err := rawclient.Compare(ctx, f.Store, doubtful, span, live)
+	held, err := rawclient.CompareAfar(ctx, f.Store, doubtful, span, live)
 	for i, h := range held {
 		if live && h.Newest > doubtful[i].Samples[0].T {
 			b.overtaken = coarsen(b.overtaken.Union(clusters(doubtful[i : i+1])))

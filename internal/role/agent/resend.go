@@ -203,7 +203,7 @@ func (r *resender) spareMixed(ctx context.Context, all []rawclient.Series) ([]ra
 	}
 	ctx, cancel := r.attempt(ctx, attemptTimeout)
 	defer cancel()
-	held, err := rawclient.Compare(ctx, r.opts.Raw, mixed, rawclient.Hull(mixed), false)
+	held, err := rawclient.CompareAfar(ctx, r.opts.Raw, mixed, rawclient.Hull(mixed), false)
 	if err != nil {
 		return nil, err
 	}

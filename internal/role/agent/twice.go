@@ -232,7 +232,7 @@ func (a *Agent) isQuick(ctx context.Context, source plan.Source, times pane.Span
 func (a *Agent) repeatLacked(ctx context.Context, series []rawclient.Series) error {
 	reading, cancel := a.attempt(ctx, timeoutFor(countSamples(series)))
 	defer cancel()
-	held, err := rawclient.Compare(reading, a.opts.Raw, series, rawclient.Hull(series), false)
+	held, err := rawclient.CompareAfar(reading, a.opts.Raw, series, rawclient.Hull(series), false)
 	if err != nil {
 		return err
 	}

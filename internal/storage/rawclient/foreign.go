@@ -197,7 +197,7 @@ func (f *foreign) dropConflicts(ctx context.Context, all attempt) (attempt, []Re
 	}
 
 	span, learn := f.spanToRead(doubtful.series)
-	held, err := Compare(ctx, f.store, doubtful.series, span, learn)
+	held, err := CompareAfar(ctx, f.store, doubtful.series, span, learn)
 	if err != nil {
 		return attempt{}, nil, fmt.Errorf("checking a write against stored samples: %w", err)
 	}
@@ -289,7 +289,7 @@ func (f *foreign) settle(ctx context.Context, a attempt) ([]Refusal, error) {
 	case cause == "":
 		return nil, err
 	}
-	held, err := Compare(ctx, f.store, a.series, Hull(a.series), false)
+	held, err := CompareAfar(ctx, f.store, a.series, Hull(a.series), false)
 	if err != nil {
 		return nil, fmt.Errorf("reading back a refused write (%s): %w", cause, err)
 	}
@@ -382,7 +382,7 @@ func (f *foreign) settleKnown(ctx context.Context, a attempt) (refusals []Refusa
 	had := make([]bool, len(a.series))
 	if len(a.series) > 1 {
 		lately := pane.Span{From: time.Now().UnixMilli() - shortRead, To: EndOfTime}
-		err := ReadEach(ctx, f.store, a.series, lately, 1, func(i int, it chunkenc.Iterator) error {
+		err := readAfar(ctx, f.store, a.series, lately, func(i int, it chunkenc.Iterator) error {
 			had[i] = it.Next() != chunkenc.ValNone
 			return it.Err()
 		})

@@ -54,10 +54,10 @@ func halve(series []Series, span pane.Span) []part {
 }
 
 // compareParts is Compare by parts, of which the earlier come first. Where no part has read, a series is taken to have samples.
-func compareParts(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, newest bool, parts []part) ([]Held, error) {
+func compareParts(ctx context.Context, read reader, store storage.Queryable, series []Series, span pane.Span, newest bool, parts []part) ([]Held, error) {
 	all, begun := make([]Held, len(series)), make([]bool, len(series))
 	for _, p := range parts {
-		held, err := Compare(ctx, store, p.series, p.span, newest)
+		held, err := compareBy(ctx, read, store, p.series, p.span, newest)
 		if err != nil {
 			return nil, err
 		}

@@ -43,29 +43,47 @@ func Hull(series []Series) pane.Span {
 var originLabels = [...]string{"host", "instance", writerLabel}
 
 // Origin returns a string that a series shares with the others from the same place. Rings hold series by it, so it cannot change.
-func Origin(series labels.Labels) string {
+func Origin(series labels.Labels) string { return originOf(series).Value }
+
+func originOf(series labels.Labels) labels.Label {
 	for _, name := range originLabels {
 		if value := series.Get(name); value != "" {
-			return value
+			return labels.Label{Name: name, Value: value}
 		}
 	}
-	return series.Get(model.MetricNameLabel)
+	return labels.Label{Name: model.MetricNameLabel, Value: series.Get(model.MetricNameLabel)}
 }
 
 // Compare reads a span of the given series from a store. They must be distinct, and have samples within the span.
 // It fills in Newest only if asked, because that takes reading every sample.
 // A read that is too large for the store is made in parts.
 func Compare(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, newest bool) ([]Held, error) {
+	return compareBy(ctx, readInTurn, store, series, span, newest)
+}
+
+// CompareAfar is Compare for a store at which each selector is a call.
+func CompareAfar(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, newest bool) ([]Held, error) {
+	return compareBy(ctx, readAfar, store, series, span, newest)
+}
+
+// reader visits, by its index, each of some distinct series that a store has in a span.
+type reader func(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, visit func(int, chunkenc.Iterator) error) error
+
+func readInTurn(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, visit func(int, chunkenc.Iterator) error) error {
+	return ReadEach(ctx, store, series, span, 1, visit)
+}
+
+func compareBy(ctx context.Context, read reader, store storage.Queryable, series []Series, span pane.Span, newest bool) ([]Held, error) {
 	held := make([]Held, len(series))
 	for i, s := range series {
 		held[i] = Held{Absent: s.Samples, Before: span.From - 1, After: span.To + 1, Newest: span.From - 1}
 	}
-	err := ReadEach(ctx, store, series, span, 1, func(i int, it chunkenc.Iterator) error {
+	err := read(ctx, store, series, span, func(i int, it chunkenc.Iterator) error {
 		return held[i].compare(it, series[i].Samples, newest)
 	})
 	if wire.Is(err, wire.TooLarge) {
 		if parts := halve(series, span); parts != nil {
-			return compareParts(ctx, store, series, span, newest, parts)
+			return compareParts(ctx, read, store, series, span, newest, parts)
 		}
 	}
 	if err != nil {
@@ -77,11 +95,29 @@ func Compare(ctx context.Context, store storage.Queryable, series []Series, span
 // ReadEach visits, by its index, each of some distinct series that a store has in a span.
 // Up to atOnce reads run at the same time, and so do their visits.
 func ReadEach(ctx context.Context, store storage.Queryable, series []Series, span pane.Span, atOnce int, visit func(int, chunkenc.Iterator) error) error {
+	return readSelections(ctx, store, series, byOrigin(series), span, atOnce, visit)
+}
+
+// selection is the series that one selector is for. If they are of several origins, among is a matcher for those.
+type selection struct {
+	chosen []int
+	among  *labels.Matcher
+}
+
+// byOrigin has one selector for each origin, which reads a few series too many, and saves a call for each series.
+func byOrigin(series []Series) (all []selection) {
 	groups := map[string][]int{}
 	for i, s := range series {
 		groups[Origin(s.Labels)] = append(groups[Origin(s.Labels)], i)
 	}
-	read := func(ctx context.Context, origins []string) error {
+	for _, origin := range slices.Sorted(maps.Keys(groups)) {
+		all = append(all, selection{chosen: groups[origin]})
+	}
+	return all
+}
+
+func readSelections(ctx context.Context, store storage.Queryable, series []Series, all []selection, span pane.Span, atOnce int, visit func(int, chunkenc.Iterator) error) error {
+	read := func(ctx context.Context, some []selection) error {
 		q, err := store.Querier(span.From, span.To)
 		if err != nil {
 			return err
@@ -89,14 +125,17 @@ func ReadEach(ctx context.Context, store storage.Queryable, series []Series, spa
 		defer q.Close()
 		var it chunkenc.Iterator
 		var key []byte
-		// One selector for each origin reads a few series too many, and saves a call for each series.
-		for _, origin := range origins {
-			wanted := make(map[string]int, len(groups[origin]))
-			for _, i := range groups[origin] {
+		for _, one := range some {
+			wanted := make(map[string]int, len(one.chosen))
+			for _, i := range one.chosen {
 				key = series[i].Labels.Bytes(key)
 				wanted[string(key)] = i
 			}
-			set := q.Select(ctx, false, nil, covering(series, groups[origin])...)
+			matchers := covering(series, one.chosen)
+			if one.among != nil {
+				matchers = append(matchers, one.among)
+			}
+			set := q.Select(ctx, false, nil, matchers...)
 			for set.Next() {
 				key = set.At().Labels().Bytes(key)
 				if i, ok := wanted[string(key)]; ok {
@@ -112,12 +151,11 @@ func ReadEach(ctx context.Context, store storage.Queryable, series []Series, spa
 		}
 		return nil
 	}
-	origins := slices.Sorted(maps.Keys(groups))
-	if atOnce == 1 || len(origins) < 2 {
-		return read(ctx, origins)
+	if atOnce == 1 || len(all) < 2 {
+		return read(ctx, all)
 	}
 	reads, ctx := errgroup.WithContext(ctx)
-	for some := range slices.Chunk(origins, (len(origins)+atOnce-1)/atOnce) {
+	for some := range slices.Chunk(all, (len(all)+atOnce-1)/atOnce) {
 		reads.Go(func() error { return read(ctx, some) })
 	}
 	return reads.Wait()
