@@ -33,7 +33,7 @@ One sender's layout could thus stop a store, to mend a value inside the zero buc
 
 **Not chosen.** A mark in the zero threshold or the reset hint would show other readers of the store a changed value, or a reset.
 
-**What remains.** Samples that an earlier release took, or that were written straight to Cortex, have no mark.
+**What remains.** Samples that an earlier release took, or that were written straight to Cortex, have no mark. `TestEmptyBucketsThatAreWrittenStraightToCortexCount` is marked as expected to fail.
 
 A sum of histograms with unlike zero thresholds can depend on the order of a Go map inside the Prometheus engine. Summaries leave those groups to raw, which varies as Prometheus does.
 It also depends on the order of the series. The independent check of the clients once saw a p99 of 393 on Cortex and 40 from a server; its data were not kept. The plain engine, given three histograms with thresholds of 0, 0.001 and 40

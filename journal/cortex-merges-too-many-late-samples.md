@@ -25,7 +25,7 @@ The independent check of the first fix showed the need for those two: it counted
 
 **Tests.** `TestCortexShowsADayOfSecondsThatWasSentTwice` on real Cortex, `dense_test.go` in `internal/role/agent`, and `TestExcessCountsWhatIsInTheHeadAndOnDisk`.
 
-**Cost.** A raw read of a day is 13 requests to each ring, one after the other, and Cortex's limits on a query apply to each. History with over 8 samples a second gets a 400 for the rest of each two hours.
+**Cost.** A raw read of a day is 13 requests to each ring, one after the other, and Cortex's limits on a query apply to each. History with over 8 samples a second gets a 400 for the rest of each two hours (`TestCortexTakesHistoryOfAnyDensity`, expected to fail).
 
 ## Cortex's own API, after the second sending
 

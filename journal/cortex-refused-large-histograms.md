@@ -17,4 +17,18 @@
 The independent check of this fix upgraded one replica of three. That one took a histogram of 24 KB, the retry got a 400 from another, and the sender got a 204 since a read showed the sample.
 That refusal now stands whatever a read shows (`TestAHistogramThatOneReplicaAloneHasTakenStaysRefused`).
 
-**Left.** A histogram that was refused so stays on that one replica, and shows in some answers. With two replicas upgraded, the third cannot be filled with such histograms. If one of the two then loses its disk, answers are short for a minute, and warn for longer. The cause of that warning was not traced.
+## An emptied replica in such a ring
+
+The same check upgraded two replicas, and emptied one of them. Raw answers then had 20 of 80 acknowledged histograms, and warned for good that agents no longer had them.
+
+**Cause.** While the emptied replica stayed out, the other upgraded one could not reach a quorum, so each agent moved on to the old one's address. It took that one's 400 for the ring's, and signed short.
+The samples came back only when a later fill happened to use another address.
+
+**Fix.** What is sent again is offered to every address if one finds it too large (`rawclient/oversized.go`). The refusal is final only if all give it. Otherwise the series waits, as at a limit on series, and the agent signs nothing until it is stored.
+
+**Tests.** `TestAReplicaOfAHalfUpgradedRingGetsItsLargeHistogramsBack` in `test/faults` got 84 of 85 samples before. `TestNoOneReplicasLimitDecidesWhatIsSentAgain` is quick. The finder's script now gets all 80 or a refusal, and no warning.
+
+**Cost.** Raw reads of such a ring are refused until the emptied replica is back and filled: about 110 s in that script. Behind a balancer there is no other address to try.
+
+**Left.** With one replica upgraded, a histogram that got a 503 and then a 400 stays on that replica, and shows in some answers (`TestAHistogramThatAHalfUpgradedRingRefusesNeverShows`). Cortex cannot take a sample back.
+A 503 until all are upgraded would keep the answers true, but hold up all that sender's series for as long. It was not built.

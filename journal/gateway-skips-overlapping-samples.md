@@ -44,6 +44,13 @@ which for the oldest that agents send is 5 hours after its arrival. The warning 
 
 **Cost.** After such a stall, answers that reach into the days before it warn until the store's retention, and the plan is rebuilt, again every 12 hours while it lasts.
 
-**Left.** A compactor that restarts more often than hourly from its first failure on. One that is behind a balancer, or runs apart from the replicas. Only the replica that owns the tenant fails, and a balancer may never lead to it.
+## If it keeps restarting
+
+Found by reading, and then shown on the rules. Cortex forgets its last success at each start, so a compactor that died more often than hourly was never seen to stall. A look that found it silent also ended a stall that was known.
+
+The leader now adds up the time over a replica's starts, and keeps it in the catalog. An absence of over 15 minutes begins the count afresh: another replica has had the work, and counting it would warn after every long repair.
+`TestACompactorThatKeepsRestartingIsSeenToStall` failed before. No real ring was left to restart for hours.
+
+**Left.** A compactor that is away for over 15 minutes between such runs, while no other fails. One that is behind a balancer, or runs apart from the replicas. Only the replica that owns the tenant fails, and a balancer may never lead to it.
 `TestCortexHidesNoStoredSampleWhileItsCompactorStallsUnseen` is marked as expected to fail.
 A gateway that fails to load a new block leaves it out for up to 2.75 hours with no error, which also shows only in samples that the ingesters lack.

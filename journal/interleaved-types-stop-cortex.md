@@ -20,7 +20,7 @@ The sample store answers from its digests, and only for metrics that have histog
 
 **Tests.** `types_test.go` in `internal/role/agent` and `internal/storage/samples`. The check's script holds: 840 of its samples are acknowledged and kept, the other requests are refused, and no compaction fails.
 
-**Cost.** On Cortex, a series that goes from floats to histograms and back is refused for up to 51 hours. An agent's first write reads all the digests of its copy.
+**Cost.** On Cortex, a series that goes from floats to histograms and back is refused for up to 51 hours (`TestASeriesMayChangeItsTypeTwiceOnCortex`, expected to fail). An agent's first write reads all the digests of its copy.
 
 ## A series that the agent's copy lacks
 

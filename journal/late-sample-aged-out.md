@@ -20,4 +20,4 @@ Keeping only the late series was rejected. The sample store deletes by whole hou
 **Cost.** For two days after a load of history an agent's disk holds up to twice as much. Warnings reach twice as far back.
 
 **What remains.** On Cortex the limit is 55 hours, since Cortex takes nothing over 56. That covers every loss of power, which takes late samples of the last 4 hours, and not a replaced store.
-A refill copies only 51 hours, so an agent that has lost its disk since signs short. Answers warn in both cases.
+A refill copies only 51 hours, so an agent that has lost its disk since signs short. Answers warn in both cases. `TestAnOldLateSampleGoesToACortexThatReplacesTheStore` is marked as expected to fail.
