@@ -24,3 +24,15 @@ That runs out, and nothing is then dropped for the stored samples. A part of the
 **Rejected.** A longer wait, which is still a cycle. And taking samples that are out of phase for another replica's, since a lone sender that has restarted would then lose one.
 
 **Test.** `TestTheModelHoldsInItsRareSeeds` is marked as expected to fail.
+
+## More seeds
+
+A later run of all the package's seeded tests with `-seeds 60` failed in seven cases: the one above, one of [the stalls](bug-replicas-wait-for-each-other.md), and these. **None of these has been traced or fixed.**
+
+| Story and seed | How it shows | Test, marked as expected to fail |
+|---|---|---|
+| "five servers", 61, 63 and 69. Seed 3 did so once, in another run. | A scrape of another replica is stored beside the leader's, with no fault. | `TestFiveServersStoreNoExtraScrape` |
+| "another agent takes over", 69 | The parts of a histogram end at different times. | `TestATakeoverEndsNoPartOfAHistogram` |
+| "it is killed as a server hangs", 48, in about one run of twelve | A scrape is stored in part. It fits a part that was [dropped before the restart](bug-scrape-torn-across-a-restart.md). | `TestAPartThatWasDroppedOutlastsARestart` has that case. |
+
+The four seeds of the first two rows fail at 92c79e7 too, every time. The last did not, in 32 runs.

@@ -257,3 +257,13 @@ func TestAYoungRecordedHistogramOutwaitsALateQueue(t *testing.T) {
 	xfail.OnRequest(t, "a histogram that is new to the leader waits 10 s for it, so a later queue leaves its first evaluation with values of both")
 	synctest.Test(t, func(t *testing.T) { modelStories()["a request of the rules hangs"].run(t, 26) })
 }
+
+func TestFiveServersStoreNoExtraScrape(t *testing.T) {
+	xfail.OnRequest(t, "with five replicas and series that come and go, another's scrape is now and then stored beside the leader's")
+	synctest.Test(t, func(t *testing.T) { modelStories()["five servers"].run(t, 61) })
+}
+
+func TestATakeoverEndsNoPartOfAHistogram(t *testing.T) {
+	xfail.OnRequest(t, "in one seed of 72, the parts of a histogram end at different times after a takeover")
+	synctest.Test(t, func(t *testing.T) { modelStories()["another agent takes over"].run(t, 69) })
+}
