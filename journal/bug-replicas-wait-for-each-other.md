@@ -41,7 +41,7 @@ It now takes that of the other buckets of its name. `TestANewHistogramOfARuleIsO
 With real servers, stamps and rules, at 10 s, `up` was at most 20 s old in one run, and 99 s in one before.
 
 **What remains.** A rule's series that the other replica began has no sample of the leader's to stand for its second, so that request is held. With stamps and rules together, one seed of 72 had `up` 10.9 s overdue, for the test's limit of 10 s.
-`TestABusyPairKeepsUpInItsRareSeeds` is marked as expected to fail. So is `TestAYoungRecordedHistogramOutwaitsALateQueue`, a seed that shows an [older limit](bug-rules-of-a-pair-mix-buckets.md), and passed before.
+`TestABusyPairKeepsUpInItsRareSeeds` is marked as expected to fail. So is `TestAYoungRecordedHistogramOutwaitsALateQueue`, for an [older limit](bug-rules-of-a-pair-mix-buckets.md) that one seed met on the way.
 
 **Cost.** A sample that waits without its request is only in memory, outside `--memory`. If the agent and the leader both die within those seconds, the series has a gap of two intervals.
 If the agent alone is killed, and the rest of that evaluation then has to be stored, it has values of both replicas. One of five real runs with two kills each had four such histograms. The model had 2 such samples in 30 seeds, and 1 with the gathering.

@@ -254,8 +254,18 @@ func TestALeaderThatReachesMoreGetsTheRulesBack(t *testing.T) {
 }
 
 func TestAYoungRecordedHistogramOutwaitsALateQueue(t *testing.T) {
-	xfail.OnRequest(t, "a histogram that is new to the leader waits 10 s for it, so a later queue leaves its first evaluation with values of both")
-	synctest.Test(t, func(t *testing.T) { modelStories()["a request of the rules hangs"].run(t, 26) })
+	xfail.Always(t, "a histogram that is new to the leader waits 10 s for it, so a later queue leaves its first evaluation with values of both")
+	synctest.Test(t, func(t *testing.T) {
+		steady, low, high := "job:up:sum", "route:seconds_bucket,le=1", "route:seconds_bucket,le=+Inf"
+		b := evaluatedUntil(t, 60, steady)
+		b.sendValue("a", 60, 5, steady, low)
+		var both sync.WaitGroup
+		both.Go(func() { b.sendValue("b", 60, 9, steady, low, high) })
+		time.Sleep(patience + 4*time.Second)
+		b.sendValue("a", 60, 5, high)
+		both.Wait()
+		require.Equal(t, b.read(nameOf(0, low)), b.read(nameOf(0, high)))
+	})
 }
 
 func TestFiveServersStoreNoExtraScrape(t *testing.T) {
