@@ -121,3 +121,20 @@ func TestAWriteByASharedClockThatIsDaysAheadAgesNothingOut(t *testing.T) {
 		w.requireHolds(sample)
 	})
 }
+
+func TestAnAgentThatWasOffForDaysMissesItsLastMarker(t *testing.T) {
+	xfail.Always(t, "an agent stops expecting its last marker after 50 hours, so a restore from before that marker can pass as whole")
+	simulate(t, 1, func(t *testing.T, w *world) {
+		h := w.host("a")
+		h.steady("one", time.Minute)
+		lacking, sample := w.backUp(), point("x", "one", now(), 1)
+		h.write(sample)
+		h.stop()
+		pass(72 * time.Hour)
+		w.restore(lacking)
+		calls := w.count(nil)
+		h.boot()
+		pass(time.Minute)
+		require.NotZero(t, calls()["controller lost"])
+	})
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
+	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
 // pulses is a store with one pulse.
@@ -119,4 +120,17 @@ func TestSamplesFromBeforeAnyClusterCountAsADirectWriteAfterARestart(t *testing.
 	restartAfter(nil, &rawclient.Marker{Writer: plan.CatalogWriter, Position: plan.Position(now)})
 	time.Sleep(100 * time.Millisecond)
 	require.False(t, counts(), "a cluster has seen them")
+}
+
+func TestABackupOfTwelveDaysAgoWaitsForTheLeader(t *testing.T) {
+	xfail.Always(t, "a store whose last pulse is over 11 days old takes itself for one that no leader watches")
+	pulsed := time.Now().Add(-12 * 24 * time.Hour)
+	s := &standing{started: time.Now().Add(-time.Hour), store: storage.QueryableFunc(func(from, _ int64) (storage.Querier, error) {
+		if from > pulsed.UnixMilli() {
+			return storage.NoopQuerier(), nil
+		}
+		return pulses{storage.NoopQuerier(), rawclient.Marker{Writer: rawclient.PulseWriter, Position: plan.Position(pulsed.UnixMilli())}}, nil
+	})}
+	why, _ := s.doubt(t.Context())
+	require.NotEmpty(t, why)
 }
