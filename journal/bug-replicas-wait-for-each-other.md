@@ -45,3 +45,16 @@ With real servers, stamps and rules, at 10 s, `up` was at most 20 s old in one r
 
 **Cost.** A sample that waits without its request is only in memory, outside `--memory`. If the agent and the leader both die within those seconds, the series has a gap of two intervals.
 If the agent alone is killed, and the rest of that evaluation then has to be stored, it has values of both replicas. One of five real runs with two kills each had four such histograms. The model had 2 such samples in 30 seeds, and 1 with the gathering.
+
+## What its independent check found
+
+With real servers, at 9294732.
+
+| How it showed | Cause | State |
+|---|---|---|
+| Rules with no colon had both replicas' values when an idle target got traffic: 11 and 14 histograms. | They passed for stamped series, and were stored at once. | Mended: a gap of whole seconds may be a rule's, and waits. `TestAPlainRuleOfAnIdleTargetWaitsForTheLeader`. An exporter that stamps whole seconds can again hold a queue for 20 s. |
+| Each host's rule began a histogram every 11 s, and the store fell 120 s behind, with no fault. | Nothing stands for a new bucket, so its request is held, and the waits form cycles. The gathering had hidden that. | **Open.** `TestAPairKeepsUpWhileRecordedHistogramsBegin` |
+| The leader died, and the agent was stopped 0.7 s after the other's next evaluation. 200 of its 320 samples were never stored. | They had been answered, and were only in memory. The leader's evaluation before stands for them, but that was 20 s back, and the scrapes were 10 s apart. | **Open.** `TestAnEvaluationThatWasAnsweredOutlastsARestart` |
+
+No mend of the last two was tried. A shorter wait for new buckets would mix their first evaluation, and answering only within a scrape interval would bring the stall back for slow rules.
+A log of the samples that wait would let every request be answered, and end both.

@@ -14,7 +14,7 @@ import (
 )
 
 // newBusyPair starts two servers with four queues. Some of their targets stamp their samples, and all have the output of some groups of rules.
-func newBusyPair(t *testing.T, seed uint64, targets, stamping, ruleGroups int) *estate {
+func newBusyPair(t *testing.T, seed uint64, targets, stamping, ruleGroups int, churn bool) *estate {
 	m := &estate{fleet: emptyFleet(t, 2, rand.NewPCG(seed, 5)), seed: seed, began: time.Now(), targets: targets}
 	m.interval = []time.Duration{10 * time.Second, 15 * time.Second, 30 * time.Second}[seed%3]
 	m.write = func([]rawclient.Series) error { time.Sleep(3 * time.Millisecond); return nil }
@@ -36,10 +36,14 @@ func newBusyPair(t *testing.T, seed uint64, targets, stamping, ruleGroups int) *
 			if group := target / targets; group > 0 {
 				seen := at.Add(-(at.Sub(m.began) + m.interval - s.phases[target%targets]) % m.interval)
 				v := seen.Sub(m.began).Seconds()
-				return map[string]float64{
+				page := map[string]float64{
 					fmt.Sprint("instance:errors:", group): v, fmt.Sprint("instance:requests:", group): v,
 					fmt.Sprint("ALERTS,group=", group, ",is=", m.spell(20, target, seen, 2, 8)): 1,
 				}
+				for i := 0; churn && i < 8; i++ {
+					page[fmt.Sprint("route:seconds_bucket,le=", i%4, ",route=", int(v/m.interval.Seconds()/2)+i/4)] = v
+				}
+				return page
 			}
 			page := m.page(target, at)
 			if target >= stamping {
@@ -63,9 +67,11 @@ type busyStory struct {
 	stamping, ruleGroups int
 	// late is how long the next `up` may be overdue.
 	late time.Duration
+	// churn gives the rules histograms that come and go.
+	churn bool
 }
 
-var busyStories = map[string]busyStory{"stamps": {4, 0, longestHold + 5*time.Second}, "rules": {0, 2, patience}, "both": {4, 2, patience}}
+var busyStories = map[string]busyStory{"stamps": {4, 0, longestHold + 5*time.Second, false}, "rules": {0, 2, patience, false}, "both": {4, 2, patience, false}}
 
 // A request that is held also holds up its queue. If each replica leads some groups, they can come to wait for each other.
 func TestAPairWithNoFaultKeepsUp(t *testing.T) {
@@ -76,7 +82,7 @@ func TestAPairWithNoFaultKeepsUp(t *testing.T) {
 
 func (c busyStory) run(t *testing.T, seed uint64) {
 	const targets = 12
-	m := newBusyPair(t, seed, targets, c.stamping, c.ruleGroups)
+	m := newBusyPair(t, seed, targets, c.stamping, c.ruleGroups, c.churn)
 	defer m.killAgent()
 	defer m.kill[0]()
 	defer m.kill[1]()

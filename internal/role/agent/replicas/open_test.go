@@ -1,6 +1,7 @@
 package replicas
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -276,4 +277,36 @@ func TestFiveServersStoreNoExtraScrape(t *testing.T) {
 func TestATakeoverEndsNoPartOfAHistogram(t *testing.T) {
 	xfail.OnRequest(t, "in one seed of 72, the parts of a histogram end at different times after a takeover")
 	synctest.Test(t, func(t *testing.T) { modelStories()["another agent takes over"].run(t, 69) })
+}
+
+// The leader is dead. The other's evaluation has been answered, and waits for the leader's.
+func TestAnEvaluationThatWasAnsweredOutlastsARestart(t *testing.T) {
+	xfail.Always(t, "a rule's sample that waits without its request is only in memory")
+	synctest.Test(t, func(t *testing.T) {
+		b, errors, requests := newBench(t), "job:errors:sum", "job:requests:sum"
+		ctx, stop := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { b.Run(ctx) })
+		for second := int64(0); second < 60; second += 15 {
+			b.sendNamed("a", second, errors, requests)
+			b.sendNamed("b", second, errors, requests)
+			b.sleepUntil(second + 15)
+		}
+		b.sendNamed("b", 60, errors)
+		stop()
+		running.Wait()
+		b.restart()
+		b.run()
+		b.sendNamed("b", 60, requests)
+		time.Sleep(overtakenHold)
+		require.Equal(t, b.read(nameOf(0, errors)), b.read(nameOf(0, requests)))
+	})
+}
+
+// Each replica leads some hosts, and each host's rule begins a histogram at every other evaluation.
+func TestAPairKeepsUpWhileRecordedHistogramsBegin(t *testing.T) {
+	xfail.OnRequest(t, "nothing stands for a recorded histogram that begins, so the replicas can hold each other up until the waits run out")
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		busyStory{ruleGroups: 1, late: longestHold, churn: true}.run(t, seed)
+	})
 }

@@ -1,10 +1,12 @@
 package replicas
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
@@ -85,8 +87,8 @@ func TestAStampedSampleThatNothingStandsForIsStoredAtOnce(t *testing.T) {
 			b.sleepUntil(second + 7)
 			b.sendValue("a", second+3, 1, "up")
 			if b.sendValue("b", second+7, 1, "up"); second%60 == 0 {
-				b.sendValue("b", second+5, 1, "reading")
-				b.sendValue("a", second+5, 1, "reading")
+				b.sendStamped("b", second+5)
+				b.sendStamped("a", second+5)
 			}
 			require.EqualValues(t, epoch+(second+7)*1000, time.Now().UnixMilli())
 		}
@@ -104,7 +106,7 @@ func TestNoRuleOrStampHoldsARequestAfterARestart(t *testing.T) {
 			b.sendValue("a", second+3, 1, "up")
 			b.sendValue("a", second+1, 1, rule)
 			if b.sendValue("b", second+1, 2, rule); second < 90 {
-				b.sendValue("a", second-1, 1, "reading")
+				b.sendStamped("a", second-1)
 			}
 			b.sendValue("b", second+7, 1, "up")
 		}
@@ -114,9 +116,39 @@ func TestNoRuleOrStampHoldsARequestAfterARestart(t *testing.T) {
 		b.sendValue("a", 108, 1, "up")
 		b.sendValue("b", 106, 2, rule)
 		require.EqualValues(t, epoch+115_000, time.Now().UnixMilli())
-		b.sendValue("b", 110, 1, "reading")
+		b.sendStamped("b", 110)
 		require.EqualValues(t, epoch+115_000, time.Now().UnixMilli())
 		require.Len(t, b.read(nameOf(0, "reading")), 6)
 		require.Len(t, b.read(nameOf(0, rule)), 6)
+	})
+}
+
+// sendStamped sends a reading whose stamp is a little off the second, as a clock's would be.
+func (b *bench) sendStamped(replica string, second int64) {
+	series := labels.NewBuilder(nameOf(0, "reading")).Set("__replica__", replica).Labels()
+	_, err := b.Write(b.tb.Context(), []rawclient.Series{{Labels: series, Samples: []rawclient.Sample{{T: epoch + second*1001, F: 1}}}})
+	require.NoError(b.tb, err)
+}
+
+// The rules have no colon, and are slower than the scrapes. The replicas agree until the target gets traffic.
+func TestAPlainRuleOfAnIdleTargetWaitsForTheLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, errors, requests := newBench(t), "errors_seen", "requests_seen"
+		b.run()
+		b.sendValue("a", 3, 1, "up")
+		for second := int64(15); second <= 150; second += 15 {
+			b.sleepUntil(second + 10)
+			b.sendValue("a", second+3, 1, "up")
+			if b.sendValue("b", second+7, 1, "up"); second%30 == 0 && second < 150 {
+				b.sendValue("a", second+9, 0, errors, requests)
+				b.sendValue("b", second+9, 0, errors, requests)
+			}
+		}
+		var both sync.WaitGroup
+		both.Go(func() { b.sendValue("b", 159, 9, errors) })
+		time.Sleep(2 * time.Second)
+		b.sendValue("a", 159, 5, errors, requests)
+		both.Wait()
+		require.Equal(t, b.read(nameOf(0, errors)), b.read(nameOf(0, requests)))
 	})
 }

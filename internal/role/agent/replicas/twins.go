@@ -164,9 +164,10 @@ func (h *hearing) wasStamped(at int64) bool {
 
 // goesOnStamped reports whether a sample continues a stamped series. A time can pass for a stamp if its `up` is late or forgotten,
 // and a stamp can fall on a scrape's. So unless the store has shown it, that takes a second sign.
+// A gap of whole seconds may be that of a rule in which the replicas have yet to differ.
 func (h *hearing) goesOnStamped(before point, s rawclient.Sample) bool {
 	t, was, is := h.target, h.wasStamped(before.T), h.isStamped(s.T)
-	if s.Stale() || t.several || !was && !is {
+	if s.Stale() || t.several || !was && !is || (s.T-before.T)%time.Second.Milliseconds() == 0 {
 		return false
 	}
 	offBeat := t.steady && !inPhase(0, int64(h.track.cadenceOf(h.from).gap), t.every())
