@@ -90,3 +90,24 @@ func TestASenderThatCatchesUpThroughAnotherAgentIsNotCounted(t *testing.T) {
 	require.Zero(t, behind("raw"))
 	require.Zero(t, behind("summary"), "in a round that finds no writes")
 }
+
+// One of a metric's two series catches up through agent 1. The other has yet to.
+func TestASenderThatCatchesUpInPartIsCounted(t *testing.T) {
+	const expr = `sum(rate(c[1m]))`
+	c := Start(t, rig.Config{Queries: []string{QueryFile(t, expr)}, Agents: 2})
+	behind := func() int {
+		c.Wait()
+		r := load.Instant(expr, time.Now())
+		r.Source = "summary"
+		return c.Ask(r).Terrace.SourcesBehind
+	}
+	for began := time.Now(); behind() == 0; time.Sleep(time.Second) {
+		require.Less(t, time.Since(began), 2*time.Minute, "no source is behind")
+		at := time.Now().Add(-time.Hour)
+		c.Write(0, Steady(at, at, "__name__", "c", "queue", "quick"))
+		c.Write(0, Steady(at, at, "__name__", "c", "queue", "slow"))
+	}
+	at := time.Now().Truncate(15 * time.Second)
+	c.Write(1, Steady(at.Add(-50*time.Minute), at.Add(2*time.Minute), "__name__", "c", "queue", "quick"))
+	require.Equal(t, 1, behind())
+}

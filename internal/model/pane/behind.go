@@ -25,7 +25,7 @@ type Lag struct {
 	Backlog bool `cbor:",omitempty"`
 	// Partial marks a backlog of only some of the source's series, so that recent samples of the source do not show its end.
 	Partial bool `cbor:",omitempty"`
-	// Series has the hashes of a few series that a backlog has last moved. They show whether it has gone on through another writer.
+	// Series has the hashes of all of a backlog's series, or of none. They show whether it has gone on through another writer.
 	Series []uint64 `cbor:",omitempty"`
 }
 
@@ -63,12 +63,13 @@ func (p Progress) Shared() Progress {
 	return p
 }
 
-// LessOvertaken returns p without the backlogs that have gone on through another writer, and come near enough to now that the raw
+// LessOvertaken returns p without the backlogs whose series have all gone on through another writer, and come near enough to now that the raw
 // store speaks for them. seenUntil has, for some series, the last time at which PromQL sees their newest sample in the store.
 func (p Progress) LessOvertaken(seenUntil map[uint64]int64, now int64) Progress {
 	p.Lags = slices.DeleteFunc(slices.Clone(p.Lags), func(lag Lag) bool {
 		// A backlog begins where PromQL stops seeing the reporter's own samples.
-		return slices.ContainsFunc(lag.Series, func(series uint64) bool { return seenUntil[series] >= max(now, lag.Spans.Hull().From) })
+		behind := func(series uint64) bool { return seenUntil[series] < max(now, lag.Spans.Hull().From) }
+		return len(lag.Series) > 0 && !slices.ContainsFunc(lag.Series, behind)
 	})
 	return p
 }

@@ -97,7 +97,7 @@ func (a *Agent) Changes(ctx context.Context, request pull.ChangesRequest) (pull.
 	err := a.local.use(func(store Samples) error {
 		reply.Progress = append(store.Progress(held), reply.Progress...)
 		if len(request.Shared) > 0 {
-			reply.Backlogs = pane.KeepBacklogs(store.Progress(request.Shared), nil, a.wall.now())
+			reply.Backlogs = store.Backlogs(request.Shared, a.wall.now())
 		}
 		return nil
 	})

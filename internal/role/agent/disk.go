@@ -49,6 +49,7 @@ type Samples interface {
 	Overtaken(batch []rawclient.Series, since int64) (pane.Span, error)
 	Add([]rawclient.Series) error
 	Progress([]plan.Source) []pane.Progress
+	Backlogs(sources []plan.Source, now int64) []pane.Progress
 	// Oldest returns a time that no sample is older than.
 	Oldest() int64
 	Sync(note []byte) error

@@ -17,32 +17,30 @@ type advance struct {
 	newest int64
 	// since and last are when it began to move, and when it last did. They are 0 until a write has moved it.
 	since, last int64
-	// series is the hash of the one that last moved it.
-	series uint64
 }
 
 // note takes in the newest sample of a series. Now is 0 for one that no write has just brought.
-func (a *advance) note(series uint64, newest, now int64) {
+func (a *advance) note(newest, now int64) {
 	if newest <= a.newest {
 		return
 	}
 	if now != 0 {
-		a.moved(series, newest, now)
+		a.moved(newest, now)
 	}
 	a.newest = newest
 }
 
-func (a *advance) moved(series uint64, to, now int64) {
+func (a *advance) moved(to, now int64) {
 	if now-a.last > Silence {
 		a.since = now
 	}
-	a.newest, a.last, a.series = to, now, series
+	a.newest, a.last = to, now
 }
 
 // follow takes in a series that a write has moved on. If one of a sender's queues is late, its series trail the family's others.
-func (f *family) follow(series uint64, t *tail, now int64) {
+func (f *family) follow(t *tail, now int64) {
 	if t.trails = !t.stale && t.newest <= f.advance.newest-Silence; t.trails {
-		f.trailing.moved(series, t.newest, now)
+		f.trailing.moved(t.newest, now)
 	}
 }
 
@@ -72,7 +70,7 @@ type Arrivals struct{ advance advance }
 
 // Note takes in that progress. If the source has a backlog, it returns the progress with that.
 func (a *Arrivals) Note(p pane.Progress, now int64) (_ pane.Progress, backlog bool) {
-	a.advance.note(0, Newest(p), now)
+	a.advance.note(Newest(p), now)
 	until := a.advance.liveUntil()
 	if until < now {
 		return p, false

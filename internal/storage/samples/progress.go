@@ -17,8 +17,6 @@ const (
 	Silence = 5 * 60_000
 	// Patience is the interval assumed of a series with one sample: Prometheus's default.
 	Patience = 60_000
-	// mostWitnesses is how many series a backlog names. One would do, unless it ends.
-	mostWitnesses = 8
 )
 
 // tail is the end of one series. Its zero value has seen no sample.
@@ -142,23 +140,6 @@ func (t *Tails) Progress(sources []plan.Source) (all []pane.Progress) {
 	return all
 }
 
-// SeenUntil returns the last time at which PromQL sees the newest sample of each series that some backlogs name, if that was observed.
-func (t *Tails) SeenUntil(backlogs []pane.Progress) map[uint64]int64 {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	until := map[uint64]int64{}
-	for _, p := range backlogs {
-		for _, lag := range p.Lags {
-			for _, series := range lag.Series {
-				if tail, ok := t.byHash[series]; ok {
-					until[series] = tail.newest + Silence - 1
-				}
-			}
-		}
-	}
-	return until
-}
-
 // Sources lists those that were observed, in order.
 func (t *Tails) Sources() []plan.Source {
 	t.mu.Lock()
@@ -168,7 +149,7 @@ func (t *Tails) Sources() []plan.Source {
 
 // lags groups the metrics by when they are overdue. Those of one scrape make one group.
 func (t *Tails) lags(s *source) (lags []pane.Lag) {
-	add := func(metric pane.Metric, like pane.Lag, series uint64) {
+	add := func(metric pane.Metric, like pane.Lag) {
 		if len(like.Spans) == 0 {
 			return
 		}
@@ -180,17 +161,14 @@ func (t *Tails) lags(s *source) (lags []pane.Lag) {
 			i, lags = len(lags), append(lags, like)
 		}
 		lags[i].Metrics = append(lags[i].Metrics, metric)
-		if like.Backlog && len(lags[i].Series) < mostWitnesses {
-			lags[i].Series = append(lags[i].Series, series)
-		}
 	}
 	for _, metric := range slices.Sorted(maps.Keys(s.families)) {
 		f := &t.families[s.families[metric]]
-		add(metric, pane.Lag{Spans: f.overdue}, 0)
+		add(metric, pane.Lag{Spans: f.overdue})
 		// The source's other metrics may be in other queues, and keep it current.
-		add(metric, pane.Lag{Spans: f.backlog(), Backlog: true, Partial: f.advance.newest < s.newest-Silence}, f.advance.series)
+		add(metric, pane.Lag{Spans: f.backlog(), Backlog: true, Partial: f.advance.newest < s.newest-Silence})
 		if !f.trail.Empty() {
-			add(metric, pane.Lag{Spans: pane.Spans{f.trail}, Backlog: true, Partial: true}, f.trailing.series)
+			add(metric, pane.Lag{Spans: pane.Spans{f.trail}, Backlog: true, Partial: true})
 		}
 	}
 	return lags

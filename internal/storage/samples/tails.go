@@ -21,7 +21,7 @@ const (
 	// recentTime is the same for the store's newest sample, which may be ten minutes ahead of the clock.
 	recentTime = 2*Silence + sourceTime
 	// Estimates of memory, for a series, for a metric of a source, and for a source with its labels.
-	tailBytes, familyBytes, sourceBytes = 48, 176, 2048
+	tailBytes, familyBytes, sourceBytes = 48, 160, 2048
 )
 
 // Tails is all that the store remembers of a series between flushes, and only while the series is active.
@@ -70,9 +70,9 @@ func (t *Tails) observe(batch []rawclient.Series, now int64) {
 			tail.observe(sample)
 		}
 		if ok && now != 0 && tail.newest > before {
-			t.families[tail.family].follow(hash, &tail, now)
+			t.families[tail.family].follow(&tail, now)
 		}
-		t.families[tail.family].advance.note(hash, tail.newest, now)
+		t.families[tail.family].advance.note(tail.newest, now)
 		source := t.families[tail.family].source
 		t.byHash[hash], t.newest, source.newest = tail, max(t.newest, tail.newest), max(source.newest, tail.newest)
 	}
