@@ -6,12 +6,14 @@
 
 **Cause.** A ruler's request was held to its time, but took any pane that `max_lag` allowed. A ruler reads no `as_of`.
 
-**Fix.** If the time asked for is 29 s back or more, the panes must reflect every write of those 29 s. The request asks for a round and waits for it, or is answered from raw.
-From 45 s after its time it does not wait, so a stalled tier does not hold up each rule of a group.
+**Fix.** The delay is taken from how far back the request asks, in steps of 5 s up to 30 s, and the panes must reflect every write of all but its last second. The request asks for a round and waits for it, or is answered from raw.
+From 16 s after the delay it does not wait, so a stalled tier does not hold up each rule of a group.
+
+The first fix did so only from 29 s on. Its independent check set a delay of 20 s, and got 14 short answers in two pauses (`TestARulerWithAShorterDelayGetsTheWritesOfIt`).
 
 **Not chosen.** Demanding every write up to the request. A group's rules run one after another, and each would wait for a round of its own.
 
-**What is left.** A write that is acknowledged over 29 s after the time, and before the request, can still be missed. `max_lag=0` avoids that. `TestARulerWithALongerDelayGetsTheWritesOfAllOfIt` is marked as expected to fail.
+**What is left.** A write that is acknowledged over 29 s after the time, or after the last whole step of a shorter delay, and before the request, can still be missed. `max_lag=0` avoids that. `TestARulerWithALongerDelayGetsTheWritesOfAllOfIt` is marked as expected to fail.
 
 **Test.** `TestARulersAnswerReflectsTheWritesOfItsDelay` in `internal/execution/query`. The finder's script had 62 wrong points of 588 in six runs before, one of which had none, and none of 580 in six runs after.
 

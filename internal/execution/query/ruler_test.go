@@ -41,6 +41,13 @@ func TestARulersAnswerReflectsTheWritesOfItsDelay(t *testing.T) {
 	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3645, rule))
 }
 
+func TestARulerWithAShorterDelayGetsTheWritesOfIt(t *testing.T) {
+	w, rule := &inRounds{newTicking(t), 3628}, Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true}
+	w.answerer = New(w, w, Limits{}, nil)
+	require.Equal(t, []any{FromSummary, 3600, 3}, w.ask(3625, rule))
+	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3628, rule), "the group's other rules")
+}
+
 func TestARulerWithALongerDelayGetsTheWritesOfAllOfIt(t *testing.T) {
 	xfail.Always(t, "a ruler's answer can lack a write that was acknowledged over 29 s after its time")
 	w := &inRounds{newTicking(t), 3635}
