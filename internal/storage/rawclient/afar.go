@@ -20,6 +20,8 @@ const (
 	fewOrigins = 32
 	// callsAtOnce is how many reads run together for more.
 	callsAtOnce = 8
+	// Past mostCalls, selectors may also read series that are not wanted, if that saves calls.
+	mostCalls = 2048
 	// A selector names up to listedOrigins, in up to listedBytes. Longer lists are not matched as sets, and so would ask every ring.
 	listedOrigins, listedBytes = 200, 64 << 10
 )
@@ -30,20 +32,32 @@ func readAfar(ctx context.Context, store storage.Queryable, series []Series, spa
 	if len(all) <= fewOrigins {
 		return readSelections(ctx, store, series, all, span, 1, visit)
 	}
-	if fewer, err := byMetric(series); err == nil && len(fewer) < len(all) {
+	if fewer, err := byKind(series, butOrigin); err == nil && len(fewer) < len(all) {
 		all = fewer
+	}
+	if len(all) > mostCalls {
+		if fewer, err := byKind(series, metricOf); err == nil && len(fewer) < len(all) {
+			all = fewer
+		}
 	}
 	return readSelections(ctx, store, series, all, span, callsAtOnce, visit)
 }
 
-// byMetric has a selector for each metric and list of origins. Like byOrigin's, it reads only metrics that an origin has among the series.
-func byMetric(series []Series) (all []selection, _ error) {
-	type kind struct{ metric, label string }
+func metricOf(series labels.Labels) string { return series.Get(model.MetricNameLabel) }
+
+// butOrigin is the same for series that differ only in where they are from.
+func butOrigin(series labels.Labels) string {
+	return labels.NewBuilder(series).Del(originLabels[:]...).Labels().String()
+}
+
+// byKind has a selector for each kind of series and list of origins. Like byOrigin's, it reads only kinds that an origin has among the series.
+func byKind(series []Series, kindOf func(labels.Labels) string) (all []selection, _ error) {
+	type kind struct{ key, label string }
 	var kinds []kind
 	groups := map[kind]map[string][]int{}
 	for i, s := range series {
 		origin := originOf(s.Labels)
-		k := kind{s.Labels.Get(model.MetricNameLabel), origin.Name}
+		k := kind{kindOf(s.Labels), origin.Name}
 		if groups[k] == nil {
 			kinds, groups[k] = append(kinds, k), map[string][]int{}
 		}

@@ -58,3 +58,35 @@ func TestAWriteOfManyHostsIsCheckedWithinAnAttempt(t *testing.T) {
 		})
 	}
 }
+
+func TestOneSeriesOfEachHostIsCheckedWithoutReadingTheRest(t *testing.T) {
+	for _, c := range []struct{ hosts, perHost, ids int }{{100, 20, 20}, {100, 100, 100}, {3000, 1, 3000}} {
+		synctest.Test(t, func(t *testing.T) {
+			store, given := NewMemory(), new(atomic.Int64)
+			var stored, sent []Series
+			for host := range c.hosts {
+				for n := range c.perHost {
+					id := fmt.Sprint((host + n) % c.ids)
+					s := Series{Labels: labels.FromStrings("__name__", "m", "host", fmt.Sprint(host), "id", id), Samples: []Sample{{T: time.Now().UnixMilli()}}}
+					if stored = append(stored, s); n == 0 {
+						sent = append(sent, s)
+					}
+				}
+			}
+			_, err := store.Write(t.Context(), stored, nil)
+			require.NoError(t, err)
+			far := storage.QueryableFunc(func(from, to int64) (storage.Querier, error) {
+				q, err := store.querier(from, to)
+				return distant{q, given}, err
+			})
+			began := time.Now()
+			held, err := CompareAfar(t.Context(), far, sent, Hull(sent), false)
+			require.NoError(t, err)
+			require.Less(t, time.Since(began), time.Second)
+			require.EqualValues(t, c.hosts, given.Load())
+			for _, h := range held {
+				require.Empty(t, h.Absent)
+			}
+		})
+	}
+}
