@@ -19,8 +19,9 @@ Beside 3e0808c on real processes, `total - good - bad != 0` and `total - good ==
 So operands that the rule finds equal are not doubted again. The independent check of the fix found the same for a ratio less an equal ratio, and that a subquery
 turned a lack of bounds into a raw answer. Unless terms are negative, a second evaluation that fails now leaves the first one's answer.
 
-That left `a - b == 0.1` to the last digit, which the independent check of the fix showed: 9 of 204 points differed between the paths. A query that compares with a constant other than zero
+That left `a - b == 0.1` to the last digit, which the independent check of the fix showed: 9 of 204 points differed between the paths. A comparison with a constant other than zero
 now doubts its ties too, and those steps come from raw (`TestADifferenceThatTiesWithAThresholdFallsTheSameWayOnEveryPath`). Doubting every tie was tried again, and again sent `total - good == bad` to raw.
+So did doubting all ties of a query that has a threshold anywhere, as in `total - good != bad and total > 1`, which the independent check of that fix found (`TestAGuardLeavesSidesThatAreEqualOnSummaries`).
 
 **Not chosen.** Leaving raw without any rule, and sending every near-zero to it. Two equal sums of fractions are the normal state of an alert such as `total - good > 0`.
 Summaries cannot tell them from sums that differ in Prometheus's last digit, so that alert would be raw at every step, and a large fleet would refuse it.

@@ -54,8 +54,7 @@ func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 	ev.run.Inner(ev.run.Times, func(run *kernel.Run) {
 		again := *ev
 		again.run, again.blurred = run, true
-		// Two sides that are equal by construction, as in total - good == bad, would be raw at every step. A threshold is met only now and then.
-		run.KeepsZeros, run.KeepsTies = true, !ev.met.signed && !dialect.Contains(expr, hasThreshold)
+		run.KeepsZeros, run.KeepsTies = true, !ev.met.signed
 		_, err = again.table(ctx, expr, true)
 		open = run.Undecided
 	})
@@ -72,15 +71,6 @@ func (ev *evaluation) doubtCancelled(ctx context.Context) error {
 		}
 	}
 	return distrust(ctx, ev.run, err)
-}
-
-// hasThreshold reports whether node is a comparison with a constant other than zero.
-func hasThreshold(node parser.Node) bool {
-	e, ok := node.(*parser.BinaryExpr)
-	return ok && e.Op.IsComparisonOperator() && slices.ContainsFunc([]parser.Expr{e.LHS, e.RHS}, func(side parser.Expr) bool {
-		v, constant := dialect.Constant(side)
-		return constant && v != 0
-	})
 }
 
 // losesBounds reports whether node is an operator that leaves its result open for ordinary intervals.

@@ -142,7 +142,7 @@ func (ev *evaluation) kernelFor(expr parser.Expr, maySwap bool) (func(a, b *tabl
 	case *parser.AggregateExpr:
 		if k, ok := literal(e.Param); ok && (e.Op == parser.TOPK || e.Op == parser.BOTTOMK) {
 			operand, sums = dialect.Prepared(e.Expr)
-			maySwap = maySwap || ev.blurred && !ev.met.signed
+			maySwap = maySwap || run.KeepsTies
 			unary = func(t *table.Table) (*table.Table, error) { return run.TopK(e, k, t, sums, maySwap) }
 		}
 	case *parser.Call:
@@ -163,7 +163,7 @@ func (ev *evaluation) kernelFor(expr parser.Expr, maySwap bool) (func(a, b *tabl
 			operand, unary = e.Args[0], run.Abs
 		default:
 			if f := dialect.Adjustment(e); f != nil {
-				operand, unary = e.Args[0], func(t *table.Table) (*table.Table, error) { return run.Adjust(t, f) }
+				operand, unary = e.Args[0], func(t *table.Table) (*table.Table, error) { return run.Adjust(t, f, dialect.IsWhole(e)) }
 			}
 		}
 	}

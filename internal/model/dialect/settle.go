@@ -179,6 +179,9 @@ func hiddenCall(name string, args ...parser.Expr) *parser.Call {
 // Whole returns an expression that gives the values of expr, with those that tie with a whole number replaced by it.
 func Whole(expr parser.Expr) parser.Expr { return toWhole.around(expr) }
 
+// IsWhole reports whether a call is one that Whole makes.
+func IsWhole(call *parser.Call) bool { return call.Func.Name == toWhole.name }
+
 // Adjustment returns what a call from SettleTies or Whole does to each float of its one argument, or nil if it is no such call.
 func Adjustment(call *parser.Call) func(float64) float64 {
 	for _, a := range adjustments {

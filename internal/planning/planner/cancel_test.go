@@ -218,3 +218,14 @@ func TestADifferenceThatStaysTheSameChangesAsOftenOnEveryPath(t *testing.T) {
 	xfail.Always(t, "changes of a small difference of large sums goes by the last digit")
 	requireAlikeOnEveryPath(t, `changes(LEFT[1m:15s])`)
 }
+
+func TestAGuardLeavesSidesThatAreEqualOnSummaries(t *testing.T) {
+	engine := signedEngine(t)
+	const rest, few = `sum(level) * 1.0004 - sum(sum by (term) (level))`, `sum(level) / 2500`
+	for _, text := range []string{rest + ` == ` + few + ` and sum(level) > 1`, `count(` + rest + ` != ` + few + `) > 2`} {
+		got, from := askSigned(t, engine, text, "")
+		want, _ := askSigned(t, engine, text, query.FromRaw)
+		assert.Zero(t, differing(got, want), text)
+		assert.Equal(t, query.FromSummary, from, text)
+	}
+}

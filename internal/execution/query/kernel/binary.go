@@ -22,6 +22,11 @@ func (r *Run) Remainder(e *parser.BinaryExpr, left, right *table.Table) (*table.
 	return r.binary(e, left, right, dialect.Remainder(e))
 }
 
+func isThreshold(side parser.Expr) bool {
+	v, constant := dialect.Constant(side)
+	return constant && v != 0
+}
+
 func (r *Run) binary(e *parser.BinaryExpr, left, right *table.Table, remainder func(a, b float64) float64) (*table.Table, error) {
 	if HasHistograms(left) || HasHistograms(right) || e.Op == parser.TRIM_UPPER || e.Op == parser.TRIM_LOWER {
 		return nil, ErrDeclined
@@ -30,7 +35,9 @@ func (r *Run) binary(e *parser.BinaryExpr, left, right *table.Table, remainder f
 		return r.set(e, left, right)
 	}
 	leftScalar, rightScalar := e.LHS.Type() == parser.ValueTypeScalar, e.RHS.Type() == parser.ValueTypeScalar
-	o := operator{op: e.Op, asBool: e.ReturnBool, filters: e.Op.IsComparisonOperator() && !e.ReturnBool, keepsRight: leftScalar, remainder: remainder, keepsZeros: r.KeepsZeros, keepsTies: r.KeepsTies}
+	o := operator{op: e.Op, asBool: e.ReturnBool, filters: e.Op.IsComparisonOperator() && !e.ReturnBool, keepsRight: leftScalar, remainder: remainder, keepsZeros: r.KeepsZeros}
+	// Two sides that are equal by construction, as in total - good == bad, would be open at every step. A threshold is met only now and then.
+	o.keepsTies = r.KeepsTies && !isThreshold(e.LHS) && !isThreshold(e.RHS)
 	var l *layout
 	var err error
 	switch {
