@@ -201,6 +201,7 @@ func TestAnEmptiedStoreRefusesItsOwnClients(t *testing.T) {
 				}
 				return disk.Wipe()
 			})
+			require.NoError(t, Await("the store starts", func() error { return Ready(c.RawQuery) }))
 			require.NoError(t, Await("the store names the cause", func() error {
 				status, response := c.Try(c.RawQuery, load.Instant("sum(orders)", at))
 				if status != http.StatusServiceUnavailable || !strings.Contains(response.Error, "check its disk") {
