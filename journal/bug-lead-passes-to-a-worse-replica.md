@@ -14,6 +14,9 @@
 **Tests.** `TestALeaderThatIsThereKeepsTheRules` and `TestAPlainRuleBesideStampsPassesNoLead` in `internal/role/agent/replicas`. Each case fails with the gathering in.
 The finder's scripts pass. With the pause, `sum(up)` is 2 only at the evaluation that the leader missed.
 
+**Still open.** The rolling restart passed three times for the fix's author, but failed in the one run of its independent check, on busy cores: 9 resets, about 30 s after the replica was back.
+That was not traced. The leader's requests may have been held for the returning replica's slow scrapes, so that it looked silent. `test/known/clients/rolling-restart-resets-counters.py` is its test.
+
 ## A run that looked like a loss
 
 One run of the third trigger reported 51 torn histograms, and over 700 samples with no stored one within an interval, from 157 s until its end at 230 s. By all evidence it was a stall, which the script took for a loss.
