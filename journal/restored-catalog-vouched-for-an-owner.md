@@ -6,9 +6,13 @@
 
 **Cause.** A source's only writer passes the [gate for writes](bug-rival-of-an-early-sample.md). The restored catalog had lost the second agent's claim, and called the first the only one.
 
-**Fix.** A catalog that may lack claims vouches for no owner until its loss is settled. The same script then got 503 for the 2, and read 1.
+**Fix.** A catalog that is known to have gone back with the store vouches for no owner until its loss is settled. The same script then got 503 for the 2, and read 1.
 
-**Test.** `TestARestoredCatalogVouchesForNoOwnerUntilAgentsHaveLooked` in `internal/role/controller`.
+At first any sign of a setback counted. The independent check of that found all writes refused for 13 s after a mere move of the store's folder, and for 5 minutes after `--replace-store` with a dead agent. Neither counts now.
 
-**Cost.** After such a restore, or a copy of a stopped cluster, writes of every source can get 503 until the loss is settled: seconds, or 5 minutes if writes were lost and an agent is dead.
+**Tests.** `TestARestoredCatalogVouchesForNoOwnerUntilAgentsHaveLooked` in `internal/role/controller`, and `TestOwnersAreDoubtedOnlyAfterASetbackThatTookWrites` in its `rules`.
+
+**Cost.** After such a restore, writes of every source get 503 until the loss is settled: seconds, or 5 minutes if an agent is dead.
 An agent that was told so counts its sources as shared until it next asks. If the store restarts before then while no controller runs, its writes wait for one.
+
+**What remains.** By reading, a second value can still pass until some node has shown that the catalog went back, or if the store is replaced as the catalog is restored.

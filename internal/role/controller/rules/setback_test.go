@@ -239,3 +239,26 @@ func TestTheLostClaimsOfTheOnlyOldAgentAreMadeAgainThoughItJoinedSinceTheBackup(
 	held := []controlapi.EnrolRequest{{Agent: "old", Member: "old", URL: "http://old", Position: 5, Claim: []plan.Source{"host=old"}}}
 	require.Equal(t, held, restored.LostOfOutdated(held))
 }
+
+func TestOwnersAreDoubtedOnlyAfterASetbackThatTookWrites(t *testing.T) {
+	lost := pane.Span{From: 1000, To: 2000}
+	for name, c := range map[string]struct {
+		edit func(*Change)
+		owns bool
+	}{
+		"a copy of the store": {func(c *Change) { c.SetBack(0, 1) }, true},
+		"a loss that only asks": {func(c *Change) {
+			c.RecordLoss(plan.Loss{Arrived: lost, State: plan.Open, Setback: true, Unwatched: true})
+		}, true},
+		"a replaced store": {func(c *Change) {
+			c.RecordLoss(plan.Loss{Arrived: pane.Span{To: 2000}, State: plan.Open, Setback: true})
+		}, true},
+		"a witness of lost history": {func(c *Change) { c.SetBack(1000, 1) }, false},
+		"a real loss":               {func(c *Change) { c.RecordLoss(plan.Loss{Arrived: lost, State: plan.Open, Setback: true}) }, false},
+	} {
+		w := newWorld(t)
+		w.enrol(controlapi.EnrolRequest{Agent: "a", URL: "http://a", Claim: []plan.Source{"host=a"}})
+		w.do(c.edit)
+		require.Equal(t, c.owns, w.Owns(controlapi.OwnsRequest{Member: "a", Epochs: []controlapi.Epoch{{Source: "host=a", Number: 1}}}), name)
+	}
+}
