@@ -12,6 +12,7 @@ One with no pulse holds them for its first 3 s, or a sender's backlog would arri
 **Tests.** `TestAnEmptiedStoreRefusesItsOwnClients` in `test/cluster`, and `TestTheStoresOwnAPIWaitsForTheLeader` in `internal/role/raw`.
 
 **Cost.** A store that runs with no controller of this release answers its own clients up to 3 s later after a start.
+One that a controller of another cluster calls by mistake refuses its clients until it is restarted, and says so. Letting that lapse would open an emptied store again once its controllers stop.
 
 **What remains.** If no controller calls within 3 s, the store passes for a new one until one does. It has nothing else to go by, and a new store must take history before its cluster exists.
 `TestAnEmptiedStoreRefusesItsOwnClientsWithoutAController` shows it, and is expected to fail.

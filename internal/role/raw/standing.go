@@ -131,7 +131,7 @@ func (s *standing) doubt(ctx context.Context) (why string, brief bool) {
 			if !s.called.Load() && time.Since(s.started) < callWait {
 				return "the raw store has just started; retry", true
 			} else if s.expected.Load() {
-				return "the raw store lacks the data that the controllers know it by; check its disk and their log, and retry", true
+				return "the raw store lacks the data that the controllers know it by; check its disk and their log, and retry. If a controller was given its address by mistake, put that right and restart the store", true
 			}
 			s.unwatched.Store(true)
 			return "", false
