@@ -13,6 +13,7 @@ import (
 
 // takeOver replaces the agent with another, as the controller allows once the first has been gone for long enough.
 func (b *bench) takeOver() {
+	b.outside.Lock()
 	for g, note := range b.notes {
 		if note.LastHeard = time.Now().UnixMilli(); !b.cutOff.IsZero() {
 			note.LastHeard = b.cutOff.UnixMilli()
@@ -20,13 +21,16 @@ func (b *bench) takeOver() {
 		b.notes[g] = note
 	}
 	b.held, b.saved, b.cutOff = nil, nil, time.Time{}
+	b.outside.Unlock()
 	b.restart()
 }
 
 // upgrade replaces an agent that kept no terms.
 func (b *bench) upgrade() {
+	b.outside.Lock()
 	b.saved = nil
 	clear(b.notes)
+	b.outside.Unlock()
 	b.restart()
 }
 
@@ -63,7 +67,7 @@ func TestASuccessorKnowsWhoseTheLastSamplesAre(t *testing.T) {
 		},
 		"the lead had passed while the controller was out of reach": func(_ *testing.T, b *bench) {
 			b.sendOnTime("a", 0, 15)
-			b.cutOff = time.Now()
+			b.cutOffAt(time.Now())
 			b.sendOnTime("b", 37, 52, 67)
 			b.takeOver()
 			b.send("b", 70)
@@ -73,9 +77,9 @@ func TestASuccessorKnowsWhoseTheLastSamplesAre(t *testing.T) {
 		"the controller comes back in time to hear of that": func(_ *testing.T, b *bench) {
 			b.run()
 			b.sendOnTime("a", 0, 15)
-			b.cutOff = time.Now()
+			b.cutOffAt(time.Now())
 			b.sendOnTime("b", 37, 52, 67)
-			b.cutOff = time.Time{}
+			b.cutOffAt(time.Time{})
 			time.Sleep(2 * renewEvery)
 			b.takeOver()
 			b.send("a", 75, 90)

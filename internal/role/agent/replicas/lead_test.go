@@ -60,7 +60,7 @@ func TestAStampThatLiesAheadPassesNoLead(t *testing.T) {
 			})
 		}
 		both.Wait()
-		require.Len(t, b.saved[b.groupOf(nameOf(0, "load"))].Terms, 1, "until a term begins, both replicas' scrapes may be stored")
+		require.Len(t, b.onDisk()[b.groupOf(nameOf(0, "load"))].Terms, 1, "until a term begins, both replicas' scrapes may be stored")
 	})
 }
 
@@ -121,7 +121,7 @@ func TestAPlainRuleBesideStampsPassesNoLead(t *testing.T) {
 			})
 		}
 		both.Wait()
-		require.Len(t, b.saved[b.groupOf(nameOf(0, rule))].Terms, 1)
+		require.Len(t, b.onDisk()[b.groupOf(nameOf(0, rule))].Terms, 1)
 		require.Len(t, b.read(nameOf(0, "reading")), 19)
 	})
 }
@@ -148,7 +148,7 @@ func failOverWithCounter(t *testing.T, counter string) {
 		b.sleepUntil(10)
 		b.sendValue("a", 10, 10, counter)
 		b.sendValue("a", 15, 30, counter)
-		require.Len(t, b.saved[b.groupOf(nameOf(0, counter))].Terms, 2)
+		require.Len(t, b.onDisk()[b.groupOf(nameOf(0, counter))].Terms, 2)
 		require.True(t, slices.IsSortedFunc(b.read(nameOf(0, counter)), func(x, y rawclient.Sample) int { return cmp.Compare(x.F, y.F) }))
 	})
 }

@@ -424,7 +424,7 @@ func modelStories() map[string]modelStory {
 			m.startAgent()
 		}},
 		"it does so after the lead has passed behind a partition": {targets: 4, extra: 8, fault: func(m *estate, server int) {
-			m.cutOff = time.Now()
+			m.cutOffAt(time.Now())
 			m.pause(server, 35*time.Second)
 			time.Sleep(50 * time.Second)
 			m.killAgent()

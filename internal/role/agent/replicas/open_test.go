@@ -270,7 +270,7 @@ func TestAYoungRecordedHistogramOutwaitsALateQueue(t *testing.T) {
 }
 
 func TestFiveServersStoreNoExtraScrape(t *testing.T) {
-	xfail.OnRequest(t, "with five replicas and series that come and go, another's scrape is now and then stored beside the leader's")
+	xfail.OnRequest(t, "a gap between five replicas' first scrapes can pass for the interval, and another's scrape is then stored beside the leader's")
 	synctest.Test(t, func(t *testing.T) { modelStories()["five servers"].run(t, 61) })
 }
 

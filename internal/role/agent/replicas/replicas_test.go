@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -48,6 +49,8 @@ type bench struct {
 	storeDown atomic.Bool
 	// late is a failed write that reaches the store only once the filter waits for it.
 	late []rawclient.Series
+	// outside guards the rest. A filter's work in the background goes on after a restart, beside the next one's.
+	outside sync.Mutex
 	// held and saved outlast a restart, as the controller and the disk do.
 	held  []controlapi.Group
 	notes map[controlapi.Group]controlapi.Note
@@ -92,22 +95,45 @@ func (b *bench) restart() {
 			}
 			return b.raw.Write(ctx, series, nil)
 		},
-		Settle: settle,
-		Lease: func(_ context.Context, r controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
-			if !b.cutOff.IsZero() {
-				return controlapi.LeaseReply{}, errDown
-			}
-			for g, body := range r.Notes {
-				if slices.Contains(b.held, g) {
-					b.notes[g] = controlapi.Note{Body: body}
-				}
-			}
-			b.held = slices.DeleteFunc(slices.Sorted(slices.Values(append(b.held, r.Take...))), func(g controlapi.Group) bool { return slices.Contains(r.Drop, g) })
-			return controlapi.LeaseReply{Held: b.held, Notes: b.notes, Noted: true}, nil
-		},
-		Saved: b.saved, Save: func(l Leaders) error { b.saved = l; return nil },
+		Settle: settle, Lease: b.grant, Saved: b.onDisk(), Save: b.putOnDisk,
 		Marked: time.Now, Clock: time.Now, Dropped: prometheus.NewCounter(prometheus.CounterOpts{Name: "dropped"}), Log: slog.New(slog.DiscardHandler),
 	})
+}
+
+// grant is the controller. Its reply shares no memory with it.
+func (b *bench) grant(_ context.Context, r controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
+	b.outside.Lock()
+	defer b.outside.Unlock()
+	if !b.cutOff.IsZero() {
+		return controlapi.LeaseReply{}, errDown
+	}
+	for g, body := range r.Notes {
+		if slices.Contains(b.held, g) {
+			b.notes[g] = controlapi.Note{Body: body}
+		}
+	}
+	b.held = slices.DeleteFunc(slices.Sorted(slices.Values(append(b.held, r.Take...))), func(g controlapi.Group) bool { return slices.Contains(r.Drop, g) })
+	return controlapi.LeaseReply{Held: slices.Clone(b.held), Notes: maps.Clone(b.notes), Noted: true}, nil
+}
+
+// cutOffAt cuts the agent off from the controller. The zero time ends that.
+func (b *bench) cutOffAt(at time.Time) {
+	b.outside.Lock()
+	defer b.outside.Unlock()
+	b.cutOff = at
+}
+
+func (b *bench) onDisk() Leaders {
+	b.outside.Lock()
+	defer b.outside.Unlock()
+	return b.saved
+}
+
+func (b *bench) putOnDisk(l Leaders) error {
+	b.outside.Lock()
+	defer b.outside.Unlock()
+	b.saved = l
+	return nil
 }
 
 // epoch is the time at which the clock of a synctest bubble starts.

@@ -83,7 +83,7 @@ func (e *entry) extentOf(before point, s rawclient.Sample, after point) extent {
 	case after.Stale() && e.target.hasAnswered(scrape{after.by, after.T}): // So it has, by one that has come.
 	case before.T < t.skewed && t.skewed < s.T: // The sample between them would have shown a false reset.
 	case e.mayBeAnothers(before) && s.T-before.T < e.interval-e.interval/50: // It is stored only for a doubt of whose the other is.
-	case before.by != e.from, g.leads(e.from, before.T): // It begins to fill a gap.
+	case before.by != e.from && !e.beganWithoutLeader(before), g.leads(e.from, before.T): // It begins to fill a gap.
 		return itsScrape
 	case t.ended.by == g.last().Leader:
 		if e.target.mayBeRegaining(t.ended, s.T) {
@@ -95,6 +95,13 @@ func (e *entry) extentOf(before point, s rawclient.Sample, after point) extent {
 		return itsScrape
 	}
 	return itsFamily
+}
+
+// beganWithoutLeader reports whether a stored sample is a third replica's, of a series that the leader has ended and not sent since.
+// The next sample then fills no gap of the leader's, any more than if both were one replica's.
+func (e *entry) beganWithoutLeader(p point) bool {
+	leader, ended := e.group.last().Leader, e.track.ended
+	return leader != e.from && p.by != leader && p.by != nobody && ended.by == leader && ended.at < p.T
 }
 
 // mayBeRegaining reports whether a scrape has failed, and the replica's samples of a later time may yet follow for all series.

@@ -244,6 +244,38 @@ func TestOneScrapeThatIsTakenLeadsToNoMore(t *testing.T) {
 	}
 }
 
+// The series comes back on two replicas that do not lead, while the leader's queue for it is late.
+func TestASeriesThatComesBackOnTwoOtherReplicasTakesNoScrape(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, steady, back := newBench(t), "requests_total", "queue_length"
+		b.run()
+		var leaders []int64
+		for second := int64(0); second <= 120; second += 15 {
+			b.sleepUntil(second + 10)
+			leaders = append(leaders, epoch+second*1000)
+			if b.sendNamed("a", second, steady); second >= 45 { // By then the interval is known.
+				b.sendNamed("b", second+5, steady)
+				b.sendNamed("c", second+10, steady)
+			}
+			switch second {
+			case 0, 15, 30:
+				b.sendNamed("a", second, back)
+			case 45:
+				b.sendNamed("a", -second, back)
+			case 90:
+				b.sendNamed("b", second+5, back)
+				b.sendNamed("c", second+10, back)
+			case 105, 120:
+				b.sendNamed("b", second+5, back)
+			}
+		}
+		b.sendNamed("a", 105, back)
+		b.sendNamed("a", 120, back)
+		synctest.Wait()
+		require.Equal(t, leaders, rawclient.Times(b.read(nameOf(0, steady))))
+	})
+}
+
 func TestAStateEndsThoughTheServerThatSawItStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b, running, draining := newBench(t), "state,is=running", "state,is=draining"
