@@ -152,6 +152,9 @@ func (db *database) rewriter() rewriter {
 // The TSDB first walks the series to list their chunks, and in the end deletes every chunk up to the
 // last one listed. A chunk that a series outside the list fills during the walk would be deleted
 // unwritten. So late writes wait until the first block is begun, or else until the move has ended.
+//
+// Last it sweeps the head, and deletes every chunk in order that ends before the head's oldest time as the sweep began.
+// A young head takes older samples than that in order. So all writes wait for the sweep.
 func (db *database) moveLate(ctx context.Context) error {
 	db.lateWrites.Lock()
 	moving := db.late.Load()
@@ -163,13 +166,26 @@ func (db *database) moveLate(ctx context.Context) error {
 	})
 	db.walked.Store(&walked)
 	defer db.walked.Store(nil)
+	resume := func() {}
+	sweeping := sync.OnceFunc(func() {
+		walked() // A late write holds its stripes while it waits.
+		resume = db.holdWrites()
+	})
+	db.sweeping.Store(&sweeping)
 	err := db.CompactOOOHead(ctx)
-	if err != nil {
+	db.sweeping.Store(nil)
+	if resume(); err != nil {
 		return err
 	}
 	walked()
 	db.late.Add(-moving)
 	return db.settlePassing(ctx)
+}
+
+func (db *database) beforeSweep() {
+	if sweeping := db.sweeping.Load(); sweeping != nil {
+		(*sweeping)()
+	}
 }
 
 // compactor is the TSDB's own, kept from losing samples.

@@ -1,9 +1,11 @@
 package raw
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -120,4 +122,29 @@ func TestCompactingTheHeadKeepsAWriteInProgress(t *testing.T) {
 	compacting.Wait()
 	require.NotEmpty(t, s.db.Blocks())
 	require.Len(t, storetest.Read(t, s, "h"), 1)
+}
+
+// A move ends with a sweep of the head. A young head meanwhile takes samples in order that are older than any that it has.
+func TestMovingLateSamplesKeepsAWriteBeforeTheHeadsOldest(t *testing.T) {
+	s, now := open(t, t.TempDir()), time.Now().UnixMilli()
+	s.take(t, storetest.Series("live", "other", rawclient.Sample{T: now}))
+	s.take(t, storetest.Series("late", "other", rawclient.Sample{T: now - 2*hour}))
+	history, want := make([]rawclient.Series, 20), map[string][]rawclient.Sample{}
+	for i := range history {
+		name := fmt.Sprint("m", i)
+		want[name] = every(minute, now-50*minute, now-40*minute)
+		history[i] = storetest.Series(name, "h", want[name]...)
+	}
+
+	s.db.census.mu.Lock() // The sweep stops at its first call of PostDeletion.
+	var moving sync.WaitGroup
+	moving.Go(func() { assert.NoError(t, s.db.moveLate(t.Context())) })
+	assert.Eventually(t, func() bool {
+		stacks := make([]byte, 8<<20)
+		return bytes.Contains(stacks[:runtime.Stack(stacks, true)], []byte("(*census).PostDeletion"))
+	}, time.Minute, 10*time.Millisecond)
+	time.AfterFunc(500*time.Millisecond, s.db.census.mu.Unlock) // The write may wait for the sweep.
+	s.take(t, history...)
+	moving.Wait()
+	storetest.RequireSame(t, want, storetest.Read(t, s, "h"))
 }

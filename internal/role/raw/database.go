@@ -76,6 +76,8 @@ type database struct {
 	// lateWrites is shared by writers of out-of-order samples. moveLate holds it until walked is called.
 	lateWrites sync.RWMutex
 	walked     atomic.Pointer[func()]
+	// sweeping is what the move under way does before the TSDB sweeps the head.
+	sweeping atomic.Pointer[func()]
 }
 
 // lateWindow is how far back a store with some retention takes samples.
@@ -162,7 +164,7 @@ func (s *store) openDatabase(ctx context.Context) (*database, error) {
 	}
 	options.NewCompactorFunc = db.newCompactor
 	log := tsdbLog{Handler: s.log.With("part", "tsdb").Handler(), fail: db.logs.fail, skipsBlock: func() { db.blind.Store(true) },
-		cutsLog: func() error { return repairs.noteDamage("") }}
+		cutsLog: func() error { return repairs.noteDamage("") }, sweeps: db.beforeSweep}
 	if db.DB, err = log.open(dir, db.metrics, options); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,8 @@ type tsdbLog struct {
 	// skipsBlock is called before the TSDB goes on without a block, and cutsLog before it drops all of a log from some record on.
 	skipsBlock func()
 	cutsLog    func() error
+	// sweeps, unless nil, is called before the TSDB deletes from its head what has moved to blocks.
+	sweeps func()
 }
 
 // harmless begins the errors that a size gauge logs when a file is deleted under it, and a start when it cannot delete a block that
@@ -61,9 +63,8 @@ func (l tsdbLog) beforeRepair(r slog.Record) {
 	}
 }
 
-// Enabled hides the TSDB's running commentary, except from a debug log.
 func (l tsdbLog) Enabled(ctx context.Context, level slog.Level) bool {
-	return level >= slog.LevelWarn || l.Handler.Enabled(ctx, slog.LevelDebug)
+	return level >= slog.LevelInfo || l.Handler.Enabled(ctx, slog.LevelDebug)
 }
 
 func (l tsdbLog) Handle(ctx context.Context, r slog.Record) error {
@@ -76,8 +77,11 @@ func (l tsdbLog) Handle(ctx context.Context, r slog.Record) error {
 		l.skipsBlock()
 	case strings.HasSuffix(r.Message, "read error, attempting repair"):
 		l.beforeRepair(r)
+	case begins("Head GC started") && l.sweeps != nil: // Should a later version reword that, a test fails.
+		l.sweeps()
 	}
-	if !l.Handler.Enabled(ctx, r.Level) {
+	// The TSDB's running commentary shows only in a debug log.
+	if !l.Handler.Enabled(ctx, r.Level) || r.Level < slog.LevelWarn && !l.Handler.Enabled(ctx, slog.LevelDebug) {
 		return nil
 	}
 	return l.Handler.Handle(ctx, r)
