@@ -237,11 +237,7 @@ func (w *lossWatch) count(s *rules.State, loss plan.Loss, c *chased) (t debts) {
 	}
 	for _, member := range s.Debtors(loss) {
 		receipt := receipts[member]
-		if receipt == rawclient.Whole && loss.Unwatched && s.Blind(member, loss) { // It is warned of. A real loss would get no more from it.
-			t.silent = append(t.silent, member)
-			continue
-		}
-		t.short = t.short || receipt == rawclient.Whole && (!loss.Unwatched && s.Outdated(member) || s.Blind(member, loss) || s.Renewed(member, loss))
+		t.short = t.short || receipt == rawclient.Whole && (!loss.Unwatched && s.Outdated(member) || s.Blind(member, loss))
 		if receipt == rawclient.Whole || receipt == rawclient.Short || s.LapsedBy(member, exposed) || stoppedBefore(member) ||
 			receipt == rawclient.Inherited && (loss.Unwatched || s.Removed(member)) {
 			continue

@@ -62,8 +62,8 @@ func TestAfterBothAreRestoredAReceiptCountsOnlyIfItsAgentHadAMarkerToMiss(t *tes
 		resend, warn bool
 	}{
 		"it had":                   {again: controlapi.EnrolRequest{ClaimsFirst: true}},
-		"it is emptied":            {again: controlapi.EnrolRequest{ClaimsFirst: true, Empty: true}, warn: true},
-		"it is of an old release":  {old: true, warn: true},
+		"it is emptied":            {again: controlapi.EnrolRequest{ClaimsFirst: true, Empty: true}, resend: true, warn: true},
+		"it is of an old release":  {old: true, resend: true, warn: true},
 		"it is upgraded afterward": {old: true, again: controlapi.EnrolRequest{ClaimsFirst: true}, resend: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -94,9 +94,6 @@ func TestARestoredCatalogVouchesForNoOwnerUntilAgentsHaveLooked(t *testing.T) {
 		c.stop(replicas...)
 		raw.restoreFresh()
 		start()
-		require.True(t, ask(c, controlapi.Owns, owns), "it may only have been moved")
-		raw.sign(rawclient.Short, "a")
-		time.Sleep(5 * time.Second)
 		require.False(t, ask(c, controlapi.Owns, owns))
 		raw.sign(rawclient.Whole, "a", "b")
 		time.Sleep(time.Minute)

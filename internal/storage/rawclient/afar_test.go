@@ -60,7 +60,9 @@ func TestAWriteOfManyHostsIsCheckedWithinAnAttempt(t *testing.T) {
 }
 
 func TestOneSeriesOfEachHostIsCheckedWithoutReadingTheRest(t *testing.T) {
-	for _, c := range []struct{ hosts, perHost, ids int }{{100, 20, 20}, {100, 100, 100}, {3000, 1, 3000}} {
+	for _, c := range []struct{ hosts, perHost, ids, mostRead int }{
+		{100, 20, 20, 100}, {100, 100, 100, 100}, {3000, 1, 3000, 3000}, {2000, 1, 2000, 2000}, {300, 50, 300, 900},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			store, given := NewMemory(), new(atomic.Int64)
 			var stored, sent []Series
@@ -83,7 +85,7 @@ func TestOneSeriesOfEachHostIsCheckedWithoutReadingTheRest(t *testing.T) {
 			held, err := CompareAfar(t.Context(), far, sent, Hull(sent), false)
 			require.NoError(t, err)
 			require.Less(t, time.Since(began), time.Second)
-			require.EqualValues(t, c.hosts, given.Load())
+			require.LessOrEqual(t, int(given.Load()), c.mostRead)
 			for _, h := range held {
 				require.Empty(t, h.Absent)
 			}

@@ -98,10 +98,10 @@ func ReadEach(ctx context.Context, store storage.Queryable, series []Series, spa
 	return readSelections(ctx, store, series, byOrigin(series), span, atOnce, visit)
 }
 
-// selection is the series that one selector is for. If they are of several origins, among is a matcher for those.
+// selection is the series that one selector is for. If they are of several origins, among narrows it to those.
 type selection struct {
 	chosen []int
-	among  *labels.Matcher
+	among  []*labels.Matcher
 }
 
 // byOrigin has one selector for each origin, which reads a few series too many, and saves a call for each series.
@@ -131,11 +131,7 @@ func readSelections(ctx context.Context, store storage.Queryable, series []Serie
 				key = series[i].Labels.Bytes(key)
 				wanted[string(key)] = i
 			}
-			matchers := covering(series, one.chosen)
-			if one.among != nil {
-				matchers = append(matchers, one.among)
-			}
-			set := q.Select(ctx, false, nil, matchers...)
+			set := q.Select(ctx, false, nil, append(covering(series, one.chosen), one.among...)...)
 			for set.Next() {
 				key = set.At().Labels().Bytes(key)
 				if i, ok := wanted[string(key)]; ok {

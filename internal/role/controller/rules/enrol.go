@@ -82,9 +82,9 @@ func (s *State) Enrolled(name string, claimed []plan.Source) controlapi.EnrolRep
 }
 
 // Owns reports whether a member owns each source at the given epoch. If so, no other has written it since that began.
-// A catalog that is known to have gone back with the store cannot tell.
+// A catalog that may have lost claims cannot tell.
 func (s *State) Owns(r controlapi.OwnsRequest) bool {
-	return !s.wentBack() && !slices.ContainsFunc(r.Epochs, func(e controlapi.Epoch) bool {
+	return !s.head.Catalog.MayLackClaims() && !slices.ContainsFunc(r.Epochs, func(e controlapi.Epoch) bool {
 		src := s.sources[e.Source]
 		return src == nil || src.Owner != r.Member || src.Epoch != e.Number
 	})

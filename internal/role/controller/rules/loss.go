@@ -442,18 +442,15 @@ func (s *State) Outdated(member string) bool {
 	return s.members[member] != nil && !s.members[member].ClaimsFirst
 }
 
-// Blind reports whether a member's whole receipt for a loss proves nothing, because it could miss no marker from within the loss.
+// Blind reports whether a member's whole receipt for a loss proves nothing, because it had no marker from within the loss to miss.
 // A catalog that has not gone back makes up for that by what it has seen members write.
 func (s *State) Blind(member string, loss plan.Loss) bool {
 	m := s.members[member]
-	return m != nil && loss.Setback && !loss.Lapses() && (m.Wiped > loss.Arrived.From || s.Outdated(member))
-}
-
-// Renewed reports whether a member must be told of a real loss in place of one that only asks. It has been upgraded since,
-// so it can send all that it had, but its earlier release may have written on behind a hole.
-func (s *State) Renewed(member string, loss plan.Loss) bool {
-	m := s.members[member]
-	return m != nil && loss.Setback && loss.Unwatched && loss.Copied && m.Renewed > loss.Arrived.From
+	if m == nil || !loss.Setback || loss.Lapses() {
+		return false
+	}
+	// An upgraded agent can send all that it had, but an earlier release writes on behind a hole.
+	return m.Wiped > loss.Arrived.From || loss.Unwatched && (s.Outdated(member) || m.Renewed > loss.Arrived.From)
 }
 
 // Removed reports whether an operator has said that a member has stopped for good.

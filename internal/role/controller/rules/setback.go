@@ -110,14 +110,6 @@ func (s *State) isSetBack() bool {
 	return slices.ContainsFunc(s.head.Catalog.Losses, func(l plan.Loss) bool { return l.Setback && l.State != plan.Lasting })
 }
 
-// wentBack reports whether a setback is known to have taken writes, which agents have yet to send again.
-// A mere copy of the store's folder does not count, and nor does a store that replaces another.
-func (s *State) wentBack() bool {
-	c := &s.head.Catalog
-	return slices.ContainsFunc(slices.Collect(maps.Values(c.Setbacks)), func(b plan.Setback) bool { return b.Since > 0 }) ||
-		slices.ContainsFunc(c.Losses, func(l plan.Loss) bool { return l.Setback && l.State == plan.Open && !l.Unwatched && l.Arrived.From > 0 })
-}
-
 // Recall takes what an aggregator knew of a lost history. Its members are debtors of any loss that reaches back to their claims, and its warnings go on.
 // It reports false if it is too early to tell whether there is such a loss.
 func (c *Change) Recall(r controlapi.RecallRequest, rings int) bool {
