@@ -6,13 +6,12 @@
 
 **Cause.** A source's only writer passes the [gate for writes](bug-rival-of-an-early-sample.md). The restored catalog had lost the second agent's claim, and called the first the only one.
 
-**Fix.** A catalog that is known to have gone back with the store vouches for no owner until its loss is settled. The same script then got 503 for the 2, and read 1.
+**Fix.** A catalog that may lack claims vouches for no owner until its loss is settled. The same script then got 503 for the 2, and read 1.
 
-At first any sign of a setback counted. The independent check of that found all writes refused for 13 s after a mere move of the store's folder, and for 5 minutes after `--replace-store` with a dead agent. Neither counts now.
+**A failed attempt.** The independent check found all writes refused for 13 s after a mere move of the store's folder, and for 5 minutes after `--replace-store` with a dead agent. So only a catalog that was known to have gone back doubted owners.
+The next check replaced an acknowledged value in 6 of 6 runs, before any node had shown that. The change was undone, since a refused write is sent again.
 
-**Tests.** `TestARestoredCatalogVouchesForNoOwnerUntilAgentsHaveLooked` in `internal/role/controller`, and `TestOwnersAreDoubtedOnlyAfterASetbackThatTookWrites` in its `rules`.
+**Tests.** `TestARestoredCatalogVouchesForNoOwnerUntilAgentsHaveLooked` in `internal/role/controller`. `TestAnOwnerGoesOnAfterAMereCopyOrReplacementOfTheStore` in its `rules` is marked as expected to fail.
 
-**Cost.** After such a restore, writes of every source get 503 until the loss is settled: seconds, or 5 minutes if an agent is dead.
+**Cost.** After such a restore, a replacement of the store, or a move of it while no leader runs, writes of every source get 503 until the loss is settled: seconds, or 5 minutes if an agent is dead.
 An agent that was told so counts its sources as shared until it next asks. If the store restarts before then while no controller runs, its writes wait for one.
-
-**What remains.** By reading, a second value can still pass until some node has shown that the catalog went back, or if the store is replaced as the catalog is restored.
