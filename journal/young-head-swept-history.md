@@ -1,7 +1,8 @@
 # A move of late samples deleted history from a young head
 
 **Found by** the audit of `terrace-fleet run --hosts 100 --history 2h`, with no fault. One of three runs lacked 15,582 of one host's 895,662
-acknowledged samples, and 1,153 of the survey's 180,468. Summaries were right. The cause below was found by reading, and fits those counts.
+acknowledged samples, and 1,153 of the survey's 180,468. Summaries were right. Three of 18 more runs, three at a time, lost samples too.
+Each series lacked one run of samples that began an hour before a move, and they did not come back. The cause was found by reading, and had predicted that.
 
 **Cause.** A move ends with a sweep of the head, which reads the head's oldest time once, and deletes every chunk in order that ends before it.
 The oldest sample of a new store is a marker from its start, but the store takes the hour before that in order too. When history reached that hour
