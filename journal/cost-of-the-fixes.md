@@ -62,6 +62,19 @@ Both commands were run again at 7579202, with `go test ./internal/role/agent/rep
 By the medians a pair's sample costs 2.5 times as much, an acknowledgement takes 5 ms longer, and the store takes history 21% more slowly.
 The last two runs of 7579202 waited 11 and 109 s for their host's processors, and the other four under 3 s. In its first run history was 10% slower than 3e0808c's median.
 
+The same three commands at 9924d6b. All 35,760 answers were right, but its third run [lost samples](young-head-swept-history.md).
+
+| | 3e0808c | 9924d6b |
+|---|---|---|
+| Planned queries, p99 | 4.0, 4.0, 3.7 ms | 4.2, 3.7, 4.0 ms |
+| The slowest query | 16.6, 14.9, 10.8 ms | 12.7, 30.8, 12.5 ms |
+| How far answers are behind, p99 | 14.7, 14.8, 14.8 s | 19.6, 19.6, 19.2 s |
+| Acknowledgement, median | 15, 14, 13 ms | 18, 17, 18 ms |
+| Acknowledgement, p99 | 33, 32, 33 ms | 43, 37, 40 ms |
+| Judging one sample of a pair | 0.95, 0.83, 1.04 µs | 3.27, 1.89, 2.11 µs |
+| The store alone, live, in million samples a second | 1.68, 1.80, 1.80 | 1.79, 2.05, 1.67 |
+| The store alone, history | 5.04, 5.16, 5.08 | 4.27, 4.80, 4.65 |
+
 ## On Cortex
 
 One ring of three replicas with each commit's `cortex.yaml`, on the same kind of machine. `terrace up --agents 100` had one planned query, and `terrace-fleet write --history 0 --late 0` wrote

@@ -21,3 +21,5 @@ Eight writers of 2,000 series beside constant moves lost samples in 3 of 20 runs
 | Take nothing in order before the head's oldest time | A new store's last hour of history would take the slower path. |
 
 **Cost.** At each move, all writes wait for those under way, one pass over the head's series, and the deletion of the late log.
+Both versions then ran in turn on 32 cores, three clusters at a time. Four of nine runs lost samples without the fix, and none of nine with it.
+Loading took 20.0 to 34.7 s without it and 20.6 to 35.5 s with it. Senders retried 0 to 59 writes without it, and 0 to 167 with it.
