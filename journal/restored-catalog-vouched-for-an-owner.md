@@ -15,3 +15,6 @@ The next check replaced an acknowledged value in 6 of 6 runs, before any node ha
 
 **Cost.** After such a restore, a replacement of the store, or a move of it while no leader runs, writes of every source get 503 until the loss is settled: seconds, or 5 minutes if an agent is dead.
 An agent that was told so counts its sources as shared until it next asks. If the store restarts before then while no controller runs, its writes wait for one.
+
+**What remains.** If the catalog lacks the second agent's claim, and no aggregator or engine runs to show that, the loss is settled without that agent. The former owner then takes the second value, 15 s after the start.
+The last independent record found this, and it showed in three of three runs of the final code. Answers warn once the other nodes are back. No fix has been tried, and it has no test.
