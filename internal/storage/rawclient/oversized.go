@@ -8,8 +8,6 @@ import (
 	"regexp"
 )
 
-const unevenLimit = "only some replicas take so large a native histogram, and too few of those answer"
-
 // Replicas have different limits on a histogram's size while they are upgraded, so one alone may show what the others refuse.
 var oversized = regexp.MustCompile(`native histogram size \d+ bytes exceeds limit|` + unevenLimit)
 

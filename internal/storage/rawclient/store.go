@@ -8,9 +8,6 @@ package rawclient
 import (
 	"context"
 
-	"github.com/prometheus/prometheus/model/histogram"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/prometheus/prometheus/storage"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
@@ -27,30 +24,6 @@ type Store interface {
 	Write(ctx context.Context, series []Series, marker *Marker) ([]Refusal, error)
 	// Markers returns a writer's markers after a position, oldest first.
 	Markers(ctx context.Context, writer string, after plan.Position) ([]Marker, error)
-}
-
-// Series is samples of one series, in rising order of time.
-type Series struct {
-	Labels   labels.Labels
-	Samples  []Sample
-	Metadata metadata.Metadata
-}
-
-// Sample is a float, or a native histogram if H is set. A staleness marker is a sample too.
-type Sample struct {
-	T int64
-	F float64
-	H *histogram.FloatHistogram
-}
-
-// Refusal names samples that the store does not hold as they were sent, and never will by that write.
-type Refusal struct {
-	// Series indexes the series that were written.
-	Series int
-	Times  []int64
-	Cause  string
-	// ForNow is set if the store may take the samples in a later write, as it does once it has room for more series.
-	ForNow bool `json:",omitempty"`
 }
 
 // Marker records one write. Its span is stored to the second, rounded outwards, and may be empty.

@@ -192,7 +192,7 @@ func pieces(series []Series) iter.Seq[piece] {
 			return more
 		}
 		for i, s := range series {
-			overhead := s.overhead()
+			overhead := s.Overhead()
 			if len(s.Samples) == 0 {
 				described = append(described, s)
 				if size += overhead; size >= RequestBytes && !flush() {
@@ -217,30 +217,4 @@ func pieces(series []Series) iter.Seq[piece] {
 		p.last = true
 		flush()
 	}
-}
-
-// FloatBytes is Bytes of a float.
-const FloatBytes = 18
-
-// Bytes is about what a sample takes, in a request or in memory.
-func (s Sample) Bytes() int {
-	if s.H == nil {
-		return FloatBytes
-	}
-	return s.H.Size()
-}
-
-func (s Series) overhead() int {
-	return 64 + int(s.Labels.ByteSize()) + len(s.Metadata.Help) + len(s.Metadata.Unit)
-}
-
-// Bytes is about what some series take, in a request or in memory.
-func Bytes(series ...Series) (size int) {
-	for _, s := range series {
-		size += s.overhead()
-		for _, sample := range s.Samples {
-			size += sample.Bytes()
-		}
-	}
-	return size
 }

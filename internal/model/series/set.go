@@ -1,12 +1,12 @@
-package rawclient
+package series
 
 import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/util/annotations"
 )
 
-// NewSeriesSet returns a set of the given series.
-func NewSeriesSet(series []storage.Series) storage.SeriesSet { return &seriesSet{rest: series} }
+// NewSet returns a set of the given series.
+func NewSet(series []storage.Series) storage.SeriesSet { return &seriesSet{rest: series} }
 
 type seriesSet struct {
 	at   storage.Series

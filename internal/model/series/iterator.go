@@ -1,0 +1,59 @@
+package series
+
+import (
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+)
+
+// NewIterator iterates over samples, which are in rising order of time. Its Err returns err.
+func NewIterator(samples []Sample, err error) chunkenc.Iterator {
+	return &listIterator{samples: samples, at: -1, err: err}
+}
+
+type listIterator struct {
+	samples []Sample
+	at      int
+	err     error
+}
+
+func (it *listIterator) kind() chunkenc.ValueType {
+	switch {
+	case it.at >= len(it.samples):
+		return chunkenc.ValNone
+	case it.samples[it.at].H != nil:
+		return chunkenc.ValFloatHistogram
+	}
+	return chunkenc.ValFloat
+}
+
+func (it *listIterator) Next() chunkenc.ValueType {
+	it.at = min(it.at+1, len(it.samples))
+	return it.kind()
+}
+
+func (it *listIterator) Seek(t millis) chunkenc.ValueType {
+	it.at = max(it.at, 0)
+	ahead, _ := Find(it.samples[it.at:], t)
+	it.at += ahead
+	return it.kind()
+}
+
+func (it *listIterator) At() (int64, float64) { return it.AtT(), it.samples[it.at].F }
+func (it *listIterator) AtT() int64           { return it.samples[it.at].T }
+func (*listIterator) AtST() int64             { return 0 }
+func (it *listIterator) Err() error           { return it.err }
+
+func (*listIterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {
+	panic("series: AtHistogram on a sample that is not an integer histogram")
+}
+
+func (it *listIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+	if into == nil {
+		into = &histogram.FloatHistogram{}
+	}
+	it.samples[it.at].H.CopyTo(into)
+	return it.AtT(), into
+}
+
+// millis keeps go vet from taking an iterator's Seek for a faulty io.Seeker.
+type millis = int64
