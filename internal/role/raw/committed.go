@@ -33,12 +33,12 @@ type committed struct {
 	cut     chunks.Iterator
 	samples chunkenc.Iterator
 	at      chunks.Meta
+	err     error
 }
 
-func (c *committed) reset(series storage.ChunkSeries) (err error) {
+func (c *committed) reset(series storage.ChunkSeries) {
 	c.chunks, c.cut = series.Iterator(c.chunks), nil
-	c.hidden, err = c.snapshot.hidden(series.Labels())
-	return err
+	c.hidden, c.err = c.snapshot.hidden(series.Labels())
 }
 
 func (c *committed) Next() bool {
@@ -62,6 +62,9 @@ func (c *committed) Next() bool {
 func (c *committed) At() chunks.Meta { return c.at }
 
 func (c *committed) Err() error {
+	if c.err != nil {
+		return c.err
+	}
 	if c.cut != nil && c.cut.Err() != nil {
 		return c.cut.Err()
 	}

@@ -3,59 +3,44 @@ package raw
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/klauspost/compress/snappy"
-	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/chunks"
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/schedule"
-	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
 )
 
-const (
-	// maxUnstreamed bounds the answer to a client that cannot stream.
-	maxUnstreamed = 10_000_000
-	frameBytes    = 1 << 20
-	sendBytes     = 64 << 10
-	// A read is heavy once it has sent lightBytes, which is more than an hour of one host.
-	lightBytes = 4 << 20
-	// streamBytes is for the buffers of a streamed answer. One that is built whole takes unstreamedBytes a sample:
-	// as it is, marshalled and compressed.
-	streamBytes, unstreamedBytes = 512 << 10, 64
-)
-
-// readHandler serves Remote Read. Heavy reads take turns by priority on half of the cores, which leaves the rest
-// to writes and light reads. A turn lasts one buffer and is never held while the client is awaited,
-// so a client that opens many reads and drains them one by one cannot deadlock.
+// readHandler serves Remote Read.
 type readHandler struct {
-	store *store
-	log   *slog.Logger
-	turns *schedule.Queue
+	store  *store
+	server remoteread.Server
 	// vet, if set, may refuse a read of some times.
 	vet func(r *http.Request, from, to int64) error
-	// spare is one more core, for one read at a time.
-	spare sync.Mutex
 }
 
 func newReadHandler(s *store, turns *schedule.Queue, log *slog.Logger) *readHandler {
-	return &readHandler{store: s, log: log, turns: turns}
+	return &readHandler{store: s, server: remoteread.Server{Turns: turns, Log: log}}
 }
 
 func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	selections, streamed, err := decodeRead(w, r)
+	request, err := remoteread.Decode(w, r)
 	if err != nil {
-		refuseRead(w, err)
+		remoteread.Refuse(w, err)
 		return
 	}
-	if from, to := hull(selections); h.vet != nil {
+	for _, s := range request.Selections {
+		if !slices.ContainsFunc(s.Matchers, namesMarkers) {
+			memory.HoldOf(r.Context()).Lower()
+		}
+	}
+	if from, to := request.Hull(); h.vet != nil {
 		if err := h.vet(r, from, to); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
@@ -67,252 +52,157 @@ func (h *readHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer db.users.Done()
-	out := &sender{w: w, turns: h.turns, spare: &h.spare, sorted: !r.URL.Query().Has(rawclient.AnyOrder), ended: r.URL.Query().Has(rawclient.Ended)}
-	defer out.endTurn()
 	ctx, cancel := schedule.Receive(r.Context(), r.Header)
 	defer cancel()
-	if streamed {
-		err = out.stream(ctx, db, selections)
-	} else {
-		err = out.sample(ctx, db, selections)
-	}
+	err = h.server.Answer(ctx, w, request, readable{db, h.server.Turns})
 	switch {
 	case err == nil:
-	case errors.Is(err, errTooManySamples):
+	case errors.Is(err, remoteread.ErrTooManySamples):
 		http.Error(w, err.Error(), http.StatusBadRequest)
-	case out.sent == 0 && errors.Is(err, errUnclaimed):
+	case errors.Is(err, errUnclaimed):
 		http.Error(w, err.Error(), http.StatusForbidden)
-	case out.sent == 0 && (errors.Is(err, memory.ErrShort) || errors.Is(err, errOvertaken) || errors.Is(err, errNoScope)):
+	case errors.Is(err, memory.ErrShort), errors.Is(err, errOvertaken), errors.Is(err, errNoScope):
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	case out.sent == 0:
-		http.Error(w, err.Error(), http.StatusInternalServerError)
 	default:
-		h.log.Debug("A read ended early", "err", err)
-		panic(http.ErrAbortHandler) // Ending normally would make part of an answer look whole.
+		http.Error(w, err.Error(), http.StatusInternalServerError)
 	}
 }
 
-// sender writes one response.
-type sender struct {
-	w       http.ResponseWriter
-	turns   *schedule.Queue
-	spare   *sync.Mutex
-	sorted  bool
-	ended   bool
-	turn    *schedule.Turn
-	sent    int
-	buffer  []byte
-	message []byte
+// readable is a database as one Remote Read request may see it.
+type readable struct {
+	db    *database
+	turns *schedule.Queue
 }
 
-func (s *sender) takeTurn(ctx context.Context) (err error) {
-	s.turn, err = s.turns.Enter(ctx, schedule.Work{Cost: time.Millisecond})
-	return err
+func (r readable) Querier(from, to int64) (storage.Querier, error) {
+	q, err := r.db.Querier(from, to)
+	return &sampleReader{Querier: q, db: r.db}, err
 }
 
-func (s *sender) endTurn() { s.turn.Leave() }
-
-func (s *sender) flush() error {
-	s.endTurn()
-	s.sent += len(s.buffer)
-	_, err := s.w.Write(s.buffer)
-	s.buffer = s.buffer[:0]
-	return err
+func (r readable) ChunkQuerier(from, to int64) (storage.ChunkQuerier, error) {
+	q, snapshot, err := r.db.chunkQuerier(from, to)
+	return &chunkReader{ChunkQuerier: q, from: r, snapshot: snapshot}, err
 }
 
-func (s *sender) stream(ctx context.Context, db *database, selections []selection) error {
-	if err := memory.HoldOf(ctx).Add(streamBytes); err != nil {
-		return err
+type sampleReader struct {
+	storage.Querier
+	db *database
+	// charged is for the last selection, which has ended when the next begins.
+	charged memory.Share
+}
+
+func (q *sampleReader) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	s := newSelection(hints.Start, hints.End, matchers)
+	q.charged.Release()
+	q.charged = memory.Share{Hold: memory.HoldOf(ctx)}
+	if err := q.db.chargeSelect(ctx, s, &q.charged); err != nil {
+		return storage.ErrSeriesSet(err)
 	}
-	s.w.Header().Set("Content-Type", "application/x-streamed-protobuf; proto=prometheus.ChunkedReadResponse")
-	if s.ended {
-		s.w.Header().Set(rawclient.EndedHeader, "frame")
+	return &shownSamples{SeriesSet: q.Querier.Select(ctx, sorted, hints, s.matchers...), ctx: ctx, selection: s}
+}
+
+// shownSamples leaves out the series that the caller may not read.
+type shownSamples struct {
+	storage.SeriesSet
+	ctx       context.Context
+	selection selection
+	err       error
+}
+
+func (s *shownSamples) Next() (shown bool) {
+	for !shown && s.err == nil && s.SeriesSet.Next() {
+		shown, s.err = readerOf(s.ctx).shows(s.ctx, s.selection, s.At().Labels())
 	}
-	q, snapshot, err := db.chunkQuerier(hull(selections))
+	return shown
+}
+
+func (s *shownSamples) Err() error { return errors.Join(s.err, s.SeriesSet.Err()) }
+
+type chunkReader struct {
+	storage.ChunkQuerier
+	from     readable
+	snapshot *snapshot
+	// charged is for the last selection, which has ended when the next begins.
+	charged memory.Share
+}
+
+func (q *chunkReader) Close() error {
+	defer q.snapshot.end()
+	return q.ChunkQuerier.Close()
+}
+
+func (q *chunkReader) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.ChunkSeriesSet {
+	s := newSelection(hints.Start, hints.End, matchers)
+	if err := q.charge(ctx, s); err != nil {
+		return storage.ErrChunkSeriesSet(err)
+	}
+	return &shownChunks{
+		ChunkSeriesSet: q.ChunkQuerier.Select(ctx, sorted, hints, s.matchers...),
+		ctx:            ctx, selection: s, snapshot: q.snapshot, probe: readerOf(ctx) != nil && hints.Func == "series",
+	}
+}
+
+// charge takes a turn, since counting a label's values lists them. That list is the one thing that is not charged first.
+func (q *chunkReader) charge(ctx context.Context, s selection) error {
+	q.charged.Release()
+	q.charged = memory.Share{Hold: memory.HoldOf(ctx)}
+	if !slices.ContainsFunc(s.matchers, listsValues) {
+		return nil
+	}
+	turn, err := q.from.turns.Enter(ctx, schedule.Work{Cost: time.Millisecond})
 	if err != nil {
 		return err
 	}
-	defer snapshot.end()
-	defer q.Close()
-	for i, selection := range selections {
-		charged := memory.Share{Hold: memory.HoldOf(ctx)}
-		if err := s.chargeSelect(ctx, db, selection, &charged); err != nil {
-			return err
-		}
-		if err := s.streamOne(ctx, q, snapshot, int64(i), selection); err != nil {
-			return err
-		}
-		s.endFrame()
-		charged.Release()
-	}
-	if s.ended {
-		s.buffer = rawclient.AppendFrame(s.buffer, nil)
-	}
-	return s.flush()
+	defer turn.Leave()
+	return q.from.db.chargeSelect(ctx, s, &q.charged)
 }
 
-// chargeSelect takes a turn, since counting a label's values lists them. That list is the one thing that is not charged first.
-func (s *sender) chargeSelect(ctx context.Context, db *database, selection selection, charged *memory.Share) error {
-	if !slices.ContainsFunc(selection.matchers, listsValues) {
-		return nil
-	}
-	s.endTurn()
-	if err := s.takeTurn(ctx); err != nil {
-		return err
-	}
-	if s.sent < lightBytes {
-		defer s.endTurn()
-	}
-	return db.chargeSelect(ctx, selection, charged)
+// shownChunks leaves out the series that the caller may not read, and the samples that its snapshot hides.
+type shownChunks struct {
+	storage.ChunkSeriesSet
+	ctx       context.Context
+	selection selection
+	snapshot  *snapshot
+	// probe is set for an agent's look-up, which learns only whether any series matches.
+	probe, probed bool
+	err           error
 }
 
-func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, snapshot *snapshot, index int64, selection selection) error {
-	// Clients trim chunks to the range. Doing so here would encode the first and last of each series again.
-	hints := &storage.SelectHints{Start: selection.from, End: selection.to, DisableTrimming: true}
-	if selection.onlyLabels {
-		hints.Func = "series"
+func (s *shownChunks) Next() (shown bool) {
+	if s.probe {
+		shown = !s.probed && s.ChunkSeriesSet.Next()
+		s.probed = true
+		return shown
 	}
-	set := q.Select(ctx, s.sorted, hints, selection.matchers...)
-	series := &prompb.ChunkedSeries{}
-	frame := &prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: index}
-	it, reader := committed{snapshot: snapshot}, readerOf(ctx)
-	for at := range seriesOf(set, s.spare) {
-		if reader != nil && selection.onlyLabels {
-			series.Labels = prompb.FromLabels(withheld, nil)
-			return s.add(ctx, frame)
-		}
-		if shown, err := reader.shows(ctx, selection, at.Labels()); err != nil {
-			return err
-		} else if !shown {
-			continue
-		}
-		series.Labels = prompb.FromLabels(at.Labels(), series.Labels)
-		if selection.onlyLabels {
-			if err := s.add(ctx, frame); err != nil {
-				return err
-			}
-			continue
-		}
-		if err := it.reset(at); err != nil {
-			return err
-		}
-		for more := it.Next(); more; {
-			series.Chunks = series.Chunks[:0]
-			for size := 0; more && size < frameBytes; more = it.Next() {
-				c := it.At()
-				series.Chunks = append(series.Chunks, prompb.Chunk{
-					MinTimeMs: c.MinTime, MaxTimeMs: c.MaxTime, Type: prompb.Chunk_Encoding(c.Chunk.Encoding()), Data: c.Chunk.Bytes(),
-				})
-				size += len(c.Chunk.Bytes())
-			}
-			if err := s.add(ctx, frame); err != nil {
-				return err
-			}
-		}
-		if err := it.Err(); err != nil {
-			return err
-		}
+	reader := readerOf(s.ctx)
+	if reader == nil {
+		return s.ChunkSeriesSet.Next()
 	}
-	return set.Err()
+	for !shown && s.err == nil && s.ChunkSeriesSet.Next() {
+		shown, s.err = reader.shows(s.ctx, s.selection, s.ChunkSeriesSet.At().Labels())
+	}
+	return shown
 }
 
-func (s *sender) add(ctx context.Context, frame *prompb.ChunkedReadResponse) error {
-	at, size := len(s.message), frame.Size()
-	s.message = slices.Grow(s.message, size)[:at+size]
-	if _, err := frame.MarshalToSizedBuffer(s.message[at:]); err != nil {
-		return err
+func (s *shownChunks) At() storage.ChunkSeries {
+	if s.probe {
+		return &storage.ChunkSeriesEntry{Lset: withheld}
 	}
-	// Messages in a row are one message with all their series. Prometheus's client, which wants them sorted,
-	// reads only the first series of a frame.
-	if !s.sorted && len(s.message) < sendBytes {
-		return nil
-	}
-	if s.endFrame(); len(s.buffer) < sendBytes {
-		return nil
-	}
-	if err := s.flush(); err != nil || s.sent < lightBytes {
-		return err
-	}
-	return s.takeTurn(ctx)
+	return committedSeries{s.ChunkSeriesSet.At(), s.snapshot}
 }
 
-func (s *sender) endFrame() {
-	if len(s.message) > 0 {
-		s.buffer, s.message = rawclient.AppendFrame(s.buffer, s.message), s.message[:0]
-	}
+func (s *shownChunks) Err() error { return errors.Join(s.err, s.ChunkSeriesSet.Err()) }
+
+type committedSeries struct {
+	storage.ChunkSeries
+	snapshot *snapshot
 }
 
-var errTooManySamples = fmt.Errorf("the answer has more than %d samples: accept streamed chunks, or ask for less", maxUnstreamed)
-
-// sample answers a client that cannot stream. The answer is built whole, so it counts as heavy.
-func (s *sender) sample(ctx context.Context, db *database, selections []selection) error {
-	if err := s.takeTurn(ctx); err != nil {
-		return err
+func (s committedSeries) Iterator(reuse chunks.Iterator) chunks.Iterator {
+	it, ok := reuse.(*committed)
+	if !ok {
+		it = &committed{snapshot: s.snapshot}
 	}
-	q, err := db.Querier(hull(selections))
-	if err != nil {
-		return err
-	}
-	defer q.Close()
-	var response prompb.ReadResponse
-	room := maxUnstreamed
-	for _, selection := range selections {
-		charged := memory.Share{Hold: memory.HoldOf(ctx)}
-		if err := db.chargeSelect(ctx, selection, &charged); err != nil {
-			return err
-		}
-		result, err := sampleOne(ctx, q, selection, &room)
-		if err != nil {
-			return err
-		}
-		charged.Release()
-		response.Results = append(response.Results, result)
-	}
-	message, err := response.Marshal()
-	if err != nil {
-		return err
-	}
-	s.w.Header().Set("Content-Type", "application/x-protobuf")
-	s.w.Header().Set("Content-Encoding", "snappy")
-	s.buffer = snappy.Encode(nil, message)
-	return s.flush()
-}
-
-func sampleOne(ctx context.Context, q storage.Querier, selection selection, room *int) (*prompb.QueryResult, error) {
-	result := &prompb.QueryResult{}
-	var it chunkenc.Iterator
-	charged := memory.Share{Hold: memory.HoldOf(ctx)} // until the request ends
-	set := q.Select(ctx, true, &storage.SelectHints{Start: selection.from, End: selection.to}, selection.matchers...)
-	for reader := readerOf(ctx); set.Next(); {
-		if shown, err := reader.shows(ctx, selection, set.At().Labels()); err != nil {
-			return nil, err
-		} else if !shown {
-			continue
-		}
-		series := &prompb.TimeSeries{Labels: prompb.FromLabels(set.At().Labels(), nil)}
-		it = set.At().Iterator(it)
-		before := *room
-		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
-			if kind == chunkenc.ValFloat {
-				t, v := it.At()
-				series.Samples = append(series.Samples, prompb.Sample{Timestamp: t, Value: v})
-				*room--
-			} else {
-				t, h := it.AtFloatHistogram(nil)
-				series.Histograms = append(series.Histograms, prompb.FromFloatHistogram(t, h))
-				*room -= h.Size() / 16
-			}
-			if *room < 0 {
-				return nil, errTooManySamples
-			}
-		}
-		if err := it.Err(); err != nil {
-			return nil, err
-		}
-		if err := charged.Grow(unstreamedBytes*int64(before-*room+len(series.Labels)) + 3*int64(set.At().Labels().ByteSize())); err != nil {
-			return nil, err
-		}
-		result.Timeseries = append(result.Timeseries, series)
-	}
-	return result, set.Err()
+	it.reset(s.ChunkSeries)
+	return it
 }

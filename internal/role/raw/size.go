@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/tombstones"
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -35,16 +36,18 @@ func (u users) Size(ctx context.Context, from, to int64, matchers []*labels.Matc
 }
 
 func (s *store) serveSize(w http.ResponseWriter, r *http.Request) {
-	selections, _, err := decodeRead(w, r)
+	memory.HoldOf(r.Context()).Lower()
+	request, err := remoteread.Decode(w, r)
 	if err != nil {
-		refuseRead(w, err)
+		remoteread.Refuse(w, err)
 		return
 	}
-	if len(selections) != 1 {
+	if len(request.Selections) != 1 {
 		http.Error(w, "send a Remote Read request of one query", http.StatusBadRequest)
 		return
 	}
-	size, err := s.size(r.Context(), selections[0])
+	only := request.Selections[0]
+	size, err := s.size(r.Context(), newSelection(only.From, only.To, only.Matchers))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

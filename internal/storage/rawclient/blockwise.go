@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/protofield"
+	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -91,7 +92,7 @@ func (p *pace) see(encoded []byte, histogram bool) {
 // Agents limit a block's late samples, but live ones join any chain that overlaps them. A chunk whose count has wrapped still shows
 // its first samples. So a part is read again in halves if any series in it has a pace at which it could have too many.
 func (q *remoteQuerier) fetchByBlocks(ctx context.Context, span pane.Span, matchers []*labels.Matcher) storage.SeriesSet {
-	whole := func() storage.SeriesSet { return q.fetch(ctx, "", newQuery(span.From, span.To, matchers)) }
+	whole := func() storage.SeriesSet { return q.fetch(ctx, "", remoteread.NewQuery(span.From, span.To, matchers)) }
 	now := time.Now().UnixMilli()
 	parts := byBlocks(span, now)
 	if len(parts) == 1 && !isHalvable(span, now) || q.remote.streams.Load() || slices.ContainsFunc(matchers, func(m *labels.Matcher) bool {
@@ -107,8 +108,8 @@ func (q *remoteQuerier) fetchByBlocks(ctx context.Context, span pane.Span, match
 	for len(parts) > 0 {
 		part := parts[len(parts)-1] // The newest is the likeliest to be too large.
 		parts = parts[:len(parts)-1]
-		set := q.fetch(ctx, "", newQuery(part.From, part.To, matchers))
-		if _, streams := set.(*stream); streams { // It is not Cortex.
+		set := q.fetch(ctx, "", remoteread.NewQuery(part.From, part.To, matchers))
+		if remoteread.IsStream(set) { // It is not Cortex.
 			if q.remote.streams.Store(true); part == span {
 				return set
 			}

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -23,28 +22,18 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/platform/protofield"
+	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
 // maxSampledBytes bounds the answer of a store that cannot stream: about 14 million samples.
 const maxSampledBytes = 256 << 20
 
-// AnyOrder is the parameter by which a Remote Read request lets the embedded store leave its series unsorted,
-// and put several in a frame. Sorting them takes longer than sending a chunk of each.
-const AnyOrder = "any_order"
-
-// Ended is the parameter by which a request asks the embedded store to end its stream with an empty frame. It answers with
-// EndedHeader if it will. Behind a proxy that speaks HTTP/1.0, nothing else tells the end of an answer from the store's death.
-const Ended, EndedHeader = "ended", "Terrace-Ended"
-
 type remoteQuerier struct {
 	remote   *Remote
 	from, to int64
 
-	mu      sync.Mutex
-	unsent  *jointRead
-	streams []io.Closer
-	closed  bool
+	reads remoteread.Reads
 }
 
 // Select implements storage.Querier.
@@ -57,7 +46,7 @@ func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.
 	if to < from {
 		return storage.EmptySeriesSet()
 	}
-	query := newQuery(from, to, matchers)
+	query := remoteread.NewQuery(from, to, matchers)
 	if hints != nil && hints.Func == "series" {
 		// Other stores answer this hint with all the samples, or with nothing.
 		if q.remote.foreign != nil {
@@ -66,7 +55,7 @@ func (q *remoteQuerier) Select(ctx context.Context, sorted bool, hints *storage.
 		query.Hints = &prompb.ReadHints{StartMs: from, EndMs: to, Func: hints.Func}
 	}
 	if q.remote.foreign == nil {
-		return q.selectJointly(ctx, sorted, query)
+		return q.reads.Select(ctx, sorted, query, q.fetch)
 	}
 	// Other stores have no snapshot to share, and gather a whole answer in memory.
 	if err := q.remote.probe(ctx, from, to, matchers); err != nil {
@@ -102,12 +91,7 @@ func (q *remoteQuerier) fetchOnce(ctx context.Context, u route, queries []*promp
 		return storage.ErrSeriesSet(asTooLarge(err))
 	}
 	if strings.HasPrefix(resp.Header.Get("Content-Type"), "application/x-streamed-protobuf") {
-		if err := q.closeLater(resp.Body); err != nil {
-			return storage.ErrSeriesSet(err)
-		}
-		s := newStream(resp.Body, from, to)
-		s.awaitsEnd = resp.Header.Get(EndedHeader) != ""
-		return s
+		return q.reads.Stream(resp, from, to)
 	}
 	defer resp.Body.Close()
 	_, room := withRoom(ctx)
@@ -119,15 +103,6 @@ func (q *remoteQuerier) fetchOnce(ctx context.Context, u route, queries []*promp
 		return storage.ErrSeriesSet(fmt.Errorf("reading from the raw store: %w", err))
 	}
 	return sortedSet(series)
-}
-
-func newQuery(from, to int64, matchers []*labels.Matcher) *prompb.Query {
-	query := &prompb.Query{StartTimestampMs: from, EndTimestampMs: to}
-	for _, m := range matchers {
-		// The two enumerations have the same values.
-		query.Matchers = append(query.Matchers, &prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: m.Name, Value: m.Value})
-	}
-	return query
 }
 
 // read sends a Remote Read request.
@@ -142,26 +117,7 @@ func (r *Remote) read(ctx context.Context, u route, queries ...*prompb.Query) (*
 	return r.post(ctx, u, snappy.Encode(nil, request), "X-Prometheus-Remote-Read-Version")
 }
 
-// closeLater has a stream end with the querier.
-func (q *remoteQuerier) closeLater(stream io.Closer) error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.closed {
-		return errors.Join(errors.New("the querier was closed before its series were read"), stream.Close())
-	}
-	q.streams = append(q.streams, stream)
-	return nil
-}
-
-func (q *remoteQuerier) Close() error {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, stream := range q.streams {
-		_ = stream.Close()
-	}
-	q.streams, q.closed = nil, true
-	return nil
-}
+func (q *remoteQuerier) Close() error { return q.reads.Close() }
 
 var errAnswerTooLarge = wire.Errorf(wire.TooLarge, "the raw store does not stream, and its answer is over %d MiB", maxSampledBytes>>20)
 

@@ -7,6 +7,8 @@ import (
 	"io"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
 )
 
 // SizePath is where the embedded store takes a Remote Read request, and answers with its Size.
@@ -23,7 +25,7 @@ func (r *Remote) Size(ctx context.Context, from, to int64, matchers []*labels.Ma
 	if !r.Syncs() {
 		return 0, 0, errors.ErrUnsupported
 	}
-	resp, err := r.read(ctx, route{pool: r.base, path: SizePath}, newQuery(max(from, 0), min(to, EndOfTime), matchers))
+	resp, err := r.read(ctx, route{pool: r.base, path: SizePath}, remoteread.NewQuery(max(from, 0), min(to, EndOfTime), matchers))
 	if err != nil {
 		return 0, 0, err
 	}

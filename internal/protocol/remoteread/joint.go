@@ -1,4 +1,4 @@
-package rawclient
+package remoteread
 
 import (
 	"context"
@@ -20,13 +20,13 @@ const maxEarlyBytes = 256 << 20
 // and its selectors for different sources need not share a snapshot.
 const maxJointBytes = 8 << 20
 
-// jointRead is several Selects that go to the embedded store as one request, which it answers from one snapshot.
+// jointRead is several Selects that go to a store as one request, which it answers from one snapshot.
 // Sent apart, the selectors of `finished - started` could fall on either side of a write that has both.
 //
 // The request leaves when any of its sets is first used. PromQL makes all of a query's Selects before that.
 type jointRead struct {
-	querier *remoteQuerier
-	ctx     context.Context
+	fetch Fetch
+	ctx   context.Context
 
 	mu sync.Mutex
 	// sorted is set if any Select wants that.
@@ -46,8 +46,8 @@ type jointRead struct {
 	err   error
 }
 
-// selectJointly adds a query to the querier's request that has not left yet, or else begins a new one.
-func (q *remoteQuerier) selectJointly(ctx context.Context, sorted bool, query *prompb.Query) storage.SeriesSet {
+// Select adds a query to the request that has not left yet, or else begins a new one.
+func (q *Reads) Select(ctx context.Context, sorted bool, query *prompb.Query, fetch Fetch) storage.SeriesSet {
 	q.mu.Lock()
 	r := q.unsent
 	q.mu.Unlock()
@@ -57,7 +57,7 @@ func (q *remoteQuerier) selectJointly(ctx context.Context, sorted bool, query *p
 			return set
 		}
 	}
-	r = &jointRead{querier: q, ctx: ctx, early: map[int][]*chunkSeries{}, charged: memory.Share{Hold: memory.HoldOf(ctx)}}
+	r = &jointRead{fetch: fetch, ctx: ctx, early: map[int][]*chunkSeries{}, charged: memory.Share{Hold: memory.HoldOf(ctx)}}
 	set := r.add(sorted, query)
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -84,18 +84,18 @@ func (r *jointRead) send() {
 		return
 	}
 	r.sent = true
-	options := Ended
+	options := endedParameter
 	if !r.sorted {
-		options += "&" + AnyOrder
+		options += "&" + anyOrderParameter
 	}
-	first := r.querier.fetch(r.ctx, options, r.queries...)
+	first := r.fetch(r.ctx, options, r.queries...)
 	if r.answer, _ = first.(*stream); r.answer != nil {
 		return
 	}
 	// Of an answer that is not streamed, fetch gives the first query's part.
 	r.apart, r.err = []storage.SeriesSet{first}, first.Err()
 	for i := 1; i < len(r.queries) && r.err == nil; i++ {
-		r.apart = append(r.apart, r.querier.fetch(r.ctx, options, r.queries[i]))
+		r.apart = append(r.apart, r.fetch(r.ctx, options, r.queries[i]))
 		r.err = r.apart[i].Err()
 	}
 }

@@ -1,4 +1,4 @@
-package rawclient
+package remoteread
 
 import (
 	"bufio"
@@ -24,8 +24,8 @@ const maxFrameBytes = 50 << 20
 
 var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 32<<10) }}
 
-// AppendFrame adds one message to a streamed Remote Read response.
-func AppendFrame(b, message []byte) []byte {
+// appendFrame adds one message to a streamed Remote Read response.
+func appendFrame(b, message []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(message)))
 	b = binary.BigEndian.AppendUint32(b, durable.Checksum(message))
 	return append(b, message...)
@@ -234,6 +234,9 @@ func (it *chunkIterator) Next() chunkenc.ValueType {
 	}
 	return it.nextChunk(it.from)
 }
+
+// millis keeps go vet from taking an iterator's Seek for a faulty io.Seeker.
+type millis = int64
 
 func (it *chunkIterator) Seek(t millis) chunkenc.ValueType {
 	if it.kind != chunkenc.ValNone && t <= it.last && it.arrive(it.Iterator.Seek(t)) {
