@@ -30,19 +30,20 @@ type outline struct {
 	// operators has all but the next two.
 	operators string
 	// constants has the numbers, durations and times, which a variable or a macro may stand for.
-	constants string
+	constants []string
 	// selectors has the filters of each selector, left to right.
 	selectors [][]filter
 }
 
 func outlineOf(expr parser.Expr) (o outline) {
-	var operators, constants strings.Builder
+	var operators strings.Builder
+	addConstant := func(value any) { o.constants = append(o.constants, fmt.Sprint(value)) }
 	var walk func(parser.Node)
 	walk = func(node parser.Node) {
 		expr := dialect.Unparen(node.(parser.Expr))
 		if v, ok := dialect.Constant(expr); ok {
 			operators.WriteString("number ")
-			fmt.Fprintln(&constants, v)
+			addConstant(v)
 			return
 		}
 		switch e := expr.(type) {
@@ -55,12 +56,14 @@ func outlineOf(expr parser.Expr) (o outline) {
 					fmt.Fprintf(&operators, "%s%s%q", f.name, f.op, f.value)
 				}
 			}
-			fmt.Fprintln(&constants, e.OriginalOffset, atOf(e.Timestamp, e.StartOrEnd))
+			addConstant(e.OriginalOffset)
+			addConstant(atOf(e.Timestamp, e.StartOrEnd))
 		case *parser.MatrixSelector:
-			fmt.Fprintln(&constants, e.Range)
+			addConstant(e.Range)
 		case *parser.SubqueryExpr:
 			operators.WriteString("subquery")
-			fmt.Fprintln(&constants, SubqueryOf(e), atOf(e.Timestamp, e.StartOrEnd))
+			addConstant(SubqueryOf(e))
+			addConstant(atOf(e.Timestamp, e.StartOrEnd))
 		case *parser.Call:
 			operators.WriteString(e.Func.Name)
 		case *parser.UnaryExpr:
@@ -80,7 +83,7 @@ func outlineOf(expr parser.Expr) (o outline) {
 		operators.WriteByte(')')
 	}
 	walk(expr)
-	o.operators, o.constants = operators.String(), constants.String()
+	o.operators = operators.String()
 	return o
 }
 
@@ -97,7 +100,11 @@ func targetsOf(queries []plan.Query) targets {
 	if !slices.ContainsFunc(queries, func(q plan.Query) bool { return Target(q) != DefaultTarget }) {
 		return nil
 	}
-	all := targets{}
+	return formsByOperators(queries)
+}
+
+func formsByOperators(queries []plan.Query) map[string][]plannedForm {
+	all := map[string][]plannedForm{}
 	for i := range queries {
 		for _, form := range Forms(queries[i]) {
 			if expr, err := dialect.Parse(form.Expr); err == nil {
@@ -120,12 +127,18 @@ const (
 )
 
 func (f plannedForm) kinship(request outline) kinship {
-	k := declared
-	if request.constants != f.constants {
-		if k = varied; len(f.query.Forms) == 0 {
-			return unrelated
-		}
+	switch {
+	case slices.Equal(request.constants, f.constants):
+		return f.kinshipByMatchers(request)
+	case len(f.query.Forms) == 0:
+		return unrelated
+	default:
+		return min(varied, f.kinshipByMatchers(request))
 	}
+}
+
+func (f plannedForm) kinshipByMatchers(request outline) kinship {
+	k := declared
 	for i, filters := range request.selectors {
 		for _, planned := range f.selectors[i] {
 			if !implies(filters, planned) {
