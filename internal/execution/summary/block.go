@@ -23,8 +23,6 @@ type Block struct {
 	panes []Pane
 	// ranking is the grouping of a TopK or BottomK block that was made on this node. Only Size needs it.
 	ranking *grouper
-	// former has the block encoded in formerVersion.
-	former bool
 }
 
 // NewBlock returns the block with panes[i] at times[i]. The panes index keys, which are distinct.

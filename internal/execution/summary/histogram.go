@@ -14,10 +14,9 @@ import (
 // hintBits is the room for the counter reset hint in a histogram's first byte. Its merges take the rest.
 const hintBits = 2
 
-// openSum is the whole payload of a group that cannot be added up. A read of that group is undecided, and those of the others are not.
-const openSum = byte(native.AllMerges+1) << hintBits
-
-func isOpen(payload []byte) bool { return len(payload) == 1 && payload[0] == openSum }
+// oldHole is the whole payload by which blocks of version 4 marked a group that could not be added up.
+// A stored pane that has one is read as undecided.
+const oldHole = byte(native.AllMerges+1) << hintBits
 
 func appendHistogram(b []byte, h *histogram.FloatHistogram, merges native.Merges) []byte {
 	b = binary.AppendVarint(append(b, byte(merges)<<hintBits|byte(h.CounterResetHint)), int64(h.Schema))

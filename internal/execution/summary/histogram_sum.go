@@ -18,7 +18,7 @@ func summable(h *histogram.FloatHistogram) bool {
 // histogramTotal is a compensated sum of native histograms. Prometheus's own takes two histograms of five
 // allocations each, and allocates for every term.
 type histogramTotal struct {
-	// open is set for a sum that only raw can give. Nothing else then counts.
+	// open is set for a sum that only raw can give. Nothing else then counts, and its group becomes a hole.
 	begun, open      bool
 	hint             histogram.CounterResetHint
 	merges           native.Merges
@@ -174,11 +174,4 @@ func appendSide(spans []histogram.Span, counts []float64, next int64, buckets []
 		counts, next = append(counts, count), b.place+1
 	}
 	return spans, counts
-}
-
-func (a *histogramAdder) appendTotal(b []byte, t *histogramTotal) []byte {
-	if t.open {
-		return append(b, openSum)
-	}
-	return appendHistogram(b, a.resultOf(t), t.merges)
 }
