@@ -18,7 +18,23 @@ type Refusal struct {
 	Cause  string
 	// ForNow is set if the store may take the samples in a later write, as it does once it has room for more series.
 	ForNow bool `json:",omitempty"`
+	// Kind is the cause in a form that a program can act on.
+	Kind RefusalKind `json:",omitempty"`
 }
+
+// RefusalKind classes the causes of refusals. Zero means that the store did not say.
+type RefusalKind uint8
+
+const (
+	// KindConflict is for a sample whose series has another value at that time.
+	KindConflict RefusalKind = iota + 1
+	// KindLimit is for a new series past a limit.
+	KindLimit
+	// KindAge is for a sample that is too old, or too far ahead.
+	KindAge
+	// KindInvalid is for a series or a sample that no store could keep.
+	KindInvalid
+)
 
 // NamesSeriesLimit matches the ways in which stores say that they hold as many series as they may.
 var NamesSeriesLimit = regexp.MustCompile(`(?i)series limit|max.series|too many series`)
