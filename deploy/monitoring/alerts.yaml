@@ -33,7 +33,7 @@ groups:
     rules:
       - alert: TerraceWritesFailing
         expr: |
-          sum by (job) (rate(terrace_write_requests_total{code=~"429|503"}[5m]))
+          sum by (job) (rate(terrace_write_requests_total{code="503"}[5m]))
             / sum by (job) (rate(terrace_write_requests_total[5m])) > 0.05
         for: 5m
         labels: {severity: critical}

@@ -161,7 +161,6 @@ func encode(t *testing.T, series []prompb.TimeSeries) string {
 const agentIsFull = "the agent has no room for another source"
 
 // fillUp writes batches of new series until some are refused for a limit, and returns the refusal.
-// The store's limit gets a 429, and the agent's a 503.
 func fillUp(t *testing.T, c *watched, series func(i int) prompb.TimeSeries) string {
 	const each = 2000
 	for n := 0; ; n += each {
@@ -174,18 +173,14 @@ func fillUp(t *testing.T, c *watched, series func(i int) prompb.TimeSeries) stri
 		var status int
 		var text string
 		require.NoError(t, cluster.Await("the write is decided", func() error {
-			if status, text = post(t, c.Agents[0].Write, "application/x-protobuf", body); status == http.StatusServiceUnavailable && !strings.Contains(text, agentIsFull) {
+			if status, text = post(t, c.Agents[0].Write, "application/x-protobuf", body); status == http.StatusServiceUnavailable {
 				return fmt.Errorf("%s", text)
 			}
 			return nil
 		}))
 		if status != http.StatusNoContent {
 			t.Logf("refused after %d", n)
-			want := http.StatusTooManyRequests
-			if strings.Contains(text, agentIsFull) {
-				want = http.StatusServiceUnavailable
-			}
-			require.Equal(t, want, status, text)
+			require.Equal(t, http.StatusBadRequest, status, text)
 			return text
 		}
 	}

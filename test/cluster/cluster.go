@@ -210,7 +210,7 @@ func Steady(start, end time.Time, labels ...string) prompb.TimeSeries {
 func (c *Cluster) Send(agent int, series ...prompb.TimeSeries) (status int, text string) {
 	c.t.Helper()
 	for ctx := c.Context(); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-		if status, text = c.sendOnce(ctx, agent, series...); status != 0 && status != http.StatusServiceUnavailable && status != http.StatusTooManyRequests {
+		if status, text = c.sendOnce(ctx, agent, series...); status != 0 && status != http.StatusServiceUnavailable {
 			return status, text
 		}
 	}

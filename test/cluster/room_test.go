@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
@@ -42,7 +43,7 @@ func TestNewSourcesAndSeriesAreRefusedOnceANodeHasNoRoomForThem(t *testing.T) {
 						batch = append(batch, c.series(taken+i))
 					}
 					status, text := postOnce(t, cluster.Agents[0].Write, batch...)
-					if status == http.StatusServiceUnavailable && strings.Contains(text, c.refusal) {
+					if status == http.StatusBadRequest && strings.Contains(text, c.refusal) {
 						return nil
 					} else if status != http.StatusNoContent {
 						return fmt.Errorf("%d: %.300s", status, text)
@@ -54,6 +55,38 @@ func TestNewSourcesAndSeriesAreRefusedOnceANodeHasNoRoomForThem(t *testing.T) {
 			require.Less(t, taken, 100*c.each)
 			require.Greater(t, taken, c.each)
 			cluster.Write(0, c.series(0))
+
+			// A known series is stored, even from a request whose other series are past the limit.
+			known, later := c.series(0), at.Add(15*time.Second)
+			known.Samples = []prompb.Sample{{Timestamp: later.UnixMilli(), Value: 77}}
+			batch := []prompb.TimeSeries{known}
+			for i := range c.each {
+				batch = append(batch, c.series(100*c.each+i))
+			}
+			status, text := postOnce(t, cluster.Agents[0].Write, batch...)
+			require.Equal(t, http.StatusBadRequest, status, "%.300s", text)
+			require.InDelta(t, 77, cluster.Value(fmt.Sprintf("max(%s)", known.Labels[0].Value), later, "store"), 0)
 		})
+	}
+}
+
+func TestAFullAgentRefusesNoKnownSeriesForGood(t *testing.T) {
+	t.Parallel()
+	at := pastMinute()
+	cluster := Start(t, rig.Config{Agents: 2, Aggregators: 1, Engines: 1, Args: []string{"--agent-memory=8MiB", "--max-memory=agent=72MiB"}})
+	old := at.Add(-5 * time.Hour)
+	repeat := Steady(old, old, "__name__", "ended", "host", "b")
+	cluster.Write(1, repeat, Steady(at.Add(-40*time.Minute), at.Add(-40*time.Minute), "__name__", "slow", "host", "b"))
+	for n, status := 0, 0; status != http.StatusBadRequest; {
+		require.Less(t, n, 400_000, "nothing was refused")
+		var batch []prompb.TimeSeries
+		for ; len(batch) < 2000; n++ {
+			batch = append(batch, Steady(at, at, "__name__", fmt.Sprint("m", n), "host", "a"))
+		}
+		status, _ = postOnce(t, cluster.Agents[0].Write, batch...)
+	}
+	for _, series := range []prompb.TimeSeries{repeat, Steady(at, at, "__name__", "slow", "host", "b")} {
+		status, text := postOnce(t, cluster.Agents[0].Write, series)
+		require.Equal(t, http.StatusServiceUnavailable, status, text)
 	}
 }

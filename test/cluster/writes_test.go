@@ -52,7 +52,7 @@ func TestWrites(t *testing.T) {
 	require.Len(t, c.Stored("good"), 99)
 	require.Empty(t, c.Stored("bad"))
 
-	// With the raw store gone, an agent may only say 429 or 503 until it is back: Write fails on anything else.
+	// With the raw store gone, an agent may only say 503 until it is back: Write fails on anything else.
 	require.NoError(t, c.Kill(c.Context(), c.IDs("raw")[0]))
 	c.Write(0, one(now, "after_outage"))
 	require.NoError(t, c.Wipe(c.Context(), c.Agents[0].ID))

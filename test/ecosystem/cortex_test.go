@@ -32,7 +32,7 @@ func TestCortexAtItsSeriesLimit(t *testing.T) {
 	c.Write(0, scrape(limit, at.Add(-30*time.Second))...)
 
 	status, text := post(t, c.Agents[0].Write, scrape(1500, at.Add(-15*time.Second)))
-	require.Equal(t, http.StatusTooManyRequests, status, text)
+	require.Equal(t, http.StatusBadRequest, status, text)
 	require.Contains(t, text, "series limit")
 	status, text = post(t, c.Agents[0].Write, scrape(limit, at))
 	require.Equal(t, http.StatusNoContent, status, text)

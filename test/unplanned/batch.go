@@ -60,7 +60,7 @@ func (all Batch) Send(ctx context.Context, urls ...string) error {
 				switch status, text := call(ctx, http.MethodPost, urls[host%len(urls)], bodies[0]); {
 				case status/100 == 2:
 					bodies = bodies[1:]
-				case status == http.StatusTooManyRequests:
+				case status == http.StatusServiceUnavailable:
 					time.Sleep(30 * time.Millisecond)
 				default:
 					return fmt.Errorf("%s: %d %s", urls[host%len(urls)], status, text)

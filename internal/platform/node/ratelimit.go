@@ -9,13 +9,6 @@ import (
 // keepLimitedWrites has a write that is past the rate_limit of --web-config get a 503. The library answers 429, and Prometheus
 // drops the samples on that. It wraps the server's handler and then serves, so only BaseContext runs in time to wrap its own.
 func keepLimitedWrites(s *http.Server) {
-	own := s.Handler
-	s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if admitted, ok := w.(limitedWrite); ok {
-			w = admitted.ResponseWriter
-		}
-		own.ServeHTTP(w, r)
-	})
 	s.BaseContext = func(net.Listener) context.Context {
 		limited := s.Handler
 		s.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

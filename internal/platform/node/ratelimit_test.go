@@ -26,10 +26,10 @@ func TestAWritePastTheRateLimitIsRetried(t *testing.T) {
 	require.NoError(t, os.WriteFile(cfg.WebConfig, []byte("rate_limit: {interval: 1h, burst: 1}"), 0o600))
 	n, stop := start(t, cfg)
 	defer func() { require.NoError(t, stop()) }()
-	n.Public.HandleFunc("POST /api/v1/write", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) })
+	n.Public.HandleFunc("POST /api/v1/write", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
 
 	base := "http://" + cfg.Listen
-	require.Equal(t, http.StatusTooManyRequests, status(http.MethodPost, base+"/api/v1/write"), "the store's series limit")
+	require.Equal(t, http.StatusNoContent, status(http.MethodPost, base+"/api/v1/write"))
 	require.Equal(t, http.StatusServiceUnavailable, status(http.MethodPost, base+"/api/v1/write"))
 	require.Equal(t, http.StatusTooManyRequests, status(http.MethodGet, base+"/metrics"))
 }

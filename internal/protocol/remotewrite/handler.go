@@ -65,7 +65,7 @@ func Handler(write func(context.Context, []rawclient.Series) ([]rawclient.Refusa
 		}, []string{"outcome"}),
 	}
 	// A counter that appears with its first event hides that event from rate.
-	for _, status := range []int{http.StatusNoContent, http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+	for _, status := range []int{http.StatusNoContent, http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusServiceUnavailable} {
 		r.requests.WithLabelValues(strconv.Itoa(status))
 	}
 	r.settle(&batch{}, nil)
@@ -108,19 +108,16 @@ func (r *Receiver) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	r.answer(w, http.StatusNoContent, err)
 }
 
-// statusOf is the answer to a request of which some samples were refused. Prometheus by default drops a request that
-// gets a 429, so whatever a retry could mend gets 503. Series past the raw store's limit are the exception:
-// a sender that waited for them would hold up all its other series, perhaps for days.
+// statusOf is the answer to a request of which some samples were refused. Whatever a retry could mend gets 503, which
+// every sender retries. Series past a limit count as bad data: a sender that waited for them would hold up all its
+// other series, perhaps for days. Nothing gets a 429, which Prometheus drops and vmagent repeats for ever.
 func statusOf(refusals []rawclient.Refusal) int {
-	status := http.StatusBadRequest
 	for _, refusal := range refusals {
-		if refusal.AtSeriesLimit() {
-			status = http.StatusTooManyRequests
-		} else if refusal.ForNow {
+		if refusal.ForNow && !refusal.AtSeriesLimit() {
 			return http.StatusServiceUnavailable
 		}
 	}
-	return status
+	return http.StatusBadRequest
 }
 
 func (r *Receiver) settle(b *batch, refusals []rawclient.Refusal) tally {
@@ -147,9 +144,6 @@ func (r *Receiver) answer(w http.ResponseWriter, status int, err error) {
 	if err == nil {
 		w.WriteHeader(status)
 		return
-	}
-	if status == http.StatusTooManyRequests {
-		w.Header().Set("Retry-After", "1")
 	}
 	http.Error(w, err.Error(), status)
 }

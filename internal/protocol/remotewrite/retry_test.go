@@ -36,17 +36,17 @@ func TestOneWrongClockRefusesNothing(t *testing.T) {
 	}
 }
 
-func TestARefusalForNowCanBeRetried(t *testing.T) {
+func TestSeriesPastALimitAreBadData(t *testing.T) {
 	receiver := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) {
 		return []rawclient.Refusal{{Series: 1, Times: []int64{now}, Cause: "series limit", ForNow: true}}, nil
 	}, Limits{})
 	w := post(receiver, typeV2, body(t, typeV2, on("old", rawclient.Sample{T: now}), on("new", rawclient.Sample{T: now})))
-	require.Equal(t, http.StatusTooManyRequests, w.Code)
+	require.Equal(t, http.StatusBadRequest, w.Code)
 	require.Regexp(t, `"new".*series limit`, w.Body.String())
 	require.Equal(t, []string{"1", "0", "0"}, written(w))
 }
 
-func TestOnlyASeriesLimitGets429(t *testing.T) {
+func TestAnyOtherRefusalForNowIsRetried(t *testing.T) {
 	limit := rawclient.Refusal{Series: 0, Times: []int64{now}, Cause: "per-user series limit of 10 exceeded", ForNow: true}
 	early := rawclient.Refusal{Series: 1, Times: []int64{now}, Cause: "timestamp too new", ForNow: true}
 	conflict := rawclient.Refusal{Series: 1, Times: []int64{now}, Cause: rawclient.Conflict}
@@ -56,7 +56,7 @@ func TestOnlyASeriesLimitGets429(t *testing.T) {
 	}{
 		"too new for the store":  {[]rawclient.Refusal{early}, http.StatusServiceUnavailable},
 		"a limit and too new":    {[]rawclient.Refusal{limit, early}, http.StatusServiceUnavailable},
-		"a limit and a conflict": {[]rawclient.Refusal{limit, conflict}, http.StatusTooManyRequests},
+		"a limit and a conflict": {[]rawclient.Refusal{limit, conflict}, http.StatusBadRequest},
 	} {
 		receiver := Handler(func(context.Context, []rawclient.Series) ([]rawclient.Refusal, error) { return c.refusals, nil }, Limits{})
 		w := post(receiver, typeV1, body(t, typeV1, on("a", rawclient.Sample{T: now}), on("b", rawclient.Sample{T: now})))

@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
@@ -58,11 +60,18 @@ func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals 
 // admit claims the sources of series whose labels are final, and hands them to the writer.
 func (a *Agent) admit(ctx context.Context, series []rawclient.Series) (refusals []rawclient.Refusal, err error) {
 	r, unfit := a.claimable(series)
+	unclaimed, err := a.claimOrRefuse(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	unfit = append(unfit, unclaimed...)
+	if len(unfit) > 0 {
+		limited, cancel := a.attempt(ctx, attemptTimeout)
+		rawclient.ExemptKnown(limited, a.opts.Raw, series, unfit, time.UnixMilli(a.wall.now()))
+		cancel()
+	}
 	if len(r.sources) == 0 {
 		return unfit, nil
-	}
-	if err := a.claim(ctx, r.sources, r.newest); err != nil {
-		return nil, err
 	}
 	if refusals, err = a.submit(ctx, r); err != nil {
 		return nil, err
@@ -74,6 +83,25 @@ func (a *Agent) admit(ctx context.Context, series []rawclient.Series) (refusals 
 func (a *Agent) claimToRead(ctx context.Context, series []rawclient.Series) error {
 	r, _ := a.claimable(series)
 	return a.claim(ctx, r.sources, r.newest)
+}
+
+// claimOrRefuse claims the sources of a request. If the cluster has no room for the new ones, it takes their series out and refuses them.
+func (a *Agent) claimOrRefuse(ctx context.Context, r *request) ([]rawclient.Refusal, error) {
+	if len(r.sources) == 0 {
+		return nil, nil
+	}
+	err := a.claim(ctx, r.sources, r.newest)
+	full, ok := errors.AsType[*wire.Error](err)
+	if !ok || full.Code != wire.OverBudget {
+		return nil, err
+	}
+	refusals := a.refuseSources(r.series, a.claims.unknown(r.sources), pastLimit+full.Error())
+	r.series = without(r.series, refusals)
+	r.sources, r.newest = describe(a.sourceLabels, r.series)
+	if len(r.sources) == 0 {
+		return refusals, nil
+	}
+	return refusals, a.claim(ctx, r.sources, r.newest)
 }
 
 // claimable returns a request for the series whose sources can be claimed, and refuses the rest.
@@ -132,10 +160,11 @@ func (a *Agent) unclaimable(series []rawclient.Series) (refusals []rawclient.Ref
 const (
 	// sourceBytes is what a source takes besides its name: its claim, its holding, and its place in the sample store.
 	sourceBytes = 1200
-	// tooManySources must not pass for the raw store's limit on series, which alone gets a 429.
-	tooManySources = "the agent has no room for another source: those of the last two days take a quarter of its memory ceiling; " +
+	// pastLimit begins a cause that Refusal.AtSeriesLimit matches.
+	pastLimit      = "past a series limit: "
+	tooManySources = pastLimit + "the agent has no room for another source: those of the last two days take a quarter of its memory ceiling; " +
 		"keep ids out of the label that names the source, send to more agents, or raise --max-memory"
-	tooManySeries = "the agent has no room for another series: those of the last 17 minutes take a quarter of its memory ceiling; " +
+	tooManySeries = pastLimit + "the agent has no room for another series: those of the last 17 minutes take a quarter of its memory ceiling; " +
 		"send fewer, send to more agents, or raise --max-memory"
 )
 
@@ -152,12 +181,17 @@ func (a *Agent) crowdedOut(series []rawclient.Series, sources []plan.Source) (re
 	for len(unknown) > 0 && room >= bytesOf(unknown[0]) {
 		room, unknown = room-bytesOf(unknown[0]), unknown[1:]
 	}
-	if len(unknown) == 0 {
+	return a.refuseSources(series, unknown, tooManySources)
+}
+
+// refuseSources refuses for now the series of some sources, which are sorted.
+func (a *Agent) refuseSources(series []rawclient.Series, sources []plan.Source, cause string) (refusals []rawclient.Refusal) {
+	if len(sources) == 0 {
 		return nil
 	}
 	for i, s := range series {
-		if _, found := slices.BinarySearch(unknown, a.sourceLabels.Of(s.Labels)); found && !isEmpty(s) {
-			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: tooManySources, ForNow: true})
+		if _, found := slices.BinarySearch(sources, a.sourceLabels.Of(s.Labels)); found && !isEmpty(s) {
+			refusals = append(refusals, rawclient.Refusal{Series: i, Times: rawclient.Times(s.Samples), Cause: cause, ForNow: true})
 		}
 	}
 	return refusals

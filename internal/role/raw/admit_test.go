@@ -151,7 +151,14 @@ func TestAnOverfullStoreShedsItsSeriesAndKeepsTheirSamples(t *testing.T) {
 	s.take(t, many("filler", 5000, rawclient.Sample{T: now, F: 1})...)
 	require.Len(t, s.writeOne(t, "filler0", time.UnixMilli(now), 2), 1)
 	storetest.RequireSame(t, want, storetest.Read(t, s, "h"))
-	require.InDelta(t, 1950, s.fill(t, rawclient.Sample{T: now + 1}), 50)
+	next := rawclient.Sample{T: now + 1}
+	refusals, err := s.write(t.Context(), append(many("filler", 5000, next), storetest.Series("longer_and_new", "h", next)), nil)
+	require.NoError(t, err)
+	require.InDelta(t, 1950, 5001-len(refusals), 50)
+	for _, r := range refusals {
+		require.True(t, r.ForNow)
+		require.Equal(t, r.Series == 5000, r.AtSeriesLimit(), "only a new series is past a limit")
+	}
 	want = storetest.Read(t, s, "h")
 	s.stop()
 	storetest.RequireSame(t, want, storetest.Read(t, open(t, dir), "h"))

@@ -82,6 +82,8 @@ func (s *store) write(ctx context.Context, series []rawclient.Series, marker *ra
 	if err := db.logs.sync(); err != nil {
 		return nil, err
 	}
+	// The head lacks known series only once an overfull store has shed them.
+	rawclient.ExemptKnown(ctx, s, series, w.refusals, time.UnixMilli(horizon).Add(-remotewrite.DefaultFuture))
 	return w.refusals, nil
 }
 
