@@ -91,3 +91,22 @@ func ListAll(ctx context.Context, b Bucket, prefix string) ([]Object, error) {
 	}
 	return objects, nil
 }
+
+// IsExclusive reports whether no other process can be using a bucket, as is so of a locked folder.
+func IsExclusive(b Bucket) bool {
+	lockable, ok := b.(interface{ Exclusive() bool })
+	return ok && lockable.Exclusive()
+}
+
+type reserveKey struct{}
+
+// WithReserve returns a context whose writes may use the space that a folder holds back. It is for the few small objects
+// without which a full store can be neither read nor freed.
+func WithReserve(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reserveKey{}, true)
+}
+
+// UsesReserve reports whether a context comes from WithReserve.
+func UsesReserve(ctx context.Context) bool {
+	return ctx.Value(reserveKey{}) != nil
+}

@@ -32,6 +32,8 @@ const (
 type Request struct {
 	Op  Op
 	Key string
+	// Reserve is set for a write that a full folder would still take.
+	Reserve bool
 }
 
 // Writes reports whether the request stores an object.
@@ -58,6 +60,14 @@ func Latency(put time.Duration) Plan {
 		}
 		return Fault{Before: put / 4, After: put / 4}
 	}
+}
+
+// Full refuses writes as a full folder does.
+func Full(r Request) Fault {
+	if r.Writes() && !r.Reserve {
+		return Fault{Err: bucket.ErrFull}
+	}
+	return Fault{}
 }
 
 // Random delays each request by up to 40 ms. With the given probability it also loses the request or its reply, repeats
@@ -132,6 +142,9 @@ func (f *Faulty) Resume() {
 		f.resumed = nil
 	}
 }
+
+// Exclusive reports whether the inner bucket is.
+func (f *Faulty) Exclusive() bool { return bucket.IsExclusive(f.inner) }
 
 // Count returns how many requests of a kind have started.
 func (f *Faulty) Count(op Op) int {
@@ -208,7 +221,7 @@ func (f *Faulty) Put(ctx context.Context, key string, body io.ReaderAt, size int
 	if err != nil {
 		return err
 	}
-	return f.send(ctx, Request{Put, key}, func(ctx context.Context) error {
+	return f.send(ctx, Request{Op: Put, Key: key, Reserve: bucket.UsesReserve(ctx)}, func(ctx context.Context) error {
 		return bucket.PutBytes(ctx, f.inner, key, data)
 	})
 }
@@ -216,7 +229,7 @@ func (f *Faulty) Put(ctx context.Context, key string, body io.ReaderAt, size int
 // Create implements bucket.Bucket.
 func (f *Faulty) Create(ctx context.Context, key string, body []byte) error {
 	data := bytes.Clone(body)
-	return f.send(ctx, Request{Create, key}, func(ctx context.Context) error {
+	return f.send(ctx, Request{Op: Create, Key: key, Reserve: bucket.UsesReserve(ctx)}, func(ctx context.Context) error {
 		return f.inner.Create(ctx, key, data)
 	})
 }
@@ -224,7 +237,7 @@ func (f *Faulty) Create(ctx context.Context, key string, body []byte) error {
 // Get implements bucket.Bucket.
 func (f *Faulty) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	var data []byte
-	err := f.send(ctx, Request{Get, key}, func(ctx context.Context) error {
+	err := f.send(ctx, Request{Op: Get, Key: key}, func(ctx context.Context) error {
 		body, err := f.inner.Get(ctx, key, offset, length)
 		if err != nil {
 			return err
@@ -243,7 +256,7 @@ func (f *Faulty) Get(ctx context.Context, key string, offset, length int64) (io.
 func (f *Faulty) List(ctx context.Context, prefix, after string) iter.Seq2[bucket.Object, error] {
 	return func(yield func(bucket.Object, error) bool) {
 		var objects []bucket.Object
-		err := f.send(ctx, Request{List, prefix}, func(ctx context.Context) error {
+		err := f.send(ctx, Request{Op: List, Key: prefix}, func(ctx context.Context) error {
 			objects = nil
 			for object, err := range f.inner.List(ctx, prefix, after) {
 				if err != nil {
@@ -271,7 +284,7 @@ func (f *Faulty) Delete(ctx context.Context, keys ...string) error {
 	var requests sync.WaitGroup
 	for i, key := range keys {
 		requests.Go(func() {
-			errs[i] = f.send(ctx, Request{Delete, key}, func(ctx context.Context) error {
+			errs[i] = f.send(ctx, Request{Op: Delete, Key: key}, func(ctx context.Context) error {
 				return f.inner.Delete(ctx, key)
 			})
 		})

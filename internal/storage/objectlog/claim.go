@@ -1,0 +1,179 @@
+package objectlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+// takeoverMemory is how long an epoch must last for the takeovers before it to be forgotten.
+const takeoverMemory = 5 * time.Minute
+
+// Owner names a node.
+type Owner struct {
+	ID      string
+	Address string
+}
+
+// Claim asks for a log.
+type Claim struct {
+	Log int
+	// After is the epoch that Peek showed. The claim fails if there is a later one, so it never deposes an owner that
+	// the caller has not watched.
+	After uint64
+	Owner Owner
+}
+
+// Status is what a node can see of a log without owning it. An owner is silent while Epoch and Beat stay the same.
+type Status struct {
+	Epoch uint64
+	// Owner is zero if the log is released, or its claim is unreadable.
+	Owner Owner
+	// Released means that nobody owns the log. Successor is whom its last owner meant it for, if anyone.
+	Released  bool
+	Successor Owner
+	// Takeovers counts the owners that were deposed lately, each soon after the one before.
+	Takeovers int
+	Beat      uint64
+}
+
+// claimObject is the content of a claim. Safety rests only on its existence.
+type claimObject struct {
+	Nonce     uint64 `cbor:"1,keyasint"` // Tells one's own claim from that of another process with the same name.
+	Owner     Owner  `cbor:"2,keyasint"`
+	Released  bool   `cbor:"3,keyasint"`
+	Successor Owner  `cbor:"4,keyasint"`
+	Time      int64  `cbor:"5,keyasint"`
+	Takeovers int    `cbor:"6,keyasint"`
+}
+
+func (c *claimObject) recentTakeovers() int {
+	if time.Since(time.UnixMilli(c.Time)).Abs() > takeoverMemory {
+		return 0
+	}
+	return c.Takeovers
+}
+
+// readClaim takes a damaged claim for that of an unknown owner.
+func readClaim(ctx context.Context, objects bucket.Bucket, epoch uint64) (*claimObject, error) {
+	if epoch < firstEpoch {
+		return &claimObject{}, nil // The bucket has lost every claim.
+	}
+	claim, err := load[claimObject](ctx, objects, claimMagic, claimKey(epoch))
+	if errors.Is(err, ErrDamaged) {
+		return &claimObject{}, nil
+	}
+	return claim, err
+}
+
+func newestEpoch(ctx context.Context, objects bucket.Bucket) (newest uint64, err error) {
+	err = retry(ctx, func(ctx context.Context) error {
+		for object, err := range objects.List(ctx, claimDir, "") {
+			if err != nil {
+				return err
+			}
+			if epoch, ok := parseClaimKey(object.Key); ok {
+				newest = epoch
+				break
+			}
+		}
+		return nil
+	})
+	return newest, err
+}
+
+// Peek returns a log's status. It costs one listing and two reads.
+func (s *Store) Peek(ctx context.Context, log int) (Status, error) {
+	if err := s.checkLogNumber(log); err != nil {
+		return Status{}, err
+	}
+	objects := s.logBucket(log)
+	epoch, err := newestEpoch(ctx, objects)
+	if err != nil {
+		return Status{}, err
+	}
+	claim, err := readClaim(ctx, objects, epoch)
+	if err != nil {
+		return Status{}, err
+	}
+	status := Status{
+		Epoch:     epoch,
+		Owner:     claim.Owner,
+		Released:  claim.Released,
+		Successor: claim.Successor,
+		Takeovers: claim.recentTakeovers(),
+	}
+	if claim.Released {
+		return status, nil
+	}
+	beat, err := load[uint64](ctx, objects, beatMagic, beatKey(epoch))
+	if isLost(err) {
+		return status, nil
+	}
+	if err != nil {
+		return Status{}, err
+	}
+	status.Beat = *beat
+	return status, nil
+}
+
+// claimed is an epoch that a node has won, and what the log held afterwards.
+type claimed struct {
+	epoch    uint64
+	object   []byte
+	manifest *manifest
+	segments segmentKeys
+}
+
+// claim fences the log's owner, and only then lists the log.
+func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
+	objects := s.logBucket(c.Log)
+	// A claim is never deleted, so spend none on a log that cannot open.
+	if _, err := newestManifest(ctx, objects); err != nil {
+		return nil, err
+	}
+	previous, err := readClaim(ctx, objects, c.After)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, fmt.Errorf("%w: it has no epoch %d", ErrDeposed, c.After)
+	}
+	if err != nil {
+		return nil, err
+	}
+	content := claimObject{
+		Nonce:     randomUint64(),
+		Owner:     c.Owner,
+		Time:      time.Now().UnixMilli(),
+		Takeovers: previous.recentTakeovers(),
+	}
+	if !previous.Released {
+		content.Takeovers++
+	}
+
+	won := &claimed{epoch: c.After, object: encode(claimMagic, content)}
+	for {
+		won.epoch++
+		err := create(bucket.WithReserve(ctx), objects, claimKey(won.epoch), won.object)
+		if errors.Is(err, bucket.ErrExists) {
+			return nil, ErrDeposed
+		}
+		if err != nil {
+			return nil, err
+		}
+		won.manifest, err = newestManifest(ctx, objects)
+		if err != nil {
+			return nil, err
+		}
+		won.segments, err = listSegments(ctx, objects)
+		if err != nil {
+			return nil, err
+		}
+		// Objects of this epoch or a later one mean that a later owner has come, and the next claim fails. Or the
+		// bucket has lost claims, and their owner is not fenced yet.
+		if won.epoch > max(won.manifest.Name.Epoch, won.segments.lastEpoch()) {
+			return won, nil
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package objectlog
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+// Every object that this package reads is wrapped in an envelope:
+//
+//	magic (4 bytes) | version (1 byte) | body | CRC-32C of all before it (4 bytes, big-endian)
+type magic string
+
+const (
+	storeMagic    magic = "TRSR"
+	claimMagic    magic = "TRCL"
+	beatMagic     magic = "TRBT"
+	manifestMagic magic = "TRMF"
+	segmentMagic  magic = "TRSG"
+	historyMagic  magic = "TRHI"
+	backupMagic   magic = "TRBK"
+
+	formatVersion = 1
+	headerBytes   = 5
+	checksumBytes = 4
+)
+
+// beginEnvelope returns a buffer to append a body of about size bytes to.
+func beginEnvelope(kind magic, size int) []byte {
+	buffer := make([]byte, 0, headerBytes+size+checksumBytes)
+	buffer = append(buffer, kind...)
+	return append(buffer, formatVersion)
+}
+
+func endEnvelope(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint32(buffer, durable.Checksum(buffer))
+}
+
+// openEnvelope returns an object's body. A whole object of another version is not damaged, and must never become a gap.
+func openEnvelope(kind magic, object []byte) ([]byte, error) {
+	end := len(object) - checksumBytes
+	if end < headerBytes || binary.BigEndian.Uint32(object[end:]) != durable.Checksum(object[:end]) {
+		return nil, fmt.Errorf("%w: wrong checksum", ErrDamaged)
+	}
+	if magic(object[:len(kind)]) != kind {
+		return nil, fmt.Errorf("%w: wrong kind of object", ErrDamaged)
+	}
+	if version := object[len(kind)]; version != formatVersion {
+		return nil, fmt.Errorf("format version %d is unknown: use the release of Terrace that wrote it, or a later one", version)
+	}
+	return object[headerBytes:end], nil
+}
+
+// encode returns an object whose body is a value in CBOR.
+func encode(kind magic, value any) []byte {
+	body := mustMarshal(value)
+	return endEnvelope(append(beginEnvelope(kind, len(body)), body...))
+}
+
+func mustMarshal(value any) []byte {
+	body, err := cbor.Marshal(value)
+	if err != nil {
+		panic(err) // Only plain structs of this package get here.
+	}
+	return body
+}
+
+func decode[T any](kind magic, object []byte) (*T, error) {
+	body, err := openEnvelope(kind, object)
+	if err != nil {
+		return nil, err
+	}
+	value := new(T)
+	if err := wire.Decoder.Unmarshal(body, value); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return value, nil
+}
+
+// load reads and decodes an object.
+func load[T any](ctx context.Context, b bucket.Bucket, kind magic, key string) (*T, error) {
+	object, err := read(ctx, b, key)
+	if err != nil {
+		return nil, err
+	}
+	value, err := decode[T](kind, object)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	return value, nil
+}

@@ -1,0 +1,222 @@
+package objectlog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+// ownClaimInterval is how often a look also reads the owner's own claim.
+const ownClaimInterval = time.Second
+
+// round is all that one look at the fence confirms: the segments whose writes returned, and the reads that arrived,
+// before the look began.
+type round struct {
+	batches []*batch
+	wanted  bool
+	done    chan struct{} // Closed once the look has passed, and the batches are applied.
+}
+
+func newRound() *round { return &round{done: make(chan struct{})} }
+
+// Head is the end of a log.
+type Head struct {
+	Position Position
+	// Gaps is the gaps that have not been cleared, oldest first.
+	Gaps []Gap
+}
+
+// Head returns the end of the log, and is the barrier for reads: once it has returned, the Machine has every record that
+// any owner acknowledged before the call. Concurrent callers share one look at the bucket. It waits for no write.
+func (l *Log) Head(ctx context.Context) (Head, error) {
+	l.Beat()
+	if err := l.barrier(ctx); err != nil {
+		return Head{}, err
+	}
+	return l.Applied(), nil
+}
+
+// Applied returns the end of the log as this owner knows it. Another may have taken the log and gone on.
+func (l *Log) Applied() Head {
+	l.mu.Lock()
+	head, gaps := l.head, l.openGaps()
+	l.mu.Unlock()
+	return Head{Position: l.Position(head), Gaps: gaps}
+}
+
+// barrier returns once a look at the fence that began after the call has passed.
+func (l *Log) barrier(ctx context.Context) error {
+	l.mu.Lock()
+	next := l.round
+	next.wanted = true
+	l.mu.Unlock()
+	l.lookWanted.Send()
+	select {
+	case <-next.done:
+		return nil
+	case <-l.Done():
+		return l.Err()
+	case <-ctx.Done():
+		return l.gaveUp(ctx)
+	}
+}
+
+// confirmLater has the next look acknowledge a segment whose write has returned.
+func (l *Log) confirmLater(b *batch) {
+	l.mu.Lock()
+	l.round.batches = append(l.round.batches, b)
+	l.round.wanted = true
+	l.mu.Unlock()
+	l.lookWanted.Send()
+}
+
+func (l *Log) fenceLoop() {
+	var ownClaimSeen time.Time
+	for {
+		select {
+		case <-l.lookWanted:
+		case <-l.Done():
+			return
+		}
+		current := l.closeRound()
+		if !current.wanted {
+			continue
+		}
+		withOwnClaim := time.Since(ownClaimSeen) >= ownClaimInterval
+		if withOwnClaim {
+			ownClaimSeen = time.Now()
+		}
+		if err := l.passFence(withOwnClaim); err != nil {
+			l.stop(err)
+			return
+		}
+		for _, b := range current.batches {
+			if err := l.apply(&b.segment); err != nil {
+				l.stop(err)
+				return
+			}
+			l.acknowledge(b)
+		}
+		close(current.done)
+	}
+}
+
+// closeRound returns the round that has been gathering. Whatever comes from now on waits for the next.
+func (l *Log) closeRound() *round {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	current := l.round
+	l.round = newRound()
+	return current
+}
+
+// passFence looks until the bucket answers. It returns nil if this node still owns the log.
+func (l *Log) passFence(withOwnClaim bool) error {
+	for {
+		group, ctx := errgroup.WithContext(l.ctx)
+		group.Go(func() error { return l.checkNoSuccessor(ctx) })
+		group.Go(func() error { return l.store.CheckUnchanged(ctx) })
+		if withOwnClaim {
+			group.Go(func() error { return l.checkOwnClaim(ctx) })
+		}
+		err := group.Wait()
+		if err == nil || errors.Is(err, ErrDeposed) || errors.Is(err, ErrStoreChanged) {
+			return err
+		}
+		l.noteTrouble(err)
+		if !await.Sleep(l.ctx, longestPause) {
+			return l.Err()
+		}
+	}
+}
+
+func (l *Log) checkNoSuccessor(ctx context.Context) error {
+	_, err := read(ctx, l.objects, claimKey(l.epoch+1))
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return ErrDeposed
+}
+
+// checkOwnClaim notices a bucket that has gone back in time under a running owner. A successor there would claim an
+// earlier epoch than the one that this owner watches.
+func (l *Log) checkOwnClaim(ctx context.Context) error {
+	changed := fmt.Errorf("%w: the bucket has lost this node's claim", ErrDeposed)
+	return checkContent(ctx, l.objects, claimKey(l.epoch), l.claim, changed)
+}
+
+// CheckUnchanged returns ErrStoreChanged if the store was restored or removed since it was opened.
+func (s *Store) CheckUnchanged(ctx context.Context) error {
+	return checkContent(ctx, s.root, storeKey, s.object, ErrStoreChanged)
+}
+
+// checkContent returns the error changed if an object is absent, or is not as expected.
+func checkContent(ctx context.Context, b bucket.Bucket, key string, expected []byte, changed error) error {
+	object, err := read(ctx, b, key)
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	if !bytes.Equal(object, expected) {
+		return changed
+	}
+	return nil
+}
+
+// apply gives the Machine the records of a durable segment that it does not have yet, and moves the head.
+func (l *Log) apply(s *segment) error {
+	l.mu.Lock()
+	applied := l.head.Seq
+	// The Machine may ask for a checkpoint as soon as it has a record.
+	l.tail = append(l.tail, span{first: s.first, last: s.last()})
+	l.mu.Unlock()
+
+	for index, e := range s.entries {
+		id := s.id(index)
+		if id.Seq <= applied {
+			continue
+		}
+		if err := l.applyEntry(id, e); err != nil {
+			return fmt.Errorf("applying record %d: %w", id.Seq, err)
+		}
+	}
+
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.head = s.last()
+	return nil
+}
+
+func (l *Log) applyEntry(id RecordID, e entry) error {
+	switch e.kind {
+	case dataEntry:
+		return l.machine.Apply(Record{ID: id, Data: e.data, Local: e.local})
+	case gapEntry:
+		return l.applyGap(id, e.data)
+	case clearEntry:
+		l.applyClear(id, string(e.data))
+	}
+	return nil
+}
+
+func (l *Log) acknowledge(b *batch) {
+	l.mu.Lock()
+	l.queue.bytes -= b.bytes
+	l.queue.progress = time.Now()
+	if l.queue.bytes == 0 {
+		l.queue.newest = nil
+	}
+	l.trouble = nil
+	l.mu.Unlock()
+	b.entries = nil // A Pending that its caller keeps must not hold the data.
+	close(b.done)
+}

@@ -1,0 +1,290 @@
+package objectlog
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// A record may hold samples from GapBefore before it was written until GapAfter after.
+const (
+	GapBefore = 50 * time.Hour
+	GapAfter  = 10 * time.Minute
+)
+
+// keptGaps is the number of gaps above which cleared ones are forgotten.
+const keptGaps = 256
+
+// Cause is why a log has a gap.
+type Cause string
+
+const (
+	// Restored means that the store was restored from a backup.
+	Restored Cause = "restore"
+	// Damaged means that an owner found an object missing or damaged.
+	Damaged Cause = "damage"
+	// LostEpoch means that a node showed a position that the log no longer has.
+	LostEpoch Cause = "lost_epoch"
+)
+
+// Gap says that a log has lost records, or may have. It holds nothing up, and stays until it is cleared.
+type Gap struct {
+	ID     string
+	Log    int
+	Cause  Cause
+	Detail string
+	// From and To bound the times of the samples that may be lost, and Written is when the loss was found. All are
+	// Unix milliseconds.
+	From, To, Written int64
+}
+
+// storedGap is a gap as records and manifests hold it.
+type storedGap struct {
+	Gap
+	// Nonce is that of the epoch, if the cause is LostEpoch.
+	Nonce uint64 `cbor:",omitempty"`
+	// Stranded is the segments that followed a damaged one. They are kept until the gap is cleared.
+	Stranded []segmentRange `cbor:",omitempty"`
+	// ClearedAt is the Seq of the record that cleared the gap, or 0.
+	ClearedAt uint64 `cbor:",omitempty"`
+}
+
+// queuedGap is a gap whose record is not durable yet. Heads show it already, in case the disk is full.
+type queuedGap struct {
+	storedGap
+	pending *Pending
+}
+
+// segmentRange is the segments of an epoch whose numbers are from First to Last.
+type segmentRange struct{ Epoch, First, Last uint64 }
+
+func rangesOf(segments segmentKeys) []segmentRange {
+	var ranges []segmentRange
+	for _, s := range segments {
+		if len(ranges) == 0 || ranges[len(ranges)-1].Epoch != s.name.Epoch {
+			ranges = append(ranges, segmentRange{Epoch: s.name.Epoch, First: s.name.Number})
+		}
+		ranges[len(ranges)-1].Last = s.name.Number
+	}
+	return ranges
+}
+
+// newGap returns a gap for whatever was written from the time of the last good record until now.
+func newGap(log int, cause Cause, detail string, lastGood int64) *storedGap {
+	now := time.Now().UnixMilli()
+	return &storedGap{Gap: Gap{
+		ID:      randomHex(6),
+		Log:     log,
+		Cause:   cause,
+		Detail:  detail,
+		From:    min(lastGood, now) - GapBefore.Milliseconds(),
+		To:      max(lastGood, now) + GapAfter.Milliseconds(),
+		Written: now,
+	}}
+}
+
+// keeps reports whether a segment must stay for the gap's sake.
+func (g storedGap) keeps(n name) bool {
+	return g.ClearedAt == 0 && slices.ContainsFunc(g.Stranded, func(r segmentRange) bool {
+		return r.Epoch == n.Epoch && r.First <= n.Number && n.Number <= r.Last
+	})
+}
+
+// explains reports whether the gap already stands for the loss of a record. It does not if a copy of the store has gone
+// on writing that epoch past the gap's end.
+func (g storedGap) explains(lost RecordID) bool {
+	return g.Cause == LostEpoch && g.Nonce == lost.Nonce && lost.Time <= g.To
+}
+
+func gapIndex(gaps []storedGap, id string) int {
+	return slices.IndexFunc(gaps, func(g storedGap) bool { return g.ID == id })
+}
+
+// openGaps must be called with l.mu held.
+func (l *Log) openGaps() []Gap {
+	var open []Gap
+	for _, g := range l.gaps {
+		if g.ClearedAt == 0 {
+			open = append(open, g.Gap)
+		}
+	}
+	for _, g := range l.newGaps {
+		open = append(open, g.Gap)
+	}
+	return open
+}
+
+// recordLoss returns once the log has a durable gap for a record that it lacks.
+func (l *Log) recordLoss(ctx context.Context, lost RecordID) error {
+	pending, err := l.enqueueLoss(lost)
+	if pending == nil {
+		return err
+	}
+	_, err = pending.Wait(ctx)
+	return err
+}
+
+// enqueueLoss returns the gap's record, or nil if that is durable already.
+func (l *Log) enqueueLoss(lost RecordID) (*Pending, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.ContainsFunc(l.gaps, func(g storedGap) bool { return g.explains(lost) }) {
+		return nil, nil
+	}
+	for _, queued := range l.newGaps {
+		if queued.explains(lost) {
+			return queued.pending, nil
+		}
+	}
+	written := time.UnixMilli(lost.Time).UTC().Format(time.RFC3339)
+	gap := newGap(l.number, LostEpoch, "the log lacks a record that it acknowledged at "+written, l.manifest.forkTime(lost))
+	gap.Nonce = lost.Nonce
+	gap.To = max(gap.To, lost.Time+GapAfter.Milliseconds())
+	return l.enqueueGap(gap)
+}
+
+// WriteGap records that the Machine has lost the samples from one time to another, in Unix milliseconds, with an object
+// of its own. The log still contains every position. Call it before the checkpoint that drops the object.
+func (l *Log) WriteGap(ctx context.Context, detail string, from, to int64) error {
+	gap := newGap(l.number, Damaged, strings.ToValidUTF8(detail, "?"), 0)
+	gap.From, gap.To = from, to
+	l.mu.Lock()
+	pending, err := l.enqueueGap(gap)
+	l.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	_, err = pending.Wait(ctx)
+	return err
+}
+
+// enqueueGap must be called with l.mu held.
+func (l *Log) enqueueGap(gap *storedGap) (*Pending, error) {
+	pending, err := l.enqueue(entry{kind: gapEntry, data: mustMarshal(gap)})
+	if err != nil {
+		return nil, err
+	}
+	l.newGaps = append(l.newGaps, queuedGap{storedGap: *gap, pending: pending})
+	l.reportGap(gap.Gap)
+	return pending, nil
+}
+
+// forkTime returns the time of the last record that the log is known to share with the history of a lost one. That is
+// the end of the last epoch that ended before the lost record, both by number and by time.
+func (m *manifest) forkTime(lost RecordID) int64 {
+	for _, start := range slices.Backward(m.Epochs) {
+		if start.ID.Seq <= lost.Seq && start.PreviousTime <= lost.Time {
+			return start.PreviousTime
+		}
+	}
+	return min(lost.Time, m.Epochs[0].PreviousTime)
+}
+
+func (l *Log) reportGap(g Gap) {
+	l.options.Logger.Error("The log has lost records.", "gap", g.ID, "cause", g.Cause, "detail", g.Detail)
+}
+
+// applyGap may meet a gap that the manifest has already, since that holds the gaps up to its head.
+func (l *Log) applyGap(id RecordID, data []byte) error {
+	var gap storedGap
+	if err := wire.Decoder.Unmarshal(data, &gap); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	if gapIndex(l.gaps, gap.ID) < 0 {
+		l.gaps = append(slices.Clip(l.gaps), gap)
+	}
+	l.newGaps = slices.DeleteFunc(l.newGaps, func(g queuedGap) bool { return g.ID == gap.ID })
+	l.mu.Unlock()
+	l.sweepWanted.Send() // A sweep copies new gaps to a manifest, where the loss of one segment cannot hide them.
+	return l.machine.Apply(Record{ID: id, Gap: &gap.Gap})
+}
+
+func (l *Log) applyClear(id RecordID, gapID string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if index := gapIndex(l.gaps, gapID); index >= 0 {
+		l.gaps = slices.Clone(l.gaps) // Manifests share the slice.
+		l.gaps[index].ClearedAt = id.Seq
+	}
+}
+
+// forgetGaps drops the oldest cleared gaps, if there are many, and no replay can meet their records again. It must be
+// called with l.mu held.
+func (l *Log) forgetGaps() {
+	surplus := len(l.gaps) - keptGaps
+	var kept []storedGap
+	for _, g := range l.gaps {
+		if surplus > 0 && g.ClearedAt != 0 && g.ClearedAt <= l.manifest.Base.Seq {
+			surplus--
+			continue
+		}
+		kept = append(kept, g)
+	}
+	l.gaps = kept
+}
+
+func (l *Log) findGap(id string) (storedGap, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	index := gapIndex(l.gaps, id)
+	if index < 0 {
+		return storedGap{}, fmt.Errorf("%w: %q", ErrNoGap, id)
+	}
+	return l.gaps[index], nil
+}
+
+// ClearGap takes a gap out of the log's heads, for good. Clearing it again is harmless.
+func (l *Log) ClearGap(ctx context.Context, id string) error {
+	if err := l.barrier(ctx); err != nil {
+		return err
+	}
+	gap, err := l.findGap(id)
+	if err != nil || gap.ClearedAt != 0 {
+		return err
+	}
+	l.mu.Lock()
+	pending, err := l.enqueue(entry{kind: clearEntry, data: []byte(id)})
+	l.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	_, err = pending.Wait(ctx)
+	return err
+}
+
+// Salvage yields, in order, the data of the whole records that followed the damage for which a gap stands. They are no
+// longer in the log, and the caller may append them again. They are kept until the gap is cleared. An error ends it.
+func (l *Log) Salvage(ctx context.Context, gapID string) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		gap, err := l.findGap(gapID)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		listed, err := listSegments(ctx, l.objects)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		for next := range fetchSegments(ctx, l.objects, listed.filter(gap.keeps)) {
+			if isLost(next.err) {
+				continue
+			}
+			if next.err != nil {
+				yield(nil, next.err)
+				return
+			}
+			for _, e := range next.segment.entries {
+				if e.kind == dataEntry && !yield(e.data, nil) {
+					return
+				}
+			}
+		}
+	}
+}

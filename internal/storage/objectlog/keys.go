@@ -1,0 +1,83 @@
+package objectlog
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// Keys at the top of the bucket.
+const (
+	storeKey     = "store"
+	restoringKey = "restoring"
+	backupKey    = "backup"
+	storesDir    = "stores/"
+)
+
+// Keys within one log.
+const (
+	claimDir    = "claim/"
+	manifestDir = "manifest/"
+	segmentDir  = "segment/"
+	historyDir  = "history/"
+	dataDir     = "data/"
+	beatDir     = "beat/"
+	pinPrefix   = "pin-"
+)
+
+func logName(log int) string {
+	if log == Catalog {
+		return "catalog"
+	}
+	return strconv.Itoa(log)
+}
+
+func logDir(log int) string { return "logs/" + logName(log) + "/" }
+
+// claimKey counts down, so that the newest claim is listed first.
+func claimKey(epoch uint64) string { return fmt.Sprintf("%s%016x", claimDir, ^epoch) }
+
+func parseClaimKey(key string) (epoch uint64, ok bool) {
+	inverse, err := strconv.ParseUint(strings.TrimPrefix(key, claimDir), 16, 64)
+	return ^inverse, err == nil && key == claimKey(^inverse)
+}
+
+// name begins the key of all else that an owner writes. The number of a segment is its first record's Seq. Other
+// objects are numbered by one counter of their epoch.
+type name struct {
+	Epoch  uint64 `cbor:"1,keyasint"`
+	Number uint64 `cbor:"2,keyasint"`
+}
+
+const nameLength = 16 + 1 + 16
+
+func (n name) String() string { return fmt.Sprintf("%016x-%016x", n.Epoch, n.Number) }
+
+// copyKey returns the key of one of several objects with the same content.
+func copyKey(dir string, n name, index int) string { return fmt.Sprintf("%s%s-%d", dir, n, index) }
+
+func beatKey(epoch uint64) string { return beatDir + name{Epoch: epoch}.String() }
+
+// parseKey splits a key into its directory and the name that follows. It reports false for a key that no owner wrote.
+func parseKey(key string) (dir string, n name, ok bool) {
+	dir, rest, _ := strings.Cut(key, "/")
+	if len(rest) < nameLength || rest[16] != '-' {
+		return "", name{}, false
+	}
+	epoch, epochErr := strconv.ParseUint(rest[:16], 16, 64)
+	number, numberErr := strconv.ParseUint(rest[17:nameLength], 16, 64)
+	return dir + "/", name{Epoch: epoch, Number: number}, epochErr == nil && numberErr == nil
+}
+
+func randomBytes(n int) []byte {
+	data := make([]byte, n)
+	rand.Read(data)
+	return data
+}
+
+func randomHex(bytes int) string { return hex.EncodeToString(randomBytes(bytes)) }
+
+func randomUint64() uint64 { return binary.BigEndian.Uint64(randomBytes(8)) }

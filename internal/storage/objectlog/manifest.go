@@ -1,0 +1,196 @@
+package objectlog
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+// manifestCopies is how often each manifest is stored. It is the one object whose loss would cost the whole log.
+const manifestCopies = 2
+
+// manifest describes a log: its checkpoint, and which segments follow that. It is never changed once it is written, and
+// its successor shares its slices.
+type manifest struct {
+	Name name `cbor:"1,keyasint"`
+	// Epochs is the epochs that have records, oldest first. Each ends where the next starts. The last is Name's.
+	Epochs []epochStart `cbor:"2,keyasint"`
+	// Head is the last record when the manifest was written. More may follow.
+	Head RecordID `cbor:"3,keyasint"`
+
+	// Base is the last record that the checkpoint reflects.
+	Base RecordID `cbor:"4,keyasint"`
+	// Resume is the number of the first segment with a record after Base.
+	Resume  uint64            `cbor:"5,keyasint"`
+	State   []byte            `cbor:"6,keyasint"`
+	Folders map[string][]file `cbor:"7,keyasint"`
+
+	// Pages and then Digests hold the digests of the segments up to Base, oldest first.
+	Pages   []page   `cbor:"8,keyasint"`
+	Digests []digest `cbor:"9,keyasint"`
+
+	Gaps []storedGap `cbor:"10,keyasint"`
+}
+
+// epochStart is the first record of an epoch.
+type epochStart struct {
+	Epoch uint64   `cbor:"1,keyasint"`
+	ID    RecordID `cbor:"2,keyasint"`
+	// PreviousTime is the time of the record before it.
+	PreviousTime int64 `cbor:"3,keyasint"`
+	// Gap is the id of the gap that the epoch began with, if any.
+	Gap string `cbor:"4,keyasint,omitempty"`
+}
+
+// nextEpoch returns the first manifest of an epoch, which ends the log before it at m.Head.
+func (m *manifest) nextEpoch(epoch uint64, gap *storedGap) *manifest {
+	id := RecordID{Seq: m.Head.Seq + 1, Nonce: randomUint64(), Time: time.Now().UnixMilli()}
+	chained := binary.BigEndian.AppendUint64(nil, m.Head.Digest)
+	id.Digest = xxhash.Sum64(binary.BigEndian.AppendUint64(chained, id.Nonce))
+	start := epochStart{Epoch: epoch, ID: id, PreviousTime: cmp.Or(m.Head.Time, id.Time)}
+
+	next := *m
+	next.Name = name{Epoch: epoch}
+	next.Head = id
+	if m.Head.Seq == m.Base.Seq {
+		next.Resume = id.Seq // If the checkpoint fell within a segment, the rest of that is lost.
+	}
+	if gap != nil {
+		start.Gap = gap.ID
+		next.Gaps = append(slices.Clip(m.Gaps), *gap)
+	}
+	reached := m.Epochs[:m.epochIndex(m.Head.Seq)+1]
+	next.Epochs = append(slices.Clip(reached), start)
+	return &next
+}
+
+// epochIndex returns the index of the epoch that a Seq falls in, or -1 if it is before them all.
+func (m *manifest) epochIndex(seq uint64) int {
+	index, found := slices.BinarySearchFunc(m.Epochs, seq, func(e epochStart, seq uint64) int { return cmp.Compare(e.ID.Seq, seq) })
+	if found {
+		return index
+	}
+	return index - 1
+}
+
+// hasSegment reports whether a segment is part of the log, and has records after the checkpoint.
+func (m *manifest) hasSegment(n name) bool {
+	index, found := slices.BinarySearchFunc(m.Epochs, n.Epoch, func(e epochStart, epoch uint64) int { return cmp.Compare(e.Epoch, epoch) })
+	if !found || n.Number < m.Resume {
+		return false
+	}
+	return index == len(m.Epochs)-1 || n.Number < m.Epochs[index+1].ID.Seq
+}
+
+// startSegment presents the start of an epoch as a segment of one record.
+func (m *manifest) startSegment(start epochStart) *segment {
+	only := entry{kind: startEntry}
+	if index := gapIndex(m.Gaps, start.Gap); index >= 0 {
+		only = entry{kind: gapEntry, data: mustMarshal(m.Gaps[index])}
+	}
+	id := start.ID
+	return &segment{nonce: id.Nonce, first: id.Seq, time: id.Time, digest: id.Digest, entries: []entry{only}}
+}
+
+// write stores every copy of the manifest. It works on a full folder, since nothing can be read or freed without it.
+func (m *manifest) write(ctx context.Context, objects bucket.Bucket) error {
+	object := encode(manifestMagic, m)
+	// What a manifest replaces is soon deleted, so it must be known to be readable.
+	if _, err := decodeManifest(object, m.Name); err != nil {
+		return fmt.Errorf("the manifest would be unreadable: %w", err)
+	}
+	var group errgroup.Group
+	for index := range manifestCopies {
+		group.Go(func() error {
+			return create(bucket.WithReserve(ctx), objects, copyKey(manifestDir, m.Name, index), object)
+		})
+	}
+	return group.Wait()
+}
+
+func decodeManifest(object []byte, n name) (*manifest, error) {
+	m, err := decode[manifest](manifestMagic, object)
+	if err != nil {
+		return nil, err
+	}
+	if m.Name != n || !m.valid() {
+		return nil, fmt.Errorf("%w: malformed manifest", ErrDamaged)
+	}
+	return m, nil
+}
+
+func (m *manifest) valid() bool {
+	if len(m.Epochs) == 0 {
+		return false
+	}
+	for i, e := range m.Epochs[1:] {
+		if e.Epoch <= m.Epochs[i].Epoch || e.ID.Seq <= m.Epochs[i].ID.Seq {
+			return false
+		}
+	}
+	last := m.Epochs[len(m.Epochs)-1]
+	return last.Epoch == m.Name.Epoch && last.ID.Seq <= m.Head.Seq && m.Base.Seq <= m.Head.Seq
+}
+
+// newestManifest returns the log's newest manifest. It never falls back on an older one, whose objects may be deleted.
+func newestManifest(ctx context.Context, objects bucket.Bucket) (m *manifest, err error) {
+	// A running owner may replace the manifest between a listing and a read.
+	for range attempts {
+		m, err = readNewestManifest(ctx, objects)
+		if !errors.Is(err, bucket.ErrNotFound) {
+			return m, err
+		}
+	}
+	return nil, fmt.Errorf("%w: the log has no manifest that can be read (%s): restore a backup", ErrDamaged, err.Error())
+}
+
+func readNewestManifest(ctx context.Context, objects bucket.Bucket) (*manifest, error) {
+	newest, err := newestManifestName(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	var losses []error
+	for index := range manifestCopies {
+		m, err := readManifestCopy(ctx, objects, newest, index)
+		if !isLost(err) {
+			return m, err
+		}
+		losses = append(losses, err)
+	}
+	return nil, errors.Join(losses...)
+}
+
+func readManifestCopy(ctx context.Context, objects bucket.Bucket, n name, index int) (*manifest, error) {
+	key := copyKey(manifestDir, n, index)
+	object, err := read(ctx, objects, key)
+	if err != nil {
+		return nil, err
+	}
+	m, err := decodeManifest(object, n)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", key, err)
+	}
+	return m, nil
+}
+
+func newestManifestName(ctx context.Context, objects bucket.Bucket) (name, error) {
+	keys, err := list(ctx, objects, manifestDir)
+	if err != nil {
+		return name{}, err
+	}
+	for _, key := range slices.Backward(keys) {
+		if _, n, ok := parseKey(key); ok {
+			return n, nil
+		}
+	}
+	return name{}, fmt.Errorf("%s: %w", manifestDir, bucket.ErrNotFound)
+}

@@ -1,0 +1,92 @@
+package objectlog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+// The time limit of a request, and the pause after a failure, both double with each attempt.
+const (
+	attempts     = 6
+	firstTimeout = 2 * time.Second
+	firstPause   = 25 * time.Millisecond
+	longestPause = firstPause << (attempts - 1)
+)
+
+// retry repeats a request until the bucket gives a definite answer, a few times at most.
+func retry(ctx context.Context, request func(context.Context) error) error {
+	for attempt := 0; ; attempt++ {
+		limited, cancel := context.WithTimeout(ctx, firstTimeout<<attempt)
+		err := request(limited)
+		cancel()
+		if isDefinite(err) || attempt == attempts-1 {
+			return err
+		}
+		if !await.Sleep(ctx, firstPause<<attempt) {
+			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
+		}
+	}
+}
+
+func isDefinite(err error) bool {
+	return err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrExists) || errors.Is(err, bucket.ErrFull)
+}
+
+// isLost reports whether a read failed because of the object itself, and not the way to it.
+func isLost(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, ErrDamaged)
+}
+
+func read(ctx context.Context, b bucket.Bucket, key string) (object []byte, err error) {
+	err = retry(ctx, func(ctx context.Context) error {
+		object, err = bucket.ReadAll(ctx, b, key)
+		return err
+	})
+	return object, err
+}
+
+// list goes on where a failed attempt left off, so that a long listing ends too.
+func list(ctx context.Context, b bucket.Bucket, prefix string) (keys []string, err error) {
+	after := ""
+	err = retry(ctx, func(ctx context.Context) error {
+		for object, err := range b.List(ctx, prefix, after) {
+			if err != nil {
+				return err
+			}
+			keys = append(keys, object.Key)
+			after = object.Key
+		}
+		return nil
+	})
+	return keys, err
+}
+
+// create stores an object unless its key is taken. It returns bucket.ErrExists only if the key has another content.
+func create(ctx context.Context, b bucket.Bucket, key string, object []byte) error {
+	return retry(ctx, func(ctx context.Context) error { return createOnce(ctx, b, key, object) })
+}
+
+// createOnce is one attempt of create. A request that is repeated on its way is refused because of its own first copy.
+func createOnce(ctx context.Context, b bucket.Bucket, key string, object []byte) error {
+	refusal := b.Create(ctx, key, object)
+	if !errors.Is(refusal, bucket.ErrExists) {
+		return refusal
+	}
+	existing, err := bucket.ReadAll(ctx, b, key)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return fmt.Errorf("the bucket calls %s both taken and absent", key)
+	}
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(existing, object) {
+		return refusal
+	}
+	return nil
+}

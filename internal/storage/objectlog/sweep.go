@@ -1,0 +1,176 @@
+package objectlog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+)
+
+const (
+	sweepInterval = time.Minute
+	// pinLifetime is how long a pin holds, from when an owner first sees it. So no two clocks are compared.
+	pinLifetime = 15 * time.Minute
+)
+
+// sweeper is what one sweep leaves for the next. Its gate guards the rest.
+type sweeper struct {
+	gate    await.Gate
+	garbage sightings // Objects of Data that nothing needs.
+	pins    sightings
+}
+
+// sightings holds when each of some keys was first seen.
+type sightings map[string]time.Time
+
+// update forgets all but the given keys, and returns those of them that were first seen at least age ago.
+func (s *sightings) update(keys []string, age time.Duration) (old []string) {
+	now := time.Now()
+	updated := make(sightings, len(keys))
+	for _, key := range keys {
+		first, seen := (*s)[key]
+		if !seen {
+			first = now
+		}
+		updated[key] = first
+		if now.Sub(first) >= age {
+			old = append(old, key)
+		}
+	}
+	*s = updated
+	return old
+}
+
+func (l *Log) sweepLoop() {
+	interval := min(sweepInterval, max(l.options.DeleteAfter, time.Second))
+	for {
+		if err := l.Sweep(l.ctx); err != nil && l.Err() == nil {
+			l.options.Logger.Warn("Could not delete old objects. Trying again later.", "err", err)
+		}
+		if !await.SleepUnless(l.ctx, interval, l.sweepWanted) {
+			return
+		}
+	}
+}
+
+// Sweep deletes the objects that the log no longer needs. The Log calls it after each checkpoint, and every minute.
+func (l *Log) Sweep(ctx context.Context) error {
+	if err := l.sweeper.gate.Enter(ctx); err != nil {
+		return err
+	}
+	defer l.sweeper.gate.Leave()
+	if err := l.Err(); err != nil {
+		return err
+	}
+
+	// The listing comes first. Whatever it shows was begun before the needs are taken, so they account for it.
+	var listed []string
+	for _, dir := range []string{manifestDir, segmentDir, historyDir, dataDir, beatDir} {
+		keys, err := list(ctx, l.objects, dir)
+		if err != nil {
+			return err
+		}
+		listed = append(listed, keys...)
+	}
+	needs, err := l.settledNeeds(ctx)
+	if err != nil {
+		return err
+	}
+	var own, data []string
+	for _, key := range listed {
+		dir, n, ok := parseKey(key)
+		switch {
+		case !ok || n.Epoch > l.epoch: // Not this owner's to judge.
+		case n.Epoch == l.epoch && dir != segmentDir && n.Number > needs.counter:
+			l.stop(errCloned)
+			return l.Err()
+		case needs.has(dir, n):
+		case dir == dataDir:
+			data = append(data, key)
+		default:
+			own = append(own, key)
+		}
+	}
+	// Only the Machine's objects can be under a running read.
+	due := append(own, l.sweeper.garbage.update(data, l.options.DeleteAfter)...)
+
+	// Pins come last. A backup whose pin this listing misses reads the manifest above, or a later one.
+	pins, err := list(ctx, l.objects, pinPrefix)
+	if err != nil {
+		return err
+	}
+	expired := l.sweeper.pins.update(pins, pinLifetime)
+	if len(expired) < len(pins) {
+		due = nil
+	}
+	return l.deleteKeys(ctx, append(due, expired...))
+}
+
+func (l *Log) deleteKeys(ctx context.Context, keys []string) error {
+	for some := range slices.Chunk(keys, 256) {
+		err := retry(ctx, func(ctx context.Context) error { return l.objects.Delete(ctx, some...) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// needs is what a log must keep, at one moment. Nothing that existed then and is not among it is ever needed again.
+type needs struct {
+	manifest *manifest
+	open     map[string]bool
+	counter  uint64
+}
+
+// settledNeeds returns the log's needs at a moment when no successor can load an earlier manifest, or one that failed.
+func (l *Log) settledNeeds(ctx context.Context) (needs, error) {
+	if err := l.manifestGate.Enter(ctx); err != nil {
+		return needs{}, err
+	}
+	defer l.manifestGate.Leave()
+	if l.manifestInDoubt || l.hasUnsavedGap() {
+		if err := l.commitManifest(ctx, l.draftManifest()); err != nil {
+			return needs{}, err
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	current := needs{manifest: l.manifest, open: map[string]bool{}, counter: l.counter}
+	for folder := range l.uploads {
+		current.open[folder] = true
+	}
+	return current, nil
+}
+
+// hasUnsavedGap reports whether a gap was written or cleared since the last manifest.
+func (l *Log) hasUnsavedGap() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !slices.EqualFunc(l.gaps, l.manifest.Gaps, func(a, b storedGap) bool {
+		return a.ID == b.ID && a.ClearedAt == b.ClearedAt
+	})
+}
+
+func (needs needs) has(dir string, n name) bool {
+	m := needs.manifest
+	switch dir {
+	case manifestDir:
+		return n == m.Name
+	case segmentDir:
+		return m.hasSegment(n) || m.strands(n)
+	case historyDir:
+		return slices.ContainsFunc(m.Pages, func(p page) bool { return p.Name == n })
+	case dataDir:
+		_, named := m.Folders[n.String()+"/"]
+		return named || needs.open[n.String()+"/"]
+	default:
+		return n.Epoch == m.Name.Epoch
+	}
+}
+
+// strands reports whether one of the manifest's gaps keeps a segment.
+func (m *manifest) strands(n name) bool {
+	return slices.ContainsFunc(m.Gaps, func(g storedGap) bool { return g.keeps(n) })
+}
