@@ -106,7 +106,10 @@ func (o *oracle) judge(ctx context.Context, r load.Request, answer *check.Respon
 	for _, s := range answer.Data.Result {
 		name := labels.FromMap(s.Metric).String()
 		if s.Value != nil {
-			s.Values = []check.Point{*s.Value}
+			if s.Value.T != r.End {
+				return fmt.Errorf("%s has the timestamp %d, and %d was asked for", name, s.Value.T, r.End)
+			}
+			s.Values = []check.Point{{T: last, V: s.Value.V}}
 		}
 		for _, p := range s.Values {
 			got[point{name, p.T}] = p.V

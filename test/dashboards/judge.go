@@ -28,7 +28,7 @@ func values(r *check.Response, ranked bool) map[string][]float64 {
 			all[key] = append(all[key], v...)
 		}
 		if s.Value != nil {
-			add(s.Value.T, s.Value.V)
+			add(int64(math.Round(*r.Terrace.EvaluatedAt*1000)), s.Value.V)
 		}
 		for _, p := range s.Values {
 			add(p.T, p.V)

@@ -60,7 +60,7 @@ remote_write: [{url: %q, queue_config: {batch_send_deadline: 1s}}]`, target.List
 		for ctx, began := c.Context(), time.Now(); ; time.Sleep(200 * time.Millisecond) {
 			require.NoError(t, ctx.Err(), expr)
 			answer := c.Ask(load.Instant(expr, time.Now()))
-			if result := answer.Data.Result; answer.Terrace.Source == "summary" && len(result) == 1 && result[0].Value.T >= began.UnixMilli() {
+			if result := answer.Data.Result; answer.Terrace.Source == "summary" && len(result) == 1 && int64(*answer.Terrace.EvaluatedAt*1000) >= began.UnixMilli() {
 				require.InDelta(t, want, result[0].Value.V, 0)
 				require.Equal(t, &generation, answer.Terrace.Generation)
 				return

@@ -88,7 +88,7 @@ func (g *wideGraph) judge(factor float64) {
 	ctx, cancel := context.WithTimeout(g.ctx, time.Second)
 	defer cancel()
 	a, err := engine.Queries.Query(ctx, query.Request{
-		Query: fmt.Sprint(wideExpr, " * ", factor), Start: g.timeOf(0), End: g.end, Step: wideStep, MaxLag: time.Minute, Origin: query.FromSummary,
+		Query: fmt.Sprint(wideExpr, " * ", factor), Start: g.timeOf(0), End: g.end, Step: wideStep, MaxLag: time.Minute, Origin: query.FromSummary, Draw: true,
 	})
 	require.NoError(g.t, err)
 	defer a.Close()

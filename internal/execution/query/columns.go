@@ -1,6 +1,8 @@
 package query
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -54,6 +56,31 @@ func Plain(v parser.Value) parser.Value {
 		}
 	}
 	return vector
+}
+
+// Restamp returns the value of an instant query with t as the time of its points. A range vector keeps its own times.
+func Restamp(value parser.Value, t int64) parser.Value {
+	if value.Type() == parser.ValueTypeMatrix {
+		return value
+	}
+	switch v := value.(type) {
+	case *render.Text:
+		return v.At(t)
+	case *Columns:
+		moved := *v.Table
+		moved.Times = []int64{t}
+		return &Columns{Table: &moved, Rows: v.Rows, Instant: true}
+	case promql.Vector:
+		moved := slices.Clone(v)
+		for i := range moved {
+			moved[i].T = t
+		}
+		return moved
+	case promql.Scalar:
+		return promql.Scalar{T: t, V: v.V}
+	default: // A string reads no series, so it is evaluated at the time asked for.
+		return value
+	}
 }
 
 func seriesOf(t *table.Table, row int) promql.Series {

@@ -57,7 +57,7 @@ func (w *wideWorld) Read(_ context.Context, _ plan.Read, times []int64) (*table.
 }
 
 func lastSteps(query string, n int64) Request {
-	return Request{Query: query, Start: wideEnd - (n-1)*wideStep, End: wideEnd, Step: wideStep, MaxLag: DefaultMaxLag, Origin: FromSummary}
+	return Request{Query: query, Start: wideEnd - (n-1)*wideStep, End: wideEnd, Step: wideStep, MaxLag: DefaultMaxLag, Origin: FromSummary, Draw: true}
 }
 
 func TestOnlyAnswersOfOverAHundredThousandPointsAreRounded(t *testing.T) {

@@ -30,6 +30,10 @@ type held struct {
 	columns map[*plan.Summary][][]float64
 }
 
+func newHeld() *held {
+	return &held{plan: &plan.Plan{}, series: map[*plan.Summary][]labels.Labels{}, columns: map[*plan.Summary][][]float64{}}
+}
+
 func (h *held) Active() *plan.Plan                                      { return h.plan }
 func (h *held) Now() time.Time                                          { return time.Unix(benchNow, 0) }
 func (h *held) Open(context.Context, *plan.Summary) (query.View, error) { return h, nil }
@@ -85,7 +89,7 @@ func (c *counter) Write(p []byte) (int, error) {
 
 // BenchmarkDashboard times whole requests, from the URL to the last byte of JSON, less the socket and the store.
 func BenchmarkDashboard(b *testing.B) {
-	h := &held{plan: &plan.Plan{}, series: map[*plan.Summary][]labels.Labels{}, columns: map[*plan.Summary][][]float64{}}
+	h := newHeld()
 	h.add(`rate(wait_bucket[5m])`, "le service", 500, 1440, strings.Fields("0.005 0.01 0.025 0.05 0.1 0.25 0.5 1 2.5 5 10 +Inf")...)
 	h.add(`rate(calls_total[5m])`, "service", 500, 1440)
 	h.add(`rate(errors_total[5m])`, "service", 500, 1440)
@@ -113,7 +117,7 @@ func BenchmarkDashboard(b *testing.B) {
 		if c.steps > 0 {
 			target = fmt.Sprintf("query_range?start=%d&end=%d&step=60", benchNow-60*(c.steps-1), benchNow)
 		}
-		target = "/api/v1/" + target + "&source=summary&query=" + url.QueryEscape(c.query)
+		target = "/api/v1/" + target + "&source=summary&draw=true&query=" + url.QueryEscape(c.query)
 		b.Run(c.name, func(b *testing.B) {
 			request, check := httptest.NewRequestWithContext(b.Context(), http.MethodGet, target, nil), httptest.NewRecorder()
 			mux.ServeHTTP(check, request)

@@ -350,7 +350,7 @@ func (w *world) agree(r load.Request) error {
 			return fmt.Errorf("%s has %d series, and %d from raw", r.Expr, len(got.Data.Result), len(want.Data.Result))
 		}
 		a, b, bound := *got.Data.Result[0].Value, *want.Data.Result[0].Value, got.Terrace.Error
-		if a.T != b.T || !(math.Abs(a.V-b.V) <= (bound.Relative+1e-9)*math.Abs(b.V)+bound.Absolute) {
+		if a.T != b.T || *got.Terrace.EvaluatedAt != *want.Terrace.EvaluatedAt || !(math.Abs(a.V-b.V) <= (bound.Relative+1e-9)*math.Abs(b.V)+bound.Absolute) {
 			return fmt.Errorf("%s is %v from %s, and %v from raw", r.Expr, a, got.Terrace.Source, b)
 		}
 	}

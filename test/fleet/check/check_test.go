@@ -92,6 +92,11 @@ func TestVerdicts(t *testing.T) {
 			r := x.Request
 			r.End -= by.Milliseconds()
 			x.Data, x.Terrace.EvaluatedAt = ask(t, p.db, r).Data, new(float64(r.End)/1000)
+			for _, s := range x.Data.Result {
+				if s.Value != nil {
+					s.Value.T = x.End
+				}
+			}
 		}
 	}
 	for _, c := range []struct {
@@ -131,6 +136,10 @@ func TestVerdicts(t *testing.T) {
 		{name: "swap beyond bounds", request: instant("topk(2, node_memory_MemAvailable_bytes)"), want: Wrong, detail: "but not", change: runnerUp(bound{})},
 		{name: "short topk", request: instant("topk(3, " + rates + ")"), want: Wrong, detail: "only 2", change: func(x *exchange) { x.Data.Result = x.Data.Result[1:] }},
 		{name: "instant within max_lag", request: instant(total), want: Right, change: earlier(time.Minute)},
+		{name: "timestamp of the pane", request: instant(total), want: Wrong, detail: "was asked for", change: func(x *exchange) {
+			earlier(time.Minute)(x)
+			x.Data.Result[0].Value.T -= 60_000
+		}},
 		{name: "instant beyond max_lag", request: instant(total), want: Stale, change: earlier(75 * time.Second)},
 		{name: "old step left out", request: graph(total), want: Stale, change: earlier(15 * time.Second)},
 		{name: "old as_of", request: instant(total), want: Stale, change: func(x *exchange) { *x.Terrace.AsOf -= 61 }},

@@ -197,7 +197,7 @@ func benchmarkExactAnswers(b *testing.B, record *fleet.Record, o Options, phases
 			r := mix.Draw(random, now)
 			// Each of 12 engines has its own data. The newest pane is complete five seconds after its time.
 			pane, number := now.Add(-5*time.Second).Truncate(15*time.Second), random.Int64N(12)
-			c := claim{start: r.Start, last: min(r.End, pane.UnixMilli()), step: r.Step, view: view{pane.Add(time.Second).UnixMicro() + 10_000*number, now.UnixMicro()}}
+			c := claim{start: r.Start, last: min(r.End, pane.UnixMilli()), asked: r.End, step: r.Step, view: view{pane.Add(time.Second).UnixMicro() + 10_000*number, now.UnixMicro()}}
 			if r.Step == 0 {
 				c.start = c.last
 			}

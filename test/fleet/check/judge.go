@@ -55,7 +55,7 @@ func (p *program) judge(r *Response, c claim, times []int64, target float64) (Po
 	var points Points
 	steps, largest, f := p.sort(r, c, times)
 	if f == nil && p.rounded(c) {
-		f = judgeRounding(r)
+		f = judgeRounding(r, c)
 	}
 	if f != nil {
 		return points, f
@@ -85,7 +85,8 @@ func (p *program) judgeStep(t int64, step []returned, c claim, shown []bool, poi
 		want := values[got.series]
 		allowed := c.bound
 		if p.rounded(c) {
-			if points.Rounded++; want.whole() {
+			points.Rounded++
+			if want.whole() || isBucket(p.series.labels[got.series]) {
 				allowed = bound{}
 			}
 		}
@@ -120,9 +121,11 @@ func (p *program) sort(r *Response, c claim, times []int64) (steps [][]returned,
 	for n, s := range r.Data.Result {
 		ls, points := labels.FromMap(s.Metric), s.Values
 		if s.Value != nil {
-			points = []Point{*s.Value}
+			points = []Point{{T: c.last, V: s.Value.V}}
 		}
 		switch {
+		case s.Value != nil && s.Value.T != c.asked:
+			return nil, 0, wrong("%s has the timestamp %d, and %d was asked for", ls, s.Value.T, c.asked)
 		case seen.add(ls) != n:
 			return nil, 0, wrong("%s is in the answer twice", ls)
 		case len(points) == 0 || len(s.Histograms) > 0 || (s.Value != nil) != (c.step == 0):

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/pellucid-freight/terrace/internal/model/dialect"
@@ -33,7 +34,10 @@ func mayEstimate(expr parser.Expr) bool {
 func (p *program) rounded(c claim) bool { return !p.estimated && c.bound.Relative > roundoff }
 
 // judgeRounding checks that a rounded answer is one that may be.
-func judgeRounding(r *Response) *fault {
+func judgeRounding(r *Response, c claim) *fault {
+	if !c.draw {
+		return wrong("an answer that is not for drawing was rounded")
+	}
 	points := 0
 	for _, s := range r.Data.Result {
 		points += max(1, len(s.Values))
@@ -43,6 +47,9 @@ func judgeRounding(r *Response) *fault {
 	}
 	return nil
 }
+
+// isBucket reports whether a series is a bucket of a histogram. Rounding must leave that alone.
+func isBucket(series labels.Labels) bool { return series.Has("le") || series.Has("vmrange") }
 
 // whole reports whether v is known to be one whole number, up to the order of sums. Rounding must leave that alone.
 func (v value) whole() bool {

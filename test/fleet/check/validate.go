@@ -51,7 +51,7 @@ func validate(ctx context.Context, engine *promql.Engine, record *fleet.Record, 
 		if err != nil {
 			return err
 		}
-		if _, f := s.program.judge(response, claim{start: t, last: t, view: v}, []int64{t}, 0); f != nil {
+		if _, f := s.program.judge(response, claim{start: t, last: t, asked: t, view: v}, []int64{t}, 0); f != nil {
 			return fmt.Errorf("the checker disagrees with the Prometheus engine on %s: %s", r.Expr, f.detail)
 		}
 		return nil

@@ -63,7 +63,7 @@ func NewChunk(t *table.Table, rows []int32, from, to int, tolerance float64) (c 
 		c.series, c.marks = append(c.series, t.Series[row]), append(c.marks, len(text))
 		s.labels = AppendLabels(s.labels[:0], t.Series[row])
 		text = append(binary.AppendUvarint(text, uint64(len(s.labels))), s.labels...)
-		round.fit(s.row)
+		round.fit(t.Series[row], s.row)
 		for _, v := range s.row {
 			if text = append(text, 0); isPresent(v) {
 				start := len(text)

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 const (
@@ -38,15 +40,24 @@ var units = func() (all []unit) {
 type rounder struct {
 	// tolerance is the share of a value by which it may move, and worst is the most that any has.
 	tolerance, worst float64
+	// exact is set if the series in hand keeps every digit.
+	exact bool
 	// coarsest is the largest unit that keeps the shape of the series in hand.
 	coarsest float64
 	// last indexes the unit of the value before, which is mostly that of the next.
 	last int
 }
 
+// isBucket reports whether a series is a bucket of a histogram. Whoever reads those subtracts one from the next,
+// and the difference is often far smaller than rounding would move them.
+func isBucket(series labels.Labels) bool {
+	return series.Has(labels.BucketLabel) || series.Has("vmrange")
+}
+
 // fit prepares for the values of one series.
-func (r *rounder) fit(values []float64) {
-	if r.tolerance == 0 {
+func (r *rounder) fit(series labels.Labels, values []float64) {
+	r.exact = r.tolerance < finest || isBucket(series)
+	if r.exact {
 		return
 	}
 	least, greatest := math.MaxFloat64, -math.MaxFloat64
@@ -65,7 +76,7 @@ func (r *rounder) fit(values []float64) {
 func (r *rounder) append(buf []byte, v float64) []byte {
 	size := math.Abs(v)
 	// Smaller values have an exponent, and larger ones are whole.
-	if r.tolerance < finest || !(size >= 1e-6 && size < 1<<52) || size == float64(int64(size)) {
+	if r.exact || !(size >= 1e-6 && size < 1<<52) || size == float64(int64(size)) {
 		return AppendFloat(buf, v)
 	}
 	// The built-in min and max take longer, as they allow for NaN.

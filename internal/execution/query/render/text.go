@@ -64,6 +64,13 @@ func (t *Text) Clone() *Text {
 	return &Text{instant: t.instant, count: t.count, chunks: t.chunks, places: t.places}
 }
 
+// At returns the same vector with another time on its points. It shares the one chunk of t.
+func (t *Text) At(time int64) *Text {
+	moved := t.Clone()
+	moved.stamps = appendStamp(nil, time)
+	return moved
+}
+
 // Bytes is the memory that t holds or keeps alive.
 func (t *Text) Bytes() int {
 	n := 128 + 4*cap(t.places)
