@@ -114,8 +114,18 @@ func TestAMovedHostIsSummarisedByItsNewAgent(t *testing.T) {
 	})
 }
 
+// useEmbeddedStore starts the agents again, on a store that keeps each request whole.
+func (s *story) useEmbeddedStore() {
+	s.sharded = false
+	for _, m := range s.all("agent") {
+		s.restart(m, 0)
+	}
+}
+
 func TestADormantWriterWakes(t *testing.T) {
 	tell(t, func(s *story) {
+		// On any other store an owner copies and marks what others have written, every three minutes, and so does not stay dormant.
+		s.useEmbeddedStore()
 		s.burst(0, 0)
 		s.isolate(s.all("agent")[0])
 		for range 5 {
