@@ -33,6 +33,8 @@ type network struct {
 	lives  map[string]*life
 	paused map[string]bool
 	cut    map[[2]string]bool
+	// blocked has the callers and callees whose requests are held. A cut holds replies too.
+	blocked map[[2]string]bool
 	// rough is the share of messages that are lost, repeated or held back.
 	rough float64
 	// slow has the nodes that are alive, but take their time.
@@ -122,6 +124,21 @@ func (n *network) travel(ctx context.Context, dice *rand.Rand, from, to string) 
 	return false
 }
 
+// admitted waits while calls from one node to another are blocked, and reports whether that ended in time.
+func (n *network) admitted(ctx context.Context, from, to string) bool {
+	for {
+		n.mu.Lock()
+		blocked := n.blocked[[2]string{from, to}]
+		n.mu.Unlock()
+		if !blocked {
+			return true
+		}
+		if !await.Sleep(ctx, time.Second) {
+			return false
+		}
+	}
+}
+
 // call runs serve at the far end. A request can take effect after its caller has given up or crashed, and twice.
 func (l *life) call(ctx context.Context, to, method string, body []byte, serve func(context.Context, *life) ([]byte, error)) ([]byte, error) {
 	if l.ctx.Err() != nil {
@@ -159,7 +176,7 @@ func (l *life) call(ctx context.Context, to, method string, body []byte, serve f
 			case <-flying.Done():
 			}
 		}
-		arrived := await.Sleep(flying, scripted.delay) && n.travel(flying, dice, l.id, to) && !scripted.loseRequest
+		arrived := await.Sleep(flying, scripted.delay) && n.admitted(flying, l.id, to) && n.travel(flying, dice, l.id, to) && !scripted.loseRequest
 		n.mu.Lock()
 		callee, slow := n.lives[to], n.slow[to]
 		n.mu.Unlock()
