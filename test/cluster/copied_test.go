@@ -41,7 +41,7 @@ func TestReadsDoNotWaitMinutesForADeadAgentAfterALoss(t *testing.T) {
 	c.Pause(c.Agents[1].ID)
 	c.together(store, rig.Disk.Restore)
 	require.NoError(t, AwaitUntil(time.Now().Add(time.Minute), "it is answered", func() error {
-		_, err := c.askCounted("raw", at, all)
+		_, err := c.askCounted("store", at, all)
 		return err
 	}))
 }

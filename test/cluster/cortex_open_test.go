@@ -52,5 +52,5 @@ func TestEmptyBucketsThatAreWrittenStraightToCortexCount(t *testing.T) {
 	series.Histograms[0].Timestamp = at.UnixMilli()
 	status, text := postOnce(t, strings.Split(store.WriteURL, ",")[0], series)
 	require.Equal(t, http.StatusOK, status, text)
-	require.InDelta(t, 1, c.Value("histogram_fraction(0, 1, h)", at, "raw"), 0)
+	require.InDelta(t, 1, c.Value("histogram_fraction(0, 1, h)", at, "store"), 0)
 }

@@ -54,7 +54,7 @@ func TestCortexTakesAHistogramOfTheMostBuckets(t *testing.T) {
 		}}
 		c.Write(0, series)
 		c.Wait()
-		for _, source := range []string{"raw", "summary"} {
+		for _, source := range []string{"store", "summary"} {
 			require.InDelta(t, native.MaxBuckets/2, c.Value("sum(histogram_count(h))", at.Add(-back), source), 0)
 		}
 	}

@@ -78,5 +78,5 @@ func TestUpResumesOnAFullDisk(t *testing.T) {
 		_, err := rig.ReadEndpoints(filepath.Join(data, "endpoints.json"))
 		return err
 	}))
-	require.InDelta(t, 1000, c.Value("sum(jobs)", at, "raw"), 0)
+	require.InDelta(t, 1000, c.Value("sum(jobs)", at, "store"), 0)
 }

@@ -181,7 +181,7 @@ func TestACopyOfTheStoreTakesNoWritesAndGivesNoAnswers(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, status)
 		return named(response.Error)
 	}))
-	require.InDelta(t, 8, c.Value("sum(orders)", at, "raw"), 0)
+	require.InDelta(t, 8, c.Value("sum(orders)", at, "store"), 0)
 }
 
 func TestAnEmptiedStoreRefusesItsOwnClients(t *testing.T) {

@@ -57,7 +57,7 @@ func (c *Cluster) askCounted(source string, at time.Time, all int) (warned bool,
 func (c *Cluster) awaitCounted(at time.Time, all int, warning bool) {
 	c.t.Helper()
 	require.NoError(c.t, Await("it is answered", func() error {
-		warned, err := c.askCounted("raw", at, all)
+		warned, err := c.askCounted("store", at, all)
 		if err == nil && warned != warning {
 			err = fmt.Errorf("it has a warning: %v", warned)
 		}
@@ -156,7 +156,7 @@ func TestARestoredCatalogWaitsForAnAgentThatItLacks(t *testing.T) {
 		c.together(c.core(), func(d rig.Disk) error { return (d + ".kept").CopyTo(d) })
 		for end := time.Now().Add(20 * time.Second); time.Now().Before(end); time.Sleep(200 * time.Millisecond) {
 			_, _ = c.askCounted("summary", at, all) // a refusal will do
-			_, _ = c.askCounted("raw", at, all)
+			_, _ = c.askCounted("store", at, all)
 		}
 	}
 	require.NoError(t, c.ResumeAll())
@@ -195,7 +195,7 @@ func TestABatchInDoubtIsFinishedByTheNextProcess(t *testing.T) {
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	c.together(append(c.Nodes().Of("agent"), store), func(rig.Disk) error { return nil })
 	c.Write(0, Steady(at, at, "__name__", "c", "host", "h", "n", "next"))
-	require.InDelta(t, 1, c.Value(`count_over_time(c{n="doubted"}[1h])`, time.Now(), "raw"), 0)
+	require.InDelta(t, 1, c.Value(`count_over_time(c{n="doubted"}[1h])`, time.Now(), "store"), 0)
 }
 
 // A snapshot of a whole disk keeps the file by which a node knows its folder from a copy.

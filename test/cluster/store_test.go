@@ -168,7 +168,7 @@ func TestAResumedClusterKeepsItsSettings(t *testing.T) {
 
 	require.Equal(t, storeURL, c.RawQuery)
 	c.Write(0, one(at, at, "host", "after"))
-	require.InDelta(t, 2, c.Value("sum(m)", at, "raw"), 0)
+	require.InDelta(t, 2, c.Value("sum(m)", at, "store"), 0)
 	out, err := c.Terrace("status", "--json")
 	require.NoError(t, err)
 	var status struct{ Tiers []struct{ Budget int64 } }

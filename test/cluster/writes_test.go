@@ -100,7 +100,7 @@ func TestSourcesOfEveryKind(t *testing.T) {
 	oracle := newOracle(sent)
 	compare := func() {
 		c.Wait()
-		for _, source := range []string{"summary", "raw"} {
+		for _, source := range []string{"summary", "store"} {
 			r := load.Range(query, at, 10*time.Minute, 15*time.Second)
 			r.Source = source
 			require.NoError(t, oracle.judge(t.Context(), r, c.Ask(r), false), source)

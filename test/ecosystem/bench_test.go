@@ -41,7 +41,7 @@ func BenchmarkDropDown(b *testing.B) {
 		require.NoError(b, err)
 		c.Wait()
 		for _, lookup := range [][2]string{{"service", `c{region="3"}`}, {"pod", `c`}} {
-			for _, source := range []string{"summary", "raw"} {
+			for _, source := range []string{"summary", "store"} {
 				b.Run(fmt.Sprintf("series=%d/%s/%s", pods*perPod, lookup[0], source), func(b *testing.B) {
 					params := url.Values{"match[]": {lookup[1]}, "start": {unix(now.Add(-24 * time.Hour))}, "end": {unix(now.Add(time.Hour))}, "source": {source}}
 					request, err := http.NewRequestWithContext(b.Context(), http.MethodGet, c.Query[0]+"/api/v1/label/"+lookup[0]+"/values?"+params.Encode(), nil)

@@ -106,7 +106,7 @@ groups:
 	require.Equal(t, map[string]string{"__name__": "c:sum"}, recorded.Metric)
 	for _, point := range recorded.Values {
 		require.True(t, pane.DefaultGrid().Has(point.T), point.T)
-		require.InDelta(t, c.Value(`sum(c)`, time.UnixMilli(point.T), "raw"), point.V, 0)
+		require.InDelta(t, c.Value(`sum(c)`, time.UnixMilli(point.T), "store"), point.V, 0)
 	}
 	await(t, "a record for each second", func() bool {
 		stored := c.Stored("c:sum:raw")

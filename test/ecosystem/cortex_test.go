@@ -38,7 +38,7 @@ func TestCortexAtItsSeriesLimit(t *testing.T) {
 	require.Equal(t, http.StatusNoContent, status, text)
 
 	c.Wait()
-	require.InDelta(t, 3*limit, c.Value(count, at, "raw"), 0)
+	require.InDelta(t, 3*limit, c.Value(count, at, "store"), 0)
 	require.InDelta(t, 3*limit, c.Value(count, at, "summary"), 0)
 
 	store, err := rawclient.Dial(cortex.Config)
@@ -63,6 +63,6 @@ func TestCortexRefusesACostlyQuery(t *testing.T) {
 	status, answer := c.Try(c.Query[0], load.Instant(`max(c)`, at))
 	require.Equal(t, http.StatusServiceUnavailable, status)
 	require.Regexp(t, `too costly.*limit: 25 series.*add it to the plan`, answer.Error)
-	require.InDelta(t, 10, c.Value(`count(c{host="h1"})`, at, "raw"), 0)
+	require.InDelta(t, 10, c.Value(`count(c{host="h1"})`, at, "store"), 0)
 	require.InDelta(t, hosts*10, c.Value(planned, at, "summary"), 0)
 }

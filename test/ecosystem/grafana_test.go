@@ -118,7 +118,7 @@ func TestGrafanasRequests(t *testing.T) {
 			require.Equal(t, d.want, decoded[[]string](t, r), d)
 			require.Equal(t, "summary", r.Terrace.Source, r.Terrace.Reason)
 			// The raw store, like Prometheus, goes by whole blocks, and so may list more.
-			require.Subset(t, decoded[[]string](t, get("label/"+d.label+"/values", last(d.span, "match[]", d.match, "source", "raw")...)), d.want)
+			require.Subset(t, decoded[[]string](t, get("label/"+d.label+"/values", last(d.span, "match[]", d.match, "source", "store")...)), d.want)
 		}
 		week := get("label/service/values", last(7*24*time.Hour, "match[]", "requests_total")...)
 		require.Len(t, decoded[[]string](t, week), 5)

@@ -32,7 +32,7 @@ func settledPane(t *testing.T, c *cluster.Cluster, expr string) (at time.Time) {
 	await(t, "scrapes on both sides of a grid time", func() bool {
 		at = time.Now().Add(-3 * time.Second).Truncate(15 * time.Second)
 		r := load.Instant(expr, at)
-		r.Source = "raw"
+		r.Source = "store"
 		newest := load.Instant(fmt.Sprintf("min(timestamp(up)) > %d", at.Unix()+2), time.Now())
 		return len(c.Ask(r).Data.Result) > 0 && len(c.Ask(newest).Data.Result) > 0
 	})
@@ -48,7 +48,7 @@ func requireServed(t *testing.T, c *cluster.Cluster, expr string, at time.Time) 
 	}
 	require.Equal(t, "summary", c.Ask(load.Instant(expr, at)).Terrace.Source)
 	exact := map[string]*model.Sample{}
-	for _, s := range ask("?source=raw") {
+	for _, s := range ask("?source=store") {
 		exact[s.Metric.String()] = s
 	}
 	require.NotEmpty(t, exact, expr)

@@ -41,7 +41,7 @@ func wholeOrRefused(t *testing.T, c *cluster.Cluster, source string, at time.Tim
 func requireMended(t *testing.T, c *cluster.Cluster, at time.Time, want int) {
 	t.Helper()
 	require.NoError(t, cluster.Await("reads are refused for the loss", func() error {
-		err := wholeOrRefused(t, c, "raw", at, want)
+		err := wholeOrRefused(t, c, "store", at, want)
 		require.Error(t, err, "the paused agent's samples cannot be back")
 		if !strings.Contains(err.Error(), "may have lost writes") {
 			return err
@@ -50,11 +50,11 @@ func requireMended(t *testing.T, c *cluster.Cluster, at time.Time, want int) {
 	}))
 	for range 10 {
 		_ = wholeOrRefused(t, c, "summary", at, want) // either will do
-		require.Error(t, wholeOrRefused(t, c, "raw", at, want))
+		require.Error(t, wholeOrRefused(t, c, "store", at, want))
 		time.Sleep(200 * time.Millisecond)
 	}
 	require.NoError(t, c.ResumeAll())
-	require.NoError(t, cluster.Await("the store is whole", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+	require.NoError(t, cluster.Await("the store is whole", func() error { return wholeOrRefused(t, c, "store", at, want) }))
 	c.Wait()
 	require.NoError(t, wholeOrRefused(t, c, "summary", at, want))
 }
@@ -82,7 +82,7 @@ func TestTheEmbeddedStoreIsRestoredFromABackup(t *testing.T) {
 
 	want += writeHosts(c, "after", at) + writeHosts(c, "late", at.Add(-20*time.Minute))
 	c.Wait()
-	require.NoError(t, wholeOrRefused(t, c, "raw", at, want))
+	require.NoError(t, wholeOrRefused(t, c, "store", at, want))
 	// The backup must be older than a pulse, which comes every second.
 	time.Sleep(3 * time.Second)
 
@@ -102,7 +102,7 @@ func TestTheEmbeddedStoreRestartsWhileAnAgentIsAway(t *testing.T) {
 	want := writeHosts(c, "before", at)
 	c.Pause(c.Agents[1].ID)
 	require.NoError(t, c.Kill(c.Context(), c.IDs("raw")[0]))
-	require.NoError(t, cluster.Await("the store is back", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+	require.NoError(t, cluster.Await("the store is back", func() error { return wholeOrRefused(t, c, "store", at, want) }))
 }
 
 func TestRingsLosePower(t *testing.T) {
@@ -142,7 +142,7 @@ func TestRingsLosePower(t *testing.T) {
 	rings[1].Synced()(2)
 	rings[1].Restart(2)
 	for range 20 {
-		require.NoError(t, wholeOrRefused(t, c, "raw", at, want))
+		require.NoError(t, wholeOrRefused(t, c, "store", at, want))
 		time.Sleep(200 * time.Millisecond)
 	}
 }

@@ -57,16 +57,16 @@ func loseDiskAfterMiss(t *testing.T, balanced bool) {
 		case <-joined:
 			waiting = false
 		case <-time.After(20 * time.Millisecond):
-			_ = wholeOrRefused(t, c, "raw", at, want)
+			_ = wholeOrRefused(t, c, "store", at, want)
 		}
 	}
 	for range 100 {
-		_ = wholeOrRefused(t, c, "raw", at, want)
+		_ = wholeOrRefused(t, c, "store", at, want)
 	}
-	require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+	require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "store", at, want) }))
 	// Until now a read may always have asked the one replica that had everything.
 	ring.Kill(0)
-	require.NoError(t, cluster.Await("reads go on without it", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+	require.NoError(t, cluster.Await("reads go on without it", func() error { return wholeOrRefused(t, c, "store", at, want) }))
 }
 
 // A replica that has yet to be upgraded refuses a native histogram of over 16 KiB, which the other two have acknowledged.
@@ -90,9 +90,9 @@ func TestAReplicaOfAHalfUpgradedRingGetsItsLargeHistogramsBack(t *testing.T) {
 	ring.AddFlags(limit + "2097152")
 	ring.LoseDisk(0)
 	ring.Restart(0)
-	require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+	require.NoError(t, cluster.Await("reads go on", func() error { return wholeOrRefused(t, c, "store", at, want) }))
 	ring.Kill(1)
-	require.NoError(t, cluster.Await("reads go on without the one that had it", func() error { return wholeOrRefused(t, c, "raw", at, want) }))
+	require.NoError(t, cluster.Await("reads go on without the one that had it", func() error { return wholeOrRefused(t, c, "store", at, want) }))
 }
 
 func TestADirectWriteThatCortexLosesIsWarnedOf(t *testing.T) {

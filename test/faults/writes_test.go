@@ -131,7 +131,7 @@ func TestHalfAnAnswerIsNeverGiven(t *testing.T) {
 	s.writeHosts("c", 1, 100, now-900, now+570)
 
 	s.Wait()
-	healthy := s.requireSummary(s.Value(p90, s.at(now), "raw"), p90, now)
+	healthy := s.requireSummary(s.Value(p90, s.at(now), "store"), p90, now)
 	require.Positive(t, healthy.Terrace.Error.Relative)
 	require.NotEmpty(t, healthy.Infos)
 

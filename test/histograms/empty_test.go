@@ -49,7 +49,7 @@ func TestEmptyBucketsCountAsTheyWereWritten(t *testing.T) {
 	for _, expr := range exprs {
 		want, err := exact(t.Context(), written, expr, start, start+dataSpan)
 		require.NoError(t, err)
-		for _, source := range []string{"summary", "raw"} {
+		for _, source := range []string{"summary", "store"} {
 			got, err := ask(c.Query[0], expr, source, start, start+dataSpan)
 			require.NoError(t, err)
 			assert.NoError(t, got.differs(want), "%s from %s", expr, source)

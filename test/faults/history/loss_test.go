@@ -166,7 +166,7 @@ func (w *world) writeTail(host *trial.Host, store rollback) (backlog *trial.Host
 // so each engine is also asked for the lost backlog without a pause.
 func restartedAtOnce(w *world, host *trial.Host, store rollback) harm {
 	r := load.Instant(fmt.Sprintf("sum(count_over_time(node_load1{host=%q}[1h]))", fleet.HostName(w.writeTail(host, store).Number)), time.Now())
-	r.Source = "raw"
+	r.Source = "store"
 	whole, err := w.Ask(w.Engines()[0], r)
 	w.Must(err)
 	return harm{noRaw: true, begin: store.lose, during: func() {
@@ -228,7 +228,7 @@ func (w *world) awaitWholeStore(back time.Time) {
 		doubt.To = time.Now().Add(2 * time.Second)
 		w.MayWarn(doubt)
 		r := load.Instant("sum(count_over_time(up[1h]))", time.Now())
-		r.Source = "raw"
+		r.Source = "store"
 		for _, engine := range w.Engines() {
 			if answer, err := w.Ask(engine, r); err != nil {
 				return err
@@ -339,7 +339,7 @@ func straightToStore(w *world, ago time.Duration, agent *rig.Node) harm {
 // agree fails unless every engine gives the same one series for a request as it does from raw.
 func (w *world) agree(r load.Request) error {
 	fromRaw := r
-	fromRaw.Source = "raw"
+	fromRaw.Source = "store"
 	for _, engine := range w.Engines() {
 		got, err := w.Ask(engine, r)
 		want, rawErr := w.Ask(engine, fromRaw)

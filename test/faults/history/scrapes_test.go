@@ -115,7 +115,7 @@ func (w *world) fromRaw(selector string) ([]check.Series, error) {
 // lastHour is fromRaw for any engine, or for the store's own query API.
 func (w *world) lastHour(url, selector string) ([]check.Series, error) {
 	r := load.Instant(selector+"[1h]", time.Now())
-	r.Source = "raw"
+	r.Source = "store"
 	answer, err := w.Ask(url, r)
 	if err != nil {
 		return nil, err
