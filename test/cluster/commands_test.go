@@ -137,7 +137,7 @@ func TestUpResumesWithOtherCountsAndNoQueries(t *testing.T) {
 
 func TestInstallMeasuresSeriesThatAreNewOrHaveEnded(t *testing.T) {
 	t.Parallel()
-	c := Start(t, rig.Config{Agents: 2, Args: []string{"--engine-memory=512MiB"}})
+	c := Start(t, rig.Config{Agents: 2, Args: []string{"--engine-memory=512MiB", "--engine-disk=512MiB"}})
 	for agent, age := range []time.Duration{0, 40 * time.Minute} {
 		name, at := "wide"+strconv.Itoa(agent), time.Now().Add(-age)
 		var wide []prompb.TimeSeries

@@ -28,9 +28,10 @@ const (
 	Collector Program = "github.com/pellucid-freight/terrace/test/peers/collector"
 	// Cortex has its own module too, in test/cortex.
 	Cortex Program = "github.com/cortexproject/cortex/cmd/cortex"
-	// FirstRelease and SecondRelease are Terrace itself, from the repository's history.
+	// The releases are Terrace itself, from the repository's history.
 	FirstRelease  Program = "github.com/pellucid-freight/terrace/cmd/terrace"
 	SecondRelease Program = FirstRelease + "@3e0808c"
+	ThirdRelease  Program = FirstRelease + "@8b12857"
 )
 
 // Binary returns the path of a program. The first call builds it, which takes minutes, and keeps it in the

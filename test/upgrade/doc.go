@@ -1,4 +1,4 @@
-// Package upgrade takes a cluster from each release to the present source, node by node and under load.
+// Package upgrade stops a cluster of each release under load, and starts it on the present source.
 // Its answers and writes are judged as by the history checker.
 //
 //	TERRACE_TEST_LONG=1 go test ./test/upgrade -v

@@ -31,7 +31,7 @@ func faults() (all []fault) {
 		}
 		all = append(all, clockFault(role), oneHoursAhead(role))
 	}
-	return append(slices.Concat(all, lossFaults(), identityFaults()),
+	return append(slices.Concat(all, lossFaults(), identityFaults(), regionFaults(), copyFaults()),
 		sharedClock("all controllers"),
 		fault{name: "kill all controllers", prepare: func(w *world) harm {
 			h := killedTogether(w, w.all("controller"))
@@ -48,6 +48,7 @@ func faults() (all []fault) {
 		fault{name: "replace a controller", prepare: controllerReplaced},
 		fault{name: "fill an agent's disk", prepare: agentDiskFull},
 		fault{name: "backlog to a cut-off agent", prepare: func(w *world) harm { return backlog(w, true) }},
+		fault{name: "backlogs under a stand-in", prepare: backlogsUnderAStandIn},
 		fault{name: "backlog of 30 minutes", prepare: func(w *world) harm { return backlog(w, false) }},
 		fault{name: "add and drain an aggregator", prepare: func(w *world) harm { return succeeded(w, "aggregator") }},
 		fault{name: "add and drain an engine", prepare: func(w *world) harm { return succeeded(w, "engine") }},
@@ -200,11 +201,32 @@ func backlog(w *world, cutOff bool) harm {
 	return h
 }
 
+// backlogsUnderAStandIn has hosts that were silent for five minutes catch up one after another, while a stand-in reads them for a new plan.
+func backlogsUnderAStandIn(w *world) harm {
+	agent := w.victim("agent")
+	var hosts []*trial.Host
+	for range 4 {
+		hosts = append(hosts, w.NewHost(agent, time.Now().Add(-5*time.Minute)))
+	}
+	w.Settle()
+	h := deafened(w, agent)
+	h.during = func() {
+		time.Sleep(20 * time.Second)
+		w.Install(w.Nodes)
+		for _, host := range hosts {
+			time.Sleep(time.Duration(w.Random.IntN(1500)) * time.Millisecond)
+			host.GoLive()
+		}
+	}
+	return h
+}
+
 // succeeded adds a node, and drains, stops and removes another. No query may fail.
 func succeeded(w *world, role string) harm {
 	old := w.one(role)
 	var successor *rig.Node
 	return harm{
+		keepsPlan: true,
 		begin: func() {
 			successor = w.Make(role, old.Region)
 			w.Boot(successor)

@@ -28,7 +28,6 @@ var (
 	only     = flag.String("faults", "", "Make only the faults whose names match this regular expression.")
 	clusters = flag.Int("clusters", 10, "Clusters of one store that run side by side. Rings get two thirds as many. Each takes up to 5 GiB.")
 	until    = flag.Duration("until", 0, "Begin no fault later than this after a store's first cluster. Each is made once before any is made twice.")
-	released = flag.Bool("released", false, "Check the last release, and not the present source. Build it first, with go run ./test/peers/build terrace.")
 	keep     = flag.String("keep", "", "Folder for the logs, records and answers. The default is kept only on failure.")
 )
 
@@ -73,6 +72,16 @@ func (e episode) String() string {
 func TestEmbeddedStore(t *testing.T) {
 	t.Parallel()
 	checkHistories(t, embedded)
+}
+
+// Every tier's nodes fail while summaries are split over the engines.
+func TestPartitionedSummaries(t *testing.T) {
+	t.Parallel()
+	kind := storeKind{general: regexp.MustCompile(`engine|aggregator|merger|agent|backlog`), start: func(w *world) {
+		w.Partitioned = true
+		embedded.start(w)
+	}}
+	checkHistories(t, kind)
 }
 
 // checkHistories makes each fault twice, once during a rollout.

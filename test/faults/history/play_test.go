@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
@@ -32,6 +34,8 @@ type harm struct {
 	noRaw, noWrites, noSummaries, noController bool
 	// mayLose says that the raw store may have lost acknowledged samples. Until agents have sent them again, it may be taken for absent.
 	mayLose bool
+	// keepsPlan says that the fault must make no generation.
+	keepsPlan bool
 }
 
 func call(step func()) {
@@ -45,6 +49,9 @@ func (w *world) play(e episode) {
 	w.lossFrom = time.Time{}
 	h := e.prepare(w)
 	well := w.Nodes.Without(slices.Concat(h.down, h.cut)...)
+	if len(well.Of("engine")) == 0 {
+		well = w.Nodes // Such a fault has no summaries, so its plan is installed first.
+	}
 	// The victims either have the new plan and are building it, or never hear of it.
 	installFirst := h.noController || h.noRaw || h.noWrites || h.noSummaries || w.Random.IntN(2) == 0
 	var wanted uint64
@@ -60,6 +67,10 @@ func (w *world) play(e episode) {
 		install()
 	}
 
+	var installed uint64
+	if h.keepsPlan {
+		installed = w.newestGeneration(well)
+	}
 	began := time.Now()
 	w.faultBegan = began
 	w.T.Logf("%s %s", began.Format(time.TimeOnly), e)
@@ -67,6 +78,7 @@ func (w *world) play(e episode) {
 	h.begin()
 	if e.rollout && !installFirst {
 		install()
+		installed++
 	}
 	call(h.during)
 	// A fault lasts at least one round and one scrape, and sometimes outlasts max_lag.
@@ -93,4 +105,12 @@ func (w *world) play(e episode) {
 	over()
 	// An agent on an old disk needs the controller for its first write, so the next fault waits for that.
 	w.awaitWrites(mended, using(h.down...))
+	if h.keepsPlan {
+		assert.LessOrEqual(w.T, w.newestGeneration(w.Nodes), installed, "%s made a generation", e)
+	}
+}
+
+func (w *world) newestGeneration(among rig.Nodes) uint64 {
+	status := w.Status(among)
+	return max(status.Active, status.Staged)
 }

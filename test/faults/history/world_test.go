@@ -12,13 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/test/cluster"
 	"github.com/pellucid-freight/terrace/test/faults/trial"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/peers"
 )
 
 // storeKind is a raw store, and the faults that only it has.
@@ -50,16 +47,9 @@ var stepped struct {
 func newWorld(t *testing.T, seed uint64, kind storeKind, stepsClock bool) *world {
 	tr := trial.New(t, fleet.Model{Seed: seed, Series: 200, Services: 20, Late: 0.01}, *keep)
 	tr.Rivals = true
-	var binary string
-	if *released {
-		binary = trial.Released(t, peers.FirstRelease)
-		tr.OldEngines()
-	} else {
-		binary = cluster.Binary(t, "terrace")
-	}
-	w := &world{World: trial.NewWorld(tr, binary)}
+	w := &world{World: trial.NewWorld(tr, cluster.Binary(t, "terrace"))}
+	w.Extras = true
 	if stepsClock {
-		require.False(t, *released, "a fault that steps a clock needs a build of the present source")
 		stepped.once.Do(func() {
 			stepped.binary, stepped.err = rig.BuildWithSteppedClock(context.Background(), filepath.Dir(w.Binary))
 		})

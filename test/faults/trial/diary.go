@@ -18,10 +18,6 @@ type Diary struct {
 	excuses []*Excuse
 	// calmSince is when the last fault was mended and terrace wait had returned.
 	calmSince time.Time
-	// oldUntil is when the last engine of the release was upgraded.
-	oldUntil time.Time
-	// releasedUntil is when each engine stopped running a release, by base URL.
-	releasedUntil map[string]time.Time
 	// agentsOnly says that no sender has written past the agents so far.
 	agentsOnly  bool
 	doubts      []Doubt
@@ -63,23 +59,6 @@ func (d *Diary) Begin(x Excuse) (mended func()) {
 		defer d.mu.Unlock()
 		x.to = time.Now().Add(time.Second)
 	}
-}
-
-// OldEngines notes that some engines run the release, which knows nothing of what the contract has gained since.
-func (d *Diary) OldEngines() (upgraded func()) {
-	until := func(t time.Time) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.oldUntil = t
-	}
-	until(time.Now().Add(24 * time.Hour))
-	return func() { until(time.Now()) }
-}
-
-func (d *Diary) hasOldEngines() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return time.Now().Before(d.oldUntil)
 }
 
 // CatalogRestored notes that the controllers have gone back to a backup, in which a generation was the newest.

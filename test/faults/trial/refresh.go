@@ -2,23 +2,12 @@ package trial
 
 import (
 	"slices"
-	"time"
 
 	"github.com/pellucid-freight/terrace/test/fleet/check"
 )
 
 // refresh is two answers of one engine to one panel, under one generation. The second was asked for once the first had come.
 type refresh struct{ before, after *check.Result }
-
-// RunsRelease notes that an engine runs a release until some time. Refreshes through either release can go back, with no fault.
-func (d *Diary) RunsRelease(engine string, until time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.releasedUntil == nil {
-		d.releasedUntil = map[string]time.Time{}
-	}
-	d.releasedUntil[engine] = until
-}
 
 func (d *Diary) refreshes(report *check.Report) []refresh {
 	d.mu.Lock()
@@ -43,7 +32,7 @@ func (d *Diary) refreshesLocked(report *check.Report) (all []refresh) {
 	// served has each engine's newest answer from summaries. A raw answer names no generation, and was under that one if the next is too.
 	served := map[string]*check.Result{}
 	for _, r := range report.Results {
-		if r.Verdict != check.Right || !planned(r) || r.Sent < d.oldUntil.UnixMicro() || r.Sent < d.releasedUntil[r.Engine].UnixMicro() {
+		if r.Verdict != check.Right || !planned(r) {
 			continue
 		}
 		named := r

@@ -15,7 +15,10 @@ import (
 )
 
 func main() {
-	all := []peers.Program{peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector, peers.Cortex, peers.FirstRelease, peers.SecondRelease}
+	all := []peers.Program{
+		peers.Prometheus, peers.Promtool, peers.VictoriaMetrics, peers.VMAgent, peers.VMAlert, peers.Collector, peers.Cortex,
+		peers.FirstRelease, peers.SecondRelease, peers.ThirdRelease,
+	}
 	chosen := all
 	if len(os.Args) > 1 {
 		chosen = nil
