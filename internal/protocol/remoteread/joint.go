@@ -57,12 +57,21 @@ func (q *Reads) Select(ctx context.Context, sorted bool, query *prompb.Query, fe
 			return set
 		}
 	}
-	r = &jointRead{fetch: fetch, ctx: ctx, early: map[int][]*chunkSeries{}, charged: memory.Share{Hold: memory.HoldOf(ctx)}}
+	r = newJointRead(ctx, fetch)
 	set := r.add(sorted, query)
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.unsent = r
 	return set
+}
+
+// SelectAlone is Reads.Select for a query that must have a request to itself.
+func SelectAlone(ctx context.Context, sorted bool, query *prompb.Query, fetch Fetch) storage.SeriesSet {
+	return newJointRead(ctx, fetch).add(sorted, query)
+}
+
+func newJointRead(ctx context.Context, fetch Fetch) *jointRead {
+	return &jointRead{fetch: fetch, ctx: ctx, early: map[int][]*chunkSeries{}, charged: memory.Share{Hold: memory.HoldOf(ctx)}}
 }
 
 // add returns nil if the request has left, or is full.

@@ -37,6 +37,8 @@ const (
 type Server struct {
 	Turns *schedule.Queue
 	Log   *slog.Logger
+	// AllHeavy has every read take turns from its start. It is for a store that may work long to find few series.
+	AllHeavy bool
 
 	// spare is one more core, for one read at a time.
 	spare sync.Mutex
@@ -45,7 +47,7 @@ type Server struct {
 // Answer writes the response to a request. If it returns an error it has written nothing, and the caller must answer.
 // After a later failure it breaks the response, by the panic that net/http has for that.
 func (s *Server) Answer(ctx context.Context, w http.ResponseWriter, request Request, store storage.SampleAndChunkQueryable) error {
-	out := &sender{w: w, turns: s.Turns, spare: &s.spare, Request: request}
+	out := &sender{w: w, turns: s.Turns, spare: &s.spare, allHeavy: s.AllHeavy, Request: request}
 	defer out.endTurn()
 	var err error
 	if request.streamed {
@@ -63,13 +65,14 @@ func (s *Server) Answer(ctx context.Context, w http.ResponseWriter, request Requ
 // sender writes one response.
 type sender struct {
 	Request
-	w       http.ResponseWriter
-	turns   *schedule.Queue
-	spare   *sync.Mutex
-	turn    *schedule.Turn
-	sent    int
-	buffer  []byte
-	message []byte
+	w        http.ResponseWriter
+	turns    *schedule.Queue
+	spare    *sync.Mutex
+	allHeavy bool
+	turn     *schedule.Turn
+	sent     int
+	buffer   []byte
+	message  []byte
 }
 
 func (s *sender) takeTurn(ctx context.Context) (err error) {
@@ -119,6 +122,11 @@ func (s *sender) streamOne(ctx context.Context, q storage.ChunkQuerier, index in
 		hints.Func = "series"
 	}
 	s.endTurn() // The store may take one to select.
+	if s.allHeavy {
+		if err := s.takeTurn(ctx); err != nil {
+			return err
+		}
+	}
 	set := q.Select(ctx, s.sorted, hints, selection.Matchers...)
 	series := &prompb.ChunkedSeries{}
 	frame := &prompb.ChunkedReadResponse{ChunkedSeries: []*prompb.ChunkedSeries{series}, QueryIndex: index}
@@ -171,7 +179,7 @@ func (s *sender) add(ctx context.Context, frame *prompb.ChunkedReadResponse) err
 	if s.endFrame(); len(s.buffer) < sendBytes {
 		return nil
 	}
-	if err := s.flush(); err != nil || s.sent < lightBytes {
+	if err := s.flush(); err != nil || s.sent < lightBytes && !s.allHeavy {
 		return err
 	}
 	return s.takeTurn(ctx)

@@ -29,13 +29,10 @@ func NothingStored(message string) error { return &failure{http.StatusServiceUna
 // Forwarded returns the handler of rawclient.ForwardPath, which shares the receiver's turns and metrics.
 // It leaves the age of samples to write, because one that is too old to add may be stored already.
 //
-// An agent sends a request on in one piece, so that no read sees a part of it. It has grown by then: version 1.0 spells
-// out each label, and lists metadata as series of its own.
+// An agent sends a request on in one piece, so that no read sees a part of it.
 func (r *Receiver) Forwarded(write func(context.Context, Forward) ([]rawclient.Refusal, error)) http.Handler {
 	wide := *r
-	wide.limits.forwarded = true
-	wide.limits.BodyBytes, wide.limits.DecodedBytes = 4*r.limits.DecodedBytes, 4*r.limits.DecodedBytes
-	wide.limits.Series, wide.limits.Samples = 4*r.limits.Series, 4*r.limits.Samples
+	wide.limits = r.limits.widened()
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		var reply rawclient.ForwardReply
 		err := wide.receive(w, req, func(b *batch) error {

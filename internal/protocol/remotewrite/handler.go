@@ -173,7 +173,7 @@ func (r *Receiver) receive(w http.ResponseWriter, req *http.Request, use func(*b
 			return errBusy
 		}
 		if room.hold(size) {
-			b, err = r.decodeBody(body.Bytes(), size, v, room.hold)
+			b, err = r.limits.decodeBody(body.Bytes(), size, v, room.hold)
 		}
 		switch {
 		case room.refusal != nil:
@@ -207,19 +207,12 @@ func (r *Receiver) readBody(w http.ResponseWriter, req *http.Request, body *byte
 		}
 		return 0, failf(http.StatusServiceUnavailable, "the body did not arrive whole: %v", err)
 	}
-	size, err := snappy.DecodedLen(body.Bytes())
-	switch {
-	case err == nil && size > r.limits.DecodedBytes:
-		return 0, tooLarge("bytes once decompressed", r.limits.DecodedBytes)
-	case err != nil || size > maxExpansion*body.Len():
-		return 0, errNotSnappy
-	}
-	return size, nil
+	return r.limits.decodedSize(body.Bytes())
 }
 
 var errNotSnappy = failf(http.StatusBadRequest, "the body is not compressed in Snappy's block format")
 
-func (r *Receiver) decodeBody(body []byte, size int, v *version, hold func(int) bool) (*batch, error) {
+func (l Limits) decodeBody(body []byte, size int, v *version, hold func(int) bool) (*batch, error) {
 	buf := buffers.Get().(*bytes.Buffer)
 	defer recycle(buf)
 	buf.Grow(size)
@@ -227,7 +220,7 @@ func (r *Receiver) decodeBody(body []byte, size int, v *version, hold func(int) 
 	if err != nil {
 		return nil, errNotSnappy
 	}
-	return decode(message, v, r.limits, hold)
+	return decode(message, v, l, hold)
 }
 
 // negotiate takes missing headers to mean version 1.0, as Prometheus does.

@@ -149,6 +149,21 @@ func callersOf(method string) []Role {
 		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":
 		return []Role{Controller, Engine, Aggregator}
+	case "raw/describe", "raw/locate", "raw/confirm",
+		"raw/headers", "raw/sources", "raw/read": // The store shows an agent only the sources that it has written.
+		return []Role{Raw, Controller, Aggregator, Engine, Agent, Admin}
+	case "raw/head", "raw/look-up", "raw/metadata", "raw/status":
+		return []Role{Raw, Controller, Aggregator, Engine, Admin}
+	case "raw/append": // A raw node passes on an admin's direct write.
+		return []Role{Agent, Raw, Admin}
+	case "raw/catalog-follow":
+		return []Role{Controller, Aggregator, Engine, Admin}
+	case "raw/catalog-append", "raw/catalog-snapshot":
+		return []Role{Controller}
+	case "raw/weigh", "raw/share":
+		return []Role{Raw}
+	case "raw/clear-gap", "raw/retention", "raw/import":
+		return []Role{Admin}
 	}
 	switch server := serverOf(method); {
 	case strings.HasSuffix(method, "/forwarded"):

@@ -28,15 +28,3 @@ func ownMarkers(next http.Handler) http.Handler {
 		next.ServeHTTP(w, r)
 	})
 }
-
-// onPurpose keeps a sender that was given the wrong address from storing samples that summaries would leave out.
-func onPurpose(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Query().Get("direct") != "true" {
-			http.Error(w, "this is the raw store, and summaries would never learn of these samples: send them to an agent. "+
-				"To load the store alone, add ?direct=true", http.StatusForbidden)
-			return
-		}
-		next.ServeHTTP(w, r)
-	})
-}

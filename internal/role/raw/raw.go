@@ -65,7 +65,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 		n.Log.Warn("Cannot tell the store's folder from a copy", "err", err)
 	}
 	standing.follows, _ = stoppedFile(n.Dir).Load() // a run that was killed has left that of an earlier one, or none
-	n.Public.Handle("/api/v1/write", wire.Only(onPurpose(standing.announce(receiver)), wire.Admin))
+	n.Public.Handle("/api/v1/write", wire.Only(remotewrite.OnlyDirect(standing.announce(receiver)), wire.Admin))
 	recent := &writers{}
 	n.Public.Handle("GET "+rawclient.WritersPath, wire.Only(recent, wire.Controller))
 	scopes := serveScopes(n)

@@ -1,0 +1,115 @@
+package remotewrite
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/klauspost/compress/snappy"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// Relayed is a request that a node has admitted, and sent on to the raw store.
+type Relayed struct{ batch *batch }
+
+// DecodeRelayed reverses Encode, and checks each series as a receiver does, but for its age. It grows charged before it
+// allocates. It fails with memory.ErrShort, wire.TooLarge or wire.Invalid.
+func DecodeRelayed(body []byte, charged *memory.Share) (Relayed, error) {
+	limits := Limits{}.withDefaults().widened()
+	size, err := limits.decodedSize(body)
+	if err != nil {
+		return Relayed{}, asCallError(err)
+	}
+	if err := charged.Cover(int64(size)); err != nil {
+		return Relayed{}, err
+	}
+	var short error
+	b, err := limits.decodeBody(body, size, v1, func(bytes int) bool {
+		const step = 64 << 10 // The account has one lock, which must not be taken for each series.
+		short = charged.Cover(int64(size + bytes + step - bytes%step))
+		return short == nil
+	})
+	if short != nil {
+		return Relayed{}, short
+	}
+	if err != nil {
+		return Relayed{}, asCallError(err)
+	}
+	b.merge()
+	return Relayed{b}, nil
+}
+
+func asCallError(err error) error {
+	code := wire.Unavailable
+	if f, ok := errors.AsType[*failure](err); ok {
+		switch f.status {
+		case http.StatusRequestEntityTooLarge:
+			code = wire.TooLarge
+		case http.StatusBadRequest:
+			code = wire.Invalid
+		}
+	}
+	return wire.Errorf(code, "%v", err)
+}
+
+// TakeSeries returns the valid series, and keeps none of their memory. They are distinct, and their samples rise.
+func (r Relayed) TakeSeries() []series.Series {
+	taken := r.batch.series
+	r.batch.series = nil
+	return taken
+}
+
+// Refusals joins the decoder's refusals with the store's, which index what TakeSeries returned.
+// The result indexes the encoded series that have samples.
+func (r Relayed) Refusals(byStore []series.Refusal) (all []series.Refusal) {
+	for _, p := range r.batch.problems {
+		if len(p.times) > 0 {
+			all = append(all, series.Refusal{Series: p.origin, Times: p.times, Cause: p.cause, Kind: series.KindInvalid})
+		}
+	}
+	for _, refusal := range byStore {
+		refusal.Series = r.batch.origin[refusal.Series]
+		if refusal.Series >= 0 {
+			all = append(all, refusal)
+		}
+	}
+	return all
+}
+
+// TooLarge returns the error by which a receiver's write function answers 413.
+func TooLarge(cause error) error { return &failure{http.StatusRequestEntityTooLarge, cause.Error()} }
+
+// widened returns the limits for a request that a node has admitted under l. It has grown by then: version 1.0 spells
+// out each label, and lists metadata as series of its own.
+func (l Limits) widened() Limits {
+	l.forwarded = true
+	l.BodyBytes, l.DecodedBytes = 4*l.DecodedBytes, 4*l.DecodedBytes
+	l.Series, l.Samples = 4*l.Series, 4*l.Samples
+	return l
+}
+
+// decodedSize returns the size that a body decompresses to.
+func (l Limits) decodedSize(body []byte) (int, error) {
+	size, err := snappy.DecodedLen(body)
+	switch {
+	case err == nil && size > l.DecodedBytes:
+		return 0, tooLarge("bytes once decompressed", l.DecodedBytes)
+	case err != nil || size > maxExpansion*len(body):
+		return 0, errNotSnappy
+	}
+	return size, nil
+}
+
+// OnlyDirect keeps a sender that was given the raw store's address by mistake from passing the agents by.
+func OnlyDirect(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Get("direct") != "true" {
+			http.Error(w, "this is the raw store, and no agent would have a copy of these samples to summarise: send them to an agent. "+
+				"To load the store alone, add ?direct=true", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
