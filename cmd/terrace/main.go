@@ -28,6 +28,8 @@ type cli struct {
 	Wait      waitCommand      `cmd:"" help:"Wait until the newest generation serves, and reflects every write acknowledged so far."`
 	Status    statusCommand    `cmd:"" help:"Show generations, readiness, lag, late agents and memory."`
 	Node      nodeCommands     `cmd:"" help:"Drain an aggregator or an engine, or remove a node."`
+	Backup    backupCommand    `cmd:"" help:"Copy a store, running or not, to a folder or a bucket."`
+	Restore   restoreCommand   `cmd:"" help:"Make a store of a backup."`
 	Cortex    cortexCommand    `cmd:"" help:"Check a replica of Cortex, mend what a power cut left in its logs, and start it."`
 
 	Agent      agentCommand      `cmd:"" group:"Roles" help:"Take Remote Write on one host, and summarise it."`

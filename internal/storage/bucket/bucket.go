@@ -43,7 +43,7 @@ type Bucket interface {
 	Create(ctx context.Context, key string, body []byte) error
 
 	// Get reads length bytes from offset, or all that follow if length is ToEnd. It returns ErrNotFound if the object is
-	// absent. If the object ends before the range does, the error is io.ErrUnexpectedEOF.
+	// absent. If the object ends before the range does, the error is io.ErrUnexpectedEOF. Do not ask for no bytes.
 	Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 
 	// List yields the objects whose keys begin with prefix and sort after the key after, in byte order. An error ends it.

@@ -59,6 +59,7 @@ func (l *Log) finishFolder(folder string) ([]file, error) {
 }
 
 // Data returns the bucket for the Machine's own objects. It takes writes only into open folders, and no deletions.
+// Writes, and the opening of a read, have time limits and are tried several times.
 func (l *Log) Data() bucket.Bucket {
 	return dataBucket{Bucket: bucket.WithPrefix(l.objects, dataDir), log: l}
 }
@@ -69,11 +70,17 @@ type dataBucket struct {
 }
 
 func (d dataBucket) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
-	return d.write(key, io.NewSectionReader(body, 0, size), func() error { return d.Bucket.Put(ctx, key, body, size) })
+	return d.write(key, io.NewSectionReader(body, 0, size), func() error {
+		return retrySized(ctx, size, func(ctx context.Context) error { return d.Bucket.Put(ctx, key, body, size) })
+	})
 }
 
 func (d dataBucket) Create(ctx context.Context, key string, body []byte) error {
-	return d.write(key, bytes.NewReader(body), func() error { return createOnce(ctx, d.Bucket, key, body) })
+	return d.write(key, bytes.NewReader(body), func() error { return create(ctx, d.Bucket, key, body) })
+}
+
+func (d dataBucket) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	return openStream(ctx, d.Bucket, key, offset, length)
 }
 
 func (d dataBucket) Delete(context.Context, ...string) error {

@@ -23,7 +23,7 @@ var (
 	// ErrNoStore means that the bucket holds no store.
 	ErrNoStore = errors.New("there is no store here")
 	// ErrDamaged means that an object fails its checksum, or that one is missing that the store cannot do without.
-	ErrDamaged = errors.New("the store is damaged")
+	ErrDamaged = errors.New("data is damaged")
 
 	// ErrClosed means that a Log has stopped, for whatever reason.
 	ErrClosed = errors.New("the log is closed")

@@ -207,6 +207,7 @@ func TestAnOwnerBeatsWhileItIsCalledAndItsWritesWork(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		o := w.take()
 		beats := func(call func()) bool {
+			synctest.Wait() // A beat may be due at this very moment.
 			before := w.peek()
 			call()
 			time.Sleep(time.Second)

@@ -2,9 +2,11 @@ package objectlog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
@@ -17,12 +19,20 @@ const (
 	firstTimeout = 2 * time.Second
 	firstPause   = 25 * time.Millisecond
 	longestPause = firstPause << (attempts - 1)
+	slowestRate  = 2 << 20 // Bytes a second.
+	longestStall = 30 * time.Second
 )
 
 // retry repeats a request until the bucket gives a definite answer, a few times at most.
 func retry(ctx context.Context, request func(context.Context) error) error {
+	return retrySized(ctx, 0, request)
+}
+
+// retrySized is retry for a request that moves so many bytes.
+func retrySized(ctx context.Context, size int64, request func(context.Context) error) error {
+	timeout := firstTimeout + time.Duration(size/slowestRate)*time.Second
 	for attempt := 0; ; attempt++ {
-		limited, cancel := context.WithTimeout(ctx, firstTimeout<<attempt)
+		limited, cancel := context.WithTimeout(ctx, timeout<<attempt)
 		err := request(limited)
 		cancel()
 		if isDefinite(err) || attempt == attempts-1 {
@@ -35,7 +45,7 @@ func retry(ctx context.Context, request func(context.Context) error) error {
 }
 
 func isDefinite(err error) bool {
-	return err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, bucket.ErrExists) || errors.Is(err, bucket.ErrFull)
+	return err == nil || isLost(err) || errors.Is(err, bucket.ErrExists) || errors.Is(err, bucket.ErrFull)
 }
 
 // isLost reports whether a read failed because of the object itself, and not the way to it.
@@ -49,6 +59,45 @@ func read(ctx context.Context, b bucket.Bucket, key string) (object []byte, err 
 		return err
 	})
 	return object, err
+}
+
+// openStream is a Get that is retried. Its body outlives the time limit of the attempt, and fails only if it stalls.
+func openStream(ctx context.Context, b bucket.Bucket, key string, offset, length int64) (opened io.ReadCloser, err error) {
+	err = retry(ctx, func(attempt context.Context) error {
+		streaming, cancel := context.WithCancel(ctx)
+		detach := context.AfterFunc(attempt, cancel)
+		body, err := b.Get(streaming, key, offset, length)
+		if err != nil {
+			return cmp.Or(attempt.Err(), err)
+		}
+		inTime := detach()
+		if !inTime {
+			return errors.Join(attempt.Err(), body.Close())
+		}
+		opened = stream{body: body, cancel: cancel}
+		return nil
+	})
+	return opened, err
+}
+
+type stream struct {
+	body   io.ReadCloser
+	cancel context.CancelFunc
+}
+
+func (s stream) Read(into []byte) (int, error) {
+	watchdog := time.AfterFunc(longestStall, s.cancel)
+	n, err := s.body.Read(into)
+	inTime := watchdog.Stop()
+	if !inTime {
+		return n, fmt.Errorf("the bucket sent nothing for %v", longestStall)
+	}
+	return n, err
+}
+
+func (s stream) Close() error {
+	defer s.cancel()
+	return s.body.Close()
 }
 
 // list goes on where a failed attempt left off, so that a long listing ends too.
@@ -69,7 +118,7 @@ func list(ctx context.Context, b bucket.Bucket, prefix string) (keys []string, e
 
 // create stores an object unless its key is taken. It returns bucket.ErrExists only if the key has another content.
 func create(ctx context.Context, b bucket.Bucket, key string, object []byte) error {
-	return retry(ctx, func(ctx context.Context) error { return createOnce(ctx, b, key, object) })
+	return retrySized(ctx, int64(len(object)), func(ctx context.Context) error { return createOnce(ctx, b, key, object) })
 }
 
 // createOnce is one attempt of create. A request that is repeated on its way is refused because of its own first copy.

@@ -100,7 +100,23 @@ type segmentCopies struct {
 // segmentKeys is a listing of segments, by epoch and then by Seq.
 type segmentKeys []segmentCopies
 
+// listSegments returns every segment that was written before the call, and leaves out none before the last that it
+// returns. One listing could: it is no snapshot, and an owner may still be writing. But an owner writes one segment at
+// a time, so all before the end of a first listing are there for a second.
 func listSegments(ctx context.Context, objects bucket.Bucket) (segmentKeys, error) {
+	first, err := listSegmentsOnce(ctx, objects)
+	if err != nil || len(first) == 0 {
+		return nil, err
+	}
+	second, err := listSegmentsOnce(ctx, objects)
+	if err != nil {
+		return nil, err
+	}
+	end := first[len(first)-1].name
+	return second.filter(func(n name) bool { return n.Epoch < end.Epoch || n.Epoch == end.Epoch && n.Number <= end.Number }), nil
+}
+
+func listSegmentsOnce(ctx context.Context, objects bucket.Bucket) (segmentKeys, error) {
 	keys, err := list(ctx, objects, segmentDir)
 	if err != nil {
 		return nil, err

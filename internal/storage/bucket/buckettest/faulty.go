@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +49,7 @@ type Fault struct {
 	LoseReply bool          // The request takes effect, and the caller gets ErrInjected.
 	Repeat    bool          // The request arrives twice, and the caller gets the second reply.
 	Late      time.Duration // The caller gets ErrInjected at once, and the request arrives this much later.
+	Smear     time.Duration // A listing takes this long, and shows only some of what is written or deleted meanwhile.
 }
 
 // A Plan chooses the fault of each request. It is called concurrently, and may block to hold a request back.
@@ -70,8 +73,8 @@ func Full(r Request) Fault {
 	return Fault{}
 }
 
-// Random delays each request by up to 40 ms. With the given probability it also loses the request or its reply, repeats
-// it, or holds it for up to longest.
+// Random delays each request by up to 40 ms, and a listing by 300 ms more. With the given probability it also loses the
+// request or its reply, repeats it, or holds it for up to longest.
 func Random(seed uint64, probability float64, longest time.Duration) Plan {
 	var mu sync.Mutex
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -79,7 +82,7 @@ func Random(seed uint64, probability float64, longest time.Duration) Plan {
 	return func(Request) Fault {
 		mu.Lock()
 		defer mu.Unlock()
-		fault := Fault{Before: upTo(20 * time.Millisecond), After: upTo(20 * time.Millisecond)}
+		fault := Fault{Before: upTo(20 * time.Millisecond), After: upTo(20 * time.Millisecond), Smear: upTo(300 * time.Millisecond)}
 		if random.Float64() >= probability {
 			return fault
 		}
@@ -156,17 +159,19 @@ func (f *Faulty) Count(op Op) int {
 // Wait returns once every late request has arrived. Call it before a synctest bubble ends.
 func (f *Faulty) Wait() { f.late.Wait() }
 
-// send puts a request through its fault. The function deliver makes the call on the inner bucket.
-func (f *Faulty) send(ctx context.Context, request Request, deliver func(context.Context) error) error {
+func (f *Faulty) faultOf(request Request) Fault {
 	f.mu.Lock()
 	plan := f.plan
 	f.counts[request.Op]++
 	f.mu.Unlock()
-
-	var fault Fault
-	if plan != nil {
-		fault = plan(request)
+	if plan == nil {
+		return Fault{}
 	}
+	return plan(request)
+}
+
+// send puts a request through its fault. The function deliver makes the call on the inner bucket.
+func (f *Faulty) send(ctx context.Context, fault Fault, deliver func(context.Context) error) error {
 	if err := f.travel(ctx, fault.Before); err != nil {
 		return err
 	}
@@ -174,12 +179,10 @@ func (f *Faulty) send(ctx context.Context, request Request, deliver func(context
 		return fault.Err
 	}
 	if fault.Late > 0 {
-		if request.Writes() || request.Op == Delete {
-			f.late.Go(func() {
-				time.Sleep(fault.Late)
-				_ = deliver(context.WithoutCancel(ctx)) // Nobody waits for the reply.
-			})
-		}
+		f.late.Go(func() {
+			time.Sleep(fault.Late)
+			_ = deliver(context.WithoutCancel(ctx)) // Nobody waits for the reply.
+		})
 		return ErrInjected
 	}
 	err := deliver(ctx)
@@ -221,7 +224,7 @@ func (f *Faulty) Put(ctx context.Context, key string, body io.ReaderAt, size int
 	if err != nil {
 		return err
 	}
-	return f.send(ctx, Request{Op: Put, Key: key, Reserve: bucket.UsesReserve(ctx)}, func(ctx context.Context) error {
+	return f.send(ctx, f.faultOf(Request{Op: Put, Key: key, Reserve: bucket.UsesReserve(ctx)}), func(ctx context.Context) error {
 		return bucket.PutBytes(ctx, f.inner, key, data)
 	})
 }
@@ -229,7 +232,7 @@ func (f *Faulty) Put(ctx context.Context, key string, body io.ReaderAt, size int
 // Create implements bucket.Bucket.
 func (f *Faulty) Create(ctx context.Context, key string, body []byte) error {
 	data := bytes.Clone(body)
-	return f.send(ctx, Request{Op: Create, Key: key, Reserve: bucket.UsesReserve(ctx)}, func(ctx context.Context) error {
+	return f.send(ctx, f.faultOf(Request{Op: Create, Key: key, Reserve: bucket.UsesReserve(ctx)}), func(ctx context.Context) error {
 		return f.inner.Create(ctx, key, data)
 	})
 }
@@ -237,7 +240,7 @@ func (f *Faulty) Create(ctx context.Context, key string, body []byte) error {
 // Get implements bucket.Bucket.
 func (f *Faulty) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	var data []byte
-	err := f.send(ctx, Request{Op: Get, Key: key}, func(ctx context.Context) error {
+	err := f.send(ctx, f.faultOf(Request{Op: Get, Key: key}), func(ctx context.Context) error {
 		body, err := f.inner.Get(ctx, key, offset, length)
 		if err != nil {
 			return err
@@ -256,26 +259,52 @@ func (f *Faulty) Get(ctx context.Context, key string, offset, length int64) (io.
 func (f *Faulty) List(ctx context.Context, prefix, after string) iter.Seq2[bucket.Object, error] {
 	return func(yield func(bucket.Object, error) bool) {
 		var objects []bucket.Object
-		err := f.send(ctx, Request{Op: List, Key: prefix}, func(ctx context.Context) error {
-			objects = nil
-			for object, err := range f.inner.List(ctx, prefix, after) {
-				if err != nil {
-					return err
-				}
-				objects = append(objects, object)
-			}
-			return nil
+		fault := f.faultOf(Request{Op: List, Key: prefix})
+		err := f.send(ctx, fault, func(ctx context.Context) (err error) {
+			objects, err = f.smearedList(ctx, prefix, fault.Smear)
+			return err
 		})
 		if err != nil {
 			yield(bucket.Object{}, err)
 			return
 		}
 		for _, object := range objects {
-			if !yield(object, nil) {
+			if object.Key > after && !yield(object, nil) {
 				return
 			}
 		}
 	}
+}
+
+// smearedList lists twice. Of the objects that are in only one listing, it leaves out the first, the third, and so on.
+func (f *Faulty) smearedList(ctx context.Context, prefix string, smear time.Duration) ([]bucket.Object, error) {
+	first, err := bucket.ListAll(ctx, f.inner, prefix)
+	if err != nil || smear == 0 {
+		return first, err
+	}
+	if err := f.travel(ctx, smear); err != nil {
+		return nil, err
+	}
+	second, err := bucket.ListAll(ctx, f.inner, prefix)
+	if err != nil {
+		return nil, err
+	}
+	sightings := map[string][]bucket.Object{}
+	for _, object := range slices.Concat(first, second) {
+		sightings[object.Key] = append(sightings[object.Key], object)
+	}
+	var shown []bucket.Object
+	changed := 0
+	for _, key := range slices.Sorted(maps.Keys(sightings)) {
+		if len(sightings[key]) == 1 {
+			changed++
+			if changed%2 == 1 {
+				continue
+			}
+		}
+		shown = append(shown, sightings[key][0])
+	}
+	return shown, nil
 }
 
 // Delete implements bucket.Bucket.
@@ -284,7 +313,7 @@ func (f *Faulty) Delete(ctx context.Context, keys ...string) error {
 	var requests sync.WaitGroup
 	for i, key := range keys {
 		requests.Go(func() {
-			errs[i] = f.send(ctx, Request{Op: Delete, Key: key}, func(ctx context.Context) error {
+			errs[i] = f.send(ctx, f.faultOf(Request{Op: Delete, Key: key}), func(ctx context.Context) error {
 				return f.inner.Delete(ctx, key)
 			})
 		})

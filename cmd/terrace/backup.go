@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+type backupCommand struct {
+	Store  string `arg:"" help:"The store's folder, or its s3:// URL."`
+	Backup string `arg:"" help:"An empty folder, or an s3:// URL, for the backup."`
+}
+
+func (c backupCommand) Run(ctx context.Context) error {
+	from, err := location.Visit(ctx, c.Store)
+	if err != nil {
+		return fmt.Errorf("opening the store: %w", err)
+	}
+	defer from.Close()
+	store, err := objectlog.Open(ctx, from)
+	if err != nil {
+		return fmt.Errorf("opening the store: %w", err)
+	}
+	to, err := location.Open(ctx, c.Backup)
+	if err != nil {
+		return fmt.Errorf("opening the place for the backup: %w", err)
+	}
+	defer to.Close()
+
+	info, err := store.Backup(ctx, to, copyProgress())
+	if err != nil {
+		return fmt.Errorf("no backup was made: %w", err)
+	}
+	fmt.Printf("Backed up store %s: %s.\n", info.Store, describeBackup(info))
+	return nil
+}
+
+type restoreCommand struct {
+	Backup  string `arg:"" help:"The backup's folder, or its s3:// URL."`
+	Store   string `arg:"" help:"The folder or s3:// URL at which to make the store."`
+	Drill   bool   `help:"Give the copy a new id, so that no node of the running cluster can take it for its store."`
+	Replace bool   `help:"Take the place of the store that is there. Its objects are kept."`
+}
+
+func (c restoreCommand) Run(ctx context.Context) error {
+	from, err := location.Visit(ctx, c.Backup)
+	if err != nil {
+		return fmt.Errorf("opening the backup: %w", err)
+	}
+	defer from.Close()
+	to, err := location.Open(ctx, c.Store)
+	if err != nil {
+		return fmt.Errorf("opening the place for the store: %w", err)
+	}
+	defer to.Close()
+
+	info, err := objectlog.Restore(ctx, from, to, objectlog.RestoreOptions{Drill: c.Drill, Replace: c.Replace, Progress: copyProgress()})
+	if errors.Is(err, objectlog.ErrStoreExists) {
+		return fmt.Errorf("%w: give --replace to put the backup in its place", err)
+	}
+	if err != nil {
+		return fmt.Errorf("the restore failed: %w", err)
+	}
+	fmt.Printf("Restored as store %s: %s.\n", info.Store, describeBackup(info.Backup))
+	fmt.Println("Each log now has a gap for what came later.")
+	if info.Replaced != "" {
+		fmt.Printf("The former store's objects are still under %s. Delete them once you no longer need them.\n", info.Replaced)
+	}
+	return nil
+}
+
+func describeBackup(info objectlog.BackupInfo) string {
+	return fmt.Sprintf("%s in %s, with every write acknowledged before %s",
+		humanize.IBytes(uint64(info.Bytes)), english.Plural(info.Objects, "object", ""), info.Began.UTC().Format(time.RFC3339))
+}
+
+// copyProgress prints the total that has been copied, every few seconds.
+func copyProgress() objectlog.Progress {
+	var mu sync.Mutex
+	var total uint64
+	printed := time.Now()
+	return func(bytes int64) {
+		mu.Lock()
+		defer mu.Unlock()
+		total += uint64(bytes)
+		if time.Since(printed) >= 5*time.Second {
+			printed = time.Now()
+			progress("Copied %s.", humanize.IBytes(total))
+		}
+	}
+}

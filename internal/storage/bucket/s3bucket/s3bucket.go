@@ -1,0 +1,188 @@
+// Package s3bucket is a bucket.Bucket on Amazon S3, or on a server with its API. journal/s3-client.md lists what it
+// assumes of the server.
+package s3bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+const parallelDeletions = 16
+
+// Config says where a bucket is. Nothing else is consulted: no file of AWS's, and no instance metadata.
+type Config struct {
+	Name string
+	// Endpoint is the URL of the server, or empty for Amazon's in the region.
+	Endpoint    string
+	Region      string
+	Credentials aws.CredentialsProvider
+}
+
+// Bucket implements bucket.Bucket.
+type Bucket struct {
+	client *s3.Client
+	name   *string
+}
+
+// New returns a bucket. It makes no request.
+func New(c Config) *Bucket { return &Bucket{client: NewClient(c), name: &c.Name} }
+
+// NewClient returns the client that a Bucket uses.
+func NewClient(c Config) *s3.Client {
+	options := s3.Options{
+		Region:      c.Region,
+		Credentials: c.Credentials,
+		HTTPClient: awshttp.NewBuildableClient().WithTransportOptions(func(t *http.Transport) {
+			t.MaxIdleConns = 256
+			t.MaxIdleConnsPerHost = 256
+			t.ResponseHeaderTimeout = 2 * time.Minute
+		}),
+		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
+			o.MaxAttempts = 4
+			o.MaxBackoff = 200 * time.Millisecond // Acknowledgements wait for these.
+			o.RateLimiter = ratelimit.None
+			racing := retry.RetryableErrorCode{Codes: map[string]struct{}{"ConditionalRequestConflict": {}}}
+			o.Retryables = append(o.Retryables, racing)
+		}),
+		// Not every server knows S3's newer checksums. Writes carry Content-MD5, and the objects have their own.
+		RequestChecksumCalculation:   aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation:   aws.ResponseChecksumValidationWhenRequired,
+		ContinueHeaderThresholdBytes: -1,
+	}
+	if c.Endpoint != "" {
+		options.BaseEndpoint = &c.Endpoint
+		options.UsePathStyle = true
+	}
+	return s3.New(options)
+}
+
+// translate gives an error the meaning that bucket.Bucket promises. It goes by S3's code and never by the HTTP status:
+// "absent" lets an owner acknowledge writes, and a 404 may as well come from a proxy, or be about the bucket.
+func translate(key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	apiErr, ok := errors.AsType[smithy.APIError](err)
+	if !ok {
+		return fmt.Errorf("%s: %w", key, err)
+	}
+	switch apiErr.ErrorCode() {
+	case "NoSuchKey":
+		err = bucket.ErrNotFound
+	case "PreconditionFailed":
+		err = bucket.ErrExists
+	case "InvalidRange":
+		err = io.ErrUnexpectedEOF
+	case "QuotaExceeded", "InsufficientCapacity", "XMinioStorageFull", "XMinioAdminBucketQuotaExceeded":
+		err = fmt.Errorf("%w: %w", bucket.ErrFull, err)
+	}
+	return fmt.Errorf("%s: %w", key, err)
+}
+
+// Get implements bucket.Bucket.
+func (b *Bucket) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	input := &s3.GetObjectInput{Bucket: b.name, Key: &key}
+	switch {
+	case length == 0:
+		return http.NoBody, ctx.Err() // HTTP has no empty range.
+	case length != bucket.ToEnd:
+		input.Range = aws.String(fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	case offset > 0:
+		input.Range = aws.String(fmt.Sprintf("bytes=%d-", offset))
+	}
+	output, err := b.client.GetObject(ctx, input)
+	if err != nil {
+		return nil, translate(key, err)
+	}
+	switch {
+	case input.Range != nil && !strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset)):
+		err = fmt.Errorf("%w: it ignores the range of a read", bucket.ErrUnfit)
+	case length != bucket.ToEnd && aws.ToInt64(output.ContentLength) != length:
+		err = io.ErrUnexpectedEOF
+	default:
+		return output.Body, nil
+	}
+	return nil, errors.Join(translate(key, err), output.Body.Close())
+}
+
+// List implements bucket.Bucket.
+func (b *Bucket) List(ctx context.Context, prefix, after string) iter.Seq2[bucket.Object, error] {
+	return func(yield func(bucket.Object, error) bool) {
+		input := &s3.ListObjectsV2Input{Bucket: b.name, Prefix: &prefix}
+		if after != "" {
+			input.StartAfter = &after
+		}
+		previous := after
+		for {
+			page, err := b.client.ListObjectsV2(ctx, input)
+			if err == nil {
+				err = checkPage(page, previous)
+			}
+			if err != nil {
+				yield(bucket.Object{}, fmt.Errorf("listing %q: %w", prefix, err))
+				return
+			}
+			for _, object := range page.Contents {
+				previous = aws.ToString(object.Key)
+				if !yield(bucket.Object{Key: previous, Size: aws.ToInt64(object.Size)}, nil) {
+					return
+				}
+			}
+			if !*page.IsTruncated {
+				return
+			}
+			input.ContinuationToken = page.NextContinuationToken
+		}
+	}
+}
+
+// checkPage refuses a reply that would pass for a shorter listing, since a log ends where its listing does.
+func checkPage(page *s3.ListObjectsV2Output, previous string) error {
+	if page.IsTruncated == nil {
+		return errors.New("the reply is not a listing")
+	}
+	if *page.IsTruncated && aws.ToString(page.NextContinuationToken) == "" {
+		return fmt.Errorf("%w: it cannot continue a listing", bucket.ErrUnfit)
+	}
+	for _, object := range page.Contents {
+		if aws.ToString(object.Key) <= previous {
+			return fmt.Errorf("%w: it does not list keys in order", bucket.ErrUnfit)
+		}
+		previous = *object.Key
+	}
+	return nil
+}
+
+// Delete implements bucket.Bucket. It makes one request for each key, since servers disagree on the checksum that a
+// request for several must have.
+func (b *Bucket) Delete(ctx context.Context, keys ...string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelDeletions)
+	for _, key := range keys {
+		group.Go(func() error {
+			_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: b.name, Key: &key})
+			err = translate(key, err)
+			if errors.Is(err, bucket.ErrNotFound) {
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}

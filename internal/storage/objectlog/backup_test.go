@@ -1,0 +1,262 @@
+package objectlog_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+func backUp(ctx context.Context, from, to bucket.Bucket) error {
+	store, err := objectlog.Open(ctx, from)
+	if err != nil {
+		return err
+	}
+	_, err = store.Backup(ctx, to, nil)
+	return err
+}
+
+func (w *world) backUp() *buckettest.Memory {
+	w.t.Helper()
+	backup := buckettest.NewMemory()
+	require.NoError(w.t, backUp(w.t.Context(), w, backup))
+	return backup
+}
+
+var replace = objectlog.RestoreOptions{Replace: true}
+
+// restored returns the owner of a new store that is made of a backup.
+func restored(t *testing.T, backup bucket.Bucket, options objectlog.RestoreOptions) *owner {
+	t.Helper()
+	place := buckettest.NewMemory()
+	_, err := objectlog.Restore(t.Context(), backup, place, options)
+	require.NoError(t, err)
+	return mustTake(t, place)
+}
+
+// fill returns an owner that has "a" in a checkpoint, and "b" after it.
+func (w *world) fill() *owner {
+	o := w.take()
+	o.write(w.t, "a")
+	o.cut(w.t)
+	o.write(w.t, "b")
+	return o
+}
+
+func TestARestoreFencesARunningOwnerAndLeavesAGapInEachLog(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		former := w.fill()
+		kept := former.Applied().Position
+		backup := w.backUp()
+		time.Sleep(time.Hour)
+		lost := former.write(t, "c")
+
+		_, err := objectlog.Restore(t.Context(), backup, w, objectlog.RestoreOptions{})
+		require.ErrorIs(t, err, objectlog.ErrStoreExists)
+		info, err := objectlog.Restore(t.Context(), backup, w, replace)
+		require.NoError(t, err)
+		restoredAt := time.Now()
+		assert.NotEmpty(t, w.Keys(info.Replaced+"logs/0/segment/"), "the former store's objects stay")
+
+		_, err = former.tryWrite(t.Context(), "stale")
+		assert.ErrorIs(t, err, objectlog.ErrStoreChanged)
+		_, err = w.takeWith(nil)
+		assert.ErrorIs(t, err, objectlog.ErrStoreChanged)
+
+		o := w.take()
+		assert.Equal(t, []string{"a", "b"}, o.texts())
+		assert.Len(t, o.all(), 3, "the Machine gets the gap")
+		gaps := o.gaps(t)
+		require.Len(t, gaps, 1)
+		assert.Equal(t, objectlog.Restored, gaps[0].Cause)
+		assert.Equal(t, kept.Time-50*3600_000, gaps[0].From)
+		assert.Equal(t, restoredAt.UnixMilli()+600_000, gaps[0].To)
+		assert.NoError(t, o.Contains(t.Context(), kept))
+		assert.ErrorIs(t, o.Contains(t.Context(), lost), objectlog.ErrLacking)
+
+		catalog, err := takeLog(t.Context(), w, objectlog.Catalog, objectlog.Options{})
+		require.NoError(t, err)
+		defer catalog.Close()
+		assert.Len(t, catalog.gaps(t), 1)
+	})
+}
+
+func TestALateDeletionCannotReachARestoredStore(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		former := w.fill()
+		backup := w.backUp()
+		former.path.SetPlan(when(buckettest.Delete, "", buckettest.Fault{Late: time.Minute}))
+		require.NoError(t, former.cutAt(t.Context(), former.all()))
+		time.Sleep(time.Second)
+		former.Close()
+		_, err := objectlog.Restore(t.Context(), backup, w, replace)
+		require.NoError(t, err)
+		former.path.Wait()
+		assert.Equal(t, []string{"a", "b"}, w.take().texts())
+	})
+}
+
+func TestADrillIsAnotherStore(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		original := w.fill()
+		backup := w.backUp()
+		drill := restored(t, backup, objectlog.RestoreOptions{Drill: true})
+		assert.Equal(t, []string{"a", "b"}, drill.texts())
+
+		id := drill.all()[0].ID
+		assert.NoError(t, drill.Contains(t.Context(), drill.Position(id)))
+		assert.ErrorIs(t, drill.Contains(t.Context(), original.Position(id)), objectlog.ErrOtherStore)
+		assert.ErrorIs(t, original.Contains(t.Context(), drill.write(t, "c")), objectlog.ErrOtherStore)
+		assert.Empty(t, original.gaps(t))
+
+		_, err := objectlog.Restore(t.Context(), backup, w, objectlog.RestoreOptions{Drill: true, Replace: true})
+		assert.ErrorContains(t, err, "a drill must not replace")
+	})
+}
+
+func TestASlowBackupOutlastsCheckpointsAndTakeovers(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fill()
+		slow := buckettest.NewFaulty(w, before(buckettest.Get, "/0/segment/", func() {
+			for range 3 {
+				o := w.take()
+				o.write(t, "later")
+				o.cut(t)
+				time.Sleep(time.Hour)
+			}
+		}))
+		backup := buckettest.NewMemory()
+		require.NoError(t, backUp(t.Context(), slow, backup))
+		assert.Equal(t, []string{"a", "b"}, restored(t, backup, replace).texts())
+
+		time.Sleep(2 * time.Minute)
+		assert.Len(t, w.Keys("/0/data/"), 1, "deleting has resumed")
+	})
+}
+
+func TestThePinOfAKilledBackupExpires(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		o := w.fill()
+		noUnpin := buckettest.NewFaulty(w, when(buckettest.Delete, "", buckettest.Fault{Err: buckettest.ErrInjected}))
+		require.NoError(t, backUp(t.Context(), noUnpin, buckettest.NewMemory()))
+		o.cut(t)
+		assert.NotEmpty(t, w.Keys("/0/segment/"))
+		time.Sleep(17 * time.Minute)
+		assert.Empty(t, w.Keys("/0/segment/"))
+		assert.Empty(t, w.Keys("/0/pin"))
+	})
+}
+
+func TestABackupWithoutAPinDoesNotTakeATrimForTheEndOfTheLog(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		o := w.fill()
+		full := buckettest.NewFaulty(w, buckettest.Full)
+		overtaken := buckettest.NewFaulty(full, before(buckettest.List, "/0/segment/", func() { o.cut(t) }))
+		backup := buckettest.NewMemory()
+		require.NoError(t, backUp(t.Context(), overtaken, backup))
+		assert.Equal(t, []string{"a", "b"}, restored(t, backup, replace).texts())
+	})
+}
+
+func TestABackupOfDamageFailsAndCanBeResumed(t *testing.T) {
+	for _, part := range []string{"/0/data/", "/0/segment/"} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.fill()
+			key := w.Keys(part)[0]
+			w.Damage(key, 7)
+			backup := buckettest.NewMemory()
+			err := backUp(t.Context(), w, backup)
+			require.ErrorIs(t, err, objectlog.ErrDamaged)
+			assert.ErrorContains(t, err, key[strings.Index(key, part)+3:])
+			_, err = objectlog.Restore(t.Context(), backup, buckettest.NewMemory(), replace)
+			assert.ErrorContains(t, err, "no finished backup")
+
+			w.Damage(key, 7) // Back as it was.
+			require.NoError(t, backUp(t.Context(), w, backup))
+			assert.Equal(t, []string{"a", "b"}, restored(t, backup, replace).texts())
+		})
+	}
+}
+
+func TestADamagedBackupLeavesTheStoreAlone(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		o := w.fill()
+		backup := w.backUp()
+		objects := w.Keys("/logs/0/data/")
+		for _, key := range backup.Keys("") {
+			damaged, lacking := backup.Clone(), backup.Clone()
+			damaged.Damage(key, 11)
+			lacking.Lose(key)
+			for _, bad := range []bucket.Bucket{damaged, lacking} {
+				_, err := objectlog.Restore(t.Context(), bad, w, replace)
+				assert.Error(t, err, key)
+			}
+		}
+		o.write(t, "c")
+		assert.Equal(t, objects, w.Keys("/logs/0/data/"))
+	})
+}
+
+func TestBackupsAndStoresAreNotTakenForEachOther(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fill()
+		backup := w.backUp()
+		assert.ErrorContains(t, backUp(t.Context(), w, backup), "needs an empty place")
+		assert.ErrorContains(t, backUp(t.Context(), w, w), "needs an empty place")
+		_, err := objectlog.OpenOrCreate(t.Context(), backup, oneLog)
+		assert.ErrorContains(t, err, "this is a backup")
+		_, err = objectlog.Restore(t.Context(), w.Clone(), w, replace)
+		assert.ErrorContains(t, err, "no finished backup")
+		_, err = objectlog.Restore(t.Context(), backup, backup, replace)
+		assert.ErrorContains(t, err, "holds a backup")
+	})
+}
+
+// dyingAfter lets so many changes through, and then no request at all, as if the process were killed.
+func dyingAfter(changes int) buckettest.Plan {
+	var seen atomic.Int64
+	return func(r buckettest.Request) buckettest.Fault {
+		if r.Writes() || r.Op == buckettest.Delete {
+			seen.Add(1)
+		}
+		if seen.Load() > int64(changes) {
+			return buckettest.Fault{Err: buckettest.ErrInjected}
+		}
+		return buckettest.Fault{}
+	}
+}
+
+func TestHalfARestoreNeverOpensAndCanBeRunAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fill()
+		backup := w.backUp()
+		for _, start := range []*buckettest.Memory{w.Memory, buckettest.NewMemory()} {
+			refusals := 0
+			for changes, finished := 0, false; !finished; changes++ {
+				place := start.Clone()
+				_, err := objectlog.Restore(t.Context(), backup, buckettest.NewFaulty(place, dyingAfter(changes)), replace)
+				finished = err == nil
+				if len(place.Keys("stores/")) == 0 {
+					continue // It had not begun.
+				}
+				if _, err := objectlog.OpenOrCreate(t.Context(), place, oneLog); err != nil {
+					require.ErrorContains(t, err, "has not finished")
+					refusals++
+					_, err = objectlog.Restore(t.Context(), backup, place, objectlog.RestoreOptions{})
+					require.NoError(t, err)
+				}
+				assert.Equal(t, []string{"a", "b"}, mustTake(t, place).texts(), fmt.Sprint("killed after ", changes))
+			}
+			assert.Greater(t, refusals, 5)
+		}
+	})
+}

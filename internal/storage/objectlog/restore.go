@@ -1,0 +1,161 @@
+package objectlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+// ErrStoreExists means that a restore would replace a store, and was not told to.
+var ErrStoreExists = errors.New("there is a store here already")
+
+// RestoreOptions say how to restore a backup.
+type RestoreOptions struct {
+	// Drill gives the copy a new id, so that no node of the original takes it for its own store.
+	Drill bool
+	// Replace lets the backup take the place of a store. Any owners of that stop, and its objects are left as they are.
+	Replace  bool
+	Progress Progress
+}
+
+// RestoreInfo describes a restore.
+type RestoreInfo struct {
+	Backup BackupInfo
+	// Store is the id of the store that was made.
+	Store StoreID
+	// Replaced is the prefix of the objects of the store that was there, if that is known.
+	Replaced string
+}
+
+// Restore makes a store of a backup, with a gap in each log. It changes no store that is there until it has copied and
+// verified the whole backup. If it fails or is killed after that, no store opens there until a restore has succeeded.
+func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptions) (RestoreInfo, error) {
+	mark, err := readBackupMark(ctx, backup)
+	if err != nil {
+		return RestoreInfo{}, err
+	}
+	replaced, err := checkRestoreTarget(ctx, to, mark, options)
+	if err != nil {
+		return RestoreInfo{}, err
+	}
+	if err := checkBucket(ctx, to); err != nil {
+		return RestoreInfo{}, err
+	}
+	d := newDescriptor(mark.Store.Settings)
+	if !options.Drill {
+		d.ID, d.Key = mark.Store.ID, mark.Store.Key
+	}
+	store := newStore(to, d)
+
+	// This keeps a node that finds no store from making an empty one.
+	if err := create(ctx, to, restoringKey, nil); err != nil {
+		return RestoreInfo{}, err
+	}
+	if err := store.copyFrom(ctx, backup, mark, options.Progress); err != nil {
+		tidy(ctx, to, d.Prefix)
+		return RestoreInfo{}, err
+	}
+	if options.Replace {
+		// From here on the former owners acknowledge nothing, so the gaps cover all that they did.
+		if err := retry(ctx, func(ctx context.Context) error { return to.Delete(ctx, storeKey) }); err != nil {
+			return RestoreInfo{}, err
+		}
+	}
+	if err := store.beginRestoredLogs(ctx, mark); err != nil {
+		return RestoreInfo{}, err
+	}
+	if err := store.publish(ctx); err != nil {
+		return RestoreInfo{}, err
+	}
+	_ = to.Delete(ctx, restoringKey) // It means nothing beside a store.
+	return RestoreInfo{Backup: mark.info(), Store: d.ID, Replaced: replaced}, nil
+}
+
+func readBackupMark(ctx context.Context, backup bucket.Bucket) (*backupMark, error) {
+	object, err := read(ctx, backup, backupKey)
+	if errors.Is(err, bucket.ErrNotFound) {
+		return nil, errors.New("there is no finished backup here: only `terrace backup` makes one")
+	}
+	if err != nil {
+		return nil, err
+	}
+	mark, err := decodeBackupMark(object)
+	if err != nil {
+		return nil, fmt.Errorf("the backup's object %q: %w", backupKey, err)
+	}
+	return mark, nil
+}
+
+func decodeBackupMark(object []byte) (*backupMark, error) {
+	mark, err := decode[backupMark](backupMagic, object)
+	if err != nil {
+		return nil, err
+	}
+	valid := mark.Store.Settings.validate() == nil && len(mark.Logs) == 1+mark.Store.Settings.Logs
+	for _, log := range mark.Logs {
+		valid = valid && log.Manifest.valid()
+		for _, f := range log.Files {
+			valid = valid && fs.ValidPath(mark.Store.Prefix+f.Key)
+		}
+	}
+	if !valid {
+		return nil, fmt.Errorf("%w: malformed content", ErrDamaged)
+	}
+	return mark, nil
+}
+
+// checkRestoreTarget returns the prefix of the store that the restore will replace, if there is a readable one.
+func checkRestoreTarget(ctx context.Context, to bucket.Bucket, mark *backupMark, options RestoreOptions) (string, error) {
+	_, err := read(ctx, to, backupKey)
+	if err == nil {
+		return "", errors.New("the place to restore to holds a backup: give another")
+	}
+	if !errors.Is(err, bucket.ErrNotFound) {
+		return "", err
+	}
+	present, err := Open(ctx, to)
+	switch {
+	case errors.Is(err, ErrNoStore):
+		return "", nil
+	case err != nil && !errors.Is(err, ErrDamaged):
+		return "", err
+	case !options.Replace:
+		return "", ErrStoreExists
+	case err != nil:
+		return "", nil
+	case options.Drill && present.ID() == mark.Store.ID:
+		return "", errors.New("a drill must not replace the store that the backup is of: give another place")
+	default:
+		return present.descriptor.Prefix, nil
+	}
+}
+
+func (s *Store) copyFrom(ctx context.Context, backup bucket.Bucket, mark *backupMark, progress Progress) error {
+	for i, saved := range mark.Logs {
+		log := Catalog + i
+		copier := newCopier(ctx, mark.logBucket(backup, log), s.logBucket(log), progress)
+		for _, f := range saved.Files {
+			copier.copy(f)
+		}
+		if _, err := copier.wait(); err != nil {
+			return fmt.Errorf("copying log %s of the backup: %w", logName(log), err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark) error {
+	detail := "restored from the backup of " + time.UnixMilli(mark.Began).UTC().Format(time.RFC3339)
+	for i, saved := range mark.Logs {
+		log, m := Catalog+i, saved.Manifest
+		gap := newGap(log, Restored, detail, m.Head.Time)
+		if err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
