@@ -7,16 +7,22 @@ import (
 
 // NewIterator iterates over samples, which are in rising order of time. Its Err returns err.
 func NewIterator(samples []Sample, err error) chunkenc.Iterator {
-	return &listIterator{samples: samples, at: -1, err: err}
+	return &Iterator{samples: samples, at: -1, err: err}
 }
 
-type listIterator struct {
+// Iterator is a chunkenc.Iterator over a list of samples. It is ready after Reset.
+type Iterator struct {
 	samples []Sample
 	at      int
 	err     error
 }
 
-func (it *listIterator) kind() chunkenc.ValueType {
+// Reset starts again, as NewIterator does.
+func (it *Iterator) Reset(samples []Sample, err error) {
+	*it = Iterator{samples: samples, at: -1, err: err}
+}
+
+func (it *Iterator) kind() chunkenc.ValueType {
 	switch {
 	case it.at >= len(it.samples):
 		return chunkenc.ValNone
@@ -26,28 +32,28 @@ func (it *listIterator) kind() chunkenc.ValueType {
 	return chunkenc.ValFloat
 }
 
-func (it *listIterator) Next() chunkenc.ValueType {
+func (it *Iterator) Next() chunkenc.ValueType {
 	it.at = min(it.at+1, len(it.samples))
 	return it.kind()
 }
 
-func (it *listIterator) Seek(t millis) chunkenc.ValueType {
+func (it *Iterator) Seek(t millis) chunkenc.ValueType {
 	it.at = max(it.at, 0)
 	ahead, _ := Find(it.samples[it.at:], t)
 	it.at += ahead
 	return it.kind()
 }
 
-func (it *listIterator) At() (int64, float64) { return it.AtT(), it.samples[it.at].F }
-func (it *listIterator) AtT() int64           { return it.samples[it.at].T }
-func (*listIterator) AtST() int64             { return 0 }
-func (it *listIterator) Err() error           { return it.err }
+func (it *Iterator) At() (int64, float64) { return it.AtT(), it.samples[it.at].F }
+func (it *Iterator) AtT() int64           { return it.samples[it.at].T }
+func (*Iterator) AtST() int64             { return 0 }
+func (it *Iterator) Err() error           { return it.err }
 
-func (*listIterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {
+func (*Iterator) AtHistogram(*histogram.Histogram) (int64, *histogram.Histogram) {
 	panic("series: AtHistogram on a sample that is not an integer histogram")
 }
 
-func (it *listIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
+func (it *Iterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
 	if into == nil {
 		into = &histogram.FloatHistogram{}
 	}

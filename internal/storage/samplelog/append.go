@@ -1,0 +1,325 @@
+package samplelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// Write is one request to add samples and metadata.
+type Write struct {
+	Writer header.Writer
+	// Series may repeat, and their samples may be in any order. Of two values at one time the first is kept.
+	// Those with samples must have sources of this log.
+	Series []series.Series
+	// Mending marks samples that the store once had. No limit or age refuses those.
+	Mending bool
+	// Clock is the writer's time, or zero. See ErrClock.
+	Clock time.Time
+	// Yield, if set, is called before the write waits for a block or for another write, and resume after.
+	Yield func() (resume func())
+}
+
+// Pending is a write that has been judged, and whose records may not be durable yet.
+type Pending struct {
+	log      *Log
+	records  []queuedRecord
+	refusals []series.Refusal
+	// needsLook is set if the last verdict made no record, and so has not passed the fence.
+	needsLook bool
+}
+
+type queuedRecord struct {
+	*record
+	pending *objectlog.Pending
+}
+
+// Write is Append, and then Wait.
+func (l *Log) Write(ctx context.Context, w Write) (header.Reply, error) {
+	pending, err := l.Append(ctx, w)
+	if err != nil {
+		return header.Reply{}, err
+	}
+	return pending.Wait(ctx)
+}
+
+// Append judges a write, and queues a record for each of its sources. It neither changes nor keeps the write's memory.
+// After an error, here or in Wait, each source's samples may or may not be stored. Writing them again is harmless.
+func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
+	if max(len(w.Writer.ID), len(w.Writer.Address), len(w.Writer.Region)) > maxNameBytes {
+		return nil, fmt.Errorf("%w: a writer's id, address and region may each have at most %d bytes", ErrInvalid, maxNameBytes)
+	}
+	w.Writer = header.Writer{ID: strings.Clone(w.Writer.ID), Address: strings.Clone(w.Writer.Address), Region: strings.Clone(w.Writer.Region)}
+	if w.Yield == nil {
+		w.Yield = yieldNothing
+	}
+	groups, err := l.groupBySource(w.Series)
+	if err != nil {
+		return nil, err
+	}
+	share := memory.Share{Hold: memory.HoldOf(ctx)}
+	defer share.Release()
+	if err := share.Grow(2 * int64(series.Bytes(w.Series...))); err != nil {
+		return nil, err
+	}
+
+	p := &Pending{log: l, needsLook: true}
+	r := newRules(l.limits.Load(), w)
+	var short error
+	for _, g := range groups {
+		err := p.appendSource(ctx, &w, r, g)
+		if errors.Is(err, memory.ErrShort) {
+			// A source whose new series find no room must not keep the write's other sources out.
+			short = err
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	if short != nil {
+		return nil, short
+	}
+	if err := p.appendMetadata(&w); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(p.refusals, func(a, b series.Refusal) int { return a.Series - b.Series })
+	return p, nil
+}
+
+func yieldNothing() func() { return func() {} }
+
+// Wait returns once the write's records are durable, and every later read shows them.
+func (p *Pending) Wait(ctx context.Context) (header.Reply, error) {
+	reply := header.Reply{Refusals: p.refusals}
+	for _, queued := range p.records {
+		position, err := queued.pending.Wait(ctx)
+		if err != nil {
+			return header.Reply{}, err
+		}
+		for i := range queued.updates {
+			u := &queued.updates[i]
+			reply.Receipts = append(reply.Receipts, header.Receipt{
+				Source: u.source, Shard: u.home.shard, Position: position, Previous: p.log.objects.Position(u.previous),
+			})
+		}
+	}
+	if p.needsLook {
+		if _, err := p.log.objects.Head(ctx); err != nil {
+			return header.Reply{}, err
+		}
+	}
+	return reply, nil
+}
+
+// group is the indexes of a write's series of one source.
+type group struct {
+	source  plan.Source
+	indexes []int
+}
+
+func (l *Log) groupBySource(all []series.Series) ([]*group, error) {
+	var groups []*group
+	var current *group
+	bySource := map[plan.Source]*group{}
+	finder := sourceFinder{labels: l.sourceLabels}
+	for i := range all {
+		if len(all[i].Samples) == 0 {
+			continue
+		}
+		name := finder.of(all[i].Labels)
+		if current == nil || current.source != name {
+			current = bySource[name]
+		}
+		if current == nil {
+			if err := l.checkSource(name); err != nil {
+				return nil, err
+			}
+			current = &group{source: name}
+			if len(groups) == 0 {
+				current.indexes = make([]int, 0, len(all))
+			}
+			bySource[name] = current
+			groups = append(groups, current)
+		}
+		current.indexes = append(current.indexes, i)
+	}
+	return groups, nil
+}
+
+func (l *Log) checkSource(name plan.Source) error {
+	if log := series.LogOf(name, l.logs); log != l.number {
+		return fmt.Errorf("%w: %.200q is in log %d, and this is log %d; the store's source labels are %q", ErrWrongLog, name, log, l.number, []string(l.sourceLabels))
+	}
+	return nil
+}
+
+// appendSource judges and queues one source's samples. It reads blocks between trials, while it holds no lock.
+func (p *Pending) appendSource(ctx context.Context, w *Write, r *rules, g *group) error {
+	e := &evidence{share: memory.Share{Hold: memory.HoldOf(ctx)}}
+	defer e.share.Release()
+	for {
+		v, done, err := p.attempt(ctx, w, r, g, e)
+		if done || err != nil {
+			return err
+		}
+		if e.suffices() {
+			continue
+		}
+		resume := w.Yield()
+		err = p.log.gather(ctx, v, e, r.now)
+		resume()
+		if err != nil {
+			return fmt.Errorf("comparing late samples of %.200q with blocks: %w", g.source, err)
+		}
+	}
+}
+
+// sweepEvery is how often a source that is at a limit looks for series that have become inactive.
+const sweepEvery = time.Minute
+
+// attempt runs one trial, and queues its record unless another trial is needed.
+func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *evidence) (v view, done bool, err error) {
+	l := p.log
+	j, v, err := l.lockJudge(ctx, g.source, w.Yield)
+	if err != nil {
+		return v, false, err
+	}
+	defer l.unlockJudge(j)
+	j.catchUp(v, r.now)
+	e.begin(v)
+	e.teach(j)
+
+	t := newTrial(j, v, r, e)
+	defer t.recycle()
+	err = t.decide(w.Series, g.indexes)
+	mustSweep := t.atLimit && !e.swept && distance(r.now, j.sweptAt) >= sweepEvery.Milliseconds()
+	if err == nil && e.suffices() && !mustSweep {
+		done, err = p.queue(w.Writer, t)
+	}
+	if !done {
+		j.truncate(t.knownBefore)
+	}
+	if mustSweep {
+		j.sweep(v, r.now)
+		e.swept = true
+	}
+	return v, done, err
+}
+
+// queue makes a record of a trial's verdict. It reports false if the verdict is void.
+func (p *Pending) queue(writer header.Writer, t *trial) (bool, error) {
+	l, j := p.log, t.judge
+	if len(t.kept) == 0 && j.home == nil {
+		p.needsLook = true
+		p.count(t)
+		return true, nil
+	}
+	rec := &record{writer: writer, updates: []update{t.update()}}
+	u := &rec.updates[0]
+	if a := u.addition; a.segment != nil {
+		newSeries := len(j.series) - t.knownBefore
+		err := l.resources.admit(a.segment.bytes()+definitionBytes(a.defined)+int64(knownSeriesBytes*newSeries), newSeries > 0)
+		if err != nil && newSeries > 0 {
+			// After a takeover, series that only blocks have look new.
+			t.needActive()
+		}
+		if !t.evidence.suffices() {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	h := l.homeOf(j, writer)
+	u.home = h
+	pending, err := l.enqueue(rec, j.period)
+	if pending == nil {
+		return false, err
+	}
+	j.home = &h
+	t.commit(u, pending.Seq())
+	p.records = append(p.records, queuedRecord{rec, pending})
+	p.needsLook = false
+	p.count(t)
+	return true, nil
+}
+
+func (p *Pending) count(t *trial) {
+	p.refusals = append(p.refusals, t.refusals...)
+	p.log.appended.Add(int64(t.added))
+	p.log.repeated.Add(int64(t.repeats))
+	for _, refusal := range t.refusals {
+		p.log.refused.Add(int64(len(refusal.Times)))
+	}
+}
+
+// homeOf returns the home of a judge's source, and chooses one if the source is new.
+func (l *Log) homeOf(j *judge, writer header.Writer) home {
+	if j.home != nil {
+		return *j.home
+	}
+	minShards := max(l.config.MinShards(writer.Region), defaultMinShards)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := l.placement.choose(writer, minShards)
+	l.placement.note(h)
+	return h
+}
+
+// anyPeriod is for a record that uses no dictionary.
+const anyPeriod = 0
+
+// enqueue appends a record to the object log. It returns nil, and no error, if a cut has ended the record's period.
+func (l *Log) enqueue(r *record, period uint32) (*objectlog.Pending, error) {
+	data := r.encode()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if period != anyPeriod && period != l.period {
+		return nil, nil
+	}
+	pending, err := l.objects.Append(data, r)
+	if err != nil {
+		return nil, err
+	}
+	l.queued = pending
+	return pending, nil
+}
+
+// drain returns once every record that was queued before the call has been applied.
+func (l *Log) drain(ctx context.Context) error {
+	l.mu.Lock()
+	queued := l.queued
+	l.mu.Unlock()
+	if queued == nil {
+		return nil
+	}
+	_, err := queued.Wait(ctx)
+	return err
+}
+
+func (p *Pending) appendMetadata(w *Write) error {
+	sent := descriptionsOf(w.Series)
+	if len(sent) == 0 {
+		return nil
+	}
+	news := p.log.current().families.news(sent, time.Now().UnixMilli())
+	if len(news) == 0 {
+		return nil
+	}
+	rec := &record{writer: w.Writer, descriptions: news}
+	pending, err := p.log.enqueue(rec, anyPeriod)
+	if err != nil {
+		return err
+	}
+	p.records = append(p.records, queuedRecord{rec, pending})
+	p.needsLook = false
+	return nil
+}

@@ -1,0 +1,308 @@
+package samplelog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// pods returns series of one metric and host, with the pods numbered from one number up to another.
+func pods(metric string, from, to int, times ...int64) (all []series.Series) {
+	for pod := from; pod < to; pod++ {
+		all = append(all, floats(fmt.Sprintf(`%s{host="h",pod="%d"}`, metric, pod), 1, times...))
+	}
+	return all
+}
+
+func TestLimitsNameTheOffenderAndSpareTheRest(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.SetLimits(Limits{SeriesPerSource: 3, SeriesPerMetric: 2})
+		at := now()
+		sent := append(pods("flood", 0, 3, at), floats(`cpu{host="h"}`, 1, at), floats(`disk{host="h"}`, 1, at), floats(`flood{host="other"}`, 1, at))
+		refusals := w.write(sent...)
+		require.Equal(w.t, []series.RefusalKind{series.KindLimit, series.KindLimit}, kinds(refusals))
+		require.Contains(w.t, refusals[0].Cause, `the metric "flood" of the source "host=h"`)
+		require.Contains(w.t, refusals[1].Cause, `the source "host=h" is at its series limit of 3`)
+		w.requireStored(sent[0], sent[1], sent[3], sent[5])
+
+		require.Empty(w.t, w.send(Write{Series: sent, Mending: true}).Refusals)
+		w.inEveryForm(func() {
+			w.requireStored(sent...)
+			require.EqualValues(w.t, 2, w.look().Sources()[0].Mended)
+		})
+	})
+}
+
+func TestAFloodAfterACutAndATakeoverDisplacesNoActiveSeries(t *testing.T) {
+	config := manual
+	config.Limits.SeriesPerSource = 10
+	inWorld(t, config, func(w *world) {
+		first := pods("cpu", 0, 10, now())
+		w.put("a", first...)
+		w.must(w.Cut)
+		time.Sleep(50 * time.Minute)
+		w.restart()
+		require.NotEmpty(w.t, w.write(pods("flood", 0, 100, now())...))
+		w.put("a", pods("cpu", 0, 10, now())...)
+
+		w.must(w.Cut)
+		time.Sleep(61 * time.Minute)
+		w.put("a", pods("next", 0, 10, now())...)
+		require.Len(w.t, w.write(pods("cpu", 0, 10, now())...), 10, "they have been silent for an hour")
+		require.Empty(w.t, w.write(first...), "a repeat is never refused")
+	})
+}
+
+func TestAgeRefusesOnlyWhatBothClocksRefuse(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		at := now()
+		sent := []series.Series{floats(`cpu`, 1, at-107*hour, at-105*hour, at+9*minute, at+11*minute)}
+		refusals := w.send(Write{Series: sent, Clock: time.Now()}).Refusals
+		require.Equal(w.t, []series.RefusalKind{series.KindAge, series.KindAge}, kinds(refusals))
+		_, err := w.Write(w.ctx, Write{Series: sent, Clock: time.Now().Add(time.Hour)})
+		require.ErrorIs(w.t, err, ErrClock)
+		w.requireStored(floats(`cpu`, 1, at-105*hour, at+9*minute))
+
+		require.Empty(w.t, w.send(Write{Series: sent, Mending: true}).Refusals)
+		w.requireStored(sent...)
+	})
+}
+
+func TestWhatNoBlockCouldHoldIsRefusedAlone(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		good := floats(`cpu`, 1, -5, now())
+		bad := floats(`latency`, 0, now())
+		bad.Samples[0].H = &histogram.FloatHistogram{PositiveBuckets: []float64{1}}
+		sent := []series.Series{good, bad, floats(`cpu`, 1, math.MinInt64, math.MaxInt64)}
+		for _, pairs := range [][]string{nil, {"a", ""}, {"a", "\xff"}, {"a", "1", "a", "2"}} {
+			sent = append(sent, series.Series{Labels: labels.FromStrings(pairs...), Samples: good.Samples})
+		}
+		refusals := w.send(Write{Series: sent, Mending: true}).Refusals
+		require.Len(w.t, refusals, len(sent)-1)
+		for i, refusal := range refusals {
+			require.Equal(w.t, series.KindInvalid, refusal.Kind)
+			require.Equal(w.t, series.Times(sent[i+1].Samples), refusal.Times)
+		}
+		w.inEveryForm(func() { w.requireStored(good) })
+	})
+}
+
+func TestTheLatestMetadataComesFirstAndMakesNoSource(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		old, latest := metadata.Metadata{Type: "gauge", Help: "Old."}, metadata.Metadata{Type: "gauge", Help: "New.", Unit: "seconds"}
+		for _, m := range []metadata.Metadata{latest, old, latest} {
+			w.write(series.Series{Labels: labels.FromStrings("__name__", "cpu"), Metadata: m})
+			time.Sleep(2 * time.Minute)
+		}
+		w.inEveryForm(func() {
+			require.Equal(w.t, map[string][]metadata.Metadata{"cpu": {latest, old}}, w.look().Metadata(""))
+			require.Empty(w.t, w.look().Metadata("disk"))
+			require.Empty(w.t, w.look().Sources())
+		})
+	})
+}
+
+func TestMemoryIsBoundedWhileCutsFailAndKnownSeriesLastLongest(t *testing.T) {
+	const budget = 1 << 20
+	inWorld(t, manual, func(w *world) {
+		resources := NewResources(ResourceConfig{Bytes: budget})
+		w.config.Resources = resources
+		w.restart()
+		w.fail("/data/")
+		at := now()
+		fill := func(next func(i int) []series.Series) (accepted int) {
+			for ; ; accepted++ {
+				_, err := w.Write(w.ctx, Write{Series: next(accepted)})
+				if err != nil {
+					require.ErrorIs(w.t, err, memory.ErrShort)
+					return accepted
+				}
+				require.LessOrEqual(w.t, resources.Bytes(), int64(budget+budget/100))
+			}
+		}
+		require.Positive(w.t, fill(func(i int) []series.Series { return pods("cpu", 500*i, 500*i+500, at) }))
+		require.Positive(w.t, fill(func(i int) []series.Series {
+			return pods("cpu", 0, 500, every(1, at+int64(i)*50, at+int64(i)*50+49)...)
+		}))
+
+		w.path.SetPlan(nil)
+		time.Sleep(3 * time.Minute)
+		w.put("a", pods("disk", 0, 500, now())...)
+		w.Close()
+		require.Zero(w.t, resources.Bytes())
+	})
+}
+
+func TestAFullDiskServesReadsAndALowerRetentionFreesIt(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		at := now()
+		stored := floats(`cpu`, 1, every(minute, at-10*hour, at-minute)...)
+		w.put("a", stored)
+		w.must(w.Cut)
+		w.path.SetPlan(buckettest.Full)
+		for _, name := range []string{`queued`, `refused`} {
+			_, err := w.Write(w.ctx, Write{Series: []series.Series{floats(name, 1, at)}})
+			require.ErrorIs(w.t, err, bucket.ErrFull)
+		}
+		w.requireStored(stored)
+		require.NoError(w.t, w.SetRetention(w.ctx, time.Hour))
+		time.Sleep(20 * time.Minute)
+		require.Len(w.t, w.memory.Keys("/index"), 1)
+
+		w.path.SetPlan(nil)
+		time.Sleep(time.Minute)
+		w.put("a", floats(`refused`, 2, at))
+		w.requireStored(floats(`cpu`, 1, every(minute, at-2*hour, at-minute)...), floats(`queued`, 1, at), floats(`refused`, 2, at))
+	})
+}
+
+func TestAWindowTooLargeToKeepStillShowsConflicts(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.resources.maxWindowBytes = 1000
+		at := now()
+		w.put("a", pods("cpu", 0, 100, at)...)
+		w.must(w.Cut)
+		for _, pod := range pods("cpu", 90, 95, at) {
+			pod.Samples[0].F = 2
+			require.Len(w.t, w.write(pod), 1)
+		}
+		require.EqualValues(w.t, 5, w.Stats().BlockReads)
+	})
+}
+
+func TestMergedHeadersStayFewAndKeepALateSpanApart(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		start := now()
+		var positions []objectlog.Position
+		for i := range 500 {
+			positions = append(positions, w.put("a", floats(`cpu{host="h"}`, 1, now())).Position)
+			if i == 20 {
+				w.put("a", floats(`late{host="h"}`, 1, start-5*hour))
+			}
+			time.Sleep(15 * time.Second)
+		}
+		w.restart()
+		headers := w.headersAfter(positions[10])
+		require.Less(w.t, len(headers), 50)
+		var all pane.Changes
+		for _, h := range headers {
+			all = all.Merge(h.Written...)
+		}
+		require.Equal(w.t, pane.Spans{{From: start - 5*hour, To: start - 5*hour}}, all.Of(pane.MetricsOf("late")))
+		require.GreaterOrEqual(w.t, all.Of(pane.MetricsOf("cpu")).Hull().From, start)
+
+		recent := must(w.look().Headers(w.ctx, nil, positions[495], positions[497]))
+		require.Len(w.t, recent, 2)
+		require.Equal(w.t, positions[495:498], []objectlog.Position{recent[0].Previous, recent[0].Position, recent[1].Position})
+	})
+}
+
+func TestLookUpsHonourTheirLimit(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.put("a", pods("cpu", 3, 9, now())...)
+		w.must(w.Cut)
+		w.put("a", pods("cpu", 1, 5, now()+1)...)
+		querier := must(w.look().Querier(0, math.MaxInt64))
+		defer querier.Close()
+		values, _, err := querier.LabelValues(w.ctx, "pod", &storage.LabelHints{Limit: 5})
+		require.NoError(w.t, err)
+		require.Equal(w.t, []string{"1", "2", "3", "4", "5"}, values)
+
+		var listed []string
+		set := querier.Select(w.ctx, true, &storage.SelectHints{End: math.MaxInt64, Limit: 5, Func: "series"})
+		for set.Next() {
+			listed = append(listed, set.At().Labels().Get("pod"))
+		}
+		require.Equal(w.t, values, listed)
+	})
+}
+
+func TestAReadIsChargedUntilItIsClosed(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.put("a", pods("cpu", 0, 1000, now())...)
+		hold := memory.New(1<<30).Open(memory.Query, func(error) {})
+		querier := must(w.look().Querier(0, math.MaxInt64))
+		querier.Select(memory.With(w.ctx, hold), true, nil)
+		require.Greater(w.t, hold.Bytes(), int64(32_000))
+		require.NoError(w.t, querier.Close())
+		require.Zero(w.t, hold.Bytes())
+	})
+}
+
+// This one runs on the real clock, so that writes, cuts and reads truly overlap.
+func TestEveryReadShowsEachRecordWholeWhileAllStepsRace(t *testing.T) {
+	t.Parallel()
+	log := openOn(t, buckettest.NewMemory())
+	const writes = 1500
+	start := now()
+	var writers, others sync.WaitGroup
+	for writer := range 4 {
+		writers.Go(func() {
+			for _, i := range rand.New(rand.NewPCG(uint64(writer), 0)).Perm(writes) {
+				pair := []series.Series{floats(fmt.Sprintf(`started{id="%d"}`, i/10), float64(writer), start+int64(i)), floats(`finished`, float64(writer), start+int64(i))}
+				_, err := log.Write(t.Context(), Write{Series: pair})
+				assert.NoError(t, err)
+			}
+		})
+	}
+	check := func() int {
+		byTime := map[int64][]float64{}
+		for _, s := range read(t, must(log.Snapshot(t.Context())), 0, math.MaxInt64) {
+			for _, sample := range s.Samples {
+				byTime[sample.T] = append(byTime[sample.T], sample.F)
+			}
+		}
+		for _, values := range byTime {
+			assert.True(t, len(values) == 2 && values[0] == values[1], values)
+		}
+		return len(byTime)
+	}
+	var done atomic.Bool
+	for _, step := range []func(){
+		func() { check() },
+		func() { assert.NoError(t, log.RollUp(t.Context())) },
+		func() { assert.NoError(t, log.tidy(t.Context())) },
+		func() { assert.NoError(t, errors.Join(log.Cut(t.Context()), log.Compact(t.Context()))) },
+	} {
+		others.Go(func() {
+			for !done.Load() {
+				step()
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	writers.Wait()
+	done.Store(true)
+	others.Wait()
+	require.Equal(t, writes, check())
+	require.EqualValues(t, 2*writes, log.Stats().Appended)
+}
+
+// openOn takes over the only log of a store, which writes each record at once.
+func openOn(t testing.TB, b bucket.Bucket) *Log {
+	store := must(objectlog.OpenOrCreate(t.Context(), b, objectlog.Settings{Logs: 1, SourceLabels: []string{"host", "instance"}}))
+	config := manual
+	config.Options.Interval = -1
+	log := must(Open(t.Context(), store, objectlog.Claim{After: must(store.Peek(t.Context(), 0)).Epoch}, config))
+	t.Cleanup(log.Close)
+	return log
+}

@@ -1,0 +1,104 @@
+package samplelog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// checkpoint is the State of an objectlog.Checkpoint.
+//
+// Its roll-ups give the tail and the table of sources as of Through. Its archive may be newer than that, but for Cut.
+type checkpoint struct {
+	Version int                `cbor:"version"`
+	Through objectlog.RecordID `cbor:"through"`
+	RollUps []rollUp           `cbor:"roll_ups"`
+	Archive archive            `cbor:"archive"`
+}
+
+// rollUp describes the folder of one roll-up.
+type rollUp struct {
+	Folder string `cbor:"folder"`
+	Pieces int    `cbor:"pieces"`
+	// Full says that it has every source with all its headers. Of the roll-ups before it, only samples are read.
+	Full bool `cbor:"full"`
+	// Metadata says that it has all the log's metadata.
+	Metadata bool `cbor:"metadata"`
+	// Period is the latest that it has samples of, and Span covers those of all periods.
+	Period uint32    `cbor:"period"`
+	Span   pane.Span `cbor:"span"`
+	// Lost has the pieces whose segments are known to be lost. A gap has been written for them.
+	Lost []int `cbor:"lost,omitempty"`
+}
+
+// saved is what the checkpoint in force holds, apart from its archive.
+type saved struct {
+	through objectlog.RecordID
+	rollUps []rollUp
+	// metadataChanges is families.changes as of the last roll-up.
+	metadataChanges int
+}
+
+// maxPieces bounds what a checkpoint can make a reader allocate.
+const maxPieces = 1 << 16
+
+func decodeCheckpoint(data []byte) (checkpoint, error) {
+	var c checkpoint
+	if err := wire.Decoder.Unmarshal(data, &c); err != nil {
+		return c, fmt.Errorf("the checkpoint is %w: %w", errMalformed, err)
+	}
+	if err := checkVersion(c.Version); err != nil {
+		return c, err
+	}
+	for _, meta := range slices.Concat(c.Archive.Blocks, c.Archive.Staged) {
+		if err := meta.Validate(); err != nil {
+			return c, err
+		}
+	}
+	if slices.ContainsFunc(c.RollUps, func(r rollUp) bool { return r.Pieces < 0 || r.Pieces > maxPieces }) {
+		return c, fmt.Errorf("the checkpoint is %w", errMalformed)
+	}
+	return c, nil
+}
+
+// writeCheckpoint must be called with l.saving held.
+func (l *Log) writeCheckpoint(ctx context.Context, next saved, a archive) error {
+	data, err := cbor.Marshal(checkpoint{Version: formatVersion, Through: next.through, RollUps: next.rollUps, Archive: a})
+	if err != nil {
+		return err
+	}
+	c := objectlog.Checkpoint{Through: next.through.Seq, State: data}
+	for _, r := range next.rollUps {
+		c.Folders = append(c.Folders, r.Folder)
+	}
+	for _, meta := range slices.Concat(a.Blocks, a.Staged) {
+		c.Folders = append(c.Folders, meta.Folder)
+	}
+	if err := l.objects.Checkpoint(ctx, c); err != nil {
+		return err
+	}
+	l.saved = next
+	return nil
+}
+
+// changeArchive makes a change to the archive durable, and then visible. It writes nothing but a checkpoint, so it works
+// on a full disk. edit is called twice, and an import may adopt blocks in between.
+func (l *Log) changeArchive(ctx context.Context, edit func(*archive)) error {
+	if err := l.saving.Enter(ctx); err != nil {
+		return err
+	}
+	defer l.saving.Leave()
+	next := l.current().archive
+	edit(&next)
+	if err := l.writeCheckpoint(ctx, l.saved, next); err != nil {
+		return err
+	}
+	l.change(func(s *state) { edit(&s.archive) })
+	return nil
+}

@@ -1,0 +1,265 @@
+package samplelog
+
+import (
+	"bytes"
+	"context"
+	"maps"
+	"math"
+	"sort"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/tsdb/chunks"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+)
+
+// evidence is what one write has read from blocks about one source, and what its last trial wanted besides.
+// It is gathered while no lock is held.
+type evidence struct {
+	// blockChanges is that of the source when it was read. Evidence from before a later change is void.
+	blockChanges int
+	windows      map[metricWindow]*window
+	// active has the series that blocks show to be active, once hasActive.
+	active    []knownSeries
+	hasActive bool
+
+	wanted      map[metricWindow]map[seriesKey]bool
+	wantsActive bool
+	// swept says that the write has met a limit, and had the inactive series dropped.
+	swept bool
+
+	// spans has the times at which the headers say that blocks may have a metric.
+	spans map[pane.Metric]pane.Spans
+	// covered is the times that any block covers.
+	covered pane.Spans
+	// decoded is the samples of chunk, which was used last.
+	chunk   chunkenc.Chunk
+	decoded []series.Sample
+	share   memory.Share
+}
+
+// metricWindow is one metric in the blocks.Window that starts at a time. A backlog stays in one for many writes.
+type metricWindow struct {
+	metric string
+	start  int64
+}
+
+// windowKey names a window in the cache that all logs share.
+type windowKey struct {
+	log    uint64
+	source plan.Source
+	// first tells the source from one of the same name that retention has removed.
+	first        uint64
+	blockChanges int
+	metricWindow
+}
+
+// window is the chunks that blocks have of one source in a metricWindow. It is immutable.
+type window struct {
+	series map[seriesKey][]chunks.Meta
+	// asked is nil if series is complete. Otherwise it has the only series that were read.
+	asked map[seriesKey]bool
+	bytes int
+}
+
+// begin prepares for a trial.
+func (e *evidence) begin(v view) {
+	if e.blockChanges != v.source.blockChanges {
+		e.share.Release()
+		*e = evidence{blockChanges: v.source.blockChanges, share: e.share}
+	}
+	e.wanted = nil
+	e.wantsActive = false
+}
+
+func (e *evidence) suffices() bool { return len(e.wanted) == 0 && !e.wantsActive }
+
+// sampleAt returns the sample that blocks have of a series at a time. If that takes a read, it notes so and finds none.
+func (e *evidence) sampleAt(v view, s *knownSeries, name labels.Labels, at int64) (series.Sample, bool, error) {
+	if !e.mayBeInBlocks(v, s.metric).Has(at) {
+		return series.Sample{}, false, nil
+	}
+	where := metricWindow{name.Get(model.MetricNameLabel), blocks.WindowStart(at, blocks.Window)}
+	w := e.windows[where]
+	if w == nil || w.asked != nil && !w.asked[s.key] {
+		e.want(where, s.key)
+		return series.Sample{}, false, nil
+	}
+	stored := w.series[s.key]
+	i := sort.Search(len(stored), func(i int) bool { return stored[i].MaxTime >= at })
+	if i == len(stored) || stored[i].MinTime > at {
+		return series.Sample{}, false, nil
+	}
+	if e.chunk != stored[i].Chunk {
+		decoded, err := blocks.AppendSamples(e.decoded[:0], stored[i].Chunk.Iterator(nil))
+		if err != nil {
+			return series.Sample{}, false, err
+		}
+		e.chunk, e.decoded = stored[i].Chunk, decoded
+	}
+	i, found := series.Find(e.decoded, at)
+	if !found {
+		return series.Sample{}, false, nil
+	}
+	return e.decoded[i], true, nil
+}
+
+func (e *evidence) want(where metricWindow, key seriesKey) {
+	if e.wanted == nil {
+		e.wanted = map[metricWindow]map[seriesKey]bool{}
+	}
+	keys := e.wanted[where]
+	if keys == nil {
+		keys = map[seriesKey]bool{}
+		if w := e.windows[where]; w != nil {
+			maps.Copy(keys, w.asked)
+		}
+		// The name is the writer's memory, and the cache will outlive the write.
+		where.metric = strings.Clone(where.metric)
+		e.wanted[where] = keys
+	}
+	keys[key] = true
+}
+
+// mayBeInBlocks returns the times at which both a header and a block may have a metric of the source.
+func (e *evidence) mayBeInBlocks(v view, metric pane.Metric) pane.Spans {
+	spans, found := e.spans[metric]
+	if found {
+		return spans
+	}
+	if e.spans == nil {
+		e.spans = map[pane.Metric]pane.Spans{}
+		e.covered = coveredBy(v.Blocks)
+	}
+	var all []pane.Span
+	for i := range v.source.history {
+		if h := &v.source.history[i]; h.period <= v.Cut {
+			all = append(all, h.written.Of(pane.Metrics{metric})...)
+		}
+	}
+	spans = pane.Set(all...).Intersect(e.covered)
+	e.spans[metric] = spans
+	return spans
+}
+
+// gather gets what the last trial wanted, from the cache or from blocks.
+func (l *Log) gather(ctx context.Context, v view, e *evidence, now int64) error {
+	if e.windows == nil {
+		e.windows = map[metricWindow]*window{}
+	}
+	key := windowKey{log: l.id, source: v.source.name, first: v.source.first.Seq, blockChanges: v.source.blockChanges}
+	missing := map[int64][]string{}
+	for where := range e.wanted {
+		key.metricWindow = where
+		cached, found := l.resources.windows.Get(key)
+		if found {
+			e.windows[where] = cached
+		} else {
+			missing[where.start] = append(missing[where.start], where.metric)
+		}
+	}
+	for start, metrics := range missing {
+		if err := l.readWindows(ctx, v, e, start, metrics); err != nil {
+			return err
+		}
+		for _, metric := range metrics {
+			key.metricWindow = metricWindow{metric, start}
+			if w := e.windows[key.metricWindow]; w.asked == nil {
+				l.resources.windows.Put(key, w, 256+w.bytes)
+			}
+		}
+	}
+	if e.wantsActive {
+		return l.readActive(ctx, v, e, now)
+	}
+	return nil
+}
+
+// readWindows reads some metrics of a source in one window.
+func (l *Log) readWindows(ctx context.Context, v view, e *evidence, start int64, metrics []string) error {
+	l.blockReads.Add(1)
+	querier := l.blockStore().ChunkQuerier(v.Blocks, start, start+blocks.Window-1)
+	defer querier.Close()
+	for _, metric := range metrics {
+		e.windows[metricWindow{metric, start}] = &window{series: map[seriesKey][]chunks.Meta{}}
+	}
+	matchers := append(sourceMatchers(l.sourceLabels, v.source.name)[0], oneOf(model.MetricNameLabel, metrics))
+	set := querier.Select(ctx, false, nil, matchers...)
+	var keys keyer
+	total := 0
+	for set.Next() {
+		where := metricWindow{set.At().Labels().Get(model.MetricNameLabel), start}
+		w, key := e.windows[where], keys.of(set.At().Labels())
+		if total > l.resources.maxWindowBytes && !e.wanted[where][key] {
+			w.asked = e.wanted[where]
+			continue
+		}
+		stored, size, err := copyChunks(set.At().Iterator(nil), &e.share)
+		if err != nil {
+			return err
+		}
+		w.series[key] = stored
+		w.bytes += size
+		total += size
+	}
+	return set.Err()
+}
+
+// copyChunks returns chunks that outlive their querier, and their size.
+func copyChunks(it chunks.Iterator, share *memory.Share) (copied []chunks.Meta, size int, err error) {
+	for it.Next() {
+		meta := it.At()
+		cost := 160 + len(meta.Chunk.Bytes())
+		if err := share.Grow(int64(cost)); err != nil {
+			return nil, 0, err
+		}
+		meta.Chunk, err = chunkenc.FromData(meta.Chunk.Encoding(), bytes.Clone(meta.Chunk.Bytes()))
+		if err != nil {
+			return nil, 0, err
+		}
+		copied = append(copied, meta)
+		size += cost
+	}
+	return copied, size, it.Err()
+}
+
+// readActive lists the series of a source that blocks have a recent sample of. No limit may refuse those.
+func (l *Log) readActive(ctx context.Context, v view, e *evidence, now int64) error {
+	l.blockReads.Add(1)
+	hints := &storage.SelectHints{Start: now - activeFor.Milliseconds(), End: math.MaxInt64, Func: "series"}
+	querier := l.blockStore().Querier(v.Blocks, hints.Start, hints.End)
+	defer querier.Close()
+	set := querier.Select(ctx, false, hints, sourceMatchers(l.sourceLabels, v.source.name)[0]...)
+	latest := v.source.latestTime(v.Cut)
+	var keys keyer
+	for set.Next() {
+		if err := e.share.Grow(knownSeriesBytes); err != nil {
+			return err
+		}
+		name := set.At().Labels()
+		e.active = append(e.active, newKnownSeries(keys.of(name), define(name), latest))
+	}
+	e.hasActive = true
+	return set.Err()
+}
+
+// teach gives a judge the active series, if they have been read.
+func (e *evidence) teach(j *judge) {
+	if !e.hasActive || j.knowsActive {
+		return
+	}
+	for _, s := range e.active {
+		if _, found := j.byKey[s.key]; !found {
+			j.add(s)
+		}
+	}
+	j.knowsActive = true
+}

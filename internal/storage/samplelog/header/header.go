@@ -1,0 +1,106 @@
+// Package header has what a log of samples tells other nodes about its records, sources and shards.
+// These values travel between nodes, so the package holds no logic of the store.
+package header
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// Writer is who sent a write. One with no address, such as a direct write or an import, is never a hint.
+type Writer struct {
+	ID      string
+	Address string
+	Region  string
+}
+
+// Reply answers a write, once all that it depends on is durable.
+type Reply struct {
+	// Receipts has one entry for each source with samples. A source that the log does not know,
+	// and whose samples were all refused, has none.
+	Receipts []Receipt
+	Refusals []series.Refusal
+}
+
+// Receipt places the record that a write made for one source.
+type Receipt struct {
+	Source   plan.Source
+	Shard    int
+	Position objectlog.Position
+	// Previous is the position of the source's record before this one, or zero if this is its first.
+	Previous objectlog.Position
+}
+
+// Header describes one record, or several consecutive records, of one source.
+// It may name more times and metrics than they changed, and never fewer.
+type Header struct {
+	Source plan.Source
+	Shard  int
+	// Position is that of the last of the records, and Writer wrote that one.
+	Position objectlog.Position
+	Writer   Writer
+	// Previous is the position of the source's record before the first of them, or zero if there is none.
+	Previous objectlog.Position
+	// Written has the times and metrics of the samples that were added. It is empty for a write of repeats.
+	Written pane.Changes
+	// Revised has the times at which samples of an HA replica may have changed what a read shows of any metric.
+	Revised pane.Spans
+}
+
+// Changes returns all that the records may have changed in a read.
+func (h Header) Changes() pane.Changes {
+	return h.Written.Merge(pane.Change{Spans: h.Revised})
+}
+
+// Source is a row of a log's table of sources.
+type Source struct {
+	Source plan.Source
+	Shard  int
+	// First and Newest are the positions of its first record and its newest.
+	First, Newest objectlog.Position
+	// Spans and Metrics cover all its samples. Empty Metrics stand for all metrics.
+	Spans   pane.Spans
+	Metrics pane.Metrics
+	// Hints are the agents that have added samples to it, the best to ask first.
+	Hints []Writer
+	// Mended counts the samples that mending writes have added, and MendedAt is when the last did, or 0.
+	Mended, MendedAt int64
+}
+
+// Shard is a fixed set of one log's sources.
+type Shard struct {
+	// ID is unique in the store. Its remainder by the number of logs is the shard's log.
+	ID     int
+	Region string
+	// Position is that of the shard's newest record.
+	Position objectlog.Position
+}
+
+// Head is the end of a log.
+type Head struct {
+	Position objectlog.Position
+	Shards   []Shard
+	// ForgottenBefore is the time before which retention has deleted the samples, or math.MinInt64.
+	ForgottenBefore int64
+	// Gaps are those that no admin has cleared.
+	Gaps []objectlog.Gap
+}
+
+// GapWarnings returns a warning for each gap that a read from one time to another reaches.
+func GapWarnings(gaps []objectlog.Gap, from, to int64) (warnings annotations.Annotations) {
+	format := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+	for _, gap := range gaps {
+		if max(from, gap.From) <= min(to, gap.To) {
+			warnings.Add(fmt.Errorf("%w: the raw store may lack samples from %s to %s (gap %s of log %d: %s)",
+				annotations.PromQLWarning, format(gap.From), format(gap.To), gap.ID, gap.Log, gap.Cause))
+		}
+	}
+	return warnings
+}

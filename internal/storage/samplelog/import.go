@@ -1,0 +1,281 @@
+package samplelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// ImportResult counts the samples of an import.
+type ImportResult struct {
+	// Repeated and Conflicts count those whose times were taken, by the same value or by another. The stored one stays.
+	Added, Repeated, Conflicts int64
+	// Expired counts those from before the time up to which retention has deleted.
+	Expired int64
+}
+
+// importer is the writer in the headers of imports.
+var importer = header.Writer{ID: "@import"}
+
+// importAttempts is how often an import compares its samples with those that were written meanwhile.
+const importAttempts = 4
+
+var errOvertaken = fmt.Errorf("%w: writes keep adding samples at the times of the import; run it again", objectlog.ErrBusy)
+
+// Import adds series straight to blocks, and appends a header for each of their sources. All of it shows, or none.
+// Series come in the order that blocks.Store.Write asks for, and are best all from one blocks.Day. Those of HA replicas
+// must bring their beats. No limit refuses them, and running it again adds nothing.
+func (l *Log) Import(ctx context.Context, all iter.Seq2[series.Series, error]) (result ImportResult, err error) {
+	store, done := l.newBlockStore()
+	defer done()
+	next, stop := iter.Pull2(all)
+	defer stop()
+	span, all := firstDay(next)
+	for range importAttempts {
+		snapshot, err := l.Snapshot(ctx)
+		if err != nil {
+			return result, err
+		}
+		b := &importBatch{log: l, snapshot: snapshot, compared: span, sources: map[plan.Source]*importedSource{}}
+		if err := b.write(ctx, store, all, &result); err != nil || len(b.blocks) == 0 {
+			return result, err
+		}
+		err = l.adopt(ctx, b)
+		if !errors.Is(err, errOvertaken) {
+			return result, err
+		}
+		span = coveredBy(b.blocks).Hull()
+		all = seriesOfBlocks(ctx, store, b.blocks, span)
+	}
+	return result, errOvertaken
+}
+
+// firstDay returns the day of the first sample, and all the series again.
+func firstDay(next func() (series.Series, error, bool)) (pane.Span, iter.Seq2[series.Series, error]) {
+	day := pane.Span{To: -1}
+	one, err, more := next()
+	if len(one.Samples) > 0 && storableTimes.Has(one.Samples[0].T) {
+		day.From = blocks.WindowStart(one.Samples[0].T, blocks.Day)
+		day.To = day.From + blocks.Day - 1
+	}
+	return day, func(yield func(series.Series, error) bool) {
+		for more && yield(one, err) {
+			one, err, more = next()
+		}
+	}
+}
+
+func seriesOfBlocks(ctx context.Context, store blocks.Store, metas []blocks.Meta, span pane.Span) iter.Seq2[series.Series, error] {
+	return func(yield func(series.Series, error) bool) {
+		querier := store.Querier(metas, span.From, span.To)
+		defer querier.Close()
+		set := querier.Select(ctx, true, nil)
+		var it chunkenc.Iterator
+		var samples []series.Sample
+		for set.Next() {
+			var err error
+			it = set.At().Iterator(it)
+			samples, err = blocks.AppendSamples(samples[:0], it)
+			if !yield(series.Series{Labels: set.At().Labels(), Samples: samples}, err) || err != nil {
+				return
+			}
+		}
+		if err := set.Err(); err != nil {
+			yield(series.Series{}, err)
+		}
+	}
+}
+
+// importBatch is blocks that have no sample in common with one snapshot, within the span compared.
+type importBatch struct {
+	log      *Log
+	snapshot *Snapshot
+	compared pane.Span
+	blocks   []blocks.Meta
+	sources  map[plan.Source]*importedSource
+}
+
+// importedSource gathers the header of one source.
+type importedSource struct {
+	spans   pane.Spans
+	metrics map[pane.Metric]struct{}
+	hasCopy bool
+}
+
+func (b *importBatch) write(ctx context.Context, store blocks.Store, all iter.Seq2[series.Series, error], result *ImportResult) error {
+	querier, err := b.snapshot.Querier(b.compared.From, b.compared.To)
+	if err != nil {
+		return err
+	}
+	defer querier.Close()
+	var counts blocks.Counts
+	added := blocks.Subtract(ctx, b.admit(all, result), querier.Select(ctx, true, nil), &counts)
+	b.blocks, err = store.Write(ctx, blocks.Day, func(yield func(series.Series, error) bool) {
+		for one, err := range added {
+			if err == nil {
+				b.note(one)
+			}
+			if !yield(one, err) {
+				return
+			}
+		}
+	})
+	result.Added = counts.Added
+	result.Repeated += counts.Repeated
+	result.Conflicts += counts.Conflicts
+	return err
+}
+
+// admit checks each series, and drops its expired samples.
+func (b *importBatch) admit(all iter.Seq2[series.Series, error], result *ImportResult) iter.Seq2[series.Series, error] {
+	return func(yield func(series.Series, error) bool) {
+		for one, err := range all {
+			if err == nil {
+				err = b.check(one)
+			}
+			expired, _ := series.Find(one.Samples, b.snapshot.state.Forgotten)
+			result.Expired += int64(expired)
+			one.Samples = one.Samples[expired:]
+			if !yield(one, err) {
+				return
+			}
+		}
+	}
+}
+
+func (b *importBatch) check(one series.Series) error {
+	if err := checkLabels(one.Labels); err != nil {
+		return fmt.Errorf("%w: series %.1000s: %w", ErrInvalid, one.Labels, err)
+	}
+	accepted := pane.Span{From: storableTimes.From, To: b.log.limits.Load().around(time.Now()).To}
+	for _, sample := range one.Samples {
+		if !accepted.Has(sample.T) {
+			return fmt.Errorf("%w: series %.1000s has a sample at %d, which is in the future or out of range", ErrInvalid, one.Labels, sample.T)
+		}
+	}
+	return b.log.checkSource(b.log.sourceLabels.Of(one.Labels))
+}
+
+func (b *importBatch) note(one series.Series) {
+	name := b.log.sourceLabels.Of(one.Labels)
+	src := b.sources[name]
+	if src == nil {
+		src = &importedSource{metrics: map[pane.Metric]struct{}{}}
+		b.sources[name] = src
+	}
+	var spans pane.Spans
+	for _, sample := range one.Samples {
+		spans = extendSpans(spans, sample.T)
+	}
+	d := define(one.Labels)
+	src.spans = joinSpans(src.spans.Union(spans))
+	src.metrics[d.metric] = struct{}{}
+	src.hasCopy = src.hasCopy || d.isCopy || d.isBeat
+}
+
+// record returns the record that adopts the batch, with its sources in order. Their homes are not set.
+func (b *importBatch) record() *record {
+	r := &record{writer: importer}
+	for _, name := range slices.Sorted(maps.Keys(b.sources)) {
+		src := b.sources[name]
+		u := update{source: name, written: pane.Changes{{Spans: src.spans, Metrics: metricSet(slices.Collect(maps.Keys(src.metrics)))}}}
+		if src.hasCopy {
+			u.revised = revisedBy(src.spans)
+		}
+		r.updates = append(r.updates, u)
+	}
+	for _, meta := range b.blocks {
+		r.adopted = append(r.adopted, meta.Folder)
+	}
+	return r
+}
+
+// overtaken reports whether a source may have samples at the times of an update that the batch was not compared with.
+func (b *importBatch) overtaken(src *source, u *update) bool {
+	imported := u.written[0]
+	unchecked := imported.Spans.Subtract(pane.Set(b.compared))
+	for _, e := range src.history {
+		spans := unchecked
+		if e.last.Seq > b.snapshot.state.applied.Seq {
+			spans = imported.Spans
+		}
+		if len(e.written.Of(imported.Metrics).Intersect(spans)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// adopt makes a batch visible. A checkpoint names its blocks first, so that they are there for whoever replays its record.
+func (l *Log) adopt(ctx context.Context, b *importBatch) error {
+	if err := l.changeArchive(ctx, func(a *archive) { a.Staged = slices.Concat(a.Staged, b.blocks) }); err != nil {
+		return err
+	}
+	var judges []*judge
+	unlock := func() {
+		for _, j := range judges {
+			l.unlockJudge(j)
+		}
+	}
+	pending, err := l.queueAdoption(ctx, b, &judges)
+	if err != nil {
+		unlock()
+		l.change(func(s *state) { s.Staged = without(s.Staged, b.blocks) })
+		return err
+	}
+	// Nobody may judge these sources until the blocks show, even if the caller gives up or the disk is full.
+	go func() {
+		defer unlock()
+		for {
+			_, err := pending.Wait(context.Background())
+			if err == nil || l.objects.Err() != nil {
+				return
+			}
+			await.SleepUnless(context.Background(), time.Second, l.objects.Done())
+		}
+	}()
+	_, err = pending.Wait(ctx)
+	return err
+}
+
+// queueAdoption adds the judges that it locks to a list, for the caller to unlock.
+func (l *Log) queueAdoption(ctx context.Context, b *importBatch, judges *[]*judge) (*objectlog.Pending, error) {
+	r := b.record()
+	for i := range r.updates {
+		j, _, err := l.lockJudge(ctx, r.updates[i].source, yieldNothing)
+		if err != nil {
+			return nil, err
+		}
+		*judges = append(*judges, j)
+	}
+	if err := l.drain(ctx); err != nil {
+		return nil, err
+	}
+	s := l.current()
+	for i := range r.updates {
+		u := &r.updates[i]
+		if src := s.sources.get(u.source); src != nil && b.overtaken(src, u) {
+			return nil, errOvertaken
+		}
+	}
+	for i, j := range *judges {
+		// Each source counts as a writer, or one shard would get a whole fleet.
+		r.updates[i].home = l.homeOf(j, header.Writer{ID: importer.ID + "/" + string(j.name)})
+		j.built = false
+	}
+	return l.enqueue(r, anyPeriod)
+}

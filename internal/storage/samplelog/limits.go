@@ -1,0 +1,80 @@
+package samplelog
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+	"unicode/utf8"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+var (
+	// ErrWrongLog means that a write has a source of another log.
+	ErrWrongLog = errors.New("the source belongs to another log")
+	// ErrInvalid means that no log could accept the call.
+	ErrInvalid = errors.New("invalid request")
+	// ErrClock means that the writer's clock accepts a sample that the owner's would refuse for its age.
+	// A sender drops what is refused, so one wrong clock must not be enough for that.
+	ErrClock = errors.New("the clocks of the writer and of the raw node disagree")
+)
+
+const (
+	// maxLabelBytes bounds the labels of a series, and maxNameBytes each field of a writer.
+	// Receivers have lower limits of their own.
+	maxLabelBytes = 1 << 20
+	maxNameBytes  = 1 << 10
+	// activeFor is how long after its newest sample a series is safe from limits.
+	activeFor = time.Hour
+)
+
+// storableTimes keeps sums and differences of times far from overflow.
+var storableTimes = pane.Span{From: -1 << 60, To: 1 << 60}
+
+// Limits bounds what a log takes from ordinary writes. A zero field means its default.
+type Limits struct {
+	// SeriesPerSource defaults to a million, and SeriesPerMetric, which is for one metric of one source, to half of that.
+	// A series counts while it has a sample in the last hour, or in the tail.
+	SeriesPerSource, SeriesPerMetric int
+	// Past and Future bound a sample's time against the clock: 106 hours and 10 minutes.
+	Past, Future time.Duration
+}
+
+// SetLimits takes effect with the next write.
+func (l *Log) SetLimits(limits Limits) {
+	l.limits.Store(&Limits{
+		SeriesPerSource: cmp.Or(limits.SeriesPerSource, 1_000_000),
+		SeriesPerMetric: cmp.Or(limits.SeriesPerMetric, 500_000),
+		Past:            cmp.Or(limits.Past, 106*time.Hour),
+		Future:          cmp.Or(limits.Future, 10*time.Minute),
+	})
+}
+
+// around returns the times that are accepted by a clock.
+func (l *Limits) around(now time.Time) pane.Span {
+	return pane.Span{From: now.Add(-l.Past).UnixMilli(), To: now.Add(l.Future).UnixMilli()}
+}
+
+// checkLabels returns why no block could hold a series, or nil.
+func checkLabels(series labels.Labels) (err error) {
+	if series.IsEmpty() {
+		return errors.New("it has no labels")
+	}
+	if series.ByteSize() > maxLabelBytes {
+		return fmt.Errorf("its labels take over %d bytes", maxLabelBytes)
+	}
+	previous := ""
+	series.Range(func(l labels.Label) {
+		if l.Name <= previous || l.Value == "" {
+			err = fmt.Errorf("its label %.100q is empty, repeated or out of order", l.Name)
+		}
+		if !utf8.ValidString(l.Name) || !utf8.ValidString(l.Value) {
+			err = fmt.Errorf("its label %.100q is not valid UTF-8", l.Name)
+		}
+		previous = l.Name
+	})
+	return err
+}

@@ -1,0 +1,113 @@
+package samplelog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// formatVersion is that of records, roll-ups and checkpoints.
+const formatVersion = 1
+
+// record is one record of the log. A write makes one for each source, with one update, and one for any new metadata.
+// An import makes one with its blocks and an update for each source, so that all of it shows or none.
+type record struct {
+	writer  header.Writer
+	updates []update
+	// adopted has the folders of the staged blocks that reads are to show from now on.
+	adopted      []string
+	descriptions []description
+}
+
+// update is what a record says of one source.
+type update struct {
+	source plan.Source
+	home   home
+	// mended counts the samples that the update adds, if the write was mending.
+	mended uint64
+	// addition has no segment if the update is only a header.
+	addition addition
+	// written and revised are the header. They are not stored beside a segment, since they follow from it.
+	written pane.Changes
+	revised pane.Spans
+
+	// dictionary is the judge's, with the addition's series. It is nil in a replay.
+	dictionary []definition
+	// previous is the source's record before this one. Applying the record sets it.
+	previous objectlog.RecordID
+}
+
+func (r *record) encode() []byte {
+	size := 128
+	for i := range r.updates {
+		if s := r.updates[i].addition.segment; s != nil {
+			size += 64 + len(s.ends) + len(s.data)
+		}
+	}
+	var metrics metricsCoder
+	out := append(make([]byte, 0, size), formatVersion)
+	out = appendWriter(out, r.writer)
+	out = appendList(out, r.updates, func(out []byte, u update) []byte {
+		out = appendBytes(out, u.source)
+		out = appendHome(out, u.home)
+		out = binary.AppendUvarint(out, u.mended)
+		if u.addition.segment == nil {
+			out = metrics.appendChanges(append(out, 0), u.written)
+			return appendSpans(out, u.revised)
+		}
+		out = appendDefinitions(append(out, 1), u.addition)
+		return appendSegment(out, u.addition.segment)
+	})
+	out = appendList(out, r.adopted, appendBytes)
+	return appendList(out, r.descriptions, appendDescription)
+}
+
+// decodeRecord returns a record that shares the memory of data.
+func decodeRecord(data []byte) (*record, error) {
+	r := &varint.Reader{Rest: data}
+	if err := checkVersion(int(r.Byte())); err != nil {
+		return nil, err
+	}
+	var metrics metricsCoder
+	decoded := &record{writer: readWriter(r)}
+	decoded.updates = readList(r, func(r *varint.Reader) update {
+		u := update{source: plan.Source(r.Bytes()), home: readHome(r), mended: r.Uint()}
+		if r.UpTo(1) == 0 {
+			u.written = metrics.readChanges(r)
+			u.revised = readSpans(r)
+			return u
+		}
+		u.addition = readDefinitions(r)
+		u.addition.segment = readSegment(r, u.addition.known+len(u.addition.defined))
+		return u
+	})
+	decoded.adopted = readList(r, readString)
+	decoded.descriptions = readList(r, readDescription)
+	if !r.Done() {
+		return nil, fmt.Errorf("a record is %w", errMalformed)
+	}
+	return decoded, nil
+}
+
+func checkVersion(version int) error {
+	if version != formatVersion {
+		return fmt.Errorf("the log has samples in format %d, and this release reads only format %d", version, formatVersion)
+	}
+	return nil
+}
+
+func appendHome(out []byte, h home) []byte {
+	out = appendCount(out, h.shard)
+	out = appendBytes(out, h.region)
+	return appendBytes(out, h.founder)
+}
+
+func readHome(r *varint.Reader) home {
+	return home{shard: r.UpTo(math.MaxInt32), region: readString(r), founder: readString(r)}
+}

@@ -1,0 +1,261 @@
+package samplelog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
+)
+
+// seriesRef is the place of a series in the dictionary of one source and one period.
+type seriesRef = uint32
+
+// segment is some samples of one source, by series. A record has one, and a roll-up merges a minute's into one.
+// It is immutable, never empty, and has no pointers for the collector to follow.
+type segment struct {
+	// times are the distinct times of its samples, rising. A scrape's samples share one.
+	times []int64
+	// runs name its series, in rising order.
+	runs []refRun
+	// ends says where in data the cells of each series end.
+	ends []uint32
+	data []byte
+}
+
+// refRun is consecutive series. index is the place of the first in the segment's ends.
+type refRun struct {
+	first        seriesRef
+	count, index uint32
+}
+
+func (s *segment) span() pane.Span { return pane.Span{From: s.times[0], To: s.times[len(s.times)-1]} }
+
+func (s *segment) overlaps(span pane.Span) bool { return !s.span().Intersect(span).Empty() }
+
+func (s *segment) bytes() int64 {
+	return int64(128 + 8*len(s.times) + 12*len(s.runs) + 4*len(s.ends) + len(s.data))
+}
+
+// refs yields the index and the reference of each series.
+func (s *segment) refs() iter.Seq2[uint32, seriesRef] {
+	return func(yield func(uint32, seriesRef) bool) {
+		for _, run := range s.runs {
+			for i := range run.count {
+				if !yield(run.index+i, run.first+i) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// find returns the encoded cells of a series, or nil.
+func (s *segment) find(ref seriesRef) []byte {
+	after := sort.Search(len(s.runs), func(i int) bool { return s.runs[i].first > ref })
+	if after == 0 {
+		return nil
+	}
+	run := s.runs[after-1]
+	if ref-run.first >= run.count {
+		return nil
+	}
+	index := run.index + ref - run.first
+	if index == 0 {
+		return s.data[:s.ends[0]]
+	}
+	return s.data[s.ends[index-1]:s.ends[index]]
+}
+
+// appendCells appends what some segments have of one series within a span, segment by segment.
+func appendCells(out []cell, segments []*segment, ref seriesRef, span pane.Span) ([]cell, error) {
+	for _, s := range segments {
+		if !s.overlaps(span) {
+			continue
+		}
+		var err error
+		out, err = decodeCells(out, s.find(ref), s.times, span.From, span.To)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return out, nil
+}
+
+var allTime = pane.Span{From: math.MinInt64, To: math.MaxInt64}
+
+// segmentBuilder makes a segment from series in rising order.
+type segmentBuilder struct {
+	segment
+}
+
+// newSegmentBuilder takes every time that will be added, in any order, and sorts them in place.
+func newSegmentBuilder(times []int64, series, dataBytes int) *segmentBuilder {
+	slices.Sort(times)
+	return &segmentBuilder{segment{
+		times: slices.Clone(slices.Compact(times)),
+		ends:  make([]uint32, 0, series),
+		data:  make([]byte, 0, dataBytes),
+	}}
+}
+
+// add takes at least one cell, in rising order of time.
+func (b *segmentBuilder) add(ref seriesRef, cells []cell) {
+	last := len(b.runs) - 1
+	if last >= 0 && b.runs[last].first+b.runs[last].count == ref {
+		b.runs[last].count++
+	} else {
+		b.runs = append(b.runs, refRun{first: ref, count: 1, index: uint32(len(b.ends))})
+	}
+	times := b.times
+	previous := 0.0
+	for _, c := range cells {
+		skip := 0
+		if times[0] != c.time {
+			skip, _ = slices.BinarySearch(times, c.time)
+		}
+		b.data = appendCell(b.data, c, previous, skip)
+		times = times[skip+1:]
+		previous = c.float
+	}
+	b.ends = append(b.ends, uint32(len(b.data)))
+}
+
+// finish returns the segment, with no spare capacity.
+func (b *segmentBuilder) finish() *segment {
+	return &segment{times: b.times, runs: b.runs, ends: b.ends, data: bytes.Clone(b.data)}
+}
+
+// mergeSegments returns one segment with the samples of several, no two of which have one series at one time.
+func mergeSegments(segments []*segment) (*segment, error) {
+	if len(segments) == 1 {
+		return segments[0], nil
+	}
+	var times []int64
+	dataBytes := 0
+	for _, s := range segments {
+		times = append(times, s.times...)
+		dataBytes += len(s.data)
+	}
+	holders := holdersOf(segments)
+	distinct := 0
+	for i, h := range holders {
+		if i == 0 || h.ref != holders[i-1].ref {
+			distinct++
+		}
+	}
+
+	builder := newSegmentBuilder(times, distinct, dataBytes)
+	var cells []cell
+	for len(holders) > 0 {
+		ref := holders[0].ref
+		cells = cells[:0]
+		for len(holders) > 0 && holders[0].ref == ref {
+			s := segments[holders[0].segment]
+			var err error
+			cells, err = decodeCells(cells, s.find(ref), s.times, allTime.From, allTime.To)
+			if err != nil {
+				return nil, err
+			}
+			holders = holders[1:]
+		}
+		sortCells(cells)
+		builder.add(ref, slices.CompactFunc(cells, func(a, b cell) bool { return a.time == b.time }))
+	}
+	return builder.finish(), nil
+}
+
+// holder says that a segment has a series.
+type holder struct {
+	ref     seriesRef
+	segment uint32
+}
+
+// holdersOf lists the series of each segment, by series and then by segment. It is a merge sort, as each list is sorted.
+func holdersOf(segments []*segment) []holder {
+	if len(segments) == 1 {
+		holders := make([]holder, len(segments[0].ends))
+		for i, ref := range segments[0].refs() {
+			holders[i].ref = ref
+		}
+		return holders
+	}
+	half := len(segments) / 2
+	left, right := holdersOf(segments[:half]), holdersOf(segments[half:])
+	merged := make([]holder, 0, len(left)+len(right))
+	for _, h := range right {
+		for len(left) > 0 && left[0].ref <= h.ref {
+			merged = append(merged, left[0])
+			left = left[1:]
+		}
+		merged = append(merged, holder{h.ref, h.segment + uint32(half)})
+	}
+	return append(merged, left...)
+}
+
+func appendSegment(out []byte, s *segment) []byte {
+	previous := int64(0)
+	out = appendList(out, s.times, func(out []byte, t int64) []byte {
+		out = binary.AppendVarint(out, t-previous)
+		previous = t
+		return out
+	})
+	next := seriesRef(0)
+	out = appendList(out, s.runs, func(out []byte, run refRun) []byte {
+		out = binary.AppendUvarint(out, uint64(run.first-next))
+		next = run.first + run.count
+		return binary.AppendUvarint(out, uint64(run.count))
+	})
+	start := uint32(0)
+	for _, end := range s.ends {
+		out = binary.AppendUvarint(out, uint64(end-start))
+		start = end
+	}
+	return append(out, s.data...)
+}
+
+// readSegment reads a segment whose dictionary has so many series. It shares the reader's memory.
+// Cells are checked only when they are decoded, which keeps a takeover short.
+func readSegment(r *varint.Reader, series int) *segment {
+	s := &segment{}
+	previous := int64(0)
+	s.times = readList(r, func(r *varint.Reader) int64 {
+		previous += r.Int()
+		return previous
+	})
+	for i := 1; i < len(s.times); i++ {
+		if s.times[i] <= s.times[i-1] {
+			r.Fail()
+		}
+	}
+	next, total := 0, 0
+	s.runs = readList(r, func(r *varint.Reader) refRun {
+		first := next + r.UpTo(series-next)
+		count := r.UpTo(series - first)
+		run := refRun{first: seriesRef(first), count: uint32(count), index: uint32(total)}
+		next = first + count
+		total += count
+		return run
+	})
+	if len(s.times) == 0 || total == 0 || total > len(r.Rest) {
+		r.Fail()
+		return nil
+	}
+	s.ends = make([]uint32, total)
+	end := 0
+	for i := range s.ends {
+		length := r.UpTo(math.MaxInt32 - end)
+		if length == 0 {
+			r.Fail()
+			return nil
+		}
+		end += length
+		s.ends[i] = uint32(end)
+	}
+	s.data = r.Take(end)
+	return s
+}

@@ -1,0 +1,63 @@
+package samplelog
+
+import "github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+
+const (
+	// shardWriters is how many writers have one shard as their home before another is made.
+	shardWriters = 125
+	// A region has at least defaultMinShards in the whole store, so that a failed aggregator's load can spread.
+	defaultMinShards = 4
+)
+
+// placement chooses the shards of new sources. A source goes to the home shard of its first writer, and never moves.
+// It is not stored, since it follows from the table of sources.
+type placement struct {
+	logs  int
+	homes map[founder]int
+	// writers counts those of each shard, by region and then by shard.
+	writers map[string]map[int]int
+	// next is the id of the next new shard.
+	next int
+}
+
+type founder struct{ id, region string }
+
+func newPlacement(log, logs int, s *state) *placement {
+	p := &placement{logs: logs, homes: map[founder]int{}, writers: map[string]map[int]int{}, next: log}
+	for _, src := range s.sources.all() {
+		p.note(src.home)
+	}
+	return p
+}
+
+// choose returns the home of a writer's new sources. Its region is to have minShards in all logs together.
+func (p *placement) choose(w header.Writer, minShards int) home {
+	chosen := home{shard: p.next, region: w.Region, founder: w.ID}
+	if shard, ok := p.homes[founder{w.ID, w.Region}]; ok {
+		chosen.shard = shard
+		return chosen
+	}
+	shards := p.writers[w.Region]
+	if len(shards)*p.logs < minShards {
+		return chosen
+	}
+	fewest := shardWriters - 1
+	for shard, writers := range shards {
+		if writers < fewest || writers == fewest && shard < chosen.shard {
+			chosen.shard, fewest = shard, writers
+		}
+	}
+	return chosen
+}
+
+// note takes in a home that a record has.
+func (p *placement) note(h home) {
+	if p.writers[h.region] == nil {
+		p.writers[h.region] = map[int]int{}
+	}
+	p.next = max(p.next, h.shard+p.logs)
+	if _, known := p.homes[founder{h.founder, h.region}]; !known {
+		p.homes[founder{h.founder, h.region}] = h.shard
+		p.writers[h.region][h.shard]++
+	}
+}

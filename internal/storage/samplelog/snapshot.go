@@ -1,0 +1,236 @@
+package samplelog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// Snapshot is a log as of one record. It never changes, and is safe for concurrent use. What its methods return may
+// share its memory, and must not be changed. Its blocks outlive it by objectlog.Options.DeleteAfter, and then reads fail.
+type Snapshot struct {
+	log   *Log
+	state *state
+	head  objectlog.Head
+	// only has the sorted sources that it is confined to, if confined.
+	only     []plan.Source
+	confined bool
+}
+
+// Snapshot returns one that reflects every write that any owner acknowledged before the call.
+func (l *Log) Snapshot(ctx context.Context) (*Snapshot, error) {
+	if _, err := l.objects.Head(ctx); err != nil {
+		return nil, err
+	}
+	return l.snapshot(), nil
+}
+
+// SnapshotAt returns one that reflects at least the records up to a position. It fails unless the log contains that.
+func (l *Log) SnapshotAt(ctx context.Context, position objectlog.Position) (*Snapshot, error) {
+	if err := l.objects.Contains(ctx, position); err != nil {
+		return nil, err
+	}
+	s := l.snapshot()
+	if s.head.Position.Seq < position.Seq {
+		return l.Snapshot(ctx)
+	}
+	return s, nil
+}
+
+// Head is that of a new Snapshot.
+func (l *Log) Head(ctx context.Context) (header.Head, error) {
+	s, err := l.Snapshot(ctx)
+	if err != nil {
+		return header.Head{}, err
+	}
+	return s.Head(), nil
+}
+
+// snapshot reads the position before the state, and the gaps after it. So it never claims a record that it lacks,
+// and never shows a record without the gaps before it.
+func (l *Log) snapshot() *Snapshot {
+	position := l.objects.Applied().Position
+	s := &Snapshot{log: l, state: l.current()}
+	if s.state.applied.Seq > position.Seq {
+		position = l.objects.Position(s.state.applied)
+	}
+	s.head = objectlog.Head{Position: position, Gaps: l.objects.Applied().Gaps}
+	return s
+}
+
+// Head returns the position that the snapshot reflects, with the log's shards and gaps.
+func (s *Snapshot) Head() header.Head {
+	head := header.Head{Position: s.head.Position, ForgottenBefore: s.state.Forgotten, Gaps: s.head.Gaps}
+	for _, shard := range s.state.shards {
+		head.Shards = append(head.Shards, header.Shard{ID: shard.id, Region: shard.region, Position: s.log.objects.Position(shard.newest)})
+	}
+	return head
+}
+
+// Only returns the same snapshot, with no sources but the given ones.
+func (s *Snapshot) Only(sources ...plan.Source) *Snapshot {
+	c := *s
+	c.confined = true
+	c.only = slices.DeleteFunc(slices.Sorted(slices.Values(sources)), func(name plan.Source) bool { return s.source(name) == nil })
+	c.only = slices.Compact(c.only)
+	return &c
+}
+
+// source returns nil if the snapshot lacks it.
+func (s *Snapshot) source(name plan.Source) *source {
+	if _, found := slices.BinarySearch(s.only, name); s.confined && !found {
+		return nil
+	}
+	return s.state.sources.get(name)
+}
+
+// candidates yields the sources that may have series which pass some matchers, in no fixed order.
+func (s *Snapshot) candidates(matchers ...*labels.Matcher) iter.Seq[*source] {
+	return func(yield func(*source) bool) {
+		names, pinned := pinnedSources(s.log.sourceLabels, matchers)
+		if !pinned {
+			names = s.only
+		}
+		if !pinned && !s.confined {
+			for _, src := range s.state.sources.all() {
+				if !yield(src) {
+					return
+				}
+			}
+		}
+		for _, name := range names {
+			if src := s.source(name); src != nil && !yield(src) {
+				return
+			}
+		}
+	}
+}
+
+// inShards returns the sources of some shards, or of all if none is given, that have a record after seq. They are sorted.
+func (s *Snapshot) inShards(shards []int, seq uint64) (found []*source) {
+	shards = slices.Sorted(slices.Values(shards))
+	for src := range s.candidates() {
+		_, wanted := slices.BinarySearch(shards, src.home.shard)
+		if (wanted || len(shards) == 0) && src.newest().Seq > seq {
+			found = append(found, src)
+		}
+	}
+	slices.SortFunc(found, func(a, b *source) int { return cmp.Compare(a.name, b.name) })
+	return found
+}
+
+// Sources returns the sources of some shards, or of all if none is given, in order.
+func (s *Snapshot) Sources(shards ...int) (rows []header.Source) {
+	for _, src := range s.inShards(shards, 0) {
+		rows = append(rows, s.row(src))
+	}
+	return rows
+}
+
+// Source returns one row of the table of sources.
+func (s *Snapshot) Source(name plan.Source) (header.Source, bool) {
+	src := s.source(name)
+	if src == nil {
+		return header.Source{}, false
+	}
+	return s.row(src), true
+}
+
+func (s *Snapshot) row(src *source) header.Source {
+	objects := s.log.objects
+	row := header.Source{Source: src.name, Shard: src.home.shard, First: objects.Position(src.first), Newest: objects.Position(src.newest())}
+	row.Mended, row.MendedAt = int64(src.mended.samples), src.mended.at
+	var spans []pane.Span
+	for i := range src.history {
+		for _, change := range src.history[i].written {
+			if len(spans) == 0 {
+				row.Metrics = change.Metrics
+			}
+			row.Metrics = unionOfMetrics(row.Metrics, change.Metrics)
+			spans = append(spans, change.Spans...)
+		}
+	}
+	row.Spans = joinSpans(pane.Set(spans...)).Intersect(pane.Spans{{From: s.state.Forgotten, To: allTime.To}})
+	for _, w := range src.writers {
+		if w.isHint() {
+			row.Hints = append(row.Hints, w.Writer)
+		}
+	}
+	return row
+}
+
+// HasWritten reports whether a writer is among the 256 that last wrote a source, repeats included.
+func (s *Snapshot) HasWritten(writerID string, name plan.Source) bool {
+	src := s.source(name)
+	return src != nil && slices.ContainsFunc(src.writers, func(w *writerRow) bool { return w.ID == writerID })
+}
+
+// ErrAhead means that a snapshot was asked for a position that it is too old for.
+var ErrAhead = errors.New("the position is later than the snapshot")
+
+// headerBytes is about what a header.Header takes.
+const headerBytes = 320
+
+// Headers returns those of some shards, or of all if none is given, for the records after one position and up to another.
+// A zero after is the log's start, and a zero upTo the snapshot's position. They come by source, oldest first.
+// A merged header may also cover records outside those bounds, so its position may be later than upTo.
+func (s *Snapshot) Headers(ctx context.Context, shards []int, after, upTo objectlog.Position) ([]header.Header, error) {
+	objects := s.log.objects
+	upTo = cmp.Or(upTo, s.head.Position)
+	for _, position := range []objectlog.Position{after, upTo} {
+		if err := objects.Contains(ctx, position); err != nil {
+			return nil, err
+		}
+	}
+	if max(after.Seq, upTo.Seq) > s.head.Position.Seq {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, ErrAhead)
+	}
+	var headers []header.Header
+	for _, src := range s.inShards(shards, after.Seq) {
+		from := src.history.after(after.Seq)
+		if err := memory.HoldOf(ctx).Add(int64(headerBytes * (len(src.history) - from))); err != nil {
+			return nil, err
+		}
+		var previous objectlog.Position
+		if from > 0 {
+			previous = objects.Position(src.history[from-1].last)
+		}
+		for _, e := range src.history[from:] {
+			if e.first > upTo.Seq || after.Seq >= upTo.Seq {
+				break
+			}
+			position := objects.Position(e.last)
+			headers = append(headers, header.Header{
+				Source: src.name, Shard: src.home.shard, Position: position, Previous: previous,
+				Writer: e.writer.Value(), Written: e.written, Revised: e.revised,
+			})
+			previous = position
+		}
+	}
+	return headers, nil
+}
+
+// Metadata returns the descriptions of one metric family, or of all if metric is empty. The latest comes first.
+func (s *Snapshot) Metadata(metric string) map[string][]metadata.Metadata {
+	found := map[string][]metadata.Metadata{}
+	if metric == "" {
+		for name, family := range s.state.families.byName.all() {
+			found[name] = slices.Clip(family.variants)
+		}
+	} else if variants := s.state.families.byName.get(metric).variants; len(variants) > 0 {
+		found[metric] = slices.Clip(variants)
+	}
+	return found
+}

@@ -1,0 +1,135 @@
+package samplelog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// state is what a log's durable records add up to. A clone is cheap, and later changes never show in it.
+type state struct {
+	// applied is the last record that it reflects.
+	applied  objectlog.RecordID
+	sources  table[plan.Source, *source]
+	shards   []shard
+	families families
+	archive
+
+	// tailBytes and tableBytes are the sums of source.bytes.
+	tailBytes, tableBytes int64
+}
+
+// archive is the part of the state that a checkpoint holds directly: which blocks there are, and what they stand for.
+type archive struct {
+	Blocks []blocks.Meta `cbor:"blocks"`
+	// Staged are the blocks of imports whose records have not been applied. Nothing reads them.
+	Staged []blocks.Meta `cbor:"staged"`
+	// Cut is the last period whose samples are in blocks. The tail has the next, and during a cut the one after too.
+	Cut uint32 `cbor:"cut"`
+	// Retention is in milliseconds, or 0 to keep everything. It has deleted the samples before Forgotten.
+	Retention int64 `cbor:"retention"`
+	Forgotten int64 `cbor:"forgotten"`
+}
+
+type shard struct {
+	id     int
+	region string
+	newest objectlog.RecordID
+}
+
+func (s *state) clone() *state {
+	s.sources.share()
+	s.families.byName.share()
+	c := *s
+	return &c
+}
+
+// edit returns a copy of a source to change and put back, or a new source.
+func (s *state) edit(name plan.Source, h home) *source {
+	if old := s.sources.get(name); old != nil {
+		return old.copy()
+	}
+	return &source{name: name, home: h}
+}
+
+func (s *state) put(src *source) {
+	if old := s.sources.get(src.name); old != nil {
+		s.count(old, -1)
+	}
+	s.count(src, 1)
+	s.sources.set(src.name, src)
+	if len(src.history) == 0 {
+		return
+	}
+	at, found := slices.BinarySearchFunc(s.shards, src.home.shard, func(s shard, id int) int { return s.id - id })
+	switch {
+	case !found:
+		s.shards = slices.Insert(slices.Clone(s.shards), at, shard{src.home.shard, src.home.region, src.newest()})
+	case s.shards[at].newest.Seq < src.newest().Seq:
+		s.shards = slices.Clone(s.shards)
+		s.shards[at].newest = src.newest()
+	}
+}
+
+func (s *state) remove(src *source) {
+	s.count(src, -1)
+	s.sources.delete(src.name)
+}
+
+func (s *state) count(src *source, sign int64) {
+	tail, table := src.bytes()
+	s.tailBytes += sign * tail
+	s.tableBytes += sign * table
+}
+
+// apply is the only step that adds to what reads show. It is the same for a new record and for a replayed one.
+func (s *state) apply(id objectlog.RecordID, r *record) error {
+	for i := range r.updates {
+		u := &r.updates[i]
+		src := s.edit(u.source, u.home)
+		u.home = src.home
+		u.previous = src.newest()
+		e := entry{period: s.Cut + 1, written: u.written, revised: u.revised}
+		switch {
+		case u.addition.segment != nil:
+			if u.addition.period <= s.Cut || u.addition.period > s.Cut+2 {
+				return fmt.Errorf("%w: samples of period %d follow the cut of period %d", errMalformed, u.addition.period, s.Cut)
+			}
+			if err := src.extend(u.addition, u.dictionary); err != nil {
+				return err
+			}
+			e.period = u.addition.period
+			if e.written == nil {
+				e.written, e.revised = describe(u.addition.segment, src.part(e.period).dictionary)
+			}
+		case len(r.adopted) > 0:
+			e.period = 0
+			src.blockChanges++
+		}
+		if u.mended > 0 {
+			src.mended = mended{samples: src.mended.samples + u.mended, at: id.Time}
+		}
+		src.note(id, r.writer, e)
+		s.put(src)
+	}
+	for _, folder := range r.adopted {
+		// In a replay the block may be adopted already, since a checkpoint's archive can be ahead of its records.
+		at := slices.IndexFunc(s.Staged, func(m blocks.Meta) bool { return m.Folder == folder })
+		if at >= 0 {
+			s.Blocks = append(slices.Clip(s.Blocks), s.Staged[at])
+			s.Staged = without(s.Staged, s.Staged[at:at+1])
+		}
+	}
+	for _, d := range r.descriptions {
+		s.families.add(d, id.Time)
+	}
+	s.applied = id
+	return nil
+}
+
+func without(all, some []blocks.Meta) []blocks.Meta {
+	return slices.DeleteFunc(slices.Clone(all), func(m blocks.Meta) bool { return slices.Contains(some, m) })
+}

@@ -1,0 +1,397 @@
+package samplelog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// trial is one attempt to decide on a write's samples of one source. It does no I/O. If it needs samples of blocks
+// that evidence lacks, it notes that there and goes on, and its verdict is void.
+//
+// It changes the judge only by adding series, which judge.truncate undoes, until commit.
+type trial struct {
+	judge    *judge
+	view     view
+	rules    *rules
+	evidence *evidence
+	// inBlocks is a time that no sample of the source in a block is later than.
+	inBlocks int64
+	// knownBefore is how many series the judge had at the start.
+	knownBefore int
+
+	kept     []keptSeries
+	refusals []series.Refusal
+	// added and repeats count samples other than beats.
+	added, repeats int
+	// hasCopy says that a series of an HA replica was kept, and atLimit that a limit refused a series.
+	hasCopy, atLimit bool
+
+	// next is the series that is likely to come next, since senders keep their order.
+	next  uint32
+	keys  keyer
+	cells []cell
+}
+
+// keptSeries is the new samples of one series, rising.
+type keptSeries struct {
+	// at is its place in judge.series.
+	at      uint32
+	ref     seriesRef
+	labels  labels.Labels
+	samples []series.Sample
+	// owned says that samples is surely not the writer's slice.
+	owned bool
+}
+
+// rules is what a write is held to.
+type rules struct {
+	*Limits
+	mending bool
+	// now is the earlier of the owner's clock and the writer's, so that no series counts as inactive too soon.
+	now int64
+	// byOwner and byWriter are the times that each of those clocks accepts.
+	byOwner, byWriter pane.Span
+}
+
+func newRules(limits *Limits, w Write) *rules {
+	now := time.Now()
+	r := &rules{Limits: limits, mending: w.Mending, now: now.UnixMilli(), byOwner: limits.around(now), byWriter: pane.Span{To: -1}}
+	if !w.Clock.IsZero() {
+		r.byWriter = limits.around(w.Clock)
+		r.now = min(r.now, w.Clock.UnixMilli())
+	}
+	if w.Mending {
+		r.byOwner = storableTimes
+	}
+	return r
+}
+
+var trials = sync.Pool{New: func() any { return &trial{} }}
+
+func newTrial(j *judge, v view, r *rules, e *evidence) *trial {
+	t := trials.Get().(*trial)
+	t.judge, t.view, t.rules, t.evidence = j, v, r, e
+	t.inBlocks = v.source.latestTime(v.Cut)
+	t.knownBefore = len(j.series)
+	return t
+}
+
+func (t *trial) recycle() {
+	clear(t.kept)
+	*t = trial{kept: t.kept[:0], keys: t.keys}
+	trials.Put(t)
+}
+
+// addedBeat stands for the index of a series that the owner added.
+const addedBeat = -1
+
+// decide judges the series of a write that have the given indexes, and adds beats for what it keeps.
+func (t *trial) decide(all []series.Series, indexes []int) error {
+	for _, index := range indexes {
+		if err := t.decideSeries(index, &all[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *trial) decideSeries(index int, s *series.Series) error {
+	j := t.judge
+	key := t.keys.of(s.Labels)
+	at, found := t.next, true
+	if int(at) >= len(j.series) || j.series[at].key != key {
+		at, found = j.byKey[key]
+	}
+	var known *knownSeries
+	if found {
+		known = &j.series[at]
+		t.next = at + 1
+	} else {
+		if err := checkLabels(s.Labels); err != nil {
+			t.refuse(index, series.KindInvalid, err.Error(), series.Times(s.Samples)...)
+			return nil
+		}
+		known = new(newKnownSeries(key, define(s.Labels), t.inBlocks))
+	}
+	if known.isBeat && index != addedBeat {
+		// Only the owner makes beats. An agent that mends may send back those that it fetched.
+		return nil
+	}
+
+	samples := s.Samples
+	earlier := found && int(known.slot) < len(t.kept) && t.kept[known.slot].at == at
+	if earlier || !t.plainlyNew(samples, known.latest) {
+		var before []series.Sample
+		if earlier {
+			before = t.kept[known.slot].samples
+		}
+		var err error
+		samples, err = t.sift(index, s, known, before)
+		if err != nil || len(samples) == 0 {
+			return err
+		}
+	}
+	if earlier {
+		t.kept[known.slot].samples = samples
+		return nil
+	}
+	if !found {
+		if cause := t.limitOn(known, s.Labels); cause != "" {
+			t.refuse(index, series.KindLimit, cause, series.Times(samples)...)
+			return nil
+		}
+		at = j.add(*known)
+	}
+	t.hasCopy = t.hasCopy || known.isCopy
+	j.series[at].slot = uint32(len(t.kept))
+	t.kept = append(t.kept, keptSeries{at: at, labels: s.Labels, samples: samples})
+	return nil
+}
+
+// plainlyNew reports whether samples are floats that rise from after latest, within the times that are accepted.
+func (t *trial) plainlyNew(samples []series.Sample, latest int64) bool {
+	if samples[0].T < max(t.rules.byOwner.From, t.view.Forgotten) {
+		return false
+	}
+	for i := range samples {
+		if samples[i].T <= latest || samples[i].H != nil {
+			return false
+		}
+		latest = samples[i].T
+	}
+	return latest <= t.rules.byOwner.To
+}
+
+// sift returns the samples of s that are new, together with those that the write had of that series before.
+func (t *trial) sift(index int, s *series.Series, known *knownSeries, before []series.Sample) ([]series.Sample, error) {
+	samples := slices.Clone(s.Samples)
+	slices.SortStableFunc(samples, byTime)
+	doubtful := pane.Span{From: samples[0].T, To: min(samples[len(samples)-1].T, known.latest)}
+	t.cells = t.cells[:0]
+	if !doubtful.Empty() {
+		var err error
+		t.cells, err = t.judge.tailCells(t.cells, t.view, known, doubtful)
+		if err != nil {
+			return nil, err
+		}
+	}
+
+	kept := samples[:0]
+	for _, sample := range samples {
+		if sample.H != nil {
+			var err error
+			sample.F = 0
+			sample.H, err = normalHistogram(sample.H)
+			if err != nil {
+				t.refuse(index, series.KindInvalid, "the native histogram is not valid: "+err.Error(), sample.T)
+				continue
+			}
+		}
+		stored, taken, err := t.storedAt(sample.T, s.Labels, known, before, kept)
+		switch {
+		case err != nil:
+			return nil, err
+		case taken && stored.Same(sample):
+			if index != addedBeat {
+				t.repeats++
+			}
+		case taken:
+			t.refuse(index, series.KindConflict, series.Conflict, sample.T)
+		case t.rules.byOwner.Has(sample.T) && sample.T >= t.view.Forgotten:
+			kept = append(kept, sample)
+		default:
+			if err := t.refuseForAge(index, sample.T); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if len(before) == 0 {
+		return kept, nil
+	}
+	return t.join(known, before, kept), nil
+}
+
+// join returns two lists of samples as one. It appends in place if it can, or a series that a write has many times
+// over would take quadratic time.
+func (t *trial) join(known *knownSeries, before, more []series.Sample) []series.Sample {
+	k := &t.kept[known.slot]
+	if !k.owned {
+		before = slices.Clone(before)
+		k.owned = true
+	}
+	all := append(before, more...)
+	if len(more) > 0 && more[0].T < before[len(before)-1].T {
+		slices.SortFunc(all, byTime)
+	}
+	return all
+}
+
+func byTime(a, b series.Sample) int { return cmp.Compare(a.T, b.T) }
+
+// storedAt returns the sample that a series already has at a time: in this write, in t.cells, or in a block.
+func (t *trial) storedAt(at int64, name labels.Labels, known *knownSeries, inWrite ...[]series.Sample) (series.Sample, bool, error) {
+	for _, samples := range inWrite {
+		if i, found := series.Find(samples, at); found {
+			return samples[i], true, nil
+		}
+	}
+	if at > known.latest || at < t.view.Forgotten {
+		return series.Sample{}, false, nil
+	}
+	i, found := slices.BinarySearchFunc(t.cells, at, func(c cell, at int64) int { return cmp.Compare(c.time, at) })
+	if found {
+		sample, err := t.cells[i].sample()
+		return sample, true, err
+	}
+	if at > t.inBlocks || known.isBeat {
+		return series.Sample{}, false, nil
+	}
+	return t.evidence.sampleAt(t.view, known, name, at)
+}
+
+func (t *trial) refuseForAge(index int, at int64) error {
+	r := t.rules
+	switch {
+	case !storableTimes.Has(at):
+		t.refuse(index, series.KindInvalid, "its time is out of range; timestamps are in milliseconds", at)
+	case at < t.view.Forgotten && r.mending:
+		// It would be gone by now had it never been lost.
+	case at < t.view.Forgotten:
+		t.refuse(index, series.KindAge, "too old: it is past the raw store's retention", at)
+	case r.byWriter.Has(at):
+		return fmt.Errorf("%w: by the raw node's, a sample at %d is too old or too new; check both, and retry", ErrClock, at)
+	case at < r.byOwner.From:
+		t.refuse(index, series.KindAge, fmt.Sprintf("too old: the limit is %v in the past, and timestamps are in milliseconds", r.Past), at)
+	default:
+		t.refuse(index, series.KindAge, fmt.Sprintf("too far in the future: the limit is %v ahead; check the sender's clock", r.Future), at)
+	}
+	return nil
+}
+
+// limitOn returns the limit that a new series would pass, or "".
+func (t *trial) limitOn(s *knownSeries, name labels.Labels) (cause string) {
+	j, r := t.judge, t.rules
+	switch {
+	case r.mending || s.isBeat:
+		return ""
+	case j.counted >= r.SeriesPerSource:
+		cause = fmt.Sprintf("the source %.200q is at its series limit of %d; send fewer series, or raise the limit", j.name, r.SeriesPerSource)
+	case j.perMetric[s.metric] >= r.SeriesPerMetric:
+		cause = fmt.Sprintf("the metric %.200q of the source %.200q is at its series limit of %d; send fewer series, or raise the limit",
+			name.Get(model.MetricNameLabel), j.name, r.SeriesPerMetric)
+	default:
+		return ""
+	}
+	t.atLimit = true
+	t.needActive()
+	return cause
+}
+
+// needActive asks for the series that blocks show to be active, unless the judge knows them all.
+func (t *trial) needActive() {
+	if !t.judge.knowsActive && t.inBlocks >= t.rules.now-activeFor.Milliseconds() {
+		t.evidence.wantsActive = true
+	}
+}
+
+func (t *trial) refuse(index int, kind series.RefusalKind, cause string, times ...int64) {
+	if index == addedBeat {
+		return
+	}
+	// A series has few causes, unless each of its histograms is bad in its own way.
+	for i := len(t.refusals) - 1; i >= max(0, len(t.refusals)-8) && t.refusals[i].Series == index; i-- {
+		if t.refusals[i].Cause == cause {
+			t.refusals[i].Times = append(t.refusals[i].Times, times...)
+			return
+		}
+	}
+	t.refusals = append(t.refusals, series.Refusal{Series: index, Times: slices.Clone(times), Cause: cause, Kind: kind})
+}
+
+// update returns what the trial has kept, as the update of a record.
+func (t *trial) update() update {
+	j := t.judge
+	u := update{source: j.name}
+	if len(t.kept) == 0 {
+		return u
+	}
+	// Appending past the end of the judge's dictionary changes nothing that a record or a snapshot has.
+	dictionary := j.dictionary
+	var times []int64
+	sorted := true
+	for i := range t.kept {
+		k := &t.kept[i]
+		var defined bool
+		k.ref, defined = j.series[k.at].refIn(j.period)
+		if !defined {
+			k.ref = seriesRef(len(dictionary))
+			dictionary = append(dictionary, define(k.labels.Copy()))
+		}
+		sorted = sorted && (i == 0 || t.kept[i-1].ref < k.ref)
+		times = appendTimes(times, k.samples)
+		if !j.series[k.at].isBeat {
+			t.added += len(k.samples)
+		}
+	}
+	if !sorted {
+		slices.SortFunc(t.kept, func(a, b keptSeries) int { return cmp.Compare(a.ref, b.ref) })
+	}
+
+	builder := newSegmentBuilder(times, len(t.kept), 8*t.added)
+	for i := range t.kept {
+		t.cells = t.cells[:0]
+		for _, sample := range t.kept[i].samples {
+			c := cell{time: sample.T, float: sample.F}
+			if sample.H != nil {
+				c.histogram = appendHistogram(make([]byte, 0, 128), sample.H)
+			}
+			t.cells = append(t.cells, c)
+		}
+		builder.add(t.kept[i].ref, t.cells)
+	}
+	known := len(j.dictionary)
+	u.addition = addition{period: j.period, known: known, defined: dictionary[known:], segment: builder.finish()}
+	u.dictionary = dictionary
+	if t.rules.mending {
+		u.mended = uint64(t.added)
+	}
+	u.written, u.revised = describe(u.addition.segment, dictionary)
+	return u
+}
+
+// appendTimes appends the times of samples, unless times ends in just those, as it does within a scrape.
+func appendTimes(times []int64, samples []series.Sample) []int64 {
+	end := times[max(len(times)-len(samples), 0):]
+	if slices.EqualFunc(end, samples, func(t int64, s series.Sample) bool { return t == s.T }) {
+		return times
+	}
+	for _, sample := range samples {
+		times = append(times, sample.T)
+	}
+	return times
+}
+
+// commit tells the judge that the update is queued as a record.
+func (t *trial) commit(u *update, seq uint64) {
+	if len(t.kept) == 0 {
+		return
+	}
+	j := t.judge
+	for i := range t.kept {
+		k := &t.kept[i]
+		s := &j.series[k.at]
+		s.latest = max(s.latest, k.samples[len(k.samples)-1].T)
+		s.places[j.period%2] = place{j.period, k.ref}
+	}
+	j.dictionary = u.dictionary
+	j.queued = append(j.queued, queuedSegment{seq: seq, period: j.period, segment: u.addition.segment})
+}
