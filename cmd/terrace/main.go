@@ -37,6 +37,7 @@ type cli struct {
 	Engine     engineCommand     `cmd:"" group:"Roles" help:"Hold summaries and answer queries."`
 	Controller controllerCommand `cmd:"" group:"Roles" help:"Keep the catalog and plan generations."`
 	Raw        rawCommand        `cmd:"" group:"Roles" help:"Run the embedded raw store."`
+	Store      storeCommands     `cmd:"" group:"Roles" help:"Run or manage the raw store of logs and blocks, in a folder or a bucket."`
 
 	Version kong.VersionFlag `help:"Print the version."`
 }

@@ -51,6 +51,11 @@ func (b *bench) store(ctx context.Context) error {
 		}
 	}
 
+	return b.askAll(ctx, systems, end)
+}
+
+// askAll times raw queries and look-ups over the storeHistory before end.
+func (b *bench) askAll(ctx context.Context, systems [2]*system, end time.Time) error {
 	instant := func(expr string) string {
 		return fmt.Sprintf("query?time=%d&query=%s", end.Unix(), url.QueryEscape(expr))
 	}
@@ -74,6 +79,7 @@ func (b *bench) store(ctx context.Context) error {
 			{"values", "label/service/values?" + between},
 			{"values_of_metric", "label/route/values?match[]=http_request_duration_seconds_bucket&" + between},
 			{"few_series", "series?match[]=up&" + between},
+			{"limited_series", "series?limit=100&match[]=http_requests_total&" + between},
 			{"many_series", "series?match[]=http_requests_total&" + between},
 		} {
 			if err := b.ask(ctx, systems, request[0], request[1]); err != nil {
@@ -96,11 +102,11 @@ func turns(more func(pairs int) bool, do func(pair, system int) error) (millisec
 	return milliseconds, err
 }
 
-// printRatio gives Prometheus's median time, and Terrace's as a multiple of it.
-func (b *bench) printRatio(name string, milliseconds [2][]float64) {
+// printRatio gives the first system's median time, and the second's as a multiple of it.
+func (b *bench) printRatio(name string, first *system, milliseconds [2][]float64) {
 	median := func(all []float64) float64 { return (percentile(all, 50) + all[len(all)/2]) / 2 }
 	theirs := median(milliseconds[0])
-	b.print(name, "prometheus=%.4g ratio=%.2f", theirs, median(milliseconds[1])/theirs)
+	b.print(name, "%s=%.4g ratio=%.2f", first.name, theirs, median(milliseconds[1])/theirs)
 }
 
 // ingest has all hosts write at once, in some equal batches.
@@ -120,7 +126,7 @@ func (b *bench) ingest(ctx context.Context, systems [2]*system, name string, fro
 	}
 	times, err := turns(func(pairs int) bool { return pairs < count }, func(pair, i int) error { return batches[pair].Send(ctx, systems[i].writes...) })
 	if err == nil {
-		b.printRatio("write_"+name, times)
+		b.printRatio("write_"+name, systems[0], times)
 	}
 	return err
 }
@@ -140,11 +146,15 @@ func (b *bench) ask(ctx context.Context, systems [2]*system, name, path string) 
 	if err != nil {
 		return err
 	}
-	if len(answers[0]) == 0 || !slices.EqualFunc(answers[0], answers[1], item.equal) {
+	same := slices.EqualFunc(answers[0], answers[1], item.equal)
+	if strings.Contains(path, "limit=") { // Any series will do.
+		same = len(answers[0]) == len(answers[1])
+	}
+	if len(answers[0]) == 0 || !same {
 		return fmt.Errorf("the answers are empty or differ: %.300s and %.300s", bodies[0], bodies[1])
 	}
-	b.printRatio(name, times)
-	if b.Profiles == "" {
+	b.printRatio(name, systems[0], times)
+	if b.Profiles == "" || systems[1].cluster == nil {
 		return nil
 	}
 	// Profiling slows a request, so it has turns of its own.

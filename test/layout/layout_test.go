@@ -21,7 +21,7 @@ const module = "github.com/pellucid-freight/terrace/"
 
 var (
 	root  = os.DirFS("../..")
-	roles = []string{"role/agent", "role/aggregator", "role/engine", "role/controller", "role/raw"}
+	roles = []string{"role/agent", "role/aggregator", "role/engine", "role/controller", "role/raw", "role/store"}
 )
 
 // file is a source file of the product. Its path and its imports from this module lack "internal/".

@@ -1,0 +1,225 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
+
+	"github.com/pellucid-freight/terrace/internal/platform/certs"
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/role/store"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+type storeCommands struct {
+	Serve     storeServeCommand     `cmd:"" default:"withargs" help:"Run a node of the store. The word serve may be left out."`
+	Status    storeStatusCommand    `cmd:"" help:"Show each log's owner, size and gaps."`
+	ClearGap  storeClearGapCommand  `cmd:"" help:"List what has come back since a gap, and end its warnings."`
+	Retention storeRetentionCommand `cmd:"" help:"Set how long the store keeps samples."`
+}
+
+type storeServeCommand struct {
+	nodeFlags
+	Config store.Config `embed:""`
+}
+
+func (c storeServeCommand) Run(ctx context.Context) error {
+	err := setCeiling(&c.Node, 0, rawCeiling())
+	if err != nil {
+		return err
+	}
+	return node.Run(ctx, wire.Raw, c.Node, func(ctx context.Context, n *node.Node) error {
+		return store.Run(ctx, n, c.Config)
+	})
+}
+
+// storeFlags say how to reach a running store.
+type storeFlags struct {
+	URL   []string `required:"" placeholder:"URL" help:"Address of any raw node, such as http://127.0.0.1:8500: with --certs, that of its peer port."`
+	Certs string   `type:"path" env:"TERRACE_CERTS" placeholder:"DIR" help:"The admin folder from terrace certs, if the store has certificates."`
+}
+
+func (f storeFlags) client() (_ *storeapi.Client, err error) {
+	var credential *certs.Credential
+	if f.Certs != "" {
+		credential, err = certs.Load(f.Certs, certs.Admin)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return storeapi.NewClient(storeapi.Config{Addresses: f.URL, HTTP: node.PeerClient(credential)})
+}
+
+// storeTimeout ends a command whose store is paused. It outlasts a takeover.
+const storeTimeout = time.Minute
+
+// use calls f with a client that has reached the store.
+func (f storeFlags) use(ctx context.Context, do func(context.Context, *storeapi.Client) error) error {
+	client, err := f.client()
+	if err != nil {
+		return err
+	}
+	const reachTimeout = 5 * time.Second // A wrong address must not take as long as a takeover.
+	reaching, cancel := context.WithTimeout(ctx, reachTimeout)
+	defer cancel()
+	_, err = client.Layout(reaching)
+	if err != nil {
+		return err
+	}
+	ctx, cancel = context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	return do(ctx, client)
+}
+
+type storeStatusCommand struct {
+	storeFlags
+	JSON bool `help:"Print JSON."`
+}
+
+func (c storeStatusCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(ctx context.Context, client *storeapi.Client) error {
+		layout, _ := client.Layout(ctx) // It is known by now.
+		logs, err := client.Status(ctx)
+		if c.JSON {
+			return cmp.Or(printJSON(map[string]any{"store": layout.Store, "source_labels": layout.SourceLabels, "logs": logs}), err)
+		}
+		fmt.Printf("Store %s, with the source labels %q\n\n", layout.Store, []string(layout.SourceLabels))
+		return cmp.Or(printLogs(logs), err)
+	})
+}
+
+func printLogs(logs []storeapi.LogStatus) error {
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "LOG\tOWNER\tEPOCH\tSOURCES\tSERIES\tMEMORY\tBLOCKS\tSIZE\tRETENTION")
+	for _, l := range logs {
+		name := fmt.Sprint(l.Log)
+		if l.Log == objectlog.Catalog {
+			name = "catalog"
+		}
+		switch {
+		case l.Epoch == 0:
+			fmt.Fprintf(table, "%s\t(no answer)\t\t\t\t\t\t\t\n", name)
+		case l.Log == objectlog.Catalog:
+			fmt.Fprintf(table, "%s\t%s\t%d\n", name, l.Owner.ID, l.Epoch)
+		default:
+			fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%d\t%s\t%d\t%s\t%s\n", name, l.Owner.ID, l.Epoch, l.Sources, l.Series, humanize.IBytes(uint64(l.MemoryBytes)),
+				l.Blocks, humanize.IBytes(uint64(l.BlockBytes)), model.Duration(time.Duration(l.RetentionSeconds)*time.Second))
+		}
+	}
+	err := table.Flush()
+	if err != nil {
+		return err
+	}
+	for _, l := range logs {
+		for _, gap := range l.Gaps {
+			fmt.Printf("\n%s\nAnswers that reach it warn until: terrace store clear-gap %s\n", describeGap(gap), gap.ID)
+		}
+	}
+	return nil
+}
+
+func describeGap(gap objectlog.Gap) string {
+	at := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+	return fmt.Sprintf("Gap %s in %s, found at %s, covers %s to %s: %s", gap.ID, storeapi.LogName(gap.Log), at(gap.Written), at(gap.From), at(gap.To), gap.Detail)
+}
+
+type storeClearGapCommand struct {
+	storeFlags
+	IDs    []string `arg:"" optional:"" name:"id" help:"Ids of gaps, from terrace store status."`
+	All    bool     `help:"Clear every gap."`
+	DryRun bool     `help:"Only list what has come back."`
+}
+
+func (c storeClearGapCommand) Run(ctx context.Context) error {
+	if c.All == (len(c.IDs) > 0) {
+		return errors.New("give either the ids of gaps, or --all")
+	}
+	return c.use(ctx, func(ctx context.Context, client *storeapi.Client) error {
+		gaps, err := c.chosenGaps(ctx, client)
+		if err != nil {
+			return err
+		}
+		if len(gaps) == 0 {
+			fmt.Println("The store has no gap.")
+		}
+		for _, gap := range gaps {
+			fmt.Println(describeGap(gap))
+			err := printMended(ctx, client, gap)
+			if err != nil {
+				return err
+			}
+			if c.DryRun {
+				continue
+			}
+			err = client.ClearGap(ctx, gap)
+			if err != nil {
+				return err
+			}
+			fmt.Println("  Cleared.")
+		}
+		return nil
+	})
+}
+
+func (c storeClearGapCommand) chosenGaps(ctx context.Context, client *storeapi.Client) (gaps []objectlog.Gap, _ error) {
+	logs, err := client.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, l := range logs {
+		for _, gap := range l.Gaps {
+			if c.All || slices.Contains(c.IDs, gap.ID) {
+				gaps = append(gaps, gap)
+			}
+		}
+	}
+	for _, id := range c.IDs {
+		if !slices.ContainsFunc(gaps, func(gap objectlog.Gap) bool { return gap.ID == id }) {
+			return nil, fmt.Errorf("the store has no open gap %q; terrace store status lists them", id)
+		}
+	}
+	return gaps, nil
+}
+
+// printMended lists each source of a gap's log, and what its agents have done since.
+func printMended(ctx context.Context, client *storeapi.Client, gap objectlog.Gap) error {
+	if gap.Log == objectlog.Catalog {
+		return nil
+	}
+	table, err := client.Sources(ctx, gap.Log, storeapi.SourcesRequest{})
+	if err != nil {
+		return err
+	}
+	for _, row := range table.Sources {
+		switch {
+		case row.MendedAt >= gap.Written:
+			fmt.Printf("  %q: mended; %d samples have come back in all\n", row.Source, row.Mended)
+		case row.Newest.Time >= gap.Written:
+			fmt.Printf("  %q: has written since, and sent nothing again\n", row.Source)
+		default:
+			fmt.Printf("  %q: silent since, so nothing has come back\n", row.Source)
+		}
+	}
+	return nil
+}
+
+type storeRetentionCommand struct {
+	storeFlags
+	Retention time.Duration `arg:"" help:"Such as 35d. Older samples are deleted for good."`
+}
+
+func (c storeRetentionCommand) Run(ctx context.Context) error {
+	return c.use(ctx, func(ctx context.Context, client *storeapi.Client) error {
+		return client.SetRetention(ctx, c.Retention)
+	})
+}

@@ -1,0 +1,43 @@
+package storeapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// Status describes every log, the catalog's last. With an error, those that did not answer have only their number.
+func (c *Client) Status(ctx context.Context) ([]LogStatus, error) {
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	logs := layout.AllLogs()
+	statuses := make([]LogStatus, len(logs))
+	err = eachLog(logs, func(place, log int) (err error) {
+		statuses[place], err = call(ctx, c, Status, log, wire.Empty{})
+		statuses[place].Log = log
+		return err
+	})
+	return statuses, err
+}
+
+// ClearGap ends the warnings of a gap.
+func (c *Client) ClearGap(ctx context.Context, gap objectlog.Gap) error {
+	_, err := call(ctx, c, ClearGap, gap.Log, gap.ID)
+	return err
+}
+
+// SetRetention says how long every log keeps its samples.
+func (c *Client) SetRetention(ctx context.Context, retention time.Duration) error {
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return err
+	}
+	return eachLog(layout.SampleLogs(), func(_, log int) error {
+		_, err := call(ctx, c, SetRetention, log, retention)
+		return err
+	})
+}

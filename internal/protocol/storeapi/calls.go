@@ -1,0 +1,245 @@
+// Package storeapi has the calls of the raw store, and their client. docs/formats/store-calls.md describes them.
+//
+// Each call names a store, and all but a few name one of its logs. Only that log's owner answers it.
+// Any raw node says who the owner is, and starts to watch it when asked: that is how a takeover begins.
+package storeapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// MaxListed is the most items that one list of a request may have.
+const MaxListed = 8192
+
+// The codes that the store adds to those of package wire.
+const (
+	// NotOwner means that the node does not own the log. The client then asks who does.
+	NotOwner wire.Code = "not_owner"
+	// Lacking means that the log has lost a position on which the request rests. The log has a gap for it.
+	Lacking wire.Code = "lacking"
+	// Forgotten means that a position is too old to check.
+	Forgotten wire.Code = "forgotten"
+	// Conflict means that the catalog has a record that the caller has not seen.
+	Conflict wire.Code = "conflict"
+)
+
+// Envelope is a request, with the store and the log that it is for.
+type Envelope[Request any] struct {
+	Store   objectlog.StoreID
+	Log     int
+	Request Request
+}
+
+// Method is a call of the store.
+type Method[Request, Reply any] struct{ Name string }
+
+// Call makes one attempt at one node.
+func (m Method[Request, Reply]) Call(ctx context.Context, t wire.Transport, to wire.Peer, request Envelope[Request]) (Reply, error) {
+	return wire.Method[Envelope[Request], Reply](m).Call(ctx, t, to, request)
+}
+
+// PeerOf returns the node that a claim names.
+func PeerOf(owner objectlog.Owner) wire.Peer { return wire.Peer{ID: owner.ID, URL: owner.Address} }
+
+// Any raw node answers these.
+var (
+	// Describe is the one call that names no store.
+	Describe = wire.Method[wire.Empty, Layout]{Name: "raw/describe"}
+	// Locate returns the node to call for a log.
+	Locate = Method[wire.Empty, objectlog.Owner]{"raw/locate"}
+	// Weigh tells a node that is stopping whether the callee can take its logs.
+	Weigh = Method[wire.Empty, Load]{"raw/weigh"}
+	// Share asks the callee to hand one of its logs to the caller, if that evens them out. It reports whether it did.
+	Share = Method[Load, bool]{"raw/share"}
+)
+
+// The owner of any log answers these.
+var (
+	Confirm  = Method[ConfirmRequest, ConfirmReply]{"raw/confirm"}
+	Status   = Method[wire.Empty, LogStatus]{"raw/status"}
+	ClearGap = Method[string, wire.Empty]{"raw/clear-gap"}
+)
+
+// The owner of a log of samples answers these.
+var (
+	Append       = Method[AppendRequest, AppendReply]{"raw/append"}
+	Head         = Method[wire.Empty, header.Head]{"raw/head"}
+	Headers      = Method[HeadersRequest, []header.Header]{"raw/headers"}
+	Sources      = Method[SourcesRequest, SourcesReply]{"raw/sources"}
+	LookUp       = Method[LookUpRequest, LookUpReply]{"raw/look-up"}
+	Metadata     = Method[string, map[string][]metadata.Metadata]{"raw/metadata"}
+	SetRetention = Method[time.Duration, wire.Empty]{"raw/retention"}
+)
+
+// The owner of the catalog's log answers these.
+var (
+	AppendCatalog   = Method[CatalogAppend, objectlog.Position]{"raw/catalog-append"}
+	FollowCatalog   = Method[CatalogFollow, CatalogChanges]{"raw/catalog-follow"}
+	SnapshotCatalog = Method[CatalogRecord, wire.Empty]{"raw/catalog-snapshot"}
+)
+
+// Load is what a raw node owns, and what it has room for.
+type Load struct {
+	Node objectlog.Owner
+	// Logs counts its logs of samples.
+	Logs int
+	// FreeBytes is the memory that it has for more.
+	FreeBytes int64
+}
+
+// AppendRequest is the part of a Write that belongs in one log.
+type AppendRequest struct {
+	Writer header.Writer
+	// Series is the body of a Remote Write 1.0 request.
+	Series  []byte
+	Mending bool
+	// Newest is the newest position that this log has given the caller.
+	Newest objectlog.Position
+	// Clock is the caller's, in Unix milliseconds, or 0.
+	Clock int64
+}
+
+// AppendReply answers once the samples are durable. Its refusals count only the series that have samples.
+type AppendReply struct {
+	header.Reply
+	// Newest is the verdict on the caller's newest position. Whatever it is, the samples were stored.
+	Newest objectlog.Verdict
+}
+
+// ConfirmRequest asks whether some positions lie in one history with a cut. The call fails unless the log contains the cut.
+type ConfirmRequest struct {
+	Cut       objectlog.Position
+	Positions []objectlog.Position
+	Copies    []Copy
+}
+
+// Copy describes an agent's samples of one source.
+type Copy struct {
+	Source plan.Source
+	// Whole is the position up to which it has every record of the source, and Newest that of the last one it has.
+	Whole, Newest objectlog.Position
+}
+
+// ConfirmReply has an entry for each position and copy of the request.
+type ConfirmReply struct {
+	Verdicts []objectlog.Verdict
+	// Usable is true for a copy that has every record of its source up to the cut, and none that the log lacks.
+	Usable []bool
+}
+
+// HeadersRequest asks for the headers of the records after one position, up to another. Both must be in the log.
+type HeadersRequest struct {
+	// Shards and Sources narrow the answer. Each stands for all if it is empty.
+	Shards  []int
+	Sources []plan.Source
+	// A zero After asks for all history, and a zero UpTo stands for the head.
+	After, UpTo objectlog.Position
+}
+
+// SourcesRequest asks for rows of the table of sources.
+type SourcesRequest struct {
+	// Sources names the rows. If it is empty, they are those of Shards, or else all.
+	Sources []plan.Source
+	Shards  []int
+	// AtLeast is a position that the answer must reflect. Zero stands for the head.
+	AtLeast objectlog.Position
+}
+
+// SourcesReply is the table as of Position.
+type SourcesReply struct {
+	Position objectlog.Position
+	Sources  []header.Source
+}
+
+// Scope is what a read or a look-up may see of one log.
+type Scope struct {
+	// Sources, unless it is empty, hides all others.
+	Sources []plan.Source
+	// AtLeast is a position that the answer must reflect. Zero stands for the head.
+	AtLeast objectlog.Position
+	// Limit, unless it is 0, is how many series or strings are enough.
+	Limit int
+}
+
+// View is the state of a log that a read reflects.
+type View struct {
+	Position objectlog.Position
+	// Newest has the position of the newest record of each of the Scope's sources that the log knows.
+	Newest          map[plan.Source]objectlog.Position
+	ForgottenBefore int64
+	Gaps            []objectlog.Gap
+}
+
+// LookUpRequest asks for the label names of some series, or for the values of one label.
+type LookUpRequest struct {
+	Scope
+	From, To int64
+	Matchers []Matcher
+	// Names asks for names. Otherwise the values of Label are wanted.
+	Names bool
+	Label []byte
+}
+
+// Matcher is a labels.Matcher. CBOR's strings must be UTF-8, and a user's need not be.
+type Matcher struct {
+	Type        labels.MatchType
+	Name, Value []byte
+}
+
+// LookUpReply has sorted strings.
+type LookUpReply struct {
+	View    View
+	Strings []string
+}
+
+// LogStatus describes a log for an operator.
+type LogStatus struct {
+	Log   int             `json:"log"`
+	Owner objectlog.Owner `json:"owner"`
+	Epoch uint64          `json:"epoch"`
+	Gaps  []objectlog.Gap `json:"gaps"`
+	// The rest is 0 for the catalog's log.
+	RetentionSeconds int64 `json:"retention_seconds"`
+	Sources          int64 `json:"sources"`
+	Series           int64 `json:"series"`
+	MemoryBytes      int64 `json:"memory_bytes"`
+	Blocks           int64 `json:"blocks"`
+	BlockBytes       int64 `json:"block_bytes"`
+}
+
+// CatalogRecord is a record of the catalog's log, or a snapshot that stands for all up to one.
+type CatalogRecord struct {
+	Position objectlog.Position
+	Data     []byte
+	// Gap is set, in place of Data, where the log has lost records or the snapshot.
+	Gap *objectlog.Gap
+}
+
+// CatalogAppend adds a record if the catalog's last is still at After, and otherwise fails with Conflict.
+// A repeat of an append that succeeded gets the same answer, until a snapshot has replaced the record.
+type CatalogAppend struct {
+	After objectlog.Position
+	Data  []byte
+}
+
+// CatalogFollow asks for what follows a position. If there is nothing, the owner waits for up to Wait.
+type CatalogFollow struct {
+	After objectlog.Position
+	Wait  time.Duration
+}
+
+// CatalogChanges brings a follower up to date: it has every record that was acknowledged before the call.
+type CatalogChanges struct {
+	// Snapshot, if set, replaces all that the follower has.
+	Snapshot *CatalogRecord
+	Records  []CatalogRecord
+}

@@ -1,0 +1,199 @@
+package storeapi
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+const (
+	// doubtAfter is how long a call waits before, and between, questions of whether its node is still the owner.
+	doubtAfter = time.Second
+	// hedgeAfter is how long one node has to say who owns a log before the next is asked too, and askTimeout how long all have.
+	hedgeAfter = 500 * time.Millisecond
+	askTimeout = 10 * time.Second
+)
+
+// route is the node to call for a log. It only saves a question: a wrong one costs time, and never a right answer.
+type route struct {
+	owner  wire.Peer
+	learnt time.Time
+}
+
+func (c *Client) routeOf(log int) (route, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r, known := c.routes[log]
+	return r, known
+}
+
+func (c *Client) forget(log int, owner wire.Peer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.routes[log].owner == owner {
+		delete(c.routes, log)
+	}
+}
+
+func (c *Client) ownerOf(ctx context.Context, log int, suspect string) (wire.Peer, error) {
+	r, known := c.routeOf(log)
+	if known {
+		return r.owner, nil
+	}
+	return c.locate(ctx, log, suspect)
+}
+
+// locate asks the raw nodes who owns a log. The one at the suspect address is asked last.
+func (c *Client) locate(ctx context.Context, log int, suspect string) (wire.Peer, error) {
+	request := Envelope[wire.Empty]{Store: c.layout.Load().Store, Log: log}
+	owner, err := askAny(ctx, c, strconv.Itoa(log), suspect, func(ctx context.Context, node wire.Peer) (wire.Peer, error) {
+		owner, err := Locate.Call(ctx, c.transport, node, request)
+		return PeerOf(owner), err
+	})
+	if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.routes[log] = route{owner, time.Now()}
+	}
+	return owner, err
+}
+
+// askAny returns the first answer that any raw node gives. Callers with the same key share the question. It goes on if
+// they leave, so that one with a short deadline still has a silent owner watched.
+func askAny[T any](ctx context.Context, c *Client, key, suspect string, ask func(context.Context, wire.Peer) (T, error)) (answer T, _ error) {
+	shared := c.asking.DoChan(key, func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), askTimeout)
+		defer cancel()
+		return askInTurn(ctx, c, suspect, ask)
+	})
+	select {
+	case result := <-shared:
+		return result.Val.(T), result.Err
+	case <-ctx.Done():
+		return answer, ctx.Err()
+	}
+}
+
+func askInTurn[T any](ctx context.Context, c *Client, suspect string, ask func(context.Context, wire.Peer) (T, error)) (T, error) {
+	type outcome struct {
+		guide  int
+		answer T
+		err    error
+	}
+	unasked := c.guides(suspect)
+	outcomes := make(chan outcome, len(unasked))
+	var failed outcome
+	for waiting := 0; waiting > 0 || len(unasked) > 0; {
+		var hedge <-chan time.Time
+		if len(unasked) > 0 {
+			guide := unasked[0]
+			unasked = unasked[1:]
+			waiting++
+			hedge = time.After(hedgeAfter)
+			go func() {
+				answer, err := ask(ctx, wire.Peer{URL: c.config.Addresses[guide]})
+				outcomes <- outcome{guide, answer, err}
+			}()
+		}
+		select {
+		case <-hedge:
+		case o := <-outcomes:
+			if o.err == nil {
+				c.guide.Store(int64(o.guide))
+				return o.answer, nil
+			}
+			waiting--
+			if errorRank(o.err) > errorRank(failed.err) {
+				failed = o
+			}
+		}
+	}
+	return failed.answer, failed.err
+}
+
+// errorRank chooses among the errors of several nodes. A node's own words say more than a broken connection, and one
+// that is not ready is worth waiting for whatever the others say.
+func errorRank(err error) int {
+	switch {
+	case err == nil:
+		return 0
+	case wire.Is(err, wire.NotReady):
+		return 3
+	case !mayHaveMoved(err):
+		return 2
+	}
+	return 1
+}
+
+// guides returns the indexes of the addresses, in the order in which to ask them.
+func (c *Client) guides(suspect string) []int {
+	first, count := int(c.guide.Load()), len(c.config.Addresses)
+	if suspect != "" {
+		// Only a node that is asked takes a log over, and the usual one may have no room for it.
+		first = rand.N(count)
+	}
+	var trusted, suspected []int
+	for i := range count {
+		guide := (first + i) % count
+		if c.config.Addresses[guide] == suspect {
+			suspected = append(suspected, guide)
+		} else {
+			trusted = append(trusted, guide)
+		}
+	}
+	return slices.Concat(trusted, suspected)
+}
+
+// exchange is one attempt at one owner.
+//
+// A paused owner and a slow call look alike, and no time-out tells them apart. So a call that has waited for a while asks
+// another node who the owner is, and goes on waiting for as long as the answer is the same.
+type exchange struct {
+	client *Client
+	log    int
+	owner  wire.Peer
+	// ctx is for the attempt's request.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+func (c *Client) beginExchange(ctx context.Context, log int, owner wire.Peer) *exchange {
+	ctx, cancel := context.WithCancelCause(ctx)
+	return &exchange{client: c, log: log, owner: owner, ctx: ctx, cancel: cancel}
+}
+
+func (e *exchange) end() { e.cancel(nil) }
+
+// await runs a step that waits for the owner, who may rightly hold it for some time. It fails with NotOwner if the log moves meanwhile.
+func (e *exchange) await(held time.Duration, step func() error) error {
+	waiting, done := context.WithCancel(e.ctx)
+	defer done()
+	doubt := time.AfterFunc(held+doubtAfter, func() { e.watch(waiting) })
+	defer doubt.Stop()
+	err := step()
+	cause := context.Cause(e.ctx)
+	if err != nil && wire.Is(cause, NotOwner) {
+		return cause
+	}
+	return err
+}
+
+func (e *exchange) watch(ctx context.Context) {
+	for ctx.Err() == nil {
+		known, _ := e.client.routeOf(e.log)
+		owner := known.owner
+		var err error
+		if time.Since(known.learnt) > doubtAfter/2 {
+			owner, err = e.client.locate(ctx, e.log, e.owner.URL)
+		}
+		if err == nil && owner != e.owner && ctx.Err() == nil {
+			e.cancel(wire.Errorf(NotOwner, "%s did not answer, and %s has taken its log", e.owner.ID, owner.ID))
+		}
+		await.Sleep(ctx, doubtAfter)
+	}
+}

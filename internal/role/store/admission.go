@@ -1,0 +1,73 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"runtime"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+)
+
+// readBacklog is how many reads for queries may wait for a turn.
+const readBacklog = 4096
+
+// admission orders a node's work. Go shares the cores evenly among goroutines, so one kind of work can only go first
+// by keeping the others few:
+//
+//   - Heads, headers and confirmations take no turn.
+//   - Writes may decode and judge on every core. They give up their place while they wait for the bucket.
+//   - Reads and look-ups take turns by priority, and are refused memory before writes are.
+//   - Cuts and merges each have a quarter of the cores.
+type admission struct {
+	writes await.Gate
+	reads  *schedule.Queue
+	server *remoteread.Server
+}
+
+func newAdmission(folder bool, logger *slog.Logger) *admission {
+	cores := runtime.GOMAXPROCS(0)
+	readers := 2 * cores // A read of a bucket spends most of its turn waiting.
+	if folder {
+		readers = max(2, cores*3/4)
+	}
+	reads := schedule.New(schedule.Config{Store: schedule.Resource{Backlog: readBacklog, Lanes: []schedule.Lane{
+		// Rounds and the newest panes keep a lane that queries and history cannot fill.
+		{Slots: max(1, cores/4), Serves: []schedule.Priority{schedule.Urgent, schedule.Live}},
+		{Slots: readers},
+	}}}).Store
+	return &admission{writes: await.NewGate(cores), reads: reads, server: &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true}}
+}
+
+// yieldWrite is a samplelog.Write's Yield.
+func (a *admission) yieldWrite() (resume func()) {
+	a.writes.Leave()
+	return a.writes.MustEnter
+}
+
+// requestDecoder bounds lists, since one byte of CBOR can decode to an item of itemBytes. The options are valid.
+var requestDecoder, _ = cbor.DecOptions{MaxArrayElements: storeapi.MaxListed, MaxMapPairs: 64}.DecMode()
+
+// itemBytes is the size of the largest item of a request's lists. No request has more than two lists, or one within another.
+const itemBytes = 192
+
+// decodeRequest charges the call for what its body can become, and then decodes it.
+func decodeRequest[Request any](ctx context.Context, body []byte) (request storeapi.Envelope[Request], _ error) {
+	charged := memory.Share{Hold: memory.HoldOf(ctx)}
+	defer charged.Release()
+	err := charged.Grow(itemBytes * int64(min(len(body), 2*storeapi.MaxListed)))
+	if err != nil {
+		return request, err
+	}
+	err = requestDecoder.Unmarshal(body, &request)
+	if err != nil {
+		return request, wire.Errorf(wire.Invalid, "the request is malformed, or has a list of over %d items: %v", storeapi.MaxListed, err)
+	}
+	return request, nil
+}

@@ -1,0 +1,278 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+const (
+	// The pause between two surveys doubles from the first to the longest, for as long as no log moves.
+	firstSurveyPause, longestSurveyPause = 500 * time.Millisecond, 30 * time.Second
+	// surveyRequests is how many logs a survey reads at once.
+	surveyRequests = 32
+	// releaseTimeout bounds the handing over of a log. After that its successor must wait for silence.
+	releaseTimeout = 8 * time.Second
+	// weighTimeout is how long a stopping node waits to learn whether another can take its logs.
+	weighTimeout = time.Second
+)
+
+// survey reads the status of every log. Raw nodes know each other only from this: they have no list of members.
+func (k *keeper) survey() (map[int]objectlog.Status, error) {
+	var mu sync.Mutex
+	statuses := map[int]objectlog.Status{}
+	var reads errgroup.Group
+	reads.SetLimit(surveyRequests)
+	for _, log := range k.layout.AllLogs() {
+		reads.Go(func() error {
+			status, err := k.peek(log)
+			mu.Lock()
+			defer mu.Unlock()
+			statuses[log] = status
+			return err
+		})
+	}
+	return statuses, reads.Wait()
+}
+
+// balance takes the logs that are free, and asks other nodes for this one's share, until the keeper ends.
+// It calls settled after each attempt at the free ones.
+func (k *keeper) balance(settled func(error)) {
+	var last map[int]objectlog.Status
+	for pause := firstSurveyPause; k.ctx.Err() == nil; pause = min(2*pause, longestSurveyPause) {
+		statuses, err := k.survey()
+		// A log whose status cannot be read must not keep the others shut.
+		maps.DeleteFunc(statuses, func(_ int, status objectlog.Status) bool { return err != nil && status == objectlog.Status{} })
+		took, takeErr := k.takeFree(statuses)
+		settled(cmp.Or(err, takeErr))
+		if err != nil || !maps.EqualFunc(statuses, last, sameEpoch) {
+			pause = firstSurveyPause
+		}
+		last = statuses
+		if took || err == nil && k.askForShare(statuses) {
+			continue
+		}
+		await.Sleep(k.ctx, pause/2+rand.N(pause))
+	}
+}
+
+func sameEpoch(a, b objectlog.Status) bool { return a.Epoch == b.Epoch }
+
+// takeFree takes the free logs that there is room for, and waits for their replay. The error is that of a log which will not open.
+func (k *keeper) takeFree(statuses map[int]objectlog.Status) (took bool, failure error) {
+	untried := maps.Clone(statuses)
+	for {
+		tenures := k.beginFree(untried)
+		if len(tenures) == 0 {
+			break
+		}
+		for log, t := range tenures {
+			delete(untried, log)
+			_, err := t.await(k.ctx)
+			took = took || err == nil
+		}
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for log, status := range statuses {
+		s := k.slots[log]
+		if s.tenure == nil && k.isFree(s, status) {
+			failure = cmp.Or(failure, s.failure)
+		}
+	}
+	return took, failure
+}
+
+// beginFree returns the tenures of free logs that are being replayed. The map's random order keeps nodes that start together apart.
+func (k *keeper) beginFree(statuses map[int]objectlog.Status) map[int]*tenure {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	tenures := map[int]*tenure{}
+	for log, status := range statuses {
+		s := k.slots[log]
+		before := s.tenure
+		if !k.isFree(s, status) || k.takeIfAble(log, status) != nil {
+			continue
+		}
+		if before == nil || before.replaying() {
+			tenures[log] = s.tenure
+		}
+	}
+	return tenures
+}
+
+// otherHolders counts the logs of samples of each other node that holds any log.
+func (k *keeper) otherHolders(statuses map[int]objectlog.Status) map[objectlog.Owner]int {
+	counts := map[objectlog.Owner]int{}
+	for log, status := range statuses {
+		holder := holderOf(status)
+		count := counts[holder]
+		if log != objectlog.Catalog {
+			count++
+		}
+		counts[holder] = count
+	}
+	delete(counts, k.self)
+	delete(counts, objectlog.Owner{})
+	return counts
+}
+
+// askForShare takes one log from the node that has most, if that has at least two more than this one.
+func (k *keeper) askForShare(statuses map[int]objectlog.Status) (took bool) {
+	own, err := k.load()
+	if err != nil || k.alone {
+		return false
+	}
+	counts := k.otherHolders(statuses)
+	mostFirst := slices.SortedFunc(maps.Keys(counts), func(a, b objectlog.Owner) int { return counts[b] - counts[a] })
+	for _, holder := range mostFirst {
+		if counts[holder] < own.Logs+2 {
+			break
+		}
+		ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
+		released, err := storeapi.Share.Call(ctx, k.transport, storeapi.PeerOf(holder), storeapi.Envelope[storeapi.Load]{Store: k.layout.Store, Request: own})
+		cancel()
+		if err == nil && released {
+			return true // The next survey finds it released to this node.
+		}
+	}
+	return false
+}
+
+// load describes this node to one that might give it logs.
+func (k *keeper) load() (storeapi.Load, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.leaving {
+		return storeapi.Load{}, wire.Errorf(wire.NotReady, "%s is stopping", k.self.ID)
+	}
+	u := k.measure()
+	return storeapi.Load{Node: k.self, Logs: u.serving + u.replaying, FreeBytes: k.budget - u.expected(0)}, nil
+}
+
+// share releases this node's smallest log to another, if that has at least two fewer, and room for it.
+func (k *keeper) share(taker storeapi.Load) (released bool, _ error) {
+	k.sharing.MustEnter()
+	defer k.sharing.Leave()
+	logs := k.serving()
+	delete(logs, objectlog.Catalog)
+	if k.alone || len(logs)-2 < max(taker.Logs, 0) {
+		return false, nil
+	}
+	smallest := slices.MinFunc(slices.Collect(maps.Values(logs)), func(a, b *ownedLog) int {
+		return cmp.Compare(a.stats().MemoryBytes, b.stats().MemoryBytes)
+	})
+	if smallest.stats().MemoryBytes > taker.FreeBytes {
+		return false, nil
+	}
+	// The caller's context is not used: a release that ended halfway would leave the log to wait for a takeover.
+	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
+	defer cancel()
+	return true, k.release(ctx, smallest, taker.Node)
+}
+
+func (k *keeper) release(ctx context.Context, owned *ownedLog, successor objectlog.Owner) error {
+	owned.releasing.MustEnter()
+	defer owned.releasing.Leave()
+	log := owned.objects.Number()
+	err := owned.objects.Release(ctx, successor)
+	if err != nil {
+		k.logger.Warn("Could not hand a log over", "log", log, "err", err)
+		return err
+	}
+	k.logger.Info("Handed a log over", "log", log, "to", successor.ID)
+	return nil
+}
+
+// leave hands every log over, each to the node that has fewest. The keeper takes none after that, but still says who owns them.
+func (k *keeper) leave() {
+	ctx, cancel := context.WithTimeout(k.ctx, releaseTimeout)
+	defer cancel()
+	k.mu.Lock()
+	k.leaving = true
+	var tenures []*tenure
+	for _, s := range k.slots {
+		if s.tenure != nil {
+			tenures = append(tenures, s.tenure)
+		}
+	}
+	k.mu.Unlock()
+	if len(tenures) == 0 {
+		return
+	}
+
+	heirs := k.findHeirs(ctx)
+	var handovers sync.WaitGroup
+	for _, t := range tenures {
+		handovers.Go(func() {
+			owned, err := t.await(ctx)
+			if err != nil {
+				return
+			}
+			heir := heirs.choose(owned)
+			if k.release(ctx, owned, heir) == nil && heir != (objectlog.Owner{}) {
+				k.nudge(ctx, heir, owned.objects.Number())
+			}
+		})
+	}
+	handovers.Wait()
+}
+
+// heirs are the nodes that can take the logs of one that stops.
+type heirs struct {
+	mu    sync.Mutex
+	loads []*storeapi.Load
+}
+
+func (k *keeper) findHeirs(ctx context.Context) *heirs {
+	h := new(heirs)
+	if k.alone {
+		return h
+	}
+	statuses, _ := k.survey() // A log that finds no heir is free for whichever node is asked first.
+	ctx, cancel := context.WithTimeout(ctx, weighTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for holder := range k.otherHolders(statuses) {
+		calls.Go(func() {
+			load, err := storeapi.Weigh.Call(ctx, k.transport, storeapi.PeerOf(holder), storeapi.Envelope[wire.Empty]{Store: k.layout.Store})
+			if err == nil {
+				h.mu.Lock()
+				defer h.mu.Unlock()
+				h.loads = append(h.loads, &load)
+			}
+		})
+	}
+	calls.Wait()
+	return h
+}
+
+// choose returns the heir of a log, or zero if none has room.
+func (h *heirs) choose(owned *ownedLog) objectlog.Owner {
+	bytes := owned.stats().MemoryBytes
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	slices.SortFunc(h.loads, func(a, b *storeapi.Load) int { return a.Logs - b.Logs })
+	for _, load := range h.loads {
+		if load.FreeBytes < bytes {
+			continue
+		}
+		load.FreeBytes -= bytes
+		if owned.samples != nil {
+			load.Logs++
+		}
+		return load.Node
+	}
+	return objectlog.Owner{}
+}

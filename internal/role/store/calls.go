@@ -1,0 +1,215 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+const (
+	// rowBytes is about what a header or a source takes in a reply, and metricBytes what each of its metrics adds.
+	rowBytes, metricBytes = 512, 8
+	// replyCopies allows for the buffer in which a reply is encoded, which doubles as it grows, and for the result.
+	replyCopies = 3
+)
+
+// chargeReply charges a call for encoding a reply of about so many bytes.
+func chargeReply(ctx context.Context, bytes int) error {
+	return memory.HoldOf(ctx).Add(replyCopies * int64(bytes))
+}
+
+func (n *Node) describe(context.Context, wire.Empty) (storeapi.Layout, error) {
+	k, err := n.currentKeeper()
+	if err != nil {
+		return storeapi.Layout{}, err
+	}
+	return k.layout, nil
+}
+
+func (n *Node) locate(ctx context.Context, e storeapi.Envelope[wire.Empty]) (objectlog.Owner, error) {
+	k, err := n.keeperOf(e.Store, e.Log)
+	if err != nil {
+		return objectlog.Owner{}, err
+	}
+	return k.locate(ctx, e.Log)
+}
+
+func (n *Node) weigh(_ context.Context, e storeapi.Envelope[wire.Empty]) (storeapi.Load, error) {
+	k, err := n.keeperOf(e.Store, e.Log)
+	if err != nil {
+		return storeapi.Load{}, err
+	}
+	return k.load()
+}
+
+func (n *Node) share(ctx context.Context, e storeapi.Envelope[storeapi.Load]) (bool, error) {
+	k, err := n.keeperOf(e.Store, e.Log)
+	if err != nil {
+		return false, err
+	}
+	err = wire.CheckCaller(ctx, wire.Identity{Role: wire.Raw, ID: e.Request.Node.ID})
+	if err != nil {
+		return false, err
+	}
+	return k.share(e.Request)
+}
+
+func head(ctx context.Context, log *samplelog.Log, _ wire.Empty) (header.Head, error) {
+	return log.Head(ctx)
+}
+
+// snapshotAtLeast returns a snapshot that reflects a position, or for a zero one every write that has been acknowledged.
+func snapshotAtLeast(ctx context.Context, log *samplelog.Log, position objectlog.Position) (*samplelog.Snapshot, error) {
+	if position.IsZero() {
+		return log.Snapshot(ctx)
+	}
+	return log.SnapshotAt(ctx, position)
+}
+
+// confirm needs no look at the fence if there is a cut: positions that lie in one history with it do so for ever.
+func confirm(ctx context.Context, log *ownedLog, request storeapi.ConfirmRequest) (reply storeapi.ConfirmReply, err error) {
+	if request.Cut.IsZero() {
+		_, err = log.objects.Head(ctx)
+	} else {
+		err = log.objects.Contains(ctx, request.Cut)
+	}
+	if err != nil {
+		return reply, err
+	}
+	reply.Verdicts, err = log.objects.Check(ctx, request.Positions...)
+	if err != nil || len(request.Copies) == 0 {
+		return reply, err
+	}
+	if log.samples == nil {
+		return reply, wire.Errorf(wire.Invalid, "the catalog's log has no sources")
+	}
+	var named []plan.Source
+	for _, c := range request.Copies {
+		named = append(named, c.Source)
+	}
+	snapshot, err := visibleSnapshot(ctx, log.samples, request.Cut, named)
+	if err != nil {
+		return reply, err
+	}
+	reply.Usable = make([]bool, len(request.Copies))
+	for i, c := range request.Copies {
+		reply.Usable[i], err = isUsable(ctx, log.objects, snapshot, request.Cut, c)
+		if err != nil {
+			return reply, err
+		}
+	}
+	return reply, nil
+}
+
+// isUsable reports whether an agent's copy has every record of its source up to a cut, and none that the log lacks.
+func isUsable(ctx context.Context, log *objectlog.Log, snapshot *samplelog.Snapshot, cut objectlog.Position, c storeapi.Copy) (bool, error) {
+	verdicts, err := log.Check(ctx, c.Whole, c.Newest)
+	if err != nil || slices.ContainsFunc(verdicts, func(v objectlog.Verdict) bool { return v != objectlog.Contained }) {
+		return false, err
+	}
+	if cut.IsZero() {
+		cut = snapshot.Head().Position
+	}
+	// The log contains both, so their numbers order them.
+	if c.Whole.Seq >= cut.Seq {
+		return true, nil
+	}
+	missed, err := snapshot.Only(c.Source).Headers(ctx, nil, c.Whole, cut)
+	return len(missed) == 0, err
+}
+
+func headers(ctx context.Context, log *samplelog.Log, request storeapi.HeadersRequest) ([]header.Header, error) {
+	// Either position may be the later. Both are checked, so a false number gains nothing.
+	latest := request.UpTo
+	if !latest.IsZero() && request.After.Seq > latest.Seq {
+		latest = request.After
+	}
+	snapshot, err := visibleSnapshot(ctx, log, latest, request.Sources)
+	if err != nil {
+		return nil, err
+	}
+	found, err := snapshot.Headers(ctx, request.Shards, request.After, request.UpTo)
+	if err != nil {
+		return nil, err
+	}
+	bytes := rowBytes * len(found)
+	for _, h := range found {
+		for _, change := range h.Written {
+			bytes += metricBytes * len(change.Metrics)
+		}
+	}
+	return found, chargeReply(ctx, bytes)
+}
+
+func sources(ctx context.Context, log *samplelog.Log, request storeapi.SourcesRequest) (storeapi.SourcesReply, error) {
+	snapshot, err := visibleSnapshot(ctx, log, request.AtLeast, request.Sources)
+	if err != nil {
+		return storeapi.SourcesReply{}, err
+	}
+	rows := snapshot.Sources(request.Shards...)
+	bytes := rowBytes * len(rows)
+	for _, row := range rows {
+		bytes += metricBytes * len(row.Metrics)
+	}
+	return storeapi.SourcesReply{Position: snapshot.Head().Position, Sources: rows}, chargeReply(ctx, bytes)
+}
+
+func (n *Node) status(ctx context.Context, log *ownedLog, _ wire.Empty) (storeapi.LogStatus, error) {
+	end, err := log.objects.Head(ctx)
+	if err != nil {
+		return storeapi.LogStatus{}, err
+	}
+	stats := log.stats()
+	status := storeapi.LogStatus{
+		Log: log.objects.Number(), Owner: n.env.Self, Epoch: log.objects.Epoch(), Gaps: end.Gaps,
+		Sources: int64(stats.Sources), Series: int64(stats.Series), MemoryBytes: stats.MemoryBytes,
+		Blocks: int64(stats.Blocks), BlockBytes: stats.BlockBytes,
+	}
+	if log.samples != nil {
+		status.RetentionSeconds = int64(log.samples.Retention().Seconds())
+	}
+	return status, nil
+}
+
+func clearGap(ctx context.Context, log *ownedLog, id string) (wire.Empty, error) {
+	return wire.Empty{}, log.objects.ClearGap(ctx, id)
+}
+
+func setRetention(ctx context.Context, log *samplelog.Log, retention time.Duration) (wire.Empty, error) {
+	err := checkRetention(retention)
+	if err != nil {
+		return wire.Empty{}, wire.Errorf(wire.Invalid, "%v", err)
+	}
+	return wire.Empty{}, log.SetRetention(ctx, retention)
+}
+
+func appendCatalog(ctx context.Context, log *catalogLog, request storeapi.CatalogAppend) (objectlog.Position, error) {
+	return log.append(ctx, request)
+}
+
+func followCatalog(ctx context.Context, log *catalogLog, request storeapi.CatalogFollow) (storeapi.CatalogChanges, error) {
+	changes, err := log.follow(ctx, request)
+	if err != nil {
+		return changes, err
+	}
+	bytes := 0
+	if changes.Snapshot != nil {
+		bytes = len(changes.Snapshot.Data)
+	}
+	for _, record := range changes.Records {
+		bytes += entryBytes + len(record.Data)
+	}
+	return changes, chargeReply(ctx, bytes)
+}
+
+func snapshotCatalog(ctx context.Context, log *catalogLog, snapshot storeapi.CatalogRecord) (wire.Empty, error) {
+	return wire.Empty{}, log.saveSnapshot(ctx, snapshot)
+}

@@ -1,0 +1,326 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+const (
+	// A log's status is read again once it is statusLife old, and a read of it may take peekTimeout.
+	statusLife  = 200 * time.Millisecond
+	peekTimeout = 5 * time.Second
+	// The pause after a failure to take a log doubles from the first to the longest. Each attempt leaves a claim for good.
+	firstRetake, longestRetake = 500 * time.Millisecond, 30 * time.Second
+)
+
+// keeperEnv is what a keeper needs of its node.
+type keeperEnv struct {
+	self objectlog.Owner
+	// alone is set for a folder, whose lock shows that no other owner is alive.
+	alone bool
+	// budget is the memory for all logs.
+	budget    int64
+	open      func(context.Context, *objectlog.Store, objectlog.Claim) (*ownedLog, error)
+	transport wire.Transport
+	metrics   *metrics
+	logger    *slog.Logger
+}
+
+// keeper decides which logs of a store this node owns. It lasts until the node stops or the store is restored.
+//
+// Nothing here bears on safety. Whatever it decides, the fence of package objectlog lets one owner answer at a time.
+// takeover.go has the rules for deposing an owner, and balance.go those for handing logs over.
+type keeper struct {
+	keeperEnv
+	store  *objectlog.Store
+	layout storeapi.Layout
+
+	// ctx ends with the keeper, and its cause says why.
+	ctx     context.Context
+	end     context.CancelCauseFunc
+	workers sync.WaitGroup
+	peeks   singleflight.Group
+	// sharing is held while a log is given to a node that asked for one.
+	sharing await.Gate
+
+	mu    sync.Mutex
+	slots map[int]*slot
+	// leaving is set once the node takes no more logs, and starts no more workers.
+	leaving bool
+}
+
+// slot is what the keeper knows of one log. keeper.mu guards it.
+type slot struct {
+	// tenure is set while this node takes or owns the log.
+	tenure *tenure
+	// status is what a read that began at statusAt found.
+	status   objectlog.Status
+	statusAt time.Time
+	// asked is when someone last wanted the log, and watched is set while its owner's silence is being timed.
+	asked   time.Time
+	watched bool
+	// deposed is set if the last tenure ended because another process took the log.
+	deposed bool
+	// failure is why the last attempt to take the log failed. The next waits until retakeAt.
+	failure     error
+	retakeAt    time.Time
+	retakePause time.Duration
+}
+
+func newKeeper(env keeperEnv, store *objectlog.Store) *keeper {
+	settings := store.Settings()
+	k := &keeper{
+		keeperEnv: env,
+		store:     store,
+		layout:    storeapi.Layout{Store: store.ID(), Logs: settings.Logs, SourceLabels: settings.SourceLabels},
+		sharing:   await.NewGate(1),
+		slots:     map[int]*slot{},
+	}
+	for _, log := range k.layout.AllLogs() {
+		k.slots[log] = new(slot)
+	}
+	k.ctx, k.end = context.WithCancelCause(context.Background())
+	return k
+}
+
+// close stops every log as a crash would, and waits for the keeper's workers.
+func (k *keeper) close() {
+	k.mu.Lock()
+	k.leaving = true
+	k.mu.Unlock()
+	k.end(nil)
+	k.workers.Wait()
+}
+
+// owned returns a log if this node owns it or may take it at once, and waits for its replay. Otherwise it fails with storeapi.NotOwner.
+func (k *keeper) owned(ctx context.Context, log int) (*ownedLog, error) {
+	t := k.tenureOf(log)
+	if t == nil {
+		k.forgetStatus(log) // The caller may know of a handover to this node that is only moments old.
+		_, err := k.locate(ctx, log)
+		if err != nil {
+			return nil, err
+		}
+		t = k.tenureOf(log)
+	}
+	if t == nil {
+		return nil, wire.Errorf(storeapi.NotOwner, "%s does not own it", k.self.ID)
+	}
+	return t.await(ctx)
+}
+
+func (k *keeper) tenureOf(log int) *tenure {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.slots[log].tenure
+}
+
+// locate returns the node that a caller should ask for a log. It takes the log if that is free, and otherwise has its owner watched.
+//
+// It always goes by the bucket. An owner that is cut off from the bucket must not keep drawing callers to itself.
+func (k *keeper) locate(ctx context.Context, log int) (objectlog.Owner, error) {
+	status, err := k.recentStatus(ctx, log)
+	if err != nil {
+		return objectlog.Owner{}, wire.Errorf(wire.NotReady, "%s cannot read the bucket: %v", k.self.ID, err)
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := k.slots[log]
+	s.asked = time.Now()
+	if k.isFree(s, status) {
+		return k.self, k.takeIfAble(log, status)
+	}
+	if !s.watched && !k.leaving {
+		s.watched = true
+		k.workers.Go(func() { k.watch(log, status) })
+	}
+	if holderOf(status) == (objectlog.Owner{}) {
+		return objectlog.Owner{}, wire.Errorf(wire.NotReady, "its owner is unknown, and %s is waiting to take it", k.self.ID)
+	}
+	return holderOf(status), nil
+}
+
+// holderOf returns the node that has a log or is about to, if there is one.
+func holderOf(status objectlog.Status) objectlog.Owner {
+	if status.Released {
+		return status.Successor
+	}
+	return status.Owner
+}
+
+// isFree reports whether this node may have a log without waiting for anyone's silence. The caller holds k.mu.
+//
+// A claim with this node's id and address is from an earlier run, since this one now has that address. If such a claim
+// has deposed this very run, it is a clone's, and counts as another node's.
+func (k *keeper) isFree(s *slot, status objectlog.Status) bool {
+	if status.Released && (status.Successor == k.self || status.Successor == objectlog.Owner{}) {
+		return true
+	}
+	return k.alone || status.Owner == k.self && !s.deposed
+}
+
+// takeIfAble begins to take a log, unless that has begun, or says why it cannot. The caller holds k.mu.
+func (k *keeper) takeIfAble(log int, status objectlog.Status) error {
+	s := k.slots[log]
+	switch {
+	case s.tenure != nil:
+		return nil
+	case k.leaving:
+		return wire.Errorf(wire.NotReady, "%s is stopping", k.self.ID)
+	case time.Now().Before(s.retakeAt):
+		return s.failure
+	case status.Successor != k.self && !k.hasRoomFor(log): // A successor's room was checked against the log's real size.
+		return wire.Errorf(wire.NotReady, "%s has no room for it yet; if that lasts, add a raw node or raise --max-memory", k.self.ID)
+	}
+	t := &tenure{taken: make(chan struct{})}
+	s.tenure, s.deposed = t, false
+	k.workers.Go(func() { k.hold(log, status, t) })
+	return nil
+}
+
+// hold runs a tenure from its claim to its end.
+func (k *keeper) hold(log int, from objectlog.Status, t *tenure) {
+	began := time.Now()
+	owned, err := k.open(k.ctx, k.store, objectlog.Claim{Log: log, After: from.Epoch, Owner: k.self})
+	if err != nil {
+		t.err = wire.Errorf(wire.NotReady, "%s could not take it: %v", k.self.ID, err)
+		k.noteFailure(log, t.err, err)
+		k.endTenure(log, err)
+		close(t.taken)
+		return
+	}
+	t.log = owned
+	close(t.taken)
+	k.noteTaken(log, from, time.Since(began))
+
+	select {
+	case <-owned.objects.Done():
+	case <-k.ctx.Done():
+	}
+	owned.close()
+	cause := owned.objects.Err()
+	k.logger.Info("No longer owns a log", "log", log, "cause", cause)
+	k.endTenure(log, cause)
+}
+
+func (k *keeper) noteTaken(log int, from objectlog.Status, took time.Duration) {
+	how := "released"
+	if !from.Released {
+		how = "deposed"
+	}
+	k.metrics.takes.WithLabelValues(how).Inc()
+	k.metrics.replaySeconds.Observe(took.Seconds())
+	k.logger.Info("Took a log", "log", log, "last_owner", from.Owner.ID, "how", how, "took", took)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := k.slots[log]
+	s.failure, s.retakePause = nil, 0
+}
+
+// noteFailure holds the next attempt back, unless this one only lost a race.
+func (k *keeper) noteFailure(log int, reported, cause error) {
+	if errors.Is(cause, objectlog.ErrDeposed) || k.ctx.Err() != nil {
+		return
+	}
+	k.logger.Error("Cannot take a log", "log", log, "err", cause)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := k.slots[log]
+	s.retakePause = min(max(2*s.retakePause, firstRetake), longestRetake)
+	s.failure, s.retakeAt = reported, time.Now().Add(s.retakePause)
+}
+
+func (k *keeper) endTenure(log int, cause error) {
+	k.endIfRestored(cause)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := k.slots[log]
+	s.tenure, s.statusAt = nil, time.Time{}
+	s.deposed = errors.Is(cause, objectlog.ErrDeposed)
+}
+
+func (k *keeper) endIfRestored(err error) {
+	if errors.Is(err, objectlog.ErrStoreChanged) {
+		k.end(objectlog.ErrStoreChanged)
+	}
+}
+
+func (k *keeper) forgetStatus(log int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.slots[log].statusAt = time.Time{}
+}
+
+// recentStatus shares reads of a log's status, since thousands of agents may ask for one log at once.
+func (k *keeper) recentStatus(ctx context.Context, log int) (objectlog.Status, error) {
+	k.mu.Lock()
+	status, readAt := k.slots[log].status, k.slots[log].statusAt
+	k.mu.Unlock()
+	if time.Since(readAt) < statusLife {
+		return status, nil
+	}
+	select {
+	case result := <-k.peeks.DoChan(strconv.Itoa(log), func() (any, error) { return k.peek(log) }):
+		return result.Val.(objectlog.Status), result.Err
+	case <-ctx.Done():
+		return objectlog.Status{}, ctx.Err()
+	}
+}
+
+// peek reads a log's status from the bucket.
+func (k *keeper) peek(log int) (status objectlog.Status, _ error) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(k.ctx, peekTimeout)
+	defer cancel()
+	var reads errgroup.Group
+	reads.Go(func() (err error) {
+		status, err = k.store.Peek(ctx, log)
+		return err
+	})
+	changed := k.store.CheckUnchanged(ctx)
+	k.endIfRestored(changed)
+	err := cmp.Or(changed, reads.Wait())
+	if err != nil {
+		return objectlog.Status{}, err
+	}
+
+	k.mu.Lock()
+	s := k.slots[log]
+	if began.After(s.statusAt) {
+		s.status, s.statusAt = status, began
+	}
+	owned := s.tenure.serving()
+	k.mu.Unlock()
+	if owned != nil && owned.objects.Epoch() != status.Epoch {
+		// An owner that nobody calls never looks at its fence, and would keep the memory of a log that it has lost.
+		_, _ = owned.objects.Head(ctx)
+	}
+	return status, nil
+}
+
+// serving returns the logs that this node serves now.
+func (k *keeper) serving() map[int]*ownedLog {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	logs := map[int]*ownedLog{}
+	for log, s := range k.slots {
+		owned := s.tenure.serving()
+		if owned != nil {
+			logs[log] = owned
+		}
+	}
+	return logs
+}

@@ -1,0 +1,278 @@
+// Package store is a node of the raw store. It owns some of the logs in a folder or a bucket, answers the calls of
+// package storeapi for them, and serves users the Prometheus APIs over all logs. docs/store.md is its manual.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+)
+
+// reopenEvery is how often a node tries to open a store that is out of reach, or is being restored.
+const reopenEvery = time.Second
+
+// Env is what a Node runs on.
+type Env struct {
+	// Self is the node's id, and the URL at which its calls are served.
+	Self objectlog.Owner
+	// Dir has the id of the node's store, and scratch files.
+	Dir    string
+	Bucket bucket.Bucket
+	// HTTP calls other raw nodes.
+	HTTP *http.Client
+	// Account is nil if memory is not bounded.
+	Account *memory.Account
+	Logger  *slog.Logger
+}
+
+// Node is one raw node. It is safe for concurrent use.
+type Node struct {
+	env       Env
+	config    Config
+	binding   *storeapi.Binding
+	resources *samplelog.Resources
+	budget    int64
+	admission *admission
+	metrics   *metrics
+	// client reaches all logs for users' requests.
+	client *storeapi.Client
+
+	// ctx ends when the node does. Its cause is the failure, if there was one.
+	ctx     context.Context
+	stop    context.CancelCauseFunc
+	running sync.WaitGroup
+
+	mu sync.Mutex
+	// keeper is nil while no store is open.
+	keeper *keeper
+	// unready is why the node is not ready, or nil.
+	unready error
+	leaving bool
+}
+
+// Start returns a node that opens its store, and takes logs, in the background. It makes the store if there has never
+// been one. The caller must close it.
+func Start(env Env, config Config) (*Node, error) {
+	err := config.check()
+	if err != nil {
+		return nil, err
+	}
+	binding, err := storeapi.LoadBinding(env.Dir, objectlog.StoreID(config.ReplaceStore))
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{env: env, config: config, binding: binding, unready: errors.New("opening the store")}
+	n.client, err = storeapi.NewClient(storeapi.Config{
+		Addresses: []string{env.Self.Address}, HTTP: env.HTTP, Binding: binding, Account: env.Account, Local: n.localView,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("--advertise: %w", err)
+	}
+	n.admission = newAdmission(n.isFolder(), env.Logger)
+	n.metrics = newMetrics(n)
+	n.shareResources()
+	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	n.running.Go(n.run)
+	return n, nil
+}
+
+func (n *Node) isFolder() bool { return bucket.IsExclusive(n.env.Bucket) }
+
+// shareResources gives the logs half of the ceiling. The rest is for caches, builds, requests and garbage.
+func (n *Node) shareResources() {
+	ceiling := cmp.Or(n.env.Account.Usage().Ceiling, math.MaxInt64/2)
+	n.budget = ceiling / 2
+	scratch := filepath.Join(n.env.Dir, "scratch")
+	err := errors.Join(os.RemoveAll(scratch), os.MkdirAll(scratch, 0o750))
+	if err != nil {
+		n.env.Logger.Warn("Cannot make a folder for building blocks", "err", err) // A full disk must still serve reads.
+	}
+	n.resources = samplelog.NewResources(samplelog.ResourceConfig{
+		Bytes:   n.budget,
+		Builds:  max(1, runtime.GOMAXPROCS(0)/4),
+		Account: n.env.Account,
+		Cache:   blocks.NewCache(int(min(ceiling/16, 1<<30)), n.env.Account),
+		Scratch: scratch,
+	})
+}
+
+// run serves the store, and after a restore the one that has taken its place.
+func (n *Node) run() {
+	var reported string
+	for n.ctx.Err() == nil {
+		store, err := n.openStore()
+		if err == nil {
+			reported = ""
+			n.serve(store)
+			continue
+		}
+		if errors.As(err, new(fatal)) {
+			n.stop(err)
+		}
+		if err.Error() != reported && n.ctx.Err() == nil {
+			reported = err.Error()
+			n.env.Logger.Error("Cannot open the store, and will keep trying", "err", err)
+		}
+		n.setUnready(fmt.Errorf("cannot open the store: %w", err))
+		await.Sleep(n.ctx, reopenEvery)
+	}
+}
+
+// fatal is a failure that only other settings can mend.
+type fatal struct{ error }
+
+func (f fatal) Unwrap() error { return f.error }
+
+func (n *Node) openStore() (*objectlog.Store, error) {
+	store, err := objectlog.Open(n.ctx, n.env.Bucket)
+	if errors.Is(err, objectlog.ErrNoStore) {
+		// A new, empty store in the place of a known one would pass for whole.
+		known := n.binding.ID()
+		if known != "" {
+			return nil, fmt.Errorf("this node belongs to the store %s, and %w; wait for a restore to end, check --bucket, or remove %s to begin an empty store",
+				known, err, filepath.Join(n.env.Dir, storeapi.BindingFile))
+		}
+		store, err = objectlog.OpenOrCreate(n.ctx, n.env.Bucket, n.config.newSettings(n.isFolder()))
+	}
+	if errors.Is(err, bucket.ErrUnfit) {
+		return nil, fatal{err}
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = n.config.checkAgainst(store.Settings())
+	if err != nil {
+		return nil, fatal{err}
+	}
+	err = n.binding.Meet(store.ID())
+	if err != nil {
+		return nil, fatal{err}
+	}
+	return store, nil
+}
+
+// serve keeps a store's logs until the node stops or the store is restored.
+func (n *Node) serve(store *objectlog.Store) {
+	k := newKeeper(keeperEnv{
+		self: n.env.Self, alone: n.isFolder(), budget: n.budget, open: n.openLog,
+		transport: wire.HTTPTransport{Client: n.env.HTTP}, metrics: n.metrics, logger: n.env.Logger,
+	}, store)
+	defer context.AfterFunc(n.ctx, func() { k.end(errors.New("stopping")) })()
+	n.env.Logger.Info("Opened the store", "store", store.ID(), "logs", k.layout.Logs)
+	n.mu.Lock()
+	k.leaving = n.leaving
+	n.keeper, n.unready = k, errors.New("replaying its logs")
+	n.mu.Unlock()
+
+	k.balance(n.setUnready)
+
+	n.mu.Lock()
+	n.keeper, n.unready = nil, context.Cause(k.ctx)
+	n.mu.Unlock()
+	k.close()
+}
+
+func (n *Node) setUnready(cause error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.unready = cause
+}
+
+func (n *Node) openLog(ctx context.Context, store *objectlog.Store, claim objectlog.Claim) (*ownedLog, error) {
+	if claim.Log == objectlog.Catalog {
+		catalog, err := openCatalog(ctx, store, claim, objectlog.Options{Logger: n.env.Logger})
+		if err != nil {
+			return nil, err
+		}
+		return &ownedLog{objects: catalog.objects, catalog: catalog, releasing: await.NewGate(1)}, nil
+	}
+	samples, err := samplelog.Open(ctx, store, claim, samplelog.Config{Resources: n.resources, Logger: n.env.Logger})
+	if err != nil {
+		return nil, err
+	}
+	err = n.applyRetention(ctx, samples)
+	if err != nil {
+		n.env.Logger.Warn("Cannot set the retention", "log", claim.Log, "err", err)
+	}
+	return &ownedLog{objects: samples.Objects(), samples: samples, releasing: await.NewGate(1)}, nil
+}
+
+// applyRetention sets a new log's retention. After that the flag counts only in a folder: in a bucket, one node with a
+// wrong flag would delete the history of each log that it took.
+func (n *Node) applyRetention(ctx context.Context, log *samplelog.Log) error {
+	present, wanted := log.Retention(), n.config.Retention
+	switch {
+	case present == 0:
+		return log.SetRetention(ctx, cmp.Or(wanted, defaultRetention))
+	case wanted == 0 || wanted == present:
+		return nil
+	case n.isFolder():
+		return log.SetRetention(ctx, wanted)
+	}
+	return fmt.Errorf("--retention is %v, but the log keeps %v; change that with terrace store retention", wanted, present)
+}
+
+// currentKeeper fails with wire.NotReady while no store is open.
+func (n *Node) currentKeeper() (*keeper, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.keeper == nil {
+		return nil, wire.Errorf(wire.NotReady, "%s is not ready: %v", n.env.Self.ID, n.unready)
+	}
+	return n.keeper, nil
+}
+
+// Ready returns nil once the node has opened its store and replayed the logs that were free.
+func (n *Node) Ready() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.leaving {
+		return errors.New("stopping")
+	}
+	return n.unready
+}
+
+// Wait returns when ctx ends, or with the failure that has ended the node.
+func (n *Node) Wait(ctx context.Context) error {
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-n.ctx.Done():
+		return context.Cause(n.ctx)
+	}
+}
+
+// Leave hands the node's logs over. Until Close, the node still tells callers where they have gone.
+func (n *Node) Leave() {
+	n.mu.Lock()
+	n.leaving = true
+	k := n.keeper
+	n.mu.Unlock()
+	if k != nil {
+		k.leave()
+	}
+}
+
+// Close stops the node. Without Leave that is as a crash would.
+func (n *Node) Close() {
+	n.stop(nil)
+	n.running.Wait()
+}

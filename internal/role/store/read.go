@@ -1,0 +1,178 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/prometheus/prometheus/prompb"
+
+	"github.com/pellucid-freight/terrace/internal/model/dialect"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/remoteread"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+)
+
+// localPatience is how long a user's read waits for this node's own log, before it asks who the owner is.
+const localPatience = 2 * time.Second
+
+func viewOf(snapshot *samplelog.Snapshot, named []plan.Source) storeapi.View {
+	end := snapshot.Head()
+	view := storeapi.View{Position: end.Position, ForgottenBefore: end.ForgottenBefore, Gaps: end.Gaps, Newest: map[plan.Source]objectlog.Position{}}
+	for _, source := range named {
+		row, known := snapshot.Source(source)
+		if known {
+			view.Newest[source] = row.Newest
+		}
+	}
+	return view
+}
+
+// localView is the Local of the node's own client.
+func (n *Node) localView(ctx context.Context, log int, scope storeapi.Scope) (storeapi.LocalView, bool) {
+	k, err := n.currentKeeper()
+	if err != nil {
+		return storeapi.LocalView{}, false
+	}
+	owned := k.tenureOf(log).serving()
+	if owned == nil {
+		return storeapi.LocalView{}, false
+	}
+	ctx, cancel := context.WithTimeout(ctx, localPatience)
+	defer cancel()
+	snapshot, err := visibleSnapshot(ctx, owned.samples, scope.AtLeast, scope.Sources)
+	if err != nil {
+		return storeapi.LocalView{}, false
+	}
+	return storeapi.LocalView{Queryable: snapshot, View: viewOf(snapshot, scope.Sources)}, true
+}
+
+func (n *Node) serveRead(w http.ResponseWriter, r *http.Request) error {
+	return n.answer(storeapi.ReadMethod, func() error { return n.read(w, r) })
+}
+
+func (n *Node) read(w http.ResponseWriter, r *http.Request) error {
+	ctx := r.Context()
+	memory.HoldOf(ctx).Lower()
+	preface, err := storeapi.ReadPreface(r.Body)
+	if err != nil {
+		return err
+	}
+	envelope, err := decodeRequest[storeapi.Scope](ctx, preface)
+	if err != nil {
+		return err
+	}
+	scope := envelope.Request
+	request, err := remoteread.Decode(w, r)
+	if err != nil {
+		return invalidUnlessShort(err)
+	}
+	request.Limit = max(scope.Limit, 0)
+	log, err := n.sampleLog(ctx, envelope.Store, envelope.Log)
+	if err != nil {
+		return err
+	}
+	snapshot, err := visibleSnapshot(ctx, log, scope.AtLeast, scope.Sources)
+	if err != nil {
+		return err
+	}
+	view, err := storeapi.Preface(viewOf(snapshot, scope.Sources))
+	if err != nil {
+		return err
+	}
+	return n.admission.server.Answer(ctx, &prefaced{w, view}, request, snapshot)
+}
+
+func invalidUnlessShort(err error) error {
+	if errors.Is(err, memory.ErrShort) {
+		return err
+	}
+	return wire.Errorf(wire.Invalid, "%v", err)
+}
+
+// prefaced holds a preface back until the response begins, so that an early failure can still be told in words.
+type prefaced struct {
+	http.ResponseWriter
+	preface []byte
+}
+
+func (p *prefaced) Write(data []byte) (int, error) {
+	if p.preface != nil {
+		_, err := p.ResponseWriter.Write(p.preface)
+		if err != nil {
+			return 0, err
+		}
+		p.preface = nil
+	}
+	return p.ResponseWriter.Write(data)
+}
+
+func (n *Node) lookUp(ctx context.Context, log *samplelog.Log, request storeapi.LookUpRequest) (reply storeapi.LookUpReply, _ error) {
+	memory.HoldOf(ctx).Lower()
+	request.Limit = max(request.Limit, 0)
+	matchers, err := compileMatchers(ctx, request.Matchers)
+	if err != nil {
+		return reply, invalidUnlessShort(err)
+	}
+	snapshot, err := visibleSnapshot(ctx, log, request.AtLeast, request.Sources)
+	if err != nil {
+		return reply, err
+	}
+	turn, err := n.admission.reads.Enter(ctx, schedule.Work{})
+	if err != nil {
+		return reply, err
+	}
+	defer turn.Leave()
+	querier, err := snapshot.Querier(request.From, request.To)
+	if err != nil {
+		return reply, err
+	}
+	defer querier.Close()
+	found, err := request.Ask(ctx, querier, matchers)
+	if err != nil {
+		return reply, err
+	}
+	bytes := 0
+	for _, s := range found {
+		bytes += len(s) + 4
+	}
+	return storeapi.LookUpReply{View: viewOf(snapshot, nil), Strings: found}, chargeReply(ctx, bytes)
+}
+
+func compileMatchers(ctx context.Context, sent []storeapi.Matcher) (matchers []*labels.Matcher, _ error) {
+	var patterns dialect.Patterns
+	charged := memory.Share{Hold: memory.HoldOf(ctx)} // until the call ends
+	for _, m := range sent {
+		// The two enumerations have the same values.
+		matcher, err := remoteread.Compile(&prompb.LabelMatcher{Type: prompb.LabelMatcher_Type(m.Type), Name: string(m.Name), Value: string(m.Value)}, &patterns, &charged)
+		if err != nil {
+			return nil, err
+		}
+		matchers = append(matchers, matcher)
+	}
+	return matchers, nil
+}
+
+func describeMetrics(ctx context.Context, log *samplelog.Log, metric string) (map[string][]metadata.Metadata, error) {
+	memory.HoldOf(ctx).Lower()
+	snapshot, err := log.Snapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	families := snapshot.Metadata(metric)
+	bytes := 0
+	for name, variants := range families {
+		for _, m := range variants {
+			bytes += len(name) + len(m.Help) + len(m.Unit) + 64
+		}
+	}
+	return families, chargeReply(ctx, bytes)
+}

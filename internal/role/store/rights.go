@@ -1,0 +1,44 @@
+package store
+
+import (
+	"context"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+// checkWriter refuses a write in any name but that on an agent's certificate. Other callers write in no name, and never mend.
+func checkWriter(ctx context.Context, request storeapi.AppendRequest) error {
+	caller, _ := wire.Caller(ctx)
+	if caller.Role != wire.Agent && request.Writer == (header.Writer{}) && !request.Mending {
+		return nil
+	}
+	err := wire.CheckCaller(ctx, wire.Identity{Role: wire.Agent, ID: request.Writer.ID})
+	if err != nil {
+		return err
+	}
+	return wire.CheckURL(request.Writer.Address)
+}
+
+// visibleSnapshot returns a snapshot of some sources, or of all if none is named, that reflects a position.
+// An agent's key lies on a monitored host, so an agent must name sources that it has written.
+func visibleSnapshot(ctx context.Context, log *samplelog.Log, atLeast objectlog.Position, named []plan.Source) (*samplelog.Snapshot, error) {
+	caller, _ := wire.Caller(ctx)
+	if caller.Role == wire.Agent && len(named) == 0 {
+		return nil, wire.Errorf(wire.Denied, "an agent must name the sources that it reads")
+	}
+	snapshot, err := snapshotAtLeast(ctx, log, atLeast)
+	if err != nil || len(named) == 0 {
+		return snapshot, err
+	}
+	for _, source := range named {
+		if caller.Role == wire.Agent && !snapshot.HasWritten(caller.ID, source) {
+			return nil, wire.Errorf(wire.Denied, "%s may read only the sources that it has written, and not %.200q", caller, source)
+		}
+	}
+	return snapshot.Only(named...), nil
+}

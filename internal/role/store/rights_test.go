@@ -1,0 +1,121 @@
+package store
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+)
+
+func TestAnAgentWritesOnlyInTheNameOnItsCertificate(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		sent := []series.Series{point("h", now(), 1)}
+		victim := header.Writer{ID: "victim", Address: "https://elsewhere"}
+		for _, writer := range []header.Writer{victim, {}} {
+			_, err := w.agent("agent").Append(t.Context(), storeapi.Write{Writer: writer, Series: sent})
+			requireCode(t, wire.Denied, err)
+		}
+		_, err := w.client(wire.Raw, "victim").Append(t.Context(), storeapi.Write{Writer: victim, Series: sent})
+		requireCode(t, wire.Denied, err)
+		_, err = w.admin().Append(t.Context(), storeapi.Write{Series: sent, Mending: true})
+		requireCode(t, wire.Denied, err)
+	})
+}
+
+func TestAWriterCannotFileASeriesInAnotherLog(t *testing.T) {
+	inWorld(t, 2, oneNode, func(t *testing.T, w *world) {
+		layout, err := w.admin().Layout(t.Context())
+		require.NoError(t, err)
+		transport := wire.HTTPTransport{Client: w.net.client(wire.Identity{Role: wire.Agent, ID: "agent"})}
+		request := storeapi.AppendRequest{Writer: header.Writer{ID: "agent"}, Series: remotewrite.Encode([]series.Series{point(w.hostIn(0), now(), 1)})}
+		_, err = storeapi.Append.Call(t.Context(), transport, wire.Peer{URL: "http://a"}, storeapi.Envelope[storeapi.AppendRequest]{Store: layout.Store, Log: 1, Request: request})
+		requireCode(t, wire.Invalid, err)
+	})
+}
+
+func TestRepeatingASourcesSamplesDoesNotMakeAnAgentItsHint(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		sent, own := point("h", now(), 1), w.agent("own")
+		own.write(sent)
+		for range 10 {
+			w.agent("other").write(sent)
+		}
+		roster, err := w.admin().Sources(t.Context(), 0, storeapi.SourcesRequest{})
+		require.NoError(t, err)
+		assert.Equal(t, []header.Writer{own.writer}, roster.Sources[0].Hints)
+	})
+}
+
+func TestAMadeUpPositionMakesNoGap(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		a := w.agent("agent")
+		position := a.write(point("h", now(), 1)).Receipts[0].Position
+		position.Seq += 100
+		a.newest[0] = position
+		_, err := a.try(t.Context(), point("h", now(), 2))
+		requireCode(t, wire.Invalid, err)
+		assert.Empty(t, w.gaps())
+	})
+}
+
+func TestAnAgentReadsOnlyTheSourcesThatItHasWritten(t *testing.T) {
+	inWorld(t, 1, twoNodes, func(t *testing.T, w *world) {
+		a := w.agent("agent")
+		a.write(point("own", now(), 1))
+		w.agent("other").write(point("secret", now(), 1))
+		w.nodes[w.status(0).Owner.ID].kill() // The right outlasts a takeover.
+
+		found, err := read(t.Context(), a.Queryable(storeapi.ReadOptions{Sources: []plan.Source{"host=own"}}), labels.MustNewMatcher(labels.MatchRegexp, "host", "own|secret"))
+		require.NoError(t, err)
+		assert.Len(t, found, 1)
+		assert.Contains(t, found, "own")
+		for _, named := range [][]plan.Source{nil, {"host=secret"}, {"host=own", "host=secret"}, {"host=unknown"}, {plan.EverySource}} {
+			_, err = read(t.Context(), a.Queryable(storeapi.ReadOptions{Sources: named}), everything)
+			requireCode(t, wire.Denied, err)
+			_, err = a.Headers(t.Context(), 0, storeapi.HeadersRequest{Sources: named})
+			requireCode(t, wire.Denied, err)
+			_, err = a.Sources(t.Context(), 0, storeapi.SourcesRequest{Sources: named})
+			requireCode(t, wire.Denied, err)
+		}
+		for _, path := range []string{"query?query=m", "labels", "metadata", "read", "write?direct=true"} {
+			status, _ := w.request(wire.Agent, w.status(0).Owner.Address+"/api/v1/"+path, []byte{})
+			assert.Equal(t, http.StatusForbidden, status, path)
+		}
+	})
+}
+
+func TestEachCallIsOpenOnlyToItsRoles(t *testing.T) {
+	inWorld(t, 1, oneNode, func(t *testing.T, w *world) {
+		readers := []wire.Role{wire.Raw, wire.Controller, wire.Aggregator, wire.Engine, wire.Admin}
+		for method, allowed := range map[string][]wire.Role{
+			storeapi.Append.Name:          {wire.Agent, wire.Raw, wire.Admin},
+			storeapi.Head.Name:            readers,
+			storeapi.LookUp.Name:          readers,
+			storeapi.Metadata.Name:        readers,
+			storeapi.Status.Name:          readers,
+			storeapi.FollowCatalog.Name:   readers[1:],
+			storeapi.AppendCatalog.Name:   {wire.Controller},
+			storeapi.SnapshotCatalog.Name: {wire.Controller},
+			storeapi.Share.Name:           {wire.Raw},
+			storeapi.Weigh.Name:           {wire.Raw},
+			storeapi.ClearGap.Name:        {wire.Admin},
+			storeapi.SetRetention.Name:    {wire.Admin},
+		} {
+			for _, role := range append(readers, wire.Agent, wire.Stranger.Role) {
+				transport := wire.HTTPTransport{Client: w.net.client(wire.Identity{Role: role, ID: "caller"})}
+				_, err := transport.RoundTrip(t.Context(), wire.Peer{URL: "http://a"}, method, nil)
+				assert.Equal(t, !slices.Contains(allowed, role), wire.Is(err, wire.Denied), "%s by %s: %v", method, role, err)
+			}
+		}
+	})
+}

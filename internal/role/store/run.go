@@ -1,0 +1,51 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/pellucid-freight/terrace/internal/platform/node"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/location"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// Folder is the store's folder within a node's data directory, unless the node is given a bucket.
+const Folder = "store"
+
+// Run is the role: it serves a Node in a process until ctx ends.
+func Run(ctx context.Context, process *node.Node, config Config) error {
+	objects, err := location.Open(ctx, cmp.Or(config.Bucket, filepath.Join(process.Dir, Folder)))
+	if err != nil {
+		return fmt.Errorf("opening the store's bucket: %w", err)
+	}
+	defer objects.Close()
+	n, err := Start(Env{
+		Self:    objectlog.Owner{ID: process.ID, Address: process.URL},
+		Dir:     process.Dir,
+		Bucket:  objects,
+		HTTP:    node.PeerClient(process.Credential),
+		Account: process.Memory,
+		Logger:  process.Log,
+	}, config)
+	if err != nil {
+		return err
+	}
+	defer n.Close()
+	n.Register(process.Public, process.Metrics)
+	process.BeforeStop(n.Leave)
+	process.SetReady(n.Ready)
+	return n.Wait(ctx)
+}
+
+// Register serves the node's calls and its routes for users on a mux.
+func (n *Node) Register(mux *http.ServeMux, registry prometheus.Registerer) {
+	registry.MustRegister(n.metrics)
+	n.serveCalls(wire.HTTPServer{Mux: mux})
+	n.serveUsers(mux, registry)
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/platform/schedule"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+)
+
+// serveCalls registers the methods of package storeapi. Package wire checks which roles may call each.
+func (n *Node) serveCalls(s wire.HTTPServer) {
+	storeapi.Describe.Handle(s, n.describe)
+	serve(n, s, storeapi.Locate, n.locate)
+	serve(n, s, storeapi.Weigh, n.weigh)
+	serve(n, s, storeapi.Share, n.share)
+
+	serve(n, s, storeapi.Confirm, at(n.anyLog, confirm))
+	serve(n, s, storeapi.Status, at(n.anyLog, n.status))
+	serve(n, s, storeapi.ClearGap, at(n.anyLog, clearGap))
+
+	serve(n, s, storeapi.Append, at(n.sampleLog, n.append))
+	serve(n, s, storeapi.Head, at(n.sampleLog, head))
+	serve(n, s, storeapi.Headers, at(n.sampleLog, headers))
+	serve(n, s, storeapi.Sources, at(n.sampleLog, sources))
+	serve(n, s, storeapi.LookUp, at(n.sampleLog, n.lookUp))
+	serve(n, s, storeapi.Metadata, at(n.sampleLog, describeMetrics))
+	serve(n, s, storeapi.SetRetention, at(n.sampleLog, setRetention))
+	s.ServeOpen(storeapi.ReadMethod, n.serveRead)
+
+	serve(n, s, storeapi.AppendCatalog, at(n.catalogLog, appendCatalog))
+	serve(n, s, storeapi.FollowCatalog, at(n.catalogLog, followCatalog))
+	serve(n, s, storeapi.SnapshotCatalog, at(n.catalogLog, snapshotCatalog))
+}
+
+type handler[Request, Reply any] = func(context.Context, storeapi.Envelope[Request]) (Reply, error)
+
+func serve[Request, Reply any](n *Node, s wire.Server, method storeapi.Method[Request, Reply], handle handler[Request, Reply]) {
+	s.Serve(method.Name, func(ctx context.Context, body []byte) (encoded []byte, _ error) {
+		err := n.answer(method.Name, func() error {
+			request, err := decodeRequest[Request](ctx, body)
+			if err != nil {
+				return err
+			}
+			reply, err := handle(ctx, request)
+			if err != nil {
+				return err
+			}
+			encoded, err = cbor.Marshal(reply)
+			return err
+		})
+		return encoded, err
+	})
+}
+
+// answer runs a call, gives its error a code, and counts it.
+func (n *Node) answer(method string, call func() error) error {
+	began := time.Now()
+	err := withCode(call())
+	n.metrics.observeCall(method, time.Since(began), err)
+	return err
+}
+
+// at returns a handler that finds the log which a request names, and passes both on.
+func at[Log, Request, Reply any](
+	find func(context.Context, objectlog.StoreID, int) (Log, error),
+	handle func(context.Context, Log, Request) (Reply, error),
+) handler[Request, Reply] {
+	return func(ctx context.Context, e storeapi.Envelope[Request]) (reply Reply, _ error) {
+		log, err := find(ctx, e.Store, e.Log)
+		if err != nil {
+			return reply, err
+		}
+		return handle(ctx, log, e.Request)
+	}
+}
+
+// keeperOf returns the keeper, if this node's store is the one that a call names and has such a log.
+func (n *Node) keeperOf(store objectlog.StoreID, log int) (*keeper, error) {
+	k, err := n.currentKeeper()
+	switch {
+	case err != nil:
+		return nil, err
+	case store != k.layout.Store:
+		return nil, wire.Errorf(wire.OtherStore, "the caller belongs to the raw store %.40q, and %s serves the store %s; check the caller's addresses",
+			store, k.self.ID, k.layout.Store)
+	case log < objectlog.Catalog || log >= k.layout.Logs:
+		return nil, wire.Errorf(wire.Invalid, "there is no log %d: the store has %d", log, k.layout.Logs)
+	}
+	return k, nil
+}
+
+func (n *Node) anyLog(ctx context.Context, store objectlog.StoreID, log int) (*ownedLog, error) {
+	k, err := n.keeperOf(store, log)
+	if err != nil {
+		return nil, err
+	}
+	return k.owned(ctx, log)
+}
+
+func (n *Node) sampleLog(ctx context.Context, store objectlog.StoreID, log int) (*samplelog.Log, error) {
+	if log == objectlog.Catalog {
+		return nil, wire.Errorf(wire.Invalid, "the catalog's log has no samples")
+	}
+	owned, err := n.anyLog(ctx, store, log)
+	if err != nil {
+		return nil, err
+	}
+	return owned.samples, nil
+}
+
+func (n *Node) catalogLog(ctx context.Context, store objectlog.StoreID, log int) (*catalogLog, error) {
+	if log != objectlog.Catalog {
+		return nil, wire.Errorf(wire.Invalid, "log %d is not the catalog's", log)
+	}
+	owned, err := n.anyLog(ctx, store, log)
+	if err != nil {
+		return nil, err
+	}
+	return owned.catalog, nil
+}
+
+// codes has the code of each failure of the layers below that a caller acts on. The first that matches counts.
+var codes = []struct {
+	err  error
+	code wire.Code
+}{
+	{objectlog.ErrClosed, storeapi.NotOwner},
+	{objectlog.ErrLacking, storeapi.Lacking},
+	{objectlog.ErrForgotten, storeapi.Forgotten},
+	{objectlog.ErrOtherStore, wire.OtherStore},
+	{objectlog.ErrInvalidPosition, wire.Invalid},
+	{objectlog.ErrNoGap, wire.Invalid},
+	{samplelog.ErrWrongLog, wire.Invalid},
+	{samplelog.ErrInvalid, wire.Invalid},
+	{objectlog.ErrTooLarge, wire.TooLarge},
+	{memory.ErrTooLarge, wire.TooLarge},
+	{objectlog.ErrBusy, wire.Busy},
+	{memory.ErrShort, wire.Busy},
+	{schedule.ErrOverloaded, wire.Busy},
+}
+
+func withCode(err error) error {
+	for _, c := range codes {
+		if errors.Is(err, c.err) {
+			return wire.Errorf(c.code, "%v", err)
+		}
+	}
+	return err
+}

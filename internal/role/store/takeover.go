@@ -1,0 +1,141 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+const (
+	// takeoverAfter is how long an owner must be silent before it loses its log. Each recent takeover doubles that,
+	// up to mostDoublings times, so that a log which kills its owners goes through the nodes ever more slowly.
+	takeoverAfter = 10 * time.Second
+	mostDoublings = 4
+	// watchEvery is how often a watcher writes to the bucket and reads the owner's beat.
+	watchEvery = 500 * time.Millisecond
+	// slowRound is the longest that a round of watching may take and still count. After a longer one, the bucket or the
+	// watcher itself has stalled, so the owner's silence proves nothing.
+	slowRound = 3 * time.Second
+	// watchFor is how long after the last request for a log a watch goes on that cannot end in a takeover.
+	watchFor = time.Minute
+)
+
+func takeoverWait(status objectlog.Status) time.Duration {
+	return takeoverAfter << min(max(status.Takeovers, 0), mostDoublings)
+}
+
+// watch times the silence of a log's holder, and takes the log if that lasts. It ends at the first sign of life.
+//
+// An owner writes only while it is being called, so the watcher calls it too. Silence then means that it is dead, or
+// cut off from the bucket, or that neither this node nor anyone else can reach it.
+func (k *keeper) watch(log int, first objectlog.Status) {
+	ctx, cancel := context.WithCancel(k.ctx)
+	defer cancel()
+	defer func() {
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.slots[log].watched = false
+	}()
+	k.workers.Go(func() {
+		for await.Sleep(ctx, time.Second) {
+			k.nudge(ctx, holderOf(first), log)
+		}
+	})
+
+	silentSince := time.Now()
+	for began := silentSince; await.Sleep(ctx, watchEvery); began = time.Now() {
+		status, err := k.probeAndPeek(ctx, log)
+		if err == nil && (status.Epoch != first.Epoch || status.Beat != first.Beat) {
+			return
+		}
+		if err != nil || time.Since(began) > slowRound {
+			silentSince = time.Now()
+		} else if time.Since(silentSince) < takeoverWait(status) {
+			continue
+		} else if k.depose(log, status) {
+			return
+		}
+		if !k.isWanted(log) {
+			return
+		}
+	}
+}
+
+// probeAndPeek reads a log's status once a write of this node's own has worked.
+func (k *keeper) probeAndPeek(ctx context.Context, log int) (objectlog.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, slowRound)
+	defer cancel()
+	err := k.store.Probe(ctx, k.self.ID)
+	if err != nil {
+		return objectlog.Status{}, err
+	}
+	return k.peek(log)
+}
+
+// nudge calls a node for a log. An owner then beats, and a successor takes the log. The reply tells nothing more.
+func (k *keeper) nudge(ctx context.Context, holder objectlog.Owner, log int) {
+	ctx, cancel := context.WithTimeout(ctx, slowRound)
+	defer cancel()
+	request := storeapi.Envelope[storeapi.ConfirmRequest]{Store: k.layout.Store, Log: log}
+	_, _ = storeapi.Confirm.Call(ctx, k.transport, storeapi.PeerOf(holder), request)
+}
+
+func (k *keeper) depose(log int, status objectlog.Status) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	err := k.takeIfAble(log, status)
+	if err != nil {
+		k.metrics.declined.Inc()
+	}
+	return err == nil
+}
+
+func (k *keeper) isWanted(log int) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return time.Since(k.slots[log].asked) < watchFor
+}
+
+// usage is what a node's logs of samples take.
+type usage struct {
+	serving, replaying int
+	// bytes is the memory of those that serve.
+	bytes int64
+}
+
+// measure must be called with k.mu held.
+func (k *keeper) measure() (u usage) {
+	for log, s := range k.slots {
+		if log == objectlog.Catalog || s.tenure == nil {
+			continue
+		}
+		if s.tenure.replaying() {
+			u.replaying++
+		} else if owned := s.tenure.serving(); owned != nil {
+			u.serving++
+			u.bytes += owned.stats().MemoryBytes
+		}
+	}
+	return u
+}
+
+// expected returns the memory that the logs will take once they are replayed, together with some more.
+// Sources are dealt to logs by hash, so one that is not replayed yet counts as the mean of those that are.
+func (u usage) expected(more int) int64 {
+	return u.bytes + u.bytes/int64(max(u.serving, 1))*int64(u.replaying+more)
+}
+
+// hasRoomFor must be called with k.mu held. A node with no log takes one, and so learns how large they are.
+func (k *keeper) hasRoomFor(log int) bool {
+	if log == objectlog.Catalog || k.alone {
+		return true
+	}
+	u := k.measure()
+	if u.serving == 0 {
+		return u.replaying == 0
+	}
+	return u.expected(1) <= k.budget
+}

@@ -1,0 +1,285 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+)
+
+var (
+	oneNode    = []string{"a"}
+	twoNodes   = []string{"a", "b"}
+	threeNodes = []string{"a", "b", "c"}
+)
+
+func TestNodesThatStartTogetherMakeOneStoreAndShareItsLogs(t *testing.T) {
+	inWorld(t, 16, threeNodes, func(t *testing.T, w *world) {
+		assert.Equal(t, []int{5, 5, 6}, slices.Sorted(maps.Values(w.shares())))
+		settled := w.epochs()
+		time.Sleep(time.Hour)
+		assert.Equal(t, settled, w.epochs())
+	})
+}
+
+func TestAnyNodeLeadsToEachOwner(t *testing.T) {
+	inWorld(t, 6, threeNodes, func(t *testing.T, w *world) {
+		settled := w.epochs()
+		for _, address := range w.addresses {
+			heads, err := w.client(wire.Engine, "engine", address).Heads(t.Context())
+			require.NoError(t, err)
+			assert.Len(t, heads, 6)
+			time.Sleep(time.Minute) // An idle owner writes nothing, and must not be taken for dead.
+		}
+		assert.Equal(t, settled, w.epochs())
+	})
+}
+
+func TestACallerThatAloneCannotReachAnIdleOwnerDeposesNobody(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		settled := w.epochs()
+		w.net.setCut("engine", w.status(0).Owner.ID, true)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := w.client(wire.Engine, "engine").Head(ctx, 0)
+		require.Error(t, err)
+		assert.Equal(t, settled, w.epochs())
+	})
+}
+
+func TestWritesResumeWithin15SecondsOfAnOwnersFailure(t *testing.T) {
+	for name, fail := range map[string]func(*world) (undo func()){
+		"killed": func(w *world) func() {
+			w.nodes["a"].kill()
+			return func() { w.start("a") }
+		},
+		"paused": func(w *world) func() { return w.pause("a") },
+		"cut off from the bucket": func(w *world) func() {
+			w.nodes["a"].path.Pause()
+			return w.nodes["a"].path.Resume
+		},
+		"cut off from all nodes": func(w *world) func() {
+			w.net.setCut("", "a", true)
+			return func() { w.net.setCut("", "a", false) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 6, threeNodes, func(t *testing.T, w *world) {
+				finish := w.startWriters()
+				undo := fail(w)
+				time.Sleep(9 * time.Second)
+				assert.Equal(t, 2, w.shares()["a"], "deposed before 10 s of silence")
+				time.Sleep(20 * time.Second)
+				assert.Zero(t, w.shares()["a"])
+				undo()
+				time.Sleep(2 * time.Minute)
+				assert.Equal(t, map[string]int{"a": 2, "b": 2, "c": 2}, w.shares())
+				assert.Less(t, finish(), 15*time.Second)
+			})
+		})
+	}
+}
+
+func TestAResumedOwnerAnswersNothingFromItsOldMemory(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		host, former := w.hostIn(0), w.status(0).Owner
+		engine := w.client(wire.Engine, "engine", former.Address)
+		_, err := engine.Head(t.Context(), 0)
+		require.NoError(t, err)
+		resume := w.pause(former.ID)
+		written := w.agent("agent").write(point(host, now(), 1))
+		resume()
+		end, err := engine.Head(t.Context(), 0)
+		require.NoError(t, err)
+		assert.Equal(t, written.Receipts[0].Position, end.Position)
+	})
+}
+
+func TestNodesThatCannotReachEachOtherDoNotDeposeEachOther(t *testing.T) {
+	inWorld(t, 4, twoNodes, func(t *testing.T, w *world) {
+		finish := w.startWriters()
+		settled := w.epochs()
+		w.net.setCut("a", "b", true)
+		w.net.setCut("engine", "a", true)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		_, err := w.client(wire.Engine, "engine").Heads(ctx) // It keeps asking b for the logs of a.
+		require.Error(t, err)
+		assert.Equal(t, settled, w.epochs())
+		assert.Less(t, finish(), time.Second)
+	})
+}
+
+func TestAnOwnerIsNotDeposedDuringALongReplay(t *testing.T) {
+	inWorld(t, 3, threeNodes, func(t *testing.T, w *world) {
+		w.agent("agent").write(point(w.hostIn(0), now(), 1))
+		before := w.status(0)
+		w.nodes[before.Owner.ID].kill()
+		errs := make(chan error)
+		for name, n := range w.nodes {
+			n.path.SetPlan(func(r buckettest.Request) buckettest.Fault {
+				if r.Op == buckettest.Get && strings.Contains(r.Key, "/segment/") {
+					return buckettest.Fault{Before: 4 * time.Second}
+				}
+				if strings.Contains(r.Key, "/manifest/") {
+					return buckettest.Fault{Before: 4 * time.Second}
+				}
+				return buckettest.Fault{}
+			})
+			go func() {
+				_, err := w.client(wire.Engine, "engine", "http://"+name).Head(t.Context(), 0)
+				if name == before.Owner.ID {
+					err = nil
+				}
+				errs <- err
+			}()
+		}
+		began := time.Now()
+		for range w.nodes {
+			require.NoError(t, <-errs)
+		}
+		require.Greater(t, time.Since(began), 35*time.Second, "the replay must outlast the wait for silence")
+		assert.Equal(t, before.Epoch+1, w.status(0).Epoch)
+	})
+}
+
+func TestAStalledBucketDeposesNobody(t *testing.T) {
+	for name, stalls := range map[string]func(buckettest.Request) bool{
+		"all requests": func(buckettest.Request) bool { return true },
+		"only writes":  buckettest.Request.Writes,
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 6, threeNodes, func(t *testing.T, w *world) {
+				finish := w.startWriters()
+				settled := w.epochs()
+				ends := time.Now().Add(27 * time.Second)
+				for _, n := range w.nodes {
+					n.path.SetPlan(func(r buckettest.Request) buckettest.Fault {
+						if stalls(r) {
+							return buckettest.Fault{Before: max(time.Until(ends), putTakes)}
+						}
+						return buckettest.Fault{Before: putTakes}
+					})
+				}
+				time.Sleep(time.Minute)
+				assert.Equal(t, settled, w.epochs())
+				assert.Less(t, finish(), 32*time.Second)
+			})
+		})
+	}
+}
+
+func TestTheWaitDoublesWithEachRecentTakeover(t *testing.T) {
+	inWorld(t, 1, []string{"a", "b", "c", "d", "e"}, func(t *testing.T, w *world) {
+		engine := w.client(wire.Engine, "engine")
+		outage := func() float64 {
+			w.nodes[w.status(0).Owner.ID].kill()
+			began := time.Now()
+			for {
+				_, err := engine.Head(t.Context(), 0)
+				if err == nil || time.Since(began) > time.Hour {
+					return time.Since(began).Seconds()
+				}
+			}
+		}
+		assert.InDelta(t, 11.5, outage(), 1.5)
+		assert.InDelta(t, 21.5, outage(), 1.5)
+		assert.InDelta(t, 41.5, outage(), 1.5)
+		time.Sleep(10 * time.Minute)
+		assert.InDelta(t, 11.5, outage(), 1.5)
+	})
+}
+
+// manySeries returns one sample each of so many series of a host.
+func manySeries(host string, count int) (all []series.Series) {
+	for i := range count {
+		all = append(all, series.Series{
+			Labels:  labels.FromStrings("__name__", "m", "host", host, "n", fmt.Sprintf("%0200d", i)),
+			Samples: []series.Sample{{T: now(), F: 1}},
+		})
+	}
+	return all
+}
+
+func TestTheLastNodeTakesOnlyTheLogsThatItHasRoomFor(t *testing.T) {
+	inWorld(t, 8, oneNode, func(t *testing.T, w *world) {
+		for log := range 8 {
+			w.agent("agent").write(manySeries(w.hostIn(log), 5000)...)
+		}
+		w.nodes["a"].kill()
+		w.ceiling = 12 << 20
+		last := w.start("b")
+		time.Sleep(time.Second)
+		_, err := w.admin().Heads(t.Context())
+		require.Error(t, err)
+		assert.Positive(t, w.shares()["b"])
+		assert.Positive(t, w.shares()["a"])
+		assert.LessOrEqual(t, last.resources.Bytes(), last.budget)
+
+		w.ceiling = 0
+		w.start("c")
+		time.Sleep(time.Second)
+		for range 10 { // Whichever node a caller asks first, it comes to the one that has room.
+			_, err = w.admin().Heads(t.Context())
+			require.NoError(t, err)
+		}
+	})
+}
+
+func TestAStoppingNodeHandsItsLogsOverAndAJoiningOneGetsItsShare(t *testing.T) {
+	inWorld(t, 12, threeNodes, func(t *testing.T, w *world) {
+		finish := w.startWriters()
+		w.nodes["a"].Leave()
+		w.nodes["a"].kill()
+		assert.Equal(t, map[string]int{"b": 6, "c": 6}, w.shares())
+		w.start("a")
+		w.start("d")
+		time.Sleep(time.Minute)
+		assert.Equal(t, map[string]int{"a": 3, "b": 3, "c": 3, "d": 3}, w.shares())
+		assert.Less(t, finish(), 2*time.Second)
+		for log := range 12 {
+			assert.Zero(t, w.status(log).Takeovers)
+		}
+	})
+}
+
+func TestANodeThatRestartsTakesItsOwnLogsAtOnce(t *testing.T) {
+	inWorld(t, 4, twoNodes, func(t *testing.T, w *world) {
+		finish := w.startWriters()
+		for _, name := range twoNodes {
+			w.nodes[name].kill()
+			w.start(name)
+		}
+		time.Sleep(time.Minute)
+		assert.Less(t, finish(), 3*time.Second)
+	})
+}
+
+func TestAReadWhoseOwnerIsPausedHalfwayFailsAtTheTakeover(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		host := w.hostIn(0)
+		w.agent("agent").write(manySeries(host, 5000)...)
+		q, err := w.admin().Querier(0, now())
+		require.NoError(t, err)
+		defer q.Close()
+		set := q.Select(t.Context(), false, nil, labels.MustNewMatcher(labels.MatchEqual, "host", host))
+		require.True(t, set.Next())
+		defer w.pause(w.status(0).Owner.ID)()
+		began := time.Now()
+		for set.Next() {
+		}
+		require.ErrorContains(t, set.Err(), "has taken its log")
+		assert.Less(t, time.Since(began), 15*time.Second)
+	})
+}

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"context"
+
+	"github.com/pellucid-freight/terrace/internal/platform/await"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
+)
+
+// ownedLog is a log that this node has taken. It has either samples or a catalog.
+type ownedLog struct {
+	objects *objectlog.Log
+	samples *samplelog.Log
+	catalog *catalogLog
+	// releasing is held during a release. That stops the log before the bucket says so, and a tenure that ended in
+	// between would find its own claim, and take the log back.
+	releasing await.Gate
+}
+
+func (l *ownedLog) close() {
+	l.releasing.MustEnter()
+	defer l.releasing.Leave()
+	if l.samples != nil {
+		l.samples.Close()
+	}
+	l.objects.Close()
+}
+
+func (l *ownedLog) stats() samplelog.Stats {
+	if l.samples == nil {
+		return samplelog.Stats{}
+	}
+	return l.samples.Stats()
+}
+
+// tenure is one attempt to take a log, and the ownership that follows.
+type tenure struct {
+	// taken is closed once log or err is set.
+	taken chan struct{}
+	log   *ownedLog
+	err   error
+}
+
+// await returns the log once it has been replayed.
+func (t *tenure) await(ctx context.Context) (*ownedLog, error) {
+	select {
+	case <-t.taken:
+		return t.log, t.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// serving returns the log, or nil if it is being replayed or has stopped. A nil tenure has none.
+func (t *tenure) serving() *ownedLog {
+	if t == nil || t.replaying() || t.log == nil || t.log.objects.Err() != nil {
+		return nil
+	}
+	return t.log
+}
+
+func (t *tenure) replaying() bool {
+	select {
+	case <-t.taken:
+		return false
+	default:
+		return true
+	}
+}
