@@ -35,11 +35,11 @@ func (r *request) warnOfLosses() {
 // errMayLack begins each warning of a loss. It is also how those of another engine are known.
 var errMayLack = fmt.Errorf("%w: the raw store may lack samples", annotations.PromQLWarning)
 
-// Notes puts the annotations of a query into words. As in Prometheus, those past ten of a kind are only counted, but never one of a loss.
+// Notes puts the annotations of a query into words. As in Prometheus, those past ten of a kind are only counted, but never one of a loss or of age.
 func (a *Answer) Notes(query string) (warnings, infos []string) {
 	others := annotations.Annotations{}
 	for text, note := range a.Annotations {
-		if strings.HasPrefix(text, errMayLack.Error()) {
+		if strings.HasPrefix(text, errMayLack.Error()) || strings.HasPrefix(text, errOutdated.Error()) {
 			warnings = append(warnings, text)
 		} else {
 			others[text] = note

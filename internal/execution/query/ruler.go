@@ -2,36 +2,27 @@ package query
 
 import "fmt"
 
-// A ruler keeps its answers for good, and reads no as_of. It allows for slow senders by asking for a time in the past.
-// So its panes must reflect what was acknowledged during that delay, however much max_lag allows.
-//
-// To reflect every write up to the request, each rule of a group would wait for a round of its own. A delay in steps is one wait for most of them.
+// A ruler stores its answers for good, and reads no as_of. So its answer must reflect every write that was acknowledged
+// before the request arrived, whatever max_lag allows. The request waits for a round that begins after its arrival.
+// All requests that are waiting when a round begins share it.
 
-const (
-	// A ruler's delay is taken to be a multiple of delayStep, up to vmalert's default. Its clock may be ahead by rulerSkew.
-	delayStep, longestDelay, rulerSkew = 5_000, 30_000, 1_000
-	// roundDue is how long after that a round has come, unless rounds have stalled. Later rules then take raw at once.
-	roundDue = 16_000
-)
+// roundsStalledAfter is the lag, in milliseconds, past which a ruler's request goes to raw without a wait. Healthy rounds
+// are at most 15 seconds apart. A group's rules run one after another, so each would otherwise wait in vain.
+const roundsStalledAfter = 25_000
 
-// due returns the moment up to which a ruler has waited for writes.
-func (r *request) due() int64 {
-	return r.End + min((r.arrival+rulerSkew-r.End)/delayStep*delayStep, longestDelay) - rulerSkew
+// lacksWritesForRuler reports whether the request is a ruler's, and an answer as of some moment may lack an earlier write.
+// Both times are cut to milliseconds, so a round of the same millisecond may have begun before the request.
+func (r *request) lacksWritesForRuler(asOf int64) bool {
+	return r.Punctual && r.Origin != FromSummary && asOf <= r.arrival
 }
 
-// missesDelay reports whether the request is a ruler's, and an answer as of some moment may lack writes that the ruler has waited for.
-func (r *request) missesDelay(asOf int64) bool {
-	return r.Punctual && r.Origin != FromSummary && r.due() > r.End && asOf < r.due()
-}
-
-// awaitDelay says why the answer will not do, and asks once for the round that would.
-func (r *request) awaitDelay() unserved {
+// awaitRoundForRuler says why panes as of some moment will not do, and asks for the round that would.
+func (r *request) awaitRoundForRuler(asOf int64) unserved {
 	_, fills := r.summaries.(Filling)
-	soon := fills && !r.waited && r.Now().UnixMilli() < r.due()+roundDue
-	if soon && !r.askedForRound {
-		r.askedForRound = true
-		r.askForRound()
+	soon := fills && !r.waited && r.arrival-asOf < roundsStalledAfter
+	if soon {
+		r.askForRound(r.arrival)
 	}
-	return unserved{soon: soon, reason: fmt.Sprintf("an instant query with a step, as a ruler sends, reflects the writes up to %s, and its summaries only those up to %s; "+
-		"see `terrace status`", formatTime(r.due()), formatTime(r.answer.AsOf))}
+	return unserved{soon: soon, reason: fmt.Sprintf("an instant query with a step, as a ruler sends, reflects every write before it, "+
+		"and its summaries only those before %s; see `terrace status`", formatTime(asOf))}
 }

@@ -3,57 +3,58 @@ package query
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/test/xfail"
 )
 
-// inRounds is ticking with a round at 3,620 s, and the next at some later second.
-type inRounds struct {
-	*ticking
-	next int64
+// onDemand is slowly with an as_of that moves only when a round is demanded.
+type onDemand struct {
+	slowly
+	asOf    int64
+	stalled bool
 }
 
-func (w *inRounds) Open(context.Context, *plan.Summary) (View, error) { return w, nil }
+func (w *onDemand) Open(context.Context, *plan.Summary) (View, error) { return w, nil }
+func (w *onDemand) Confirmed() View                                   { return w }
 
-func (w *inRounds) Coverage() pane.Coverage {
-	coverage := w.ticking.Coverage()
-	if coverage.Runs[0].AsOf = 3_620_000; w.clock >= w.next*1000 {
-		coverage.Runs[0].AsOf = w.next * 1000
+func (w *onDemand) DemandRound(after int64) {
+	if !w.stalled {
+		w.asOf = after + 1
 	}
+}
+
+func (w *onDemand) Coverage() pane.Coverage {
+	coverage := w.ticking.Coverage()
+	coverage.Runs[0].AsOf = w.asOf
 	return coverage
 }
 
-func TestARulersAnswerReflectsTheWritesOfItsDelay(t *testing.T) {
-	w, rule := &inRounds{newTicking(t), 3635}, Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true}
+func TestARulersAnswerReflectsEveryWriteBeforeItsRequest(t *testing.T) {
+	w := &onDemand{slowly: slowly{newTicking(t)}}
 	w.answerer = New(w, w, Limits{}, nil)
-	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3622, rule), "a shorter delay")
-	require.Equal(t, []any{FromSummary, 3600, 4}, w.ask(3631, rule))
-	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3636, rule), "the group's other rules")
-
-	w.next = 3700
-	require.Equal(t, []any{FromRaw, 3600, 7}, w.ask(3638, rule), "rounds have stalled")
-	require.Equal(t, []any{FromRaw, 3600, 0}, w.ask(3645, rule), "the group's other rules")
-	rule.Origin = FromSummary
-	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3645, rule))
+	for _, delay := range []int64{6_000, 22_000, 30_000, 60_000, 600_000} {
+		arrival := 3_600_000 + delay
+		w.clock, w.asOf = arrival, arrival-500
+		answer, err := w.answerer.Query(t.Context(), Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true, MaxLag: DefaultMaxLag})
+		require.NoError(t, err)
+		require.Equal(t, FromSummary, answer.Origin)
+		require.GreaterOrEqual(t, answer.AsOf, arrival)
+		answer.Close()
+	}
 }
 
-func TestARulerWithAShorterDelayGetsTheWritesOfIt(t *testing.T) {
-	w, rule := &inRounds{newTicking(t), 3628}, Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true}
-	w.answerer = New(w, w, Limits{}, nil)
-	require.Equal(t, []any{FromSummary, 3600, 3}, w.ask(3625, rule))
-	require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3628, rule), "the group's other rules")
-}
-
-func TestARulerWithALongerDelayGetsTheWritesOfAllOfIt(t *testing.T) {
-	xfail.Always(t, "a ruler's answer can lack a write that was acknowledged over 29 s after its time")
-	w := &inRounds{newTicking(t), 3635}
-	w.answerer, w.clock = New(w, w, Limits{}, nil), 3_660_000
-	answer, err := w.answerer.Query(t.Context(), Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true, MaxLag: DefaultMaxLag})
-	require.NoError(t, err)
-	defer answer.Close()
-	require.GreaterOrEqual(t, answer.AsOf, int64(3_660_000))
+func TestOnlyTheFirstRulesWaitForRoundsThatHaveStalled(t *testing.T) {
+	w := &onDemand{slowly: slowly{newTicking(t)}, asOf: 3_620_000, stalled: true}
+	synctest.Test(t, func(t *testing.T) {
+		w.t, w.answerer = t, New(w, w, Limits{}, nil)
+		rule := Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true}
+		require.Equal(t, []any{FromRaw, 3600, 12}, w.ask(3634, rule))
+		require.Equal(t, []any{FromRaw, 3600, 0}, w.ask(3646, rule))
+		rule.Origin = FromSummary
+		require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3646, rule))
+	})
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	keepConfirming = 5 * time.Minute
 	// confirmAfter separates that round from the landing. One that begins in the same millisecond confirms nothing.
 	confirmAfter = 50 * time.Millisecond
-	// reconfirmEvery is the least time between the rounds that waiting queries ask of one engine.
-	reconfirmEvery = 500 * time.Millisecond
 	// keepReplaced is how old a pane may be whose forerunner is kept until the next round. A repair of
 	// history would otherwise hold a second copy of the day.
 	keepReplaced = 15 * time.Minute
@@ -75,34 +72,4 @@ func (v *remoteView) Confirmed() query.View {
 	pinned := *v
 	pinned.pinned = true
 	return &pinned
-}
-
-// spacing is when a query last asked an engine for a round.
-type spacing struct{ last atomic.Pointer[time.Time] }
-
-// allows reports whether it is time for another.
-func (s *spacing) allows() bool {
-	last := s.last.Load()
-	return (last == nil || time.Since(*last) >= reconfirmEvery) && s.last.CompareAndSwap(last, new(time.Now()))
-}
-
-// Reconfirm implements query.Confirmer.
-func (v localView) Reconfirm() {
-	if v.collector.reconfirming.allows() {
-		v.collector.roundSoon()
-	}
-}
-
-// Reconfirm implements query.Confirmer.
-func (v *remoteView) Reconfirm() {
-	e := v.engine
-	e.holders.mu.Lock()
-	defer e.holders.mu.Unlock()
-	if e.holders.of(v.peer).reconfirming.allows() {
-		go func() {
-			ctx, cancel := context.WithTimeout(context.Background(), outlive)
-			defer cancel()
-			_, _ = waitMethod.Call(ctx, e.peers, v.peer, waitRequest{RoundOnly: true}) // The query sees the outcome in the holder's coverage.
-		}()
-	}
 }

@@ -99,6 +99,10 @@ func TestVerdicts(t *testing.T) {
 			}
 		}
 	}
+	outdated := func(x *exchange) {
+		earlier(time.Minute)(x)
+		x.Warnings = []string{"this graph is out of date"}
+	}
 	for _, c := range []struct {
 		name    string
 		request load.Request
@@ -142,6 +146,10 @@ func TestVerdicts(t *testing.T) {
 		}},
 		{name: "instant beyond max_lag", request: instant(total), want: Stale, change: earlier(75 * time.Second)},
 		{name: "old step left out", request: graph(total), want: Stale, change: earlier(15 * time.Second)},
+		{name: "outdated graph", request: graph(total), want: Refused, detail: "with a warning", change: outdated},
+		{name: "outdated and wrong", request: graph(total), want: Wrong, change: func(x *exchange) { outdated(x); x.Data.Result[0].Values[3].V++ }},
+		{name: "outdated, and not for drawing", request: graph(total), want: Stale, change: func(x *exchange) { outdated(x); x.Draw = false }},
+		{name: "outdated despite a max_lag", request: graph(total), want: Stale, change: func(x *exchange) { outdated(x); x.MaxLag = "1m" }},
 		{name: "old as_of", request: instant(total), want: Stale, change: func(x *exchange) { *x.Terrace.AsOf -= 61 }},
 		{name: "future as_of", request: instant(total), want: Wrong, detail: "as_of", change: func(x *exchange) { *x.Terrace.AsOf++ }},
 		{name: "lagging raw answer", request: instant(total), want: Wrong, detail: "raw", change: func(x *exchange) {

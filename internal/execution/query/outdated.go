@@ -1,0 +1,58 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/prometheus/util/annotations"
+)
+
+// While the raw store is down, one dead agent stops all rounds. A minute later every pane is past max_lag, and raw cannot
+// stand in. Whoever is on call is then better served by a graph that says how old it is than by a refusal.
+
+// anyLag is longer than the history of any summary.
+const anyLag = 100 * 365 * 24 * time.Hour
+
+// errOutdated begins the warning of an outdated answer.
+var errOutdated = fmt.Errorf("%w: this graph is out of date", annotations.PromQLWarning)
+
+// nothingFresh is the refusal of a request that needed raw samples and could not have them. Others, as for lack of memory,
+// have nothing to do with the age of the summaries.
+type nothingFresh struct{ error }
+
+func (n nothingFresh) Unwrap() error { return n.error }
+
+// acceptsOutdated reports whether the request would rather have what summaries last knew than some failure.
+func (r Request) acceptsOutdated(failure error) bool {
+	_, lacksRaw := errors.AsType[nothingFresh](failure)
+	return lacksRaw && r.Draw && r.Step > 0 && r.MaxLagIsDefault && !r.Origin.forbidsSummaries()
+}
+
+// answerOutdated answers a graph from summaries of any age, without the steps after their last. It returns nil if
+// they have none of its steps, or lack an earlier one. The refusal is why nothing fresh could be had.
+func (e *Answerer) answerOutdated(ctx context.Context, req Request, refusal error) *Answer {
+	req.MaxLag, req.Origin = anyLag, FromSummary
+	var r *request
+	err := e.withReader(ctx, req.kind, func(ctx context.Context, reader *rawReader) error {
+		r = e.newRequest(req, reader)
+		if err := r.trySummaries(ctx); err != nil {
+			return err
+		}
+		return r.chargeText(ctx)
+	})
+	if err != nil {
+		r.answer.Close()
+		return nil
+	}
+	r.warnOfLosses()
+	a := r.answer
+	age := duration(r.arrival - a.AsOf).Round(time.Second)
+	// The refusal is flattened, so that the warning does not pass for a failure.
+	a.Annotations.Add(fmt.Errorf("%w: it is %v old, and shows what was written before %s. Nothing newer can be had: %s",
+		errOutdated, age, time.UnixMilli(a.AsOf).UTC().Format(time.RFC3339), refusal.Error()))
+	a.Outdated = true
+	e.outdated.Inc()
+	return a
+}
