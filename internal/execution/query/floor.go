@@ -124,13 +124,13 @@ func (r *request) fallsShort(t int64) bool {
 
 // raiseFloor notes an answer, before the client sees it.
 func (r *request) raiseFloor() {
-	if r.prepared == nil || r.tried[0] == nil || r.alwaysRaw() {
+	if r.prepared == nil || r.tried[0] == nil || r.alwaysRaw() && !r.prepared.Agents {
 		return
 	}
 	r.prepared.chase.answered(r)
 	r.floors.mu.Lock()
 	defer r.floors.mu.Unlock()
-	if r.answer.Origin != FromSummary && !r.Punctual {
+	if r.answer.Origin != FromSummary && !r.Punctual && r.holders == nil {
 		r.floors.pastPanes = max(r.floors.pastPanes, min(r.answer.EvaluatedAt, r.arrival))
 	}
 	// A holder may have answered from a generation that this engine has yet to hear of.
@@ -157,7 +157,7 @@ func withServed(served []servedTime, s servedTime) []servedTime {
 
 // belowFloor says why an answer that summaries could give at t will not do.
 func (r *request) belowFloor(t int64) unserved {
-	why := fmt.Sprintf("its summaries reach %s, and this query was already answered for %s; they take over again with a later pane", formatTime(t), formatTime(r.floor))
+	why := r.whyBelowFloor(t)
 	if r.Punctual {
 		why = fmt.Sprintf("an instant query with a step, as a ruler sends, is evaluated at the very time asked for, and its summaries reach %s; "+
 			"give the rule an interval that is on the grid", formatTime(t))
@@ -176,6 +176,10 @@ func (r *request) belowFloor(t int64) unserved {
 		}
 	}
 	return unserved{reason: why}
+}
+
+func (r *request) whyBelowFloor(t int64) string {
+	return fmt.Sprintf("its summaries reach %s, and this query was already answered for %s; they take over again with a later pane", formatTime(t), formatTime(r.floor))
 }
 
 // chase follows the panes of a query while they are below its floor.
