@@ -61,22 +61,36 @@ func (c *clock) prompt(sent time.Time) bool { return c.now().Sub(sent) <= clockS
 // vote moves the clock to the median of the peers' opinions and the wall clock's, and returns by how much.
 // A tie leaves it where it is. One goroutine votes.
 func (c *clock) vote(opinions []time.Duration) time.Duration {
+	shift, agreed := c.tally(opinions)
+	c.atOrigin.Add(int64(shift))
+	if agreed {
+		c.confirmed.Store(true)
+	}
+	return shift
+}
+
+// confirmEarly confirms the clock if a vote would confirm it as it is. It never moves it, so any goroutine may call it.
+func (c *clock) confirmEarly(opinions []time.Duration) {
+	shift, agreed := c.tally(opinions)
+	if agreed && shift.Abs() < time.Millisecond {
+		c.confirmed.Store(true)
+	}
+}
+
+// tally returns how far a vote would move the clock, and whether some peer would then agree with it.
+func (c *clock) tally(opinions []time.Duration) (shift time.Duration, agreed bool) {
 	if len(opinions) == 0 {
-		return 0
+		return 0, false
 	}
 	own := c.wallOpinion()
 	all := append(slices.Clone(opinions), own)
 	slices.Sort(all)
 	low, high := all[(len(all)-1)/2], all[len(all)/2]
-	shift := min(max(low, 0), high)
+	shift = min(max(low, 0), high)
 	if (own - shift).Abs() <= clockSlack {
 		shift = own // Of the clocks that agree, only this one is read without a round trip.
 	}
-	c.atOrigin.Add(int64(shift))
-	if slices.ContainsFunc(opinions, func(o time.Duration) bool { return (o - shift).Abs() <= clockSlack }) {
-		c.confirmed.Store(true)
-	}
-	return shift
+	return shift, slices.ContainsFunc(opinions, func(o time.Duration) bool { return (o - shift).Abs() <= clockSlack })
 }
 
 // check fails until the clock is confirmed. An answer would state as_of by it.
