@@ -139,3 +139,13 @@ func TestAnEngineThatIsBehindIsNotReadyWhileAnotherIsFresh(t *testing.T) {
 		})
 	}
 }
+
+func TestAHealthyClusterCallsNoGraphOutOfDate(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, _, _ := s.threeEngines()
+		r := lastHalfHour()
+		r.End, r.Origin = r.End+time.Hour.Milliseconds(), query.FromSummary
+		_, err := asker.engine.Queries.Query(s.ctx, r)
+		require.Equal(s.t, query.Unavailable, query.FailureOf(err))
+	})
+}

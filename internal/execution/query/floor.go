@@ -88,7 +88,7 @@ func (r *request) panel(generation uint64) panel {
 // findFloor returns the time before which the request must not be evaluated. Answers from the ignored origin do not count.
 func (r *request) findFloor(ignored Origin) int64 {
 	asked, lag := r.asked.last(), r.MaxLag.Milliseconds()
-	if r.Punctual && r.Origin != FromSummary {
+	if r.Punctual {
 		return asked
 	}
 	floor := min(r.Start, asked-lag)

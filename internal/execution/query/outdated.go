@@ -33,16 +33,19 @@ func (r Request) acceptsOutdated(failure error) bool {
 // answerOutdated answers a graph from summaries of any age, without the steps after their last. It returns nil if
 // they have none of its steps, or lack an earlier one. The refusal is why nothing fresh could be had.
 func (e *Answerer) answerOutdated(ctx context.Context, req Request, refusal error) *Answer {
-	req.MaxLag, req.Origin = anyLag, FromSummary
+	patient := req
+	patient.MaxLag, patient.Origin = anyLag, FromSummary
 	var r *request
-	err := e.withReader(ctx, req.kind, func(ctx context.Context, reader *rawReader) error {
-		r = e.newRequest(req, reader)
-		if err := r.trySummaries(ctx); err != nil {
+	err := e.withReader(ctx, patient.kind, func(ctx context.Context, reader *rawReader) error {
+		r = e.newRequest(patient, reader)
+		err := r.trySummaries(ctx)
+		if err != nil {
 			return err
 		}
 		return r.chargeText(ctx)
 	})
-	if err != nil {
+	// If the caller forbade raw and the summaries are fresh, nothing is down: the request wants steps that no summary has yet.
+	if err != nil || req.Origin == FromSummary && r.lag() <= req.MaxLag {
 		r.answer.Close()
 		return nil
 	}
@@ -55,4 +58,13 @@ func (e *Answerer) answerOutdated(ctx context.Context, req Request, refusal erro
 	a.Outdated = true
 	e.outdated.Inc()
 	return a
+}
+
+// lag returns how far a graph is behind its request's arrival: by as_of, or by the oldest step that it leaves out.
+func (r *request) lag() time.Duration {
+	oldest := r.answer.AsOf
+	if r.answer.EvaluatedAt < r.asked.last() {
+		oldest = min(oldest, r.answer.EvaluatedAt+r.Step)
+	}
+	return duration(r.arrival - oldest)
 }

@@ -13,7 +13,7 @@ const roundsStalledAfter = 25_000
 // lacksWritesForRuler reports whether the request is a ruler's, and an answer as of some moment may lack an earlier write.
 // Both times are cut to milliseconds, so a round of the same millisecond may have begun before the request.
 func (r *request) lacksWritesForRuler(asOf int64) bool {
-	return r.Punctual && r.Origin != FromSummary && asOf <= r.arrival
+	return r.Punctual && asOf <= r.arrival
 }
 
 // awaitRoundForRuler says why panes as of some moment will not do, and asks for the round that would.

@@ -54,7 +54,23 @@ func TestOnlyTheFirstRulesWaitForRoundsThatHaveStalled(t *testing.T) {
 		rule := Request{Query: rates, Start: 3_600_000, End: 3_600_000, Punctual: true}
 		require.Equal(t, []any{FromRaw, 3600, 12}, w.ask(3634, rule))
 		require.Equal(t, []any{FromRaw, 3600, 0}, w.ask(3646, rule))
-		rule.Origin = FromSummary
-		require.Equal(t, []any{FromSummary, 3600, 0}, w.ask(3646, rule))
 	})
+}
+
+// The result has the time asked for, so a ruler could not tell an earlier or staler value from the right one.
+func TestARulerThatForbidsRawIsRefusedRatherThanServedLate(t *testing.T) {
+	w := &onDemand{slowly: slowly{newTicking(t)}, asOf: 3_645_000}
+	w.answerer, w.clock = New(w, w, Limits{}, nil), 3_646_000
+	evaluate := func(at int64) error {
+		rule := Request{Query: rates, Start: at, End: at, Punctual: true, MaxLag: DefaultMaxLag, Origin: FromSummary}
+		answer, err := w.answerer.Query(t.Context(), rule)
+		if err == nil {
+			answer.Close()
+		}
+		return err
+	}
+	require.NoError(t, evaluate(3_600_000))
+	require.ErrorContains(t, evaluate(3_601_000), "on the grid")
+	w.asOf, w.stalled = 3_620_000, true
+	require.ErrorContains(t, evaluate(3_600_000), "reflects every write before it")
 }
