@@ -33,7 +33,8 @@ func (b *ballast) around(useReserve bool, write func() error) error {
 		return write()
 	}
 	if !useReserve {
-		if err := b.refill(); err != nil {
+		err := b.refill()
+		if err != nil {
 			return err
 		}
 		return write()
@@ -58,11 +59,13 @@ func (b *ballast) refill() error {
 	if b.whole {
 		return nil
 	}
-	if err := os.MkdirAll(b.dir, 0o700); err != nil {
+	err := os.MkdirAll(b.dir, 0o700)
+	if err != nil {
 		return err
 	}
 	for index := range ballastPieces {
-		if err := allocate(b.piece(index)); err != nil {
+		err := allocate(b.piece(index))
+		if err != nil {
 			return err
 		}
 	}
@@ -92,7 +95,8 @@ func (b *ballast) freePiece() (freed bool) {
 	defer b.mu.Unlock()
 	b.whole = false
 	for index := ballastPieces - 1; index >= 0; index-- {
-		if err := os.Remove(b.piece(index)); err == nil {
+		err := os.Remove(b.piece(index))
+		if err == nil {
 			return true
 		}
 	}

@@ -54,14 +54,16 @@ func openFolder(dir string, sync func(*os.File) error) (*Folder, error) {
 		return nil, err
 	}
 	f := &Folder{root: root, sync: sync, ballast: &ballast{dir: filepath.Join(root, ballastDir)}}
-	if err := f.makeDirs(filepath.Join(root, tempDir)); err != nil {
+	err = f.makeDirs(filepath.Join(root, tempDir))
+	if err != nil {
 		return nil, err
 	}
 	f.lock, _, err = fileutil.Flock(filepath.Join(root, lockFile))
 	if err != nil {
 		return nil, fmt.Errorf("cannot lock %s, which another process may be using: %w", root, err)
 	}
-	if err := f.tidyAfterCrash(); err != nil {
+	err = f.tidyAfterCrash()
+	if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
 	return f, nil
@@ -73,7 +75,8 @@ func VisitFolder(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.ReadDir(root); err != nil {
+	_, err = os.ReadDir(root)
+	if err != nil {
 		return nil, err
 	}
 	return &Folder{root: root, sync: (*os.File).Sync}, nil
@@ -85,11 +88,13 @@ func (f *Folder) tidyAfterCrash() error {
 		return err
 	}
 	for _, entry := range temporary {
-		if err := os.RemoveAll(filepath.Join(f.root, tempDir, entry.Name())); err != nil {
+		err := os.RemoveAll(filepath.Join(f.root, tempDir, entry.Name()))
+		if err != nil {
 			return err
 		}
 	}
-	if err := f.syncDir(filepath.Dir(f.root)); err != nil && !errors.Is(err, fs.ErrPermission) {
+	err = f.syncDir(filepath.Dir(f.root))
+	if err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	return f.syncTree(f.root)
@@ -131,7 +136,8 @@ func (f *Folder) Create(ctx context.Context, key string, body []byte) error {
 type nameFunc func(temporary, path string) error
 
 func (f *Folder) write(ctx context.Context, key string, body io.ReaderAt, size int64, giveName nameFunc) error {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return err
 	}
 	path, err := f.path(key)
@@ -144,7 +150,8 @@ func (f *Folder) write(ctx context.Context, key string, body io.ReaderAt, size i
 			return err
 		}
 		defer os.Remove(temporary.Name())
-		if err := f.fill(temporary, body, size); err != nil {
+		err = f.fill(temporary, body, size)
+		if err != nil {
 			return err
 		}
 		return f.publish(temporary.Name(), path, giveName)
@@ -183,7 +190,8 @@ func (f *Folder) publish(temporary, path string, giveName nameFunc) error {
 		return err
 	}
 	// A name that is taken is synced too, since the caller may find that the object is its own.
-	if err := f.syncDir(dir); err != nil {
+	err = f.syncDir(dir)
+	if err != nil {
 		f.unsynced.Store(true)
 		return err
 	}
@@ -195,17 +203,21 @@ func (f *Folder) publish(temporary, path string, giveName nameFunc) error {
 
 // makeDirs is os.MkdirAll, but each directory that it leaves is durable.
 func (f *Folder) makeDirs(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(dir)
+	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	if err := f.makeDirs(parent); err != nil {
+	err = f.makeDirs(parent)
+	if err != nil {
 		return err
 	}
-	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+	err = os.Mkdir(dir, 0o700)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if err := f.syncDir(parent); err != nil {
+	err = f.syncDir(parent)
+	if err != nil {
 		return errors.Join(err, os.Remove(dir))
 	}
 	return nil
@@ -232,7 +244,8 @@ func (f *Folder) syncTree(dir string) error {
 		if !entry.IsDir() || strings.HasPrefix(entry.Name(), ".") {
 			continue
 		}
-		if err := f.syncTree(filepath.Join(dir, entry.Name())); err != nil {
+		err := f.syncTree(filepath.Join(dir, entry.Name()))
+		if err != nil {
 			return err
 		}
 	}
@@ -241,7 +254,8 @@ func (f *Folder) syncTree(dir string) error {
 
 // Delete implements Bucket.
 func (f *Folder) Delete(ctx context.Context, keys ...string) error {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return err
 	}
 	dirs, err := f.unlink(keys)
@@ -267,13 +281,15 @@ func (f *Folder) unlink(keys []string) (dirs map[string]bool, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err = os.Remove(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		dirs[filepath.Dir(path)] = true
 	}
 	for dir := range dirs {
-		if err := f.syncDir(dir); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		err := f.syncDir(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 	}
@@ -286,7 +302,8 @@ func (f *Folder) removeEmpty(dirs map[string]bool) {
 	defer f.names.Unlock()
 	for dir := range dirs {
 		for ; dir != f.root && !f.closed; dir = filepath.Dir(dir) {
-			if err := os.Remove(dir); err != nil {
+			err := os.Remove(dir)
+			if err != nil {
 				break
 			}
 		}

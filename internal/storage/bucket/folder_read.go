@@ -16,7 +16,8 @@ import (
 
 // Get implements Bucket.
 func (f *Folder) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return nil, err
 	}
 	name, err := f.path(key)

@@ -155,7 +155,8 @@ func (l *Log) writeLoop(previous RecordID) {
 		b.time = began.UnixMilli()
 		object := b.seal()
 		previous = b.last()
-		if err := l.writeSegment(&b.segment, object); err != nil {
+		err := l.writeSegment(&b.segment, object)
+		if err != nil {
 			l.stop(err)
 			return
 		}

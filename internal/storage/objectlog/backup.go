@@ -55,7 +55,8 @@ func (mark *backupMark) info() BackupInfo {
 // Backup copies the store, running or not, to an empty bucket, and verifies each object on the way. If it fails, the
 // copy is no backup, and a second call keeps what the first has copied.
 func (s *Store) Backup(ctx context.Context, to bucket.Bucket, progress Progress) (BackupInfo, error) {
-	if err := checkBackupTarget(ctx, to); err != nil {
+	err := checkBackupTarget(ctx, to)
+	if err != nil {
 		return BackupInfo{}, err
 	}
 	mark := &backupMark{Store: s.descriptor, Began: time.Now().UnixMilli()}
@@ -66,7 +67,8 @@ func (s *Store) Backup(ctx context.Context, to bucket.Bucket, progress Progress)
 		}
 		mark.Logs = append(mark.Logs, saved)
 	}
-	if err := s.CheckUnchanged(ctx); err != nil {
+	err = s.CheckUnchanged(ctx)
+	if err != nil {
 		return BackupInfo{}, err
 	}
 	return mark.info(), create(ctx, to, backupKey, encode(backupMagic, mark))

@@ -248,7 +248,8 @@ func TestHalfARestoreNeverOpensAndCanBeRunAgain(t *testing.T) {
 				if len(place.Keys("stores/")) == 0 {
 					continue // It had not begun.
 				}
-				if _, err := objectlog.OpenOrCreate(t.Context(), place, oneLog); err != nil {
+				_, err = objectlog.OpenOrCreate(t.Context(), place, oneLog)
+				if err != nil {
 					require.ErrorContains(t, err, "has not finished")
 					refusals++
 					_, err = objectlog.Restore(t.Context(), backup, place, objectlog.RestoreOptions{})

@@ -40,7 +40,8 @@ func (l *Log) beatLoop() {
 func (l *Log) writeBeat(count uint64) {
 	ctx, cancel := context.WithTimeout(l.ctx, beatTimeout)
 	defer cancel()
-	if err := bucket.PutBytes(ctx, l.objects, beatKey(l.epoch), encode(beatMagic, count)); err != nil {
+	err := bucket.PutBytes(ctx, l.objects, beatKey(l.epoch), encode(beatMagic, count))
+	if err != nil {
 		l.noteTrouble(err)
 	}
 }

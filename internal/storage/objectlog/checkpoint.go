@@ -31,7 +31,8 @@ func (m *manifest) checkpoint() Checkpoint {
 // After an error the last checkpoint stays in force here, but a successor may load either.
 func (l *Log) Checkpoint(ctx context.Context, c Checkpoint) error {
 	return l.updateManifest(ctx, func(ctx context.Context, next *manifest) error {
-		if err := l.setCheckpoint(next, c); err != nil {
+		err := l.setCheckpoint(next, c)
+		if err != nil {
 			return err
 		}
 		return l.compactHistory(ctx, next)
@@ -67,20 +68,24 @@ func (l *Log) setCheckpoint(next *manifest, c Checkpoint) error {
 func (l *Log) updateManifest(ctx context.Context, change func(context.Context, *manifest) error) error {
 	ctx, cancel := l.whileOpen(ctx)
 	defer cancel()
-	if err := l.manifestGate.Enter(ctx); err != nil {
+	err := l.manifestGate.Enter(ctx)
+	if err != nil {
 		return context.Cause(ctx)
 	}
 	defer l.manifestGate.Leave()
-	if err := l.Err(); err != nil {
+	err = l.Err()
+	if err != nil {
 		return err
 	}
 	next := l.draftManifest()
 	if change != nil {
-		if err := change(ctx, next); err != nil {
+		err := change(ctx, next)
+		if err != nil {
 			return err
 		}
 	}
-	if err := l.commitManifest(ctx, next); err != nil {
+	err = l.commitManifest(ctx, next)
+	if err != nil {
 		return err
 	}
 	l.sweepWanted.Send()
@@ -114,7 +119,8 @@ func (l *Log) commitManifest(ctx context.Context, next *manifest) error {
 	if err != nil {
 		return err
 	}
-	if err := l.barrier(ctx); err != nil {
+	err = l.barrier(ctx)
+	if err != nil {
 		return err
 	}
 	l.manifestInDoubt = false

@@ -87,7 +87,8 @@ func newestEpoch(ctx context.Context, objects bucket.Bucket) (newest uint64, err
 
 // Peek returns a log's status. It costs one listing and two reads.
 func (s *Store) Peek(ctx context.Context, log int) (Status, error) {
-	if err := s.checkLogNumber(log); err != nil {
+	err := s.checkLogNumber(log)
+	if err != nil {
 		return Status{}, err
 	}
 	objects := s.logBucket(log)
@@ -132,7 +133,8 @@ type claimed struct {
 func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 	objects := s.logBucket(c.Log)
 	// A claim is never deleted, so spend none on a log that cannot open.
-	if _, err := newestManifest(ctx, objects); err != nil {
+	_, err := newestManifest(ctx, objects)
+	if err != nil {
 		return nil, err
 	}
 	previous, err := readClaim(ctx, objects, c.After)

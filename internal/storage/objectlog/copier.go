@@ -42,7 +42,8 @@ func (c *copier) store(key string, object []byte) {
 // copy copies an object of any size by way of a temporary file, unless a whole copy is there.
 func (c *copier) copy(f file) {
 	c.start(f, func(ctx context.Context) error {
-		if err := readVerified(ctx, c.to, f, io.Discard); !errors.Is(err, ErrDamaged) {
+		err := readVerified(ctx, c.to, f, io.Discard)
+		if !errors.Is(err, ErrDamaged) {
 			return err
 		}
 		spool, err := os.CreateTemp("", "terrace-copy-")
@@ -50,10 +51,12 @@ func (c *copier) copy(f file) {
 			return err
 		}
 		defer spool.Close()
-		if err := os.Remove(spool.Name()); err != nil {
+		err = os.Remove(spool.Name())
+		if err != nil {
 			return err
 		}
-		if err := readVerified(ctx, c.from, f, spool); err != nil {
+		err = readVerified(ctx, c.from, f, spool)
+		if err != nil {
 			return err
 		}
 		return c.to.Put(ctx, f.Key, spool, f.Size)
@@ -63,7 +66,8 @@ func (c *copier) copy(f file) {
 func (c *copier) start(f file, attempt func(context.Context) error) {
 	c.files = append(c.files, f)
 	c.group.Go(func() error {
-		if err := retrySized(c.ctx, f.Size, attempt); err != nil {
+		err := retrySized(c.ctx, f.Size, attempt)
+		if err != nil {
 			return err
 		}
 		if c.progress != nil {

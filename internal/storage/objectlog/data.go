@@ -108,7 +108,8 @@ func (d dataBucket) write(key string, body io.Reader, store func() error) error 
 	if err != nil {
 		return err
 	}
-	if err := store(); err != nil {
+	err = store()
+	if err != nil {
 		return err
 	}
 	return d.log.withOpenFolder(folder+"/", func(u *upload) error {
@@ -118,7 +119,8 @@ func (d dataBucket) write(key string, body io.Reader, store func() error) error 
 }
 
 func (l *Log) withOpenFolder(folder string, use func(*upload) error) error {
-	if err := l.Err(); err != nil {
+	err := l.Err()
+	if err != nil {
 		return err
 	}
 	l.mu.Lock()

@@ -77,7 +77,8 @@ func decode[T any](kind magic, object []byte) (*T, error) {
 		return nil, err
 	}
 	value := new(T)
-	if err := wire.Decoder.Unmarshal(body, value); err != nil {
+	err = wire.Decoder.Unmarshal(body, value)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return value, nil

@@ -37,7 +37,8 @@ type Head struct {
 // any owner acknowledged before the call. Concurrent callers share one look at the bucket. It waits for no write.
 func (l *Log) Head(ctx context.Context) (Head, error) {
 	l.Beat()
-	if err := l.barrier(ctx); err != nil {
+	err := l.barrier(ctx)
+	if err != nil {
 		return Head{}, err
 	}
 	return l.Applied(), nil
@@ -93,12 +94,14 @@ func (l *Log) fenceLoop() {
 		if withOwnClaim {
 			ownClaimSeen = time.Now()
 		}
-		if err := l.passFence(withOwnClaim); err != nil {
+		err := l.passFence(withOwnClaim)
+		if err != nil {
 			l.stop(err)
 			return
 		}
 		for _, b := range current.batches {
-			if err := l.apply(&b.segment); err != nil {
+			err := l.apply(&b.segment)
+			if err != nil {
 				l.stop(err)
 				return
 			}
@@ -185,7 +188,8 @@ func (l *Log) apply(s *segment) error {
 		if id.Seq <= applied {
 			continue
 		}
-		if err := l.applyEntry(id, e); err != nil {
+		err := l.applyEntry(id, e)
+		if err != nil {
 			return fmt.Errorf("applying record %d: %w", id.Seq, err)
 		}
 	}

@@ -192,7 +192,8 @@ func (l *Log) reportGap(g Gap) {
 // applyGap may meet a gap that the manifest has already, since that holds the gaps up to its head.
 func (l *Log) applyGap(id RecordID, data []byte) error {
 	var gap storedGap
-	if err := wire.Decoder.Unmarshal(data, &gap); err != nil {
+	err := wire.Decoder.Unmarshal(data, &gap)
+	if err != nil {
 		return err
 	}
 	l.mu.Lock()
@@ -241,7 +242,8 @@ func (l *Log) findGap(id string) (storedGap, error) {
 
 // ClearGap takes a gap out of the log's heads, for good. Clearing it again is harmless.
 func (l *Log) ClearGap(ctx context.Context, id string) error {
-	if err := l.barrier(ctx); err != nil {
+	err := l.barrier(ctx)
+	if err != nil {
 		return err
 	}
 	gap, err := l.findGap(id)

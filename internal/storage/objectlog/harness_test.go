@@ -97,7 +97,8 @@ func (o *owner) cutAt(ctx context.Context, items []item) error {
 	folder, done := o.NewFolder()
 	defer done()
 	key := folder + "items"
-	if err := bucket.PutBytes(ctx, o.Data(), key, content); err != nil {
+	err = bucket.PutBytes(ctx, o.Data(), key, content)
+	if err != nil {
 		return err
 	}
 	return o.Checkpoint(ctx, objectlog.Checkpoint{Through: items[len(items)-1].ID.Seq, State: []byte(key), Folders: []string{folder}})

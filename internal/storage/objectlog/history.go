@@ -60,7 +60,8 @@ func newPageCache() pageCache {
 // no look at the fence, so a deposed owner confirms them too. For one that is Lacking, a gap is durable first.
 func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, error) {
 	l.Beat()
-	if err := l.Err(); err != nil {
+	err := l.Err()
+	if err != nil {
 		return nil, err
 	}
 	verdicts, err := l.judgeAll(ctx, positions)
@@ -68,7 +69,8 @@ func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, erro
 		return verdicts, err
 	}
 	// The position may be a successor's, or that of a record which is being applied.
-	if err := l.barrier(ctx); err != nil {
+	err = l.barrier(ctx)
+	if err != nil {
 		return nil, err
 	}
 	verdicts, err = l.judgeAll(ctx, positions)
@@ -79,7 +81,8 @@ func (l *Log) Check(ctx context.Context, positions ...Position) ([]Verdict, erro
 		if verdict != Lacking {
 			continue
 		}
-		if err := l.recordLoss(ctx, positions[i].RecordID); err != nil {
+		err := l.recordLoss(ctx, positions[i].RecordID)
+		if err != nil {
 			return nil, err
 		}
 	}

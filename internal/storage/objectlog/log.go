@@ -110,10 +110,12 @@ func (s *Store) Take(ctx context.Context, claim Claim, machine Machine, options 
 }
 
 func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options Options) (*Log, error) {
-	if err := s.checkLogNumber(claim.Log); err != nil {
+	err := s.checkLogNumber(claim.Log)
+	if err != nil {
 		return nil, err
 	}
-	if err := s.CheckUnchanged(ctx); err != nil {
+	err = s.CheckUnchanged(ctx)
+	if err != nil {
 		return nil, err
 	}
 	won, err := s.claim(ctx, claim)
@@ -149,7 +151,8 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 		l.workers.Go(l.beatLoop)
 	}
 	l.workers.Go(l.fenceLoop)
-	if err := l.recover(ctx, won); err != nil {
+	err = l.recover(ctx, won)
+	if err != nil {
 		l.Close()
 		return nil, err
 	}
@@ -164,7 +167,8 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 
 // recover brings the machine to the end of the log, and fixes that end in the epoch's first manifest.
 func (l *Log) recover(ctx context.Context, won *claimed) error {
-	if err := l.machine.Load(ctx, won.manifest.checkpoint(), l.Data()); err != nil {
+	err := l.machine.Load(ctx, won.manifest.checkpoint(), l.Data())
+	if err != nil {
 		return err
 	}
 	replayed, err := replay(ctx, l.objects, won.manifest, won.segments, func(f fetched) error { return l.apply(f.segment) })
@@ -181,7 +185,8 @@ func (l *Log) recover(ctx context.Context, won *claimed) error {
 	ended.Head = replayed.last
 	ended.Gaps = l.gaps
 	first := ended.nextEpoch(l.epoch, gap)
-	if err := l.commitManifest(ctx, first); err != nil {
+	err = l.commitManifest(ctx, first)
+	if err != nil {
 		return err
 	}
 	if gap != nil {
@@ -218,16 +223,18 @@ func (l *Log) Close() {
 // zero, is only shown to other nodes. The Log is closed even if this fails.
 func (l *Log) Release(ctx context.Context, successor Owner) error {
 	defer l.Close()
-	if err := l.drain(ctx); err != nil && !errors.Is(err, bucket.ErrFull) {
+	err := l.drain(ctx)
+	if err != nil && !errors.Is(err, bucket.ErrFull) {
 		return err
 	}
 	// With the head in a manifest, the next owner notices the loss of even the last segment.
-	if err := l.updateManifest(ctx, nil); err != nil {
+	err = l.updateManifest(ctx, nil)
+	if err != nil {
 		return err
 	}
 	l.Close()
 	released := claimObject{Nonce: randomUint64(), Released: true, Successor: successor, Time: time.Now().UnixMilli()}
-	err := create(bucket.WithReserve(ctx), l.objects, claimKey(l.epoch+1), encode(claimMagic, released))
+	err = create(bucket.WithReserve(ctx), l.objects, claimKey(l.epoch+1), encode(claimMagic, released))
 	if errors.Is(err, bucket.ErrExists) {
 		return ErrDeposed
 	}

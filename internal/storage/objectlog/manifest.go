@@ -105,7 +105,8 @@ func (m *manifest) startSegment(start epochStart) *segment {
 func (m *manifest) write(ctx context.Context, objects bucket.Bucket) error {
 	object := encode(manifestMagic, m)
 	// What a manifest replaces is soon deleted, so it must be known to be readable.
-	if _, err := decodeManifest(object, m.Name); err != nil {
+	_, err := decodeManifest(object, m.Name)
+	if err != nil {
 		return fmt.Errorf("the manifest would be unreadable: %w", err)
 	}
 	var group errgroup.Group

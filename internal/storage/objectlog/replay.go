@@ -83,7 +83,8 @@ type replayer struct {
 // replay visits the log's segments, up to the first that is missing or damaged. It fails only if it cannot tell.
 func replay(ctx context.Context, objects bucket.Bucket, m *manifest, listed segmentKeys, visit func(fetched) error) (*replayer, error) {
 	r := &replayer{manifest: m, visit: visit, last: m.Base, stranded: listed.filter(m.hasSegment)}
-	if err := r.visitEpochStarts(); err != nil {
+	err := r.visitEpochStarts()
+	if err != nil {
 		return nil, err
 	}
 	for next := range fetchSegments(ctx, objects, r.stranded) {
@@ -94,12 +95,14 @@ func replay(ctx context.Context, objects bucket.Bucket, m *manifest, listed segm
 		if r.breach != "" {
 			break
 		}
-		if err := visit(next); err != nil {
+		err := visit(next)
+		if err != nil {
 			return nil, err
 		}
 		r.last = next.segment.last()
 		r.stranded = r.stranded[1:]
-		if err := r.visitEpochStarts(); err != nil {
+		err = r.visitEpochStarts()
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -137,7 +140,8 @@ func (r *replayer) visitEpochStarts() error {
 		if start.ID.Seq != r.last.Seq+1 {
 			break
 		}
-		if err := r.visit(fetched{segment: r.manifest.startSegment(start)}); err != nil {
+		err := r.visit(fetched{segment: r.manifest.startSegment(start)})
+		if err != nil {
 			return err
 		}
 		r.last = start.ID

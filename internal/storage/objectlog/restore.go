@@ -42,7 +42,8 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 	if err != nil {
 		return RestoreInfo{}, err
 	}
-	if err := checkBucket(ctx, to); err != nil {
+	err = checkBucket(ctx, to)
+	if err != nil {
 		return RestoreInfo{}, err
 	}
 	d := newDescriptor(mark.Store.Settings)
@@ -52,23 +53,28 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 	store := newStore(to, d)
 
 	// This keeps a node that finds no store from making an empty one.
-	if err := create(ctx, to, restoringKey, nil); err != nil {
+	err = create(ctx, to, restoringKey, nil)
+	if err != nil {
 		return RestoreInfo{}, err
 	}
-	if err := store.copyFrom(ctx, backup, mark, options.Progress); err != nil {
+	err = store.copyFrom(ctx, backup, mark, options.Progress)
+	if err != nil {
 		tidy(ctx, to, d.Prefix)
 		return RestoreInfo{}, err
 	}
 	if options.Replace {
 		// From here on the former owners acknowledge nothing, so the gaps cover all that they did.
-		if err := retry(ctx, func(ctx context.Context) error { return to.Delete(ctx, storeKey) }); err != nil {
+		err := retry(ctx, func(ctx context.Context) error { return to.Delete(ctx, storeKey) })
+		if err != nil {
 			return RestoreInfo{}, err
 		}
 	}
-	if err := store.beginRestoredLogs(ctx, mark); err != nil {
+	err = store.beginRestoredLogs(ctx, mark)
+	if err != nil {
 		return RestoreInfo{}, err
 	}
-	if err := store.publish(ctx); err != nil {
+	err = store.publish(ctx)
+	if err != nil {
 		return RestoreInfo{}, err
 	}
 	_ = to.Delete(ctx, restoringKey) // It means nothing beside a store.
@@ -141,7 +147,8 @@ func (s *Store) copyFrom(ctx context.Context, backup bucket.Bucket, mark *backup
 		for _, f := range saved.Files {
 			copier.copy(f)
 		}
-		if _, err := copier.wait(); err != nil {
+		_, err := copier.wait()
+		if err != nil {
 			return fmt.Errorf("copying log %s of the backup: %w", logName(log), err)
 		}
 	}
@@ -153,7 +160,8 @@ func (s *Store) beginRestoredLogs(ctx context.Context, mark *backupMark) error {
 	for i, saved := range mark.Logs {
 		log, m := Catalog+i, saved.Manifest
 		gap := newGap(log, Restored, detail, m.Head.Time)
-		if err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap)); err != nil {
+		err := s.beginLog(ctx, log, m.nextEpoch(m.Name.Epoch+1, gap))
+		if err != nil {
 			return err
 		}
 	}

@@ -87,7 +87,8 @@ func Open(ctx context.Context, b bucket.Bucket) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the object %q, of which %s*/ has a copy: %w", storeKey, storesDir, err)
 	}
-	if err := d.Settings.validate(); err != nil {
+	err = d.Settings.validate()
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return &Store{root: b, descriptor: *d, object: object}, nil
@@ -109,13 +110,16 @@ func OpenOrCreate(ctx context.Context, b bucket.Bucket, settings Settings) (*Sto
 }
 
 func createStore(ctx context.Context, b bucket.Bucket, settings Settings) error {
-	if err := settings.validate(); err != nil {
+	err := settings.validate()
+	if err != nil {
 		return err
 	}
-	if err := checkUnused(ctx, b); err != nil {
+	err = checkUnused(ctx, b)
+	if err != nil {
 		return err
 	}
-	if err := checkBucket(ctx, b); err != nil {
+	err = checkBucket(ctx, b)
+	if err != nil {
 		return err
 	}
 	store := newStore(b, newDescriptor(settings))
@@ -127,10 +131,11 @@ func createStore(ctx context.Context, b bucket.Bucket, settings Settings) error 
 			return store.beginLog(groupCtx, log, first)
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err = group.Wait()
+	if err != nil {
 		return err
 	}
-	err := store.publish(ctx)
+	err = store.publish(ctx)
 	if errors.Is(err, bucket.ErrExists) {
 		// Another node was first, so nothing will ever read this prefix.
 		return deleteAll(ctx, b, store.descriptor.Prefix)
@@ -187,7 +192,8 @@ func checkUnused(ctx context.Context, b bucket.Bucket) error {
 // beginLog writes a log's first manifest under a new prefix, and a claim that leaves the log free.
 func (s *Store) beginLog(ctx context.Context, log int, m *manifest) error {
 	objects := s.logBucket(log)
-	if err := m.write(ctx, objects); err != nil {
+	err := m.write(ctx, objects)
+	if err != nil {
 		return err
 	}
 	return create(ctx, objects, claimKey(m.Name.Epoch), encode(claimMagic, claimObject{Released: true}))
@@ -195,7 +201,8 @@ func (s *Store) beginLog(ctx context.Context, log int, m *manifest) error {
 
 // publish writes the object `store`, which makes the logs under its prefix the store. A copy stays with them.
 func (s *Store) publish(ctx context.Context) error {
-	if err := create(ctx, s.root, s.descriptor.Prefix+storeKey, s.object); err != nil {
+	err := create(ctx, s.root, s.descriptor.Prefix+storeKey, s.object)
+	if err != nil {
 		return err
 	}
 	return create(ctx, s.root, storeKey, s.object)

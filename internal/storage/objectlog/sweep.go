@@ -45,7 +45,8 @@ func (s *sightings) update(keys []string, age time.Duration) (old []string) {
 func (l *Log) sweepLoop() {
 	interval := min(sweepInterval, max(l.options.DeleteAfter, time.Second))
 	for {
-		if err := l.Sweep(l.ctx); err != nil && l.Err() == nil {
+		err := l.Sweep(l.ctx)
+		if err != nil && l.Err() == nil {
 			l.options.Logger.Warn("Could not delete old objects. Trying again later.", "err", err)
 		}
 		if !await.SleepUnless(l.ctx, interval, l.sweepWanted) {
@@ -56,11 +57,13 @@ func (l *Log) sweepLoop() {
 
 // Sweep deletes the objects that the log no longer needs. The Log calls it after each checkpoint, and every minute.
 func (l *Log) Sweep(ctx context.Context) error {
-	if err := l.sweeper.gate.Enter(ctx); err != nil {
+	err := l.sweeper.gate.Enter(ctx)
+	if err != nil {
 		return err
 	}
 	defer l.sweeper.gate.Leave()
-	if err := l.Err(); err != nil {
+	err = l.Err()
+	if err != nil {
 		return err
 	}
 
@@ -126,12 +129,14 @@ type needs struct {
 
 // settledNeeds returns the log's needs at a moment when no successor can load an earlier manifest, or one that failed.
 func (l *Log) settledNeeds(ctx context.Context) (needs, error) {
-	if err := l.manifestGate.Enter(ctx); err != nil {
+	err := l.manifestGate.Enter(ctx)
+	if err != nil {
 		return needs{}, err
 	}
 	defer l.manifestGate.Leave()
 	if l.manifestInDoubt || l.hasUnsavedGap() {
-		if err := l.commitManifest(ctx, l.draftManifest()); err != nil {
+		err := l.commitManifest(ctx, l.draftManifest())
+		if err != nil {
 			return needs{}, err
 		}
 	}

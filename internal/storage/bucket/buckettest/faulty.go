@@ -172,7 +172,8 @@ func (f *Faulty) faultOf(request Request) Fault {
 
 // send puts a request through its fault. The function deliver makes the call on the inner bucket.
 func (f *Faulty) send(ctx context.Context, fault Fault, deliver func(context.Context) error) error {
-	if err := f.travel(ctx, fault.Before); err != nil {
+	err := f.travel(ctx, fault.Before)
+	if err != nil {
 		return err
 	}
 	if fault.Err != nil {
@@ -185,17 +186,18 @@ func (f *Faulty) send(ctx context.Context, fault Fault, deliver func(context.Con
 		})
 		return ErrInjected
 	}
-	err := deliver(ctx)
+	reply := deliver(ctx)
 	if fault.Repeat {
-		err = deliver(ctx)
+		reply = deliver(ctx)
 	}
-	if err := f.travel(ctx, fault.After); err != nil {
+	err = f.travel(ctx, fault.After)
+	if err != nil {
 		return err
 	}
 	if fault.LoseReply {
 		return ErrInjected
 	}
-	return err
+	return reply
 }
 
 // travel waits for a delay, and then for the end of any pause.
@@ -282,7 +284,8 @@ func (f *Faulty) smearedList(ctx context.Context, prefix string, smear time.Dura
 	if err != nil || smear == 0 {
 		return first, err
 	}
-	if err := f.travel(ctx, smear); err != nil {
+	err = f.travel(ctx, smear)
+	if err != nil {
 		return nil, err
 	}
 	second, err := bucket.ListAll(ctx, f.inner, prefix)

@@ -29,7 +29,8 @@ func NewMemory() *Memory {
 
 // Put implements bucket.Bucket.
 func (m *Memory) Put(ctx context.Context, key string, body io.ReaderAt, size int64) error {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return err
 	}
 	data, err := readBody(body, size)
@@ -50,7 +51,8 @@ func readBody(body io.ReaderAt, size int64) ([]byte, error) {
 
 // Create implements bucket.Bucket.
 func (m *Memory) Create(ctx context.Context, key string, body []byte) error {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return err
 	}
 	m.mu.Lock()
@@ -64,7 +66,8 @@ func (m *Memory) Create(ctx context.Context, key string, body []byte) error {
 
 // Get implements bucket.Bucket.
 func (m *Memory) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return nil, err
 	}
 	m.mu.Lock()
@@ -86,7 +89,8 @@ func (m *Memory) Get(ctx context.Context, key string, offset, length int64) (io.
 // List implements bucket.Bucket.
 func (m *Memory) List(ctx context.Context, prefix, after string) iter.Seq2[bucket.Object, error] {
 	return func(yield func(bucket.Object, error) bool) {
-		if err := ctx.Err(); err != nil {
+		err := ctx.Err()
+		if err != nil {
 			yield(bucket.Object{}, err)
 			return
 		}
@@ -113,7 +117,8 @@ func (m *Memory) list(prefix string) []bucket.Object {
 
 // Delete implements bucket.Bucket.
 func (m *Memory) Delete(ctx context.Context, keys ...string) error {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return err
 	}
 	m.Lose(keys...)

@@ -50,7 +50,8 @@ func newServer(t testing.TB, address string, env ...string) *Server {
 	t.Cleanup(func() {
 		for name := range s.processes {
 			s.Kill(name)
-			if output, _ := os.ReadFile(s.path(name + ".out")); t.Failed() {
+			output, _ := os.ReadFile(s.path(name + ".out"))
+			if t.Failed() {
 				t.Logf("The end of %s's output:\n%s", name, output[max(0, len(output)-1000):])
 			}
 		}

@@ -40,7 +40,8 @@ type credentialsFile string
 
 func (path credentialsFile) Retrieve(ctx context.Context) (aws.Credentials, error) {
 	// The SDK takes a file that it cannot read for an empty one.
-	if _, err := os.ReadFile(string(path)); err != nil {
+	_, err := os.ReadFile(string(path))
+	if err != nil {
 		return aws.Credentials{}, err
 	}
 	profile, err := config.LoadSharedConfigProfile(ctx, "default", func(o *config.LoadSharedConfigOptions) {

@@ -58,7 +58,8 @@ func (b *Bucket) putWhole(ctx context.Context, key string, body *io.SectionReade
 
 func contentMD5(body *io.SectionReader) (string, error) {
 	hash := md5.New()
-	if _, err := io.CopyN(hash, io.NewSectionReader(body, 0, body.Size()), body.Size()); err != nil {
+	_, err := io.CopyN(hash, io.NewSectionReader(body, 0, body.Size()), body.Size())
+	if err != nil {
 		return "", err
 	}
 	return base64.StdEncoding.EncodeToString(hash.Sum(nil)), nil
@@ -70,7 +71,8 @@ func (b *Bucket) putParts(ctx context.Context, key string, body io.ReaderAt, siz
 		return err
 	}
 	u := upload{Bucket: b, key: &key, id: created.UploadId}
-	if err := u.send(ctx, body, size); err != nil {
+	err = u.send(ctx, body, size)
+	if err != nil {
 		u.abort(ctx)
 		return err
 	}
@@ -95,10 +97,11 @@ func (u upload) send(ctx context.Context, body io.ReaderAt, size int64) error {
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err != nil {
 		return err
 	}
-	_, err := u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+	_, err = u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket:          u.name,
 		Key:             u.key,
 		UploadId:        u.id,
@@ -108,7 +111,8 @@ func (u upload) send(ctx context.Context, body io.ReaderAt, size int64) error {
 }
 
 func (u upload) sendPart(ctx context.Context, number int32, body *io.SectionReader) (types.CompletedPart, error) {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return types.CompletedPart{}, err
 	}
 	digest, err := contentMD5(body)
