@@ -40,7 +40,7 @@ func (c backupCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
 	fmt.Printf("Backed up store %s: %s.\n", info.Store, describeBackup(info))
-	return nil
+	return reportDamage("backup", info)
 }
 
 type restoreCommand struct {
@@ -71,10 +71,22 @@ func (c restoreCommand) Run(ctx context.Context) error {
 	}
 	fmt.Printf("Restored as store %s: %s.\n", info.Store, describeBackup(info.Backup))
 	fmt.Println("Each log now has a gap for what came later.")
-	if info.Replaced != "" {
-		fmt.Printf("The former store's objects are still under %s. Delete them once you no longer need them.\n", info.Replaced)
+	for _, prefix := range info.Unused {
+		fmt.Printf("%s holds a former store, or an unfinished restore. Delete it once you no longer need it.\n", prefix)
 	}
-	return nil
+	return reportDamage("restore", info.Backup)
+}
+
+// reportDamage fails a command that has done all it can, so that a nightly job does not hide the damage.
+func reportDamage(job string, info objectlog.BackupInfo) error {
+	if len(info.Damaged) == 0 {
+		return nil
+	}
+	for _, key := range info.Damaged {
+		fmt.Printf("Missing or damaged: %q\n", key)
+	}
+	return fmt.Errorf("the %s is finished and can be used, but the store had already lost or damaged %s",
+		job, english.Plural(len(info.Damaged), "object", ""))
 }
 
 func describeBackup(info objectlog.BackupInfo) string {

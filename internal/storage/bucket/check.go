@@ -40,6 +40,9 @@ func Check(ctx context.Context, b Bucket) error {
 	if len(winners) > 1 {
 		return fmt.Errorf("%w: it ignores If-None-Match, and let %d writers create one key", ErrUnfit, len(winners))
 	}
+	if last == nil {
+		return fmt.Errorf("trying a conditional write (If-None-Match: *), of which none was refused: %w", errors.Join(results...))
+	}
 
 	content, err := ReadAll(ctx, b, key)
 	if errors.Is(err, ErrNotFound) {

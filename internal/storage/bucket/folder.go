@@ -18,11 +18,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 )
 
-// A folder's own files begin with a dot, which no key does.
+// A folder's own files begin with a dot, which no key does. Opening a folder empties tempDir, so the names must be ones
+// that no directory has that a user gives by mistake.
 const (
-	lockFile   = ".lock"
-	tempDir    = ".tmp"
-	ballastDir = ".ballast"
+	lockFile   = ".terrace-lock"
+	tempDir    = ".terrace-tmp"
+	ballastDir = ".terrace-ballast"
 )
 
 // Folder is a Bucket in a local directory, with one file for each object.

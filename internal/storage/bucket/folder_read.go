@@ -85,7 +85,8 @@ func (f *Folder) walk(dir, prefix string) ([]Object, error) {
 	var objects []Object
 	for _, entry := range entries {
 		key := dir + entry.Name()
-		if strings.HasPrefix(entry.Name(), ".") || !strings.HasPrefix(key, prefix) {
+		hidden := strings.HasPrefix(entry.Name(), ".") || key == "lost+found" // Only root may read that.
+		if hidden || !strings.HasPrefix(key, prefix) {
 			continue
 		}
 		if entry.IsDir() {

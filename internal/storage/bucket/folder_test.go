@@ -58,9 +58,21 @@ func TestFolderLeavesNothingBehind(t *testing.T) {
 	require.NoError(t, folder.Delete(t.Context(), "a/b/c"))
 	assert.NoDirExists(t, filepath.Join(dir, "a"))
 
-	halfWritten := filepath.Join(dir, ".tmp", "123")
+	halfWritten := filepath.Join(dir, ".terrace-tmp", "123")
 	require.NoError(t, os.WriteFile(halfWritten, nil, 0o600))
 	require.NoError(t, folder.Close())
 	openFolder(t, dir)
 	assert.NoFileExists(t, halfWritten)
+}
+
+func TestFolderLeavesOtherFilesAlone(t *testing.T) {
+	home := t.TempDir()
+	for _, name := range []string{".tmp", "lost+found"} {
+		require.NoError(t, os.Mkdir(filepath.Join(home, name), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(home, name, "notes"), nil, 0o600))
+	}
+	listed, err := bucket.ListAll(t.Context(), openFolder(t, home), "")
+	require.NoError(t, err)
+	assert.Empty(t, listed)
+	assert.FileExists(t, filepath.Join(home, ".tmp", "notes"))
 }

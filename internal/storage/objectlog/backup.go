@@ -1,6 +1,7 @@
 package objectlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,12 +21,14 @@ type backupMark struct {
 	Store descriptor `cbor:"1,keyasint"`
 	Began int64      `cbor:"2,keyasint"`
 	Logs  []savedLog `cbor:"3,keyasint"` // The catalog first.
+	Nonce uint64     `cbor:"4,keyasint"`
 }
 
 // savedLog is one log of a backup. Its manifest's Head is the last record that the backup has.
 type savedLog struct {
 	Manifest manifest `cbor:"1,keyasint"`
 	Files    []file   `cbor:"2,keyasint"`
+	Damaged  []string `cbor:"3,keyasint"` // The keys of the Machine's objects that were missing or damaged in the store.
 }
 
 func (mark *backupMark) logBucket(backup bucket.Bucket, log int) bucket.Bucket {
@@ -39,11 +42,16 @@ type BackupInfo struct {
 	Began   time.Time
 	Objects int
 	Bytes   int64
+	// Damaged is the keys of the Machine's objects that were missing or damaged in the store. They are so in the backup too.
+	Damaged []string
 }
 
 func (mark *backupMark) info() BackupInfo {
 	info := BackupInfo{Store: mark.Store.ID, Began: time.UnixMilli(mark.Began)}
-	for _, log := range mark.Logs {
+	for i, log := range mark.Logs {
+		for _, key := range log.Damaged {
+			info.Damaged = append(info.Damaged, mark.Store.Prefix+logDir(Catalog+i)+key)
+		}
 		info.Objects += len(log.Files)
 		for _, f := range log.Files {
 			info.Bytes += f.Size
@@ -59,7 +67,7 @@ func (s *Store) Backup(ctx context.Context, to bucket.Bucket, progress Progress)
 	if err != nil {
 		return BackupInfo{}, err
 	}
-	mark := &backupMark{Store: s.descriptor, Began: time.Now().UnixMilli()}
+	mark := &backupMark{Store: s.descriptor, Began: time.Now().UnixMilli(), Nonce: randomUint64()}
 	for log := Catalog; log < s.descriptor.Settings.Logs; log++ {
 		saved, err := backUpLog(ctx, s.logBucket(log), mark.logBucket(to, log), progress)
 		if err != nil {
@@ -79,6 +87,9 @@ func checkBackupTarget(ctx context.Context, to bucket.Bucket) error {
 		if err != nil {
 			return err
 		}
+		if object.Key == backupKey {
+			return errors.New("a backup needs an empty place, and this one has a finished backup")
+		}
 		if !strings.HasPrefix(object.Key, copiesDir) {
 			return fmt.Errorf("a backup needs an empty place, and this one has %q", object.Key)
 		}
@@ -96,12 +107,30 @@ func backUpLog(ctx context.Context, from, to bucket.Bucket, progress Progress) (
 	}
 	copier := newCopier(ctx, from, to, progress)
 	head, err := queueLog(copier, m, segments)
-	files, copyErr := copier.wait()
-	if copyErr != nil {
-		return savedLog{}, copyErr
+	err = cmp.Or(copier.wait(), err)
+	if err != nil {
+		return savedLog{}, err
 	}
 	m.Head = head
-	return savedLog{Manifest: *m, Files: files}, err
+	return savedLog{Manifest: *m, Files: copier.files, Damaged: copier.damaged}, checkStillNamed(ctx, from, copier.damaged)
+}
+
+// checkStillNamed tells objects that the store has lost from those that an owner deleted because no pin held it back.
+func checkStillNamed(ctx context.Context, objects bucket.Bucket, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	m, err := newestManifest(ctx, objects, nil)
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		_, folder, _ := parseKey(key)
+		if !m.hasFolder(folder) {
+			return fmt.Errorf("%s was replaced before it could be copied: try again", key)
+		}
+	}
+	return nil
 }
 
 // queueLog gives a copier all the objects of a log, and returns the log's last record.
@@ -132,7 +161,7 @@ func queueLog(c *copier, m *manifest, segments segmentKeys) (RecordID, error) {
 	for folder, files := range m.Folders {
 		for _, f := range files {
 			f.Key = dataDir + folder + f.Key
-			c.copy(f)
+			c.copyAsFound(f)
 		}
 	}
 	return replayed.last, nil
@@ -142,7 +171,7 @@ func queueLog(c *copier, m *manifest, segments segmentKeys) (RecordID, error) {
 // that it needs had been trimmed, which would have passed for the end of the log.
 func listUnderOneManifest(ctx context.Context, objects bucket.Bucket) (*manifest, segmentKeys, error) {
 	for range 20 {
-		m, err := newestManifest(ctx, objects)
+		m, err := newestManifest(ctx, objects, nil)
 		if err != nil {
 			return nil, nil, err
 		}

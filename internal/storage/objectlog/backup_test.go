@@ -3,6 +3,7 @@ package objectlog_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -65,7 +66,8 @@ func TestARestoreFencesARunningOwnerAndLeavesAGapInEachLog(t *testing.T) {
 		info, err := objectlog.Restore(t.Context(), backup, w, replace)
 		require.NoError(t, err)
 		restoredAt := time.Now()
-		assert.NotEmpty(t, w.Keys(info.Replaced+"logs/0/segment/"), "the former store's objects stay")
+		require.Len(t, info.Unused, 1)
+		assert.NotEmpty(t, w.Keys(info.Unused[0]+"logs/0/segment/"), "the former store's objects stay")
 
 		_, err = former.tryWrite(t.Context(), "stale")
 		assert.ErrorIs(t, err, objectlog.ErrStoreChanged)
@@ -78,7 +80,7 @@ func TestARestoreFencesARunningOwnerAndLeavesAGapInEachLog(t *testing.T) {
 		gaps := o.gaps(t)
 		require.Len(t, gaps, 1)
 		assert.Equal(t, objectlog.Restored, gaps[0].Cause)
-		assert.Equal(t, kept.Time-50*3600_000, gaps[0].From)
+		assert.Equal(t, kept.Time-106*3600_000, gaps[0].From)
 		assert.Equal(t, restoredAt.UnixMilli()+600_000, gaps[0].To)
 		assert.NoError(t, o.Contains(t.Context(), kept))
 		assert.ErrorIs(t, o.Contains(t.Context(), lost), objectlog.ErrLacking)
@@ -167,42 +169,147 @@ func TestABackupWithoutAPinDoesNotTakeATrimForTheEndOfTheLog(t *testing.T) {
 	})
 }
 
-func TestABackupOfDamageFailsAndCanBeResumed(t *testing.T) {
-	for _, part := range []string{"/0/data/", "/0/segment/"} {
-		inWorld(t, func(t *testing.T, w *world) {
-			w.fill()
-			key := w.Keys(part)[0]
-			w.Damage(key, 7)
-			backup := buckettest.NewMemory()
-			err := backUp(t.Context(), w, backup)
-			require.ErrorIs(t, err, objectlog.ErrDamaged)
-			assert.ErrorContains(t, err, key[strings.Index(key, part)+3:])
-			_, err = objectlog.Restore(t.Context(), backup, buckettest.NewMemory(), replace)
-			assert.ErrorContains(t, err, "no finished backup")
+func TestABackupOfADamagedSegmentFailsAndCanBeResumed(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fill()
+		key := w.Keys("/0/segment/")[0]
+		w.Damage(key, 7)
+		backup := buckettest.NewMemory()
+		err := backUp(t.Context(), w, backup)
+		require.ErrorIs(t, err, objectlog.ErrDamaged)
+		assert.ErrorContains(t, err, key[strings.Index(key, "segment/"):])
+		_, err = objectlog.Restore(t.Context(), backup, buckettest.NewMemory(), replace)
+		assert.ErrorContains(t, err, "no finished backup")
 
-			w.Damage(key, 7) // Back as it was.
+		w.Damage(key, 7) // Back as it was.
+		require.NoError(t, backUp(t.Context(), w, backup))
+		assert.Equal(t, []string{"a", "b"}, restored(t, backup, replace).texts())
+	})
+}
+
+func TestOneDamagedBlockIsReportedAndStopsNoBackup(t *testing.T) {
+	eachHarm(t, func(t *testing.T, w *world, harm func(string)) {
+		w.fill()
+		key := w.Keys("/0/data/")[0]
+		harm(key)
+		backup, place := buckettest.NewMemory(), buckettest.NewMemory()
+		saved, err := w.store.Backup(t.Context(), backup, nil)
+		require.NoError(t, err)
+		assert.Equal(t, []string{key}, saved.Damaged)
+		info, err := objectlog.Restore(t.Context(), backup, place, replace)
+		require.NoError(t, err)
+		assert.Equal(t, saved, info.Backup)
+		assert.Len(t, place.Keys("/0/data/"), len(w.Keys("/0/data/")))
+		assert.Len(t, place.Keys("/0/segment/"), 1)
+	})
+}
+
+func TestABackupWithoutAPinDoesNotTakeADeletionForDamage(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		o := w.fill()
+		overtaken := buckettest.NewFaulty(buckettest.NewFaulty(w, buckettest.Full), before(buckettest.Get, "/0/data/", func() {
+			time.Sleep(time.Second)
+			o.cut(t)
+			time.Sleep(time.Hour)
+		}))
+		assert.ErrorContains(t, backUp(t.Context(), overtaken, buckettest.NewMemory()), "replaced before it could be copied")
+	})
+}
+
+func TestHalfABackupIsNoBackupAndCanBeRunAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		o := w.fill()
+		for changes := 0; ; changes++ {
+			backup := buckettest.NewMemory()
+			err := backUp(t.Context(), w, buckettest.NewFaulty(backup, dyingAfter(changes)))
+			if err == nil {
+				assert.Greater(t, changes, 2)
+				return
+			}
+			_, err = objectlog.Restore(t.Context(), backup, buckettest.NewMemory(), replace)
+			require.ErrorContains(t, err, "no finished backup")
+			o.cut(t)
+			o.write(t, "more")
 			require.NoError(t, backUp(t.Context(), w, backup))
-			assert.Equal(t, []string{"a", "b"}, restored(t, backup, replace).texts())
-		})
-	}
+			assert.Equal(t, o.texts(), restored(t, backup, replace).texts())
+		}
+	})
+}
+
+func TestASecondTryOfARestoreKeepsWhatWasCopied(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fill()
+		backup, place := w.backUp(), buckettest.NewMemory()
+		path := buckettest.NewFaulty(place, when(buckettest.Put, "/segment/", buckettest.Fault{Err: buckettest.ErrInjected}))
+		_, err := objectlog.Restore(t.Context(), backup, path, replace)
+		require.Error(t, err)
+
+		path.SetPlan(when(buckettest.Put, "/data/", buckettest.Fault{Err: bucket.ErrFull}))
+		info, err := objectlog.Restore(t.Context(), backup, path, replace)
+		require.NoError(t, err)
+		assert.Empty(t, info.Unused)
+		assert.Equal(t, []string{"a", "b"}, mustTake(t, place).texts())
+	})
+}
+
+func TestARestoreNeverTakesAPrefixThatHasHadAnOwner(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fill()
+		backup := w.backUp()
+		untidy := buckettest.NewFaulty(w, when(buckettest.Delete, "restoring", buckettest.Fault{Err: buckettest.ErrInjected}))
+		for unused := 1; unused <= 2; unused++ {
+			info, err := objectlog.Restore(t.Context(), backup, untidy, replace)
+			require.NoError(t, err)
+			assert.Len(t, info.Unused, unused)
+			o := w.take()
+			assert.Equal(t, []string{"a", "b"}, o.texts())
+			o.write(t, "c")
+		}
+	})
+}
+
+func TestARestoresLateDeletionStopsTheStoreAndLosesNothing(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fill()
+		backup := w.backUp()
+		for range 5 {
+			time.Sleep(time.Second)
+			_, err := objectlog.Restore(t.Context(), backup, w, replace)
+			require.NoError(t, err)
+		}
+		o := w.take()
+		o.write(t, "c")
+		w.Lose("store")
+		_, err := o.Head(t.Context())
+		require.ErrorIs(t, err, objectlog.ErrStoreChanged)
+
+		_, err = objectlog.OpenOrCreate(t.Context(), w, oneLog)
+		newest := slices.Max(w.Keys("/store"))
+		require.ErrorContains(t, err, newest)
+		spare, err := bucket.ReadAll(t.Context(), w, newest)
+		require.NoError(t, err)
+		require.NoError(t, bucket.PutBytes(t.Context(), w, "store", spare))
+		assert.Equal(t, []string{"a", "b", "c"}, w.take().texts())
+	})
 }
 
 func TestADamagedBackupLeavesTheStoreAlone(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
-		o := w.fill()
+		w.fill()
 		backup := w.backUp()
-		objects := w.Keys("/logs/0/data/")
 		for _, key := range backup.Keys("") {
 			damaged, lacking := backup.Clone(), backup.Clone()
 			damaged.Damage(key, 11)
 			lacking.Lose(key)
 			for _, bad := range []bucket.Bucket{damaged, lacking} {
-				_, err := objectlog.Restore(t.Context(), bad, w, replace)
+				place := w.Clone()
+				o := mustTake(t, place)
+				_, err := objectlog.Restore(t.Context(), bad, place, replace)
 				assert.Error(t, err, key)
+				o.write(t, "c")
+				assert.Equal(t, []string{"a", "b", "c"}, mustTake(t, place).texts())
 			}
 		}
-		o.write(t, "c")
-		assert.Equal(t, objects, w.Keys("/logs/0/data/"))
 	})
 }
 

@@ -133,7 +133,7 @@ type claimed struct {
 func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 	objects := s.logBucket(c.Log)
 	// A claim is never deleted, so spend none on a log that cannot open.
-	_, err := newestManifest(ctx, objects)
+	known, err := newestManifest(ctx, objects, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 		if err != nil {
 			return nil, err
 		}
-		won.manifest, err = newestManifest(ctx, objects)
+		won.manifest, err = newestManifest(ctx, objects, known)
 		if err != nil {
 			return nil, err
 		}

@@ -25,6 +25,7 @@ const (
 	segmentMagic  magic = "TRSG"
 	historyMagic  magic = "TRHI"
 	backupMagic   magic = "TRBK"
+	restoreMagic  magic = "TRRS"
 
 	formatVersion = 1
 	headerBytes   = 5

@@ -13,8 +13,13 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
-// ownClaimInterval is how often a look also reads the owner's own claim.
-const ownClaimInterval = time.Second
+// These two guard only against a bucket that loses claims. The fence itself needs no clock.
+const (
+	// ownClaimInterval is how often a look also reads the owner's own claim.
+	ownClaimInterval = time.Second
+	// lull is how long after the last look the next also lists the manifests. It is less than any wait for a takeover.
+	lull = 5 * time.Second
+)
 
 // round is all that one look at the fence confirms: the segments whose writes returned, and the reads that arrived,
 // before the look began.
@@ -78,8 +83,8 @@ func (l *Log) confirmLater(b *batch) {
 	l.lookWanted.Send()
 }
 
-func (l *Log) fenceLoop() {
-	var ownClaimSeen time.Time
+func (l *Log) fenceLoop(beforeClaim time.Time) {
+	last := lastLooks{any: beforeClaim}
 	for {
 		select {
 		case <-l.lookWanted:
@@ -90,11 +95,7 @@ func (l *Log) fenceLoop() {
 		if !current.wanted {
 			continue
 		}
-		withOwnClaim := time.Since(ownClaimSeen) >= ownClaimInterval
-		if withOwnClaim {
-			ownClaimSeen = time.Now()
-		}
-		err := l.passFence(withOwnClaim)
+		err := l.passFence(&last)
 		if err != nil {
 			l.stop(err)
 			return
@@ -120,16 +121,13 @@ func (l *Log) closeRound() *round {
 	return current
 }
 
+// lastLooks holds when the last looks that passed began.
+type lastLooks struct{ any, withOwnClaim time.Time }
+
 // passFence looks until the bucket answers. It returns nil if this node still owns the log.
-func (l *Log) passFence(withOwnClaim bool) error {
+func (l *Log) passFence(last *lastLooks) error {
 	for {
-		group, ctx := errgroup.WithContext(l.ctx)
-		group.Go(func() error { return l.checkNoSuccessor(ctx) })
-		group.Go(func() error { return l.store.CheckUnchanged(ctx) })
-		if withOwnClaim {
-			group.Go(func() error { return l.checkOwnClaim(ctx) })
-		}
-		err := group.Wait()
+		err := l.look(last)
 		if err == nil || errors.Is(err, ErrDeposed) || errors.Is(err, ErrStoreChanged) {
 			return err
 		}
@@ -138,6 +136,42 @@ func (l *Log) passFence(withOwnClaim bool) error {
 			return l.Err()
 		}
 	}
+}
+
+func (l *Log) look(last *lastLooks) error {
+	this := *last
+	this.any = time.Now()
+	group, ctx := errgroup.WithContext(l.ctx)
+	group.Go(func() error { return l.checkNoSuccessor(ctx) })
+	group.Go(func() error { return l.store.CheckUnchanged(ctx) })
+	if time.Since(last.withOwnClaim) >= ownClaimInterval {
+		this.withOwnClaim = this.any
+		group.Go(func() error { return l.checkOwnClaim(ctx) })
+	}
+	err := group.Wait()
+	if err == nil && time.Since(last.any) >= lull {
+		err = l.checkNoLaterManifest(l.ctx)
+	}
+	if err != nil {
+		return err
+	}
+	*last = this
+	return nil
+}
+
+// checkNoLaterManifest notices a successor whose claim the bucket has lost since this owner last looked.
+func (l *Log) checkNoLaterManifest(ctx context.Context) error {
+	if bucket.IsExclusive(l.store.root) {
+		return nil
+	}
+	newest, err := newestManifestName(ctx, l.objects)
+	if err != nil && !errors.Is(err, bucket.ErrNotFound) {
+		return err
+	}
+	if newest.Epoch > l.epoch {
+		return ErrDeposed
+	}
+	return nil
 }
 
 func (l *Log) checkNoSuccessor(ctx context.Context) error {

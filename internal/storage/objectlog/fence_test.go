@@ -176,3 +176,14 @@ func TestAnOwnerStopsIfTheBucketGoesBackToBeforeItsClaim(t *testing.T) {
 		assert.ErrorIs(t, err, objectlog.ErrDeposed)
 	})
 }
+
+func TestAPausedOwnerIsFencedThoughItsSuccessorsClaimIsLost(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		former := w.take()
+		w.take().write(t, "a")
+		w.Lose(w.Keys("/0/claim/")[0])
+		time.Sleep(10 * time.Second)
+		_, err := former.tryWrite(t.Context(), "stale")
+		assert.ErrorIs(t, err, objectlog.ErrDeposed)
+	})
+}

@@ -11,9 +11,10 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
-// A record may hold samples from GapBefore before it was written until GapAfter after.
+// A record may hold samples from GapBefore before it was written until GapAfter after. Agents send 50 hours back at
+// most, but a direct write reaches further.
 const (
-	GapBefore = 50 * time.Hour
+	GapBefore = 106 * time.Hour
 	GapAfter  = 10 * time.Minute
 )
 

@@ -118,6 +118,7 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 	if err != nil {
 		return nil, err
 	}
+	beforeClaim := time.Now()
 	won, err := s.claim(ctx, claim)
 	if err != nil {
 		return nil, err
@@ -150,7 +151,7 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 	if !bucket.IsExclusive(s.root) {
 		l.workers.Go(l.beatLoop)
 	}
-	l.workers.Go(l.fenceLoop)
+	l.workers.Go(func() { l.fenceLoop(beforeClaim) })
 	err = l.recover(ctx, won)
 	if err != nil {
 		l.Close()

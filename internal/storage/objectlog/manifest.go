@@ -91,6 +91,11 @@ func (m *manifest) hasSegment(n name) bool {
 	return index == len(m.Epochs)-1 || n.Number < m.Epochs[index+1].ID.Seq
 }
 
+func (m *manifest) hasFolder(n name) bool {
+	_, named := m.Folders[n.String()+"/"]
+	return named
+}
+
 // startSegment presents the start of an epoch as a segment of one record.
 func (m *manifest) startSegment(start epochStart) *segment {
 	only := entry{kind: startEntry}
@@ -143,10 +148,11 @@ func (m *manifest) valid() bool {
 }
 
 // newestManifest returns the log's newest manifest. It never falls back on an older one, whose objects may be deleted.
-func newestManifest(ctx context.Context, objects bucket.Bucket) (m *manifest, err error) {
+// It does not read again the one that is known, which may be nil.
+func newestManifest(ctx context.Context, objects bucket.Bucket, known *manifest) (m *manifest, err error) {
 	// A running owner may replace the manifest between a listing and a read.
 	for range attempts {
-		m, err = readNewestManifest(ctx, objects)
+		m, err = readNewestManifest(ctx, objects, known)
 		if !errors.Is(err, bucket.ErrNotFound) {
 			return m, err
 		}
@@ -154,10 +160,13 @@ func newestManifest(ctx context.Context, objects bucket.Bucket) (m *manifest, er
 	return nil, fmt.Errorf("%w: the log has no manifest that can be read (%s): restore a backup", ErrDamaged, err.Error())
 }
 
-func readNewestManifest(ctx context.Context, objects bucket.Bucket) (*manifest, error) {
+func readNewestManifest(ctx context.Context, objects bucket.Bucket, known *manifest) (*manifest, error) {
 	newest, err := newestManifestName(ctx, objects)
 	if err != nil {
 		return nil, err
+	}
+	if known != nil && known.Name == newest {
+		return known, nil
 	}
 	var losses []error
 	for index := range manifestCopies {

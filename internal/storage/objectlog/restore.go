@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
@@ -27,18 +28,25 @@ type RestoreInfo struct {
 	Backup BackupInfo
 	// Store is the id of the store that was made.
 	Store StoreID
-	// Replaced is the prefix of the objects of the store that was there, if that is known.
-	Replaced string
+	// Unused is the prefixes of former stores, and of unfinished restores of other backups. Nothing reads or deletes them.
+	Unused []string
+}
+
+// restoreMark is the content of the object `restoring`, which keeps a node that finds no store from making an empty one.
+type restoreMark struct {
+	Backup uint64 `cbor:"1,keyasint"` // The backup's nonce.
+	Prefix string `cbor:"2,keyasint"` // Where it is being copied to.
 }
 
 // Restore makes a store of a backup, with a gap in each log. It changes no store that is there until it has copied and
 // verified the whole backup. If it fails or is killed after that, no store opens there until a restore has succeeded.
+// A second call keeps what the first has copied.
 func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptions) (RestoreInfo, error) {
 	mark, err := readBackupMark(ctx, backup)
 	if err != nil {
 		return RestoreInfo{}, err
 	}
-	replaced, err := checkRestoreTarget(ctx, to, mark, options)
+	err = checkRestoreTarget(ctx, to, mark, options)
 	if err != nil {
 		return RestoreInfo{}, err
 	}
@@ -50,17 +58,18 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 	if !options.Drill {
 		d.ID, d.Key = mark.Store.ID, mark.Store.Key
 	}
-	store := newStore(to, d)
-
-	// This keeps a node that finds no store from making an empty one.
-	err = create(ctx, to, restoringKey, nil)
+	d.Prefix, err = markRestoring(ctx, to, restoreMark{Backup: mark.Nonce, Prefix: d.Prefix})
 	if err != nil {
 		return RestoreInfo{}, err
 	}
+	unused, err := otherPrefixes(ctx, to, d.Prefix)
+	if err != nil {
+		return RestoreInfo{}, err
+	}
+	store := newStore(to, d)
 	err = store.copyFrom(ctx, backup, mark, options.Progress)
 	if err != nil {
-		tidy(ctx, to, d.Prefix)
-		return RestoreInfo{}, err
+		return RestoreInfo{}, fmt.Errorf("%w; what was copied stays under %s for a second try", err, d.Prefix)
 	}
 	if options.Replace {
 		// From here on the former owners acknowledge nothing, so the gaps cover all that they did.
@@ -78,7 +87,40 @@ func Restore(ctx context.Context, backup, to bucket.Bucket, options RestoreOptio
 		return RestoreInfo{}, err
 	}
 	_ = to.Delete(ctx, restoringKey) // It means nothing beside a store.
-	return RestoreInfo{Backup: mark.info(), Store: d.ID, Replaced: replaced}, nil
+	return RestoreInfo{Backup: mark.info(), Store: d.ID, Unused: unused}, nil
+}
+
+// markRestoring returns the prefix to restore under. That of an earlier try serves if the try got no further than
+// copying the same backup, since no owner can then have used it.
+func markRestoring(ctx context.Context, to bucket.Bucket, fresh restoreMark) (prefix string, err error) {
+	earlier, err := load[restoreMark](ctx, to, restoreMagic, restoringKey)
+	if err != nil && !isLost(err) {
+		return "", err
+	}
+	if err == nil && earlier.Backup == fresh.Backup {
+		manifests, err := list(ctx, to, earlier.Prefix+logDir(Catalog)+manifestDir)
+		if err != nil || len(manifests) == 0 {
+			return earlier.Prefix, err
+		}
+	}
+	object := encode(restoreMagic, fresh)
+	return fresh.Prefix, retry(ctx, func(ctx context.Context) error { return bucket.PutBytes(ctx, to, restoringKey, object) })
+}
+
+// otherPrefixes returns the prefixes under storesDir, but for one. It lists only the start of each.
+func otherPrefixes(ctx context.Context, b bucket.Bucket, own string) ([]string, error) {
+	var others []string
+	for after := ""; ; {
+		key, err := firstKey(ctx, b, storesDir, after)
+		if err != nil || key == "" {
+			return others, err
+		}
+		prefix := prefixOf(key)
+		if prefix != own && !slices.Contains(others, prefix) {
+			others = append(others, prefix)
+		}
+		after = max(key, prefix+storeKey) // That is the last key of a store.
+	}
 }
 
 func readBackupMark(ctx context.Context, backup bucket.Bucket) (*backupMark, error) {
@@ -114,29 +156,26 @@ func decodeBackupMark(object []byte) (*backupMark, error) {
 	return mark, nil
 }
 
-// checkRestoreTarget returns the prefix of the store that the restore will replace, if there is a readable one.
-func checkRestoreTarget(ctx context.Context, to bucket.Bucket, mark *backupMark, options RestoreOptions) (string, error) {
+func checkRestoreTarget(ctx context.Context, to bucket.Bucket, mark *backupMark, options RestoreOptions) error {
 	_, err := read(ctx, to, backupKey)
 	if err == nil {
-		return "", errors.New("the place to restore to holds a backup: give another")
+		return errors.New("the place to restore to holds a backup: give another")
 	}
 	if !errors.Is(err, bucket.ErrNotFound) {
-		return "", err
+		return err
 	}
 	present, err := Open(ctx, to)
 	switch {
 	case errors.Is(err, ErrNoStore):
-		return "", nil
+		return nil
 	case err != nil && !errors.Is(err, ErrDamaged):
-		return "", err
+		return err
 	case !options.Replace:
-		return "", ErrStoreExists
-	case err != nil:
-		return "", nil
-	case options.Drill && present.ID() == mark.Store.ID:
-		return "", errors.New("a drill must not replace the store that the backup is of: give another place")
+		return ErrStoreExists
+	case err == nil && options.Drill && present.ID() == mark.Store.ID:
+		return errors.New("a drill must not replace the store that the backup is of: give another place")
 	default:
-		return present.descriptor.Prefix, nil
+		return nil
 	}
 }
 
@@ -147,7 +186,7 @@ func (s *Store) copyFrom(ctx context.Context, backup bucket.Bucket, mark *backup
 		for _, f := range saved.Files {
 			copier.copy(f)
 		}
-		_, err := copier.wait()
+		err := copier.wait()
 		if err != nil {
 			return fmt.Errorf("copying log %s of the backup: %w", logName(log), err)
 		}

@@ -116,6 +116,18 @@ func list(ctx context.Context, b bucket.Bucket, prefix string) (keys []string, e
 	return keys, err
 }
 
+// firstKey returns the first key of a listing, or "" if it is empty.
+func firstKey(ctx context.Context, b bucket.Bucket, prefix, after string) (key string, err error) {
+	err = retry(ctx, func(ctx context.Context) error {
+		for object, err := range b.List(ctx, prefix, after) {
+			key = object.Key
+			return err
+		}
+		return nil
+	})
+	return key, err
+}
+
 // create stores an object unless its key is taken. It returns bucket.ErrExists only if the key has another content.
 func create(ctx context.Context, b bucket.Bucket, key string, object []byte) error {
 	return retrySized(ctx, int64(len(object)), func(ctx context.Context) error { return createOnce(ctx, b, key, object) })

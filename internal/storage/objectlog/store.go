@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -57,7 +58,7 @@ type descriptor struct {
 func newDescriptor(settings Settings) descriptor {
 	return descriptor{
 		ID:       StoreID(randomHex(8)),
-		Prefix:   storesDir + randomHex(8) + "/",
+		Prefix:   storesDir + time.Now().UTC().Format("20060102T150405Z-") + randomHex(6) + "/",
 		Key:      randomBytes(32),
 		Settings: settings,
 	}
@@ -178,15 +179,25 @@ func checkUnused(ctx context.Context, b bucket.Bucket) error {
 	if err != nil {
 		return err
 	}
-	for _, key := range keys {
-		parts := strings.SplitN(key, "/", 5) // stores/PREFIX/logs/LOG/KEY
-		_, n, ok := parseKey(parts[len(parts)-1])
-		if ok && n.Epoch > firstEpoch {
-			return fmt.Errorf("%w: it has data, but the object %q is missing: copy it back from %s%s/%s, or restore a backup",
-				ErrDamaged, storeKey, storesDir, parts[1], storeKey)
-		}
+	if !slices.ContainsFunc(keys, isOfAnOwner) {
+		return nil
 	}
-	return nil
+	copies := slices.DeleteFunc(keys, func(key string) bool { return key != prefixOf(key)+storeKey })
+	return fmt.Errorf("%w: it has data, but the object %q is missing: restore a backup, or copy it back from the newest of %q",
+		ErrDamaged, storeKey, copies)
+}
+
+// isOfAnOwner reports whether a key under storesDir shows that a log has had an owner.
+func isOfAnOwner(key string) bool {
+	parts := strings.SplitN(key, "/", 5) // stores/PREFIX/logs/LOG/KEY
+	_, n, ok := parseKey(parts[len(parts)-1])
+	return ok && n.Epoch > firstEpoch
+}
+
+// prefixOf returns the store's prefix of a key under storesDir.
+func prefixOf(key string) string {
+	folder, _, _ := strings.Cut(strings.TrimPrefix(key, storesDir), "/")
+	return storesDir + folder + "/"
 }
 
 // beginLog writes a log's first manifest under a new prefix, and a claim that leaves the log free.

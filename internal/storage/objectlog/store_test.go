@@ -3,6 +3,7 @@ package objectlog_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,6 +72,24 @@ func TestABucketThatIgnoresTheConditionIsRefused(t *testing.T) {
 		_, err = objectlog.Restore(t.Context(), w.backUp(), unconditional{memory}, replace)
 		assert.ErrorIs(t, err, bucket.ErrUnfit)
 		assert.Empty(t, memory.Keys(""))
+	})
+}
+
+func TestFailedRequestsDoNotHideThatTheConditionIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var creations atomic.Int32
+		path := buckettest.NewFaulty(unconditional{buckettest.NewMemory()}, func(r buckettest.Request) buckettest.Fault {
+			if r.Op != buckettest.Create {
+				return buckettest.Fault{}
+			}
+			count := creations.Add(1)
+			if count > 4 {
+				return buckettest.Fault{}
+			}
+			return buckettest.Fault{Err: buckettest.ErrInjected}
+		})
+		_, err := objectlog.OpenOrCreate(t.Context(), path, oneLog)
+		assert.ErrorIs(t, err, bucket.ErrUnfit)
 	})
 }
 

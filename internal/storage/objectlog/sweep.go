@@ -168,8 +168,7 @@ func (needs needs) has(dir string, n name) bool {
 	case historyDir:
 		return slices.ContainsFunc(m.Pages, func(p page) bool { return p.Name == n })
 	case dataDir:
-		_, named := m.Folders[n.String()+"/"]
-		return named || needs.open[n.String()+"/"]
+		return m.hasFolder(n) || needs.open[n.String()+"/"]
 	default:
 		return n.Epoch == m.Name.Epoch
 	}

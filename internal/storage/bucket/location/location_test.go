@@ -22,7 +22,10 @@ func writeKeys(t *testing.T, path, id string) string {
 
 func TestKeysComeOnlyFromTheNamedSource(t *testing.T) {
 	requests := make(chan *http.Request, 10)
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { requests <- r }))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("ETag", "1")
+		requests <- r
+	}))
 	defer server.Close()
 	dir := t.TempDir()
 	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")

@@ -95,6 +95,14 @@ func translate(key string, err error) error {
 	return fmt.Errorf("%s: %w", key, err)
 }
 
+// checkETag refuses a success that lacks an ETag. S3 gives one with every object, and a proxy's own 200 is no object.
+func checkETag(etag *string) error {
+	if aws.ToString(etag) == "" {
+		return errors.New("the reply has no ETag, so it is not from an S3 server")
+	}
+	return nil
+}
+
 // Get implements bucket.Bucket.
 func (b *Bucket) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	input := &s3.GetObjectInput{Bucket: b.name, Key: &key}
@@ -110,15 +118,23 @@ func (b *Bucket) Get(ctx context.Context, key string, offset, length int64) (io.
 	if err != nil {
 		return nil, translate(key, err)
 	}
-	switch {
-	case input.Range != nil && !strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset)):
-		err = fmt.Errorf("%w: it ignores the range of a read", bucket.ErrUnfit)
-	case length != bucket.ToEnd && aws.ToInt64(output.ContentLength) != length:
-		err = io.ErrUnexpectedEOF
-	default:
-		return output.Body, nil
+	err = checkObject(output, offset, length)
+	if err != nil {
+		return nil, errors.Join(translate(key, err), output.Body.Close())
 	}
-	return nil, errors.Join(translate(key, err), output.Body.Close())
+	return output.Body, nil
+}
+
+// checkObject refuses a reply that is not the part of an object that was asked for.
+func checkObject(output *s3.GetObjectOutput, offset, length int64) error {
+	ranged := offset > 0 || length != bucket.ToEnd
+	if ranged && !strings.HasPrefix(aws.ToString(output.ContentRange), fmt.Sprintf("bytes %d-", offset)) {
+		return fmt.Errorf("%w: it ignores the range of a read", bucket.ErrUnfit)
+	}
+	if length != bucket.ToEnd && aws.ToInt64(output.ContentLength) != length {
+		return io.ErrUnexpectedEOF
+	}
+	return checkETag(output.ETag)
 }
 
 // List implements bucket.Bucket.

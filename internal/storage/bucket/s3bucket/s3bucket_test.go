@@ -79,6 +79,13 @@ func TestAWholeObjectDoesNotPassForARange(t *testing.T) {
 	assert.ErrorIs(t, err, bucket.ErrUnfit)
 }
 
+func TestAProxysSuccessIsNeitherAWriteNorAnObject(t *testing.T) {
+	b := mock(t, reply(http.StatusOK, "<html>back soon</html>"))
+	assert.ErrorContains(t, b.Create(t.Context(), "key", []byte("abc")), "not from an S3 server")
+	_, err := bucket.ReadAll(t.Context(), b, "key")
+	assert.ErrorContains(t, err, "not from an S3 server")
+}
+
 func TestCreateAsksAgainAfterAConflict(t *testing.T) {
 	var calls atomic.Int32
 	b := mock(t, func(w http.ResponseWriter, r *http.Request) {

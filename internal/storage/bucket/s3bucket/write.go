@@ -45,7 +45,7 @@ func (b *Bucket) putWhole(ctx context.Context, key string, body *io.SectionReade
 	}
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
-	_, err = b.client.PutObject(ctx, &s3.PutObjectInput{
+	stored, err := b.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket:        b.name,
 		Key:           &key,
 		Body:          body,
@@ -53,7 +53,10 @@ func (b *Bucket) putWhole(ctx context.Context, key string, body *io.SectionReade
 		ContentMD5:    &digest,
 		IfNoneMatch:   ifNoneMatch,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return checkETag(stored.ETag)
 }
 
 func contentMD5(body *io.SectionReader) (string, error) {
@@ -101,13 +104,16 @@ func (u upload) send(ctx context.Context, body io.ReaderAt, size int64) error {
 	if err != nil {
 		return err
 	}
-	_, err = u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+	stored, err := u.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 		Bucket:          u.name,
 		Key:             u.key,
 		UploadId:        u.id,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return checkETag(stored.ETag)
 }
 
 func (u upload) sendPart(ctx context.Context, number int32, body *io.SectionReader) (types.CompletedPart, error) {
