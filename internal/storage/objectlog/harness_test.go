@@ -1,8 +1,9 @@
 package objectlog_test
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
+	"encoding/gob"
 	"slices"
 	"strings"
 	"sync"
@@ -36,7 +37,7 @@ func (m *ledger) Load(ctx context.Context, c objectlog.Checkpoint, data bucket.B
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(content, &m.items)
+	return gob.NewDecoder(bytes.NewReader(content)).Decode(&m.items)
 }
 
 func (m *ledger) Apply(r objectlog.Record) error {
@@ -90,14 +91,15 @@ func (o *owner) cutAt(ctx context.Context, items []item) error {
 	if len(items) == 0 {
 		return nil
 	}
-	content, err := json.Marshal(items)
+	var content bytes.Buffer
+	err := gob.NewEncoder(&content).Encode(items)
 	if err != nil {
 		return err
 	}
 	folder, done := o.NewFolder()
 	defer done()
 	key := folder + "items"
-	err = bucket.PutBytes(ctx, o.Data(), key, content)
+	err = bucket.PutBytes(ctx, o.Data(), key, content.Bytes())
 	if err != nil {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 
 // Planting takes minutes, so this tells at once when code has moved from under a bug.
 func TestEveryBugHasItsPlace(t *testing.T) {
-	for _, bug := range slices.Concat(bugs, rareBugs) {
+	for _, bug := range slices.Concat(bugs, rareBugs, logBugs, rareLogBugs) {
 		for _, e := range bug.edits {
 			text, err := os.ReadFile(filepath.Join("..", "..", "..", e.file))
 			require.NoError(t, err, bug.name)

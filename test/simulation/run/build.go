@@ -43,7 +43,7 @@ var steadyRuntime = []edit{
 }
 
 // build compiles the simulation with the steady runtime and some edits of the project.
-func build(dir, binary string, edits []edit) error {
+func (s suite) build(dir, binary string, edits []edit) error {
 	root, err := exec.Command("go", "env", "GOROOT").Output()
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func build(dir, binary string, edits []edit) error {
 	if err := os.WriteFile(path, overlay, 0o600); err != nil {
 		return err
 	}
-	cmd := exec.Command("go", "test", "-c", "-vet=off", "-overlay", path, "-o", binary, "./test/simulation")
+	cmd := exec.Command("go", "test", "-c", "-vet=off", "-overlay", path, "-o", binary, s.dir)
 	cmd.Stdout, cmd.Stderr = os.Stderr, os.Stderr
 	return cmd.Run()
 }
