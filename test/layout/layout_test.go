@@ -138,7 +138,7 @@ func TestTheBinaryHoldsNoTestCode(t *testing.T) {
 func TestPurePackagesHaveNoClockDiskOrNetwork(t *testing.T) {
 	clock := regexp.MustCompile(`\btime\.(Now|Since|Until|Sleep|After|AfterFunc|NewTimer|NewTicker|Tick)\b`)
 	for _, f := range sources(t) {
-		if within(f.path, "role/controller/rules", "planning/fragment", "model/pane", "model/plan", "planning/planner", "execution/summary", "model/table") && f.path != "planning/planner/topology.go" {
+		if within(f.path, "role/controller/rules", "planning/fragment", "model/pane", "model/plan", "planning/planner", "execution/summary", "model/table", "storage/replica") && f.path != "planning/planner/topology.go" {
 			assert.Empty(t, string(clock.Find(f.text)), f.path)
 			for _, imported := range f.imports {
 				assert.False(t, within(imported, "net", "os", "syscall"), "%s imports %s", f.path, imported)

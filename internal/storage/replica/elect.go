@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+)
+
+// term says that a replica leads from one time until just before another.
+type term struct {
+	replica  string
+	from, to int64
+	// since is when the replica's last break before the term ended, or about a lookback before the term if that is later.
+	since int64
+}
+
+// timeline is all that a merge needs to know of a target.
+type timeline struct {
+	terms []term
+	// starts has, for each replica, the first beat after each of its breaks.
+	starts map[string][]int64
+}
+
+// overlapping returns the terms that hold any time from one to another.
+func (l *timeline) overlapping(from, to int64) []term {
+	terms := l.terms[sort.Search(len(l.terms), func(i int) bool { return l.terms[i].to > from }):]
+	return terms[:sort.Search(len(terms), func(i int) bool { return terms[i].from > to })]
+}
+
+// at returns the term that holds a time, or the zero term.
+func (l *timeline) at(t int64) term {
+	if terms := l.overlapping(t, t); len(terms) > 0 {
+		return terms[0]
+	}
+	return term{}
+}
+
+// settled reports whether a replica has had no break for a lookback. Until then its rules may rest on what it scraped before.
+func (l *timeline) settled(replica string, t int64) bool {
+	starts := l.starts[replica]
+	next, _ := slices.BinarySearch(starts, t+1)
+	return next > 0 && starts[next-1] <= t-lookback
+}
+
+// candidate is a replica that is not silent at some time.
+type candidate struct {
+	*witness
+	// newest is the index of its newest beat.
+	newest int
+	// failures counts its failing scrapes.
+	failures int
+	// since is when its last break ended. All that are seasoned have the same.
+	since    int64
+	seasoned bool
+}
+
+func (c candidate) outranks(other candidate) bool {
+	if c.failures != other.failures {
+		return c.failures < other.failures
+	}
+	return c.since < other.since
+}
+
+// elect says who leads a target when. The witnesses are in order of name.
+//
+// A replica takes the lead at any beat of its own at which it ranks first. Of those that are not silent, that is the one
+// with the fewest failing scrapes, then the longest time without a break up to a lookback, and then the first name.
+func elect(witnesses []*witness) *timeline {
+	line := &timeline{starts: map[string][]int64{}}
+	passed := make([]int, len(witnesses))
+	var candidates []candidate
+	for {
+		now, more := nextBeat(witnesses, passed)
+		if !more {
+			return line
+		}
+		// It is rounded, so that replicas which start together come of age together.
+		ofAge := now/lag*lag - lookback
+		candidates = candidates[:0]
+		for r, w := range witnesses {
+			if passed[r] < len(w.beats) && w.beats[passed[r]].t == now {
+				passed[r]++
+			}
+			newest := passed[r] - 1
+			if newest < 0 || w.beats[newest].until < now {
+				continue
+			}
+			since := w.beats[newest].since
+			if since == now {
+				line.starts[w.replica] = append(line.starts[w.replica], now)
+			}
+			candidates = append(candidates, candidate{
+				witness: w, newest: newest, failures: w.failing(now), since: max(since, ofAge), seasoned: since <= ofAge,
+			})
+		}
+		line.vote(now, candidates)
+	}
+}
+
+// nextBeat returns the time of the first beat that has not been passed.
+func nextBeat(witnesses []*witness, passed []int) (t int64, found bool) {
+	for r, w := range witnesses {
+		if passed[r] < len(w.beats) && (!found || w.beats[passed[r]].t < t) {
+			t, found = w.beats[passed[r]].t, true
+		}
+	}
+	return t, found
+}
+
+// vote prolongs the last term or begins another, if the best candidate has a beat now.
+func (l *timeline) vote(now int64, candidates []candidate) {
+	best := candidates[0]
+	for _, c := range candidates[1:] {
+		if c.outranks(best) {
+			best = c
+		}
+	}
+	if best.beats[best.newest].t != now {
+		return
+	}
+
+	from := now
+	if n := len(l.terms); n > 0 && now < l.terms[n-1].to {
+		last := &l.terms[n-1]
+		if last.replica == best.replica {
+			last.to = now + lookback
+			return
+		}
+		// The old leader's last scrape may have come in part. If it has died, so may several before that.
+		doubtful := last.to - lookback - flush
+		alive := slices.ContainsFunc(candidates, func(c candidate) bool { return c.replica == last.replica })
+		if !alive && best.seasoned {
+			doubtful = now - backdate
+		}
+		from = best.backdated(doubtful)
+		l.endBefore(from)
+	}
+	l.terms = append(l.terms, term{replica: best.replica, from: from, to: now + lookback, since: best.since})
+}
+
+// backdated returns the beat at which a new leader's term begins: the last one up to a doubtful time, or the nearest
+// to that from which the replica has been as healthy as it is now.
+func (c candidate) backdated(doubtful int64) int64 {
+	i := c.newest
+	earliest := max(c.since, c.beats[i].t-backdate)
+	for i > 0 && c.beats[i].t > doubtful && c.beats[i-1].t >= earliest && c.failing(c.beats[i-1].t) <= c.failures {
+		i--
+	}
+	return c.beats[i].t
+}
+
+// endBefore takes all times from t on out of the terms.
+func (l *timeline) endBefore(t int64) {
+	n := sort.Search(len(l.terms), func(i int) bool { return l.terms[i].from >= t })
+	l.terms = l.terms[:n]
+	if n > 0 {
+		l.terms[n-1].to = min(l.terms[n-1].to, t)
+	}
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/prometheus/prometheus/util/annotations"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+)
+
+// Elections tells who leads some targets in a span. It holds their beats and `up` as the store gave them, and decodes
+// a target's when one of its series is first iterated. That may happen on any goroutine, but only one may call Merge.
+type Elections struct {
+	// needed is the span of the beats.
+	needed pane.Span
+	// unread are the sets that have been selected, and not yet drained.
+	unread   []storage.SeriesSet
+	targets  map[string]*election
+	warnings annotations.Annotations
+	err      error
+	share    memory.Share
+}
+
+// election is that of one target.
+type election struct {
+	// stored are the series of beats and `up`.
+	stored []storage.Series
+	result func() (*timeline, error)
+}
+
+// SelectElections selects what is needed to merge series in a span. The matchers must hold for every series of the targets
+// that are wanted. Nothing is read before the first merge, so that a store can answer several selects from one snapshot.
+func SelectElections(ctx context.Context, q storage.Querier, span pane.Span, matchers ...*labels.Matcher) *Elections {
+	e := &Elections{needed: Needed(span), targets: map[string]*election{}, share: memory.Share{Hold: memory.HoldOf(ctx)}}
+	for _, name := range ElectionMetrics() {
+		metric := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)
+		hints := &storage.SelectHints{Start: e.needed.From, End: e.needed.To}
+		e.unread = append(e.unread, q.Select(ctx, false, hints, and(matchers, metric, onlyCopies)...))
+	}
+	return e
+}
+
+// Release gives back the memory that the context's request was charged.
+func (e *Elections) Release() { e.share.Release() }
+
+// load drains the sets that are unread.
+func (e *Elections) load() error {
+	for _, set := range e.unread {
+		for e.err == nil && set.Next() {
+			target := e.of(set.At().Labels())
+			target.stored = append(target.stored, set.At())
+			e.err = charge(&e.share, set.At())
+		}
+		e.err = errors.Join(e.err, set.Err())
+		e.warnings.Merge(set.Warnings())
+		if e.err != nil {
+			break
+		}
+	}
+	e.unread = nil
+	return e.err
+}
+
+// of returns the election of a copy's target. Nobody leads a target that has no beats.
+func (e *Elections) of(stored labels.Labels) *election {
+	key := keyOf(TargetOf(stored))
+	target := e.targets[key]
+	if target == nil {
+		target = &election{}
+		target.result = sync.OnceValues(func() (*timeline, error) { return target.run(e.needed) })
+		e.targets[key] = target
+	}
+	return target
+}
+
+func (e *election) run(span pane.Span) (*timeline, error) {
+	byName := map[string]*witness{}
+	var it chunkenc.Iterator
+	for _, s := range e.stored {
+		var read samples
+		it = s.Iterator(it)
+		for kind := it.Next(); kind != chunkenc.ValNone && it.AtT() <= span.To; kind = it.Next() {
+			if it.AtT() >= span.From {
+				read = append(read, sampleAt(it, kind))
+			}
+		}
+		if err := it.Err(); err != nil {
+			return nil, err
+		}
+
+		name := replicaOf(s.Labels())
+		if byName[name] == nil {
+			byName[name] = &witness{replica: name}
+		}
+		if w := byName[name]; IsBeat(s.Labels()) {
+			w.beats = beatsAt(read)
+		} else {
+			w.ups = append(w.ups, read)
+		}
+	}
+	return elect(slices.SortedFunc(maps.Values(byName), func(a, b *witness) int { return strings.Compare(a.replica, b.replica) })), nil
+}

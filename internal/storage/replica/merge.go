@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// copyOf is one replica's samples of a series.
+type copyOf struct {
+	replica string
+	// line is that of its target. A series' copies share one, unless the labels that name targets were changed.
+	line *timeline
+	samples
+}
+
+// pick is a sample that is shown. Its copy is nil for a staleness marker that the merge adds.
+type pick struct {
+	series.Sample
+	copy *copyOf
+}
+
+// merge returns the samples that a series shows in a span. The copies are in order of name. Plain is what was stored
+// with no replica, as by an earlier release. It needs the copies' samples in CopySpan, and the plain ones in the span.
+func merge(copies []*copyOf, plain samples, span pane.Span) samples {
+	var picks []pick
+	for i, c := range copies {
+		if !slices.ContainsFunc(copies[:i], func(earlier *copyOf) bool { return earlier.line == c.line }) {
+			picks = union(picks, follow(copies, c.line, widen(span, seriesReach, 0)))
+		}
+	}
+	picks = union(picks, fill(copies, samplesOf(picks)))
+	picks = union(picks, endings(copies, picks))
+	picks = union(hold(picks), unreplicated(plain, copies))
+	return samplesOf(picks).between(span.From, span.To)
+}
+
+// CopySpan returns the times of the copies' samples that a merge of a span depends on.
+func CopySpan(span pane.Span) pane.Span { return widen(span, seriesReach, backdate) }
+
+// follow takes each leader's samples. Where a term begins, a marker ends a series that the new leader does not have.
+func follow(copies []*copyOf, line *timeline, span pane.Span) []pick {
+	var picks []pick
+	for _, t := range line.overlapping(span.From, span.To) {
+		leader := &copyOf{}
+		if i := slices.IndexFunc(copies, func(c *copyOf) bool { return c.line == line && c.replica == t.replica }); i >= 0 {
+			leader = copies[i]
+		}
+		if shownAt(picks, t.from) && !leader.continuesIn(t) {
+			picks = append(picks, pick{Sample: marker(t.from)})
+		}
+		for _, s := range leader.between(t.from, t.to-1) {
+			picks = append(picks, pick{s, leader})
+		}
+	}
+	return picks
+}
+
+// continuesIn reports whether a new leader has the series as its term begins. One that has only just started has
+// some time in which to show it.
+func (c *copyOf) continuesIn(t term) bool {
+	known := c.between(max(t.since, t.from-lookback), t.from)
+	if len(known) == 0 {
+		return len(c.between(t.from, t.since+lag)) > 0
+	}
+	newest := known[len(known)-1]
+	return newest.T == t.from || isLive(newest)
+}
+
+// fill returns the samples of a settled replica that has had the series for a lag, in which no leader and no copy
+// before it had. It need not wait if nobody leads.
+func fill(copies []*copyOf, led samples) []pick {
+	var picks []pick
+	for n, c := range copies {
+		// first is the newest sample that is a lag old, or else the oldest since the series last began.
+		first := 0
+		for i, s := range c.samples {
+			if !isLive(s) {
+				first = i + 1
+				continue
+			}
+			for c.samples[first].T < s.T-lookback || first < i && c.samples[first+1].T <= s.T-lag {
+				first++
+			}
+			since := min(c.samples[first].T, s.T-lag)
+			if led.liveBetween(since, s.T) || anyLive(copies[:n], since, s.T) {
+				continue
+			}
+			lasted := c.samples[first].T == since
+			if lasted && c.line.settled(c.replica, s.T) || c.line.at(s.T) == (term{}) {
+				picks = append(picks, pick{s, c})
+			}
+		}
+	}
+	return picks
+}
+
+// endings returns the markers that end a series which is still shown. The marker of a copy that fills in counts at once,
+// and so does any if no copy is shown, for the sake of plain samples. Another copy's counts once all have been silent
+// for an interval and a half, since a leader that restarts forgets which series it had.
+func endings(copies []*copyOf, picks []pick) []pick {
+	var markers []pick
+	for _, c := range copies {
+		for i, s := range c.samples {
+			if isLive(s) {
+				continue
+			}
+			last, found := lastAt(picks, s.T)
+			if fills := last.copy == c && c.line.at(last.T).replica != c.replica; fills || !found {
+				markers = append(markers, pick{s, c})
+				continue
+			}
+			due := s.T + lag
+			if i > 0 && c.samples[i-1].T >= s.T-lookback {
+				due = s.T + (s.T-c.samples[i-1].T)*3/2
+			}
+			if shownAt(picks, due) && !anyLive(copies, s.T, due) {
+				markers = append(markers, pick{Sample: marker(due)})
+			}
+		}
+	}
+	return markers
+}
+
+// hold keeps a change of copy from showing a fall that the new copy has not had itself, which would pass for a counter's
+// reset. For up to a lag, its lower values read as the last one before the change.
+func hold(picks []pick) []pick {
+	held := slices.Clone(picks)
+	for i := 1; i < len(picks); i++ {
+		before, c := picks[i-1], picks[i].copy
+		if c == nil || c == before.copy {
+			continue
+		}
+		for j := i; j < len(picks) && picks[j].copy == c && picks[j].T <= before.T+lag; j++ {
+			since := before.T - lag
+			if t := c.line.at(picks[j].T); t.replica == c.replica {
+				since = max(since, t.since)
+			}
+			if trendOf(before.Sample, picks[j].Sample) != falling || !c.between(since, picks[j].T).onlyRise() {
+				break
+			}
+			held[j].F, held[j].H = before.F, before.H
+		}
+	}
+	return held
+}
+
+// unreplicated returns the plain samples at which no copy has had the series for a lag.
+//
+// Where copies take over, it does hold's job from the other side: the last plain samples read no higher than the first
+// of a copy that is catching up with them. So a plain sample affects no other, and reads and writes without replicas need no wider span.
+func unreplicated(plain samples, copies []*copyOf) []pick {
+	var picks []pick
+	for _, s := range plain {
+		if anyLive(copies, s.T-lag, s.T) {
+			continue
+		}
+		for _, c := range copies {
+			next := c.between(s.T, s.T+backdate)
+			if next.catchUpWith(s) {
+				s.F, s.H = next[0].F, next[0].H
+			}
+		}
+		picks = append(picks, pick{Sample: s})
+	}
+	return picks
+}
+
+// shownAt reports whether PromQL would find a sample at a time.
+func shownAt(picks []pick, t int64) bool {
+	last, found := lastAt(picks, t)
+	return found && isLive(last.Sample)
+}
+
+// lastAt returns the newest pick in the lookback of a time, if there is one.
+func lastAt(picks []pick, t int64) (pick, bool) {
+	next := sort.Search(len(picks), func(i int) bool { return picks[i].T > t })
+	if next == 0 {
+		return pick{}, false
+	}
+	last := picks[next-1]
+	return last, last.T > t-lookback
+}
+
+func anyLive(copies []*copyOf, from, to int64) bool {
+	return slices.ContainsFunc(copies, func(c *copyOf) bool { return c.liveBetween(from, to) })
+}
+
+// union adds picks to those in order of time. Of several at one time, the first stays.
+func union(picks, more []pick) []pick {
+	if len(more) == 0 {
+		return picks
+	}
+	picks = append(picks, more...)
+	slices.SortStableFunc(picks, func(a, b pick) int { return cmp.Compare(a.T, b.T) })
+	return slices.CompactFunc(picks, func(a, b pick) bool { return a.T == b.T })
+}
+
+func samplesOf(picks []pick) samples {
+	shown := make(samples, len(picks))
+	for i, p := range picks {
+		shown[i] = p.Sample
+	}
+	return shown
+}

@@ -1,0 +1,165 @@
+package replica
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// shows returns the samples of the one series of a metric.
+func (s *testStore) shows(metric string, span pane.Span) string {
+	found := s.read(metric, span)
+	require.LessOrEqual(s, len(found), 1)
+	_, text, _ := strings.Cut(strings.Join(found, ""), " ")
+	return text
+}
+
+func TestTheHeirOfADeadLeaderLeadsFromBeforeTheDeath(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`x{__replica__="a"}`, scrapes(0, 1000, 0)...)
+	s.write(`x{__replica__="b"}`, scrapes(3, 1013, 0)...)
+	assert.Equal(t, "890@890 900@900 910@910", s.shows("x", seconds(890, 915)))
+	s.write(`x{__replica__="b"}`, scrapes(1023, 1023, 0)...)
+	assert.Equal(t, "890@890 900@900 903@903 913@913", s.shows("x", seconds(890, 915)))
+}
+
+func TestALeaderWhoseScrapeFailsLosesTheLead(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`up{__replica__="a"}`, append(scrapes(0, 990, 1), series.Sample{T: 1_000_000}, series.Sample{T: 1_010_000})...)
+	s.write(`x{__replica__="a"}`, append(scrapes(0, 990, 0), marker(1_000_000))...)
+	s.write(`x{__replica__="b"}`, scrapes(3, 1013, 0)...)
+	assert.Equal(t, "980@980 983@983 993@993 1003@1003 1013@1013", s.shows("x", seconds(980, 1100)))
+}
+
+func TestAChangeOfLeaderEndsTheSeriesThatTheHeirLacks(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`x{__replica__="a"}`, scrapes(880, 900, 0)...)
+	s.write(`y{__replica__="a"}`, scrapes(0, 1000, 0)...)
+	s.write(`y{__replica__="b"}`, scrapes(3, 1023, 0)...)
+	assert.Equal(t, "880@880 890@890 900@900 stale@903", s.shows("x", allTimes))
+}
+
+func asHistograms(floats []series.Sample, hint histogram.CounterResetHint) []series.Sample {
+	for i, s := range floats {
+		floats[i] = series.Sample{T: s.T, H: &histogram.FloatHistogram{
+			CounterResetHint: hint, Count: s.F, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{s.F},
+		}}
+	}
+	return floats
+}
+
+func TestAChangeOfLeaderShowsNoFalseReset(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`x{__replica__="a"}`, scrapes(100, 1000, 0)...)
+	s.write(`x{__replica__="b"}`, scrapes(103, 1023, -20)...)
+	assert.Equal(t, "900@900 900@903 900@913 903@923", s.shows("x", seconds(900, 925)))
+
+	s.write(`counter{__replica__="a"}`, asHistograms(scrapes(100, 1000, 0), histogram.UnknownCounterReset)...)
+	s.write(`counter{__replica__="b"}`, asHistograms(scrapes(103, 1023, -20), histogram.UnknownCounterReset)...)
+	assert.Equal(t, "h900@900 h900@903 h900@913 h903@923", s.shows("counter", seconds(900, 925)))
+
+	s.write(`gauge{__replica__="a"}`, asHistograms(scrapes(100, 1000, 0), histogram.GaugeType)...)
+	s.write(`gauge{__replica__="b"}`, asHistograms(scrapes(103, 1023, -20), histogram.GaugeType)...)
+	assert.Equal(t, "h900@900 h883@903 h893@913 h903@923", s.shows("gauge", seconds(900, 925)))
+}
+
+func TestAResetThatTheHeirSawFirstIsShown(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`x{__replica__="a"}`, asHistograms(scrapes(100, 1000, 0), histogram.UnknownCounterReset)...)
+	s.write(`x{__replica__="b"}`, asHistograms(slices.Concat(scrapes(103, 883, 0), scrapes(893, 1023, -890)), histogram.UnknownCounterReset)...)
+	assert.Equal(t, "h900@900 h13@903", s.shows("x", seconds(900, 905)))
+
+	// The store says "no reset" of that sample, and PromQL would believe it.
+	set := s.view(allTimes).Select(t.Context(), false, nil, s.matchers("x")...)
+	require.True(t, set.Next())
+	it := set.At().Iterator(nil)
+	require.Equal(t, chunkenc.ValFloatHistogram, it.Seek(903_000))
+	_, h := it.AtFloatHistogram(nil)
+	assert.Equal(t, histogram.UnknownCounterReset, h.CounterResetHint)
+}
+
+func TestSamplesWithNoReplicaLeadIntoTheCopies(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`x`, scrapes(100, 130, 0)...)
+	s.write(`x{__replica__="a"}`, scrapes(135, 145, -10)...)
+	assert.Equal(t, "100@100 110@110 120@120 125@130 125@135 135@145", s.shows("x", allTimes))
+
+	s.write(`ended`, scrapes(120, 130, 0)...)
+	s.write(`ended{__replica__="a"}`, marker(135_000))
+	assert.Equal(t, "120@120 130@130 stale@135", s.shows("ended", allTimes))
+}
+
+func TestEachSourceAndEachNamedPairHasItsOwnLeader(t *testing.T) {
+	for _, scheme := range []Scheme{{Source: []string{"node"}}, {Target: []string{"node"}}} {
+		s := newTestStore(t)
+		s.scheme = scheme
+		s.scheme.Replica = usual.Replica
+		s.write(`x{node="1",__replica__="a"}`, scrapes(0, 1000, 0)...)
+		s.write(`y{node="2",__replica__="b"}`, scrapes(500, 510, 0)...)
+		assert.Equal(t, "500@500 510@510", s.shows("y", allTimes))
+	}
+}
+
+func TestASeriesOutlastsAChangeOfTheLabelsThatNameTargets(t *testing.T) {
+	s := newTestStore(t)
+	s.write(`x{dc="1",__replica__="a"}`, scrapes(0, 500, 0)...)
+	s.write(`x{dc="1",__replica__="b"}`, scrapes(3, 503, 0)...)
+	s.scheme.Target = []string{"dc"}
+	s.write(`x{dc="1",__replica__="a"}`, scrapes(510, 520, 0)...)
+	s.write(`x{dc="1",__replica__="b"}`, scrapes(513, 523, 0)...)
+	assert.Equal(t, "490@490 500@500 510@510 520@520", s.shows("x", seconds(490, 600)))
+	assert.Equal(t, "493@493 503@503 513@513 523@523", s.shows(`x{__replica__="b"}`, seconds(490, 600)))
+}
+
+// FuzzSpans has replicas send what no server would: any gaps, values, markers and failures.
+func FuzzSpans(f *testing.F) {
+	for seed := range uint64(30) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		const end = 3 * 3600
+		r := rand.New(rand.NewPCG(seed, 0))
+		s := newTestStore(t)
+		for _, replica := range []string{"", "a", "b", "c"} {
+			for _, metric := range []string{"x", "up"} {
+				var sent []series.Sample
+				interval, calm := 5+r.Int64N(10<<r.IntN(6)), 2+r.IntN(40)
+				for second := r.Int64N(100); second < end; second += interval {
+					sample := series.Sample{T: second * 1000, F: float64(second - r.Int64N(interval))}
+					switch r.IntN(3 * calm) {
+					case 0:
+						sample = marker(sample.T)
+					case 1:
+						sample.F = 0
+					case 2:
+						second += r.Int64N(10 << r.IntN(8))
+					}
+					sent = append(sent, sample)
+				}
+				name := metric
+				if replica != "" {
+					name = fmt.Sprintf(`%s{__replica__=%q}`, metric, replica)
+				}
+				s.write(name, sent...)
+			}
+		}
+
+		var pieces []string
+		for from := int64(0); from < 2*end*1000; {
+			to := from + r.Int64N(lookback)
+			pieces = append(pieces, strings.Fields(s.shows("x", pane.Span{From: from, To: to}))...)
+			from = to + 1
+		}
+		require.Equal(t, strings.Fields(s.shows("x", allTimes)), pieces)
+	})
+}

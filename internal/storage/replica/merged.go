@@ -1,0 +1,178 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// window is how much of a series is merged at once, which bounds the samples that are decoded at a time.
+const window = 2 * 60 * 60_000
+
+// merged is the storage.Series that a user sees in place of some copies.
+type merged struct {
+	labels labels.Labels
+	span   pane.Span
+	copies []storedCopy
+	// plain is what is stored under these labels with no replica, or nil.
+	plain storage.Series
+}
+
+type storedCopy struct {
+	storage.Series
+	election *election
+}
+
+// Merge returns the samples that one series shows in a span, which must lie within that of the elections. Stored are its
+// copies, and what it has with no replica if anything. They must have their samples in CopySpan(span).
+func (e *Elections) Merge(stored []storage.Series, span pane.Span) chunkenc.Iterator {
+	err := e.load()
+	if err != nil {
+		return series.NewIterator(nil, err)
+	}
+	m := &merged{span: span}
+	for _, s := range stored {
+		m.add(s, e)
+	}
+	return m.Iterator(nil)
+}
+
+// add takes in a stored series, and keeps the copies in order of name.
+func (m *merged) add(stored storage.Series, e *Elections) {
+	name := stored.Labels().Get(Label)
+	if name == "" {
+		m.plain = stored
+		return
+	}
+	at := sort.Search(len(m.copies), func(i int) bool { return m.copies[i].Labels().Get(Label) > name })
+	m.copies = slices.Insert(m.copies, at, storedCopy{stored, e.of(stored.Labels())})
+}
+
+func (m *merged) Labels() labels.Labels { return m.labels }
+
+// Bytes returns the size of the samples that the series keeps in memory.
+func (m *merged) Bytes() int {
+	bytes := heldBytes(m.plain)
+	for _, c := range m.copies {
+		bytes += heldBytes(c.Series)
+	}
+	return bytes
+}
+
+func (m *merged) Iterator(chunkenc.Iterator) chunkenc.Iterator {
+	it := &mergedIterator{Iterator: series.NewIterator(nil, nil), rest: m.span}
+	for _, stored := range m.copies {
+		line, err := stored.election.result()
+		if err != nil {
+			return series.NewIterator(nil, err)
+		}
+		c := &copyOf{replica: replicaOf(stored.Labels()), line: line}
+		it.copies = append(it.copies, c)
+		it.decoders = append(it.decoders, newDecoder(stored, &c.samples))
+	}
+	if m.plain != nil {
+		it.decoders = append(it.decoders, newDecoder(m.plain, &it.plain))
+	}
+	return it
+}
+
+// mergedIterator merges one window after another. A merge is pure, so the windows fit together.
+type mergedIterator struct {
+	// Iterator is over the present window.
+	chunkenc.Iterator
+	// rest is the times after that window.
+	rest     pane.Span
+	copies   []*copyOf
+	plain    samples
+	decoders []*decoder
+}
+
+func (it *mergedIterator) Next() chunkenc.ValueType {
+	kind := it.Iterator.Next()
+	for kind == chunkenc.ValNone && !it.rest.Empty() {
+		it.Iterator = series.NewIterator(it.nextWindow())
+		kind = it.Iterator.Next()
+	}
+	return kind
+}
+
+// millis keeps go vet from taking Seek for a faulty io.Seeker.
+type millis = int64
+
+func (it *mergedIterator) Seek(t millis) chunkenc.ValueType {
+	kind := it.Iterator.Seek(t)
+	if kind != chunkenc.ValNone {
+		return kind
+	}
+	it.rest.From = max(it.rest.From, t)
+	return it.Next()
+}
+
+// nextWindow merges the next window that can have samples.
+func (it *mergedIterator) nextWindow() (samples, error) {
+	span := it.rest
+	it.rest = pane.Span{From: math.MaxInt64, To: math.MinInt64}
+
+	oldest := int64(math.MaxInt64)
+	for _, d := range it.decoders {
+		oldest = min(oldest, d.dropBefore(CopySpan(span).From))
+	}
+	span.From = max(span.From, oldest)
+	if end := widen(pane.Span{From: span.From, To: span.From}, 0, window).To; end < span.To {
+		it.rest = pane.Span{From: end + 1, To: span.To}
+		span.To = end
+	}
+	for _, d := range it.decoders {
+		err := d.decodeThrough(CopySpan(span).To)
+		if err != nil {
+			it.rest.To = math.MinInt64
+			return nil, err
+		}
+	}
+	return merge(it.copies, it.plain, span), nil
+}
+
+// decoder keeps a sliding window of one stored series.
+type decoder struct {
+	window *samples
+	it     chunkenc.Iterator
+	// next is the type of the sample that it is at, which is the first after the window.
+	next chunkenc.ValueType
+}
+
+func newDecoder(s storage.Series, window *samples) *decoder {
+	it := s.Iterator(nil)
+	return &decoder{window: window, it: it, next: it.Next()}
+}
+
+// dropBefore forgets the samples before a time. It returns the time of the first that is left, or math.MaxInt64.
+func (d *decoder) dropBefore(t int64) int64 {
+	first, _ := series.Find(*d.window, t)
+	*d.window = slices.Delete(*d.window, 0, first)
+	if len(*d.window) > 0 {
+		return (*d.window)[0].T
+	}
+	if d.next != chunkenc.ValNone && d.it.AtT() < t {
+		d.next = d.it.Seek(t)
+	}
+	if d.next == chunkenc.ValNone {
+		return math.MaxInt64
+	}
+	return d.it.AtT()
+}
+
+// decodeThrough adds the samples up to a time.
+func (d *decoder) decodeThrough(t int64) error {
+	for d.next != chunkenc.ValNone && d.it.AtT() <= t {
+		*d.window = append(*d.window, sampleAt(d.it, d.next))
+		d.next = d.it.Next()
+	}
+	return d.it.Err()
+}

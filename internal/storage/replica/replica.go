@@ -1,0 +1,52 @@
+// Package replica makes the replicas of a sender, such as an HA pair of Prometheus servers, count once.
+//
+// Every replica's samples are stored, as a copy of their series that has the label Label. Beside them the store keeps
+// a beat for each target, replica and sample time. A read elects one leader for each target and moment from the beats
+// and `up` (elect.go), and merges the copies of each series by those terms of leadership (merge.go).
+//
+// Both steps are pure functions of the stored samples within a bounded time. So every node shows the same bits,
+// whatever the span and the matchers of its read. View applies them to a store.
+//
+// The panes of one generation must all follow the same rules, so plan.Version must rise with any change that can alter
+// what a read shows.
+package replica
+
+import (
+	"math"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+)
+
+// Times are in milliseconds.
+const (
+	// lookback is PromQL's. It is also the longest interval, and how long a replica that is back ranks below the others.
+	lookback = 5 * 60_000
+	// lag is how far apart two healthy replicas' views of a series may be: a scrape, and then a rule.
+	lag = 90_000
+	// flush is how long a sample may be in a healthy sender's queue.
+	flush = 5_000
+	// backdate is how long before its election a term may begin.
+	backdate = 2 * 60_000
+
+	// seriesReach is how far back a merged sample depends on the copies of its series.
+	seriesReach = 2 * lookback
+	// beatReach is how far back it depends on its target's beats and `up`.
+	beatReach = 28 * 60_000
+)
+
+// Needed returns the times of the stored samples that a read of a span depends on.
+func Needed(read pane.Span) pane.Span { return widen(read, beatReach, backdate) }
+
+// Touched returns the times at which a write of copies or beats may change what a read shows, in any metric of their target.
+func Touched(written pane.Span) pane.Span { return widen(written, backdate, beatReach) }
+
+// widen moves the ends of a span apart without overflow. An empty span stays as it is.
+func widen(span pane.Span, before, after int64) pane.Span {
+	if span.Empty() {
+		return span
+	}
+	return pane.Span{
+		From: max(span.From, math.MinInt64+before) - before,
+		To:   min(span.To, math.MaxInt64-after) + after,
+	}
+}

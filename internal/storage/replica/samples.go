@@ -1,0 +1,120 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/native"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+)
+
+// samples are in rising order of time.
+type samples []series.Sample
+
+// last returns the index of the newest sample at or before t, or -1.
+func (s samples) last(t int64) int {
+	return sort.Search(len(s), func(i int) bool { return s[i].T > t }) - 1
+}
+
+// between returns the samples from one time to another, both included.
+func (s samples) between(from, to int64) samples {
+	s = s[:s.last(to)+1]
+	first, _ := series.Find(s, from)
+	return s[first:]
+}
+
+// liveBetween reports whether there is a sample other than a staleness marker from one time to another.
+func (s samples) liveBetween(from, to int64) bool {
+	return slices.ContainsFunc(s.between(from, to), isLive)
+}
+
+// onlyRise reports whether the samples could be those of a counter that was neither reset nor ended.
+func (s samples) onlyRise() bool {
+	for i := 1; i < len(s); i++ {
+		if trendOf(s[i-1], s[i]) != rising {
+			return false
+		}
+	}
+	return true
+}
+
+// catchUpWith reports whether the samples begin below an earlier one, within a lag of it, and only rise until they are past it.
+func (s samples) catchUpWith(earlier series.Sample) bool {
+	if len(s) == 0 || s[0].T > earlier.T+lag {
+		return false
+	}
+	return trendOf(earlier, s[0]) == falling && s.onlyRise() && trendOf(earlier, s[len(s)-1]) == rising
+}
+
+func isLive(s series.Sample) bool { return !s.Stale() }
+
+func marker(t int64) series.Sample {
+	return series.Sample{T: t, F: math.Float64frombits(value.StaleNaN)}
+}
+
+// trend is what two neighbouring samples would mean in a counter.
+type trend int
+
+const (
+	// unrelated is for markers, NaN, gauge histograms, and samples of two types.
+	unrelated trend = iota
+	// rising includes staying the same.
+	rising
+	falling
+)
+
+func trendOf(before, after series.Sample) trend {
+	if before.H == nil && after.H == nil {
+		switch {
+		case after.F >= before.F:
+			return rising
+		case after.F < before.F:
+			return falling
+		}
+		return unrelated
+	}
+	first, second := counterHistogram(before), counterHistogram(after)
+	switch {
+	case first == nil || second == nil:
+		return unrelated
+	case second.DetectReset(first):
+		return falling
+	}
+	return rising
+}
+
+// counterHistogram returns a sample's histogram without the padding of any store, or nil if it has none that can be reset.
+func counterHistogram(s series.Sample) *histogram.FloatHistogram {
+	if s.H == nil || s.Stale() || s.H.CounterResetHint == histogram.GaugeType {
+		return nil
+	}
+	h := s.H.Copy()
+	err := native.Normalize(h)
+	if err != nil {
+		return nil
+	}
+	return h
+}
+
+// sampleAt returns the sample that an iterator is at. A store's hint of a reset speaks of the sample before in one copy,
+// which need not be the one before in the merged series, so it is dropped.
+func sampleAt(it chunkenc.Iterator, kind chunkenc.ValueType) series.Sample {
+	var s series.Sample
+	if kind == chunkenc.ValFloat {
+		s.T, s.F = it.At()
+		return s
+	}
+	s.T, s.H = it.AtFloatHistogram(new(histogram.FloatHistogram))
+	if s.Stale() {
+		return marker(s.T)
+	}
+	if s.H.CounterResetHint != histogram.GaugeType {
+		s.H.CounterResetHint = histogram.UnknownCounterReset
+	}
+	return s
+}

@@ -1,0 +1,74 @@
+package replica
+
+// witness is what one replica has stored of a target.
+type witness struct {
+	replica string
+	beats   []beat
+	// ups are its `up` series. A target has several if they differ in a label that is no part of its identity, such as a path.
+	ups []samples
+}
+
+// beat is a time at which a replica has a sample of a target.
+type beat struct {
+	t int64
+	// since is the first beat after the replica's last break.
+	since int64
+	// until is when its silence would become the next break.
+	until int64
+}
+
+// shortestBreak keeps a sender's batching from passing for a break.
+const shortestBreak = 2 * flush
+
+// beatsAt finds the breaks among some beats. A silence is a break once it is half as long again as the second longest
+// in the lookback before it. The longest may itself have been a break.
+func beatsAt(stored samples) []beat {
+	type gap struct{ from, length int64 }
+	beats := make([]beat, len(stored))
+	// long has the recent gaps that can matter. An exporter that stamps its samples has thousands of shorter ones.
+	var long []gap
+	first := 0
+	for i, s := range stored {
+		beats[i] = beat{t: s.T, since: s.T}
+		if i > 0 {
+			previous := beats[i-1]
+			if s.T <= previous.until {
+				beats[i].since = previous.since
+			}
+			if length := s.T - previous.t; length*3/2 > shortestBreak {
+				long = append(long, gap{previous.t, length})
+			}
+		}
+		for stored[first].T < s.T-lookback {
+			first++
+		}
+		for len(long) > 0 && long[0].from < s.T-lookback {
+			long = long[1:]
+		}
+
+		var longest, interval int64
+		for _, g := range long {
+			interval = max(interval, min(longest, g.length))
+			longest = max(longest, g.length)
+		}
+		switch gaps := i - first; gaps {
+		case 0:
+			interval = lag
+		case 1:
+			interval = longest
+		}
+		beats[i].until = s.T + min(max(interval*3/2, shortestBreak), lookback)
+	}
+	return beats
+}
+
+// failing counts the `up` series that are 0 at a time.
+func (w *witness) failing(t int64) int {
+	n := 0
+	for _, up := range w.ups {
+		if i := up.last(t); i >= 0 && up[i].H == nil && up[i].F == 0 && up[i].T > t-lookback {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,105 @@
+package pairs
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	long  = flag.Bool("long", false, "play 400 mixes and each story 10 times, in place of 12 and once")
+	first = flag.Uint64("first", referenceSeed, "the first seed; with another, wrong points are only logged")
+	live  = flag.Bool("live", false, "ask each step at its own time, of what has arrived; wrong points are then only logged")
+)
+
+// referenceSeed is the first seed of testdata/reference.json. No rule was tuned on the seeds from it on.
+const referenceSeed = 20_000
+
+// reference returns the wrong points that the design's prototype had in a story, on the same seeds. They are ceilings.
+func reference(t *testing.T, name string) map[Kind]int {
+	t.Helper()
+	text, err := os.ReadFile("testdata/reference.json")
+	require.NoError(t, err)
+	var byStory map[string]struct{ Quick, Long map[Kind]int }
+	require.NoError(t, json.Unmarshal(text, &byStory))
+	require.Contains(t, byStory, name)
+	if *long {
+		return byStory[name].Long
+	}
+	return byStory[name].Quick
+}
+
+// runs returns one number by default, and another with -long.
+func runs(quick, thorough uint64) uint64 {
+	if *long {
+		return thorough
+	}
+	return quick
+}
+
+func judgeRuns(t *testing.T, s story, n uint64) {
+	t.Helper()
+	sum := newTally()
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range n {
+		group.Go(func() error {
+			trace := play(s, *first+i)
+			asker := trace.Merged
+			if *live {
+				asker = trace.Live
+			}
+			tally, err := trace.Judge(t.Context(), asker())
+			mu.Lock()
+			defer mu.Unlock()
+			for _, kind := range Kinds {
+				sum.Points[kind] += tally.Points[kind]
+				sum.Wrong[kind] += tally.Wrong[kind]
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	t.Logf("%s: %v", s.name, sum)
+
+	ceilings := reference(t, s.name)
+	for _, kind := range Kinds {
+		assert.Positive(t, sum.Points[kind], kind)
+		if *first == referenceSeed && !*live {
+			assert.LessOrEqual(t, sum.Wrong[kind], ceilings[kind], kind)
+		}
+	}
+}
+
+func TestWrongPointsInRandomMixesOfFaults(t *testing.T) { judgeRuns(t, mix, runs(12, 400)) }
+
+func TestWrongPointsInEachStory(t *testing.T) {
+	for _, s := range stories {
+		t.Run(s.name, func(t *testing.T) { judgeRuns(t, s, runs(1, 10)) })
+	}
+}
+
+func TestTheOracleFindsEveryKindInTheUnionOfReplicas(t *testing.T) {
+	trace := play(story{set: func(w *world, a, _ *server, at int64) {
+		w.rulesApart = true
+		a.blind = []fault{{at, at + 5*minute, 0}}
+	}}, 1)
+	tally, err := trace.Judge(t.Context(), askerOf(newStore(trace.Sent)))
+	require.NoError(t, err)
+	for _, kind := range []Kind{Reset, Double, Join, Gap} {
+		assert.Positive(t, tally.Wrong[kind], kind)
+	}
+
+	trace = play(stories[0], 1) // The replicas' rules share their times, and each series keeps the value that came first.
+	tally, err = trace.Judge(t.Context(), askerOf(newStore(trace.Sent)))
+	require.NoError(t, err)
+	assert.Positive(t, tally.Wrong[Torn])
+}

@@ -1,0 +1,170 @@
+package pairs
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+)
+
+// bits is a sample that can be compared. A native histogram stands as its count.
+type bits struct {
+	t int64
+	v uint64
+}
+
+// shown has the samples of each series that has any.
+type shown map[string][]bits
+
+var wholeStory = pane.Span{From: -minute, To: length + 10*minute}
+
+func read(t *testing.T, st storage.Queryable, span pane.Span, metric string, more ...*labels.Matcher) shown {
+	t.Helper()
+	q, err := replica.View(st).Querier(span.From, span.To)
+	require.NoError(t, err)
+	defer q.Close()
+	found := shown{}
+	set := q.Select(t.Context(), false, nil, append([]*labels.Matcher{equal("__name__", metric)}, more...)...)
+	for set.Next() {
+		name := set.At().Labels().String()
+		it := set.At().Iterator(nil)
+		for kind := it.Next(); kind != chunkenc.ValNone; kind = it.Next() {
+			at, v := it.At()
+			if kind != chunkenc.ValFloat {
+				_, h := it.AtFloatHistogram(nil)
+				v = h.Count
+			}
+			found[name] = append(found[name], bits{at, math.Float64bits(v)})
+		}
+	}
+	require.NoError(t, set.Err())
+	return found
+}
+
+func equal(name, value string) *labels.Matcher {
+	return labels.MustNewMatcher(labels.MatchEqual, name, value)
+}
+
+// eachTrace plays some mixes, and with -long every story too.
+func eachTrace(t *testing.T, test func(t *testing.T, trace Trace, r *rand.Rand)) {
+	played := slices.Repeat([]story{mix}, int(runs(8, 200)))
+	if *long {
+		played = append(played, stories...)
+	}
+	for i, s := range played {
+		seed := *first + uint64(i)
+		t.Run(fmt.Sprint(s.name, " ", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, play(s, seed), rand.New(rand.NewPCG(seed, 2)))
+		})
+	}
+}
+
+var someMetrics = []string{"state", "name:state", "host:state", "shard:requests", "requests_total", "stamped_total", "up"}
+
+func TestNeitherTheSpanNorTheMatchersChangeABit(t *testing.T) {
+	eachTrace(t, func(t *testing.T, trace Trace, r *rand.Rand) {
+		st := newStore(trace.stored())
+		for _, metric := range someMetrics {
+			whole := read(t, st, wholeStory, metric)
+			pieces := shown{}
+			for from := wholeStory.From; from <= wholeStory.To; {
+				to := from + r.Int64N(5*minute)
+				for name, some := range read(t, st, pane.Span{From: from, To: to}, metric) {
+					pieces[name] = append(pieces[name], some...)
+				}
+				from = to + 1
+			}
+			require.Equal(t, whole, pieces, metric)
+
+			for _, m := range []*labels.Matcher{equal("name", "t1"), equal("instance", "t0"), equal("v", "18")} {
+				matching := maps.Clone(whole)
+				maps.DeleteFunc(matching, func(name string, _ []bits) bool { return !strings.Contains(name, m.String()) })
+				require.Equal(t, matching, read(t, st, wholeStory, metric, m), "%s{%s}", metric, m)
+			}
+		}
+	})
+}
+
+func TestAWriteChangesNothingOutsideWhatItTouches(t *testing.T) {
+	eachTrace(t, func(t *testing.T, trace Trace, r *rand.Rand) {
+		stored := trace.stored()
+		with := newStore(stored)
+		for _, written := range []pane.Span{{From: -minute, To: r.Int64N(8 * minute)}, {From: r.Int64N(length), To: length + minute}} {
+			without := newStore(slices.DeleteFunc(slices.Clone(stored), func(s Sent) bool { return written.Has(s.T) && s.Replica != "b" }))
+			for _, untouched := range pane.Set(wholeStory).Subtract(pane.Set(replica.Touched(written))) {
+				for _, metric := range someMetrics {
+					require.Equal(t, read(t, with, untouched, metric), read(t, without, untouched, metric), metric)
+				}
+			}
+		}
+	})
+}
+
+func TestNativeHistogramsAreMergedAsTheirCountsAre(t *testing.T) {
+	eachTrace(t, func(t *testing.T, trace Trace, _ *rand.Rand) {
+		counters := []string{"shard:requests", "requests_total", "lat_bucket"}
+		floats := trace.stored()
+		histograms := slices.Clone(floats)
+		for i, s := range histograms {
+			if slices.Contains(counters, s.Labels.Get("__name__")) {
+				histograms[i].F = 0
+				histograms[i].H = &histogram.FloatHistogram{Count: s.F, Sum: s.F, PositiveSpans: []histogram.Span{{Length: 1}}, PositiveBuckets: []float64{s.F}}
+			}
+		}
+		want, got := newStore(floats), newStore(histograms)
+		for _, metric := range counters {
+			require.Equal(t, read(t, want, wholeStory, metric), read(t, got, wholeStory, metric), metric)
+		}
+	})
+}
+
+// requireAnswersOfA checks that PromQL cannot tell the merged series from replica a's, from a time on.
+func requireAnswersOfA(t *testing.T, trace Trace, from int64) {
+	t.Helper()
+	merged, alone := trace.Merged(), trace.Alone("a")
+	for _, metric := range someMetrics {
+		for _, form := range []string{"%s", "timestamp(%s)", "sum_over_time(%s[1m])"} {
+			expr := fmt.Sprintf(form, metric)
+			want, err := alone(t.Context(), expr, from, trace.To)
+			require.NoError(t, err)
+			got, err := merged(t.Context(), expr, from, trace.To)
+			require.NoError(t, err)
+			require.Equal(t, want.String(), got.String(), expr)
+		}
+	}
+}
+
+func TestAReplicaWithNoPartnerGetsItsOwnAnswers(t *testing.T) {
+	eachTrace(t, func(t *testing.T, trace Trace, _ *rand.Rand) {
+		trace.Upgrade = 0
+		trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Replica != "a" })
+		requireAnswersOfA(t, trace, 0)
+	})
+}
+
+func TestAHealthyFirstReplicaIsTheAnswer(t *testing.T) {
+	healthyA := story{set: func(w *world, a, b *server, at int64) {
+		mix.set(w, a, b, at)
+		*a = server{name: "a", stalls: a.stalls}
+		w.upgrade, w.reboots = 0, nil
+	}}
+	for i := range runs(8, 200) {
+		t.Run(fmt.Sprint(*first+i), func(t *testing.T) {
+			t.Parallel()
+			requireAnswersOfA(t, play(healthyA, *first+i), 15*minute)
+		})
+	}
+}

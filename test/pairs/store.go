@@ -1,0 +1,99 @@
+package pairs
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+)
+
+// store shows what had been acknowledged by now. The first value at a time wins.
+type store struct {
+	byName map[string][]storedSeries
+	now    int64
+}
+
+type storedSeries struct {
+	series.Series
+	// at has the time at which each sample was acknowledged.
+	at []int64
+}
+
+func newStore(sent []Sent) *store {
+	bySeries := map[string][]Sent{}
+	for _, s := range sent {
+		key := string(s.Labels.Bytes(nil))
+		bySeries[key] = append(bySeries[key], s)
+	}
+	st := &store{byName: map[string][]storedSeries{}, now: math.MaxInt64}
+	for _, list := range bySeries {
+		slices.SortStableFunc(list, func(a, b Sent) int { return cmp.Compare(a.T, b.T) })
+		stored := storedSeries{Series: series.Series{Labels: list[0].Labels}}
+		for _, s := range slices.CompactFunc(list, func(a, b Sent) bool { return a.T == b.T }) {
+			stored.Samples = append(stored.Samples, s.Sample)
+			stored.at = append(stored.at, s.At)
+		}
+		name := stored.Labels.Get("__name__")
+		st.byName[name] = append(st.byName[name], stored)
+	}
+	for _, list := range st.byName {
+		slices.SortFunc(list, func(a, b storedSeries) int { return labels.Compare(a.Labels, b.Labels) })
+	}
+	return st
+}
+
+// stored returns what Terrace stores of a trace.
+func (tr Trace) stored() []Sent {
+	scheme := replica.Scheme{Replica: []string{replica.ShownLabel}}
+	var kept []Sent
+	for _, s := range tr.Sent {
+		if s.At < tr.Upgrade {
+			if s.Replica == "b" {
+				kept = append(kept, s)
+			}
+			continue
+		}
+		s.Labels = scheme.Stored(labels.NewBuilder(s.Labels).Set(replica.ShownLabel, s.Replica).Labels())
+		kept = append(kept, s)
+		for _, beat := range replica.Beats([]series.Series{{Labels: s.Labels, Samples: []series.Sample{s.Sample}}}) {
+			kept = append(kept, Sent{Labels: beat.Labels, Replica: s.Replica, Sample: beat.Samples[0], At: s.At})
+		}
+	}
+	return kept
+}
+
+func (st *store) asOf(now int64) *store { return &store{byName: st.byName, now: now} }
+
+// Querier takes only selectors that name one metric.
+func (st *store) Querier(int64, int64) (storage.Querier, error) {
+	return &storage.MockQuerier{SelectMockFunction: st.selectSeries}, nil
+}
+
+func (st *store) selectSeries(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	name := matchers[slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == "__name__" && m.Type == labels.MatchEqual })].Value
+	var found []storage.Series
+	for _, s := range st.byName[name] {
+		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(s.Labels.Get(m.Name)) }) {
+			continue
+		}
+		first, _ := series.Find(s.Samples, hints.Start)
+		end, _ := series.Find(s.Samples, hints.End+1)
+		var shown []series.Sample
+		for i := first; i < end; i++ {
+			if s.at[i] <= st.now {
+				shown = append(shown, s.Samples[i])
+			}
+		}
+		if len(shown) > 0 {
+			iterate := func(chunkenc.Iterator) chunkenc.Iterator { return series.NewIterator(shown, nil) }
+			found = append(found, &storage.SeriesEntry{Lset: s.Labels, SampleIteratorFn: iterate})
+		}
+	}
+	return series.NewSet(found)
+}
