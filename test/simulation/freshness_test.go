@@ -62,8 +62,7 @@ func TestRulersShareRounds(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 		rulers.Wait()
-		s.t.Log("rounds:", calls.Load()/callsPerRound)
-		require.Less(s.t, calls.Load()/callsPerRound, int64(60))
+		require.LessOrEqual(s.t, calls.Load()/callsPerRound, int64(200), "one round in 50 ms, for 2,000 requests in 10 s")
 	})
 }
 
@@ -147,5 +146,23 @@ func TestAHealthyClusterCallsNoGraphOutOfDate(t *testing.T) {
 		r.End, r.Origin = r.End+time.Hour.Milliseconds(), query.FromSummary
 		_, err := asker.engine.Queries.Query(s.ctx, r)
 		require.Equal(s.t, query.Unavailable, query.FailureOf(err))
+	})
+}
+
+// A ruler skips the evaluations that fall due while a group is still running.
+func TestAGroupOfRulesEndsWithinItsInterval(t *testing.T) {
+	tell(t, func(s *story) {
+		asker, holder, _ := s.threeEngines()
+		runGroup := func(m *machine) time.Duration {
+			began := time.Now()
+			at := began.Add(-time.Minute).Truncate(time.Minute).UnixMilli()
+			for range 100 {
+				s.evaluateRule(m, at)
+			}
+			return time.Since(began)
+		}
+		// Each message takes 10 ms on average here, and an engine without the summary sends several more.
+		require.Less(s.t, runGroup(holder), 15*time.Second)
+		require.Less(s.t, runGroup(asker), 30*time.Second)
 	})
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
@@ -17,9 +15,11 @@ import (
 var roundMethod = wire.Method[int64, wire.Empty]{Name: "engine/round"}
 
 const (
-	// A round costs every agent a call, so queries get one in each demandEvery over time. The burst lets the rules
-	// of a group, which run one after another, each have their round at once.
-	demandEvery, demandBurst = 500 * time.Millisecond, 30
+	// The rules of a group run one after another, and each needs a round of its own. But a round costs an aggregator about
+	// 0.4 ms for each agent. So the period of demanded rounds grows with the largest shard, and they take a fifth of a core there.
+	demandPeriodPerAgent, leastDemandPeriod = 2 * time.Millisecond, 50 * time.Millisecond
+	// repeatDemandAfter is when a demand is sent again, in case the call was lost.
+	repeatDemandAfter = 500 * time.Millisecond
 	// panePoll is how often a waiting query looks for panes that may have landed on another engine.
 	panePoll = 100 * time.Millisecond
 )
@@ -37,7 +37,6 @@ func (c *collector) demandRound(after int64) {
 
 // serveDemands begins the rounds that queries demand, until ctx ends.
 func (c *collector) serveDemands(ctx context.Context) {
-	limiter := rate.NewLimiter(rate.Every(demandEvery), demandBurst)
 	var before int
 	demanded := func() bool {
 		before = c.rounds
@@ -46,7 +45,7 @@ func (c *collector) serveDemands(ctx context.Context) {
 	begun := func() bool { return c.rounds > before }
 	for c.await(ctx, demanded) == nil {
 		// A round that began in the millisecond of a request would not count for it.
-		if !await.Sleep(ctx, max(limiter.Reserve().Delay(), time.Millisecond)) {
+		if !await.Sleep(ctx, max(c.untilNextDemandTick(), time.Millisecond)) {
 			return
 		}
 		c.roundSoon()
@@ -54,6 +53,19 @@ func (c *collector) serveDemands(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// untilNextDemandTick returns the time to the next multiple of the period. All engines have the same ticks,
+// so an aggregator serves their rounds together.
+func (c *collector) untilNextDemandTick() time.Duration {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	period := leastDemandPeriod
+	for _, s := range c.shards {
+		period = max(period, time.Duration(len(s.cursor.Positions))*demandPeriodPerAgent)
+	}
+	now := c.clock.now()
+	return now.Truncate(period).Add(period).Sub(now)
 }
 
 // AwaitPanes implements query.Filling. It returns early if a round of this engine ends.
@@ -76,14 +88,14 @@ type sentDemand struct {
 	sent  time.Time
 }
 
-// DemandRound implements query.Confirmer. It repeats a demand only in case the call was lost.
+// DemandRound implements query.Confirmer.
 func (v *remoteView) DemandRound(after int64) {
 	after += v.ahead // Coverage takes as much off the holder's as_of.
 	e := v.engine
 	e.holders.mu.Lock()
 	defer e.holders.mu.Unlock()
 	last := &e.holders.of(v.peer).demand
-	if after <= last.after && time.Since(last.sent) < demandEvery {
+	if after <= last.after && time.Since(last.sent) < repeatDemandAfter {
 		return
 	}
 	*last = sentDemand{after, time.Now()}
