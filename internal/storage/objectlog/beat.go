@@ -19,31 +19,39 @@ const (
 // themselves. An owner that nobody calls writes nothing.
 func (l *Log) Beat() { l.called.Store(true) }
 
-// beatLoop overwrites one object of the epoch. That is harmless however late a write arrives, since watchers only look
-// for a change.
-func (l *Log) beatLoop() {
+func (l *Log) beatLoop(count uint64) {
+	l.store.beatLoop(l.ctx, l.number, l.epoch, count, func() bool {
+		called := l.called.Swap(false)
+		return l.replaying.Load() || called && !l.isStuck()
+	})
+}
+
+// beatLoop overwrites one object of an epoch, in each second in which a beat is due. That is
+// harmless however late a write arrives, since watchers only look for a change. A locked folder has no watchers.
+func (s *Store) beatLoop(ctx context.Context, log int, epoch, count uint64, takeDue func() bool) (lastCount uint64) {
+	if bucket.IsExclusive(s.root) {
+		return count
+	}
 	ticker := time.NewTicker(beatInterval)
 	defer ticker.Stop()
-	for count := uint64(1); ; count++ {
+	for {
 		select {
 		case <-ticker.C:
-		case <-l.Done():
-			return
+		case <-ctx.Done():
+			return count
 		}
-		called := l.called.Swap(false)
-		if l.replaying.Load() || called && !l.isStuck() {
-			l.writeBeat(count)
+		due := takeDue()
+		if due {
+			count++
+			writeBeat(ctx, s.logBucket(log), epoch, count)
 		}
 	}
 }
 
-func (l *Log) writeBeat(count uint64) {
-	ctx, cancel := context.WithTimeout(l.ctx, beatTimeout)
+func writeBeat(ctx context.Context, objects bucket.Bucket, epoch, count uint64) {
+	ctx, cancel := context.WithTimeout(ctx, beatTimeout)
 	defer cancel()
-	err := bucket.PutBytes(ctx, l.objects, beatKey(l.epoch), encode(beatMagic, count))
-	if err != nil {
-		l.noteTrouble(err)
-	}
+	_ = bucket.PutBytes(ctx, objects, beatKey(epoch), encode(beatMagic, count)) // Silence is what a failure should cause.
 }
 
 func (l *Log) isStuck() bool {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
@@ -127,6 +128,7 @@ type claimed struct {
 	object   []byte
 	manifest *manifest
 	segments segmentKeys
+	beats    uint64 // How many the node has written.
 }
 
 // claim fences the log's owner, and only then lists the log.
@@ -154,7 +156,7 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 		content.Takeovers++
 	}
 
-	won := &claimed{epoch: c.After, object: encode(claimMagic, content)}
+	won := &claimed{epoch: c.After, object: encode(claimMagic, content), manifest: known}
 	for {
 		won.epoch++
 		err := create(bucket.WithReserve(ctx), objects, claimKey(won.epoch), won.object)
@@ -164,11 +166,7 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 		if err != nil {
 			return nil, err
 		}
-		won.manifest, err = newestManifest(ctx, objects, known)
-		if err != nil {
-			return nil, err
-		}
-		won.segments, err = listSegments(ctx, objects)
+		err = s.survey(ctx, c.Log, won)
 		if err != nil {
 			return nil, err
 		}
@@ -178,4 +176,20 @@ func (s *Store) claim(ctx context.Context, c Claim) (*claimed, error) {
 			return won, nil
 		}
 	}
+}
+
+// survey finds what a log holds after a claim. It beats meanwhile, since other nodes time the owner's silence from its claim.
+func (s *Store) survey(ctx context.Context, log int, won *claimed) (err error) {
+	var beater sync.WaitGroup
+	defer beater.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	beater.Go(func() { won.beats = s.beatLoop(ctx, log, won.epoch, won.beats, func() bool { return true }) })
+
+	won.manifest, err = newestManifest(ctx, s.logBucket(log), won.manifest)
+	if err != nil {
+		return err
+	}
+	won.segments, err = listSegments(ctx, s.logBucket(log))
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -88,6 +89,11 @@ func takeLog(ctx context.Context, b bucket.Bucket, log int, options objectlog.Op
 
 // cutAt makes a checkpoint of the first items of the ledger.
 func (o *owner) cutAt(ctx context.Context, items []item) error {
+	return o.cutSlowly(ctx, items, 0)
+}
+
+// cutSlowly waits between filling the folder and naming it.
+func (o *owner) cutSlowly(ctx context.Context, items []item, wait time.Duration) error {
 	if len(items) == 0 {
 		return nil
 	}
@@ -103,6 +109,7 @@ func (o *owner) cutAt(ctx context.Context, items []item) error {
 	if err != nil {
 		return err
 	}
+	time.Sleep(wait)
 	return o.Checkpoint(ctx, objectlog.Checkpoint{Through: items[len(items)-1].ID.Seq, State: []byte(key), Folders: []string{folder}})
 }
 

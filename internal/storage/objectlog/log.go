@@ -148,9 +148,8 @@ func (s *Store) take(ctx context.Context, claim Claim, machine Machine, options 
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 
 	l.replaying.Store(true)
-	if !bucket.IsExclusive(s.root) {
-		l.workers.Go(l.beatLoop)
-	}
+	beats := won.beats
+	l.workers.Go(func() { l.beatLoop(beats) })
 	l.workers.Go(func() { l.fenceLoop(beforeClaim) })
 	err = l.recover(ctx, won)
 	if err != nil {

@@ -244,6 +244,16 @@ func TestALongReplayIsNotSilent(t *testing.T) {
 	})
 }
 
+func TestALongListingIsNotSilent(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		mustTake(t, buckettest.NewFaulty(w, before(buckettest.List, "segment/", func() {
+			earlier := w.peek()
+			time.Sleep(1500 * time.Millisecond)
+			assert.NotEqual(t, earlier, w.peek())
+		})))
+	})
+}
+
 func TestRecentTakeoversAreCounted(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		for takeovers := range 4 {

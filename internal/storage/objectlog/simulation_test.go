@@ -184,7 +184,7 @@ func (s *simulation) own(ctx context.Context, path *buckettest.Faulty) {
 
 func (s *simulation) cut(ctx context.Context, o *owner, _ tenureID) error {
 	items := o.all()
-	return o.cutAt(ctx, items[:max(0, len(items)-s.intN(3))])
+	return o.cutSlowly(ctx, items[:max(0, len(items)-s.intN(3))], s.upTo(3*time.Second))
 }
 
 // show shows the owner a position that some owner gave out, most often a recent one.

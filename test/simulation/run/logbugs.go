@@ -6,8 +6,6 @@ func inLog(file, old, new string) []edit {
 
 // logBugs each break one rule of the store's fenced log.
 var logBugs = []bug{
-	{"a claim replaces another", inLog("claim.go",
-		"create(bucket.WithReserve(ctx), objects, claimKey(won.epoch)", "bucket.PutBytes(ctx, objects, claimKey(won.epoch)")},
 	{"another's object passes for one's own repeated write", inLog("retry.go",
 		"if !bytes.Equal(existing, object) {", "if bytes.Equal(existing, nil) {")},
 	{"old claims are deleted", inLog("sweep.go",
@@ -32,7 +30,7 @@ var logBugs = []bug{
 		"	_, err := read(ctx, l.objects, claimKey(l.epoch+1))\n	if errors.Is(err, bucket.ErrNotFound) {",
 		"	_, err := bucket.ReadAll(ctx, l.objects, claimKey(l.epoch+1))\n	if err != nil {")},
 	{"a new owner lists before its claim", append(
-		inLog("claim.go", "won.segments, err = listSegments(ctx, objects)", ""),
+		inLog("claim.go", "won.segments, err = listSegments(ctx, s.logBucket(log))", ""),
 		inLog("claim.go", "won.epoch++", "won.epoch++; listed, failure := listSegments(ctx, objects); if failure != nil { return nil, failure }; won.segments = listed")...)},
 	{"a segment that lands after a takeover counts", inLog("manifest.go",
 		"n.Number < m.Epochs[index+1].ID.Seq", "true")},
@@ -54,6 +52,9 @@ var logBugs = []bug{
 
 // rareLogBugs are named for the scripted test that must catch them.
 var rareLogBugs = []bug{
+	{"TestOfTwoClaimsByOneNameOneWins", inLog("claim.go",
+		"create(bucket.WithReserve(ctx), objects, claimKey(won.epoch)", "bucket.PutBytes(ctx, objects, claimKey(won.epoch)")},
+	{"TestALongListingIsNotSilent", inLog("claim.go", "func() bool { return true }", "func() bool { return false }")},
 	{"TestAListingThatSkipsASegmentIsNoGap", inLog("segment.go",
 		"	end := first[len(first)-1].name\n", "	end := first[len(first)-1].name\n	second = first\n")},
 	{"TestAFormerOwnerDoesNotCallItsSuccessorsPositionLacking", inLog("history.go", "err = l.barrier(ctx)", "")},
