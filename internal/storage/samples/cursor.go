@@ -72,6 +72,24 @@ func (c *cursor) seek(s *segment, key []byte) error {
 	}
 }
 
+// skip moves on for as long as the key has a prefix.
+func (c *cursor) skip(prefix []byte) error {
+	pages := c.segment.pages
+	for c.valid && bytes.HasPrefix(c.key, prefix) {
+		last := c.page
+		for last+1 < len(pages) && bytes.HasPrefix(pages[last+1].firstKey, prefix) {
+			last++
+		}
+		if last > c.page {
+			c.page, c.rest = last-1, nil
+		}
+		if err := c.next(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *cursor) next() (err error) {
 	c.valid = false
 	if len(c.rest) == 0 {

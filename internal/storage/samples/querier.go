@@ -37,11 +37,21 @@ func Matches(matchers []*labels.Matcher, series labels.Labels) bool {
 
 func (s *Snapshot) matching(ctx context.Context, span pane.Span, matchers []*labels.Matcher, visit func(labels.Labels, *Series) error) error {
 	var builder labels.ScratchBuilder
-	return s.Scan(ctx, MetricName(matchers), span, func(series *Series) error {
-		if ls := series.key.Labels(&builder); Matches(matchers, ls) {
-			return visit(ls, series)
+	names, values := make([]string, len(matchers)), make([][]byte, len(matchers))
+	for i, m := range matchers {
+		names[i] = m.Name
+	}
+	match := func(key Key) (bool, string) {
+		key.Values(names, values) // It fills in only the first place of a name.
+		for _, m := range matchers {
+			if !m.Matches(string(values[slices.Index(names, m.Name)])) {
+				return false, m.Name
+			}
 		}
-		return nil
+		return true, ""
+	}
+	return s.ScanMatching(ctx, MetricName(matchers), span, match, func(series *Series) error {
+		return visit(series.key.Labels(&builder), series)
 	})
 }
 
