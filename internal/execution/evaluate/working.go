@@ -1,8 +1,11 @@
 package evaluate
 
 import (
+	"slices"
+
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // pointBytes is a time and a float.
@@ -13,12 +16,20 @@ const pointBytes = 16
 type Working struct {
 	// fixed is in bytes. window is the milliseconds of samples that are held as they are.
 	fixed, window float64
+	// Outlined is set if the hours inside a window are not decoded, since the store's outlines of them are enough.
+	Outlined bool
 }
 
 // WorkingOf returns the working memory of a summary. One that cannot be evaluated has none.
 func WorkingOf(s *plan.Summary) (w Working) {
 	in, err := compile(s)
-	if err != nil || in.rest == "" {
+	if err != nil {
+		return w
+	}
+	w.Outlined = !slices.ContainsFunc(in.leaves, func(l leaf) bool {
+		return l.pipeline.coreNeed()&samples.NeedSamples != 0 || l.pipeline.inner != nil || len(l.within) > 0
+	})
+	if in.rest == "" {
 		return w
 	}
 	// A series belongs to one leaf, and which is not known.

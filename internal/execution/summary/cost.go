@@ -65,10 +65,10 @@ func (sh Shape) Keys(s *plan.Summary) int64 {
 // values returns how many values the sketches of a pane or roll-up of the given width take in.
 func (sh Shape) values(s *plan.Summary, width int64) float64 {
 	n := float64(max(sh.Series, sh.Groups))
-	if s.Kind == plan.Pooled {
-		n = max(n, max(n, float64(sh.Samples))*float64(width)/60_000)
+	if s.Kind != plan.Pooled {
+		width = s.Window
 	}
-	return n
+	return max(n, max(n, float64(sh.Samples))*float64(width)/60_000)
 }
 
 // buckets returns how many buckets the values of one group spread over.
