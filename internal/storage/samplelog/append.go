@@ -68,12 +68,13 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 	}
 	share := memory.Share{Hold: memory.HoldOf(ctx)}
 	defer share.Release()
-	if err := share.Grow(2 * int64(series.Bytes(w.Series...))); err != nil {
+	err = share.Grow(2 * int64(series.Bytes(w.Series...)))
+	if err != nil {
 		return nil, err
 	}
 
 	p := &Pending{log: l, needsLook: true}
-	r := newRules(l.limits.Load(), w)
+	r := l.rulesFor(w)
 	var short error
 	for _, g := range groups {
 		err := p.appendSource(ctx, &w, r, g)
@@ -87,7 +88,8 @@ func (l *Log) Append(ctx context.Context, w Write) (*Pending, error) {
 	if short != nil {
 		return nil, short
 	}
-	if err := p.appendMetadata(&w); err != nil {
+	err = p.appendMetadata(&w)
+	if err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(p.refusals, func(a, b series.Refusal) int { return a.Series - b.Series })
@@ -112,7 +114,8 @@ func (p *Pending) Wait(ctx context.Context) (header.Reply, error) {
 		}
 	}
 	if p.needsLook {
-		if _, err := p.log.objects.Head(ctx); err != nil {
+		_, err := p.log.objects.Head(ctx)
+		if err != nil {
 			return header.Reply{}, err
 		}
 	}
@@ -139,7 +142,8 @@ func (l *Log) groupBySource(all []series.Series) ([]*group, error) {
 			current = bySource[name]
 		}
 		if current == nil {
-			if err := l.checkSource(name); err != nil {
+			err := l.checkSource(name)
+			if err != nil {
 				return nil, err
 			}
 			current = &group{source: name}
@@ -193,7 +197,7 @@ func (p *Pending) attempt(ctx context.Context, w *Write, r *rules, g *group, e *
 		return v, false, err
 	}
 	defer l.unlockJudge(j)
-	j.catchUp(v, r.now)
+	j.catchUp(v, r)
 	e.begin(v)
 	e.teach(j)
 
@@ -224,19 +228,16 @@ func (p *Pending) queue(writer header.Writer, t *trial) (bool, error) {
 	}
 	rec := &record{writer: writer, updates: []update{t.update()}}
 	u := &rec.updates[0]
-	if a := u.addition; a.segment != nil {
-		newSeries := len(j.series) - t.knownBefore
-		err := l.resources.admit(a.segment.bytes()+definitionBytes(a.defined)+int64(knownSeriesBytes*newSeries), newSeries > 0)
-		if err != nil && newSeries > 0 {
-			// After a takeover, series that only blocks have look new.
-			t.needActive()
-		}
-		if !t.evidence.suffices() {
-			return false, nil
-		}
-		if err != nil {
-			return false, err
-		}
+	hasNewSeries := len(j.series) > t.knownBefore
+	err := l.resources.admit(rec.bytes(), hasNewSeries)
+	if err != nil && hasNewSeries {
+		t.needActive()
+	}
+	if !t.evidence.suffices() {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
 	}
 	h := l.homeOf(j, writer)
 	u.home = h
@@ -285,11 +286,16 @@ func (l *Log) enqueue(r *record, period uint32) (*objectlog.Pending, error) {
 	if period != anyPeriod && period != l.period {
 		return nil, nil
 	}
+	if l.unsavedBytes > maxUnsavedBytes {
+		return nil, fmt.Errorf("%w: its roll-ups are behind", objectlog.ErrBusy)
+	}
 	pending, err := l.objects.Append(data, r)
 	if err != nil {
 		return nil, err
 	}
 	l.queued = pending
+	l.queuedBytes += r.bytes()
+	l.report()
 	return pending, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,53 +25,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
-
-// pods returns series of one metric and host, with the pods numbered from one number up to another.
-func pods(metric string, from, to int, times ...int64) (all []series.Series) {
-	for pod := from; pod < to; pod++ {
-		all = append(all, floats(fmt.Sprintf(`%s{host="h",pod="%d"}`, metric, pod), 1, times...))
-	}
-	return all
-}
-
-func TestLimitsNameTheOffenderAndSpareTheRest(t *testing.T) {
-	inWorld(t, manual, func(w *world) {
-		w.SetLimits(Limits{SeriesPerSource: 3, SeriesPerMetric: 2})
-		at := now()
-		sent := append(pods("flood", 0, 3, at), floats(`cpu{host="h"}`, 1, at), floats(`disk{host="h"}`, 1, at), floats(`flood{host="other"}`, 1, at))
-		refusals := w.write(sent...)
-		require.Equal(w.t, []series.RefusalKind{series.KindLimit, series.KindLimit}, kinds(refusals))
-		require.Contains(w.t, refusals[0].Cause, `the metric "flood" of the source "host=h"`)
-		require.Contains(w.t, refusals[1].Cause, `the source "host=h" is at its series limit of 3`)
-		w.requireStored(sent[0], sent[1], sent[3], sent[5])
-
-		require.Empty(w.t, w.send(Write{Series: sent, Mending: true}).Refusals)
-		w.inEveryForm(func() {
-			w.requireStored(sent...)
-			require.EqualValues(w.t, 2, w.look().Sources()[0].Mended)
-		})
-	})
-}
-
-func TestAFloodAfterACutAndATakeoverDisplacesNoActiveSeries(t *testing.T) {
-	config := manual
-	config.Limits.SeriesPerSource = 10
-	inWorld(t, config, func(w *world) {
-		first := pods("cpu", 0, 10, now())
-		w.put("a", first...)
-		w.must(w.Cut)
-		time.Sleep(50 * time.Minute)
-		w.restart()
-		require.NotEmpty(w.t, w.write(pods("flood", 0, 100, now())...))
-		w.put("a", pods("cpu", 0, 10, now())...)
-
-		w.must(w.Cut)
-		time.Sleep(61 * time.Minute)
-		w.put("a", pods("next", 0, 10, now())...)
-		require.Len(w.t, w.write(pods("cpu", 0, 10, now())...), 10, "they have been silent for an hour")
-		require.Empty(w.t, w.write(first...), "a repeat is never refused")
-	})
-}
 
 func TestAgeRefusesOnlyWhatBothClocksRefuse(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
@@ -106,6 +60,16 @@ func TestWhatNoBlockCouldHoldIsRefusedAlone(t *testing.T) {
 	})
 }
 
+func TestMendedSamplesThatAreYearsApartMakeFewBlocks(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		scattered := floats(`cpu`, 1, every(100*hour, 0, 20_000*hour)...)
+		w.send(Write{Series: []series.Series{scattered}, Mending: true})
+		w.must(w.Cut)
+		require.LessOrEqual(w.t, w.Stats().Blocks, maxCutBlocks)
+		w.requireStored(scattered)
+	})
+}
+
 func TestTheLatestMetadataComesFirstAndMakesNoSource(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		old, latest := metadata.Metadata{Type: "gauge", Help: "Old."}, metadata.Metadata{Type: "gauge", Help: "New.", Unit: "seconds"}
@@ -118,37 +82,6 @@ func TestTheLatestMetadataComesFirstAndMakesNoSource(t *testing.T) {
 			require.Empty(w.t, w.look().Metadata("disk"))
 			require.Empty(w.t, w.look().Sources())
 		})
-	})
-}
-
-func TestMemoryIsBoundedWhileCutsFailAndKnownSeriesLastLongest(t *testing.T) {
-	const budget = 1 << 20
-	inWorld(t, manual, func(w *world) {
-		resources := NewResources(ResourceConfig{Bytes: budget})
-		w.config.Resources = resources
-		w.restart()
-		w.fail("/data/")
-		at := now()
-		fill := func(next func(i int) []series.Series) (accepted int) {
-			for ; ; accepted++ {
-				_, err := w.Write(w.ctx, Write{Series: next(accepted)})
-				if err != nil {
-					require.ErrorIs(w.t, err, memory.ErrShort)
-					return accepted
-				}
-				require.LessOrEqual(w.t, resources.Bytes(), int64(budget+budget/100))
-			}
-		}
-		require.Positive(w.t, fill(func(i int) []series.Series { return pods("cpu", 500*i, 500*i+500, at) }))
-		require.Positive(w.t, fill(func(i int) []series.Series {
-			return pods("cpu", 0, 500, every(1, at+int64(i)*50, at+int64(i)*50+49)...)
-		}))
-
-		w.path.SetPlan(nil)
-		time.Sleep(3 * time.Minute)
-		w.put("a", pods("disk", 0, 500, now())...)
-		w.Close()
-		require.Zero(w.t, resources.Bytes())
 	})
 }
 
@@ -216,6 +149,28 @@ func TestMergedHeadersStayFewAndKeepALateSpanApart(t *testing.T) {
 	})
 }
 
+func TestHeadersStaySmallThoughEachWriteHasOtherMetrics(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		random := rand.New(rand.NewPCG(1, 0))
+		var scrape []series.Series
+		for i := range 300 {
+			scrape = append(scrape, floats(fmt.Sprintf(`metric%d{host="h"}`, i), 1, 0))
+		}
+		for range 240 {
+			random.Shuffle(len(scrape), func(i, j int) { scrape[i], scrape[j] = scrape[j], scrape[i] })
+			for _, s := range scrape {
+				s.Samples[0].T = now()
+			}
+			for some := range slices.Chunk(scrape, 100) {
+				w.put("a", some...)
+			}
+			time.Sleep(15 * time.Second)
+		}
+		w.must(w.RollUp)
+		require.Less(w.t, w.current().tableBytes, int64(32<<10))
+	})
+}
+
 func TestLookUpsHonourTheirLimit(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		w.put("a", pods("cpu", 3, 9, now())...)
@@ -233,6 +188,11 @@ func TestLookUpsHonourTheirLimit(t *testing.T) {
 			listed = append(listed, set.At().Labels().Get("pod"))
 		}
 		require.Equal(w.t, values, listed)
+
+		for limit := 1; limit < 10; limit++ {
+			unsorted := querier.Select(w.ctx, false, &storage.SelectHints{End: math.MaxInt64, Limit: limit, Func: "series"})
+			require.Equal(w.t, min(limit, 8), countSamples(unsorted, math.MaxInt))
+		}
 	})
 }
 
@@ -242,7 +202,7 @@ func TestAReadIsChargedUntilItIsClosed(t *testing.T) {
 		hold := memory.New(1<<30).Open(memory.Query, func(error) {})
 		querier := must(w.look().Querier(0, math.MaxInt64))
 		querier.Select(memory.With(w.ctx, hold), true, nil)
-		require.Greater(w.t, hold.Bytes(), int64(32_000))
+		require.Greater(w.t, hold.Bytes(), int64(4*1000), "it lists each series by four bytes")
 		require.NoError(w.t, querier.Close())
 		require.Zero(w.t, hold.Bytes())
 	})

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
@@ -30,11 +29,8 @@ type rollUp struct {
 	Full bool `cbor:"full"`
 	// Metadata says that it has all the log's metadata.
 	Metadata bool `cbor:"metadata"`
-	// Period is the latest that it has samples of, and Span covers those of all periods.
-	Period uint32    `cbor:"period"`
-	Span   pane.Span `cbor:"span"`
-	// Lost has the pieces whose segments are known to be lost. A gap has been written for them.
-	Lost []int `cbor:"lost,omitempty"`
+	// Period is the latest that it has samples of.
+	Period uint32 `cbor:"period"`
 }
 
 // saved is what the checkpoint in force holds, apart from its archive.
@@ -50,14 +46,17 @@ const maxPieces = 1 << 16
 
 func decodeCheckpoint(data []byte) (checkpoint, error) {
 	var c checkpoint
-	if err := wire.Decoder.Unmarshal(data, &c); err != nil {
+	err := wire.Decoder.Unmarshal(data, &c)
+	if err != nil {
 		return c, fmt.Errorf("the checkpoint is %w: %w", errMalformed, err)
 	}
-	if err := checkVersion(c.Version); err != nil {
+	err = checkVersion(c.Version)
+	if err != nil {
 		return c, err
 	}
 	for _, meta := range slices.Concat(c.Archive.Blocks, c.Archive.Staged) {
-		if err := meta.Validate(); err != nil {
+		err := meta.Validate()
+		if err != nil {
 			return c, err
 		}
 	}
@@ -80,7 +79,8 @@ func (l *Log) writeCheckpoint(ctx context.Context, next saved, a archive) error 
 	for _, meta := range slices.Concat(a.Blocks, a.Staged) {
 		c.Folders = append(c.Folders, meta.Folder)
 	}
-	if err := l.objects.Checkpoint(ctx, c); err != nil {
+	err = l.objects.Checkpoint(ctx, c)
+	if err != nil {
 		return err
 	}
 	l.saved = next
@@ -90,13 +90,20 @@ func (l *Log) writeCheckpoint(ctx context.Context, next saved, a archive) error 
 // changeArchive makes a change to the archive durable, and then visible. It writes nothing but a checkpoint, so it works
 // on a full disk. edit is called twice, and an import may adopt blocks in between.
 func (l *Log) changeArchive(ctx context.Context, edit func(*archive)) error {
-	if err := l.saving.Enter(ctx); err != nil {
+	err := l.saving.Enter(ctx)
+	if err != nil {
 		return err
 	}
 	defer l.saving.Leave()
-	next := l.current().archive
+	s := l.current()
+	next := s.archive
 	edit(&next)
-	if err := l.writeCheckpoint(ctx, l.saved, next); err != nil {
+	// Only a record has the headers of these blocks yet. If that is lost, they must not show.
+	settled := without(next.Blocks, s.adopted)
+	next.Staged = slices.Concat(next.Staged, without(next.Blocks, settled))
+	next.Blocks = settled
+	err = l.writeCheckpoint(ctx, l.saved, next)
+	if err != nil {
 		return err
 	}
 	l.change(func(s *state) { edit(&s.archive) })

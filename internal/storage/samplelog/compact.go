@@ -18,7 +18,8 @@ func (l *Log) SetRetention(ctx context.Context, retention time.Duration) error {
 	if retention < 0 {
 		return fmt.Errorf("%w: the retention %v is negative", ErrInvalid, retention)
 	}
-	if err := l.changeArchive(ctx, func(a *archive) { a.Retention = retention.Milliseconds() }); err != nil {
+	err := l.changeArchive(ctx, func(a *archive) { a.Retention = retention.Milliseconds() })
+	if err != nil {
 		return err
 	}
 	return l.expire(ctx)
@@ -31,10 +32,12 @@ func (l *Log) Retention() time.Duration {
 
 // Compact deletes the blocks that are past retention, and merges the rest as far as is worth it.
 func (l *Log) Compact(ctx context.Context) error {
-	if err := l.expire(ctx); err != nil {
+	err := l.expire(ctx)
+	if err != nil {
 		return fmt.Errorf("deleting old blocks of log %d: %w", l.number, err)
 	}
-	if err := l.merging.Enter(ctx); err != nil {
+	err = l.merging.Enter(ctx)
+	if err != nil {
 		return err
 	}
 	defer l.merging.Leave()
@@ -42,7 +45,7 @@ func (l *Log) Compact(ctx context.Context) error {
 	for {
 		s := l.current()
 		cutUpTo := min(coveredBy(s.Blocks).Hull().To, time.Now().UnixMilli())
-		inputs := blocks.Plan(without(s.Blocks, l.unmergeable), cutUpTo, s.Retention/10)
+		inputs := blocks.Plan(without(s.Blocks, slices.Concat(l.unmergeable, s.adopted)), cutUpTo, s.Retention/10)
 		if len(inputs) == 0 {
 			return damage
 		}
@@ -60,7 +63,8 @@ func (l *Log) Compact(ctx context.Context) error {
 }
 
 func (l *Log) merge(ctx context.Context, inputs []blocks.Meta) error {
-	if err := l.resources.merges.Enter(ctx); err != nil {
+	err := l.resources.merges.Enter(ctx)
+	if err != nil {
 		return err
 	}
 	defer l.resources.merges.Leave()

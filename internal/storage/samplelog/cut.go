@@ -2,14 +2,12 @@ package samplelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
 	"slices"
 	"sync"
-	"time"
-
-	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
@@ -18,11 +16,13 @@ import (
 
 // Cut moves the samples that were acknowledged before the call from the tail to blocks. Writes and reads go on meanwhile.
 func (l *Log) Cut(ctx context.Context) error {
-	if err := l.cutting.Enter(ctx); err != nil {
+	err := l.cutting.Enter(ctx)
+	if err != nil {
 		return err
 	}
 	defer l.cutting.Leave()
-	if err := l.resources.cuts.Enter(ctx); err != nil {
+	err = l.resources.cuts.Enter(ctx)
+	if err != nil {
 		return err
 	}
 	defer l.resources.cuts.Leave()
@@ -32,7 +32,8 @@ func (l *Log) Cut(ctx context.Context) error {
 	from, to := l.state.Cut+1, l.period
 	l.mu.Unlock()
 	for period := from; period <= to; period++ {
-		if err := l.cutPeriod(ctx, period); err != nil {
+		err := l.cutPeriod(ctx, period)
+		if err != nil {
 			return fmt.Errorf("cutting log %d: %w", l.number, err)
 		}
 	}
@@ -43,14 +44,16 @@ func (l *Log) cutPeriod(ctx context.Context, period uint32) error {
 	l.mu.Lock()
 	l.period = period + 1
 	l.mu.Unlock()
-	if err := l.drain(ctx); err != nil {
+	err := l.drain(ctx)
+	if err != nil {
 		return err
 	}
 
 	store, done := l.newBlockStore()
 	defer done()
 	building, _, end := l.upkeep(ctx)
-	metas, err := store.Write(building, blocks.Window, seriesOfPeriod(building, l.current(), period))
+	s := l.current()
+	metas, err := store.Write(building, blockWidth(s, period), seriesOfPeriod(building, s, period))
 	end()
 	if err != nil {
 		return err
@@ -60,12 +63,48 @@ func (l *Log) cutPeriod(ctx context.Context, period uint32) error {
 		return err
 	}
 	l.resources.refused.Store(false)
-	l.dropIdleJudges(time.Now().Add(-judgeIdleAfter).UnixMilli())
+	l.tidyJudges()
+	l.change(func(s *state) { l.placement.forgetRemoved(s) })
 	return nil
 }
 
-// judgeIdleAfter is how long a source with no tail keeps its judge.
-const judgeIdleAfter = 10 * time.Minute
+// maxCutBlocks bounds the blocks of one cut, which are all built at once.
+const maxCutBlocks = 128
+
+// blockWidth is blocks.Window, unless a period's samples lie in too many of those. Only mending writes can do that.
+func blockWidth(s *state, period uint32) int64 {
+	width := blocks.Window
+	for exceedsCut(s, period, width) {
+		width *= blocks.Day / blocks.Window
+	}
+	return width
+}
+
+func exceedsCut(s *state, period uint32, width int64) bool {
+	starts := map[int64]bool{}
+	for p := range s.parts(period) {
+		for _, segment := range p.segments {
+			for rest := segment.times; len(rest) > 0 && len(starts) <= maxCutBlocks; {
+				start := blocks.WindowStart(rest[0], width)
+				starts[start] = true
+				within, _ := slices.BinarySearch(rest, start+width)
+				rest = rest[within:]
+			}
+		}
+	}
+	return len(starts) > maxCutBlocks
+}
+
+// parts yields each source's part of a period.
+func (s *state) parts(period uint32) iter.Seq[*part] {
+	return func(yield func(*part) bool) {
+		for _, src := range s.sources.all() {
+			if p := src.part(period); p != nil && !yield(p) {
+				return
+			}
+		}
+	}
+}
 
 // finishCut puts blocks in the place of a period's samples, and removes the sources that retention has left none.
 func (s *state) finishCut(period uint32, metas []blocks.Meta) {
@@ -80,7 +119,7 @@ func (s *state) finishCut(period uint32, metas []blocks.Meta) {
 		}
 		src = src.copy()
 		src.parts = slices.DeleteFunc(src.parts, func(p part) bool { return p.period == period })
-		src.blockChanges++
+		src.noteBlocks(period)
 		s.put(src)
 	}
 }
@@ -92,22 +131,19 @@ func seriesOfPeriod(ctx context.Context, s *state, period uint32) iter.Seq2[seri
 		all.span.From = s.Forgotten
 		all.listed.Hold = memory.HoldOf(ctx)
 		defer all.release()
-		var probe prober
-		for _, src := range s.sources.all() {
-			p := src.part(period)
-			if p == nil {
-				continue
-			}
-			if err := all.search(p, nil, &probe); err != nil {
+		finder := newSearch(nil, all.span)
+		for p := range s.parts(period) {
+			_, err := all.add(finder, p, math.MaxInt)
+			if err != nil {
 				yield(series.Series{}, err)
 				return
 			}
 		}
-		slices.SortFunc(all.found, func(a, b match) int { return labels.Compare(a.labels, b.labels) })
+		all.sort(ctx)
 		var b buffers
-		for i, m := range all.found {
-			err := tailSeries{all, all.found[i : i+1]}.decode(&b)
-			if !yield(series.Series{Labels: m.labels, Samples: b.samples}, err) || err != nil {
+		for set := newTailSet(all); set.Next(); {
+			err := errors.Join(context.Cause(ctx), set.current.decode(&b))
+			if !yield(series.Series{Labels: set.current.labels, Samples: b.samples}, err) || err != nil {
 				return
 			}
 		}

@@ -38,7 +38,8 @@ type evidence struct {
 
 	// spans has the times at which the headers say that blocks may have a metric.
 	spans map[pane.Metric]pane.Spans
-	// covered is the times that any block covers.
+	// covered is the times that any block covers, and written is what the headers say of the samples in blocks.
+	written []pane.Change
 	covered pane.Spans
 	// decoded is the samples of chunk, which was used last.
 	chunk   chunkenc.Chunk
@@ -138,11 +139,16 @@ func (e *evidence) mayBeInBlocks(v view, metric pane.Metric) pane.Spans {
 	if e.spans == nil {
 		e.spans = map[pane.Metric]pane.Spans{}
 		e.covered = coveredBy(v.Blocks)
+		for i := range v.source.history {
+			if h := &v.source.history[i]; h.period <= v.Cut {
+				e.written = append(e.written, h.written...)
+			}
+		}
 	}
 	var all []pane.Span
-	for i := range v.source.history {
-		if h := &v.source.history[i]; h.period <= v.Cut {
-			all = append(all, h.written.Of(pane.Metrics{metric})...)
+	for _, change := range e.written {
+		if change.Metrics.Meets(pane.Metrics{metric}) {
+			all = append(all, change.Spans...)
 		}
 	}
 	spans = pane.Set(all...).Intersect(e.covered)
@@ -167,7 +173,8 @@ func (l *Log) gather(ctx context.Context, v view, e *evidence, now int64) error 
 		}
 	}
 	for start, metrics := range missing {
-		if err := l.readWindows(ctx, v, e, start, metrics); err != nil {
+		err := l.readWindows(ctx, v, e, start, metrics)
+		if err != nil {
 			return err
 		}
 		for _, metric := range metrics {
@@ -218,7 +225,8 @@ func copyChunks(it chunks.Iterator, share *memory.Share) (copied []chunks.Meta, 
 	for it.Next() {
 		meta := it.At()
 		cost := 160 + len(meta.Chunk.Bytes())
-		if err := share.Grow(int64(cost)); err != nil {
+		err := share.Grow(int64(cost))
+		if err != nil {
 			return nil, 0, err
 		}
 		meta.Chunk, err = chunkenc.FromData(meta.Chunk.Encoding(), bytes.Clone(meta.Chunk.Bytes()))
@@ -238,14 +246,14 @@ func (l *Log) readActive(ctx context.Context, v view, e *evidence, now int64) er
 	querier := l.blockStore().Querier(v.Blocks, hints.Start, hints.End)
 	defer querier.Close()
 	set := querier.Select(ctx, false, hints, sourceMatchers(l.sourceLabels, v.source.name)[0]...)
-	latest := v.source.latestTime(v.Cut)
 	var keys keyer
 	for set.Next() {
-		if err := e.share.Grow(knownSeriesBytes); err != nil {
+		err := e.share.Grow(knownSeriesBytes)
+		if err != nil {
 			return err
 		}
 		name := set.At().Labels()
-		e.active = append(e.active, newKnownSeries(keys.of(name), define(name), latest))
+		e.active = append(e.active, newKnownSeries(keys.of(name), name, v.source.latestInBlocks))
 	}
 	e.hasActive = true
 	return set.Err()
@@ -257,9 +265,11 @@ func (e *evidence) teach(j *judge) {
 		return
 	}
 	for _, s := range e.active {
-		if _, found := j.byKey[s.key]; !found {
-			j.add(s)
+		at, found := j.find(s.key)
+		if !found {
+			at = j.add(s)
 		}
+		j.setActive(at, true)
 	}
 	j.knowsActive = true
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
@@ -32,7 +33,7 @@ const (
 )
 
 // manual is the Config of a log that rolls up and cuts only when it is told to.
-var manual = Config{RollUpEvery: never, CutEvery: never}
+var manual = Config{RollUpEvery: never / 10, CutEvery: 10 * never}
 
 // world is a store in memory, and the present owner of its first log.
 type world struct {
@@ -259,4 +260,23 @@ func kinds(refusals []series.Refusal) (kinds []series.RefusalKind) {
 		kinds = append(kinds, r.Kind)
 	}
 	return kinds
+}
+
+// requireCovered checks that some headers form a chain for each source, and reach each of some samples.
+func (w *world) requireCovered(headers []header.Header, added []series.Series) {
+	changes := map[plan.Source]pane.Changes{}
+	for i, h := range headers {
+		if i > 0 && headers[i-1].Source == h.Source {
+			require.Equal(w.t, headers[i-1].Position, h.Previous)
+		}
+		changes[h.Source] = changes[h.Source].Merge(h.Changes()...)
+	}
+	for _, one := range added {
+		spans := changes[w.sourceLabels.Of(one.Labels)].Of(pane.Metrics{traitsOf(one.Labels).metric})
+		for _, sample := range one.Samples {
+			if !spans.Has(sample.T) {
+				w.t.Fatalf("no header has %s at %d", one.Labels, sample.T)
+			}
+		}
+	}
 }

@@ -17,7 +17,8 @@ func normalHistogram(h *histogram.FloatHistogram) (*histogram.FloatHistogram, er
 	if value.IsStaleNaN(h.Sum) {
 		return &histogram.FloatHistogram{Sum: h.Sum}, nil
 	}
-	if err := h.Validate(); err != nil {
+	err := h.Validate()
+	if err != nil {
 		return nil, err
 	}
 	if native.IsNormal(h) {

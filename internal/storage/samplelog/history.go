@@ -8,6 +8,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
 
@@ -76,15 +77,60 @@ func (h history) thinned(now int64) history {
 	return out
 }
 
+// entryBytes is about what an entry takes apart from its changes, and changeBytes what one of those does apart from its lists.
+const (
+	entryBytes  = 160
+	changeBytes = 64
+	// sharedEntries is how far back an entry looks for a set of metrics to share.
+	sharedEntries = 8
+)
+
+// share makes an entry that is to follow the history use its sets of metrics, since most of a source's records have
+// the same few. It returns about the memory that the entry adds.
+func (h history) share(e *entry) (bytes int) {
+	bytes = entryBytes + 16*len(e.revised)
+	e.written = slices.Clone(e.written)
+	for i := range e.written {
+		change := &e.written[i]
+		bytes += changeBytes + 16*len(change.Spans)
+		if same := h[max(0, len(h)-sharedEntries):].find(change.Metrics); same != nil {
+			change.Metrics = same
+		} else {
+			bytes += 4 * len(change.Metrics)
+		}
+	}
+	return bytes
+}
+
+// shareAll is share for each entry of a history that nobody else has yet.
+func (h history) shareAll() (bytes int) {
+	for i := range h {
+		bytes += h[:i].share(&h[i])
+	}
+	return bytes
+}
+
+// find returns the history's own copy of a set of metrics, or nil.
+func (h history) find(metrics pane.Metrics) pane.Metrics {
+	for i := range slices.Backward(h) {
+		for _, change := range h[i].written {
+			if slices.Equal(change.Metrics, metrics) {
+				return change.Metrics
+			}
+		}
+	}
+	return nil
+}
+
 func distance(a, b int64) int64 { return max(a-b, b-a) }
 
-// describe derives the header of a segment.
-func describe(s *segment, dictionary []definition) (written pane.Changes, revised pane.Spans) {
+// describe derives the header of a segment. It asks for the traits of each series by its index and its reference.
+func describe(s *segment, traitsAt func(index uint32, ref seriesRef) traits) (written pane.Changes, revised pane.Spans) {
 	var metrics pane.Metrics
 	hasCopy := false
-	for _, ref := range s.refs() {
-		d := &dictionary[ref]
-		hasCopy = hasCopy || d.isCopy || d.isBeat
+	for index, ref := range s.refs() {
+		d := traitsAt(index, ref)
+		hasCopy = hasCopy || d.isCopy
 		if len(metrics) == 0 || metrics[len(metrics)-1] != d.metric {
 			metrics = append(metrics, d.metric)
 		}
@@ -104,7 +150,7 @@ func describe(s *segment, dictionary []definition) (written pane.Changes, revise
 func revisedBy(spans pane.Spans) pane.Spans {
 	touched := make([]pane.Span, len(spans))
 	for i, span := range spans {
-		touched[i] = span
+		touched[i] = replica.Touched(span)
 	}
 	return pane.Set(touched...)
 }
@@ -173,14 +219,28 @@ func unionOfMetrics(a, b pane.Metrics) pane.Metrics {
 	return both
 }
 
-// mergeChanges returns the changes in a or b. Where it must, it merges the two whose oldest times are newest,
-// so that a late write of one metric is the last to be mixed with the rest.
+// nearlyEqual reports whether the ends of two lists of spans are within spanJoin of each other.
+func nearlyEqual(a, b pane.Spans) bool {
+	return slices.EqualFunc(a, b, func(a, b pane.Span) bool {
+		return max(distance(a.From, b.From), distance(a.To, b.To)) <= spanJoin
+	})
+}
+
+func unionOfChanges(a, b pane.Change) pane.Change {
+	return pane.Change{Spans: joinSpans(a.Spans.Union(b.Spans)), Metrics: unionOfMetrics(a.Metrics, b.Metrics)}
+}
+
+// mergeChanges returns the changes in a or b. It merges those with the same metrics, and those with nearly the same
+// times, as when a sender deals a scrape out over many writes. If too many are left, it merges the two whose oldest
+// times are newest, so that a late write of one metric is the last to be mixed with the rest.
 func mergeChanges(a, b pane.Changes) pane.Changes {
 	merged := slices.Clone(a)
 	for _, change := range b {
-		same := slices.IndexFunc(merged, func(o pane.Change) bool { return slices.Equal(o.Metrics, change.Metrics) })
-		if same >= 0 {
-			merged[same].Spans = joinSpans(merged[same].Spans.Union(change.Spans))
+		alike := slices.IndexFunc(merged, func(o pane.Change) bool {
+			return slices.Equal(o.Metrics, change.Metrics) || nearlyEqual(o.Spans, change.Spans)
+		})
+		if alike >= 0 {
+			merged[alike] = unionOfChanges(merged[alike], change)
 			continue
 		}
 		merged = append(merged, change)
@@ -188,9 +248,7 @@ func mergeChanges(a, b pane.Changes) pane.Changes {
 			continue
 		}
 		sort.SliceStable(merged, func(i, j int) bool { return merged[i].Spans.Hull().From < merged[j].Spans.Hull().From })
-		kept, extra := &merged[maxChanges-1], merged[maxChanges]
-		kept.Spans = joinSpans(kept.Spans.Union(extra.Spans))
-		kept.Metrics = unionOfMetrics(kept.Metrics, extra.Metrics)
+		merged[maxChanges-1] = unionOfChanges(merged[maxChanges-1], merged[maxChanges])
 		merged = merged[:maxChanges]
 	}
 	return merged

@@ -39,7 +39,16 @@ var errOvertaken = fmt.Errorf("%w: writes keep adding samples at the times of th
 // Import adds series straight to blocks, and appends a header for each of their sources. All of it shows, or none.
 // Series come in the order that blocks.Store.Write asks for, and are best all from one blocks.Day. Those of HA replicas
 // must bring their beats. No limit refuses them, and running it again adds nothing.
-func (l *Log) Import(ctx context.Context, all iter.Seq2[series.Series, error]) (result ImportResult, err error) {
+func (l *Log) Import(ctx context.Context, all iter.Seq2[series.Series, error]) (ImportResult, error) {
+	result, err := l.importBlocks(ctx, all)
+	if err != nil {
+		return result, err
+	}
+	// If its record were lost, no agent would mend it, and the gap would not reach back to its samples.
+	return result, l.RollUp(ctx)
+}
+
+func (l *Log) importBlocks(ctx context.Context, all iter.Seq2[series.Series, error]) (result ImportResult, err error) {
 	store, done := l.newBlockStore()
 	defer done()
 	next, stop := iter.Pull2(all)
@@ -51,7 +60,8 @@ func (l *Log) Import(ctx context.Context, all iter.Seq2[series.Series, error]) (
 			return result, err
 		}
 		b := &importBatch{log: l, snapshot: snapshot, compared: span, sources: map[plan.Source]*importedSource{}}
-		if err := b.write(ctx, store, all, &result); err != nil || len(b.blocks) == 0 {
+		err = b.write(ctx, store, all, &result)
+		if err != nil || len(b.blocks) == 0 {
 			return result, err
 		}
 		err = l.adopt(ctx, b)
@@ -94,7 +104,8 @@ func seriesOfBlocks(ctx context.Context, store blocks.Store, metas []blocks.Meta
 				return
 			}
 		}
-		if err := set.Err(); err != nil {
+		err := set.Err()
+		if err != nil {
 			yield(series.Series{}, err)
 		}
 	}
@@ -158,7 +169,8 @@ func (b *importBatch) admit(all iter.Seq2[series.Series, error], result *ImportR
 }
 
 func (b *importBatch) check(one series.Series) error {
-	if err := checkLabels(one.Labels); err != nil {
+	err := checkSeries(one.Labels, b.log.sourceLabels)
+	if err != nil {
 		return fmt.Errorf("%w: series %.1000s: %w", ErrInvalid, one.Labels, err)
 	}
 	accepted := pane.Span{From: storableTimes.From, To: b.log.limits.Load().around(time.Now()).To}
@@ -181,10 +193,10 @@ func (b *importBatch) note(one series.Series) {
 	for _, sample := range one.Samples {
 		spans = extendSpans(spans, sample.T)
 	}
-	d := define(one.Labels)
+	d := traitsOf(one.Labels)
 	src.spans = joinSpans(src.spans.Union(spans))
 	src.metrics[d.metric] = struct{}{}
-	src.hasCopy = src.hasCopy || d.isCopy || d.isBeat
+	src.hasCopy = src.hasCopy || d.isCopy
 }
 
 // record returns the record that adopts the batch, with its sources in order. Their homes are not set.
@@ -222,7 +234,8 @@ func (b *importBatch) overtaken(src *source, u *update) bool {
 
 // adopt makes a batch visible. A checkpoint names its blocks first, so that they are there for whoever replays its record.
 func (l *Log) adopt(ctx context.Context, b *importBatch) error {
-	if err := l.changeArchive(ctx, func(a *archive) { a.Staged = slices.Concat(a.Staged, b.blocks) }); err != nil {
+	err := l.changeArchive(ctx, func(a *archive) { a.Staged = slices.Concat(a.Staged, b.blocks) })
+	if err != nil {
 		return err
 	}
 	var judges []*judge
@@ -262,7 +275,8 @@ func (l *Log) queueAdoption(ctx context.Context, b *importBatch, judges *[]*judg
 		}
 		*judges = append(*judges, j)
 	}
-	if err := l.drain(ctx); err != nil {
+	err := l.drain(ctx)
+	if err != nil {
 		return nil, err
 	}
 	s := l.current()

@@ -1,7 +1,6 @@
 package samplelog
 
 import (
-	"context"
 	"hash/maphash"
 	"math"
 	"slices"
@@ -32,57 +31,69 @@ type judge struct {
 	name plan.Source
 	// users counts those who hold the gate or wait for it, and reported is what Resources was told. Log.mu guards both.
 	users    int
-	reported int64
+	reported usage
 
 	// gate guards the rest. It is not held while blocks are read.
 	gate  await.Gate
 	built bool
 	// home is nil until a record of the source has been queued.
 	home *home
+	// lastSeq is that of the last record that it has queued.
+	lastSeq uint64
 
-	// series has every series of the tail and of the queued records, and others that have been active lately.
+	// series has every series of the tail and of the queued records, and others that are active.
 	series []knownSeries
-	byKey  map[seriesKey]uint32
-	// counted and perMetric are how many of them count towards the limits.
+	byKey  hashIndex
+	// counted and perMetric are how many of them count towards the source's limits.
 	counted   int
 	perMetric map[pane.Metric]int
+	// activeWeight is what they count towards the node's limit.
+	activeWeight int64
 	// knowsActive is set once series has all those that blocks show to be active.
 	knowsActive bool
 	// sweptAt and sweptCut are the time and the state's Cut when inactive series were last dropped.
 	sweptAt  int64
 	sweptCut uint32
+	// clockLead is how far the owner's clock was ahead of the last writer's.
+	clockLead int64
 
-	// dictionary is that of period.
-	period     uint32
-	dictionary []definition
-	queued     []queuedSegment
+	// defined is how many series the dictionary of period has, once the queued records are applied.
+	period  uint32
+	defined int
+	queued  []queuedSegment
 }
 
-// knownSeries has no pointers, since a process may have tens of millions.
+// knownSeries is small and has no pointers, since a process may have tens of millions.
 type knownSeries struct {
 	key seriesKey
 	// latest is a time that none of its samples is later than. A later sample needs no comparison.
 	latest int64
-	// places has its reference in each of the two periods that the tail can hold, by the parity of the period.
-	places [2]place
-	metric pane.Metric
+	// places has its reference plus one, or 0, in the judge's period and in the one before.
+	places [2]uint32
+	traits
 	// slot is where trial.kept has it, if that entry names it in turn.
-	slot           uint32
-	isCopy, isBeat bool
+	slot uint32
+	// weight is what it counts towards the node's limit while it is active.
+	weight uint16
+	// active says that it may have a sample in the last activeFor.
+	active bool
 }
 
-func newKnownSeries(key seriesKey, d definition, latest int64) knownSeries {
-	return knownSeries{key: key, latest: latest, metric: d.metric, isCopy: d.isCopy, isBeat: d.isBeat}
+func newKnownSeries(key seriesKey, name labels.Labels, latest int64) knownSeries {
+	s := knownSeries{key: key, latest: latest, traits: traitsOf(name)}
+	if !s.isBeat {
+		s.weight = uint16(1 + name.ByteSize()/labelBytesPerWeight)
+	}
+	return s
 }
 
-type place struct {
-	period uint32
-	ref    seriesRef
-}
-
-func (s *knownSeries) refIn(period uint32) (seriesRef, bool) {
-	p := s.places[period%2]
-	return p.ref, p.period == period
+// refIn returns the reference that a series has in a period.
+func (j *judge) refIn(period uint32, s *knownSeries) (seriesRef, bool) {
+	age := j.period - period
+	if age >= uint32(len(s.places)) || s.places[age] == 0 {
+		return 0, false
+	}
+	return s.places[age] - 1, true
 }
 
 // queuedSegment is the samples of a record that may not have been applied yet.
@@ -92,171 +103,143 @@ type queuedSegment struct {
 	segment *segment
 }
 
-// view is what a judge reads of the state, in one moment.
-type view struct {
-	// source has only a name if the log does not know it.
-	source *source
-	archive
-	applied uint64
-	period  uint32
-}
-
-// lockJudge returns the judge of a source for the caller's sole use, and the state as it then is.
-// yield is called before any wait, and what it returns is called after.
-func (l *Log) lockJudge(ctx context.Context, name plan.Source, yield func() func()) (*judge, view, error) {
-	l.mu.Lock()
-	j := l.judges[name]
-	if j == nil {
-		j = &judge{name: name, gate: await.NewGate(1)}
-		l.judges[name] = j
-	}
-	j.users++
-	contended := j.users > 1
-	l.mu.Unlock()
-
-	resume := func() {}
-	if contended {
-		resume = yield()
-	}
-	err := j.gate.Enter(ctx)
-	resume()
-
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if err != nil {
-		j.users--
-		return nil, view{}, err
-	}
-	v := view{source: l.state.sources.get(name), archive: l.state.archive, applied: l.state.applied.Seq, period: l.period}
-	if v.source == nil {
-		v.source = &source{name: name}
-	} else if j.home == nil {
-		j.home = new(v.source.home)
-	}
-	return j, v, nil
-}
-
-func (l *Log) unlockJudge(j *judge) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	j.users--
-	bytes := int64(512 + knownSeriesBytes*len(j.series))
-	if l.closed || j.users == 0 && j.home == nil {
-		delete(l.judges, j.name)
-		bytes = 0
-	}
-	l.resources.used.Add(bytes - j.reported)
-	j.reported = bytes
-	j.gate.Leave()
-}
-
-// knownSeriesBytes is about what a judge takes for each series.
-const knownSeriesBytes = 104
-
-// dropIdleJudges forgets the judges of sources that have no tail, and no record since a time.
-func (l *Log) dropIdleJudges(since int64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for name, j := range l.judges {
-		if j.users > 0 || len(j.queued) > 0 && j.queued[len(j.queued)-1].seq > l.state.applied.Seq {
-			continue
-		}
-		j.queued = nil
-		if j.period <= l.state.Cut {
-			j.dictionary = nil
-		}
-		src := l.state.sources.get(name)
-		if src == nil || len(src.parts) == 0 && src.newest().Time < since {
-			l.resources.used.Add(-j.reported)
-			delete(l.judges, name)
-		}
-	}
-}
-
 // catchUp brings the judge up to a view.
-func (j *judge) catchUp(v view, now int64) {
-	j.queued = slices.DeleteFunc(j.queued, func(q queuedSegment) bool { return q.seq <= v.applied })
+func (j *judge) catchUp(v view, r *rules) {
+	j.clockLead = r.clockLead
+	j.dropApplied(v)
 	if !j.built {
-		j.build(v)
+		j.build(v, r.now)
 	}
+	j.advance(v.period)
 	if j.sweptCut != v.Cut {
-		j.sweep(v, now)
+		j.sweep(v, r.now)
 	}
-	if j.period != v.period {
-		j.period = v.period
-		j.dictionary = nil
+}
+
+func (j *judge) dropApplied(v view) {
+	j.queued = slices.DeleteFunc(j.queued, func(q queuedSegment) bool { return q.seq <= v.applied })
+}
+
+// advance moves on to a period, if that is a new one.
+func (j *judge) advance(period uint32) {
+	if period == j.period {
+		return
 	}
+	for i := range j.series {
+		s := &j.series[i]
+		if period == j.period+1 {
+			s.places = [2]uint32{0, s.places[0]}
+		} else {
+			s.places = [2]uint32{}
+		}
+	}
+	j.period = period
+	j.defined = 0
 }
 
 // build learns the series of the tail. It decodes no samples: each series takes the latest time of its source.
-func (j *judge) build(v view) {
+func (j *judge) build(v view, now int64) {
 	j.reset()
 	j.built = true
 	j.knowsActive = false
 	j.sweptCut = v.Cut
 	j.period = 0
 	latest := v.source.latestTime(math.MaxUint32)
+	recent := newSearch(nil, pane.Span{From: now - activeFor.Milliseconds(), To: allTime.To})
 	var keys keyer
-	for _, p := range v.source.parts {
-		for ref, d := range p.dictionary {
-			key := keys.of(d.labels)
-			at, found := j.byKey[key]
+	var builder labels.ScratchBuilder
+	for i := range v.source.parts {
+		p := &v.source.parts[i]
+		j.advance(p.period)
+		j.defined = p.dictionary.len()
+		hasRecent := recent.enter(p)
+		for ref := range seriesRef(j.defined) {
+			name := p.dictionary.labels(ref, &builder)
+			key := keys.of(name)
+			at, found := j.find(key)
 			if !found {
-				at = j.add(newKnownSeries(key, d, latest))
+				at = j.add(newKnownSeries(key, name, latest))
 			}
-			j.series[at].places[p.period%2] = place{p.period, seriesRef(ref)}
+			j.series[at].places[0] = ref + 1
+			if hasRecent && recent.hasSample(ref) {
+				j.setActive(at, true)
+			}
 		}
-		j.period = p.period
-		j.dictionary = slices.Clip(p.dictionary)
 	}
 }
 
 func (j *judge) reset() {
 	j.series = nil
-	j.byKey = map[seriesKey]uint32{}
+	j.byKey = hashIndex{}
 	j.counted = 0
+	j.activeWeight = 0
 	j.perMetric = map[pane.Metric]int{}
+}
+
+func (j *judge) find(key seriesKey) (uint32, bool) {
+	return j.byKey.find(key[0], func(at uint32) bool { return j.series[at].key == key })
 }
 
 func (j *judge) add(s knownSeries) uint32 {
 	at := uint32(len(j.series))
 	j.series = append(j.series, s)
-	j.byKey[s.key] = at
-	if !s.isBeat {
-		j.counted++
-		j.perMetric[s.metric]++
-	}
+	j.byKey.push(func(at uint32) uint64 { return j.series[at].key[0] })
+	j.count(&s, 1)
 	return at
+}
+
+func (j *judge) count(s *knownSeries, sign int) {
+	if s.isBeat {
+		return
+	}
+	if s.active {
+		j.activeWeight += int64(sign) * int64(s.weight)
+	}
+	j.counted += sign
+	j.perMetric[s.metric] += sign
+	if j.perMetric[s.metric] == 0 {
+		delete(j.perMetric, s.metric)
+	}
+}
+
+func (j *judge) setActive(at uint32, active bool) {
+	s := &j.series[at]
+	if s.active != active {
+		j.count(s, -1)
+		s.active = active
+		j.count(s, 1)
+	}
 }
 
 // truncate undoes the calls of add since there were so many series.
 func (j *judge) truncate(count int) {
-	for _, s := range j.series[count:] {
-		delete(j.byKey, s.key)
-		if s.isBeat {
-			continue
-		}
-		j.counted--
-		j.perMetric[s.metric]--
-		if j.perMetric[s.metric] == 0 {
-			delete(j.perMetric, s.metric)
-		}
+	for _, s := range slices.Backward(j.series[count:]) {
+		j.byKey.pop(s.key[0])
+		j.count(&s, -1)
 	}
 	j.series = j.series[:count]
 }
 
-// sweep drops the series that are neither active nor in the tail.
+// sweep finds the series that are no longer active, and drops those of them that are not in the tail.
 func (j *judge) sweep(v view, now int64) {
 	j.sweptAt = now
 	j.sweptCut = v.Cut
-	inactive := func(s knownSeries) bool {
-		return s.latest < now-activeFor.Milliseconds() && max(s.places[0].period, s.places[1].period) <= v.Cut
+	for at := range j.series {
+		if j.series[at].latest < now-activeFor.Milliseconds() {
+			j.setActive(uint32(at), false)
+		}
 	}
-	if !slices.ContainsFunc(j.series, inactive) {
+	needless := func(s knownSeries) bool {
+		_, inOlder := j.refIn(v.Cut+1, &s)
+		_, inNewer := j.refIn(v.Cut+2, &s)
+		return !s.active && !inOlder && !inNewer
+	}
+	if !slices.ContainsFunc(j.series, needless) {
 		return
 	}
-	kept := slices.DeleteFunc(j.series, inactive)
+	kept := slices.DeleteFunc(j.series, needless)
 	j.reset()
+	j.series = make([]knownSeries, 0, len(kept))
 	for _, s := range kept {
 		j.add(s)
 	}
@@ -267,12 +250,12 @@ func (j *judge) tailCells(out []cell, v view, s *knownSeries, span pane.Span) ([
 	var err error
 	for i := range v.source.parts {
 		p := &v.source.parts[i]
-		if ref, ok := s.refIn(p.period); ok && err == nil {
+		if ref, ok := j.refIn(p.period, s); ok && err == nil {
 			out, err = appendCells(out, p.segments, ref, span)
 		}
 	}
 	for _, q := range j.queued {
-		if ref, ok := s.refIn(q.period); ok && err == nil {
+		if ref, ok := j.refIn(q.period, s); ok && err == nil {
 			out, err = appendCells(out, []*segment{q.segment}, ref, span)
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 var (
@@ -58,16 +61,29 @@ func (l *Limits) around(now time.Time) pane.Span {
 	return pane.Span{From: now.Add(-l.Past).UnixMilli(), To: now.Add(l.Future).UnixMilli()}
 }
 
+// checkSeries returns why no log could keep a series, or nil.
+func checkSeries(name labels.Labels, sourceLabels plan.SourceLabels) error {
+	err := checkLabels(name)
+	if err != nil || !replica.IsCopy(name) {
+		return err
+	}
+	beats := replica.Beats([]series.Series{{Labels: name, Samples: []series.Sample{{}}}})
+	if sourceLabels.Of(beats[0].Labels) != sourceLabels.Of(name) {
+		return fmt.Errorf("it is a replica's, and its target does not include its source; give agents the store's source labels, %q", []string(sourceLabels))
+	}
+	return nil
+}
+
 // checkLabels returns why no block could hold a series, or nil.
-func checkLabels(series labels.Labels) (err error) {
-	if series.IsEmpty() {
+func checkLabels(name labels.Labels) (err error) {
+	if name.IsEmpty() {
 		return errors.New("it has no labels")
 	}
-	if series.ByteSize() > maxLabelBytes {
+	if name.ByteSize() > maxLabelBytes {
 		return fmt.Errorf("its labels take over %d bytes", maxLabelBytes)
 	}
 	previous := ""
-	series.Range(func(l labels.Label) {
+	name.Range(func(l labels.Label) {
 		if l.Name <= previous || l.Value == "" {
 			err = fmt.Errorf("its label %.100q is empty, repeated or out of order", l.Name)
 		}

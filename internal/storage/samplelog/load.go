@@ -1,15 +1,15 @@
 package samplelog
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
@@ -20,14 +20,9 @@ var ErrDamaged = errors.New("an object of the log is missing or damaged")
 // machine is a Log as the object log sees it.
 type machine struct {
 	log *Log
-	// losses has the pieces whose segments Load found to be lost.
-	losses []loss
 	// trailingGaps has the gaps that no record with data has followed. Log.mu guards it.
 	trailingGaps []objectlog.Gap
 }
-
-// loss is a piece of one of the checkpoint's roll-ups.
-type loss struct{ rollUp, piece int }
 
 func (m *machine) Apply(r objectlog.Record) (err error) {
 	l := m.log
@@ -36,8 +31,7 @@ func (m *machine) Apply(r objectlog.Record) (err error) {
 	case r.Gap != nil:
 		decoded = &record{}
 	case decoded == nil:
-		// The data may be part of a far larger object.
-		decoded, err = decodeRecord(bytes.Clone(r.Data))
+		decoded, err = decodeRecord(r.Data)
 		if err != nil {
 			return err
 		}
@@ -53,11 +47,11 @@ func (m *machine) Apply(r objectlog.Record) (err error) {
 			m.trailingGaps = nil
 		}
 		l.unsavedBytes += int64(len(r.Data))
+		if r.Local != nil {
+			l.queuedBytes -= decoded.bytes()
+		}
 		for i := range decoded.updates {
-			name, a := decoded.updates[i].source, decoded.updates[i].addition
-			if len(a.defined) > 0 || a.segment != nil && len(s.sources.get(name).part(a.period).unsaved()) >= tidySegments {
-				l.untidy[name] = true
-			}
+			l.noteUntidy(s.sources.get(decoded.updates[i].source))
 		}
 	})
 	return err
@@ -72,39 +66,17 @@ func (m *machine) Load(ctx context.Context, stored objectlog.Checkpoint, data bu
 	if err != nil {
 		return err
 	}
-	pieces, err := readPieces(ctx, data, c.RollUps)
+	s := &state{applied: c.Through, archive: c.Archive}
+	err = s.loadRollUps(ctx, data, c.RollUps)
 	if err != nil {
 		return err
 	}
-	s := &state{applied: c.Through, archive: c.Archive}
-	lastFull, lastMetadata := 0, -1
-	for i, r := range c.RollUps {
-		if r.Full {
-			lastFull = i
-		}
-		if r.Metadata {
-			lastMetadata = i
-		}
-	}
-	for _, p := range pieces {
-		if p.lost && !slices.Contains(c.RollUps[p.rollUp].Lost, p.piece) {
-			m.losses = append(m.losses, p.loss)
-		}
-		for _, r := range p.rows {
-			if err := s.loadRow(r, p.rollUp >= lastFull); err != nil {
-				return err
-			}
-		}
-	}
 	for _, src := range s.sources.all() {
 		src = src.copy()
+		src.noteBlocks(s.Cut)
 		src.history = src.history.thinned(s.applied.Time)
+		src.historyBytes = src.history.shareAll()
 		s.put(src)
-	}
-	if lastMetadata >= 0 {
-		if err := s.loadMetadata(ctx, data, c.RollUps[lastMetadata].Folder); err != nil {
-			return err
-		}
 	}
 	m.log.state = s
 	m.log.saved = saved{through: c.Through, rollUps: c.RollUps, metadataChanges: s.families.changes}
@@ -112,20 +84,57 @@ func (m *machine) Load(ctx context.Context, stored objectlog.Checkpoint, data bu
 	return nil
 }
 
-// loadRow adds a row's samples, and its headers unless a later roll-up has them.
-func (s *state) loadRow(r row, withHeaders bool) error {
-	src := s.edit(r.name, r.home)
+// loadRollUps takes roll-ups in order, and the pieces of each side by side, since no two of those share a source.
+func (s *state) loadRollUps(ctx context.Context, data bucket.Bucket, rollUps []rollUp) error {
+	pieces, err := readPieces(ctx, data, rollUps)
+	if err != nil {
+		return err
+	}
+	loader := &rowLoader{state: s}
+	for i, r := range rollUps {
+		later := rollUps[i+1:]
+		loader.withHeaders = !slices.ContainsFunc(later, func(r rollUp) bool { return r.Full })
+		var loads errgroup.Group
+		loads.SetLimit(runtime.GOMAXPROCS(0))
+		for _, piece := range pieces[i] {
+			loads.Go(func() error { return decodePiece(piece, loader.load) })
+		}
+		err := errors.Join(loads.Wait(), ctx.Err())
+		pieces[i] = nil
+		if err == nil && r.Metadata && !slices.ContainsFunc(later, func(r rollUp) bool { return r.Metadata }) {
+			err = s.loadMetadata(ctx, data, r.Folder)
+		}
+		if err != nil {
+			return fmt.Errorf("loading the roll-up in %s: %w", r.Folder, err)
+		}
+	}
+	return nil
+}
+
+// rowLoader adds the rows of one roll-up to a state. Those of different sources may be loaded at once.
+type rowLoader struct {
+	// withHeaders is false if a later roll-up has the headers.
+	withHeaders bool
+	mu          sync.Mutex
+	state       *state
+}
+
+func (l *rowLoader) load(r row) error {
+	l.mu.Lock()
+	src, cut := l.state.edit(r.name, r.home), l.state.Cut
+	l.mu.Unlock()
 	for _, a := range r.additions {
-		if a.period <= s.Cut {
+		if a.period <= cut {
 			continue
 		}
-		if err := src.extend(a, nil); err != nil {
+		err := src.extend(a)
+		if err != nil {
 			return err
 		}
 		p := src.part(a.period)
-		p.savedSeries, p.savedSegments = len(p.dictionary), len(p.segments)
+		p.savedSeries, p.savedSegments = p.dictionary.len(), len(p.segments)
 	}
-	if withHeaders {
+	if l.withHeaders {
 		if src.first != r.first {
 			// The source is new, or retention has removed an earlier one of that name.
 			src.history = nil
@@ -133,14 +142,16 @@ func (s *state) loadRow(r row, withHeaders bool) error {
 		src.home, src.first, src.mended, src.writers = r.home, r.first, r.mended, r.writers
 		src.history = append(src.history, r.history...)
 	}
-	if withHeaders || len(src.parts) > 0 {
-		s.put(src)
+	if l.withHeaders || len(src.parts) > 0 {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.state.put(src)
 	}
 	return nil
 }
 
 func (s *state) loadMetadata(ctx context.Context, data bucket.Bucket, folder string) error {
-	body, err := readSealed(ctx, data, folder+metadataObject, copySuffix)
+	body, err := readSealed(ctx, data, folder+metadataObject)
 	if errors.Is(err, ErrDamaged) {
 		// Senders repeat their metadata.
 		return nil
@@ -148,76 +159,37 @@ func (s *state) loadMetadata(ctx context.Context, data bucket.Bucket, folder str
 	if err != nil {
 		return err
 	}
-	r := &varint.Reader{Rest: body}
-	for _, d := range readList(r, readDescription) {
-		s.families.add(d, 0)
-	}
-	if !r.Done() {
-		return fmt.Errorf("the metadata in %s is %w", folder, errMalformed)
-	}
-	return nil
+	return s.families.decode(body)
 }
 
-type loadedPiece struct {
-	loss
-	rows []row
-	// lost says that the rows have no segments.
-	lost bool
-}
-
-// readPieces returns the pieces of some roll-ups, in order.
-func readPieces(ctx context.Context, data bucket.Bucket, rollUps []rollUp) ([]*loadedPiece, error) {
-	var pieces []*loadedPiece
+// readPieces returns the pieces of each roll-up.
+func readPieces(ctx context.Context, data bucket.Bucket, rollUps []rollUp) ([][][]byte, error) {
+	pieces := make([][][]byte, len(rollUps))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(transfers)
 	for i, r := range rollUps {
+		pieces[i] = make([][]byte, r.Pieces)
 		for number := range r.Pieces {
-			p := &loadedPiece{loss: loss{rollUp: i, piece: number}}
-			pieces = append(pieces, p)
-			reads.Go(func() error { return p.read(ctx, data, r) })
+			reads.Go(func() (err error) {
+				pieces[i][number], err = readSealed(ctx, data, pieceKey(r.Folder, number))
+				return err
+			})
 		}
 	}
 	return pieces, reads.Wait()
 }
 
-func (p *loadedPiece) read(ctx context.Context, data bucket.Bucket, r rollUp) error {
-	body, err := readSealed(ctx, data, pieceKey(r.Folder, p.piece, rowsObject), copySuffix)
-	if err != nil {
-		return err
-	}
-	p.rows, err = decodeRows(body)
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(p.rows, func(r row) bool { return len(r.additions) > 0 }) {
-		return nil
-	}
-	// Segments that turn up after all are not read, since other values may have been accepted at their times.
-	if slices.Contains(r.Lost, p.piece) {
-		p.lost = true
-		return nil
-	}
-	body, err = readSealed(ctx, data, pieceKey(r.Folder, p.piece, segmentsObject))
-	if errors.Is(err, ErrDamaged) {
-		p.lost = true
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	return attachSegments(p.rows, body)
-}
-
-// readSealed returns the body of an object, or else of the first sound copy whose key has one of the suffixes.
-func readSealed(ctx context.Context, data bucket.Bucket, key string, suffixes ...string) ([]byte, error) {
-	for _, suffix := range append([]string{""}, suffixes...) {
+// readSealed returns the body of the first sound copy of an object.
+func readSealed(ctx context.Context, data bucket.Bucket, key string) ([]byte, error) {
+	failure := fmt.Errorf("%w: both copies of %s; put one back, or restore the store from a backup", ErrDamaged, key)
+	for _, suffix := range copySuffixes {
 		object, err := bucket.ReadAll(ctx, data, key+suffix)
 		if err != nil && !errors.Is(err, bucket.ErrNotFound) {
-			return nil, err
+			failure = err
 		}
 		if body, ok := unseal(key, object); ok {
 			return body, nil
 		}
 	}
-	return nil, fmt.Errorf("%w: %s; put it back, or restore the store from a backup", ErrDamaged, key)
+	return nil, failure
 }

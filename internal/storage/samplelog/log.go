@@ -95,17 +95,19 @@ type Log struct {
 	// frozen is a clone of state, or nil if that has changed since.
 	frozen *state
 	// period is that of new records, and queued is the newest record.
-	period    uint32
-	queued    *objectlog.Pending
-	judges    map[plan.Source]*judge
-	placement *placement
-	// untidy has the sources with series to index, or many segments to merge.
+	period uint32
+	queued *objectlog.Pending
+	// queuedBytes is about what the records that are not applied yet will add to memory.
+	queuedBytes int64
+	judges      map[plan.Source]*judge
+	placement   *placement
+	// untidy has the sources with segments to merge.
 	untidy map[plan.Source]bool
 	// unsavedBytes is the size of the records since the last roll-up. rollUps counts those since the last cut.
 	unsavedBytes int64
 	rollUps      int
 	// reported is what resources has been told of the state's size.
-	reported struct{ tail, table int64 }
+	reported usage
 	closed   bool
 }
 
@@ -145,10 +147,7 @@ func Open(ctx context.Context, store *objectlog.Store, claim objectlog.Claim, co
 
 	background, stop := context.WithCancel(context.Background())
 	l.stop = stop
-	if err := l.recover(ctx, m); err != nil {
-		l.Close()
-		return nil, err
-	}
+	l.recover(ctx, m)
 	l.workers.Go(func() { l.rollUpLoop(background) })
 	l.workers.Go(func() { l.cutLoop(background) })
 	l.workers.Go(func() { l.compactLoop(background) })
@@ -167,10 +166,10 @@ func (l *Log) begin(s *state) {
 	s.Staged = nil
 	l.placement = newPlacement(l.number, l.logs, s)
 	l.period = s.Cut + 1
-	for name, src := range s.sources.all() {
+	for _, src := range s.sources.all() {
+		l.noteUntidy(src)
 		for i := range src.parts {
 			l.period = max(l.period, src.parts[i].period)
-			l.untidy[name] = true
 		}
 	}
 }
@@ -196,8 +195,7 @@ func (l *Log) release() {
 	l.resources.logs.Add(-1)
 	l.report()
 	for _, j := range l.judges {
-		l.resources.used.Add(-j.reported)
-		j.reported = 0
+		l.resources.update(&j.reported, usage{})
 	}
 	clear(l.judges)
 }
@@ -213,13 +211,12 @@ func (l *Log) change(edit func(*state)) {
 
 // report must be called with l.mu held.
 func (l *Log) report() {
-	tail, table := l.state.tailBytes, l.state.tableBytes+int64(l.state.families.bytes)
+	s := l.state
+	now := usage{all: s.tailBytes + s.tableBytes + int64(s.families.bytes) + l.queuedBytes, tail: s.tailBytes, table: s.tableBytes}
 	if l.closed {
-		tail, table = 0, 0
+		now = usage{}
 	}
-	l.resources.tails.Add(tail - l.reported.tail)
-	l.resources.used.Add(tail + table - l.reported.tail - l.reported.table)
-	l.reported.tail, l.reported.table = tail, table
+	l.resources.update(&l.reported, now)
 }
 
 // current returns the state as of the last applied record. Nobody may change it.
@@ -262,7 +259,7 @@ func (l *Log) Stats() Stats {
 	for _, src := range s.sources.all() {
 		most := 0
 		for i := range src.parts {
-			most = max(most, len(src.parts[i].dictionary))
+			most = max(most, src.parts[i].dictionary.len())
 		}
 		stats.Series += most
 	}
@@ -272,9 +269,9 @@ func (l *Log) Stats() Stats {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	stats.RollUps = l.rollUps
-	stats.MemoryBytes = l.reported.tail + l.reported.table
+	stats.MemoryBytes = l.reported.all
 	for _, j := range l.judges {
-		stats.MemoryBytes += j.reported
+		stats.MemoryBytes += j.reported.all
 	}
 	return stats
 }

@@ -1,6 +1,7 @@
 package samplelog
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -93,6 +94,20 @@ func (f *families) list() (all []description) {
 		}
 	}
 	return all
+}
+
+func (f *families) encode() []byte { return appendList(nil, f.list(), appendDescription) }
+
+// decode adds what encode wrote.
+func (f *families) decode(data []byte) error {
+	r := &varint.Reader{Rest: data}
+	for _, d := range readList(r, readDescription) {
+		f.add(d, 0)
+	}
+	if !r.Done() {
+		return fmt.Errorf("its metadata is %w", errMalformed)
+	}
+	return nil
 }
 
 // descriptionsOf returns the metadata of some series, without those that repeat the one before.

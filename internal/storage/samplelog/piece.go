@@ -13,18 +13,13 @@ import (
 )
 
 // A roll-up is stored in pieces, each with some of the sources, so that a takeover reads them side by side.
-// A piece is three objects: its rows, a second copy of those, and its segments. Later roll-ups and records cannot be
-// read without the rows, whereas the loss of the segments costs only their own samples.
-const (
-	rowsObject     = "rows"
-	copySuffix     = "-copy"
-	segmentsObject = "segments"
-	metadataObject = "metadata"
-)
+func pieceKey(folder string, piece int) string { return fmt.Sprintf("%spiece-%d", folder, piece) }
 
-func pieceKey(folder string, piece int, object string) string {
-	return fmt.Sprintf("%s%d-%s", folder, piece, object)
-}
+const metadataObject = "metadata"
+
+// copySuffixes end the keys of the two copies of each object of a roll-up. No later roll-up or record can be read
+// without it, and its records' positions stay in the log, so no agent would mend its loss.
+var copySuffixes = [...]string{"-a", "-b"}
 
 // row is what a roll-up says of one source.
 type row struct {
@@ -40,14 +35,12 @@ type row struct {
 
 // pieceWriter encodes rows. Its zero value is an empty piece.
 type pieceWriter struct {
-	rows, segments []byte
-	metrics        metricsCoder
+	data    []byte
+	metrics metricsCoder
 }
 
-func (w *pieceWriter) bytes() int { return len(w.rows) + len(w.segments) }
-
 func (w *pieceWriter) add(r row) {
-	out := appendBytes(w.rows, r.name)
+	out := appendBytes(w.data, r.name)
 	out = appendHome(out, r.home)
 	out = appendRecordID(out, r.first)
 	out = binary.AppendUvarint(out, r.mended.samples)
@@ -67,14 +60,11 @@ func (w *pieceWriter) add(r row) {
 		out = binary.AppendVarint(out, writer.added)
 		return w.metrics.append(out, writer.metrics)
 	})
-	w.rows = appendList(out, r.additions, appendDefinitions)
-	for _, a := range r.additions {
-		w.segments = appendSegment(w.segments, a.segment)
-	}
+	w.data = appendList(out, r.additions, appendAddition)
 }
 
-// decodeRows returns rows whose additions have no segments yet.
-func decodeRows(data []byte) (rows []row, err error) {
+// decodePiece calls use with each row. It keeps nothing of data.
+func decodePiece(data []byte, use func(row) error) error {
 	r := &varint.Reader{Rest: data}
 	var metrics metricsCoder
 	for len(r.Rest) > 0 {
@@ -89,26 +79,14 @@ func decodeRows(data []byte) (rows []row, err error) {
 		next.writers = readList(r, func(r *varint.Reader) *writerRow {
 			return &writerRow{Writer: readWriter(r), wrote: r.Int(), added: r.Int(), metrics: metrics.read(r)}
 		})
-		next.additions = readList(r, readDefinitions)
-		rows = append(rows, next)
-	}
-	if !r.Done() {
-		return nil, fmt.Errorf("the rows of a roll-up are %w", errMalformed)
-	}
-	return rows, nil
-}
-
-// attachSegments gives the additions of rows their segments, which share the memory of data.
-func attachSegments(rows []row, data []byte) error {
-	r := &varint.Reader{Rest: data}
-	for _, row := range rows {
-		for i := range row.additions {
-			a := &row.additions[i]
-			a.segment = readSegment(r, a.known+len(a.defined))
+		next.additions = readList(r, readAddition)
+		if r.Bad {
+			return fmt.Errorf("a row is %w", errMalformed)
 		}
-	}
-	if !r.Done() {
-		return fmt.Errorf("the segments of a roll-up are %w", errMalformed)
+		err := use(next)
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

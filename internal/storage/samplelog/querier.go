@@ -2,8 +2,6 @@ package samplelog
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"slices"
 	"sync"
 
@@ -13,7 +11,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
 )
@@ -75,8 +72,8 @@ func (q sampleQuerier) Select(ctx context.Context, sorted bool, hints *storage.S
 	for _, selector := range s.selectors {
 		sets = append(sets, q.blocks.Select(ctx, true, hints, selector...))
 	}
-	if len(s.found) > 0 || len(sets) == 0 {
-		sets = append(sets, sampleSet{&tailSet{selection: s, rest: s.found}})
+	if len(s.parts) > 0 || len(sets) == 0 {
+		sets = append(sets, sampleSet{newTailSet(s)})
 	}
 	return &finalSet[storage.Series]{set: storage.NewMergeSeriesSet(sets, 0, storage.ChainedSeriesMerge), selection: s}
 }
@@ -95,8 +92,8 @@ func (q chunkQuerier) Select(ctx context.Context, sorted bool, hints *storage.Se
 	for _, selector := range s.selectors {
 		sets = append(sets, q.blocks.Select(ctx, true, hints, selector...))
 	}
-	if len(s.found) > 0 || len(sets) == 0 {
-		sets = append(sets, chunkSet{&tailSet{selection: s, rest: s.found}})
+	if len(s.parts) > 0 || len(sets) == 0 {
+		sets = append(sets, chunkSet{newTailSet(s)})
 	}
 	return &finalSet[storage.ChunkSeries]{set: storage.NewMergeChunkSeriesSet(sets, 0, blocks.MergeChunkSeries), selection: s}
 }
@@ -151,83 +148,4 @@ func (q *querier) blockSelectors(span pane.Span, matchers []*labels.Matcher) [][
 		selectors[i] = slices.Concat(selectors[i], matchers)
 	}
 	return selectors
-}
-
-// LabelNames may also list labels whose samples lie just outside the querier's span, as in Prometheus.
-func (q *querier) LabelNames(ctx context.Context, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	return q.lookUp(ctx, hints, matchers, lookUp{
-		inBlocks: func(selector []*labels.Matcher) ([]string, annotations.Annotations, error) {
-			return q.stored.LabelNames(ctx, hints, selector...)
-		},
-		inPart: func(p *part, found func(string)) { p.index.names(p.dictionary, found) },
-		inSeries: func(series labels.Labels, found func(string)) {
-			series.Range(func(l labels.Label) { found(l.Name) })
-		},
-	})
-}
-
-// LabelValues is as inexact as LabelNames.
-func (q *querier) LabelValues(ctx context.Context, name string, hints *storage.LabelHints, matchers ...*labels.Matcher) ([]string, annotations.Annotations, error) {
-	return q.lookUp(ctx, hints, matchers, lookUp{
-		inBlocks: func(selector []*labels.Matcher) ([]string, annotations.Annotations, error) {
-			return q.stored.LabelValues(ctx, name, hints, selector...)
-		},
-		inPart:   func(p *part, found func(string)) { p.index.values(p.dictionary, name, found) },
-		inSeries: func(series labels.Labels, found func(string)) { found(series.Get(name)) },
-	})
-}
-
-// lookUp says how to find label names or values in each place.
-type lookUp struct {
-	inBlocks func(selector []*labels.Matcher) ([]string, annotations.Annotations, error)
-	inPart   func(p *part, found func(string))
-	inSeries func(series labels.Labels, found func(string))
-}
-
-func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matchers []*labels.Matcher, how lookUp) ([]string, annotations.Annotations, error) {
-	share := memory.Share{Hold: memory.HoldOf(ctx)}
-	defer share.Release()
-	distinct := map[string]struct{}{}
-	last := ""
-	found := func(text string) {
-		if text != last && text != "" {
-			distinct[text] = struct{}{}
-			last = text
-		}
-	}
-	for _, selector := range q.blockSelectors(q.span, matchers) {
-		texts, _, err := how.inBlocks(selector)
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, text := range texts {
-			found(text)
-		}
-	}
-	var probe prober
-	for src := range q.snapshot.candidates(matchers...) {
-		for i := range src.parts {
-			p := &src.parts[i]
-			if !p.overlaps(q.span) {
-				continue
-			}
-			if len(matchers) == 0 {
-				how.inPart(p, found)
-				continue
-			}
-			for ref := range p.index.matching(p.dictionary, matchers) {
-				if probe.has(p, ref, q.span) {
-					how.inSeries(p.dictionary[ref].labels, found)
-				}
-			}
-		}
-		if err := errors.Join(ctx.Err(), share.Cover(64*int64(len(distinct)))); err != nil {
-			return nil, nil, err
-		}
-	}
-	texts := slices.Sorted(maps.Keys(distinct))
-	if hints != nil && hints.Limit > 0 {
-		texts = texts[:min(len(texts), hints.Limit)]
-	}
-	return texts, q.warnings(q.span), nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"flag"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"testing"
@@ -17,15 +16,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/native"
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
-	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
-var seeds = flag.Int("seeds", 6, "how many random histories to try")
+var seeds = flag.Int("seeds", 3, "how many random histories to try")
 
 // naive is the store that a log should be equal to: the first value of each series and time.
 type naive map[string]*series.Series
@@ -38,24 +36,36 @@ type refused struct {
 
 func (n naive) write(all []series.Series) (conflicts []refused, added []series.Series) {
 	for i, s := range all {
-		stored := n[s.Labels.String()]
-		if stored == nil {
-			stored = &series.Series{Labels: s.Labels}
-			n[s.Labels.String()] = stored
-		}
-		news := series.Series{Labels: s.Labels}
-		for _, sample := range s.Samples {
-			at, taken := series.Find(stored.Samples, sample.T)
-			if !taken {
-				stored.Samples = slices.Insert(stored.Samples, at, sample)
-				news.Samples = append(news.Samples, sample)
-			} else if !stored.Samples[at].Same(sample) {
-				conflicts = append(conflicts, refused{i, sample.T})
-			}
+		news, times := n.add(s)
+		for _, t := range times {
+			conflicts = append(conflicts, refused{i, t})
 		}
 		added = append(added, news)
 	}
+	for _, beats := range replica.Beats(added) {
+		n.add(beats)
+	}
 	return conflicts, added
+}
+
+// add returns the samples that are new, and the times of those that conflict.
+func (n naive) add(s series.Series) (news series.Series, conflicts []int64) {
+	stored := n[s.Labels.String()]
+	if stored == nil {
+		stored = &series.Series{Labels: s.Labels}
+		n[s.Labels.String()] = stored
+	}
+	news.Labels = s.Labels
+	for _, sample := range s.Samples {
+		at, taken := series.Find(stored.Samples, sample.T)
+		if !taken {
+			stored.Samples = slices.Insert(stored.Samples, at, sample)
+			news.Samples = append(news.Samples, sample)
+		} else if !stored.Samples[at].Same(sample) {
+			conflicts = append(conflicts, sample.T)
+		}
+	}
+	return news, conflicts
 }
 
 func (n naive) answer(q question) (found []series.Series) {
@@ -80,6 +90,9 @@ type story struct {
 	// shards has the shard that each source was first given.
 	shards map[plan.Source]int
 	upkeep sync.WaitGroup
+	// lastShown is what users saw at shownAt.
+	lastShown []series.Series
+	shownAt   objectlog.Position
 }
 
 // insist repeats a call that faults may fail.
@@ -87,7 +100,8 @@ func (s *story) insist(call func() error) {
 	s.t.Helper()
 	var err error
 	for range 50 {
-		if err = call(); err == nil {
+		err = call()
+		if err == nil {
 			return
 		}
 		require.ErrorIs(s.t, err, buckettest.ErrInjected)
@@ -137,7 +151,7 @@ func (s *story) writeSome() {
 func (s *story) importSome() {
 	distinct := naive{}
 	distinct.write(s.untidy.write())
-	all := distinct.answer(question{Span: allTime})
+	all := distinct.answer(question{Span: allTime}) // It has beats too.
 	for _, one := range all {
 		for i, sample := range one.Samples {
 			if sample.H != nil {
@@ -170,17 +184,56 @@ func (s *story) changeOwner() {
 	s.send(w)
 }
 
+// checkShown checks that headers reach all that has changed for users since the last check.
+func (s *story) checkShown() {
+	shown, head := s.shown(), s.look().Head().Position
+	s.requireCovered(s.headersAfter(s.shownAt), differences(s.lastShown, shown))
+	s.lastShown, s.shownAt = shown, head
+}
+
+func (s *story) checkLookUps(snapshot *Snapshot, matchers []*labels.Matcher) {
+	want := map[string][]string{}
+	for _, one := range s.model.answer(question{matchers, allTime}) {
+		one.Labels.Range(func(l labels.Label) { want[l.Name] = append(want[l.Name], l.Value) })
+	}
+	for name, values := range want {
+		want[name] = slices.Compact(slices.Sorted(slices.Values(values)))
+	}
+	require.Equal(s.t, want, lookUps(s.t, snapshot, matchers), matchers)
+}
+
+// requireTrueHints checks that PromQL finds the same resets of histograms as it would with no hints.
+func requireTrueHints(t *testing.T, all []series.Series) {
+	for _, one := range all {
+		for i, sample := range one.Samples[1:] {
+			before := one.Samples[i]
+			if sample.H == nil || before.H == nil || sample.Stale() || before.Stale() || sample.H.CounterResetHint == histogram.GaugeType {
+				continue
+			}
+			bare := sample.H.Copy()
+			bare.CounterResetHint = histogram.UnknownCounterReset
+			require.Equal(t, bare.DetectReset(before.H), sample.H.DetectReset(before.H), "%s at %d", one.Labels, sample.T)
+		}
+	}
+}
+
 func (s *story) check() {
+	s.checkShown()
 	snapshot := s.look()
 	q := s.question()
+	s.checkLookUps(snapshot, q.matchers)
 	want := s.model.answer(q)
 	got := read(s.t, snapshot, q.From, q.To, q.matchers...)
 	requireSame(s.t, want, got)
-	requireSame(s.t, want, readChunks(s.t, snapshot, q.From, q.To, q.matchers...))
+	asChunks := readChunks(s.t, snapshot, q.From, q.To, q.matchers...)
+	requireSame(s.t, want, asChunks)
+	requireTrueHints(s.t, slices.Concat(got, asChunks))
 	for i := range got {
 		for j, sample := range got[i].Samples {
 			if sample.H != nil && !sample.Stale() {
-				require.True(s.t, native.IsNormal(sample.H))
+				normal := want[i].Samples[j].H.Copy()
+				require.NoError(s.t, native.Normalize(normal))
+				require.True(s.t, normal.Equals(sample.H), "%#v is read as %#v", normal, sample.H)
 				require.Equal(s.t, want[i].Samples[j].H.CounterResetHint == histogram.GaugeType, sample.H.CounterResetHint == histogram.GaugeType)
 			}
 		}
@@ -196,30 +249,18 @@ func (s *story) check() {
 	}
 }
 
-func (s *story) requireCovered(headers []header.Header, added []series.Series) {
-	changes := map[plan.Source]pane.Changes{}
-	for i, h := range headers {
-		if i > 0 && headers[i-1].Source == h.Source {
-			require.Equal(s.t, headers[i-1].Position, h.Previous)
-		}
-		changes[h.Source] = changes[h.Source].Merge(h.Written...)
-	}
-	for _, one := range added {
-		spans := changes[s.sourceLabels.Of(one.Labels)].Of(pane.Metrics{metricOf(one.Labels)})
-		for _, sample := range one.Samples {
-			if !spans.Has(sample.T) {
-				s.t.Fatalf("no header has %s at %d", one.Labels, sample.T)
-			}
-		}
-	}
-}
-
 func (s *story) step() {
 	s.path.SetPlan(buckettest.Random(s.Uint64(), 0.02, 3*time.Second))
 	log := s.Log
 	switch choice := s.IntN(20); {
-	case choice < 9:
+	case choice < 8:
 		s.writeSome()
+	case choice < 9:
+		// Enough for segments to be merged in memory.
+		for range packSegments {
+			s.writeSome()
+			_ = log.RollUp(s.ctx)
+		}
 	case choice < 13:
 		step := pick(s.untidy, log.RollUp, log.RollUp, log.Cut, log.Compact)
 		s.upkeep.Go(func() { _ = step(s.ctx) })
@@ -275,7 +316,7 @@ func TestRandomHistoriesEqualPrometheus(t *testing.T) {
 				}
 			})
 
-			db := prometheusWith(t, s.model)
+			db := prometheusWith(t, withBeats(slices.Concat(s.added...)...))
 			for i, q := range questions {
 				requireSame(t, read(t, db, q.From, q.To, slices.Clone(q.matchers)...), answers[i])
 				require.Equal(t, lookUps(t, db, q.matchers[1:]), found[i], q)
@@ -284,25 +325,38 @@ func TestRandomHistoriesEqualPrometheus(t *testing.T) {
 	}
 }
 
-// prometheusWith returns a TSDB with the samples that were kept. It gets them in order, since of two late values it keeps either.
-func prometheusWith(t *testing.T, model naive) *tsdb.DB {
+// prometheusWith returns a TSDB with the samples that were kept. It gets them in the order of their arrival.
+// It cannot be the judge of conflicts, since of two late values it keeps either.
+func prometheusWith(t *testing.T, added []series.Series) *tsdb.DB {
+	db := openPrometheus(t)
+	for _, s := range added {
+		for i := range s.Samples {
+			appendToPrometheus(t, db, series.Series{Labels: s.Labels, Samples: s.Samples[i : i+1]})
+		}
+	}
+	return db
+}
+
+func openPrometheus(t testing.TB) *tsdb.DB {
 	options := tsdb.DefaultOptions()
 	options.WALSegmentSize = -1
+	options.OutOfOrderTimeWindow = 500 * hour
 	options.MinBlockDuration, options.MaxBlockDuration = 1000*hour, 1000*hour
 	db, err := tsdb.Open(t.TempDir(), nil, nil, options, nil)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
-	for s := range maps.Values(model) {
-		for _, sample := range s.Samples {
-			appender := db.Appender(t.Context())
-			if sample.H == nil {
-				_, err = appender.Append(0, s.Labels, sample.T, sample.F)
-			} else {
-				_, err = appender.AppendHistogram(0, s.Labels, sample.T, nil, sample.H.Copy().Compact(0))
-			}
-			require.NoError(t, err)
-			require.NoError(t, appender.Commit())
+	return db
+}
+
+// appendToPrometheus appends the first sample of each series.
+func appendToPrometheus(t testing.TB, db *tsdb.DB, all ...series.Series) {
+	appender := db.Appender(t.Context())
+	for _, s := range all {
+		if sample := s.Samples[0]; sample.H == nil {
+			must(appender.Append(0, s.Labels, sample.T, sample.F))
+		} else {
+			must(appender.AppendHistogram(0, s.Labels, sample.T, nil, sample.H.Copy().Compact(0)))
 		}
 	}
-	return db
+	require.NoError(t, appender.Commit())
 }

@@ -37,10 +37,16 @@ type update struct {
 	written pane.Changes
 	revised pane.Spans
 
-	// dictionary is the judge's, with the addition's series. It is nil in a replay.
-	dictionary []definition
 	// previous is the source's record before this one. Applying the record sets it.
 	previous objectlog.RecordID
+}
+
+// bytes is about what applying the record adds to memory.
+func (r *record) bytes() (bytes int64) {
+	for i := range r.updates {
+		bytes += entryBytes + r.updates[i].addition.bytes()
+	}
+	return bytes
 }
 
 func (r *record) encode() []byte {
@@ -61,17 +67,17 @@ func (r *record) encode() []byte {
 			out = metrics.appendChanges(append(out, 0), u.written)
 			return appendSpans(out, u.revised)
 		}
-		out = appendDefinitions(append(out, 1), u.addition)
-		return appendSegment(out, u.addition.segment)
+		return appendAddition(append(out, 1), u.addition)
 	})
 	out = appendList(out, r.adopted, appendBytes)
 	return appendList(out, r.descriptions, appendDescription)
 }
 
-// decodeRecord returns a record that shares the memory of data.
+// decodeRecord keeps nothing of data.
 func decodeRecord(data []byte) (*record, error) {
 	r := &varint.Reader{Rest: data}
-	if err := checkVersion(int(r.Byte())); err != nil {
+	err := checkVersion(int(r.Byte()))
+	if err != nil {
 		return nil, err
 	}
 	var metrics metricsCoder
@@ -83,8 +89,7 @@ func decodeRecord(data []byte) (*record, error) {
 			u.revised = readSpans(r)
 			return u
 		}
-		u.addition = readDefinitions(r)
-		u.addition.segment = readSegment(r, u.addition.known+len(u.addition.defined))
+		u.addition = readAddition(r)
 		return u
 	})
 	decoded.adopted = readList(r, readString)

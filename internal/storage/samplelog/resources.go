@@ -14,8 +14,8 @@ import (
 
 // ResourceConfig sizes Resources. Its zero value bounds no memory.
 type ResourceConfig struct {
-	// Bytes bounds what all logs keep in memory: tails, series and tables of sources. At 60% of it they cut blocks early.
-	// At 80% they take no new series, and at 100% no samples, until a cut has made room.
+	// Bytes bounds what all logs keep in memory: tails, series and tables of sources. It also sets how many active
+	// series and how many sources they may have.
 	Bytes int64
 	// Builds is how many cuts may run at once, and how many merges beside those. It defaults to 1.
 	Builds int
@@ -29,10 +29,10 @@ type ResourceConfig struct {
 // Resources is what the logs of one process share.
 type Resources struct {
 	config ResourceConfig
-	// used is the sum of Log.reported and of what the judges hold, and tails is the part that cuts can free.
-	used, tails atomic.Int64
-	logs        atomic.Int64
-	// refused is set from a refusal for lack of room until the next cut.
+	// These are the sums of each usage.
+	used, tails, tables, series atomic.Int64
+	logs                        atomic.Int64
+	// refused says that a write has found no room since the last cut.
 	refused atomic.Bool
 	// A cut frees memory, so it never waits for a merge.
 	cuts, merges await.Gate
@@ -43,6 +43,17 @@ type Resources struct {
 }
 
 const (
+	// A cut frees neither active series nor sources, so those have limits. A series takes about 100 bytes and its
+	// samples the rest. One whose labels are all its own takes twice that, and during a cut it is in two dictionaries.
+	bytesPerSeries = 400
+	// A series counts once more for each labelBytesPerWeight of its labels.
+	labelBytesPerWeight = 256
+	tablePercent        = 15
+
+	// At cutPercent the logs cut early. At newSeriesPercent new series wait for that, and at 100% all writes do.
+	cutPercent       = 70
+	newSeriesPercent = 85
+
 	maxWindowCacheBytes    = 256 << 20
 	defaultBlockCacheBytes = 64 << 20
 )
@@ -69,25 +80,55 @@ func NewResources(config ResourceConfig) *Resources {
 // Bytes returns about what the logs keep in memory.
 func (r *Resources) Bytes() int64 { return r.used.Load() }
 
+// Series returns about how many series have a sample in the last hour. Those with long labels count several times.
+func (r *Resources) Series() int64 { return r.series.Load() }
+
+// MaxSeries is the limit on Series.
+func (r *Resources) MaxSeries() int64 { return r.config.Bytes / bytesPerSeries }
+
+// hasRoomForSeries does not count the writes that are being judged, so those together may pass the limit.
+func (r *Resources) hasRoomForSeries(more int64) bool { return r.Series()+more <= r.MaxSeries() }
+
+func (r *Resources) hasRoomForSource() bool { return r.tables.Load() < r.percent(tablePercent) }
+
 // wantsCut reports whether memory is filling, and a log with so large a tail should be among those that free some.
 func (r *Resources) wantsCut(tailBytes int64) bool {
 	tails := r.tails.Load()
-	worthIt := tails > r.config.Bytes/20 && tailBytes*r.logs.Load() >= tails
-	return worthIt && (r.refused.Load() || r.used.Load() > r.config.Bytes/10*6)
+	worthIt := tails > r.percent(5) && tailBytes*r.logs.Load() >= tails
+	return worthIt && (r.refused.Load() || r.used.Load() > r.percent(cutPercent))
 }
 
-// admit refuses a record if there is no room for it. Known series go on for longer than new ones.
-func (r *Resources) admit(bytes int64, hasNewSeries bool) error {
-	after := r.used.Load() + bytes
+// admit refuses a record if there is no room for it until a cut.
+func (r *Resources) admit(recordBytes int64, hasNewSeries bool) error {
+	level := r.config.Bytes
+	if hasNewSeries {
+		level = r.percent(newSeriesPercent)
+	}
 	switch {
-	case bytes > r.config.Bytes/2:
+	case recordBytes > r.percent(50):
 		return fmt.Errorf("%w: %w: send smaller batches, or raise --max-memory", memory.ErrShort, memory.ErrTooLarge)
-	case after > r.config.Bytes:
+	case r.used.Load()+recordBytes > level:
 		r.refused.Store(true)
 		return fmt.Errorf("%w: it must move samples to blocks first; retry", memory.ErrShort)
-	case hasNewSeries && after > r.config.Bytes/10*8:
-		r.refused.Store(true)
-		return fmt.Errorf("%w: it has no room for new series; retry, or raise --max-memory", memory.ErrShort)
 	}
 	return nil
+}
+
+func (r *Resources) percent(percent int64) int64 { return r.config.Bytes / 100 * percent }
+
+// usage is the memory of one judge, or of one log's state.
+type usage struct {
+	// all is its bytes. Of those, tail is what a cut frees, and table is for the table of sources.
+	all, tail, table int64
+	// series is the weight of its active series.
+	series int64
+}
+
+// update replaces a usage that was reported before.
+func (r *Resources) update(reported *usage, now usage) {
+	r.used.Add(now.all - reported.all)
+	r.tails.Add(now.tail - reported.tail)
+	r.tables.Add(now.table - reported.table)
+	r.series.Add(now.series - reported.series)
+	*reported = now
 }

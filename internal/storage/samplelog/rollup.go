@@ -8,8 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
@@ -18,13 +16,12 @@ const (
 	pieceBytes = 4 << 20
 	// transfers is how many pieces are written or read at once.
 	transfers = 8
-	// tidySegments is how many unsaved segments a source may have before some are merged in memory.
-	tidySegments = 32
 )
 
 // RollUp merges each source's new records, and saves them so that the object log can be trimmed.
 func (l *Log) RollUp(ctx context.Context) error {
-	if err := l.rollUp(ctx, nil); err != nil {
+	err := l.rollUp(ctx, nil)
+	if err != nil {
 		return fmt.Errorf("rolling up log %d: %w", l.number, err)
 	}
 	return nil
@@ -32,7 +29,8 @@ func (l *Log) RollUp(ctx context.Context) error {
 
 // rollUp saves the state. If cut is not nil, it saves the state as cut changes it, in a full roll-up, and then makes that change.
 func (l *Log) rollUp(ctx context.Context, cut func(*state)) error {
-	if err := l.saving.Enter(ctx); err != nil {
+	err := l.saving.Enter(ctx)
+	if err != nil {
 		return err
 	}
 	defer l.saving.Leave()
@@ -47,7 +45,7 @@ func (l *Log) rollUp(ctx context.Context, cut func(*state)) error {
 
 	folder, done := l.objects.NewFolder()
 	defer done()
-	r := rollUp{Folder: folder, Full: cut != nil, Span: pane.Span{To: -1}}
+	r := rollUp{Folder: folder, Full: cut != nil}
 	r.Metadata = r.Full || s.families.changes != l.saved.metadataChanges
 	rolled, err := l.writeRollUp(ctx, s, &r)
 	if err != nil {
@@ -58,7 +56,8 @@ func (l *Log) rollUp(ctx context.Context, cut func(*state)) error {
 		next.rollUps = slices.DeleteFunc(next.rollUps, func(old rollUp) bool { return old.Period <= s.Cut })
 	}
 	next.rollUps = append(next.rollUps, r)
-	if err := l.writeCheckpoint(ctx, next, s.archive); err != nil {
+	err = l.writeCheckpoint(ctx, next, s.archive)
+	if err != nil {
 		return err
 	}
 
@@ -70,7 +69,9 @@ func (l *Log) rollUp(ctx context.Context, cut func(*state)) error {
 			src := live.sources.get(one.before.name).copy()
 			one.applyTo(src)
 			live.put(src)
+			l.noteUntidy(src)
 		}
+		live.adopted = live.adopted[len(s.adopted):]
 		l.unsavedBytes -= unsavedBytes
 		l.rollUps = len(next.rollUps)
 	})
@@ -82,12 +83,14 @@ type rolledSource struct {
 	before *source
 	row    row
 	// thinned stands for all the history of before.
-	thinned history
+	thinned      history
+	thinnedBytes int
 }
 
 // rollSource merges what a source has gained after a record.
 func rollSource(src *source, after uint64, full bool, now int64) (rolledSource, error) {
 	rolled := rolledSource{before: src, thinned: src.history.thinned(now)}
+	rolled.thinnedBytes = rolled.thinned.shareAll()
 	rolled.row = row{name: src.name, home: src.home, first: src.first, mended: src.mended, writers: src.writers, history: rolled.thinned}
 	if !full {
 		rolled.row.history = src.history[src.history.after(after):].thinned(now)
@@ -101,7 +104,7 @@ func rollSource(src *source, after uint64, full bool, now int64) (rolledSource, 
 		if err != nil {
 			return rolled, fmt.Errorf("samples of %.200q: %w", src.name, err)
 		}
-		a := addition{period: p.period, known: p.savedSeries, defined: p.dictionary[p.savedSeries:], segment: merged}
+		a := addition{period: p.period, known: p.savedSeries, defined: p.unsavedSeries(), segment: merged}
 		rolled.row.additions = append(rolled.row.additions, a)
 	}
 	return rolled, nil
@@ -109,12 +112,13 @@ func rollSource(src *source, after uint64, full bool, now int64) (rolledSource, 
 
 // applyTo takes a copy of the source, which may have gained records since it was rolled up.
 func (r rolledSource) applyTo(src *source) {
-	src.history = append(r.thinned, src.history[len(r.before.history):]...)
+	src.history = slices.Concat(r.thinned, src.history[len(r.before.history):])
+	src.historyBytes += r.thinnedBytes - r.before.historyBytes
 	for _, a := range r.row.additions {
 		p, before := src.part(a.period), r.before.part(a.period)
 		p.replace(p.savedSegments, len(before.segments), a.segment)
 		p.savedSegments++
-		p.savedSeries = len(before.dictionary)
+		p.savedSeries = before.dictionary.len()
 	}
 }
 
@@ -125,28 +129,28 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 	uploads, ctx := errgroup.WithContext(ctx)
 	uploads.SetLimit(transfers)
 	defer func() { err = errors.Join(uploads.Wait(), err) }()
-	upload := func(key string, body []byte, suffixes ...string) {
+	upload := func(key string, body []byte) {
 		object := seal(key, body)
-		for _, suffix := range append(suffixes, "") {
+		for _, suffix := range copySuffixes {
 			uploads.Go(func() error { return bucket.PutBytes(ctx, l.objects.Data(), key+suffix, object) })
 		}
 	}
 	var piece pieceWriter
 	flush := func() {
-		upload(pieceKey(r.Folder, r.Pieces, rowsObject), piece.rows, copySuffix)
-		upload(pieceKey(r.Folder, r.Pieces, segmentsObject), piece.segments)
+		upload(pieceKey(r.Folder, r.Pieces), piece.data)
 		piece = pieceWriter{}
 		r.Pieces++
 	}
 
 	if r.Metadata {
-		upload(r.Folder+metadataObject, appendList(nil, s.families.list(), appendDescription), copySuffix)
+		upload(r.Folder+metadataObject, s.families.encode())
 	}
 	for _, src := range s.sources.all() {
 		if !r.Full && src.newest().Seq <= l.saved.through.Seq {
 			continue
 		}
-		if err := ctx.Err(); err != nil {
+		err := ctx.Err()
+		if err != nil {
 			return nil, err
 		}
 		rolled, err := rollSource(src, l.saved.through.Seq, r.Full, s.applied.Time)
@@ -155,74 +159,23 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 		}
 		for _, a := range rolled.row.additions {
 			r.Period = max(r.Period, a.period)
-			r.Span = pane.Set(r.Span, a.segment.span()).Hull()
-			if err := hold.Add(a.segment.bytes()); err != nil {
+			err := hold.Add(a.segment.bytes())
+			if err != nil {
 				return nil, err
 			}
 		}
-		all = append(all, rolled)
 		piece.add(rolled.row)
-		if piece.bytes() >= pieceBytes {
+		for i := range rolled.row.additions {
+			// As labels they take many times what they do in their dictionary.
+			rolled.row.additions[i].defined = nil
+		}
+		all = append(all, rolled)
+		if len(piece.data) >= pieceBytes {
 			flush()
 		}
 	}
-	if piece.bytes() > 0 {
+	if len(piece.data) > 0 {
 		flush()
 	}
 	return all, nil
-}
-
-// tidy does in the background what would otherwise slow reads down. It indexes new series, and merges the segments of
-// sources that get many records between two roll-ups.
-func (l *Log) tidy(ctx context.Context) error {
-	if err := l.saving.Enter(ctx); err != nil {
-		return err
-	}
-	defer l.saving.Leave()
-	l.mu.Lock()
-	untidy := l.untidy
-	l.untidy = map[plan.Source]bool{}
-	l.mu.Unlock()
-	if len(untidy) == 0 {
-		return nil
-	}
-	s := l.current()
-	for name := range untidy {
-		src := s.sources.get(name)
-		if src == nil || ctx.Err() != nil {
-			continue
-		}
-		for i := range src.parts {
-			p := &src.parts[i]
-			p.index.extend(p.dictionary)
-			if err := l.mergeNewest(name, p); err != nil {
-				return err
-			}
-		}
-	}
-	return ctx.Err()
-}
-
-// mergeNewest merges a part's newest segments, back to one that is far larger than all after it.
-// So a sample is merged a logarithmic number of times.
-func (l *Log) mergeNewest(name plan.Source, p *part) error {
-	if len(p.unsaved()) < tidySegments {
-		return nil
-	}
-	from, to := len(p.segments), len(p.segments)
-	bytes := int64(0)
-	for from > p.savedSegments && (from-p.savedSegments > tidySegments/2 || p.segments[from-1].bytes() <= 2*bytes) {
-		from--
-		bytes += p.segments[from].bytes()
-	}
-	merged, err := mergeSegments(p.segments[from:to])
-	if err != nil {
-		return err
-	}
-	l.change(func(live *state) {
-		src := live.sources.get(name).copy()
-		src.part(p.period).replace(from, to, merged)
-		live.put(src)
-	})
-	return nil
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
 
-// seriesRef is the place of a series in the dictionary of one source and one period.
-type seriesRef = uint32
-
 // segment is some samples of one source, by series. A record has one, and a roll-up merges a minute's into one.
 // It is immutable, never empty, and has no pointers for the collector to follow.
 type segment struct {
@@ -218,7 +215,7 @@ func appendSegment(out []byte, s *segment) []byte {
 	return append(out, s.data...)
 }
 
-// readSegment reads a segment whose dictionary has so many series. It shares the reader's memory.
+// readSegment reads a segment whose dictionary has so many series.
 // Cells are checked only when they are decoded, which keeps a takeover short.
 func readSegment(r *varint.Reader, series int) *segment {
 	s := &segment{}
@@ -256,6 +253,6 @@ func readSegment(r *varint.Reader, series int) *segment {
 		end += length
 		s.ends[i] = uint32(end)
 	}
-	s.data = r.Take(end)
+	s.data = bytes.Clone(r.Take(end))
 	return s
 }

@@ -2,19 +2,16 @@ package samplelog
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
-	"github.com/prometheus/prometheus/tsdb/chunkenc"
-	"github.com/prometheus/prometheus/tsdb/chunks"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
-	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 )
 
 // selection is what one Select finds in the tail, and what it must ask of blocks.
@@ -23,23 +20,23 @@ type selection struct {
 	limit     int
 	warnings  annotations.Annotations
 	selectors [][]*labels.Matcher
-	// found is sorted by labels if it has a series twice, or if the order matters.
-	found []match
+	parts     []partSeries
+	// sorted says that the series of each part are in order, and are to be merged.
+	sorted bool
 
-	// mu guards the memory of found and of the largest series that has been decoded.
+	// mu guards the memory of parts and of the largest series that has been decoded.
 	mu               sync.Mutex
 	listed, decoding memory.Share
 }
 
-// match is a series in one part of the tail.
-type match struct {
-	labels labels.Labels
-	part   *part
-	ref    seriesRef
+// partSeries is at least one series of a part.
+type partSeries struct {
+	part *part
+	refs []seriesRef
 }
 
-// matchBytes is what a match takes in a list that is growing.
-const matchBytes = 64
+// partSeriesBytes is about what one takes while it is read, apart from its refs.
+const partSeriesBytes = 256
 
 func (q *querier) selectTail(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers []*labels.Matcher) (*selection, error) {
 	s := &selection{span: q.span}
@@ -56,49 +53,65 @@ func (q *querier) selectTail(ctx context.Context, sorted bool, hints *storage.Se
 	q.mu.Unlock()
 
 	// If any few series will do, and none of their samples are read, the rest need not be found.
-	anyFew := s.limit > 0 && !sorted && hints.Func == "series"
+	wanted := math.MaxInt
+	if s.limit > 0 && !sorted && hints.Func == "series" {
+		wanted = s.limit
+	}
 	sorted = sorted || len(s.selectors) > 0
-	var probe prober
+	finder := newSearch(matchers, s.span)
 	for src := range q.snapshot.candidates(matchers...) {
-		if err := ctx.Err(); err != nil {
-			return nil, err
+		if ctx.Err() != nil || wanted == 0 {
+			break
 		}
+		// Two parts of a source may have the same series.
 		sorted = sorted || len(src.parts) > 1
+		distinct := 0
 		for i := range src.parts {
-			if err := s.search(&src.parts[i], matchers, &probe); err != nil {
+			count, err := s.add(finder, &src.parts[i], wanted)
+			if err != nil {
 				return nil, err
 			}
+			distinct = max(distinct, count)
 		}
-		// A series is in two parts at most.
-		if anyFew && len(s.found)/2 >= s.limit {
+		wanted -= distinct
+	}
+	if sorted {
+		s.sort(ctx)
+	}
+	return s, ctx.Err()
+}
+
+// add lists at most so many series of a part, and returns how many.
+func (s *selection) add(finder *search, p *part, most int) (int, error) {
+	worthIt := finder.enter(p)
+	if !worthIt {
+		return 0, nil
+	}
+	var refs []seriesRef
+	for ref := range finder.found {
+		refs = append(refs, ref)
+		if len(refs) == most {
 			break
 		}
 	}
-	if sorted {
-		slices.SortFunc(s.found, func(a, b match) int { return labels.Compare(a.labels, b.labels) })
+	if len(refs) == 0 {
+		return 0, nil
 	}
-	return s, nil
-}
-
-func (s *selection) search(p *part, matchers []*labels.Matcher, probe *prober) error {
-	if !p.overlaps(s.span) {
-		return nil
-	}
+	s.parts = append(s.parts, partSeries{p, refs})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for ref := range p.index.matching(p.dictionary, matchers) {
-		if !probe.has(p, ref, s.span) {
-			continue
+	return len(refs), s.listed.Grow(int64(partSeriesBytes + 4*cap(refs)))
+}
+
+// sort stops early if ctx ends.
+func (s *selection) sort(ctx context.Context) {
+	for _, p := range s.parts {
+		if ctx.Err() != nil {
+			return
 		}
-		const batch = 256
-		if len(s.found)%batch == 0 {
-			if err := s.listed.Grow(batch * matchBytes); err != nil {
-				return err
-			}
-		}
-		s.found = append(s.found, match{labels: p.dictionary[ref].labels, part: p, ref: ref})
+		slices.SortFunc(p.refs, p.part.dictionary.compare)
 	}
-	return nil
+	s.sorted = true
 }
 
 func (s *selection) release() {
@@ -106,149 +119,4 @@ func (s *selection) release() {
 	defer s.mu.Unlock()
 	s.listed.Release()
 	s.decoding.Release()
-}
-
-// prober tells whether a series has a sample within a span. Its zero value is ready.
-type prober struct{ cells []cell }
-
-// has reports true for cells that cannot be decoded, so that the read of them fails.
-func (r *prober) has(p *part, ref seriesRef, span pane.Span) bool {
-	for _, s := range slices.Backward(p.segments) {
-		if !s.overlaps(span) {
-			continue
-		}
-		data := s.find(ref)
-		if data == nil {
-			continue
-		}
-		if s.span().Intersect(span) == s.span() {
-			return true
-		}
-		var err error
-		r.cells, err = decodeCells(r.cells[:0], data, s.times, span.From, span.To)
-		if err != nil || len(r.cells) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// tailSet steps through the series of a selection.
-type tailSet struct {
-	selection     *selection
-	current, rest []match
-}
-
-func (t *tailSet) Next() bool {
-	if len(t.rest) == 0 {
-		return false
-	}
-	count := 1
-	for count < len(t.rest) && labels.Equal(t.rest[0].labels, t.rest[count].labels) {
-		count++
-	}
-	t.current, t.rest = t.rest[:count], t.rest[count:]
-	return true
-}
-
-func (*tailSet) Err() error                        { return nil }
-func (*tailSet) Warnings() annotations.Annotations { return nil }
-
-type sampleSet struct{ *tailSet }
-
-func (s sampleSet) At() storage.Series { return sampleSeries{tailSeries{s.selection, s.current}} }
-
-type chunkSet struct{ *tailSet }
-
-func (s chunkSet) At() storage.ChunkSeries { return chunkSeries{tailSeries{s.selection, s.current}} }
-
-// tailSeries is one series of the tail. Its samples are decoded when they are iterated.
-type tailSeries struct {
-	selection *selection
-	matches   []match
-}
-
-func (t tailSeries) Labels() labels.Labels { return t.matches[0].labels }
-
-// buffers is the memory that an iterator passes on to the next.
-type buffers struct {
-	cells   []cell
-	samples []series.Sample
-}
-
-// smallSeriesBytes is the size below which a decoded series is not worth charging for.
-const smallSeriesBytes = 64 << 10
-
-// decode puts the series' samples in b.
-func (t tailSeries) decode(b *buffers) (err error) {
-	b.cells, b.samples = b.cells[:0], b.samples[:0]
-	for _, m := range t.matches {
-		b.cells, err = appendCells(b.cells, m.part.segments, m.ref, t.selection.span)
-		if err != nil {
-			return err
-		}
-	}
-	sortCells(b.cells)
-	bytes := 64 * len(b.cells)
-	for i := range b.cells {
-		bytes += 16 * len(b.cells[i].histogram)
-	}
-	if bytes > smallSeriesBytes {
-		t.selection.mu.Lock()
-		err = t.selection.decoding.Cover(int64(bytes))
-		t.selection.mu.Unlock()
-		if err != nil {
-			return err
-		}
-	}
-	for _, c := range b.cells {
-		sample, err := c.sample()
-		if err != nil {
-			b.samples = nil
-			return err
-		}
-		b.samples = append(b.samples, sample)
-	}
-	return nil
-}
-
-type sampleSeries struct{ tailSeries }
-
-type sampleIterator struct {
-	series.Iterator
-	buffers
-}
-
-func (s sampleSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	it, ok := reuse.(*sampleIterator)
-	if !ok {
-		it = &sampleIterator{}
-	}
-	err := s.decode(&it.buffers)
-	it.Reset(it.samples, err)
-	return it
-}
-
-type chunkSeries struct{ tailSeries }
-
-type chunkIterator struct {
-	chunks.Iterator
-	buffers
-	err error
-}
-
-func (it *chunkIterator) Err() error { return it.err }
-
-func (s chunkSeries) Iterator(reuse chunks.Iterator) chunks.Iterator {
-	it, ok := reuse.(*chunkIterator)
-	if !ok {
-		it = &chunkIterator{}
-	}
-	var encoded []chunks.Meta
-	it.err = s.decode(&it.buffers)
-	if it.err == nil {
-		encoded, it.err = blocks.Encode(it.samples)
-	}
-	it.Iterator = storage.NewListChunkSeriesIterator(encoded...)
-	return it
 }

@@ -81,7 +81,7 @@ func TestAnImportThatIsKilledBeforeItsRecordShowsNothing(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		history := floats(`cpu{host="h"}`, 1, now()-hour)
 		w.fail(recordsFolder)
-		time.AfterFunc(time.Minute, w.Log.Close)
+		time.AfterFunc(time.Minute, w.Close)
 		_, err := w.Import(w.ctx, stream(history))
 		require.ErrorIs(w.t, err, objectlog.ErrClosed)
 		require.NotEmpty(w.t, w.memory.Keys("/index"))
@@ -90,6 +90,46 @@ func TestAnImportThatIsKilledBeforeItsRecordShowsNothing(t *testing.T) {
 		w.requireStored()
 		require.Equal(w.t, ImportResult{Added: 1}, must(w.Import(w.ctx, stream(history))))
 	})
+}
+
+// loseLastRecords loses the newest object that holds records, if one is left.
+func (w *world) loseLastRecords() {
+	objects := w.memory.Keys(recordsFolder)
+	w.memory.Lose(objects[max(len(objects)-1, 0):]...)
+}
+
+func TestAnImportThatWasAcknowledgedOutlivesItsRecord(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		history := floats(`cpu{host="h"}`, 1, now()-900*hour)
+		must(w.Import(w.ctx, stream(history)))
+		w.Close()
+		w.loseLastRecords()
+		w.takeOver()
+		w.requireStored(history)
+	})
+}
+
+func TestNoBlockShowsWithoutItsRecord(t *testing.T) {
+	for name, lost := range map[string]bool{"record lost": true, "record kept": false} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, manual, func(w *world) {
+				old := now() - 900*hour
+				want := []series.Series{floats(`cpu{host="a"}`, 1, old, now()), floats(`cpu{host="b"}`, 1, old)}
+				must(w.Import(w.ctx, stream(want[0])))
+				must(w.importBlocks(w.ctx, stream(want[1])))
+				w.must(w.Compact)
+				require.NoError(w.t, w.SetRetention(w.ctx, never))
+				w.Close()
+				if lost {
+					w.loseLastRecords()
+					want = want[:1]
+				}
+				w.takeOver()
+				w.requireStored(want...)
+				require.Len(w.t, w.look().Sources(), len(want))
+			})
+		})
+	}
 }
 
 func TestAnImportAndWritesKeepTheFirstValue(t *testing.T) {
@@ -197,6 +237,28 @@ func TestALostBlockFailsReadsAndComparisons(t *testing.T) {
 	})
 }
 
+func TestAPausedOwnerDeletesNoBlockOfItsSuccessor(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		at, former := now(), w.Log
+		w.put("a", floats(`cpu{host="h"}`, 1, at))
+		release := w.hold(buckettest.Put, "/index")
+		var cutting sync.WaitGroup
+		cutting.Go(func() { assert.ErrorIs(w.t, former.Cut(w.ctx), objectlog.ErrDeposed) })
+		synctest.Wait()
+
+		w.takeOver()
+		w.put("a", floats(`cpu{host="h"}`, 1, at+1))
+		w.must(w.Cut)
+		_ = former.objects.Sweep(w.ctx)
+		release()
+		cutting.Wait()
+		time.Sleep(20 * time.Minute)
+		require.Len(w.t, w.memory.Keys("/index"), 1, "the block of the cut that failed is deleted")
+		w.restart()
+		w.requireStored(floats(`cpu{host="h"}`, 1, at, at+1))
+	})
+}
+
 func TestAFormerOwnerRefusesNothing(t *testing.T) {
 	for name, age := range map[string]int64{"a conflict": 0, "a new source that is too old": 200 * hour} {
 		t.Run(name, func(t *testing.T) {
@@ -220,7 +282,7 @@ func TestNoVerdictRestsOnARecordThatIsNeverDurable(t *testing.T) {
 			pending = append(pending, must(w.Append(w.ctx, Write{Series: []series.Series{floats(`cpu`, value, at)}})))
 		}
 		require.Empty(w.t, read(w.t, w.snapshot(), 0, math.MaxInt64))
-		time.AfterFunc(time.Minute, w.Log.Close)
+		time.AfterFunc(time.Minute, w.Close)
 		for _, p := range slices.Backward(pending) {
 			_, err := p.Wait(w.ctx)
 			require.Error(w.t, err)
@@ -265,7 +327,7 @@ func TestAnyOneObjectOfARollUpCanBeLost(t *testing.T) {
 		w.put("a", floats(`cpu{host="h"}`, 1, at))
 		w.must(w.RollUp)
 		objects := w.memory.Keys("/data/")
-		require.Len(w.t, objects, 3)
+		require.Len(w.t, objects, 2)
 		w.put("a", floats(`cpu{host="h"}`, 1, at+1))
 		w.Close()
 		sound := w.memory.Clone()
@@ -277,13 +339,8 @@ func TestAnyOneObjectOfARollUpCanBeLost(t *testing.T) {
 				harm()
 				w.restart()
 				w.restart()
-				if strings.HasSuffix(key, segmentsObject) {
-					w.requireStored(floats(`cpu{host="h"}`, 1, at+1))
-					require.Equal(w.t, 1, w.warnings(at, at))
-				} else {
-					w.requireStored(floats(`cpu{host="h"}`, 1, at, at+1))
-					require.Zero(w.t, w.warnings(at, at))
-				}
+				w.requireStored(floats(`cpu{host="h"}`, 1, at, at+1))
+				require.Zero(w.t, w.warnings(at, at))
 			}
 		}
 		w.Close()

@@ -18,16 +18,25 @@ type placement struct {
 	writers map[string]map[int]int
 	// next is the id of the next new shard.
 	next int
+	// removals is that of the state that it was derived from.
+	removals int
 }
 
 type founder struct{ id, region string }
 
-func newPlacement(log, logs int, s *state) *placement {
-	p := &placement{logs: logs, homes: map[founder]int{}, writers: map[string]map[int]int{}, next: log}
+func newPlacement(next, logs int, s *state) *placement {
+	p := &placement{logs: logs, homes: map[founder]int{}, writers: map[string]map[int]int{}, next: next, removals: s.removals}
 	for _, src := range s.sources.all() {
 		p.note(src.home)
 	}
 	return p
+}
+
+// forgetRemoved frees the places of the writers whose sources retention has removed.
+func (p *placement) forgetRemoved(s *state) {
+	if s.removals != p.removals {
+		*p = *newPlacement(p.next, p.logs, s)
+	}
 }
 
 // choose returns the home of a writer's new sources. Its region is to have minShards in all logs together.

@@ -31,7 +31,8 @@ type Snapshot struct {
 
 // Snapshot returns one that reflects every write that any owner acknowledged before the call.
 func (l *Log) Snapshot(ctx context.Context) (*Snapshot, error) {
-	if _, err := l.objects.Head(ctx); err != nil {
+	_, err := l.objects.Head(ctx)
+	if err != nil {
 		return nil, err
 	}
 	return l.snapshot(), nil
@@ -39,7 +40,8 @@ func (l *Log) Snapshot(ctx context.Context) (*Snapshot, error) {
 
 // SnapshotAt returns one that reflects at least the records up to a position. It fails unless the log contains that.
 func (l *Log) SnapshotAt(ctx context.Context, position objectlog.Position) (*Snapshot, error) {
-	if err := l.objects.Contains(ctx, position); err != nil {
+	err := l.objects.Contains(ctx, position)
+	if err != nil {
 		return nil, err
 	}
 	s := l.snapshot()
@@ -190,7 +192,8 @@ func (s *Snapshot) Headers(ctx context.Context, shards []int, after, upTo object
 	objects := s.log.objects
 	upTo = cmp.Or(upTo, s.head.Position)
 	for _, position := range []objectlog.Position{after, upTo} {
-		if err := objects.Contains(ctx, position); err != nil {
+		err := objects.Contains(ctx, position)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -200,7 +203,8 @@ func (s *Snapshot) Headers(ctx context.Context, shards []int, after, upTo object
 	var headers []header.Header
 	for _, src := range s.inShards(shards, after.Seq) {
 		from := src.history.after(after.Seq)
-		if err := memory.HoldOf(ctx).Add(int64(headerBytes * (len(src.history) - from))); err != nil {
+		err := memory.HoldOf(ctx).Add(int64(headerBytes * (len(src.history) - from)))
+		if err != nil {
 			return nil, err
 		}
 		var previous objectlog.Position
@@ -229,7 +233,10 @@ func (s *Snapshot) Metadata(metric string) map[string][]metadata.Metadata {
 		for name, family := range s.state.families.byName.all() {
 			found[name] = slices.Clip(family.variants)
 		}
-	} else if variants := s.state.families.byName.get(metric).variants; len(variants) > 0 {
+		return found
+	}
+	variants := s.state.families.byName.get(metric).variants
+	if len(variants) > 0 {
 		found[metric] = slices.Clip(variants)
 	}
 	return found

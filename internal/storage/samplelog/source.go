@@ -28,13 +28,27 @@ type source struct {
 	// first is its first record.
 	first   objectlog.RecordID
 	history history
-	mended  mended
+	// historyBytes is about what that takes.
+	historyBytes int
+	mended       mended
 	// writers are in the order of hints.
 	writers []*writerRow
 	// parts are its tail, oldest first.
 	parts []part
-	// blockChanges counts the times that blocks have gained samples of it, since the log was opened.
+	// blockChanges counts the times that blocks have gained or lost samples of it, since the log was opened.
 	blockChanges int
+	// latestInBlocks is a time that none of those samples is later than.
+	latestInBlocks int64
+}
+
+func newSource(name plan.Source, h home) *source {
+	return &source{name: name, home: h, latestInBlocks: math.MinInt64}
+}
+
+// noteBlocks must follow each change that gives blocks samples of the source. They have the periods up to cut.
+func (s *source) noteBlocks(cut uint32) {
+	s.blockChanges++
+	s.latestInBlocks = s.latestTime(cut)
 }
 
 // mended is how many samples mending writes have added to a source, and when the last did.
@@ -58,37 +72,6 @@ type writerRow struct {
 }
 
 func (w *writerRow) isHint() bool { return w.Address != "" && w.added != 0 }
-
-// part is what a source was sent in one period, which is the time between two cuts.
-type part struct {
-	period     uint32
-	dictionary []definition
-	index      *index
-	segments   []*segment
-	// Roll-ups hold the first savedSeries of the dictionary, and the first savedSegments.
-	savedSeries, savedSegments int
-	bytes                      int64
-}
-
-func (p *part) unsaved() []*segment { return p.segments[p.savedSegments:] }
-
-func (p *part) overlaps(span pane.Span) bool {
-	for _, s := range slices.Backward(p.segments) {
-		if s.overlaps(span) {
-			return true
-		}
-	}
-	return false
-}
-
-// replace puts one segment in the place of those from one index up to another.
-func (p *part) replace(from, to int, merged *segment) {
-	for _, s := range p.segments[from:to] {
-		p.bytes -= s.bytes()
-	}
-	p.bytes += merged.bytes()
-	p.segments = slices.Concat(p.segments[:from], []*segment{merged}, p.segments[to:])
-}
 
 func (s *source) copy() *source {
 	c := *s
@@ -118,7 +101,7 @@ func (s *source) bytes() (tail, table int64) {
 	for i := range s.parts {
 		tail += s.parts[i].bytes
 	}
-	return tail, int64(1024 + len(s.name) + 192*(len(s.history)+len(s.writers)))
+	return tail, int64(512 + len(s.name) + s.historyBytes + 192*len(s.writers))
 }
 
 // latestTime returns a time that no sample of a period, or of one before it, is later than.
@@ -135,23 +118,14 @@ func (s *source) latestTime(period uint32) int64 {
 	return latest
 }
 
-// extend adds to the tail. A caller that has the dictionary with the addition's series may pass it, to share it.
-func (s *source) extend(a addition, dictionary []definition) error {
+// extend adds to the tail.
+func (s *source) extend(a addition) error {
 	if s.part(a.period) == nil {
-		s.parts = append(s.parts, part{period: a.period, index: &index{}})
+		s.parts = append(s.parts, part{period: a.period})
 	}
-	p := s.part(a.period)
-	if a.known != len(p.dictionary) {
-		return fmt.Errorf("%w: samples of %q need %d series of period %d, and there are %d", errMalformed, s.name, a.known, a.period, len(p.dictionary))
-	}
-	if dictionary == nil {
-		dictionary = append(p.dictionary, a.defined...)
-	}
-	p.dictionary = dictionary
-	p.bytes += definitionBytes(a.defined)
-	if a.segment != nil {
-		p.segments = append(p.segments, a.segment)
-		p.bytes += a.segment.bytes()
+	err := s.part(a.period).extend(a)
+	if err != nil {
+		return fmt.Errorf("samples of %.200q are %w", s.name, err)
 	}
 	return nil
 }
@@ -164,14 +138,8 @@ func (s *source) note(id objectlog.RecordID, writer header.Writer, e entry) {
 	e.writer = unique.Make(writer)
 	if len(s.history) == 0 {
 		s.first = id
-	} else if len(e.written) == 1 {
-		// Most of a source's records have the same metrics, and can share one list.
-		for _, before := range s.history[len(s.history)-1].written {
-			if slices.Equal(before.Metrics, e.written[0].Metrics) {
-				e.written[0].Metrics = before.Metrics
-			}
-		}
 	}
+	s.historyBytes += s.history.share(&e)
 	s.history = append(s.history, e)
 	s.noteWriter(e)
 }

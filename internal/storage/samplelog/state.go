@@ -17,9 +17,13 @@ type state struct {
 	shards   []shard
 	families families
 	archive
+	// adopted has the blocks that records have adopted since the last roll-up, oldest first.
+	adopted []blocks.Meta
 
 	// tailBytes and tableBytes are the sums of source.bytes.
 	tailBytes, tableBytes int64
+	// removals counts the sources that were removed since the log was opened.
+	removals int
 }
 
 // archive is the part of the state that a checkpoint holds directly: which blocks there are, and what they stand for.
@@ -52,7 +56,7 @@ func (s *state) edit(name plan.Source, h home) *source {
 	if old := s.sources.get(name); old != nil {
 		return old.copy()
 	}
-	return &source{name: name, home: h}
+	return newSource(name, h)
 }
 
 func (s *state) put(src *source) {
@@ -77,6 +81,7 @@ func (s *state) put(src *source) {
 func (s *state) remove(src *source) {
 	s.count(src, -1)
 	s.sources.delete(src.name)
+	s.removals++
 }
 
 func (s *state) count(src *source, sign int64) {
@@ -98,28 +103,33 @@ func (s *state) apply(id objectlog.RecordID, r *record) error {
 			if u.addition.period <= s.Cut || u.addition.period > s.Cut+2 {
 				return fmt.Errorf("%w: samples of period %d follow the cut of period %d", errMalformed, u.addition.period, s.Cut)
 			}
-			if err := src.extend(u.addition, u.dictionary); err != nil {
+			err := src.extend(u.addition)
+			if err != nil {
 				return err
 			}
 			e.period = u.addition.period
 			if e.written == nil {
-				e.written, e.revised = describe(u.addition.segment, src.part(e.period).dictionary)
+				d := &src.part(e.period).dictionary
+				e.written, e.revised = describe(u.addition.segment, func(_ uint32, ref seriesRef) traits { return d.traits(ref) })
 			}
 		case len(r.adopted) > 0:
 			e.period = 0
-			src.blockChanges++
 		}
 		if u.mended > 0 {
 			src.mended = mended{samples: src.mended.samples + u.mended, at: id.Time}
 		}
 		src.note(id, r.writer, e)
+		if len(r.adopted) > 0 {
+			src.noteBlocks(s.Cut)
+		}
 		s.put(src)
 	}
 	for _, folder := range r.adopted {
-		// In a replay the block may be adopted already, since a checkpoint's archive can be ahead of its records.
+		// In a replay, retention may have deleted the block already.
 		at := slices.IndexFunc(s.Staged, func(m blocks.Meta) bool { return m.Folder == folder })
 		if at >= 0 {
 			s.Blocks = append(slices.Clip(s.Blocks), s.Staged[at])
+			s.adopted = append(slices.Clip(s.adopted), s.Staged[at])
 			s.Staged = without(s.Staged, s.Staged[at:at+1])
 		}
 	}

@@ -2,16 +2,14 @@ package samplelog
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sync"
-	"time"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // trial is one attempt to decide on a write's samples of one source. It does no I/O. If it needs samples of blocks
@@ -23,10 +21,10 @@ type trial struct {
 	view     view
 	rules    *rules
 	evidence *evidence
-	// inBlocks is a time that no sample of the source in a block is later than.
-	inBlocks int64
 	// knownBefore is how many series the judge had at the start.
 	knownBefore int
+	// activated is the weight of the series that the trial makes active.
+	activated int64
 
 	kept     []keptSeries
 	refusals []series.Refusal
@@ -52,35 +50,11 @@ type keptSeries struct {
 	owned bool
 }
 
-// rules is what a write is held to.
-type rules struct {
-	*Limits
-	mending bool
-	// now is the earlier of the owner's clock and the writer's, so that no series counts as inactive too soon.
-	now int64
-	// byOwner and byWriter are the times that each of those clocks accepts.
-	byOwner, byWriter pane.Span
-}
-
-func newRules(limits *Limits, w Write) *rules {
-	now := time.Now()
-	r := &rules{Limits: limits, mending: w.Mending, now: now.UnixMilli(), byOwner: limits.around(now), byWriter: pane.Span{To: -1}}
-	if !w.Clock.IsZero() {
-		r.byWriter = limits.around(w.Clock)
-		r.now = min(r.now, w.Clock.UnixMilli())
-	}
-	if w.Mending {
-		r.byOwner = storableTimes
-	}
-	return r
-}
-
 var trials = sync.Pool{New: func() any { return &trial{} }}
 
 func newTrial(j *judge, v view, r *rules, e *evidence) *trial {
 	t := trials.Get().(*trial)
 	t.judge, t.view, t.rules, t.evidence = j, v, r, e
-	t.inBlocks = v.source.latestTime(v.Cut)
 	t.knownBefore = len(j.series)
 	return t
 }
@@ -97,7 +71,26 @@ const addedBeat = -1
 // decide judges the series of a write that have the given indexes, and adds beats for what it keeps.
 func (t *trial) decide(all []series.Series, indexes []int) error {
 	for _, index := range indexes {
-		if err := t.decideSeries(index, &all[index]); err != nil {
+		err := t.decideSeries(index, &all[index])
+		if err != nil {
+			return err
+		}
+	}
+	return t.addBeats()
+}
+
+// addBeats comes after all refusals, so that a replica never leads at a time for which it has no samples.
+func (t *trial) addBeats() error {
+	if !t.hasCopy {
+		return nil
+	}
+	kept := make([]series.Series, len(t.kept))
+	for i, k := range t.kept {
+		kept[i] = series.Series{Labels: k.labels, Samples: k.samples}
+	}
+	for _, beats := range replica.Beats(kept) {
+		err := t.decideSeries(addedBeat, &beats)
+		if err != nil {
 			return err
 		}
 	}
@@ -109,18 +102,19 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 	key := t.keys.of(s.Labels)
 	at, found := t.next, true
 	if int(at) >= len(j.series) || j.series[at].key != key {
-		at, found = j.byKey[key]
+		at, found = j.find(key)
 	}
 	var known *knownSeries
 	if found {
 		known = &j.series[at]
 		t.next = at + 1
 	} else {
-		if err := checkLabels(s.Labels); err != nil {
+		err := checkSeries(s.Labels, t.rules.sourceLabels)
+		if err != nil {
 			t.refuse(index, series.KindInvalid, err.Error(), series.Times(s.Samples)...)
 			return nil
 		}
-		known = new(newKnownSeries(key, define(s.Labels), t.inBlocks))
+		known = new(newKnownSeries(key, s.Labels, t.view.source.latestInBlocks))
 	}
 	if known.isBeat && index != addedBeat {
 		// Only the owner makes beats. An agent that mends may send back those that it fetched.
@@ -144,11 +138,16 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 		t.kept[known.slot].samples = samples
 		return nil
 	}
+	activates := !known.active && t.rules.isRecent(samples[len(samples)-1].T)
+	cause := t.limitOn(known, s.Labels, !found, activates)
+	if cause != "" {
+		t.refuse(index, series.KindLimit, cause, series.Times(samples)...)
+		return nil
+	}
+	if activates {
+		t.activated += int64(known.weight)
+	}
 	if !found {
-		if cause := t.limitOn(known, s.Labels); cause != "" {
-			t.refuse(index, series.KindLimit, cause, series.Times(samples)...)
-			return nil
-		}
 		at = j.add(*known)
 	}
 	t.hasCopy = t.hasCopy || known.isCopy
@@ -209,7 +208,8 @@ func (t *trial) sift(index int, s *series.Series, known *knownSeries, before []s
 		case t.rules.byOwner.Has(sample.T) && sample.T >= t.view.Forgotten:
 			kept = append(kept, sample)
 		default:
-			if err := t.refuseForAge(index, sample.T); err != nil {
+			err := t.refuseForAge(index, sample.T)
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -252,55 +252,10 @@ func (t *trial) storedAt(at int64, name labels.Labels, known *knownSeries, inWri
 		sample, err := t.cells[i].sample()
 		return sample, true, err
 	}
-	if at > t.inBlocks || known.isBeat {
+	if at > t.view.source.latestInBlocks || known.isBeat {
 		return series.Sample{}, false, nil
 	}
 	return t.evidence.sampleAt(t.view, known, name, at)
-}
-
-func (t *trial) refuseForAge(index int, at int64) error {
-	r := t.rules
-	switch {
-	case !storableTimes.Has(at):
-		t.refuse(index, series.KindInvalid, "its time is out of range; timestamps are in milliseconds", at)
-	case at < t.view.Forgotten && r.mending:
-		// It would be gone by now had it never been lost.
-	case at < t.view.Forgotten:
-		t.refuse(index, series.KindAge, "too old: it is past the raw store's retention", at)
-	case r.byWriter.Has(at):
-		return fmt.Errorf("%w: by the raw node's, a sample at %d is too old or too new; check both, and retry", ErrClock, at)
-	case at < r.byOwner.From:
-		t.refuse(index, series.KindAge, fmt.Sprintf("too old: the limit is %v in the past, and timestamps are in milliseconds", r.Past), at)
-	default:
-		t.refuse(index, series.KindAge, fmt.Sprintf("too far in the future: the limit is %v ahead; check the sender's clock", r.Future), at)
-	}
-	return nil
-}
-
-// limitOn returns the limit that a new series would pass, or "".
-func (t *trial) limitOn(s *knownSeries, name labels.Labels) (cause string) {
-	j, r := t.judge, t.rules
-	switch {
-	case r.mending || s.isBeat:
-		return ""
-	case j.counted >= r.SeriesPerSource:
-		cause = fmt.Sprintf("the source %.200q is at its series limit of %d; send fewer series, or raise the limit", j.name, r.SeriesPerSource)
-	case j.perMetric[s.metric] >= r.SeriesPerMetric:
-		cause = fmt.Sprintf("the metric %.200q of the source %.200q is at its series limit of %d; send fewer series, or raise the limit",
-			name.Get(model.MetricNameLabel), j.name, r.SeriesPerMetric)
-	default:
-		return ""
-	}
-	t.atLimit = true
-	t.needActive()
-	return cause
-}
-
-// needActive asks for the series that blocks show to be active, unless the judge knows them all.
-func (t *trial) needActive() {
-	if !t.judge.knowsActive && t.inBlocks >= t.rules.now-activeFor.Milliseconds() {
-		t.evidence.wantsActive = true
-	}
 }
 
 func (t *trial) refuse(index int, kind series.RefusalKind, cause string, times ...int64) {
@@ -324,17 +279,16 @@ func (t *trial) update() update {
 	if len(t.kept) == 0 {
 		return u
 	}
-	// Appending past the end of the judge's dictionary changes nothing that a record or a snapshot has.
-	dictionary := j.dictionary
+	u.addition = addition{period: j.period, known: j.defined}
 	var times []int64
 	sorted := true
 	for i := range t.kept {
 		k := &t.kept[i]
 		var defined bool
-		k.ref, defined = j.series[k.at].refIn(j.period)
+		k.ref, defined = j.refIn(j.period, &j.series[k.at])
 		if !defined {
-			k.ref = seriesRef(len(dictionary))
-			dictionary = append(dictionary, define(k.labels.Copy()))
+			k.ref = seriesRef(j.defined + len(u.addition.defined))
+			u.addition.defined = append(u.addition.defined, k.labels.Copy())
 		}
 		sorted = sorted && (i == 0 || t.kept[i-1].ref < k.ref)
 		times = appendTimes(times, k.samples)
@@ -358,13 +312,11 @@ func (t *trial) update() update {
 		}
 		builder.add(t.kept[i].ref, t.cells)
 	}
-	known := len(j.dictionary)
-	u.addition = addition{period: j.period, known: known, defined: dictionary[known:], segment: builder.finish()}
-	u.dictionary = dictionary
+	u.addition.segment = builder.finish()
 	if t.rules.mending {
 		u.mended = uint64(t.added)
 	}
-	u.written, u.revised = describe(u.addition.segment, dictionary)
+	u.written, u.revised = describe(u.addition.segment, func(index uint32, _ seriesRef) traits { return j.series[t.kept[index].at].traits })
 	return u
 }
 
@@ -382,16 +334,19 @@ func appendTimes(times []int64, samples []series.Sample) []int64 {
 
 // commit tells the judge that the update is queued as a record.
 func (t *trial) commit(u *update, seq uint64) {
+	j := t.judge
+	j.lastSeq = seq
 	if len(t.kept) == 0 {
 		return
 	}
-	j := t.judge
 	for i := range t.kept {
 		k := &t.kept[i]
 		s := &j.series[k.at]
-		s.latest = max(s.latest, k.samples[len(k.samples)-1].T)
-		s.places[j.period%2] = place{j.period, k.ref}
+		latest := k.samples[len(k.samples)-1].T
+		s.latest = max(s.latest, latest)
+		s.places[0] = k.ref + 1
+		j.setActive(k.at, s.active || t.rules.isRecent(latest))
 	}
-	j.dictionary = u.dictionary
+	j.defined += len(u.addition.defined)
 	j.queued = append(j.queued, queuedSegment{seq: seq, period: j.period, segment: u.addition.segment})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
@@ -29,7 +30,8 @@ func (u *untidy) labels() labels.Labels {
 	b.Set("host", pick(u, "", "h1", "h2", "h.3"))
 	b.Set("instance", pick(u, "", "", "h1"))
 	b.Set("mode", pick(u, "", "idle", "büsy"))
-	return b.Labels()
+	b.Set("replica", pick(u, "", "", "", "", "a", "b"))
+	return pairScheme.Stored(b.Labels())
 }
 
 func (u *untidy) time() int64 {
@@ -66,6 +68,10 @@ func (u *untidy) histogram() *histogram.FloatHistogram {
 	h.Count = h.ZeroCount
 	h.PositiveSpans, h.PositiveBuckets = side(-2)
 	h.NegativeSpans, h.NegativeBuckets = side(1)
+	if u.IntN(2) == 0 {
+		// As an agent sends it, which may be with a mark for a side that has only empty buckets.
+		_ = native.Admit(h)
+	}
 	return h
 }
 

@@ -11,6 +11,8 @@ import (
 const (
 	// rollUpBytes is the size of records at which they are rolled up sooner.
 	rollUpBytes = 256 << 20
+	// maxUnsavedBytes is the size at which writes wait for a roll-up. It bounds a replay, and the size of a segment.
+	maxUnsavedBytes = 2 * rollUpBytes
 	// A step that fails is tried again after a pause, which doubles up to longestPause.
 	longestPause = time.Minute
 )
@@ -32,7 +34,8 @@ func (l *Log) repeat(ctx context.Context, pause time.Duration, step func() error
 func (l *Log) rollUpLoop(ctx context.Context) {
 	last := time.Now()
 	l.repeat(ctx, min(time.Second, l.config.RollUpEvery), func() error {
-		if err := l.tidy(ctx); err != nil {
+		err := l.tidy(ctx)
+		if err != nil {
 			return err
 		}
 		l.mu.Lock()
@@ -42,7 +45,8 @@ func (l *Log) rollUpLoop(ctx context.Context) {
 			return nil
 		}
 		began := time.Now()
-		if err := l.RollUp(ctx); err != nil {
+		err = l.RollUp(ctx)
+		if err != nil {
 			return err
 		}
 		last = began
@@ -68,7 +72,8 @@ func (l *Log) cutLoop(ctx context.Context) {
 			return nil
 		}
 		began := time.Now()
-		if err := l.Cut(ctx); err != nil {
+		err := l.Cut(ctx)
+		if err != nil {
 			return err
 		}
 		last = began
@@ -78,7 +83,7 @@ func (l *Log) cutLoop(ctx context.Context) {
 
 func (l *Log) compactLoop(ctx context.Context) {
 	l.repeat(ctx, min(time.Minute, l.config.CutEvery), func() error {
-		l.dropIdleJudges(time.Now().Add(-judgeIdleAfter).UnixMilli())
+		l.tidyJudges()
 		return l.Compact(ctx)
 	})
 }

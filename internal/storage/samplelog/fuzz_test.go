@@ -1,0 +1,152 @@
+package samplelog
+
+import (
+	"encoding/binary"
+	"math"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/prometheus/prometheus/model/metadata"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+)
+
+// exampleRecord has every field, and every code of a cell.
+func exampleRecord() *record {
+	u := newUntidy(1)
+	builder := newSegmentBuilder(every(1, 0, 99), 0, 0)
+	a := addition{period: 1}
+	for ref := range seriesRef(3) {
+		cells := []cell{{histogram: appendHistogram(nil, u.histogram())}}
+		for _, t := range every(5, 40, 99) {
+			cells = append(cells, cell{time: t, float: u.float()})
+		}
+		builder.add(ref, cells)
+		a.defined = append(a.defined, u.labels())
+	}
+	a.segment = builder.finish()
+	written, _ := describe(a.segment, func(_ uint32, ref seriesRef) traits { return traitsOf(a.defined[ref]) })
+	return &record{
+		writer:       agent("a"),
+		updates:      []update{{source: "host=a", home: home{1, "east", "a"}, addition: a}, {source: "host=b", written: written, revised: written.Times()}},
+		adopted:      []string{"1-1/"},
+		descriptions: []description{{"cpu", metadata.Metadata{Type: "gauge", Help: "Load."}}},
+	}
+}
+
+// exercise does to a state all that a log would. Errors are fine, and panics are not.
+func exercise(t *testing.T, s *state) {
+	var piece pieceWriter
+	for _, src := range s.sources.all() {
+		for _, p := range src.parts {
+			for id := range p.dictionary.pairs {
+				require.NotEmpty(t, slices.Collect(p.dictionary.having(pairID(id))))
+			}
+			for range seriesOfPeriod(t.Context(), s, p.period) {
+			}
+		}
+		rolled, err := rollSource(src, 0, true, 1<<40)
+		if err != nil {
+			return
+		}
+		piece.add(rolled.row)
+	}
+	require.NoError(t, decodePiece(piece.data, func(row) error { return nil }))
+}
+
+// requireBounded checks that what a reader allocates is in proportion to its input, whatever lengths that states.
+func requireBounded(t *testing.T, input []byte, read func()) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	read()
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(1<<20+4096*len(input)))
+}
+
+// addWithHugeNumbers seeds a fuzzer with some data, and with a huge varint in the place of each of its bytes.
+func addWithHugeNumbers(f *testing.F, data []byte) {
+	f.Add(data)
+	for i := range data {
+		f.Add(slices.Concat(data[:i], binary.AppendUvarint(nil, 1<<27), data[min(i+4, len(data)):]))
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	addWithHugeNumbers(f, exampleRecord().encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		requireBounded(t, data, func() {
+			r, err := decodeRecord(data)
+			if err != nil {
+				return
+			}
+			s := &state{}
+			err = s.apply(objectlog.RecordID{Seq: 1}, r)
+			if err == nil {
+				exercise(t, s)
+			}
+		})
+	})
+}
+
+func FuzzPiece(f *testing.F) {
+	s := &state{}
+	require.NoError(f, s.apply(objectlog.RecordID{Seq: 1}, exampleRecord()))
+	var piece pieceWriter
+	first := must(rollSource(s.sources.get("host=a"), 0, true, 0)).row
+	piece.add(first)
+	first.additions[0].known, first.additions[0].defined = len(first.additions[0].defined), nil
+	piece.add(first)
+	addWithHugeNumbers(f, piece.data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		requireBounded(t, data, func() {
+			loader := &rowLoader{state: &state{}, withHeaders: true}
+			err := decodePiece(data, loader.load)
+			if err != nil {
+				return
+			}
+			for p := range loader.state.parts(1) {
+				p.savedSegments = 0
+			}
+			exercise(t, loader.state)
+		})
+	})
+}
+
+func FuzzMetadata(f *testing.F) {
+	addWithHugeNumbers(f, appendList(nil, exampleRecord().descriptions, appendDescription))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second families
+		requireBounded(t, data, func() { _ = first.decode(data) })
+		require.NoError(t, second.decode(first.encode()))
+		require.ElementsMatch(t, first.list(), second.list())
+	})
+}
+
+func FuzzCheckpoint(f *testing.F) {
+	f.Add(must(cbor.Marshal(checkpoint{Version: formatVersion, RollUps: []rollUp{{Folder: "1-1/", Pieces: 2}}})))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c, err := decodeCheckpoint(data)
+		if err == nil {
+			again := must(cbor.Marshal(c))
+			require.Equal(t, again, must(cbor.Marshal(must(decodeCheckpoint(again)))))
+		}
+	})
+}
+
+func FuzzFloatsKeepTheirBits(f *testing.F) {
+	f.Add(0.1+0.2, 0.3)
+	f.Add(float64(1<<53-1), -0.000001)
+	f.Add(math.NaN(), math.Copysign(0, -1))
+	f.Fuzz(func(t *testing.T, first, next float64) {
+		written := []cell{{time: 0, float: first}, {time: 1, float: next}}
+		builder := newSegmentBuilder([]int64{0, 1}, 0, 0)
+		builder.add(0, written)
+		got := must(appendCells(nil, []*segment{builder.finish()}, 0, allTime))
+		for i, c := range written {
+			require.Equal(t, math.Float64bits(c.float), math.Float64bits(got[i].float))
+		}
+	})
+}

@@ -1,0 +1,215 @@
+package samplelog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+)
+
+// pods returns series of one metric and host, with the pods numbered from one number up to another.
+func pods(metric string, from, to int, times ...int64) (all []series.Series) {
+	for pod := from; pod < to; pod++ {
+		all = append(all, floats(fmt.Sprintf(`%s{host="h",pod="%d"}`, metric, pod), 1, times...))
+	}
+	return all
+}
+
+func TestLimitsNameTheOffenderAndSpareTheRest(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.SetLimits(Limits{SeriesPerSource: 3, SeriesPerMetric: 2})
+		at := now()
+		sent := append(pods("flood", 0, 3, at), floats(`cpu{host="h"}`, 1, at), floats(`disk{host="h"}`, 1, at), floats(`flood{host="other"}`, 1, at))
+		refusals := w.write(sent...)
+		require.Equal(w.t, []series.RefusalKind{series.KindLimit, series.KindLimit}, kinds(refusals))
+		require.Contains(w.t, refusals[0].Cause, `the metric "flood" of the source "host=h"`)
+		require.Contains(w.t, refusals[1].Cause, `the source "host=h" is at its series limit of 3`)
+		w.requireStored(sent[0], sent[1], sent[3], sent[5])
+
+		require.Empty(w.t, w.send(Write{Series: sent, Mending: true}).Refusals)
+		w.inEveryForm(func() {
+			w.requireStored(sent...)
+			require.EqualValues(w.t, 2, w.look().Sources()[0].Mended)
+		})
+	})
+}
+
+func TestAFloodAfterACutAndATakeoverDisplacesNoActiveSeries(t *testing.T) {
+	config := manual
+	config.Limits.SeriesPerSource = 10
+	inWorld(t, config, func(w *world) {
+		first := pods("cpu", 0, 10, now())
+		w.put("a", first...)
+		w.must(w.Cut)
+		time.Sleep(50 * time.Minute)
+		w.restart()
+		require.NotEmpty(w.t, w.write(pods("flood", 0, 100, now())...))
+		w.put("a", pods("cpu", 0, 10, now())...)
+
+		w.must(w.Cut)
+		time.Sleep(61 * time.Minute)
+		w.put("a", pods("next", 0, 10, now())...)
+		require.Len(w.t, w.write(pods("cpu", 0, 10, now())...), 10, "they have been silent for an hour")
+		require.Empty(w.t, w.write(first...), "a repeat is never refused")
+	})
+}
+
+func TestMemoryIsBoundedWhileCutsFailAndKnownSeriesLastLongest(t *testing.T) {
+	const budget = 1 << 20
+	inWorld(t, manual, func(w *world) {
+		resources := NewResources(ResourceConfig{Bytes: budget})
+		w.config.Resources = resources
+		w.restart()
+		w.fail("/data/")
+		at := now()
+		fill := func(next func(i int) []series.Series) (accepted int) {
+			for ; ; accepted++ {
+				_, err := w.Write(w.ctx, Write{Series: next(accepted)})
+				if err != nil {
+					require.ErrorIs(w.t, err, memory.ErrShort)
+					return accepted
+				}
+				require.LessOrEqual(w.t, resources.Bytes(), int64(budget+budget/100))
+			}
+		}
+		require.Positive(w.t, fill(func(i int) []series.Series { return pods("cpu", 500*i, 500*i+500, at-2*hour) }))
+		require.Positive(w.t, fill(func(i int) []series.Series {
+			return pods("cpu", 0, 500, every(1, at+int64(i)*50, at+int64(i)*50+49)...)
+		}))
+
+		w.path.SetPlan(nil)
+		time.Sleep(3 * time.Minute)
+		w.put("a", pods("disk", 0, 500, now())...)
+		w.Close()
+		require.Zero(w.t, resources.Bytes())
+	})
+}
+
+// withMemory restarts the log with so many bytes.
+func (w *world) withMemory(bytes int64) {
+	w.config.Resources = NewResources(ResourceConfig{Bytes: bytes})
+	w.restart()
+}
+
+func TestAFloodNeverStopsAKnownHost(t *testing.T) {
+	const budget = 4 << 20
+	for name, c := range map[string]struct {
+		format string
+		// churn is how many of the known host's series are new in each scrape.
+		churn int
+	}{
+		"sources":                  {`up{host="%d-%d"}`, 10},
+		"series of another source": {`up{host="other",id="%d-%d"}`, 0},
+		"series of the same host":  {`up{host="h",id="%d-%d"}`, 0},
+		"long labels":              {`up{host="h",id="%01000d-%d"}`, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, Config{}, func(w *world) {
+				w.withMemory(budget)
+				limited := 0
+				known := pods("cpu", 0, 1500+60*c.churn, 0)
+				for round := range 60 {
+					for _, s := range known {
+						s.Samples[0].T = now()
+					}
+					w.put("a", known[round*c.churn:][:1500]...)
+					var flood []series.Series
+					for i := range 400 {
+						flood = append(flood, floats(fmt.Sprintf(c.format, round, i), 1, now()))
+					}
+					reply, err := w.Write(w.ctx, Write{Series: flood})
+					if err != nil {
+						require.ErrorIs(w.t, err, memory.ErrShort)
+					}
+					require.Subset(w.t, []series.RefusalKind{series.KindLimit}, kinds(reply.Refusals))
+					limited += len(reply.Refusals)
+					require.LessOrEqual(w.t, w.resources.Bytes(), int64(budget))
+					time.Sleep(15 * time.Second)
+				}
+				require.Positive(w.t, limited, "a sender repeats a 503 for ever, and sends nothing else meanwhile")
+			})
+		})
+	}
+}
+
+func TestTheNodesLimitCountsOnlySeriesOfTheLastHour(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.withMemory(4000 * bytesPerSeries)
+		send := func(metric string, at int64) (refused int) {
+			for some := range slices.Chunk(pods(metric, 0, 4000, at), 500) {
+				refused += len(w.write(some...))
+				time.Sleep(2 * time.Second)
+			}
+			return refused
+		}
+		require.Zero(w.t, send("cpu", now()))
+		require.Equal(w.t, 4000, send("disk", now()))
+		for day := range int64(4) {
+			require.Zero(w.t, send(fmt.Sprint("history", day), now()-24*hour*(1+day)))
+		}
+
+		w.must(w.Cut)
+		w.restart()
+		w.put("a", floats(`up{host="other"}`, 1, now()))
+		require.Positive(w.t, send("flood", now()))
+		require.Zero(w.t, send("cpu", now()), "only blocks know that these are active")
+
+		time.Sleep(62 * time.Minute)
+		require.Zero(w.t, w.resources.Series())
+		require.Zero(w.t, send("disk", now()))
+	})
+}
+
+func TestAnOwnersClockThatIsAheadEndsNoSeries(t *testing.T) {
+	inWorld(t, Config{Limits: Limits{SeriesPerSource: 10}}, func(w *world) {
+		send := func(metric string, count int) []series.Refusal {
+			clock := time.Now().Add(-3 * time.Hour)
+			return w.send(Write{Series: pods(metric, 0, count, clock.UnixMilli()), Clock: clock}).Refusals
+		}
+		require.Empty(w.t, send("cpu", 10))
+		for range 2 {
+			require.Empty(w.t, send("cpu", 1))
+			time.Sleep(2 * time.Minute)
+			require.Len(w.t, send("flood", 10), 10)
+			require.EqualValues(w.t, 10, w.resources.Series())
+		}
+		require.Empty(w.t, send("cpu", 10))
+	})
+}
+
+func TestCountedMemoryIsNearTheHeap(t *testing.T) {
+	for name, next := range map[string]func(i int) []series.Series{
+		"hosts":                    func(i int) []series.Series { return slices.Concat(scrapes(i%10, now()-int64(10-i/10)*minute)...) },
+		"labels that never repeat": func(i int) []series.Series { return pods("cpu", 300*i, 300*i+300, now()) },
+		"sources of one series": func(i int) (all []series.Series) {
+			for host := range 30 {
+				all = append(all, floats(fmt.Sprintf(`up{host="%d-%d",job="node"}`, i, host), 1, now()))
+			}
+			return all
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			folder := must(bucket.OpenFolder(t.TempDir()))
+			t.Cleanup(func() { _ = folder.Close() })
+			log := openOn(t, folder)
+			before := heapBytes()
+			for i := range 100 {
+				must(log.Append(t.Context(), Write{Writer: agent("a"), Series: next(i)}))
+			}
+			for _, step := range []func(context.Context) error{log.drain, log.RollUp, log.Cut} {
+				require.NoError(t, step(t.Context()))
+				ratio := float64(log.resources.Bytes()) / (heapBytes() - before)
+				t.Logf("%d bytes are counted, %.2f of the heap", log.resources.Bytes(), ratio)
+				assert.InDelta(t, 1.1, ratio, 0.3)
+			}
+		})
+	}
+}

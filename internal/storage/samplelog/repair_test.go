@@ -1,0 +1,53 @@
+package samplelog
+
+func TestARepairKeepsWhatCanBeReadAndTakesTheRestAgain(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		at := now()
+		all := make([]series.Series, 2*repairBatch+100)
+		for i := range all {
+			all[i] = series.Series{Labels: labels.FromStrings("__name__", "cpu", "id", fmt.Sprintf("%06d", i)), Samples: []series.Sample{{T: at, F: 1}}}
+		}
+		w.put("a", all...)
+		w.must(w.Cut)
+		block := w.current().Blocks[0]
+		require.Zero(w.t, must(w.RepairBlock(w.ctx, block.ID)))
+		require.Equal(w.t, []blocks.Meta{block}, w.current().Blocks)
+		require.Zero(w.t, w.warnings(at, at))
+
+		w.memory.Damage(w.memory.Keys(block.ID + "/chunks/")[0], 100)
+		w.restart()
+		_, err := w.Write(w.ctx, Write{Series: all[:1]})
+		require.ErrorIs(w.t, err, blocks.ErrDamaged)
+		require.ErrorContains(w.t, err, block.ID)
+
+		w.fail(block.ID + "/chunks/")
+		_, err = w.RepairBlock(w.ctx, block.ID)
+		require.ErrorIs(w.t, err, buckettest.ErrInjected, "a bucket that is down has lost nothing")
+		w.path.SetPlan(nil)
+
+		lost := must(w.RepairBlock(w.ctx, block.ID))
+		require.Positive(w.t, lost)
+		require.Less(w.t, lost, int64(repairBatch))
+		require.Equal(w.t, 1, w.warnings(at, at))
+		w.put("a", all...)
+		require.Equal(w.t, lost, w.Stats().Appended)
+		_, err = w.RepairBlock(w.ctx, block.ID)
+		require.ErrorIs(w.t, err, ErrNoBlock)
+	})
+}
+
+func TestASampleThatARepairGaveUpIsNoRepeat(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.config.Resources = NewResources(ResourceConfig{Cache: blocks.NewCache(0, nil)})
+		w.restart()
+		sent := floats(`cpu`, 1, now())
+		w.put("a", sent)
+		w.must(w.Cut)
+		w.put("a", sent)
+		w.memory.Lose(w.memory.Keys("/index")...)
+		require.EqualValues(w.t, 1, must(w.RepairBlock(w.ctx, w.current().Blocks[0].ID)))
+		w.requireStored()
+		w.put("a", sent)
+		w.inEveryForm(func() { w.requireStored(sent) })
+	})
+}

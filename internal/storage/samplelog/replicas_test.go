@@ -1,0 +1,106 @@
+package samplelog
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+)
+
+var pairScheme = replica.Scheme{Replica: []string{"replica"}, Source: plan.DefaultSourceLabels()}
+
+// copyOf is floats as an agent passes it on.
+func copyOf(name string, value float64, times ...int64) series.Series {
+	s := floats(name, value, times...)
+	s.Labels = pairScheme.Stored(s.Labels)
+	return s
+}
+
+func withBeats(all ...series.Series) []series.Series { return slices.Concat(all, replica.Beats(all)) }
+
+// shown returns what users see.
+func (w *world) shown() []series.Series {
+	return read(w.t, replica.View(w.look()), 0, now()+hour, labels.MustNewMatcher(labels.MatchRegexp, "__name__", ".+"))
+}
+
+// differences returns the samples that only one of two reads has.
+func differences(a, b []series.Series) (different []series.Series) {
+	for _, reads := range [][2][]series.Series{{a, b}, {b, a}} {
+		first := naive{}
+		first.write(reads[0])
+		conflicts, added := first.write(reads[1])
+		different = append(different, slices.DeleteFunc(added, func(s series.Series) bool { return len(s.Samples) == 0 })...)
+		for _, c := range conflicts {
+			different = append(different, series.Series{Labels: reads[1][c.series].Labels, Samples: []series.Sample{{T: c.time}}})
+		}
+	}
+	return different
+}
+
+func TestALateBatchOfOneMetricCanChangeTheLeaderOfAnother(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		start := now() - 3*hour
+		all, hole := every(15*second, start, start+2*hour), every(15*second, start+hour, start+hour+10*minute)
+		holed := slices.DeleteFunc(slices.Clone(all), func(t int64) bool { return slices.Contains(hole, t) })
+		w.put("a", copyOf(`y{host="h",replica="a"}`, 1, holed...), copyOf(`y{host="h",replica="b"}`, 2, all...))
+		before := w.shown()
+
+		late := w.put("a", copyOf(`x{host="h",replica="a"}`, 1, hole...))
+		w.inEveryForm(func() {
+			changed := differences(before, w.shown())
+			require.True(w.t, slices.ContainsFunc(changed, func(s series.Series) bool {
+				return s.Labels.Get("__name__") == "y" && !slices.Contains(hole, s.Samples[0].T)
+			}), "the batch must change another metric at other times")
+			w.requireCovered(w.headersAfter(late.Previous), changed)
+		})
+	})
+}
+
+func TestOnlySamplesThatAreKeptGetBeatsAndNoLimitCountsThem(t *testing.T) {
+	config := manual
+	config.Limits.SeriesPerSource = 2
+	inWorld(t, config, func(w *world) {
+		at := now()
+		first, second := copyOf(`up{host="h",job="1",replica="a"}`, 1, at), copyOf(`up{host="h",job="2",replica="a"}`, 1, at)
+		w.put("a", first)
+		forged := replica.Beats([]series.Series{copyOf(`up{host="h",replica="c"}`, 1, at)})[0]
+		refusals := w.write(second, copyOf(`up{host="h",job="1",replica="b"}`, 1, at), copyOf(`up{host="h",job="1",replica="a"}`, 1, at+hour), forged)
+		require.Equal(w.t, []series.RefusalKind{series.KindLimit, series.KindAge}, kinds(refusals))
+		require.EqualValues(w.t, 2, w.resources.Series())
+		require.EqualValues(w.t, 2, w.Stats().Appended)
+		w.inEveryForm(func() { w.requireStored(withBeats(first, second)...) })
+	})
+}
+
+func TestABeatThatABlockHasTooIsReadOnce(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		x, y := copyOf(`x{host="h",replica="a"}`, 1, now()), copyOf(`y{host="h",replica="a"}`, 1, now())
+		w.put("a", x)
+		w.must(w.Cut)
+		w.put("a", y)
+		require.Zero(w.t, w.Stats().BlockReads)
+		w.inEveryForm(func() { w.requireStored(withBeats(x, y)...) })
+	})
+}
+
+func TestAReplicaWhoseBeatsWouldHaveAnotherSourceIsRefused(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		w.memory = buckettest.NewMemory()
+		w.settings.SourceLabels = []string{"node"}
+		w.restart()
+		sent := floats(`up{node="n",replica="a"}`, 1, now())
+		require.Equal(w.t, []series.RefusalKind{series.KindInvalid}, kinds(w.write(copyOf(sent.Labels.String(), 1, now()))))
+		sent.Labels = replica.Scheme{Replica: pairScheme.Replica, Source: w.settings.SourceLabels}.Stored(sent.Labels)
+		w.put("a", sent)
+		w.inEveryForm(func() {
+			requireSame(w.t, sortedByLabels(withBeats(sent)), read(w.t, w.look().Only("node=n"), 0, math.MaxInt64))
+		})
+	})
+}

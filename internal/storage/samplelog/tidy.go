@@ -1,0 +1,98 @@
+package samplelog
+
+import (
+	"context"
+
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+)
+
+const (
+	// tidySegments is how many unsaved segments a part may have before some are merged.
+	tidySegments = 32
+	// packSegments is how many saved segments are merged into one, unless they have over maxPackBytes.
+	packSegments = 6
+	maxPackBytes = 64 << 20
+)
+
+// tidy merges segments in memory. Each segment costs a series some bytes, and its reads a search.
+func (l *Log) tidy(ctx context.Context) error {
+	err := l.saving.Enter(ctx)
+	if err != nil {
+		return err
+	}
+	defer l.saving.Leave()
+	l.mu.Lock()
+	untidy := l.untidy
+	l.untidy = map[plan.Source]bool{}
+	l.mu.Unlock()
+	for name := range untidy {
+		for merged := true; merged && ctx.Err() == nil; {
+			merged, err = l.mergeSome(name)
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// mergeSome makes one merge, if a source is due for any. It must be called with l.saving held.
+func (l *Log) mergeSome(name plan.Source) (bool, error) {
+	l.mu.Lock()
+	src := l.viewOf(name).source
+	l.mu.Unlock()
+	for _, p := range src.parts {
+		from, to := p.dueMerge()
+		if from == to {
+			continue
+		}
+		merged, err := mergeSegments(p.segments[from:to])
+		if err != nil {
+			return false, err
+		}
+		l.change(func(live *state) {
+			src := live.sources.get(name).copy()
+			src.part(p.period).replace(from, to, merged)
+			live.put(src)
+		})
+		return true, nil
+	}
+	return false, nil
+}
+
+func (s *source) isUntidy() bool {
+	for i := range s.parts {
+		p := &s.parts[i]
+		if len(p.unsaved()) >= tidySegments || p.savedSegments-p.packed >= packSegments {
+			return true
+		}
+	}
+	return false
+}
+
+// dueMerge returns the segments to merge next, from one index up to another. They are all saved or all unsaved.
+func (p *part) dueMerge() (from, to int) {
+	bytes := int64(0)
+	switch {
+	case p.savedSegments-p.packed >= packSegments:
+		from = p.packed
+		for to = from; to < from+packSegments && bytes < maxPackBytes; to++ {
+			bytes += p.segments[to].bytes()
+		}
+	case len(p.unsaved()) >= tidySegments:
+		// These reach back to one that is far larger than all after it, so a sample is merged a logarithmic number of times.
+		from, to = len(p.segments), len(p.segments)
+		for from > p.savedSegments && (from-p.savedSegments > tidySegments/2 || p.segments[from-1].bytes() <= 2*bytes) {
+			from--
+			bytes += p.segments[from].bytes()
+		}
+	}
+	return from, to
+}
+
+// noteUntidy must be called with l.mu held.
+func (l *Log) noteUntidy(src *source) {
+	if src.isUntidy() {
+		l.untidy[src.name] = true
+	}
+}
