@@ -256,13 +256,3 @@ func TestEveryReadShowsEachRecordWholeWhileAllStepsRace(t *testing.T) {
 	require.Equal(t, writes, check())
 	require.EqualValues(t, 2*writes, log.Stats().Appended)
 }
-
-// openOn takes over the only log of a store, which writes each record at once.
-func openOn(t testing.TB, b bucket.Bucket) *Log {
-	store := must(objectlog.OpenOrCreate(t.Context(), b, objectlog.Settings{Logs: 1, SourceLabels: []string{"host", "instance"}}))
-	config := manual
-	config.Options.Interval = -1
-	log := must(Open(t.Context(), store, objectlog.Claim{After: must(store.Peek(t.Context(), 0)).Epoch}, config))
-	t.Cleanup(log.Close)
-	return log
-}

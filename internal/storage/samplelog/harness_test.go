@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog/header"
@@ -279,4 +280,18 @@ func (w *world) requireCovered(headers []header.Header, added []series.Series) {
 			}
 		}
 	}
+}
+
+// openOn takes over the only log of a store, which writes each record at once, and runs on the real clock.
+func openOn(t testing.TB, b bucket.Bucket) *Log {
+	config := manual
+	config.Options.Interval = -1
+	return openWith(t, b, config)
+}
+
+func openWith(t testing.TB, b bucket.Bucket, config Config) *Log {
+	store := must(objectlog.OpenOrCreate(t.Context(), b, objectlog.Settings{Logs: 1, SourceLabels: plan.DefaultSourceLabels()}))
+	log := must(Open(t.Context(), store, objectlog.Claim{After: must(store.Peek(t.Context(), 0)).Epoch}, config))
+	t.Cleanup(log.Close)
+	return log
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
-	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
 
 // pods returns series of one metric and host, with the pods numbered from one number up to another.
@@ -197,9 +196,7 @@ func TestCountedMemoryIsNearTheHeap(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			folder := must(bucket.OpenFolder(t.TempDir()))
-			t.Cleanup(func() { _ = folder.Close() })
-			log := openOn(t, folder)
+			log := openOn(t, newFolder(t))
 			before := heapBytes()
 			for i := range 100 {
 				must(log.Append(t.Context(), Write{Writer: agent("a"), Series: next(i)}))

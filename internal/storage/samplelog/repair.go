@@ -1,5 +1,18 @@
 package samplelog
 
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/prometheus/prometheus/storage"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+)
+
 // ErrNoBlock means that the log has no block with that id.
 var ErrNoBlock = errors.New("no such block")
 

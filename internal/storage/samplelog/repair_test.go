@@ -1,5 +1,17 @@
 package samplelog
 
+import (
+	"fmt"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
+)
+
 func TestARepairKeepsWhatCanBeReadAndTakesTheRestAgain(t *testing.T) {
 	inWorld(t, manual, func(w *world) {
 		at := now()
