@@ -316,7 +316,7 @@ func (p *Pending) appendMetadata(w *Write) error {
 	if len(sent) == 0 {
 		return nil
 	}
-	news := p.log.current().families.news(sent, time.Now().UnixMilli())
+	news := p.log.current().families.news(sent, time.Now().UnixMilli(), p.log.resources.maxMetadataBytes())
 	if len(news) == 0 {
 		return nil
 	}

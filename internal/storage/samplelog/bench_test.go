@@ -27,13 +27,18 @@ var (
 	benchMinutes = flag.Int64("minutes", 30, "minutes of their samples")
 )
 
+// samplesOf returns a host's scrapes from one time up to another.
+func samplesOf(host int, from, to int64) []series.Series {
+	clock := fleet.DefaultModel().Clock(host)
+	return fleet.DefaultModel().Samples(host, host+1, clock.Time(clock.Scrape(from)), clock.Time(clock.Scrape(to)-1))
+}
+
 // scrapes returns one host's writes of one minute, each with one sample of a series.
 func scrapes(host int, from int64) (writes [][]series.Series) {
-	model := fleet.DefaultModel()
-	clock := model.Clock(host)
-	first, last := clock.Scrape(from), clock.Scrape(from+minute)-1
-	writes = make([][]series.Series, last-first+1)
-	for _, s := range model.Samples(host, host+1, clock.Time(first), clock.Time(last)) {
+	clock := fleet.DefaultModel().Clock(host)
+	first := clock.Scrape(from)
+	writes = make([][]series.Series, clock.Scrape(from+minute)-first)
+	for _, s := range samplesOf(host, from, from+minute) {
 		for i, sample := range s.Samples {
 			write := &writes[clock.Scrape(sample.T)-first]
 			*write = append(*write, series.Series{Labels: s.Labels, Samples: s.Samples[i : i+1]})
@@ -177,7 +182,7 @@ func BenchmarkBacklog(b *testing.B) {
 	samples := int64(0)
 	for host := range writes {
 		for from := end - 24*hour; from < end; from += 5 * minute {
-			write := fleet.DefaultModel().Samples(host, host+1, from, from+5*minute-1)
+			write := samplesOf(host, from, from+5*minute)
 			writes[host] = append(writes[host], write)
 			for _, s := range write {
 				samples += int64(len(s.Samples))

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
@@ -148,5 +150,34 @@ func FuzzFloatsKeepTheirBits(f *testing.F) {
 		for i, c := range written {
 			require.Equal(t, math.Float64bits(c.float), math.Float64bits(got[i].float))
 		}
+	})
+}
+
+// A sample that was accepted, and that no block can hold, would fail every cut.
+func FuzzAnyHistogramThatIsAcceptedSurvivesACut(f *testing.F) {
+	u := newUntidy(1)
+	for range 20 {
+		one := appendHistogram(nil, u.histogram())
+		f.Add(one, one)
+		f.Add(one, appendHistogram(nil, u.histogram()))
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var accepted, inTail []series.Sample
+		for i, data := range [][]byte{first, second, first} {
+			h, err := decodeHistogram(data)
+			if err == nil {
+				h, err = normalHistogram(h)
+			}
+			if err != nil {
+				return
+			}
+			accepted = append(accepted, series.Sample{T: int64(i), H: h})
+			inTail = append(inTail, must(cell{time: int64(i), histogram: appendHistogram(nil, h)}.sample()))
+		}
+		var inBlock []series.Sample
+		for _, chunk := range must(blocks.Encode(inTail)) {
+			inBlock = must(blocks.AppendSamples(inBlock, chunk.Chunk.Iterator(nil)))
+		}
+		requireSame(t, []series.Series{{Samples: accepted}}, []series.Series{{Samples: inBlock}})
 	})
 }

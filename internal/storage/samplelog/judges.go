@@ -68,9 +68,10 @@ func (l *Log) unlockJudge(j *judge) {
 	defer l.mu.Unlock()
 	j.users--
 	now := j.usage()
-	if l.state.sources.get(j.name) == nil {
-		// Its first record is queued. One write may have any number of new sources.
-		now.table = judgeBytes
+	now.table = liveSourceBytes
+	if src := l.state.sources.get(j.name); src != nil {
+		_, taken := src.bytes()
+		now.table = max(0, liveSourceBytes-taken)
 	}
 	if l.closed || j.users == 0 && j.home == nil {
 		delete(l.judges, j.name)

@@ -12,6 +12,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -43,6 +44,7 @@ type Limits struct {
 	// A series counts while it has a sample in the last hour, or in the tail.
 	SeriesPerSource, SeriesPerMetric int
 	// Past and Future bound a sample's time against the clock: 106 hours and 10 minutes.
+	// They can only be lowered, since a gap must cover every sample that a lost record may have had.
 	Past, Future time.Duration
 }
 
@@ -51,8 +53,8 @@ func (l *Log) SetLimits(limits Limits) {
 	l.limits.Store(&Limits{
 		SeriesPerSource: cmp.Or(limits.SeriesPerSource, 1_000_000),
 		SeriesPerMetric: cmp.Or(limits.SeriesPerMetric, 500_000),
-		Past:            cmp.Or(limits.Past, 106*time.Hour),
-		Future:          cmp.Or(limits.Future, 10*time.Minute),
+		Past:            min(cmp.Or(limits.Past, objectlog.GapBefore), objectlog.GapBefore),
+		Future:          min(cmp.Or(limits.Future, objectlog.GapAfter), objectlog.GapAfter),
 	})
 }
 

@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/metadata"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -137,6 +140,20 @@ func TestAFloodNeverStopsAKnownHost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSourcesAndMetadataThatWereAdmittedNeverFillTheNode(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.withMemory(2 << 20)
+		for round := range 200 {
+			all := []series.Series{{Labels: labels.FromStrings("__name__", fmt.Sprint("m", round)), Metadata: metadata.Metadata{Help: strings.Repeat("x", 20_000)}}}
+			for host := range 300 {
+				all = append(all, series.Series{Labels: labels.FromStrings("host", fmt.Sprint(host)), Samples: []series.Sample{{T: now()}}})
+			}
+			require.Less(w.t, len(w.write(all...)), 270)
+			time.Sleep(15 * time.Second)
+		}
+	})
 }
 
 func TestTheNodesLimitCountsOnlySeriesOfTheLastHour(t *testing.T) {

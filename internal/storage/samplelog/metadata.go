@@ -65,8 +65,8 @@ func (f *families) add(d description, now int64) {
 }
 
 // news returns copies of the descriptions in a write that are worth a record.
-func (f *families) news(all []description, now int64) (news []description) {
-	room := maxMetadataBytes - f.bytes
+func (f *families) news(all []description, now int64, maxBytes int) (news []description) {
+	room := maxBytes - f.bytes
 	seen := map[description]bool{}
 	for _, d := range all {
 		known := f.byName.get(d.family)

@@ -43,12 +43,15 @@ type Resources struct {
 }
 
 const (
-	// A cut frees neither active series nor sources, so those have limits. A series takes about 100 bytes and its
-	// samples the rest. One whose labels are all its own takes twice that, and during a cut it is in two dictionaries.
-	bytesPerSeries = 400
+	// A cut frees neither active series nor sources, so those have limits. A series takes 100 to 200 bytes
+	// apart from its samples, and during a cut it is in two dictionaries.
+	bytesPerSeries = 300
 	// A series counts once more for each labelBytesPerWeight of its labels.
 	labelBytesPerWeight = 256
-	tablePercent        = 15
+	tablePercent        = 25
+	// A source that is being written counts as at least liveSourceBytes, which is about what its headers grow to.
+	liveSourceBytes = 12 << 10
+	metadataPercent = 5
 
 	// At cutPercent the logs cut early. At newSeriesPercent new series wait for that, and at 100% all writes do.
 	cutPercent       = 70
@@ -91,6 +94,11 @@ func (r *Resources) hasRoomForSeries(more int64) bool { return r.Series()+more <
 
 func (r *Resources) hasRoomForSource() bool { return r.tables.Load() < r.percent(tablePercent) }
 
+// maxMetadataBytes is the share of one log.
+func (r *Resources) maxMetadataBytes() int {
+	return int(min(r.percent(metadataPercent)/max(r.logs.Load(), 1), maxMetadataBytes))
+}
+
 // wantsCut reports whether memory is filling, and a log with so large a tail should be among those that free some.
 func (r *Resources) wantsCut(tailBytes int64) bool {
 	tails := r.tails.Load()
@@ -118,7 +126,7 @@ func (r *Resources) percent(percent int64) int64 { return r.config.Bytes / 100 *
 
 // usage is the memory of one judge, or of one log's state.
 type usage struct {
-	// all is its bytes. Of those, tail is what a cut frees, and table is for the table of sources.
+	// all is its bytes. Of those, tail is what a cut frees, and table is what its sources count towards their limit.
 	all, tail, table int64
 	// series is the weight of its active series.
 	series int64

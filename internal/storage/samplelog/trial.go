@@ -117,7 +117,10 @@ func (t *trial) decideSeries(index int, s *series.Series) error {
 		known = new(newKnownSeries(key, s.Labels, t.view.source.latestInBlocks))
 	}
 	if known.isBeat && index != addedBeat {
-		// Only the owner makes beats. An agent that mends may send back those that it fetched.
+		// An agent that mends may send back the beats that it fetched.
+		if !t.rules.mending {
+			t.refuse(index, series.KindInvalid, "its name is reserved for the raw store's own series", series.Times(s.Samples)...)
+		}
 		return nil
 	}
 
