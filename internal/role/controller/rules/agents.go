@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 )
 
@@ -13,14 +14,22 @@ import (
 // the history that it wrote, and its name must not be given to another. If it enrols again, it counts again.
 const removed = -1
 
-// Late returns the members that some aggregator stands in for.
+// Late returns the members that their shard's aggregator stands in for. Of several that report on a shard, that is the one
+// that completed a round last. Another may only be cut off from the members.
 func (r Reports) Late() map[string]bool {
-	late := map[string]bool{}
-	for _, node := range r {
-		for _, shard := range node.Shards {
-			for _, name := range shard.Late {
-				late[name] = true
+	serving := map[int]controlapi.ShardReport{}
+	for _, id := range slices.Sorted(maps.Keys(r)) {
+		for _, shard := range r[id].Shards {
+			best, reported := serving[shard.Shard]
+			if !reported || shard.Lag < best.Lag {
+				serving[shard.Shard] = shard
 			}
+		}
+	}
+	late := map[string]bool{}
+	for _, shard := range serving {
+		for _, name := range shard.Late {
+			late[name] = true
 		}
 	}
 	return late
