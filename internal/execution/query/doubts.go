@@ -46,6 +46,9 @@ func (a *Answer) Notes(query string) (warnings, infos []string) {
 		}
 	}
 	slices.Sort(warnings)
+	for _, outage := range a.Outages {
+		warnings = append(warnings, outage.String())
+	}
 	more, infos := others.AsStrings(query, 10, 10)
 	return append(warnings, more...), infos
 }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/pull"
 )
@@ -21,6 +21,6 @@ func TestANewDeputyReportsTheOtherWritersSeriesAsOverdue(t *testing.T) {
 		a.steady("one", 2*time.Minute)
 		reply, err := a.agent.Changes(t.Context(), pull.ChangesRequest{Member: "a", After: pull.Now, Sources: []plan.Source{"host=one"}, Epochs: []uint64{epoch + 1}})
 		require.NoError(t, err)
-		require.Equal(t, 1, pane.NewCensus(reply.Progress).Count(ago(30*time.Second), nil))
+		require.Equal(t, 1, census.Of(reply.Progress).Count(ago(30*time.Second), nil).Behind)
 	})
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/census"
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/model/table"
@@ -173,18 +174,29 @@ func TestRawStoreDown(t *testing.T) {
 func TestPromises(t *testing.T) {
 	w := httptest.NewRecorder()
 	respond(w, &query.Answer{
-		Origin: query.FromBoth, Generation: 7, RelativeError: 0.0054, EvaluatedAt: 1799145600_000, AsOf: 1799145611_200, SourcesBehind: 3, Reason: `a "gap"`,
+		Origin: query.FromBoth, Generation: 7, RelativeError: 0.0054, EvaluatedAt: 1799145600_000, AsOf: 1799145611_200, SourcesBehind: 3, SourcesSilent: 2, Reason: `a "gap"`,
 	}, "", func(out *encoder) { out.raw(`1`) })
 	var got reply
 	require.NoError(t, json.Unmarshal(w.Body.Bytes(), &got))
 	promises, err := json.Marshal(got.Terrace)
 	require.NoError(t, err)
 	require.JSONEq(t, `{"source":"mixed","generation":7,"via":"store","error":{"relative":0.0054,"absolute":0},
-		"evaluated_at":1799145600,"as_of":1799145611.2,"sources_behind":3,"reason":"a \"gap\""}`, string(promises))
+		"evaluated_at":1799145600,"as_of":1799145611.2,"sources_behind":3,"sources_silent":2,"reason":"a \"gap\""}`, string(promises))
 	require.Empty(t, got.Warnings)
 	require.Len(t, got.Infos, 2)
 	require.Contains(t, got.Infos[0], "0.54%")
 	require.Contains(t, got.Infos[1], "behind: 3")
+	require.Equal(t, "no-store", w.Header().Get("Cache-Control"))
+}
+
+func TestAResponseWarnsOfASilentRegion(t *testing.T) {
+	w := httptest.NewRecorder()
+	outage := census.Outage{Region: "west", Sources: 12, Live: 3}
+	respond(w, &query.Answer{Origin: query.FromRaw, SourcesSilent: 12, Outages: []census.Outage{outage}}, "", func(out *encoder) { out.raw(`1`) })
+	var got reply
+	require.NoError(t, json.Unmarshal(w.Body.Bytes(), &got))
+	require.Len(t, got.Warnings, 1)
+	require.Contains(t, got.Warnings[0], `12 of 15 sources in region "west"`)
 	require.Equal(t, "no-store", w.Header().Get("Cache-Control"))
 }
 

@@ -1,0 +1,208 @@
+// Package census counts the sources that an answer lacks: those that are behind, and those that have fallen silent.
+//
+// An aggregator describes each shard in a Report of bounded size. An engine joins the reports of one round in a Census.
+// Neither depends on how the facts were found, or on the call that carries them.
+package census
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/lru"
+)
+
+// Report is what an engine is told of one shard's sources. It does not change once it is sent.
+type Report struct {
+	Overdue Overdue
+	Silent  Silent
+}
+
+// Bytes estimates the memory that r takes once it is decoded.
+func (r Report) Bytes() int64 { return r.Overdue.bytes() + r.Silent.bytes() }
+
+// Within returns r with as much detail as fits in so many bytes. What is left counts every source that r would, and maybe more.
+// The least that it returns takes about a hundred bytes, and 16 for each minute in which sources fell silent.
+func (r Report) Within(bytes int64) Report {
+	r.Silent = r.Silent.within(max(bytes/2, bytes-r.Overdue.bytes()))
+	r.Overdue = r.Overdue.within(bytes - r.Silent.bytes())
+	return r
+}
+
+// Check fails if a report that came from another node is malformed.
+func (r Report) Check() error { return r.Overdue.check() }
+
+// Shard is a report, and the region that it is from.
+type Shard struct {
+	Region string
+	Report
+}
+
+// Count is what a census says of one answer.
+type Count struct {
+	// Behind sources have an overdue series that the query may read.
+	Behind int
+	// Silent sources had one of the query's metrics, and stopped too long ago to be behind.
+	Silent int
+	// Outages are those that some of the silent sources belong to.
+	Outages []Outage `cbor:",omitempty"`
+}
+
+// Max returns the more cautious of two counts for one answer, field by field.
+func (c Count) Max(other Count) Count {
+	c.Behind, c.Silent = max(c.Behind, other.Behind), max(c.Silent, other.Silent)
+	if len(other.Outages) > len(c.Outages) {
+		c.Outages = other.Outages
+	}
+	return c
+}
+
+// Census is the reports of all shards at one moment. It is safe for concurrent use.
+type Census struct {
+	// overdue has each shard's list. Their rows are numbered in one sequence, up to rows.
+	overdue []placed
+	rows    int
+	regions []region
+	bytes   int64
+	// sets has the rows that recent queries have found for a time or for a matcher.
+	sets *lru.Cache[setKey, rowSet]
+}
+
+// placed is a list, and the number of its first row.
+type placed struct {
+	Overdue
+	first int
+}
+
+// setKey is either a set of metrics and a time, or a matcher.
+type setKey struct {
+	metrics string
+	at      int64
+	matcher string
+}
+
+// rowSet has a bit for each row of a Census.
+type rowSet []uint64
+
+// New joins some reports, which must have passed Check.
+func New(shards ...Shard) *Census {
+	c := &Census{regions: regionsOf(shards)}
+	for _, shard := range shards {
+		c.overdue = append(c.overdue, placed{shard.Overdue, c.rows})
+		c.rows += len(shard.Overdue.Sources)
+		c.bytes += shard.Bytes()
+	}
+	// This is room for some 250 sets.
+	cacheBytes := 256 * (c.rows/8 + 256)
+	c.sets = lru.New[setKey, rowSet](cacheBytes)
+	c.bytes += int64(cacheBytes)
+	return c
+}
+
+// Of returns the census of some sources' progress.
+func Of(progress []pane.Progress) *Census {
+	return New(Shard{Report: Report{Overdue: NewOverdue(progress)}})
+}
+
+// Bytes estimates the most memory that c holds.
+func (c *Census) Bytes() int64 { return c.bytes }
+
+// Count counts the sources that are behind or silent at t, for a query with the given selectors.
+func (c *Census) Count(t int64, selectors ...pane.Selector) Count {
+	var count Count
+	if len(selectors) == 0 {
+		return count
+	}
+	for _, word := range c.behind(t, selectors) {
+		count.Behind += bits.OnesCount64(word)
+	}
+	for i := range c.overdue {
+		if unlisted := c.overdue[i].Unlisted; has(unlisted.Span, t) {
+			count.Behind += unlisted.Sources
+		}
+	}
+
+	metrics := selectors[0].Metrics()
+	for _, selector := range selectors[1:] {
+		metrics = metrics.Union(selector.Metrics())
+	}
+	for _, r := range c.regions {
+		count.Silent += r.silent(metrics, pane.Span{To: t})
+		count.Outages = append(count.Outages, r.outagesOf(metrics, t)...)
+	}
+	return count
+}
+
+// Behind returns the progress of the listed sources that Count counts as behind. Their labels are left open.
+func (c *Census) Behind(t int64, selectors ...pane.Selector) (sources []pane.Progress) {
+	found := c.behind(t, selectors)
+	for _, list := range c.overdue {
+		sources = append(sources, list.progress(func(row int32) bool { return found.has(list.first + int(row)) })...)
+	}
+	return sources
+}
+
+func (c *Census) behind(t int64, selectors []pane.Selector) rowSet {
+	if c.rows == 0 {
+		return nil
+	}
+	found := c.newSet()
+	for _, selector := range selectors {
+		some := slices.Clone(c.overdueAt(selector.Metrics(), t))
+		for _, m := range selector {
+			if m.Name == model.MetricNameLabel {
+				continue
+			}
+			for i, word := range c.matching(m) {
+				some[i] &= word
+			}
+		}
+		for i, word := range some {
+			found[i] |= word
+		}
+	}
+	return found
+}
+
+func (c *Census) overdueAt(metrics pane.Metrics, t int64) rowSet {
+	return c.cached(setKey{metrics: keyOf(metrics), at: t}, func(list Overdue, add func(int32)) { list.at(metrics, t, add) })
+}
+
+func (c *Census) matching(m *labels.Matcher) rowSet {
+	return c.cached(setKey{matcher: m.String()}, func(list Overdue, add func(int32)) { list.matching(m, add) })
+}
+
+// cached returns the rows that find adds of each list. The caller must not change the set.
+func (c *Census) cached(key setKey, find func(list Overdue, add func(row int32))) rowSet {
+	set, ok := c.sets.Get(key)
+	if ok {
+		return set
+	}
+	set = c.newSet()
+	for _, list := range c.overdue {
+		find(list.Overdue, func(row int32) { set.add(list.first + int(row)) })
+	}
+	c.sets.Put(key, set, 8*len(set)+len(key.metrics)+len(key.matcher)+192)
+	return set
+}
+
+func (c *Census) newSet() rowSet { return make(rowSet, (c.rows+63)/64) }
+
+func (s rowSet) add(row int) { s[row/64] |= 1 << (row % 64) }
+
+func (s rowSet) has(row int) bool { return s[row/64]&(1<<(row%64)) != 0 }
+
+func has(span pane.Span, t int64) bool { return span.From <= t && t <= span.To }
+
+// keyOf makes a set of metrics a map's key.
+func keyOf(metrics pane.Metrics) string {
+	key := make([]byte, 0, 4*len(metrics))
+	for _, metric := range metrics {
+		key = binary.LittleEndian.AppendUint32(key, uint32(metric))
+	}
+	return string(key)
+}

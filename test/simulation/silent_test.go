@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/query"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/serve/admin"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+)
+
+const hostsPerAgent = 6
+
+// twoRegions is a story with one aggregator and two agents in the east, and the same in the west. Each agent has six hosts.
+// One of its three engines holds no summary.
+type twoRegions struct {
+	*story
+	east, west []*machine
+}
+
+func inTwoRegions(t *testing.T, script func(twoRegions)) {
+	tell(t, func(s *story) {
+		s.grow("agent", 4)
+		s.grow("engine", 3)
+		for _, role := range []string{"agent", "aggregator"} {
+			for i, m := range s.all(role) {
+				m.region = []string{"east", "west"}[2*i/len(s.all(role))]
+				s.restart(m, 0)
+			}
+		}
+		time.Sleep(30 * time.Second)
+		s.installQueries(s.rng, []plan.Query{{Name: "up", Expr: "sum(up)", History: planHistory.Milliseconds()}})
+		script(twoRegions{s, s.all("agent")[:2], s.all("agent")[2:]})
+	})
+}
+
+// report writes one sample for each host of some agents.
+func (s twoRegions) report(agents []*machine, at time.Time, v float64) {
+	for _, m := range agents {
+		var series []rawclient.Series
+		for host := range hostsPerAgent {
+			series = append(series, rawclient.Series{
+				Labels:  labels.FromStrings("__name__", "up", "host", fmt.Sprint(m.id, "-", host)),
+				Samples: []rawclient.Sample{{T: at.UnixMilli(), F: v}},
+			})
+		}
+		life, agent, _ := s.process(m)
+		refusals, err := agent.Write(life.ctx, series)
+		require.NoError(s.t, err)
+		require.Empty(s.t, refusals)
+	}
+}
+
+// run has the hosts of some agents report every half minute.
+func (s twoRegions) run(agents []*machine, length time.Duration) {
+	for range length / (30 * time.Second) {
+		s.report(agents, time.Now(), 1)
+		time.Sleep(30 * time.Second)
+	}
+}
+
+// cutWest cuts or mends the links between the west and everything else.
+func (s twoRegions) cutWest(cut bool) {
+	for _, near := range s.machines {
+		for _, far := range s.machines {
+			if near.region == "west" && far.region != "west" {
+				s.sever(cut, near, far)
+			}
+		}
+	}
+}
+
+// absent is what an answer says of the sources that it lacks.
+type absent struct {
+	behind, silent int
+	// warning is a part of its one warning, if it has any.
+	warning string
+}
+
+// requireAbsent asks every engine for the present, from summaries and from the store.
+func (s twoRegions) requireAbsent(want absent) {
+	s.t.Helper()
+	for _, m := range s.all("engine") {
+		for _, origin := range []query.Origin{query.FromSummary, query.FromStore} {
+			s.requireAnswer(m, query.Request{Query: "sum(up)", End: time.Now().UnixMilli(), Origin: origin}, want)
+		}
+	}
+}
+
+func (s twoRegions) requireAnswer(m *machine, r query.Request, want absent) {
+	s.t.Helper()
+	r.Start, r.MaxLag = r.End, time.Minute
+	a, err := m.engine.Queries.Query(s.ctx, r)
+	require.NoError(s.t, err)
+	defer a.Close()
+	require.Equal(s.t, [2]int{want.behind, want.silent}, [2]int{a.SourcesBehind, a.SourcesSilent}, "behind and silent, on %s from %s", m.id, r.Origin)
+	warnings, _ := a.Notes(r.Query)
+	if want.warning == "" {
+		require.Empty(s.t, warnings)
+		return
+	}
+	require.Len(s.t, warnings, 1)
+	require.Contains(s.t, warnings[0], want.warning)
+}
+
+var westIsSilent = absent{silent: 2 * hostsPerAgent, warning: `12 of 12 sources in region "west" fell silent together`}
+
+func TestACutOffRegionIsWarnedOfUntilItIsBack(t *testing.T) {
+	inTwoRegions(t, func(s twoRegions) {
+		s.run(s.all("agent"), 2*time.Minute)
+		s.requireAbsent(absent{})
+		healthy := time.Now().Add(-time.Minute).UnixMilli()
+
+		s.cutWest(true)
+		s.run(s.east, 2*time.Minute)
+		s.requireAbsent(absent{behind: 2 * hostsPerAgent})
+		s.run(s.east, 3*time.Minute)
+		s.requireAbsent(westIsSilent)
+		engine := s.all("engine")[0]
+		s.requireAnswer(engine, query.Request{Query: "sum(up)", End: healthy}, absent{})
+		s.requireAnswer(engine, query.Request{Query: "sum(another_metric)", End: time.Now().UnixMilli()}, absent{})
+
+		// No node is left that saw them stop.
+		s.run(s.east, 30*time.Minute)
+		for _, m := range s.ofRoles("aggregator", "engine") {
+			s.wipe(m)
+		}
+		s.run(s.east, time.Minute)
+		s.requireAbsent(westIsSilent)
+
+		s.cutWest(false)
+		s.run(s.all("agent"), time.Minute)
+		s.requireAbsent(absent{})
+	})
+}
+
+func TestRemovingItsAgentsEndsARegionsSilence(t *testing.T) {
+	inTwoRegions(t, func(s twoRegions) {
+		s.run(s.all("agent"), 2*time.Minute)
+		s.cutWest(true)
+		s.run(s.east, 6*time.Minute)
+		s.requireAbsent(westIsSilent)
+
+		s.node(s.west[0], admin.Remove)
+		s.run(s.east, 30*time.Second)
+		s.requireAbsent(absent{silent: hostsPerAgent})
+		s.node(s.west[1], admin.Remove)
+		s.run(s.east, 30*time.Second)
+		s.requireAbsent(absent{})
+	})
+}
+
+// The agents go on answering, and forget their hosts after some minutes.
+func TestHostsOfARunningAgentAreSilentUnlessTheyEndTheirSeries(t *testing.T) {
+	stale := math.Float64frombits(value.StaleNaN)
+	inTwoRegions(t, func(s twoRegions) {
+		s.run(s.all("agent"), 2*time.Minute)
+		s.report(s.east, time.Now(), stale)
+		time.Sleep(20 * time.Minute)
+		s.requireAbsent(westIsSilent)
+		for _, m := range s.all("aggregator") {
+			s.wipe(m)
+		}
+		time.Sleep(time.Minute)
+		s.requireAbsent(westIsSilent)
+
+		s.report(s.west, time.Now(), stale)
+		time.Sleep(90 * time.Second)
+		s.requireAbsent(absent{})
+	})
+}
+
+func TestASourceIsSilentForADayAfterItsLastSample(t *testing.T) {
+	inTwoRegions(t, func(s twoRegions) {
+		s.run(s.east, time.Minute)
+		s.report(s.west, time.Now().Add(2*time.Minute-24*time.Hour), 1)
+		require.NoError(s.t, s.wait(s.all("engine")[0]))
+		s.run(s.east, 30*time.Second)
+		s.requireAbsent(westIsSilent)
+		s.run(s.east, 2*time.Minute)
+		s.requireAbsent(absent{})
+
+		s.report(s.west, time.Now().Add(-3*time.Hour), 1)
+		s.run(s.east, 30*time.Second)
+		s.requireAbsent(westIsSilent)
+	})
+}
