@@ -64,7 +64,7 @@ func TestTermsSurvivePartialMerges(t *testing.T) {
 	require.Nil(t, partials[0].Terms, "whole numbers of one sign add up exactly")
 	require.Equal(t, []table.Terms{{Negative: 3, Fractions: true}}, table.Concat(partials).Terms)
 
-	total, err := MergeTables(plan.Read{Summary: s, Partial: true}, partials)
+	total, err := MergeTables(plan.Read{Summary: s, Partial: true}, partials, func(int64) error { return nil })
 	require.NoError(t, err)
 	require.Equal(t, [][]float64{{0}}, total.Values)
 	require.Equal(t, []table.Terms{{Negative: 3, Fractions: true, Cancelled: true}}, total.Terms)

@@ -1,0 +1,54 @@
+package aggregator
+
+import (
+	"strconv"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/execution/summary"
+	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/model/plan"
+	"github.com/pellucid-freight/terrace/internal/platform/durable/memdir"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/protocol/pull"
+)
+
+// Equal values take next to nothing on the disk, so a file's size says little of what it decodes to.
+func TestTheArchiveChargesWhatAWindowDecodesTo(t *testing.T) {
+	s := &plan.Summary{Kind: plan.Sum, Grouping: plan.Grouping{Labels: []string{"g"}}, Grid: pane.Grid{10_000}}
+	times := s.Grid.Times(windowSpan(window))
+	b := summary.NewBuilder(s, times)
+	for g := range 5000 {
+		ref, _ := b.Series(labels.FromStrings("g", strconv.Itoa(g)))
+		for i := range times {
+			b.Add(ref, i, 1)
+		}
+	}
+	block, err := b.Block()
+	require.NoError(t, err)
+	results := []pull.Result{{Blocks: []*summary.Block{block}}}
+	holdOf := func(ceiling int64) *memory.Hold { return memory.New(ceiling).Open(memory.Upkeep, func(error) {}) }
+
+	dir := memdir.New()
+	a, r := &archive{dir: dir}, &row{Wants: []pull.Want{{}}, Windows: map[int64]*file{}}
+	write := func(hold *memory.Hold) error {
+		r.Windows[window] = &file{Unwritten: true}
+		return a.write(hold, r, window, r.Windows[window], results)
+	}
+	require.ErrorIs(t, write(holdOf(block.Bytes())), memory.ErrShort)
+	require.Empty(t, r.Windows)
+	require.NoError(t, write(nil))
+
+	_, err = a.read(holdOf(block.Bytes()), r, r.Windows[window])
+	require.ErrorIs(t, err, memory.ErrShort)
+	read, _ := dir.Traffic()
+	require.Zero(t, read)
+	require.Len(t, r.Windows, 1, "a window that found no room is still sound")
+
+	hold := holdOf(10 * block.Bytes())
+	got, err := a.read(hold, r, r.Windows[window])
+	require.NoError(t, err)
+	require.InEpsilon(t, bytesOf(got), hold.Bytes(), 0.3)
+}
