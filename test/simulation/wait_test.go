@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/controller"
+	"github.com/pellucid-freight/terrace/internal/role/engine"
 	"github.com/pellucid-freight/terrace/internal/serve/admin"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
@@ -136,5 +137,31 @@ func (s *story) serveControllers(options controller.Options) {
 		l := s.newLife(m.id, m.address())
 		n := &node.Node{ID: m.id, URL: m.id, Peers: l, Transport: l, Log: s.log, Metrics: prometheus.NewRegistry()}
 		s.running.Go(func() { _ = controller.Serve(l.ctx, n, rawClient{l, s.raw, s.sharded}, s.catalog, options) })
+	}
+}
+
+func TestAStartingEngineHoldsQueriesUntilItCanAnswer(t *testing.T) {
+	for name, test := range map[string]struct {
+		cutOff, from, to time.Duration
+	}{
+		"which it can while it catches up": {to: time.Second},
+		"which needs a catalog":            {cutOff: 3 * time.Second, from: 3 * time.Second, to: 6 * time.Second},
+		"but not for ever":                 {cutOff: time.Hour, from: 10 * time.Second, to: 10 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, func(s *story) {
+				starting, _ := s.twoEngines(false)
+				began := time.Now()
+				s.meddle(func(m message) fate {
+					return fate{loseRequest: m.from == starting.id && time.Since(began) < test.cutOff}
+				})
+				s.wipe(starting)
+				starting.engine.AwaitAnswering(s.ctx)
+				require.WithinRange(s.t, time.Now(), began.Add(test.from), began.Add(test.to))
+				if test.cutOff < time.Hour {
+					require.ErrorIs(s.t, starting.engine.Started(), engine.ErrCatchingUp)
+				}
+			})
+		})
 	}
 }
