@@ -83,7 +83,8 @@ func BenchmarkRead(b *testing.B) {
 					default:
 						q = cold(s).Querier(metas, 0, Window)
 					}
-					if err := c.read(q); err != nil {
+					err := c.read(q)
+					if err != nil {
 						b.Fatal(err)
 					}
 					q.Close()

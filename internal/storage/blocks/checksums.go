@@ -29,7 +29,8 @@ func tableOf(file io.Reader, size int64) (table, error) {
 	buffer := make([]byte, pageBytes)
 	for left := size; left > 0; left -= pageBytes {
 		page := buffer[:min(left, pageBytes)]
-		if _, err := io.ReadFull(file, page); err != nil {
+		_, err := io.ReadFull(file, page)
+		if err != nil {
 			return table{}, err
 		}
 		t.sums = binary.BigEndian.AppendUint32(t.sums, durable.Checksum(page))

@@ -75,12 +75,14 @@ func (c *cursor) labels() labels.Labels { return c.batch.entries[c.at].labels }
 func (c *cursor) readBatch() (*batch, error) {
 	ctx := c.selection.ctx
 	if c.entries == nil {
-		if err := c.open(ctx); err != nil {
+		err := c.open(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}
 	for len(c.pending) == 0 && !c.exhausted() {
-		if err := c.readEntries(ctx); err != nil {
+		err := c.readEntries(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}

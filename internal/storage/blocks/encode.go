@@ -38,7 +38,8 @@ func Encode(samples []series.Sample) ([]chunks.Meta, error) {
 			e.addFloat(sample)
 			continue
 		}
-		if err := e.addHistogram(sample); err != nil {
+		err := e.addHistogram(sample)
+		if err != nil {
 			return nil, fmt.Errorf("the histogram at %d: %w", sample.T, err)
 		}
 	}
@@ -67,7 +68,8 @@ func (e *encoder) addHistogram(sample series.Sample) error {
 	if sample.Stale() {
 		sample.H = &histogram.FloatHistogram{Sum: sample.H.Sum}
 	}
-	if err := sample.H.Validate(); err != nil {
+	err := sample.H.Validate()
+	if err != nil {
 		return err
 	}
 	integers := asIntegers(sample.H)
@@ -80,7 +82,6 @@ func (e *encoder) addHistogram(sample series.Sample) error {
 	}
 
 	var afterReset chunkenc.Chunk
-	var err error
 	if e.encoding == chunkenc.EncHistogram {
 		afterReset, _, e.appender, err = e.appender.AppendHistogram(nil, 0, sample.T, integers, false)
 	} else {

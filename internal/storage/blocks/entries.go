@@ -38,7 +38,8 @@ func (r *entryReader) read(ctx context.Context, count, bytes int, visit func(*la
 		starts = append(starts, start)
 		size.add(start)
 	}
-	if err := r.postings.Err(); err != nil {
+	err := r.postings.Err()
+	if err != nil {
 		return err
 	}
 	pages, err := r.newPageSet(ctx)
@@ -54,7 +55,8 @@ func (r *entryReader) read(ctx context.Context, count, bytes int, visit func(*la
 	var builder labels.ScratchBuilder
 	var metas []chunks.Meta
 	for _, record := range records {
-		if err := decoder.Series(record, &builder, &metas); err != nil {
+		err := decoder.Series(record, &builder, &metas)
+		if err != nil {
 			return r.malformed(err)
 		}
 		visit(&builder, metas)

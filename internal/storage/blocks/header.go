@@ -42,7 +42,8 @@ func (b byteSlice) Range(start, end int) []byte { return b[start:end] }
 func section(data []byte) encoding.Decbuf { return encoding.NewDecbufAt(byteSlice(data), 0, nil) }
 
 func (r *reader) header(ctx context.Context) (*header, error) {
-	if err := r.meta.Validate(); err != nil {
+	err := r.meta.Validate()
+	if err != nil {
 		return nil, err
 	}
 	return cached(r, headerItem, 0, func() (*header, int, error) {
@@ -74,14 +75,17 @@ func readHeader(ctx context.Context, pages *pageSet) (*header, int, error) {
 	}
 	symbols, lists := section(parts[0]), section(parts[1])
 	bytes := len(parts[0]) + 16*symbols.Be32int() + 24*lists.Be32int()
-	if err := pages.share.Grow(int64(bytes)); err != nil {
+	err = pages.share.Grow(int64(bytes))
+	if err != nil {
 		return nil, 0, err
 	}
 	h := &header{labels: map[string]labelTable{}}
-	if err := h.decodeSymbols(parts[0]); err != nil {
+	err = h.decodeSymbols(parts[0])
+	if err != nil {
 		return nil, 0, pages.malformed(err)
 	}
-	if err := h.decodeLists(parts[1], tableStart); err != nil {
+	err = h.decodeLists(parts[1], tableStart)
+	if err != nil {
 		return nil, 0, pages.malformed(err)
 	}
 	return h, bytes + 128*len(h.labels), nil

@@ -78,7 +78,8 @@ func (l *loader) appendChunks(dst []chunks.Meta, b *batch, i int) ([]chunks.Meta
 func (l *loader) records(b *batch, i int) ([][]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err := l.selection.ctx.Err(); err != nil {
+	err := l.selection.ctx.Err()
+	if err != nil {
 		return nil, err
 	}
 	if b.number >= l.begun {

@@ -62,7 +62,8 @@ func (q *querier) lookUp(ctx context.Context, hints *storage.LabelHints, matcher
 		}
 		group.Go(func() error { return guard.Run(inBlock) })
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err != nil {
 		return nil, err
 	}
 	return detach(union(found, limit)), nil
@@ -221,7 +222,8 @@ func (l *lookup) matching(ctx context.Context) ([]storage.SeriesRef, error) {
 	for matching.Next() {
 		if len(refs) == cap(refs) {
 			more := max(len(refs), 256)
-			if err := l.postings.pages.share.Grow(int64(8 * more)); err != nil {
+			err := l.postings.pages.share.Grow(int64(8 * more))
+			if err != nil {
 				return nil, err
 			}
 			refs = slices.Grow(refs, more)

@@ -44,7 +44,8 @@ func (s Store) merge(ctx context.Context, metas []Meta) (Meta, error) {
 		}
 		unread -= read
 	}
-	if err := all.Err(); err != nil {
+	err = all.Err()
+	if err != nil {
 		return Meta{}, err
 	}
 	// The caller is about to delete the only other copy.
@@ -71,7 +72,8 @@ func (w *writer) copySeries(ctx context.Context, s *storedSeries) (read int64, e
 	if err != nil {
 		return 0, err
 	}
-	if err := w.add(ctx, s.labels, all); err != nil {
+	err = w.add(ctx, s.labels, all)
+	if err != nil {
 		return 0, err
 	}
 	if len(w.segment) < segmentBytes {

@@ -49,7 +49,8 @@ type reader struct {
 
 // get hands a range of an object to consume.
 func (r *reader) get(ctx context.Context, key string, offset, length int64, consume func(io.Reader) error) error {
-	if err := r.store.Cache.requests.Acquire(ctx, 1); err != nil {
+	err := r.store.Cache.requests.Acquire(ctx, 1)
+	if err != nil {
 		return err
 	}
 	defer r.store.Cache.requests.Release(1)
@@ -72,7 +73,8 @@ func (r *reader) get(ctx context.Context, key string, offset, length int64, cons
 
 // readChecked fills data, and verifies it.
 func readChecked(body io.Reader, data []byte, checksum uint32) error {
-	if _, err := io.ReadFull(body, data); err != nil {
+	_, err := io.ReadFull(body, data)
+	if err != nil {
 		return err
 	}
 	if durable.Checksum(data) != checksum {
@@ -110,7 +112,8 @@ func (s *pageSet) end(a address) address {
 
 // load gets the pages of some extents, from the cache or by parallel requests.
 func (s *pageSet) load(ctx context.Context, extents []extent) error {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return err
 	}
 	had := len(s.pages)
@@ -127,7 +130,8 @@ func (s *pageSet) load(ctx context.Context, extents []extent) error {
 			previous = page
 		}
 	}
-	if err := s.share.Grow(int64(len(s.pages)-had) * pageBytes); err != nil {
+	err = s.share.Grow(int64(len(s.pages)-had) * pageBytes)
+	if err != nil {
 		return err
 	}
 	if len(missing) == 0 {
@@ -166,7 +170,8 @@ func (s *pageSet) fetch(ctx context.Context, pages []address) error {
 			return guard.Run(func() error { return s.fetchRun(ctx, run, table, into) })
 		})
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err != nil {
 		return err
 	}
 	for i, page := range pages {
@@ -197,13 +202,15 @@ func (s *pageSet) fetchRun(ctx context.Context, run []address, table func() ([]b
 	end := min(run[len(run)-1]+pageBytes, s.end(at))
 	return s.get(ctx, s.meta.key(at.file()), at.offset(), int64(end-at), func(body io.Reader) error {
 		for i, page := range run {
-			if _, err := io.Copy(io.Discard, io.LimitReader(body, int64(page-at))); err != nil {
+			_, err := io.Copy(io.Discard, io.LimitReader(body, int64(page-at)))
+			if err != nil {
 				return err
 			}
 			at = min(page+pageBytes, end)
 			into[i] = make([]byte, at-page)
 			checksum := binary.BigEndian.Uint32(sums[page.offset()/pageBytes*crc32.Size:])
-			if err := readChecked(body, into[i], checksum); err != nil {
+			err = readChecked(body, into[i], checksum)
+			if err != nil {
 				return err
 			}
 		}
@@ -213,7 +220,8 @@ func (s *pageSet) fetchRun(ctx context.Context, run []address, table func() ([]b
 
 // read returns the bytes of each extent. Nobody may change them.
 func (s *pageSet) read(ctx context.Context, extents ...extent) ([][]byte, error) {
-	if err := s.load(ctx, extents); err != nil {
+	err := s.load(ctx, extents)
+	if err != nil {
 		return nil, err
 	}
 	copied := int64(0)
@@ -222,7 +230,8 @@ func (s *pageSet) read(ctx context.Context, extents ...extent) ([][]byte, error)
 			copied += int64(e.end - e.start)
 		}
 	}
-	if err := s.share.Grow(copied); err != nil {
+	err = s.share.Grow(copied)
+	if err != nil {
 		return nil, err
 	}
 	all := make([][]byte, len(extents))
@@ -253,7 +262,8 @@ func (s *pageSet) readRecords(ctx context.Context, starts []address, guess, extr
 	for i, start := range starts {
 		extents[i] = extent{start, max(start+binary.MaxVarintLen32, min(start+guess, s.end(start)))}
 	}
-	if err := s.load(ctx, extents); err != nil {
+	err := s.load(ctx, extents)
+	if err != nil {
 		return nil, err
 	}
 	for i, start := range starts {

@@ -88,7 +88,8 @@ func (p *postingsReader) fail(err error) index.Postings {
 }
 
 func (p *postingsReader) read(ctx context.Context, extents []extent) ([]index.Postings, error) {
-	if err := p.pages.share.Grow(int64(len(extents)) * bytesPerList); err != nil {
+	err := p.pages.share.Grow(int64(len(extents)) * bytesPerList)
+	if err != nil {
 		return nil, err
 	}
 	encoded, err := p.pages.read(ctx, extents...)

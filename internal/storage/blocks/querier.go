@@ -148,7 +148,8 @@ func (s *selection) Next() bool {
 		return false
 	}
 	for _, i := range s.taken {
-		if err := s.cursors[i].advance(); err != nil {
+		err := s.cursors[i].advance()
+		if err != nil {
 			s.fail(err)
 			return false
 		}
@@ -175,7 +176,8 @@ func (s *selection) Next() bool {
 func (s *selection) fail(err error) { s.failure.CompareAndSwap(nil, &err) }
 
 func (s *selection) Err() error {
-	if err := s.failure.Load(); err != nil {
+	err := s.failure.Load()
+	if err != nil {
 		return *err
 	}
 	return nil

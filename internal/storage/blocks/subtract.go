@@ -3,7 +3,9 @@ package blocks
 import (
 	"context"
 	"iter"
+	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -11,7 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/series"
 )
 
-// Counts is what Subtract has done with the samples that it was given.
+// Counts is what Subtract has done with the samples that it was given, apart from those of Terrace's own metrics.
 type Counts struct {
 	// Added were passed on. The times of the others were taken, by the same value or by another.
 	Added, Repeated, Conflicts int64
@@ -36,7 +38,8 @@ func Subtract(ctx context.Context, all iter.Seq2[series.Series, error], stored s
 			}
 		}
 		// A merged set goes on without a part that has failed.
-		if err := stored.Err(); err != nil {
+		err := stored.Err()
+		if err != nil {
 			yield(series.Series{}, err)
 		}
 	}
@@ -53,14 +56,19 @@ type subtraction struct {
 
 func (s *subtraction) from(ctx context.Context, one series.Series) ([]series.Sample, error) {
 	for s.more && labels.Compare(s.stored.At().Labels(), one.Labels) < 0 {
-		if err := ctx.Err(); err != nil {
+		err := ctx.Err()
+		if err != nil {
 			return nil, err
 		}
 		s.more = s.stored.Next()
 		s.it = nil
 	}
+	counts := s.counts
+	if strings.HasPrefix(one.Labels.Get(model.MetricNameLabel), series.ReservedPrefix) {
+		counts = new(Counts)
+	}
 	if !s.more || !labels.Equal(s.stored.At().Labels(), one.Labels) {
-		s.counts.Added += int64(len(one.Samples))
+		counts.Added += int64(len(one.Samples))
 		return one.Samples, s.stored.Err()
 	}
 	if s.it == nil {
@@ -72,11 +80,11 @@ func (s *subtraction) from(ctx context.Context, one series.Series) ([]series.Sam
 		switch {
 		case kind == chunkenc.ValNone || s.it.AtT() != sample.T:
 			s.kept = append(s.kept, sample)
-			s.counts.Added++
+			counts.Added++
 		case sample.Same(sampleAt(s.it, kind)):
-			s.counts.Repeated++
+			counts.Repeated++
 		default:
-			s.counts.Conflicts++
+			counts.Conflicts++
 		}
 	}
 	return s.kept, s.it.Err()

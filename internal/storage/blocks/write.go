@@ -44,7 +44,8 @@ func (s Store) Write(ctx context.Context, width int64, all iter.Seq2[series.Seri
 		if err != nil {
 			return nil, err
 		}
-		if err := windows.add(ctx, one); err != nil {
+		err := windows.add(ctx, one)
+		if err != nil {
 			return nil, fmt.Errorf("write %s to a block: %w", one.Labels, err)
 		}
 	}
@@ -83,7 +84,8 @@ func (ws *windowWriters) add(ctx context.Context, one series.Series) error {
 			return err
 		}
 		ws.waiting -= len(w.segment)
-		if err := w.add(ctx, one.Labels, encoded); err != nil {
+		err = w.add(ctx, one.Labels, encoded)
+		if err != nil {
 			return err
 		}
 		ws.waiting += len(w.segment)
@@ -156,7 +158,8 @@ func (w *writer) close() {
 
 // add appends chunks to the segment. It leaves uploading to the caller.
 func (w *writer) add(ctx context.Context, name labels.Labels, encoded []chunks.Meta) error {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return err
 	}
 	order := labels.Compare(name, w.last.labels)
@@ -164,13 +167,15 @@ func (w *writer) add(ctx context.Context, name labels.Labels, encoded []chunks.M
 		return fmt.Errorf("it follows %s, which sorts after it", w.last.labels)
 	}
 	if order > 0 {
-		if err := w.endSeries(); err != nil {
+		err := w.endSeries()
+		if err != nil {
 			return err
 		}
 		w.last.labels = name.Copy()
 	}
 	for _, chunk := range encoded {
-		if err := w.addChunk(chunk); err != nil {
+		err := w.addChunk(chunk)
+		if err != nil {
 			return err
 		}
 	}
@@ -185,7 +190,8 @@ func (w *writer) addChunk(chunk chunks.Meta) error {
 		return errors.New("its parts are not in order of time")
 	}
 	data := chunk.Chunk.Bytes()
-	if err := w.reserve(len(data) + 32); err != nil {
+	err := w.reserve(len(data) + 32)
+	if err != nil {
 		return err
 	}
 	if len(w.segment) == 0 {
@@ -214,7 +220,8 @@ func (w *writer) reserve(more int) error {
 		return nil
 	}
 	size := max(min(2*needed, segmentBytes), needed) * 9 / 8
-	if err := w.share.Cover(int64(size)); err != nil {
+	err := w.share.Cover(int64(size))
+	if err != nil {
 		return err
 	}
 	w.segment = append(make([]byte, 0, size), w.segment...)
@@ -255,21 +262,25 @@ func (w *writer) upload(ctx context.Context, key string, body io.ReaderAt, size 
 
 // finish uploads the rest of the block.
 func (w *writer) finish(ctx context.Context) (Meta, error) {
-	if err := w.endSeries(); err != nil {
+	err := w.endSeries()
+	if err != nil {
 		return Meta{}, err
 	}
-	if err := w.uploadSegment(ctx); err != nil {
+	err = w.uploadSegment(ctx)
+	if err != nil {
 		return Meta{}, err
 	}
 	index, err := w.uploadIndex(ctx)
 	if err != nil {
 		return Meta{}, err
 	}
-	if err := w.uploadDescription(ctx); err != nil {
+	err = w.uploadDescription(ctx)
+	if err != nil {
 		return Meta{}, err
 	}
 	object, checksum := encodeChecksums(slices.Concat([]table{index}, w.tables))
-	if err := w.put(ctx, w.meta.checksumsKey(), object); err != nil {
+	err = w.put(ctx, w.meta.checksumsKey(), object)
+	if err != nil {
 		return Meta{}, err
 	}
 	w.meta.IndexBytes = index.size

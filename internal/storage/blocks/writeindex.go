@@ -107,7 +107,8 @@ func (b *indexBuilder) addSymbol(symbol string) error {
 	if _, known := b.symbols[symbol]; known {
 		return nil
 	}
-	if err := b.share.Grow(int64(len(symbol) + bytesPerSymbol)); err != nil {
+	err := b.share.Grow(int64(len(symbol) + bytesPerSymbol))
+	if err != nil {
 		return err
 	}
 	b.symbols[strings.Clone(symbol)] = struct{}{}
@@ -117,10 +118,12 @@ func (b *indexBuilder) addSymbol(symbol string) error {
 // build returns the index, which the caller must close.
 func (b *indexBuilder) build(ctx context.Context) (*os.File, error) {
 	defer b.share.Release()
-	if err := b.share.Grow(int64(indexWriterBytes + b.count*bytesPerSeries)); err != nil {
+	err := b.share.Grow(int64(indexWriterBytes + b.count*bytesPerSeries))
+	if err != nil {
 		return nil, err
 	}
-	if err := b.out.Flush(); err != nil {
+	err = b.out.Flush()
+	if err != nil {
 		return nil, err
 	}
 	path := filepath.Join(b.dir, "index")
@@ -129,10 +132,12 @@ func (b *indexBuilder) build(ctx context.Context) (*os.File, error) {
 		return nil, err
 	}
 	err = b.copyTo(out)
-	if err := errors.Join(err, out.Close()); err != nil {
+	err = errors.Join(err, out.Close())
+	if err != nil {
 		return nil, err
 	}
-	if err := checkIndex(ctx, path, b.count); err != nil {
+	err = checkIndex(ctx, path, b.count)
+	if err != nil {
 		return nil, fmt.Errorf("read a new index back: %w", err)
 	}
 	return os.Open(path)
@@ -140,12 +145,14 @@ func (b *indexBuilder) build(ctx context.Context) (*os.File, error) {
 
 func (b *indexBuilder) copyTo(out *index.Writer) error {
 	for _, symbol := range slices.Sorted(maps.Keys(b.symbols)) {
-		if err := out.AddSymbol(symbol); err != nil {
+		err := out.AddSymbol(symbol)
+		if err != nil {
 			return err
 		}
 	}
 	b.symbols = nil
-	if _, err := b.file.Seek(0, io.SeekStart); err != nil {
+	_, err := b.file.Seek(0, io.SeekStart)
+	if err != nil {
 		return err
 	}
 	in := bufio.NewReaderSize(b.file, 64<<10)
@@ -165,7 +172,8 @@ func (b *indexBuilder) copyTo(out *index.Writer) error {
 		for len(fields.Rest) > 0 {
 			metas = append(metas, chunks.Meta{Ref: chunks.ChunkRef(fields.Uint()), MinTime: fields.Int(), MaxTime: fields.Int()})
 		}
-		if err := out.AddSeries(storage.SeriesRef(i), builder.Labels(), metas...); err != nil {
+		err = out.AddSeries(storage.SeriesRef(i), builder.Labels(), metas...)
+		if err != nil {
 			return err
 		}
 	}
@@ -174,7 +182,8 @@ func (b *indexBuilder) copyTo(out *index.Writer) error {
 
 func (b *indexBuilder) readRecord(in io.Reader) ([]byte, error) {
 	head := b.record[:8]
-	if _, err := io.ReadFull(in, head); err != nil {
+	_, err := io.ReadFull(in, head)
+	if err != nil {
 		return nil, err
 	}
 	end := 8 + int(binary.BigEndian.Uint32(head))
@@ -182,7 +191,8 @@ func (b *indexBuilder) readRecord(in io.Reader) ([]byte, error) {
 		return nil, errScratch
 	}
 	record := b.record[8:end]
-	if _, err := io.ReadFull(in, record); err != nil {
+	_, err = io.ReadFull(in, record)
+	if err != nil {
 		return nil, err
 	}
 	if durable.Checksum(record) != binary.BigEndian.Uint32(head[4:]) {
@@ -199,7 +209,8 @@ func checkIndex(ctx context.Context, path string, count int) error {
 		return err
 	}
 	defer in.Close()
-	if _, err := in.PostingsRanges(); err != nil {
+	_, err = in.PostingsRanges()
+	if err != nil {
 		return err
 	}
 	name, value := index.AllPostingsKey()
