@@ -30,6 +30,7 @@ type cli struct {
 	Node      nodeCommands     `cmd:"" help:"Drain an aggregator or an engine, or remove a node."`
 	Backup    backupCommand    `cmd:"" help:"Copy a store, running or not, to a folder or a bucket."`
 	Restore   restoreCommand   `cmd:"" help:"Make a store of a backup."`
+	Import    importCommand    `cmd:"" help:"Bring history into a store, from Prometheus, Thanos, Cortex, Mimir or an embedded store."`
 	Cortex    cortexCommand    `cmd:"" help:"Check a replica of Cortex, mend what a power cut left in its logs, and start it."`
 
 	Agent      agentCommand      `cmd:"" group:"Roles" help:"Take Remote Write on one host, and summarise it."`

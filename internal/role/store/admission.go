@@ -24,11 +24,11 @@ const readBacklog = 4096
 //   - Heads, headers and confirmations take no turn.
 //   - Writes may decode and judge on every core. They give up their place while they wait for the bucket.
 //   - Reads and look-ups take turns by priority, and are refused memory before writes are.
-//   - Cuts and merges each have a quarter of the cores.
+//   - Cuts and merges each have a quarter of the cores, and imports half.
 type admission struct {
-	writes await.Gate
-	reads  *schedule.Queue
-	server *remoteread.Server
+	writes, imports await.Gate
+	reads           *schedule.Queue
+	server          *remoteread.Server
 }
 
 func newAdmission(folder bool, logger *slog.Logger) *admission {
@@ -42,7 +42,12 @@ func newAdmission(folder bool, logger *slog.Logger) *admission {
 		{Slots: max(1, cores/4), Serves: []schedule.Priority{schedule.Urgent, schedule.Live}},
 		{Slots: readers},
 	}}}).Store
-	return &admission{writes: await.NewGate(cores), reads: reads, server: &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true}}
+	return &admission{
+		writes:  await.NewGate(cores),
+		imports: await.NewGate(max(1, cores/2)),
+		reads:   reads,
+		server:  &remoteread.Server{Turns: reads, Log: logger, AllHeavy: true},
+	}
 }
 
 // yieldWrite is a samplelog.Write's Yield.

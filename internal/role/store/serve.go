@@ -33,6 +33,7 @@ func (n *Node) serveCalls(s wire.HTTPServer) {
 	serve(n, s, storeapi.LookUp, at(n.sampleLog, n.lookUp))
 	serve(n, s, storeapi.Metadata, at(n.sampleLog, describeMetrics))
 	serve(n, s, storeapi.SetRetention, at(n.sampleLog, setRetention))
+	serve(n, s, storeapi.Import, at(n.sampleLog, n.importBatch))
 	s.ServeOpen(storeapi.ReadMethod, n.serveRead)
 
 	serve(n, s, storeapi.AppendCatalog, at(n.catalogLog, appendCatalog))

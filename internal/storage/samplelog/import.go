@@ -39,8 +39,9 @@ var errOvertaken = fmt.Errorf("%w: writes keep adding samples at the times of th
 // Import adds series straight to blocks, and appends a header for each of their sources. All of it shows, or none.
 // Series come in the order that blocks.Store.Write asks for, and are best all from one blocks.Day. Those of HA replicas
 // must bring their beats. No limit refuses them, and running it again adds nothing.
-func (l *Log) Import(ctx context.Context, all iter.Seq2[series.Series, error]) (ImportResult, error) {
-	result, err := l.importBlocks(ctx, all)
+// A caller that knows all their sources may name them, which saves listing the stored series of the others.
+func (l *Log) Import(ctx context.Context, all iter.Seq2[series.Series, error], sources ...plan.Source) (ImportResult, error) {
+	result, err := l.importBlocks(ctx, all, sources...)
 	if err != nil {
 		return result, err
 	}
@@ -48,7 +49,7 @@ func (l *Log) Import(ctx context.Context, all iter.Seq2[series.Series, error]) (
 	return result, l.RollUp(ctx)
 }
 
-func (l *Log) importBlocks(ctx context.Context, all iter.Seq2[series.Series, error]) (result ImportResult, err error) {
+func (l *Log) importBlocks(ctx context.Context, all iter.Seq2[series.Series, error], sources ...plan.Source) (result ImportResult, err error) {
 	store, done := l.newBlockStore()
 	defer done()
 	next, stop := iter.Pull2(all)
@@ -58,6 +59,9 @@ func (l *Log) importBlocks(ctx context.Context, all iter.Seq2[series.Series, err
 		snapshot, err := l.Snapshot(ctx)
 		if err != nil {
 			return result, err
+		}
+		if len(sources) > 0 {
+			snapshot = snapshot.Only(sources...)
 		}
 		b := &importBatch{log: l, snapshot: snapshot, compared: span, sources: map[plan.Source]*importedSource{}}
 		err = b.write(ctx, store, all, &result)
