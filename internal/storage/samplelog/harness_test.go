@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -294,4 +295,36 @@ func openWith(t testing.TB, b bucket.Bucket, config Config) *Log {
 	log := must(Open(t.Context(), store, objectlog.Claim{After: must(store.Peek(t.Context(), 0)).Epoch}, config))
 	t.Cleanup(log.Close)
 	return log
+}
+
+// hold delays the requests of one kind whose keys contain part, until release is called.
+func (w *world) hold(op buckettest.Op, part string) (release func()) {
+	released := make(chan struct{})
+	w.path.SetPlan(func(r buckettest.Request) buckettest.Fault {
+		if r.Op == op && strings.Contains(r.Key, part) {
+			<-released
+		}
+		return buckettest.Fault{}
+	})
+	return func() { close(released) }
+}
+
+// fail refuses the requests whose keys contain part.
+func (w *world) fail(part string) {
+	w.path.SetPlan(func(r buckettest.Request) (fault buckettest.Fault) {
+		if strings.Contains(r.Key, part) {
+			fault.Err = buckettest.ErrInjected
+		}
+		return fault
+	})
+}
+
+// recordsFolder is in the key of each object that holds records.
+const recordsFolder = "/segment/"
+
+func every(step, from, to int64) (times []int64) {
+	for t := from; t <= to; t += step {
+		times = append(times, t)
+	}
+	return times
 }

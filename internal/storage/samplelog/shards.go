@@ -26,6 +26,9 @@ type founder struct{ id, region string }
 
 func newPlacement(next, logs int, s *state) *placement {
 	p := &placement{logs: logs, homes: map[founder]int{}, writers: map[string]map[int]int{}, next: next, removals: s.removals}
+	for _, shard := range s.shards {
+		p.addWriters(shard.region, shard.id, 0)
+	}
 	for _, src := range s.sources.all() {
 		p.note(src.home)
 	}
@@ -61,12 +64,18 @@ func (p *placement) choose(w header.Writer, minShards int) home {
 
 // note takes in a home that a record has.
 func (p *placement) note(h home) {
-	if p.writers[h.region] == nil {
-		p.writers[h.region] = map[int]int{}
-	}
-	p.next = max(p.next, h.shard+p.logs)
+	writers := 0
 	if _, known := p.homes[founder{h.founder, h.region}]; !known {
 		p.homes[founder{h.founder, h.region}] = h.shard
-		p.writers[h.region][h.shard]++
+		writers = 1
 	}
+	p.addWriters(h.region, h.shard, writers)
+}
+
+func (p *placement) addWriters(region string, shard, count int) {
+	if p.writers[region] == nil {
+		p.writers[region] = map[int]int{}
+	}
+	p.writers[region][shard] += count
+	p.next = max(p.next, shard+p.logs)
 }
