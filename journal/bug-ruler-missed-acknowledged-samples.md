@@ -1,5 +1,7 @@
 # A ruler recorded points that lacked acknowledged samples
 
+The fix below has since been [replaced](rulers-wait-for-a-round.md), with its tests.
+
 **Found by** the independent check of clients.
 
 **How it showed.** A sender batched for 20 s, and vmalert asked 30 s back. While the aggregator was paused for 25 s, it recorded 1,980 for 3,000, and that stayed.

@@ -48,3 +48,17 @@ At first an engine took that way for any query that such a summary fitted. An un
 
 Requests are matched by structure, as they are for error targets. A request may add matchers only on the query's filter labels. A number or a duration may differ only where the
 query's own forms differ, as they do for `$__rate_interval`. A request that matches nothing goes to the store, so a miss costs time and never a right answer.
+
+## What the merge had bypassed
+
+The path through agents was written before several of 8b12857's fixes, and merged without a conflict. Reading it against them found these. Each has a test that fails without its fix.
+
+| Invariant | How it was broken |
+|---|---|
+| Refreshes do not go back in time | One that agents served, with a lag, could follow one from the store. |
+| Nothing is kept from before a loss of the store | The panes kept for a refresh belonged to no generation, so the rebuild did not reach them. |
+| No value joins summaries with raw | `scalar`, `absent` and rankings could join resolved groups with sketches. |
+| A read that is known to be too costly is refused before it queues | The check had been dropped. |
+
+One suspicion was wrong. An aggregator takes the lack of a marker as proof that a silent agent has not written, and seemed not to ask whether the store had lost writes.
+But the store's client refuses reads of markers, like any others, while a loss is open.

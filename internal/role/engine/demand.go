@@ -16,7 +16,7 @@ var roundMethod = wire.Method[int64, wire.Empty]{Name: "engine/round"}
 
 const (
 	// The rules of a group run one after another, and each needs a round of its own. But a round costs an aggregator about
-	// 0.4 ms for each agent. So the period of demanded rounds grows with the largest shard, and they take a fifth of a core there.
+	// 0.2 ms for each agent. So the period of demanded rounds grows with the largest shard, and they take a tenth of a core for each.
 	demandPeriodPerAgent, leastDemandPeriod = 2 * time.Millisecond, 50 * time.Millisecond
 	// repeatDemandAfter is when a demand is sent again, in case the call was lost.
 	repeatDemandAfter = 500 * time.Millisecond
