@@ -193,6 +193,11 @@ func (w *world) take() *owner {
 	return o
 }
 
+// logPrefix returns that of log 0 in the newest store.
+func (w *world) logPrefix() string {
+	return strings.TrimSuffix(slices.Max(w.Keys("/store")), "store") + "logs/0/"
+}
+
 func (w *world) peek() objectlog.Status {
 	w.t.Helper()
 	status, err := w.store.Peek(w.t.Context(), 0)

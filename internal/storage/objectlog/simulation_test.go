@@ -47,6 +47,7 @@ type simulation struct {
 	*world
 	checker *checker
 	lossy   bool
+	haste   int // How often each random time is halved.
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -60,7 +61,7 @@ func (s *simulation) intN(n int) int {
 
 // upTo favours short times, and has some long ones.
 func (s *simulation) upTo(limit time.Duration) time.Duration {
-	return 1 + time.Duration(s.intN(int(limit)))>>s.intN(5)
+	return 1 + time.Duration(s.intN(int(limit)))>>(s.haste+s.intN(5))
 }
 
 // repeat calls do at random intervals until ctx ends.
@@ -73,14 +74,17 @@ func (s *simulation) repeat(ctx context.Context, longest time.Duration, do func(
 // newPath returns an unreliable path to the bucket. Some are fast enough for a takeover within another's one request.
 func (s *simulation) newPath() *buckettest.Faulty {
 	random := buckettest.Random(uint64(s.intN(1<<30)), float64(s.intN(15))/100, s.upTo(30*time.Second))
-	speed := time.Duration(1 << s.intN(7))
-	return buckettest.NewFaulty(s.Memory, func(r buckettest.Request) buckettest.Fault {
-		fault := random(r)
-		fault.Before /= speed
-		fault.After /= speed
-		fault.Smear /= speed
+	return buckettest.NewFaulty(s.Memory, faster(1<<s.intN(7), random))
+}
+
+func faster(times time.Duration, plan buckettest.Plan) buckettest.Plan {
+	return func(r buckettest.Request) buckettest.Fault {
+		fault := plan(r)
+		fault.Before /= times
+		fault.After /= times
+		fault.Smear /= times
 		return fault
-	})
+	}
 }
 
 func (s *simulation) run() {
@@ -237,7 +241,7 @@ func (s *simulation) backUpSlowly() *saved {
 // harm damages or loses one object of the present store.
 func (s *simulation) harm() {
 	synctest.Wait()
-	log := strings.TrimSuffix(slices.Max(s.Keys("/store")), "store") + "logs/0/"
+	log := s.logPrefix()
 	dir := []string{"segment/", "segment/", "manifest/", "claim/", "claim/", "beat/"}[s.intN(6)]
 	keys := s.Keys(log + dir)
 	if len(keys) == 0 {
@@ -298,15 +302,19 @@ func (s *simulation) harmClaim(log, key string) {
 	}
 }
 
+func (s *simulation) checkEveryPromise(o *owner) {
+	require.NoError(s.t, s.checker.read(s.t.Context(), o, s.checker.beginTenure()))
+	for _, p := range s.checker.all() {
+		require.NoError(s.t, s.checker.show(s.t.Context(), o, p))
+	}
+}
+
 // checkRecovery checks that the log works once the faults are over, keeps every promise, and leaves no garbage.
 func (s *simulation) checkRecovery() {
 	t, ctx := s.t, s.t.Context()
 	tenure := s.checker.beginTenure()
 	o := s.take()
-	require.NoError(t, s.checker.read(ctx, o, tenure))
-	for _, p := range s.checker.all() {
-		require.NoError(t, s.checker.show(ctx, o, p))
-	}
+	s.checkEveryPromise(o)
 	require.NoError(t, s.checker.clearGaps(ctx, o, tenure))
 	require.NoError(t, s.checker.write(ctx, o, tenure))
 	o.cut(t)
