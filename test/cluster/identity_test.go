@@ -3,7 +3,6 @@ package cluster
 import (
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"syscall"
 	"testing"
@@ -71,7 +70,7 @@ func TestACopyOfAnAgentsFolderIsAnotherMember(t *testing.T) {
 	}
 }
 
-func TestReplicasCountOnceAtOneAgent(t *testing.T) {
+func TestReplicasCountOnceAtAnyAgent(t *testing.T) {
 	t.Parallel()
 	const rate = `sum(rate(c[5m]))`
 	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, rate)}, Agents: 2}), pastMinute()
@@ -82,20 +81,21 @@ func TestReplicasCountOnceAtOneAgent(t *testing.T) {
 			append([]string{"__name__", "c", "__replica__", fmt.Sprint(replica), "host", "h"}, labels...)...)
 	}
 	c.Write(0, scrapes(0, -10*time.Minute, -3*time.Minute))
-	status, text := c.sendOnce(c.Context(), 1, scrapes(1, -10*time.Minute, -4*time.Minute))
-	require.Equal(t, http.StatusServiceUnavailable, status)
-	require.Contains(t, text, c.Agents[0].ID)
-	c.Write(0, scrapes(1, -10*time.Minute, -4*time.Minute))
+	c.Write(1, scrapes(1, -10*time.Minute, -4*time.Minute))
 
 	// The first replica has died, and the agent restarts.
 	require.NoError(t, c.Node(c.Agents[0].ID).Kill(c.Context()))
 	c.Write(0, scrapes(1, -4*time.Minute, 0))
-	// Another pair may write elsewhere.
 	c.Write(1, scrapes(0, -10*time.Minute, 0, "cluster", "other"))
 	c.Wait()
 	require.InDelta(t, 2, c.Value(rate, at, "summary"), 1e-9)
 	stored := c.Stored(`c{cluster=""}`)
 	require.Len(t, stored, 1)
 	require.Equal(t, map[string]string{"__name__": "c", "host": "h"}, stored[0].Metric)
-	require.Len(t, stored[0].Values, 41)
+	require.Len(t, stored[0].Values, 42, "the two scrapes at the change of leader are 7 s apart")
+	each := c.Stored(`c{cluster="",__replica__!=""}`)
+	require.Len(t, each, 2)
+	require.Len(t, each[0].Values, 29)
+	require.Len(t, each[1].Values, 41)
+	require.InDelta(t, 1, c.Value(`sum(rate(c{__replica__="1"}[5m]))`, at, ""), 1e-9)
 }

@@ -65,7 +65,7 @@ func TestAnAgentsKeyReadsNoOtherHost(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, `{__name__="__terrace_withheld"}`, found, "a probe learns only that there is something")
 
-	t.Log("An HA pair's agent reads what another agent wrote, and an emptied one refills.")
+	t.Log("An emptied agent refills.")
 	c.Write(2, Steady(at, at.Add(time.Minute), "__name__", "salary", "host", "payroll", "__replica__", "a"))
 	require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
 	require.NoError(t, Await("the emptied agent to refill", func() error {
@@ -93,7 +93,7 @@ func TestAnAgentsKeyReadsNoOtherHost(t *testing.T) {
 	require.ErrorContains(t, err, "cannot learn which sources")
 }
 
-func TestAPairsAgentReadsWhileTheControllersAreDown(t *testing.T) {
+func TestAnAgentReadsWhileTheControllersAreDown(t *testing.T) {
 	t.Parallel()
 	c := Start(t, rig.Config{Agents: 1, Aggregators: 1, Engines: 1, Args: []string{"--tls"}})
 	key, err := certs.Load(filepath.Join(c.Config.Dir, "data", "certs", "nodes"), wire.Identity{Role: wire.Agent, ID: "agent-0"})

@@ -58,8 +58,8 @@ func equal(name, value string) *labels.Matcher {
 }
 
 // eachTrace plays some mixes, and with -long every story too.
-func eachTrace(t *testing.T, test func(t *testing.T, trace Trace, r *rand.Rand)) {
-	played := slices.Repeat([]story{mix}, int(runs(8, 200)))
+func eachTrace(t *testing.T, quick uint64, test func(t *testing.T, trace Trace, r *rand.Rand)) {
+	played := slices.Repeat([]story{mix}, int(runs(quick, 200)))
 	if *long {
 		played = append(played, stories...)
 	}
@@ -75,7 +75,7 @@ func eachTrace(t *testing.T, test func(t *testing.T, trace Trace, r *rand.Rand))
 var someMetrics = []string{"state", "name:state", "host:state", "shard:requests", "requests_total", "stamped_total", "up"}
 
 func TestNeitherTheSpanNorTheMatchersChangeABit(t *testing.T) {
-	eachTrace(t, func(t *testing.T, trace Trace, r *rand.Rand) {
+	eachTrace(t, 8, func(t *testing.T, trace Trace, r *rand.Rand) {
 		st := newStore(trace.stored())
 		for _, metric := range someMetrics {
 			whole := read(t, st, wholeStory, metric)
@@ -99,7 +99,7 @@ func TestNeitherTheSpanNorTheMatchersChangeABit(t *testing.T) {
 }
 
 func TestAWriteChangesNothingOutsideWhatItTouches(t *testing.T) {
-	eachTrace(t, func(t *testing.T, trace Trace, r *rand.Rand) {
+	eachTrace(t, 8, func(t *testing.T, trace Trace, r *rand.Rand) {
 		stored := trace.stored()
 		with := newStore(stored)
 		for _, written := range []pane.Span{{From: -minute, To: r.Int64N(8 * minute)}, {From: r.Int64N(length), To: length + minute}} {
@@ -114,7 +114,7 @@ func TestAWriteChangesNothingOutsideWhatItTouches(t *testing.T) {
 }
 
 func TestNativeHistogramsAreMergedAsTheirCountsAre(t *testing.T) {
-	eachTrace(t, func(t *testing.T, trace Trace, _ *rand.Rand) {
+	eachTrace(t, 8, func(t *testing.T, trace Trace, _ *rand.Rand) {
 		counters := []string{"shard:requests", "requests_total", "lat_bucket"}
 		floats := trace.stored()
 		histograms := slices.Clone(floats)
@@ -148,7 +148,7 @@ func requireAnswersOfA(t *testing.T, trace Trace, from int64) {
 }
 
 func TestAReplicaWithNoPartnerGetsItsOwnAnswers(t *testing.T) {
-	eachTrace(t, func(t *testing.T, trace Trace, _ *rand.Rand) {
+	eachTrace(t, 8, func(t *testing.T, trace Trace, _ *rand.Rand) {
 		trace.Upgrade = 0
 		trace.Sent = slices.DeleteFunc(trace.Sent, func(s Sent) bool { return s.Replica != "a" })
 		requireAnswersOfA(t, trace, 0)

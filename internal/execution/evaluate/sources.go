@@ -16,6 +16,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -149,6 +150,7 @@ func visitAll(ctx context.Context, sets []storage.SeriesSet, visit func(storage.
 }
 
 // eachSeries visits every series of some sources that satisfies the matchers and has samples in a short span.
+// It visits each replica's copy, and no beats.
 func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, span pane.Span, matchers []*labels.Matcher, visit func(labels.Labels, *samples.Run)) (err error) {
 	querier, err := q.Querier(span.From, span.To)
 	if err != nil {
@@ -157,7 +159,7 @@ func eachSeries(ctx context.Context, q storage.Queryable, sources *sourceSet, sp
 	defer func() { err = errors.Join(err, querier.Close()) }()
 	var run samples.Run
 	take := func(ls labels.Labels, err error) error {
-		if err == nil && sources.hasSeries(ls) {
+		if err == nil && sources.hasSeries(ls) && !replica.IsBeat(ls) {
 			if within := run.Within(span); !within.Span().Empty() {
 				visit(ls, &within)
 			}

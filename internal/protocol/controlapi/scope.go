@@ -13,6 +13,4 @@ type Scope struct {
 	SourceLabels plan.SourceLabels
 	// Sources are those on which any of its members has a claim, released or not. They are sorted.
 	Sources []plan.Source
-	// All is set for an agent that has a lease, and has never enrolled with ClaimsFirst.
-	All bool
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/native"
 	"github.com/pellucid-freight/terrace/internal/platform/protofield"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // version gives the field numbers that differ between the two protocols.
@@ -326,7 +327,7 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 			cause = "it has a label that is not valid UTF-8"
 		case !sorted && i > 0 && l.Name == d.pairs[i-1].Name:
 			cause = fmt.Sprintf("it has the duplicate label name %.100q", l.Name)
-		case strings.HasPrefix(l.Name, rawclient.ReservedPrefix), isName && strings.HasPrefix(l.Value, rawclient.ReservedPrefix):
+		case d.isReserved(l):
 			cause = "names that start with " + rawclient.ReservedPrefix + " are reserved"
 		case l.Value != "":
 			named = named || isName
@@ -337,6 +338,16 @@ func (d *decoder) labels() (_ labels.Labels, cause string) {
 		cause = "it has no metric name"
 	}
 	return d.builder.Labels(), cause
+}
+
+// isReserved reports whether the request may not have a label. Nodes send replicas' copies and beats, which users may not.
+func (d *decoder) isReserved(l labels.Label) bool {
+	name, forNodes := l.Name, replica.Label
+	if l.Name == model.MetricNameLabel {
+		name, forNodes = l.Value, replica.BeatName
+	}
+	fromNode := d.limits.forwarded || d.limits.verbatim
+	return strings.HasPrefix(name, rawclient.ReservedPrefix) && (!fromNode || name != forNodes)
 }
 
 // precedes is a < b. The first letters of two label names mostly settle it.

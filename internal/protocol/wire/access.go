@@ -132,7 +132,7 @@ func callersOf(method string) []Role {
 	switch method {
 	case "ping", "controller/ping", "controller/store":
 		return NodeRoles
-	case "controller/enrol", "controller/lease", "controller/owns", "controller/reserve", "controller/marker", "controller/whois", "controller/lost", "controller/wrote":
+	case "controller/enrol", "controller/owns", "controller/reserve", "controller/marker", "controller/whois", "controller/lost", "controller/wrote":
 		return []Role{Agent}
 	case "agent/process":
 		return []Role{Agent, Controller}
@@ -144,7 +144,7 @@ func callersOf(method string) []Role {
 		return []Role{Aggregator, Engine}
 	case "controller/recall":
 		return []Role{Aggregator}
-	case "controller/admit", "controller/grant", "controller/turn", "controller/clock", "controller/reach", "aggregator/herald", "engine/herald",
+	case "controller/admit", "controller/turn", "controller/clock", "controller/reach", "aggregator/herald", "engine/herald",
 		"agent/count", "agent/share":
 		return []Role{Controller}
 	case "aggregator/prepare", "aggregator/measure":

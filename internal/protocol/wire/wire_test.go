@@ -83,8 +83,6 @@ func TestEachMethodIsOpenOnlyToItsCallers(t *testing.T) {
 		"aggregator/panes":                      {Aggregator, Engine},
 		"aggregator/prepare":                    {Aggregator, Engine, Controller},
 		"engine/read":                           {Engine},
-		"controller/lease":                      {Agent},
-		"controller/grant":                      {Controller},
 		"controller/owns":                       {Agent},
 		"controller/enrol":                      {Agent},
 		"controller/admit":                      {Controller},

@@ -8,20 +8,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/storage"
-
-	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/await"
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
-	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // Write stores series. Without an error the raw store holds every sample but those refused, and a marker.
-// A replica's sample may have another replica's in its place.
 // With one, any of them may or may not come to be stored. The caller must not change series afterwards.
 func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals []rawclient.Refusal, err error) {
 	defer func() {
@@ -54,7 +48,7 @@ func (a *Agent) Write(ctx context.Context, series []rawclient.Series) (refusals 
 	if err := a.checkPlace(); err != nil {
 		return nil, err
 	}
-	return a.replicas.Write(ctx, series)
+	return a.admit(ctx, a.asStored(series))
 }
 
 // admit claims the sources of series whose labels are final, and hands them to the writer.
@@ -73,16 +67,11 @@ func (a *Agent) admit(ctx context.Context, series []rawclient.Series) (refusals 
 	if len(r.sources) == 0 {
 		return unfit, nil
 	}
-	if refusals, err = a.submit(ctx, r); err != nil {
+	refusals, err = a.submitWithBeats(ctx, r)
+	if err != nil {
 		return nil, err
 	}
 	return append(refusals, unfit...), nil
-}
-
-// claimToRead claims the sources that admit would. With certificates, the embedded store shows an agent no others.
-func (a *Agent) claimToRead(ctx context.Context, series []rawclient.Series) error {
-	r, _ := a.claimable(series)
-	return a.claim(ctx, r.sources, r.newest)
 }
 
 // claimOrRefuse claims the sources of a request. If the cluster has no room for the new ones, it takes their series out and refuses them.
@@ -117,28 +106,6 @@ func (a *Agent) claimable(series []rawclient.Series) (*request, []rawclient.Refu
 		r.sources, r.newest = describe(a.sourceLabels, r.series)
 	}
 	return r, unfit
-}
-
-// newFilter needs the disk to be open.
-func (a *Agent) newFilter() *replicas.Filter {
-	return replicas.New(replicas.Env{
-		Labels: a.opts.Replicas, SourceLabels: a.sourceLabels, Raw: a.opts.Raw, Patched: storage.QueryableFunc(a.patched), Write: a.admit, Claim: a.claimToRead,
-		Settle: func(ctx context.Context) error {
-			_, err := a.submit(ctx, &request{mark: []pane.Span{nothing}}) // it waits its turn behind any batch in doubt
-			return err
-		},
-		Lease: func(ctx context.Context, request controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
-			request.Agent, request.Member = a.opts.ID, a.member
-			return a.opts.Lease(ctx, request)
-		},
-		Marked: func() time.Time {
-			a.mu.Lock()
-			defer a.mu.Unlock()
-			return time.UnixMilli(int64(a.sequence.published))
-		},
-		Saved: a.savedLeaders(), Save: a.saveLeaders,
-		Clock: a.wall, Dropped: a.metrics.deduplicated, Log: a.opts.Log,
-	})
 }
 
 // unclaimable refuses the series whose source no controller would enrol. No retry could mend those,

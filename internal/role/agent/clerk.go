@@ -52,10 +52,7 @@ func (a *Agent) greet(ctx context.Context) error {
 		return err
 	}
 	defer a.claims.enrolling.Leave()
-	reply, err := a.enrol(ctx, controlapi.EnrolRequest{})
-	if reply.Leased {
-		a.replicas.Resume()
-	}
+	_, err := a.enrol(ctx, controlapi.EnrolRequest{})
 	return err
 }
 

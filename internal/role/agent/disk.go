@@ -52,6 +52,8 @@ type Samples interface {
 	Backlogs(sources []plan.Source, now int64) []pane.Progress
 	// Oldest returns a time that no sample is older than.
 	Oldest() int64
+	// MayHaveCopies reports whether any series of a replica may have samples from a time on.
+	MayHaveCopies(from int64) bool
 	Sync(note []byte) error
 	Note() []byte
 	Trim(before int64) error

@@ -32,7 +32,7 @@ func (w *writer) logMarkers(b *batch, r record) error {
 		return err
 	}
 	found := w.claims.found(b.sources)
-	spans := coarsen(pane.Set(b.spans...).Union(found))
+	spans := coarsen(b.touched(b.spans...).Union(found))
 	b.onlyOwn = b.onlyOwn && len(found) == 0
 	if len(spans) == 0 && len(b.spans) > 0 {
 		spans = pane.Spans{nothing}
@@ -86,7 +86,7 @@ func (w *writer) intend(ctx context.Context, b *batch, markers int) error {
 	if hull.From > int64(b.markers[0].Position)-halfStored/2 {
 		return nil
 	}
-	_, err := w.raw.Write(ctx, nil, &rawclient.Marker{Writer: rawclient.IntentWriter(w.member), Position: b.markers[0].Position, Changed: hull})
+	_, err := w.raw.Write(ctx, nil, &rawclient.Marker{Writer: rawclient.IntentWriter(w.member), Position: b.markers[0].Position, Changed: b.touched(hull).Hull()})
 	if b.intended = err == nil || errors.Is(err, rawclient.ErrMarkerRefused); b.intended {
 		return nil // A store at its limit on series must still take late samples of those that it has.
 	}

@@ -7,7 +7,7 @@ import (
 
 type metrics struct {
 	stored, refused, refilled prometheus.Counter
-	resent, deduplicated      prometheus.Counter
+	resent                    prometheus.Counter
 	failedWrites, inDoubt     prometheus.Counter
 	catchUps, wipes, replays  prometheus.Counter
 	commitSeconds             prometheus.Histogram
@@ -34,12 +34,6 @@ func newMetrics(a *Agent) metrics {
 		defer a.mu.Unlock()
 		return int64(len(a.holdings.missing()))
 	})
-	gauge("replicated_series", "Series that senders with a replica label have written lately.", func() int64 {
-		if !a.isRecovered() {
-			return 0
-		}
-		return int64(a.replicas.Tracked())
-	})
 	storeBytes := func() (memory, disk int64) {
 		if a.isRecovered() {
 			_ = a.local.use(func(store Samples) error { // a store that is being replaced has none
@@ -54,7 +48,6 @@ func newMetrics(a *Agent) metrics {
 	return metrics{
 		stored:       counter("samples_stored_total", "Written samples that the raw store took."),
 		refused:      counter("samples_refused_total", "Samples refused for good, for a conflict or by the raw store."),
-		deduplicated: counter("samples_deduplicated_total", "Samples dropped because another replica's stands for them."),
 		refilled:     counter("samples_refilled_total", "Samples copied from the raw store."),
 		failedWrites: counter("writes_failed_total", "Writes that were not acknowledged, and should be sent again."),
 		inDoubt:      counter("batches_in_doubt_total", "Batches that the raw store did not decide at the first attempt."),

@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -301,7 +302,9 @@ func (w *writer) lastIntent(ctx context.Context, last plan.Position) (pane.Spans
 func (w *writer) fallBehind(unknown []rawclient.Marker, last plan.Position, intended pane.Spans) pane.Spans {
 	unmarked := intended.Union(pane.Set(pane.Span{From: w.wall.now() - halfStored, To: w.wall.now()}))
 	if last > 0 {
-		unmarked = unmarked.Union(pane.Set(pane.Span{From: int64(last) - halfStored, To: min(w.wall.now(), int64(last)+halfStored)}))
+		around := pane.Span{From: int64(last) - halfStored, To: int64(last) + halfStored}
+		around.To = min(w.wall.now(), replica.Touched(around).To)
+		unmarked = unmarked.Union(pane.Set(around))
 	}
 	if len(unknown) > 0 {
 		w.logger.Warn("the disk is behind the raw store, and will be refilled", "markers", len(unknown))

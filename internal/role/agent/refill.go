@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 const (
@@ -50,8 +51,8 @@ func (a *Agent) refill(ctx context.Context) (bool, error) {
 	end := min(slice.To, a.wall.now())
 	slice.From = max(slice.From, end-min(max(a.wall.now()-end, minSlice), maxSlice)>>max(0, a.refillCuts-sourceCuts))
 	var metrics []string
-	if slice.To < older.Before {
-		metrics = older.Metrics
+	if slice.To < older.Before && len(older.Metrics) > 0 {
+		metrics = slices.Concat(older.Metrics, replica.ElectionMetrics())
 	}
 	gaps = slices.DeleteFunc(gaps, func(g gap) bool { return g.spare != newest.spare || g.span.Intersect(slice).Empty() })
 	// Those that set the slice go first, so that each pass makes progress on the newest gap.

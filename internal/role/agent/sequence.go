@@ -7,6 +7,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -94,8 +95,9 @@ func (s *sequence) changed(after plan.Position) (pane.Changes, bool) {
 }
 
 // metrics returns what each marker of a batch was issued for, if that is no more than the batch's own samples.
+// A replica's samples may change who leads their target, and so any metric.
 func (b *batch) metrics(now int64) map[plan.Position]pane.Metrics {
-	if !b.onlyOwn {
+	if !b.onlyOwn || replica.HasCopies(b.series) {
 		return nil
 	}
 	metrics := map[plan.Position]pane.Metrics{}

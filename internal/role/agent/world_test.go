@@ -26,7 +26,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/role/agent"
 	"github.com/pellucid-freight/terrace/internal/role/agent/memdisk"
-	"github.com/pellucid-freight/terrace/internal/role/agent/replicas"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 )
 
@@ -164,9 +163,6 @@ func (w *world) setClaim(source plan.Source, member string, at plan.Position, re
 
 // host is a machine that runs one agent after another.
 type host struct {
-	// groups are those of its lease.
-	groups []controlapi.Group
-
 	*world
 	id   string
 	disk *memdisk.Disk
@@ -205,9 +201,9 @@ func (h *host) boot() {
 	l.agent = agent.New(agent.Options{
 		ID: h.id, URL: "http://" + h.id + h.port, Budget: 1000 << 10, DiskBudget: cmp.Or(h.diskBudget, 1<<20), Raw: l, Foreign: h.foreign, Enrol: l.enrol, Owns: l.owns, Wrote: l.wrote, Lost: l.lost, Gate: l, Log: slog.New(slog.DiscardHandler),
 		Machine: h.machine, Reserve: h.reserve, Commons: l,
-		Replicas: replicas.Labels{Replica: []string{"__replica__"}}, Lease: l.lease,
-		Clock: func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
-		Disk:  h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
+		Replicas: agent.ReplicaLabels{Replica: []string{"__replica__"}},
+		Clock:    func() time.Time { return time.Now().Add(time.Duration(h.skew.Load())) },
+		Disk:     h.disk.Mount(func(operation string) error { return l.step("disk", operation) }),
 	}.WithoutCards(h.whois))
 	h.life = l
 	go func() {

@@ -158,9 +158,6 @@ func (c *controller) expire(ctx context.Context) {
 		if err == nil {
 			err = c.probe(ctx, probes)
 		}
-		if err == nil {
-			err = c.ageNotes(ctx)
-		}
 		c.warn(ctx, "Cannot expire silent members", err)
 	}
 }

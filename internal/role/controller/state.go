@@ -106,8 +106,6 @@ func (c *controller) follow(ctx context.Context) error {
 				}
 				if unreadable = state.Apply(u); unreadable != nil {
 					c.replica.state = nil
-				} else {
-					c.leases.see(state, u)
 				}
 			})
 			return unreadable

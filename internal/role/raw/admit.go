@@ -2,6 +2,7 @@ package raw
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunks"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // The head is admitted by count, at the size that it will grow to. What the heap holds now would not do: a series triples as its
@@ -92,6 +94,12 @@ func (w *write) admit(s pending, floor int64) bool {
 		w.refusals = append(w.refusals, rawclient.Refusal{Series: s.index, Times: rawclient.Times(s.Samples), Cause: cause, ForNow: true})
 		return false
 	}
+	if replica.IsBeat(s.Labels) && w.keptCopyOf(s) {
+		size := sizeOfSeries(s.Labels)
+		w.db.census.promised.Add(size)
+		w.promised, w.lasting = w.promised+size, w.lasting+size
+		return true
+	}
 	c, limit := &w.db.census, w.db.shares.series
 	newest := s.Samples[len(s.Samples)-1]
 	size, used, lasts := sizeOfSeries(s.Labels), c.bytes(w.db.Head()), newest.T >= floor
@@ -111,6 +119,30 @@ func (w *write) admit(s pending, floor int64) bool {
 		w.lasting += size
 	}
 	return true
+}
+
+// keptCopyOf reports whether the write has kept a series that some beats are for. Beats follow their series.
+// They need no room then, and otherwise they do: a replica whose series are all refused must not come to lead.
+func (w *write) keptCopyOf(beats pending) bool {
+	if len(w.refusals) == 0 {
+		return true
+	}
+	if w.beaten == nil {
+		w.beaten = map[uint64]bool{}
+	}
+	if w.looked < beats.index {
+		kept := slices.Clone(w.series[w.looked:beats.index])
+		for _, refusal := range w.refusals {
+			if refusal.ForNow && refusal.Series >= w.looked && refusal.Series < beats.index {
+				kept[refusal.Series-w.looked].Samples = nil
+			}
+		}
+		for _, due := range replica.Beats(kept) {
+			w.beaten[due.Labels.Hash()] = true
+		}
+	}
+	w.looked = max(w.looked, beats.index+1)
+	return w.beaten[beats.Labels.Hash()]
 }
 
 // made takes back the promise for a series in order, which the census now counts.

@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient/storetest"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // ceiling gives a store an account that counts only charges. 40 MiB holds about 1,900 series.
@@ -162,4 +164,19 @@ func TestAnOverfullStoreShedsItsSeriesAndKeepsTheirSamples(t *testing.T) {
 	want = storetest.Read(t, s, "h")
 	s.stop()
 	storetest.RequireSame(t, want, storetest.Read(t, open(t, dir), "h"))
+}
+
+func TestAtTheSeriesLimitBeatsAreKeptOnlyWithTheirSamples(t *testing.T) {
+	s, now := open(t, t.TempDir(), ceiling(40)), time.Now().UnixMilli()
+	copyOf := func(name string, at int64) rawclient.Series {
+		return rawclient.Series{Labels: labels.FromStrings("__name__", "x", replica.Label, name), Samples: []rawclient.Sample{{T: at}}}
+	}
+	s.take(t, copyOf("/known", now))
+	s.fill(t, rawclient.Sample{T: now})
+
+	batch := []rawclient.Series{copyOf("/new", now+1), copyOf("/known", now+1)}
+	refusals, err := s.write(t.Context(), append(batch, replica.Beats(batch)...), nil)
+	require.NoError(t, err)
+	require.Len(t, refusals, 2)
+	require.Equal(t, []int{0, 2}, []int{refusals[0].Series, refusals[1].Series}, "the new replica's series and beats")
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/api"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 const defaultRetention = plan.DefaultRetention * time.Millisecond
@@ -70,7 +71,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) error {
 	n.Public.Handle("GET "+rawclient.WritersPath, wire.Only(recent, wire.Controller))
 	scopes := serveScopes(n)
 	n.Public.Handle(rawclient.ForwardPath, wire.Only(standing.signed(ownMarkers(receiver.Forwarded(scopes.learning(recent.noting(s.forward))))), wire.Agent, wire.Controller))
-	answerer := query.New(nil, users{rawclient.HideMarkers(s), s}, cfg.Query, n.Metrics)
+	answerer := query.New(nil, users{replica.View(rawclient.HideMarkers(s)), s}, cfg.Query, n.Metrics)
 	answerer.Losses = standing.losses
 	n.Public.HandleFunc("GET "+rawclient.StandingPath, standing.serveStart)
 	n.Public.Handle("PUT "+rawclient.StandingPath, wire.Only(http.HandlerFunc(standing.serveStanding), wire.Controller))

@@ -183,7 +183,7 @@ func (r *reader) shows(ctx context.Context, s selection, series labels.Labels) (
 
 func (r *reader) covers(series labels.Labels) bool {
 	_, claimed := slices.BinarySearch(r.scope.Sources, r.scope.SourceLabels.Of(series))
-	return claimed || r.scope.All
+	return claimed
 }
 
 func (r *reader) ask(ctx context.Context) {

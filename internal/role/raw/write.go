@@ -98,6 +98,9 @@ type write struct {
 	// promised is what the write has added to the census's, and lasting the part of it for series that will stay in the head.
 	promised, lasting int64
 	refusals          []rawclient.Refusal
+	// beaten has the hashes of the beats that are due for the series before index looked.
+	beaten map[uint64]bool
+	looked int
 	// late is set if any series was not in order.
 	late bool
 	// redo is the path of the file from which a start would finish the write, if it has one.

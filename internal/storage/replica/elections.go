@@ -50,8 +50,12 @@ func SelectElections(ctx context.Context, q storage.Querier, span pane.Span, mat
 	return e
 }
 
-// Release gives back the memory that the context's request was charged.
-func (e *Elections) Release() { e.share.Release() }
+// Release gives back the memory that the context's request was charged. A nil *Elections has none.
+func (e *Elections) Release() {
+	if e != nil {
+		e.share.Release()
+	}
+}
 
 // load drains the sets that are unread.
 func (e *Elections) load() error {

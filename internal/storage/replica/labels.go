@@ -38,6 +38,11 @@ func ElectionMetrics() []string { return []string{BeatName, upName} }
 // IsCopy reports whether a stored series belongs to one replica. Beats do too.
 func IsCopy(stored labels.Labels) bool { return stored.Has(Label) }
 
+// HasCopies reports whether any of some stored series belongs to one replica.
+func HasCopies(stored []series.Series) bool {
+	return slices.ContainsFunc(stored, func(s series.Series) bool { return IsCopy(s.Labels) })
+}
+
 // IsBeat reports whether a stored series is one of beats.
 func IsBeat(stored labels.Labels) bool { return stored.Get(model.MetricNameLabel) == BeatName }
 

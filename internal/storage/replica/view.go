@@ -116,6 +116,9 @@ func (q *querier) ask(ctx context.Context) error {
 		return err
 	}
 	scouts := scout(store, batch)
+	if ctx.Err() != nil { // Some stores answer each select before they return.
+		return ctx.Err()
+	}
 	for _, s := range batch {
 		s.ask(store, nil, nil)
 	}

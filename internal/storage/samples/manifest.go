@@ -14,7 +14,7 @@ import (
 
 const (
 	manifestName  = "manifest"
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // manifest is the state of the store at a Sync. A file that it does not name is not part of the store.
@@ -22,6 +22,8 @@ type manifest struct {
 	Version  int           `json:"version"`
 	Note     []byte        `json:"note"`
 	Segments []segmentInfo `json:"segments"`
+	// CopiesEnd is later than every sample of a replica, or 0 if there is none. Format 1 has none.
+	CopiesEnd int64 `json:"copies_end,omitempty"`
 }
 
 // readManifest returns an empty manifest if dir has none.
@@ -41,8 +43,8 @@ func readManifest(dir string) (manifest, error) {
 	if err := json.Unmarshal(b[:end], &m); err != nil {
 		return m, fmt.Errorf("%w: %s: %w", ErrCorrupt, path, err)
 	}
-	if m.Version != formatVersion {
-		return m, fmt.Errorf("%w: %s has format %d, and this build reads format %d", ErrCorrupt, path, m.Version, formatVersion)
+	if m.Version < 1 || m.Version > formatVersion {
+		return m, fmt.Errorf("%w: %s has format %d, and this build reads up to format %d", ErrCorrupt, path, m.Version, formatVersion)
 	}
 	return m, nil
 }

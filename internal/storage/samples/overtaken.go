@@ -2,6 +2,7 @@ package samples
 
 import (
 	"math"
+	"slices"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
@@ -31,8 +32,8 @@ func (t *Tails) nameSeries(all []pane.Progress) {
 			if s == nil || !lag.Backlog {
 				continue
 			}
-			for _, metric := range lag.Metrics {
-				if family, ok := s.families[metric]; ok {
+			for _, key := range t.foremost(s) {
+				if family := s.families[key]; slices.Contains(lag.Metrics, key.metric) {
 					lagsOf[family] = append(lagsOf[family], &p.Lags[i])
 				}
 			}

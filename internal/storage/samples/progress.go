@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 const (
@@ -86,15 +88,23 @@ func IsStale(s rawclient.Sample) bool {
 // source is what the tails of one source have in common.
 type source struct {
 	labels   pane.LabelValues
-	families map[pane.Metric]uint32
+	families map[familyKey]uint32
 	newest   int64
 }
 
 func newSource() *source {
-	return &source{families: map[pane.Metric]uint32{}, newest: math.MinInt64}
+	return &source{families: map[familyKey]uint32{}, newest: math.MinInt64}
 }
 
-// family is the series of one source and one metric.
+// familyKey tells a source's families apart. The hashes of target and replica are 0 for series without a replica.
+type familyKey struct {
+	metric          pane.Metric
+	target, replica uint64
+}
+
+var beats = pane.MetricOf(replica.BeatName)
+
+// family is the series of one source and one metric. Replicated series have one for each target and replica.
 type family struct {
 	source *source
 	// advance is that of all its series, and trailing that of those which trail.
@@ -147,6 +157,26 @@ func (t *Tails) Sources() []plan.Source {
 	return slices.Sorted(maps.Keys(t.sources))
 }
 
+// foremost returns the families that say whether a source is behind, in order of metric. Of a target's replicas that is
+// the one which falls overdue last, so that a dead replica whose partner goes on does not count.
+func (t *Tails) foremost(s *source) []familyKey {
+	due := func(key familyKey) int64 {
+		f := &t.families[s.families[key]]
+		if len(f.overdue) == 0 { // It has ended its series.
+			return f.advance.newest
+		}
+		return f.overdue[0].From
+	}
+	keys := slices.SortedFunc(maps.Keys(s.families), func(a, b familyKey) int {
+		if order := cmp.Or(cmp.Compare(a.metric, b.metric), cmp.Compare(a.target, b.target)); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(due(b), due(a)), cmp.Compare(a.replica, b.replica))
+	})
+	keys = slices.CompactFunc(keys, func(a, b familyKey) bool { return a.metric == b.metric && a.target == b.target })
+	return slices.DeleteFunc(keys, func(key familyKey) bool { return key.metric == beats && key.replica != 0 })
+}
+
 // lags groups the metrics by when they are overdue. Those of one scrape make one group.
 func (t *Tails) lags(s *source) (lags []pane.Lag) {
 	add := func(metric pane.Metric, like pane.Lag) {
@@ -160,10 +190,12 @@ func (t *Tails) lags(s *source) (lags []pane.Lag) {
 			like.Spans = slices.Clone(like.Spans)
 			i, lags = len(lags), append(lags, like)
 		}
-		lags[i].Metrics = append(lags[i].Metrics, metric)
+		if n := len(lags[i].Metrics); n == 0 || lags[i].Metrics[n-1] != metric {
+			lags[i].Metrics = append(lags[i].Metrics, metric)
+		}
 	}
-	for _, metric := range slices.Sorted(maps.Keys(s.families)) {
-		f := &t.families[s.families[metric]]
+	for _, key := range t.foremost(s) {
+		metric, f := key.metric, &t.families[s.families[key]]
 		add(metric, pane.Lag{Spans: f.overdue})
 		// The source's other metrics may be in other queues, and keep it current.
 		add(metric, pane.Lag{Spans: f.backlog(), Backlog: true, Partial: f.advance.newest < s.newest-Silence})

@@ -70,11 +70,7 @@ func (s *Snapshot) Select(ctx context.Context, _ bool, hints *storage.SelectHint
 	}
 	var found []storage.Series
 	err := s.matching(ctx, span, matchers, func(ls labels.Labels, series *Series) error {
-		kept := &Series{span: series.span, pieces: slices.Clone(series.pieces), recent: slices.Clone(series.recent)}
-		for i := range kept.pieces {
-			kept.pieces[i].cursor = nil
-		}
-		found = append(found, &storage.SeriesEntry{Lset: ls, SampleIteratorFn: kept.iterator})
+		found = append(found, &storage.SeriesEntry{Lset: ls, SampleIteratorFn: series.detached().iterator})
 		return nil
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // Crowded returns the indexes of those of a batch's series that the store does not know, and cannot remember within so many bytes.
@@ -29,7 +30,7 @@ func (t *Tails) crowded(batch []rawclient.Series, room int64) (indexes []int) {
 		return nil
 	}
 	for i, series := range batch {
-		if _, known := t.byHash[series.Labels.Hash()]; !known && len(series.Samples) > 0 {
+		if _, known := t.byHash[series.Labels.Hash()]; !known && len(series.Samples) > 0 && !replica.IsBeat(series.Labels) {
 			if room -= most; room < 0 {
 				indexes = append(indexes, i)
 			}

@@ -26,6 +26,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 var (
@@ -60,8 +61,10 @@ type Store struct {
 	head     *head
 	// editions is touched under the same hold of mu as each change of samples.
 	editions *Editions
-	closed   bool
-	note     []byte // changed under syncing, not writing
+	// copiesEnd is that of the manifest, for the head too.
+	copiesEnd int64
+	closed    bool
+	note      []byte // changed under syncing, not writing
 }
 
 // Open opens or creates the store in dir. The caller makes sure that no other process has it open.
@@ -73,7 +76,7 @@ func Open(dir string, sourceLabels plan.SourceLabels, log *slog.Logger) (*Store,
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{dir: dir, head: newHead(), editions: new(Editions), note: m.Note}
+	s := &Store{dir: dir, head: newHead(), editions: new(Editions), note: m.Note, copiesEnd: m.CopiesEnd}
 	s.tails = NewTails(sourceLabels)
 	if err := s.load(m); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -167,7 +170,7 @@ func (s *Store) snapshot(span pane.Span) (*Snapshot, error) {
 		return nil, err
 	}
 	batches, _ := s.head.state()
-	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.Current()}, nil
+	return &Snapshot{span: span, segments: retain(s.segments), head: s.head, batches: batches, edition: s.editions.Current(), copiesEnd: s.copiesEnd}, nil
 }
 
 // Oldest returns a time that no sample is older than. It is math.MaxInt64 if there is none.
@@ -208,11 +211,16 @@ func (s *Store) Add(batch []rawclient.Series) error {
 	}
 	// Tails go first, so that Check never takes a held sample for a new one.
 	s.tails.observe(batch, time.Now().UnixMilli())
-	since := s.tails.punctual()
+	since, hasCopies := s.tails.punctual(), replica.HasCopies(batch)
 	defer s.histograms.observe(batch) // After the head has them, so that a set which is made meanwhile misses none.
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	span := s.head.add(batch)
+	if hasCopies {
+		s.copiesEnd = max(s.copiesEnd, span.To+1)
+		s.editions.Touch(pane.OfAll(replica.Touched(span)))
+		return nil
+	}
 	late, punctual := span.Intersect(pane.Span{From: span.From, To: since - 1}), span.Intersect(pane.Span{From: since, To: span.To})
 	s.editions.Touch(pane.OfAll(punctual).Merge(ChangeIn(batch, late, since)))
 	return nil
@@ -227,7 +235,9 @@ func (s *Store) Sync(note []byte) error {
 		return err
 	}
 	defer release(segments)
-	m := manifest{Version: formatVersion, Note: slices.Clone(note)}
+	s.mu.Lock()
+	m := manifest{Version: formatVersion, Note: slices.Clone(note), CopiesEnd: s.copiesEnd}
+	s.mu.Unlock()
 	for _, segment := range segments {
 		m.Segments = append(m.Segments, segment.segmentInfo)
 		if !segment.synced {

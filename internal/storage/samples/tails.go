@@ -7,12 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 const (
@@ -86,15 +88,18 @@ func (t *Tails) familyOf(series labels.Labels) uint32 {
 		s = newSource()
 		t.sources[name] = s
 	}
+	key := familyKey{metric: pane.MetricOf(series.Get(model.MetricNameLabel))}
+	if replica.IsCopy(series) {
+		key.target, key.replica = replica.TargetOf(series).Hash(), xxhash.Sum64String(series.Get(replica.Label))
+	}
 	s.labels.Add(series)
-	metric := pane.MetricOf(series.Get(model.MetricNameLabel))
-	i, known := s.families[metric]
+	i, known := s.families[key]
 	if !known {
 		if len(t.free) == 0 {
 			t.free, t.families = append(t.free, uint32(len(t.families))), append(t.families, family{})
 		}
 		i, t.free = t.free[len(t.free)-1], t.free[:len(t.free)-1]
-		s.families[metric], t.families[i] = i, family{source: s}
+		s.families[key], t.families[i] = i, family{source: s}
 	}
 	return i
 }
@@ -154,7 +159,7 @@ func (t *Tails) forgetBefore(limit int64) {
 		}
 	}
 	maps.DeleteFunc(t.sources, func(_ plan.Source, s *source) bool {
-		maps.DeleteFunc(s.families, func(_ pane.Metric, i uint32) bool {
+		maps.DeleteFunc(s.families, func(_ familyKey, i uint32) bool {
 			kept := t.families[i].kept
 			if t.families[i].kept = false; !kept {
 				t.families[i], t.free = family{}, append(t.free, i)

@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // Thin deletes all but some metrics from the partitions that end before a time. The names are sorted.
+// It also keeps what replicas are merged by.
 // Files are deleted by the next Sync. Writes wait for one partition at most.
 func (s *Store) Thin(before int64, metrics []string) error {
 	for {
@@ -32,7 +35,7 @@ func (s *Store) thinNext(before int64, metrics []string) (done bool, err error) 
 	inputs := s.segmentsOf(partition)
 	keep := func(key Key) bool {
 		_, found := slices.BinarySearch(metrics, string(key.Name()))
-		return found
+		return found || key.hasReplica() && slices.Contains(replica.ElectionMetrics(), string(key.Name()))
 	}
 	var kept, dropped bool
 	view := Snapshot{span: partitionSpan(partition), segments: inputs, head: newHead()}

@@ -22,12 +22,12 @@ import (
 )
 
 // A pair is two Prometheus servers that scrape one host's counters, and differ in a replica label alone. Which of their samples
-// are kept is up to Terrace, so the fleet's checker cannot judge them. Like Prometheus, each sends a series through a queue of its own.
+// are shown is up to Terrace, so the fleet's checker cannot judge them. Like Prometheus, each sends a series through a queue of its own.
 const (
 	pairInterval = 5 * time.Second
 	pairSeries   = 4
 	// The second replica stamps its scrapes a second after the first does, with values that are a second older.
-	// So its sample would look like a reset if it were kept right after the first's.
+	// So its sample would look like a reset if it were shown right after the first's.
 	secondPhase, secondDelay = 1000, 2000
 )
 
@@ -139,23 +139,48 @@ func (p *pair) judge() {
 		require.GreaterOrEqual(t, i, 0, "no series is %v", want)
 		points := stored[i].Values
 		for j, point := range points {
-			require.Contains(t, p.sent[series], rawclient.Sample{T: point.T, F: point.V}, "%v has a sample that was never sent", want)
+			// At a change of leader, a sample that was sent with a lower value than the one before shows that one's.
+			held := j > 0 && point.V == points[j-1].V
+			sent := func(s rawclient.Sample) bool { return s.T == point.T && (s.F == point.V || held && s.F < point.V) }
+			require.True(t, slices.ContainsFunc(p.sent[series], sent), "%v has the sample %v, which was never sent", want, point)
 			if j > 0 {
 				require.GreaterOrEqual(t, point.V, points[j-1].V, "%v has a false reset at %d", want, point.T)
 				require.LessOrEqual(t, point.T-points[j-1].T, 2*interval, "%v has a gap before %d", want, point.T)
 			}
 		}
 		for _, sample := range p.acknowledged[series] {
-			near := func(point check.Point) bool { return max(point.T-sample.T, sample.T-point.T) <= interval }
+			reach := interval
+			if sample.T > points[len(points)-1].T { // Both stopped at once, and the leader may not have sent its last scrape.
+				reach += secondPhase
+			}
+			near := func(point check.Point) bool { return max(point.T-sample.T, sample.T-point.T) <= reach }
 			require.True(t, slices.ContainsFunc(points, near), "%v has nothing within an interval of the acknowledged sample at %d", want, sample.T)
 		}
+	}
+	for series := range pairSeries {
+		p.judgeEachReplica(series)
 	}
 	for back := 15 * time.Second; back < 3*time.Minute; back += 15 * time.Second {
 		p.w.Must(p.w.agree(load.Instant(p.increase(), time.Now().Add(-back).Truncate(15*time.Second))))
 	}
 }
 
-// replicasDie kills each replica in turn, so one of them is the one that was chosen. It comes back without the scrapes that it missed.
+// judgeEachReplica checks that the store has every sample of a series that was acknowledged, and none that was never sent.
+func (p *pair) judgeEachReplica(series int) {
+	copies, err := p.w.fromRaw(fmt.Sprintf(`paired_total{host=%q,series="%d",__replica__!=""}`, p.host, series))
+	p.w.Must(err)
+	require.Len(p.w.T, copies, len(p.ends))
+	var stored []rawclient.Sample
+	for _, c := range copies {
+		for _, point := range c.Values {
+			stored = append(stored, rawclient.Sample{T: point.T, F: point.V})
+		}
+	}
+	require.Subset(p.w.T, stored, p.acknowledged[series])
+	require.Subset(p.w.T, p.sent[series], stored)
+}
+
+// replicasDie kills each replica in turn, so one of them is the leader. It comes back without the scrapes that it missed.
 func replicasDie(w *world, agents int) harm {
 	p := newPair(w, w.all("agent")[:agents]...)
 	return harm{begin: func() {}, mend: p.judge, during: func() {
@@ -168,7 +193,7 @@ func replicasDie(w *world, agents int) harm {
 	}}
 }
 
-// pairsAgentKilled has both replicas come back with a backlog, to an agent that has only its disk to tell which it had chosen.
+// pairsAgentKilled has both replicas come back with a backlog.
 func pairsAgentKilled(w *world) harm {
 	agent := w.one("agent")
 	p, h := newPair(w, agent), killed(w, agent)
@@ -180,7 +205,7 @@ func pairsAgentKilled(w *world) harm {
 	return h
 }
 
-// pairsAgentReplaced has another agent take over, which it must once the first has been gone for two minutes.
+// pairsAgentReplaced has another agent take over.
 func pairsAgentReplaced(w *world) harm {
 	old := w.Make("agent", w.one("agent").Region)
 	w.Boot(old)

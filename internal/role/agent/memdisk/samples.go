@@ -13,6 +13,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/plan"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
@@ -52,6 +53,11 @@ func (s store) Querier(mint, maxt int64) (storage.Querier, error) {
 		return nil, err
 	}
 	return view.Querier(mint, maxt)
+}
+
+func (s store) MayHaveCopies(int64) (has bool) {
+	err := s.disk.read(s.whole(func() { has = replica.HasCopies(slices.Collect(maps.Values(s.disk.held))) }))
+	return has || err != nil
 }
 
 func (s store) Check(batch []rawclient.Series) (refusals []rawclient.Refusal, err error) {

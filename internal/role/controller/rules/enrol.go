@@ -62,7 +62,7 @@ func (c *Change) Enrol(r controlapi.EnrolRequest) string {
 
 // Enrolled is the reply to a member that claimed some sources.
 func (s *State) Enrolled(name string, claimed []plan.Source) controlapi.EnrolReply {
-	reply := controlapi.EnrolReply{Member: name, SourceLabels: s.head.Catalog.SourceLabels, Leased: s.leases[name] != nil}
+	reply := controlapi.EnrolReply{Member: name, SourceLabels: s.head.Catalog.SourceLabels}
 	reply.Kept = s.Current() && s.members[name] != nil && !s.Outdated(name) && s.members[name].Machine != nil
 	for _, src := range claimed {
 		reply.Claimed = append(reply.Claimed, s.enrolment(src))

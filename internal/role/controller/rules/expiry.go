@@ -84,7 +84,6 @@ func (c *Change) Probed(p Probe) {
 	if silent > nameKept && len(claimed) == 0 {
 		c.head.Homes[m.Home]--
 		c.putMember(p.Member, nil)
-		c.putLease(p.Member, nil)
 		return
 	}
 	c.putMember(p.Member, &m)

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/pellucid-freight/terrace/internal/model/plan"
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/role/controller/store"
 )
 
@@ -21,8 +20,6 @@ type State struct {
 	members     map[string]*member
 	sources     map[plan.Source]*source
 	generations map[uint64]*Installed
-	leases      map[string]*lease // by member
-	notes       map[controlapi.Group]*note
 	writers     *Writers
 
 	membersOfAgent  index[string, string]
@@ -40,8 +37,6 @@ func NewState() *State {
 		members:         map[string]*member{},
 		sources:         map[plan.Source]*source{},
 		generations:     map[uint64]*Installed{},
-		leases:          map[string]*lease{},
-		notes:           map[controlapi.Group]*note{},
 		membersOfAgent:  index[string, string]{},
 		sourcesOfMember: index[string, plan.Source]{},
 		sourcesOfShard:  index[int, plan.Source]{},
@@ -72,19 +67,8 @@ func (s *State) apply(w store.Write) error {
 		s.setSource(plan.Source(name), src)
 		return err
 	}
-	if name, ok := strings.CutPrefix(w.Key, leasePrefix); ok {
-		l, err := decode[lease](w.Value)
-		set(s.leases, name, l)
-		return err
-	}
-	if digits, ok := strings.CutPrefix(w.Key, notePrefix); ok {
-		g, err := strconv.ParseUint(digits, 16, 64)
-		if err != nil {
-			return store.ErrDamaged
-		}
-		n, err := decode[note](w.Value)
-		set(s.notes, controlapi.Group(g), n)
-		return err
+	if strings.HasPrefix(w.Key, formerLeasePrefix) || strings.HasPrefix(w.Key, formerGroupPrefix) {
+		return nil
 	}
 	if digits, ok := strings.CutPrefix(w.Key, generationPrefix); ok {
 		number, err := strconv.ParseUint(digits, 10, 64)

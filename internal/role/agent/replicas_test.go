@@ -1,23 +1,15 @@
 package agent_test
 
 import (
-	"context"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
-	"github.com/pellucid-freight/terrace/internal/protocol/controlapi"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
-
-// lease grants every group. No story has two.
-func (l *life) lease(_ context.Context, r controlapi.LeaseRequest) (controlapi.LeaseReply, error) {
-	l.host.locked(func() { l.host.groups = slices.Compact(append(l.host.groups, r.Take...)) })
-	return controlapi.LeaseReply{Held: l.host.groups, Noted: true}, l.step("controller", "lease")
-}
 
 func TestABacklogFillsNoHoleThatTheAgentIsYetToMend(t *testing.T) {
 	simulate(t, 1, func(t *testing.T, w *world) {
@@ -35,13 +27,15 @@ func TestABacklogFillsNoHoleThatTheAgentIsYetToMend(t *testing.T) {
 			backlog = append(backlog, rawclient.Sample{T: now() + 7000, F: 1})
 			pass(15 * time.Second)
 		}
-		want := w.dump(w.store(), "one")
+		want := w.dump(replica.View(w.store()), "one")
+		require.Len(t, want, 40)
 		h.stop()
 		w.loseSamples(backup)
 		h.boot()
 		send("b", backlog...)
 		w.announce(w.start)
 		pass(5 * time.Minute)
-		require.Equal(t, want, w.dump(w.store(), "one"))
+		require.Equal(t, want, w.dump(replica.View(w.store()), "one"))
+		require.Len(t, w.dump(w.store(), "one"), 4*40, "each replica's samples and beats")
 	})
 }

@@ -1,0 +1,45 @@
+package samples
+
+import (
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+)
+
+func TestCopiesStayTogetherAndKeepTheirBeatsWhenThinned(t *testing.T) {
+	var batch []rawclient.Series
+	for _, pairs := range [][]string{
+		{"__name__", "x"}, {"__name__", "x", "a", "1"}, {"__name__", "x", replica.Label, "/a"}, {"__name__", "x", replica.Label, "/b"},
+		{"__name__", "up"}, {"__name__", "up", replica.Label, "/a"}, {"__name__", "other", replica.Label, "/a"},
+	} {
+		batch = append(batch, rawclient.Series{Labels: labels.FromStrings(pairs...), Samples: []rawclient.Sample{{T: start, F: 1}}})
+	}
+	dir := t.TempDir()
+	s := open(t, dir)
+	require.NoError(t, s.Add(append(batch, replica.Beats(batch)...)))
+	require.NoError(t, s.Sync(nil))
+	require.NoError(t, s.Thin(start+3*hour, []string{"x"}))
+	require.NoError(t, s.Sync(nil))
+	require.NoError(t, s.Close())
+
+	snapshot, err := open(t, dir).snapshot(allTime)
+	require.NoError(t, err)
+	defer snapshot.Close()
+	require.True(t, snapshot.MayHaveCopies(start))
+	require.False(t, snapshot.MayHaveCopies(start+1))
+	var groups [][]string
+	require.NoError(t, snapshot.ScanCopies(t.Context(), "", allTime, func(Key) (bool, string) { return true, "" }, func(group []*Series) error {
+		var names []string
+		for _, series := range group {
+			stored := series.Stored(new(labels.ScratchBuilder)).Labels()
+			names = append(names, stored.Get("__name__")+stored.Get("a")+stored.Get(replica.Label))
+		}
+		groups = append(groups, names)
+		return nil
+	}))
+	require.Equal(t, [][]string{{"x", "x/a", "x/b"}, {"x1"}, {"up/a"}, {replica.BeatName + "/a", replica.BeatName + "/b"}}, groups)
+}

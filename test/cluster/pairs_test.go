@@ -1,0 +1,92 @@
+package cluster
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/test/fleet/load"
+	"github.com/pellucid-freight/terrace/test/fleet/rig"
+)
+
+// A late batch of one metric changes who leads, and so the panes of another metric, before and after its own times.
+func TestALateBatchOfAReplicaChangesEveryMetric(t *testing.T) {
+	t.Parallel()
+	const who = `max(last_over_time(who[30s]))`
+	c, end := Start(t, rig.Config{Queries: []string{QueryFile(t, who)}, Agents: 1}), pastMinute()
+	minute := func(n int) time.Time { return end.Add(time.Duration(n-60) * time.Minute) }
+	scrapes := func(metric, name string, value float64, from, to int) prompb.TimeSeries {
+		return Series(minute(from), minute(to), func(time.Duration) float64 { return value }, "__name__", metric, "__replica__", name, "host", "h")
+	}
+	requireLeader := func(want float64, at time.Time) {
+		t.Helper()
+		c.Wait()
+		for _, source := range []string{"summary", "raw", "store"} {
+			require.InDelta(t, want, c.Value(who, at, source), 0, source)
+		}
+	}
+	c.Write(0, scrapes("who", "a", 1, 0, 20), scrapes("who", "b", 2, 0, 20))
+	requireLeader(1, minute(19))
+	c.Write(0, scrapes("other", "b", 0, 20, 22))
+	requireLeader(2, minute(19))
+
+	c.Write(0, scrapes("who", "a", 1, 44, 48), scrapes("who", "b", 2, 43, 48))
+	requireLeader(2, minute(47))
+	c.Write(0, scrapes("other", "a", 0, 42, 44))
+	requireLeader(1, minute(47))
+
+	require.NoError(t, c.Node("agent-0").Wipe(c.Context()))
+	c.Write(0, scrapes("other", "a", 0, 45, 45))
+	requireLeader(1, minute(47))
+}
+
+func TestADeadReplicaPutsNoSourceBehindWhileItsPartnerSends(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Queries: []string{QueryFile(t, `sum(c)`)}, Agents: 1}), pastMinute()
+	send := func(name string, until time.Duration) {
+		c.Write(0, Steady(at.Add(-10*time.Minute), at.Add(until), "__name__", "c", "__replica__", name, "host", "h"))
+	}
+	requireBehind := func(want int) {
+		t.Helper()
+		c.Wait()
+		require.NoError(t, Await("the count of sources behind", func() error {
+			for _, source := range []string{"summary", "store"} {
+				r := load.Instant(`sum(c)`, at)
+				r.Source = source
+				if got := c.Ask(r).Terrace.SourcesBehind; got != want {
+					return fmt.Errorf("it is %d from %s", got, source)
+				}
+			}
+			return nil
+		}))
+	}
+	send("a", -time.Minute)
+	send("b", -time.Minute)
+	requireBehind(1)
+	send("b", 0)
+	requireBehind(0)
+}
+
+func TestUsersNeitherSeeNorWriteBeats(t *testing.T) {
+	t.Parallel()
+	c, at := Start(t, rig.Config{Agents: 1}), pastMinute()
+	c.Write(0, Steady(at, at, "__name__", "c", "prometheus_replica", "a", "host", "h"))
+	for _, base := range []string{c.Query[0], c.RawQuery} {
+		for _, path := range []string{"labels", "label/__name__/values", `series?match[]={host="h"}`, `query?query={host="h"}`} {
+			body, err := Get(base + "/api/v1/" + path)
+			require.NoError(t, err)
+			require.Regexp(t, `"c"|"host"`, string(body), path)
+			require.NotRegexp(t, "replica|beat", string(body), path)
+		}
+	}
+	for _, reserved := range [][]string{{"__name__", replica.BeatName}, {"__name__", "c", replica.Label, "/a"}} {
+		status, text := c.Send(0, Steady(at, at, reserved...))
+		require.Equal(t, http.StatusBadRequest, status)
+		require.Contains(t, text, "reserved")
+	}
+}
