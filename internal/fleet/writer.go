@@ -59,6 +59,8 @@ type WriterConfig struct {
 	Persist bool
 	// Once sends no acknowledged batch again. Prometheus refuses a second staleness marker of a native histogram.
 	Once bool
+	// Transport, if set, carries the requests.
+	Transport http.RoundTripper `json:"-"`
 }
 
 // WriteStats counts what a Writer has done.
@@ -103,10 +105,10 @@ func NewWriter(c WriterConfig) (*Writer, error) {
 	if c.Ramp < 0 {
 		return nil, errors.New("a ramp cannot be negative")
 	}
-	w := &Writer{config: c, client: &http.Client{
-		Timeout:   writeTimeout,
-		Transport: &http.Transport{MaxIdleConnsPerHost: c.To - c.From, IdleConnTimeout: time.Minute},
-	}}
+	if c.Transport == nil {
+		c.Transport = &http.Transport{MaxIdleConnsPerHost: c.To - c.From, IdleConnTimeout: time.Minute}
+	}
+	w := &Writer{config: c, client: &http.Client{Timeout: writeTimeout, Transport: c.Transport}}
 	for host := c.From; host < c.To; host++ {
 		s := &sender{url: c.URLs[(host-c.From)%len(c.URLs)], delay: c.Model.Delay(host)}
 		s.host, s.v2 = c.Model.Host(host), c.Protocol == V2 || c.Protocol == Mixed && host%2 == 1

@@ -3,7 +3,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -24,15 +23,14 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/model/series"
-	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
-	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 	"github.com/pellucid-freight/terrace/test/peers"
 )
@@ -40,46 +38,31 @@ import (
 var (
 	fleetHosts = flag.Int("hosts", 250, "full hosts that write in BenchmarkFleet")
 	fleetTime  = flag.Duration("for", time.Minute, "how long BenchmarkFleet measures; blocks are first built after half an hour")
+	fleetSeed  = flag.Uint64("seed", uint64(time.Now().Unix()), "seed of the data of BenchmarkFleet")
+	rawNodes   = flag.Int("nodes", 2, "raw nodes on the bucket")
+	rawMemory  = flag.String("memory", "6GiB", "the ceiling of each raw node on the bucket")
+	pauses     = flag.Bool("pause", false, "pause a raw node on the bucket, in place of killing it")
 )
 
 const (
 	hostsPerLog = 2500
 	putDelay    = 40 * time.Millisecond
-	// warmUp is for every host to connect and make its series.
-	warmUp = 45 * time.Second
+	// outageSpan is how long the fleet goes on after a fault.
+	outageSpan = time.Minute
 )
 
-// BenchmarkFleet measures what a live fleet costs each store, and how soon it acknowledges. Run it with -benchtime 1x.
+// BenchmarkFleet measures what a live fleet costs each store, how soon it acknowledges, and how soon it is back after a
+// fault. Run it with -benchtime 1x.
 func BenchmarkFleet(b *testing.B) {
-	b.Run("bucket", func(b *testing.B) {
-		logs := (*fleetHosts + hostsPerLog - 1) / hostsPerLog
-		location := delayed(b, buckettest.StartMinIO(b).NewLocation(b))
-		s := newSite(b, max(2, logs/4), *fleetHosts, "--bucket", location, "--logs", strconv.Itoa(logs), "--max-memory", fmt.Sprint(min(logs, 4)*6, "GiB"))
-		s.awaitShares()
-		f := startFleet(b, s.relay())
-		f.measure(s.pids()...)
-
-		killed := s.ownerOf(0)
-		f.timeOutage("killed", func() { s.end(syscall.SIGKILL, killed) })
-		s.start(killed)
-		time.Sleep(5 * time.Minute) // Until then the next takeover would wait twice as long.
-		paused := s.ownerOf(0)
-		f.timeOutage("paused", func() { s.signal(syscall.SIGSTOP, paused) })
-		s.signal(syscall.SIGCONT, paused)
-		f.verify(s.admin)
-	})
-	b.Run("folder", func(b *testing.B) {
-		s := newSite(b, 1, *fleetHosts)
-		f := startFleet(b, s.relay())
-		f.measure(s.pids()...)
-		s.end(syscall.SIGKILL, s.nodes...)
-		began := time.Now()
-		s.start(s.nodes...)
-		b.ReportMetric(time.Since(began).Seconds(), "s-to-start")
-		f.verify(s.admin)
-	})
-	b.Run("tsdb", func(b *testing.B) {
+	b.Run("bucket", measureBucket)
+	b.Run("folder", measureFolder)
+	b.Run("raw", func(b *testing.B) {
 		measurePeer(b, rig.DirectWrite, binary, "raw", "--data", b.TempDir(), "--listen")
+	})
+	b.Run("prometheus", func(b *testing.B) {
+		program, err := peers.Binary(peers.Prometheus)
+		require.NoError(b, err)
+		measurePeer(b, "", program, "--config.file", "/dev/null", "--web.enable-remote-write-receiver", "--storage.tsdb.path", b.TempDir(), "--web.listen-address")
 	})
 	b.Run("victoria", func(b *testing.B) {
 		program, err := peers.Binary(peers.VictoriaMetrics)
@@ -88,24 +71,64 @@ func BenchmarkFleet(b *testing.B) {
 	})
 }
 
-// measurePeer writes straight to a program whose last argument is the flag for its address.
+func measureBucket(b *testing.B) {
+	logs := (*fleetHosts + hostsPerLog - 1) / hostsPerLog
+	location := delayed(b, buckettest.StartMinIO(b).NewLocation(b))
+	s := newSite(b, *rawNodes, *fleetHosts, "--bucket", location, "--logs", strconv.Itoa(logs), "--max-memory", *rawMemory)
+	s.awaitShares()
+	f := startFleet(b, job{Site: s.access()})
+	steady := f.measure(s.pids()...)
+
+	victim := s.ownerOf(0)
+	failed := time.Now()
+	if *pauses {
+		s.signal(syscall.SIGSTOP, victim)
+	} else {
+		s.end(syscall.SIGKILL, victim)
+	}
+	time.Sleep(outageSpan)
+	f.stop()
+	s.end(syscall.SIGKILL, victim)
+
+	f.reportAcks(steady)
+	outage := f.record.Progress(failed, failed.Add(outageSpan))
+	assert.Zero(b, outage.Waiting, "hosts still cannot write")
+	f.report(slices.Max(outage.Acks).Seconds(), "s-longest-write")
+	f.verify(s.admin)
+}
+
+func measureFolder(b *testing.B) {
+	s := newSite(b, 1, *fleetHosts)
+	f := startFleet(b, job{Site: s.access()})
+	steady := f.measure(s.pids()...)
+	s.end(syscall.SIGKILL, s.nodes...)
+	f.stop()
+	began := time.Now()
+	s.start(s.nodes...)
+	f.report(time.Since(began).Seconds(), "s-to-start")
+	f.reportAcks(steady)
+	f.verify(s.admin)
+}
+
+// measurePeer writes, with no TLS and few connections, to a program whose last argument is the flag for its address.
 func measurePeer(b *testing.B, writeQuery, program string, args ...string) {
-	address := freeAddress(b)
+	address, output := freeAddress(b), filepath.Join(b.TempDir(), "log")
 	start := func() *rig.Child {
-		child, err := rig.Spawn(exec.Command(program, append(args, address)...), filepath.Join(b.TempDir(), "log"))
+		child, err := rig.Spawn(exec.Command(program, append(args, address)...), output)
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, child.Stop(syscall.SIGKILL)) })
 		awaitReady(b, child, address)
 		return child
 	}
 	child := start()
-	f := startFleet(b, []string{"http://" + address + "/api/v1/write" + writeQuery})
-	f.measure(child.PID())
-	f.stop()
+	f := startFleet(b, job{URL: "http://" + address + "/api/v1/write" + writeQuery})
+	steady := f.measure(child.PID())
 	require.NoError(b, child.Stop(syscall.SIGKILL))
+	f.stop()
 	began := time.Now()
 	start()
-	b.ReportMetric(time.Since(began).Seconds(), "s-to-start")
+	f.report(time.Since(began).Seconds(), "s-to-start")
+	f.reportAcks(steady)
 }
 
 // delayed puts a proxy before a bucket, which holds each PUT for putDelay and any other request for half of that.
@@ -132,45 +155,6 @@ func delayed(b *testing.B, location string) string {
 	return u.String()
 }
 
-// relay returns a Remote Write URL for each host. Behind it is an agent's client, with its own certificate and connection.
-func (s *site) relay() (urls []string) {
-	mux := http.NewServeMux()
-	server := httptest.NewServer(mux)
-	s.t.Cleanup(server.Close)
-	for host := range *fleetHosts {
-		client, self := s.agent(host)
-		var newest atomic.Pointer[objectlog.Position]
-		newest.Store(new(objectlog.Position))
-		pass := func(r *http.Request) error {
-			body, err := io.ReadAll(r.Body)
-			if err != nil {
-				return err
-			}
-			sent, err := remotewrite.Decode(body)
-			if err != nil {
-				return err
-			}
-			shown := *newest.Load()
-			appended, err := client.Append(r.Context(), storeapi.Write{Writer: self, Series: sent, Newest: storeapi.Cut{shown.Log: shown}})
-			if len(appended.Refusals)+len(appended.Verdicts) > 0 {
-				s.t.Errorf("Host %d got %v and %v", host, appended.Refusals, appended.Verdicts)
-			}
-			for _, receipt := range appended.Receipts {
-				newest.Store(&receipt.Position)
-			}
-			return err
-		}
-		mux.HandleFunc(fmt.Sprint("/", host), func(w http.ResponseWriter, r *http.Request) {
-			err := pass(r)
-			if err != nil {
-				http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			}
-		})
-		urls = append(urls, fmt.Sprint(server.URL, "/", host))
-	}
-	return urls
-}
-
 func (s *site) pids() (pids []int) {
 	for _, p := range s.nodes {
 		pids = append(pids, p.PID())
@@ -182,28 +166,6 @@ func (s *site) ownerOf(log int) *process {
 	logs, err := s.admin.Status(s.t.Context())
 	require.NoError(s.t, err)
 	return s.nodes[slices.IndexFunc(s.nodes, func(p *process) bool { return p.id == logs[log].Owner.ID })]
-}
-
-// liveFleet is simulated hosts that are writing.
-type liveFleet struct {
-	b      *testing.B
-	writer *fleet.Writer
-	stop   func()
-}
-
-func startFleet(b *testing.B, urls []string) *liveFleet {
-	model := fleet.DefaultModel()
-	model.Seed = uint64(time.Now().Unix() / 3600)
-	writer, err := fleet.NewWriter(fleet.WriterConfig{Model: model, To: *fleetHosts, URLs: urls, Protocol: fleet.V1, Start: time.Now()})
-	require.NoError(b, err)
-	ctx, cancel := context.WithCancel(b.Context())
-	var live errgroup.Group
-	live.Go(func() error { return writer.Live(ctx) })
-	time.Sleep(warmUp)
-	return &liveFleet{b: b, writer: writer, stop: func() {
-		cancel()
-		require.NoError(b, live.Wait())
-	}}
 }
 
 // report also prints a figure at once, since a run takes long.
@@ -226,50 +188,54 @@ func (f *liveFleet) usage(pids []int) (seconds float64, bytes uint64) {
 	return seconds, bytes
 }
 
-func (f *liveFleet) measure(pids ...int) {
-	began, samples := time.Now(), f.writer.Stats().Samples
-	before, peak := f.usage(pids)
-	for time.Since(began) < *fleetTime {
-		time.Sleep(time.Second)
-		_, bytes := f.usage(pids)
-		peak = max(peak, bytes)
-	}
-	after, _ := f.usage(pids)
-	seconds := time.Since(began).Seconds()
-	acks := f.writer.Record().Progress(began, time.Now()).Acks
-	f.report(float64(f.writer.Stats().Samples-samples)/seconds, "samples/s")
-	f.report((after-before)/seconds, "cores")
-	f.report(float64(peak>>20), "peak-MiB")
-	f.report(fleet.Percentile(acks, 50).Seconds()*1000, "p50-ms")
-	f.report(fleet.Percentile(acks, 99).Seconds()*1000, "p99-ms")
-}
+// span is a time in which the fleet was measured.
+type span struct{ from, to time.Time }
 
-// timeOutage reports the longest that a write waited in the minute after a fault.
-func (f *liveFleet) timeOutage(name string, fault func()) {
+// measure reports what some processes use. It also logs each minute, which shows when they built or merged blocks.
+func (f *liveFleet) measure(pids ...int) span {
 	began := time.Now()
-	fault()
-	time.Sleep(time.Minute)
-	progress := f.writer.Record().Progress(began, time.Now())
-	require.Zero(f.b, progress.Waiting, "hosts still cannot write")
-	f.report(slices.Max(progress.Acks).Seconds(), "s-"+name)
+	atStart, peak := f.usage(pids)
+	atMinute, used := atStart, atStart
+	for second := 1; time.Since(began) < *fleetTime; second++ {
+		time.Sleep(time.Until(began.Add(time.Duration(second) * time.Second)))
+		var bytes uint64
+		used, bytes = f.usage(pids)
+		peak = max(peak, bytes)
+		if second%60 == 0 {
+			log.Printf("%s: minute %d took %.1f core-seconds, and ended with %d MiB", f.b.Name(), second/60, used-atMinute, bytes>>20)
+			atMinute = used
+		}
+	}
+	f.report((used-atStart)/time.Since(began).Seconds(), "cores")
+	f.report(float64(peak>>20), "peak-MiB")
+	return span{began, time.Now()}
 }
 
-// verify stops the fleet, and compares every acknowledged sample with the model.
+// reportAcks must follow stop.
+func (f *liveFleet) reportAcks(s span) {
+	progress := f.record.Progress(s.from, s.to)
+	assert.Zero(f.b, progress.Waiting, "the store has not kept up")
+	f.report(float64(len(progress.Acks))/s.to.Sub(s.from).Seconds(), "writes/s")
+	f.report(fleet.Percentile(progress.Acks, 50).Seconds()*1000, "p50-ms")
+	f.report(fleet.Percentile(progress.Acks, 99).Seconds()*1000, "p99-ms")
+}
+
+// verify compares every acknowledged sample with the model.
 func (f *liveFleet) verify(client *storeapi.Client) {
-	f.stop()
-	record := f.writer.Record()
+	record := f.record
 	var verified atomic.Int64
 	var checks errgroup.Group
 	checks.SetLimit(8)
 	for _, host := range record.Hosts {
 		checks.Go(func() error {
-			clock := record.Model.Clock(host.Host)
-			from, to := clock.Time(host.First), clock.Time(host.AckedBefore(math.MaxInt64))
+			simulated := record.Model.Host(host.Host)
+			from, to := simulated.Time(host.First), simulated.Time(host.AckedBefore(math.MaxInt64))
 			stored, err := readSeries(f.b.Context(), client, fleet.HostName(host.Host), from, to)
 			if err != nil {
 				return err
 			}
 			for _, sent := range record.Model.Samples(host.Host, host.Host+1, from, to) {
+				sent.Samples = slices.DeleteFunc(sent.Samples, func(s series.Sample) bool { return simulated.Missed(simulated.Scrape(s.T)) })
 				if !slices.EqualFunc(sent.Samples, stored[sent.Labels.String()], func(a, b series.Sample) bool { return a.T == b.T && a.Same(b) }) {
 					return fmt.Errorf("the store's samples of %s differ from those that it acknowledged", sent.Labels)
 				}

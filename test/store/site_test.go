@@ -4,6 +4,7 @@ package store
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log"
 	"maps"
@@ -31,6 +32,16 @@ import (
 var binary string
 
 func TestMain(m *testing.M) {
+	flag.StringVar(&binary, "terrace", "", "the binary to run, in place of a new build")
+	flag.Parse()
+	if *senderJob != "" {
+		runSender(*senderJob)
+		return
+	}
+	if binary != "" {
+		m.Run()
+		return
+	}
 	dir, err := os.MkdirTemp("", "terrace-store-")
 	if err != nil {
 		log.Fatal(err)
@@ -59,8 +70,6 @@ type process struct {
 	*rig.Child
 }
 
-func agentID(number int) string { return fmt.Sprint("agent-", number) }
-
 // newSite starts so many nodes, with further flags, and makes certificates for so many agents.
 func newSite(t testing.TB, nodes, agents int, flags ...string) *site {
 	s := &site{t: t, dir: t.TempDir(), flags: flags}
@@ -71,7 +80,8 @@ func newSite(t testing.TB, nodes, agents int, flags ...string) *site {
 		holders = append(holders, wire.Identity{Role: wire.Raw, ID: p.id})
 	}
 	for i := range agents {
-		holders = append(holders, wire.Identity{Role: wire.Agent, ID: agentID(i)})
+		identity, _ := agentNumbered(i)
+		holders = append(holders, identity)
 	}
 	authority, _, err := certs.OpenAuthority(filepath.Join(s.dir, "authority"))
 	require.NoError(t, err)
@@ -148,22 +158,43 @@ func (s *site) stop() {
 	}
 }
 
-// client returns one with a connection of its own.
-func (s *site) client(who wire.Identity) *storeapi.Client {
-	credential, err := certs.Load(s.certs(), who)
-	require.NoError(s.t, err)
-	config := storeapi.Config{HTTP: node.PeerClient(credential)}
+// access is what a process needs to call a site.
+type access struct {
+	Certs     string
+	Addresses []string
+}
+
+func (s *site) access() access {
+	a := access{Certs: s.certs()}
 	for _, p := range s.nodes {
-		config.Addresses = append(config.Addresses, "https://"+p.peer)
+		a.Addresses = append(a.Addresses, "https://"+p.peer)
 	}
-	client, err := storeapi.NewClient(config)
+	return a
+}
+
+// client returns one with connections of its own.
+func (a access) client(who wire.Identity) (*storeapi.Client, error) {
+	credential, err := certs.Load(a.Certs, who)
+	if err != nil {
+		return nil, err
+	}
+	return storeapi.NewClient(storeapi.Config{Addresses: a.Addresses, HTTP: node.PeerClient(credential)})
+}
+
+func (s *site) client(who wire.Identity) *storeapi.Client {
+	client, err := s.access().client(who)
 	require.NoError(s.t, err)
 	return client
 }
 
+func agentNumbered(number int) (wire.Identity, header.Writer) {
+	id := fmt.Sprint("agent-", number)
+	return wire.Identity{Role: wire.Agent, ID: id}, header.Writer{ID: id, Address: "https://" + id}
+}
+
 func (s *site) agent(number int) (*storeapi.Client, header.Writer) {
-	id := agentID(number)
-	return s.client(wire.Identity{Role: wire.Agent, ID: id}), header.Writer{ID: id, Address: "https://" + id}
+	identity, writer := agentNumbered(number)
+	return s.client(identity), writer
 }
 
 // command runs terrace store as the admin.

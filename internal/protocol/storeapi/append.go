@@ -68,6 +68,11 @@ func (c *Client) Append(ctx context.Context, w Write) (Appended, error) {
 	return appended, err
 }
 
+// AppendTo is Append for series that are encoded already, and all belong in one log.
+func (c *Client) AppendTo(ctx context.Context, log int, request AppendRequest) (AppendReply, error) {
+	return call(ctx, c, Append, log, request)
+}
+
 // split deals series to their logs. Metadata without samples has no source, so it goes to a log that is written anyway.
 func split(layout Layout, all []series.Series) map[int]*part {
 	parts := map[int]*part{}
@@ -98,7 +103,7 @@ func split(layout Layout, all []series.Series) map[int]*part {
 
 func (c *Client) appendPart(ctx context.Context, w Write, log int, p *part) (*AppendReply, error) {
 	request := AppendRequest{Writer: w.Writer, Series: remotewrite.Encode(p.series), Mending: w.Mending, Newest: w.Newest[log], Clock: time.Now().UnixMilli()}
-	reply, err := call(ctx, c, Append, log, request)
+	reply, err := c.AppendTo(ctx, log, request)
 	if err != nil {
 		return nil, err
 	}
