@@ -127,6 +127,8 @@ func TestAnOwnerIsNotDeposedDuringALongReplay(t *testing.T) {
 		before := w.status(0)
 		w.nodes[before.Owner.ID].kill()
 		errs := make(chan error)
+		delete(w.nodes, before.Owner.ID)
+		began := time.Now()
 		for name, n := range w.nodes {
 			n.path.SetPlan(func(r buckettest.Request) buckettest.Fault {
 				if r.Op == buckettest.Get && strings.Contains(r.Key, "/segment/") {
@@ -138,14 +140,15 @@ func TestAnOwnerIsNotDeposedDuringALongReplay(t *testing.T) {
 				return buckettest.Fault{}
 			})
 			go func() {
-				_, err := w.client(wire.Engine, "engine", "http://"+name).Head(t.Context(), 0)
-				if name == before.Owner.ID {
-					err = nil
+				// One call gives up after 30 s, and this takeover is meant to last longer.
+				engine := w.client(wire.Engine, "engine", "http://"+name)
+				_, err := engine.Head(t.Context(), 0)
+				for err != nil && time.Since(began) < 2*time.Minute {
+					_, err = engine.Head(t.Context(), 0)
 				}
 				errs <- err
 			}()
 		}
-		began := time.Now()
 		for range w.nodes {
 			require.NoError(t, <-errs)
 		}
