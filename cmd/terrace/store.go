@@ -22,10 +22,11 @@ import (
 )
 
 type storeCommands struct {
-	Serve     storeServeCommand     `cmd:"" default:"withargs" help:"Run a node of the store. The word serve may be left out."`
-	Status    storeStatusCommand    `cmd:"" help:"Show each log's owner, size and gaps."`
-	ClearGap  storeClearGapCommand  `cmd:"" help:"List what has come back since a gap, and end its warnings."`
-	Retention storeRetentionCommand `cmd:"" help:"Set how long the store keeps samples."`
+	Serve       storeServeCommand     `cmd:"" default:"withargs" help:"Run a node of the store. The word serve may be left out."`
+	Status      storeStatusCommand    `cmd:"" help:"Show each log's owner, size and gaps."`
+	ClearGap    storeClearGapCommand  `cmd:"" help:"List what has come back since a gap, and end its warnings."`
+	RepairBlock storeRepairCommand    `cmd:"" help:"Give up what cannot be read of a damaged block, and keep the rest."`
+	Retention   storeRetentionCommand `cmd:"" help:"Set how long the store keeps samples."`
 }
 
 type storeServeCommand struct {
@@ -34,9 +35,9 @@ type storeServeCommand struct {
 }
 
 func (c storeServeCommand) Run(ctx context.Context) error {
-	err := setCeiling(&c.Node, 0, rawCeiling())
-	if err != nil {
-		return err
+	c.Node.MaxMemory = cmp.Or(c.Node.MaxMemory, rawCeiling())
+	if c.Node.MaxMemory < store.LeastCeiling {
+		return fmt.Errorf("--max-memory is %v, and this node needs at least %s", c.Node.MaxMemory, humanize.IBytes(store.LeastCeiling))
 	}
 	return node.Run(ctx, wire.Raw, c.Node, func(ctx context.Context, n *node.Node) error {
 		return store.Run(ctx, n, c.Config)
@@ -222,4 +223,23 @@ func (c storeRetentionCommand) Run(ctx context.Context) error {
 	return c.use(ctx, func(ctx context.Context, client *storeapi.Client) error {
 		return client.SetRetention(ctx, c.Retention)
 	})
+}
+
+type storeRepairCommand struct {
+	storeFlags
+	ID string `arg:"" help:"The block's id, from the error of a read."`
+}
+
+// Run has no time limit, since the whole block is written again.
+func (c storeRepairCommand) Run(ctx context.Context) error {
+	client, err := c.client()
+	if err != nil {
+		return err
+	}
+	lost, err := client.RepairBlock(ctx, c.ID)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("The block can be read, and %d of its samples are lost. terrace store status shows any gap.\n", lost)
+	return nil
 }

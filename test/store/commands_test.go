@@ -3,6 +3,14 @@
 package store
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -11,8 +19,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/pellucid-freight/terrace/internal/platform/launch"
+	"github.com/pellucid-freight/terrace/internal/platform/port"
+	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
 )
 
@@ -56,4 +68,63 @@ func TestAnAdminRestoresAStoreAndClearsItsGaps(t *testing.T) {
 	assert.ErrorContains(t, err, "no open gap")
 	assert.Contains(t, run("clear-gap", "--all"), "Cleared")
 	assert.NotContains(t, run("status"), "Gap")
+}
+
+func TestOneCommandStartsTheRawNodesOfADescription(t *testing.T) {
+	t.Parallel()
+	location := buckettest.StartMinIO(t).NewLocation(t)
+	dir := t.TempDir()
+	description, endpointsFile := filepath.Join(dir, "fleet.yaml"), filepath.Join(dir, "endpoints.json")
+	text := fmt.Sprintf(`
+store: {bucket: %q, logs: 3}
+roles: {raw: {port: %d}}
+machines: [{name: a, address: 127.0.0.1, run: {raw: 3}}]`, location, threeFreePorts(t))
+	require.NoError(t, os.WriteFile(description, []byte(text), 0o600))
+	supervisor, err := rig.Spawn(exec.Command(binary, "start", "--fleet", description, "--machine", "a", "--data", dir), filepath.Join(dir, "start.log"))
+	require.NoError(t, err)
+	defer func() { assert.NoError(t, supervisor.Stop(syscall.SIGTERM)) }()
+
+	var endpoints launch.Endpoints
+	require.Eventually(t, func() bool {
+		text, _ := os.ReadFile(endpointsFile)
+		return json.Unmarshal(text, &endpoints) == nil
+	}, time.Minute, 50*time.Millisecond)
+	require.Len(t, endpoints.Processes, 3)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		status, err := rig.Command(t.Context(), binary, "store", "status", "--url", endpoints.RawQuery)
+		require.NoError(c, err)
+		for _, p := range endpoints.Processes {
+			assert.Contains(c, string(status), p.ID)
+		}
+	}, time.Minute, 200*time.Millisecond)
+
+	l := &load{began: time.Now().UnixMilli()}
+	for host := range hosts {
+		body := remotewrite.Encode(l.batch(host, 0, 0))
+		post(t, endpoints.Processes[host%3].URL+"/api/v1/write"+rig.DirectWrite, "application/x-protobuf", body)
+	}
+	answer := post(t, endpoints.RawQuery+"/api/v1/query", "application/x-www-form-urlencoded", []byte(`query=count({host!=""})`))
+	assert.Contains(t, answer, fmt.Sprintf(`"%d"]`, hosts*seriesPerHost))
+}
+
+func post(t *testing.T, url, contentType string, body []byte) string {
+	response, err := http.Post(url, contentType, bytes.NewReader(body))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, 2, response.StatusCode/100, "%s", answer)
+	return string(answer)
+}
+
+// threeFreePorts returns the first of them.
+func threeFreePorts(t *testing.T) int {
+	for {
+		first, err := port.Free()
+		require.NoError(t, err)
+		err = errors.Join(port.Take(first+1), port.Take(first+2))
+		if err == nil {
+			return first
+		}
+	}
 }

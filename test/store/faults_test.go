@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 )
 
@@ -39,6 +42,32 @@ func TestAFolderKeepsEverySampleThroughKillsAndPauses(t *testing.T) {
 func TestMinIOKeepsEverySampleThroughTakeovers(t *testing.T) {
 	t.Parallel()
 	runOnBucket(t, buckettest.StartMinIO(t), func(*load, int) {})
+}
+
+func TestAStalledMinIOLosesNothingAndDeposesNobody(t *testing.T) {
+	t.Parallel()
+	minio := buckettest.StartMinIO(t)
+	s := newSite(t, 3, hosts*rivals, "--bucket", minio.NewLocation(t), "--logs", "6")
+	s.awaitShares()
+	l := startLoad(s)
+	l.awaitProgress("the start")
+	before := s.epochs()
+
+	minio.Signal("minio", syscall.SIGSTOP)
+	time.Sleep(20 * time.Second) // Twice the silence that costs an owner its logs.
+	minio.Signal("minio", syscall.SIGCONT)
+	l.awaitProgress("a stall of the bucket")
+	l.finish()
+	assert.Equal(t, before, s.epochs())
+}
+
+func (s *site) epochs() (epochs []uint64) {
+	logs, err := s.admin.Status(s.t.Context())
+	require.NoError(s.t, err)
+	for _, log := range logs {
+		epochs = append(epochs, log.Epoch)
+	}
+	return epochs
 }
 
 func TestCephKeepsEverySampleThroughTakeoversAndItsOwnFaults(t *testing.T) {

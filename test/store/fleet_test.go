@@ -5,10 +5,8 @@ package store
 import (
 	"errors"
 	"flag"
-	"fmt"
 	"io"
 	"log"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -17,7 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,10 +22,8 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/pellucid-freight/terrace/internal/fleet"
-	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
 	"github.com/pellucid-freight/terrace/test/fleet/rig"
@@ -220,30 +215,6 @@ func (f *liveFleet) reportAcks(s span) {
 	f.report(fleet.Percentile(progress.Acks, 99).Seconds()*1000, "p99-ms")
 }
 
-// verify compares every acknowledged sample with the model.
 func (f *liveFleet) verify(client *storeapi.Client) {
-	record := f.record
-	var verified atomic.Int64
-	var checks errgroup.Group
-	checks.SetLimit(8)
-	for _, host := range record.Hosts {
-		checks.Go(func() error {
-			simulated := record.Model.Host(host.Host)
-			from, to := simulated.Time(host.First), simulated.Time(host.AckedBefore(math.MaxInt64))
-			stored, err := readSeries(f.b.Context(), client, fleet.HostName(host.Host), from, to)
-			if err != nil {
-				return err
-			}
-			for _, sent := range record.Model.Samples(host.Host, host.Host+1, from, to) {
-				sent.Samples = slices.DeleteFunc(sent.Samples, func(s series.Sample) bool { return simulated.Missed(simulated.Scrape(s.T)) })
-				if !slices.EqualFunc(sent.Samples, stored[sent.Labels.String()], func(a, b series.Sample) bool { return a.T == b.T && a.Same(b) }) {
-					return fmt.Errorf("the store's samples of %s differ from those that it acknowledged", sent.Labels)
-				}
-				verified.Add(int64(len(sent.Samples)))
-			}
-			return nil
-		})
-	}
-	require.NoError(f.b, checks.Wait())
-	f.report(float64(verified.Load()), "samples-verified")
+	f.report(float64(readBack(f.b, client, f.record)), "samples-verified")
 }

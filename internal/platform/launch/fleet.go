@@ -25,6 +25,7 @@ type Fleet struct {
 	SourceLabels []string
 	Labels       map[string]int
 
+	store  storeKeys
 	byName map[string]*Machine
 }
 
@@ -182,7 +183,8 @@ func (f *Fleet) Processes(machine *Machine, dir, certsDir string) ([]*Process, e
 		}
 		switch m.Role {
 		case wire.Raw:
-			if err := checkOwnStore(dir, m.ID); err != nil {
+			err := f.layRaw(p, dir)
+			if err != nil {
 				return nil, err
 			}
 			// Its query API would be a way around the engines' passwords, and their file may not be on this machine.

@@ -33,6 +33,7 @@ type fleetFile struct {
 	SourceLabels []string `yaml:"source_labels"`
 	// Labels has the number of values that some labels take, for planning without a cluster.
 	Labels   map[string]int `yaml:"labels"`
+	Store    storeKeys      `yaml:"store"`
 	Settings settings       `yaml:",inline"`
 	Machines []machineKeys  `yaml:"machines"`
 }
@@ -148,7 +149,11 @@ func parseFleet(text io.Reader, dir string) (*Fleet, error) {
 	if file.Version != fleetVersion {
 		return nil, fmt.Errorf("version %d is not known to this program, which reads version %d", file.Version, fleetVersion)
 	}
-	f := &Fleet{SourceLabels: file.SourceLabels, Labels: file.Labels, byName: map[string]*Machine{}}
+	store, err := file.Store.resolve(dir)
+	if err != nil {
+		return nil, fmt.Errorf("store: %w", err)
+	}
+	f := &Fleet{SourceLabels: file.SourceLabels, Labels: file.Labels, store: store, byName: map[string]*Machine{}}
 	for i, keys := range file.Machines {
 		keys.Settings = keys.Settings.over(file.Settings, dir)
 		if err := f.add(&keys); err != nil {
@@ -255,9 +260,9 @@ func readRawStore(keys rawStoreKeys) (store *rawStore, err error) {
 	return store, nil
 }
 
-func (f *Fleet) check() error {
-	if len(f.Machines) == 0 {
-		return errors.New("it lists no machines")
+func (f *Fleet) checkRoles() error {
+	if f.store.Bucket != "" {
+		return f.store.checkMembers(f.Members)
 	}
 	if n := len(f.WithRole(wire.Controller)); n%2 == 0 || n > 7 {
 		return fmt.Errorf("the machines run %d controllers; run 3, or 1, 5 or 7", n)
@@ -272,6 +277,17 @@ func (f *Fleet) check() error {
 		if m.store == nil && raws != 1 || m.store != nil && raws != 0 {
 			return fmt.Errorf("%s needs one raw store; either give raw_store, or run exactly one raw node (there are %d)", m.Name, raws)
 		}
+	}
+	return nil
+}
+
+func (f *Fleet) check() error {
+	if len(f.Machines) == 0 {
+		return errors.New("it lists no machines")
+	}
+	err := f.checkRoles()
+	if err != nil {
+		return err
 	}
 	for name, values := range f.Labels {
 		if values < 1 {

@@ -23,6 +23,8 @@ const (
 	// Behind a proxy that speaks HTTP/1.0, nothing else tells the end of an answer from the server's death.
 	endedParameter = "ended"
 	endedHeader    = "Terrace-Ended"
+	// errorTrailer says why a stream lacks the empty frame that was promised.
+	errorTrailer = "Terrace-Error"
 )
 
 // Fetch makes one request, with options as its URL's query. It passes a streamed response to Reads.Stream.
@@ -47,6 +49,7 @@ func (q *Reads) Stream(resp *http.Response, from, to int64) storage.SeriesSet {
 	q.bodies = append(q.bodies, resp.Body)
 	s := newStream(resp.Body, from, to)
 	s.awaitsEnd = resp.Header.Get(endedHeader) != ""
+	s.response = resp
 	return s
 }
 

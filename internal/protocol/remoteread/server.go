@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -45,7 +46,8 @@ type Server struct {
 }
 
 // Answer writes the response to a request. If it returns an error it has written nothing, and the caller must answer.
-// After a later failure it breaks the response, by the panic that net/http has for that.
+// After a later failure it leaves out the last frame, and says why, if the client awaits one. Otherwise it breaks the
+// response, by the panic that net/http has for that.
 func (s *Server) Answer(ctx context.Context, w http.ResponseWriter, request Request, store storage.SampleAndChunkQueryable) error {
 	out := &sender{w: w, turns: s.Turns, spare: &s.spare, allHeavy: s.AllHeavy, Request: request}
 	defer out.endTurn()
@@ -55,11 +57,15 @@ func (s *Server) Answer(ctx context.Context, w http.ResponseWriter, request Requ
 	} else {
 		err = out.sample(ctx, store)
 	}
-	if err != nil && out.sent > 0 {
-		s.Log.Debug("A read ended early", "err", err)
+	if err == nil || out.sent == 0 {
+		return err
+	}
+	s.Log.Debug("A read ended early", "err", err)
+	if !request.streamed || !request.ended {
 		panic(http.ErrAbortHandler) // Ending normally would make part of an answer look whole.
 	}
-	return err
+	w.Header().Set(http.TrailerPrefix+errorTrailer, url.QueryEscape(fmt.Sprintf("%.600v", err)))
+	return nil
 }
 
 // sender writes one response.

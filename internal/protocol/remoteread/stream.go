@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
+	"net/url"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -44,6 +46,7 @@ type stream struct {
 	err   error
 	// awaitsEnd is set until the empty frame that the store has promised.
 	awaitsEnd bool
+	response  *http.Response
 }
 
 func newStream(body io.Reader, from, to int64) *stream {
@@ -84,7 +87,7 @@ func (*stream) Warnings() annotations.Annotations { return nil }
 func (s *stream) readFrame() ([]byte, error) {
 	size, err := binary.ReadUvarint(s.body)
 	if s.awaitsEnd && errors.Is(err, io.EOF) {
-		return nil, io.ErrUnexpectedEOF
+		return nil, s.earlyEnd()
 	} else if err != nil {
 		return nil, err
 	}
@@ -102,6 +105,15 @@ func (s *stream) readFrame() ([]byte, error) {
 	}
 	s.awaitsEnd = s.awaitsEnd && size > 0
 	return frame[4:], nil
+}
+
+// earlyEnd returns why the response ended before its last frame.
+func (s *stream) earlyEnd() error {
+	cause, _ := url.QueryUnescape(s.response.Trailer.Get(errorTrailer))
+	if cause == "" {
+		return io.ErrUnexpectedEOF
+	}
+	return errors.New(cause)
 }
 
 // decode reads a prompb.ChunkedReadResponse. Chunks keep pointing into the frame.

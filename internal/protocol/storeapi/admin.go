@@ -1,7 +1,9 @@
 package storeapi
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
@@ -40,4 +42,23 @@ func (c *Client) SetRetention(ctx context.Context, retention time.Duration) erro
 		_, err := call(ctx, c, SetRetention, log, retention)
 		return err
 	})
+}
+
+// RepairBlock gives up the samples of a block that cannot be read, in whichever log has it, and returns how many they are.
+func (c *Client) RepairBlock(ctx context.Context, id string) (lost int64, _ error) {
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return 0, err
+	}
+	repairs := make([]Repair, layout.Logs)
+	err = eachLog(layout.SampleLogs(), func(_, log int) (err error) {
+		repairs[log], err = call(ctx, c, RepairBlock, log, id)
+		return err
+	})
+	for _, repair := range repairs {
+		if repair.Found {
+			return repair.LostSamples, nil
+		}
+	}
+	return 0, cmp.Or(err, fmt.Errorf("the store has no block %.100q", id))
 }

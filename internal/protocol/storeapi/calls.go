@@ -78,6 +78,7 @@ var (
 	LookUp       = Method[LookUpRequest, LookUpReply]{"raw/look-up"}
 	Metadata     = Method[string, map[string][]metadata.Metadata]{"raw/metadata"}
 	SetRetention = Method[time.Duration, wire.Empty]{"raw/retention"}
+	RepairBlock  = Method[string, Repair]{"raw/repair-block"}
 )
 
 // The owner of the catalog's log answers these.
@@ -214,6 +215,13 @@ type LogStatus struct {
 	MemoryBytes      int64 `json:"memory_bytes"`
 	Blocks           int64 `json:"blocks"`
 	BlockBytes       int64 `json:"block_bytes"`
+}
+
+// Repair is the outcome of giving up what cannot be read of a block.
+type Repair struct {
+	// Found is false if the log has no such block.
+	Found       bool
+	LostSamples int64
 }
 
 // CatalogRecord is a record of the catalog's log, or a snapshot that stands for all up to one.

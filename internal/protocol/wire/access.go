@@ -162,7 +162,7 @@ func callersOf(method string) []Role {
 		return []Role{Controller}
 	case "raw/weigh", "raw/share":
 		return []Role{Raw}
-	case "raw/clear-gap", "raw/retention", "raw/import":
+	case "raw/clear-gap", "raw/retention", "raw/repair-block", "raw/import":
 		return []Role{Admin}
 	}
 	switch server := serverOf(method); {

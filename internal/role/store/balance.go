@@ -171,9 +171,9 @@ func (k *keeper) share(taker storeapi.Load) (released bool, _ error) {
 		return false, nil
 	}
 	smallest := slices.MinFunc(slices.Collect(maps.Values(logs)), func(a, b *ownedLog) int {
-		return cmp.Compare(a.stats().MemoryBytes, b.stats().MemoryBytes)
+		return cmp.Compare(a.neededBytes(), b.neededBytes())
 	})
-	if smallest.stats().MemoryBytes > taker.FreeBytes {
+	if smallest.neededBytes() > taker.FreeBytes {
 		return false, nil
 	}
 	// The caller's context is not used: a release that ended halfway would leave the log to wait for a takeover.
@@ -260,7 +260,7 @@ func (k *keeper) findHeirs(ctx context.Context) *heirs {
 
 // choose returns the heir of a log, or zero if none has room.
 func (h *heirs) choose(owned *ownedLog) objectlog.Owner {
-	bytes := owned.stats().MemoryBytes
+	bytes := owned.neededBytes()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	slices.SortFunc(h.loads, func(a, b *storeapi.Load) int { return a.Logs - b.Logs })

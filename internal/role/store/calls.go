@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -189,6 +190,14 @@ func setRetention(ctx context.Context, log *samplelog.Log, retention time.Durati
 		return wire.Empty{}, wire.Errorf(wire.Invalid, "%v", err)
 	}
 	return wire.Empty{}, log.SetRetention(ctx, retention)
+}
+
+func repairBlock(ctx context.Context, log *samplelog.Log, id string) (storeapi.Repair, error) {
+	lost, err := log.RepairBlock(ctx, id)
+	if errors.Is(err, samplelog.ErrNoBlock) {
+		return storeapi.Repair{}, nil
+	}
+	return storeapi.Repair{Found: true, LostSamples: lost}, err
 }
 
 func appendCatalog(ctx context.Context, log *catalogLog, request storeapi.CatalogAppend) (objectlog.Position, error) {

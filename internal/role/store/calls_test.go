@@ -232,12 +232,12 @@ func TestWritesAndHeadsGoOnWhileReadsHaveEveryTurn(t *testing.T) {
 
 func TestDecodingIsBoundedBeforeItAllocates(t *testing.T) {
 	inWorld(t, 1, nil, func(t *testing.T, w *world) {
-		w.ceiling = 32 << 20
+		w.ceiling = buildBytes + 8<<20
 		w.start("a")
 		a := w.agent("agent")
 		// These take 18 bytes each once decompressed, and 24 more in memory.
 		dense := point("h", now(), 1)
-		dense.Samples = slices.Repeat(dense.Samples, 600_000)
+		dense.Samples = slices.Repeat(dense.Samples, 2_500_000)
 		_, err := a.try(t.Context(), dense)
 		requireCode(t, wire.TooLarge, err)
 		_, err = a.Confirm(t.Context(), 0, storeapi.ConfirmRequest{Positions: make([]objectlog.Position, storeapi.MaxListed+1)})

@@ -20,7 +20,7 @@ type metrics struct {
 	takes         *prometheus.CounterVec
 	replaySeconds prometheus.Histogram
 	declined      prometheus.Counter
-	budget        prometheus.Collector
+	gauges        []prometheus.Collector
 }
 
 func perLog(name, help string, more ...string) *prometheus.Desc {
@@ -59,7 +59,11 @@ func newMetrics(n *Node) *metrics {
 		declined: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "terrace_store_takeovers_declined_total", Help: "Times that a log's owner was silent, and this node could not take it, as for lack of room.",
 		}),
-		budget: node.Gauge("terrace_store_memory_budget_bytes", "Memory that all logs of this node may take.", func() float64 { return float64(n.budget) }),
+		gauges: []prometheus.Collector{
+			node.Gauge("terrace_store_memory_budget_bytes", "Memory that all logs of this node may take.", func() float64 { return float64(n.budget) }),
+			node.Gauge("terrace_store_active_series", "Series of this node's logs with a sample in the last hour.", func() float64 { return float64(n.resources.Series()) }),
+			node.Gauge("terrace_store_series_limit", "Active series past which this node refuses new ones.", func() float64 { return float64(n.resources.MaxSeries()) }),
+		},
 	}
 	// A counter that appears with its first event hides that event from rate.
 	m.takes.WithLabelValues("released")
@@ -82,7 +86,7 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
-	for _, c := range []prometheus.Collector{m.calls, m.callSeconds, m.takes, m.replaySeconds, m.declined, m.budget} {
+	for _, c := range append([]prometheus.Collector{m.calls, m.callSeconds, m.takes, m.replaySeconds, m.declined}, m.gauges...) {
 		c.Collect(out)
 	}
 	k, err := m.node.currentKeeper()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -90,6 +91,7 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	context.AfterFunc(ctx, func() { pipe.CloseWithError(io.ErrUnexpectedEOF) })
 	detach := context.AfterFunc(r.Context(), cancel)
 	w := &response{header: http.Header{}, pipe: pipe, begun: make(chan struct{}), link: func() error { return d.awaitLink(ctx, r.URL.Host) }}
+	trailer := http.Header{}
 	go func() {
 		defer detach()
 		defer cancel()
@@ -103,6 +105,12 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 		defer hold.Close()
 		p.handler.ServeHTTP(w, r.WithContext(memory.With(ctx, hold)))
 		w.WriteHeader(http.StatusOK)
+		for key, values := range w.header {
+			name, isTrailer := strings.CutPrefix(key, http.TrailerPrefix)
+			if isTrailer {
+				trailer[name] = values
+			}
+		}
 		pipe.Close()
 	}()
 	select {
@@ -111,7 +119,7 @@ func (d dialer) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	select {
 	case <-w.begun:
-		return &http.Response{StatusCode: w.status, Header: w.sent, Body: body, ContentLength: -1}, nil
+		return &http.Response{StatusCode: w.status, Header: w.sent, Body: body, Trailer: trailer, ContentLength: -1}, nil
 	default:
 		return nil, errors.New("connection reset")
 	}

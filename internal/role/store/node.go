@@ -26,8 +26,15 @@ import (
 	"github.com/pellucid-freight/terrace/internal/storage/samplelog"
 )
 
-// reopenEvery is how often a node tries to open a store that is out of reach, or is being restored.
-const reopenEvery = time.Second
+const (
+	// reopenEvery is how often a node tries to open a store that is out of reach, or is being restored.
+	reopenEvery = time.Second
+	// buildBytes covers the buffers of building a block, however small. Only a cut frees the logs' memory, so if they
+	// could fill this too, a full node would never take a write again.
+	buildBytes = 128 << 20
+	// LeastCeiling is the memory that a node needs.
+	LeastCeiling = 2 * buildBytes
+)
 
 // Env is what a Node runs on.
 type Env struct {
@@ -96,10 +103,11 @@ func Start(env Env, config Config) (*Node, error) {
 
 func (n *Node) isFolder() bool { return bucket.IsExclusive(n.env.Bucket) }
 
-// shareResources gives the logs half of the ceiling. The rest is for caches, builds, requests and garbage.
+// shareResources gives the logs half of what builds leave of the ceiling. The rest is for caches, requests and garbage.
 func (n *Node) shareResources() {
 	ceiling := cmp.Or(n.env.Account.Usage().Ceiling, math.MaxInt64/2)
-	n.budget = ceiling / 2
+	builds := max(1, min(int64(runtime.GOMAXPROCS(0)/4), ceiling/(16*buildBytes)))
+	n.budget = (ceiling - builds*buildBytes) / 2
 	scratch := filepath.Join(n.env.Dir, "scratch")
 	err := errors.Join(os.RemoveAll(scratch), os.MkdirAll(scratch, 0o750))
 	if err != nil {
@@ -107,7 +115,7 @@ func (n *Node) shareResources() {
 	}
 	n.resources = samplelog.NewResources(samplelog.ResourceConfig{
 		Bytes:   n.budget,
-		Builds:  max(1, runtime.GOMAXPROCS(0)/4),
+		Builds:  int(builds),
 		Account: n.env.Account,
 		Cache:   blocks.NewCache(int(min(ceiling/16, 1<<30)), n.env.Account),
 		Scratch: scratch,
@@ -212,7 +220,10 @@ func (n *Node) openLog(ctx context.Context, store *objectlog.Store, claim object
 	if err != nil {
 		n.env.Logger.Warn("Cannot set the retention", "log", claim.Log, "err", err)
 	}
-	return &ownedLog{objects: samples.Objects(), samples: samples, releasing: await.NewGate(1)}, nil
+	return &ownedLog{
+		objects: samples.Objects(), samples: samples, releasing: await.NewGate(1),
+		neededAtFirst: samples.Stats().NeededBytes, takenAt: time.Now(),
+	}, nil
 }
 
 // applyRetention sets a new log's retention. After that the flag counts only in a folder: in a bucket, one node with a

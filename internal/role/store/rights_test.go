@@ -109,6 +109,7 @@ func TestEachCallIsOpenOnlyToItsRoles(t *testing.T) {
 			storeapi.Share.Name:           {wire.Raw},
 			storeapi.Weigh.Name:           {wire.Raw},
 			storeapi.ClearGap.Name:        {wire.Admin},
+			storeapi.RepairBlock.Name:     {wire.Admin},
 			storeapi.SetRetention.Name:    {wire.Admin},
 		} {
 			for _, role := range append(readers, wire.Agent, wire.Stranger.Role) {

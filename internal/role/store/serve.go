@@ -34,6 +34,7 @@ func (n *Node) serveCalls(s wire.HTTPServer) {
 	serve(n, s, storeapi.Metadata, at(n.sampleLog, describeMetrics))
 	serve(n, s, storeapi.SetRetention, at(n.sampleLog, setRetention))
 	serve(n, s, storeapi.Import, at(n.sampleLog, n.importBatch))
+	serve(n, s, storeapi.RepairBlock, at(n.sampleLog, repairBlock))
 	s.ServeOpen(storeapi.ReadMethod, n.serveRead)
 
 	serve(n, s, storeapi.AppendCatalog, at(n.catalogLog, appendCatalog))

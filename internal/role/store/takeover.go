@@ -102,7 +102,7 @@ func (k *keeper) isWanted(log int) bool {
 // usage is what a node's logs of samples take.
 type usage struct {
 	serving, replaying int
-	// bytes is the memory of those that serve.
+	// bytes is the memory that those which serve need.
 	bytes int64
 }
 
@@ -116,7 +116,7 @@ func (k *keeper) measure() (u usage) {
 			u.replaying++
 		} else if owned := s.tenure.serving(); owned != nil {
 			u.serving++
-			u.bytes += owned.stats().MemoryBytes
+			u.bytes += owned.neededBytes()
 		}
 	}
 	return u

@@ -221,7 +221,7 @@ func TestTheLastNodeTakesOnlyTheLogsThatItHasRoomFor(t *testing.T) {
 			w.agent("agent").write(manySeries(w.hostIn(log), 5000)...)
 		}
 		w.nodes["a"].kill()
-		w.ceiling = 12 << 20
+		w.ceiling = buildBytes + 12<<20
 		last := w.start("b")
 		time.Sleep(time.Second)
 		_, err := w.admin().Heads(t.Context())

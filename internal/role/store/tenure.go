@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
@@ -16,6 +17,21 @@ type ownedLog struct {
 	// releasing is held during a release. That stops the log before the bucket says so, and a tenure that ended in
 	// between would find its own claim, and take the log back.
 	releasing await.Gate
+	// neededAtFirst is the memory that the log needed at takenAt.
+	neededAtFirst int64
+	takenAt       time.Time
+}
+
+// returnWithin is how soon after a takeover a log's writers are expected back.
+const returnWithin = 5 * time.Minute
+
+// neededBytes is how much of the node's budget the log needs. A cut may empty it before its writers are back, and that makes no room.
+func (l *ownedLog) neededBytes() int64 {
+	needed := l.stats().NeededBytes
+	if time.Since(l.takenAt) < returnWithin {
+		return max(needed, l.neededAtFirst)
+	}
+	return needed
 }
 
 func (l *ownedLog) close() {

@@ -20,11 +20,12 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/serve/api"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 // serveUsers registers the Prometheus query API, Remote Read and Remote Write. Each covers all logs, whoever owns them.
 func (n *Node) serveUsers(mux *http.ServeMux, registry prometheus.Registerer) {
-	shown := n.client
+	shown := replica.View(n.client)
 	answerer := query.New(nil, shown, n.config.Query, registry)
 	queries := http.NewServeMux()
 	api.Register(queries, answerer, n.client.Metadata)

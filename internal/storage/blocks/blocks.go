@@ -30,7 +30,7 @@ const (
 )
 
 // ErrDamaged is in each error that a missing or changed object causes. A retry does not mend it.
-var ErrDamaged = errors.New("stored samples are missing or damaged")
+var ErrDamaged = errors.New("stored samples are missing or damaged (see terrace store repair-block)")
 
 // Store is the place of some blocks. It has no state of its own, and is safe for concurrent use.
 // Its calls charge what they hold to memory.HoldOf their context.

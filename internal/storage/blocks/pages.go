@@ -56,17 +56,17 @@ func (r *reader) get(ctx context.Context, key string, offset, length int64, cons
 	defer r.store.Cache.requests.Release(1)
 	body, err := r.store.Bucket.Get(ctx, key, offset, length)
 	if errors.Is(err, bucket.ErrNotFound) {
-		return fmt.Errorf("%w: the bucket has no %s", ErrDamaged, key)
+		return fmt.Errorf("%w: block %s: the bucket has no %s", ErrDamaged, r.meta.ID, key)
 	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: %s is too short", ErrDamaged, key)
+		return fmt.Errorf("%w: block %s: %s is too short", ErrDamaged, r.meta.ID, key)
 	}
 	if err == nil {
 		defer body.Close()
 		err = consume(body)
 	}
 	if err != nil {
-		return fmt.Errorf("read %d bytes at %d of %s: %w", length, offset, key, err)
+		return fmt.Errorf("block %s: read %d bytes at %d of %s: %w", r.meta.ID, length, offset, key, err)
 	}
 	return nil
 }

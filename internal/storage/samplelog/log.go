@@ -243,6 +243,8 @@ type Stats struct {
 	Blocks, RollUps       int
 	// MemoryBytes is the log's part of Resources.Bytes.
 	MemoryBytes int64
+	// NeededBytes is how much of Resources.Bytes the log needs, if new series are not to be refused.
+	NeededBytes int64
 	// Appended, Repeated and Refused count samples.
 	Appended, Repeated, Refused int64
 	// BlockReads counts the times that a write had to wait for blocks to be read.
@@ -270,8 +272,12 @@ func (l *Log) Stats() Stats {
 	defer l.mu.Unlock()
 	stats.RollUps = l.rollUps
 	stats.MemoryBytes = l.reported.all
+	var active int64
 	for _, j := range l.judges {
 		stats.MemoryBytes += j.reported.all
+		active += j.reported.series
 	}
+	// A source has no judge until it writes to this owner.
+	stats.NeededBytes = max(stats.MemoryBytes, bytesPerSeries*max(active, int64(stats.Series))) / newSeriesPercent * 100
 	return stats
 }

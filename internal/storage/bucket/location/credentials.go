@@ -15,16 +15,22 @@ import (
 // rereadInterval is how soon a change of the credentials file takes effect.
 const rereadInterval = time.Minute
 
+// Any other source of credentials is a file.
+const (
+	fromEnvironment = "environment"
+	fromAWS         = "aws"
+)
+
 // credentialsFrom returns the keys from the one source that the user named. It never falls back on another.
 func credentialsFrom(ctx context.Context, source, region string) (aws.CredentialsProvider, error) {
 	switch source {
-	case "environment":
+	case fromEnvironment:
 		id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
 		if id == "" || secret == "" {
 			return nil, errors.New("set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 		}
 		return credentials.NewStaticCredentialsProvider(id, secret, os.Getenv("AWS_SESSION_TOKEN")), nil
-	case "aws":
+	case fromAWS:
 		// The SDK's own search, which ends at the roles of a pod or a machine.
 		found, err := config.LoadDefaultConfig(ctx, config.WithRegion(region))
 		return found.Credentials, err

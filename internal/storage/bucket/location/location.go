@@ -11,6 +11,7 @@ import (
 	"io"
 	"io/fs"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -27,6 +28,28 @@ type Bucket interface {
 // IsFolder reports whether a location is a folder.
 func IsFolder(location string) bool {
 	return !strings.Contains(location, "://") && !strings.HasPrefix(location, "s3:")
+}
+
+// Resolve checks the form of a location, and takes a relative folder or credentials file as within dir.
+func Resolve(location, dir string) (string, error) {
+	if filepath.IsAbs(location) {
+		return location, nil
+	}
+	if IsFolder(location) {
+		return filepath.Join(dir, location), nil
+	}
+	address, err := parseS3(location)
+	if err != nil {
+		return "", fmt.Errorf("the bucket's URL %w", err)
+	}
+	if address.credentials == fromEnvironment || address.credentials == fromAWS || filepath.IsAbs(address.credentials) {
+		return location, nil
+	}
+	u, _ := url.Parse(location) // parseS3 has checked it.
+	query := u.Query()
+	query.Set("credentials", filepath.Join(dir, address.credentials))
+	u.RawQuery = query.Encode()
+	return u.String(), nil
 }
 
 // Open returns the bucket at a location. A folder is made if it is absent, and is locked.
