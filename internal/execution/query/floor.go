@@ -172,7 +172,7 @@ func (r *request) belowFloor(t int64) unserved {
 	next := t
 	for range 2 {
 		if next = r.boundaryAfter(next); next >= r.floor {
-			return unserved{reason: why, soon: next <= r.asked.last() && r.mayAwait(next)}
+			return unserved{reason: why, soon: next <= r.asked.last() && (r.mayAwait(next) || r.isTorn(next) && r.awaitsRound())}
 		}
 	}
 	return unserved{reason: why}

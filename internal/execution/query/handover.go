@@ -42,18 +42,36 @@ func (r *request) tryGenerations(ctx context.Context) error {
 	if !r.needsOnlyCoarse(first) {
 		first, second = second, first
 	}
-	err := r.tryGeneration(ctx, first)
-	why, ok := errors.AsType[unserved](err)
-	if !ok {
-		return err
+	// Raw fills in steps only if neither generation has them all, and neither is about to.
+	var why, soon unserved
+	var partly *plan.Plan
+	for _, p := range []*plan.Plan{first, second} {
+		r.restart()
+		r.panesOnly = true
+		err := r.tryGeneration(ctx, p)
+		r.panesOnly = false
+		if !errors.As(err, &why) {
+			return err
+		}
+		if why.soon {
+			soon = why
+		}
+		if why.partly && partly == nil {
+			partly = p
+		}
 	}
-	r.restart()
-	err = r.tryGeneration(ctx, second)
-	if _, ok := errors.AsType[unserved](err); ok && why.soon {
+	switch {
+	case soon.soon:
+		return soon
+	case partly == nil || r.Origin == FromSummary:
 		return why
 	}
-	return err
+	r.restart()
+	return r.tryGeneration(ctx, partly)
 }
+
+// mayMix reports whether raw may give the steps that panes do not.
+func (r *request) mayMix() bool { return r.Origin != FromSummary && !r.panesOnly }
 
 // needsOnlyCoarse reports whether the request reads no panes of p but coarse ones and the newest.
 func (r *request) needsOnlyCoarse(p *plan.Plan) bool {

@@ -49,8 +49,10 @@ func (r *request) inSlices(ctx context.Context, fromRaw []bool, reason string, w
 	if reason == "" {
 		return r.fillFromRaw(ctx, parts, fromRaw)
 	}
-	if closeGaps(fromRaw); r.Origin == FromSummary || !slices.Contains(fromRaw, false) {
-		return unserved{reason: reason}
+	closeGaps(fromRaw)
+	partly := slices.Contains(fromRaw, false)
+	if !partly || !r.mayMix() {
+		return unserved{reason: reason, partly: partly}
 	}
 	r.usedRaw(reason)
 	isRaw := func(t int64) bool { return fromRaw[(t-r.asked.start)/r.asked.step] }

@@ -27,6 +27,9 @@ type confirmation struct {
 	// held is what the ledger had when the last round ended, or nil. It is dropped if a pane before from lands.
 	held *holding
 	from int64
+	// wasWhole is set once a round has ended with the whole history held. Only then is the summary reported as ready,
+	// and the generation before it let go.
+	wasWhole bool
 }
 
 func (c *confirmation) wanted() bool {
@@ -40,6 +43,10 @@ func (c *collector) confirm() {
 		held, _ := c.holdingOf(l)
 		held.panes = l.panes
 		l.confirmation.held, l.confirmation.from = &held, c.through-keepReplaced.Milliseconds()
+		if held.whole && !l.confirmation.wasWhole {
+			l.confirmation.wasWhole = true
+			c.follower.Nudge()
+		}
 	}
 }
 
@@ -49,6 +56,18 @@ func (l *lane) confirmSoon(f *flight) {
 	if newest := f.ledger.summary.Grid.Floor(f.span.To); l.age == live && newest > l.confirmedThrough && f.ledger.confirmation.wanted() {
 		l.confirmedThrough = newest
 		time.AfterFunc(confirmAfter, l.roundSoon)
+	}
+}
+
+// confirmIfWhole has a round follow the landing that first completes a summary. The caller holds the lock.
+func (c *collector) confirmIfWhole(l *ledger) {
+	if l.confirmation.wasWhole {
+		return
+	}
+	held, _ := c.holdingOf(l)
+	if held.whole {
+		landed := c.clock.now().UnixMilli()
+		time.AfterFunc(confirmAfter, func() { c.demandRound(landed) })
 	}
 }
 
