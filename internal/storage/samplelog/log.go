@@ -44,7 +44,7 @@ type Config struct {
 	MinShards func(region string) int
 	// RollUpEvery defaults to a minute, and CutEvery to half an hour.
 	RollUpEvery, CutEvery time.Duration
-	// CutBytes is the size of the tail at which it is cut sooner: 2 GiB.
+	// CutBytes is the size of the tail at which it is cut sooner: 1 GiB. That bounds what a takeover must load.
 	CutBytes int64
 	Options  objectlog.Options
 	Logger   *slog.Logger
@@ -59,7 +59,7 @@ func (c Config) withDefaults() Config {
 	}
 	c.RollUpEvery = cmp.Or(c.RollUpEvery, time.Minute)
 	c.CutEvery = cmp.Or(c.CutEvery, 30*time.Minute)
-	c.CutBytes = cmp.Or(c.CutBytes, 2<<30)
+	c.CutBytes = cmp.Or(c.CutBytes, 1<<30)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	c.Options.Logger = cmp.Or(c.Options.Logger, c.Logger)
 	return c
