@@ -1,0 +1,29 @@
+# What a full raw node refuses
+
+## The problem
+
+A cut frees samples. It frees neither active series nor sources. A node must stay under its ceiling in a flood of either, and known hosts must go on.
+
+## What was tried
+
+| Rule | What happened |
+|---|---|
+| One threshold for all memory, and 503 above it | A flood of series made the log cut without pause, and then it refused known hosts. |
+| A share of 45% for series and sources together, and 503 above it | A write is stored whole for each source. So one new pod stopped all of its host's series, and senders repeat a 503 for ever. A flood of sources used up the share until retention removed them. |
+| Limits on active series and on the bytes of sources, with a 400 for each new one | A source is admitted at 1 KiB, and its headers grow to about ten times that. 300 of them filled a node of 2 MiB, and no cut made room. Metadata could do the same. |
+| **The same, with 12 KiB reserved for a source while it is written, and a share for metadata** | Known hosts wrote through four kinds of flood. |
+
+## Only active series count for the node
+
+Loading a day of history brings many times the live series. A 400 would lose them, where a cut makes room in seconds. So a series counts only while it has a sample in the last hour.
+Others are memory like any other: they bring a cut forward, and at worst get a 503.
+
+The limit was first one series for each 400 bytes, or 86 million in 32 GiB. But pods turn over: 100 hosts have 150,000 live series and 182,000 in half an hour, so the fleet has about 85 million in an hour.
+It is now one for each 300 bytes, or 114 million.
+
+After a takeover, series that only blocks have look new. So before it refuses one, a judge lists its source's series of the last hour from blocks, once.
+The hour is counted by the earlier of the owner's clock and the writer's.
+
+## What remains
+
+A flood of sources keeps new hosts out until retention removes them, or the ceiling is raised. Nothing removes a source sooner, since its samples would then be in no roster.
