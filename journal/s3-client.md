@@ -32,6 +32,7 @@ They were read against S3's API reference, as the SDK's service/s3 v1.114.4 carr
 | A success means the whole object is stored, and comes with its ETag. | A success without one is an error. |
 
 The last was missed at first: the SDK takes any 200 for a stored object, so a proxy's maintenance page acknowledged a write.
+The first fix asked for an ETag at the end of a multipart upload too. MinIO passed, but Ceph 16 sends none there, so no object over 32 MiB could be stored. That reply must name its key instead.
 The check at a first start had a like hole. If all its racing writes failed, the one that followed won alone, and a server that ignores the condition passed. Now one write must be refused.
 
 ## Servers

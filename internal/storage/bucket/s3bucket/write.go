@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"io"
 	"time"
 
@@ -110,10 +111,10 @@ func (u upload) send(ctx context.Context, body io.ReaderAt, size int64) error {
 		UploadId:        u.id,
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
 	})
-	if err != nil {
-		return err
+	if err == nil && stored.Key == nil { // Ceph 16 leaves the ETag of this reply empty.
+		return errors.New("the reply names no key, so it is not from an S3 server")
 	}
-	return checkETag(stored.ETag)
+	return err
 }
 
 func (u upload) sendPart(ctx context.Context, number int32, body *io.SectionReader) (types.CompletedPart, error) {
