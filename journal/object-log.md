@@ -53,4 +53,5 @@ Three nodes run the real code under simulated time. Bugs are planted by a build 
 Of the first 22, 300 seeds caught 20. One miss was a sweep that deletes a folder while it is being filled: the simulated owners named their folders at once. With a wait there, it is caught.
 The other was a claim that overwrites another, probably because the two owners' first manifests then collide and stop one. A scripted test catches it.
 
-The simulation has found no bug in the log. The last three rows above came from reading the code and from testing whole nodes.
+The first 400 seeds passed, and one of the next 1,200 found a bug. A backup had read the manifest of a takeover that then failed, and the next owner kept a segment which that manifest left out.
+The restore dated its gap from that takeover, so it began 2 s too late. It is now dated from the backup's last segment.

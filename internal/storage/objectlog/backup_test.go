@@ -92,6 +92,38 @@ func TestARestoreFencesARunningOwnerAndLeavesAGapInEachLog(t *testing.T) {
 	})
 }
 
+func TestARestoresGapCoversWhatAFailedTakeoverLeftOut(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		first := w.fill()
+		time.Sleep(time.Minute)
+		first.path.SetPlan(when(buckettest.Create, "segment/", buckettest.Fault{Late: time.Hour}))
+		_, err := first.Append([]byte("late"), nil)
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		first.Close()
+
+		// The second owner lists before the segment lands, and the third after. The backup falls between their manifests.
+		secondMayWrite := make(chan struct{})
+		go func() {
+			path := buckettest.NewFaulty(w, before(buckettest.Create, "manifest/", func() { <-secondMayWrite }))
+			_, err := takeLog(t.Context(), path, 0, objectlog.Options{})
+			assert.ErrorIs(t, err, objectlog.ErrDeposed)
+		}()
+		first.path.Wait()
+		var backup *buckettest.Memory
+		third := mustTake(t, buckettest.NewFaulty(w, before(buckettest.Create, "manifest/", func() {
+			close(secondMayWrite)
+			time.Sleep(time.Second)
+			backup = w.backUp()
+		})))
+		require.Equal(t, []string{"a", "b", "late"}, third.texts())
+
+		o := restored(t, backup, replace)
+		require.Equal(t, []string{"a", "b"}, o.texts())
+		assert.LessOrEqual(t, o.onlyGap(t, objectlog.Restored).From, third.all()[2].ID.Time-objectlog.GapBefore.Milliseconds())
+	})
+}
+
 func TestALateDeletionCannotReachARestoredStore(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		former := w.fill()

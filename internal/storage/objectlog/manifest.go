@@ -73,6 +73,19 @@ func (m *manifest) nextEpoch(epoch uint64, gap *storedGap) *manifest {
 	return &next
 }
 
+// lastSegmentTime returns the time of the last record up to the head that is not the start of an epoch. A manifest that
+// never passed the fence may have left out segments which were written after that, and which a later owner kept.
+func (m *manifest) lastSegmentTime() int64 {
+	seq, written := m.Head.Seq, m.Head.Time
+	for _, start := range slices.Backward(m.Epochs) {
+		if start.ID.Seq == seq {
+			seq--
+			written = start.PreviousTime
+		}
+	}
+	return written
+}
+
 // epochIndex returns the index of the epoch that a Seq falls in, or -1 if it is before them all.
 func (m *manifest) epochIndex(seq uint64) int {
 	index, found := slices.BinarySearchFunc(m.Epochs, seq, func(e epochStart, seq uint64) int { return cmp.Compare(e.ID.Seq, seq) })
