@@ -15,7 +15,7 @@ import (
 func (b *bench) logs(ctx context.Context) error {
 	var stores []*system
 	for _, command := range []string{"store", "raw"} {
-		s, err := b.serve(ctx, nil, command, "", b.Terrace, "--listen", command, "--data", ".")
+		s, err := b.serve(ctx, nil, "terrace_"+command, "", b.Terrace, "--listen", command, "--data", ".")
 		if err != nil {
 			return err
 		}

@@ -11,8 +11,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"syscall"
@@ -26,8 +24,6 @@ import (
 	"github.com/pellucid-freight/terrace/internal/fleet"
 	"github.com/pellucid-freight/terrace/internal/protocol/storeapi"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket/buckettest"
-	"github.com/pellucid-freight/terrace/test/fleet/rig"
-	"github.com/pellucid-freight/terrace/test/peers"
 )
 
 var (
@@ -51,19 +47,40 @@ const (
 func BenchmarkFleet(b *testing.B) {
 	b.Run("bucket", measureBucket)
 	b.Run("folder", measureFolder)
-	b.Run("raw", func(b *testing.B) {
-		measurePeer(b, rig.DirectWrite, binary, "raw", "--data", b.TempDir(), "--listen")
+	for _, name := range peerNames {
+		b.Run(name, func(b *testing.B) { measurePeer(b, startPeer(b, name)) })
+	}
+}
+
+// BenchmarkDay times the loading of a day of thin hosts into each store. Run it with -benchtime 1x.
+func BenchmarkDay(b *testing.B) {
+	b.Run("folder", func(b *testing.B) {
+		s := newSite(b, 1, *fleetHosts)
+		loadDay(b, job{Site: s.access()}, s.pids()...)
 	})
-	b.Run("prometheus", func(b *testing.B) {
-		program, err := peers.Binary(peers.Prometheus)
-		require.NoError(b, err)
-		measurePeer(b, "", program, "--config.file", "/dev/null", "--web.enable-remote-write-receiver", "--storage.tsdb.path", b.TempDir(), "--web.listen-address")
-	})
-	b.Run("victoria", func(b *testing.B) {
-		program, err := peers.Binary(peers.VictoriaMetrics)
-		require.NoError(b, err)
-		measurePeer(b, "", program, "-storageDataPath", b.TempDir(), "-httpListenAddr")
-	})
+	for _, name := range peerNames {
+		b.Run(name, func(b *testing.B) {
+			p := startPeer(b, name)
+			loadDay(b, job{URL: p.writeURL}, p.PID())
+		})
+	}
+}
+
+func loadDay(b *testing.B, j job, pids ...int) {
+	model := fleet.DefaultModel()
+	model.Seed, model.Series, model.Even = *fleetSeed, 80, true
+	j.Hosts = fleet.WriterConfig{Model: model, To: *fleetHosts, Protocol: fleet.V1, Start: time.Now().Add(-24*time.Hour - 30*time.Minute)}
+	config, err := j.writerConfig()
+	require.NoError(b, err)
+	writer, err := fleet.NewWriter(config)
+	require.NoError(b, err)
+	b.ResetTimer()
+	require.NoError(b, writer.Load(b.Context(), time.Now()))
+	b.StopTimer()
+	seconds, bytes := usage(b, pids)
+	b.ReportMetric(float64(writer.Stats().Samples), "samples")
+	b.ReportMetric(seconds, "core-s")
+	b.ReportMetric(float64(bytes>>20), "MiB")
 }
 
 func measureBucket(b *testing.B) {
@@ -105,23 +122,13 @@ func measureFolder(b *testing.B) {
 	f.verify(s.admin)
 }
 
-// measurePeer writes, with no TLS and few connections, to a program whose last argument is the flag for its address.
-func measurePeer(b *testing.B, writeQuery, program string, args ...string) {
-	address, output := freeAddress(b), filepath.Join(b.TempDir(), "log")
-	start := func() *rig.Child {
-		child, err := rig.Spawn(exec.Command(program, append(args, address)...), output)
-		require.NoError(b, err)
-		b.Cleanup(func() { require.NoError(b, child.Stop(syscall.SIGKILL)) })
-		awaitReady(b, child, address)
-		return child
-	}
-	child := start()
-	f := startFleet(b, job{URL: "http://" + address + "/api/v1/write" + writeQuery})
-	steady := f.measure(child.PID())
-	require.NoError(b, child.Stop(syscall.SIGKILL))
+func measurePeer(b *testing.B, p *peer) {
+	f := startFleet(b, job{URL: p.writeURL})
+	steady := f.measure(p.PID())
+	p.kill()
 	f.stop()
 	began := time.Now()
-	start()
+	p.start()
 	f.report(time.Since(began).Seconds(), "s-to-start")
 	f.reportAcks(steady)
 }
@@ -170,13 +177,13 @@ func (f *liveFleet) report(value float64, unit string) {
 }
 
 // usage returns the processor time that some processes have used, and their private memory.
-func (f *liveFleet) usage(pids []int) (seconds float64, bytes uint64) {
+func usage(b *testing.B, pids []int) (seconds float64, bytes uint64) {
 	for _, pid := range pids {
 		p, err := procfs.NewProc(pid)
-		require.NoError(f.b, err)
+		require.NoError(b, err)
 		stat, statErr := p.Stat()
 		status, statusErr := p.NewStatus()
-		require.NoError(f.b, errors.Join(statErr, statusErr))
+		require.NoError(b, errors.Join(statErr, statusErr))
 		seconds += stat.CPUTime()
 		bytes += status.RssAnon
 	}
@@ -189,12 +196,12 @@ type span struct{ from, to time.Time }
 // measure reports what some processes use. It also logs each minute, which shows when they built or merged blocks.
 func (f *liveFleet) measure(pids ...int) span {
 	began := time.Now()
-	atStart, peak := f.usage(pids)
+	atStart, peak := usage(f.b, pids)
 	atMinute, used := atStart, atStart
 	for second := 1; time.Since(began) < *fleetTime; second++ {
 		time.Sleep(time.Until(began.Add(time.Duration(second) * time.Second)))
 		var bytes uint64
-		used, bytes = f.usage(pids)
+		used, bytes = usage(f.b, pids)
 		peak = max(peak, bytes)
 		if second%60 == 0 {
 			log.Printf("%s: minute %d took %.1f core-seconds, and ended with %d MiB", f.b.Name(), second/60, used-atMinute, bytes>>20)
