@@ -17,6 +17,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/protocol/wire"
 	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 func (w *world) get(url string) string {
@@ -92,6 +93,21 @@ func TestAnswersThatReachAGapWarnUntilItIsCleared(t *testing.T) {
 		}
 		for _, path := range paths {
 			assert.NotContains(t, w.get("http://a/api/v1/"+path), warning, path)
+		}
+	})
+}
+
+func TestUsersSeeOneReplica(t *testing.T) {
+	inWorld(t, 2, twoNodes, func(t *testing.T, w *world) {
+		scheme := replica.Scheme{Replica: []string{"__replica__"}, Source: []string{"host"}}
+		for _, name := range []string{"left", "right"} {
+			stored := scheme.Stored(labels.FromStrings("__name__", "m", "host", "h", "__replica__", name))
+			require.Empty(t, w.agent(name).write(series.Series{Labels: stored, Samples: []series.Sample{{T: now(), F: 21}}}).Refusals)
+		}
+		for _, address := range w.addresses {
+			assert.Contains(t, w.get(address+`/api/v1/query?query=sum({host="h"})`), `"21"]`)
+			assert.Contains(t, w.get(address+`/api/v1/query?query=sum(m{__replica__!=""})`), `"42"]`)
+			assert.NotContains(t, w.get(address+"/api/v1/labels"), "__terrace")
 		}
 	})
 }
