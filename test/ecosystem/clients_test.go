@@ -41,7 +41,7 @@ func TestGoClient(t *testing.T) {
 	value, warnings, _, err := v1.NewAPI(client).Query(ctx, totalRate, at.Add(7*time.Second), v1.WithTimeout(time.Minute))
 	require.NoError(t, err)
 	require.Empty(t, warnings)
-	require.Equal(t, model.TimeFromUnix(at.Unix()), value.(model.Vector)[0].Timestamp)
+	require.Equal(t, model.TimeFromUnix(at.Unix()+7), value.(model.Vector)[0].Timestamp)
 	require.InDelta(t, 2, float64(value.(model.Vector)[0].Value), 1e-9)
 	value, _, _, err = v1.NewAPI(client).QueryRange(ctx, totalRate, v1.Range{Start: at.Add(-10 * time.Minute), End: at, Step: time.Minute})
 	require.NoError(t, err)
@@ -81,10 +81,11 @@ func TestVMAlert(t *testing.T) {
 	}))
 	t.Cleanup(alertmanager.Close)
 	start(t, binary, "-httpListenAddr", address, "-datasource.url", c.Query[0], "-notifier.url", alertmanager.URL, "-external.url=http://"+address,
+		"-group.maxStartDelay=1ms",
 		"-remoteWrite.url", strings.TrimSuffix(c.Agents[0].Write, "/api/v1/write"), "-remoteWrite.flushInterval=200ms", "-rule", cluster.File(t, "rules.yml", `
 groups:
   - name: planned
-    interval: 1s
+    interval: 15s
     params: {source: [summary]}
     rules:
       - {record: "c:sum", expr: sum(c)}
