@@ -49,6 +49,12 @@ Rounds begin at multiples of the period, so that an aggregator can serve several
 With 16 rules a second, an agent of the 100 took 0.55% of a core, where it took 0.08%. With full shards of 125 agents a rule should take at least 250 ms, so a group of over 60 rules
 at 15 s needs vmalert's `concurrency`. Nothing was run at that size. Both costs come from asking every agent what has changed, and go once a round can ask the store.
 
+## An older bug that frequent rounds made common
+
+A repair that lands in the middle of a round cannot be joined with panes of other times until the next round. An instant query waited for that only if its very newest pane was such a one.
+If that pane was not yet sealed, the query went to raw. Shifting the start of `TestALateHostLeavesOffsetsOnSummaries` in steps of 7 ms made it fail 14 times of 50 on 8b12857.
+With a ruler beside the late host, 8 runs of 8 failed. The query now waits if a round could confirm any time within `max_lag`, and none of those runs fails.
+
 ## `source=summary`
 
 That parameter used to exempt a ruler, which then got an earlier pane under that pane's timestamp. Once [results carried the time asked for](rounding-only-for-drawing.md#the-timestamp-of-an-instant),
