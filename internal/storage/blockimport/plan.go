@@ -180,6 +180,9 @@ func (p *Plan) Close() {
 
 func (p *Plan) prepare(ctx context.Context, paths []string) error {
 	for _, path := range paths {
+		if strings.Contains(path, "://") {
+			return errors.New("the input must be in local folders; copy the bucket to one, or mount it")
+		}
 		path, err := filepath.Abs(path)
 		if err != nil {
 			return err

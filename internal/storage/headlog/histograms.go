@@ -24,8 +24,9 @@ type Key struct{ series, t int64 }
 func MendHistograms(rec []byte, visit func(Key)) (mended, torn bool) {
 	d := encoding.Decbuf{B: rec}
 	kind := record.Type(d.Byte())
-	integers := kind == record.HistogramSamples || kind == record.CustomBucketsHistogramSamples
-	if !integers && kind != record.FloatHistogramSamples && kind != record.CustomBucketsFloatHistogramSamples || d.Len() == 0 {
+	withStartTimes := kind == record.HistogramSamplesV2 || kind == record.FloatHistogramSamplesV2
+	integers := kind == record.HistogramSamples || kind == record.CustomBucketsHistogramSamples || kind == record.HistogramSamplesV2
+	if !integers && !withStartTimes && kind != record.FloatHistogramSamples && kind != record.CustomBucketsFloatHistogramSamples || d.Len() == 0 {
 		return false, false
 	}
 	spanned := func() (buckets uint64) {
@@ -50,9 +51,13 @@ func MendHistograms(rec []byte, visit func(Key)) (mended, torn bool) {
 			return n
 		}
 	}
-	first := Key{d.Be64int64(), d.Be64int64()}
+	readKeys := plainKeys
+	if withStartTimes {
+		readKeys = keysWithStartTimes
+	}
+	nextKey := readKeys(&d)
 	for d.Len() > 0 && d.Err() == nil {
-		key := Key{first.series + d.Varint64(), first.t + d.Varint64()}
+		key := nextKey()
 		hint := len(rec) - d.Len()
 		d.Byte()
 		schema := d.Varint64()
@@ -76,6 +81,32 @@ func MendHistograms(rec []byte, visit func(Key)) (mended, torn bool) {
 		}
 	}
 	return mended, torn || d.Err() != nil
+}
+
+// plainKeys reads the head of a record, and returns a function that reads what precedes each histogram.
+func plainKeys(d *encoding.Decbuf) func() Key {
+	first := Key{d.Be64int64(), d.Be64int64()}
+	return func() Key { return Key{first.series + d.Varint64(), first.t + d.Varint64()} }
+}
+
+// keysWithStartTimes is plainKeys for the second version of those records.
+func keysWithStartTimes(d *encoding.Decbuf) func() Key {
+	const lastImplicitStart = 1
+	first := Key{d.Varint64(), d.Varint64()}
+	d.Varint64()
+	key, begun := first, false
+	return func() Key {
+		if !begun {
+			begun = true
+			return first
+		}
+		key = Key{key.series + d.Varint64(), first.t + d.Varint64()}
+		marker := d.Byte()
+		if marker > lastImplicitStart {
+			d.Varint64()
+		}
+		return key
+	}
 }
 
 // FindHistograms calls use for the records of the in-order log in dir that have some histograms, and reports whether it found them all.

@@ -1,4 +1,4 @@
-// Package headlog reads and mends the two logs of a closed TSDB, for the embedded store and for Cortex.
+// Package headlog reads and mends the two logs of a closed TSDB, for imports, for the embedded store and for Cortex.
 package headlog
 
 import (

@@ -88,6 +88,11 @@ func (u Upgrade) Run(ctx context.Context) (Report, error) {
 	if err != nil {
 		return report, err
 	}
+	// A clock that is behind would otherwise cost the newest samples.
+	if len(report.Result.Invalid) > 0 {
+		return report, fmt.Errorf("the new store would lack samples:\n%sCheck the clock. To go on without them, rename %s to %s",
+			report.Result, u.To+partialSuffix, u.To)
+	}
 	return report, u.publish()
 }
 

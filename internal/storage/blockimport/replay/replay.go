@@ -19,6 +19,7 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/guard"
+	"github.com/pellucid-freight/terrace/internal/platform/varint"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/headlog"
 )
@@ -55,13 +56,7 @@ func (h Head) ToBlocks(ctx context.Context, scratch string) (Result, error) {
 		return Result{}, err
 	}
 	defer spill.close()
-	r := &replayer{
-		head:    h,
-		spill:   spill,
-		decoder: record.NewDecoder(nil, slog.New(slog.DiscardHandler)),
-		byRef:   map[chunks.HeadSeriesRef]*headSeries{},
-		byHash:  map[uint64][]*headSeries{},
-	}
+	r := newReplayer(h, spill)
 	err = r.readLog(ctx, h.InOrder, r.addInOrder)
 	if err != nil {
 		return Result{}, err
@@ -105,6 +100,16 @@ type replayer struct {
 	byHash  map[uint64][]*headSeries
 	floats  []record.RefSample
 	result  Result
+}
+
+func newReplayer(head Head, spill *spill) *replayer {
+	return &replayer{
+		head:    head,
+		spill:   spill,
+		decoder: record.NewDecoder(nil, slog.New(slog.DiscardHandler)),
+		byRef:   map[chunks.HeadSeriesRef]*headSeries{},
+		byHash:  map[uint64][]*headSeries{},
+	}
 }
 
 // adder takes a sample of one of the two logs.
@@ -162,11 +167,7 @@ func (r *replayer) readSegment(ctx context.Context, segment string, add adder) (
 func (r *replayer) apply(rec []byte, add adder) error {
 	switch r.decoder.Type(rec) {
 	case record.Series:
-		named, err := r.decoder.Series(rec, nil)
-		for _, one := range named {
-			r.byRef[one.Ref] = r.seriesOf(one.Labels)
-		}
-		return err
+		return r.nameSeries(rec)
 	case record.Samples, record.SamplesV2:
 		var err error
 		r.floats, err = r.decoder.Samples(rec, r.floats[:0])
@@ -195,6 +196,25 @@ func (r *replayer) apply(rec []byte, add adder) error {
 	default:
 		return nil
 	}
+}
+
+func (r *replayer) nameSeries(rec []byte) error {
+	// The TSDB's decoder allocates for as many labels as a record says, whether or not they are there.
+	in := varint.Reader{Rest: rec[1:]}
+	for len(in.Rest) > 0 {
+		in.Take(8)
+		for range 2 * in.Count() {
+			in.Bytes()
+		}
+	}
+	if in.Bad {
+		return errors.New("a record of series is malformed")
+	}
+	named, err := r.decoder.Series(rec, nil)
+	for _, one := range named {
+		r.byRef[one.Ref] = r.seriesOf(one.Labels)
+	}
+	return err
 }
 
 // seriesOf finds or adds a series. One that was ended is not found again.

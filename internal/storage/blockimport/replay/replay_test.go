@@ -1,8 +1,11 @@
 package replay
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
+	"os"
+	"runtime"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -16,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
+	"github.com/pellucid-freight/terrace/internal/platform/durable"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 	"github.com/pellucid-freight/terrace/internal/storage/bucket"
 )
@@ -101,17 +105,48 @@ func TestALongLogIsHeldInParts(t *testing.T) {
 	assert.Len(t, result.Blocks, 5)
 }
 
-// A record with a good checksum may still be nonsense.
-func FuzzARecordHarmsNoOtherSeries(f *testing.F) {
-	histograms, _ := new(record.Encoder).HistogramSamples([]record.RefHistogramSample{{Ref: 1, H: tsdbutil.GenerateTestHistogram(1)}}, nil)
-	for _, rec := range [][]byte{name(2, "b"), sample(1, 1), deletion(allTime), histograms} {
-		f.Add(rec)
-		f.Add(rec[:len(rec)-1])
+func histograms(withStartTimes bool) []byte {
+	h := tsdbutil.GenerateTestHistogram(1)
+	rec, _ := (&record.Encoder{EnableSTStorage: withStartTimes}).HistogramSamples([]record.RefHistogramSample{
+		{Ref: 1, ST: 1, T: 11, H: h}, {Ref: 1, ST: 1, T: 12, H: h}, {Ref: 1, ST: 2, T: 13, H: h}, {Ref: 1, T: 14, H: h},
+	}, nil)
+	return rec
+}
+
+func TestBothVersionsOfRecordsAreRead(t *testing.T) {
+	for _, withStartTimes := range []bool{false, true} {
+		got, result, err := replay(t, name(1, "a"), histograms(withStartTimes))
+		require.NoError(t, err)
+		assert.Equal(t, map[string][]int64{"a": {11, 12, 13, 14}}, got)
+		assert.Empty(t, result.Damaged)
 	}
+}
+
+// A record with a good checksum may still be nonsense.
+func FuzzAnyRecordIsReadInLittleMemory(f *testing.F) {
+	manyLabels := binary.AppendUvarint(name(2, "b")[:9], 1<<24)
+	for _, rec := range [][]byte{name(2, "b"), manyLabels, sample(1, 1), deletion(allTime), histograms(false), histograms(true)} {
+		f.Add(rec)
+	}
+	dir := f.TempDir()
 	f.Fuzz(func(t *testing.T, rec []byte) {
-		got, _, err := replay(t, name(1, "a"), rec, name(9, "the last of the series"), sample(9, 7))
-		if err == nil {
-			require.Equal(t, []int64{7}, got["the last of the series"])
-		}
+		const wholeRecord = 1
+		header := binary.BigEndian.AppendUint16([]byte{wholeRecord}, uint16(len(rec)))
+		header = binary.BigEndian.AppendUint32(header, durable.Checksum(rec))
+		require.NoError(t, os.WriteFile(dir+"/segment", append(header, rec...), 0o600))
+		defer os.Remove(dir + "/segment")
+		spill, err := newSpill(dir)
+		require.NoError(t, err)
+		defer spill.close()
+		r := newReplayer(Head{Dir: dir}, spill)
+		require.NoError(t, r.nameSeries(name(1, "a")))
+
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		require.NoError(t, r.readLog(t.Context(), []string{dir + "/segment"}, r.addInOrder))
+		_, err = spill.load(spill.files[0])
+		require.NoError(t, err)
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(16<<20))
 	})
 }
