@@ -204,7 +204,7 @@ func TestAnyPagesAndBatchesGiveTheSameStore(t *testing.T) {
 	}
 	want, _, counted := importAll(t, Options{}, dir)
 	require.Equal(t, Counts{Added: 2 * 12 * 4}, counted.Counts)
-	for _, sizes := range [][2]int{{1, 1 << 20}, {2000, 300}, {1 << 20, 1}} {
+	for _, sizes := range [][2]int{{1, 1 << 20}, {2000, 300}, {4000, 1 << 20}, {1 << 20, 1}} {
 		lower(t, &listingBytes, sizes[0])
 		lower(t, &batchBytes, sizes[1])
 		got, _, result := importAll(t, Options{}, dir)
