@@ -46,7 +46,4 @@ func (s listSeries) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 	return series.NewIterator(s.samples())
 }
 
-// millis keeps go vet from taking an iterator's Seek for a faulty io.Seeker.
-type millis = int64
-
 var seriesLimit = series.NamesSeriesLimit
