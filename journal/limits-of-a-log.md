@@ -24,6 +24,17 @@ It is now one for each 300 bytes, or 114 million.
 After a takeover, series that only blocks have look new. So before it refuses one, a judge lists its source's series of the last hour from blocks, once.
 The hour is counted by the earlier of the owner's clock and the writer's.
 
+## Whatever is admitted must fit through a cut
+
+A cut or a roll-up that can never fit keeps the node full for good. A review found four ways in which a small tail needed far more.
+
+| Input | Cause | Now |
+|---|---|---|
+| One dense series | It was decoded whole, at 64 bytes a sample. | Cuts and merges read it in batches. |
+| Long labels in many windows | A cut built all its blocks at once, each with a copy of the labels. | It builds one at a time, and the tail counts that one copy. |
+| A long label that many series share | Definitions were whole labels under Snappy, and were expanded to be written or read. | They spell each distinct label out once. |
+| Scattered samples | Headers outgrew their 12 KiB, and no cut frees them. | Past 35% of the memory, they are made coarser. |
+
 ## What remains
 
 A flood of sources keeps new hosts out until retention removes them, or the ceiling is raised. Nothing removes a source sooner, since its samples would then be in no roster.

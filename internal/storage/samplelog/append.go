@@ -228,8 +228,8 @@ func (p *Pending) queue(writer header.Writer, t *trial) (bool, error) {
 	}
 	rec := &record{writer: writer, updates: []update{t.update()}}
 	u := &rec.updates[0]
-	hasNewSeries := len(j.series) > t.knownBefore
-	err := l.resources.admit(rec.bytes(), hasNewSeries)
+	hasNewSeries := len(j.series) > len(t.knownBefore)
+	err := l.resources.admit(rec.bytes()+j.usage().all-t.bytesBefore, hasNewSeries)
 	if err != nil && hasNewSeries {
 		t.needActive()
 	}

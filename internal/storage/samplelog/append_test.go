@@ -256,3 +256,22 @@ func TestEveryReadShowsEachRecordWholeWhileAllStepsRace(t *testing.T) {
 	require.Equal(t, writes, check())
 	require.EqualValues(t, 2*writes, log.Stats().Appended)
 }
+
+func TestLongSeriesThatInterleaveKeepTheirValuesInEveryForm(t *testing.T) {
+	inWorld(t, manual, func(w *world) {
+		u, model := newUntidy(1), naive{}
+		for range 5 {
+			write := []series.Series{floats(`dense`, 0), floats(`sparse`, 0)}
+			for i := range 3 * batchCells {
+				s := &write[0]
+				if i%batchCells == 0 {
+					s = &write[1]
+				}
+				s.Samples = append(s.Samples, series.Sample{T: now() - u.Int64N(3*hour), F: float64(u.IntN(1000)) / 100})
+			}
+			model.write(write)
+			w.write(write...)
+		}
+		w.inEveryForm(func() { w.requireStored(model.answer(question{Span: allTime})...) })
+	})
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/varint"
 )
@@ -94,16 +95,30 @@ func appendCell(out []byte, c cell, previous float64, skip int) []byte {
 
 // decodeCells appends the cells of one series that lie from one time to another.
 func decodeCells(out []cell, data []byte, times []int64, from, to int64) ([]cell, error) {
-	r := varint.Reader{Rest: data}
-	previous := 0.0
-	for at := 0; len(r.Rest) > 0; at++ {
+	reader := cellReader{data: data, times: times}
+	return reader.read(out, from, to)
+}
+
+// cellReader has the cells of one series in one segment that have not been read, and the times that they can have.
+type cellReader struct {
+	data     []byte
+	times    []int64
+	previous float64
+	// The next cell is known to have none of the first passed times.
+	passed int
+}
+
+// read moves past the cells up to one time, and appends those of them from another on.
+func (cr *cellReader) read(out []cell, from, to int64) ([]cell, error) {
+	r := varint.Reader{Rest: cr.data}
+	for len(r.Rest) > 0 {
+		times, previous := cr.times, cr.previous
 		first := r.Rest[0]
 		r.Rest = r.Rest[1:]
 		skip := int(first >> codeWidth)
 		if skip == longSkip {
 			skip += r.UpTo(len(times))
 		}
-		at += skip
 
 		var c cell
 		code := first & (1<<codeWidth - 1)
@@ -120,17 +135,56 @@ func decodeCells(out []cell, data []byte, times []int64, from, to int64) ([]cell
 			scale := decimalScales[code-codeDecimal]
 			c.float = float64(units(previous, scale)+r.Int()) / scale
 		}
-		if r.Bad || at >= len(times) {
+		if r.Bad || skip >= len(times) {
 			return out, errMalformed
 		}
-		c.time = times[at]
-		previous = c.float
+		c.time = times[skip]
 		if c.time > to {
+			cr.passed = skip
 			break
 		}
+		*cr = cellReader{data: r.Rest, times: times[skip+1:], previous: c.float}
 		if c.time >= from {
 			out = append(out, c)
 		}
 	}
 	return out, nil
+}
+
+// batchCells is the most cells that one segment adds to a batch.
+const batchCells = 4096
+
+// cellMerger reads one series from several segments, in order. A cell takes ten times as much decoded, so it does that
+// in batches: a cut or a roll-up must never fail for the size of one series.
+type cellMerger struct {
+	readers []cellReader
+	cells   []cell
+}
+
+func (m *cellMerger) add(s *segment, ref seriesRef) {
+	if data := s.find(ref); data != nil {
+		m.readers = append(m.readers, cellReader{data: data, times: s.times})
+	}
+}
+
+func (m *cellMerger) done() bool { return len(m.readers) == 0 }
+
+// next returns the next batch within a span, which may be empty. It is valid until the next call.
+func (m *cellMerger) next(span pane.Span) (_ []cell, err error) {
+	end := span.To
+	for _, r := range m.readers {
+		if len(r.times) > r.passed+batchCells {
+			end = min(end, r.times[r.passed+batchCells-1])
+		}
+	}
+	m.cells = m.cells[:0]
+	for i := range m.readers {
+		m.cells, err = m.readers[i].read(m.cells, span.From, end)
+		if err != nil {
+			return nil, err
+		}
+	}
+	m.readers = slices.DeleteFunc(m.readers, func(r cellReader) bool { return len(r.data) == 0 || end == span.To })
+	sortCells(m.cells)
+	return slices.CompactFunc(m.cells, func(a, b cell) bool { return a.time == b.time }), nil
 }

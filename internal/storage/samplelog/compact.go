@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
 )
 
@@ -54,7 +55,7 @@ func (l *Log) Compact(ctx context.Context) error {
 			continue
 		}
 		err = fmt.Errorf("merging blocks of log %d: %w", l.number, err)
-		if !errors.Is(err, blocks.ErrDamaged) {
+		if !errors.Is(err, blocks.ErrDamaged) && !errors.Is(err, memory.ErrTooLarge) {
 			return err
 		}
 		l.unmergeable = append(l.unmergeable, inputs...)

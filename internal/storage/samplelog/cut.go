@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math"
 	"slices"
 	"sync"
 
+	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
 	"github.com/pellucid-freight/terrace/internal/storage/blocks"
@@ -51,10 +53,7 @@ func (l *Log) cutPeriod(ctx context.Context, period uint32) error {
 
 	store, done := l.newBlockStore()
 	defer done()
-	building, _, end := l.upkeep(ctx)
-	s := l.current()
-	metas, err := store.Write(building, blockWidth(s, period), seriesOfPeriod(building, s, period))
-	end()
+	metas, err := l.writeBlocks(ctx, store, period)
 	if err != nil {
 		return err
 	}
@@ -68,19 +67,39 @@ func (l *Log) cutPeriod(ctx context.Context, period uint32) error {
 	return nil
 }
 
-// maxCutBlocks bounds the blocks of one cut, which are all built at once.
-const maxCutBlocks = 128
-
-// blockWidth is blocks.Window, unless a period's samples lie in too many of those. Only mending writes can do that.
-func blockWidth(s *state, period uint32) int64 {
-	width := blocks.Window
-	for exceedsCut(s, period, width) {
-		width *= blocks.Day / blocks.Window
+// writeBlocks writes one block at a time, since each needs a copy of its series' labels in memory.
+func (l *Log) writeBlocks(ctx context.Context, store blocks.Store, period uint32) (all []blocks.Meta, _ error) {
+	ctx, _, end := l.upkeep(ctx)
+	defer end()
+	s := l.current()
+	starts, width := windowsOf(s, period)
+	for _, start := range starts {
+		span := pane.Span{From: max(start, s.Forgotten), To: start + width - 1}
+		metas, err := store.Write(ctx, width, seriesOfPeriod(ctx, s, period, span))
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, metas...)
 	}
-	return width
+	return all, nil
 }
 
-func exceedsCut(s *state, period uint32, width int64) bool {
+// maxCutBlocks bounds the blocks of one cut.
+const maxCutBlocks = 128
+
+// windowsOf returns the windows that a period has samples in. Their width is blocks.Window, unless that makes too many.
+// Only mending writes can do that.
+func windowsOf(s *state, period uint32) (starts []int64, width int64) {
+	for width = blocks.Window; ; width *= blocks.Day / blocks.Window {
+		starts = windowStarts(s, period, width)
+		if len(starts) <= maxCutBlocks {
+			return starts, width
+		}
+	}
+}
+
+// windowStarts stops once it has found too many.
+func windowStarts(s *state, period uint32, width int64) []int64 {
 	starts := map[int64]bool{}
 	for p := range s.parts(period) {
 		for _, segment := range p.segments {
@@ -92,7 +111,7 @@ func exceedsCut(s *state, period uint32, width int64) bool {
 			}
 		}
 	}
-	return len(starts) > maxCutBlocks
+	return slices.Sorted(maps.Keys(starts))
 }
 
 // parts yields each source's part of a period.
@@ -124,11 +143,11 @@ func (s *state) finishCut(period uint32, metas []blocks.Meta) {
 	}
 }
 
-// seriesOfPeriod yields the series of one period in order, and reuses its slice of samples.
-func seriesOfPeriod(ctx context.Context, s *state, period uint32) iter.Seq2[series.Series, error] {
+// seriesOfPeriod yields the series that a period has within a span, in order. A long one comes in parts.
+// It reuses its slice of samples.
+func seriesOfPeriod(ctx context.Context, s *state, period uint32, span pane.Span) iter.Seq2[series.Series, error] {
 	return func(yield func(series.Series, error) bool) {
-		all := &selection{span: allTime}
-		all.span.From = s.Forgotten
+		all := &selection{span: span}
 		all.listed.Hold = memory.HoldOf(ctx)
 		defer all.release()
 		finder := newSearch(nil, all.span)
@@ -140,14 +159,54 @@ func seriesOfPeriod(ctx context.Context, s *state, period uint32) iter.Seq2[seri
 			}
 		}
 		all.sort(ctx)
-		var b buffers
+		reader := &batchReader{span: span}
 		for set := newTailSet(all); set.Next(); {
-			err := errors.Join(context.Cause(ctx), set.current.decode(&b))
-			if !yield(series.Series{Labels: set.current.labels, Samples: b.samples}, err) || err != nil {
-				return
+			reader.begin(set.current.matches[0])
+			for !reader.done() {
+				samples, err := reader.next()
+				err = errors.Join(err, context.Cause(ctx))
+				if !yield(series.Series{Labels: set.current.labels, Samples: samples}, err) || err != nil {
+					return
+				}
 			}
 		}
 	}
+}
+
+// batchBytes is the size of decoded samples at which a batch takes no more.
+const batchBytes = 1 << 20
+
+// batchReader reads the samples of one series after another, in batches.
+type batchReader struct {
+	span    pane.Span
+	merger  cellMerger
+	cells   []cell
+	samples []series.Sample
+}
+
+func (r *batchReader) begin(m match) {
+	for _, s := range m.part.segments {
+		if s.overlaps(r.span) {
+			r.merger.add(s, m.ref)
+		}
+	}
+}
+
+func (r *batchReader) done() bool { return len(r.cells) == 0 && r.merger.done() }
+
+// next returns samples that are valid until the next call.
+func (r *batchReader) next() (_ []series.Sample, err error) {
+	if len(r.cells) == 0 {
+		r.cells, err = r.merger.next(r.span)
+	}
+	r.samples = r.samples[:0]
+	for bytes := 0; err == nil && len(r.cells) > 0 && bytes < batchBytes; r.cells = r.cells[1:] {
+		var sample series.Sample
+		sample, err = r.cells[0].sample()
+		r.samples = append(r.samples, sample)
+		bytes += sample.Bytes()
+	}
+	return r.samples, err
 }
 
 // newBlockStore returns a place to write blocks in. Those that no checkpoint names when done is called are deleted.

@@ -67,12 +67,12 @@ var pairSeed = maphash.MakeSeed()
 
 func (d *dictionary) len() int { return len(d.ends) }
 
-// bytes is about what the dictionary takes, with its index.
+// bytes is about what the dictionary takes, with its index. Its values count twice, since a cut needs room for a copy.
 func (d *dictionary) bytes() int64 {
 	if d.index == nil {
 		return 0
 	}
-	bytes := 768 + 36*cap(d.pairs) + len(d.values)*5/4 + cap(d.data) + 8*cap(d.ends)
+	bytes := 768 + 36*cap(d.pairs) + len(d.values)*9/4 + cap(d.data) + 8*cap(d.ends)
 	for _, name := range d.names {
 		bytes += 96 + len(name)
 	}
@@ -80,7 +80,7 @@ func (d *dictionary) bytes() int64 {
 }
 
 // extended returns the dictionary with more series. It must be the newest value, or the zero one.
-func (d *dictionary) extended(more []labels.Labels) dictionary {
+func (d *dictionary) extended(more definitions) dictionary {
 	x := d.index
 	if x == nil {
 		x = &dictionaryIndex{nameIDs: map[string]int{}}
@@ -88,10 +88,12 @@ func (d *dictionary) extended(more []labels.Labels) dictionary {
 	}
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, series := range more {
-		series.Range(x.addLabel)
+	more.each(func(series []labels.Label) {
+		for _, l := range series {
+			x.addLabel(l)
+		}
 		x.newest.ends = append(x.newest.ends, len(x.newest.data))
-	}
+	})
 	return x.newest
 }
 

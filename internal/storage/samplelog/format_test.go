@@ -20,9 +20,9 @@ const (
 	sourceV1   = "\x06host=h" + "\x03\x04east\x01a"
 	recordIDV1 = "\x07\x08\x12\x0a"
 	additionV1 = "\x01\x00" + // period 1, with no series before
-		"\x0b" + "\x09\x20" + "\x01\x01\x04host\x01h" + // one series, in one literal of Snappy
+		"\x10" + "\x02\x00\x01a\x01b\x00\x04host\x01h" + "\x01\x02" + // two series, which share a label
 		"\x06\xd0\x0f\x02\x02\x02\x02\x02" + // the times 1000 to 1005
-		"\x01\x00\x01" + "\x1f" + // its one series, whose cells take 31 bytes
+		"\x01\x01\x01" + "\x1f" + // only the second series, whose cells take 31 bytes
 		"\x04\x02" + "\x05\x32" + "\x00" + "\x01" + "\x02\x00\x00\x00\x00\x00\x00\xf0\x7f" +
 		"\x03\x0e" + "\x01\x06\x01\x01\x03\x06" + "\x01\x02\x01" + "\x00" + "\x01\x03" + "\x00\x00"
 
@@ -49,7 +49,7 @@ func TestVersion1IsReadAsItsPageSays(t *testing.T) {
 	}}
 	for _, s := range []*state{replayed, loader.state} {
 		var got []series.Series
-		for one, err := range seriesOfPeriod(t.Context(), s, 1) {
+		for one, err := range seriesOfPeriod(t.Context(), s, 1, allTime) {
 			got = append(got, must(one, err))
 		}
 		requireSame(t, []series.Series{want}, got)

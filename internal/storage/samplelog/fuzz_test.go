@@ -20,17 +20,17 @@ import (
 func exampleRecord() *record {
 	u := newUntidy(1)
 	builder := newSegmentBuilder(every(1, 0, 99), 0, 0)
-	a := addition{period: 1}
+	var defined definitionWriter
 	for ref := range seriesRef(3) {
 		cells := []cell{{histogram: appendHistogram(nil, u.histogram())}}
 		for _, t := range every(5, 40, 99) {
 			cells = append(cells, cell{time: t, float: u.float()})
 		}
 		builder.add(ref, cells)
-		a.defined = append(a.defined, u.labels())
+		defined.add(u.labels())
 	}
-	a.segment = builder.finish()
-	written, _ := describe(a.segment, func(_ uint32, ref seriesRef) traits { return traitsOf(a.defined[ref]) })
+	a := addition{period: 1, defined: defined.definitions, segment: builder.finish()}
+	written, _ := describe(a.segment, func(uint32, seriesRef) traits { return traitsOf(u.labels()) })
 	return &record{
 		writer:       agent("a"),
 		updates:      []update{{source: "host=a", home: home{1, "east", "a"}, addition: a}, {source: "host=b", written: written, revised: written.Times()}},
@@ -47,10 +47,10 @@ func exercise(t *testing.T, s *state) {
 			for id := range p.dictionary.pairs {
 				require.NotEmpty(t, slices.Collect(p.dictionary.having(pairID(id))))
 			}
-			for range seriesOfPeriod(t.Context(), s, p.period) {
+			for range seriesOfPeriod(t.Context(), s, p.period, allTime) {
 			}
 		}
-		rolled, err := rollSource(src, 0, true, 1<<40)
+		rolled, err := rollSource(src, 0, true, 1<<40, 300)
 		if err != nil {
 			return
 		}
@@ -97,9 +97,9 @@ func FuzzPiece(f *testing.F) {
 	s := &state{}
 	require.NoError(f, s.apply(objectlog.RecordID{Seq: 1}, exampleRecord()))
 	var piece pieceWriter
-	first := must(rollSource(s.sources.get("host=a"), 0, true, 0)).row
+	first := must(rollSource(s.sources.get("host=a"), 0, true, 0, math.MaxInt)).row
 	piece.add(first)
-	first.additions[0].known, first.additions[0].defined = len(first.additions[0].defined), nil
+	first.additions[0].known, first.additions[0].defined = first.additions[0].defined.count, definitions{}
 	piece.add(first)
 	addWithHugeNumbers(f, piece.data)
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -77,6 +77,18 @@ func (h history) thinned(now int64) history {
 	return out
 }
 
+// coarsen makes a history fit in about so many bytes, if it can, and returns its size. Nobody else may have it yet.
+// From the oldest on, entries come to name all metrics, at all times from their first to their last.
+func (h history) coarsen(maxBytes int) int {
+	bytes := h.shareAll()
+	for i := 0; i < len(h) && bytes > maxBytes; i++ {
+		h[i].written = pane.OfAll(h[i].written.Times().Hull())
+		h[i].revised = pane.Set(h[i].revised.Hull())
+		bytes = h.shareAll()
+	}
+	return bytes
+}
+
 // entryBytes is about what an entry takes apart from its changes, and changeBytes what one of those does apart from its lists.
 const (
 	entryBytes  = 160

@@ -211,13 +211,13 @@ func (j *judge) setActive(at uint32, active bool) {
 	}
 }
 
-// truncate undoes the calls of add since there were so many series.
-func (j *judge) truncate(count int) {
-	for _, s := range slices.Backward(j.series[count:]) {
+// truncate undoes the calls of add since the series were those before. It gives back any larger array that they took.
+func (j *judge) truncate(before []knownSeries) {
+	for _, s := range slices.Backward(j.series[len(before):]) {
 		j.byKey.pop(s.key[0])
 		j.count(&s, -1)
 	}
-	j.series = j.series[:count]
+	j.series = before
 }
 
 // sweep finds the series that are no longer active, and drops those of them that are not in the tail.

@@ -3,6 +3,7 @@ package samplelog
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,8 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/platform/memory"
+	"github.com/pellucid-freight/terrace/internal/storage/bucket"
+	"github.com/pellucid-freight/terrace/internal/storage/objectlog"
 )
 
 // pods returns series of one metric and host, with the pods numbered from one number up to another.
@@ -226,4 +229,59 @@ func TestCountedMemoryIsNearTheHeap(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A cut that can never fit would keep the node full for good.
+func TestACutNeedsLittleMoreMemoryThanItsTail(t *testing.T) {
+	for name, write := range map[string]func(i int64) []series.Series{
+		"one dense series": func(i int64) []series.Series {
+			return []series.Series{floats(`cpu`, 1, every(20, now()/hour*hour-hour+i, now()/hour*hour-40*minute)...)}
+		},
+		"long labels in many windows": func(i int64) []series.Series {
+			return []series.Series{floats(fmt.Sprintf(`cpu{id="%0100000d"}`, i), 1, every(2*hour, now()-100*hour, now())...)}
+		},
+		"a long label that series share": func(i int64) (all []series.Series) {
+			shared := strings.Repeat("x", 50_000)
+			for id := range 100 {
+				all = append(all, series.Series{Labels: labels.FromStrings("id", fmt.Sprint(i, id), "shared", shared), Samples: []series.Sample{{T: now()}}})
+			}
+			return all
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, manual, func(w *world) {
+				w.config.Resources = NewResources(ResourceConfig{Account: memory.New(80 << 20)})
+				w.restart()
+				for i := range int64(20) {
+					w.put("a", write(i)...)
+				}
+				w.must(w.RollUp)
+				for _, key := range w.memory.Keys("piece-") {
+					require.Less(w.t, int64(len(must(bucket.ReadAll(w.ctx, w.memory, key)))), w.Stats().TailBytes)
+				}
+				w.must(w.Cut)
+				querier := must(w.look().Querier(0, math.MaxInt64))
+				defer querier.Close()
+				require.EqualValues(w.t, w.Stats().Appended, countSamples(querier.Select(w.ctx, false, nil), 0))
+			})
+		})
+	}
+}
+
+func TestScatteredSamplesNeverFillTheNodeWithHeaders(t *testing.T) {
+	inWorld(t, Config{}, func(w *world) {
+		w.withMemory(1 << 20)
+		var sent []series.Series
+		for round := range int64(200) {
+			for host := range 15 {
+				from := now() - 10*hour*(1+round%8)
+				sent = append(sent, floats(fmt.Sprintf(`m%d{host="%d"}`, round%8, host), 1, every(5*minute, from, from+5*hour)...))
+			}
+			require.Empty(w.t, w.write(sent[len(sent)-15:]...))
+			time.Sleep(20 * time.Second)
+		}
+		w.restart()
+		require.Less(w.t, w.current().tableBytes, int64(600<<10))
+		w.requireCovered(w.headersAfter(objectlog.Position{}), sent)
+	})
 }

@@ -75,7 +75,7 @@ func (m *machine) Load(ctx context.Context, stored objectlog.Checkpoint, data bu
 		src = src.copy()
 		src.noteBlocks(s.Cut)
 		src.history = src.history.thinned(s.applied.Time)
-		src.historyBytes = src.history.shareAll()
+		src.historyBytes = src.history.coarsen(m.log.resources.maxHeaderBytes(s.tableBytes))
 		s.put(src)
 	}
 	m.log.state = s

@@ -81,7 +81,7 @@ type Log struct {
 
 	// cutting is held for a whole cut, and merging for a whole merge.
 	cutting, merging await.Gate
-	// unmergeable has the inputs of merges that met damage, so that other merges go on. merging guards it.
+	// unmergeable has the inputs of merges that met damage or can never fit in memory, so that other merges go on. merging guards it.
 	unmergeable []blocks.Meta
 	// saving is held while a checkpoint is made or segments are merged. It guards saved.
 	saving await.Gate

@@ -50,7 +50,7 @@ func (p *part) extend(a addition) error {
 	if a.known != p.dictionary.len() {
 		return fmt.Errorf("%w: they need %d series of period %d, and there are %d", errMalformed, a.known, a.period, p.dictionary.len())
 	}
-	if len(a.defined) > 0 {
+	if a.defined.count > 0 {
 		p.bytes -= p.dictionary.bytes()
 		p.dictionary = p.dictionary.extended(a.defined)
 		p.bytes += p.dictionary.bytes()
@@ -61,11 +61,11 @@ func (p *part) extend(a addition) error {
 }
 
 // unsavedSeries returns the series that no roll-up has.
-func (p *part) unsavedSeries() []labels.Labels {
+func (p *part) unsavedSeries() definitions {
 	var builder labels.ScratchBuilder
-	unsaved := make([]labels.Labels, p.dictionary.len()-p.savedSeries)
-	for i := range unsaved {
-		unsaved[i] = p.dictionary.labels(seriesRef(p.savedSeries+i), &builder)
+	var unsaved definitionWriter
+	for ref := p.savedSeries; ref < p.dictionary.len(); ref++ {
+		unsaved.add(p.dictionary.labels(seriesRef(ref), &builder))
 	}
-	return unsaved
+	return unsaved.definitions
 }

@@ -2,6 +2,7 @@ package samplelog
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -30,7 +31,7 @@ func (l *Log) recover(ctx context.Context, m *machine) {
 // salvage writes again the samples of the whole records that followed a damaged object. It leaves out the series that
 // only lost records defined. before must be the state at the gap, since later records use the same references again.
 func (l *Log) salvage(ctx context.Context, gapID string, before *state) error {
-	s := salvager{before: before, defined: map[salvagedRef]labels.Labels{}}
+	s := salvager{before: before, defined: map[salvagedRef][]labels.Label{}}
 	queued := 0
 	for data, err := range l.objects.Salvage(ctx, gapID) {
 		if err != nil {
@@ -61,7 +62,7 @@ func (l *Log) salvage(ctx context.Context, gapID string, before *state) error {
 type salvager struct {
 	// before is the state at the damage, and defined has the series of the records after it.
 	before  *state
-	defined map[salvagedRef]labels.Labels
+	defined map[salvagedRef][]labels.Label
 }
 
 type salvagedRef struct {
@@ -81,9 +82,11 @@ func (s *salvager) write(data []byte) (Write, error) {
 		if a.segment == nil {
 			continue
 		}
-		for i, name := range a.defined {
-			s.defined[salvagedRef{u.source, a.period, seriesRef(a.known + i)}] = name
-		}
+		next := salvagedRef{u.source, a.period, seriesRef(a.known)}
+		a.defined.each(func(name []labels.Label) {
+			s.defined[next] = slices.Clone(name)
+			next.ref++
+		})
 		alone := &part{segments: []*segment{a.segment}}
 		everything := &selection{span: allTime}
 		for _, ref := range a.segment.refs() {
@@ -105,7 +108,7 @@ func (s *salvager) write(data []byte) (Write, error) {
 // labelsOf returns no labels if the definition is lost.
 func (s *salvager) labelsOf(ref salvagedRef) labels.Labels {
 	if name, found := s.defined[ref]; found {
-		return name
+		return labels.New(name...)
 	}
 	if src := s.before.sources.get(ref.source); src != nil {
 		if p := src.part(ref.period); p != nil && int(ref.ref) < p.dictionary.len() {

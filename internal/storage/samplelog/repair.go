@@ -21,7 +21,7 @@ const repairBatch = 50_000
 
 // RepairBlock gives up the samples of a block that cannot be read, keeps the others, and returns how many are lost.
 // Reads and late writes that the damage failed then work again, and a gap covers the block's times.
-// It changes nothing if the block is sound. Only an admin may decide on this, since a missing object may yet be put back.
+// If none is lost, there is no gap. Only an admin may decide on this, since a missing object may yet be put back.
 func (l *Log) RepairBlock(ctx context.Context, id string) (lost int64, err error) {
 	err = l.merging.Enter(ctx)
 	if err != nil {
@@ -51,14 +51,14 @@ func (l *Log) RepairBlock(ctx context.Context, id string) (lost int64, err error
 	for _, meta := range kept {
 		lost -= meta.Samples
 	}
-	if lost == 0 {
-		return 0, nil
+	if lost > 0 {
+		detail := fmt.Sprintf("block %s was damaged, and has lost %d of its %d samples", id, lost, damaged[0].Samples)
+		err = l.objects.WriteGap(ctx, detail, damaged[0].MinTime, damaged[0].MaxTime)
 	}
-	detail := fmt.Sprintf("block %s was damaged, and has lost %d of its %d samples", id, lost, damaged[0].Samples)
-	err = l.objects.WriteGap(ctx, detail, damaged[0].MinTime, damaged[0].MaxTime)
 	if err != nil {
 		return 0, err
 	}
+	// Damage may lie in a part of the index that this read did not need, so the block is replaced in any case.
 	err = l.changeArchive(ctx, func(a *archive) { a.Blocks = append(without(a.Blocks, damaged), kept...) })
 	if err != nil {
 		return 0, err

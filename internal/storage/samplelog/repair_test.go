@@ -21,9 +21,10 @@ func TestARepairKeepsWhatCanBeReadAndTakesTheRestAgain(t *testing.T) {
 		}
 		w.put("a", all...)
 		w.must(w.Cut)
+		sound := w.current().Blocks[0]
+		require.Zero(w.t, must(w.RepairBlock(w.ctx, sound.ID)))
 		block := w.current().Blocks[0]
-		require.Zero(w.t, must(w.RepairBlock(w.ctx, block.ID)))
-		require.Equal(w.t, []blocks.Meta{block}, w.current().Blocks)
+		require.NotEqual(w.t, sound.ID, block.ID, "or damage to one label's postings would stay")
 		require.Zero(w.t, w.warnings(at, at))
 
 		w.memory.Damage(w.memory.Keys(block.ID + "/chunks/")[0], 100)

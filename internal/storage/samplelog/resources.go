@@ -51,6 +51,7 @@ const (
 	tablePercent        = 25
 	// A source that is being written counts as at least liveSourceBytes, which is about what its headers grow to.
 	liveSourceBytes = 12 << 10
+	coarsePercent   = 35
 	metadataPercent = 5
 
 	// At cutPercent the logs cut early. At newSeriesPercent new series wait for that, and at 100% all writes do.
@@ -93,6 +94,15 @@ func (r *Resources) MaxSeries() int64 { return r.config.Bytes / bytesPerSeries }
 func (r *Resources) hasRoomForSeries(more int64) bool { return r.Series()+more <= r.MaxSeries() }
 
 func (r *Resources) hasRoomForSource() bool { return r.tables.Load() < r.percent(tablePercent) }
+
+// maxHeaderBytes bounds the headers of one source, once the tables have outgrown what was reserved for them.
+// unreported is the size of a table that is being loaded.
+func (r *Resources) maxHeaderBytes(unreported int64) int {
+	if r.tables.Load()+unreported > r.percent(coarsePercent) {
+		return liveSourceBytes
+	}
+	return math.MaxInt
+}
 
 // maxMetadataBytes is the share of one log.
 func (r *Resources) maxMetadataBytes() int {

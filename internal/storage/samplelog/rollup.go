@@ -88,12 +88,13 @@ type rolledSource struct {
 }
 
 // rollSource merges what a source has gained after a record.
-func rollSource(src *source, after uint64, full bool, now int64) (rolledSource, error) {
+func rollSource(src *source, after uint64, full bool, now int64, maxHeaderBytes int) (rolledSource, error) {
 	rolled := rolledSource{before: src, thinned: src.history.thinned(now)}
-	rolled.thinnedBytes = rolled.thinned.shareAll()
+	rolled.thinnedBytes = rolled.thinned.coarsen(maxHeaderBytes)
 	rolled.row = row{name: src.name, home: src.home, first: src.first, mended: src.mended, writers: src.writers, history: rolled.thinned}
 	if !full {
 		rolled.row.history = src.history[src.history.after(after):].thinned(now)
+		rolled.row.history.coarsen(maxHeaderBytes)
 	}
 	for i := range src.parts {
 		p := &src.parts[i]
@@ -153,22 +154,18 @@ func (l *Log) writeRollUp(ctx context.Context, s *state, r *rollUp) (all []rolle
 		if err != nil {
 			return nil, err
 		}
-		rolled, err := rollSource(src, l.saved.through.Seq, r.Full, s.applied.Time)
+		rolled, err := rollSource(src, l.saved.through.Seq, r.Full, s.applied.Time, l.resources.maxHeaderBytes(0))
 		if err != nil {
 			return nil, err
 		}
 		for _, a := range rolled.row.additions {
 			r.Period = max(r.Period, a.period)
-			err := hold.Add(a.segment.bytes())
+			err := hold.Add(a.segment.bytes() + int64(len(a.defined.encoded)))
 			if err != nil {
 				return nil, err
 			}
 		}
 		piece.add(rolled.row)
-		for i := range rolled.row.additions {
-			// As labels they take many times what they do in their dictionary.
-			rolled.row.additions[i].defined = nil
-		}
 		all = append(all, rolled)
 		if len(piece.data) >= pieceBytes {
 			flush()

@@ -88,19 +88,22 @@ var allTime = pane.Span{From: math.MinInt64, To: math.MaxInt64}
 // segmentBuilder makes a segment from series in rising order.
 type segmentBuilder struct {
 	segment
+	// later is the times after the last cell that was added, and previous is its float.
+	later    []int64
+	previous float64
 }
 
 // newSegmentBuilder takes every time that will be added, in any order, and sorts them in place.
 func newSegmentBuilder(times []int64, series, dataBytes int) *segmentBuilder {
 	slices.Sort(times)
-	return &segmentBuilder{segment{
+	return &segmentBuilder{segment: segment{
 		times: slices.Clone(slices.Compact(times)),
 		ends:  make([]uint32, 0, series),
 		data:  make([]byte, 0, dataBytes),
 	}}
 }
 
-// add takes at least one cell, in rising order of time.
+// add begins a series. It must get at least one cell, here or by extend, and all in rising order of time.
 func (b *segmentBuilder) add(ref seriesRef, cells []cell) {
 	last := len(b.runs) - 1
 	if last >= 0 && b.runs[last].first+b.runs[last].count == ref {
@@ -108,18 +111,24 @@ func (b *segmentBuilder) add(ref seriesRef, cells []cell) {
 	} else {
 		b.runs = append(b.runs, refRun{first: ref, count: 1, index: uint32(len(b.ends))})
 	}
-	times := b.times
-	previous := 0.0
+	b.ends = append(b.ends, 0)
+	b.later = b.times
+	b.previous = 0
+	b.extend(cells)
+}
+
+// extend adds cells to the last series.
+func (b *segmentBuilder) extend(cells []cell) {
 	for _, c := range cells {
 		skip := 0
-		if times[0] != c.time {
-			skip, _ = slices.BinarySearch(times, c.time)
+		if b.later[0] != c.time {
+			skip, _ = slices.BinarySearch(b.later, c.time)
 		}
-		b.data = appendCell(b.data, c, previous, skip)
-		times = times[skip+1:]
-		previous = c.float
+		b.data = appendCell(b.data, c, b.previous, skip)
+		b.later = b.later[skip+1:]
+		b.previous = c.float
 	}
-	b.ends = append(b.ends, uint32(len(b.data)))
+	b.ends[len(b.ends)-1] = uint32(len(b.data))
 }
 
 // finish returns the segment, with no spare capacity.
@@ -147,21 +156,21 @@ func mergeSegments(segments []*segment) (*segment, error) {
 	}
 
 	builder := newSegmentBuilder(times, distinct, dataBytes)
-	var cells []cell
+	var merger cellMerger
 	for len(holders) > 0 {
 		ref := holders[0].ref
-		cells = cells[:0]
 		for len(holders) > 0 && holders[0].ref == ref {
-			s := segments[holders[0].segment]
-			var err error
-			cells, err = decodeCells(cells, s.find(ref), s.times, allTime.From, allTime.To)
+			merger.add(segments[holders[0].segment], ref)
+			holders = holders[1:]
+		}
+		builder.add(ref, nil)
+		for !merger.done() {
+			cells, err := merger.next(allTime)
 			if err != nil {
 				return nil, err
 			}
-			holders = holders[1:]
+			builder.extend(cells)
 		}
-		sortCells(cells)
-		builder.add(ref, slices.CompactFunc(cells, func(a, b cell) bool { return a.time == b.time }))
 	}
 	return builder.finish(), nil
 }

@@ -21,8 +21,9 @@ type trial struct {
 	view     view
 	rules    *rules
 	evidence *evidence
-	// knownBefore is how many series the judge had at the start.
-	knownBefore int
+	// knownBefore is the judge's series at the start, and bytesBefore its size.
+	knownBefore []knownSeries
+	bytesBefore int64
 	// activated is the weight of the series that the trial makes active.
 	activated int64
 
@@ -55,7 +56,8 @@ var trials = sync.Pool{New: func() any { return &trial{} }}
 func newTrial(j *judge, v view, r *rules, e *evidence) *trial {
 	t := trials.Get().(*trial)
 	t.judge, t.view, t.rules, t.evidence = j, v, r, e
-	t.knownBefore = len(j.series)
+	t.knownBefore = j.series
+	t.bytesBefore = j.usage().all
 	return t
 }
 
@@ -282,16 +284,16 @@ func (t *trial) update() update {
 	if len(t.kept) == 0 {
 		return u
 	}
-	u.addition = addition{period: j.period, known: j.defined}
+	var defined definitionWriter
 	var times []int64
 	sorted := true
 	for i := range t.kept {
 		k := &t.kept[i]
-		var defined bool
-		k.ref, defined = j.refIn(j.period, &j.series[k.at])
-		if !defined {
-			k.ref = seriesRef(j.defined + len(u.addition.defined))
-			u.addition.defined = append(u.addition.defined, k.labels.Copy())
+		var known bool
+		k.ref, known = j.refIn(j.period, &j.series[k.at])
+		if !known {
+			k.ref = seriesRef(j.defined + defined.count)
+			defined.add(k.labels)
 		}
 		sorted = sorted && (i == 0 || t.kept[i-1].ref < k.ref)
 		times = appendTimes(times, k.samples)
@@ -315,7 +317,7 @@ func (t *trial) update() update {
 		}
 		builder.add(t.kept[i].ref, t.cells)
 	}
-	u.addition.segment = builder.finish()
+	u.addition = addition{period: j.period, known: j.defined, defined: defined.definitions, segment: builder.finish()}
 	if t.rules.mending {
 		u.mended = uint64(t.added)
 	}
@@ -350,6 +352,6 @@ func (t *trial) commit(u *update, seq uint64) {
 		s.places[0] = k.ref + 1
 		j.setActive(k.at, s.active || t.rules.isRecent(latest))
 	}
-	j.defined += len(u.addition.defined)
+	j.defined += u.addition.defined.count
 	j.queued = append(j.queued, queuedSegment{seq: seq, period: j.period, segment: u.addition.segment})
 }
