@@ -30,12 +30,12 @@ func TestADashboardIsAskedWithItsVariablesFilledIn(t *testing.T) {
 func TestADifferenceIsNoticed(t *testing.T) {
 	answer := func(result string) *check.Response {
 		r := new(check.Response)
-		require.NoError(t, json.Unmarshal([]byte(`{"terrace": {"error": {"relative": 0.01}}, "data": {"result": [`+result+`]}}`), r))
+		require.NoError(t, json.Unmarshal([]byte(`{"terrace": {"evaluated_at": 1, "error": {"relative": 0.01}}, "data": {"result": [`+result+`]}}`), r))
 		return r
 	}
 	want := answer(`{"metric": {"a": "1"}, "value": [1, "100"]}`)
 	require.NoError(t, compare(answer(`{"metric": {"a": "1"}, "value": [1, "100.9"]}`), want, false))
-	for _, wrong := range []string{``, `{"metric": {"a": "1"}, "value": [1, "102"]}`, `{"metric": {"a": "2"}, "value": [1, "100"]}`, `{"metric": {"a": "1"}, "value": [2, "100"]}`} {
+	for _, wrong := range []string{``, `{"metric": {"a": "1"}, "value": [1, "102"]}`, `{"metric": {"a": "2"}, "value": [1, "100"]}`, `{"metric": {"a": "1"}, "values": [[2, "100"]]}`} {
 		require.Error(t, compare(answer(wrong), want, false), wrong)
 	}
 }
