@@ -1,6 +1,7 @@
 package budgets
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/prometheus/procfs"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -28,8 +30,14 @@ import (
 
 const mebibyte = 1 << 20
 
+// rawCeiling keeps the raw store of a large test from taking most of the machine. It changes no role that has a budget.
+const rawCeiling = "--max-memory=raw=7GiB"
+
 // overhead is the memory that a process has besides its budget under a heavy plan. docs/planning.md states these.
 var overhead = map[string]uint64{"agent": 64 * mebibyte, "aggregator": 64 * mebibyte, "engine": 320 * mebibyte}
+
+// overheadSeries is how many series an agent takes in within its overhead.
+const overheadSeries = 250_000
 
 func TestMain(m *testing.M) { cluster.Main(m) }
 
@@ -45,6 +53,8 @@ func long(t *testing.T) {
 type watched struct {
 	*cluster.Cluster
 	t *testing.T
+	// agentSeries, if it is more than overheadSeries, raises the overhead of an agent in proportion.
+	agentSeries int
 
 	mu sync.Mutex
 	// private and metered have each role's peak: of anonymous resident memory, and of what its nodes report.
@@ -64,7 +74,7 @@ func start(t *testing.T, config rig.Config) *watched {
 		c.ceiling[p.Role] = ceilingOf(t, p)
 		c.peaks = append(c.peaks, peak{pid: p.PID})
 	}
-	ownCeilings := slices.ContainsFunc(config.Args, func(arg string) bool { return strings.HasPrefix(arg, "--max-memory") })
+	ownCeilings := slices.ContainsFunc(config.Args, func(arg string) bool { return strings.HasPrefix(arg, "--max-memory") && arg != rawCeiling })
 	ctx, stop := context.WithCancel(context.Background())
 	var watchers sync.WaitGroup
 	every := func(pause time.Duration, sample func(context.Context)) {
@@ -87,8 +97,12 @@ func start(t *testing.T, config rig.Config) *watched {
 		for _, role := range slices.Sorted(maps.Keys(overhead)) {
 			t.Logf("%-10s budget %s, meter %s, private memory %s", role, humanize.IBytes(c.budget[role]), humanize.IBytes(c.metered[role]), humanize.IBytes(c.private[role]))
 			assert.LessOrEqual(t, c.metered[role], c.budget[role], role)
+			allowed := overhead[role]
+			if role == "agent" {
+				allowed *= uint64(max(c.agentSeries/overheadSeries, 1))
+			}
 			if !ownCeilings {
-				assert.LessOrEqual(t, c.private[role], c.budget[role]+overhead[role], role)
+				assert.LessOrEqual(t, c.private[role], c.budget[role]+allowed, role)
 			}
 		}
 		for _, role := range slices.Sorted(maps.Keys(c.ceiling)) {
@@ -132,6 +146,36 @@ func (c *watched) sampleMeters(ctx context.Context) {
 	}
 }
 
+// phase runs a part of a test, and logs its time and what the busiest node of each role took.
+func (c *watched) phase(name string, run func()) {
+	c.t.Helper()
+	began, before := time.Now(), c.processorSeconds()
+	run()
+	took, cores := time.Since(began), map[string]float64{}
+	for i, after := range c.processorSeconds() {
+		role := c.Processes[i].Role
+		cores[role] = max(cores[role], (after-before[i])/took.Seconds())
+	}
+	c.t.Logf("%s took %v", name, took.Round(time.Second))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, role := range slices.Sorted(maps.Keys(cores)) {
+		c.t.Logf("  %-10s %.2f cores, peak so far %s", role, cores[role], humanize.IBytes(c.private[role]))
+	}
+}
+
+// processorSeconds returns those that each of Processes has used.
+func (c *watched) processorSeconds() (seconds []float64) {
+	for _, p := range c.Processes {
+		process, err := procfs.NewProc(p.PID)
+		require.NoError(c.t, err)
+		stat, err := process.Stat()
+		require.NoError(c.t, err)
+		seconds = append(seconds, stat.CPUTime())
+	}
+	return seconds
+}
+
 func (c *watched) status() (status admin.Status) {
 	c.t.Helper()
 	out, err := c.Terrace("status", "--json")
@@ -163,6 +207,17 @@ func (c *watched) install(file string) {
 	c.t.Helper()
 	_, err := c.Terrace("plan", "install", file)
 	require.NoError(c.t, err)
+}
+
+// installed returns the report on the newest generation.
+func (c *watched) installed() (report planner.Report) {
+	c.t.Helper()
+	text, err := cluster.Get(c.Query[0] + admin.Prefix + "plan")
+	require.NoError(c.t, err)
+	var plans admin.Plans
+	require.NoError(c.t, json.Unmarshal(text, &plans))
+	require.NoError(c.t, json.Unmarshal(cmp.Or(plans.Staged, plans.Active).Report, &report))
+	return report
 }
 
 // write sends n series to an agent, in batches of the size that Prometheus sends.
