@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"strings"
 	"testing"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
+	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
@@ -111,6 +113,42 @@ func TestAWriteChangesNothingOutsideWhatItTouches(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAWriteRevisesThePastOnlyIfItSaysSo(t *testing.T) {
+	eachTrace(t, 6, func(t *testing.T, trace Trace, _ *rand.Rand) {
+		eachWrite(t, trace, func(before, after *store, span pane.Span, revises bool) {
+			past := pane.Span{From: replica.Touched(span).From, To: span.From - 1}
+			for _, metric := range []string{"state", "name:state", "shard:requests"} {
+				if !revises {
+					require.Equal(t, read(t, before, past, metric), read(t, after, past, metric), "%s at %d", metric, after.now)
+				}
+			}
+		})
+	})
+}
+
+func TestNoWriteOfAHealthyPairRevisesThePast(t *testing.T) {
+	eachWrite(t, play(stories[0], *first), func(_, after *store, _ pane.Span, revises bool) {
+		require.False(t, revises && after.now > 10*minute, after.now)
+	})
+}
+
+// eachWrite visits the writes of a trace, with the store before and after each.
+func eachWrite(t *testing.T, trace Trace, visit func(before, after *store, span pane.Span, revises bool)) {
+	t.Helper()
+	rest := trace.stored()
+	st := newStore(rest)
+	for len(rest) > 0 {
+		now := rest[0].At
+		n := sort.Search(len(rest), func(i int) bool { return rest[i].At > now })
+		write := seriesOf(rest[:n])
+		rest = rest[n:]
+		span := rawclient.Hull(write)
+		revises, err := replica.Revises(t.Context(), st.asOf(now-1), write, span)
+		require.NoError(t, err)
+		visit(st.asOf(now-1), st.asOf(now), span, revises)
+	}
 }
 
 func TestNativeHistogramsAreMergedAsTheirCountsAre(t *testing.T) {

@@ -11,10 +11,12 @@ import (
 
 	"github.com/pellucid-freight/terrace/internal/model/series"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
+	"github.com/pellucid-freight/terrace/internal/storage/samples"
 )
 
 // store shows what had been acknowledged by now. The first value at a time wins.
 type store struct {
+	// byName also has every series under the empty name.
 	byName map[string][]storedSeries
 	now    int64
 }
@@ -41,6 +43,7 @@ func newStore(sent []Sent) *store {
 		}
 		name := stored.Labels.Get("__name__")
 		st.byName[name] = append(st.byName[name], stored)
+		st.byName[""] = append(st.byName[""], stored)
 	}
 	for _, list := range st.byName {
 		slices.SortFunc(list, func(a, b storedSeries) int { return labels.Compare(a.Labels, b.Labels) })
@@ -70,15 +73,13 @@ func (tr Trace) stored() []Sent {
 
 func (st *store) asOf(now int64) *store { return &store{byName: st.byName, now: now} }
 
-// Querier takes only selectors that name one metric.
 func (st *store) Querier(int64, int64) (storage.Querier, error) {
 	return &storage.MockQuerier{SelectMockFunction: st.selectSeries}, nil
 }
 
 func (st *store) selectSeries(_ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	name := matchers[slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return m.Name == "__name__" && m.Type == labels.MatchEqual })].Value
 	var found []storage.Series
-	for _, s := range st.byName[name] {
+	for _, s := range st.byName[samples.MetricName(matchers)] {
 		if slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches(s.Labels.Get(m.Name)) }) {
 			continue
 		}

@@ -22,14 +22,15 @@ import (
 
 // batchOf returns as one write the samples that were acknowledged after one time, and up to another.
 func batchOf(sent []Sent, after, until int64) []series.Series {
-	var batch []series.Series
-	arrived := slices.DeleteFunc(slices.Clone(sent), func(s Sent) bool { return s.At <= after || s.At > until || s.T < 0 })
-	for _, list := range newStore(arrived).byName {
-		for _, s := range list {
-			batch = append(batch, s.Series)
-		}
+	return seriesOf(slices.DeleteFunc(slices.Clone(sent), func(s Sent) bool { return s.At <= after || s.At > until || s.T < 0 }))
+}
+
+func seriesOf(sent []Sent) []series.Series {
+	var all []series.Series
+	for _, s := range newStore(sent).byName[""] {
+		all = append(all, s.Series)
 	}
-	return batch
+	return all
 }
 
 // valuesIn returns each series' value in the one pane of a result.

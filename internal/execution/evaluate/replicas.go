@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/pellucid-freight/terrace/internal/model/pane"
 	"github.com/pellucid-freight/terrace/internal/storage/replica"
@@ -28,6 +29,7 @@ func (r *scanner) readCopies(ctx context.Context, snapshot *samples.Snapshot) er
 	span := r.scan.span
 	everySample := samples.NoNeeds(nil).Add(replica.CopySpan(span), samples.NeedSamples)
 	var builder labels.ScratchBuilder
+	var merged chunkenc.Iterator
 	var stored []storage.Series
 	return snapshot.ScanCopies(ctx, r.scan.tasks[0].name, replica.CopySpan(span), r.matchOrSkip, func(group []*samples.Series) error {
 		if len(group) == 1 && !group[0].IsCopy() {
@@ -42,6 +44,7 @@ func (r *scanner) readCopies(ctx context.Context, snapshot *samples.Snapshot) er
 		if 16*floats > maxRunBytes {
 			return r.refuse()
 		}
-		return r.takeAll(ctx, r.elections.Merge(stored, span))
+		merged = r.elections.Merge(stored, span, merged)
+		return r.takeAll(ctx, merged)
 	})
 }

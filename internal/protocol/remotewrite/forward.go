@@ -18,6 +18,8 @@ type Forward struct {
 	Marker *rawclient.Marker
 	// Attempt has the sender and the newest position that it had issued, if it gave them.
 	Attempt *rawclient.Marker
+	// KeepsPast, unless it is nil, is where the store puts that part of its reply.
+	KeepsPast *bool
 }
 
 // ErrSuperseded refuses an attempt that is older than its sender's newest marker.
@@ -40,7 +42,7 @@ func (r *Receiver) Forwarded(write func(context.Context, Forward) ([]rawclient.R
 			if err != nil {
 				return &failure{http.StatusBadRequest, err.Error()}
 			}
-			forward.Series = b.series
+			forward.Series, forward.KeepsPast = b.series, &reply.KeepsPast
 			refusals, err := write(req.Context(), forward)
 			if err != nil {
 				return err

@@ -85,6 +85,8 @@ type batch struct {
 	doubted bool
 	// unconfirmed means that its senders were told to retry, so that giving it up loses nothing.
 	unconfirmed bool
+	// keepsPast is that of the raw store's reply, if no earlier attempt can have stored the batch.
+	keepsPast bool
 	// failure is why the batch was refused whole, if it was.
 	failure error
 	// stored is set once the raw store has decided on the samples, and only markers are owed.

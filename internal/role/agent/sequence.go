@@ -57,11 +57,14 @@ func (s *sequence) issue(writer string, spans []pane.Span, clock int64) []rawcli
 // publish takes markers in rising order, and ignores those that are published already.
 func (s *sequence) publish(markers []rawclient.Marker) { s.publishOf(markers, nil) }
 
-// publishOf is publish, given the metrics of some of the markers. The others may change any metric.
-func (s *sequence) publishOf(markers []rawclient.Marker, metrics map[plan.Position]pane.Metrics) {
+// publishOf is publish, given what some of the markers really changed. The others may change any metric in all their span.
+func (s *sequence) publishOf(markers []rawclient.Marker, changes map[plan.Position]pane.Change) {
 	for _, m := range markers {
 		if m.Position > s.published {
-			change := pane.Change{Spans: pane.Set(m.Changed), Metrics: metrics[m.Position]}
+			change, known := changes[m.Position]
+			if !known {
+				change.Spans = pane.Set(m.Changed)
+			}
 			s.published, s.recent = m.Position, append(s.recent, published{m.Position, change})
 		}
 	}
@@ -94,17 +97,22 @@ func (s *sequence) changed(after plan.Position) (pane.Changes, bool) {
 	return changes.Merge(), true
 }
 
-// metrics returns what each marker of a batch was issued for, if that is no more than the batch's own samples.
-// A replica's samples may change who leads their target, and so any metric.
-func (b *batch) metrics(now int64) map[plan.Position]pane.Metrics {
-	if !b.onlyOwn || replica.HasCopies(b.series) {
+// changes returns what each marker of a batch was issued for, if that is no more than the batch's own samples.
+func (b *batch) changes(now int64) map[plan.Position]pane.Change {
+	if !b.onlyOwn {
 		return nil
 	}
-	metrics := map[plan.Position]pane.Metrics{}
+	changes := map[plan.Position]pane.Change{}
 	for _, m := range b.markers {
-		metrics[m.Position] = samples.ChangeIn(b.series, m.Changed, now-punctual).Metrics
+		switch {
+		case !replica.HasCopies(b.series):
+			changes[m.Position] = samples.ChangeIn(b.series, m.Changed, now-punctual)
+		case b.keepsPast: // It may still change who leads from now on, and so any metric.
+			onward := pane.Span{From: rawclient.Hull(b.series).From, To: m.Changed.To}
+			changes[m.Position] = pane.Change{Spans: pane.Set(m.Changed.Intersect(onward))}
+		}
 	}
-	return metrics
+	return changes
 }
 
 func changedBy(markers []rawclient.Marker) pane.Spans {

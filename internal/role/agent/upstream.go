@@ -61,7 +61,9 @@ func (e embedded) send(ctx context.Context, b *batch, markers []rawclient.Marker
 		first, markers = &markers[0], markers[1:]
 	}
 	if remote, ok := e.Store.(*rawclient.Remote); ok {
-		b.refusals, err = remote.WriteEncoded(ctx, b.series, b.body, first, rawclient.Attempt{Sender: e.member, Position: attempt})
+		var reply rawclient.ForwardReply
+		reply, err = remote.WriteEncoded(ctx, b.series, b.body, first, rawclient.Attempt{Sender: e.member, Position: attempt})
+		b.refusals, b.keepsPast = reply.Refusals, reply.KeepsPast && !b.doubted
 	} else {
 		b.refusals, err = e.Write(ctx, b.series, first)
 	}

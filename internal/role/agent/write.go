@@ -189,7 +189,7 @@ func (w *writer) apply(b *batch) {
 	}
 	w.raw.noteRefusals(b.refusals)
 	w.claims.announced(b.sources, changedBy(b.markers))
-	times, metrics := clusters(kept), b.metrics(w.wall.now())
+	times, changes := clusters(kept), b.changes(w.wall.now())
 	w.own.mu.Lock()
 	defer w.own.mu.Unlock()
 	if b.doubted {
@@ -201,6 +201,6 @@ func (w *writer) apply(b *batch) {
 	} else {
 		w.own.arrivals.add(times, b.overtaken, b.markers)
 	}
-	w.own.sequence.publishOf(b.markers, metrics)
+	w.own.sequence.publishOf(b.markers, changes)
 	w.own.sequence.applied = max(w.own.sequence.applied, b.number)
 }

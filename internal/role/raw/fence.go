@@ -35,7 +35,7 @@ func (s *store) forward(ctx context.Context, f remotewrite.Forward) ([]rawclient
 			return nil, remotewrite.ErrSuperseded
 		}
 	}
-	refusals, err := s.write(ctx, f.Series, f.Marker)
+	refusals, err := s.store(ctx, f)
 	for i := range refusals {
 		// The sender's clock has let the sample pass, and one wrong clock must not have it dropped.
 		refusals[i].ForNow = refusals[i].ForNow || refusals[i].Cause == tooNew

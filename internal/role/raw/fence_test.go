@@ -13,7 +13,8 @@ import (
 )
 
 func (r running) attempt(t *testing.T, sender string, position int64, series ...rawclient.Series) ([]rawclient.Refusal, error) {
-	return r.WriteEncoded(t.Context(), series, rawclient.Encode(series), nil, rawclient.Attempt{Sender: sender, Position: plan.Position(position)})
+	reply, err := r.WriteEncoded(t.Context(), series, rawclient.Encode(series), nil, rawclient.Attempt{Sender: sender, Position: plan.Position(position)})
+	return reply.Refusals, err
 }
 
 func TestAnAttemptOlderThanItsSendersMarkerIsRefused(t *testing.T) {

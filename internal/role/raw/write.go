@@ -15,6 +15,7 @@ import (
 	"github.com/pellucid-freight/terrace/internal/platform/await"
 	"github.com/pellucid-freight/terrace/internal/protocol/remotewrite"
 	"github.com/pellucid-freight/terrace/internal/storage/rawclient"
+	"github.com/pellucid-freight/terrace/internal/storage/replica"
 )
 
 const (
@@ -33,6 +34,11 @@ var (
 
 // write is rawclient.Store's Write, for series that are distinct and whose samples rise.
 func (s *store) write(ctx context.Context, series []rawclient.Series, marker *rawclient.Marker) ([]rawclient.Refusal, error) {
+	return s.store(ctx, remotewrite.Forward{Series: series, Marker: marker})
+}
+
+func (s *store) store(ctx context.Context, f remotewrite.Forward) ([]rawclient.Refusal, error) {
+	series, marker := f.Series, f.Marker
 	db, err := s.acquire()
 	if err != nil {
 		return nil, err
@@ -82,6 +88,9 @@ func (s *store) write(ctx context.Context, series []rawclient.Series, marker *ra
 	if err := db.logs.sync(); err != nil {
 		return nil, err
 	}
+	if f.KeepsPast != nil {
+		*f.KeepsPast = w.keepsPast && len(w.refusals) == 0
+	}
 	// The head lacks known series only once an overfull store has shed them.
 	rawclient.ExemptKnown(ctx, s, series, w.refusals, time.UnixMilli(horizon).Add(-remotewrite.DefaultFuture))
 	return w.refusals, nil
@@ -101,6 +110,8 @@ type write struct {
 	// beaten has the hashes of the beats that are due for the series before index looked.
 	beaten map[uint64]bool
 	looked int
+	// keepsPast is set if the whole write would change nothing that reads show before its oldest sample.
+	keepsPast bool
 	// late is set if any series was not in order.
 	late bool
 	// redo is the path of the file from which a start would finish the write, if it has one.
@@ -127,6 +138,11 @@ func (w *write) apply(ctx context.Context) (err error) {
 		defer w.db.stripes[i].Unlock()
 	}
 	defer func() { w.db.census.promised.Add(-w.promised) }()
+	if w.limited && replica.HasCopies(w.series) {
+		// Writes of one target share the stripe of its beats.
+		revises, err := replica.Revises(ctx, newest{w.db}, w.series, rawclient.Hull(w.series))
+		w.keepsPast = err == nil && !revises
+	}
 	late, err := w.addInOrder(ctx)
 	if w.late = len(late) > 0; err != nil || !w.late {
 		return err

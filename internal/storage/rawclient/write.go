@@ -24,6 +24,8 @@ const ForwardPath = "/terrace/v1/write"
 // ForwardReply is the body of a 200 from ForwardPath.
 type ForwardReply struct {
 	Refusals []Refusal `json:"refusals"`
+	// KeepsPast says that the write changed nothing that reads show before its oldest sample. See replica.Revises.
+	KeepsPast bool `json:"keeps_past,omitempty"`
 }
 
 // RequestBytes is roughly the most that one request to another store holds before compression. They commonly take 4 MiB or more.
@@ -103,48 +105,50 @@ func (r *Remote) write(ctx context.Context, series []Series, marker *Marker, che
 
 // WriteEncoded is Write for a caller that has Encode(series) already. The series are distinct, and all have samples.
 // Terrace's own store gets them in one request, so no reader sees a part. If that is too large for it, the error is a wire.TooLarge.
-func (r *Remote) WriteEncoded(ctx context.Context, series []Series, body []byte, marker *Marker, attempt Attempt) ([]Refusal, error) {
+func (r *Remote) WriteEncoded(ctx context.Context, series []Series, body []byte, marker *Marker, attempt Attempt) (ForwardReply, error) {
 	if !r.Syncs() {
-		return r.Write(ctx, series, marker)
+		refusals, err := r.Write(ctx, series, marker)
+		return ForwardReply{Refusals: refusals}, err
 	}
 	query := url.Values{"sender": {attempt.Sender}, "attempt": {strconv.FormatInt(int64(attempt.Position), 10)}}
-	refusals, err := r.forward(ctx, len(series), body, marker, query)
+	reply, err := r.forward(ctx, len(series), body, marker, query)
 	status, answered := errors.AsType[*statusError](err)
 	switch {
 	case answered && status.status == http.StatusRequestEntityTooLarge:
-		return nil, fmt.Errorf("%w: %w", ErrNothingStored, wire.Errorf(wire.TooLarge, "%s", status.text))
+		return ForwardReply{}, fmt.Errorf("%w: %w", ErrNothingStored, wire.Errorf(wire.TooLarge, "%s", status.text))
 	case answered && status.untouched:
-		return nil, fmt.Errorf("%w: %w", ErrNothingStored, err)
+		return ForwardReply{}, fmt.Errorf("%w: %w", ErrNothingStored, err)
 	}
-	return refusals, err
+	return reply, err
 }
 
 func (r *Remote) writePiece(ctx context.Context, p piece, marker *Marker, checked bool) ([]Refusal, error) {
 	if r.foreign == nil {
-		return r.forward(ctx, len(p.origin), Encode(p.series), marker, url.Values{})
+		reply, err := r.forward(ctx, len(p.origin), Encode(p.series), marker, url.Values{})
+		return reply.Refusals, err
 	}
 	return r.foreign.write(ctx, p.series, marker, checked)
 }
 
 // forward sends Terrace's own store a body with the samples of n series.
-func (r *Remote) forward(ctx context.Context, n int, body []byte, marker *Marker, query url.Values) ([]Refusal, error) {
+func (r *Remote) forward(ctx context.Context, n int, body []byte, marker *Marker, query url.Values) (ForwardReply, error) {
 	if marker != nil {
 		marker.setParameters(query)
 	}
 	u := route{pool: r.base, path: ForwardPath, query: query.Encode()}
 	resp, err := r.post(ctx, u, body, "X-Prometheus-Remote-Write-Version")
 	if err != nil {
-		return nil, err
+		return ForwardReply{}, err
 	}
 	defer discard(resp)
 	var reply ForwardReply
 	if err := json.NewDecoder(resp.Body).Decode(&reply); err != nil {
-		return nil, fmt.Errorf("reading the raw store's answer to a write: %w; set --raw-write-url if the store is not Terrace's own", err)
+		return ForwardReply{}, fmt.Errorf("reading the raw store's answer to a write: %w; set --raw-write-url if the store is not Terrace's own", err)
 	}
 	if slices.ContainsFunc(reply.Refusals, func(r Refusal) bool { return r.Series < 0 || r.Series >= n }) {
-		return nil, errors.New("the raw store refused a series that was not sent")
+		return ForwardReply{}, errors.New("the raw store refused a series that was not sent")
 	}
-	return reply.Refusals, nil
+	return reply, nil
 }
 
 func (m Marker) setParameters(query url.Values) {

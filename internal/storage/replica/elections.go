@@ -29,10 +29,13 @@ type Elections struct {
 	warnings annotations.Annotations
 	err      error
 	share    memory.Share
+	// key is scratch space.
+	key []byte
 }
 
 // election is that of one target.
 type election struct {
+	target labels.Labels
 	// stored are the series of beats and `up`.
 	stored []storage.Series
 	result func() (*timeline, error)
@@ -77,12 +80,12 @@ func (e *Elections) load() error {
 
 // of returns the election of a copy's target. Nobody leads a target that has no beats.
 func (e *Elections) of(stored labels.Labels) *election {
-	key := keyOf(TargetOf(stored))
-	target := e.targets[key]
+	e.key = stored.BytesWithLabels(e.key, targetLabels(stored)...)
+	target := e.targets[string(e.key)]
 	if target == nil {
-		target = &election{}
+		target = &election{target: TargetOf(stored)}
 		target.result = sync.OnceValues(func() (*timeline, error) { return target.run(e.needed) })
-		e.targets[key] = target
+		e.targets[string(e.key)] = target
 	}
 	return target
 }

@@ -17,6 +17,7 @@ import (
 var (
 	onlyCopies = labels.MustNewMatcher(labels.MatchNotEqual, Label, "")
 	noCopies   = labels.MustNewMatcher(labels.MatchEqual, Label, "")
+	named      = labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")
 	noBeats    = labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, BeatName)
 )
 

@@ -93,15 +93,23 @@ func replicaOf(stored labels.Labels) string {
 
 // TargetOf returns the labels that identify a copy's target.
 func TargetOf(stored labels.Labels) labels.Labels {
-	names := slices.Clip(baseLabels)
+	return stored.MatchLabels(true, targetLabels(stored)...)
+}
+
+// targetLabels returns the names of those labels, sorted.
+func targetLabels(stored labels.Labels) []string {
 	further, _, _ := strings.Cut(stored.Get(Label), "/")
+	if further == "" {
+		return baseLabels
+	}
+	names := slices.Clone(baseLabels)
 	for escaped := range strings.SplitSeq(further, ",") {
-		name := unescape.Replace(escaped)
-		if name != "" && name != model.MetricNameLabel {
+		if name := unescape.Replace(escaped); name != model.MetricNameLabel {
 			names = append(names, name)
 		}
 	}
-	return stored.MatchLabels(true, names...)
+	slices.Sort(names)
+	return names
 }
 
 // keyOf returns a map key for a set of labels.

@@ -14,6 +14,8 @@ type copyOf struct {
 	replica string
 	// line is that of its target. A series' copies share one, unless the labels that name targets were changed.
 	line *timeline
+	// acrossTargets is set if the series has no host or instance, and so may be a rule's sum over several targets.
+	acrossTargets bool
 	samples
 }
 
@@ -21,11 +23,51 @@ type copyOf struct {
 type pick struct {
 	series.Sample
 	copy *copyOf
+	// borrowed is set if only its value is that copy's.
+	borrowed bool
 }
 
 // merge returns the samples that a series shows in a span. The copies are in order of name. Plain is what was stored
 // with no replica, as by an earlier release. It needs the copies' samples in CopySpan, and the plain ones in the span.
 func merge(copies []*copyOf, plain samples, span pane.Span) samples {
+	if leader := steadyLeader(copies, widen(span, seriesReach, 0)); leader != nil && len(plain) == 0 {
+		return leader.between(span.From, span.To)
+	}
+	return applyRules(copies, plain, span)
+}
+
+// steadyLeader returns a copy if no rule can change its samples in a span, as is usual. That spares most of a merge's work.
+func steadyLeader(copies []*copyOf, span pane.Span) *copyOf {
+	if len(copies) == 0 {
+		return nil
+	}
+	line := copies[0].line
+	terms := line.overlapping(span.From, span.To)
+	if len(terms) != 1 {
+		return nil
+	}
+	i := slices.IndexFunc(copies, func(c *copyOf) bool { return c.replica == terms[0].replica })
+	if i < 0 {
+		return nil
+	}
+	leader, newest := copies[i], span.From
+	for _, c := range copies {
+		own := c.between(span.From, span.To)
+		unled := len(own) > 0 && (own[0].T < terms[0].from || own[len(own)-1].T >= terms[0].to)
+		if c.line != line || unled || c != leader && (c.acrossTargets || slices.ContainsFunc(own, series.Sample.Stale)) {
+			return nil
+		}
+		if len(own) > 0 {
+			newest = max(newest, own[len(own)-1].T)
+		}
+	}
+	if len(copies) > 1 && !leader.fills(max(span.From, terms[0].from), newest) {
+		return nil
+	}
+	return leader
+}
+
+func applyRules(copies []*copyOf, plain samples, span pane.Span) samples {
 	var picks []pick
 	for i, c := range copies {
 		if !slices.ContainsFunc(copies[:i], func(earlier *copyOf) bool { return earlier.line == c.line }) {
@@ -34,6 +76,11 @@ func merge(copies []*copyOf, plain samples, span pane.Span) samples {
 	}
 	picks = union(picks, fill(copies, samplesOf(picks)))
 	picks = union(picks, endings(copies, picks))
+	for _, c := range copies {
+		if c.acrossTargets {
+			borrow(picks, c)
+		}
+	}
 	picks = union(hold(picks), unreplicated(plain, copies))
 	return samplesOf(picks).between(span.From, span.To)
 }
@@ -53,7 +100,7 @@ func follow(copies []*copyOf, line *timeline, span pane.Span) []pick {
 			picks = append(picks, pick{Sample: marker(t.from)})
 		}
 		for _, s := range leader.between(t.from, t.to-1) {
-			picks = append(picks, pick{s, leader})
+			picks = append(picks, pick{Sample: s, copy: leader})
 		}
 	}
 	return picks
@@ -91,7 +138,7 @@ func fill(copies []*copyOf, led samples) []pick {
 			}
 			lasted := c.samples[first].T == since
 			if lasted && c.line.settled(c.replica, s.T) || c.line.at(s.T) == (term{}) {
-				picks = append(picks, pick{s, c})
+				picks = append(picks, pick{Sample: s, copy: c})
 			}
 		}
 	}
@@ -110,7 +157,7 @@ func endings(copies []*copyOf, picks []pick) []pick {
 			}
 			last, found := lastAt(picks, s.T)
 			if fills := last.copy == c && c.line.at(last.T).replica != c.replica; fills || !found {
-				markers = append(markers, pick{s, c})
+				markers = append(markers, pick{Sample: s, copy: c})
 				continue
 			}
 			due := s.T + lag
@@ -123,6 +170,24 @@ func endings(copies []*copyOf, picks []pick) []pick {
 		}
 	}
 	return markers
+}
+
+// borrow gives a copy's values to the picks that are below what it had a lag before, if it has only risen for a lookback.
+// A leader that cannot reach some targets records smaller sums, and its beats do not show that.
+//
+// A replica that has restarted may have targets in its sums that are gone. So it counts only if the leader has not fallen.
+func borrow(picks []pick, c *copyOf) {
+	for i, p := range picks {
+		if p.copy == c || p.copy == nil || !c.wasAbove(p.Sample) {
+			continue
+		}
+		recent := c.between(p.T-lookback, p.T)
+		newest := recent[len(recent)-1]
+		hasRisen := recent.onlyRise() && trendOf(newest, recent[0]) == falling
+		if hasRisen && !recent.overdue(p.T) && (c.line.settled(c.replica, p.T) || p.copy.between(p.T-lookback, p.T).onlyRise()) {
+			picks[i] = pick{Sample: series.Sample{T: p.T, F: newest.F, H: newest.H}, copy: c, borrowed: true}
+		}
+	}
 }
 
 // hold keeps a change of copy from showing a fall that the new copy has not had itself, which would pass for a counter's
@@ -139,6 +204,9 @@ func hold(picks []pick) []pick {
 			if t := c.line.at(picks[j].T); t.replica == c.replica {
 				since = max(since, t.since)
 			}
+			if before.borrowed && !before.copy.wasAbove(picks[j].Sample) {
+				since = before.T // The leader's own fall was not shown.
+			}
 			if trendOf(before.Sample, picks[j].Sample) != falling || !c.between(since, picks[j].T).onlyRise() {
 				break
 			}
@@ -151,7 +219,7 @@ func hold(picks []pick) []pick {
 // unreplicated returns the plain samples at which no copy has had the series for a lag.
 //
 // Where copies take over, it does hold's job from the other side: the last plain samples read no higher than the first
-// of a copy that is catching up with them. So a plain sample affects no other, and reads and writes without replicas need no wider span.
+// of a new replica that is catching up with them. So a plain sample affects no other, and reads and writes without replicas need no wider span.
 func unreplicated(plain samples, copies []*copyOf) []pick {
 	var picks []pick
 	for _, s := range plain {
@@ -160,7 +228,7 @@ func unreplicated(plain samples, copies []*copyOf) []pick {
 		}
 		for _, c := range copies {
 			next := c.between(s.T, s.T+backdate)
-			if next.catchUpWith(s) {
+			if next.catchUpWith(s) && !c.line.settled(c.replica, next[0].T) {
 				s.F, s.H = next[0].F, next[0].H
 			}
 		}

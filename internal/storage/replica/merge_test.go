@@ -75,8 +75,8 @@ func TestAChangeOfLeaderShowsNoFalseReset(t *testing.T) {
 
 func TestAResetThatTheHeirSawFirstIsShown(t *testing.T) {
 	s := newTestStore(t)
-	s.write(`x{__replica__="a"}`, asHistograms(scrapes(100, 1000, 0), histogram.UnknownCounterReset)...)
-	s.write(`x{__replica__="b"}`, asHistograms(slices.Concat(scrapes(103, 883, 0), scrapes(893, 1023, -890)), histogram.UnknownCounterReset)...)
+	s.write(`x{host="h",__replica__="a"}`, asHistograms(scrapes(100, 1000, 0), histogram.UnknownCounterReset)...)
+	s.write(`x{host="h",__replica__="b"}`, asHistograms(slices.Concat(scrapes(103, 883, 0), scrapes(893, 1023, -890)), histogram.UnknownCounterReset)...)
 	assert.Equal(t, "h900@900 h13@903", s.shows("x", seconds(900, 905)))
 
 	// The store says "no reset" of that sample, and PromQL would believe it.
@@ -162,4 +162,36 @@ func FuzzSpans(f *testing.F) {
 		}
 		require.Equal(t, strings.Fields(s.shows("x", allTimes)), pieces)
 	})
+}
+
+func TestTheShortCutForASteadyLeaderChangesNothing(t *testing.T) {
+	taken := 0
+	for seed := range uint64(3000) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		var copies []*copyOf
+		var witnesses []*witness
+		for _, name := range []string{"a", "b", "c"}[:1+r.IntN(3)] {
+			began := r.Int64N(2) * r.Int64N(1500)
+			beats := scrapes(began, 1500+r.Int64N(1000), 0)
+			own := samples(scrapes(began+10*r.Int64N(2)*r.Int64N(20), 1500+r.Int64N(1000), float64(r.IntN(200))))
+			if at := r.IntN(300); at < len(own) {
+				own[at] = marker(own[at].T)
+			}
+			if at := r.IntN(300); at < len(own) {
+				own = slices.Delete(own, at, min(at+r.IntN(20), len(own)))
+			}
+			copies = append(copies, &copyOf{replica: name, samples: own, acrossTargets: seed%5 == 0})
+			witnesses = append(witnesses, &witness{replica: name, beats: beatsAt(beats)})
+		}
+		from := r.Int64N(2000)
+		line, span := elect(witnesses), seconds(from, from+r.Int64N(300))
+		for _, c := range copies {
+			c.line, c.samples = line, c.between(CopySpan(span).From, CopySpan(span).To)
+		}
+		if steadyLeader(copies, widen(span, seriesReach, 0)) != nil {
+			taken++
+		}
+		require.Equal(t, fmt.Sprint(applyRules(copies, nil, span)), fmt.Sprint(merge(copies, nil, span)), seed)
+	}
+	require.Greater(t, taken, 500)
 }

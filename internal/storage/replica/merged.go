@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
@@ -32,16 +33,16 @@ type storedCopy struct {
 
 // Merge returns the samples that one series shows in a span, which must lie within that of the elections. Stored are its
 // copies, and what it has with no replica if anything. They must have their samples in CopySpan(span).
-func (e *Elections) Merge(stored []storage.Series, span pane.Span) chunkenc.Iterator {
+func (e *Elections) Merge(stored []storage.Series, span pane.Span, reuse chunkenc.Iterator) chunkenc.Iterator {
 	err := e.load()
 	if err != nil {
 		return series.NewIterator(nil, err)
 	}
-	m := &merged{span: span}
+	m := &merged{span: span, copies: make([]storedCopy, 0, len(stored))}
 	for _, s := range stored {
 		m.add(s, e)
 	}
-	return m.Iterator(nil)
+	return m.Iterator(reuse)
 }
 
 // add takes in a stored series, and keeps the copies in order of name.
@@ -66,38 +67,60 @@ func (m *merged) Bytes() int {
 	return bytes
 }
 
-func (m *merged) Iterator(chunkenc.Iterator) chunkenc.Iterator {
-	it := &mergedIterator{Iterator: series.NewIterator(nil, nil), rest: m.span}
+func (m *merged) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*mergedIterator)
+	if !ok {
+		it = new(mergedIterator)
+	}
+	it.Reset(nil, nil)
+	it.rest, it.copies, it.plain, it.decoders = m.span, it.copies[:0], nil, it.decoders[:0]
 	for _, stored := range m.copies {
 		line, err := stored.election.result()
 		if err != nil {
 			return series.NewIterator(nil, err)
 		}
-		c := &copyOf{replica: replicaOf(stored.Labels()), line: line}
+		target := stored.election.target
+		c := it.decode(stored.Series)
+		c.replica, c.line = replicaOf(stored.Labels()), line
+		c.acrossTargets = !target.Has("host") && !target.Has(model.InstanceLabel)
 		it.copies = append(it.copies, c)
-		it.decoders = append(it.decoders, newDecoder(stored, &c.samples))
 	}
 	if m.plain != nil {
-		it.decoders = append(it.decoders, newDecoder(m.plain, &it.plain))
+		it.plain = it.decode(m.plain)
 	}
 	return it
+}
+
+// decode adds a decoder, in the memory of an earlier series' if there was one, and returns its window.
+func (it *mergedIterator) decode(s storage.Series) *copyOf {
+	if len(it.decoders) == len(it.made) {
+		it.made = append(it.made, new(decoder))
+	}
+	it.decoders = it.made[:len(it.decoders)+1]
+	d := it.decoders[len(it.decoders)-1]
+	d.it = s.Iterator(d.it)
+	d.next = d.it.Next()
+	d.window.samples = d.window.samples[:0]
+	return &d.window
 }
 
 // mergedIterator merges one window after another. A merge is pure, so the windows fit together.
 type mergedIterator struct {
 	// Iterator is over the present window.
-	chunkenc.Iterator
+	series.Iterator
 	// rest is the times after that window.
-	rest     pane.Span
-	copies   []*copyOf
-	plain    samples
-	decoders []*decoder
+	rest   pane.Span
+	copies []*copyOf
+	// plain may be nil.
+	plain *copyOf
+	// decoders are the first of those that were made.
+	decoders, made []*decoder
 }
 
 func (it *mergedIterator) Next() chunkenc.ValueType {
 	kind := it.Iterator.Next()
 	for kind == chunkenc.ValNone && !it.rest.Empty() {
-		it.Iterator = series.NewIterator(it.nextWindow())
+		it.Reset(it.nextWindow())
 		kind = it.Iterator.Next()
 	}
 	return kind
@@ -136,28 +159,26 @@ func (it *mergedIterator) nextWindow() (samples, error) {
 			return nil, err
 		}
 	}
-	return merge(it.copies, it.plain, span), nil
+	if it.plain == nil {
+		return merge(it.copies, nil, span), nil
+	}
+	return merge(it.copies, it.plain.samples, span), nil
 }
 
 // decoder keeps a sliding window of one stored series.
 type decoder struct {
-	window *samples
+	window copyOf
 	it     chunkenc.Iterator
 	// next is the type of the sample that it is at, which is the first after the window.
 	next chunkenc.ValueType
 }
 
-func newDecoder(s storage.Series, window *samples) *decoder {
-	it := s.Iterator(nil)
-	return &decoder{window: window, it: it, next: it.Next()}
-}
-
 // dropBefore forgets the samples before a time. It returns the time of the first that is left, or math.MaxInt64.
 func (d *decoder) dropBefore(t int64) int64 {
-	first, _ := series.Find(*d.window, t)
-	*d.window = slices.Delete(*d.window, 0, first)
-	if len(*d.window) > 0 {
-		return (*d.window)[0].T
+	first, _ := series.Find(d.window.samples, t)
+	d.window.samples = slices.Delete(d.window.samples, 0, first)
+	if len(d.window.samples) > 0 {
+		return d.window.samples[0].T
 	}
 	if d.next != chunkenc.ValNone && d.it.AtT() < t {
 		d.next = d.it.Seek(t)
@@ -171,7 +192,7 @@ func (d *decoder) dropBefore(t int64) int64 {
 // decodeThrough adds the samples up to a time.
 func (d *decoder) decodeThrough(t int64) error {
 	for d.next != chunkenc.ValNone && d.it.AtT() <= t {
-		*d.window = append(*d.window, sampleAt(d.it, d.next))
+		d.window.samples = append(d.window.samples, sampleAt(d.it, d.next))
 		d.next = d.it.Next()
 	}
 	return d.it.Err()

@@ -51,6 +51,32 @@ func (s samples) catchUpWith(earlier series.Sample) bool {
 	return trendOf(earlier, s[0]) == falling && s.onlyRise() && trendOf(earlier, s[len(s)-1]) == rising
 }
 
+// wasAbove reports whether the newest sample that is a lag older than another has a higher value.
+func (s samples) wasAbove(later series.Sample) bool {
+	older := s.between(later.T-lookback, later.T-lag)
+	return len(older) > 0 && trendOf(older[len(older)-1], later) == falling
+}
+
+// overdue reports whether a further sample should have come by a time.
+func (s samples) overdue(t int64) bool {
+	if len(s) < 2 {
+		return false
+	}
+	before, last := s[len(s)-2], s[len(s)-1]
+	return isLive(last) && t-last.T > (last.T-before.T)*3/2+flush
+}
+
+// fills reports whether, from one time to another, there is no marker and every silence is shorter than a lag.
+func (s samples) fills(from, to int64) bool {
+	for _, sample := range s.between(from, to) {
+		if sample.Stale() || sample.T-from >= lag {
+			return false
+		}
+		from = sample.T
+	}
+	return to-from < lag
+}
+
 func isLive(s series.Sample) bool { return !s.Stale() }
 
 func marker(t int64) series.Sample {

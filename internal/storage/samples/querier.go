@@ -80,12 +80,24 @@ func (s *Snapshot) Select(ctx context.Context, _ bool, hints *storage.SelectHint
 	return rawclient.NewSeriesSet(found)
 }
 
-func (s *Series) iterator(chunkenc.Iterator) chunkenc.Iterator {
-	var r Run
-	if err := s.Read(&r, nil); err != nil {
-		return &iterator{run: &Run{}, err: err}
+func (s *Series) iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
+	it, ok := reuse.(*owningIterator)
+	if !ok {
+		it = new(owningIterator)
 	}
-	return &iterator{run: new(r.Within(s.span))}
+	err := s.Read(&it.read, nil)
+	if err != nil {
+		it.read.Reset()
+	}
+	it.within = it.read.Within(s.span)
+	it.iterator = iterator{run: &it.within, err: err}
+	return it
+}
+
+// owningIterator has its own samples, whose memory the next series may reuse.
+type owningIterator struct {
+	iterator
+	read, within Run
 }
 
 // LabelValues implements storage.Querier.
